@@ -1,0 +1,15 @@
+cmake_minimum_required(VERSION 3.25)
+project(mpdgram VERSION 0.1.0 LANGUAGES C CXX
+        DESCRIPTION "Deadline-aware multipath datagram transport")
+
+option(MPDGRAM_BUILD_TESTS "Build the tests" ${PROJECT_IS_TOP_LEVEL})
+
+include(cmake/Dependencies.cmake)
+include(cmake/Modules.cmake)
+
+add_subdirectory(src)
+
+if(MPDGRAM_BUILD_TESTS)
+  enable_testing()
+  add_subdirectory(tests)
+endif()

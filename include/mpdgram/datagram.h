@@ -1,0 +1,88 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string_view>
+
+#include "mpdgram/clock.h"
+#include "mpdgram/peer.h"
+#include "mpdgram/result.h"
+
+namespace mpdgram {
+
+/// Numbers a robot's connections in increasing order, across restarts and gateways.
+using Epoch = std::uint64_t;
+/// Numbers the transmitted datagrams of one direction of a connection, consecutively from 0.
+using SequenceNumber = std::uint64_t;
+/// Numbers the datagrams passed to send, refused ones too, consecutively from 0. A robot has one
+/// counter, and a gateway has one per robot. Counters continue across reconnects.
+using SendId = std::uint64_t;
+/// An application-defined label. All channels of a connection share one sequence.
+using ChannelId = std::uint8_t;
+
+using Payload = std::span<const std::byte>;
+/// Datagrams that are admitted together or not at all, such as the slices of a video frame.
+using Batch = std::span<const Payload>;
+
+/// No path carries more. ConnectionStatistics::max_payload_size has the current limit.
+inline constexpr std::size_t kMaxPayloadSize = 1400;
+inline constexpr std::size_t kMaxBatchSize = 1024;
+inline constexpr Duration kDefaultLifetime = std::chrono::milliseconds{150};
+inline constexpr Duration kMinLifetime = std::chrono::milliseconds{1};
+inline constexpr Duration kMaxLifetime = std::chrono::seconds{2};
+
+enum class Priority : std::uint8_t { high, normal, low };
+inline constexpr std::size_t kPriorityCount = 3;
+
+struct SendOptions {
+  ChannelId channel = 0;
+  Priority priority = Priority::normal;
+  /// The datagram is never delivered later than `lifetime` after `capture_time`.
+  Duration lifetime = kDefaultLifetime;
+  /// When the datagram's age starts, on the endpoint's clock. Default: the time of the call.
+  std::optional<TimePoint> capture_time;
+};
+
+/// Why no byte of a datagram was transmitted.
+enum class RefusalReason : std::uint8_t {
+  would_block,       ///< The congestion windows are full. A Writable event follows.
+  not_connected,     ///< There is no connection to the peer.
+  no_usable_path,    ///< Every path is down, silent or has priority 0.
+  paths_too_slow,    ///< On no path could the receiver prove the datagram to be on time.
+  expired,           ///< The lifetime ended before transmission.
+  too_large,         ///< A payload exceeds the current payload limit.
+  invalid_argument,  ///< The batch size, lifetime, priority, capture time or peer is invalid.
+};
+inline constexpr std::size_t kRefusalReasonCount = 7;
+
+/// The outcome of a send call that was refused at once. No OutcomeReport follows.
+struct Refusal {
+  RefusalReason reason = RefusalReason::would_block;
+  SendId first_send_id = 0;
+  friend bool operator==(const Refusal&, const Refusal&) = default;
+};
+
+/// The SendId of the first datagram of an accepted batch; the others follow consecutively.
+using SendResult = Result<SendId, Refusal>;
+
+/// A received datagram.
+struct Datagram {
+  PeerId peer{};
+  Epoch epoch = 0;
+  SequenceNumber sequence = 0;
+  ChannelId channel = 0;
+  /// An upper bound on the time from capture to the receive call.
+  Duration age_bound{};
+  /// A lower bound on the time from the receive call to the deadline. Never negative.
+  Duration remaining_lifetime{};
+  /// Valid until the next call of receive on the same endpoint.
+  Payload payload;
+};
+
+[[nodiscard]] std::string_view to_string(Priority priority);
+[[nodiscard]] std::string_view to_string(RefusalReason reason);
+[[nodiscard]] Result<Priority> parse_priority(std::string_view name);
+
+}  // namespace mpdgram

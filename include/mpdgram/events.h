@@ -1,0 +1,112 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+#include <variant>
+#include <vector>
+
+#include "mpdgram/address.h"
+#include "mpdgram/datagram.h"
+
+namespace mpdgram {
+
+/// A connection is established, and send is possible.
+struct Connected {
+  friend bool operator==(const Connected&, const Connected&) = default;
+};
+
+enum class ResetReason : std::uint8_t {
+  closed,          ///< This end closed the connection.
+  closed_by_peer,  ///< The peer closed the connection.
+  timeout,         ///< The peer was silent on every path for the connection timeout.
+  gateway_failed,  ///< The gateway was silent while another gateway answered.
+  peer_restarted,  ///< The peer no longer has the connection's state.
+  superseded,      ///< The robot has a connection with a newer epoch.
+  drained,         ///< The gateway is shutting down.
+  revoked,         ///< The robot's key is no longer authorized.
+  protocol_error,  ///< An authenticated packet violated the protocol.
+};
+inline constexpr std::size_t kResetReasonCount = 9;
+
+/// The last event of a connection. Every datagram sent on it has had its OutcomeReport.
+struct Reset {
+  ResetReason reason = ResetReason::closed;
+  friend bool operator==(const Reset&, const Reset&) = default;
+};
+
+enum class RejectionReason : std::uint8_t { unauthorized, full, draining, unsupported_version };
+
+/// A gateway rejected the robot's handshake. The robot tries the other gateways, and retries later.
+struct Rejected {
+  RejectionReason reason = RejectionReason::unauthorized;
+  friend bool operator==(const Rejected&, const Rejected&) = default;
+};
+
+/// The peer became silent on every path, or was heard again. The connection still exists.
+struct Reachability {
+  bool is_reachable = false;
+  friend bool operator==(const Reachability&, const Reachability&) = default;
+};
+
+/// The `count` datagrams from `first_sequence` were lost or late, and will never be delivered.
+struct Gap {
+  SequenceNumber first_sequence = 0;
+  std::uint64_t count = 0;
+  friend bool operator==(const Gap&, const Gap&) = default;
+};
+
+enum class Outcome : std::uint8_t {
+  delivered,  ///< The receiving application took the datagram, and its log record is durable.
+  refused,    ///< No byte of the datagram was transmitted.
+  unknown,    ///< The datagram was transmitted, and its delivery was not confirmed.
+};
+
+/// The one outcome of each of the `count` accepted datagrams from `first_send_id`.
+struct OutcomeReport {
+  SendId first_send_id = 0;
+  std::uint64_t count = 0;
+  Outcome outcome = Outcome::unknown;
+  SequenceNumber first_sequence = 0;                      ///< Unless `outcome` is refused.
+  RefusalReason refusal_reason = RefusalReason::expired;  ///< If `outcome` is refused.
+  friend bool operator==(const OutcomeReport&, const OutcomeReport&) = default;
+};
+
+/// The congestion windows have room again after a would_block refusal.
+struct Writable {
+  friend bool operator==(const Writable&, const Writable&) = default;
+};
+
+/// The path state that both ends agree on. Reported after Connected and after each change.
+struct PathTable {
+  struct Subflow {
+    std::uint16_t subflow_id = 0;
+    std::uint8_t address_id = 0;  ///< The robot's Address ID.
+    std::uint8_t priority = 0;    ///< The MP_PRIO value.
+    friend auto operator<=>(const Subflow&, const Subflow&) = default;
+  };
+  struct Address {
+    std::uint8_t address_id = 0;
+    SocketAddress address;
+    friend auto operator<=>(const Address&, const Address&) = default;
+  };
+  std::vector<Subflow> subflows;           ///< The open subflows, sorted.
+  std::vector<Address> gateway_addresses;  ///< The addresses advertised with MP_ADDADDR, sorted.
+  friend bool operator==(const PathTable&, const PathTable&) = default;
+};
+
+using EventDetail =
+    std::variant<Connected, Reset, Rejected, Reachability, Gap, OutcomeReport, Writable, PathTable>;
+
+/// A notification about the connection with `epoch` to `peer`.
+struct Event {
+  PeerId peer{};
+  Epoch epoch = 0;
+  EventDetail detail;
+  friend bool operator==(const Event&, const Event&) = default;
+};
+
+[[nodiscard]] std::string_view to_string(ResetReason reason);
+[[nodiscard]] std::string_view to_string(RejectionReason reason);
+[[nodiscard]] std::string_view to_string(Outcome outcome);
+
+}  // namespace mpdgram

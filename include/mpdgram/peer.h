@@ -1,0 +1,22 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "mpdgram/keys.h"
+
+namespace mpdgram {
+
+/// A small integer that stands for one Peer during the whole life of an endpoint. On a robot it is
+/// the index into the list of gateways. On a gateway it starts as the index into the list of
+/// robots, and robots that are authorized later get the following values.
+enum class PeerId : std::uint32_t {};
+
+/// The authenticated identity of the other end of a connection.
+struct Peer {
+  std::string name;
+  PublicKey public_key;
+  friend bool operator==(const Peer&, const Peer&) = default;
+};
+
+}  // namespace mpdgram

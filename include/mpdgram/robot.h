@@ -1,0 +1,63 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "mpdgram/endpoint.h"
+#include "mpdgram/keys.h"
+#include "mpdgram/policy.h"
+
+namespace mpdgram {
+
+struct GatewayAddress {
+  PublicKey public_key;
+  std::string address;  ///< "HOST:PORT".
+};
+
+struct PathConfig {
+  std::string name;
+  /// An interface name or a pattern such as "wwan*". Empty: the routing table decides.
+  std::string device;
+  /// A local IP address, with an optional port. Empty: any.
+  std::string bind;
+  /// UDP relays ("HOST:PORT") that replace the gateways' addresses: one for all, or one for each.
+  std::vector<std::string> via;
+  std::uint8_t priority = kDefaultPathPriority;
+  /// A metered path is probed less often while it carries no datagrams.
+  bool is_metered = false;
+};
+
+struct RobotConfig {
+  PrivateKey private_key;
+  /// Holds the logs and the epoch counter. Created if missing.
+  std::filesystem::path state_directory;
+  std::vector<GatewayAddress> gateways;
+  std::vector<PathConfig> paths;
+  TransportPolicy policy;
+};
+
+/// Keeps one connection to one of its gateways, and reconnects after every reset.
+class Robot : public Endpoint {
+ public:
+  [[nodiscard]] virtual SendResult send_batch(Batch batch, const SendOptions& options) = 0;
+  [[nodiscard]] SendResult send(Payload payload, const SendOptions& options = {}) {
+    return send_batch({&payload, 1}, options);
+  }
+  [[nodiscard]] virtual SendRate get_send_rate() const = 0;
+
+  /// The settings below apply to the current connection and to later ones.
+  virtual void set_profile(Profile profile) = 0;
+  [[nodiscard]] virtual Result<void> set_weight(unsigned weight) = 0;
+  [[nodiscard]] virtual Result<void> set_path_priority(std::string_view path_name,
+                                                       unsigned priority) = 0;
+  /// Reports a link state that the kernel does not know, such as a modem's loss of registration.
+  [[nodiscard]] virtual Result<void> set_path_available(std::string_view path_name,
+                                                        bool is_available) = 0;
+};
+
+[[nodiscard]] Result<std::unique_ptr<Robot>> open_robot(const RobotConfig& config);
+
+}  // namespace mpdgram

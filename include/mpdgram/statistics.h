@@ -1,0 +1,124 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "mpdgram/address.h"
+#include "mpdgram/datagram.h"
+#include "mpdgram/events.h"
+#include "mpdgram/policy.h"
+
+namespace mpdgram {
+
+/// Whether a path carries this end's datagrams, and if not, why.
+enum class PathStatus : std::uint8_t {
+  active,
+  link_down,  ///< The interface is absent or down, or has no address.
+  no_route,   ///< The interface has no route to the gateway.
+  joining,    ///< The subflow's handshake or address validation is not complete.
+  disabled,   ///< The path has priority 0.
+  standby,    ///< A path with a higher priority or a lower delay is preferred.
+  suspect,    ///< Feedback is overdue.
+  failed,     ///< Nothing was acknowledged for several round trips.
+  lossy,      ///< The path loses more packets than another one.
+  slow,       ///< The predicted delay is too close to the deadline.
+};
+inline constexpr std::size_t kPathStatusCount = 10;
+
+/// Why a received packet, or the datagram in it, was discarded.
+enum class DropReason : std::uint8_t {
+  malformed,
+  unknown_connection,
+  unauthenticated,
+  replayed,
+  sequence_invalid,
+  unauthorized_key,
+  unsupported_version,
+  stale_epoch,
+  gateway_full,
+  rate_limited,
+  expired,      ///< The datagram's age bound exceeded its lifetime.
+  after_gap,    ///< The datagram arrived after its gap was reported.
+  buffer_full,  ///< The connection's receive buffer was full.
+};
+inline constexpr std::size_t kDropReasonCount = 13;
+
+/// Counts of datagrams. Arrays are indexed by the value of the reason.
+struct DatagramCounters {
+  std::uint64_t sent = 0;
+  std::uint64_t acknowledged = 0;  ///< Sent with the outcome `delivered`.
+  std::uint64_t unknown = 0;       ///< Sent with the outcome `unknown`.
+  std::uint64_t delivered = 0;     ///< Handed to the local application.
+  std::uint64_t missed = 0;        ///< Reported to the local application in a Gap.
+  std::array<std::uint64_t, kRefusalReasonCount> refused{};
+  std::array<std::uint64_t, kDropReasonCount> dropped{};
+};
+
+/// Byte counts include the IP and UDP headers.
+struct PathStatistics {
+  std::string name;  ///< The robot's name for the path.
+  std::uint16_t subflow_id = 0;
+  SocketAddress remote_address;
+  PathStatus status = PathStatus::joining;
+  std::uint8_t priority = kDefaultPathPriority;
+  Duration smoothed_rtt{};
+  Duration min_rtt{};
+  Duration queue_delay{};  ///< In the sending direction.
+  double loss_ratio = 0;   ///< In the sending direction.
+  std::uint64_t congestion_window_bytes = 0;
+  std::uint64_t bytes_in_flight = 0;
+  std::size_t max_payload_size = 0;
+  /// Whether the path shares a congested queue with another path of the connection or gateway.
+  bool has_shared_bottleneck = false;
+  std::uint64_t datagrams_sent = 0;
+  std::uint64_t packets_sent = 0;
+  std::uint64_t packets_received = 0;
+  std::uint64_t packets_lost = 0;
+  std::uint64_t bytes_sent = 0;
+  std::uint64_t bytes_received = 0;
+};
+
+/// The payload rate that an encoder should not exceed, over all channels of a connection.
+struct SendRate {
+  std::uint64_t bits_per_second = 0;
+  /// If true, the application has not filled the paths, and their capacity may be higher.
+  bool is_application_limited = true;
+};
+
+struct ConnectionStatistics {
+  PeerId peer{};
+  Epoch epoch = 0;
+  Profile profile = Profile::resilient;
+  std::uint8_t weight = 1;
+  bool is_reachable = true;
+  std::size_t max_payload_size = 0;
+  SendRate send_rate;
+  DatagramCounters datagrams;
+  std::vector<PathStatistics> paths;
+};
+
+struct Statistics {
+  /// Totals since the endpoint was opened, closed connections included.
+  DatagramCounters datagrams;
+  std::uint64_t connections_established = 0;
+  std::array<std::uint64_t, kResetReasonCount> resets{};
+  /// Packets that the kernel dropped because a receive buffer was full. Not network loss.
+  std::uint64_t socket_receive_drops = 0;
+  std::uint64_t socket_send_errors = 0;
+  /// How long the oldest log record has been waiting for the disk.
+  Duration log_delay{};
+  std::uint64_t log_failed_commits = 0;
+  /// The cause of the latest failed commit. Empty once a commit succeeds.
+  std::string log_error;
+  std::vector<ConnectionStatistics> connections;
+  /// A robot's paths that have no subflow, with the reason in `status`.
+  std::vector<PathStatistics> unconnected_paths;
+};
+
+[[nodiscard]] std::string_view to_string(PathStatus status);
+[[nodiscard]] std::string_view to_string(DropReason reason);
+
+}  // namespace mpdgram

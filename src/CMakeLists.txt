@@ -1,0 +1,3 @@
+# Lowest layer first. A module depends only on modules above it in this list.
+add_subdirectory(base)
+add_subdirectory(cli)

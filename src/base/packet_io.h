@@ -1,0 +1,49 @@
+#pragma once
+
+// The values that cross the boundary between the sans-I/O core and a socket runtime or simulator.
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+#include "mpdgram/address.h"
+#include "mpdgram/clock.h"
+
+namespace mpdgram {
+
+/// The largest UDP payload that the core sends or accepts: a 1,500-byte MTU over IPv4.
+inline constexpr std::size_t kMaxPacketSize = 1472;
+
+/// Returns the size of the IP and UDP headers of a packet to `address`.
+[[nodiscard]] constexpr std::size_t get_ip_udp_header_size(const SocketAddress& address) {
+  return address.family == AddressFamily::ipv6 ? 48 : 28;
+}
+
+/// A robot's path, and thereby its socket. The runtime chooses the values. Always 0 on a gateway.
+enum class PathId : std::uint32_t {};
+
+/// Where a packet came from or goes to.
+struct Route {
+  PathId path{};
+  /// On a gateway, the address that the robot sends to. Unspecified: the socket's own address.
+  SocketAddress local;
+  SocketAddress remote;
+  friend bool operator==(const Route&, const Route&) = default;
+};
+
+struct ReceivedPacket {
+  Route route;
+  /// When the packet reached the socket, which is at most the current time. It may be inexact after
+  /// a step of the wall clock, so it feeds delay estimates and never the age bound.
+  TimePoint arrival_time;
+  /// The UDP payload. The core may overwrite it.
+  std::span<std::byte> bytes;
+};
+
+/// A UDP payload that the core has written to the start of the caller's buffer.
+struct Transmit {
+  Route route;
+  std::size_t size = 0;
+};
+
+}  // namespace mpdgram

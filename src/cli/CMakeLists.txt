@@ -1,0 +1,10 @@
+add_executable(mpdgram_cli
+  main.cpp
+)
+target_link_libraries(mpdgram_cli PRIVATE
+  CLI11::CLI11
+  mpdgram_base
+)
+target_compile_definitions(mpdgram_cli PRIVATE MPDGRAM_VERSION="${PROJECT_VERSION}")
+set_target_properties(mpdgram_cli PROPERTIES OUTPUT_NAME mpdgram
+                                             RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+#include "mpdgram/result.h"
+
+namespace mpdgram::cli {
+
+inline constexpr int kExitSuccess = 0;
+inline constexpr int kExitFailure = 1;  ///< A violation, a contradiction or a run-time failure.
+inline constexpr int kExitBadInput = 2;
+
+/// Prints `error` on standard error and returns `exit_status`.
+int report_error(const Error& error, int exit_status = kExitBadInput);
+
+// Each function below adds one subcommand to `app`. Its callback sets `exit_status`.
+
+}  // namespace mpdgram::cli

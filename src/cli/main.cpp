@@ -1,0 +1,39 @@
+#include <exception>
+
+#include <fmt/core.h>
+
+#include "cli/commands.h"
+
+namespace mpdgram::cli {
+
+int report_error(const Error& error, int exit_status) {
+  fmt::print(stderr, "mpdgram: {}\n", error.message);
+  return exit_status;
+}
+
+namespace {
+
+int run_command(int argument_count, char** arguments) {
+  CLI::App app{"Deadline-aware multipath datagram transport", "mpdgram"};
+  app.set_version_flag("--version", "mpdgram " MPDGRAM_VERSION);
+  app.require_subcommand(1);
+  int exit_status = kExitSuccess;
+
+  try {
+    app.parse(argument_count, arguments);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? kExitSuccess : kExitBadInput;
+  }
+  return exit_status;
+}
+
+}  // namespace
+}  // namespace mpdgram::cli
+
+int main(int argc, char** argv) {
+  try {
+    return mpdgram::cli::run_command(argc, argv);
+  } catch (const std::exception& error) {
+    return mpdgram::cli::report_error({error.what()}, mpdgram::cli::kExitFailure);
+  }
+}
