@@ -1,0 +1,48 @@
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <future>
+#include <optional>
+
+#include "mpdgram/datagram.h"
+#include "mpdgram/result.h"
+
+namespace mpdgram::log {
+
+/// Keeps a robot's epochs increasing across restarts. The state directory stores a reservation: a
+/// value above every epoch in use. The wall clock and the gateways' highest known epoch stand in
+/// when the reservation is lost or cannot be written, so no failure here stops the robot.
+class EpochStore {
+ public:
+  /// How many epochs one write reserves.
+  static constexpr Epoch kBlockSize = 4096;
+
+  /// Reads the reservation and writes the next one, waiting for the disk. The caller must hold the
+  /// StateLock of `state_directory`.
+  explicit EpochStore(
+      const std::filesystem::path& state_directory,
+      std::chrono::system_clock::time_point wall_time = std::chrono::system_clock::now());
+
+  /// Returns the greater of the stored reservation and the wall time in milliseconds.
+  [[nodiscard]] Epoch get_first_epoch() const { return first_epoch_; }
+
+  /// Extends the reservation on another thread once `latest_epoch` is within half a block of it.
+  /// Never waits, and is cheap enough for every iteration of the event loop.
+  void update_latest_epoch(Epoch latest_epoch);
+
+  /// Returns the cause of the latest failed write, until a write succeeds.
+  [[nodiscard]] const std::optional<Error>& get_error() const { return error_; }
+
+ private:
+  void handle_write_result(const Result<Epoch>& written_reservation);
+
+  std::filesystem::path path_;
+  Epoch first_epoch_;
+  Epoch reservation_ = 0;
+  std::optional<Error> error_;
+  std::chrono::steady_clock::time_point retry_time_;
+  std::future<Result<Epoch>> pending_write_;
+};
+
+}  // namespace mpdgram::log

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+
+#include "log/role.h"
+
+namespace mpdgram::log {
+
+/// The subdirectory of a state directory that holds the segments.
+inline constexpr const char* kLogDirectoryName = "log";
+
+struct LogConfig {
+  std::filesystem::path state_directory;
+  Role role = Role::robot;
+  /// Each worker of a gateway writes its own series of segments.
+  std::size_t worker_index = 0;
+  /// If set, segments that were last written longer ago than this are deleted.
+  std::optional<std::chrono::seconds> retention;
+  /// A new segment starts when the current one has reached either limit.
+  std::uint64_t max_segment_size = std::uint64_t{64} << 20U;
+  std::chrono::seconds max_segment_age = std::chrono::hours{1};
+  /// Batches fail at once while this many records are waiting for the disk.
+  std::size_t max_backlog_records = std::size_t{1} << 18U;
+};
+
+}  // namespace mpdgram::log

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+
+#include "base/log_record.h"
+#include "log/log_config.h"
+#include "mpdgram/statistics.h"
+
+namespace mpdgram::log {
+
+/// The arguments of EndpointCore::handle_log_commit.
+struct CommitResult {
+  std::uint64_t batch_id = 0;
+  bool is_durable = false;
+  friend bool operator==(const CommitResult&, const CommitResult&) = default;
+};
+
+/// Makes the batches of one endpoint durable on a thread of its own. No member function waits for
+/// the disk, and one thread at a time may call them.
+class LogWriter {
+ public:
+  /// Waits until the submitted batches are committed or have failed.
+  virtual ~LogWriter() = default;
+
+  /// Takes the content of `batch` and leaves it empty, with the capacity of an earlier batch.
+  virtual void submit_batch(LogBatch& batch) = 0;
+  /// Returns the next result: one per batch, in the order of submission. Cheap if there is none.
+  [[nodiscard]] virtual std::optional<CommitResult> poll_commit() = 0;
+  /// Returns a descriptor that becomes readable when poll_commit has a result, and stays so until
+  /// poll_commit returns nothing.
+  [[nodiscard]] virtual int get_descriptor() const = 0;
+  /// Sets `log_delay`, `log_failed_commits` and `log_error` of `statistics`.
+  virtual void fill_statistics(Statistics& statistics) const = 0;
+};
+
+/// The caller must hold the StateLock. A full disk is not an error here; it fails commits.
+[[nodiscard]] Result<std::unique_ptr<LogWriter>> open_log_writer(const LogConfig& config);
+
+}  // namespace mpdgram::log
