@@ -1,8 +1,10 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string_view>
 
+#include "mpdgram/clock.h"
 #include "mpdgram/result.h"
 
 namespace mpdgram {
@@ -35,6 +37,9 @@ struct TransportPolicy {
   SchedulerKind scheduler = SchedulerKind::deadline;
   CongestionKind congestion = CongestionKind::delay_target;
   ReorderKind reorder = ReorderKind::deadline;
+  /// The largest error of this host's wall clock, if GNSS or NTP guarantees one. When both ends
+  /// state it, the age bound no longer includes the reverse delay.
+  std::optional<Duration> stated_clock_error;
 };
 
 /// Names use hyphens, as in "low-latency". An error lists the valid names.

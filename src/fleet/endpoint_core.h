@@ -26,6 +26,9 @@ class EndpointCore {
   virtual void handle_timeout(TimePoint now) = 0;
   /// Reports the result of committing a batch from poll_log_batch: once per batch, in order.
   virtual void handle_log_commit(TimePoint now, std::uint64_t batch_id, bool is_durable) = 0;
+  /// Sets the wall clock (since 1970) less the core's clock. With a stated clock error, call this
+  /// before each group of inputs.
+  virtual void set_wall_clock_offset(Duration offset) = 0;
 
   /// Writes the next packet to `buffer`, which has at least kMaxPacketSize bytes.
   [[nodiscard]] virtual std::optional<Transmit> poll_transmit(TimePoint now,

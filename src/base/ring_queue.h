@@ -1,0 +1,58 @@
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <utility>
+#include <vector>
+
+namespace mpdgram {
+
+/// A first-in first-out queue with random access. Unlike std::deque, it stops allocating once it
+/// has reached its working size. Growth invalidates references.
+template <typename Element>
+class RingQueue {
+ public:
+  [[nodiscard]] bool empty() const { return size_ == 0; }
+  [[nodiscard]] std::size_t size() const { return size_; }
+
+  Element& operator[](std::size_t index) { return elements_[(head_ + index) & (capacity_ - 1)]; }
+  const Element& operator[](std::size_t index) const {
+    return elements_[(head_ + index) & (capacity_ - 1)];
+  }
+  Element& front() { return (*this)[0]; }
+  [[nodiscard]] const Element& front() const { return (*this)[0]; }
+  Element& back() { return (*this)[size_ - 1]; }
+  [[nodiscard]] const Element& back() const { return (*this)[size_ - 1]; }
+
+  void push_back(Element element) {
+    if (size_ == capacity_) {
+      double_capacity();
+    }
+    (*this)[size_++] = std::move(element);
+  }
+
+  Element pop_front() {
+    Element element = std::move(front());
+    ++head_;
+    --size_;
+    return element;
+  }
+
+ private:
+  void double_capacity() {
+    std::vector<Element> elements(std::max<std::size_t>(4, 2 * capacity_));
+    for (std::size_t index = 0; index < size_; ++index) {
+      elements[index] = std::move((*this)[index]);
+    }
+    elements_ = std::move(elements);
+    capacity_ = elements_.size();
+    head_ = 0;
+  }
+
+  std::vector<Element> elements_;
+  std::size_t capacity_ = 0;  ///< 0 or a power of two.
+  std::size_t head_ = 0;
+  std::size_t size_ = 0;
+};
+
+}  // namespace mpdgram

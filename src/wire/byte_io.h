@@ -1,0 +1,84 @@
+#pragma once
+
+// Bounds-checked access to big-endian fields. An access past the end sets a flag and has no other
+// effect, so that a caller checks once, after a group of fields.
+
+#include <algorithm>
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+namespace mpdgram::wire {
+
+class ByteReader {
+ public:
+  explicit ByteReader(std::span<const std::byte> bytes) : bytes_(bytes) {}
+
+  /// Returns the next `size` bytes, or an empty span if fewer remain.
+  std::span<const std::byte> read_bytes(std::size_t size) {
+    if (size > bytes_.size()) {
+      has_failed_ = true;
+      bytes_ = {};
+      return {};
+    }
+    const auto result = bytes_.first(size);
+    bytes_ = bytes_.subspan(size);
+    return result;
+  }
+
+  template <typename Integer, std::size_t Size = sizeof(Integer)>
+  Integer read_integer() {
+    std::uint64_t value = 0;
+    for (const std::byte byte : read_bytes(Size)) {
+      value = value << 8U | std::to_integer<std::uint64_t>(byte);
+    }
+    return static_cast<Integer>(value);
+  }
+
+  [[nodiscard]] std::size_t get_remaining_size() const { return bytes_.size(); }
+  [[nodiscard]] bool has_failed() const { return has_failed_; }
+
+ private:
+  std::span<const std::byte> bytes_;
+  bool has_failed_ = false;
+};
+
+class ByteWriter {
+ public:
+  explicit ByteWriter(std::span<std::byte> buffer) : buffer_(buffer) {}
+
+  /// Returns the next `size` bytes for the caller to fill, or an empty span if fewer remain.
+  std::span<std::byte> reserve_bytes(std::size_t size) {
+    if (size > buffer_.size() - size_) {
+      has_failed_ = true;
+      return {};
+    }
+    size_ += size;
+    return buffer_.subspan(size_ - size, size);
+  }
+
+  void write_bytes(std::span<const std::byte> bytes) {
+    const auto output = reserve_bytes(bytes.size());
+    std::copy_n(bytes.begin(), output.size(), output.begin());
+  }
+
+  /// Writes the low `Size` bytes of `value`.
+  template <std::size_t Size>
+  void write_integer(std::uint64_t value) {
+    std::size_t shift = 8 * Size;
+    for (std::byte& byte : reserve_bytes(Size)) {
+      shift -= 8;
+      byte = static_cast<std::byte>(value >> shift);
+    }
+  }
+
+  [[nodiscard]] std::size_t get_size() const { return size_; }
+  [[nodiscard]] bool has_failed() const { return has_failed_; }
+
+ private:
+  std::span<std::byte> buffer_;
+  std::size_t size_ = 0;
+  bool has_failed_ = false;
+};
+
+}  // namespace mpdgram::wire
