@@ -3,9 +3,12 @@ project(mpdgram VERSION 0.1.0 LANGUAGES C CXX
         DESCRIPTION "Deadline-aware multipath datagram transport")
 
 option(MPDGRAM_BUILD_TESTS "Build the tests" ${PROJECT_IS_TOP_LEVEL})
+option(MPDGRAM_BUILD_FUZZERS "Link the fuzzers with libFuzzer (needs Clang)" OFF)
+set(MPDGRAM_SANITIZERS "" CACHE STRING "Value of -fsanitize, such as address,undefined or thread")
 
 include(cmake/Dependencies.cmake)
 include(cmake/Modules.cmake)
+include(cmake/Sanitizers.cmake)
 
 add_subdirectory(src)
 

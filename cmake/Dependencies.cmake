@@ -11,4 +11,5 @@ find_package(tomlplusplus REQUIRED)
 
 if(MPDGRAM_BUILD_TESTS)
   find_package(GTest REQUIRED)
+  find_package(rapidcheck REQUIRED)
 endif()

@@ -23,3 +23,20 @@ function(mpdgram_add_test name)
   target_link_libraries(${name}_test PRIVATE ${ARG_DEPENDS} GTest::gmock GTest::gtest_main)
   gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST)
 endfunction()
+
+# Defines the libFuzzer executable fuzzers/<name>_fuzzer. Without MPDGRAM_BUILD_FUZZERS the sources
+# are only compiled, so that every build checks them.
+function(mpdgram_add_fuzzer name)
+  cmake_parse_arguments(PARSE_ARGV 1 ARG "" "" "SOURCES;DEPENDS")
+  if(MPDGRAM_BUILD_FUZZERS)
+    add_executable(${name}_fuzzer ${ARG_SOURCES})
+    target_link_options(${name}_fuzzer PRIVATE -fsanitize=fuzzer)
+    set_target_properties(${name}_fuzzer PROPERTIES RUNTIME_OUTPUT_DIRECTORY
+                                                    ${PROJECT_BINARY_DIR}/fuzzers)
+    add_dependencies(fuzzers ${name}_fuzzer)
+  else()
+    add_library(${name}_fuzzer OBJECT ${ARG_SOURCES})
+  endif()
+  target_include_directories(${name}_fuzzer PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_link_libraries(${name}_fuzzer PRIVATE ${ARG_DEPENDS})
+endfunction()

@@ -1,0 +1,15 @@
+if(MPDGRAM_SANITIZERS)
+  add_compile_options(-fsanitize=${MPDGRAM_SANITIZERS} -fno-sanitize-recover=all
+                      -fno-omit-frame-pointer)
+  add_compile_definitions(_GLIBCXX_ASSERTIONS)
+  add_link_options(-fsanitize=${MPDGRAM_SANITIZERS})
+endif()
+
+if(MPDGRAM_BUILD_FUZZERS)
+  if(NOT CMAKE_CXX_COMPILER_ID STREQUAL "Clang")
+    message(FATAL_ERROR "MPDGRAM_BUILD_FUZZERS needs Clang: set CXX=clang++-19 and CC=clang-19")
+  endif()
+  add_compile_options(-fsanitize=fuzzer-no-link)
+  add_link_options(-fsanitize=fuzzer-no-link)
+  add_custom_target(fuzzers)
+endif()

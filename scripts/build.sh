@@ -1,0 +1,12 @@
+#!/usr/bin/env bash
+# Installs the missing Debian packages and builds build/mpdgram in release mode.
+set -euo pipefail
+source "$(dirname "$0")/common.sh"
+
+install_packages build
+if [[ -f build/CMakeCache.txt ]]; then
+  configure_build build
+else
+  configure_build build -DMPDGRAM_BUILD_TESTS=OFF
+fi
+cmake --build build --parallel "$(nproc)" --target mpdgram_cli

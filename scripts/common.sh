@@ -1,0 +1,38 @@
+# shellcheck shell=bash
+# Functions shared by the scripts. Sourcing this file changes to the repository root.
+
+cd "$(dirname "${BASH_SOURCE[0]}")/.." || exit
+
+run_as_root() {
+  if ((EUID == 0)); then
+    "$@"
+  else
+    sudo "$@"
+  fi
+}
+
+# Usage: read_package_lists LIST... Prints the packages in each scripts/packages/LIST.txt.
+read_package_lists() {
+  local list
+  for list in "$@"; do
+    grep -Ev '^(#|$)' "scripts/packages/$list.txt"
+  done
+}
+
+# Usage: install_packages LIST... Installs the packages of each LIST that are missing.
+install_packages() {
+  local missing_packages
+  mapfile -t missing_packages < <(comm -23 <(read_package_lists "$@" | sort -u) \
+    <(dpkg-query -W -f '${db:Status-Status} ${Package}\n' | sed -n 's/^installed //p' | sort -u))
+  if ((${#missing_packages[@]} > 0)); then
+    echo "Installing Debian packages: ${missing_packages[*]}"
+    run_as_root apt-get -qq update
+    run_as_root env DEBIAN_FRONTEND=noninteractive apt-get -qq -o DPkg::Lock::Timeout=300 \
+      install --no-install-recommends "${missing_packages[@]}"
+  fi
+}
+
+# Usage: configure_build BUILD_DIRECTORY [CMAKE_OPTION...]. The default build type is Release.
+configure_build() {
+  CMAKE_GENERATOR=Ninja cmake -S . -B "$1" --log-level=WARNING -DCMAKE_BUILD_TYPE=Release "${@:2}"
+}

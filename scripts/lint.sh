@@ -1,0 +1,30 @@
+#!/usr/bin/env bash
+# Usage: scripts/lint.sh [FILE_OR_DIRECTORY...]
+# Runs clang-format, clang-tidy, flake8, mypy and shellcheck, by default on the whole repository.
+# Paths are relative to the repository root. clang-tidy checks a header through the source files
+# that include it. LINT_JOBS sets the number of clang-tidy processes (default: one per core).
+set -euo pipefail
+source "$(dirname "$0")/common.sh"
+
+readonly build_directory=build-lint
+files=$(git ls-files --cached --others --exclude-standard --error-unmatch -- "$@" |
+  grep -vxFf <(git ls-files --deleted))
+exit_status=0
+
+# Usage: check_files REGEX XARGS_ARGUMENT... Runs a command on the files whose paths match REGEX.
+check_files() {
+  { grep -P "$1" <<<"$files" || true; } | xargs --no-run-if-empty "${@:2}" || exit_status=1
+}
+
+install_packages build test lint
+configure_build "$build_directory" -DCMAKE_BUILD_TYPE=Debug -DMPDGRAM_BUILD_TESTS=ON >/dev/null
+
+check_files '\.(c|cpp|h)$' clang-format-14 --dry-run --Werror
+check_files '\.py$' /usr/bin/python3 -m flake8
+check_files '^(?!tests/).*\.py$' env MYPYPATH=python/src /usr/bin/python3 -m mypy --strict
+check_files '\.sh$|^\.ci/run$|/(postinst|prerm|postrm)$' shellcheck --external-sources \
+  --source-path=SCRIPTDIR
+# -fno-caret-diagnostics removes only the count of suppressed warnings in system headers.
+check_files '\.(c|cpp)$' --max-args=1 --max-procs="${LINT_JOBS:-$(nproc)}" \
+  nice clang-tidy-19 -p "$build_directory" --quiet --extra-arg=-fno-caret-diagnostics
+exit "$exit_status"

@@ -1,0 +1,11 @@
+#!/usr/bin/env bash
+# Installs the missing Debian packages, builds everything, and runs the C++ and the process tests.
+set -euo pipefail
+source "$(dirname "$0")/common.sh"
+
+install_packages build test
+configure_build build -DMPDGRAM_BUILD_TESTS=ON
+cmake --build build --parallel "$(nproc)"
+ctest --test-dir build --parallel "$(nproc)" --output-on-failure --no-tests=error --progress
+# Debian's interpreter is the one that finds the python3-* packages.
+/usr/bin/python3 -m pytest -m 'not packaging'

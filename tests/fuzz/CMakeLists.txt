@@ -1,0 +1,1 @@
+# One line per fuzzer. Its optional seed inputs are in corpus/<name>/.
