@@ -1,0 +1,155 @@
+#include "api/adapter.h"
+
+#include <utility>
+
+namespace mpdgram::api {
+namespace {
+
+/// Implements the Endpoint part of `Interface`, which is Robot or Gateway.
+template <typename Interface, typename Core>
+class EndpointAdapter : public Interface {
+ public:
+  EndpointAdapter(Core& core, std::unique_ptr<Driver> driver)
+      : core_(core), driver_(std::move(driver)) {}
+
+  ~EndpointAdapter() override {
+    core_.abort(driver_->get_time());
+    driver_->flush();
+  }
+
+  [[nodiscard]] int get_descriptor() const final { return driver_->get_descriptor(); }
+  [[nodiscard]] TimePoint get_time() const final { return driver_->get_time(); }
+  [[nodiscard]] TimePoint get_next_timeout() const final {
+    return std::min(core_.get_next_timeout(), driver_->get_next_timeout());
+  }
+
+  void process() final { driver_->process(); }
+
+  std::optional<Datagram> receive() final {
+    return poll_output([this] { return core_.receive(get_time()); });
+  }
+  std::optional<Event> poll_event() final {
+    return poll_output([this] { return core_.poll_event(); });
+  }
+
+  [[nodiscard]] const Peer* get_peer(PeerId peer) const final { return core_.get_peer(peer); }
+  [[nodiscard]] Statistics get_statistics() const final {
+    Statistics statistics = core_.get_statistics(get_time());
+    driver_->complete_statistics(statistics);
+    return statistics;
+  }
+
+  void close() final {
+    core_.close(get_time());
+    flush();
+  }
+  [[nodiscard]] bool is_closed() const final { return core_.is_closed(); }
+
+ protected:
+  [[nodiscard]] Core& get_core() const { return core_; }
+  void flush() { driver_->flush(); }
+
+  /// Returns `result`, the value of an input to the core, after flushing that input's output.
+  template <typename Value>
+  Value flush_after(Value result) {
+    flush();
+    return result;
+  }
+
+ private:
+  /// Flushes once at the end of a run of datagrams or events, not after each. The descriptor stays
+  /// readable until then, so an application that stops early calls process, which flushes too.
+  template <typename Poll>
+  std::invoke_result_t<Poll> poll_output(Poll poll) {
+    if (core_.has_application_output()) {
+      is_flush_due_ = true;
+      if (auto output = poll()) {
+        return output;
+      }
+    }
+    if (std::exchange(is_flush_due_, false)) {
+      flush();
+    }
+    return std::nullopt;
+  }
+
+  Core& core_;
+  std::unique_ptr<Driver> driver_;
+  bool is_flush_due_ = false;
+};
+
+class RobotAdapter final : public EndpointAdapter<Robot, fleet::RobotCore> {
+ public:
+  RobotAdapter(fleet::RobotCore& core, PathRegistry& paths, std::unique_ptr<Driver> driver)
+      : EndpointAdapter(core, std::move(driver)), paths_(paths) {}
+
+  SendResult send_batch(Batch batch, const SendOptions& options) override {
+    return flush_after(get_core().send_batch(get_time(), batch, options));
+  }
+  [[nodiscard]] SendRate get_send_rate() const override {
+    return get_core().get_send_rate(get_time());
+  }
+
+  void set_profile(Profile profile) override {
+    get_core().set_profile(get_time(), profile);
+    flush();
+  }
+  Result<void> set_weight(unsigned weight) override {
+    return flush_after(get_core().set_weight(get_time(), weight));
+  }
+  Result<void> set_path_priority(std::string_view path_name, unsigned priority) override {
+    return flush_after(paths_.set_priority(get_time(), path_name, priority));
+  }
+  Result<void> set_path_available(std::string_view path_name, bool is_available) override {
+    return flush_after(paths_.set_available(get_time(), path_name, is_available));
+  }
+
+ private:
+  PathRegistry& paths_;
+};
+
+class GatewayAdapter final : public EndpointAdapter<Gateway, fleet::GatewayCore> {
+ public:
+  GatewayAdapter(fleet::GatewayCore& core, const SocketAddress& listen_address,
+                 std::unique_ptr<Driver> driver)
+      : EndpointAdapter(core, std::move(driver)), listen_address_(listen_address) {}
+
+  SendResult send_batch(PeerId robot, Batch batch, const SendOptions& options) override {
+    return flush_after(get_core().send_batch(get_time(), robot, batch, options));
+  }
+  [[nodiscard]] SendRate get_send_rate(PeerId robot) const override {
+    return get_core().get_send_rate(get_time(), robot);
+  }
+  [[nodiscard]] std::optional<PeerId> find_robot(std::string_view name) const override {
+    return get_core().find_robot(name);
+  }
+  [[nodiscard]] SocketAddress get_listen_address() const override { return listen_address_; }
+
+  Result<void> set_profile(PeerId robot, Profile profile) override {
+    return flush_after(get_core().set_profile(get_time(), robot, profile));
+  }
+  Result<void> set_weight(PeerId robot, unsigned weight) override {
+    return flush_after(get_core().set_weight(get_time(), robot, weight));
+  }
+  Result<void> set_robots(const std::vector<Peer>& robots) override {
+    return flush_after(get_core().set_robots(get_time(), robots));
+  }
+
+ private:
+  SocketAddress listen_address_;
+};
+
+}  // namespace
+
+std::unique_ptr<Robot> make_robot_adapter(fleet::RobotCore& core, PathRegistry& paths,
+                                          std::unique_ptr<Driver> driver) {
+  return std::make_unique<RobotAdapter>(core, paths, std::move(driver));
+}
+
+std::unique_ptr<Gateway> make_gateway_adapter(fleet::GatewayCore& core,
+                                              const SocketAddress& listen_address,
+                                              std::unique_ptr<Driver> driver) {
+  return std::make_unique<GatewayAdapter>(core, listen_address, std::move(driver));
+}
+
+}  // namespace mpdgram::api

@@ -1,0 +1,17 @@
+#pragma once
+
+// The public factories with a choice of clock, for experiments with clock offset and drift.
+
+#include "io/clock.h"
+#include "mpdgram/gateway.h"
+#include "mpdgram/robot.h"
+
+namespace mpdgram::api {
+
+[[nodiscard]] Result<std::unique_ptr<Robot>> open_socket_robot(const RobotConfig& config,
+                                                               const io::Clock& clock);
+
+[[nodiscard]] Result<std::vector<std::unique_ptr<Gateway>>> open_socket_gateways(
+    const GatewayConfig& config, std::size_t worker_count, const io::Clock& clock);
+
+}  // namespace mpdgram::api

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cerrno>
+#include <string_view>
+#include <utility>
+
+#include "mpdgram/result.h"
+
+namespace mpdgram::io {
+
+/// Owns a file descriptor, and closes it on destruction.
+class FileDescriptor {
+ public:
+  FileDescriptor() = default;
+  explicit FileDescriptor(int descriptor) : descriptor_(descriptor) {}
+  FileDescriptor(FileDescriptor&& other) noexcept
+      : descriptor_(std::exchange(other.descriptor_, -1)) {}
+  FileDescriptor& operator=(FileDescriptor&& other) noexcept {
+    std::swap(descriptor_, other.descriptor_);
+    return *this;
+  }
+  ~FileDescriptor();
+
+  [[nodiscard]] int get() const { return descriptor_; }
+  [[nodiscard]] bool is_open() const { return descriptor_ >= 0; }
+
+ private:
+  int descriptor_ = -1;
+};
+
+/// Returns the failure "`operation`: the description of `error_number`".
+[[nodiscard]] tl::unexpected<Error> make_system_error(std::string_view operation,
+                                                      int error_number = errno);
+
+/// Takes ownership of `descriptor`, the result of the system call `operation`. Fails with errno if
+/// `descriptor` is negative.
+[[nodiscard]] Result<FileDescriptor> adopt_descriptor(int descriptor, std::string_view operation);
+
+/// Raises the soft limit on open descriptors to the hard limit.
+void raise_descriptor_limit();
+
+}  // namespace mpdgram::io
