@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <filesystem>
 #include <memory>
 #include <optional>
@@ -27,6 +28,10 @@ struct GatewayConfig {
   std::vector<Peer> robots;
   std::size_t max_connections = kDefaultMaxConnections;
   TransportPolicy policy;
+  /// If set, log segments older than this are deleted. Default: nothing is deleted.
+  std::optional<std::chrono::seconds> log_retention;
+  /// If not empty, a pcap file that is replaced with every packet sent and received, encrypted.
+  std::filesystem::path capture_file;
 };
 
 /// Accepts connections from authorized robots, one per robot.

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <chrono>
 #include <filesystem>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -18,8 +20,9 @@ struct GatewayAddress {
 };
 
 struct PathConfig {
-  std::string name;
-  /// An interface name or a pattern such as "wwan*". Empty: the routing table decides.
+  std::string name;  ///< Unique, and without "/".
+  /// An interface name, or a pattern such as "wwan*" that makes each matching interface a path
+  /// named "NAME/INTERFACE". Empty: the routing table decides.
   std::string device;
   /// A local IP address, with an optional port. Empty: any.
   std::string bind;
@@ -37,6 +40,10 @@ struct RobotConfig {
   std::vector<GatewayAddress> gateways;
   std::vector<PathConfig> paths;
   TransportPolicy policy;
+  /// If set, log segments older than this are deleted. Default: nothing is deleted.
+  std::optional<std::chrono::seconds> log_retention;
+  /// If not empty, a pcap file that is replaced with every packet sent and received, encrypted.
+  std::filesystem::path capture_file;
 };
 
 /// Keeps one connection to one of its gateways, and reconnects after every reset.
