@@ -1,0 +1,95 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "emulation/network_config.h"
+#include "emulation/network_statistics.h"
+#include "emulation/packet.h"
+#include "mpdgram/address.h"
+#include "mpdgram/result.h"
+
+namespace mpdgram::emulation {
+
+/// The sockets of an emulator. Each worker has one relay socket per path and gateway, and serves
+/// the robots whose index modulo `worker_count` is its own. A packet's source address identifies
+/// its robot.
+struct RelayLayout {
+  /// The relay sockets take consecutive ports from this one. Port 0: the kernel chooses them.
+  SocketAddress listen;
+  std::size_t worker_count = 1;
+  /// 0: robots run on the emulator's host, and each binds its own loopback address. Otherwise they
+  /// run anywhere, and bind consecutive ports from this one: one per robot and path.
+  std::uint16_t first_robot_port = 0;
+};
+
+/// What a robot needs to use one emulated path: the values of PathConfig::bind and via.
+struct RelayedPath {
+  std::string bind;
+  std::vector<std::string> via;  ///< Indexed by gateway.
+};
+
+/// Computes Emulator::get_relayed_path on another host. `layout.listen` must have a port.
+[[nodiscard]] RelayedPath get_relayed_path(const RelayLayout& layout, std::size_t path_count,
+                                           std::size_t gateway_count, std::uint32_t robot,
+                                           std::size_t path);
+
+/// Called on the thread of worker `worker_index` for each packet that an endpoint sends, before any
+/// loss. All packets of one robot, in both directions, reach the same worker.
+using PacketObserver = std::function<void(std::size_t worker_index, TimePoint now, const Flow& flow,
+                                          std::span<const std::byte> bytes)>;
+
+struct EmulatorConfig {
+  NetworkConfig network;
+  RelayLayout layout;
+  std::vector<SocketAddress> gateways;
+  PacketObserver observer;  ///< Optional.
+};
+
+/// How faithfully the emulator kept real time between the start of traffic and its end.
+struct EmulatorHealth {
+  std::uint64_t forwarded_packet_count = 0;
+  /// Packets forwarded more than kMaxLateness after their arrival time in the model.
+  std::uint64_t late_packet_count = 0;
+  /// Packets lost in the emulator's own sockets, and not by the model.
+  std::uint64_t socket_drop_count = 0;
+  double max_lateness_ms = 0;
+};
+
+inline constexpr Duration kMaxLateness = std::chrono::milliseconds{5};
+
+/// Returns false if over 1% of the packets were late, or over 0.1% were dropped by a socket.
+[[nodiscard]] bool is_valid(const EmulatorHealth& health);
+void merge_health(EmulatorHealth& total, const EmulatorHealth& part);
+void to_json(nlohmann::json& json, const EmulatorHealth& health);
+void from_json(const nlohmann::json& json, EmulatorHealth& health);
+
+struct EmulatorResult {
+  NetworkStatistics network;
+  EmulatorHealth health;
+};
+
+/// A UDP relay that applies the link model in real time, on its own threads. Times are on the
+/// host's EndpointClock.
+class Emulator {
+ public:
+  virtual ~Emulator() = default;
+
+  [[nodiscard]] virtual RelayedPath get_relayed_path(std::uint32_t robot,
+                                                     std::size_t path) const = 0;
+  /// Sets the origin of schedules and statistics, which may be in the future. Call it once.
+  virtual void start_traffic(TimePoint start_time) = 0;
+  /// Joins the threads. Call it at most once.
+  [[nodiscard]] virtual EmulatorResult stop() = 0;
+};
+
+/// Opens the sockets and starts to relay, with the initial link parameters until start_traffic.
+[[nodiscard]] Result<std::unique_ptr<Emulator>> start_emulator(EmulatorConfig config);
+
+}  // namespace mpdgram::emulation

@@ -1,0 +1,124 @@
+#pragma once
+
+// The complete description of an emulated network. Every per-robot draw and timed event is already
+// expanded, so the model can look up a link's parameters at any time, including future ones.
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <limits>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "mpdgram/clock.h"
+
+namespace mpdgram::emulation {
+
+class Trace;
+
+inline constexpr std::size_t kMaxPathCount = 16;
+inline constexpr double kUnlimitedRate = std::numeric_limits<double>::infinity();
+
+/// `up` is from robot to gateway.
+enum class Direction : std::uint8_t { up, down };
+inline constexpr std::array kDirections{Direction::up, Direction::down};
+
+template <typename Value>
+struct PerDirection {
+  Value up{};
+  Value down{};
+  Value& operator[](Direction direction) { return direction == Direction::up ? up : down; }
+  const Value& operator[](Direction direction) const {
+    return direction == Direction::up ? up : down;
+  }
+  friend bool operator==(const PerDirection&, const PerDirection&) = default;
+};
+
+/// The half-open range of robot indices [begin, end).
+struct RobotRange {
+  std::uint32_t begin = 0;
+  std::uint32_t end = 0;
+  [[nodiscard]] bool contains(std::uint32_t robot) const { return begin <= robot && robot < end; }
+  [[nodiscard]] std::uint32_t size() const { return end - begin; }
+  friend bool operator==(const RobotRange&, const RobotRange&) = default;
+};
+
+/// `blackhole` and `down` both drop packets. With `down`, the harness also notifies the robot.
+enum class LinkState : std::uint8_t { up, blackhole, down };
+/// Where a failed link drops packets: everywhere, or only as they pass one end.
+enum class FailureLocation : std::uint8_t { path, robot, gateway };
+
+/// One direction of an access link. Ratios are probabilities per packet.
+struct LinkParameters {
+  Duration delay{};
+  Duration jitter{};
+  double loss_ratio = 0;
+  double mean_loss_burst = 1;
+  double bits_per_second = kUnlimitedRate;
+  double queue_bytes = 0;  ///< An idle link accepts one packet of any size.
+  double policer_bits_per_second = kUnlimitedRate;
+  double policer_burst_bytes = 0;
+  double reorder_ratio = 0;
+  Duration reorder_delay{};
+  double duplicate_ratio = 0;
+  double corrupt_ratio = 0;
+  double replay_ratio = 0;
+  double forge_ratio = 0;
+  Duration nat_timeout{};  ///< 0: never. Only the uplink value is used.
+  std::uint32_t mtu_bytes = 1500;
+  LinkState state = LinkState::up;
+  FailureLocation failure_location = FailureLocation::path;
+  /// If set, its columns replace `bits_per_second`, `delay` and `loss_ratio`.
+  std::shared_ptr<const Trace> trace;
+};
+
+/// A value that changes at known times.
+template <typename Value>
+struct Schedule {
+  struct Change {
+    Duration time{};  ///< From the start of traffic.
+    Value value{};
+  };
+  Value initial{};
+  std::vector<Change> changes;  ///< In increasing order of time.
+};
+
+/// The access link of one robot on one path.
+struct LinkConfig {
+  std::uint32_t robot = 0;
+  std::uint8_t path = 0;
+  PerDirection<Schedule<LinkParameters>> parameters;
+  std::vector<Duration> rebind_times;  ///< From the start of traffic, in increasing order.
+};
+
+struct PathConfig {
+  std::string name;
+  std::vector<std::size_t> bottlenecks;  ///< Indices, in uplink order.
+};
+
+struct BottleneckConfig {
+  std::string name;
+  PerDirection<Schedule<double>> bits_per_second;
+  double queue_bytes = 0;
+  std::uint32_t robots_per_instance = 0;  ///< 0: one instance for all robots.
+  Schedule<double> cross_traffic_bits_per_second;
+  Schedule<std::uint32_t> bulk_flow_count;
+};
+
+struct NetworkConfig {
+  std::uint64_t seed = 1;
+  std::uint32_t robot_count = 0;
+  std::vector<PathConfig> paths;
+  std::vector<BottleneckConfig> bottlenecks;
+  std::vector<LinkConfig> links;
+  /// Totals cover [warmup, duration) from the start of traffic, and timelines [0, duration).
+  Duration warmup{};
+  Duration duration{};
+};
+
+/// Returns the part of `config` that one of several hosts emulates: the links of `robots`, with
+/// each fleet-wide bottleneck scaled by the share of its links that remain.
+[[nodiscard]] NetworkConfig slice_network(NetworkConfig config, RobotRange robots);
+
+}  // namespace mpdgram::emulation
