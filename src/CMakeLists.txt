@@ -1,5 +1,7 @@
 # Lowest layer first. A module depends only on modules above it in this list.
 add_subdirectory(base)
+add_subdirectory(wire)
+add_subdirectory(subflow)
 add_subdirectory(io)
 add_subdirectory(api)
 add_subdirectory(cli)
