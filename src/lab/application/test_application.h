@@ -3,12 +3,11 @@
 #include <memory>
 
 #include "lab/history/record.h"
+#include "lab/scenario/scenario.h"
 #include "mpdgram/gateway.h"
 #include "mpdgram/robot.h"
 
 namespace mpdgram::lab {
-
-struct Scenario;
 
 /// How long a run waits for every robot to connect before the traffic starts anyway.
 inline constexpr Duration kConnectTimeout = std::chrono::seconds{5};
@@ -23,15 +22,15 @@ class TrueClock {
 
 /// The referenced objects must outlive the application.
 struct ApplicationContext {
-  const Scenario& scenario;
+  const scenario::Scenario& scenario;
   ProcessId process;
   const TrueClock& clock;
   Recorder& recorder;
 };
 
 /// A robot's or gateway's application in a scenario. It offers the scenario's traffic, verifies
-/// what it receives, and records both with every event. A robot also applies the scenario's link
-/// notifications and path priorities. The owner's event loop drives it:
+/// what it receives, and records both with every event. A robot also applies its schedule of link
+/// notifications, path priorities, profile and weight. The owner's event loop drives it:
 ///
 ///     wait until the endpoint's descriptor is readable or get_next_timeout() has come
 ///     run_once()

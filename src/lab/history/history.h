@@ -7,13 +7,14 @@
 #include <vector>
 
 #include "lab/history/record.h"
+#include "lab/history/record_codec.h"
 
 namespace mpdgram::lab {
 
 /// The records of one process about one robot, encoded in about 20 bytes per datagram.
 class RecordStream {
  public:
-  RecordStream(ProcessId process, std::uint32_t robot) : process_(process), robot_(robot) {}
+  explicit RecordStream(ProcessId process) : process_(process) {}
 
   void append_record(const Record& record);
   /// Calls `visitor` for each record, in the order of appending.
@@ -22,8 +23,7 @@ class RecordStream {
 
  private:
   ProcessId process_;
-  std::uint32_t robot_;
-  TrueTime previous_time_{};
+  CodecState state_;
   /// Blocks are never reallocated, so a stream's memory stays close to its size.
   std::vector<std::vector<std::byte>> blocks_;
 };

@@ -30,6 +30,8 @@ class LogTap {
     ConnectionKey key;
   };
 
+  void record_range(const RangeRecord& range);
+
   const KeyIndex& key_index_;
   Recorder& recorder_;
   absl::flat_hash_map<ConnectionId, OpenConnection> connections_;

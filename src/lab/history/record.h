@@ -101,6 +101,8 @@ struct PathTableRecord {
   friend bool operator==(const PathTableRecord&, const PathTableRecord&) = default;
 };
 
+inline constexpr Duration kStatisticsInterval = std::chrono::milliseconds{250};
+
 /// A periodic reading of the transport's own statistics. It feeds figures, never a violation.
 struct StatisticsRecord {
   std::uint32_t path_count = 0;

@@ -1,0 +1,36 @@
+#include "lab/application/fleet_identity.h"
+
+#include <fmt/format.h>
+
+#include "base/random_source.h"
+#include "lab/application/keyed_draw.h"
+
+namespace mpdgram::lab {
+
+PrivateKey derive_test_key(std::uint64_t seed, ProcessRole role, std::uint32_t index) {
+  PrivateKey key;
+  SeededRandomSource{hash_values(seed, DrawPurpose::private_key, role, index)}.fill_bytes(key.bytes);
+  return key;
+}
+
+std::vector<Peer> make_test_peers(std::uint64_t seed, ProcessRole role, std::size_t count) {
+  std::vector<Peer> peers;
+  peers.reserve(count);
+  for (std::uint32_t index = 0; index < count; ++index) {
+    peers.push_back({fmt::format("{}-{}", role == ProcessRole::robot ? "robot" : "gateway", index),
+                     derive_public_key(derive_test_key(seed, role, index))});
+  }
+  return peers;
+}
+
+KeyIndex make_key_index(const std::vector<Peer>& robots, const std::vector<Peer>& gateways) {
+  KeyIndex key_index;
+  for (const auto* peers : {&robots, &gateways}) {
+    for (std::uint32_t index = 0; index < peers->size(); ++index) {
+      key_index[(*peers)[index].public_key] = index;
+    }
+  }
+  return key_index;
+}
+
+}  // namespace mpdgram::lab

@@ -1,0 +1,78 @@
+#include "lab/application/offer_schedule.h"
+
+#include <algorithm>
+#include <functional>
+
+#include "lab/application/keyed_draw.h"
+
+namespace mpdgram::lab {
+namespace {
+
+Duration get_burst_period(const scenario::Traffic& traffic) {
+  constexpr double kMinSeconds = 1e-9;
+  constexpr double kMaxSeconds = 1e9;
+  const double mean_burst = (traffic.burst.min + traffic.burst.max) / 2.0;
+  return std::chrono::round<Duration>(std::chrono::duration<double>{
+      std::clamp(mean_burst / traffic.rate_pps, kMinSeconds, kMaxSeconds)});
+}
+
+}  // namespace
+
+void OfferSchedule::add_robot(std::uint32_t robot, Duration first_time) {
+  for (std::size_t index = 0; index < scenario_.traffic.size(); ++index) {
+    const scenario::Traffic& traffic = scenario_.traffic[index];
+    const auto flow = static_cast<std::uint16_t>(index);
+    if (traffic.direction != direction_ || !traffic.robots.contains(robot)) {
+      continue;
+    }
+    if (traffic.rate_pps > 0) {
+      add_source({{}, robot, flow, false, get_burst_period(traffic)}, first_time);
+    }
+    if (traffic.keyframe_interval > Duration{} && traffic.keyframe_burst > 0) {
+      add_source({{}, robot, flow, true, traffic.keyframe_interval}, first_time);
+    }
+  }
+}
+
+void OfferSchedule::remove_robot(std::uint32_t robot) {
+  if (std::erase_if(sources_, [&](const Source& source) { return source.robot == robot; }) > 0) {
+    std::ranges::make_heap(sources_, std::greater{});
+  }
+}
+
+ScheduledOffer OfferSchedule::pop_offer() {
+  std::ranges::pop_heap(sources_, std::greater{});
+  Source source = sources_.back();
+  sources_.pop_back();
+
+  const scenario::Traffic& traffic = scenario_.traffic[source.flow];
+  const std::uint64_t hash = hash_values(scenario_.seed, DrawPurpose::burst_size, source.robot,
+                                         source.next_time.count());
+  const ScheduledOffer offer{
+      source.next_time, source.robot, source.flow,
+      source.is_keyframe ? traffic.keyframe_burst : select_value(hash, traffic.burst)};
+  source.next_time += source.period;
+  push_source(source);
+  return offer;
+}
+
+void OfferSchedule::add_source(Source source, Duration first_time) {
+  const double phase = to_fraction(hash_values(scenario_.seed, DrawPurpose::traffic_phase,
+                                               source.robot, source.flow, source.is_keyframe));
+  source.next_time =
+      scenario_.traffic[source.flow].start + duration_cast<Duration>(source.period * phase);
+  if (source.next_time < first_time) {
+    const auto period_count = ((first_time - source.next_time - Duration{1}) / source.period) + 1;
+    source.next_time += source.period * period_count;
+  }
+  push_source(source);
+}
+
+void OfferSchedule::push_source(const Source& source) {
+  if (source.next_time < scenario_.traffic[source.flow].stop) {
+    sources_.push_back(source);
+    std::ranges::push_heap(sources_, std::greater{});
+  }
+}
+
+}  // namespace mpdgram::lab

@@ -1,0 +1,73 @@
+#include "lab/application/payload.h"
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+
+#include "lab/application/keyed_draw.h"
+
+namespace mpdgram::lab {
+namespace {
+
+/// Like the pattern, in the byte order of the host.
+struct PayloadHeader {
+  std::uint32_t robot;
+  std::uint32_t offer_index;
+  std::uint16_t incarnation;
+  std::uint16_t sender;  ///< 0 for the robot, or 1 plus the gateway's index.
+};
+
+std::uint64_t hash_identifier(const DatagramId& id) {
+  return hash_values(id.sender.role, id.sender.index, id.sender.incarnation,
+                     (std::uint64_t{id.robot} << 32U) | id.offer_index);
+}
+
+}  // namespace
+
+std::size_t get_payload_size(const DatagramId& id, const scenario::Traffic& traffic) {
+  const auto& sizes = traffic.size_bytes;
+  const std::size_t size =
+      sizes.min == sizes.max ? sizes.min : select_value(hash_identifier(id), sizes);
+  return std::max(size, kMinTestPayloadSize);
+}
+
+void write_payload(const DatagramId& id, std::uint32_t flow, std::span<std::byte> output) {
+  const std::uint32_t sender = id.sender.role == ProcessRole::robot ? 0 : id.sender.index + 1;
+  const PayloadHeader header{id.robot, id.offer_index,
+                             static_cast<std::uint16_t>(id.sender.incarnation),
+                             static_cast<std::uint16_t>(sender)};
+  std::memcpy(output.data(), &header, sizeof header);
+
+  const std::uint64_t step = hash_values(hash_identifier(id), flow, output.size());
+  std::uint64_t word = step;
+  std::size_t offset = sizeof header;
+  for (; offset + sizeof word <= output.size(); offset += sizeof word, word += step) {
+    std::memcpy(output.data() + offset, &word, sizeof word);
+  }
+  std::memcpy(output.data() + offset, &word, output.size() - offset);
+}
+
+std::optional<DatagramId> verify_payload(Payload payload, ChannelId channel,
+                                         std::span<const scenario::Traffic> flows) {
+  if (payload.size() < kMinTestPayloadSize || payload.size() > kMaxPayloadSize ||
+      channel >= flows.size()) {
+    return std::nullopt;
+  }
+  PayloadHeader header{};
+  std::memcpy(&header, payload.data(), sizeof header);
+  const ProcessId sender =
+      header.sender == 0 ? ProcessId{ProcessRole::robot, header.robot, header.incarnation}
+                         : ProcessId{ProcessRole::gateway, header.sender - 1U, header.incarnation};
+  const DatagramId id{sender, header.robot, header.offer_index};
+  if (payload.size() != get_payload_size(id, flows[channel])) {
+    return std::nullopt;
+  }
+  std::array<std::byte, kMaxPayloadSize> expected;
+  write_payload(id, channel, std::span{expected}.first(payload.size()));
+  if (std::memcmp(payload.data(), expected.data(), payload.size()) != 0) {
+    return std::nullopt;
+  }
+  return id;
+}
+
+}  // namespace mpdgram::lab

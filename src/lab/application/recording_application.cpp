@@ -1,0 +1,215 @@
+#include "lab/application/recording_application.h"
+
+#include <algorithm>
+
+#include "lab/application/keyed_draw.h"
+#include "lab/application/payload.h"
+
+namespace mpdgram::lab {
+namespace {
+
+constexpr Duration kMaxOfferDelay = std::chrono::milliseconds{100};
+
+std::uint64_t compute_digest(const PathTable& table) {
+  std::uint64_t digest = 0;
+  for (const PathTable::Subflow& subflow : table.subflows) {
+    digest = hash_values(digest, subflow.subflow_id, subflow.address_id, subflow.priority);
+  }
+  for (const PathTable::Address& entry : table.gateway_addresses) {
+    digest = hash_values(digest, entry.address_id, entry.address.port);
+    for (const std::uint8_t octet : entry.address.ip) {
+      digest = hash_values(digest, octet);
+    }
+  }
+  return digest;
+}
+
+/// Returns the payloads of `offer`, which are valid until the next call on this thread.
+Batch build_batch(DatagramId id, const ScheduledOffer& offer, const scenario::Traffic& traffic) {
+  // The thousands of applications on a simulator thread share one buffer, which stays in cache.
+  thread_local std::vector<std::byte> bytes;
+  thread_local std::vector<Payload> payloads;
+  const std::size_t max_size = std::max<std::size_t>(traffic.size_bytes.max, kMinTestPayloadSize);
+  bytes.resize(std::max(bytes.size(), offer.count * max_size));
+  payloads.clear();
+  for (std::size_t index = 0; index < offer.count; ++index, ++id.offer_index) {
+    const auto payload = std::span{bytes}.subspan(index * max_size, get_payload_size(id, traffic));
+    write_payload(id, offer.flow, payload);
+    payloads.emplace_back(payload);
+  }
+  return payloads;
+}
+
+}  // namespace
+
+RecordingApplication::RecordingApplication(const ApplicationContext& context, Endpoint& endpoint)
+    : context_(context),
+      endpoint_(endpoint),
+      schedule_(context.scenario, is_robot() ? scenario::Direction::up : scenario::Direction::down) {
+  const std::uint64_t hash =
+      hash_values(DrawPurpose::statistics_phase, context.process.role, context.process.index);
+  next_sample_time_ = duration_cast<Duration>(kStatisticsInterval * to_fraction(hash));
+}
+
+void RecordingApplication::start_traffic(TrueTime start_time) {
+  start_time_ = start_time;
+  context_.recorder.append_record({start_time, kNoRobot, TrafficStartRecord{}});
+  const Duration scenario_time = context_.clock.get_true_time() - start_time;
+  if (is_robot()) {
+    schedule_.add_robot(context_.process.index, scenario_time);
+    return;
+  }
+  for (const auto& [robot, state] : robots_) {  // The schedule sorts, so any order is equivalent.
+    if (state.connection_count > 0) {
+      schedule_.add_robot(robot, scenario_time);
+    }
+  }
+}
+
+void RecordingApplication::run_once() {
+  endpoint_.process();
+  receive_datagrams();
+  poll_events();
+  if (const TrueTime now = context_.clock.get_true_time(); now >= get_next_timeout()) {
+    run_timers(now);
+    poll_events();
+  }
+}
+
+TrueTime RecordingApplication::get_next_timeout() const {
+  if (!start_time_) {
+    return kEndOfTime;
+  }
+  return *start_time_ + std::min({schedule_.get_next_time(), next_settings_time_, next_sample_time_});
+}
+
+void RecordingApplication::finish_run() {
+  sample_statistics();
+  record_now(kNoRobot, LifecycleRecord{context_.process, Transition::finished});
+}
+
+std::uint32_t RecordingApplication::get_robot(PeerId peer) const {
+  return is_robot() ? context_.process.index : static_cast<std::uint32_t>(peer);
+}
+
+ConnectionKey RecordingApplication::get_connection(PeerId peer, Epoch epoch) const {
+  return {epoch, is_robot() ? static_cast<std::uint32_t>(peer) : context_.process.index};
+}
+
+void RecordingApplication::record_now(std::uint32_t robot, const RecordDetail& detail) {
+  context_.recorder.append_record({context_.clock.get_true_time(), robot, detail});
+}
+
+void RecordingApplication::receive_datagrams() {
+  while (true) {
+    const TrueTime call_time = context_.clock.get_true_time();
+    const std::optional<Datagram> datagram = endpoint_.receive();
+    if (!datagram) {
+      return;
+    }
+    const Duration call_duration = context_.clock.get_true_time() - call_time;
+    const auto id = verify_payload(datagram->payload, datagram->channel, context_.scenario.traffic);
+    context_.recorder.append_record(
+        {call_time, get_robot(datagram->peer),
+         DeliveryRecord{get_connection(datagram->peer, datagram->epoch), datagram->sequence,
+                        call_duration, id.has_value(), id.value_or(DatagramId{})}});
+  }
+}
+
+void RecordingApplication::poll_events() {
+  while (const std::optional<Event> event = endpoint_.poll_event()) {
+    const std::uint32_t robot = get_robot(event->peer);
+    const ConnectionKey connection = get_connection(event->peer, event->epoch);
+    if (const auto* report = std::get_if<OutcomeReport>(&event->detail)) {
+      record_now(robot, OutcomeRecord{connection, *report});
+    } else if (const auto* gap = std::get_if<Gap>(&event->detail)) {
+      record_now(robot, GapRecord{connection, *gap});
+    } else if (const auto* table = std::get_if<PathTable>(&event->detail)) {
+      record_now(robot, PathTableRecord{connection, compute_digest(*table)});
+    } else if (const auto* reset = std::get_if<Reset>(&event->detail)) {
+      record_now(robot, ResetRecord{connection, reset->reason});
+      handle_reset(robot);
+    } else if (std::holds_alternative<Connected>(event->detail)) {
+      record_now(robot, ConnectedRecord{connection});
+      handle_connected(robot);
+    }
+  }
+}
+
+// A robot offers with or without a connection. A gateway offers only to the robots that it holds.
+void RecordingApplication::handle_connected(std::uint32_t robot) {
+  ++connection_count_;
+  if (++robots_[robot].connection_count == 1 && !is_robot() && start_time_) {
+    schedule_.add_robot(robot, context_.clock.get_true_time() - *start_time_);
+  }
+}
+
+void RecordingApplication::handle_reset(std::uint32_t robot) {
+  RobotState& state = robots_[robot];
+  if (state.connection_count == 0) {
+    return;
+  }
+  --connection_count_;
+  if (--state.connection_count == 0 && !is_robot()) {
+    schedule_.remove_robot(robot);
+  }
+}
+
+void RecordingApplication::run_timers(TrueTime now) {
+  const Duration scenario_time = now - *start_time_;
+  if (scenario_time >= next_settings_time_) {
+    next_settings_time_ = apply_settings(scenario_time);
+  }
+  while (scenario_time >= schedule_.get_next_time()) {
+    const ScheduledOffer offer = schedule_.pop_offer();
+    if (*start_time_ + offer.time < resume_time_) {
+      continue;
+    }
+    if (scenario_time - offer.time > kMaxOfferDelay) {
+      record_now(offer.robot, SkippedOfferRecord{offer.count});
+    } else {
+      make_offer(offer);
+    }
+  }
+  if (scenario_time >= next_sample_time_) {
+    sample_statistics();
+    const auto interval_count = ((scenario_time - next_sample_time_) / kStatisticsInterval) + 1;
+    next_sample_time_ += kStatisticsInterval * interval_count;
+  }
+}
+
+void RecordingApplication::make_offer(const ScheduledOffer& offer) {
+  const scenario::Traffic& traffic = context_.scenario.traffic[offer.flow];
+  std::uint32_t& offered_count = robots_[offer.robot].offered_count;
+  const Batch batch = build_batch({context_.process, offer.robot, offered_count}, offer, traffic);
+  // The capture time is read before the record's time. Preemption between the two then shortens the
+  // age that the checker sees, and cannot make a correct delivery look late.
+  const SendOptions options{.channel = static_cast<ChannelId>(offer.flow),
+                            .priority = traffic.priority,
+                            .lifetime = context_.scenario.deadline,
+                            .capture_time = endpoint_.get_time()};
+  record_now(offer.robot, OfferRecord{offer.flow, offer.count, offered_count});
+  offered_count += offer.count;
+  const SendResult result = send_batch(offer.robot, batch, options);
+  record_now(offer.robot,
+             result ? SendResultRecord{*result}
+                    : SendResultRecord{result.error().first_send_id, true, result.error().reason});
+}
+
+void RecordingApplication::sample_statistics() {
+  const Statistics statistics = endpoint_.get_statistics();
+  StatisticsRecord sample;
+  for (const ConnectionStatistics& connection : statistics.connections) {
+    sample.path_count += connection.paths.size();
+    sample.shared_bottleneck_path_count +=
+        std::ranges::count_if(connection.paths, &PathStatistics::has_shared_bottleneck);
+  }
+  const auto& dropped = statistics.datagrams.dropped;
+  const std::uint64_t expired_count = dropped[static_cast<std::size_t>(DropReason::expired)] +
+                                      dropped[static_cast<std::size_t>(DropReason::after_gap)];
+  sample.expired_count = expired_count - std::min(expired_count, recorded_expired_count_);
+  recorded_expired_count_ += sample.expired_count;
+  record_now(kNoRobot, sample);
+}
+
+}  // namespace mpdgram::lab

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include <absl/container/flat_hash_map.h>
+
+#include "lab/application/offer_schedule.h"
+#include "lab/application/test_application.h"
+
+namespace mpdgram::lab {
+
+/// The part of a TestApplication that a robot and a gateway have in common.
+class RecordingApplication : public TestApplication {
+ public:
+  RecordingApplication(const ApplicationContext& context, Endpoint& endpoint);
+
+  void start_traffic(TrueTime start_time) final;
+  void run_once() final;
+  [[nodiscard]] TrueTime get_next_timeout() const final;
+  [[nodiscard]] bool has_connection() const final { return connection_count_ > 0; }
+  void handle_resume() final { resume_time_ = context_.clock.get_true_time(); }
+  void finish_run() final;
+
+ private:
+  struct RobotState {
+    std::uint32_t offered_count = 0;
+    std::uint32_t connection_count = 0;
+  };
+
+  [[nodiscard]] virtual SendResult send_batch(std::uint32_t robot, Batch batch,
+                                              const SendOptions& options) = 0;
+  /// Applies the scenario's settings for `scenario_time`. Returns the time of their next change.
+  virtual Duration apply_settings(Duration /*scenario_time*/) { return Duration::max(); }
+
+  [[nodiscard]] bool is_robot() const { return context_.process.role == ProcessRole::robot; }
+  [[nodiscard]] std::uint32_t get_robot(PeerId peer) const;
+  [[nodiscard]] ConnectionKey get_connection(PeerId peer, Epoch epoch) const;
+  void record_now(std::uint32_t robot, const RecordDetail& detail);
+
+  void receive_datagrams();
+  void poll_events();
+  void handle_connected(std::uint32_t robot);
+  void handle_reset(std::uint32_t robot);
+  void run_timers(TrueTime now);
+  void make_offer(const ScheduledOffer& offer);
+  void sample_statistics();
+
+  ApplicationContext context_;
+  Endpoint& endpoint_;
+  OfferSchedule schedule_;
+  absl::flat_hash_map<std::uint32_t, RobotState> robots_;
+  std::size_t connection_count_ = 0;
+  std::optional<TrueTime> start_time_;
+  TrueTime resume_time_ = TrueTime::min();
+  Duration next_settings_time_{};  ///< From the start of traffic, like `next_sample_time_`.
+  Duration next_sample_time_{};
+  std::uint64_t recorded_expired_count_ = 0;
+};
+
+}  // namespace mpdgram::lab

@@ -1,0 +1,130 @@
+#include "lab/history/record_codec.h"
+
+#include <tuple>
+#include <type_traits>
+
+#include <boost/mp11/algorithm.hpp>
+
+namespace mpdgram::lab {
+namespace {
+
+auto tie_members(ProcessId& id) { return std::tie(id.role, id.index, id.incarnation); }
+auto tie_members(ConnectionKey& key) { return std::tie(key.epoch, key.gateway); }
+auto tie_members(DatagramId& id) { return std::tie(id.sender, id.robot, id.offer_index); }
+auto tie_members(Gap& gap) { return std::tie(gap.first_sequence, gap.count); }
+auto tie_members(OutcomeReport& report) {
+  return std::tie(report.first_send_id, report.count, report.outcome, report.first_sequence,
+                  report.refusal_reason);
+}
+auto tie_members(OfferRecord& record) {
+  return std::tie(record.flow, record.count, record.first_offer_index);
+}
+auto tie_members(SendResultRecord& record) {
+  return std::tie(record.first_send_id, record.is_refused, record.refusal_reason);
+}
+auto tie_members(DeliveryRecord& record) {
+  return std::tie(record.connection, record.sequence, record.call_duration, record.is_intact,
+                  record.datagram);
+}
+auto tie_members(ConnectedRecord& record) { return std::tie(record.connection); }
+auto tie_members(ResetRecord& record) { return std::tie(record.connection, record.reason); }
+auto tie_members(GapRecord& record) { return std::tie(record.connection, record.gap); }
+auto tie_members(OutcomeRecord& record) { return std::tie(record.connection, record.report); }
+auto tie_members(PathTableRecord& record) { return std::tie(record.connection, record.digest); }
+auto tie_members(StatisticsRecord& record) {
+  return std::tie(record.path_count, record.shared_bottleneck_path_count, record.expired_count);
+}
+auto tie_members(LogRangeRecord& record) {
+  return std::tie(record.connection, record.kind, record.first_sequence, record.count);
+}
+auto tie_members(TransmissionRecord& record) {
+  return std::tie(record.sender_role, record.connection_id, record.first_sequence, record.count);
+}
+auto tie_members(LifecycleRecord& record) { return std::tie(record.process, record.transition); }
+auto tie_members(TrafficStartRecord& /*record*/) { return std::tie(); }
+auto tie_members(SkippedOfferRecord& record) { return std::tie(record.count); }
+
+/// Calls `visitor` for each integer, boolean and enumeration in `value`. It may assign to them.
+template <typename Value, typename Visitor>
+void visit_scalars(Value& value, Visitor& visitor) {
+  if constexpr (std::is_scalar_v<Value>) {
+    visitor(value);
+  } else if constexpr (std::is_same_v<Value, Duration>) {
+    auto count = value.count();
+    visitor(count);
+    value = Duration{count};
+  } else {
+    std::apply([&](auto&... members) { (visit_scalars(members, visitor), ...); },
+               tie_members(value));
+  }
+}
+
+struct ScalarWriter {
+  template <typename Scalar>
+  void operator()(Scalar scalar) {
+    auto value = static_cast<std::uint64_t>(scalar);
+    for (; value >= 0x80U; value >>= 7U) {
+      *position++ = static_cast<std::byte>(value | 0x80U);
+    }
+    *position++ = static_cast<std::byte>(value);
+  }
+  std::byte* position;
+};
+
+struct ScalarReader {
+  template <typename Scalar>
+  void operator()(Scalar& scalar) {
+    std::uint64_t value = 0;
+    for (unsigned shift = 0; shift < 64 && !input.empty(); shift += 7) {
+      const auto byte = std::to_integer<std::uint64_t>(input.front());
+      input = input.subspan(1);
+      value |= (byte & 0x7FU) << shift;
+      if (byte < 0x80U) {
+        scalar = static_cast<Scalar>(value);
+        return;
+      }
+    }
+    is_valid = false;
+  }
+  std::span<const std::byte> input;
+  bool is_valid = true;
+};
+
+std::uint64_t to_unsigned(TrueTime time) { return static_cast<std::uint64_t>(time.count()); }
+
+}  // namespace
+
+std::size_t encode_record(const Record& record, CodecState& state,
+                          std::span<std::byte, kMaxEncodedRecordSize> output) {
+  ScalarWriter writer{output.data()};
+  writer(record.detail.index());
+  writer(to_unsigned(record.time) - to_unsigned(state.time));
+  writer(record.robot ^ state.robot);
+  std::visit([&](auto detail) { visit_scalars(detail, writer); }, record.detail);
+  state = {record.time, record.robot};
+  return static_cast<std::size_t>(writer.position - output.data());
+}
+
+bool decode_record(std::span<const std::byte>& input, CodecState& state, Record& record) {
+  constexpr std::size_t kTypeCount = std::variant_size_v<RecordDetail>;
+  ScalarReader reader{input};
+  std::size_t type_code = 0;
+  std::uint64_t time_difference = 0;
+  std::uint32_t robot_difference = 0;
+  reader(type_code);
+  reader(time_difference);
+  reader(robot_difference);
+  if (type_code >= kTypeCount) {
+    return false;
+  }
+  record.time = TrueTime{static_cast<TrueTime::rep>(to_unsigned(state.time) + time_difference)};
+  record.robot = state.robot ^ robot_difference;
+  boost::mp11::mp_with_index<kTypeCount>(type_code, [&](auto index) {
+    visit_scalars(record.detail.template emplace<decltype(index)::value>(), reader);
+  });
+  state = {record.time, record.robot};
+  input = reader.input;
+  return reader.is_valid;
+}
+
+}  // namespace mpdgram::lab
