@@ -1,5 +1,6 @@
 # Lowest layer first. A module depends only on modules above it in this list.
 add_subdirectory(base)
+add_subdirectory(crypto)
 add_subdirectory(wire)
 add_subdirectory(subflow)
 add_subdirectory(io)

@@ -3,6 +3,7 @@
 #include <array>
 #include <compare>
 #include <cstddef>
+#include <cstring>
 #include <filesystem>
 #include <string>
 #include <string_view>
@@ -19,9 +20,10 @@ struct PublicKey {
   friend auto operator<=>(const PublicKey&, const PublicKey&) = default;
 };
 
-/// An X25519 private key. No two endpoints may share one.
+/// An X25519 private key. No two endpoints may share one. Every copy is wiped on destruction.
 struct PrivateKey {
   std::array<std::byte, kKeySize> bytes{};
+  ~PrivateKey() { ::explicit_bzero(bytes.data(), bytes.size()); }
 };
 
 [[nodiscard]] PrivateKey generate_private_key();

@@ -1,0 +1,14 @@
+mpdgram_add_module(crypto
+  SOURCES aead.cpp connection_secret.cpp hash.cpp key_pair.cpp keys.cpp noise.cpp openssl_aead.cpp
+          packet_key.cpp secret.cpp system_random_source.cpp
+  DEPENDS mpdgram_base OpenSSL::Crypto)
+
+include(CMakeDependentOption)
+cmake_dependent_option(MPDGRAM_USE_IPSEC_MB "Use Intel's ipsec-mb for AES-GCM, instead of OpenSSL"
+                       ON "CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64" OFF)
+if(MPDGRAM_USE_IPSEC_MB)
+  find_library(MPDGRAM_IPSEC_MB_LIBRARY IPSec_MB REQUIRED)
+  target_sources(mpdgram_crypto PRIVATE ipsec_mb_gcm.cpp)
+  target_compile_definitions(mpdgram_crypto PUBLIC MPDGRAM_USE_IPSEC_MB)
+  target_link_libraries(mpdgram_crypto PUBLIC ${MPDGRAM_IPSEC_MB_LIBRARY})
+endif()

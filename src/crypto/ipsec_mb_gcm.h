@@ -1,0 +1,32 @@
+#pragma once
+
+#include "crypto/cipher.h"
+
+struct IMB_MGR;
+
+namespace mpdgram::crypto {
+
+/// AES-256-GCM from Intel's ipsec-mb, the fast implementation behind Aead on amd64
+/// (journal/packet-protection.md). `message` is the text followed by the tag.
+class IpsecMbGcm {
+ public:
+  ~IpsecMbGcm() { wipe_bytes(expanded_key_); }
+
+  /// Has no effect on a processor without AES instructions.
+  void set_key(const Secret& key);
+  [[nodiscard]] bool has_key() const { return manager_ != nullptr; }
+
+  void seal(const Nonce& nonce, ByteView associated_data, std::span<std::byte> message) const;
+  [[nodiscard]] bool open(const Nonce& nonce, ByteView associated_data,
+                          std::span<std::byte> message) const;
+
+ private:
+  static constexpr std::size_t kExpandedKeyAlignment = 64;
+  static constexpr std::size_t kExpandedKeySize = 1024;
+
+  const IMB_MGR* manager_ = nullptr;
+  /// A gcm_key_data, whose header is too large to include everywhere.
+  alignas(kExpandedKeyAlignment) std::array<std::byte, kExpandedKeySize> expanded_key_{};
+};
+
+}  // namespace mpdgram::crypto

@@ -1,0 +1,41 @@
+#pragma once
+
+// Helpers for the calls into C libraries. Private to this directory.
+
+#include <cstddef>
+#include <cstdio>
+#include <cstdlib>
+#include <memory>
+#include <span>
+
+#include <openssl/err.h>
+
+namespace mpdgram::crypto {
+
+template <auto FreeFunction>
+struct FunctionDeleter {
+  void operator()(auto* object) const { FreeFunction(object); }
+};
+
+template <typename Object, auto FreeFunction>
+using OwnedPointer = std::unique_ptr<Object, FunctionDeleter<FreeFunction>>;
+
+/// Aborts unless `has_succeeded`. For operations that no input can make fail: only a lack of memory
+/// or entropy or a broken installation can, and continuing could transmit plaintext.
+inline void require_success(bool has_succeeded, const char* operation) {
+  if (!has_succeeded) {
+    std::fprintf(stderr, "mpdgram: cryptographic operation failed: %s\n", operation);
+    ERR_print_errors_fp(stderr);
+    std::abort();
+  }
+}
+
+inline const unsigned char* to_input_pointer(std::span<const std::byte> bytes) {
+  return reinterpret_cast<const unsigned char*>(bytes.data());
+}
+
+inline unsigned char* to_output_pointer(std::span<std::byte> bytes) {
+  return reinterpret_cast<unsigned char*>(bytes.data());
+}
+
+}  // namespace mpdgram::crypto
