@@ -21,9 +21,11 @@ struct LogConfig {
   /// If set, segments that were last written longer ago than this are deleted.
   std::optional<std::chrono::seconds> retention;
   /// A new segment starts when the current one has reached either limit.
-  std::uint64_t max_segment_size = std::uint64_t{64} << 20U;
+  std::uint64_t max_segment_size = std::uint64_t{16} << 20U;
   std::chrono::seconds max_segment_age = std::chrono::hours{1};
-  /// Batches fail at once while this many records are waiting for the disk.
+  /// The waiting batches fail when the oldest has waited this long. They are still written.
+  std::chrono::milliseconds commit_timeout = std::chrono::seconds{10};
+  /// The waiting batches fail, and their ranges are discarded, when they hold more records.
   std::size_t max_backlog_records = std::size_t{1} << 18U;
 };
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 
@@ -24,7 +25,7 @@ class LogWriter {
   /// Waits until the submitted batches are committed or have failed.
   virtual ~LogWriter() = default;
 
-  /// Takes the content of `batch` and leaves it empty, with the capacity of an earlier batch.
+  /// Takes the content of `batch` and leaves it empty, with its capacity.
   virtual void submit_batch(LogBatch& batch) = 0;
   /// Returns the next result: one per batch, in the order of submission. Cheap if there is none.
   [[nodiscard]] virtual std::optional<CommitResult> poll_commit() = 0;
@@ -37,5 +38,12 @@ class LogWriter {
 
 /// The caller must hold the StateLock. A full disk is not an error here; it fails commits.
 [[nodiscard]] Result<std::unique_ptr<LogWriter>> open_log_writer(const LogConfig& config);
+
+/// Makes the records of a batch durable, however long that takes.
+using CommitFunction = std::function<Result<void>(const LogBatch&)>;
+
+/// Returns a writer with the limits of `config` that calls `commit` instead of writing segments.
+[[nodiscard]] Result<std::unique_ptr<LogWriter>> start_log_writer(const LogConfig& config,
+                                                                  CommitFunction commit);
 
 }  // namespace mpdgram::log

@@ -1,0 +1,57 @@
+#pragma once
+
+// The payload of a frame. docs/logs.md specifies the format.
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <unordered_map>
+#include <vector>
+
+#include "base/log_record.h"
+
+namespace mpdgram::log {
+
+using WallTime = std::chrono::sys_seconds;
+
+/// Every sequence number and send identifier of a valid record is less than this.
+inline constexpr std::uint64_t kSequenceLimit = std::uint64_t{1} << 62U;
+
+/// The records that one write made durable. A log does not store `batch.batch_id`.
+struct Commit {
+  WallTime time;
+  LogBatch batch;
+};
+
+[[nodiscard]] std::size_t count_records(const LogBatch& batch);
+/// Keeps the capacity of `batch`.
+void clear_records(LogBatch& batch);
+
+/// Encodes the commits of one segment, in which a small number stands for each connection.
+class CommitEncoder {
+ public:
+  /// The result is valid until the next call. A record of a connection that was not opened in this
+  /// segment is stored without a connection.
+  [[nodiscard]] std::span<const std::byte> encode_commit(WallTime time, const LogBatch& batch);
+
+ private:
+  [[nodiscard]] std::uint64_t get_connection_number(ConnectionId connection_id) const;
+
+  std::unordered_map<ConnectionId, std::uint64_t> connection_numbers_;
+  std::uint64_t opened_count_ = 0;
+  std::vector<std::byte> payload_;
+};
+
+/// Decodes the commits of one segment, in order. If one is skipped, only the connections that it
+/// opened are affected: their later records have the connection identifier 0.
+class CommitDecoder {
+ public:
+  /// Replaces the content of `commit`. Returns false if `payload` is malformed.
+  [[nodiscard]] bool decode_commit(std::span<const std::byte> payload, Commit& commit);
+
+ private:
+  std::unordered_map<std::uint64_t, ConnectionId> connection_ids_;
+};
+
+}  // namespace mpdgram::log
