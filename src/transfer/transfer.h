@@ -70,6 +70,8 @@ class Transfer {
   /// Returns when the first packet that demands an answer was sent since the peer was last heard on
   /// any path, or kNever. While it is set, every path is probed repeatedly.
   [[nodiscard]] TimePoint get_unanswered_since() const;
+  /// Probes every open path at once, whatever its state.
+  void request_probes(TimePoint now);
   /// Returns true, once, after large packets were lost on `slot` while small ones arrived.
   [[nodiscard]] bool poll_mtu_suspicion(PathSlot slot);
   [[nodiscard]] Duration get_smoothed_rtt(PathSlot slot) const;
