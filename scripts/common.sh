@@ -11,18 +11,20 @@ run_as_root() {
   fi
 }
 
-# Usage: read_package_lists LIST... Prints the packages in each scripts/packages/LIST.txt.
+# Usage: read_package_lists ARCHITECTURE LIST... Prints the packages for ARCHITECTURE in each
+# scripts/packages/LIST.txt, whose lines are "PACKAGE" or "PACKAGE [ARCHITECTURE]".
 read_package_lists() {
   local list
-  for list in "$@"; do
-    grep -Ev '^(#|$)' "scripts/packages/$list.txt"
+  for list in "${@:2}"; do
+    sed -En "s/^([^# ]+)( \[$1\])?$/\1/p" "scripts/packages/$list.txt"
   done
 }
 
 # Usage: install_packages LIST... Installs the packages of each LIST that are missing.
 install_packages() {
   local missing_packages
-  mapfile -t missing_packages < <(comm -23 <(read_package_lists "$@" | sort -u) \
+  mapfile -t missing_packages < <(comm -23 \
+    <(read_package_lists "$(dpkg --print-architecture)" "$@" | sort -u) \
     <(dpkg-query -W -f '${db:Status-Status} ${Package}\n' | sed -n 's/^installed //p' | sort -u))
   if ((${#missing_packages[@]} > 0)); then
     echo "Installing Debian packages: ${missing_packages[*]}"
