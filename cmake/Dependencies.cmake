@@ -8,6 +8,8 @@ find_package(spdlog REQUIRED)
 find_package(Threads REQUIRED)
 find_package(tl-expected REQUIRED)
 find_package(tomlplusplus REQUIRED)
+find_package(PkgConfig REQUIRED)
+pkg_check_modules(mnl REQUIRED IMPORTED_TARGET libmnl)
 
 if(MPDGRAM_BUILD_TESTS)
   find_package(GTest REQUIRED)

@@ -2,3 +2,8 @@
 mpdgram_add_module(adapter
   SOURCES adapter.cpp path_registry.cpp
   DEPENDS mpdgram_base)
+
+mpdgram_add_module(api
+  SOURCES path_binder.cpp path_discovery.cpp path_monitor.cpp socket_driver.cpp socket_gateway.cpp
+          socket_robot.cpp socket_table.cpp worker_sockets.cpp
+  DEPENDS mpdgram_adapter mpdgram_crypto mpdgram_fleet mpdgram_io mpdgram_log)

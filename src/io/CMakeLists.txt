@@ -1,4 +1,5 @@
 mpdgram_add_module(io
   SOURCES arrival_time.cpp clock.cpp event_sources.cpp file_descriptor.cpp native_address.cpp
-          packet_batch.cpp poller.cpp resolver.cpp udp_socket.cpp
-  DEPENDS mpdgram_base Threads::Threads)
+          network_state.cpp packet_batch.cpp packet_capture.cpp poller.cpp resolver.cpp
+          tracked_host.cpp udp_socket.cpp
+  DEPENDS mpdgram_base PkgConfig::mnl Threads::Threads)

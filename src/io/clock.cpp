@@ -34,4 +34,17 @@ TimePoint read_host_time() {
   return TimePoint{read_system_clock(CLOCK_MONOTONIC_RAW) + suspend_duration};
 }
 
+Duration measure_wall_clock_offset(const Clock& clock) {
+  // A pause of the thread between the readings would become an error of the offset.
+  constexpr Duration kMaxReadInterval = std::chrono::microseconds{200};
+  while (true) {
+    const TimePoint start_time = clock.get_time();
+    const Duration wall_time = read_system_clock(CLOCK_REALTIME);
+    const Duration read_interval = clock.get_time() - start_time;
+    if (read_interval <= kMaxReadInterval) {
+      return wall_time - (start_time + read_interval / 2).time_since_epoch();
+    }
+  }
+}
+
 }  // namespace mpdgram::io

@@ -40,4 +40,7 @@ struct Clock {
   }
 };
 
+/// Returns the wall clock (since 1970) less `clock`, to within 0.1 ms.
+[[nodiscard]] Duration measure_wall_clock_offset(const Clock& clock);
+
 }  // namespace mpdgram::io

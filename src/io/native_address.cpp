@@ -29,4 +29,10 @@ SocketAddress from_native_address(const NativeAddress& native) {
   return address;
 }
 
+bool is_loopback(const SocketAddress& address) {
+  const NativeAddress native = to_native_address(address);
+  return address.family == AddressFamily::ipv6 ? IN6_IS_ADDR_LOOPBACK(&native.ipv6.sin6_addr)
+                                               : address.ip[0] == IN_LOOPBACKNET;
+}
+
 }  // namespace mpdgram::io

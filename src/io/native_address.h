@@ -31,4 +31,6 @@ union NativeAddress {
   return address.ip == SocketAddress{}.ip;
 }
 
+[[nodiscard]] bool is_loopback(const SocketAddress& address);
+
 }  // namespace mpdgram::io

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+
+#include "api/path_discovery.h"
+#include "api/path_registry.h"
+#include "api/socket_table.h"
+
+namespace mpdgram::api {
+
+/// Gives each discovered path of a robot a PathId, a socket and one address per gateway.
+class PathBinder {
+ public:
+  PathBinder(SocketTable& sockets, PathRegistry& registry)
+      : sockets_(sockets), registry_(registry) {}
+
+  /// Replaces the paths with `discovered`. A path whose socket cannot be opened is down until a
+  /// later call opens it, and the result is that failure.
+  Result<void> update_paths(TimePoint now, const DiscoveredPaths& discovered);
+
+  /// Moves each path that gets no answer to the next address of each gateway's host name. A route
+  /// does not prove that an address works: IPv6 is often routed and then filtered.
+  void rotate_silent_addresses(TimePoint now);
+
+ private:
+  struct BoundPath {
+    PathId path_id{};
+    DiscoveredPath discovered;
+    bool has_socket = false;
+    std::size_t rotation_count = 0;
+    TimePoint rotation_time;
+  };
+
+  Result<void> open_socket(const PathBinding& binding, BoundPath& path);
+  void publish_path(TimePoint now, const BoundPath& path);
+
+  SocketTable& sockets_;
+  PathRegistry& registry_;
+  std::map<PathBinding, BoundPath> paths_;
+  std::uint32_t next_path_id_ = 0;
+};
+
+}  // namespace mpdgram::api

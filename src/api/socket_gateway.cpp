@@ -1,0 +1,112 @@
+#include <fcntl.h>
+
+#include "api/adapter.h"
+#include "api/check_all.h"
+#include "api/socket_driver.h"
+#include "api/socket_endpoints.h"
+#include "api/worker_sockets.h"
+#include "base/error.h"
+#include "crypto/system_random_source.h"
+#include "io/resolver.h"
+
+namespace mpdgram {
+namespace api {
+namespace {
+
+Result<fleet::GatewayCoreConfig> make_core_config(const GatewayConfig& config,
+                                                  const SocketAddress& listen_address) {
+  fleet::GatewayCoreConfig core_config{.private_keys = config.previous_private_keys,
+                                       .robots = config.robots,
+                                       .max_connections = config.max_connections,
+                                       .policy = config.policy};
+  core_config.private_keys.insert(core_config.private_keys.begin(), config.private_key);
+  for (const std::string& text : config.advertised_addresses) {
+    auto address = parse_ip_address(text);
+    if (!address) {
+      return make_error("advertised address {}", address.error().message);
+    }
+    address->port = listen_address.port;
+    core_config.advertised_addresses.push_back(*address);
+  }
+  return core_config;
+}
+
+Result<std::vector<io::FileDescriptor>> duplicate_descriptors(
+    const std::vector<io::UdpSocket>& sockets) {
+  std::vector<io::FileDescriptor> duplicates;
+  for (const io::UdpSocket& socket : sockets) {
+    if (!duplicates.emplace_back(fcntl(socket.get_descriptor(), F_DUPFD_CLOEXEC, 0)).is_open()) {
+      return io::make_system_error("cannot duplicate a socket descriptor");
+    }
+  }
+  return duplicates;
+}
+
+Result<std::unique_ptr<Gateway>> open_worker(const GatewayConfig& config,
+                                             const fleet::GatewayCoreConfig& core_config,
+                                             const SharedFiles& files, io::UdpSocket socket,
+                                             const io::Clock& clock) {
+  auto random = std::make_unique<crypto::SystemRandomSource>();
+  auto core_owner = fleet::make_gateway_core(clock.get_time(), core_config, *random);
+  auto resources = open_driver_resources(files, {.state_directory = config.state_directory,
+                                                 .role = log::Role::gateway,
+                                                 .worker_index = core_config.worker_index,
+                                                 .retention = config.log_retention});
+  return check_all(core_owner, resources).and_then([&] {
+    fleet::GatewayCore& core = **core_owner;
+    const SocketAddress listen_address = socket.get_local_address();
+    const DriverOptions options{.clock = clock,
+                                .needs_wall_clock = config.policy.stated_clock_error.has_value()};
+    auto driver = std::make_unique<SocketDriver>(std::move(random), std::move(*core_owner),
+                                                 std::move(*resources), options);
+    return driver->get_sockets().add_socket(PathId{}, std::move(socket)).map([&] {
+      driver->process();
+      return make_gateway_adapter(core, listen_address, std::move(driver));
+    });
+  });
+}
+
+}  // namespace
+
+Result<std::vector<std::unique_ptr<Gateway>>> open_socket_gateways(const GatewayConfig& config,
+                                                                   std::size_t worker_count,
+                                                                   const io::Clock& clock) {
+  auto sockets = io::resolve_address(config.listen).and_then([&](const SocketAddress& address) {
+    return open_worker_sockets(address, worker_count);
+  });
+  if (!sockets) {
+    return tl::unexpected{sockets.error()};
+  }
+  auto core_config = make_core_config(config, sockets->front().get_local_address());
+  auto files = open_shared_files(config.state_directory, config.capture_file);
+  auto duplicates = duplicate_descriptors(*sockets);
+  if (const auto valid = check_all(core_config, files, duplicates); !valid) {
+    return tl::unexpected{valid.error()};
+  }
+  files->worker_sockets = std::make_shared<std::vector<io::FileDescriptor>>(std::move(*duplicates));
+  core_config->worker_count = worker_count;
+  std::vector<std::unique_ptr<Gateway>> workers;
+  for (io::UdpSocket& socket : *sockets) {
+    core_config->worker_index = workers.size();
+    auto worker = open_worker(config, *core_config, *files, std::move(socket), clock);
+    if (!worker) {
+      return tl::unexpected{worker.error()};
+    }
+    workers.push_back(std::move(*worker));
+  }
+  return workers;
+}
+
+}  // namespace api
+
+Result<std::vector<std::unique_ptr<Gateway>>> open_gateway_workers(const GatewayConfig& config,
+                                                                   std::size_t worker_count) {
+  return api::open_socket_gateways(config, worker_count, io::Clock{});
+}
+
+Result<std::unique_ptr<Gateway>> open_gateway(const GatewayConfig& config) {
+  return open_gateway_workers(config, 1).map(
+      [](auto workers) { return std::move(workers.front()); });
+}
+
+}  // namespace mpdgram

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "fleet/endpoint_core.h"
+#include "io/packet_capture.h"
+#include "io/poller.h"
+#include "io/udp_socket.h"
+
+namespace mpdgram::api {
+
+/// An endpoint's UDP sockets, one per PathId. Moves packets between them and the core.
+class SocketTable {
+ public:
+  /// Sockets are added to `poller` with their PathId as the token. `capture` may be null.
+  SocketTable(io::Poller& poller, const io::Clock& clock, std::size_t batch_capacity,
+              std::shared_ptr<io::PacketCapture> capture);
+
+  [[nodiscard]] Result<void> add_socket(PathId path_id, io::UdpSocket socket);
+  void remove_socket(PathId path_id);
+  /// While `is_enabled` is false, arriving packets do not make the poller readable, and
+  /// receive_packets reads every socket.
+  void set_wakeups_enabled(bool is_enabled);
+
+  /// Notes that the poller reported the socket of `path_id`.
+  void mark_readable(PathId path_id);
+  /// Passes a bounded number of waiting packets to `core`, and returns that number.
+  std::size_t receive_packets(fleet::EndpointCore& core);
+  /// Returns true if receive_packets stopped at its bound.
+  [[nodiscard]] bool has_backlog() const;
+  /// Sends all the packets that `core` has.
+  void transmit_packets(fleet::EndpointCore& core, TimePoint now);
+
+  /// Returns when the first packet was sent on `path_id` since one was received there, or kNever.
+  [[nodiscard]] TimePoint get_unanswered_since(PathId path_id);
+  void fill_statistics(Statistics& statistics) const;
+
+ private:
+  struct Entry {
+    PathId path_id;
+    io::UdpSocket socket;
+    bool is_polled = false;
+    bool is_readable = false;
+    TimePoint unanswered_since = kNever;
+  };
+
+  [[nodiscard]] Entry* find_entry(PathId path_id);
+  Result<void> update_polling(Entry& entry, bool is_polled);
+  std::size_t receive_batch(fleet::EndpointCore& core, Entry& entry);
+  void send_batch(Entry* entry);
+
+  io::Poller& poller_;
+  io::Clock clock_;
+  std::shared_ptr<io::PacketCapture> capture_;
+  std::vector<Entry> entries_;
+  io::ReceiveBatch receive_batch_;
+  io::SendBatch send_batch_;
+  bool has_wakeups_ = true;
+  std::uint64_t send_error_count_ = 0;
+  std::uint64_t removed_socket_drop_count_ = 0;
+};
+
+}  // namespace mpdgram::api
