@@ -6,6 +6,7 @@
 #include <compare>
 #include <cstdint>
 #include <limits>
+#include <string>
 #include <variant>
 
 #include "base/log_record.h"
@@ -26,6 +27,9 @@ struct ProcessId {
   std::uint32_t incarnation = 0;  ///< 0 at first, and 1 more after each restart.
   friend auto operator<=>(const ProcessId&, const ProcessId&) = default;
 };
+
+/// Returns a name such as "gateway 2" or "robot 7 (restart 1)".
+[[nodiscard]] std::string describe_process(const ProcessId& process);
 
 /// Identifies a connection among those of one robot.
 struct ConnectionKey {

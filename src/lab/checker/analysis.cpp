@@ -1,0 +1,112 @@
+#include "lab/checker/analysis.h"
+
+#include <algorithm>
+#include <future>
+#include <iterator>
+#include <thread>
+
+#include "base/error.h"
+#include "lab/scenario/network_builder.h"
+
+namespace mpdgram::lab {
+namespace {
+
+constexpr std::size_t kMinRobotsPerThread = 50;
+
+struct AnalysisInput {
+  const scenario::Scenario& scenario;
+  const StreamIndex& streams;
+  const Lifecycle& lifecycle;
+  std::vector<std::vector<const emulation::LinkConfig*>> links_by_robot;
+  Duration max_age{};
+};
+
+Result<RobotAnalysis> analyze_robots(const AnalysisInput& input, scenario::RobotRange robots) {
+  RobotAnalysis analysis{input.scenario};
+  for (std::uint32_t robot = robots.begin; robot < robots.end; ++robot) {
+    const auto history =
+        read_robot_history(robot, input.streams.by_robot[robot], input.scenario.traffic.size());
+    if (!history) {
+      return tl::unexpected{history.error()};
+    }
+    analysis.violations.merge_with(find_violations(*history, input.lifecycle, input.max_age));
+    analysis.connections.merge_with(
+        measure_connections(*history, input.lifecycle, input.links_by_robot[robot]));
+    analysis.robots.push_back(measure_traffic(
+        input.scenario, *history, input.lifecycle.get_traffic_start().value(), analysis.totals));
+  }
+  return analysis;
+}
+
+Result<RobotAnalysis> analyze_fleet(const AnalysisInput& input, std::size_t max_thread_count) {
+  const std::size_t robot_count = input.scenario.robot_count;
+  const std::size_t thread_count =
+      std::max<std::size_t>(std::min(max_thread_count, robot_count / kMinRobotsPerThread), 1);
+  std::vector<std::future<Result<RobotAnalysis>>> futures;
+  for (std::size_t index = 0; index < thread_count; ++index) {
+    const scenario::RobotRange robots{
+        static_cast<std::uint32_t>(robot_count * index / thread_count),
+        static_cast<std::uint32_t>(robot_count * (index + 1) / thread_count)};
+    futures.push_back(std::async(std::launch::async, analyze_robots, std::cref(input), robots));
+  }
+  RobotAnalysis fleet{input.scenario};
+  for (auto& future : futures) {
+    Result<RobotAnalysis> part = future.get();
+    if (!part) {
+      return part;
+    }
+    fleet.violations.merge_with(part->violations);
+    fleet.totals.merge_with(part->totals);
+    fleet.connections.merge_with(part->connections);
+    std::ranges::move(part->robots, std::back_inserter(fleet.robots));
+  }
+  return fleet;
+}
+
+SampledStatistics sum_statistics(const AnalysisInput& input) {
+  SampledStatistics statistics;
+  statistics.timeline.resize(((input.scenario.duration - Duration{1}) / kStatisticsInterval) + 1);
+  for (const RecordStream* stream : input.streams.without_robot) {
+    stream->visit_records([&](const Record& record) {
+      const auto* sample = std::get_if<StatisticsRecord>(&record.detail);
+      const Duration time = record.time - input.lifecycle.get_traffic_start().value();
+      if (sample == nullptr || time < Duration{}) {
+        return;
+      }
+      statistics.expired_count += time >= input.scenario.warmup ? sample->expired_count : 0;
+      if (time < input.scenario.duration) {
+        PathSamples& sum = statistics.timeline[time / kStatisticsInterval][stream->get_process().role];
+        sum.path_count += sample->path_count;
+        sum.shared_bottleneck_path_count += sample->shared_bottleneck_path_count;
+      }
+    });
+  }
+  return statistics;
+}
+
+}  // namespace
+
+Result<Analysis> analyze_history(const scenario::Scenario& scenario, const History& history,
+                                 const ReportOptions& options) {
+  const Result<StreamIndex> streams = history.index_streams(scenario.robot_count);
+  if (!streams) {
+    return tl::unexpected{streams.error()};
+  }
+  const Lifecycle lifecycle{streams->without_robot};
+  if (!lifecycle.get_traffic_start()) {
+    return make_error("the history has no record of the start of traffic");
+  }
+  const emulation::NetworkConfig network = scenario::make_network_config(scenario);
+  AnalysisInput input{scenario, *streams, lifecycle, {}, scenario.deadline + options.clock_error};
+  input.links_by_robot.resize(scenario.robot_count);
+  for (const emulation::LinkConfig& link : network.links) {
+    input.links_by_robot[link.robot].push_back(&link);
+  }
+  const std::size_t thread_count =
+      options.thread_count > 0 ? options.thread_count : std::thread::hardware_concurrency();
+  return analyze_fleet(input, thread_count).map([&](RobotAnalysis fleet) {
+    return Analysis{std::move(fleet), sum_statistics(input), lifecycle.get_crashed_processes()};
+  });
+}
+
+}  // namespace mpdgram::lab

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "lab/checker/connection_metrics.h"
+#include "lab/checker/report.h"
+#include "lab/checker/traffic_metrics.h"
+#include "lab/checker/violations.h"
+
+namespace mpdgram::lab {
+
+/// What the checker found in the histories of a range of robots.
+struct RobotAnalysis {
+  explicit RobotAnalysis(const scenario::Scenario& scenario) : totals(scenario) {}
+
+  Violations violations;
+  TrafficTotals totals;
+  ConnectionMetrics connections;
+  std::vector<RobotTraffic> robots;
+};
+
+/// The sum of the StatisticsRecords of one role in one kStatisticsInterval.
+struct PathSamples {
+  std::uint64_t path_count = 0;
+  std::uint64_t shared_bottleneck_path_count = 0;
+};
+
+struct SampledStatistics {
+  std::uint64_t expired_count = 0;  ///< After the warmup.
+  std::vector<PerRole<PathSamples>> timeline;
+};
+
+struct Analysis {
+  RobotAnalysis fleet;
+  SampledStatistics statistics;
+  std::vector<ProcessId> crashed_processes;
+};
+
+[[nodiscard]] Result<Analysis> analyze_history(const scenario::Scenario& scenario,
+                                               const History& history, const ReportOptions& options);
+
+}  // namespace mpdgram::lab

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <vector>
+
+#include "lab/checker/latency_histogram.h"
+#include "lab/checker/robot_history.h"
+#include "lab/scenario/scenario.h"
+
+namespace mpdgram::lab {
+
+/// Counts of the datagrams that were offered in some interval.
+struct Tally {
+  std::uint64_t offered = 0;
+  std::uint64_t refused = 0;
+  std::uint64_t delivered = 0;
+  std::uint64_t unknown = 0;  ///< Not refused and not acknowledged.
+  std::uint64_t bursts = 0;
+  std::uint64_t complete_bursts = 0;
+
+  Tally& operator+=(const Tally& other);
+};
+
+/// The offers of one robot around one event.
+struct EventTally {
+  std::size_t event_index = 0;
+  Tally first_500ms;
+  Tally next_500ms;
+  /// From one deadline before the event to 1 s after it, so datagrams in flight count too.
+  Tally transient;
+  Tally settled;  ///< From 1 s after the event to its end.
+};
+
+/// The figures of one robot.
+struct RobotTraffic {
+  std::vector<Tally> flows;        ///< After the warmup, by flow.
+  std::vector<EventTally> events;  ///< For the events that affected the robot.
+  std::optional<Duration> longest_gap;
+};
+
+/// The figures that are only needed as sums over robots.
+struct TrafficTotals {
+  explicit TrafficTotals(const scenario::Scenario& scenario);
+  void merge_with(const TrafficTotals& other);
+
+  std::vector<LatencyHistogram> flow_latencies;
+  std::vector<Tally> timeline;
+  std::map<RefusalReason, std::uint64_t> refusals;
+  PerRole<std::uint64_t> payload_bytes;  ///< By the role of the sender.
+  std::uint64_t late_return_count = 0;
+  std::uint64_t skipped_offer_count = 0;
+};
+
+/// Measures the datagrams in `history`, and adds to `totals`.
+[[nodiscard]] RobotTraffic measure_traffic(const scenario::Scenario& scenario,
+                                           const RobotHistory& history, TrueTime traffic_start,
+                                           TrafficTotals& totals);
+
+}  // namespace mpdgram::lab

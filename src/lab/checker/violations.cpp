@@ -1,0 +1,250 @@
+#include "lab/checker/violations.h"
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+
+#include <fmt/format.h>
+
+namespace mpdgram::lab {
+namespace {
+
+std::string describe_end(const ConnectionKey& key, ProcessRole role) {
+  return fmt::format("{} end of epoch {} with gateway {}",
+                     role == ProcessRole::robot ? "robot" : "gateway", key.epoch, key.gateway);
+}
+
+/// Detects deliveries of one receiver that go back in (epoch, sequence number), or in the order in
+/// which one flow was offered. The second test does not depend on the transport's numbering.
+class OrderTracker {
+ public:
+  [[nodiscard]] bool accept_delivery(const Delivery& delivery) {
+    const DeliveryRecord& record = delivery.record;
+    const std::pair position{record.connection.epoch, record.sequence};
+    if (last_position_ && position <= *last_position_) {
+      return false;
+    }
+    if (last_position_ && position.first != last_position_->first) {
+      last_offer_indices_.clear();
+    }
+    last_position_ = position;
+    if (delivery.datagram == nullptr) {
+      return true;
+    }
+    const std::uint32_t offer_index = record.datagram.offer_index;
+    return std::exchange(last_offer_indices_[delivery.datagram->flow], offer_index) <= offer_index;
+  }
+
+ private:
+  std::optional<std::pair<Epoch, SequenceNumber>> last_position_;
+  std::map<std::uint32_t, std::uint32_t> last_offer_indices_;  ///< By flow.
+};
+
+class RobotChecker {
+ public:
+  RobotChecker(const RobotHistory& history, const Lifecycle& lifecycle, Violations& violations)
+      : history_(history), lifecycle_(lifecycle), violations_(violations) {}
+
+  void check_deliveries(Duration max_age) {
+    std::map<std::pair<ProcessRole, std::uint32_t>, OrderTracker> trackers;
+    for (const Delivery& delivery : history_.deliveries) {
+      if (!delivery.record.is_intact) {
+        report_delivery(Violation::corrupt, delivery);
+      } else if (delivery.datagram == nullptr) {
+        report_delivery(Violation::unauthenticated, delivery);
+      } else if (delivery.call_time - delivery.datagram->offer_time > max_age) {
+        report_delivery(Violation::late, delivery);
+      }
+      if (!trackers[{delivery.receiver.role, delivery.receiver.index}].accept_delivery(delivery)) {
+        report_delivery(Violation::out_of_order, delivery);
+      }
+    }
+  }
+
+  void check_sender(ProcessId process, const SenderHistory& sender) {
+    const bool is_finished = lifecycle_.get_lifetime(process).is_finished();
+    for (const DatagramHistory& datagram : sender.datagrams) {
+      const auto report_datagram = [&](Violation kind, std::uint64_t count, std::string_view cause) {
+        report_violation(kind, count, "the datagram that {} offered at {:.6f} s {}",
+                         describe_process(process), to_scenario_seconds(datagram.offer_time), cause);
+      };
+      if (datagram.delivery_count > 1) {
+        report_datagram(Violation::duplicate, datagram.delivery_count - 1, "was received again");
+      }
+      if (datagram.outcome_count == 0 && is_finished) {
+        report_datagram(Violation::missing_outcome, 1, "has no outcome");
+      }
+      if (const std::string_view cause = find_contradiction(datagram); !cause.empty()) {
+        report_datagram(Violation::outcome_contradiction, 1, cause);
+      }
+    }
+    report_violation(Violation::outcome_contradiction, sender.unmatched_outcome_count,
+                     "{} has outcomes for identifiers that send did not return", describe_process(process));
+  }
+
+  /// Checks that each sequence number sent to the end `role` is received or in exactly one gap.
+  void check_gaps(const ConnectionKey& key, const ConnectionHistory& connection, ProcessRole role) {
+    const ConnectionEnd& receiver = connection[role];
+    const ConnectionEnd& sender = connection[get_peer_role(role)];
+    const auto report_gap = [&](std::uint64_t count, std::string_view cause) {
+      report_sequences(Violation::unreported_gap, count, describe_end(key, role), cause);
+    };
+    report_gap(receiver.gaps.get_repeat_count(), "are in two gaps");
+    report_gap(receiver.gaps.count_common(receiver.received), "were received and are in a gap");
+
+    // A killed application may have taken a datagram, but not yet the Gap event that precedes it.
+    const SequenceNumber owed_end =
+        has_all_events(receiver) ? receiver.accounted.get_end() : receiver.gaps.get_end();
+    report_gap(owed_end - receiver.accounted.count_between(0, owed_end), "were skipped without a gap");
+    if (has_all_events(receiver) && receiver.reset_time == kEndOfTime) {
+      report_gap(sender.sent.get_size() - sender.sent.count_between(0, owed_end),
+                 "at the tail were lost without a gap");
+    }
+    if (has_all_events(sender)) {
+      report_gap(receiver.gaps.count_absent_from(sender.sent), "are in a gap but were not sent");
+    }
+  }
+
+  /// Checks the durable log of the end `role` against its application and the sender's outcomes.
+  void check_log(const ConnectionKey& key, const ConnectionHistory& connection, ProcessRole role) {
+    const ConnectionEnd& receiver = connection[role];
+    const ConnectionEnd& sender = connection[get_peer_role(role)];
+    const auto report_log = [&](std::uint64_t count, std::string_view cause) {
+      report_sequences(Violation::outcome_contradiction, count, describe_end(key, role), cause);
+    };
+    report_log(sender.acknowledged.count_absent_from(receiver.logged_received),
+               "were acknowledged without a durable log record");
+    report_log(receiver.received.count_common(receiver.logged_gaps), "were received but logged as a gap");
+    // A process can be killed between a receive call and the record of its result.
+    const SequenceNumber recorded_end =
+        has_all_events(receiver) ? receiver.logged_received.get_end() : receiver.received.get_end();
+    report_log(receiver.logged_received.count_absent_from(receiver.received, recorded_end),
+               "were logged as delivered but not received");
+  }
+
+  /// Checks that the end `role` was told of a reset after the other end reset or exited.
+  void check_reset(const ConnectionKey& key, const ConnectionHistory& connection, ProcessRole role) {
+    const ConnectionEnd& end = connection[role];
+    if (!end.process) {
+      return;
+    }
+    const ProcessRole peer_role = get_peer_role(role);
+    const ProcessId peer = find_process(history_, key, peer_role, lifecycle_);
+    const TrueTime peer_end_time =
+        std::min(connection[peer_role].reset_time, lifecycle_.get_lifetime(peer).get_end_time());
+    const TimeSpan unaware_span{std::max(peer_end_time, end.connect_time), end.reset_time};
+    if (lifecycle_.measure_running_time(*end.process, unaware_span) >= kMaxResetDelay) {
+      report_violation(Violation::silent_reset, 1, "the {} had no timely reset after {:.6f} s",
+                       describe_end(key, role), to_scenario_seconds(peer_end_time));
+    }
+  }
+
+  /// Checks that the network saw no sequence number twice, and no more datagrams than were accepted.
+  void check_transmissions(ProcessRole role) {
+    std::uint64_t unexplained_count = 0;
+    for (const auto& [connection_id, sequences] : history_.transmissions[role]) {
+      unexplained_count += sequences.get_size();
+      report_violation(Violation::resent, sequences.get_repeat_count(),
+                       "connection {:016x} transmitted a sequence number twice",
+                       static_cast<std::uint64_t>(connection_id));
+    }
+    for (const auto& [process, sender] : history_.senders) {
+      if (process.role == role) {
+        const std::uint64_t sent_count = sender.datagrams.size() -
+            std::ranges::count(sender.datagrams, Outcome::refused, &DatagramHistory::outcome);
+        unexplained_count -= std::min(unexplained_count, sent_count);
+      }
+    }
+    report_violation(Violation::resent, unexplained_count,
+                     "{} transmitted datagrams exceed those offered and not refused", unexplained_count);
+  }
+
+ private:
+  static std::string_view find_contradiction(const DatagramHistory& datagram) {
+    if (datagram.outcome_count > 1) {
+      return "has several outcomes";
+    }
+    if (datagram.delivery_count == 0) {
+      return datagram.outcome == Outcome::delivered ? "was acknowledged but not received" : "";
+    }
+    if (datagram.outcome == Outcome::refused) {
+      return "was refused but received";
+    }
+    if (datagram.outcome_count == 1 && datagram.outcome_sequence != datagram.delivery_sequence) {
+      return "has different sequence numbers at the two ends";
+    }
+    return "";
+  }
+
+  /// Returns false if `end` was killed while it may have had events left to poll.
+  [[nodiscard]] bool has_all_events(const ConnectionEnd& end) const {
+    return end.reset_time != kEndOfTime ||
+           (end.process && lifecycle_.get_lifetime(*end.process).is_finished());
+  }
+
+  [[nodiscard]] double to_scenario_seconds(TrueTime time) const {
+    return std::chrono::duration<double>{time - lifecycle_.get_traffic_start().value()}.count();
+  }
+
+  template <typename... Arguments>
+  void report_violation(Violation kind, std::uint64_t count,
+                        fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+    Violations::Entry& entry = violations_.entries.at(static_cast<std::size_t>(kind));
+    if (count > 0 && entry.count == 0) {
+      entry.first_example = fmt::format("robot {}: {}", history_.robot,
+                                        fmt::format(format, std::forward<Arguments>(arguments)...));
+    }
+    entry.count += count;
+  }
+
+  void report_sequences(Violation kind, std::uint64_t count, std::string_view end,
+                        std::string_view cause) {
+    report_violation(kind, count, "at the {}, {} sequence numbers {}", end, count, cause);
+  }
+
+  void report_delivery(Violation kind, const Delivery& delivery) {
+    const std::string origin =
+        delivery.datagram == nullptr
+            ? std::string{}
+            : fmt::format(", offered at {:.6f} s", to_scenario_seconds(delivery.datagram->offer_time));
+    report_violation(kind, 1, "{} received sequence number {} of epoch {} at {:.6f} s{}",
+                     describe_process(delivery.receiver), delivery.record.sequence,
+                     delivery.record.connection.epoch, to_scenario_seconds(delivery.call_time), origin);
+  }
+
+  const RobotHistory& history_;
+  const Lifecycle& lifecycle_;
+  Violations& violations_;
+};
+
+}  // namespace
+
+void Violations::merge_with(const Violations& other) {
+  for (std::size_t index = 0; index < entries.size(); ++index) {
+    if (entries[index].count == 0) {
+      entries[index].first_example = other.entries[index].first_example;
+    }
+    entries[index].count += other.entries[index].count;
+  }
+}
+
+Violations find_violations(const RobotHistory& history, const Lifecycle& lifecycle,
+                           Duration max_age) {
+  Violations violations;
+  RobotChecker checker{history, lifecycle, violations};
+  checker.check_deliveries(max_age);
+  for (const auto& [process, sender] : history.senders) {
+    checker.check_sender(process, sender);
+  }
+  for (const ProcessRole role : kEndpointRoles) {
+    for (const auto& [key, connection] : history.connections) {
+      checker.check_gaps(key, connection, role);
+      checker.check_log(key, connection, role);
+      checker.check_reset(key, connection, role);
+    }
+    checker.check_transmissions(role);
+  }
+  return violations;
+}
+
+}  // namespace mpdgram::lab

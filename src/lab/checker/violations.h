@@ -1,0 +1,52 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "lab/checker/lifecycle.h"
+#include "lab/checker/robot_history.h"
+
+namespace mpdgram::lab {
+
+/// docs/testing.md defines each kind.
+enum class Violation : std::uint8_t {
+  duplicate,
+  corrupt,
+  unauthenticated,
+  out_of_order,
+  late,
+  unreported_gap,
+  outcome_contradiction,
+  missing_outcome,
+  silent_reset,
+  resent,
+};
+
+/// Indexed by Violation.
+inline constexpr auto kViolationNames = std::to_array<std::string_view>(
+    {"duplicate", "corrupt", "unauthenticated", "out_of_order", "late", "unreported_gap",
+     "outcome_contradiction", "missing_outcome", "silent_reset", "resent"});
+
+/// How long a running application may stay unaware that the other end has ended a connection.
+inline constexpr Duration kMaxResetDelay = std::chrono::seconds{5};
+
+struct Violations {
+  struct Entry {
+    std::uint64_t count = 0;
+    std::string first_example;
+  };
+  std::array<Entry, kViolationNames.size()> entries;  ///< Indexed by Violation.
+
+  /// Adds `other`, which was found after the violations in this object.
+  void merge_with(const Violations& other);
+};
+
+/// Returns the broken guarantees in `history`. A delivery is late if its age exceeds `max_age`.
+[[nodiscard]] Violations find_violations(const RobotHistory& history, const Lifecycle& lifecycle,
+                                         Duration max_age);
+
+}  // namespace mpdgram::lab
