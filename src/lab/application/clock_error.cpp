@@ -12,9 +12,11 @@ ClockError draw_clock_error(const scenario::Scenario& scenario, ProcessId proces
   };
   const Duration stated_error = scenario.stated_clock_error.value_or(Duration{});
   return {
-      .offset = duration_cast<Duration>(scenario.clock_offset * draw_factor(DrawPurpose::clock_offset)),
+      .offset =
+          duration_cast<Duration>(scenario.clock_offset * draw_factor(DrawPurpose::clock_offset)),
       .drift_ppm = scenario.clock_drift_ppm * draw_factor(DrawPurpose::clock_drift),
-      .wall_clock_error = duration_cast<Duration>(stated_error * draw_factor(DrawPurpose::wall_clock_error)),
+      .wall_clock_error =
+          duration_cast<Duration>(stated_error * draw_factor(DrawPurpose::wall_clock_error)),
   };
 }
 

@@ -46,8 +46,8 @@ ScheduledOffer OfferSchedule::pop_offer() {
   sources_.pop_back();
 
   const scenario::Traffic& traffic = scenario_.traffic[source.flow];
-  const std::uint64_t hash = hash_values(scenario_.seed, DrawPurpose::burst_size, source.robot,
-                                         source.next_time.count());
+  const std::uint64_t hash =
+      hash_values(scenario_.seed, DrawPurpose::burst_size, source.robot, source.next_time.count());
   const ScheduledOffer offer{
       source.next_time, source.robot, source.flow,
       source.is_keyframe ? traffic.keyframe_burst : select_value(hash, traffic.burst)};

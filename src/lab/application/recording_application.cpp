@@ -45,7 +45,8 @@ Batch build_batch(DatagramId id, const ScheduledOffer& offer, const scenario::Tr
 RecordingApplication::RecordingApplication(const ApplicationContext& context, Endpoint& endpoint)
     : context_(context),
       endpoint_(endpoint),
-      schedule_(context.scenario, is_robot() ? scenario::Direction::up : scenario::Direction::down) {
+      schedule_(context.scenario,
+                is_robot() ? scenario::Direction::up : scenario::Direction::down) {
   const std::uint64_t hash =
       hash_values(DrawPurpose::statistics_phase, context.process.role, context.process.index);
   next_sample_time_ = duration_cast<Duration>(kStatisticsInterval * to_fraction(hash));
@@ -80,7 +81,8 @@ TrueTime RecordingApplication::get_next_timeout() const {
   if (!start_time_) {
     return kEndOfTime;
   }
-  return *start_time_ + std::min({schedule_.get_next_time(), next_settings_time_, next_sample_time_});
+  return *start_time_ +
+         std::min({schedule_.get_next_time(), next_settings_time_, next_sample_time_});
 }
 
 void RecordingApplication::finish_run() {

@@ -84,6 +84,12 @@ class GatewayApplication final : public RecordingApplication {
 
 }  // namespace
 
+TransportPolicy apply_scenario_policy(TransportPolicy policy, const scenario::Scenario& scenario) {
+  policy.profile = scenario.profile;
+  policy.stated_clock_error = scenario.stated_clock_error;
+  return policy;
+}
+
 std::unique_ptr<TestApplication> make_robot_application(const ApplicationContext& context,
                                                         Robot& robot) {
   return std::make_unique<RobotApplication>(context, robot);

@@ -55,6 +55,10 @@ class TestApplication {
   virtual void finish_run() = 0;
 };
 
+/// Returns `policy` with the profile and the stated clock error of `scenario`.
+[[nodiscard]] TransportPolicy apply_scenario_policy(TransportPolicy policy,
+                                                    const scenario::Scenario& scenario);
+
 [[nodiscard]] std::unique_ptr<TestApplication> make_robot_application(
     const ApplicationContext& context, Robot& robot);
 [[nodiscard]] std::unique_ptr<TestApplication> make_gateway_application(

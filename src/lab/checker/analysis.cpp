@@ -75,7 +75,8 @@ SampledStatistics sum_statistics(const AnalysisInput& input) {
       }
       statistics.expired_count += time >= input.scenario.warmup ? sample->expired_count : 0;
       if (time < input.scenario.duration) {
-        PathSamples& sum = statistics.timeline[time / kStatisticsInterval][stream->get_process().role];
+        PathSamples& sum =
+            statistics.timeline[time / kStatisticsInterval][stream->get_process().role];
         sum.path_count += sample->path_count;
         sum.shared_bottleneck_path_count += sample->shared_bottleneck_path_count;
       }

@@ -38,6 +38,7 @@ struct Analysis {
 };
 
 [[nodiscard]] Result<Analysis> analyze_history(const scenario::Scenario& scenario,
-                                               const History& history, const ReportOptions& options);
+                                               const History& history,
+                                               const ReportOptions& options);
 
 }  // namespace mpdgram::lab

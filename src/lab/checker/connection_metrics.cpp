@@ -49,7 +49,8 @@ std::vector<TimeSpan> find_outages(Links links, TrueTime traffic_start) {
     if (!outages.empty()) {
       outages.back().end = std::min(outages.back().end, true_time);
     }
-    if (!has_working_path(links, Direction::up, time) || !has_working_path(links, Direction::down, time)) {
+    if (!has_working_path(links, Direction::up, time) ||
+        !has_working_path(links, Direction::down, time)) {
       outages.push_back({true_time, kEndOfTime});
     }
   }

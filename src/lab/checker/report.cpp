@@ -66,7 +66,8 @@ Json describe_quantiles(std::vector<double> values, NamedQuantiles quantiles) {
   std::ranges::sort(values);
   Json result;
   for (const auto& [name, quantile] : quantiles) {
-    result[name] = values.empty() ? Json() : Json(values[get_quantile_index(quantile, values.size())]);
+    result[name] =
+        values.empty() ? Json() : Json(values[get_quantile_index(quantile, values.size())]);
   }
   return result;
 }
@@ -153,19 +154,20 @@ void add_traffic(Json& report, const scenario::Scenario& scenario, const Analysi
         {"complete_burst_ratio", compute_ratio(flows[flow].complete_bursts, flows[flow].bursts)},
         {"latency_ms", describe_latency(totals.flow_latencies[flow])}};
   }
-  report.update({{"offered", total.offered},
-                 {"refused", total.refused},
-                 {"delivered", total.delivered},
-                 {"expired", analysis.statistics.expired_count},
-                 {"on_time_ratio", compute_on_time_ratio(total)},
-                 {"sent_on_time_ratio", compute_ratio(total.delivered, total.offered - total.refused)},
-                 {"unknown_ratio", compute_ratio(total.unknown, total.offered - total.refused)},
-                 {"late_return_count", totals.late_return_count},
-                 {"skipped_offers", totals.skipped_offer_count},
-                 {"refusals", count_by_reason(totals.refusals, kRefusalReasonCount)},
-                 {"latency_ms", describe_latency(latencies)},
-                 {"traffic", std::move(traffic)},
-                 {"latency_quantiles", list_latency_quantiles(latencies)}});
+  report.update(
+      {{"offered", total.offered},
+       {"refused", total.refused},
+       {"delivered", total.delivered},
+       {"expired", analysis.statistics.expired_count},
+       {"on_time_ratio", compute_on_time_ratio(total)},
+       {"sent_on_time_ratio", compute_ratio(total.delivered, total.offered - total.refused)},
+       {"unknown_ratio", compute_ratio(total.unknown, total.offered - total.refused)},
+       {"late_return_count", totals.late_return_count},
+       {"skipped_offers", totals.skipped_offer_count},
+       {"refusals", count_by_reason(totals.refusals, kRefusalReasonCount)},
+       {"latency_ms", describe_latency(latencies)},
+       {"traffic", std::move(traffic)},
+       {"latency_quantiles", list_latency_quantiles(latencies)}});
 }
 
 void add_robot_spread(Json& report, std::span<const RobotTraffic> robots) {
@@ -178,7 +180,8 @@ void add_robot_spread(Json& report, std::span<const RobotTraffic> robots) {
     }
   }
   report["longest_gap_ms"] = describe_quantiles(gaps, {{"p50", 0.5}, {"p99", 0.99}, {"max", 1}});
-  report["robot_on_time_ratio"] = describe_quantiles(ratios, {{"min", 0}, {"p1", 0.01}, {"p50", 0.5}});
+  report["robot_on_time_ratio"] =
+      describe_quantiles(ratios, {{"min", 0}, {"p1", 0.01}, {"p50", 0.5}});
   report["jain_index"] = compute_jain_index(ratios);
 }
 
@@ -192,7 +195,8 @@ Json list_groups(const scenario::Scenario& scenario, std::span<const RobotTraffi
                {"offered", total.offered},
                {"on_time_ratio", compute_on_time_ratio(total)}};
     for (std::size_t flow = 0; flow < flows.size(); ++flow) {
-      entry["traffic"][scenario.traffic[flow].name]["on_time_ratio"] = compute_on_time_ratio(flows[flow]);
+      entry["traffic"][scenario.traffic[flow].name]["on_time_ratio"] =
+          compute_on_time_ratio(flows[flow]);
     }
     groups.push_back(std::move(entry));
   }
@@ -293,7 +297,8 @@ Json list_timeline(std::span<const Tally> tallies) {
 }  // namespace
 
 Result<Json> make_report(const scenario::Scenario& scenario, const History& history,
-                         const emulation::NetworkStatistics& network, const ReportOptions& options) {
+                         const emulation::NetworkStatistics& network,
+                         const ReportOptions& options) {
   const Result<Analysis> analysis = analyze_history(scenario, history, options);
   if (!analysis) {
     return tl::unexpected{analysis.error()};

@@ -58,11 +58,13 @@ class StreamReader {
   void read_detail(TrueTime /*time*/, const OutcomeRecord& record) {
     const OutcomeReport& report = record.report;
     std::uint64_t matched_count = 0;
-    for (auto call = std::ranges::upper_bound(send_calls_, report.first_send_id, {}, &SendCall::end_send_id);
+    for (auto call = std::ranges::upper_bound(send_calls_, report.first_send_id, {},
+                                              &SendCall::end_send_id);
          call != send_calls_.end() && matched_count < report.count; ++call) {
       matched_count += apply_outcome(report, *call);
     }
-    history_.senders[process_].unmatched_outcome_count += report.count - std::min(report.count, matched_count);
+    history_.senders[process_].unmatched_outcome_count +=
+        report.count - std::min(report.count, matched_count);
     if (report.outcome != Outcome::refused) {
       get_end(record.connection).sent.add_range(report.first_sequence, report.count);
     }
@@ -78,7 +80,8 @@ class StreamReader {
     const SendId first = std::max(call_start, report.first_send_id);
     const SendId end = std::min(call.end_send_id, report.first_send_id + report.count);
     for (SendId id = first; id < end; ++id) {
-      DatagramHistory& datagram = sender.datagrams[call.batch.first_offer_index + (id - call_start)];
+      DatagramHistory& datagram =
+          sender.datagrams[call.batch.first_offer_index + (id - call_start)];
       ++datagram.outcome_count;
       datagram.outcome = report.outcome;
       datagram.refusal_reason = report.refusal_reason;

@@ -54,20 +54,23 @@ std::string format_totals(const Json& report) {
   const Json& gap = report.at("longest_gap_ms");
   const Json& robot_ratio = report.at("robot_on_time_ratio");
   std::string text;
-  text += fmt::format("on time       {} of {} offered; {} of those sent\n",
-                      format_percent(report.at("on_time_ratio"), 3), format_count(report.at("offered")),
-                      format_percent(report.at("sent_on_time_ratio"), 3));
+  text +=
+      fmt::format("on time       {} of {} offered; {} of those sent\n",
+                  format_percent(report.at("on_time_ratio"), 3), format_count(report.at("offered")),
+                  format_percent(report.at("sent_on_time_ratio"), 3));
   text += fmt::format("refused       {}\n", format_reasons(report.at("refusals")));
   text += fmt::format("unconfirmed   {} of those sent; {} dropped as late\n",
-                      format_percent(report.at("unknown_ratio"), 3), format_count(report.at("expired")));
+                      format_percent(report.at("unknown_ratio"), 3),
+                      format_count(report.at("expired")));
   text += fmt::format("latency       p50 {}, p99 {}, p99.9 {}, max {} ms\n",
                       format_number(latency.at("p50")), format_number(latency.at("p99")),
                       format_number(latency.at("p999")), format_number(latency.at("max")));
   text += fmt::format("longest gap   p50 {}, p99 {}, max {} ms\n", format_number(gap.at("p50")),
                       format_number(gap.at("p99")), format_number(gap.at("max")));
-  text += fmt::format("per robot     min {}, p1 {}, p50 {}; Jain index {}\n",
-                      format_percent(robot_ratio.at("min")), format_percent(robot_ratio.at("p1")),
-                      format_percent(robot_ratio.at("p50")), format_number(report.at("jain_index"), 4));
+  text +=
+      fmt::format("per robot     min {}, p1 {}, p50 {}; Jain index {}\n",
+                  format_percent(robot_ratio.at("min")), format_percent(robot_ratio.at("p1")),
+                  format_percent(robot_ratio.at("p50")), format_number(report.at("jain_index"), 4));
   text += fmt::format("overhead      {}\n", format_percent(report.at("wire_overhead_ratio"), 1));
   text += fmt::format("path tables   differed for at most {} ms\n",
                       format_number(report.at("path_disagreement_max_ms")));
@@ -109,11 +112,12 @@ std::string format_events(const Json& events) {
                                         "lost/robot", "event");
   for (std::size_t index = 0; index < std::min(events.size(), kMaxListedEvents); ++index) {
     const Json& event = events[index];
-    text += fmt::format(kRow, format_number(event.at("at_s"), 2), format_count(event.at("affected_robots")),
-                        format_percent(event.at("first_500ms_on_time_ratio")),
-                        format_percent(event.at("next_500ms_on_time_ratio")),
-                        format_percent(event.at("on_time_ratio")),
-                        format_number(event.at("lost_per_robot")), format_text(event.at("description")));
+    text += fmt::format(
+        kRow, format_number(event.at("at_s"), 2), format_count(event.at("affected_robots")),
+        format_percent(event.at("first_500ms_on_time_ratio")),
+        format_percent(event.at("next_500ms_on_time_ratio")),
+        format_percent(event.at("on_time_ratio")), format_number(event.at("lost_per_robot")),
+        format_text(event.at("description")));
   }
   if (events.size() > kMaxListedEvents) {
     text += fmt::format("and {} more events\n", events.size() - kMaxListedEvents);
@@ -124,12 +128,13 @@ std::string format_events(const Json& events) {
 std::string format_violations(const Json& report) {
   std::string text = "\n";
   if (report.at("skipped_offers") != 0) {
-    text += fmt::format("warning       {} datagrams were not offered, because their process stalled\n",
-                        format_count(report.at("skipped_offers")));
+    text +=
+        fmt::format("warning       {} datagrams were not offered, because their process stalled\n",
+                    format_count(report.at("skipped_offers")));
   }
   if (const Json& crashed = report.at("crashed_processes"); !crashed.empty()) {
-    text += fmt::format("warning       {} processes ended unexpectedly, such as {}\n", crashed.size(),
-                        format_text(crashed.front()));
+    text += fmt::format("warning       {} processes ended unexpectedly, such as {}\n",
+                        crashed.size(), format_text(crashed.front()));
   }
   text += fmt::format("violations    {}\n", format_reasons(report.at("violations")));
   for (const auto& [name, example] : report.at("violation_examples").items()) {

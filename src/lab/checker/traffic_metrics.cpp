@@ -118,7 +118,8 @@ class TrafficMeter {
     if (datagram.outcome == Outcome::refused) {
       ++totals_.refusals[datagram.refusal_reason];
     } else {
-      totals_.payload_bytes[id.sender.role] += get_payload_size(id, scenario_.traffic[datagram.flow]);
+      totals_.payload_bytes[id.sender.role] +=
+          get_payload_size(id, scenario_.traffic[datagram.flow]);
     }
     if (datagram.delivery_count > 0) {
       const Duration latency = datagram.delivery_time - datagram.offer_time;

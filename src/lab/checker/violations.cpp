@@ -64,9 +64,11 @@ class RobotChecker {
   void check_sender(ProcessId process, const SenderHistory& sender) {
     const bool is_finished = lifecycle_.get_lifetime(process).is_finished();
     for (const DatagramHistory& datagram : sender.datagrams) {
-      const auto report_datagram = [&](Violation kind, std::uint64_t count, std::string_view cause) {
+      const auto report_datagram = [&](Violation kind, std::uint64_t count,
+                                       std::string_view cause) {
         report_violation(kind, count, "the datagram that {} offered at {:.6f} s {}",
-                         describe_process(process), to_scenario_seconds(datagram.offer_time), cause);
+                         describe_process(process), to_scenario_seconds(datagram.offer_time),
+                         cause);
       };
       if (datagram.delivery_count > 1) {
         report_datagram(Violation::duplicate, datagram.delivery_count - 1, "was received again");
@@ -79,7 +81,8 @@ class RobotChecker {
       }
     }
     report_violation(Violation::outcome_contradiction, sender.unmatched_outcome_count,
-                     "{} has outcomes for identifiers that send did not return", describe_process(process));
+                     "{} has outcomes for identifiers that send did not return",
+                     describe_process(process));
   }
 
   /// Checks that each sequence number sent to the end `role` is received or in exactly one gap.
@@ -95,7 +98,8 @@ class RobotChecker {
     // A killed application may have taken a datagram, but not yet the Gap event that precedes it.
     const SequenceNumber owed_end =
         has_all_events(receiver) ? receiver.accounted.get_end() : receiver.gaps.get_end();
-    report_gap(owed_end - receiver.accounted.count_between(0, owed_end), "were skipped without a gap");
+    report_gap(owed_end - receiver.accounted.count_between(0, owed_end),
+               "were skipped without a gap");
     if (has_all_events(receiver) && receiver.reset_time == kEndOfTime) {
       report_gap(sender.sent.get_size() - sender.sent.count_between(0, owed_end),
                  "at the tail were lost without a gap");
@@ -114,7 +118,8 @@ class RobotChecker {
     };
     report_log(sender.acknowledged.count_absent_from(receiver.logged_received),
                "were acknowledged without a durable log record");
-    report_log(receiver.received.count_common(receiver.logged_gaps), "were received but logged as a gap");
+    report_log(receiver.received.count_common(receiver.logged_gaps),
+               "were received but logged as a gap");
     // A process can be killed between a receive call and the record of its result.
     const SequenceNumber recorded_end =
         has_all_events(receiver) ? receiver.logged_received.get_end() : receiver.received.get_end();
@@ -123,7 +128,8 @@ class RobotChecker {
   }
 
   /// Checks that the end `role` was told of a reset after the other end reset or exited.
-  void check_reset(const ConnectionKey& key, const ConnectionHistory& connection, ProcessRole role) {
+  void check_reset(const ConnectionKey& key, const ConnectionHistory& connection,
+                   ProcessRole role) {
     const ConnectionEnd& end = connection[role];
     if (!end.process) {
       return;
@@ -139,7 +145,8 @@ class RobotChecker {
     }
   }
 
-  /// Checks that the network saw no sequence number twice, and no more datagrams than were accepted.
+  /// Checks that the network saw no sequence number twice, and no more datagrams than were
+  /// accepted.
   void check_transmissions(ProcessRole role) {
     std::uint64_t unexplained_count = 0;
     for (const auto& [connection_id, sequences] : history_.transmissions[role]) {
@@ -150,13 +157,15 @@ class RobotChecker {
     }
     for (const auto& [process, sender] : history_.senders) {
       if (process.role == role) {
-        const std::uint64_t sent_count = sender.datagrams.size() -
+        const std::uint64_t sent_count =
+            sender.datagrams.size() -
             std::ranges::count(sender.datagrams, Outcome::refused, &DatagramHistory::outcome);
         unexplained_count -= std::min(unexplained_count, sent_count);
       }
     }
     report_violation(Violation::resent, unexplained_count,
-                     "{} transmitted datagrams exceed those offered and not refused", unexplained_count);
+                     "{} transmitted datagrams exceed those offered and not refused",
+                     unexplained_count);
   }
 
  private:
@@ -206,10 +215,12 @@ class RobotChecker {
     const std::string origin =
         delivery.datagram == nullptr
             ? std::string{}
-            : fmt::format(", offered at {:.6f} s", to_scenario_seconds(delivery.datagram->offer_time));
+            : fmt::format(", offered at {:.6f} s",
+                          to_scenario_seconds(delivery.datagram->offer_time));
     report_violation(kind, 1, "{} received sequence number {} of epoch {} at {:.6f} s{}",
                      describe_process(delivery.receiver), delivery.record.sequence,
-                     delivery.record.connection.epoch, to_scenario_seconds(delivery.call_time), origin);
+                     delivery.record.connection.epoch, to_scenario_seconds(delivery.call_time),
+                     origin);
   }
 
   const RobotHistory& history_;

@@ -7,7 +7,8 @@ namespace mpdgram::lab {
 std::string describe_process(const ProcessId& process) {
   std::string name =
       fmt::format("{} {}", process.role == ProcessRole::robot ? "robot" : "gateway", process.index);
-  return process.incarnation == 0 ? name : fmt::format("{} (restart {})", name, process.incarnation);
+  return process.incarnation == 0 ? name
+                                  : fmt::format("{} (restart {})", name, process.incarnation);
 }
 
 }  // namespace mpdgram::lab

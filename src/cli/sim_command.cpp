@@ -1,0 +1,59 @@
+#include <unistd.h>
+
+#include <memory>
+
+#include <fmt/core.h>
+#include <nlohmann/json.hpp>
+
+#include "cli/commands.h"
+#include "cli/scenario_options.h"
+#include "lab/simulator/simulator.h"
+
+namespace mpdgram::cli {
+namespace {
+
+struct SimArguments {
+  ScenarioOptions scenario;
+  std::size_t thread_count = 0;
+};
+
+int run_simulation(const SimArguments& arguments) {
+  const auto scenario =
+      scenario::load_scenario(arguments.scenario.scenario_path, arguments.scenario.overrides);
+  if (!scenario) {
+    return report_error(scenario.error());
+  }
+  lab::SimulationOptions options{arguments.scenario.policy, arguments.thread_count};
+  if (isatty(STDERR_FILENO) != 0) {
+    options.progress_callback = [](double fraction) {
+      fmt::print(stderr, "simulating {:3.0f}%\r", 100 * fraction);
+    };
+  }
+  const auto report = lab::simulate_scenario(*scenario, options);
+  if (!report) {
+    return report_error(report.error(), kExitFailure);
+  }
+  return publish_report(*report, arguments.scenario.report_path);
+}
+
+}  // namespace
+
+void add_sim_command(CLI::App& app, int& exit_status) {
+  const auto arguments = std::make_shared<SimArguments>();
+  CLI::App* command =
+      app.add_subcommand("sim", "Run a scenario in virtual time and check the guarantees");
+  add_scenario_options(*command, arguments->scenario);
+  command
+      ->add_option("--threads", arguments->thread_count,
+                   "Default: as many as the scenario can use. The report does not depend on it")
+      ->check(CLI::Range(std::size_t{1}, lab::kMaxSimulatorThreads).description(""));
+  command->footer(
+      "Exit status: 0, or 1 if a guarantee was violated, or 2 for bad input.\n\n"
+      "Examples:\n"
+      "  mpdgram sim fleet.toml --report report.json\n"
+      "  mpdgram sim fleet.toml --robots 3000 --seed 7\n"
+      "  mpdgram sim fleet.toml --scheduler lowest-rtt --congestion ccid2 --reorder fixed-timeout");
+  command->callback([arguments, &exit_status] { exit_status = run_simulation(*arguments); });
+}
+
+}  // namespace mpdgram::cli

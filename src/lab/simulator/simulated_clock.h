@@ -1,0 +1,43 @@
+#pragma once
+
+#include "lab/application/clock_error.h"
+
+namespace mpdgram::lab {
+
+/// The clocks of one simulated process, as functions of the true time.
+class SimulatedClock {
+ public:
+  explicit SimulatedClock(const ClockError& error)
+      : origin_(kUptime + error.offset),
+        drift_(error.drift_ppm * 1e-6),
+        wall_origin_(kWallTime + error.wall_clock_error) {}
+
+  [[nodiscard]] TimePoint to_local_time(TrueTime time) const {
+    return origin_ + time + duration_cast<Duration>(time * drift_);
+  }
+  [[nodiscard]] Duration to_wall_time(TrueTime time) const { return wall_origin_ + time; }
+
+  /// Returns a true time at which the clock has just reached `local_time`.
+  [[nodiscard]] TrueTime to_true_time(TimePoint local_time) const {
+    if (local_time > origin_ + kUptime) {
+      return kEndOfTime;
+    }
+    const Duration elapsed = std::max(local_time, origin_) - origin_;
+    TrueTime time = elapsed - duration_cast<Duration>(elapsed * (drift_ / (1 + drift_)));
+    while (to_local_time(time) < local_time) {
+      ++time;
+    }
+    return time;
+  }
+
+ private:
+  /// The reading of an exact clock at true time 0. It exceeds any offset and any run's duration.
+  static constexpr Duration kUptime = std::chrono::years{10};
+  static constexpr Duration kWallTime = std::chrono::years{57};
+
+  TimePoint origin_;
+  double drift_;
+  Duration wall_origin_;
+};
+
+}  // namespace mpdgram::lab

@@ -1,0 +1,42 @@
+#include "lab/simulator/simulated_disk.h"
+
+#include "lab/application/keyed_draw.h"
+
+namespace mpdgram::lab {
+namespace {
+
+constexpr scenario::Interval<std::uint32_t> kCommitLatencyMicroseconds{1000, 10000};
+
+}  // namespace
+
+void SimulatedDisk::submit_batch(TrueTime now, const LogBatch& batch) {
+  pending_batches_.push_back(batch);
+  if (pending_batches_.size() == 1) {
+    start_commit(now);
+  }
+}
+
+std::uint64_t SimulatedDisk::complete_commit() {
+  const std::uint64_t batch_id = pending_batches_.front().batch_id;
+  tap_.observe_batch(pending_batches_.front());
+  pending_batches_.erase(pending_batches_.begin());
+  if (pending_batches_.empty()) {
+    next_commit_time_ = kEndOfTime;
+  } else {
+    start_commit(next_commit_time_);
+  }
+  return batch_id;
+}
+
+void SimulatedDisk::discard_pending_batches() {
+  pending_batches_.clear();
+  next_commit_time_ = kEndOfTime;
+}
+
+void SimulatedDisk::start_commit(TrueTime now) {
+  const std::uint64_t hash = hash_values(seed_, now.count());
+  next_commit_time_ =
+      now + std::chrono::microseconds{select_value(hash, kCommitLatencyMicroseconds)};
+}
+
+}  // namespace mpdgram::lab

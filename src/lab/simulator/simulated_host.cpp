@@ -1,0 +1,171 @@
+#include "lab/simulator/simulated_host.h"
+
+#include <algorithm>
+#include <stdexcept>
+#include <utility>
+
+#include <fmt/format.h>
+
+#include "lab/application/keyed_draw.h"
+
+namespace mpdgram::lab {
+namespace {
+
+using scenario::ProcessAction;
+using scenario::ProcessActionKind;
+
+/// A process that is due again this many times in a row, with no time passing, is in a busy loop.
+constexpr std::size_t kMaxImmediateWakeCount = 10000;
+
+}  // namespace
+
+SimulatedHost::SimulatedHost(ProcessId id, std::vector<ProcessAction> actions,
+                             const FleetDefinition& fleet, ShardContext& shard, History& history)
+    : id_(id),
+      fleet_(fleet),
+      shard_(shard),
+      is_initial_start_due_(id.role == ProcessRole::gateway ||
+                            !scenario::get_late_start(fleet.scenario, id.index)),
+      actions_(std::move(actions)),
+      disk_(hash_values(fleet.scenario.seed, DrawPurpose::commit_latency, id.role, id.index),
+            fleet.key_index, history.add_recorder(id)) {
+  // Recorders cannot be added once several threads run.
+  const auto start_count =
+      std::ranges::count(actions_, ProcessActionKind::start, &ProcessAction::kind);
+  for (; id.incarnation <= start_count; ++id.incarnation) {
+    recorders_.push_back(&history.add_recorder(id));
+  }
+}
+
+void SimulatedHost::start_traffic(TrueTime start_time) {
+  traffic_start_ = start_time;
+  next_action_time_ = get_next_action_time();
+  if (process_) {
+    shard_.now = start_time;
+    process_->get_application().start_traffic(start_time);
+    wake_time_ = start_time;
+  }
+}
+
+void SimulatedHost::run_window(TrueTime window_end) {
+  if (std::exchange(is_initial_start_due_, false)) {
+    shard_.now = {};
+    start_process();
+  }
+  auto arrival = arrivals_.begin();
+  const auto get_arrival_time = [&] {
+    return arrival == arrivals_.end() ? kEndOfTime : (*arrival)->time.time_since_epoch();
+  };
+  while (true) {
+    shard_.now = std::min({get_arrival_time(), wake_time_, next_action_time_});
+    if (shard_.now >= window_end) {
+      break;
+    }
+    for (; next_action_time_ == shard_.now; next_action_time_ = get_next_action_time()) {
+      apply_action(actions_[applied_action_count_++].kind);
+    }
+    for (; get_arrival_time() == shard_.now; ++arrival) {
+      if (is_paused_) {
+        process_->get_driver().enqueue_packet_copy(**arrival);
+      } else if (process_) {
+        process_->get_driver().enqueue_packet(**arrival);
+      }
+    }
+    wake_time_ = kEndOfTime;
+    if (process_ && !is_paused_) {
+      run_process();
+    }
+  }
+  arrivals_.clear();
+}
+
+TrueTime SimulatedHost::get_next_action_time() const {
+  return applied_action_count_ < actions_.size()
+             ? *traffic_start_ + actions_[applied_action_count_].time
+             : kEndOfTime;
+}
+
+void SimulatedHost::apply_action(ProcessActionKind kind) {
+  if (process_) {
+    switch (kind) {
+      case ProcessActionKind::start:  // The previous process is still draining.
+      case ProcessActionKind::kill:
+        record_transition(Transition::killed);
+        end_process();
+        break;
+      case ProcessActionKind::pause:
+        record_transition(Transition::paused);
+        is_paused_ = true;
+        break;
+      case ProcessActionKind::resume:
+        record_transition(Transition::resumed);
+        is_paused_ = false;
+        process_->get_application().handle_resume();
+        break;
+      case ProcessActionKind::drain:
+        record_transition(Transition::draining);
+        is_close_due_ = true;
+        break;
+    }
+  }
+  if (kind == ProcessActionKind::start) {
+    start_process();
+  }
+}
+
+void SimulatedHost::record_transition(Transition transition) {
+  recorders_[id_.incarnation]->append_record(
+      {shard_.now, kNoRobot, LifecycleRecord{id_, transition}});
+}
+
+void SimulatedHost::start_process() {
+  id_.incarnation = started_process_count_++;
+  process_ = std::make_unique<SimulatedProcess>(
+      id_,
+      ProcessEnvironment{fleet_, shard_, disk_, *recorders_[id_.incarnation], latest_epoch_ + 1});
+  if (traffic_start_) {
+    process_->get_application().start_traffic(*traffic_start_);
+  }
+  wake_time_ = shard_.now;
+}
+
+void SimulatedHost::run_process() {
+  TestApplication& application = process_->get_application();
+  if (std::exchange(is_close_due_, false)) {
+    process_->get_endpoint().close();
+    is_draining_ = true;
+  }
+  application.run_once();
+
+  const TrueTime end_time =
+      traffic_start_ ? *traffic_start_ + fleet_.scenario.duration + kDrainDuration : kEndOfTime;
+  const TrueTime wake_time =
+      std::min({process_->get_driver().get_wake_time(), application.get_next_timeout(), end_time});
+  if (shard_.now >= end_time || (is_draining_ && process_->get_endpoint().is_closed())) {
+    application.finish_run();
+    while (disk_.get_next_commit_time() != kEndOfTime) {
+      disk_.complete_commit();
+    }
+    end_process();
+    return;
+  }
+  immediate_wake_count_ = wake_time <= shard_.now ? immediate_wake_count_ + 1 : 0;
+  if (immediate_wake_count_ > kMaxImmediateWakeCount) {
+    const std::chrono::duration<double> time = shard_.now - traffic_start_.value_or(TrueTime{});
+    throw std::runtime_error{
+        fmt::format("{} is in a busy loop at {:.6f} s: its timeout stays expired",
+                    describe_process(id_), time.count())};
+  }
+  wake_time_ = std::max(wake_time, shard_.now);
+}
+
+void SimulatedHost::end_process() {
+  latest_epoch_ = std::max(latest_epoch_, process_->get_latest_epoch());
+  process_.reset();
+  disk_.discard_pending_batches();
+  is_paused_ = false;
+  is_close_due_ = false;
+  is_draining_ = false;
+}
+
+}  // namespace mpdgram::lab

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "lab/history/history.h"
+#include "lab/scenario/timeline.h"
+#include "lab/simulator/simulated_process.h"
+
+namespace mpdgram::lab {
+
+/// The machine of one robot or gateway. It keeps a disk, and starts, kills, pauses and drains its
+/// process as the scenario says.
+class SimulatedHost {
+ public:
+  /// `id` names the first process, and `actions` are this host's own, in order of time.
+  SimulatedHost(ProcessId id, std::vector<scenario::ProcessAction> actions,
+                const FleetDefinition& fleet, ShardContext& shard, History& history);
+
+  /// `start_time` is the end of the latest window.
+  void start_traffic(TrueTime start_time);
+  /// Takes the arrivals of the next window in order of time. They must stay valid through it.
+  void add_arrival(emulation::Packet& packet) { arrivals_.push_back(&packet); }
+  /// Runs everything that is due before `window_end`. Throws std::runtime_error if the process
+  /// cannot start, or keeps reporting work without any time passing.
+  void run_window(TrueTime window_end);
+
+  [[nodiscard]] bool is_connecting() const {
+    return process_ && !process_->get_application().has_connection();
+  }
+
+ private:
+  [[nodiscard]] TrueTime get_next_action_time() const;
+  void apply_action(scenario::ProcessActionKind kind);
+  void record_transition(Transition transition);
+  void start_process();
+  void run_process();
+  void end_process();
+
+  ProcessId id_;
+  const FleetDefinition& fleet_;
+  ShardContext& shard_;
+  std::unique_ptr<SimulatedProcess> process_;
+  std::vector<emulation::Packet*> arrivals_;
+  TrueTime wake_time_ = kEndOfTime;
+  TrueTime next_action_time_ = kEndOfTime;
+  std::size_t immediate_wake_count_ = 0;
+  bool is_initial_start_due_;
+  bool is_paused_ = false;
+  bool is_close_due_ = false;
+  bool is_draining_ = false;
+
+  std::optional<TrueTime> traffic_start_;
+  std::vector<scenario::ProcessAction> actions_;
+  std::size_t applied_action_count_ = 0;
+  std::vector<Recorder*> recorders_;  ///< Indexed by incarnation.
+  std::uint32_t started_process_count_ = 0;
+  Epoch latest_epoch_ = 0;
+  SimulatedDisk disk_;
+};
+
+}  // namespace mpdgram::lab

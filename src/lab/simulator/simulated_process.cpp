@@ -1,0 +1,106 @@
+#include "lab/simulator/simulated_process.h"
+
+#include <stdexcept>
+
+#include "api/adapter.h"
+#include "emulation/virtual_address.h"
+#include "lab/application/fleet_identity.h"
+#include "lab/application/keyed_draw.h"
+#include "lab/scenario/timeline.h"
+
+namespace mpdgram::lab {
+namespace {
+
+/// Moves the core in `result` to `owner`, and returns it with its derived type.
+template <typename Core>
+Core& adopt_core(Result<std::unique_ptr<Core>> result,
+                 std::unique_ptr<fleet::EndpointCore>& owner) {
+  if (!result) {
+    throw std::runtime_error{result.error().message};
+  }
+  Core& core = **result;
+  owner = std::move(*result);
+  return core;
+}
+
+}  // namespace
+
+FleetDefinition::FleetDefinition(const scenario::Scenario& simulated_scenario,
+                                 const TransportPolicy& transport_policy)
+    : scenario(simulated_scenario),
+      policy(apply_scenario_policy(transport_policy, scenario)),
+      robots(make_test_peers(scenario.seed, ProcessRole::robot, scenario.robot_count)),
+      gateways(make_test_peers(scenario.seed, ProcessRole::gateway, scenario.gateway_count)),
+      key_index(make_key_index(robots, gateways)) {}
+
+SimulatedProcess::SimulatedProcess(ProcessId id, const ProcessEnvironment& environment)
+    : random_(hash_values(environment.fleet.scenario.seed, DrawPurpose::core_seed, id.role,
+                          id.index, id.incarnation)) {
+  const SimulatedClock clock{draw_clock_error(environment.fleet.scenario, id)};
+  if (id.role == ProcessRole::robot) {
+    open_robot(id, environment, clock);
+  } else {
+    open_gateway(id, environment, clock);
+  }
+}
+
+Epoch SimulatedProcess::get_latest_epoch() const {
+  const auto* robot_core = dynamic_cast<const fleet::RobotCore*>(core_.get());
+  return robot_core == nullptr ? 0 : robot_core->get_latest_epoch();
+}
+
+void SimulatedProcess::open_robot(ProcessId id, const ProcessEnvironment& environment,
+                                  const SimulatedClock& clock) {
+  const scenario::Scenario& scenario = environment.fleet.scenario;
+  const TimePoint now = clock.to_local_time(environment.shard.now);
+  const fleet::RobotCoreConfig config{
+      .private_key = derive_test_key(scenario.seed, id.role, id.index),
+      .gateways = environment.fleet.gateways,
+      .first_epoch = environment.first_epoch,
+      .policy = environment.fleet.policy};
+  fleet::RobotCore& core = adopt_core(fleet::make_robot_core(now, config, random_), core_);
+
+  fleet::LocalPath path;
+  for (std::uint32_t gateway = 0; gateway < scenario.gateway_count; ++gateway) {
+    path.gateway_addresses.push_back(emulation::get_gateway_address(gateway));
+  }
+  paths_.emplace(core);
+  const auto schedule = scenario::make_robot_schedule(scenario, id.index);
+  for (const scenario::RobotSettings::PathSettings& settings : schedule.initial.paths) {
+    path.name = scenario.paths[settings.path].name;
+    paths_->set_path(now, static_cast<PathId>(settings.path), path);
+  }
+
+  auto robot = api::make_robot_adapter(core, *paths_, make_driver(id, environment, clock));
+  application_ =
+      make_robot_application({scenario, id, environment.shard, environment.recorder}, *robot);
+  endpoint_ = std::move(robot);
+}
+
+void SimulatedProcess::open_gateway(ProcessId id, const ProcessEnvironment& environment,
+                                    const SimulatedClock& clock) {
+  const scenario::Scenario& scenario = environment.fleet.scenario;
+  const TimePoint now = clock.to_local_time(environment.shard.now);
+  const fleet::GatewayCoreConfig config{
+      .private_keys = {derive_test_key(scenario.seed, id.role, id.index)},
+      .robots = environment.fleet.robots,
+      .policy = environment.fleet.policy};
+  fleet::GatewayCore& core = adopt_core(fleet::make_gateway_core(now, config, random_), core_);
+
+  auto gateway = api::make_gateway_adapter(core, emulation::get_gateway_address(id.index),
+                                           make_driver(id, environment, clock));
+  application_ =
+      make_gateway_application({scenario, id, environment.shard, environment.recorder}, *gateway);
+  endpoint_ = std::move(gateway);
+}
+
+std::unique_ptr<api::Driver> SimulatedProcess::make_driver(ProcessId id,
+                                                           const ProcessEnvironment& environment,
+                                                           const SimulatedClock& clock) {
+  auto driver =
+      std::make_unique<SimulatedDriver>(id, clock, *core_, environment.disk, environment.shard);
+  driver_ = driver.get();
+  return driver;
+}
+
+}  // namespace mpdgram::lab

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <cstddef>
+#include <functional>
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "lab/scenario/scenario.h"
+#include "mpdgram/policy.h"
+#include "mpdgram/result.h"
+
+namespace mpdgram::lab {
+
+inline constexpr std::size_t kMaxSimulatorThreads = 256;
+
+struct SimulationOptions {
+  TransportPolicy policy;  ///< The scenario replaces its profile and stated clock error.
+  /// 0: as many as the scenario can use. The report does not depend on it.
+  std::size_t thread_count = 0;
+  /// If set, called about once per simulated second with the completed fraction of the run.
+  std::function<void(double)> progress_callback;
+};
+
+/// Runs `scenario` in virtual time on the real protocol core, and returns the checker's report.
+/// Equal arguments give equal reports.
+[[nodiscard]] Result<nlohmann::ordered_json> simulate_scenario(const scenario::Scenario& scenario,
+                                                               const SimulationOptions& options);
+
+}  // namespace mpdgram::lab
