@@ -3,6 +3,7 @@
 // What a connection takes over from the handshake on its first subflow.
 
 #include <string>
+#include <vector>
 
 #include "base/packet_io.h"
 #include "base/path_slot.h"
@@ -34,6 +35,8 @@ struct FirstSubflow {
   TimePoint send_time;
   /// Has handled the options of the peer's Request or Response.
   subflow::FeatureNegotiation features;
+  /// The body of the Response's Init Cookie, which the robot echoes while it is in PARTOPEN.
+  std::vector<std::byte> init_cookie;
 };
 
 struct ConnectionConfig {

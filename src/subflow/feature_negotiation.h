@@ -37,6 +37,8 @@ class FeatureNegotiation {
 
   /// Returns true once the peer has confirmed every Change of this end.
   [[nodiscard]] bool is_complete() const { return unconfirmed_.empty(); }
+  /// Returns true if the latest options had a Change to answer.
+  [[nodiscard]] bool has_confirms() const { return !confirms_.empty(); }
   [[nodiscard]] std::uint64_t get_peer_sequence_window() const { return peer_sequence_window_; }
 
  private:

@@ -104,11 +104,9 @@ bool read_fields(MpRtt& option, ByteReader& reader) {
 }
 
 void write_fields(const MpAddAddress& option, ByteWriter& writer) {
-  const bool is_ipv6 = option.address.family == AddressFamily::ipv6;
   writer.write_integer<1>(option.address_id);
   writer.write_integer<4>(option.nonce);
-  writer.write_bytes(
-      std::as_bytes(std::span{option.address.ip}).first(is_ipv6 ? kIpv6Size : kIpv4Size));
+  writer.write_bytes(get_ip_bytes(option.address));
   if (option.address.port != 0) {
     writer.write_integer<2>(option.address.port);
   }
@@ -158,6 +156,11 @@ bool read_fields(MpExperimental& option, ByteReader& reader) {
 }
 
 }  // namespace
+
+std::span<const std::byte> get_ip_bytes(const SocketAddress& address) {
+  const bool is_ipv6 = address.family == AddressFamily::ipv6;
+  return std::as_bytes(std::span{address.ip}).first(is_ipv6 ? kIpv6Size : kIpv4Size);
+}
 
 void encode_option(const MultipathOption& option, ByteWriter& writer) {
   encode_suboption(OptionType::multipath, option, writer,

@@ -74,6 +74,9 @@ struct MpAddAddress {
   friend bool operator==(const MpAddAddress&, const MpAddAddress&) = default;
 };
 
+/// Returns the 4 or 16 bytes of the IP address in `address`.
+[[nodiscard]] std::span<const std::byte> get_ip_bytes(const SocketAddress& address);
+
 struct MpRemoveAddress {
   std::uint8_t address_id = 0;
   std::uint32_t nonce = 0;

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+
+#include "base/path_slot.h"
+#include "mpdgram/clock.h"
+
+namespace mpdgram::subflow {
+
+/// Finds the largest UDP payload that a path carries in the sending direction, with padded Syncs.
+///
+/// A round sends a trial probe and then a smaller reference probe. The trial has failed only if
+/// the reference alone is acknowledged, so an outage is no evidence. The phases are:
+///
+///     verify   Try the current limit. Usually the first round succeeds and ends the probing.
+///     search   Binary search for the largest size that passes.
+///     confirm  Lower the limit once that size has passed and the next one failed, many times.
+///     raise    Much later, try the size above a lowered limit again.
+///
+/// Every success above the presumed maximum resumes the search, which undoes random losses.
+class MtuProber {
+ public:
+  /// The size of a reference probe, which is assumed to pass on every path.
+  static constexpr std::size_t kBaseSize = 64;
+
+  /// The limit starts optimistically at `max_size`. The first round is due at `start_time`.
+  MtuProber(TimePoint start_time, std::size_t max_size);
+
+  /// Verifies the limit again, unless that is in progress.
+  void restart(TimePoint now);
+  /// Returns the size of the probe to send now as packet `number`. `rtt` is the path's.
+  [[nodiscard]] std::optional<std::size_t> poll_probe(TimePoint now, Duration rtt,
+                                                      PacketNumber number);
+  void handle_sync_ack(TimePoint now, Duration rtt, PacketNumber acknowledged_number);
+  [[nodiscard]] TimePoint get_next_timeout() const { return next_time_; }
+
+  /// Returns the largest size that is not known to fail.
+  [[nodiscard]] std::size_t get_limit() const { return limit_; }
+  /// Returns the largest size that is known to pass.
+  [[nodiscard]] std::size_t get_validated_size() const { return validated_size_; }
+
+ private:
+  enum class Phase : std::uint8_t { verify, search, confirm, raise };
+
+  struct Probe {
+    PacketNumber number = 0;
+    std::size_t size = 0;
+  };
+
+  void enter_phase(Phase phase);
+  void end_round();
+  void finish(TimePoint now);
+  void handle_success(TimePoint now, std::size_t size);
+  void handle_failure(TimePoint now);
+  [[nodiscard]] std::size_t get_trial_size() const;
+
+  std::size_t max_size_;
+  std::size_t limit_;
+  std::size_t validated_size_ = 0;
+  /// The bounds of the search: `lower_bound_` has passed, and `upper_bound_ + 1` has failed.
+  std::size_t lower_bound_ = kBaseSize;
+  std::size_t upper_bound_;
+  Phase phase_ = Phase::verify;
+  unsigned failure_count_ = 0;
+  unsigned unanswered_round_count_ = 0;
+  std::optional<Probe> trial_;
+  /// A large packet can be slower than its reference, so its acknowledgement may be a round late.
+  std::optional<Probe> previous_trial_;
+  std::optional<PacketNumber> reference_number_;
+  bool is_reference_acknowledged_ = false;
+  Duration raise_interval_;
+  TimePoint next_time_;
+};
+
+}  // namespace mpdgram::subflow
