@@ -18,6 +18,8 @@ int run_command(int argument_count, char** arguments) {
   app.set_version_flag("--version", "mpdgram " MPDGRAM_VERSION);
   app.require_subcommand(1);
   int exit_status = kExitSuccess;
+  add_keygen_command(app, exit_status);
+  add_status_command(app, exit_status);
 
   try {
     app.parse(argument_count, arguments);

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "cli/commands.h"
+#include "daemon/config.h"
+
+namespace mpdgram::cli {
+
+/// Adds --config, --check, and one option for each of `specs`, to `command`.
+void add_setting_options(CLI::App& command, const daemon::SettingSpecs& specs);
+/// Applies the parsed options of `command`, and the file that --config names.
+[[nodiscard]] Result<void> apply_setting_options(const CLI::App& command,
+                                                 const daemon::SettingSpecs& specs);
+
+/// Makes `command` call `run_daemon` with its settings. Returns the configuration that it fills.
+template <typename Config>
+Config& configure_daemon_command(CLI::App& command, Result<void> (*run_daemon)(const Config&),
+                                 int& exit_status) {
+  const auto config = std::make_shared<Config>();
+  add_setting_options(command, daemon::list_settings(*config));
+  command.callback([&command, &exit_status, config, run_daemon] {
+    const auto loaded =
+        apply_setting_options(command, daemon::list_settings(*config)).and_then([&] {
+          return daemon::complete_config(*config);
+        });
+    if (!loaded) {
+      exit_status = report_error(loaded.error());
+    } else if (command.count("--check") == 0) {
+      const auto result = run_daemon(*config);
+      exit_status = result ? kExitSuccess : report_error(result.error(), kExitFailure);
+    }
+  });
+  return *config;
+}
+
+}  // namespace mpdgram::cli

@@ -1,0 +1,20 @@
+#include "cli/daemon_options.h"
+#include "daemon/services.h"
+
+namespace mpdgram::cli {
+
+void add_operator_command(CLI::App& app, int& exit_status) {
+  CLI::App& command =
+      *app.add_subcommand("operator", "Take over a robot, with its channels on local UDP ports");
+  command.footer(R"(The key must be in the gateways' operators file. Ctrl-C releases the robot.
+The default state directory is under ~/.local/state/mpdgram.
+
+Examples:
+  mpdgram operator robot-17 --key alice.key --gateway PUBLIC_KEY@gateway.example.com:7000 \
+      --channel id=1,listen=127.0.0.1:5000,priority=high --channel id=2,forward=127.0.0.1:5004
+  mpdgram operator robot-17 --config operator.toml)");
+  auto& config = configure_daemon_command(command, daemon::run_operator, exit_status);
+  command.add_option("ROBOT", config.robot_name, "The robot's name in the robots file")->required();
+}
+
+}  // namespace mpdgram::cli

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string_view>
+
+namespace mpdgram::daemon {
+
+/// Why the daemon discarded a datagram between the transport and a UDP application.
+enum class ChannelDropReason : std::uint8_t {
+  expired,               ///< The deadline passed before the hand-over to the egress socket.
+  unconfigured_channel,  ///< This end has no channel with the datagram's identifier.
+  no_destination,        ///< The channel has no `forward`, and the application has not sent yet.
+  port_unreachable,      ///< The forward address answered with an ICMP error.
+  socket_error,          ///< The egress socket could not be opened, or refused the datagram.
+  receive_overflow,      ///< The receive buffer of the ingress socket was full.
+  not_lease_holder,      ///< The sender may not command the robot under its current lease.
+  relay_overflow,        ///< The queue to another worker was full.
+};
+
+inline constexpr std::array<std::string_view, 8> kChannelDropReasonNames{
+    "expired",      "unconfigured_channel", "no_destination",   "port_unreachable",
+    "socket_error", "receive_overflow",     "not_lease_holder", "relay_overflow"};
+
+[[nodiscard]] constexpr std::string_view to_string(ChannelDropReason reason) {
+  return kChannelDropReasonNames[static_cast<std::size_t>(reason)];
+}
+
+struct ChannelCounters {
+  std::uint64_t received = 0;   ///< Read from applications.
+  std::uint64_t forwarded = 0;  ///< Sent to applications.
+  std::array<std::uint64_t, kChannelDropReasonNames.size()> dropped{};
+
+  void count_drops(ChannelDropReason reason, std::uint64_t count = 1) {
+    dropped[static_cast<std::size_t>(reason)] += count;
+  }
+};
+
+}  // namespace mpdgram::daemon

@@ -1,0 +1,49 @@
+#pragma once
+
+#include "mpdgram/endpoint.h"
+
+namespace mpdgram::daemon {
+
+/// A received datagram with absolute times, which stay valid however long the daemon holds it.
+struct Delivery {
+  PeerId peer{};
+  Epoch epoch = 0;
+  SequenceNumber sequence = 0;
+  ChannelId channel = 0;
+  TimePoint capture_time;  ///< At or before the true capture time.
+  TimePoint deadline;      ///< At or before the true deadline.
+  Payload payload;
+
+  /// Returns the options that preserve the age and the deadline over a further connection.
+  [[nodiscard]] SendOptions get_relay_options(ChannelId relay_channel, Priority priority) const {
+    return {relay_channel, priority, deadline - capture_time, capture_time};
+  }
+};
+
+/// Runs `endpoint` once, and passes its output to the handlers. A connection's Connected event
+/// precedes its deliveries.
+template <typename DeliveryHandler, typename EventHandler>
+void process_endpoint(Endpoint& endpoint, DeliveryHandler handle_delivery,
+                      EventHandler handle_event) {
+  const auto poll_events = [&] {
+    while (const auto event = endpoint.poll_event()) {
+      handle_event(*event);
+    }
+  };
+  endpoint.process();
+  poll_events();
+  while (true) {
+    // The clock is read first, so that a pause between the two calls cannot extend the deadline.
+    const TimePoint now = endpoint.get_time();
+    const auto datagram = endpoint.receive();
+    if (!datagram) {
+      break;
+    }
+    handle_delivery(Delivery{datagram->peer, datagram->epoch, datagram->sequence, datagram->channel,
+                             now - datagram->age_bound, now + datagram->remaining_lifetime,
+                             datagram->payload});
+  }
+  poll_events();
+}
+
+}  // namespace mpdgram::daemon

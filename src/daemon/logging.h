@@ -1,0 +1,45 @@
+#pragma once
+
+// Messages for people, on standard error. Logging never blocks a packet thread.
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include <fmt/core.h>
+
+#include "mpdgram/clock.h"
+
+namespace mpdgram::daemon {
+
+enum class LogLevel : std::uint8_t { info, warning, error };
+
+/// Admits a burst of kBurstSize messages, and then one per kInterval.
+class LogRateLimiter {
+ public:
+  static constexpr int kBurstSize = 20;
+  static constexpr Duration kInterval = std::chrono::seconds{1};
+
+  /// Returns nothing if the message must be suppressed, and otherwise how many messages were
+  /// suppressed since the last admitted one.
+  [[nodiscard]] std::optional<std::uint64_t> admit_message(TimePoint now);
+
+ private:
+  TimePoint refill_time_ = TimePoint::min();  ///< When a whole burst is available again.
+  std::uint64_t suppressed_count_ = 0;
+};
+
+/// Returns `text` with control characters and invalid UTF-8 escaped as in a string literal.
+[[nodiscard]] std::string escape_text(std::string_view text);
+
+/// Writes one escaped line, rate-limited per thread and `format`, which must be a literal.
+void write_log(LogLevel level, fmt::string_view format, fmt::format_args arguments);
+
+template <typename... Arguments>
+void log_message(LogLevel level, fmt::format_string<const Arguments&...> format,
+                 const Arguments&... arguments) {
+  write_log(level, format, fmt::make_format_args(arguments...));
+}
+
+}  // namespace mpdgram::daemon

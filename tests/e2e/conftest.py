@@ -1,0 +1,29 @@
+"""Fixtures for tests that run the mpdgram binary."""
+
+import contextlib
+import os
+from pathlib import Path
+
+import pytest
+
+from daemons import Fleet
+
+
+@pytest.fixture(scope="session")
+def repository_root():
+    return Path(__file__).resolve().parents[2]
+
+
+@pytest.fixture(scope="session")
+def mpdgram_binary(repository_root):
+    """The absolute path of $MPDGRAM_BINARY, which defaults to build/mpdgram."""
+    path = Path(os.environ.get("MPDGRAM_BINARY", repository_root / "build" / "mpdgram")).resolve()
+    assert path.is_file(), f"{path} does not exist; run scripts/build.sh or set MPDGRAM_BINARY"
+    return path
+
+
+@pytest.fixture
+def fleet(mpdgram_binary, tmp_path):
+    """A Fleet whose processes end with the test."""
+    with contextlib.closing(Fleet(mpdgram_binary, tmp_path)) as instance:
+        yield instance

@@ -1,0 +1,263 @@
+"""Runs mpdgram daemons and UDP applications on loopback. conftest.py has the fixtures."""
+
+import contextlib
+import json
+import random
+import signal
+import socket
+import struct
+import subprocess
+import time
+from collections import namedtuple
+
+# Generous, because tests also run under sanitizers on busy machines. Only failures wait this long.
+TIMEOUT_S = 30
+
+Key = namedtuple("Key", "name path public_key")
+Record = namedtuple("Record", "type channel count epoch sequence age_us remaining_us name payload")
+
+HEADER = struct.Struct(">BBBBIQQII")
+RECORD_TYPES = ["datagram", "gap", "connected", "reset", "unreachable", "reachable"]
+
+
+def wait_until(get_value, description, timeout_s=TIMEOUT_S):
+    """Returns the first true result of `get_value`, or fails the test after `timeout_s`."""
+    deadline = time.monotonic() + timeout_s
+    while not (value := get_value()):
+        assert time.monotonic() < deadline, f"timeout after {timeout_s} s: {description}"
+        time.sleep(0.02)
+    return value
+
+
+def format_address(address):
+    host, port = address[:2]
+    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+
+
+def parse_record(data):
+    """Parses a UDP datagram from a channel with header=true."""
+    version, type_index, channel, name_size, *fields = HEADER.unpack_from(data)
+    assert version == 1
+    name, payload = data[HEADER.size:][:name_size], data[HEADER.size + name_size:]
+    return Record(RECORD_TYPES[type_index], channel, *fields, name.decode(), payload)
+
+
+class UdpApplication:
+    """A UDP socket that knows nothing about mpdgram."""
+
+    def __init__(self, host="127.0.0.1"):
+        family = socket.AF_INET6 if ":" in host else socket.AF_INET
+        self.socket = socket.socket(family, socket.SOCK_DGRAM)
+        self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 << 20)
+        self.socket.bind((host, 0))
+        self.address = format_address(self.socket.getsockname())
+
+    def send_datagram(self, payload, address):
+        host, port = address.rsplit(":", 1)
+        self.socket.sendto(payload, (host.strip("[]"), int(port)))
+
+    def receive_datagram(self, timeout_s=0):
+        """Returns (payload, "HOST:PORT" of the source), or None after `timeout_s`."""
+        self.socket.settimeout(timeout_s)
+        try:
+            payload, source = self.socket.recvfrom(65536)
+        except (TimeoutError, BlockingIOError):
+            return None
+        return payload, format_address(source)
+
+    def receive_payloads(self, timeout_s=0):
+        """Returns the payloads that arrive until none has for `timeout_s`."""
+        return [payload for payload, _ in iter(lambda: self.receive_datagram(timeout_s), None)]
+
+
+def send_until_received(sender, address, receiver, payload):
+    """Repeats `payload`, since any datagram may be lost, and returns the source at `receiver`."""
+
+    def send_once():
+        sender.send_datagram(payload, address)
+        while datagram := receiver.receive_datagram(0.05):
+            if datagram[0] == payload:
+                return datagram[1]
+        return None
+
+    return wait_until(send_once, f"{payload[:40]!r} arrives at {receiver.address}")
+
+
+class Process:
+    """A child process whose standard output and standard error go to `log_path`."""
+
+    def __init__(self, command, log_path):
+        self.command = [str(argument) for argument in command]
+        self.log_path = log_path
+        self.start()
+
+    def start(self):
+        """Starts the process, or restarts it after it has ended."""
+        with open(self.log_path, "ab") as log:
+            self.log_offset = log.tell()
+            self.popen = subprocess.Popen(
+                self.command, stdin=subprocess.DEVNULL, stdout=log, stderr=log
+            )
+
+    def read_log(self):
+        """Returns the output since the latest start."""
+        return self.log_path.read_bytes()[self.log_offset:].decode(errors="replace")
+
+    def wait_for_log(self, text, count=1):
+        def has_text():
+            is_running = self.popen.poll() is None
+            log = self.read_log()
+            assert is_running or log.count(text) >= count, f"{self.command} exited:\n{log}"
+            return log.count(text) >= count
+
+        wait_until(has_text, f"{self.log_path.name} contains {text!r} {count} times")
+
+    def send_signal(self, signal_number):
+        self.popen.send_signal(signal_number)
+
+    def wait_for_exit(self):
+        return self.popen.wait(TIMEOUT_S)
+
+    def stop(self, signal_number=signal.SIGTERM):
+        """Returns the exit status after `signal_number`."""
+        self.send_signal(signal_number)
+        return self.wait_for_exit()
+
+
+class Daemon(Process):
+    """A gateway, a robot or an operator. A gateway also has `address` and `contact`."""
+
+    def __init__(self, fleet, command, key, state_directory):
+        self.fleet = fleet
+        self.key = key
+        self.state_directory = state_directory
+        super().__init__(command, state_directory.with_suffix(".log"))
+
+    def run_status(self, *arguments):
+        """Returns the output of `mpdgram status`."""
+        result = self.fleet.run_command("status", self.state_directory, *arguments)
+        assert result.returncode == 0, result.stderr
+        return result.stdout
+
+    def get_status(self):
+        return json.loads(self.run_status("--json"))
+
+    def wait_for_status(self, predicate, description):
+        """Returns the first status that satisfies `predicate`."""
+        return wait_until(lambda: predicate(status := self.get_status()) and status, description)
+
+    def wait_for_peer(self, predicate, description):
+        """Returns the first entry of the status's "peers" that satisfies `predicate`."""
+        return wait_until(
+            lambda: next(filter(predicate, self.get_status()["peers"]), None), description
+        )
+
+
+class Fleet:
+    """Creates keys, processes and sockets under `directory`, and ends them all in `close`.
+
+    `prefix` is a command that runs a daemon, such as ["ip", "netns", "exec", "robot"].
+    """
+
+    def __init__(self, binary, directory):
+        self.binary = binary
+        self.directory = directory
+        self.robots_path = directory / "robots.txt"
+        self.operators_path = directory / "operators.txt"
+        self.robots_path.write_text("# NAME PUBLIC_KEY\n")
+        self.operators_path.write_text("# NAME PUBLIC_KEY\n")
+        self.processes = []
+        self.applications = []
+        self.allocated_ports = set()
+
+    def run_command(self, *arguments):
+        """Runs `mpdgram ARGUMENTS` to its end, and returns the CompletedProcess."""
+        command = [self.binary, *map(str, arguments)]
+        return subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S)
+
+    def start_process(self, name, *command):
+        self.processes.append(Process(command, self.directory / f"{name}.log"))
+        return self.processes[-1]
+
+    def open_application(self, host="127.0.0.1"):
+        self.applications.append(UdpApplication(host))
+        return self.applications[-1]
+
+    def allocate_address(self, socket_type=socket.SOCK_DGRAM):
+        """Returns "127.0.0.1:PORT" with a free even port below the kernel's ephemeral range."""
+        while True:
+            port = random.SystemRandom().randrange(10000, 32000, 2)
+            with socket.socket(type=socket_type) as probe, contextlib.suppress(OSError):
+                probe.bind(("127.0.0.1", port))
+                if port not in self.allocated_ports:
+                    self.allocated_ports.add(port)
+                    return f"127.0.0.1:{port}"
+
+    def create_key(self, name):
+        path = self.directory / f"{name}.key"
+        result = self.run_command("keygen", path)
+        assert result.returncode == 0, result.stderr
+        return Key(name, path, result.stdout.strip())
+
+    def authorize_robot(self, name):
+        """Returns a new key, which is appended to the gateways' robots file."""
+        return self._authorize_key(name, self.robots_path)
+
+    def authorize_operator(self, name):
+        return self._authorize_key(name, self.operators_path)
+
+    def start_gateway(self, *arguments, name="gateway", listen=None, prefix=()):
+        """Returns a gateway that is listening. `listen` defaults to a free loopback port."""
+        listen = listen or self.allocate_address()
+        files = ["--robots", self.robots_path, "--operators", self.operators_path]
+        gateway = self.start_daemon(
+            ["gateway", "--listen", listen, *files, *arguments], self.create_key(name), prefix
+        )
+        gateway.address = listen
+        gateway.contact = f"{gateway.key.public_key}@{listen}"
+        return gateway
+
+    def start_robot(self, key, gateways, *arguments, is_connection_expected=True, prefix=()):
+        """Returns a robot that is connected. Without --path in `arguments` it gets one path."""
+        paths = [] if "--path" in arguments else ["--path", "name=loopback"]
+        robot = self.start_daemon(
+            ["robot", *self._list_gateways(gateways), *paths, *arguments], key, prefix
+        )
+        if is_connection_expected:
+            robot.wait_for_log(": connected")
+        return robot
+
+    def start_operator(self, key, robot_name, gateways, *arguments):
+        """Returns an operator that has started to request the lease of `robot_name`."""
+        return self.start_daemon(
+            ["operator", robot_name, *self._list_gateways(gateways), *arguments], key
+        )
+
+    def start_daemon(self, arguments, key, prefix=()):
+        state_directory = self.directory / f"{key.name}.state"
+        identity = ["--key", key.path, "--state-dir", state_directory]
+        daemon = Daemon(self, [*prefix, self.binary, *arguments, *identity], key, state_directory)
+        self.processes.append(daemon)
+        daemon.wait_for_log("started with public key")
+        return daemon
+
+    def close(self):
+        """Kills the processes and prints their logs, which pytest shows after a failure."""
+        for application in self.applications:
+            application.socket.close()
+        for process in self.processes:
+            process.stop(signal.SIGKILL)
+        logs = {path: path.read_text(errors="replace") for path in self.directory.glob("*.log")}
+        for path, log in logs.items():
+            print(f"--- {path.name}\n{log[-8000:]}")
+        assert not [path.name for path, log in logs.items() if "Sanitizer" in log]
+
+    def _authorize_key(self, name, list_path):
+        key = self.create_key(name)
+        with open(list_path, "a") as list_file:
+            list_file.write(f"{name} {key.public_key}\n")
+        return key
+
+    @staticmethod
+    def _list_gateways(gateways):
+        return [f"--gateway={gateway.contact}" for gateway in gateways]
