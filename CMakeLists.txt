@@ -2,7 +2,11 @@ cmake_minimum_required(VERSION 3.25)
 project(mpdgram VERSION 0.1.0 LANGUAGES C CXX
         DESCRIPTION "Deadline-aware multipath datagram transport")
 
-option(MPDGRAM_BUILD_TESTS "Build the tests" ${PROJECT_IS_TOP_LEVEL})
+include(CMakeDependentOption)
+option(MPDGRAM_BUILD_PROGRAM "Build the mpdgram program, not only the library"
+       ${PROJECT_IS_TOP_LEVEL})
+cmake_dependent_option(MPDGRAM_BUILD_TESTS "Build the tests and examples" ${PROJECT_IS_TOP_LEVEL}
+                       MPDGRAM_BUILD_PROGRAM OFF)
 option(MPDGRAM_BUILD_FUZZERS "Link the fuzzers with libFuzzer (needs Clang)" OFF)
 set(MPDGRAM_SANITIZERS "" CACHE STRING "Value of -fsanitize, such as address,undefined or thread")
 

@@ -5,6 +5,8 @@ set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_POSITION_INDEPENDENT_CODE ON)
 add_compile_options(-Wall -Wextra -Wshadow -Wno-missing-field-initializers
                     -fno-semantic-interposition)
+# Deadlines need optimized code, also in a project that sets no build type.
+add_compile_options("$<$<CONFIG:>:-O2;-DNDEBUG>")
 
 # Defines the static library mpdgram_<name> for one directory of src/.
 function(mpdgram_add_module name)

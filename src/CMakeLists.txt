@@ -7,5 +7,11 @@ add_subdirectory(connection)
 add_subdirectory(io)
 add_subdirectory(log)
 add_subdirectory(api)
+add_subdirectory(api/c)
+
+if(NOT MPDGRAM_BUILD_PROGRAM)
+  return()
+endif()
+
 add_subdirectory(daemon)
 add_subdirectory(cli)

@@ -1,0 +1,359 @@
+// The constants and structures of the C API. Include mpdgram/mpdgram.h instead of this file.
+//
+// A structure that starts with `struct_size` must be initialized with its MPDGRAM_*_INIT macro.
+// Later versions append members to such structures and to those that the library allocates, and
+// append values to the enumerations. All other layouts and values are final.
+
+#pragma once
+
+#include <stdbool.h>
+#include <stddef.h>
+#include <stdint.h>
+
+#define MPDGRAM_KEY_SIZE 32
+/// The size of a public key in base64, with the terminating null character.
+#define MPDGRAM_KEY_TEXT_SIZE 45
+/// No path carries more. mpdgram_connection_statistics has the current limit.
+#define MPDGRAM_MAX_PAYLOAD_SIZE 1400
+#define MPDGRAM_MAX_BATCH_SIZE 1024
+#define MPDGRAM_DEFAULT_LIFETIME_NS INT64_C(150000000)
+#define MPDGRAM_DEFAULT_PATH_PRIORITY 3
+#define MPDGRAM_DEFAULT_MAX_CONNECTIONS 4096
+/// The expiry time of a timer that is not armed.
+#define MPDGRAM_NEVER INT64_MAX
+/// The value of an optional time or duration that is absent.
+#define MPDGRAM_UNSET INT64_MIN
+
+// Each enumeration has the values and meanings of the C++ enumeration with the same name.
+
+typedef uint32_t mpdgram_priority;
+enum { MPDGRAM_PRIORITY_HIGH, MPDGRAM_PRIORITY_NORMAL, MPDGRAM_PRIORITY_LOW };
+
+typedef uint32_t mpdgram_profile;
+enum { MPDGRAM_PROFILE_RESILIENT, MPDGRAM_PROFILE_LOW_LATENCY, MPDGRAM_PROFILE_ECONOMY };
+
+typedef uint32_t mpdgram_scheduler_kind;
+enum { MPDGRAM_SCHEDULER_DEADLINE, MPDGRAM_SCHEDULER_LOWEST_RTT, MPDGRAM_SCHEDULER_ROUND_ROBIN };
+
+typedef uint32_t mpdgram_congestion_kind;
+enum { MPDGRAM_CONGESTION_DELAY_TARGET, MPDGRAM_CONGESTION_CCID2 };
+
+typedef uint32_t mpdgram_reorder_kind;
+enum { MPDGRAM_REORDER_DEADLINE, MPDGRAM_REORDER_FIXED_TIMEOUT, MPDGRAM_REORDER_NONE };
+
+typedef uint32_t mpdgram_outcome;
+enum { MPDGRAM_OUTCOME_DELIVERED, MPDGRAM_OUTCOME_REFUSED, MPDGRAM_OUTCOME_UNKNOWN };
+
+typedef uint32_t mpdgram_refusal_reason;
+enum {
+  MPDGRAM_REFUSAL_WOULD_BLOCK,
+  MPDGRAM_REFUSAL_NOT_CONNECTED,
+  MPDGRAM_REFUSAL_NO_USABLE_PATH,
+  MPDGRAM_REFUSAL_PATHS_TOO_SLOW,
+  MPDGRAM_REFUSAL_EXPIRED,
+  MPDGRAM_REFUSAL_TOO_LARGE,
+  MPDGRAM_REFUSAL_INVALID_ARGUMENT,
+};
+
+typedef uint32_t mpdgram_reset_reason;
+enum {
+  MPDGRAM_RESET_CLOSED,
+  MPDGRAM_RESET_CLOSED_BY_PEER,
+  MPDGRAM_RESET_TIMEOUT,
+  MPDGRAM_RESET_GATEWAY_FAILED,
+  MPDGRAM_RESET_PEER_RESTARTED,
+  MPDGRAM_RESET_SUPERSEDED,
+  MPDGRAM_RESET_DRAINED,
+  MPDGRAM_RESET_REVOKED,
+  MPDGRAM_RESET_PROTOCOL_ERROR,
+};
+
+typedef uint32_t mpdgram_rejection_reason;
+enum {
+  MPDGRAM_REJECTION_UNAUTHORIZED,
+  MPDGRAM_REJECTION_FULL,
+  MPDGRAM_REJECTION_DRAINING,
+  MPDGRAM_REJECTION_UNSUPPORTED_VERSION,
+};
+
+typedef uint32_t mpdgram_path_status;
+enum {
+  MPDGRAM_PATH_ACTIVE,
+  MPDGRAM_PATH_LINK_DOWN,
+  MPDGRAM_PATH_NO_ROUTE,
+  MPDGRAM_PATH_JOINING,
+  MPDGRAM_PATH_DISABLED,
+  MPDGRAM_PATH_STANDBY,
+  MPDGRAM_PATH_SUSPECT,
+  MPDGRAM_PATH_FAILED,
+  MPDGRAM_PATH_LOSSY,
+  MPDGRAM_PATH_SLOW,
+};
+
+typedef uint32_t mpdgram_drop_reason;
+enum {
+  MPDGRAM_DROP_MALFORMED,
+  MPDGRAM_DROP_UNKNOWN_CONNECTION,
+  MPDGRAM_DROP_UNAUTHENTICATED,
+  MPDGRAM_DROP_REPLAYED,
+  MPDGRAM_DROP_SEQUENCE_INVALID,
+  MPDGRAM_DROP_UNAUTHORIZED_KEY,
+  MPDGRAM_DROP_UNSUPPORTED_VERSION,
+  MPDGRAM_DROP_STALE_EPOCH,
+  MPDGRAM_DROP_GATEWAY_FULL,
+  MPDGRAM_DROP_RATE_LIMITED,
+  MPDGRAM_DROP_EXPIRED,
+  MPDGRAM_DROP_AFTER_GAP,
+  MPDGRAM_DROP_BUFFER_FULL,
+};
+
+typedef uint32_t mpdgram_event_type;
+enum {
+  MPDGRAM_EVENT_CONNECTED,     ///< A connection is established, and sending is possible.
+  MPDGRAM_EVENT_RESET,         ///< The last event of a connection.
+  MPDGRAM_EVENT_REJECTED,      ///< A gateway rejected the handshake. The robot keeps trying.
+  MPDGRAM_EVENT_REACHABILITY,  ///< The peer became silent on every path, or was heard again.
+  MPDGRAM_EVENT_GAP,           ///< Datagrams from the peer were lost or late.
+  MPDGRAM_EVENT_OUTCOME,       ///< The one outcome of accepted datagrams.
+  MPDGRAM_EVENT_WRITABLE,      ///< The windows have room again after a would-block refusal.
+  MPDGRAM_EVENT_PATH_TABLE,    ///< The path state that both ends agree on has changed.
+};
+
+/// On a robot, the index into `gateways`. On a gateway, initially the index into `robots`.
+typedef uint32_t mpdgram_peer_id;
+
+typedef struct mpdgram_public_key {
+  uint8_t bytes[MPDGRAM_KEY_SIZE];
+} mpdgram_public_key;
+
+typedef struct mpdgram_private_key {
+  uint8_t bytes[MPDGRAM_KEY_SIZE];
+} mpdgram_private_key;
+
+typedef struct mpdgram_peer {
+  const char* name;
+  mpdgram_public_key public_key;
+} mpdgram_peer;
+
+// Configuration. The library copies it, and treats a null string as an empty one.
+
+typedef struct mpdgram_policy {
+  size_t struct_size;
+  mpdgram_profile profile;
+  uint32_t weight;  ///< The relative share of a congested bottleneck, from 1 to 64.
+  mpdgram_scheduler_kind scheduler;
+  mpdgram_congestion_kind congestion;
+  mpdgram_reorder_kind reorder;
+  int64_t stated_clock_error_ns;  ///< Optional: the guaranteed accuracy of the wall clock.
+} mpdgram_policy;
+#define MPDGRAM_POLICY_INIT                                                           \
+  {                                                                                   \
+    sizeof(mpdgram_policy), MPDGRAM_PROFILE_RESILIENT, 1, MPDGRAM_SCHEDULER_DEADLINE, \
+        MPDGRAM_CONGESTION_DELAY_TARGET, MPDGRAM_REORDER_DEADLINE, MPDGRAM_UNSET      \
+  }
+
+typedef struct mpdgram_gateway_address {
+  mpdgram_public_key public_key;
+  const char* address;  ///< "HOST:PORT".
+} mpdgram_gateway_address;
+
+typedef struct mpdgram_path_config {
+  size_t struct_size;
+  const char* name;
+  const char* device;  ///< An interface name or a pattern such as "wwan*". Null: as routed.
+  const char* bind;    ///< A local IP address, with an optional port. Null: any.
+  uint32_t priority;   ///< 0 unused, 1 standby, 2 secondary, 3 to 15 primary.
+  bool is_metered;
+  /// UDP relays ("HOST:PORT") that replace the gateways' addresses: one for all, or one for each.
+  const char* const* via;
+  size_t via_count;
+} mpdgram_path_config;
+#define MPDGRAM_PATH_CONFIG_INIT \
+  { sizeof(mpdgram_path_config), NULL, NULL, NULL, MPDGRAM_DEFAULT_PATH_PRIORITY, false, NULL, 0 }
+
+typedef struct mpdgram_robot_config {
+  size_t struct_size;
+  const mpdgram_private_key* private_key;
+  const char* state_directory;  ///< Holds the logs and the epoch counter. Created if missing.
+  const mpdgram_gateway_address* gateways;
+  size_t gateway_count;
+  const mpdgram_path_config* paths;
+  size_t path_count;
+  const mpdgram_policy* policy;  ///< Null: the defaults.
+  const char* capture_file;      ///< A pcap file for every packet. Null: no capture.
+  int64_t log_retention_s;       ///< Optional: the age at which log segments are deleted.
+} mpdgram_robot_config;
+#define MPDGRAM_ROBOT_CONFIG_INIT \
+  { sizeof(mpdgram_robot_config), NULL, NULL, NULL, 0, NULL, 0, NULL, NULL, MPDGRAM_UNSET }
+
+typedef struct mpdgram_gateway_config {
+  size_t struct_size;
+  const mpdgram_private_key* private_key;
+  /// Keys that robots may still know this gateway by, while `private_key` replaces them.
+  const mpdgram_private_key* previous_private_keys;
+  size_t previous_private_key_count;
+  const char* state_directory;              ///< Holds the logs. Created if missing.
+  const char* listen;                       ///< "HOST:PORT".
+  const char* const* advertised_addresses;  ///< Further IP addresses of this gateway.
+  size_t advertised_address_count;
+  const mpdgram_peer* robots;
+  size_t robot_count;
+  size_t max_connections;
+  const mpdgram_policy* policy;  ///< Null: the defaults.
+  const char* capture_file;      ///< A pcap file for every packet. Null: no capture.
+  int64_t log_retention_s;       ///< Optional: the age at which log segments are deleted.
+} mpdgram_gateway_config;
+#define MPDGRAM_GATEWAY_CONFIG_INIT                                              \
+  {                                                                              \
+    sizeof(mpdgram_gateway_config), NULL, NULL, 0, NULL, NULL, NULL, 0, NULL, 0, \
+        MPDGRAM_DEFAULT_MAX_CONNECTIONS, NULL, NULL, MPDGRAM_UNSET               \
+  }
+
+// Datagrams and events. Times are in nanoseconds on the clock of mpdgram_get_time.
+
+typedef struct mpdgram_payload {
+  const void* data;
+  size_t size;
+} mpdgram_payload;
+
+typedef struct mpdgram_send_options {
+  size_t struct_size;
+  uint8_t channel;
+  mpdgram_priority priority;
+  int64_t lifetime_ns;      ///< From 1 ms to 2 s.
+  int64_t capture_time_ns;  ///< Optional: when the age starts. Default: the time of the call.
+} mpdgram_send_options;
+#define MPDGRAM_SEND_OPTIONS_INIT                                                          \
+  {                                                                                        \
+    sizeof(mpdgram_send_options), 0, MPDGRAM_PRIORITY_NORMAL, MPDGRAM_DEFAULT_LIFETIME_NS, \
+        MPDGRAM_UNSET                                                                      \
+  }
+
+typedef struct mpdgram_send_result {
+  uint64_t first_send_id;                 ///< The other datagrams of a batch follow consecutively.
+  mpdgram_refusal_reason refusal_reason;  ///< If the call returned MPDGRAM_REFUSED.
+} mpdgram_send_result;
+
+typedef struct mpdgram_send_rate {
+  uint64_t bits_per_second;     ///< The payload rate that an encoder should not exceed.
+  bool is_application_limited;  ///< If true, the capacity of the paths may be higher.
+} mpdgram_send_rate;
+
+typedef struct mpdgram_datagram {
+  size_t struct_size;
+  mpdgram_peer_id peer;
+  uint8_t channel;
+  uint64_t epoch;
+  uint64_t sequence;
+  int64_t age_bound_ns;           ///< An upper bound on the time since capture.
+  int64_t remaining_lifetime_ns;  ///< A lower bound on the time until the deadline.
+  mpdgram_payload payload;        ///< Valid until the next mpdgram_receive on the endpoint.
+} mpdgram_datagram;
+#define MPDGRAM_DATAGRAM_INIT                               \
+  {                                                         \
+    sizeof(mpdgram_datagram), 0, 0, 0, 0, 0, 0, { NULL, 0 } \
+  }
+
+typedef struct mpdgram_subflow {
+  uint16_t subflow_id;
+  uint8_t address_id;
+  uint8_t priority;
+} mpdgram_subflow;
+
+typedef struct mpdgram_advertised_address {
+  uint8_t address_id;
+  const char* address;
+} mpdgram_advertised_address;
+
+typedef struct mpdgram_path_table {
+  const mpdgram_subflow* subflows;
+  size_t subflow_count;
+  const mpdgram_advertised_address* gateway_addresses;
+  size_t gateway_address_count;
+} mpdgram_path_table;
+
+/// A notification about the connection with `epoch` to `peer`. Each comment names the types of
+/// event that set the member. Ignore an event of an unknown type.
+typedef struct mpdgram_event {
+  size_t struct_size;
+  mpdgram_event_type type;
+  mpdgram_peer_id peer;
+  uint64_t epoch;
+  uint64_t count;                             ///< GAP and OUTCOME: the number of datagrams.
+  uint64_t first_sequence;                    ///< GAP, and OUTCOME unless refused.
+  uint64_t first_send_id;                     ///< OUTCOME.
+  mpdgram_outcome outcome;                    ///< OUTCOME.
+  mpdgram_refusal_reason refusal_reason;      ///< OUTCOME if refused.
+  mpdgram_reset_reason reset_reason;          ///< RESET.
+  mpdgram_rejection_reason rejection_reason;  ///< REJECTED.
+  bool is_reachable;                          ///< REACHABILITY.
+  /// PATH_TABLE. Valid until the next mpdgram_poll_event on the endpoint.
+  const mpdgram_path_table* path_table;
+} mpdgram_event;
+#define MPDGRAM_EVENT_INIT \
+  { sizeof(mpdgram_event), 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, false, NULL }
+
+// Statistics, which the library allocates. mpdgram/statistics.h describes the members.
+
+typedef struct mpdgram_datagram_counters {
+  uint64_t sent;
+  uint64_t acknowledged;
+  uint64_t unknown;
+  uint64_t delivered;
+  uint64_t missed;
+  const uint64_t* refused;  ///< Indexed by mpdgram_refusal_reason.
+  size_t refusal_reason_count;
+  const uint64_t* dropped;  ///< Indexed by mpdgram_drop_reason.
+  size_t drop_reason_count;
+} mpdgram_datagram_counters;
+
+typedef struct mpdgram_path_statistics {
+  const char* name;
+  const char* remote_address;
+  mpdgram_path_status status;
+  uint16_t subflow_id;
+  uint8_t priority;
+  bool has_shared_bottleneck;
+  int64_t smoothed_rtt_ns;
+  int64_t min_rtt_ns;
+  int64_t queue_delay_ns;
+  double loss_ratio;
+  uint64_t congestion_window_bytes;
+  uint64_t bytes_in_flight;
+  size_t max_payload_size;
+  uint64_t datagrams_sent;
+  uint64_t packets_sent;
+  uint64_t packets_received;
+  uint64_t packets_lost;
+  uint64_t bytes_sent;
+  uint64_t bytes_received;
+} mpdgram_path_statistics;
+
+typedef struct mpdgram_connection_statistics {
+  mpdgram_peer_id peer;
+  uint64_t epoch;
+  mpdgram_profile profile;
+  uint8_t weight;
+  bool is_reachable;
+  size_t max_payload_size;
+  mpdgram_send_rate send_rate;
+  const mpdgram_datagram_counters* datagrams;
+  const mpdgram_path_statistics* const* paths;
+  size_t path_count;
+} mpdgram_connection_statistics;
+
+typedef struct mpdgram_statistics {
+  const mpdgram_datagram_counters* datagrams;
+  uint64_t connections_established;
+  const uint64_t* resets;  ///< Indexed by mpdgram_reset_reason.
+  size_t reset_reason_count;
+  uint64_t socket_receive_drops;
+  uint64_t socket_send_errors;
+  int64_t log_delay_ns;
+  uint64_t log_failed_commits;
+  const char* log_error;
+  const mpdgram_connection_statistics* const* connections;
+  size_t connection_count;
+  const mpdgram_path_statistics* const* unconnected_paths;
+  size_t unconnected_path_count;
+} mpdgram_statistics;

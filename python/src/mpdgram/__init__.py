@@ -1,0 +1,102 @@
+"""Deadline-aware multipath datagram transport. Start with `open_robot` or `open_gateway`."""
+
+from ._library import library as _library_functions
+from ._structs import MAX_BATCH_SIZE, MAX_PAYLOAD_SIZE
+from .async_driver import AsyncDriver
+from .config import GatewayAddress, GatewayConfig, PathConfig, RobotConfig, TransportPolicy
+from .datagram import DEFAULT_LIFETIME, Datagram, Payload
+from .endpoint import Endpoint
+from .enums import (
+    CongestionKind,
+    DropReason,
+    Outcome,
+    PathStatus,
+    Priority,
+    Profile,
+    RefusalReason,
+    RejectionReason,
+    ReorderKind,
+    ResetReason,
+    SchedulerKind,
+)
+from .errors import (
+    ClosedError,
+    Error,
+    InvalidArgumentError,
+    NotFoundError,
+    RefusedError,
+    WouldBlockError,
+)
+from .events import (
+    Connected,
+    Event,
+    Gap,
+    OutcomeReport,
+    PathTable,
+    Reachability,
+    Rejected,
+    Reset,
+    Subflow,
+    Writable,
+)
+from .gateway import Gateway, open_gateway, open_gateway_workers
+from .keys import Peer, PrivateKey, PublicKey
+from .robot import Robot, open_robot
+from .statistics import ConnectionStatistics, DatagramCounters, PathStatistics, SendRate, Statistics
+
+__version__: str = _library_functions.mpdgram_get_version().decode()
+
+__all__ = [
+    "AsyncDriver",
+    "ClosedError",
+    "CongestionKind",
+    "Connected",
+    "ConnectionStatistics",
+    "DEFAULT_LIFETIME",
+    "Datagram",
+    "DatagramCounters",
+    "DropReason",
+    "Endpoint",
+    "Error",
+    "Event",
+    "Gap",
+    "Gateway",
+    "GatewayAddress",
+    "GatewayConfig",
+    "InvalidArgumentError",
+    "MAX_BATCH_SIZE",
+    "MAX_PAYLOAD_SIZE",
+    "NotFoundError",
+    "Outcome",
+    "OutcomeReport",
+    "PathConfig",
+    "PathStatistics",
+    "PathStatus",
+    "PathTable",
+    "Payload",
+    "Peer",
+    "Priority",
+    "PrivateKey",
+    "Profile",
+    "PublicKey",
+    "Reachability",
+    "RefusalReason",
+    "RefusedError",
+    "Rejected",
+    "RejectionReason",
+    "ReorderKind",
+    "Reset",
+    "ResetReason",
+    "Robot",
+    "RobotConfig",
+    "SchedulerKind",
+    "SendRate",
+    "Statistics",
+    "Subflow",
+    "TransportPolicy",
+    "WouldBlockError",
+    "Writable",
+    "open_gateway",
+    "open_gateway_workers",
+    "open_robot",
+]

@@ -1,0 +1,151 @@
+"""Drives an endpoint from an asyncio event loop."""
+
+import asyncio
+from collections.abc import Callable
+from typing import TypeVar
+
+from .datagram import Datagram
+from .endpoint import PROCESS_INTERVAL, Endpoint
+from .errors import ClosedError
+from .events import Connected, Event, Reset
+
+_Value = TypeVar("_Value")
+
+
+class AsyncDriver:
+    """Drives `endpoint` inside an `async with` block, and closes it afterwards.
+
+    `on_event` is called with every event. If it raises, the endpoint is aborted, and the waiting
+    calls and the block raise that exception. Sends never block, so call them on `endpoint`.
+
+    The driver queues nothing. A datagram stays in the library until a task takes it, so the
+    deadline also holds for a slow reader, and cancelling a task loses no datagram.
+    """
+
+    def __init__(
+        self, endpoint: Endpoint, on_event: Callable[[Event], object] | None = None
+    ) -> None:
+        self._endpoint = endpoint
+        self._descriptor = endpoint.fileno()
+        self._event_handlers = [] if on_event is None else [on_event]
+        # The peer and epoch of each connection. Two overlap while a robot changes gateways.
+        self._connections: set[tuple[int, int]] = set()
+        self._waiters: list[asyncio.Future[None]] = []
+        self._resume_timer: asyncio.TimerHandle | None = None
+        self._receiver_count = 0
+        self._is_running = False
+        self._failure: Exception | None = None
+
+    async def __aenter__(self) -> "AsyncDriver":
+        self._loop = asyncio.get_running_loop()
+        connections = self._endpoint.get_statistics().connections
+        self._connections = {(connection.peer, connection.epoch) for connection in connections}
+        self._is_running = True
+        self._watch_descriptor()
+        self._endpoint.add_close_callback(self._handle_endpoint_closed)
+        return self
+
+    async def __aexit__(self, *exception_info: object) -> None:
+        try:
+            if not self._endpoint.is_closed:
+                self._endpoint.start_shutdown()
+            await self._wait_until(lambda: self._endpoint.is_closed)
+        finally:
+            self._stop_driving()
+            await asyncio.to_thread(self._endpoint.abort)
+
+    def __aiter__(self) -> "AsyncDriver":
+        return self
+
+    async def __anext__(self) -> Datagram:
+        try:
+            return await self.receive()
+        except ClosedError:
+            raise StopAsyncIteration from None
+
+    async def receive(self) -> Datagram:
+        """Wait for the next datagram. Raises ClosedError once the endpoint is closed."""
+        self._receiver_count += 1
+        try:
+            return await self._wait_until(self._endpoint.receive)
+        finally:
+            self._receiver_count -= 1
+
+    async def wait_until_connected(self, peer: int | None = None) -> None:
+        """Wait until there is a connection to `peer`, or by default to any peer."""
+        await self._wait_until(
+            lambda: any(peer in (None, connected_peer) for connected_peer, _ in self._connections)
+        )
+
+    async def wait_for_event(self, *event_classes: type[Event], peer: int | None = None) -> Event:
+        """Wait for the next event of one of `event_classes`, about `peer` or any peer."""
+        matches: list[Event] = []
+
+        def record_match(event: Event) -> None:
+            if isinstance(event, event_classes) and peer in (None, event.peer):
+                matches.append(event)
+
+        self._event_handlers.append(record_match)
+        try:
+            return (await self._wait_until(lambda: matches))[0]
+        finally:
+            self._event_handlers.remove(record_match)
+
+    async def _wait_until(self, get_value: Callable[[], _Value | None]) -> _Value:
+        """Call `get_value` now and after each call of `process`, until its value is true."""
+        while self._failure is None:
+            if value := get_value():
+                return value
+            if not self._is_running:
+                raise ClosedError("the driver is not running")
+            waiter = self._loop.create_future()
+            self._waiters.append(waiter)
+            await waiter
+        raise self._failure
+
+    def _watch_descriptor(self) -> None:
+        self._loop.add_reader(self._descriptor, self._handle_readable)
+
+    def _handle_readable(self) -> None:
+        try:
+            self._endpoint.process()
+            for event in iter(self._endpoint.poll_event, None):
+                self._dispatch_event(event)
+        except Exception as error:
+            self._failure = error
+            self._stop_driving()
+            self._endpoint.abort()
+            return
+        self._wake_waiters()
+        if self._endpoint.is_closed:
+            self._stop_driving()
+        elif self._receiver_count == 0 and self._endpoint.wait_until_readable(0):
+            # A datagram that no task takes keeps the descriptor readable. Avoid a busy loop.
+            self._loop.remove_reader(self._descriptor)
+            self._resume_timer = self._loop.call_later(PROCESS_INTERVAL, self._watch_descriptor)
+
+    def _handle_endpoint_closed(self) -> None:
+        if self._is_running:
+            self._loop.call_soon_threadsafe(self._stop_driving)
+
+    def _dispatch_event(self, event: Event) -> None:
+        if isinstance(event, Connected):
+            self._connections.add((event.peer, event.epoch))
+        elif isinstance(event, Reset):
+            self._connections.discard((event.peer, event.epoch))
+        for handle_event in self._event_handlers:
+            handle_event(event)
+
+    def _wake_waiters(self) -> None:
+        waiters, self._waiters = self._waiters, []
+        for waiter in waiters:
+            if not waiter.cancelled():
+                waiter.set_result(None)
+
+    def _stop_driving(self) -> None:
+        if self._is_running:
+            self._is_running = False
+            self._loop.remove_reader(self._descriptor)
+            if self._resume_timer is not None:
+                self._resume_timer.cancel()
+            self._wake_waiters()

@@ -1,0 +1,64 @@
+"""Received datagrams, and the encoding of the arguments of a send."""
+
+import struct
+from collections.abc import Iterable
+from ctypes import c_char_p
+from typing import NamedTuple
+
+from ._library import NANOSECONDS_PER_SECOND, encode_duration, make_array
+from ._structs import DEFAULT_LIFETIME_NS
+from .errors import InvalidArgumentError
+
+Payload = bytes | bytearray | memoryview
+
+DEFAULT_LIFETIME = DEFAULT_LIFETIME_NS / NANOSECONDS_PER_SECOND
+
+# mpdgram_send_options. Unlike ctypes, the struct module checks the range of each member.
+SEND_OPTIONS_LAYOUT = struct.Struct("NBIqq")
+
+
+class Datagram(NamedTuple):
+    """A received datagram.
+
+    At the receive call, at most `age_bound` seconds had passed since its capture, and at least
+    `remaining_lifetime` seconds were left until its deadline.
+    """
+
+    peer: int
+    epoch: int
+    sequence: int
+    channel: int
+    age_bound: float
+    remaining_lifetime: float
+    payload: bytes
+
+
+def encode_payload(payload: Payload) -> bytes:
+    return payload if isinstance(payload, bytes) else memoryview(payload).tobytes()
+
+
+def encode_batch(payloads: Iterable[Payload]) -> tuple[object, int]:
+    """Return an array of mpdgram_payload that keeps the payloads alive, and its length."""
+    members: list[bytes | int] = []
+    for payload in map(encode_payload, payloads):
+        members += (payload, len(payload))
+    # Both members have the size of a pointer, and c_char_p accepts bytes and integers. One flat
+    # array is several times faster to fill than an array of structures.
+    return make_array(c_char_p, members), len(members) // 2
+
+
+def encode_send_options(
+    channel: int, priority: int, lifetime: float, capture_time: float | None
+) -> bytes:
+    try:
+        return SEND_OPTIONS_LAYOUT.pack(
+            SEND_OPTIONS_LAYOUT.size,
+            channel,
+            priority,
+            round(lifetime * NANOSECONDS_PER_SECOND),
+            encode_duration(capture_time, NANOSECONDS_PER_SECOND, "capture_time"),
+        )
+    except (struct.error, ValueError, OverflowError):
+        raise InvalidArgumentError(
+            f"a send option is out of range: {channel=}, {priority=}, {lifetime=}, {capture_time=}"
+        ) from None

@@ -1,0 +1,126 @@
+"""Notifications about a connection."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Any, NamedTuple
+
+from ._library import decode_text
+from ._structs import mpdgram_event
+from .enums import Outcome, RefusalReason, RejectionReason, ResetReason
+
+
+@dataclass(slots=True)
+class Event:
+    """A notification about the connection with `epoch` to `peer`."""
+
+    peer: int
+    epoch: int
+
+
+@dataclass(slots=True)
+class Connected(Event):
+    """A connection is established, and sending is possible."""
+
+
+@dataclass(slots=True)
+class Reset(Event):
+    """The last event of a connection. Every datagram sent on it has had its OutcomeReport."""
+
+    reason: ResetReason
+
+
+@dataclass(slots=True)
+class Rejected(Event):
+    """A gateway rejected the handshake. The robot tries the other gateways, and retries later."""
+
+    reason: RejectionReason
+
+
+@dataclass(slots=True)
+class Reachability(Event):
+    """The peer became silent on every path, or was heard again. The connection still exists."""
+
+    is_reachable: bool
+
+
+@dataclass(slots=True)
+class Gap(Event):
+    """The `count` datagrams from `first_sequence` were lost or late."""
+
+    first_sequence: int
+    count: int
+
+
+@dataclass(slots=True)
+class OutcomeReport(Event):
+    """The one outcome of each of the `count` accepted datagrams from `first_send_id`.
+
+    Refused datagrams have a `refusal_reason`, and the others have a `first_sequence`.
+    """
+
+    first_send_id: int
+    count: int
+    outcome: Outcome
+    first_sequence: int | None
+    refusal_reason: RefusalReason | None
+
+
+@dataclass(slots=True)
+class Writable(Event):
+    """The congestion windows have room again after a WouldBlockError."""
+
+
+class Subflow(NamedTuple):
+    subflow_id: int
+    address_id: int
+    priority: int
+
+
+@dataclass(slots=True)
+class PathTable(Event):
+    """The path state that both ends agree on. `gateway_addresses` is keyed by Address ID."""
+
+    subflows: list[Subflow]
+    gateway_addresses: dict[int, str]
+
+
+def _decode_outcome_report(event: mpdgram_event) -> tuple[object, ...]:
+    is_refused = event.outcome == Outcome.REFUSED
+    return (
+        event.first_send_id,
+        event.count,
+        Outcome(event.outcome),
+        None if is_refused else event.first_sequence,
+        RefusalReason(event.refusal_reason) if is_refused else None,
+    )
+
+
+def _decode_path_table(event: mpdgram_event) -> tuple[object, ...]:
+    table = event.path_table.contents
+    subflows = table.subflows[: table.subflow_count]
+    addresses = table.gateway_addresses[: table.gateway_address_count]
+    return (
+        [Subflow(entry.subflow_id, entry.address_id, entry.priority) for entry in subflows],
+        {entry.address_id: decode_text(entry.address) for entry in addresses},
+    )
+
+
+# Indexed by mpdgram_event_type: the class, and a function that returns its own fields.
+_EVENT_DECODERS: list[tuple[Callable[..., Event], Callable[[mpdgram_event], tuple[Any, ...]]]] = [
+    (Connected, lambda event: ()),
+    (Reset, lambda event: (ResetReason(event.reset_reason),)),
+    (Rejected, lambda event: (RejectionReason(event.rejection_reason),)),
+    (Reachability, lambda event: (event.is_reachable,)),
+    (Gap, lambda event: (event.first_sequence, event.count)),
+    (OutcomeReport, _decode_outcome_report),
+    (Writable, lambda event: ()),
+    (PathTable, _decode_path_table),
+]
+
+
+def decode_event(event: mpdgram_event) -> Event:
+    """Convert `event`. A type that only a newer library has becomes a plain Event."""
+    if event.type >= len(_EVENT_DECODERS):
+        return Event(event.peer, event.epoch)
+    event_class, decode_fields = _EVENT_DECODERS[event.type]
+    return event_class(event.peer, event.epoch, *decode_fields(event))

@@ -1,0 +1,70 @@
+"""The robot's end of a connection."""
+
+from collections.abc import Iterable
+from ctypes import byref, c_void_p
+
+from ._config_encoding import encode_robot_config
+from ._library import blocking_library, check_status, check_uint32, encode_text, library
+from .config import RobotConfig
+from .datagram import DEFAULT_LIFETIME, Payload, encode_batch, encode_payload, encode_send_options
+from .endpoint import Endpoint
+from .enums import Priority, Profile
+from .statistics import SendRate
+
+
+class Robot(Endpoint):
+    """Keeps one connection to one of its gateways, and reconnects after every reset."""
+
+    def send(
+        self,
+        payload: Payload,
+        *,
+        channel: int = 0,
+        priority: Priority = Priority.NORMAL,
+        lifetime: float = DEFAULT_LIFETIME,
+        capture_time: float | None = None,
+    ) -> int:
+        """Return the send identifier of the accepted datagram, or raise RefusedError.
+
+        It is never delivered later than `lifetime` seconds after `capture_time` (default: now).
+        """
+        data = encode_payload(payload)
+        options = encode_send_options(channel, priority, lifetime, capture_time)
+        return self._call_send(library.mpdgram_robot_send, data, len(data), options)
+
+    def send_batch(
+        self,
+        payloads: Iterable[Payload],
+        *,
+        channel: int = 0,
+        priority: Priority = Priority.NORMAL,
+        lifetime: float = DEFAULT_LIFETIME,
+        capture_time: float | None = None,
+    ) -> int:
+        """Send all `payloads` or none, and return the first of their consecutive identifiers."""
+        options = encode_send_options(channel, priority, lifetime, capture_time)
+        return self._call_send(library.mpdgram_robot_send_batch, *encode_batch(payloads), options)
+
+    def get_send_rate(self) -> SendRate:
+        return self._query_send_rate(library.mpdgram_robot_get_send_rate)
+
+    def set_profile(self, profile: Profile) -> None:
+        self._call(library.mpdgram_robot_set_profile, check_uint32(profile, "profile"))
+
+    def set_weight(self, weight: int) -> None:
+        self._call(library.mpdgram_robot_set_weight, check_uint32(weight, "weight"))
+
+    def set_path_priority(self, path_name: str, priority: int) -> None:
+        check_uint32(priority, "priority")
+        self._call(library.mpdgram_robot_set_path_priority, encode_text(path_name), priority)
+
+    def set_path_available(self, path_name: str, is_available: bool) -> None:
+        """Report a link state that the kernel does not know, such as a loss of registration."""
+        self._call(library.mpdgram_robot_set_path_available, encode_text(path_name), is_available)
+
+
+def open_robot(config: RobotConfig) -> Robot:
+    handle = c_void_p()
+    encoded_config = encode_robot_config(config)
+    check_status(blocking_library.mpdgram_open_robot(byref(encoded_config), byref(handle)))
+    return Robot(handle)

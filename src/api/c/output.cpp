@@ -1,0 +1,187 @@
+#include "api/c/output.h"
+
+#include <algorithm>
+#include <functional>
+
+namespace mpdgram::api::c {
+namespace {
+
+template <typename Struct>
+const Struct* store_struct(Arena& arena, const Struct& value) {
+  return std::pmr::polymorphic_allocator<>{&arena}.new_object<Struct>(value);
+}
+
+template <typename Range, typename Convert = std::identity>
+const auto* store_array(Arena& arena, const Range& values, Convert convert = {}) {
+  using Element = std::remove_cvref_t<decltype(convert(values[0]))>;
+  auto* elements = std::pmr::polymorphic_allocator<Element>{&arena}.allocate(values.size());
+  std::ranges::transform(values, elements, convert);
+  return elements;
+}
+
+const char* store_string(Arena& arena, const std::string& text) {
+  return store_array(arena, std::span{text.c_str(), text.size() + 1});
+}
+
+const mpdgram_path_table* convert_path_table(Arena& arena, const PathTable& table) {
+  const auto convert_subflow = [](const PathTable::Subflow& subflow) {
+    return mpdgram_subflow{subflow.subflow_id, subflow.address_id, subflow.priority};
+  };
+  const auto convert_address = [&](const PathTable::Address& entry) {
+    return mpdgram_advertised_address{entry.address_id,
+                                      store_string(arena, to_string(entry.address))};
+  };
+  const mpdgram_path_table output{
+      .subflows = store_array(arena, table.subflows, convert_subflow),
+      .subflow_count = table.subflows.size(),
+      .gateway_addresses = store_array(arena, table.gateway_addresses, convert_address),
+      .gateway_address_count = table.gateway_addresses.size(),
+  };
+  return store_struct(arena, output);
+}
+
+/// A visitor of EventDetail that sets the type of `output` and the members of that type.
+struct EventDetailWriter {
+  Arena& arena;
+  mpdgram_event& output;
+
+  void operator()(const Connected& /*connected*/) const { output.type = MPDGRAM_EVENT_CONNECTED; }
+  void operator()(const Writable& /*writable*/) const { output.type = MPDGRAM_EVENT_WRITABLE; }
+  void operator()(const Reset& reset) const {
+    output.type = MPDGRAM_EVENT_RESET;
+    output.reset_reason = static_cast<mpdgram_reset_reason>(reset.reason);
+  }
+  void operator()(const Rejected& rejected) const {
+    output.type = MPDGRAM_EVENT_REJECTED;
+    output.rejection_reason = static_cast<mpdgram_rejection_reason>(rejected.reason);
+  }
+  void operator()(const Reachability& reachability) const {
+    output.type = MPDGRAM_EVENT_REACHABILITY;
+    output.is_reachable = reachability.is_reachable;
+  }
+  void operator()(const Gap& gap) const {
+    output.type = MPDGRAM_EVENT_GAP;
+    output.count = gap.count;
+    output.first_sequence = gap.first_sequence;
+  }
+  void operator()(const OutcomeReport& report) const {
+    output.type = MPDGRAM_EVENT_OUTCOME;
+    output.count = report.count;
+    output.first_sequence = report.first_sequence;
+    output.first_send_id = report.first_send_id;
+    output.outcome = static_cast<mpdgram_outcome>(report.outcome);
+    output.refusal_reason = static_cast<mpdgram_refusal_reason>(report.refusal_reason);
+  }
+  void operator()(const PathTable& table) const {
+    output.type = MPDGRAM_EVENT_PATH_TABLE;
+    output.path_table = convert_path_table(arena, table);
+  }
+};
+
+const mpdgram_datagram_counters* convert_counters(Arena& arena, const DatagramCounters& counters) {
+  const mpdgram_datagram_counters output{
+      .sent = counters.sent,
+      .acknowledged = counters.acknowledged,
+      .unknown = counters.unknown,
+      .delivered = counters.delivered,
+      .missed = counters.missed,
+      .refused = store_array(arena, counters.refused),
+      .refusal_reason_count = counters.refused.size(),
+      .dropped = store_array(arena, counters.dropped),
+      .drop_reason_count = counters.dropped.size(),
+  };
+  return store_struct(arena, output);
+}
+
+const mpdgram_path_statistics* convert_path(Arena& arena, const PathStatistics& path) {
+  const mpdgram_path_statistics output{
+      .name = store_string(arena, path.name),
+      .remote_address = store_string(arena, to_string(path.remote_address)),
+      .status = static_cast<mpdgram_path_status>(path.status),
+      .subflow_id = path.subflow_id,
+      .priority = path.priority,
+      .has_shared_bottleneck = path.has_shared_bottleneck,
+      .smoothed_rtt_ns = path.smoothed_rtt.count(),
+      .min_rtt_ns = path.min_rtt.count(),
+      .queue_delay_ns = path.queue_delay.count(),
+      .loss_ratio = path.loss_ratio,
+      .congestion_window_bytes = path.congestion_window_bytes,
+      .bytes_in_flight = path.bytes_in_flight,
+      .max_payload_size = path.max_payload_size,
+      .datagrams_sent = path.datagrams_sent,
+      .packets_sent = path.packets_sent,
+      .packets_received = path.packets_received,
+      .packets_lost = path.packets_lost,
+      .bytes_sent = path.bytes_sent,
+      .bytes_received = path.bytes_received,
+  };
+  return store_struct(arena, output);
+}
+
+const mpdgram_path_statistics* const* convert_paths(Arena& arena,
+                                                    const std::vector<PathStatistics>& paths) {
+  return store_array(arena, paths, std::bind_front(convert_path, std::ref(arena)));
+}
+
+const mpdgram_connection_statistics* convert_connection(Arena& arena,
+                                                        const ConnectionStatistics& connection) {
+  const mpdgram_connection_statistics output{
+      .peer = static_cast<mpdgram_peer_id>(connection.peer),
+      .epoch = connection.epoch,
+      .profile = static_cast<mpdgram_profile>(connection.profile),
+      .weight = connection.weight,
+      .is_reachable = connection.is_reachable,
+      .max_payload_size = connection.max_payload_size,
+      .send_rate = convert_send_rate(connection.send_rate),
+      .datagrams = convert_counters(arena, connection.datagrams),
+      .paths = convert_paths(arena, connection.paths),
+      .path_count = connection.paths.size(),
+  };
+  return store_struct(arena, output);
+}
+
+}  // namespace
+
+mpdgram_datagram convert_datagram(const Datagram& datagram) {
+  return {
+      .peer = static_cast<mpdgram_peer_id>(datagram.peer),
+      .channel = datagram.channel,
+      .epoch = datagram.epoch,
+      .sequence = datagram.sequence,
+      .age_bound_ns = datagram.age_bound.count(),
+      .remaining_lifetime_ns = datagram.remaining_lifetime.count(),
+      .payload = {datagram.payload.data(), datagram.payload.size()},
+  };
+}
+
+mpdgram_send_rate convert_send_rate(const SendRate& rate) {
+  return {rate.bits_per_second, rate.is_application_limited};
+}
+
+mpdgram_event convert_event(Arena& arena, const Event& event) {
+  mpdgram_event output{.peer = static_cast<mpdgram_peer_id>(event.peer), .epoch = event.epoch};
+  std::visit(EventDetailWriter{arena, output}, event.detail);
+  return output;
+}
+
+const mpdgram_statistics* convert_statistics(Arena& arena, const Statistics& statistics) {
+  const mpdgram_statistics output{
+      .datagrams = convert_counters(arena, statistics.datagrams),
+      .connections_established = statistics.connections_established,
+      .resets = store_array(arena, statistics.resets),
+      .reset_reason_count = statistics.resets.size(),
+      .socket_receive_drops = statistics.socket_receive_drops,
+      .socket_send_errors = statistics.socket_send_errors,
+      .log_delay_ns = statistics.log_delay.count(),
+      .log_failed_commits = statistics.log_failed_commits,
+      .log_error = store_string(arena, statistics.log_error),
+      .connections = store_array(arena, statistics.connections,
+                                 std::bind_front(convert_connection, std::ref(arena))),
+      .connection_count = statistics.connections.size(),
+      .unconnected_paths = convert_paths(arena, statistics.unconnected_paths),
+      .unconnected_path_count = statistics.unconnected_paths.size(),
+  };
+  return store_struct(arena, output);
+}
+
+}  // namespace mpdgram::api::c
