@@ -14,4 +14,6 @@ if(NOT MPDGRAM_BUILD_PROGRAM)
 endif()
 
 add_subdirectory(daemon)
+add_subdirectory(emulation)
+add_subdirectory(lab)
 add_subdirectory(cli)

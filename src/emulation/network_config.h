@@ -18,6 +18,8 @@ namespace mpdgram::emulation {
 class Trace;
 
 inline constexpr std::size_t kMaxPathCount = 16;
+/// Shorter one-way delays are rounded up, so that a simulation can advance in windows.
+inline constexpr Duration kMinDelay = std::chrono::microseconds{100};
 inline constexpr double kUnlimitedRate = std::numeric_limits<double>::infinity();
 
 /// `up` is from robot to gateway.
@@ -48,6 +50,10 @@ struct RobotRange {
 enum class LinkState : std::uint8_t { up, blackhole, down };
 /// Where a failed link drops packets: everywhere, or only as they pass one end.
 enum class FailureLocation : std::uint8_t { path, robot, gateway };
+
+[[nodiscard]] constexpr FailureLocation get_destination(Direction direction) {
+  return direction == Direction::up ? FailureLocation::gateway : FailureLocation::robot;
+}
 
 /// One direction of an access link. Ratios are probabilities per packet.
 struct LinkParameters {
@@ -104,6 +110,12 @@ struct BottleneckConfig {
   std::uint32_t robots_per_instance = 0;  ///< 0: one instance for all robots.
   Schedule<double> cross_traffic_bits_per_second;
   Schedule<std::uint32_t> bulk_flow_count;
+  /// The share of each instance's rates, queue and flows that this host emulates. Empty: all.
+  std::vector<double> instance_shares;
+
+  [[nodiscard]] std::size_t get_instance_index(std::uint32_t robot) const {
+    return robots_per_instance == 0 ? 0 : robot / robots_per_instance;
+  }
 };
 
 struct NetworkConfig {
@@ -118,7 +130,7 @@ struct NetworkConfig {
 };
 
 /// Returns the part of `config` that one of several hosts emulates: the links of `robots`, with
-/// each fleet-wide bottleneck scaled by the share of its links that remain.
+/// each bottleneck instance scaled by the share of its links that remain.
 [[nodiscard]] NetworkConfig slice_network(NetworkConfig config, RobotRange robots);
 
 }  // namespace mpdgram::emulation

@@ -31,7 +31,7 @@ class NetworkShard {
   virtual void reset_mappings(std::uint32_t robot) = 0;
 
   /// Returns the time of the next known arrival at this shard, or kNever. All arrivals of a window
-  /// are known when it starts, so send does not change the result.
+  /// are known when it starts, so send does not change the result. A NAT may yet drop the packet.
   [[nodiscard]] virtual TimePoint get_next_arrival_time() = 0;
   /// Returns the next packet with an arrival `time` of at most `now`, or null. The packet is valid
   /// until the next call of poll_arrival or finish_window, and the caller may overwrite its bytes.
@@ -54,7 +54,7 @@ class VirtualNetwork {
  public:
   virtual ~VirtualNetwork() = default;
 
-  /// Returns the longest allowed window. A shorter delay than 100 us is rounded up to the window.
+  /// Returns the longest allowed window. It is at least kMinDelay.
   [[nodiscard]] virtual Duration get_max_window() const = 0;
   [[nodiscard]] virtual NetworkShard& get_shard(std::size_t index) = 0;
 

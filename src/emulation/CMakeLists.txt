@@ -1,0 +1,5 @@
+mpdgram_add_module(emulation
+  SOURCES access_stage.cpp bottleneck.cpp delay_stage.cpp link_model.cpp nat.cpp network_config.cpp
+          network_statistics.cpp packet_queue.cpp tampering.cpp trace.cpp virtual_address.cpp
+          virtual_network.cpp
+  DEPENDS absl::btree absl::strings mpdgram_wire nlohmann_json::nlohmann_json Threads::Threads)

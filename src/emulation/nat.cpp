@@ -1,0 +1,33 @@
+#include "emulation/nat.h"
+
+namespace mpdgram::emulation {
+
+MappingId Nat::refresh_mapping(TimePoint now) {
+  expire_mapping(now);
+  if (!is_mapped_) {
+    is_mapped_ = true;
+    ++mapping_;
+  }
+  refresh_time_ = now;
+  return mapping_;
+}
+
+bool Nat::has_mapping(TimePoint now, MappingId mapping) {
+  expire_mapping(now);
+  return is_mapped_ && mapping == mapping_;
+}
+
+void Nat::expire_mapping(TimePoint now) {
+  const auto& rebind_times = link_->rebind_times;
+  while (next_rebind_index_ < rebind_times.size() &&
+         period_->get_time(rebind_times[next_rebind_index_]) <= now) {
+    ++next_rebind_index_;
+    discard_mapping();
+  }
+  const Duration timeout = period_->find_segment(link_->parameters.up, now).value.nat_timeout;
+  if (timeout > Duration{} && now - refresh_time_ > timeout) {
+    discard_mapping();
+  }
+}
+
+}  // namespace mpdgram::emulation

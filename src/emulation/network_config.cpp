@@ -1,0 +1,28 @@
+#include "emulation/network_config.h"
+
+#include <algorithm>
+
+namespace mpdgram::emulation {
+
+NetworkConfig slice_network(NetworkConfig config, RobotRange robots) {
+  for (std::size_t index = 0; index < config.bottlenecks.size(); ++index) {
+    BottleneckConfig& bottleneck = config.bottlenecks[index];
+    const std::size_t instance_count = bottleneck.get_instance_index(config.robot_count - 1) + 1;
+    std::vector<double> link_counts(instance_count);
+    bottleneck.instance_shares.assign(instance_count, 0);
+    for (const LinkConfig& link : config.links) {
+      if (std::ranges::count(config.paths[link.path].bottlenecks, index) != 0) {
+        const std::size_t instance = bottleneck.get_instance_index(link.robot);
+        link_counts[instance] += 1;
+        bottleneck.instance_shares[instance] += robots.contains(link.robot) ? 1 : 0;
+      }
+    }
+    for (std::size_t instance = 0; instance < instance_count; ++instance) {
+      bottleneck.instance_shares[instance] /= std::max(link_counts[instance], 1.0);
+    }
+  }
+  std::erase_if(config.links, [&](const LinkConfig& link) { return !robots.contains(link.robot); });
+  return config;
+}
+
+}  // namespace mpdgram::emulation
