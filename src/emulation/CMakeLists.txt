@@ -3,3 +3,8 @@ mpdgram_add_module(emulation
           network_statistics.cpp packet_queue.cpp tampering.cpp trace.cpp virtual_address.cpp
           virtual_network.cpp
   DEPENDS absl::btree absl::strings mpdgram_wire nlohmann_json::nlohmann_json Threads::Threads)
+
+# The real-time emulator is a separate library, so that the link model stays free of I/O.
+mpdgram_add_module(emulator
+  SOURCES emulator.cpp emulator_worker.cpp relay_layout.cpp
+  DEPENDS mpdgram_emulation mpdgram_io)

@@ -32,6 +32,7 @@ std::optional<Duration> Bottleneck::admit_packet(Packet& packet) {
   if (!departure) {
     return std::nullopt;
   }
+  packet.entry_lateness += current_time_ - packet.time;
   packet.time = *departure;
   return queue_delay;
 }

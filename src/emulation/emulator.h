@@ -12,33 +12,10 @@
 #include "emulation/network_config.h"
 #include "emulation/network_statistics.h"
 #include "emulation/packet.h"
-#include "mpdgram/address.h"
+#include "emulation/relay_layout.h"
 #include "mpdgram/result.h"
 
 namespace mpdgram::emulation {
-
-/// The sockets of an emulator. Each worker has one relay socket per path and gateway, and serves
-/// the robots whose index modulo `worker_count` is its own. A packet's source address identifies
-/// its robot.
-struct RelayLayout {
-  /// The relay sockets take consecutive ports from this one. Port 0: the kernel chooses them.
-  SocketAddress listen;
-  std::size_t worker_count = 1;
-  /// 0: robots run on the emulator's host, and each binds its own loopback address. Otherwise they
-  /// run anywhere, and bind consecutive ports from this one: one per robot and path.
-  std::uint16_t first_robot_port = 0;
-};
-
-/// What a robot needs to use one emulated path: the values of PathConfig::bind and via.
-struct RelayedPath {
-  std::string bind;
-  std::vector<std::string> via;  ///< Indexed by gateway.
-};
-
-/// Computes Emulator::get_relayed_path on another host. `layout.listen` must have a port.
-[[nodiscard]] RelayedPath get_relayed_path(const RelayLayout& layout, std::size_t path_count,
-                                           std::size_t gateway_count, std::uint32_t robot,
-                                           std::size_t path);
 
 /// Called on the thread of worker `worker_index` for each packet that an endpoint sends, before any
 /// loss. All packets of one robot, in both directions, reach the same worker.

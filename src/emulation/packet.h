@@ -37,6 +37,8 @@ enum class PacketOrigin : std::uint8_t {
 struct Packet {
   TimePoint time;       ///< When the packet enters its next stage, or arrives.
   TimePoint send_time;  ///< When the endpoint sent the packet, or the one that this is a copy of.
+  /// The part of `time` that is due to an emulator thread that reached a bottleneck late.
+  Duration entry_lateness{};
   Flow flow;
   std::uint32_t serial = 0;      ///< Orders packets of one link that have equal `time`.
   std::uint16_t pool_index = 0;  ///< The BufferPool that `bytes` came from.
