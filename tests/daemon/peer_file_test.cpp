@@ -1,0 +1,95 @@
+#include "daemon/peer_file.h"
+
+#include "base/error.h"
+#include "daemon/peer_reloader.h"
+#include "daemon/support.h"
+
+namespace mpdgram::daemon {
+namespace {
+
+using PeerFileTest = FileTest;
+
+std::string make_line(const std::string& name) { return name + " " + make_public_key() + "\n"; }
+
+TEST_F(PeerFileTest, AcceptsByteOrderMarkCrlfTabsAndComments) {
+  const std::string key = make_public_key();
+  const auto path = write_file("robots", "\xEF\xBB\xBF# fleet\r\n\r\n r-1\t " + key + " # new\r\n");
+  EXPECT_THAT(load_peers(path, {}).value(), ElementsAre(Peer{"r-1", *parse_public_key(key)}));
+}
+
+TEST_F(PeerFileTest, SeparatesRobotAndOperatorWithOneName) {
+  const auto peers =
+      load_peers(write_file("robots", make_line("x")), write_file("operators", make_line("x")));
+  EXPECT_EQ(get_operator_name(peers.value().at(0)), std::nullopt);
+  EXPECT_EQ(get_operator_name(peers.value().at(1)), "x");
+}
+
+TEST_F(PeerFileTest, RejectsKeyWithBothRoles) {
+  const std::string line = make_line("x");
+  EXPECT_THAT(get_error(load_peers(write_file("robots", line), write_file("operators", line))),
+              testing::ContainsRegex("operators:1: the key of x is already listed at .*robots:1"));
+}
+
+TEST_F(PeerFileTest, ErrorNamesFileLineAndCause) {
+  const std::vector<std::pair<std::string, std::string>> cases{
+      {"b\n", "robots:2: expected the two fields"},
+      {make_line("b c"), "robots:2: expected the two fields"},
+      {"b short\n", "robots:2: "},
+      {make_line("a"), "robots:2: the name a is already listed"},
+      {make_line("operator/alice"), "robots:2: the name \"operator/alice\" must have"},
+      {make_line("\x1b[2J"), R"(robots:2: the name "\x1b[2J" must have)"},
+      {make_line(std::string(kMaxNameSize + 1, 'x')), "must have 1 to 64"}};
+  for (const auto& [line, expected_error] : cases) {
+    EXPECT_THAT(get_error(load_peers(write_file("robots", make_line("a") + line), {})),
+                HasSubstr(expected_error));
+  }
+}
+
+class PeerReloaderTest : public FileTest {
+ protected:
+  static Result<void> limit_peer_count(const std::vector<Peer>& peers) {
+    return peers.size() <= 2 ? Result<void>{} : make_error("too many peers");
+  }
+
+  /// Returns the number of peers after a reload, or nothing if the list stays.
+  std::optional<std::size_t> poll_peer_count(bool is_requested = false) {
+    const auto peers = reloader.poll_peers(is_requested);
+    return peers ? std::optional{peers->size()} : std::nullopt;
+  }
+
+  std::filesystem::path path = write_file("robots", make_line("a"));
+  PeerReloader reloader{path, {}, load_peers(path, {}).value(), limit_peer_count};
+};
+
+TEST_F(PeerReloaderTest, WaitsUntilFileStopsChanging) {
+  write_file("robots", make_line("b"));
+  EXPECT_EQ(poll_peer_count(), std::nullopt);
+  write_file("robots", make_line("b") + make_line("c"));
+  EXPECT_EQ(poll_peer_count(), std::nullopt);
+  EXPECT_EQ(poll_peer_count(), 2);
+  EXPECT_EQ(poll_peer_count(), std::nullopt);
+}
+
+TEST_F(PeerReloaderTest, AppliesEmptyFileOnlyOnRequest) {
+  write_file("robots", "");
+  EXPECT_EQ(poll_peer_count(), std::nullopt);
+  EXPECT_EQ(poll_peer_count(), std::nullopt);
+  EXPECT_THAT(reloader.get_error(), HasSubstr("the file is empty"));
+  EXPECT_EQ(poll_peer_count(true), 0);
+  EXPECT_THAT(reloader.get_error(), IsEmpty());
+}
+
+TEST_F(PeerReloaderTest, KeepsPeersIfFileIsMissing) {
+  std::filesystem::remove(path);
+  EXPECT_EQ(poll_peer_count(true), std::nullopt);
+  EXPECT_THAT(reloader.get_error(), HasSubstr("cannot read the file"));
+}
+
+TEST_F(PeerReloaderTest, KeepsPeersIfValidatorFails) {
+  write_file("robots", make_line("a") + make_line("b") + make_line("c"));
+  EXPECT_EQ(poll_peer_count(true), std::nullopt);
+  EXPECT_EQ(reloader.get_error(), "too many peers");
+}
+
+}  // namespace
+}  // namespace mpdgram::daemon

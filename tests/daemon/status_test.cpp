@@ -1,0 +1,113 @@
+#include "daemon/logging.h"
+#include "daemon/status_json.h"
+#include "daemon/status_view.h"
+#include "daemon/support.h"
+
+namespace mpdgram::daemon {
+namespace {
+
+class StatusTest : public testing::Test {
+ protected:
+  PeerSnapshot& add_robot(const std::string& name) {
+    return latest.peers.emplace_back(PeerSnapshot{
+        .name = name,
+        .state = {.epoch = 1, .is_connected = true},
+        .connection = {.datagrams = {.sent = 1000, .acknowledged = 1000, .delivered = 1000},
+                       .paths = {{.name = "lte-a", .status = PathStatus::active}}}});
+  }
+
+  [[nodiscard]] StatusReport get_report(Duration snapshot_age = {}) const {
+    const SnapshotWindow window{std::make_shared<Snapshot>(baseline),
+                                std::make_shared<Snapshot>(latest)};
+    return build_status_report(latest.time + snapshot_age, {}, {&window, 1}, {});
+  }
+
+  [[nodiscard]] std::string get_table(const StatusViewOptions& options = {}) const {
+    return format_status(format_status_json(get_report()), options).value();
+  }
+
+  Snapshot baseline{.time = kStart};
+  Snapshot latest{.time = kStart + 5s};
+};
+
+TEST_F(StatusTest, ListsWorstRobotsFirst) {
+  add_robot("a-ok");
+  add_robot("b-left").state = {.reset_reason = ResetReason::closed_by_peer};
+  add_robot("c-one-path").connection.paths[0].status = PathStatus::failed;
+  add_robot("d-missing").connection.datagrams.missed = 100;
+  add_robot("e-silent").connection.is_reachable = false;
+  EXPECT_THAT(get_table(), testing::ContainsRegex("e-silent +down .*silent on every path\n"
+                                                  "d-missing +degraded .*9.1% of incoming.*\n"
+                                                  "c-one-path +degraded .*path lte-a failed\n"
+                                                  "a-ok +ok +1/1 +200 +200 +0.0% .*\n"
+                                                  "b-left +closed .*closed_by_peer"));
+}
+
+TEST_F(StatusTest, IgnoresMissesBeforeBaseline) {
+  add_robot("r1").connection.datagrams.missed = 100;
+  baseline.peers = latest.peers;
+  latest.peers[0].connection.datagrams.delivered += 1000;
+  EXPECT_EQ(get_report().peers.at(0).health, Health::ok);
+}
+
+TEST_F(StatusTest, IgnoresBaselineOfPreviousConnection) {
+  add_robot("r1").connection.datagrams.missed = 100;
+  baseline.peers = latest.peers;
+  latest.peers[0].state.epoch = 2;
+  EXPECT_EQ(get_report().peers.at(0).health, Health::degraded);
+}
+
+TEST_F(StatusTest, NamesRefusalReasons) {
+  add_robot("r1").connection.datagrams.refused = {250};
+  EXPECT_THAT(get_report().peers.at(0).causes,
+              ElementsAre("20.0% of outgoing datagrams refused (would_block 250)"));
+}
+
+TEST_F(StatusTest, StandbyPathIsHealthy) {
+  add_robot("r1").connection.paths.push_back({.name = "wifi", .status = PathStatus::standby});
+  EXPECT_EQ(get_report().peers.at(0).health, Health::ok);
+}
+
+TEST_F(StatusTest, ReportsSlowDiskStalledWorkerAndOverflow) {
+  EXPECT_THAT(get_report().problems, IsEmpty());
+  latest.totals.log_delay = 4s;
+  latest.totals.socket_receive_drops = 12;
+  EXPECT_THAT(get_report(3s).problems,
+              ElementsAre(HasSubstr("the log is 4 s behind"), HasSubstr("has not run for 3 s"),
+                          HasSubstr("the kernel dropped 12 packets")));
+}
+
+TEST_F(StatusTest, SummaryCountsRobotsThatTableOmits) {
+  add_robot("r1").connection.paths[0].status = PathStatus::failed;
+  add_robot("r2").connection.paths[0].status = PathStatus::failed;
+  EXPECT_THAT(get_table({.max_peer_count = 1}),
+              testing::AllOf(HasSubstr("faulty paths: lte-a failed 2"), HasSubstr("(1 more;")));
+}
+
+TEST_F(StatusTest, EscapesPathNameFromRobot) {
+  add_robot("r1").connection.paths = {{.name = "\x1b[2J\n\xff", .status = PathStatus::failed}};
+  EXPECT_THAT(get_table({.shows_paths = true}),
+              testing::AllOf(HasSubstr(R"(\x1b[2J\n)"), testing::Not(HasSubstr("\x1b"))));
+}
+
+TEST(StatusViewTest, RejectsTruncatedDocument) {
+  EXPECT_THAT(get_error(format_status(R"({"role":)", {})), HasSubstr("invalid status document"));
+}
+
+TEST(LoggingTest, EscapesControlCharactersOnly) {
+  EXPECT_EQ(escape_text("\"a\\b\"\n\x1b\xff\xc3\xa9"), "\"a\\b\"\\n\\x1b\\xff\xc3\xa9");
+}
+
+TEST(LoggingTest, LimitsRateAndCountsSuppressedMessages) {
+  LogRateLimiter limiter;
+  for (int index = 0; index < LogRateLimiter::kBurstSize; ++index) {
+    EXPECT_EQ(limiter.admit_message(kStart), 0);
+  }
+  EXPECT_EQ(limiter.admit_message(kStart), std::nullopt);
+  EXPECT_EQ(limiter.admit_message(kStart + 999ms), std::nullopt);
+  EXPECT_EQ(limiter.admit_message(kStart + 1s), 2);
+  EXPECT_EQ(limiter.admit_message(kStart + 1s), std::nullopt);
+}
+
+}  // namespace
+}  // namespace mpdgram::daemon

@@ -1,0 +1,142 @@
+#include "daemon/udp_channel.h"
+
+#include <set>
+
+#include "daemon/port_registry.h"
+#include "daemon/support.h"
+#include "io/poller.h"
+
+namespace mpdgram::daemon {
+namespace {
+
+io::UdpSocket open_application() {
+  return io::UdpSocket::open({.local_address = parse_ip_address("127.0.0.1").value()}).value();
+}
+
+class UdpChannelTest : public FileTest {
+ protected:
+  void send_to_channel(io::UdpSocket& sender, const std::string& text) const {
+    SocketAddress address = *config.forward;
+    address.port = channel.get_socket().get_local_address().port;
+    ASSERT_EQ(sender.send_to(address, to_payload(text)), 0);
+  }
+
+  /// Returns the payloads that a transport with the limit kMaxPayloadSize accepts.
+  std::vector<std::string> read_channel() {
+    EXPECT_TRUE(io::wait_until_readable(channel.get_socket().get_descriptor(), 10s));
+    std::vector<std::string> texts;
+    const auto send_batch = [&](Batch batch, const SendOptions& /*options*/) -> SendResult {
+      if (std::ranges::max(batch, {}, &Payload::size).size() > kMaxPayloadSize) {
+        return tl::unexpected{Refusal{RefusalReason::too_large}};
+      }
+      std::ranges::transform(batch, std::back_inserter(texts), to_text);
+      return 0;
+    };
+    channel.read_datagrams(storage, send_batch, counters);
+    return texts;
+  }
+
+  void write_channel(std::string_view text, Duration remaining_lifetime) {
+    channel.write_datagram(
+        {.deadline = io::read_host_time() + remaining_lifetime, .payload = to_payload(text)}, "r1",
+        counters);
+  }
+
+  [[nodiscard]] std::uint64_t get_drop_count(ChannelDropReason reason) const {
+    return counters.dropped[static_cast<std::size_t>(reason)];
+  }
+
+  io::UdpSocket application = open_application();
+  ChannelConfig config{.forward = application.get_local_address()};
+  UdpChannel channel = UdpChannel::open(config).value();
+  io::ReceiveBatch storage = make_ingress_batch();
+  ChannelCounters counters;
+};
+
+TEST_F(UdpChannelTest, RechecksDeadlineAtHandOver) {
+  write_channel("late", -1ns);
+  write_channel("fresh", 1h);
+  ASSERT_TRUE(io::wait_until_readable(application.get_descriptor(), 10s));
+  EXPECT_EQ(to_text(application.receive(storage).front().bytes), "fresh");
+  EXPECT_EQ(get_drop_count(ChannelDropReason::expired), 1);
+}
+
+TEST_F(UdpChannelTest, AcceptsRepliesFromForwardAddressOnly) {
+  io::UdpSocket other_application = open_application();
+  send_to_channel(other_application, "other");
+  send_to_channel(application, "reply");
+  EXPECT_THAT(read_channel(), ElementsAre("reply"));
+}
+
+TEST_F(UdpChannelTest, RefusesOversizedDatagramWithoutAffectingItsBurst) {
+  for (const std::string& text : {std::string{"a"}, std::string(5000, 'x'), std::string{}}) {
+    send_to_channel(application, text);
+  }
+  std::vector<std::string> texts;
+  while (counters.received < 3 && !HasFailure()) {
+    std::ranges::move(read_channel(), std::back_inserter(texts));
+  }
+  EXPECT_THAT(texts, ElementsAre("a", ""));
+}
+
+TEST_F(UdpChannelTest, CountsClosedForwardPort) {
+  application = open_application();
+  write_channel("unread", 1h);
+  EXPECT_THAT(read_channel(), IsEmpty());
+  EXPECT_EQ(get_drop_count(ChannelDropReason::port_unreachable), 1);
+}
+
+std::size_t get_length(const std::vector<Duration>& arrival_times) {
+  std::vector<ReceivedPacket> packets;
+  std::ranges::transform(arrival_times, std::back_inserter(packets), [](Duration time) {
+    return ReceivedPacket{.arrival_time = kStart + time};
+  });
+  return get_burst_length(packets);
+}
+
+TEST(BurstTest, EndsAtGapBetweenArrivals) {
+  EXPECT_EQ(get_length({0us}), 1);
+  EXPECT_EQ(get_length({0us, 20us, 40us}), 3);
+  EXPECT_EQ(get_length({0us, 20us, 1000us, 1020us}), 2);
+}
+
+TEST(BurstTest, SplitsContinuousStream) {
+  std::vector<Duration> arrival_times;
+  for (Duration time{}; time < 10ms; time += 200us) {
+    arrival_times.push_back(time);
+  }
+  EXPECT_EQ(get_length(arrival_times), 11);
+}
+
+class PortRegistryTest : public UdpChannelTest {
+ protected:
+  /// Opens and closes the channel of `robot_name`.
+  std::uint16_t get_port(PortRegistry& registry, const std::string& robot_name) const {
+    return registry.open_channel(robot_name, config).value().get_socket().get_local_address().port;
+  }
+};
+
+TEST_F(PortRegistryTest, NeverGivesPortToAnotherRobotAcrossRestart) {
+  // Without the registry, the kernel would repeat about 70 of these 2,000 ports.
+  constexpr int kRobotCount = 1000;
+  std::set<std::uint16_t> ports;
+  for (const std::string prefix : {"before-", "after-"}) {
+    PortRegistry registry{get_directory()};
+    ASSERT_TRUE(registry.load_ports({}));
+    for (int index = 0; index < kRobotCount; ++index) {
+      ports.insert(get_port(registry, prefix + std::to_string(index)));
+    }
+    ASSERT_TRUE(registry.save_ports());
+  }
+  EXPECT_EQ(ports.size(), 2 * kRobotCount);
+}
+
+TEST_F(PortRegistryTest, ReplacesPortThatAnotherSocketHolds) {
+  write_file("channel-ports", "r1 0 " + std::to_string(config.forward->port));
+  PortRegistry registry{get_directory()};
+  ASSERT_TRUE(registry.load_ports(std::vector<Peer>{{.name = "r1"}}));
+  EXPECT_NE(get_port(registry, "r1"), config.forward->port);
+}
+
+}  // namespace
+}  // namespace mpdgram::daemon
