@@ -1,0 +1,61 @@
+#include "fleet/handshake_budget.h"
+
+#include "crypto/hash.h"
+#include "wire/byte_io.h"
+
+namespace mpdgram::fleet {
+namespace {
+
+constexpr int kTotalRate = HandshakeBudget::kTotalLimit.events_per_second;
+/// Overload begins when half of the burst is used.
+constexpr RateLimit kOverloadThreshold{kTotalRate, HandshakeBudget::kTotalLimit.burst_size / 2};
+constexpr Duration kOverloadDuration = std::chrono::seconds{1};
+/// A carrier's NAT may put a whole fleet behind one address, so one host gets most of the budget.
+constexpr RateLimit kHostLimit{kTotalRate * 3 / 4, kOverloadThreshold.burst_size};
+constexpr RateLimit kSocketLimit{.events_per_second = 10, .burst_size = 4};
+constexpr std::size_t kLimiterCount = 4096;
+constexpr std::size_t kIpv6PrefixSize = 8;
+
+/// Returns the IPv4 address or the IPv6 /64 prefix of `address`.
+SocketAddress get_host(SocketAddress address) {
+  address.port = 0;
+  std::ranges::fill(std::span{address.ip}.subspan(kIpv6PrefixSize), 0);
+  return address;
+}
+
+}  // namespace
+
+HandshakeBudget::Decision HandshakeBudget::admit_request(TimePoint now, const SocketAddress& source,
+                                                         bool has_valid_cookie) {
+  if (!total_limiter_.has_token(now, kOverloadThreshold)) {
+    overload_end_time_ = now + kOverloadDuration;
+  }
+  if (now < overload_end_time_) {
+    // Without a cookie the source may be forged, and must not be charged.
+    if (!has_valid_cookie) {
+      return Decision::demand_cookie;
+    }
+    if (!total_limiter_.has_token(now, kTotalLimit) || !take_source_tokens(now, source)) {
+      return Decision::drop;
+    }
+  }
+  total_limiter_.take_token(now, kTotalLimit);
+  return Decision::process;
+}
+
+std::size_t HandshakeBudget::compute_limiter_index(const SocketAddress& address) const {
+  const crypto::Tag hash = crypto::compute_mac(
+      hash_key_, {std::as_bytes(std::span{address.ip}), crypto::to_big_endian(address.port)});
+  return wire::ByteReader{hash}.read_integer<std::uint32_t>() % kLimiterCount;
+}
+
+bool HandshakeBudget::take_source_tokens(TimePoint now, const SocketAddress& source) {
+  socket_limiters_.resize(kLimiterCount);
+  host_limiters_.resize(kLimiterCount);
+  RateLimiter& socket_limiter = socket_limiters_[compute_limiter_index(source)];
+  RateLimiter& host_limiter = host_limiters_[compute_limiter_index(get_host(source))];
+  return socket_limiter.has_token(now, kSocketLimit) && host_limiter.take_token(now, kHostLimit) &&
+         socket_limiter.take_token(now, kSocketLimit);
+}
+
+}  // namespace mpdgram::fleet

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <vector>
+
+#include "base/random_source.h"
+#include "crypto/secret.h"
+#include "fleet/rate_limiter.h"
+#include "mpdgram/address.h"
+
+namespace mpdgram::fleet {
+
+/// Bounds the processor time that a worker spends on public-key operations, and divides it between
+/// sources when it is scarce. Its memory is fixed (journal/handshake-admission.md).
+class HandshakeBudget {
+ public:
+  enum class Decision : std::uint8_t { process, demand_cookie, drop };
+
+  static constexpr RateLimit kTotalLimit{.events_per_second = 2400, .burst_size = 32};
+
+  explicit HandshakeBudget(RandomSource& random) { random.fill_bytes(hash_key_.bytes); }
+
+  /// Decides on a new handshake from `source`, and charges it if the decision is `process`.
+  [[nodiscard]] Decision admit_request(TimePoint now, const SocketAddress& source,
+                                       bool has_valid_cookie);
+
+ private:
+  [[nodiscard]] std::size_t compute_limiter_index(const SocketAddress& address) const;
+  [[nodiscard]] bool take_source_tokens(TimePoint now, const SocketAddress& source);
+
+  crypto::Secret hash_key_;
+  RateLimiter total_limiter_;
+  TimePoint overload_end_time_ = TimePoint::min();
+  /// Indexed by a keyed hash. Allocated at the first overload.
+  std::vector<RateLimiter> socket_limiters_;
+  std::vector<RateLimiter> host_limiters_;
+};
+
+}  // namespace mpdgram::fleet

@@ -1,0 +1,78 @@
+#pragma once
+
+#include "fleet/cookie_issuer.h"
+#include "fleet/gateway_core.h"
+#include "fleet/gateway_key.h"
+#include "fleet/half_open_table.h"
+#include "fleet/handshake_budget.h"
+#include "fleet/reply_queue.h"
+#include "fleet/robot_registry.h"
+
+namespace mpdgram::fleet {
+
+/// Handles a gateway's packets that belong to no session: it answers Requests, opens a session when
+/// a robot confirms its keys, and resets unknown connections. Checks run from cheapest to most
+/// expensive, and only an authorized robot's Request creates state.
+class Listener {
+ public:
+  /// `robots`, `sessions` and `random` must outlive the listener.
+  Listener(const GatewayCoreConfig& config, RobotRegistry& robots, SessionTable& sessions,
+           RandomSource& random);
+
+  [[nodiscard]] std::optional<DropReason> handle_packet(TimePoint now, const ReceivedPacket& packet,
+                                                        const wire::PacketView& view);
+  void handle_timeout(TimePoint now) { half_open_.remove_expired_handshakes(now); }
+  [[nodiscard]] TimePoint get_next_timeout() const { return half_open_.get_next_expiry_time(); }
+  [[nodiscard]] std::optional<Transmit> poll_transmit(std::span<std::byte> buffer) {
+    return replies_.poll_transmit(buffer);
+  }
+
+  void cancel_handshake(PeerId robot) { half_open_.remove_handshake(robot); }
+  /// Cancels all handshakes, and rejects later ones as `draining`.
+  void stop_accepting();
+
+ private:
+  /// The packet being handled.
+  struct Input {
+    TimePoint now;
+    const ReceivedPacket& packet;
+    const wire::PacketView& view;
+  };
+  /// A Request whose Noise message and header are authentic.
+  struct AuthenticatedRequest {
+    const GatewayKey& key;
+    const subflow::FeatureNegotiation& features;
+    crypto::NoiseResponder& noise;
+    const OpenedRequest& content;
+  };
+
+  std::optional<DropReason> handle_new_request(const Input& input);
+  std::optional<DropReason> handle_repeated_request(const Input& input,
+                                                    HalfOpenHandshake& handshake);
+  [[nodiscard]] bool charge_budget(const Input& input);
+  std::optional<DropReason> admit_robot(const Input& input, const AuthenticatedRequest& request);
+  [[nodiscard]] bool has_capacity(PeerId robot) const;
+  void accept_request(const Input& input, const AuthenticatedRequest& request, PeerId robot);
+  void send_response(const Input& input, const HalfOpenHandshake& handshake);
+  std::optional<DropReason> handle_confirmation(const Input& input, HalfOpenHandshake& handshake);
+  void send_stateless_reset(const Input& input);
+  void send_unauthenticated_reply(const Input& input, const HandshakePacket& reply);
+
+  RobotRegistry& robots_;
+  SessionTable& sessions_;
+  RandomSource& random_;
+  std::vector<GatewayKey> keys_;
+  std::vector<SocketAddress> advertised_addresses_;
+  TransportPolicy policy_;
+  std::size_t max_connections_;
+  std::size_t worker_index_;
+  std::size_t worker_count_;
+  bool is_accepting_ = true;
+  CookieIssuer cookies_;
+  HandshakeBudget budget_;
+  HalfOpenTable half_open_;
+  RateLimiter reply_limiter_;
+  ReplyQueue replies_;
+};
+
+}  // namespace mpdgram::fleet

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <algorithm>
+
+#include "mpdgram/clock.h"
+
+namespace mpdgram::fleet {
+
+struct RateLimit {
+  int events_per_second = 1;
+  int burst_size = 1;
+
+  [[nodiscard]] constexpr Duration get_interval() const {
+    return Duration{std::chrono::seconds{1}} / events_per_second;
+  }
+};
+
+/// A token bucket that starts full. Its only state is the time at which it is full again.
+class RateLimiter {
+ public:
+  [[nodiscard]] bool has_token(TimePoint now, const RateLimit& limit) const {
+    return refill_time_ <= now + (limit.burst_size - 1) * limit.get_interval();
+  }
+
+  /// Returns false if there is no token.
+  bool take_token(TimePoint now, const RateLimit& limit) {
+    if (!has_token(now, limit)) {
+      return false;
+    }
+    refill_time_ = std::max(refill_time_, now) + limit.get_interval();
+    return true;
+  }
+
+ private:
+  TimePoint refill_time_ = TimePoint::min();
+};
+
+}  // namespace mpdgram::fleet
