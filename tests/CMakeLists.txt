@@ -1,4 +1,5 @@
 add_subdirectory(base)
 add_subdirectory(daemon)
+add_subdirectory(crypto)
 add_subdirectory(fuzz)
 add_subdirectory(io)

@@ -1,0 +1,74 @@
+#include <gtest/gtest.h>
+
+#include "crypto/aead.h"
+#include "crypto/crypto_test_support.h"
+#include "crypto/key_pair.h"
+#include "crypto/openssl_aead.h"
+
+namespace mpdgram::crypto {
+namespace {
+
+TEST(HashTest, MatchesSha256VectorOfFips180) {
+  EXPECT_EQ(compute_sha256({to_bytes("a"), {}, to_bytes("bc")}),
+            parse_hex<32>("ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad"));
+}
+
+TEST(HashTest, MatchesHmacVectorOfRfc4231) {
+  const Secret hmac =
+      compute_hmac(to_bytes("Jefe"), {to_bytes("what do ya want "), to_bytes("for nothing?")});
+  EXPECT_EQ(hmac.bytes,
+            parse_hex<32>("5bdcc146bf60754e6a042426089575c75a003f089d2739839dec58b964ec3843"));
+}
+
+TEST(KeyPairTest, MatchesVectorOfRfc7748) {
+  const KeyPair key_pair{PrivateKey{
+      parse_hex<32>("77076d0a7318a57d3c16c17251b26645df4c2f87ebc0992ab177fba51db92c2a")}};
+  const PublicKey peer_key{
+      parse_hex<32>("de9edb7d7b7dc1b4d35b61c2ece435373f8343c85b78674dadfc7e146f882b4f")};
+  EXPECT_EQ(key_pair.get_public_key().bytes,
+            parse_hex<32>("8520f0098930a754748b7ddcb43ef75a0dbf3a0d26381af4eba4a98eaa9b4e6a"));
+  EXPECT_EQ(key_pair.compute_shared_secret(peer_key).value().bytes,
+            parse_hex<32>("4a5d9d5ba4ce2de1728e3bf480350f25e07e21c947d19e3376f09b3c1e161742"));
+}
+
+TEST(KeyPairTest, RejectsPeerKeysOfSmallOrder) {
+  const KeyPair key_pair{generate_private_key()};
+  EXPECT_FALSE(key_pair.compute_shared_secret(PublicKey{}));
+  EXPECT_FALSE(key_pair.compute_shared_secret(PublicKey{{std::byte{1}}}));
+}
+
+class AeadTest : public testing::TestWithParam<Cipher> {};
+
+TEST_P(AeadTest, EqualsOpenSslForEveryPayloadSize) {
+  SeededRandomSource random{1};
+  constexpr std::uint64_t kCounter = 0x0102030405060708;
+  const Nonce nonce = parse_hex<12>(GetParam() == Cipher::aes_256_gcm ? "000000000102030405060708"
+                                                                      : "000000000807060504030201");
+  for (std::size_t payload_size = 0; payload_size <= 1472; ++payload_size) {
+    const Secret key = draw_secret(random);
+    const Bytes header = draw_bytes(random, random.draw_integer() % 1021);
+    const Bytes plaintext = draw_bytes(random, payload_size + kTagSize);
+    Bytes expected_message = plaintext;
+    seal_with_openssl(GetParam(), key, nonce, header, expected_message);
+
+    const Aead aead{GetParam(), key};
+    Bytes message = plaintext;
+    aead.seal(kCounter, header, message);
+    ASSERT_EQ(message, expected_message) << "payload_size " << payload_size;
+    ASSERT_TRUE(aead.open(kCounter, header, message));
+    ASSERT_TRUE(open_with_openssl(GetParam(), key, nonce, header, expected_message));
+    ASSERT_EQ(message, expected_message);
+    ASSERT_TRUE(std::equal(plaintext.begin(), plaintext.end() - kTagSize, message.begin()));
+  }
+}
+
+TEST_P(AeadTest, RejectsMessageShorterThanTag) {
+  Bytes message(kTagSize - 1);
+  EXPECT_FALSE(Aead(GetParam(), Secret{}).open(0, {}, message));
+}
+
+INSTANTIATE_TEST_SUITE_P(Ciphers, AeadTest,
+                         testing::Values(Cipher::aes_256_gcm, Cipher::chacha20_poly1305));
+
+}  // namespace
+}  // namespace mpdgram::crypto
