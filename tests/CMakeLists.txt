@@ -1,5 +1,7 @@
 add_subdirectory(base)
 add_subdirectory(daemon)
 add_subdirectory(crypto)
+add_subdirectory(wire)
+add_subdirectory(subflow)
 add_subdirectory(fuzz)
 add_subdirectory(io)

@@ -56,7 +56,7 @@ std::optional<std::size_t> MtuProber::poll_probe(TimePoint now, Duration rtt, Pa
   reference_number_ = number;
   next_time_ = now + 2 * rtt + kRoundTimeoutMargin;
   // A full queue or a policer drops large packets first, but treats sizes one byte apart alike.
-  return phase_ == Phase::confirm ? lower_bound_ : kBaseSize;
+  return phase_ == Phase::confirm ? lower_bound_ : kReferenceSize;
 }
 
 void MtuProber::handle_sync_ack(TimePoint now, Duration rtt, PacketNumber acknowledged_number) {
@@ -92,7 +92,7 @@ void MtuProber::handle_success(TimePoint now, std::size_t size) {
 void MtuProber::handle_failure(TimePoint now) {
   ++failure_count_;
   if (phase_ == Phase::verify && failure_count_ == kInvalidationFailureCount) {
-    validated_size_ = kBaseSize;
+    validated_size_ = kMinLimit;
   }
   if (phase_ == Phase::search ||
       (phase_ == Phase::verify && failure_count_ == kVerifyFailureCount)) {
@@ -118,7 +118,7 @@ void MtuProber::enter_phase(Phase phase) {
   failure_count_ = 0;
   unanswered_round_count_ = 0;
   if (phase == Phase::verify) {
-    lower_bound_ = kBaseSize;
+    lower_bound_ = kMinLimit;
   }
 }
 

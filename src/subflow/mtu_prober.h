@@ -23,8 +23,9 @@ namespace mpdgram::subflow {
 /// Every success above the presumed maximum resumes the search, which undoes random losses.
 class MtuProber {
  public:
-  /// The size of a reference probe, which is assumed to pass on every path.
-  static constexpr std::size_t kBaseSize = 64;
+  static constexpr std::size_t kReferenceSize = 64;
+  /// An MTU of 576 bytes is assumed to pass on every path: losses below it have another cause.
+  static constexpr std::size_t kMinLimit = 548;
 
   /// The limit starts optimistically at `max_size`. The first round is due at `start_time`.
   MtuProber(TimePoint start_time, std::size_t max_size);
@@ -61,7 +62,7 @@ class MtuProber {
   std::size_t limit_;
   std::size_t validated_size_ = 0;
   /// The bounds of the search: `lower_bound_` has passed, and `upper_bound_ + 1` has failed.
-  std::size_t lower_bound_ = kBaseSize;
+  std::size_t lower_bound_ = kMinLimit;
   std::size_t upper_bound_;
   Phase phase_ = Phase::verify;
   unsigned failure_count_ = 0;

@@ -1,0 +1,122 @@
+#include "wire/options.h"
+
+#include <gtest/gtest.h>
+
+#include "wire/wire_test_support.h"
+
+namespace mpdgram::wire {
+namespace {
+
+template <typename Container>
+Container parse_hex_as(const std::string& text) {
+  const Bytes bytes = parse_hex(text);
+  return {bytes.begin(), bytes.end()};
+}
+
+std::optional<MultipathOption> decode_multipath_hex(const std::string& text) {
+  return decode_multipath_option(read_options(parse_hex(text)).at(0));
+}
+
+TEST(OptionsTest, ReadsOptionsInOrderAndSkipsPadding) {
+  const Bytes bytes = parse_hex("00 02 2403aa 00 7e02 00");
+  const auto options = read_options(bytes);
+  ASSERT_EQ(options.size(), 3U);
+  EXPECT_EQ(encode_options(options[0], options[1], options[2]), parse_hex("02 2403aa 7e02"));
+  EXPECT_EQ(find_option(bytes, OptionType::init_cookie).value().size(), 1U);
+  EXPECT_FALSE(find_option(bytes, OptionType::multipath));
+}
+
+TEST(OptionsTest, InvalidLengthEndsTheOptions) {
+  for (const char* text : {"02 2401 02", "02 2400 02", "02 2405 0202", "02 24"}) {
+    EXPECT_EQ(read_options(parse_hex(text)).size(), 1U) << text;
+  }
+}
+
+TEST(OptionsTest, MandatoryMarksOnlyTheNextOption) {
+  const auto options = read_options(parse_hex("01 2402 2402 01 00 2402"));
+  ASSERT_EQ(options.size(), 3U);
+  EXPECT_TRUE(options[0].is_mandatory);
+  EXPECT_FALSE(options[1].is_mandatory);
+  EXPECT_FALSE(options[2].is_mandatory);
+}
+
+TEST(OptionsTest, EncodesMultipathCapableChange) {
+  const Bytes version = parse_hex("00");
+  EXPECT_EQ(
+      encode_options(FeatureOption{OptionType::change_r, Feature::multipath_capable, version}),
+      parse_hex("22 04 0a 00"));
+}
+
+TEST(OptionsTest, MultipathSuboptionsHaveTheRfcLayout) {
+  const auto key = parse_hex_as<KeyData>("0001020304050607");
+  const std::vector<std::pair<MultipathOption, std::string>> vectors{
+      {MpConfirm{parse_hex_as<SuboptionBytes>("2e0904000000000002 2e040901")},
+       "2e10 00 2e0904000000000002 2e040901"},
+      {MpJoin{2, 0xAABBCCDD, 0x11111111}, "2e0c 01 02 aabbccdd 11111111"},
+      {MpFastClose{key}, "2e0b 02 0001020304050607"},
+      {MpKey{0xAABBCCDD, KeyType::plain_text, key}, "2e11 03 00 aabbccdd 00 0001020304050607"},
+      {MpSeq{1}, "2e09 04 000000000001"},
+      {MpHmac{}, "2e17 05" + std::string(40, '0')},
+      {MpRtt{RttType::smoothed, 30, 2}, "2e0c 06 03 0000001e 00000002"},
+      {MpAddAddress{2, 0x11111111, parse_ip_address("192.0.2.3").value()},
+       "2e0c 07 02 11111111 c0000203"},
+      {MpAddAddress{2, 0x11111111, parse_socket_address("[2001:db8::1]:5001").value()},
+       "2e1a 07 02 11111111 20010db8000000000000000000000001 1389"},
+      {MpRemoveAddress{2, 0x11111111}, "2e08 08 02 11111111"},
+      {MpPriority{1}, "2e04 09 01"},
+      {MpClose{key}, "2e0b 0a 0001020304050607"},
+      {MpExperimental{parse_hex_as<SuboptionBytes>("abcd")}, "2e05 0b abcd"}};
+  for (const auto& [option, text] : vectors) {
+    EXPECT_EQ(encode_options(option), parse_hex(text)) << text;
+    EXPECT_EQ(decode_multipath_hex(text), option) << text;
+  }
+}
+
+TEST(OptionsTest, PrefersExperimentalKeyOfSeveral) {
+  const auto option = decode_multipath_hex("2e52 03 00 00000001 ff" + std::string(128, '0') +
+                                           "00 0001020304050607");
+  EXPECT_EQ(std::get<MpKey>(option.value()),
+            (MpKey{1, KeyType::experimental, KeyData(kExperimentalKeySize)}));
+}
+
+TEST(OptionsTest, IgnoresReservedPriorityBits) {
+  EXPECT_EQ(decode_multipath_hex("2e04 09 f1"), MultipathOption{MpPriority{1}});
+}
+
+TEST(OptionsTest, RejectsMalformedMultipathSuboptions) {
+  for (const char* text : {"2e02", "2e03 0c", "2e08 04 0000000001", "2e0a 04 00000000000001",
+                           "2e04 08 02", "2e0d 07 02 11111111 c0000203 13", "2e08 03 00 aabbccdd",
+                           "2e11 03 00 aabbccdd 01 0001020304050607", "2e04 0a 00"}) {
+    EXPECT_FALSE(decode_multipath_hex(text)) << text;
+  }
+}
+
+TEST(OptionsTest, ControlSuboptionsHaveTheDocumentedLayout) {
+  const std::vector<std::pair<ControlOption, std::string>> vectors{
+      {SubflowNumber{0x10009}, "7d09 00 000000010009"},
+      {PathInfo{3, true, {'l', 't', 'e'}}, "7d07 01 13 6c7465"},
+      {AddressChallenge{0x0102030405060708}, "7d0b 02 0102030405060708"},
+      {Setting{SettingKind::weight, 5, 64}, "7d09 03 01 00000005 40"},
+      {DrainNotice{}, "7d03 04"},
+      {CloseReason{ResetReason::drained}, "7d04 05 06"}};
+  for (const auto& [option, text] : vectors) {
+    EXPECT_EQ(encode_options(option), parse_hex(text)) << text;
+    EXPECT_EQ(decode_control_option(read_options(parse_hex(text)).at(0)), option) << text;
+  }
+}
+
+TEST(OptionsTest, RejectsOutOfRangeControlValues) {
+  const std::vector<std::string> texts{"7d09 03 00 00000001 03",
+                                       "7d09 03 01 00000001 00",
+                                       "7d09 03 01 00000001 41",
+                                       "7d09 03 02 00000001 01",
+                                       "7d04 05 7f",
+                                       "7d03 06",
+                                       "7d45 01 03" + std::string(130, '6')};
+  for (const std::string& text : texts) {
+    EXPECT_FALSE(decode_control_option(read_options(parse_hex(text)).at(0))) << text;
+  }
+}
+
+}  // namespace
+}  // namespace mpdgram::wire
