@@ -7,6 +7,7 @@ add_subdirectory(connection)
 add_subdirectory(fleet)
 add_subdirectory(io)
 add_subdirectory(log)
+add_subdirectory(reconcile)
 add_subdirectory(api)
 add_subdirectory(api/c)
 

@@ -2,11 +2,13 @@ add_executable(mpdgram_cli
   status_command.cpp
   keygen_command.cpp
   main.cpp
+  reconcile_command.cpp
 )
 target_link_libraries(mpdgram_cli PRIVATE
   CLI11::CLI11
   mpdgram_base
   mpdgram_daemon
+  mpdgram_reconcile
 )
 target_compile_definitions(mpdgram_cli PRIVATE MPDGRAM_VERSION="${PROJECT_VERSION}")
 set_target_properties(mpdgram_cli PROPERTIES OUTPUT_NAME mpdgram

@@ -20,6 +20,7 @@ int run_command(int argument_count, char** arguments) {
   int exit_status = kExitSuccess;
   add_keygen_command(app, exit_status);
   add_status_command(app, exit_status);
+  add_reconcile_command(app, exit_status);
 
   try {
     app.parse(argument_count, arguments);

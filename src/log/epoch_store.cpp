@@ -5,8 +5,8 @@
 
 #include <fmt/core.h>
 
+#include "io/background_thread.h"
 #include "log/durable_file.h"
-#include "log/signal_block.h"
 
 namespace mpdgram::log {
 namespace {
@@ -51,7 +51,7 @@ void EpochStore::update_latest_epoch(Epoch latest_epoch) {
   }
   const Epoch epoch = std::max(latest_epoch, first_epoch_);
   if (epoch + kBlockSize / 2 >= reservation_ && std::chrono::steady_clock::now() >= retry_time_) {
-    const SignalBlock signal_block;
+    const io::SignalBlocker signal_blocker;
     pending_write_ = std::async(std::launch::async, write_reservation, path_, epoch + kBlockSize);
   }
 }

@@ -12,9 +12,9 @@
 #include <thread>
 
 #include "base/error.h"
+#include "io/background_thread.h"
 #include "io/event_sources.h"
 #include "log/segment_writer.h"
-#include "log/signal_block.h"
 
 namespace mpdgram::log {
 namespace {
@@ -163,7 +163,7 @@ Result<std::unique_ptr<LogWriter>> open_log_writer(const LogConfig& config) {
 Result<std::unique_ptr<LogWriter>> start_log_writer(const LogConfig& config,
                                                     CommitFunction commit) {
   return io::Notifier::open().map([&](io::Notifier notifier) -> std::unique_ptr<LogWriter> {
-    const SignalBlock signal_block;
+    const io::SignalBlocker signal_blocker;
     return std::make_unique<ThreadedLogWriter>(config, std::move(commit), std::move(notifier));
   });
 }

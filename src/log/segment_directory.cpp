@@ -1,12 +1,13 @@
 #include "log/segment_directory.h"
 
-#include <algorithm>
 #include <cinttypes>
 #include <cstdio>
 #include <map>
 #include <set>
 
-#include "base/error.h"
+#include <fmt/core.h>
+
+#include "log/file_search.h"
 
 namespace mpdgram::log {
 namespace {
@@ -60,23 +61,7 @@ void delete_expired_segments(const fs::path& log_directory, std::chrono::seconds
 }
 
 Result<std::vector<fs::path>> find_segments(const fs::path& path) {
-  std::error_code error;
-  if (fs::is_regular_file(path, error)) {
-    return std::vector{path};
-  }
-  std::vector<fs::path> segments;
-  fs::recursive_directory_iterator entry{path, fs::directory_options::follow_directory_symlink,
-                                         error};
-  for (; !error && entry != fs::recursive_directory_iterator{}; entry.increment(error)) {
-    if (entry->path().extension() == kSegmentExtension) {
-      segments.push_back(entry->path());
-    }
-  }
-  if (error) {
-    return make_error("cannot list {}: {}", path.string(), error.message());
-  }
-  std::ranges::sort(segments);
-  return segments;
+  return find_files({&path, 1}, kSegmentExtension);
 }
 
 }  // namespace mpdgram::log

@@ -1,1 +1,2 @@
 # One line per fuzzer. Its optional seed inputs are in corpus/<name>/.
+mpdgram_add_fuzzer(log_reader SOURCES log_reader_fuzzer.cpp DEPENDS mpdgram_log)

@@ -1,0 +1,78 @@
+#include <fstream>
+#include <iostream>
+
+#include "cli/commands.h"
+#include "io/file_descriptor.h"
+#include "log/segment_directory.h"
+#include "reconcile/output.h"
+
+namespace mpdgram::cli {
+namespace {
+
+struct ReconcileArguments {
+  std::vector<std::filesystem::path> paths;
+  std::string format;
+  std::string output_path;
+  reconcile::ReconcileOptions options;
+};
+
+int run_reconcile(const ReconcileArguments& arguments) {
+  if (arguments.output_path.ends_with(log::kSegmentExtension)) {
+    return report_error({"--output " + arguments.output_path + " names a log segment"});
+  }
+  const auto survey = reconcile::survey_logs(arguments.paths);
+  if (!survey) {
+    return report_error(survey.error());
+  }
+  std::ofstream file;
+  if (!arguments.output_path.empty()) {
+    file.open(arguments.output_path);
+    if (!file) {
+      return report_error(io::make_system_error("cannot write " + arguments.output_path).value());
+    }
+  }
+  std::ostream& stream = file.is_open() ? file : std::cout;
+  const bool is_csv = arguments.format == "csv" ||
+                      (arguments.format.empty() && arguments.output_path.ends_with(".csv"));
+  const auto writer =
+      is_csv ? reconcile::make_csv_writer(stream) : reconcile::make_json_writer(stream);
+  const auto counts = reconcile::reconcile_logs(
+      *survey, arguments.options, [&](const auto& finding) { writer->write_finding(finding); });
+  if (!counts) {
+    return report_error(counts.error());
+  }
+  writer->finish_output(survey->input, *counts);
+  if (!stream.flush()) {
+    return report_error(io::make_system_error("cannot write the output").value());
+  }
+  std::cerr << reconcile::format_summary(survey->input, *counts);
+  const bool is_consistent =
+      reconcile::count_contradictions(*counts) == 0 && survey->input.corrupt_ranges.empty();
+  return is_consistent ? kExitSuccess : kExitFailure;
+}
+
+}  // namespace
+
+void add_reconcile_command(CLI::App& app, int& exit_status) {
+  const auto arguments = std::make_shared<ReconcileArguments>();
+  CLI::App* command = app.add_subcommand(
+      "reconcile", "Resolve unknown outcomes by joining the logs of robots and gateways");
+  command
+      ->add_option("PATH", arguments->paths,
+                   "State directories, directories that contain some, or single segments")
+      ->required();
+  command->add_option("--format", arguments->format, "Default: json, or csv for --output *.csv")
+      ->check(CLI::IsMember({"json", "csv"}));
+  command->add_option("-o,--output", arguments->output_path, "Default: standard output")
+      ->type_name("FILE");
+  command->add_flag("--snapshot", arguments->options.is_snapshot,
+                    "The logs were copied from running endpoints, and end at different times");
+  command->footer(R"(Exit status: 0, or 1 for a contradiction or a corrupt log, or 2 for bad input.
+
+Examples:
+  mpdgram reconcile robot-state gateway-state > outcomes.json
+  mpdgram reconcile --snapshot --output outcomes.csv collected-logs/)");
+  command->callback([arguments, &exit_status] { exit_status = run_reconcile(*arguments); });
+}
+
+}  // namespace mpdgram::cli

@@ -1,0 +1,140 @@
+#include "log/log_writer.h"
+
+#include <future>
+#include <thread>
+
+#include <gmock/gmock.h>
+
+#include "base/error.h"
+#include "base/temporary_directory.h"
+#include "io/poller.h"
+#include "log/segment_reader.h"
+#include "log/synthetic_traffic.h"
+
+namespace mpdgram::log {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::SizeIs;
+
+class LogWriterTest : public testing::Test {
+ public:
+  /// Starts a writer whose commit of batch 1 is in progress until `first_result` is set.
+  void start_with_stalled_disk(const LogConfig& config) {
+    const auto commit = [this](const LogBatch& batch) -> Result<void> {
+      committed_batches.push_back(batch);
+      if (batch.batch_id > 1) {
+        return {};
+      }
+      commit_started.set_value();
+      return first_result_future.get();
+    };
+    auto started = commit_started.get_future();
+    writer = start_log_writer(config, commit).value();
+    submit_batch({});
+    started.wait();
+  }
+
+  /// Submits `batch` with the next identifier and one more range.
+  void submit_batch(LogBatch batch) {
+    batch.batch_id = ++batch_count;
+    batch.ranges.push_back({.count = 1});
+    writer->submit_batch(batch);
+    EXPECT_EQ(count_records(batch), 0);
+  }
+
+  [[nodiscard]] std::optional<CommitResult> wait_for_result() const {
+    EXPECT_TRUE(io::wait_until_readable(writer->get_descriptor(), 30s));
+    return writer->poll_commit();
+  }
+
+  [[nodiscard]] Statistics get_statistics() const {
+    Statistics statistics;
+    writer->fill_statistics(statistics);
+    return statistics;
+  }
+
+  std::promise<void> commit_started;
+  std::promise<Result<void>> first_result;
+  std::future<Result<void>> first_result_future = first_result.get_future();
+  std::vector<LogBatch> committed_batches;
+  std::uint64_t batch_count = 0;
+  std::unique_ptr<LogWriter> writer;
+};
+
+TEST_F(LogWriterTest, GroupsBatchesThatWaitForTheDisk) {
+  start_with_stalled_disk({.commit_timeout = 1h});
+  submit_batch({});
+  submit_batch({});
+  EXPECT_EQ(writer->poll_commit(), std::nullopt);
+  EXPECT_GT(get_statistics().log_delay, 0s);
+
+  first_result.set_value({});
+  for (const std::uint64_t batch_id : {1, 2, 3}) {
+    EXPECT_EQ(wait_for_result(), (CommitResult{batch_id, true}));
+  }
+  EXPECT_FALSE(io::wait_until_readable(writer->get_descriptor(), 0s));
+  EXPECT_EQ(get_statistics().log_delay, 0s);
+  ASSERT_THAT(committed_batches, SizeIs(2));
+  EXPECT_THAT(committed_batches[1].ranges, SizeIs(2));
+}
+
+TEST_F(LogWriterTest, ReportsFailureUntilACommitSucceeds) {
+  start_with_stalled_disk({});
+  first_result.set_value(make_error("disk full"));
+  EXPECT_EQ(wait_for_result(), (CommitResult{1, false}));
+  EXPECT_EQ(get_statistics().log_error, "disk full");
+
+  submit_batch({});
+  EXPECT_EQ(wait_for_result(), (CommitResult{2, true}));
+  EXPECT_EQ(get_statistics().log_error, "");
+  EXPECT_EQ(get_statistics().log_failed_commits, 1);
+}
+
+TEST_F(LogWriterTest, FailsBatchesAfterCommitTimeoutAndStillWritesThem) {
+  start_with_stalled_disk({.commit_timeout = 1ms});
+  std::this_thread::sleep_for(2ms);
+  submit_batch({});
+  EXPECT_EQ(writer->poll_commit(), (CommitResult{1, false}));
+  EXPECT_EQ(writer->poll_commit(), (CommitResult{2, false}));
+  EXPECT_THAT(get_statistics().log_error, HasSubstr("too slow"));
+
+  first_result.set_value({});
+  writer.reset();
+  ASSERT_THAT(committed_batches, SizeIs(2));
+  EXPECT_THAT(committed_batches[1].ranges, SizeIs(1));
+}
+
+TEST_F(LogWriterTest, DiscardsFullBacklogExceptChangesOfOpenConnections) {
+  const ConnectionClosedRecord earlier_closed{make_opened_record(3).connection_id};
+  start_with_stalled_disk({.max_backlog_records = 4});
+  submit_batch({.opened = {make_opened_record(1), make_opened_record(2)},
+                .closed = {{make_opened_record(1).connection_id}, earlier_closed}});
+  EXPECT_EQ(writer->poll_commit(), (CommitResult{1, false}));
+  EXPECT_EQ(writer->poll_commit(), (CommitResult{2, false}));
+  submit_batch({});
+
+  first_result.set_value({});
+  EXPECT_EQ(wait_for_result(), (CommitResult{3, true}));
+  EXPECT_THAT(committed_batches.back().opened, ElementsAre(make_opened_record(2)));
+  EXPECT_THAT(committed_batches.back().ranges, SizeIs(1));
+  EXPECT_THAT(committed_batches.back().closed, ElementsAre(earlier_closed));
+}
+
+TEST_F(LogWriterTest, CommitsSubmittedBatchesOnDestruction) {
+  const TemporaryDirectory directory;
+  writer = open_log_writer({.state_directory = directory.get_path()}).value();
+  for (int index = 0; index < 100; ++index) {
+    submit_batch({});
+  }
+  writer.reset();
+  std::size_t range_count = 0;
+  EXPECT_TRUE(read_log(directory.get_path(),
+                       [&](const Commit& commit) { range_count += commit.batch.ranges.size(); }));
+  EXPECT_EQ(range_count, 100);
+}
+
+}  // namespace
+}  // namespace mpdgram::log

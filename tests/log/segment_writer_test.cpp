@@ -1,0 +1,148 @@
+#include "log/segment_writer.h"
+
+#include <gmock/gmock.h>
+
+#include "base/temporary_directory.h"
+#include "log/file_size_limit.h"
+#include "log/segment_directory.h"
+#include "log/segment_reader.h"
+#include "log/synthetic_traffic.h"
+
+namespace mpdgram::log {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::SizeIs;
+
+/// The batch for sequence number 0 also opens the connection.
+LogBatch make_delivery_batch(SequenceNumber sequence) {
+  const auto opened = make_opened_record(1);
+  LogBatch batch{.ranges = {{opened.connection_id, RangeKind::delivered, {}, sequence, 0, 1}}};
+  if (sequence == 0) {
+    batch.opened.push_back(opened);
+  }
+  return batch;
+}
+
+class SegmentWriterTest : public testing::Test {
+ public:
+  [[nodiscard]] std::vector<std::filesystem::path> list_segments() const {
+    return find_segments(directory.get_path()).value();
+  }
+
+  /// Returns the logged sequence numbers that a reader can attribute to the connection.
+  [[nodiscard]] std::vector<SequenceNumber> read_deliveries() const {
+    std::vector<SequenceNumber> sequences;
+    EXPECT_TRUE(read_log(directory.get_path(), [&](const Commit& commit) {
+      for (const auto& range : commit.batch.ranges) {
+        if (range.connection_id == make_opened_record(1).connection_id) {
+          sequences.push_back(range.first_sequence);
+        }
+      }
+    }));
+    return sequences;
+  }
+
+  /// Commits three deliveries to a segment each, and backdates the first two by two days.
+  void write_old_segments() {
+    config.max_segment_age = 0s;
+    SegmentWriter writer{config};
+    for (const SequenceNumber sequence : {0, 1, 2}) {
+      for (const auto& path : list_segments()) {
+        last_write_time(path, std::filesystem::file_time_type::clock::now() - 48h);
+      }
+      ASSERT_TRUE(writer.commit_batch({}, make_delivery_batch(sequence)));
+    }
+  }
+
+  TemporaryDirectory directory;
+  LogConfig config{.state_directory = directory.get_path()};
+};
+
+TEST_F(SegmentWriterTest, RotatesBySizeIntoSegmentsThatAreReadableAlone) {
+  config.max_segment_size = 1;
+  SegmentWriter writer{config};
+  ASSERT_TRUE(writer.commit_batch({}, make_delivery_batch(0)));
+  ASSERT_TRUE(writer.commit_batch({}, make_delivery_batch(1)));
+  remove(list_segments().front());
+  EXPECT_THAT(read_deliveries(), ElementsAre(1));
+}
+
+TEST_F(SegmentWriterTest, ContinuesEachWorkersNumberingAfterRestart) {
+  for (const std::size_t worker_index : {0, 1, 0}) {
+    config.worker_index = worker_index;
+    ASSERT_TRUE(SegmentWriter{config}.commit_batch({}, make_delivery_batch(0)));
+  }
+  const auto log_directory = directory.get_path() / kLogDirectoryName;
+  EXPECT_THAT(list_segments(), ElementsAre(log_directory / "000-0000000000.mlog",
+                                           log_directory / "000-0000000001.mlog",
+                                           log_directory / "001-0000000000.mlog"));
+}
+
+TEST_F(SegmentWriterTest, RecoversFromFullDiskThatLostTheOpenedRecord) {
+  SegmentWriter writer{config};
+  std::optional<FileSizeLimit> limit{std::in_place, 50};
+  const auto result = writer.commit_batch({}, make_delivery_batch(0));
+  limit.reset();
+  EXPECT_THAT(result.error().message, HasSubstr("cannot write"));
+  EXPECT_THAT(list_segments(), SizeIs(0));
+  ASSERT_TRUE(writer.commit_batch({}, make_delivery_batch(1)));
+  EXPECT_THAT(read_deliveries(), ElementsAre(1));
+}
+
+TEST_F(SegmentWriterTest, NeverAppendsAfterPartialWrite) {
+  SegmentWriter writer{config};
+  ASSERT_TRUE(writer.commit_batch({}, make_delivery_batch(0)));
+  std::optional<FileSizeLimit> limit{std::in_place, file_size(list_segments().front()) + 5};
+  const auto result = writer.commit_batch({}, make_delivery_batch(1));
+  limit.reset();
+  EXPECT_FALSE(result);
+  ASSERT_TRUE(writer.commit_batch({}, make_delivery_batch(2)));
+  EXPECT_THAT(read_deliveries(), ElementsAre(0, 2));
+}
+
+TEST_F(SegmentWriterTest, StartsNewSegmentWhenLogDirectoryWasDeleted) {
+  SegmentWriter writer{config};
+  ASSERT_TRUE(writer.commit_batch({}, make_delivery_batch(0)));
+  remove_all(directory.get_path() / kLogDirectoryName);
+  ASSERT_TRUE(writer.commit_batch({}, make_delivery_batch(1)));
+  EXPECT_THAT(read_deliveries(), ElementsAre(1));
+}
+
+TEST_F(SegmentWriterTest, DeletesNothingWithoutRetention) {
+  write_old_segments();
+  EXPECT_THAT(read_deliveries(), ElementsAre(0, 1, 2));
+}
+
+TEST_F(SegmentWriterTest, KeepsSegmentsWithinRetention) {
+  config.retention = 72h;
+  write_old_segments();
+  EXPECT_THAT(read_deliveries(), ElementsAre(0, 1, 2));
+}
+
+TEST_F(SegmentWriterTest, DeletesExpiredSegmentsExceptTheNewest) {
+  config.retention = 24h;
+  write_old_segments();
+  EXPECT_THAT(read_deliveries(), ElementsAre(1, 2));
+}
+
+TEST_F(SegmentWriterTest, RobotLogCostsUnderOneBytePerDatagram) {
+  constexpr std::size_t kCommitCount = 40;
+  constexpr std::size_t kDatagramsPerCommit = 50;
+  SegmentWriter writer{config};
+  SyntheticFlow flow{make_opened_record(1).connection_id, 0.01, 1};
+  LogBatch batch{.opened = {make_opened_record(1)}};
+  LogBatch unused_batch;
+  flow.add_datagrams(720'000, unused_batch, unused_batch);  // Numbers as after an hour.
+  for (std::size_t index = 0; index < kCommitCount; ++index) {
+    flow.add_datagrams(kDatagramsPerCommit, batch, unused_batch);
+    ASSERT_TRUE(writer.commit_batch(WallTime{1'800'000'000s}, batch));
+    clear_records(batch);
+  }
+  EXPECT_LT(file_size(list_segments().front()), kCommitCount * kDatagramsPerCommit);
+}
+
+}  // namespace
+}  // namespace mpdgram::log

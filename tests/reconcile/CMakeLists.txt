@@ -1,0 +1,5 @@
+mpdgram_add_test(reconcile SOURCES output_test.cpp reconciler_test.cpp DEPENDS mpdgram_reconcile)
+
+add_executable(generate_fleet_logs generate_fleet_logs.cpp)
+target_include_directories(generate_fleet_logs PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(generate_fleet_logs PRIVATE mpdgram_log)

@@ -1,0 +1,61 @@
+// Writes the logs of one gateway and its 250 robots for one hour, to time `mpdgram reconcile`.
+// Each robot sends 200 and receives 20 datagrams per second. Every commit is synced, so use tmpfs.
+
+#include <fmt/core.h>
+
+#include "log/segment_writer.h"
+#include "log/synthetic_traffic.h"
+
+namespace mpdgram::log {
+namespace {
+
+constexpr std::uint8_t kRobotCount = 250;
+constexpr int kCommitsPerSecond = 4;
+
+struct SyntheticRobot {
+  SegmentWriter writer;
+  LogBatch batch;
+  SyntheticFlow uplink;
+  SyntheticFlow downlink;
+};
+
+void commit_and_clear(SegmentWriter& writer, WallTime time, LogBatch& batch) {
+  if (const auto result = writer.commit_batch(time, batch); !result) {
+    throw std::runtime_error{result.error().message};
+  }
+  clear_records(batch);
+}
+
+void generate_logs(const std::filesystem::path& directory, double loss_ratio) {
+  SegmentWriter gateway_writer{{.state_directory = directory / "gateway", .role = Role::gateway}};
+  LogBatch gateway_batch;
+  std::vector<SyntheticRobot> robots;
+  for (std::uint8_t number = 1; number <= kRobotCount; ++number) {
+    const auto opened = make_opened_record(number, fmt::format("robot-{}", number));
+    gateway_batch.opened.push_back(opened);
+    robots.push_back({SegmentWriter{{.state_directory = directory / opened.peer_name}},
+                      {.opened = {make_opened_record(number, "gateway")}},
+                      {opened.connection_id, loss_ratio, number},
+                      {opened.connection_id, loss_ratio, number + 1000U}});
+  }
+  for (int index = 0; index < 3600 * kCommitsPerSecond; ++index) {
+    const WallTime time{std::chrono::seconds{1'800'000'000 + index / kCommitsPerSecond}};
+    for (SyntheticRobot& robot : robots) {
+      robot.uplink.add_datagrams(200 / kCommitsPerSecond, robot.batch, gateway_batch);
+      robot.downlink.add_datagrams(20 / kCommitsPerSecond, gateway_batch, robot.batch);
+      commit_and_clear(robot.writer, time, robot.batch);
+    }
+    commit_and_clear(gateway_writer, time, gateway_batch);
+  }
+}
+
+}  // namespace
+}  // namespace mpdgram::log
+
+int main(int argc, char** argv) {
+  if (argc != 3) {
+    fmt::print(stderr, "usage: generate_fleet_logs DIRECTORY LOSS_RATIO\n");
+    return 2;
+  }
+  mpdgram::log::generate_logs(argv[1], std::stod(argv[2]));
+}

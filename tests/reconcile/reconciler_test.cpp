@@ -1,0 +1,201 @@
+#include "reconcile/reconciler.h"
+
+#include <fstream>
+
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include "base/temporary_directory.h"
+#include "log/segment_directory.h"
+#include "log/segment_writer.h"
+#include "log/synthetic_traffic.h"
+#include "reconcile/output.h"
+
+namespace mpdgram::reconcile {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using enum RangeKind;
+
+const ConnectionOpenedRecord kOpened = log::make_opened_record(1);
+
+RangeRecord make_range(RangeKind kind, SequenceNumber first, SequenceNumber end,
+                       std::uint64_t send_id_offset = 0) {
+  return {kOpened.connection_id, kind, {}, first, first + send_id_offset, end - first};
+}
+
+class ReconcilerTest : public testing::Test {
+ public:
+  [[nodiscard]] log::LogConfig make_config(Role role) const {
+    return {.state_directory = directory.get_path() / (role == Role::robot ? "robot" : "gateway"),
+            .role = role};
+  }
+
+  /// Adds a segment with one commit per range to the log of `role`, and returns its path.
+  std::filesystem::path write_segment(
+      Role role, const std::vector<RangeRecord>& ranges,
+      const std::vector<ConnectionClosedRecord>& closed = {}) const {
+    log::SegmentWriter writer{make_config(role)};
+    EXPECT_TRUE(writer.commit_batch({}, {.opened = {opened}}));
+    for (const RangeRecord& range : ranges) {
+      EXPECT_TRUE(writer.commit_batch({}, {.ranges = {range}}));
+    }
+    EXPECT_TRUE(writer.commit_batch({}, {.closed = closed}));
+    return log::find_segments(make_config(role).state_directory)->back();
+  }
+
+  /// Returns each finding as "FIRST-END RESOLUTION".
+  std::vector<std::string> resolve_ranges(const ReconcileOptions& options = {}) {
+    survey = survey_logs({&directory.get_path(), 1}).value();
+    std::vector<std::string> descriptions;
+    const auto add_finding = [&](const Finding& finding) {
+      const ResolvedRange& range = findings.emplace_back(finding).range;
+      descriptions.push_back(fmt::format("{}-{} {}", range.first_sequence,
+                                         range.first_sequence + range.count,
+                                         to_string(range.resolution)));
+    };
+    counts = reconcile_logs(survey, options, add_finding).value();
+    return descriptions;
+  }
+
+  TemporaryDirectory directory;
+  ConnectionOpenedRecord opened = kOpened;
+  Survey survey;
+  std::vector<Finding> findings;
+  ResolutionCounts counts{};
+};
+
+TEST_F(ReconcilerTest, ResolvesEachUnknownOutcome) {
+  write_segment(Role::robot, {make_range(sent, 0, 40), make_range(acknowledged, 0, 10)});
+  write_segment(Role::gateway, {make_range(delivered, 0, 20), make_range(gap, 20, 30)});
+  EXPECT_THAT(resolve_ranges(),
+              ElementsAre("10-20 delivered", "20-30 not_delivered", "30-40 indeterminate"));
+  EXPECT_EQ(counts, (ResolutionCounts{10, 10, 10, 10}));
+}
+
+TEST_F(ReconcilerTest, KeepsDirectionsApart) {
+  write_segment(Role::gateway, {make_range(sent, 0, 5), make_range(gap, 0, 3)});
+  write_segment(Role::robot, {make_range(sent, 0, 3), make_range(delivered, 0, 5)});
+  EXPECT_THAT(resolve_ranges(), ElementsAre("0-3 not_delivered", "0-5 delivered"));
+  EXPECT_EQ(findings.back().sender, Role::gateway);
+}
+
+TEST_F(ReconcilerTest, KeepsConnectionsWithEqualIdentifiersApart) {
+  write_segment(Role::robot, {make_range(sent, 0, 5)});
+  opened.gateway_key.bytes[0] = std::byte{9};
+  write_segment(Role::robot, {make_range(sent, 0, 3)});
+  write_segment(Role::gateway, {make_range(delivered, 0, 3)});
+  EXPECT_THAT(resolve_ranges(), ElementsAre("0-5 indeterminate", "0-3 delivered"));
+}
+
+TEST_F(ReconcilerTest, TreatsCloseAsGapButNotRecordsLostBeforeIt) {
+  write_segment(Role::robot, {make_range(sent, 0, 30)});
+  write_segment(Role::gateway, {make_range(delivered, 0, 10)},
+                {{kOpened.connection_id, ResetReason::timeout, 20}});
+  EXPECT_THAT(resolve_ranges(),
+              ElementsAre("0-10 delivered", "10-20 indeterminate", "20-30 not_delivered"));
+}
+
+TEST_F(ReconcilerTest, SplitsRangeWhereSendIdentifiersSkipOrWereNotLogged) {
+  write_segment(Role::robot,
+                {make_range(sent, 0, 5), make_range(refused, 5, 105), make_range(sent, 5, 8, 100)});
+  write_segment(Role::gateway, {make_range(delivered, 0, 10)});
+  ASSERT_THAT(resolve_ranges(), ElementsAre("0-5 delivered", "5-8 delivered", "8-10 delivered"));
+  EXPECT_EQ(findings[0].range.first_send_id, 0);
+  EXPECT_EQ(findings[1].range.first_send_id, 105);
+  EXPECT_EQ(findings[2].range.first_send_id, std::nullopt);
+  EXPECT_EQ(survey.input.refused_count, 100);
+}
+
+TEST_F(ReconcilerTest, FindsEachKindOfContradiction) {
+  write_segment(Role::robot, {make_range(sent, 0, 4), make_range(acknowledged, 0, 2)});
+  write_segment(Role::gateway,
+                {make_range(gap, 1, 3), make_range(delivered, 2, 4), make_range(delivered, 3, 4)});
+  EXPECT_THAT(resolve_ranges(),
+              ElementsAre("0-1 acknowledged_but_missing", "1-2 acknowledged_but_in_gap",
+                          "2-3 delivered_and_in_gap", "3-4 delivered_twice"));
+  EXPECT_EQ(count_contradictions(counts), 4);
+}
+
+TEST_F(ReconcilerTest, LeavesAcknowledgementUnverifiedWithoutReceiverLog) {
+  write_segment(Role::robot, {make_range(sent, 0, 10), make_range(acknowledged, 0, 5)});
+  EXPECT_THAT(resolve_ranges(), ElementsAre("0-5 unverified", "5-10 indeterminate"));
+}
+
+TEST_F(ReconcilerTest, LeavesAcknowledgementUnverifiedAfterRetention) {
+  write_segment(Role::robot, {make_range(acknowledged, 0, 20)});
+  const auto oldest_segment = write_segment(Role::gateway, {make_range(delivered, 0, 10)});
+  write_segment(Role::gateway, {make_range(delivered, 10, 20)});
+  EXPECT_THAT(resolve_ranges(), IsEmpty());
+  remove(oldest_segment);
+  EXPECT_THAT(resolve_ranges(), ElementsAre("0-10 unverified"));
+}
+
+TEST_F(ReconcilerTest, LeavesAcknowledgementUnverifiedWhileReceiverLogMayGrow) {
+  write_segment(Role::robot, {make_range(acknowledged, 0, 20)});
+  {
+    log::SegmentWriter writer{make_config(Role::gateway)};
+    ASSERT_TRUE(
+        writer.commit_batch({}, {.opened = {kOpened}, .ranges = {make_range(delivered, 0, 10)}}));
+    EXPECT_THAT(resolve_ranges(), ElementsAre("10-20 unverified"));
+  }
+  EXPECT_THAT(resolve_ranges({.is_snapshot = true}), ElementsAre("10-20 unverified"));
+  EXPECT_THAT(resolve_ranges(), ElementsAre("10-20 acknowledged_but_missing"));
+}
+
+TEST_F(ReconcilerTest, ToleratesTornTail) {
+  write_segment(Role::robot, {make_range(sent, 0, 20)});
+  const auto segment =
+      write_segment(Role::gateway, {make_range(delivered, 0, 10), make_range(delivered, 10, 20)});
+  resize_file(segment, file_size(segment) - 1);
+  EXPECT_THAT(resolve_ranges(), ElementsAre("0-10 delivered", "10-20 indeterminate"));
+  EXPECT_EQ(survey.input.torn_tail_count, 1);
+  EXPECT_THAT(survey.input.corrupt_ranges, IsEmpty());
+}
+
+TEST_F(ReconcilerTest, ReadsOnlyTheLongestCopyOfASegment) {
+  const auto segment =
+      write_segment(Role::gateway, {make_range(delivered, 0, 10), make_range(delivered, 10, 20)});
+  const auto shorter_copy = directory.get_path() / "copy.mlog";
+  copy_file(segment, shorter_copy);
+  resize_file(shorter_copy, file_size(segment) - 1);
+  EXPECT_THAT(resolve_ranges(), ElementsAre("0-20 delivered"));
+}
+
+TEST_F(ReconcilerTest, ReportsCorruptSegment) {
+  const auto segment = write_segment(Role::gateway, {make_range(delivered, 0, 10)});
+  std::fstream{segment}.seekp(log::kSegmentHeaderSize).put('x');
+  EXPECT_THAT(resolve_ranges(), IsEmpty());
+  EXPECT_THAT(format_summary(survey.input, counts), HasSubstr("corrupt bytes at offset 33"));
+}
+
+TEST_F(ReconcilerTest, CountsDoNotDependOnMemoryLimit) {
+  PerRole<LogBatch> batches;
+  std::uint64_t lost_count = 0;
+  for (std::uint8_t number = 1; number <= 4; ++number) {
+    const auto record = log::make_opened_record(number);
+    for (const Role sender : kRoles) {
+      batches[sender].opened.push_back(record);
+      log::SyntheticFlow flow{record.connection_id, 0.02 * number, number};
+      flow.add_datagrams(1000, batches[sender], batches[get_peer_role(sender)]);
+      lost_count += flow.get_lost_count();
+    }
+  }
+  for (const Role role : kRoles) {
+    ASSERT_TRUE(log::SegmentWriter{make_config(role)}.commit_batch({}, batches[role]));
+  }
+  for (const std::uint64_t max_interval_count : {20, 300, 100'000}) {
+    resolve_ranges({.max_interval_count = max_interval_count});
+    EXPECT_EQ(counts, (ResolutionCounts{0, lost_count, 0, 8000 - lost_count}));
+  }
+}
+
+TEST_F(ReconcilerTest, RejectsInputWithoutSegments) {
+  EXPECT_THAT(survey_logs({&directory.get_path(), 1}).error().message,
+              HasSubstr("no log segments"));
+}
+
+}  // namespace
+}  // namespace mpdgram::reconcile
