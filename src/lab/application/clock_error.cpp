@@ -5,19 +5,13 @@
 namespace mpdgram::lab {
 
 ClockError draw_clock_error(const scenario::Scenario& scenario, ProcessId process) {
-  const auto draw_factor = [&](DrawPurpose purpose) {
-    const std::uint64_t hash =
-        hash_values(scenario.seed, purpose, process.role, process.index, process.incarnation);
-    return (2 * to_fraction(hash)) - 1;
-  };
+  auto stream = make_stream(DrawPurpose::clock_error, scenario.seed, process.role, process.index,
+                            process.incarnation);
+  const auto draw_factor = [&] { return (2 * stream.draw_fraction()) - 1; };
   const Duration stated_error = scenario.stated_clock_error.value_or(Duration{});
-  return {
-      .offset =
-          duration_cast<Duration>(scenario.clock_offset * draw_factor(DrawPurpose::clock_offset)),
-      .drift_ppm = scenario.clock_drift_ppm * draw_factor(DrawPurpose::clock_drift),
-      .wall_clock_error =
-          duration_cast<Duration>(stated_error * draw_factor(DrawPurpose::wall_clock_error)),
-  };
+  return {.offset = duration_cast<Duration>(scenario.clock_offset * draw_factor()),
+          .drift_ppm = scenario.clock_drift_ppm * draw_factor(),
+          .wall_clock_error = duration_cast<Duration>(stated_error * draw_factor())};
 }
 
 }  // namespace mpdgram::lab

@@ -9,8 +9,8 @@ namespace mpdgram::lab {
 
 PrivateKey derive_test_key(std::uint64_t seed, ProcessRole role, std::uint32_t index) {
   PrivateKey key;
-  SeededRandomSource{hash_values(seed, DrawPurpose::private_key, role, index)}.fill_bytes(
-      key.bytes);
+  SeededRandomSource{make_stream(DrawPurpose::private_key, seed, role, index).draw_integer()}
+      .fill_bytes(key.bytes);
   return key;
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 
+#include "emulation/units.h"
 #include "lab/application/keyed_draw.h"
 
 namespace mpdgram::lab {
@@ -12,8 +13,8 @@ Duration get_burst_period(const scenario::Traffic& traffic) {
   constexpr double kMinSeconds = 1e-9;
   constexpr double kMaxSeconds = 1e9;
   const double mean_burst = (traffic.burst.min + traffic.burst.max) / 2.0;
-  return std::chrono::round<Duration>(std::chrono::duration<double>{
-      std::clamp(mean_burst / traffic.rate_pps, kMinSeconds, kMaxSeconds)});
+  return emulation::from_seconds(
+      std::clamp(mean_burst / traffic.rate_pps, kMinSeconds, kMaxSeconds));
 }
 
 }  // namespace
@@ -46,21 +47,20 @@ ScheduledOffer OfferSchedule::pop_offer() {
   sources_.pop_back();
 
   const scenario::Traffic& traffic = scenario_.traffic[source.flow];
-  const std::uint64_t hash =
-      hash_values(scenario_.seed, DrawPurpose::burst_size, source.robot, source.next_time.count());
+  auto stream =
+      make_stream(DrawPurpose::burst_size, scenario_.seed, source.robot, source.next_time.count());
   const ScheduledOffer offer{
       source.next_time, source.robot, source.flow,
-      source.is_keyframe ? traffic.keyframe_burst : select_value(hash, traffic.burst)};
+      source.is_keyframe ? traffic.keyframe_burst : draw_value(stream, traffic.burst)};
   source.next_time += source.period;
   push_source(source);
   return offer;
 }
 
 void OfferSchedule::add_source(Source source, Duration first_time) {
-  const double phase = to_fraction(hash_values(scenario_.seed, DrawPurpose::traffic_phase,
-                                               source.robot, source.flow, source.is_keyframe));
-  source.next_time =
-      scenario_.traffic[source.flow].start + duration_cast<Duration>(source.period * phase);
+  auto stream = make_stream(DrawPurpose::traffic_phase, scenario_.seed, source.robot, source.flow,
+                            source.is_keyframe);
+  source.next_time = scenario_.traffic[source.flow].start + stream.draw_duration(source.period);
   if (source.next_time < first_time) {
     const auto period_count = ((first_time - source.next_time - Duration{1}) / source.period) + 1;
     source.next_time += source.period * period_count;

@@ -17,17 +17,19 @@ struct PayloadHeader {
   std::uint16_t sender;  ///< 0 for the robot, or 1 plus the gateway's index.
 };
 
-std::uint64_t hash_identifier(const DatagramId& id) {
-  return hash_values(id.sender.role, id.sender.index, id.sender.incarnation,
-                     (std::uint64_t{id.robot} << 32U) | id.offer_index);
+emulation::RandomStream make_payload_stream(const DatagramId& id) {
+  return make_stream(DrawPurpose::payload, id.sender.role, id.sender.index, id.sender.incarnation,
+                     id.robot, id.offer_index);
 }
 
 }  // namespace
 
 std::size_t get_payload_size(const DatagramId& id, const scenario::Traffic& traffic) {
-  const auto& sizes = traffic.size_bytes;
-  const std::size_t size =
-      sizes.min == sizes.max ? sizes.min : select_value(hash_identifier(id), sizes);
+  std::size_t size = traffic.size_bytes.min;
+  if (size != traffic.size_bytes.max) {
+    auto stream = make_payload_stream(id);
+    size = draw_value(stream, traffic.size_bytes);
+  }
   return std::max(size, kMinTestPayloadSize);
 }
 
@@ -38,7 +40,7 @@ void write_payload(const DatagramId& id, std::uint32_t flow, std::span<std::byte
                              static_cast<std::uint16_t>(sender)};
   std::memcpy(output.data(), &header, sizeof header);
 
-  const std::uint64_t step = hash_values(hash_identifier(id), flow, output.size());
+  const std::uint64_t step = make_payload_stream(id).draw_integer() + flow;
   std::uint64_t word = step;
   std::size_t offset = sizeof header;
   for (; offset + sizeof word <= output.size(); offset += sizeof word, word += step) {

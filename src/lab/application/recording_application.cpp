@@ -1,6 +1,7 @@
 #include "lab/application/recording_application.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include "lab/application/keyed_draw.h"
 #include "lab/application/payload.h"
@@ -12,14 +13,15 @@ constexpr Duration kMaxOfferDelay = std::chrono::milliseconds{100};
 
 std::uint64_t compute_digest(const PathTable& table) {
   std::uint64_t digest = 0;
+  const auto add_values = [&](auto... values) {
+    digest = make_stream(DrawPurpose::path_table_digest, digest, values...).draw_integer();
+  };
   for (const PathTable::Subflow& subflow : table.subflows) {
-    digest = hash_values(digest, subflow.subflow_id, subflow.address_id, subflow.priority);
+    add_values(subflow.subflow_id, subflow.address_id, subflow.priority);
   }
   for (const PathTable::Address& entry : table.gateway_addresses) {
-    digest = hash_values(digest, entry.address_id, entry.address.port);
-    for (const std::uint8_t octet : entry.address.ip) {
-      digest = hash_values(digest, octet);
-    }
+    add_values(entry.address_id, entry.address.port);
+    std::apply(add_values, entry.address.ip);
   }
   return digest;
 }
@@ -47,9 +49,9 @@ RecordingApplication::RecordingApplication(const ApplicationContext& context, En
       endpoint_(endpoint),
       schedule_(context.scenario,
                 is_robot() ? scenario::Direction::up : scenario::Direction::down) {
-  const std::uint64_t hash =
-      hash_values(DrawPurpose::statistics_phase, context.process.role, context.process.index);
-  next_sample_time_ = duration_cast<Duration>(kStatisticsInterval * to_fraction(hash));
+  next_sample_time_ =
+      make_stream(DrawPurpose::statistics_phase, context.process.role, context.process.index)
+          .draw_duration(kStatisticsInterval);
 }
 
 void RecordingApplication::start_traffic(TrueTime start_time) {

@@ -4,18 +4,18 @@
 
 #include <nlohmann/json.hpp>
 
+#include "emulation/units.h"
 #include "lab/checker/analysis.h"
 
 namespace mpdgram::lab {
 namespace {
 
+using emulation::to_seconds;
 using Json = nlohmann::ordered_json;
 using NamedQuantiles = std::initializer_list<std::pair<const char*, double>>;
 
-double to_seconds(Duration duration) { return std::chrono::duration<double>{duration}.count(); }
-
 Json to_milliseconds(std::optional<Duration> duration) {
-  return duration ? Json(std::chrono::duration<double, std::milli>{*duration}.count()) : Json();
+  return duration ? Json(emulation::to_milliseconds(*duration)) : Json();
 }
 
 /// Returns null if `denominator` is 0.

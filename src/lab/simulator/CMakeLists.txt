@@ -1,4 +1,4 @@
 mpdgram_add_module(simulator
-  SOURCES shard_assignment.cpp simulated_disk.cpp simulated_driver.cpp simulated_host.cpp
-          simulated_process.cpp simulator.cpp
+  SOURCES scenario_generator.cpp search.cpp shard_assignment.cpp simulated_disk.cpp
+          simulated_driver.cpp simulated_host.cpp simulated_process.cpp simulator.cpp
   DEPENDS mpdgram_adapter mpdgram_checker mpdgram_fleet)

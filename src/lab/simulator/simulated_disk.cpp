@@ -34,9 +34,8 @@ void SimulatedDisk::discard_pending_batches() {
 }
 
 void SimulatedDisk::start_commit(TrueTime now) {
-  const std::uint64_t hash = hash_values(seed_, now.count());
   next_commit_time_ =
-      now + std::chrono::microseconds{select_value(hash, kCommitLatencyMicroseconds)};
+      now + std::chrono::microseconds{draw_value(latency_stream_, kCommitLatencyMicroseconds)};
 }
 
 }  // namespace mpdgram::lab

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/log_record.h"
+#include "emulation/random_stream.h"
 #include "lab/history/log_tap.h"
 
 namespace mpdgram::lab {
@@ -12,8 +13,9 @@ namespace mpdgram::lab {
 /// its commit completes.
 class SimulatedDisk {
  public:
-  SimulatedDisk(std::uint64_t seed, const KeyIndex& key_index, Recorder& recorder)
-      : seed_(seed), tap_(key_index, recorder) {}
+  SimulatedDisk(emulation::RandomStream latency_stream, const KeyIndex& key_index,
+                Recorder& recorder)
+      : latency_stream_(latency_stream), tap_(key_index, recorder) {}
 
   void submit_batch(TrueTime now, const LogBatch& batch);
   /// Returns when the oldest pending commit completes, or kEndOfTime.
@@ -26,7 +28,7 @@ class SimulatedDisk {
  private:
   void start_commit(TrueTime now);
 
-  std::uint64_t seed_;
+  emulation::RandomStream latency_stream_;
   TrueTime next_commit_time_ = kEndOfTime;
   std::vector<LogBatch> pending_batches_;
   LogTap tap_;

@@ -27,7 +27,7 @@ SimulatedHost::SimulatedHost(ProcessId id, std::vector<ProcessAction> actions,
       is_initial_start_due_(id.role == ProcessRole::gateway ||
                             !scenario::get_late_start(fleet.scenario, id.index)),
       actions_(std::move(actions)),
-      disk_(hash_values(fleet.scenario.seed, DrawPurpose::commit_latency, id.role, id.index),
+      disk_(make_stream(DrawPurpose::commit_latency, fleet.scenario.seed, id.role, id.index),
             fleet.key_index, history.add_recorder(id)) {
   // Recorders cannot be added once several threads run.
   const auto start_count =
@@ -163,6 +163,9 @@ void SimulatedHost::end_process() {
   latest_epoch_ = std::max(latest_epoch_, process_->get_latest_epoch());
   process_.reset();
   disk_.discard_pending_batches();
+  if (id_.role == ProcessRole::robot) {
+    shard_.network.reset_mappings(id_.index);
+  }
   is_paused_ = false;
   is_close_due_ = false;
   is_draining_ = false;

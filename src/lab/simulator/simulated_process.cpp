@@ -34,8 +34,9 @@ FleetDefinition::FleetDefinition(const scenario::Scenario& simulated_scenario,
       key_index(make_key_index(robots, gateways)) {}
 
 SimulatedProcess::SimulatedProcess(ProcessId id, const ProcessEnvironment& environment)
-    : random_(hash_values(environment.fleet.scenario.seed, DrawPurpose::core_seed, id.role,
-                          id.index, id.incarnation)) {
+    : random_(make_stream(DrawPurpose::core_seed, environment.fleet.scenario.seed, id.role,
+                          id.index, id.incarnation)
+                  .draw_integer()) {
   const SimulatedClock clock{draw_clock_error(environment.fleet.scenario, id)};
   if (id.role == ProcessRole::robot) {
     open_robot(id, environment, clock);

@@ -12,6 +12,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "emulation/units.h"
 #include "lab/checker/report.h"
 #include "lab/scenario/network_builder.h"
 #include "lab/simulator/shard_assignment.h"
@@ -20,8 +21,6 @@
 namespace mpdgram::lab {
 namespace {
 
-/// Bounds the delay from the last connection to the start of traffic.
-constexpr Duration kMaxWindow = std::chrono::milliseconds{50};
 constexpr Duration kProgressInterval = std::chrono::seconds{1};
 
 /// The hosts of one thread.
@@ -41,7 +40,7 @@ class Simulation {
       : options_(options), fleet_(scenario, options.policy) {
     const emulation::ShardAssignment assignment = assign_shards(scenario, options.thread_count);
     network_ = emulation::make_virtual_network(scenario::make_network_config(scenario), assignment);
-    window_ = std::min(network_->get_max_window(), kMaxWindow);
+    window_ = network_->get_max_window();
     window_end_ = window_;
     for (std::size_t index = 0; index < assignment.shard_count; ++index) {
       shards_.emplace_back(network_->get_shard(index), history.add_recorder({}));
@@ -174,8 +173,7 @@ Result<nlohmann::ordered_json> simulate_scenario(const scenario::Scenario& scena
         {.mode = "sim", .policy = options.policy, .thread_count = options.thread_count});
   });
   if (report) {
-    (*report)["connect_time_s"] =
-        std::chrono::duration<double>{simulation.get_traffic_start()}.count();
+    (*report)["connect_time_s"] = emulation::to_seconds(simulation.get_traffic_start());
   }
   return report;
 }

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "mpdgram/policy.h"
+
+namespace mpdgram::lab {
+
+struct GeneratedScenario {
+  std::string text;  ///< A scenario file. Its first line has the command that runs it.
+  TransportPolicy policy;
+  /// If true, every fault ends well before the run does, and the paths can carry the traffic.
+  bool is_recovery_expected = false;
+};
+
+/// Returns a small scenario with random traffic, links, clocks, policies and faults.
+[[nodiscard]] GeneratedScenario generate_scenario(std::uint64_t seed);
+
+}  // namespace mpdgram::lab

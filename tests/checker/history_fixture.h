@@ -1,0 +1,116 @@
+#pragma once
+
+#include <map>
+
+#include <gtest/gtest.h>
+#include <nlohmann/json.hpp>
+
+#include "lab/checker/report.h"
+
+namespace mpdgram::lab {
+
+using namespace std::chrono_literals;
+using Json = nlohmann::ordered_json;
+
+inline constexpr ProcessId kRobot{ProcessRole::robot, 0, 0};
+inline constexpr ProcessId kGateway{ProcessRole::gateway, 0, 0};
+inline constexpr ProcessId kSecondGateway{ProcessRole::gateway, 1, 0};
+inline constexpr ConnectionKey kConnection{1, 0};
+inline constexpr ConnectionKey kSecondConnection{2, 1};
+
+/// Builds the history of one robot by hand. Traffic starts at true time 0, with kConnection open.
+class HistoryFixture : public testing::Test {
+ public:
+  HistoryFixture() {
+    scenario.duration = 10s;
+    scenario.gateway_count = 2;
+    scenario.traffic = {{.name = "video", .robots = {0, 1}}, {.name = "control", .robots = {0, 1}}};
+    add_record(kRobot, 0s, TrafficStartRecord{}, kNoRobot);
+    open_connection(0s);
+  }
+
+  void add_record(ProcessId process, TrueTime time, const RecordDetail& detail,
+                  std::uint32_t robot = 0) {
+    if (!recorders_.contains(process)) {
+      recorders_[process] = &history_.add_recorder(process);
+    }
+    recorders_[process]->append_record({time, robot, detail});
+  }
+
+  void open_connection(TrueTime time) {
+    add_record(sender, time, ConnectedRecord{connection});
+    add_record(receiver, time, ConnectedRecord{connection});
+  }
+
+  void add_transition(ProcessId process, TrueTime time, Transition transition) {
+    add_record({}, time, LifecycleRecord{process, transition}, kNoRobot);
+    is_stopped_[process] = transition != Transition::resumed;
+  }
+
+  /// Returns the index of the first datagram, which is also its send identifier.
+  std::uint32_t offer_batch(TrueTime time, std::uint32_t count = 1, bool is_refused = false) {
+    const std::uint32_t index = offered_counts_[sender];
+    offered_counts_[sender] += count;
+    add_record(sender, time, OfferRecord{flow, count, index});
+    add_record(sender, time, SendResultRecord{index, is_refused});
+    return index;
+  }
+
+  // In these steps, a datagram's sequence number equals its `index`.
+  void transmit_datagram(std::uint32_t index) {
+    add_record({}, 0s, TransmissionRecord{sender.role, ConnectionId{connection.epoch}, index, 1});
+  }
+  void receive_datagram(std::uint32_t index, TrueTime time) {
+    add_record(receiver, time, DeliveryRecord{connection, index, 0s, true, {sender, 0, index}});
+  }
+  void log_datagram(std::uint32_t index, RangeKind kind) {
+    add_record(receiver, 0s, LogRangeRecord{connection, kind, index, 1});
+  }
+  void report_gap(std::uint32_t index) {
+    add_record(receiver, 10s, GapRecord{connection, {index, 1}});
+  }
+  void report_outcome(std::uint32_t index, Outcome outcome) {
+    add_record(sender, 10s, OutcomeRecord{connection, {index, 1, outcome, index}});
+  }
+
+  /// Adds every correct step that follows the offer of a datagram that arrives at `time`.
+  void complete_delivery(std::uint32_t index, TrueTime time) {
+    transmit_datagram(index);
+    receive_datagram(index, time);
+    log_datagram(index, RangeKind::delivered);
+    report_outcome(index, Outcome::delivered);
+  }
+
+  /// Adds every correct step that follows the offer of a datagram that the network drops.
+  void complete_loss(std::uint32_t index) {
+    transmit_datagram(index);
+    report_gap(index);
+    log_datagram(index, RangeKind::gap);
+    report_outcome(index, Outcome::unknown);
+  }
+
+  /// Finishes the running processes at 15 s, and returns the report.
+  Json finish_run() {
+    for (const ProcessId process : {kRobot, kGateway, kSecondGateway}) {
+      if (!is_stopped_[process]) {
+        add_transition(process, 15s, Transition::finished);
+      }
+    }
+    return make_report(scenario, history_, {}, options).value();
+  }
+
+  scenario::Scenario scenario;
+  ReportOptions options;
+  ProcessId sender = kRobot;
+  ProcessId receiver = kGateway;
+  ConnectionKey connection = kConnection;
+  std::uint32_t flow = 0;
+
+ private:
+  History history_;
+  std::map<ProcessId, Recorder*> recorders_;
+  std::map<ProcessId, std::uint32_t> offered_counts_;
+  std::map<ProcessId, bool> is_stopped_;
+};
+
+}  // namespace mpdgram::lab
