@@ -1,7 +1,6 @@
 #include "lab/history/history.h"
 
 #include <algorithm>
-#include <array>
 
 #include <absl/container/flat_hash_map.h>
 
@@ -17,20 +16,20 @@ constexpr std::size_t kMaxBlockSize = 32768;
 }  // namespace
 
 void RecordStream::append_record(const Record& record) {
-  std::array<std::byte, kMaxEncodedRecordSize> encoded;
-  const std::size_t size = encode_record(record, state_, encoded);
-  if (blocks_.empty() || blocks_.back().size() + size > blocks_.back().capacity()) {
+  if (blocks_.empty() ||
+      blocks_.back().size() + kMaxEncodedRecordSize > blocks_.back().capacity()) {
     blocks_.emplace_back();
     blocks_.back().reserve(std::min(blocks_.size() * kBlockSizeStep, kMaxBlockSize));
   }
-  blocks_.back().insert(blocks_.back().end(), encoded.begin(), encoded.begin() + size);
+  encode_record(record, state_, blocks_.back());
 }
 
 void RecordStream::visit_records(const std::function<void(const Record&)>& visitor) const {
   CodecState state;
   Record record;
-  for (std::span<const std::byte> input : blocks_) {
-    while (!input.empty() && decode_record(input, state, record)) {
+  for (const std::vector<std::byte>& block : blocks_) {
+    wire::ByteReader input{block};
+    while (input.get_remaining_size() > 0 && decode_record(input, state, record)) {
       visitor(record);
     }
   }

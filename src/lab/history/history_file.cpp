@@ -3,9 +3,9 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
-#include <cstring>
 #include <fstream>
 #include <system_error>
 
@@ -43,13 +43,15 @@ class FileRecorder final : public Recorder {
       : file_(std::move(file)), path_(std::move(path)), process_(process) {}
 
   void append_record(const Record& record) override {
-    if (!block_ || block_->header.record_bytes + kMaxEncodedRecordSize > block_->records.size()) {
+    encoded_record_.clear();
+    encode_record(record, state_, encoded_record_);
+    if (!block_ || block_->header.record_bytes + encoded_record_.size() > block_->records.size()) {
       map_next_block();
     }
     const std::size_t offset = block_->header.record_bytes;
-    const std::size_t size = encode_record(
-        record, state_, std::span{block_->records}.subspan(offset).first<kMaxEncodedRecordSize>());
-    std::atomic_ref{block_->header.record_bytes}.store(offset + size, std::memory_order_release);
+    std::ranges::copy(encoded_record_, block_->records.begin() + offset);
+    std::atomic_ref{block_->header.record_bytes}.store(offset + encoded_record_.size(),
+                                                       std::memory_order_release);
   }
 
  private:
@@ -74,6 +76,7 @@ class FileRecorder final : public Recorder {
   off_t file_size_ = 0;
   std::unique_ptr<Block, BlockUnmapper> block_;
   CodecState state_;
+  std::vector<std::byte> encoded_record_;
 };
 
 bool copy_records(const Block& block, Duration clock_offset, CodecState& state, Recorder& output) {
@@ -81,7 +84,8 @@ bool copy_records(const Block& block, Duration clock_offset, CodecState& state, 
     return false;
   }
   Record record;
-  for (auto input = std::span{block.records}.first(block.header.record_bytes); !input.empty();) {
+  wire::ByteReader input{std::span{block.records}.first(block.header.record_bytes)};
+  while (input.get_remaining_size() > 0) {
     if (!decode_record(input, state, record)) {
       return false;
     }

@@ -5,6 +5,8 @@
 
 #include <boost/mp11/algorithm.hpp>
 
+#include "log/varint.h"
+
 namespace mpdgram::lab {
 namespace {
 
@@ -59,72 +61,37 @@ void visit_scalars(Value& value, Visitor& visitor) {
   }
 }
 
-struct ScalarWriter {
-  template <typename Scalar>
-  void operator()(Scalar scalar) {
-    auto value = static_cast<std::uint64_t>(scalar);
-    for (; value >= 0x80U; value >>= 7U) {
-      *position++ = static_cast<std::byte>(value | 0x80U);
-    }
-    *position++ = static_cast<std::byte>(value);
-  }
-  std::byte* position;
-};
-
-struct ScalarReader {
-  template <typename Scalar>
-  void operator()(Scalar& scalar) {
-    std::uint64_t value = 0;
-    for (unsigned shift = 0; shift < 64 && !input.empty(); shift += 7) {
-      const auto byte = std::to_integer<std::uint64_t>(input.front());
-      input = input.subspan(1);
-      value |= (byte & 0x7FU) << shift;
-      if (byte < 0x80U) {
-        scalar = static_cast<Scalar>(value);
-        return;
-      }
-    }
-    is_valid = false;
-  }
-  std::span<const std::byte> input;
-  bool is_valid = true;
-};
-
 std::uint64_t to_unsigned(TrueTime time) { return static_cast<std::uint64_t>(time.count()); }
 
 }  // namespace
 
-std::size_t encode_record(const Record& record, CodecState& state,
-                          std::span<std::byte, kMaxEncodedRecordSize> output) {
-  ScalarWriter writer{output.data()};
-  writer(record.detail.index());
-  writer(to_unsigned(record.time) - to_unsigned(state.time));
-  writer(record.robot ^ state.robot);
-  std::visit([&](auto detail) { visit_scalars(detail, writer); }, record.detail);
+void encode_record(const Record& record, CodecState& state, std::vector<std::byte>& output) {
+  const auto write_scalar = [&](auto scalar) {
+    log::append_varint(output, static_cast<std::uint64_t>(scalar));
+  };
+  write_scalar(record.detail.index());
+  write_scalar(to_unsigned(record.time) - to_unsigned(state.time));
+  write_scalar(record.robot ^ state.robot);
+  std::visit([&](auto detail) { visit_scalars(detail, write_scalar); }, record.detail);
   state = {record.time, record.robot};
-  return static_cast<std::size_t>(writer.position - output.data());
 }
 
-bool decode_record(std::span<const std::byte>& input, CodecState& state, Record& record) {
+bool decode_record(wire::ByteReader& input, CodecState& state, Record& record) {
   constexpr std::size_t kTypeCount = std::variant_size_v<RecordDetail>;
-  ScalarReader reader{input};
-  std::size_t type_code = 0;
-  std::uint64_t time_difference = 0;
-  std::uint32_t robot_difference = 0;
-  reader(type_code);
-  reader(time_difference);
-  reader(robot_difference);
+  const auto read_scalar = [&]<typename Scalar>(Scalar& scalar) {
+    scalar = static_cast<Scalar>(log::read_varint(input));
+  };
+  const std::uint64_t type_code = log::read_varint(input);
   if (type_code >= kTypeCount) {
     return false;
   }
-  record.time = TrueTime{static_cast<TrueTime::rep>(to_unsigned(state.time) + time_difference)};
-  record.robot = state.robot ^ robot_difference;
+  record.time = TrueTime{to_unsigned(state.time) + log::read_varint(input)};
+  record.robot = state.robot ^ log::read_varint(input);
   boost::mp11::mp_with_index<kTypeCount>(type_code, [&](auto index) {
-    visit_scalars(record.detail.template emplace<decltype(index)::value>(), reader);
+    visit_scalars(record.detail.template emplace<decltype(index)::value>(), read_scalar);
   });
   state = {record.time, record.robot};
-  input = reader.input;
-  return reader.is_valid;
+  return !input.has_failed();
 }
 
 }  // namespace mpdgram::lab

@@ -4,9 +4,10 @@
 // record, the XOR of its robot with that of the preceding record, and then its members in order.
 
 #include <cstddef>
-#include <span>
+#include <vector>
 
 #include "lab/history/record.h"
+#include "wire/byte_io.h"
 
 namespace mpdgram::lab {
 
@@ -18,12 +19,10 @@ struct CodecState {
   std::uint32_t robot = 0;
 };
 
-/// Returns the number of bytes written to `output`.
-[[nodiscard]] std::size_t encode_record(const Record& record, CodecState& state,
-                                        std::span<std::byte, kMaxEncodedRecordSize> output);
+/// Appends at most kMaxEncodedRecordSize bytes to `output`.
+void encode_record(const Record& record, CodecState& state, std::vector<std::byte>& output);
 
-/// Removes one record from the front of `input`. Returns false if it is malformed.
-[[nodiscard]] bool decode_record(std::span<const std::byte>& input, CodecState& state,
-                                 Record& record);
+/// Reads the next record from `input`. Returns false if it is malformed.
+[[nodiscard]] bool decode_record(wire::ByteReader& input, CodecState& state, Record& record);
 
 }  // namespace mpdgram::lab

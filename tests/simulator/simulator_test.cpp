@@ -1,0 +1,106 @@
+#include "lab/simulator/simulator.h"
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+#include <nlohmann/json.hpp>
+
+#include "lab/checker/report.h"
+#include "lab/scenario/loader.h"
+#include "lab/simulator/simulated_clock.h"
+
+namespace mpdgram::lab {
+namespace {
+
+using namespace std::chrono_literals;
+using Json = nlohmann::ordered_json;
+
+/// Six robots offer 100 datagrams per second each for 3 s over two lossless paths.
+constexpr std::string_view kBaseScenario = R"(
+duration_s = 3
+warmup_s = 0
+robots = 6
+gateways = 2
+clock_offset_ms = 60000
+clock_drift_ppm = 250
+bottleneck = [{name = "backhaul", rate_mbps = 100}]
+path = [{name = "a", delay_ms = 15, jitter_ms = 2}, {name = "b", delay_ms = 30, via = ["backhaul"]}]
+[[traffic]]
+name = "sensor"
+rate_pps = 100
+)";
+
+Json simulate_text(std::string_view tables, std::size_t thread_count = 1, std::uint64_t seed = 1) {
+  const auto report = scenario::parse_scenario(fmt::format("{}{}", kBaseScenario, tables),
+                                               "test.toml", {.seed = seed})
+                          .and_then([&](const scenario::Scenario& parsed) {
+                            return simulate_scenario(parsed, {.thread_count = thread_count});
+                          });
+  if (!report) {
+    throw std::runtime_error{report.error().message};
+  }
+  EXPECT_EQ(count_violations(*report), 0) << format_summary(*report);
+  return *report;
+}
+
+std::string make_fault(std::string_view target, std::string_view action) {
+  return fmt::format("[[event]]\nat_s = 1\nuntil_s = 2\n{}\naction = '{}'\n", target, action);
+}
+
+TEST(SimulatorTest, DeliversBothDirectionsWithPathDelay) {
+  Json report = simulate_text("[[traffic]]\nname = 'command'\ndirection = 'down'\nrate_pps = 10");
+  EXPECT_EQ(report["traffic"]["sensor"]["offered"], 1800);
+  EXPECT_EQ(report["traffic"]["command"]["offered"], 180);
+  EXPECT_GE(report["on_time_ratio"], 0.99);
+  EXPECT_GE(report["latency_quantiles"][0]["latency_ms"], 15);
+  EXPECT_LE(report["latency_ms"]["p50"], 35);
+}
+
+TEST(SimulatorTest, ReportDependsOnSeedButNotOnThreadCount) {
+  const std::string faults =
+      make_fault("gateway = 0", "kill") + make_fault("robots = [0, 2]", "kill");
+  Json report = simulate_text(faults, 1);
+  EXPECT_EQ(simulate_text(faults, 3), report);
+  EXPECT_NE(simulate_text(faults, 1, 2)["latency_quantiles"], report["latency_quantiles"]);
+}
+
+TEST(SimulatorTest, KilledOrPausedRobotDoesNotCatchUp) {
+  for (const char* action : {"kill", "pause"}) {
+    EXPECT_EQ(simulate_text(make_fault("robots = [0, 2]", action))["offered"], 1600) << action;
+  }
+}
+
+TEST(SimulatorTest, LatecomerStartsDuringTraffic) {
+  Json report = simulate_text("[[group]]\nrobots = [0, 1]\nstart_s = 2");
+  EXPECT_EQ(report["groups"][0]["offered"], 100);
+  EXPECT_GT(report["groups"][0]["on_time_ratio"], 0.5);
+  EXPECT_LT(report["connect_time_s"], 2);
+}
+
+TEST(SimulatorTest, RobotsLeaveKilledOrPausedGatewayWithinOneSecond) {
+  for (const char* action : {"kill", "pause"}) {
+    Json report = simulate_text(make_fault("gateway = 0", action));
+    EXPECT_GT(report["reset_notice_max_ms"], 0) << action;
+    EXPECT_LT(report["reconnect_max_ms"], 1000) << action;
+  }
+}
+
+TEST(SimulatorTest, DrainMovesRobotsWithoutLoss) {
+  Json report = simulate_text(make_fault("gateway = 0", "drain"));
+  EXPECT_GT(report["events"][0]["affected_robots"], 0);
+  EXPECT_EQ(report["gateway_connections"][1], 6);
+  EXPECT_GE(report["on_time_ratio"], 0.99);
+}
+
+TEST(SimulatedClockTest, ConvertsTimeoutToTrueTimeAtWhichItHasExpired) {
+  for (const double drift_ppm : {-500.0, 0.0, 333.3}) {
+    const SimulatedClock clock{{.offset = -60s, .drift_ppm = drift_ppm}};
+    const TimePoint timeout = clock.to_local_time(0s) + 100s;
+    const TrueTime expiry = clock.to_true_time(timeout);
+    EXPECT_NEAR(expiry.count(), 100e9 / (1 + (drift_ppm * 1e-6)), 2);
+    EXPECT_GE(clock.to_local_time(expiry), timeout);
+    EXPECT_EQ(clock.to_true_time(kNever), kEndOfTime);
+  }
+}
+
+}  // namespace
+}  // namespace mpdgram::lab
