@@ -1,1 +1,5 @@
 add_subdirectory(scenario)
+add_subdirectory(history)
+add_subdirectory(application)
+add_subdirectory(checker)
+add_subdirectory(simulator)

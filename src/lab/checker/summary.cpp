@@ -92,7 +92,7 @@ std::string format_totals(const Json& report) {
 std::string format_traffic(const Json& traffic) {
   constexpr std::string_view kRow = "{:<14}{:>11}{:>10}{:>14}{:>9}{:>9}\n";
   std::string text =
-      "\n" + fmt::format(kRow, "traffic", "offered", "on time", "whole bursts", "p50 ms", "p99 ms");
+      '\n' + fmt::format(kRow, "traffic", "offered", "on time", "whole bursts", "p50 ms", "p99 ms");
   for (const auto& [name, flow] : traffic.items()) {
     const Json& latency = flow.at("latency_ms");
     text += fmt::format(kRow, format_text(name), format_count(flow.at("offered")),
@@ -108,7 +108,7 @@ std::string format_events(const Json& events) {
     return {};
   }
   constexpr std::string_view kRow = "{:>7}{:>8}{:>10}{:>10}{:>10}{:>12}  {}\n";
-  std::string text = "\n" + fmt::format(kRow, "time s", "robots", "0-0.5 s", "0.5-1 s", "later",
+  std::string text = '\n' + fmt::format(kRow, "time s", "robots", "0-0.5 s", "0.5-1 s", "later",
                                         "lost/robot", "event");
   for (std::size_t index = 0; index < std::min(events.size(), kMaxListedEvents); ++index) {
     const Json& event = events[index];
