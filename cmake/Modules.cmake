@@ -17,13 +17,17 @@ function(mpdgram_add_module name)
   target_link_libraries(mpdgram_${name} PUBLIC ${ARG_DEPENDS})
 endfunction()
 
-# Defines the GoogleTest executable <name>_test and registers its cases with CTest.
+# Defines the GoogleTest executable <name>_test and registers its cases with CTest. Their label
+# is the directory below tests/.
 function(mpdgram_add_test name)
   cmake_parse_arguments(PARSE_ARGV 1 ARG "" "" "SOURCES;DEPENDS")
   add_executable(${name}_test ${ARG_SOURCES})
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name}_test PRIVATE ${ARG_DEPENDS} GTest::gmock GTest::gtest_main)
-  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST)
+  cmake_path(RELATIVE_PATH CMAKE_CURRENT_SOURCE_DIR BASE_DIRECTORY ${PROJECT_SOURCE_DIR}/tests
+             OUTPUT_VARIABLE label)
+  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
+                       PROPERTIES LABELS ${label} TIMEOUT 600)
 endfunction()
 
 # Defines the libFuzzer executable fuzzers/<name>_fuzzer. Without MPDGRAM_BUILD_FUZZERS the sources

@@ -38,3 +38,12 @@ install_packages() {
 configure_build() {
   CMAKE_GENERATOR=Ninja cmake -S . -B "$1" --log-level=WARNING -DCMAKE_BUILD_TYPE=Release "${@:2}"
 }
+
+get_job_count() {
+  echo "${CMAKE_BUILD_PARALLEL_LEVEL:-$(nproc)}"
+}
+
+# Usage: build_targets BUILD_DIRECTORY TARGET...
+build_targets() {
+  cmake --build "$1" --parallel "$(get_job_count)" --target "${@:2}"
+}

@@ -25,6 +25,6 @@ check_files '^(?!tests/).*\.py$' env MYPYPATH=python/src /usr/bin/python3 -m myp
 check_files '\.sh$|^\.ci/run$|/(postinst|prerm|postrm)$' shellcheck --external-sources \
   --source-path=SCRIPTDIR
 # -fno-caret-diagnostics removes only the count of suppressed warnings in system headers.
-check_files '\.(c|cpp)$' --max-args=1 --max-procs="${LINT_JOBS:-$(nproc)}" \
+check_files '\.(c|cpp)$' --max-args=1 --max-procs="${LINT_JOBS:-$(get_job_count)}" \
   nice clang-tidy-19 -p "$build_directory" --quiet --extra-arg=-fno-caret-diagnostics
 exit "$exit_status"

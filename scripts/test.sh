@@ -5,7 +5,7 @@ source "$(dirname "$0")/common.sh"
 
 install_packages build test
 configure_build build -DMPDGRAM_BUILD_TESTS=ON
-cmake --build build --parallel "$(nproc)"
-ctest --test-dir build --parallel "$(nproc)" --output-on-failure --no-tests=error --progress
+build_targets build all
+ctest --test-dir build --parallel "$(get_job_count)" --output-on-failure --no-tests=error --progress
 # Debian's interpreter is the one that finds the python3-* packages.
 /usr/bin/python3 -m pytest -m 'not packaging'
