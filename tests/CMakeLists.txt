@@ -1,4 +1,6 @@
 add_subdirectory(base)
+add_subdirectory(emulation)
+add_subdirectory(scenario)
 add_subdirectory(daemon)
 add_subdirectory(crypto)
 add_subdirectory(wire)

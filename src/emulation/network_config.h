@@ -6,6 +6,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <limits>
 #include <memory>
 #include <string>
@@ -129,8 +130,9 @@ struct NetworkConfig {
   Duration duration{};
 };
 
-/// Returns the part of `config` that one of several hosts emulates: the links of `robots`, with
+/// Returns the part of `config` that one of several hosts emulates: the links of its robots, with
 /// each bottleneck instance scaled by the share of its links that remain.
-[[nodiscard]] NetworkConfig slice_network(NetworkConfig config, RobotRange robots);
+[[nodiscard]] NetworkConfig slice_network(
+    NetworkConfig config, const std::function<bool(std::uint32_t robot)>& is_in_slice);
 
 }  // namespace mpdgram::emulation

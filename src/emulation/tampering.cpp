@@ -26,6 +26,8 @@ bool forge_next_packet(std::span<std::byte> bytes, RandomStream& random) {
   ++packet->header.sequence_number;
   wire::ByteWriter header_writer{bytes};
   wire::begin_header(packet->header, header_writer);
+  header_writer.reserve_bytes(packet->options.size());
+  wire::finish_header(bytes, header_writer);
 
   wire::OptionReader reader{packet->options};
   while (const auto option = reader.read_option()) {
