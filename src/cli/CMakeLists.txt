@@ -1,11 +1,16 @@
 add_executable(mpdgram_cli
   status_command.cpp
+  emulator_command.cpp
+  report_command.cpp
   keygen_command.cpp
   main.cpp
   reconcile_command.cpp
 )
 target_link_libraries(mpdgram_cli PRIVATE
   CLI11::CLI11
+  mpdgram_emulator
+  mpdgram_html
+  mpdgram_scenario
   mpdgram_base
   mpdgram_daemon
   mpdgram_reconcile

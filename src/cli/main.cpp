@@ -19,6 +19,8 @@ int run_command(int argument_count, char** arguments) {
   app.require_subcommand(1);
   int exit_status = kExitSuccess;
   add_keygen_command(app, exit_status);
+  add_emulator_command(app, exit_status);
+  add_report_command(app, exit_status);
   add_status_command(app, exit_status);
   add_reconcile_command(app, exit_status);
 

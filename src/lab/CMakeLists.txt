@@ -1,3 +1,4 @@
+add_subdirectory(html)
 add_subdirectory(scenario)
 add_subdirectory(history)
 add_subdirectory(application)
