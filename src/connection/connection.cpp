@@ -194,6 +194,9 @@ ConnectionStatistics Connection::get_statistics(TimePoint now) const {
     statistics.datagrams.dropped[reason] += drop_counts_[reason];
   }
   for (const Path* path : state_.paths.list_paths()) {
+    if (path->machine.get_state() == subflow::State::respond) {
+      continue;  // The gateway does not know the path's name yet.
+    }
     statistics.paths.push_back({.name = path->name,
                                 .subflow_id = path->identity.get_id(),
                                 .remote_address = path->routes.get_route().remote,

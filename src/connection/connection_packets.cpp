@@ -61,7 +61,7 @@ std::optional<DropReason> Connection::authenticate_packet(TimePoint now,
   if (may_change_route) [[unlikely]] {
     handle_route_change(now, state_, *path, packet);
     has_control_output_ = true;
-  } else {
+  } else if (view.header.type != PacketType::request) {
     path->routes.record_packet(number);
   }
   if (is_replayed) {

@@ -8,6 +8,9 @@ namespace {
 
 using wire::PacketType;
 
+/// A Response is larger than a Request, so copies of a Request may cause only a few of them.
+constexpr std::uint64_t kMaxResponseCount = 8;
+
 /// Applies a control message from the peer.
 struct MessageHandler {
   TimePoint now;
@@ -68,7 +71,7 @@ void advance_subflow(TimePoint now, ConnectionState& state, Path& path, const In
   if (options.has_feature_options || type == PacketType::response) {
     path.machine.handle_features(packet.numbers, packet.view.options);
   }
-  handle_handshake_options(state, path, packet.view.header, options);
+  handle_handshake_options(state, path, packet.view, options);
   handle_termination_options(now, state, packet.view.header, options);
   path.machine.advance_state(now, packet.numbers, options.challenge_token);
   if (type == PacketType::sync_ack) {
@@ -81,12 +84,9 @@ void advance_subflow(TimePoint now, ConnectionState& state, Path& path, const In
 void handle_route_change(TimePoint now, ConnectionState& state, Path& path,
                          const InboundPacket& packet) {
   const PacketNumber number = packet.numbers.number;
-  if (packet.numbers.type == PacketType::request) {
-    // The Response goes to the source of the latest Request, and the Ack must come from there.
-    if (path.machine.get_state() == subflow::State::respond &&
-        path.routes.is_ahead_of_route(number)) {
-      path.routes = subflow::RouteValidator{packet.route, number};
-    }
+  if (packet.numbers.type == PacketType::request &&
+      (path.machine.get_state() != subflow::State::respond ||
+       path.sent.packet_count >= kMaxResponseCount)) {
     return;
   }
   const auto token = packet.numbers.type == PacketType::sync_ack
@@ -105,12 +105,6 @@ bool handle_control_packet(TimePoint now, ConnectionState& state, Path& path,
                            const InboundPacket& packet,
                            std::optional<std::uint64_t> multipath_sequence) {
   const PacketType type = packet.numbers.type;
-  if (path.machine.get_state() == subflow::State::respond &&
-      packet.route != path.routes.get_route() &&
-      (type == PacketType::ack || type == PacketType::data_ack)) {
-    // The subflow opens with a later Ack, once the challenge has validated the route.
-    return true;
-  }
   const ControlOptions options = decode_control_options(packet.view, path.identity.number);
   if (options.error && type != PacketType::reset) {
     path.machine.reset(*options.error);

@@ -19,7 +19,7 @@ Transmit build_subflow_packet(const ConnectionState& state, Path& path, const Co
                               const Route& route, std::span<std::byte> buffer) {
   PacketBuilder builder{path, packet, buffer};
   wire::ByteWriter& writer = builder.get_writer();
-  if (!path.init_cookie.empty() && !state.paths.has_opened()) {
+  if (!path.init_cookie.empty()) {
     wire::encode_option(
         wire::Option{.type = wire::OptionType::init_cookie, .body = path.init_cookie}, writer);
   }
@@ -35,6 +35,11 @@ Transmit build_subflow_packet(const ConnectionState& state, Path& path, const Co
     case PacketType::reset:
       write_termination_options(state, packet, writer);
       break;
+    case PacketType::response:
+      wire::begin_option(wire::OptionType::init_cookie, sizeof(std::uint64_t), writer);
+      writer.write_integer<sizeof(std::uint64_t)>(
+          packet.challenge_token.value_or(path.routes.get_token()));
+      [[fallthrough]];
     default:
       write_handshake_options(state, path, packet.type, writer);
   }
@@ -47,7 +52,9 @@ std::optional<Transmit> poll_subflow_packet(TimePoint now, const ConnectionState
     return build_subflow_packet(state, path, *packet, path.routes.get_route(), buffer);
   }
   if (const auto challenge = path.routes.poll_challenge()) {
-    const ControlPacket packet{.type = PacketType::sync, .challenge_token = challenge->token};
+    const bool is_joining = path.machine.get_state() == subflow::State::respond;
+    const ControlPacket packet{.type = is_joining ? PacketType::response : PacketType::sync,
+                               .challenge_token = challenge->token};
     return build_subflow_packet(state, path, packet, challenge->route, buffer);
   }
   return std::nullopt;

@@ -55,6 +55,7 @@ void PathSet::update_path(TimePoint now, Path& path) {
     transfer_.update_path(now, slot, properties);
   } else if (is_open) {
     has_opened_ = true;
+    path.init_cookie = {};
     path.next_rtt_report_time = now + kFirstRttReportDelay;
     transfer_.open_path(now, slot, path.machine.get_sequence().get_history(),
                         path.machine.get_handshake_rtt(), properties);
@@ -88,11 +89,15 @@ Path* PathSet::select_control_path(TimePoint now, std::uint64_t attempt) const {
       (is_responsive(now, *path) ? responsive_paths : other_paths).push_back(path);
     }
   }
-  List& candidates = responsive_paths.empty() ? other_paths : responsive_paths;
+  const bool is_third_attempt = attempt % 3 == 2;
+  const bool needs_other_path =
+      responsive_paths.empty() || (is_third_attempt && !other_paths.empty());
+  List& candidates = needs_other_path ? other_paths : responsive_paths;
   if (candidates.empty()) {
     return nullptr;
   }
-  const auto selected = candidates.nth(attempt % candidates.size());
+  const std::uint64_t index = is_third_attempt ? attempt / 3 : attempt - attempt / 3;
+  const auto selected = candidates.nth(index % candidates.size());
   std::ranges::nth_element(candidates, selected, {}, [&](const Path* path) {
     return std::tuple{-path->priority, get_rtt(*path), path->identity.number};
   });

@@ -30,8 +30,8 @@ struct Path : subflow::Subflow {
   std::uint8_t priority = kDefaultPathPriority;
   std::uint8_t address_id = 0;  ///< The robot's Address ID.
   std::string name;
-  std::optional<JoinNonces> nonces;  ///< Absent on the first subflow.
-  std::vector<std::byte> init_cookie;
+  std::optional<JoinNonces> nonces;    ///< Absent on the first subflow.
+  std::vector<std::byte> init_cookie;  ///< The robot echoes it until the subflow opens.
   TimePoint next_rtt_report_time = kNever;
 };
 
@@ -65,7 +65,8 @@ class PathSet {
   [[nodiscard]] Duration get_rtt(const Path& path) const;
   [[nodiscard]] bool is_responsive(TimePoint now, const Path& path) const;
   /// Returns the subflow for transmission number `attempt` of a control message, or null. Attempts
-  /// cycle through the responsive subflows, best first, or through all if none is responsive.
+  /// cycle through the responsive subflows, best first. Every third one tries an unresponsive
+  /// subflow instead, which may still work in the sending direction.
   [[nodiscard]] Path* select_control_path(TimePoint now, std::uint64_t attempt) const;
 
  private:

@@ -63,6 +63,20 @@ std::optional<wire::ResetCause> handle_opening_ack(const ConnectionState& state,
   return std::nullopt;
 }
 
+std::optional<wire::ResetCause> handle_init_cookie(Path& path, const wire::PacketView& view,
+                                                   bool is_opening_ack) {
+  const auto cookie =
+      wire::find_option(view.options, wire::OptionType::init_cookie).value_or(Payload{});
+  if (view.header.type == PacketType::response) {
+    path.init_cookie.assign(cookie.begin(), cookie.end());
+  } else if (is_opening_ack &&
+             !path.routes.select_route(wire::ByteReader{cookie}.read_integer<std::uint64_t>(),
+                                       view.header.sequence_number)) {
+    return wire::ResetCause{wire::ResetCode::bad_init_cookie};
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 Path& adopt_first_subflow(TimePoint now, ConnectionState& state, const FirstSubflow& first) {
@@ -116,19 +130,21 @@ std::optional<DropReason> accept_join(TimePoint now, ConnectionState& state,
                                  StateMachine::start_respond(now, sequence, make_features(state)),
                                  received.route);
   path.nonces = JoinNonces{state.draw_nonce()};
+  path.routes = subflow::RouteValidator{{received.route, state.random.draw_integer()}};
   path.received.count_packet(received.route, received.bytes.size());
   if (options.error) {
     path.machine.reset(*options.error);
     return std::nullopt;
   }
   path.machine.handle_features(request, view.options);
-  handle_handshake_options(state, path, view.header, options);
+  handle_handshake_options(state, path, view, options);
   path.machine.advance_state(now, request);
   return std::nullopt;
 }
 
-void handle_handshake_options(ConnectionState& state, Path& path, const wire::PacketHeader& header,
+void handle_handshake_options(ConnectionState& state, Path& path, const wire::PacketView& view,
                               const ControlOptions& options) {
+  const wire::PacketHeader& header = view.header;
   const State subflow_state = path.machine.get_state();
   if (subflow_state > State::open) {
     return;
@@ -139,6 +155,9 @@ void handle_handshake_options(ConnectionState& state, Path& path, const wire::Pa
     error = handle_join_option(state, path, header, options);
   } else if (is_ack && subflow_state == State::respond) {
     error = handle_opening_ack(state, path, options);
+  }
+  if (!error && path.nonces) {
+    error = handle_init_cookie(path, view, is_ack && subflow_state == State::respond);
   }
   if (error) {
     path.machine.reset(*error);

@@ -3,12 +3,13 @@
 // The multipath part of a subflow's handshake (RFC 9897 section 3.3). A join is:
 //
 //     Request   features, MP_JOIN, Subflow Number
-//     Response  features, MP_JOIN, MP_HMAC
-//     Ack       features, MP_HMAC, Path Info
+//     Response  Init Cookie, features, MP_JOIN, MP_HMAC
+//     Ack       Init Cookie, features, MP_HMAC, Path Info
 //     Ack
 //
 // All four packets are sealed with the subflow's own keys. A gateway accepts each subflow number
-// once, so a replayed Request has no effect and no key is ever used for two subflows.
+// once, so a replayed Request has no effect and no key is ever used for two subflows. The Init
+// Cookie is a random token per route: its echo tells the gateway which route reaches the robot.
 
 #include "connection/connection_state.h"
 #include "connection/packet_options.h"
@@ -29,7 +30,7 @@ Path& start_join(TimePoint now, ConnectionState& state, std::uint64_t subflow_nu
                                                     const wire::PacketView& view);
 
 /// Checks and applies the handshake options of an accepted packet. A fault resets the subflow.
-void handle_handshake_options(ConnectionState& state, Path& path, const wire::PacketHeader& header,
+void handle_handshake_options(ConnectionState& state, Path& path, const wire::PacketView& view,
                               const ControlOptions& options);
 
 /// Writes the options of a Request, Response or Ack from the state machine of `path`.

@@ -14,13 +14,9 @@ constexpr Duration kChallengeInterval = std::chrono::milliseconds{20};
 
 bool RouteValidator::handle_candidate(TimePoint now, const Route& route, PacketNumber number,
                                       std::optional<std::uint64_t> token, RandomSource& random) {
-  if (!is_ahead_of_route(number)) {
-    return false;
-  }
   Candidate& candidate = find_or_add_candidate(now, route, random);
   if (token == candidate.challenge.token) {
-    *this = RouteValidator{route, number};
-    return true;
+    return select_route(*token, number);
   }
   if (number <= candidate.greatest_number) {
     return false;
@@ -31,6 +27,20 @@ bool RouteValidator::handle_candidate(TimePoint now, const Route& route, PacketN
     candidate.next_challenge_time = now + kChallengeInterval;
   }
   return false;
+}
+
+bool RouteValidator::select_route(std::uint64_t token, PacketNumber number) {
+  for (const Candidate& candidate : candidates_) {
+    if (candidate.challenge.token == token) {
+      current_ = candidate.challenge;
+    }
+  }
+  if (current_.token != token) {
+    return false;
+  }
+  greatest_number_ = number;
+  candidates_.clear();
+  return true;
 }
 
 RouteValidator::Candidate& RouteValidator::find_or_add_candidate(TimePoint now, const Route& route,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <vector>
 
@@ -16,16 +17,16 @@ namespace mpdgram::subflow {
 /// in a packet that is newer than every packet from the current route.
 class RouteValidator {
  public:
+  /// A route, and a random token that is sent to no other route.
   struct Challenge {
     Route route;
     std::uint64_t token = 0;
   };
 
-  /// Packet `number` came from `route`.
-  RouteValidator(const Route& route, PacketNumber number)
-      : route_(route), greatest_number_(number) {}
+  explicit RouteValidator(const Challenge& current) : current_(current) {}
 
-  [[nodiscard]] const Route& get_route() const { return route_; }
+  [[nodiscard]] const Route& get_route() const { return current_.route; }
+  [[nodiscard]] std::uint64_t get_token() const { return current_.token; }
 
   /// Returns true if the current route has delivered neither packet `number` nor a later one.
   [[nodiscard]] bool is_ahead_of_route(PacketNumber number) const {
@@ -34,10 +35,13 @@ class RouteValidator {
   /// Records that the authentic packet `number` came from the current route.
   void record_packet(PacketNumber number) { greatest_number_ = std::max(greatest_number_, number); }
 
-  /// Handles the authentic packet `number` from another `route`, which echoes `token` if it is the
-  /// answer to a challenge. Returns true if `route` has become the current route.
+  /// Handles the authentic packet `number` from another `route`, for which is_ahead_of_route holds.
+  /// It echoes `token` if it answers a challenge. Returns true if `route` has become current.
   bool handle_candidate(TimePoint now, const Route& route, PacketNumber number,
                         std::optional<std::uint64_t> token, RandomSource& random);
+  /// Makes the route with `token`, which packet `number` echoes, the current one. Returns false if
+  /// there is no such route.
+  bool select_route(std::uint64_t token, PacketNumber number);
   [[nodiscard]] std::optional<Challenge> poll_challenge();
 
  private:
@@ -50,8 +54,8 @@ class RouteValidator {
 
   Candidate& find_or_add_candidate(TimePoint now, const Route& route, RandomSource& random);
 
-  Route route_;
-  PacketNumber greatest_number_;
+  Challenge current_;
+  PacketNumber greatest_number_ = 0;
   std::vector<Candidate> candidates_;
 };
 

@@ -29,7 +29,7 @@ struct ControlPacket {
   wire::PacketType type = wire::PacketType::ack;
   /// For Sync and SyncAck. Default: GSR.
   std::optional<PacketNumber> acknowledgement_number;
-  /// For Sync and SyncAck: the token of an address challenge.
+  /// The token of an address challenge.
   std::optional<std::uint64_t> challenge_token;
   wire::ResetCause reset;
 };

@@ -16,7 +16,7 @@ Subflow::Subflow(const SubflowIdentity& subflow_identity, const crypto::Connecti
     : send_key(secret, subflow_identity.number, to_role(subflow_identity.is_robot)),
       receive_key(secret, subflow_identity.number, to_role(!subflow_identity.is_robot)),
       identity(subflow_identity),
-      routes(route, state_machine.get_sequence().get_history().get_greatest()),
+      routes({.route = route}),
       machine(std::move(state_machine)),
       mtu(mtu_probe_time, kMaxMtu - get_ip_udp_header_size(route.remote)) {}
 
