@@ -161,7 +161,9 @@ Result<void> complete_config(OperatorServiceConfig& config) {
         *state_home / fmt::format("mpdgram/operator-{:02x}",
                                   fmt::join(std::span{key.bytes}.first(kKeyPrefixSize), ""));
   }
-  return parse_peer_name(config.robot_name).and_then([&](auto) { return check_relays(endpoint); });
+  return parse_peer_name(config.robot_name).and_then([&](const auto&) {
+    return check_relays(endpoint);
+  });
 }
 
 }  // namespace mpdgram::daemon

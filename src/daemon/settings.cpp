@@ -127,9 +127,9 @@ template <typename Number>
 Result<Number> parse_in_range(std::string_view text, Number minimum, Number maximum,
                               std::string_view type_name) {
   Number value{};
-  const char* const end = text.data() + text.size();
-  const auto parsed = std::from_chars(text.data(), end, value);
-  if (parsed.ec == std::errc{} && parsed.ptr == end && value >= minimum && value <= maximum) {
+  const auto parsed = std::from_chars(text.data(), text.data() + text.size(), value);
+  if (parsed.ec == std::errc{} && parsed.ptr == text.data() + text.size() && value >= minimum &&
+      value <= maximum) {
     return value;
   }
   return make_error("expected {} from {} to {}, but found {:?}", type_name, minimum, maximum, text);

@@ -27,3 +27,9 @@ def fleet(mpdgram_binary, tmp_path):
     """A Fleet whose processes end with the test."""
     with contextlib.closing(Fleet(mpdgram_binary, tmp_path)) as instance:
         yield instance
+
+
+@pytest.fixture
+def link(fleet):
+    """One robot and one gateway, with a UDP application at each end."""
+    return fleet.start_link()

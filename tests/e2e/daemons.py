@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import random
 import signal
 import socket
@@ -51,6 +52,7 @@ class UdpApplication:
         self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 << 20)
         self.socket.bind((host, 0))
         self.address = format_address(self.socket.getsockname())
+        self.history = []  # Every payload received so far.
 
     def send_datagram(self, payload, address):
         host, port = address.rsplit(":", 1)
@@ -63,6 +65,7 @@ class UdpApplication:
             payload, source = self.socket.recvfrom(65536)
         except (TimeoutError, BlockingIOError):
             return None
+        self.history.append(payload)
         return payload, format_address(source)
 
     def receive_payloads(self, timeout_s=0):
@@ -81,6 +84,34 @@ def send_until_received(sender, address, receiver, payload):
         return None
 
     return wait_until(send_once, f"{payload[:40]!r} arrives at {receiver.address}")
+
+
+def wait_for_record(receiver, record_type, repeat_action=lambda: None):
+    """Returns the next record of `record_type` at `receiver`, calling `repeat_action` meanwhile."""
+
+    def receive_record():
+        repeat_action()
+        records = (parse_record(data) for data, _ in iter(receiver.receive_datagram, None))
+        return next((record for record in records if record.type == record_type), None)
+
+    return wait_until(receive_record, f"a {record_type} record arrives at {receiver.address}")
+
+
+class Link(namedtuple("Link", "client robot_address robot gateways server")):
+    """The robot r1, with `client` on its channel 1 and `server` behind all of its gateways."""
+
+    @property
+    def gateway(self):
+        """The gateway of the robot's latest connection."""
+        log = self.robot.read_log()
+        return max(self.gateways, key=lambda gateway: log.rfind(f"{gateway.address}: connected"))
+
+    def send_uplink(self, payload):
+        """Returns the address for replies once `payload` has arrived."""
+        return send_until_received(self.client, self.robot_address, self.server, payload)
+
+    def send_downlink(self, reply_address, payload):
+        send_until_received(self.server, reply_address, self.client, payload)
 
 
 class Process:
@@ -114,6 +145,14 @@ class Process:
 
     def send_signal(self, signal_number):
         self.popen.send_signal(signal_number)
+
+    @contextlib.contextmanager
+    def pause(self):
+        """Stops every thread of the process for the duration of a with statement."""
+        self.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, self.popen.pid, os.WSTOPPED)
+        yield
+        self.send_signal(signal.SIGCONT)
 
     def wait_for_exit(self):
         return self.popen.wait(TIMEOUT_S)
@@ -232,6 +271,20 @@ class Fleet:
         return self.start_daemon(
             ["operator", robot_name, *self._list_gateways(gateways), *arguments], key
         )
+
+    def start_link(self, gateway_count=1, gateway_arguments=(), robot_arguments=(),
+                   gateway_fields=""):
+        """Returns a connected Link. `gateway_fields` are appended to the gateways' channel."""
+        key = self.authorize_robot("r1")
+        server, address = self.open_application(), self.allocate_address()
+        channel = f"--channel=id=1,forward={server.address}{gateway_fields}"
+        gateways = [
+            self.start_gateway(channel, *gateway_arguments, name=f"gateway-{index}")
+            for index in range(gateway_count)
+        ]
+        channel = f"--channel=id=1,listen={address}"
+        robot = self.start_robot(key, gateways, channel, *robot_arguments)
+        return Link(self.open_application(), address, robot, gateways, server)
 
     def start_daemon(self, arguments, key, prefix=()):
         state_directory = self.directory / f"{key.name}.state"

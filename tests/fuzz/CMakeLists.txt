@@ -1,2 +1,3 @@
 # One line per fuzzer. Its optional seed inputs are in corpus/<name>/.
 mpdgram_add_fuzzer(log_reader SOURCES log_reader_fuzzer.cpp DEPENDS mpdgram_log)
+mpdgram_add_fuzzer(takeover_message SOURCES takeover_message_fuzzer.cpp DEPENDS mpdgram_daemon)
