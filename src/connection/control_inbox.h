@@ -2,7 +2,6 @@
 
 #include <boost/container/flat_map.hpp>
 
-#include "base/path_slot.h"
 #include "connection/control_message.h"
 
 namespace mpdgram::connection {
@@ -14,18 +13,18 @@ class ControlInbox {
   /// retransmission or outdated, and must not be applied.
   [[nodiscard]] bool accept_message(Subject subject, std::uint64_t sequence);
 
-  /// Queues the confirmation of `option`, which arrived with the MP_SEQ `sequence` on `slot`.
-  void queue_confirmation(PathSlot slot, std::uint64_t sequence, const wire::Option& option);
+  /// Queues the confirmation of `option`, which arrived with the MP_SEQ `sequence`.
+  void queue_confirmation(std::uint64_t sequence, const wire::Option& option);
   [[nodiscard]] bool has_confirmations() const { return !pending_.options.empty(); }
-  /// Returns the slot on which the latest message arrived.
-  [[nodiscard]] PathSlot get_arrival_slot() const { return arrival_slot_; }
+  /// Returns true if the latest message was not new, which suggests a lost confirmation.
+  [[nodiscard]] bool is_peer_retransmitting() const { return is_peer_retransmitting_; }
   /// Writes the queued confirmations as one MP_CONFIRM, and forgets them.
   void write_confirmations(wire::ByteWriter& writer);
 
  private:
   boost::container::flat_map<Subject, std::uint64_t> latest_sequences_;
   wire::MpConfirm pending_;
-  PathSlot arrival_slot_ = 0;
+  bool is_peer_retransmitting_ = false;
 };
 
 }  // namespace mpdgram::connection

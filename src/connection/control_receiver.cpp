@@ -52,13 +52,13 @@ struct MessageHandler {
   void operator()(const wire::DrainNotice& /*message*/) const { state.is_peer_draining = true; }
 };
 
-void handle_message(TimePoint now, ConnectionState& state, const Path& path,
-                    const ReceivedMessage& received, std::uint64_t sequence) {
+void handle_message(TimePoint now, ConnectionState& state, const ReceivedMessage& received,
+                    std::uint64_t sequence) {
   const auto hmac_message = make_address_hmac_message(received.message);
   if (hmac_message && !state.authenticator.verify_message(*hmac_message, received.hmac)) {
     return;
   }
-  state.inbox.queue_confirmation(path.identity.get_slot(), sequence, received.option);
+  state.inbox.queue_confirmation(sequence, received.option);
   if (state.inbox.accept_message(get_subject(received.message), sequence)) {
     std::visit(MessageHandler{now, state}, received.message);
   }
@@ -125,7 +125,7 @@ bool handle_control_packet(TimePoint now, ConnectionState& state, Path& path,
   // On a DataAck the MP_SEQ numbers the datagram, so it cannot order control messages.
   if (multipath_sequence && type == PacketType::ack) {
     for (const ReceivedMessage& message : options.messages) {
-      handle_message(now, state, path, message, *multipath_sequence);
+      handle_message(now, state, message, *multipath_sequence);
     }
   }
   return !options.has_invalid_multipath_option;

@@ -89,11 +89,9 @@ std::optional<Transmit> poll_confirmation(TimePoint now, ConnectionState& state,
   if (!state.inbox.has_confirmations()) {
     return std::nullopt;
   }
-  Path* path = state.paths.get_path(state.inbox.get_arrival_slot());
-  if (path == nullptr || !state.paths.is_responsive(now, *path)) {
-    // A random choice cannot keep in step with the peer's cycle of retransmissions.
-    path = state.paths.select_control_path(now, state.random.draw_integer());
-  }
+  // A random choice cannot keep in step with the peer's cycle of retransmissions.
+  Path* path = state.paths.select_control_path(
+      now, state.inbox.is_peer_retransmitting() ? state.random.draw_integer() : 0);
   if (path == nullptr) {
     return std::nullopt;
   }

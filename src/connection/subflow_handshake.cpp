@@ -13,11 +13,6 @@ wire::ResetCause make_option_error(wire::OptionType type) {
   return {wire::ResetCode::option_error, {static_cast<std::uint8_t>(type)}};
 }
 
-/// The result is below 2^47, so that no handshake wraps and both ends unwrap to equal numbers.
-PacketNumber draw_initial_number(RandomSource& random) {
-  return random.draw_integer() & (wire::kSequenceMask >> 1U);
-}
-
 subflow::FeatureNegotiation make_features(const ConnectionState& state) {
   return {state.is_robot(), state.config.transfer.policy.congestion};
 }
@@ -94,11 +89,11 @@ Path& adopt_first_subflow(TimePoint now, ConnectionState& state, const FirstSubf
 
 Path& start_join(TimePoint now, ConnectionState& state, std::uint64_t subflow_number,
                  const Route& route, Duration request_interval) {
-  Path& path =
-      state.create_path(now, subflow_number,
-                        StateMachine::start_request(draw_initial_number(state.random),
-                                                    make_features(state), request_interval),
-                        route);
+  Path& path = state.create_path(
+      now, subflow_number,
+      StateMachine::start_request(subflow::draw_initial_sequence_number(state.random),
+                                  make_features(state), request_interval),
+      route);
   path.nonces = JoinNonces{state.draw_nonce()};
   return path;
 }
@@ -123,7 +118,7 @@ std::optional<DropReason> accept_join(TimePoint now, ConnectionState& state,
     return DropReason::unauthenticated;
   }
 
-  const PacketNumber initial_number = draw_initial_number(state.random);
+  const PacketNumber initial_number = subflow::draw_initial_sequence_number(state.random);
   subflow::SequenceState sequence{initial_number, initial_number};
   sequence.start_receiving(request.number);
   Path& path = state.create_path(now, *options.subflow_number,

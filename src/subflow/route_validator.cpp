@@ -39,7 +39,8 @@ bool RouteValidator::select_route(std::uint64_t token, PacketNumber number) {
     return false;
   }
   greatest_number_ = number;
-  candidates_.clear();
+  std::erase_if(candidates_,
+                [&](const Candidate& entry) { return entry.challenge.token == token; });
   return true;
 }
 

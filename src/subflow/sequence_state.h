@@ -3,12 +3,18 @@
 #include <algorithm>
 #include <optional>
 
+#include "base/random_source.h"
 #include "subflow/feature_negotiation.h"
 #include "subflow/receive_history.h"
 #include "wire/packet.h"
 #include "wire/truncated_number.h"
 
 namespace mpdgram::subflow {
+
+/// The result is below 2^47, so that no handshake wraps and both ends unwrap to equal numbers.
+[[nodiscard]] inline PacketNumber draw_initial_sequence_number(RandomSource& random) {
+  return random.draw_integer() & (wire::kSequenceMask >> 1U);
+}
 
 /// The type and the unwrapped numbers of a received packet.
 struct NumberedPacket {
