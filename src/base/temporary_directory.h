@@ -8,12 +8,13 @@
 
 namespace mpdgram {
 
-/// A new private directory below $TMPDIR, which is removed with its content on destruction.
+/// A new private directory, which is removed with its content on destruction.
 class TemporaryDirectory {
  public:
   /// Throws std::system_error if the directory cannot be created.
-  TemporaryDirectory() {
-    std::string name = std::filesystem::temp_directory_path() / "mpdgram-XXXXXX";
+  explicit TemporaryDirectory(
+      const std::filesystem::path& parent = std::filesystem::temp_directory_path()) {
+    std::string name = parent / "mpdgram-XXXXXX";
     if (::mkdtemp(name.data()) == nullptr) {
       throw std::system_error{errno, std::generic_category(), "cannot create " + name};
     }

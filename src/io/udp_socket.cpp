@@ -112,13 +112,13 @@ Result<UdpSocket> UdpSocket::open(const UdpSocketOptions& options) {
 std::uint64_t UdpSocket::get_receive_drop_count() const {
   std::array<std::uint32_t, SK_MEMINFO_VARS> counters{};
   socklen_t size = sizeof(counters);
-  getsockopt(get_descriptor(), SOL_SOCKET, SO_MEMINFO, counters.data(), &size);
+  getsockopt(descriptor_.get(), SOL_SOCKET, SO_MEMINFO, counters.data(), &size);
   return counters[SK_MEMINFO_DROPS];
 }
 
 Result<void> UdpSocket::connect(const SocketAddress& remote) {
   const NativeAddress native = to_native_address(remote);
-  if (::connect(get_descriptor(), &native.generic, native.get_size()) != 0) {
+  if (::connect(descriptor_.get(), &native.generic, native.get_size()) != 0) {
     return make_system_error(fmt::format("cannot connect to {}", to_string(remote)));
   }
   return {};
@@ -127,7 +127,7 @@ Result<void> UdpSocket::connect(const SocketAddress& remote) {
 std::span<ReceivedPacket> UdpSocket::receive(ReceiveBatch& batch, const Clock& clock) {
   const ClockSample sample = read_clock_sample();
   const std::span<mmsghdr> headers = batch.messages_.get_headers();
-  const int result = recvmmsg(get_descriptor(), headers.data(), headers.size(), 0, nullptr);
+  const int result = recvmmsg(descriptor_.get(), headers.data(), headers.size(), 0, nullptr);
   const auto packet_count = static_cast<std::size_t>(std::max(result, 0));
   const bool is_empty = result < 0 ? errno == EAGAIN : packet_count < headers.size();
 
@@ -160,7 +160,7 @@ SendFailures UdpSocket::send(SendBatch& batch) {
   SendFailures failures;
   auto pending = batch.messages_.get_headers().first(std::exchange(batch.packet_count_, 0));
   while (!pending.empty()) {
-    const int sent_count = sendmmsg(get_descriptor(), pending.data(), pending.size(), 0);
+    const int sent_count = sendmmsg(descriptor_.get(), pending.data(), pending.size(), 0);
     if (sent_count <= 0) {
       failures = {failures.packet_count + 1, errno};
     }
@@ -172,7 +172,7 @@ SendFailures UdpSocket::send(SendBatch& batch) {
 int UdpSocket::send_to(const SocketAddress& remote, std::span<const std::byte> bytes) {
   const NativeAddress native = to_native_address(remote);
   const auto result =
-      sendto(get_descriptor(), bytes.data(), bytes.size(), 0, &native.generic, native.get_size());
+      sendto(descriptor_.get(), bytes.data(), bytes.size(), 0, &native.generic, native.get_size());
   return result < 0 ? errno : 0;
 }
 

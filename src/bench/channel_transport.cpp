@@ -1,0 +1,134 @@
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <fstream>
+#include <list>
+
+#include <fmt/format.h>
+
+#include "bench/fleet_keys.h"
+#include "bench/forked_process.h"
+#include "bench/transport.h"
+#include "io/poller.h"
+#include "io/udp_socket.h"
+
+namespace mpdgram::bench {
+namespace {
+
+/// The receiver echoes this payload, which tells the sender that the daemons are connected.
+constexpr std::array<std::byte, 1> kProbe{};
+
+class ChannelSender final : public Sender {
+ public:
+  explicit ChannelSender(const SocketAddress& channel_address)
+      : channel_address_(channel_address) {}
+
+  bool poll_connection() override {
+    send_datagram(kProbe);
+    return io::wait_until_readable(socket_.get_descriptor(), kReceiveTimeout);
+  }
+  void send_datagram(Payload payload) override { socket_.send_to(channel_address_, payload); }
+
+ private:
+  SocketAddress channel_address_;
+  io::UdpSocket socket_ = get_or_throw(io::UdpSocket::open({kLoopback}));
+};
+
+class ChannelReceiver final : public Receiver {
+ public:
+  [[nodiscard]] SocketAddress get_address() const override { return gateway_address_; }
+  [[nodiscard]] SocketAddress get_forward_address() const { return socket_.get_local_address(); }
+
+  void receive_datagrams(DeliveryRecorder& recorder) override {
+    io::wait_until_readable(socket_.get_descriptor(), kReceiveTimeout);
+    for (const ReceivedPacket& packet : socket_.receive(batch_)) {
+      if (packet.bytes.size() == kProbe.size()) {
+        socket_.send_to(packet.route.remote, kProbe);
+      }
+      recorder.record_delivery(packet.bytes);
+    }
+  }
+
+ private:
+  io::UdpSocket socket_ = get_or_throw(
+      io::UdpSocket::open({.local_address = kLoopback, .receive_buffer_size = 8 << 20}));
+  SocketAddress gateway_address_ = find_free_address();
+  io::ReceiveBatch batch_;
+};
+
+class ChannelTransport final : public Transport {
+ public:
+  explicit ChannelTransport(const LoadConfig& config)
+      : config_(config), keys_(config.robot_count) {}
+
+  Receivers open_receivers(const std::filesystem::path& state_directory) override {
+    const std::filesystem::path robots_path = state_directory / "robots";
+    for (std::ofstream file{robots_path}; const Peer& robot : keys_.robots) {
+      file << robot.name << ' ' << to_string(robot.public_key) << '\n';
+    }
+    auto receiver = std::make_unique<ChannelReceiver>();
+    start_daemon(state_directory, keys_.gateway_key,
+                 {"gateway", "--listen", to_string(receiver->get_address()), "--robots",
+                  robots_path, "--workers", std::to_string(config_.worker_count), "--channel",
+                  "id=1,forward=" + to_string(receiver->get_forward_address())});
+    Receivers receivers;
+    receivers.push_back(std::move(receiver));
+    return receivers;
+  }
+
+  std::unique_ptr<Sender> open_sender(const SenderConfig& sender) override {
+    const SocketAddress channel_address = find_free_address();
+    std::vector<std::string> arguments{
+        "robot",
+        "--gateway",
+        to_string(keys_.gateway_public_key) + "@" + to_string(sender.gateway_address),
+        "--profile",
+        std::string{to_string(config_.get_profile(sender.robot_index))},
+        "--channel",
+        "id=1,listen=" + to_string(channel_address)};
+    for (const PathConfig& path : sender.paths) {
+      // With a device, the daemon monitors the network as it does on a real robot.
+      arguments.push_back(fmt::format("--path=name={},device=lo", path.name));
+      if (!path.via.empty()) {
+        arguments.back() += fmt::format(",bind={},via={}", path.bind, path.via.front());
+      }
+    }
+    start_daemon(sender.state_directory, keys_.robot_keys[sender.robot_index], arguments);
+    return std::make_unique<ChannelSender>(channel_address);
+  }
+
+  [[nodiscard]] std::vector<pid_t> get_daemon_ids() const override {
+    std::vector<pid_t> process_ids(daemons_.size());
+    std::ranges::transform(daemons_, process_ids.begin(), &ForkedProcess::get_id);
+    return process_ids;
+  }
+
+ private:
+  void start_daemon(const std::filesystem::path& directory, const PrivateKey& key,
+                    std::vector<std::string> arguments) {
+    std::filesystem::create_directories(directory);
+    get_or_throw(save_private_key(directory / "key", key));
+    arguments.insert(arguments.begin(), "mpdgram");
+    arguments.insert(arguments.end(), {"--key", directory / "key", "--state-dir", directory});
+    daemons_.emplace_back("mpdgram", [&](MessageChannel& /*parent*/) {
+      dup2(creat((directory / "daemon.log").c_str(), S_IRUSR | S_IWUSR), STDERR_FILENO);
+      std::vector<char*> pointers(arguments.size() + 1);
+      std::ranges::transform(arguments, pointers.begin(),
+                             [](std::string& text) { return text.data(); });
+      execv(std::filesystem::read_symlink("/proc/self/exe").c_str(), pointers.data());
+    });
+  }
+
+  LoadConfig config_;
+  FleetKeys keys_;
+  std::list<ForkedProcess> daemons_;
+};
+
+}  // namespace
+
+std::unique_ptr<Transport> make_channel_transport(const LoadConfig& config) {
+  return std::make_unique<ChannelTransport>(config);
+}
+
+}  // namespace mpdgram::bench
