@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from daemons import Fleet
+from namespaces import Network, find_missing_support
 
 
 @pytest.fixture(scope="session")
@@ -33,3 +34,12 @@ def fleet(mpdgram_binary, tmp_path):
 def link(fleet):
     """One robot and one gateway, with a UDP application at each end."""
     return fleet.start_link()
+
+
+@pytest.fixture
+def network():
+    """A Network. Skips the test without the privileges for one."""
+    if reason := find_missing_support():
+        pytest.skip(f"network namespaces with veth and NAT are unavailable: {reason}")
+    with contextlib.closing(Network()) as instance:
+        yield instance
