@@ -212,7 +212,7 @@ ConnectionStatistics Connection::get_statistics(TimePoint now) const {
   if (path_manager_) {
     path_manager_->append_statistics(statistics.paths);
   }
-  std::ranges::stable_sort(statistics.paths, {}, &PathStatistics::name);
+  std::ranges::sort(statistics.paths, {}, &PathStatistics::name);
   return statistics;
 }
 
