@@ -1,6 +1,7 @@
 #include "reconcile/output.h"
 
 #include <iomanip>
+#include <sstream>
 
 #include <fmt/chrono.h>
 #include <fmt/format.h>
@@ -11,26 +12,49 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-/// Defines the fields of both formats.
-Json make_row(const Finding& finding) {
+constexpr std::string_view kCsvHeader =
+    "robot,gateway,epoch,connection_id,direction,first_sequence,count,first_send_id,logged_at,"
+    "resolution\n";
+
+/// Rows are formatted directly, because there can be tens of millions.
+struct RowSyntax {
+  std::string_view row_format;
+  std::string_view time_format;
+  std::string_view null_value;
+};
+
+constexpr RowSyntax kCsvSyntax{"{},{},{},{:#018x},{},{},{},{},{},{}\n", "{:%FT%TZ}", ""};
+constexpr RowSyntax kJsonSyntax{
+    R"({{"robot":{},"gateway":{},"epoch":{},"connection_id":"{:#018x}","direction":"{}",)"
+    R"("first_sequence":{},"count":{},"first_send_id":{},"logged_at":{},"resolution":"{}"}})",
+    R"("{:%FT%TZ}")", "null"};
+
+/// `quote_text` makes a name a value of the format.
+template <typename QuoteFunction>
+std::string format_row(const Finding& finding, const RowSyntax& syntax, QuoteFunction quote_text) {
   const ResolvedRange& range = finding.range;
-  Json row;
-  row["robot"] = finding.names.robot;
-  row["gateway"] = finding.names.gateway;
-  row["epoch"] = finding.connection.epoch;
-  row["connection_id"] =
-      fmt::format("{:#018x}", static_cast<std::uint64_t>(finding.connection.connection_id));
-  row["direction"] = finding.sender == Role::robot ? "up" : "down";
-  row["first_sequence"] = range.first_sequence;
-  row["count"] = range.count;
-  row["first_send_id"] = range.first_send_id ? Json(*range.first_send_id) : Json{};
-  row["logged_at"] = nullptr;
-  if (range.log_time) {
-    row["logged_at"] =
-        fmt::format("{:%FT%TZ}", fmt::gmtime(range.log_time->time_since_epoch().count()));
+  std::string first_send_id{syntax.null_value};
+  std::string log_time{syntax.null_value};
+  if (range.first_send_id && range.log_time) {
+    first_send_id = fmt::to_string(*range.first_send_id);
+    log_time = fmt::format(fmt::runtime(syntax.time_format),
+                           fmt::gmtime(range.log_time->time_since_epoch().count()));
   }
-  row["resolution"] = to_string(range.resolution);
-  return row;
+  return fmt::format(fmt::runtime(syntax.row_format), quote_text(finding.names.robot),
+                     quote_text(finding.names.gateway), finding.connection.epoch,
+                     static_cast<std::uint64_t>(finding.connection.connection_id),
+                     finding.sender == Role::robot ? "up" : "down", range.first_sequence,
+                     range.count, first_send_id, log_time, to_string(range.resolution));
+}
+
+std::string quote_csv_text(std::string text) {
+  if (text.find_first_of("=+-@\t\r") == 0) {
+    text.insert(0, 1, '\'');  // A spreadsheet would evaluate the text as a formula.
+  }
+  if (text.find_first_of(",\"\r\n") == std::string::npos) {
+    return text;
+  }
+  return (std::ostringstream{} << std::quoted(text, '"', '"')).str();
 }
 
 const char* get_group_name(Resolution resolution) {
@@ -59,7 +83,7 @@ class JsonWriter final : public FindingWriter {
   explicit JsonWriter(std::ostream& stream) : stream_(stream) { stream_ << R"({"ranges":[)"; }
 
   void write_finding(const Finding& finding) override {
-    stream_ << std::exchange(separator_, ",\n") << format_json(make_row(finding));
+    stream_ << std::exchange(separator_, ",\n") << format_row(finding, kJsonSyntax, format_json);
   }
 
   void finish_output(const InputSummary& input, const ResolutionCounts& counts) override {
@@ -84,42 +108,14 @@ class JsonWriter final : public FindingWriter {
 
 class CsvWriter final : public FindingWriter {
  public:
-  explicit CsvWriter(std::ostream& stream) : stream_(stream) {
-    Json header = make_row({});
-    for (const auto& [name, value] : header.items()) {
-      value = name;
-    }
-    write_row(header);
-  }
+  explicit CsvWriter(std::ostream& stream) : stream_(stream) { stream_ << kCsvHeader; }
 
-  void write_finding(const Finding& finding) override { write_row(make_row(finding)); }
+  void write_finding(const Finding& finding) override {
+    stream_ << format_row(finding, kCsvSyntax, quote_csv_text);
+  }
   void finish_output(const InputSummary& /*input*/, const ResolutionCounts& /*counts*/) override {}
 
  private:
-  void write_row(const Json& row) {
-    std::string_view separator;
-    for (const Json& value : row) {
-      stream_ << std::exchange(separator, ",");
-      if (value.is_string()) {
-        write_text(value.get<std::string>());
-      } else if (value.is_number()) {
-        stream_ << value.get<std::uint64_t>();
-      }
-    }
-    stream_ << '\n';
-  }
-
-  void write_text(std::string text) {
-    if (text.find_first_of("=+-@\t\r") == 0) {
-      text.insert(0, 1, '\'');  // A spreadsheet would evaluate the text as a formula.
-    }
-    if (text.find_first_of(",\"\r\n") == std::string::npos) {
-      stream_ << text;
-    } else {
-      stream_ << std::quoted(text, '"', '"');
-    }
-  }
-
   std::ostream& stream_;
 };
 
