@@ -1,88 +1,148 @@
 #include "reconcile/direction_join.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace mpdgram::reconcile {
+namespace {
+
+using Statement = DirectionJoin::Statement;
+
+/// Tells, for increasing sequence numbers, whether none, one or several statements contain each.
+class StatementCursor {
+ public:
+  explicit StatementCursor(std::vector<Statement> statements) : statements_(std::move(statements)) {
+    std::ranges::sort(statements_, {}, [](const Statement& each) { return each.sequences.first; });
+  }
+
+  /// Moves to `position`, and returns the next sequence number at which an answer may change.
+  SequenceNumber advance_to(SequenceNumber position) {
+    position_ = position;
+    for (; get_next_first() <= position; ++started_count_) {
+      const SequenceNumber end = statements_[started_count_].sequences.end;
+      second_end_ = std::max(second_end_, std::min(end, furthest_.sequences.end));
+      if (end > furthest_.sequences.end) {
+        furthest_ = statements_[started_count_];
+      }
+    }
+    const SequenceNumber next_end = is_stated_twice() ? second_end_ : furthest_.sequences.end;
+    return is_stated() ? std::min(next_end, get_next_first()) : get_next_first();
+  }
+
+  [[nodiscard]] bool is_stated() const { return position_ < furthest_.sequences.end; }
+  [[nodiscard]] bool is_stated_twice() const { return position_ < second_end_; }
+  /// Requires is_stated.
+  [[nodiscard]] const Statement& get_statement() const { return furthest_; }
+
+ private:
+  [[nodiscard]] SequenceNumber get_next_first() const {
+    return started_count_ < statements_.size() ? statements_[started_count_].sequences.first
+                                               : log::kSequenceLimit;
+  }
+
+  std::vector<Statement> statements_;
+  SequenceNumber position_ = 0;
+  std::size_t started_count_ = 0;
+  /// The started statement with the greatest end, and the second greatest end.
+  Statement furthest_;
+  SequenceNumber second_end_ = 0;
+};
+
+/// All that the logs state about one sequence number.
+struct Evidence {
+  StatementCursor sent;
+  StatementCursor acknowledged;
+  StatementCursor delivered;
+  StatementCursor gap;
+  StatementCursor covered;
+
+  SequenceNumber advance_to(SequenceNumber position) {
+    return std::min({sent.advance_to(position), acknowledged.advance_to(position),
+                     delivered.advance_to(position), gap.advance_to(position),
+                     covered.advance_to(position)});
+  }
+
+  /// Returns nothing if no log shows that the datagram was transmitted.
+  [[nodiscard]] std::optional<Resolution> get_resolution() const {
+    if (delivered.is_stated_twice()) {
+      return Resolution::delivered_twice;
+    }
+    if (delivered.is_stated() && gap.is_stated()) {
+      return Resolution::delivered_and_in_gap;
+    }
+    if (delivered.is_stated()) {
+      return acknowledged.is_stated() ? Resolution::confirmed : Resolution::delivered;
+    }
+    if (acknowledged.is_stated() && gap.is_stated()) {
+      return Resolution::acknowledged_but_in_gap;
+    }
+    if (acknowledged.is_stated()) {
+      return covered.is_stated() ? Resolution::acknowledged_but_missing : Resolution::unverified;
+    }
+    if (sent.is_stated()) {
+      return gap.is_stated() ? Resolution::not_delivered : Resolution::indeterminate;
+    }
+    return std::nullopt;
+  }
+};
+
+bool is_continuation(const ResolvedRange& range, const ResolvedRange& next) {
+  const auto next_send_id =
+      range.first_send_id ? std::optional{*range.first_send_id + range.count} : std::nullopt;
+  return next.resolution == range.resolution && next.first_send_id == next_send_id &&
+         next.first_sequence == range.first_sequence + range.count;
+}
+
+}  // namespace
 
 void DirectionJoin::add_record(log::WallTime time, const RangeRecord& record) {
-  const SequenceNumber first = std::max(record.first_sequence, window_.lower());
-  const SequenceNumber end = std::min(record.first_sequence + record.count, window_.upper());
-  if (first >= end) {
+  Statement statement{{std::max(record.first_sequence, window_.first),
+                       std::min(record.first_sequence + record.count, window_.end)}};
+  if (record.kind == RangeKind::refused || statement.sequences.first >= statement.sequences.end) {
     return;
   }
-  const SequenceInterval interval{first, end};
-  switch (record.kind) {
-    case RangeKind::delivered:
-      add_intersection(delivered_twice_, delivered_, interval);
-      delivered_.add(interval);
-      break;
-    case RangeKind::gap:
-      gaps_.add(interval);
-      break;
-    case RangeKind::sent:
-      transmissions_.insert({interval, {record.first_send_id - record.first_sequence, time}});
-      break;
-    case RangeKind::acknowledged:
-      acknowledged_.add(interval);
-      break;
-    case RangeKind::refused:
-      break;
+  if (record.kind == RangeKind::sent) {
+    statement.send_id_offset = record.first_send_id - record.first_sequence;
+    statement.log_time = time;
+  }
+  auto& statements = statements_by_kind_[static_cast<std::size_t>(record.kind)];
+  if (!statements.empty() && statements.back().sequences.end == statement.sequences.first &&
+      statements.back().send_id_offset == statement.send_id_offset &&
+      statements.back().log_time == statement.log_time) {
+    statements.back().sequences.end = statement.sequences.end;
+  } else {
+    statements.push_back(statement);
   }
 }
 
 void DirectionJoin::resolve_ranges(const RangeVisitor& visitor) const {
-  SequenceSet sent;
-  boost::icl::domain(sent, transmissions_);
-
-  // The first rule that matches a datagram decides, because insert never overwrites.
-  SequenceMap<Resolution> resolutions;
-  const auto apply_rule = [&](const SequenceSet& sequences, Resolution resolution) {
-    for (const SequenceInterval& interval : sequences) {
-      resolutions.insert({interval, resolution});
-    }
+  const auto make_cursor = [this](RangeKind kind) {
+    return StatementCursor{statements_by_kind_[static_cast<std::size_t>(kind)]};
   };
-  apply_rule(delivered_twice_, Resolution::delivered_twice);
-  apply_rule(delivered_ & gaps_, Resolution::delivered_and_in_gap);
-  apply_rule(acknowledged_ & gaps_, Resolution::acknowledged_but_in_gap);
-  apply_rule(acknowledged_ & delivered_, Resolution::confirmed);
-  apply_rule(acknowledged_ & covered_, Resolution::acknowledged_but_missing);
-  apply_rule(acknowledged_, Resolution::unverified);
-  apply_rule(delivered_, Resolution::delivered);
-  apply_rule(sent & gaps_, Resolution::not_delivered);
-  apply_rule(sent, Resolution::indeterminate);
-
-  for (const auto& [interval, resolution] : resolutions) {
-    visit_interval(interval, resolution, visitor);
+  Evidence evidence{.sent = make_cursor(RangeKind::sent),
+                    .acknowledged = make_cursor(RangeKind::acknowledged),
+                    .delivered = make_cursor(RangeKind::delivered),
+                    .gap = make_cursor(RangeKind::gap),
+                    .covered = StatementCursor{{Statement{covered_}}}};
+  std::vector<ResolvedRange> ranges;
+  for (SequenceNumber first = 0, end = 0; first < log::kSequenceLimit; first = end) {
+    end = evidence.advance_to(first);
+    const std::optional<Resolution> resolution = evidence.get_resolution();
+    if (!resolution) {
+      continue;
+    }
+    ResolvedRange range{*resolution, first, end - first};
+    if (evidence.sent.is_stated()) {
+      range.first_send_id = first + evidence.sent.get_statement().send_id_offset;
+      range.log_time = evidence.sent.get_statement().log_time;
+    }
+    if (!ranges.empty() && is_continuation(ranges.back(), range)) {
+      ranges.back().count += range.count;
+    } else {
+      ranges.push_back(range);
+    }
   }
-}
-
-void DirectionJoin::visit_interval(SequenceInterval interval, Resolution resolution,
-                                   const RangeVisitor& visitor) const {
-  ResolvedRange range{.resolution = resolution, .first_sequence = interval.lower()};
-  const auto extend_range = [&](SequenceNumber end, const Transmission* transmission) {
-    const SequenceNumber first = range.first_sequence + range.count;
-    if (first >= end) {
-      return;
-    }
-    ResolvedRange next{.resolution = resolution, .first_sequence = first};
-    if (transmission != nullptr) {
-      next.first_send_id = first + transmission->send_id_offset;
-      next.log_time = transmission->log_time;
-    }
-    if (range.count == 0) {
-      range = next;
-    } else if (!range.first_send_id || *range.first_send_id + range.count != next.first_send_id) {
-      visitor(std::exchange(range, next));
-    }
-    range.count += end - first;
-  };
-  const auto [first_entry, end_entry] = transmissions_.equal_range(interval);
-  for (auto entry = first_entry; entry != end_entry; ++entry) {
-    extend_range(entry->first.lower(), nullptr);
-    extend_range(std::min(entry->first.upper(), interval.upper()), &entry->second);
-  }
-  extend_range(interval.upper(), nullptr);
-  visitor(range);
+  std::ranges::for_each(ranges, visitor);
 }
 
 }  // namespace mpdgram::reconcile

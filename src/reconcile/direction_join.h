@@ -1,22 +1,32 @@
 #pragma once
 
+#include <array>
 #include <functional>
-
-#include <boost/icl/interval_map.hpp>
-#include <boost/icl/interval_set.hpp>
-#include <boost/icl/right_open_interval.hpp>
+#include <vector>
 
 #include "reconcile/finding.h"
 
 namespace mpdgram::reconcile {
 
-using SequenceInterval = boost::icl::right_open_interval<SequenceNumber>;
+/// The sequence numbers from `first` up to, and not including, `end`.
+struct SequenceInterval {
+  SequenceNumber first = 0;
+  SequenceNumber end = 0;
+};
 
 /// The records of both ends about a window of the sequence numbers of one direction of one
 /// connection. Records may be added in any order.
 class DirectionJoin {
  public:
   using RangeVisitor = std::function<void(const ResolvedRange&)>;
+
+  /// What one or more adjacent records state about `sequences`.
+  struct Statement {
+    SequenceInterval sequences;
+    /// Of a `sent` record: the send identifier less the sequence number, modulo 2^64.
+    std::uint64_t send_id_offset = 0;
+    log::WallTime log_time;  ///< Of a `sent` record.
+  };
 
   /// Whatever the receiver logged about `covered` is known to be among the inputs.
   DirectionJoin(SequenceInterval window, SequenceInterval covered)
@@ -28,30 +38,9 @@ class DirectionJoin {
   void resolve_ranges(const RangeVisitor& visitor) const;
 
  private:
-  struct Transmission {
-    /// The send identifier less the sequence number, modulo 2^64.
-    std::uint64_t send_id_offset = 0;
-    log::WallTime log_time;
-    friend bool operator==(const Transmission&, const Transmission&) = default;
-  };
-
-  using SequenceSet = boost::icl::interval_set<SequenceNumber, std::less, SequenceInterval>;
-  template <typename Value>
-  using SequenceMap = boost::icl::interval_map<SequenceNumber, Value, boost::icl::partial_enricher,
-                                               std::less, boost::icl::inplace_identity,
-                                               boost::icl::inter_section, SequenceInterval>;
-
-  /// Splits `interval` where its send identifiers are not consecutive.
-  void visit_interval(SequenceInterval interval, Resolution resolution,
-                      const RangeVisitor& visitor) const;
-
   SequenceInterval window_;
   SequenceInterval covered_;
-  SequenceMap<Transmission> transmissions_;
-  SequenceSet acknowledged_;
-  SequenceSet delivered_;
-  SequenceSet delivered_twice_;
-  SequenceSet gaps_;
+  std::array<std::vector<Statement>, kSequencedKindCount> statements_by_kind_;
 };
 
 }  // namespace mpdgram::reconcile

@@ -14,6 +14,8 @@ namespace mpdgram::reconcile {
 using log::Role;
 
 inline constexpr std::array kRoles{Role::robot, Role::gateway};
+/// The kinds of range that have sequence numbers come first in RangeKind.
+inline constexpr auto kSequencedKindCount = static_cast<std::size_t>(RangeKind::refused);
 
 [[nodiscard]] constexpr Role get_peer_role(Role role) {
   return role == Role::robot ? Role::gateway : Role::robot;

@@ -10,8 +10,8 @@ namespace mpdgram::reconcile {
 struct ReconcileOptions {
   /// Whether the logs are copies from running endpoints, which end at different times.
   bool is_snapshot = false;
-  /// Bounds memory: a pass over the logs holds about this many intervals of up to 80 bytes.
-  std::uint64_t max_interval_count = std::uint64_t{1} << 20U;
+  /// Bounds memory: a pass over the logs holds about this many intervals of 32 bytes.
+  std::uint64_t max_interval_count = std::uint64_t{1} << 22U;
 };
 
 /// Numbers of datagrams, indexed by the value of a Resolution.

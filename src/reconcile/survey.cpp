@@ -82,7 +82,7 @@ class SegmentSurveyor {
   /// Where the latest records of one connection ended.
   struct Cursor {
     ConnectionSurvey* connection = nullptr;
-    std::array<SequenceNumber, static_cast<std::size_t>(RangeKind::refused)> end_by_kind{};
+    std::array<SequenceNumber, kSequencedKindCount> end_by_kind{};
     SendId end_send_id = 0;
     log::WallTime send_time;
   };
