@@ -12,6 +12,7 @@ if(MPDGRAM_BUILD_PROGRAM)
   find_package(nlohmann_json REQUIRED)
   find_package(spdlog REQUIRED)
   find_package(tomlplusplus REQUIRED)
+  pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
 endif()
 
 if(MPDGRAM_BUILD_TESTS)

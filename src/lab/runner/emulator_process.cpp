@@ -1,0 +1,60 @@
+#include "lab/runner/emulator_process.h"
+
+#include <deque>
+#include <thread>
+
+#include "lab/history/wire_tap.h"
+#include "lab/runner/failure.h"
+#include "lab/scenario/network_builder.h"
+
+namespace mpdgram::runner {
+namespace {
+
+/// The recorder with index 0 is the supervisor's.
+constexpr lab::ProcessId kEmulatorId{lab::ProcessRole::harness, 1};
+
+emulation::EmulatorConfig make_emulator_config(const RunPlan& plan) {
+  emulation::EmulatorConfig config{.network = scenario::make_network_config(plan.scenario),
+                                   .layout = plan.emulators[*plan.local_emulator],
+                                   .gateways = plan.gateway_addresses};
+  config.layout.listen = plan.get_listen_address(config.layout.listen);
+  if (plan.emulators.size() > 1) {
+    config.network = slice_network(std::move(config.network), [&](std::uint32_t robot) {
+      return plan.get_emulator_index(robot) == plan.local_emulator;
+    });
+  }
+  return config;
+}
+
+}  // namespace
+
+void run_emulator_process(const HostContext& host) {
+  emulation::EmulatorConfig config = make_emulator_config(host.plan);
+  std::vector<std::unique_ptr<lab::Recorder>> recorders;
+  std::deque<lab::WireTap> taps;
+  for (std::size_t index = 0; index < config.layout.worker_count; ++index) {
+    taps.emplace_back(*recorders.emplace_back(host.attempt.create_recorder(kEmulatorId, index)));
+  }
+  config.observer = [&taps](std::size_t worker_index, TimePoint /*now*/,
+                            const emulation::Flow& flow, std::span<const std::byte> packet) {
+    const bool is_uplink = flow.direction == emulation::Direction::up;
+    taps[worker_index].observe_packet(
+        flow.robot, is_uplink ? lab::ProcessRole::robot : lab::ProcessRole::gateway, packet);
+  };
+  const auto emulator = get_or_throw(start_emulator(std::move(config)));
+  host.status.set_emulator_ready();
+
+  while (host.status.get_traffic_start() == lab::kEndOfTime) {
+    std::this_thread::sleep_for(kStatusPollInterval);
+  }
+  emulator->start_traffic(TimePoint{host.status.get_traffic_start()});
+  std::this_thread::sleep_for(host.status.get_end_time() - read_true_time());
+
+  const emulation::EmulatorResult result = emulator->stop();
+  for (lab::WireTap& tap : taps) {
+    tap.flush_ranges();
+  }
+  host.attempt.record_emulator_result(result);
+}
+
+}  // namespace mpdgram::runner

@@ -1,0 +1,135 @@
+#include "lab/runner/endpoint_process.h"
+
+#include <future>
+
+#include "api/socket_endpoints.h"
+#include "lab/application/clock_error.h"
+#include "lab/runner/application_loop.h"
+#include "lab/runner/failure.h"
+#include "lab/scenario/timeline.h"
+
+namespace mpdgram::runner {
+namespace {
+
+class HostClock final : public lab::TrueClock {
+ public:
+  lab::TrueTime get_true_time() const override { return read_true_time(); }
+};
+
+const HostClock kHostClock;
+
+/// Counts datagrams for the progress display, and passes every record on.
+class CountingRecorder final : public lab::Recorder {
+ public:
+  CountingRecorder(EndpointStatus& status, std::unique_ptr<lab::Recorder> recorder)
+      : status_(status), recorder_(std::move(recorder)) {}
+
+  void append_record(const lab::Record& record) override {
+    recorder_->append_record(record);
+    if (const auto* offer = std::get_if<lab::OfferRecord>(&record.detail)) {
+      status_.offered_count.fetch_add(offer->count, std::memory_order_relaxed);
+    } else if (std::holds_alternative<lab::DeliveryRecord>(record.detail)) {
+      status_.delivered_count.fetch_add(1, std::memory_order_relaxed);
+    }
+  }
+
+ private:
+  EndpointStatus& status_;
+  std::unique_ptr<lab::Recorder> recorder_;
+};
+
+io::Clock make_endpoint_clock(const scenario::Scenario& scenario, lab::ProcessId process) {
+  const lab::ClockError error = draw_clock_error(scenario, process);
+  return {
+      .offset = error.offset, .drift_ppm = error.drift_ppm, .drift_origin = io::read_host_time()};
+}
+
+RobotConfig make_robot_config(const HostContext& host, lab::ProcessId robot) {
+  const RunPlan& plan = host.plan;
+  const scenario::Scenario& scenario = plan.scenario;
+  RobotConfig config{.private_key = derive_test_key(scenario.seed, robot.role, robot.index),
+                     .state_directory = host.get_state_directory(robot),
+                     .policy = plan.policy};
+  for (std::size_t index = 0; index < scenario.gateway_count; ++index) {
+    config.gateways.push_back(
+        {host.gateways[index].public_key, to_string(plan.gateway_addresses[index])});
+  }
+  const auto& layout = plan.emulators[plan.get_emulator_index(robot.index)];
+  const scenario::RobotSettings settings = make_robot_schedule(scenario, robot.index).initial;
+  config.policy.profile = settings.profile;
+  config.policy.weight = settings.weight;
+  for (const auto& path : settings.paths) {
+    auto [bind, via] = get_relayed_path(layout, scenario.paths.size(), scenario.gateway_count,
+                                        robot.index, path.path);
+    config.paths.push_back({.name = scenario.paths[path.path].name,
+                            .bind = std::move(bind),
+                            .via = std::move(via),
+                            .priority = path.priority});
+  }
+  return config;
+}
+
+GatewayConfig make_gateway_config(const HostContext& host, lab::ProcessId gateway) {
+  const RunPlan& plan = host.plan;
+  return {.private_key = derive_test_key(plan.scenario.seed, gateway.role, gateway.index),
+          .state_directory = host.get_state_directory(gateway),
+          .listen = to_string(plan.get_listen_address(plan.gateway_addresses[gateway.index])),
+          .robots = host.robots,
+          .policy = plan.policy};
+}
+
+template <typename EndpointType, typename ApplicationFactory>
+HostedApplication host_application(const HostContext& host, lab::ProcessId process,
+                                   std::size_t worker_index, std::unique_ptr<EndpointType> endpoint,
+                                   ApplicationFactory make_application) {
+  EndpointStatus& status = host.status.get_endpoint(process.role, process.index);
+  auto recorder = std::make_unique<CountingRecorder>(
+      status, host.attempt.create_recorder(process, worker_index));
+  auto application =
+      make_application({host.plan.scenario, process, kHostClock, *recorder}, *endpoint);
+  return {&status, std::move(recorder), std::move(endpoint), std::move(application)};
+}
+
+void run_robots(const HostContext& host, std::span<const lab::ProcessId> robots) {
+  ApplicationLoop loop{host.status};
+  for (const lab::ProcessId process : robots) {
+    auto robot = get_or_throw(api::open_socket_robot(
+        make_robot_config(host, process), make_endpoint_clock(host.plan.scenario, process)));
+    loop.add_application(
+        host_application(host, process, 0, std::move(robot), lab::make_robot_application));
+  }
+  loop.run_applications();
+}
+
+void run_gateway(const HostContext& host, lab::ProcessId process) {
+  auto workers = get_or_throw(api::open_socket_gateways(
+      make_gateway_config(host, process), host.plan.options.gateway_worker_count,
+      make_endpoint_clock(host.plan.scenario, process)));
+  const auto run_worker = [&](std::size_t index) {
+    ApplicationLoop loop{host.status};
+    loop.add_application(host_application(host, process, index, std::move(workers[index]),
+                                          lab::make_gateway_application));
+    loop.run_applications();
+  };
+  std::vector<std::future<void>> other_workers;
+  for (std::size_t index = 1; index < workers.size(); ++index) {
+    other_workers.push_back(std::async(std::launch::async, run_worker, index));
+  }
+  run_worker(0);
+  for (auto& worker : other_workers) {
+    worker.get();
+  }
+}
+
+}  // namespace
+
+void run_endpoint_process(const HostContext& host, std::span<const lab::ProcessId> endpoints) {
+  install_application_signal_handlers();
+  if (endpoints.front().role == lab::ProcessRole::robot) {
+    run_robots(host, endpoints);
+  } else {
+    run_gateway(host, endpoints.front());
+  }
+}
+
+}  // namespace mpdgram::runner

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <algorithm>
+#include <atomic>
+#include <functional>
+#include <future>
+#include <thread>
+#include <vector>
+
+namespace mpdgram::runner {
+
+/// Calls `task` with each index below `task_count`, on all processors. Rethrows an exception.
+inline void run_in_parallel(std::size_t task_count, const std::function<void(std::size_t)>& task) {
+  std::atomic<std::size_t> next_index = 0;
+  std::vector<std::future<void>> workers(std::max(std::thread::hardware_concurrency(), 1U));
+  for (auto& worker : workers) {
+    worker = std::async(std::launch::async, [&] {
+      for (std::size_t index = next_index++; index < task_count; index = next_index++) {
+        task(index);
+      }
+    });
+  }
+  for (auto& worker : workers) {
+    worker.get();
+  }
+}
+
+}  // namespace mpdgram::runner

@@ -1,0 +1,40 @@
+#include "lab/runner/process_plan.h"
+
+#include <map>
+
+namespace mpdgram::runner {
+
+bool ProcessPlan::is_started_at(Duration scenario_time) const {
+  using enum scenario::ProcessActionKind;
+  bool is_started = actions.empty() || actions.front().kind != start;
+  for (const TimedAction& action : actions) {
+    if (action.time < scenario_time) {
+      is_started = action.kind != kill && action.kind != drain;
+    }
+  }
+  return is_started;
+}
+
+std::vector<ProcessPlan> plan_processes(const RunPlan& plan) {
+  std::map<std::pair<scenario::ProcessRole, std::uint32_t>, std::vector<TimedAction>> actions;
+  for (const scenario::ProcessAction& action : make_process_actions(plan.scenario)) {
+    actions[{action.role, action.index}].push_back({action.time, action.kind});
+  }
+  std::vector<ProcessPlan> processes;
+  for (auto robot = plan.local_robots.begin; robot < plan.local_robots.end; ++robot) {
+    const auto& robot_actions = actions[{scenario::ProcessRole::robot, robot}];
+    if (processes.empty() || processes.back().actions != robot_actions ||
+        processes.back().indices.size() == plan.options.robots_per_process) {
+      processes.push_back({lab::ProcessRole::robot, {robot, robot}, robot_actions});
+    }
+    ++processes.back().indices.end;
+  }
+  for (auto gateway = plan.local_gateways.begin; gateway < plan.local_gateways.end; ++gateway) {
+    processes.push_back({lab::ProcessRole::gateway,
+                         {gateway, gateway + 1},
+                         actions[{scenario::ProcessRole::gateway, gateway}]});
+  }
+  return processes;
+}
+
+}  // namespace mpdgram::runner
