@@ -1,12 +1,10 @@
 #include "cli/scenario_options.h"
 
-#include <fstream>
-
 #include <fmt/core.h>
 #include <nlohmann/json.hpp>
 
+#include "base/output_file.h"
 #include "cli/commands.h"
-#include "io/file_descriptor.h"
 #include "lab/application/test_application.h"
 #include "lab/checker/report.h"
 
@@ -69,11 +67,8 @@ TransportPolicy make_policy(const ScenarioOptions& options, const scenario::Scen
 int publish_report(const nlohmann::ordered_json& report, const std::filesystem::path& report_path) {
   fmt::print("{}", lab::format_summary(report));
   if (!report_path.empty()) {
-    std::ofstream file{report_path};
-    file << report.dump(2) << '\n';
-    file.close();
-    if (!file) {
-      return report_error(io::make_system_error("write " + report_path.string()).value());
+    if (const auto written = write_text_file(report_path, report.dump(2) + '\n'); !written) {
+      return report_error(written.error());
     }
   }
   return lab::count_violations(report) == 0 ? kExitSuccess : kExitFailure;
