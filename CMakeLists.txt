@@ -7,6 +7,7 @@ option(MPDGRAM_BUILD_PROGRAM "Build the mpdgram program, not only the library"
        ${PROJECT_IS_TOP_LEVEL})
 cmake_dependent_option(MPDGRAM_BUILD_TESTS "Build the tests and examples" ${PROJECT_IS_TOP_LEVEL}
                        MPDGRAM_BUILD_PROGRAM OFF)
+option(MPDGRAM_UNITY_BUILD "Compile the sources of a module together, which is much faster" OFF)
 option(MPDGRAM_BUILD_FUZZERS "Link the fuzzers with libFuzzer (needs Clang)" OFF)
 set(MPDGRAM_SANITIZERS "" CACHE STRING "Value of -fsanitize, such as address,undefined or thread")
 

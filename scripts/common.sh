@@ -34,9 +34,12 @@ install_packages() {
   fi
 }
 
-# Usage: configure_build BUILD_DIRECTORY [CMAKE_OPTION...]. The default build type is Release.
+# Usage: configure_build BUILD_DIRECTORY [CMAKE_OPTION...]. The default is a release build with
+# Debian's hardening flags, so that the tests and benchmarks run the code that is packaged.
 configure_build() {
-  CMAKE_GENERATOR=Ninja cmake -S . -B "$1" --log-level=WARNING -DCMAKE_BUILD_TYPE=Release "${@:2}"
+  CXXFLAGS="-fstack-protector-strong -D_FORTIFY_SOURCE=2 ${CXXFLAGS:-}" \
+    LDFLAGS="-Wl,-z,relro,-z,now ${LDFLAGS:-}" CMAKE_GENERATOR=Ninja \
+    cmake -S . -B "$1" --log-level=WARNING -DCMAKE_BUILD_TYPE=Release "${@:2}"
 }
 
 get_job_count() {

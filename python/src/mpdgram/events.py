@@ -122,5 +122,5 @@ def decode_event(event: mpdgram_event) -> Event:
     """Convert `event`. A type that only a newer library has becomes a plain Event."""
     if event.type >= len(_EVENT_DECODERS):
         return Event(event.peer, event.epoch)
-    event_class, decode_fields = _EVENT_DECODERS[event.type]
+    event_class, decode_fields = _EVENT_DECODERS[int(event.type)]
     return event_class(event.peer, event.epoch, *decode_fields(event))
