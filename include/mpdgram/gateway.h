@@ -26,7 +26,7 @@ struct GatewayConfig {
   /// Further IP addresses of this gateway, announced to robots with MP_ADDADDR.
   std::vector<std::string> advertised_addresses;
   std::vector<Peer> robots;
-  std::size_t max_connections = kDefaultMaxConnections;
+  std::size_t max_connections = kDefaultMaxConnections;  ///< Per worker.
   TransportPolicy policy;
   /// If set, log segments older than this are deleted. Default: nothing is deleted.
   std::optional<std::chrono::seconds> log_retention;

@@ -9,8 +9,8 @@ namespace mpdgram::api {
 namespace {
 
 /// Holds about 70 ms of the packets of a fully loaded worker.
-constexpr int kReceiveBufferSize = 8 << 20;
-constexpr int kSendBufferSize = 4 << 20;
+constexpr int kWorkerReceiveBufferSize = 8 << 20;
+constexpr int kWorkerSendBufferSize = 4 << 20;
 
 /// Returns a classic BPF program, in which offset 0 is the first byte of the UDP payload. A load
 /// past the end of the packet selects socket 0.
@@ -50,8 +50,8 @@ Result<std::vector<io::UdpSocket>> open_worker_sockets(const SocketAddress& addr
     return make_error("worker count {} is not between 1 and {}", worker_count, kMaxWorkerCount);
   }
   io::UdpSocketOptions options{.local_address = address,
-                               .receive_buffer_size = kReceiveBufferSize,
-                               .send_buffer_size = kSendBufferSize,
+                               .receive_buffer_size = kWorkerReceiveBufferSize,
+                               .send_buffer_size = kWorkerSendBufferSize,
                                .reports_destination = true};
   std::vector<io::UdpSocket> sockets;
   const auto open_socket = [&] {
