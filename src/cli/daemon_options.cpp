@@ -7,7 +7,8 @@ namespace mpdgram::cli {
 void add_setting_options(CLI::App& command, const daemon::SettingSpecs& specs) {
   command.add_option("--config", "A TOML file with the settings below; an option overrides it")
       ->option_text("FILE");
-  command.add_flag("--check", "Validate the settings and the files that they name, and exit");
+  command.add_flag("--check")->description(
+      "Validate the settings and the files that they name, and exit");
   for (const daemon::SettingSpec& spec : specs) {
     const std::string description =
         fmt::format("{}{}{}", spec.description, spec.is_required() ? " (required)" : "",

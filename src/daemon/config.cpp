@@ -106,7 +106,7 @@ SettingSpecs list_settings(GatewayServiceConfig& config) {
         "The number of packet threads (default: 1)"},
        {"max_connections", optional,
         store_integer(endpoint.max_connections, 1, kMaxConnectionLimit), "N",
-        "Reject further robots and operators as \"full\" (default: 4096)"},
+        "Per worker; further peers are rejected as \"full\" (default: 4096)"},
        {"advertise", any_number, store_value(endpoint.advertised_addresses, validate_ip_address),
         "ADDRESS", "A further IP address of this gateway, announced to robots"},
        {"previous_key", any_number, store_value(endpoint.previous_private_keys, load_key_setting),

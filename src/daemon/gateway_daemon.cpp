@@ -23,7 +23,8 @@ constexpr std::size_t kReservedDescriptorsPerWorker = 16;
 
 Result<void> check_descriptor_limit(const GatewayServiceConfig& config,
                                     const std::vector<Peer>& peers) {
-  const std::size_t robot_count = std::min(count_robots(peers), config.endpoint.max_connections);
+  const std::size_t robot_count =
+      std::min(count_robots(peers), config.endpoint.max_connections * config.worker_count);
   const std::size_t required_count = robot_count * config.channels.size() +
                                      config.worker_count * kReservedDescriptorsPerWorker +
                                      kReservedDescriptorCount;

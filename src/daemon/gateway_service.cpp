@@ -10,8 +10,8 @@ namespace {
 using namespace std::chrono_literals;
 
 // A smaller token is PeerId * kChannelTokenCount + channel index.
-constexpr std::uint64_t kEndpointToken = kChannelTokenCount << 32U;
-constexpr std::uint64_t kMailboxToken = kEndpointToken + 1;
+constexpr std::uint64_t kGatewayToken = kChannelTokenCount << 32U;
+constexpr std::uint64_t kMailboxToken = kGatewayToken + 1;
 
 /// How long a disconnected robot keeps its sockets and its row in the status.
 constexpr Duration kSessionTimeout = 60s;
@@ -29,7 +29,7 @@ GatewayService::GatewayService(GatewayContext& context, std::size_t worker_index
 
 Result<void> GatewayService::add_descriptors() {
   return api::check_all(
-      poller_.add_descriptor(gateway_->get_descriptor(), kEndpointToken),
+      poller_.add_descriptor(gateway_->get_descriptor(), kGatewayToken),
       poller_.add_descriptor(context_.mailboxes[worker_index_]->get_descriptor(), kMailboxToken));
 }
 
@@ -37,7 +37,7 @@ void GatewayService::set_peers(const std::vector<Peer>& peers) {
   if (const auto result = gateway_->set_robots(peers); !result) {
     log_message(LogLevel::error, "cannot apply the reloaded keys: {}", result.error().message);
   }
-  handle_readable(kEndpointToken);
+  handle_readable(kGatewayToken);
   // A name with a new key is a new peer, which needs the ports of the old one at once.
   remove_sessions([&](PeerId peer, const Session& session) {
     return gateway_->find_robot(session.identity.name).value_or(peer) != peer;
@@ -45,7 +45,7 @@ void GatewayService::set_peers(const std::vector<Peer>& peers) {
 }
 
 void GatewayService::handle_readable(std::uint64_t token) {
-  if (token == kEndpointToken) {
+  if (token == kGatewayToken) {
     process_endpoint(
         *gateway_, [this](const Delivery& delivery) { handle_delivery(delivery); },
         [this](const Event& event) { handle_event(event); });
@@ -93,7 +93,7 @@ Snapshot GatewayService::get_snapshot(TimePoint now) const {
 
 void GatewayService::close() {
   gateway_->close();
-  handle_readable(kEndpointToken);
+  handle_readable(kGatewayToken);
 }
 
 void GatewayService::handle_delivery(const Delivery& delivery) {

@@ -175,7 +175,7 @@ class MetricsServer {
   }
 
  private:
-  std::shared_ptr<ReportCollectable> collectable_;
+  std::shared_ptr<prometheus::Collectable> collectable_;
   prometheus::Exposer exposer_;
 };
 

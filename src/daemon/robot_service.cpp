@@ -10,7 +10,7 @@
 namespace mpdgram::daemon {
 namespace {
 
-constexpr std::uint64_t kEndpointToken = kChannelTokenCount;
+constexpr std::uint64_t kRobotToken = kChannelTokenCount;
 
 /// Connects a robot's UDP applications to its gateway, and enforces the operator lease.
 class RobotService final : public Service {
@@ -23,7 +23,7 @@ class RobotService final : public Service {
         lease_(config.lease_duration) {}
 
   void handle_readable(std::uint64_t token) override {
-    if (token == kEndpointToken) {
+    if (token == kRobotToken) {
       process_endpoint(
           *robot_, [this](const Delivery& delivery) { handle_delivery(delivery); },
           [this](const Event& event) { handle_event(event); });
@@ -48,7 +48,7 @@ class RobotService final : public Service {
 
   void close() override {
     robot_->close();
-    handle_readable(kEndpointToken);
+    handle_readable(kRobotToken);
   }
   [[nodiscard]] bool is_closed() const override { return robot_->is_closed(); }
 
@@ -136,7 +136,7 @@ Result<void> run_robot(const RobotServiceConfig& config) {
       .and_then([&] {
         io::Poller& poller = supervisor->get_worker(0).get_poller();
         return api::check_all(channels.open_channels(config.channels, poller),
-                              poller.add_descriptor((*robot)->get_descriptor(), kEndpointToken));
+                              poller.add_descriptor((*robot)->get_descriptor(), kRobotToken));
       })
       .and_then([&] {
         supervisor->get_worker(0).set_service(

@@ -119,8 +119,7 @@ void UdpChannel::write_datagram(const Delivery& delivery, std::string_view peer_
       return;
     }
     HeaderBuffer buffer;
-    error_number = socket_.send_to(
-        *destination_,
+    error_number = send_bytes(
         config_->has_header ? encode_delivery(delivery, peer_name, now, buffer) : delivery.payload);
     if (error_number == ECONNREFUSED) {
       counters.count_drops(ChannelDropReason::port_unreachable);
@@ -141,8 +140,17 @@ void UdpChannel::write_notice(const Event& event, std::string_view peer_name) {
   }
   HeaderBuffer buffer;
   if (const auto notice = encode_notice(event, get_id(), peer_name, buffer)) {
-    socket_.send_to(*destination_, *notice);
+    send_bytes(*notice);
   }
+}
+
+int UdpChannel::send_bytes(Payload bytes) {
+  if (config_->listen) {
+    return socket_.send_to(*destination_, bytes);
+  }
+  // Without an address, a connected socket skips the route lookup. sendmmsg gains nothing here,
+  // and would separate the deadline check from the send (journal/udp-channels.md).
+  return send(socket_.get_descriptor(), bytes.data(), bytes.size(), 0) < 0 ? errno : 0;
 }
 
 }  // namespace mpdgram::daemon

@@ -50,6 +50,8 @@ class UdpChannel {
       : config_(&config), socket_(std::move(socket)), destination_(config.forward) {}
 
   void offer_burst(std::span<const ReceivedPacket> burst, BatchHandler send_batch) const;
+  /// Sends to the destination. Returns 0 or the errno value.
+  int send_bytes(Payload bytes);
 
   const ChannelConfig* config_;
   io::UdpSocket socket_;

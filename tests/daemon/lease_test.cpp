@@ -6,9 +6,9 @@
 namespace mpdgram::daemon {
 namespace {
 
-constexpr LeaseRequest kAlice{SessionId{1}, false, "alice"};
+constexpr LeaseRequest kAliceRequest{SessionId{1}, false, "alice"};
 constexpr LeaseRequest kAliceRelease{SessionId{1}, true, "alice"};
-constexpr LeaseRequest kBob{SessionId{2}, false, "bob"};
+constexpr LeaseRequest kBobRequest{SessionId{2}, false, "bob"};
 
 class LeaseTest : public testing::Test {
  protected:
@@ -22,43 +22,43 @@ class LeaseTest : public testing::Test {
 };
 
 TEST_F(LeaseTest, ExcludesSecondOperatorUntilExpiry) {
-  EXPECT_EQ(apply_request(0s, kAlice), "alice");
-  EXPECT_EQ(apply_request(2s, kAlice), "alice");
-  EXPECT_EQ(apply_request(5s - 1ns, kBob), "alice");
-  EXPECT_EQ(apply_request(5s, kBob), "bob");
-  EXPECT_FALSE(lease.is_held_by(kStart + 5s, kAlice.session));
+  EXPECT_EQ(apply_request(0s, kAliceRequest), "alice");
+  EXPECT_EQ(apply_request(2s, kAliceRequest), "alice");
+  EXPECT_EQ(apply_request(5s - 1ns, kBobRequest), "alice");
+  EXPECT_EQ(apply_request(5s, kBobRequest), "bob");
+  EXPECT_FALSE(lease.is_held_by(kStart + 5s, kAliceRequest.session));
 }
 
 TEST_F(LeaseTest, ExcludesSecondSessionOfSameOperator) {
-  apply_request(0s, kAlice);
+  apply_request(0s, kAliceRequest);
   apply_request(1s, {SessionId{9}, false, "alice"});
-  EXPECT_TRUE(lease.is_held_by(kStart + 1s, kAlice.session));
+  EXPECT_TRUE(lease.is_held_by(kStart + 1s, kAliceRequest.session));
   EXPECT_FALSE(lease.is_held(kStart + 3s));
 }
 
 TEST_F(LeaseTest, OnlyHolderCanRelease) {
-  apply_request(0s, kAlice);
-  EXPECT_EQ(apply_request(1s, {kAlice.session, true, "bob"}), "alice");
+  apply_request(0s, kAliceRequest);
+  EXPECT_EQ(apply_request(1s, {kAliceRequest.session, true, "bob"}), "alice");
   EXPECT_EQ(apply_request(1s, kAliceRelease), "");
 }
 
 TEST_F(LeaseTest, IgnoresRequestThatArrivesAfterRelease) {
-  apply_request(0s, kAlice);
+  apply_request(0s, kAliceRequest);
   apply_request(1s, kAliceRelease);
-  EXPECT_EQ(apply_request(1s, kAlice), "");
+  EXPECT_EQ(apply_request(1s, kAliceRequest), "");
 }
 
 TEST_F(LeaseTest, RunsFromSendTimeOfRequest) {
-  lease.handle_request(kStart + 400ms, kStart, kAlice);
+  lease.handle_request(kStart + 400ms, kStart, kAliceRequest);
   EXPECT_EQ(lease.get_status(kStart + 400ms).remaining_time, 2600ms);
 }
 
-constexpr LeaseStatus kHeldByAlice{kAlice.session, 3s, "alice"};
-constexpr LeaseStatus kHeldByBob{kBob.session, 3s, "bob"};
+constexpr LeaseStatus kHeldByAlice{kAliceRequest.session, 3s, "alice"};
+constexpr LeaseStatus kHeldByBob{kBobRequest.session, 3s, "bob"};
 
 class LeaseClientTest : public testing::Test {
  protected:
-  LeaseClient client{kAlice.session, "r1", kStart + 5s};
+  LeaseClient client{kAliceRequest.session, "r1", kStart + 5s};
 };
 
 TEST_F(LeaseClientTest, FailsWithNameOfHolderAtAcquireDeadline) {

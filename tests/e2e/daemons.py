@@ -46,11 +46,11 @@ def parse_record(data):
 class UdpApplication:
     """A UDP socket that knows nothing about mpdgram."""
 
-    def __init__(self, host="127.0.0.1"):
+    def __init__(self, host="127.0.0.1", port=0):
         family = socket.AF_INET6 if ":" in host else socket.AF_INET
         self.socket = socket.socket(family, socket.SOCK_DGRAM)
         self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 << 20)
-        self.socket.bind((host, 0))
+        self.socket.bind((host, port))
         self.address = format_address(self.socket.getsockname())
         self.history = []  # Every payload received so far.
 
@@ -218,8 +218,8 @@ class Fleet:
         self.processes.append(Process(command, self.directory / f"{name}.log"))
         return self.processes[-1]
 
-    def open_application(self, host="127.0.0.1"):
-        self.applications.append(UdpApplication(host))
+    def open_application(self, host="127.0.0.1", port=0):
+        self.applications.append(UdpApplication(host, port))
         return self.applications[-1]
 
     def allocate_address(self, socket_type=socket.SOCK_DGRAM):
