@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "base/payload_pool.h"
 #include "base/ring_queue.h"
 #include "mpdgram/events.h"
 
@@ -11,6 +12,9 @@ namespace mpdgram::transfer {
 struct EndpointContext {
   /// The events that the application has not polled yet.
   RingQueue<Event> events;
+  PayloadPool payload_pool;
+  /// Holds the payload of the datagram that the application received last.
+  PayloadPool::Handle delivered_payload;
   /// The wall clock (since 1970) less the endpoint's clock. Used only with a stated clock error.
   std::optional<Duration> wall_clock_offset;
 };

@@ -2,23 +2,11 @@
 
 #include <optional>
 
-#include "base/log_record.h"
-#include "mpdgram/statistics.h"
-#include "subflow/receive_history.h"
-#include "transfer/endpoint_context.h"
-#include "transfer/packets.h"
+#include "transfer/prober.h"
+#include "transfer/receiver.h"
+#include "transfer/sender.h"
 
 namespace mpdgram::transfer {
-
-struct TransferConfig {
-  PeerId peer{};
-  Epoch epoch = 0;
-  ConnectionId connection_id{};
-  bool is_robot = false;
-  TransportPolicy policy;
-  /// Seeds timer jitter and admission dithering.
-  std::uint64_t random_seed = 0;
-};
 
 /// The data plane of one connection: both directions of datagrams over the open subflows, with
 /// their feedback, probes and delivery reports. It emits the Gap, OutcomeReport and Writable
@@ -29,6 +17,8 @@ struct TransferConfig {
 class Transfer {
  public:
   Transfer(TimePoint now, const TransferConfig& config, EndpointContext& context);
+  Transfer(const Transfer&) = delete;
+  Transfer& operator=(const Transfer&) = delete;
 
   /// Starts to use the subflow in `slot`. `history` must stay valid until close_path, and
   /// `handshake_rtt` is the first estimate of the round-trip time.
@@ -36,17 +26,19 @@ class Transfer {
                  Duration handshake_rtt, const PathProperties& properties);
   void update_path(TimePoint now, PathSlot slot, const PathProperties& properties);
   void close_path(TimePoint now, PathSlot slot);
-  void set_profile(Profile profile);
-  void set_weight(std::uint8_t weight);
+  void set_profile(Profile profile) { context_.config.policy.profile = profile; }
+  void set_weight(std::uint8_t weight) { context_.config.policy.weight = weight; }
 
   /// Admits `batch`, which has passed validate_batch, or returns why not. The caller assigns send
   /// identifiers, and counts and logs the refusals that this function returns.
   [[nodiscard]] std::optional<RefusalReason> send_batch(TimePoint now, SendId first_send_id,
-                                                        Batch batch, const SendOptions& options);
+                                                        Batch batch, const SendOptions& options) {
+    return sender_.send_batch(now, first_send_id, batch, options);
+  }
   /// The payload stays valid until the next receive on any Transfer with the same context.
-  [[nodiscard]] std::optional<Datagram> receive(TimePoint now);
+  [[nodiscard]] std::optional<Datagram> receive(TimePoint now) { return receiver_.receive(now); }
   /// Returns true if receive has work. Only handle_packet and handle_timeout make it true.
-  [[nodiscard]] bool is_readable() const;
+  [[nodiscard]] bool is_readable() const { return receiver_.is_readable(); }
 
   /// `packet` must already be in its subflow's history.
   void handle_packet(TimePoint now, const IncomingPacket& packet,
@@ -66,12 +58,12 @@ class Transfer {
 
   /// Returns true once the peer's clock was sampled, one round trip after the first open_path at
   /// the latest. Until then no deadline can be expressed, and send_batch refuses.
-  [[nodiscard]] bool is_ready() const;
+  [[nodiscard]] bool is_ready() const { return context_.peer_clock.has_sample(); }
   /// Returns when the first packet that demands an answer was sent since the peer was last heard on
   /// any path, or kNever. While it is set, every path is probed repeatedly.
-  [[nodiscard]] TimePoint get_unanswered_since() const;
+  [[nodiscard]] TimePoint get_unanswered_since() const { return prober_.get_unanswered_since(); }
   /// Probes every open path at once, whatever its state.
-  void request_probes(TimePoint now);
+  void request_probes(TimePoint now) { prober_.request_probes(now); }
   /// Returns true, once, after large packets were lost on `slot` while small ones arrived.
   [[nodiscard]] bool poll_mtu_suspicion(PathSlot slot);
   [[nodiscard]] Duration get_smoothed_rtt(PathSlot slot) const;
@@ -81,21 +73,46 @@ class Transfer {
   /// Returns true while either end still waits for an outcome that an orderly close should allow.
   [[nodiscard]] bool has_pending_outcomes() const;
   /// Delivers nothing from now on: buffered and later datagrams become gaps.
-  void stop_receiving(TimePoint now);
+  void stop_receiving(TimePoint /*now*/) { receiver_.stop_receiving(); }
   /// Ends the transfer: queued datagrams become refused, and unconfirmed ones unknown. Returns the
   /// first undelivered sequence number. Only collect_log_records and the getters may follow.
   SequenceNumber finish(TimePoint now);
 
-  [[nodiscard]] SendRate get_send_rate(TimePoint now) const;
+  [[nodiscard]] SendRate get_send_rate(TimePoint now) const { return sender_.get_send_rate(now); }
   /// Sets `max_payload_size`, `send_rate` and `datagrams`.
   void fill_statistics(TimePoint now, ConnectionStatistics& statistics) const;
   /// Sets `status`, the estimates, the window, `max_payload_size`, `has_shared_bottleneck`,
   /// `datagrams_sent` and `packets_lost`.
   void fill_path_statistics(TimePoint now, PathSlot slot, PathStatistics& statistics) const;
-};
 
-/// Returns why no connection could send `batch` with `options`, if so.
-[[nodiscard]] std::optional<RefusalReason> validate_batch(TimePoint now, Batch batch,
-                                                          const SendOptions& options);
+ private:
+  /// What handle_packet_sent needs to know about the packet from poll_packet.
+  struct PolledPacket {
+    Path* path = nullptr;
+    bool is_ack_eliciting = false;
+    std::optional<Priority> priority;  ///< Set for a Data packet.
+    Duration feedback_interval{};
+  };
+
+  void sample_peer_clock(TimePoint now, const Path& path, PeerTime send_time,
+                         std::optional<Duration> latest_wall_time);
+  void handle_path_reports(TimePoint now, const IncomingPacket& packet, PeerTime send_time,
+                           const wire::TransferOptions& options);
+  void handle_connection_reports(TimePoint now, Path& path, const wire::TransferOptions& options);
+  static void fill_timing(TimePoint now, Path& path, OutgoingPacket& packet);
+  void fill_feedback(TimePoint now, const Path& path, wire::TransferOptions& options);
+
+  ConnectionContext context_;
+  Paths paths_;
+  /// When poll_packet next has output, as of its latest call.
+  TimePoint transmit_time_;
+  PolledPacket polled_;
+  bool has_unacknowledged_report_ = false;
+  Prober prober_{context_, paths_};
+  OutcomeTracker outcomes_{context_};
+  DeliveryLedger ledger_;
+  Receiver receiver_{context_, ledger_};
+  Sender sender_{context_, paths_, outcomes_};
+};
 
 }  // namespace mpdgram::transfer

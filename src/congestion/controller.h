@@ -1,0 +1,54 @@
+#pragma once
+
+#include <memory>
+
+#include "estimation/flight.h"
+#include "mpdgram/policy.h"
+
+namespace mpdgram::congestion {
+
+/// The IP size of a typical Data packet, the unit of window constants.
+inline constexpr double kSegmentSize = 1300;
+
+/// What one feedback packet has newly shown about a subflow.
+struct Feedback {
+  TimePoint now;
+  /// The latest acknowledged packet, which may be a probe.
+  estimation::SentPacket latest_packet;
+  std::size_t acknowledged_bytes = 0;
+  std::size_t acknowledged_count = 0;  ///< Data packets only, as is `lost_count`.
+  std::size_t lost_count = 0;
+  TimePoint latest_loss_send_time = kDistantPast;
+  /// The relative one-way delay, and the part of it above the base delay.
+  Duration delay{};
+  Duration queue_delay{};
+  Duration jitter{};
+  /// The time from sending to acknowledgement with an empty forward queue.
+  Duration base_rtt{};
+  /// The connection's weight times this subflow's share of the connection's traffic.
+  double weight = 1;
+};
+
+/// The congestion controller of one subflow's sending direction.
+class Controller {
+ public:
+  virtual ~Controller() = default;
+
+  /// `flight` already holds the Data packet that was sent.
+  virtual void handle_data_sent(TimePoint now, const estimation::Flight& flight) = 0;
+  virtual void handle_feedback(const Feedback& feedback) = 0;
+  /// Reports that the windows of all usable subflows together had no room for a batch.
+  virtual void handle_refusal(TimePoint now) = 0;
+
+  /// Returns how many more bytes of `priority` the sender may accept for this subflow.
+  [[nodiscard]] virtual double get_admissible_bytes(TimePoint now, const estimation::Flight& flight,
+                                                    Priority priority) const = 0;
+  /// Returns false if accepted datagrams must wait in the send queue for now.
+  [[nodiscard]] virtual bool may_transmit(TimePoint now,
+                                          const estimation::Flight& flight) const = 0;
+  [[nodiscard]] virtual double get_window_bytes() const = 0;
+};
+
+[[nodiscard]] std::unique_ptr<Controller> make_controller(CongestionKind kind);
+
+}  // namespace mpdgram::congestion

@@ -1,0 +1,3 @@
+mpdgram_add_module(estimation
+  SOURCES arrival_meter.cpp delay_predictor.cpp flight.cpp loss_detector.cpp
+  DEPENDS mpdgram_wire)

@@ -1,0 +1,76 @@
+#include "estimation/arrival_meter.h"
+
+namespace mpdgram::estimation {
+namespace {
+
+/// Packets sent this close together queue behind each other at the slowest link.
+constexpr Duration kMaxBurstSpacing = 200us;
+constexpr double kDispersionGain = 1.0 / 32;
+/// A longer spacing is a stall of the link, which says little about its rate.
+constexpr Duration kMaxDispersion = 30ms;
+constexpr Duration kMaxReorderTolerance = 40ms;
+constexpr Duration kReorderMemory = 30s;
+
+}  // namespace
+
+void ArrivalMeter::handle_arrival(const Arrival& arrival) {
+  if (has_arrivals() && arrival.number < latest_.number) {
+    measure_reordering(arrival);
+  } else {
+    PeerTime due_time = arrival.send_time;
+    if (has_arrivals() && arrival.number == latest_.number + 1) {
+      measure_dispersion(arrival);
+      if (latest_.heartbeat_interval > Duration::zero()) {
+        due_time = std::clamp(latest_.send_time + latest_.heartbeat_interval,
+                              due_time - latest_.heartbeat_interval, due_time);
+      }
+    }
+    delay_.add_sample(arrival.time - due_time);
+    latest_ = arrival;
+  }
+  const Duration delay = arrival.time - arrival.send_time;
+  recent_min_delay_.add_sample(arrival.time, delay);
+  if (arrival.is_ack_eliciting && arrival.number >= ack_eliciting_number_) {
+    ack_eliciting_number_ = arrival.number;
+    ack_eliciting_time_ = arrival.time;
+    excess_delay_ = delay - recent_min_delay_.get_value();
+  }
+}
+
+void ArrivalMeter::measure_reordering(const Arrival& arrival) {
+  const Duration lateness = (arrival.time - arrival.send_time) - (latest_.time - latest_.send_time);
+  reorder_tolerance_ =
+      std::clamp(lateness * 5 / 4, get_reorder_tolerance(arrival.time), kMaxReorderTolerance);
+  reorder_time_ = arrival.time;
+}
+
+void ArrivalMeter::measure_dispersion(const Arrival& arrival) {
+  if (arrival.size == 0 || latest_.size == 0 ||
+      arrival.send_time - latest_.send_time > kMaxBurstSpacing) {
+    return;
+  }
+  const Duration spacing =
+      std::clamp(arrival.time - latest_.time, Duration::zero(), kMaxDispersion);
+  burst_nanoseconds_ +=
+      (static_cast<double>(spacing.count()) - burst_nanoseconds_) * kDispersionGain;
+  burst_bytes_ += (static_cast<double>(arrival.size) - burst_bytes_) * kDispersionGain;
+}
+
+wire::ArrivalReport ArrivalMeter::make_report(TimePoint now) const {
+  return {.elapsed_time = std::min(now - ack_eliciting_time_, wire::kMaxElapsedTime),
+          .excess_delay = excess_delay_,
+          .time_per_byte = scale_duration(1ns, burst_nanoseconds_ / burst_bytes_)};
+}
+
+TimePoint ArrivalMeter::get_heartbeat_deadline() const {
+  if (latest_.heartbeat_interval == Duration::zero()) {
+    return kNever;
+  }
+  return latest_.send_time + latest_.heartbeat_interval + delay_.get_upper_quantile();
+}
+
+Duration ArrivalMeter::get_reorder_tolerance(TimePoint now) const {
+  return now - reorder_time_ < kReorderMemory ? reorder_tolerance_ : Duration::zero();
+}
+
+}  // namespace mpdgram::estimation

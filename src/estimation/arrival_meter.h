@@ -1,0 +1,50 @@
+#pragma once
+
+#include "estimation/filters.h"
+#include "estimation/peer_time.h"
+#include "wire/transfer_options.h"
+
+namespace mpdgram::estimation {
+
+struct Arrival {
+  TimePoint time;
+  PeerTime send_time;
+  PacketNumber number = 0;
+  std::size_t size = 0;  ///< The IP packet size of a Data packet, and 0 for other packets.
+  bool is_ack_eliciting = false;
+  Duration heartbeat_interval{};
+};
+
+/// Measures the packets that arrive on one subflow.
+class ArrivalMeter {
+ public:
+  void handle_arrival(const Arrival& arrival);
+
+  [[nodiscard]] wire::ArrivalReport make_report(TimePoint now) const;
+  [[nodiscard]] TimePoint get_latest_ack_eliciting_time() const { return ack_eliciting_time_; }
+  [[nodiscard]] bool has_arrivals() const { return latest_.time != kDistantPast; }
+  /// Returns the statistics of the relative delay, which includes the lateness of the peer's
+  /// timers.
+  [[nodiscard]] const DelayStatistics& get_delay() const { return delay_; }
+  /// Returns when the packet that the peer has promised becomes overdue, or kNever.
+  [[nodiscard]] TimePoint get_heartbeat_deadline() const;
+  /// Returns how long after a later packet an overtaken one may still arrive.
+  [[nodiscard]] Duration get_reorder_tolerance(TimePoint now) const;
+
+ private:
+  void measure_reordering(const Arrival& arrival);
+  void measure_dispersion(const Arrival& arrival);
+
+  Arrival latest_{.time = kDistantPast};  ///< The packet with the greatest number.
+  DelayStatistics delay_;
+  WindowedMinimum<Duration, 2> recent_min_delay_{15ms};
+  PacketNumber ack_eliciting_number_ = 0;
+  TimePoint ack_eliciting_time_ = kDistantPast;
+  Duration excess_delay_{};
+  double burst_nanoseconds_ = 0;
+  double burst_bytes_ = 200;  ///< Not 0, so that the jitter of the first pairs has little weight.
+  Duration reorder_tolerance_{};
+  TimePoint reorder_time_ = kDistantPast;
+};
+
+}  // namespace mpdgram::estimation

@@ -1,0 +1,97 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <functional>
+
+#include "base/duration_math.h"
+
+namespace mpdgram::estimation {
+
+/// The best sample, by `IsBetter`, of the latest `BucketCount` intervals of `bucket_width`.
+template <typename Value, std::size_t BucketCount, typename IsBetter>
+class WindowedExtremum {
+ public:
+  explicit WindowedExtremum(Duration bucket_width, Value initial = {})
+      : bucket_width_(bucket_width), best_(initial) {}
+
+  void add_sample(TimePoint now, Value sample) {
+    if (now - bucket_start_ >= bucket_width_) {
+      const auto expired_count =
+          std::min<std::int64_t>((now - bucket_start_) / bucket_width_, BucketCount);
+      std::shift_right(buckets_.begin(), buckets_.end(), expired_count);
+      std::fill_n(buckets_.begin(), expired_count, sample);
+      best_ = *std::min_element(buckets_.begin(), buckets_.end(), IsBetter{});
+      bucket_start_ = now;
+    }
+    buckets_[0] = std::min(buckets_[0], sample, IsBetter{});
+    best_ = std::min(best_, sample, IsBetter{});
+  }
+
+  /// Returns the extremum as of the latest sample.
+  [[nodiscard]] Value get_value() const { return best_; }
+
+ private:
+  Duration bucket_width_;
+  TimePoint bucket_start_ = kDistantPast;
+  Value best_;
+  std::array<Value, BucketCount> buckets_{};
+};
+
+template <typename Value, std::size_t BucketCount>
+using WindowedMinimum = WindowedExtremum<Value, BucketCount, std::less<>>;
+template <typename Value, std::size_t BucketCount>
+using WindowedMaximum = WindowedExtremum<Value, BucketCount, std::greater<>>;
+
+/// The moving mean and mean deviation of a delay, as in RFC 6298, with a gain of 1/16.
+class DelayStatistics {
+ public:
+  void add_sample(Duration sample) {
+    if (sample_count_ == 0) {
+      mean_ = sample;
+    }
+    sample_count_ = std::min(sample_count_ + 1, kInverseGain);
+    const Duration error = sample - mean_;
+    // A step in the delay moves the mean at once, and must not leave a large deviation behind.
+    const Duration bounded_error = std::clamp(error, -kMaxError, kMaxError);
+    mean_ += error - bounded_error + bounded_error / sample_count_;
+    deviation_ += (std::chrono::abs(bounded_error) - deviation_) / kInverseGain;
+  }
+
+  [[nodiscard]] Duration get_mean() const { return mean_; }
+  [[nodiscard]] Duration get_deviation() const { return deviation_; }
+  /// Returns the 95th percentile of normal jitter, which is also the maximum of uniform jitter.
+  [[nodiscard]] Duration get_upper_quantile() const { return mean_ + 2 * deviation_; }
+
+ private:
+  static constexpr int kInverseGain = 16;
+  static constexpr Duration kMaxError = 30ms;
+
+  Duration mean_{};
+  Duration deviation_ = 2ms;
+  int sample_count_ = 0;
+};
+
+/// The rate of a quantity per second, with exponential forgetting over `time_constant`.
+class RateMeter {
+ public:
+  explicit RateMeter(Duration time_constant) : time_constant_(to_seconds(time_constant)) {}
+
+  void add_amount(TimePoint now, double amount) {
+    rate_ = get_rate(now) + amount / time_constant_;
+    update_time_ = now;
+  }
+
+  [[nodiscard]] double get_rate(TimePoint now) const {
+    // The first terms of the exponential series are enough, and much cheaper.
+    const double age = to_seconds(now - update_time_) / time_constant_;
+    return rate_ / (1 + age + 0.5 * age * age);
+  }
+
+ private:
+  double time_constant_;
+  double rate_ = 0;
+  TimePoint update_time_ = kDistantPast;
+};
+
+}  // namespace mpdgram::estimation

@@ -1,0 +1,62 @@
+#include "estimation/loss_detector.h"
+
+#include <algorithm>
+
+namespace mpdgram::estimation {
+namespace {
+
+constexpr double kScorePerAcknowledgement = 1.0 / 70;
+constexpr double kLossyScore = 2.5;
+constexpr double kMaxScore = 5;
+/// A longer run of losses is an outage, which has ended by the time that it is reported.
+constexpr std::size_t kMaxRunLength = 5;
+constexpr double kMemoryPackets = 1000;
+/// Loss-free packets assumed in advance, which keep a ratio over few packets low.
+constexpr double kPriorPackets = 100;
+
+/// Every IP path carries packets of this size.
+constexpr std::size_t kSafePacketSize = 576;
+constexpr std::size_t kBlackHoleLossCount = 4;
+
+}  // namespace
+
+void LossDetector::Counts::add_counts(double packet_count, double loss_count) {
+  const double retention = kMemoryPackets / (kMemoryPackets + packet_count);
+  packets = packets * retention + packet_count;
+  losses = losses * retention + loss_count;
+}
+
+double LossDetector::Counts::get_ratio() const { return losses / (packets + kPriorPackets); }
+
+void LossDetector::handle_feedback(std::size_t acknowledged_count, std::size_t lost_count) {
+  const auto losses = static_cast<double>(lost_count > kMaxRunLength ? 2 : lost_count);
+  const auto acknowledgements = static_cast<double>(acknowledged_count);
+  recent_.add_counts(acknowledgements + losses, losses);
+  score_ =
+      std::clamp(score_ + losses - acknowledgements * kScorePerAcknowledgement, 0.0, kMaxScore);
+  if (score_ == 0) {
+    is_lossy_ = false;
+    excursion_ = {};
+  } else {
+    is_lossy_ = is_lossy_ || score_ >= kLossyScore;
+    excursion_.add_counts(acknowledgements + losses, losses);
+  }
+}
+
+void BlackHoleDetector::handle_acknowledged(std::size_t size) {
+  if (size >= smallest_lost_size_) {
+    loss_count_ = 0;
+  } else if (loss_count_ >= kBlackHoleLossCount) {
+    has_suspicion_ = true;
+    loss_count_ = 0;
+  }
+}
+
+void BlackHoleDetector::handle_lost(std::size_t size) {
+  if (size > kSafePacketSize) {
+    smallest_lost_size_ = loss_count_ == 0 ? size : std::min(size, smallest_lost_size_);
+    ++loss_count_;
+  }
+}
+
+}  // namespace mpdgram::estimation

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <cstddef>
+#include <utility>
+
+namespace mpdgram::estimation {
+
+/// Decides whether a path loses more than about 1% of its packets, with a CUSUM test: a score rises
+/// with each loss and falls a little with each acknowledged packet.
+class LossDetector {
+ public:
+  /// Counts the packets that one feedback packet resolved.
+  void handle_feedback(std::size_t acknowledged_count, std::size_t lost_count);
+
+  [[nodiscard]] bool is_lossy() const { return is_lossy_; }
+  /// Returns the recent loss ratio; for a lossy path, the ratio since its losses began.
+  [[nodiscard]] double get_loss_ratio() const {
+    return (is_lossy_ ? excursion_ : recent_).get_ratio();
+  }
+
+ private:
+  /// Counts with exponential forgetting.
+  struct Counts {
+    double packets = 0;
+    double losses = 0;
+    void add_counts(double packet_count, double loss_count);
+    [[nodiscard]] double get_ratio() const;
+  };
+
+  double score_ = 0;
+  bool is_lossy_ = false;
+  Counts recent_;
+  Counts excursion_;  ///< Since `score_` left zero.
+};
+
+/// Notices when a path loses large packets while it delivers smaller ones: an MTU black hole.
+class BlackHoleDetector {
+ public:
+  void handle_acknowledged(std::size_t size);
+  void handle_lost(std::size_t size);
+  /// Returns true once for each run of such losses.
+  [[nodiscard]] bool poll_suspicion() { return std::exchange(has_suspicion_, false); }
+
+ private:
+  std::size_t smallest_lost_size_ = 0;
+  std::size_t loss_count_ = 0;
+  bool has_suspicion_ = false;
+};
+
+}  // namespace mpdgram::estimation

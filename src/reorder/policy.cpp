@@ -1,0 +1,35 @@
+#include "reorder/policy.h"
+
+#include <algorithm>
+
+#include "base/duration_math.h"
+#include "mpdgram/datagram.h"
+
+namespace mpdgram::reorder {
+namespace {
+
+/// Covers a late timer and the application's wake-up.
+constexpr Duration kTimerMargin = 8ms;
+
+}  // namespace
+
+TimePoint Policy::get_release_time(TimePoint arrival_time, TimePoint deadline) const {
+  return std::min(arrival_time + max_wait, deadline - kTimerMargin);
+}
+
+Policy get_policy(ReorderKind kind) {
+  switch (kind) {
+    case ReorderKind::fixed_timeout:
+      // The reference MP-DCCP policy, for comparisons; see journal/scheduling.md.
+      return {.max_wait = 50ms};
+    case ReorderKind::none:
+      // Saves the wait for the slower path, but drops what that path delivers. For use with a
+      // profile that does not split traffic; see journal/scheduling.md.
+      return {};
+    case ReorderKind::deadline:
+      break;
+  }
+  return {.max_wait = kMaxLifetime, .uses_path_hints = true};
+}
+
+}  // namespace mpdgram::reorder

@@ -1,0 +1,18 @@
+#pragma once
+
+#include "base/log_record.h"
+#include "mpdgram/policy.h"
+
+namespace mpdgram::transfer {
+
+struct TransferConfig {
+  PeerId peer{};
+  Epoch epoch = 0;
+  ConnectionId connection_id{};
+  bool is_robot = false;
+  TransportPolicy policy;
+  /// Seeds timer jitter and admission dithering.
+  std::uint64_t random_seed = 0;
+};
+
+}  // namespace mpdgram::transfer

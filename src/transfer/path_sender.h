@@ -1,0 +1,81 @@
+#pragma once
+
+#include <memory>
+
+#include "congestion/controller.h"
+#include "estimation/arrival_meter.h"
+#include "estimation/delay_predictor.h"
+#include "estimation/loss_detector.h"
+#include "mpdgram/statistics.h"
+#include "scheduler/scheduler.h"
+#include "transfer/peer_clock.h"
+
+namespace mpdgram::transfer {
+
+/// What one feedback packet, on any subflow, says about one subflow.
+struct PathReport {
+  PeerTime time;
+  PacketNumber greatest_received = 0;
+  wire::AckVector ack_vector;
+  wire::ArrivalReport arrival;
+};
+
+/// The sending direction of one subflow: its packets in flight, estimates and congestion window.
+class PathSender {
+ public:
+  /// `reverse` measures the other direction of the subflow, and must outlive this object.
+  PathSender(const estimation::ArrivalMeter& reverse, CongestionKind congestion,
+             Duration handshake_rtt);
+
+  /// The peer acknowledges `packet` at most `feedback_interval` after its arrival.
+  void handle_packet_sent(estimation::SentPacket packet, Duration feedback_interval);
+  /// `weight` is passed on to the congestion controller.
+  void handle_report(TimePoint now, const PathReport& report, double weight);
+
+  /// Sets the estimates and the window of `candidate`, for a packet of `size` bytes.
+  void fill_candidate(TimePoint now, PeerTime peer_now, std::size_t size, Priority priority,
+                      scheduler::Candidate& candidate) const;
+  void fill_statistics(PathStatistics& statistics) const;
+
+  /// Returns when an acknowledgement is clearly overdue, or kNever if none is awaited.
+  [[nodiscard]] TimePoint get_acknowledgement_deadline() const;
+  [[nodiscard]] bool has_failed(TimePoint now) const;
+  [[nodiscard]] TimePoint get_latest_send_time() const { return latest_send_time_; }
+  [[nodiscard]] Duration get_smoothed_rtt() const { return smoothed_rtt_; }
+  /// Returns the recent rate of Data packets, and the rate that the path allows, in bytes/s.
+  [[nodiscard]] double get_send_rate(TimePoint now) const { return send_rate_.get_rate(now); }
+  [[nodiscard]] double get_sustainable_rate() const;
+  [[nodiscard]] bool poll_mtu_suspicion() { return black_hole_detector_.poll_suspicion(); }
+  [[nodiscard]] congestion::Controller& get_controller() { return *controller_; }
+
+ private:
+  void count_fate(const estimation::SentPacket& packet, estimation::PacketFate fate,
+                  congestion::Feedback& feedback);
+  void update_round_trip_times(TimePoint now, TimePoint send_time);
+  /// Returns by how much the outstanding packet at `index` is overdue at the peer.
+  [[nodiscard]] Duration get_packet_overdue_time(TimePoint now, std::size_t index) const;
+  [[nodiscard]] Duration get_heartbeat_overdue_time(TimePoint now) const;
+
+  const estimation::ArrivalMeter& reverse_;
+  std::unique_ptr<congestion::Controller> controller_;
+  estimation::Flight flight_;
+  estimation::DelayPredictor predictor_;
+  estimation::LossDetector loss_detector_;
+  estimation::BlackHoleDetector black_hole_detector_;
+  estimation::RateMeter send_rate_{500ms};
+
+  TimePoint latest_send_time_ = kDistantPast;
+  TimePoint latest_acknowledged_send_time_ = kDistantPast;
+  TimePoint unacknowledged_since_ = kNever;
+  PeerTime latest_report_time_ = kDistantPast;
+  Duration feedback_interval_{};
+  Duration smoothed_rtt_;
+  Duration min_rtt_;
+  /// From sending to acknowledgement on whichever subflow is first, less the forward queue delay.
+  Duration base_feedback_delay_;
+  std::uint64_t datagram_count_ = 0;
+  std::uint64_t acknowledged_count_ = 0;
+  std::uint64_t lost_count_ = 0;
+};
+
+}  // namespace mpdgram::transfer

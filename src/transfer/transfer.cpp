@@ -1,0 +1,265 @@
+#include "transfer/transfer.h"
+
+#include "wire/truncated_number.h"
+
+namespace mpdgram::transfer {
+namespace {
+
+/// Feedback also covers the other subflows on which a Data packet or probe arrived this recently.
+constexpr Duration kOtherPathReportTime = 200ms;
+/// Keeps the window of a little-used subflow growing.
+constexpr double kMinCouplingShare = 0.1;
+
+wire::AckVector make_ack_vector(const Path& path) {
+  return {.bitmap = path.history.get_latest_bitmap(), .length = 64};
+}
+
+}  // namespace
+
+Transfer::Transfer(TimePoint now, const TransferConfig& config, EndpointContext& context)
+    : context_(config, context), transmit_time_(now) {}
+
+void Transfer::open_path(TimePoint now, PathSlot slot, const subflow::ReceiveHistory& history,
+                         Duration handshake_rtt, const PathProperties& properties) {
+  paths_.push_back(std::make_unique<Path>(slot, history, properties,
+                                          context_.config.policy.congestion, handshake_rtt));
+  transmit_time_ = now;
+}
+
+void Transfer::update_path(TimePoint now, PathSlot slot, const PathProperties& properties) {
+  find_path(paths_, slot)->properties = properties;
+  transmit_time_ = now;
+}
+
+void Transfer::close_path(TimePoint now, PathSlot slot) {
+  paths_.erase(std::ranges::find(paths_, slot, &Path::slot));
+  prober_.handle_path_closed(now);
+}
+
+void Transfer::handle_packet(TimePoint now, const IncomingPacket& packet,
+                             const wire::TransferOptions& options) {
+  const bool is_data =
+      options.datagram && packet.datagram_sequence && packet.payload.size() <= kMaxPayloadSize;
+  const bool is_feedback = options.arrival && packet.acknowledgement_number;
+  prober_.handle_packet_received(now, is_data);
+  if (!is_data && !is_feedback) {
+    return;
+  }
+  Path& path = *find_path(paths_, packet.slot);
+  const PeerTime send_time =
+      context_.peer_clock.expand_peer_timestamp(now, options.timing.send_time);
+  path.arrivals.handle_arrival({.time = packet.arrival_time,
+                                .send_time = send_time,
+                                .number = packet.number,
+                                .size = is_data ? path.get_wire_size(packet.payload.size()) : 0,
+                                .is_ack_eliciting = is_data || options.timing.is_probe,
+                                .heartbeat_interval = options.timing.heartbeat_interval});
+  if (is_data) {
+    path.feedback_timer.handle_data(now, options.datagram->feedback_request);
+    receiver_.handle_datagram(now, packet, *options.datagram,
+                              path.arrivals.get_reorder_tolerance(now));
+  } else {
+    sample_peer_clock(now, path, send_time, options.latest_wall_time);
+    handle_path_reports(now, packet, send_time, options);
+    handle_connection_reports(now, path, options);
+  }
+}
+
+// Only feedback is sampled: its valid acknowledgement number proves that its timestamp is not so
+// old as to have wrapped.
+void Transfer::sample_peer_clock(TimePoint now, const Path& path, PeerTime send_time,
+                                 std::optional<Duration> latest_wall_time) {
+  Duration min_transit_time{};
+  const auto& clock_error = context_.config.policy.stated_clock_error;
+  const auto& wall_clock_offset = context_.endpoint.wall_clock_offset;
+  if (latest_wall_time && clock_error && wall_clock_offset) {
+    const Duration earliest_wall_time = now.time_since_epoch() + *wall_clock_offset - *clock_error;
+    // A transit time above the round-trip time shows that a stated error is wrong.
+    if (*latest_wall_time<earliest_wall_time&& * latest_wall_time> earliest_wall_time -
+        path.sender.get_smoothed_rtt()) {
+      min_transit_time =
+          scale_duration(earliest_wall_time - *latest_wall_time, 1 - PeerClock::kMaxDrift);
+    }
+  }
+  context_.peer_clock.add_sample(now, send_time + min_transit_time);
+}
+
+void Transfer::handle_path_reports(TimePoint now, const IncomingPacket& packet, PeerTime send_time,
+                                   const wire::TransferOptions& options) {
+  double total_rate = 1;
+  for (const auto& path : paths_) {
+    total_rate += path->sender.get_send_rate(now);
+  }
+  // The subflows divide the connection's weight, so two of them on one bottleneck earn one share.
+  const auto handle_report = [&](PathSender& sender, const PathReport& report) {
+    const double share = std::max(sender.get_send_rate(now) / total_rate, kMinCouplingShare);
+    sender.handle_report(now, report, context_.config.policy.weight * share);
+  };
+  handle_report(find_path(paths_, packet.slot)->sender,
+                {send_time, *packet.acknowledgement_number, options.ack_vector, *options.arrival});
+  for (const wire::OtherPathReport& report : options.other_paths) {
+    if (Path* const path = find_path(paths_, report.slot)) {
+      const PacketNumber greatest =
+          wire::expand_number<16>(report.acknowledgement_number, path->greatest_sent);
+      // A greater number is a control packet, or belongs to an earlier subflow in this slot.
+      if (greatest <= path->greatest_sent) {
+        handle_report(path->sender, {send_time, greatest, report.ack_vector, report.arrival});
+      }
+    }
+  }
+  sender_.update_writability(now);
+}
+
+void Transfer::handle_connection_reports(TimePoint now, Path& path,
+                                         const wire::TransferOptions& options) {
+  if (options.progress) {
+    receiver_.handle_progress(now, *options.progress);
+  }
+  const std::size_t run_count = options.delivery_report.run_lengths.size();
+  if (run_count > 0) {
+    outcomes_.handle_report(options.delivery_report);
+    has_unacknowledged_report_ = true;
+  }
+  // A long delivery report must be acknowledged before it fills up and delays outcomes.
+  if (options.timing.is_probe || run_count > wire::kMaxDeliveryRuns / 4) {
+    path.feedback_timer.request_acknowledgement(now);
+  }
+}
+
+void Transfer::handle_timeout(TimePoint now) {
+  receiver_.handle_timeout(now);
+  outcomes_.handle_timeout(now);
+}
+
+TimePoint Transfer::get_next_timeout() const {
+  return std::min({transmit_time_, receiver_.get_next_timeout(), outcomes_.get_next_timeout()});
+}
+
+bool Transfer::poll_packet(TimePoint now, OutgoingPacket& packet) {
+  if (const auto transmission = sender_.poll_datagram(now)) {
+    packet.options = {.datagram = transmission->option};
+    packet.datagram_sequence = transmission->sequence;
+    packet.payload = transmission->payload;
+    polled_ = {find_path(paths_, transmission->slot), true, transmission->priority,
+               transmission->option.feedback_request.interval};
+    fill_timing(now, *polled_.path, packet);
+    return true;
+  }
+  transmit_time_ = sender_.get_next_timeout();
+  for (const auto& path : paths_) {
+    const TimePoint probe_time = prober_.get_probe_time(now, *path, sender_.is_active(now));
+    const TimePoint due_time = std::min(probe_time, path->feedback_timer.get_due_time());
+    if (due_time <= now) {
+      packet.options = {.timing = {.is_probe = probe_time <= now}};
+      packet.datagram_sequence.reset();
+      packet.payload = {};
+      fill_feedback(now, *path, packet.options);
+      fill_timing(now, *path, packet);
+      polled_ = {path.get(), packet.options.timing.is_probe};
+      return true;
+    }
+    transmit_time_ = std::min(transmit_time_, due_time);
+  }
+  return false;
+}
+
+void Transfer::fill_timing(TimePoint now, Path& path, OutgoingPacket& packet) {
+  packet.slot = path.slot;
+  packet.options.timing.send_time = make_timestamp(now);
+  packet.options.timing.heartbeat_interval =
+      path.feedback_timer.handle_packet_sent(now, packet.datagram_sequence.has_value());
+}
+
+void Transfer::fill_feedback(TimePoint now, const Path& path, wire::TransferOptions& options) {
+  options.ack_vector = make_ack_vector(path);
+  options.arrival = path.arrivals.make_report(now);
+  for (const auto& other : paths_) {
+    if (other.get() != &path && options.other_paths.size() < wire::kMaxOtherPathReports &&
+        now - other->arrivals.get_latest_ack_eliciting_time() < kOtherPathReportTime) {
+      options.other_paths.push_back({other->slot,
+                                     static_cast<std::uint16_t>(other->history.get_greatest()),
+                                     make_ack_vector(*other), other->arrivals.make_report(now)});
+    }
+  }
+  ledger_.fill_report(now, options.delivery_report);
+  // Progress on a probe reveals the loss of the last datagrams to the receiver.
+  if (std::exchange(has_unacknowledged_report_, false) ||
+      (!outcomes_.is_fully_reported() && (options.timing.is_probe || !sender_.is_active(now)))) {
+    options.progress = {static_cast<std::uint32_t>(outcomes_.get_next_sequence()),
+                        make_timestamp(sender_.get_latest_deadline()),
+                        static_cast<std::uint32_t>(outcomes_.get_first_unresolved())};
+  }
+  const auto& clock_error = context_.config.policy.stated_clock_error;
+  if (const auto& offset = context_.endpoint.wall_clock_offset; clock_error && offset) {
+    options.latest_wall_time = now.time_since_epoch() + *offset + *clock_error;
+  }
+}
+
+void Transfer::handle_packet_sent(TimePoint now, PacketNumber number, std::size_t size) {
+  Path& path = *polled_.path;
+  path.greatest_sent = number;
+  if (!polled_.is_ack_eliciting) {
+    return;
+  }
+  estimation::SentPacket packet{.number = number, .send_time = now};
+  if (polled_.priority) {
+    packet.size = size + get_ip_udp_header_size(path.properties.remote_address);
+    packet.priority = *polled_.priority;
+  }
+  path.sender.handle_packet_sent(packet, polled_.feedback_interval);
+  prober_.handle_ack_eliciting_sent(now, path);
+}
+
+void Transfer::collect_log_records(LogBatch& batch) {
+  outcomes_.collect_log_records(batch);
+  ledger_.collect_log_records(context_.config.connection_id, batch);
+}
+
+void Transfer::handle_log_commit(TimePoint /*now*/, std::uint64_t batch_id, bool is_durable) {
+  ledger_.handle_log_commit(batch_id, is_durable);
+}
+
+bool Transfer::poll_mtu_suspicion(PathSlot slot) {
+  return find_path(paths_, slot)->sender.poll_mtu_suspicion();
+}
+
+Duration Transfer::get_smoothed_rtt(PathSlot slot) const {
+  return find_path(paths_, slot)->sender.get_smoothed_rtt();
+}
+
+bool Transfer::is_path_responsive(TimePoint now, PathSlot slot) const {
+  return now <= find_path(paths_, slot)->sender.get_acknowledgement_deadline();
+}
+
+bool Transfer::has_pending_outcomes() const {
+  return sender_.has_queued_datagrams() || ledger_.has_unacknowledged_ranges() ||
+         outcomes_.get_first_unresolved() < outcomes_.get_next_sequence();
+}
+
+SequenceNumber Transfer::finish(TimePoint now) {
+  stop_receiving(now);
+  outcomes_.abandon_pending();
+  sender_.refuse_queued(RefusalReason::not_connected);
+  transmit_time_ = kNever;
+  return ledger_.get_end();
+}
+
+void Transfer::fill_statistics(TimePoint now, ConnectionStatistics& statistics) const {
+  statistics.datagrams = context_.counters;
+  statistics.send_rate = get_send_rate(now);
+  statistics.max_payload_size = paths_.empty() ? 0 : kMaxPayloadSize;
+  for (const auto& path : paths_) {
+    statistics.max_payload_size =
+        std::min(statistics.max_payload_size, path->get_max_payload_size());
+  }
+}
+
+void Transfer::fill_path_statistics(TimePoint now, PathSlot slot,
+                                    PathStatistics& statistics) const {
+  const Path& path = *find_path(paths_, slot);
+  path.sender.fill_statistics(statistics);
+  statistics.status = sender_.get_path_status(now, path);
+  statistics.max_payload_size = path.get_max_payload_size();
+}
+
+}  // namespace mpdgram::transfer
