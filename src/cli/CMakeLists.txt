@@ -4,6 +4,9 @@ add_executable(mpdgram_cli
   report_command.cpp
   keygen_command.cpp
   main.cpp
+  scenario_options.cpp
+  search_command.cpp
+  sim_command.cpp
   reconcile_command.cpp
 )
 target_link_libraries(mpdgram_cli PRIVATE
@@ -12,6 +15,7 @@ target_link_libraries(mpdgram_cli PRIVATE
   mpdgram_html
   mpdgram_scenario
   mpdgram_base
+  mpdgram_simulator
   mpdgram_daemon
   mpdgram_reconcile
 )

@@ -18,6 +18,8 @@ void add_keygen_command(CLI::App& app, int& exit_status);
 void add_emulator_command(CLI::App& app, int& exit_status);
 void add_report_command(CLI::App& app, int& exit_status);
 void add_status_command(CLI::App& app, int& exit_status);
+void add_sim_command(CLI::App& app, int& exit_status);
+void add_search_command(CLI::App& app, int& exit_status);
 void add_reconcile_command(CLI::App& app, int& exit_status);
 
 }  // namespace mpdgram::cli

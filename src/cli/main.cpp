@@ -22,6 +22,8 @@ int run_command(int argument_count, char** arguments) {
   add_emulator_command(app, exit_status);
   add_report_command(app, exit_status);
   add_status_command(app, exit_status);
+  add_sim_command(app, exit_status);
+  add_search_command(app, exit_status);
   add_reconcile_command(app, exit_status);
 
   try {
