@@ -139,7 +139,7 @@ void add_emulator_command(CLI::App& app, int& exit_status) {
       ->type_name("IP:PORT")
       ->capture_default_str();
   command
-      .add_option("--workers", arguments->layout.worker_count, "Threads; one per 100,000 packets/s")
+      .add_option("--workers", arguments->layout.worker_count, "Threads; one per 50,000 packets/s")
       ->check(CLI::Range(1, 256).description(""))
       ->capture_default_str();
   command

@@ -12,7 +12,7 @@ namespace mpdgram::emulation {
 class Nat {
  public:
   /// `link` and `period` must outlive this object.
-  Nat(const LinkConfig& link, const TrafficPeriod& period) : link_(&link), period_(&period) {}
+  Nat(const LinkConfig& link, const TrafficPeriod& period);
 
   /// Returns the mapping of an uplink packet, and creates one if necessary.
   [[nodiscard]] MappingId refresh_mapping(TimePoint now);
@@ -28,6 +28,8 @@ class Nat {
   std::size_t next_rebind_index_ = 0;
   MappingId mapping_ = 0;
   bool is_mapped_ = false;
+  /// False if the link has no rebinding and no timeout. That saves a cache miss on `link_`.
+  bool can_expire_;
 };
 
 }  // namespace mpdgram::emulation
