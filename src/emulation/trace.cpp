@@ -6,6 +6,7 @@
 #include <span>
 #include <string>
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 
 #include "base/error.h"
@@ -22,6 +23,7 @@ struct Column {
 
 constexpr std::array<Column, 4> kColumns{
     {{"time_ms", 1e13}, {"rate_kbps", 1e9}, {"delay_ms", 600'000}, {"loss_percent", 100}}};
+constexpr std::string_view kSeparators = ",;\t";
 constexpr double kMaxLengthMs = 30 * 86'400'000.0;
 constexpr double kMinIntervalMs = 0.001;
 constexpr double kMinMeanBitsPerSecond = 1000;
@@ -34,25 +36,33 @@ struct Record {
   Trace::Values values;
 };
 
-/// Returns the fields of `line` without surrounding white space and quotes.
-std::vector<std::string> split_fields(std::string_view line) {
+char find_separator(std::string_view header_line) {
+  const std::size_t index = kSeparators.find_first_of(header_line);
+  return kSeparators[index == std::string_view::npos ? 0 : index];
+}
+
+/// Returns the fields of `line` up to the last non-empty one, without white space and quotes.
+std::vector<std::string> split_fields(std::string_view line, char separator) {
   constexpr std::string_view kPadding = " \t\"";
-  std::vector<std::string> fields = absl::StrSplit(std::string{line}, ',');
+  std::vector<std::string> fields = absl::StrSplit(std::string{line}, separator);
   for (std::string& field : fields) {
     field.erase(field.find_last_not_of(kPadding) + 1);
     field.erase(0, field.find_first_not_of(kPadding));
   }
+  while (!fields.empty() && fields.back().empty()) {
+    fields.pop_back();
+  }
   return fields;
 }
 
-Result<Header> parse_header(std::string_view line) {
+Result<Header> parse_header(const std::vector<std::string>& fields) {
   Header header;
-  for (const std::string& name : split_fields(line)) {
+  for (const std::string& field : fields) {
+    const std::string name = absl::AsciiStrToLower(field);
     const std::size_t index = std::ranges::find(kColumns, name, &Column::name) - kColumns.begin();
     if (index == kColumns.size()) {
       return make_error(
-          "unknown column {:?}; expected time_ms, rate_kbps, delay_ms or loss_percent, separated "
-          "by commas",
+          "unknown column {:?}; expected time_ms, rate_kbps, delay_ms or loss_percent",
           name.substr(0, 80));
     }
     if (std::ranges::count(header, index) != 0) {
@@ -66,8 +76,7 @@ Result<Header> parse_header(std::string_view line) {
   return header;
 }
 
-Result<Record> parse_record(std::string_view line, const Header& header) {
-  const auto fields = split_fields(line);
+Result<Record> parse_record(const std::vector<std::string>& fields, const Header& header) {
   if (fields.size() != header.size()) {
     return make_error("expected {} fields, found {}", header.size(), fields.size());
   }
@@ -137,17 +146,21 @@ Trace::Sample Trace::get_sample(Duration position) const {
 }
 
 Result<Trace> parse_trace(std::string_view text, std::string_view file_name) {
-  const auto lines = split_content_lines(text);
+  auto lines = split_content_lines(text);
+  std::erase_if(lines, [](const TextLine& line) {
+    return line.text.find_first_not_of(kSeparators) == std::string_view::npos;
+  });
   if (lines.size() < 2) {
     return make_error("{}:1: expected a header line and at least one row", file_name);
   }
-  const auto header = parse_header(lines[0].text);
+  const char separator = find_separator(lines[0].text);
+  const auto header = parse_header(split_fields(lines[0].text, separator));
   if (!header) {
     return make_error("{}:{}: {}", file_name, lines[0].number, header.error().message);
   }
   std::vector<Record> records;
   for (const TextLine& line : std::span{lines}.subspan(1)) {
-    const auto record = parse_record(line.text, *header);
+    const auto record = parse_record(split_fields(line.text, separator), *header);
     if (!record) {
       return make_error("{}:{}: {}", file_name, line.number, record.error().message);
     }

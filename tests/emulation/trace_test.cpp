@@ -19,14 +19,21 @@ TEST(TraceTest, HoldsEachRowUntilTheNextAndLoops) {
   EXPECT_FALSE(trace->get_mean_bits_per_second());
 }
 
+TEST(TraceTest, ReadsSpreadsheetExports) {
+  for (const char* text : {"Time_ms;Delay_ms;\n0;7;\n;;", "time_ms\tdelay_ms\n0\t7"}) {
+    EXPECT_EQ(parse_trace(text, "t").value().get_min_delay(), 7ms);
+  }
+  EXPECT_FALSE(parse_trace("time_ms;delay_ms\n0;7,5", "t"));
+}
+
 TEST(TraceTest, NamesTheLineAndTheCauseOfAnError) {
   const std::map<std::string, std::string> expected_errors{
       {"", "t:1: expected a header"},
-      {"time_ms;delay_ms\n0;1", "t:1: unknown column"},
+      {"time_ms,dealy_ms\n0,1", "t:1: unknown column"},
       {"delay_ms,loss_percent\n1,1", "t:1: the header needs time_ms"},
       {"time_ms,time_ms\n0,0", "t:1: the column time_ms appears twice"},
       {"time_ms,delay_ms\n0,1,2", "t:2: expected 2 fields"},
-      {"time_ms,delay_ms\n0,", "t:2: delay_ms: expected a number"},
+      {"time_ms,delay_ms\n,5", "t:2: time_ms: expected a number"},
       {"time_ms,delay_ms\n0,nan", "t:2: delay_ms: expected a number"},
       {"time_ms,delay_ms\n0,5ms", "t:2: delay_ms: expected a number"},
       {"time_ms,loss_percent\n\n0,101", "t:3: loss_percent: expected a number from 0 to 100"},

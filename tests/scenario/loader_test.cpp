@@ -117,6 +117,15 @@ TEST(LoaderTest, RefusesInputPastItsLimits) {
               testing::StartsWith("--robots"));
 }
 
+TEST(LoaderTest, RefusesAKeyThatWouldOverflowTheStack) {
+  std::string key = "a";
+  while (key.size() < 1'000'000) {
+    key += ".a";
+  }
+  EXPECT_THAT(get_error(parse_with_prefix(key + " = 1")),
+              testing::StartsWith("f.toml:5: too many dots"));
+}
+
 TEST(LoaderTest, ReadsFilesWithByteOrderMarkAndCrlf) {
   const TemporaryDirectory directory;
   const auto path = directory.get_path() / "s.toml";

@@ -2,6 +2,7 @@
 
 #include <cmath>
 #include <functional>
+#include <ranges>
 
 #include "emulation/random_stream.h"
 #include "emulation/trace.h"
@@ -62,8 +63,8 @@ class LinkResolver {
   template <typename Function>
   [[nodiscard]] std::decay_t<std::invoke_result_t<Function, const LinkSettings&>> find_setting(
       Function get_setting) const {
-    for (auto event = events_.rbegin(); event != events_.rend(); ++event) {
-      if (auto setting = std::invoke(get_setting, (*event)->link[direction_])) {
+    for (const Event* event : std::views::reverse(events_)) {
+      if (auto setting = std::invoke(get_setting, event->link[direction_])) {
         return setting;
       }
     }
