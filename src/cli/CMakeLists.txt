@@ -7,6 +7,8 @@ add_executable(mpdgram_cli
   scenario_options.cpp
   search_command.cpp
   sim_command.cpp
+  check_command.cpp
+  run_command.cpp
   reconcile_command.cpp
 )
 target_link_libraries(mpdgram_cli PRIVATE
@@ -16,6 +18,7 @@ target_link_libraries(mpdgram_cli PRIVATE
   mpdgram_scenario
   mpdgram_base
   mpdgram_simulator
+  mpdgram_runner
   mpdgram_daemon
   mpdgram_reconcile
 )

@@ -9,23 +9,22 @@
 namespace mpdgram::runner {
 namespace {
 
-using Json = nlohmann::json;
-
 constexpr int kArchiveVersion = 1;
 
-Json encode_history(const ArchivedHistory& history) {
+nlohmann::json encode_history(const ArchivedHistory& history) {
   const auto* records = reinterpret_cast<const std::uint8_t*>(history.records.data());
-  Json json{{"role", history.process.role},
-            {"index", history.process.index},
-            {"incarnation", history.process.incarnation},
-            {"records", Json::binary({records, records + history.records.size()})}};
+  nlohmann::json json{
+      {"role", history.process.role},
+      {"index", history.process.index},
+      {"incarnation", history.process.incarnation},
+      {"records", nlohmann::json::binary({records, records + history.records.size()})}};
   if (history.attempt_index) {
     json["attempt"] = *history.attempt_index;
   }
   return json;
 }
 
-ArchivedHistory decode_history(const Json& json) {
+ArchivedHistory decode_history(const nlohmann::json& json) {
   const auto records = std::as_bytes(std::span{json.at("records").get_binary()});
   ArchivedHistory history{.process = {json.at("role"), json.at("index"), json.at("incarnation")},
                           .records = {records.begin(), records.end()}};
@@ -35,7 +34,7 @@ ArchivedHistory decode_history(const Json& json) {
   return history;
 }
 
-HostArchive decode_archive(const Json& json) {
+HostArchive decode_archive(const nlohmann::json& json) {
   if (json.at("version") != kArchiveVersion) {
     throw std::runtime_error{fmt::format("its version is not {}", kArchiveVersion)};
   }
@@ -51,13 +50,14 @@ HostArchive decode_archive(const Json& json) {
 }  // namespace
 
 Result<void> write_host_archive(const std::filesystem::path& path, const HostArchive& archive) {
-  Json json{{"version", kArchiveVersion},   {"host_index", archive.host_index},
-            {"settings", archive.settings}, {"resolution_ns", archive.time_resolution.count()},
-            {"attempts", archive.attempts}, {"histories", Json::array()}};
+  nlohmann::json json{
+      {"version", kArchiveVersion},   {"host_index", archive.host_index},
+      {"settings", archive.settings}, {"resolution_ns", archive.time_resolution.count()},
+      {"attempts", archive.attempts}, {"histories", nlohmann::json::array()}};
   for (const ArchivedHistory& history : archive.histories) {
     json["histories"].push_back(encode_history(history));
   }
-  const std::vector<std::uint8_t> cbor = Json::to_cbor(json);
+  const std::vector<std::uint8_t> cbor = nlohmann::json::to_cbor(json);
   return log::replace_file_durably(path, compress_bytes(std::as_bytes(std::span{cbor})));
 }
 
@@ -65,7 +65,8 @@ Result<HostArchive> read_host_archive(const std::filesystem::path& path) {
   try {
     std::vector<char> frame(file_size(path));
     std::ifstream{path, std::ios::binary}.read(frame.data(), std::ssize(frame));
-    return decode_archive(Json::from_cbor(decompress_bytes(std::as_bytes(std::span{frame}))));
+    return decode_archive(
+        nlohmann::json::from_cbor(decompress_bytes(std::as_bytes(std::span{frame}))));
   } catch (const std::exception& error) {
     return make_error("{} is not an intact host archive: {}", path.string(), error.what());
   }
