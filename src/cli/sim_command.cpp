@@ -15,6 +15,7 @@ namespace {
 struct SimArguments {
   ScenarioOptions scenario;
   std::size_t thread_count = 0;
+  std::optional<std::uint32_t> listed_robot;
 };
 
 int run_simulation(const SimArguments& arguments) {
@@ -23,7 +24,15 @@ int run_simulation(const SimArguments& arguments) {
   if (!scenario) {
     return report_error(scenario.error());
   }
-  lab::SimulationOptions options{arguments.scenario.policy, arguments.thread_count};
+  if (arguments.listed_robot >= scenario->robot_count) {
+    return report_error(
+        {fmt::format("--history: expected a robot index below {}", scenario->robot_count)});
+  }
+  lab::SimulationOptions options{
+      .policy = arguments.scenario.policy,
+      .thread_count = arguments.thread_count,
+      .listed_robot = arguments.listed_robot,
+      .listing_callback = [](const std::string& listing) { fmt::print("{}\n", listing); }};
   if (isatty(STDERR_FILENO) != 0) {
     options.progress_callback = [](double fraction) {
       fmt::print(stderr, "simulating {:3.0f}%\r", 100 * fraction);
@@ -47,6 +56,10 @@ void add_sim_command(CLI::App& app, int& exit_status) {
       ->add_option("--threads", arguments->thread_count,
                    "Default: as many as the scenario can use. The report does not depend on it")
       ->check(CLI::Range(std::size_t{1}, lab::kMaxSimulatorThreads).description(""));
+  command
+      ->add_option("--history", arguments->listed_robot,
+                   "Also prints every offer, delivery and event of this robot")
+      ->type_name("INDEX");
   command->footer(
       "Exit status: 0, or 1 if a guarantee was violated, or 2 for bad input.\n\n"
       "Examples:\n"

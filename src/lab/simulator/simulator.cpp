@@ -14,6 +14,7 @@
 
 #include "emulation/units.h"
 #include "lab/checker/report.h"
+#include "lab/history/history_listing.h"
 #include "lab/scenario/network_builder.h"
 #include "lab/simulator/shard_assignment.h"
 #include "lab/simulator/simulated_host.h"
@@ -174,6 +175,11 @@ Result<nlohmann::ordered_json> simulate_scenario(const scenario::Scenario& scena
   });
   if (report) {
     (*report)["connect_time_s"] = emulation::to_seconds(simulation.get_traffic_start());
+  }
+  if (report && options.listed_robot) {
+    options.listing_callback(list_robot_history(history.index_streams(scenario.robot_count).value(),
+                                                *options.listed_robot,
+                                                simulation.get_traffic_start()));
   }
   return report;
 }

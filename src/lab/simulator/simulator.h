@@ -1,7 +1,10 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <functional>
+#include <optional>
+#include <string>
 
 #include <nlohmann/json_fwd.hpp>
 
@@ -19,6 +22,9 @@ struct SimulationOptions {
   std::size_t thread_count = 0;
   /// If set, called about once per simulated second with the completed fraction of the run.
   std::function<void(double)> progress_callback;
+  /// If set, `listing_callback` receives the history of this robot as text. The robot must exist.
+  std::optional<std::uint32_t> listed_robot;
+  std::function<void(const std::string&)> listing_callback;
 };
 
 /// Runs `scenario` in virtual time on the real protocol core, and returns the checker's report.
