@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "subflow/sequence_state.h"
+
 namespace mpdgram::fleet {
 
 HandshakeAttempt::HandshakeAttempt(const crypto::KeyPair& robot_key, const Peer& gateway,
@@ -11,7 +13,7 @@ HandshakeAttempt::HandshakeAttempt(const crypto::KeyPair& robot_key, const Peer&
       robot_key_(robot_key.get_public_key()),
       gateway_(gateway),
       request_id_(draw_connection_id(derive_steering_byte(robot_key_, gateway.public_key), random)),
-      initial_number_(draw_initial_sequence_number(random)),
+      initial_number_(subflow::draw_initial_sequence_number(random)),
       noise_(cipher, make_prologue(request_id_), robot_key, gateway.public_key, random),
       features_(true, config.policy.congestion),
       gateway_mac_key_(derive_gateway_mac_key(gateway.public_key)) {

@@ -60,10 +60,6 @@ std::optional<std::uint32_t> read_noise_message(const wire::PacketView& view,
 
 }  // namespace
 
-PacketNumber draw_initial_sequence_number(RandomSource& random) {
-  return random.draw_integer() & (wire::kSequenceMask >> 1U);
-}
-
 wire::MpKey make_multipath_key(std::uint32_t multipath_identifier, crypto::ByteView noise_message) {
   const auto key_data = noise_message.first(wire::kExperimentalKeySize);
   return {multipath_identifier, wire::KeyType::experimental, {key_data.begin(), key_data.end()}};

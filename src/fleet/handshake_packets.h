@@ -37,8 +37,6 @@ struct Rejection {
   Epoch highest_epoch = 0;  ///< For `stale_epoch`: the robot must exceed it.
 };
 
-/// Returns an initial sequence number low enough that no handshake wraps it.
-[[nodiscard]] PacketNumber draw_initial_sequence_number(RandomSource& random);
 /// Returns the MP_KEY option whose key data is the start of `noise_message`.
 [[nodiscard]] wire::MpKey make_multipath_key(std::uint32_t multipath_identifier,
                                              crypto::ByteView noise_message);

@@ -1,5 +1,7 @@
 #include "fleet/listener.h"
 
+#include "subflow/sequence_state.h"
+
 namespace mpdgram::fleet {
 namespace {
 
@@ -191,7 +193,7 @@ void Listener::accept_request(const Input& input, const AuthenticatedRequest& re
       .peer_key = *wire::find_multipath_option<wire::MpKey>(input.view.options)};
   config.transfer.policy.profile = payload.profile;
   config.transfer.policy.weight = payload.weight;
-  const PacketNumber number = draw_initial_sequence_number(random_);
+  const PacketNumber number = subflow::draw_initial_sequence_number(random_);
   const connection::FirstSubflow subflow{.initial_sent = number,
                                          .greatest_sent = number,
                                          .received = header.sequence_number,
