@@ -2,7 +2,7 @@
 
 #include "crypto/cipher.h"
 
-struct IMB_MGR;
+struct IMB_MGR;  // NOLINT(readability-identifier-naming): declared by ipsec-mb.
 
 namespace mpdgram::crypto {
 
