@@ -38,6 +38,7 @@ TEST(IsolationTest, PacketFloodIsLimitedToItsOwnConnection) {
   fleet.start_all();
   fleet.start_traffic(10ms);
   fleet.run_for(100ms);
+  fleet.filter = nullptr;
   for (int index = 0; index < 30'000; ++index) {
     ++flood_packet.header.sequence_number;
     fleet.deliver_packet(seal_packet(secret, flood_packet));
