@@ -3,6 +3,10 @@ add_executable(mpdgram_cli
   emulator_command.cpp
   report_command.cpp
   keygen_command.cpp
+  daemon_options.cpp
+  gateway_command.cpp
+  robot_command.cpp
+  operator_command.cpp
   main.cpp
   scenario_options.cpp
   search_command.cpp

@@ -19,6 +19,9 @@ int run_command(int argument_count, char** arguments) {
   app.require_subcommand(1);
   int exit_status = kExitSuccess;
   add_keygen_command(app, exit_status);
+  add_gateway_command(app, exit_status);
+  add_robot_command(app, exit_status);
+  add_operator_command(app, exit_status);
   add_emulator_command(app, exit_status);
   add_report_command(app, exit_status);
   add_status_command(app, exit_status);

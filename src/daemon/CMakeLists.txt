@@ -14,6 +14,6 @@ mpdgram_add_module(daemon
     # Processes
     gateway_daemon.cpp gateway_service.cpp operator_service.cpp robot_service.cpp supervisor.cpp
     worker.cpp
-  DEPENDS mpdgram_crypto mpdgram_log absl::flat_hash_map absl::function_ref absl::node_hash_map
+  DEPENDS mpdgram_api absl::flat_hash_map absl::function_ref absl::node_hash_map
           Boost::headers nlohmann_json::nlohmann_json prometheus-cpp::pull spdlog::spdlog
           tomlplusplus::tomlplusplus)
