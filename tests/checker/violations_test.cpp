@@ -197,6 +197,20 @@ TEST_P(ViolationTest, ExcludesPauseFromResetDelay) {
   expect_violations({});
 }
 
+TEST_P(ViolationTest, StartsResetDelayAtLastPacketOfKilledPeer) {
+  add_transition(sender, 1s, Transition::killed);
+  add_record(receiver, 3s, DelayedPacketRecord{0, 2s});
+  add_record(receiver, 7s, ResetRecord{connection});
+  expect_violations({});
+}
+
+TEST_P(ViolationTest, PacketOfRestartedPeerDoesNotExcuseLateReset) {
+  add_transition(sender, 1s, Transition::killed);
+  add_record(receiver, 3s, DelayedPacketRecord{0, 1s});
+  add_record(receiver, 7s, ResetRecord{connection});
+  expect_violations({{"silent_reset", 1}});
+}
+
 TEST_P(ViolationTest, CountsRepeatedSequenceNumberAsResent) {
   complete_delivery(offer_batch(1s), 1020ms);
   transmit_datagram(0);

@@ -32,7 +32,8 @@ std::vector<Record> make_records(std::size_t count) {
       TransmissionRecord{ProcessRole::gateway, ConnectionId{kMax}, 12, 13},
       LifecycleRecord{kProcess, Transition::resumed},
       TrafficStartRecord{},
-      SkippedOfferRecord{14}};
+      SkippedOfferRecord{14},
+      DelayedPacketRecord{15, 16s}};
   std::vector<Record> records(count);
   for (std::size_t index = 0; index < count; ++index) {
     records[index] = {1h * (index % 5), 0, details[index % details.size()]};

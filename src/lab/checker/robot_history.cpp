@@ -139,6 +139,11 @@ class StreamReader {
     history_.skipped_offer_count += record.count;
   }
 
+  void read_detail(TrueTime time, const DelayedPacketRecord& record) {
+    history_.delayed_packets.push_back(
+        {process_, record.gateway, {time - record.transit_time, time}});
+  }
+
   /// The remaining record types describe no robot.
   void read_detail(TrueTime /*time*/, const auto& /*record*/) { is_valid_ = false; }
 

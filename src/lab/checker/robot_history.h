@@ -91,6 +91,12 @@ struct ConnectionEnd {
 
 using ConnectionHistory = PerRole<ConnectionEnd>;
 
+struct DelayedPacket {
+  ProcessId receiver;
+  std::uint32_t gateway = 0;
+  TimeSpan transit;
+};
+
 struct RobotHistory {
   std::uint32_t robot = 0;
   std::map<ProcessId, SenderHistory> senders;
@@ -98,6 +104,7 @@ struct RobotHistory {
   std::map<ConnectionKey, ConnectionHistory> connections;
   /// The datagram sequence numbers that entered the network, by the role of their sender.
   PerRole<std::map<ConnectionId, SequenceSet>> transmissions;
+  std::vector<DelayedPacket> delayed_packets;
   std::uint64_t skipped_offer_count = 0;
 };
 

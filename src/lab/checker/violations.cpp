@@ -138,7 +138,14 @@ class RobotChecker {
     const ProcessId peer = find_process(history_, key, peer_role, lifecycle_);
     const TrueTime peer_end_time =
         std::min(connection[peer_role].reset_time, lifecycle_.get_lifetime(peer).get_end_time());
-    const TimeSpan unaware_span{std::max(peer_end_time, end.connect_time), end.reset_time};
+    TimeSpan unaware_span{std::max(peer_end_time, end.connect_time), end.reset_time};
+    // No endpoint can notice the end of its peer while that peer's packets still arrive.
+    for (const DelayedPacket& packet : history_.delayed_packets) {
+      if (packet.receiver == end.process && packet.gateway == key.gateway &&
+          packet.transit.begin <= peer_end_time) {
+        unaware_span.begin = std::max(unaware_span.begin, packet.transit.end);
+      }
+    }
     if (lifecycle_.measure_running_time(*end.process, unaware_span) >= kMaxResetDelay) {
       report_violation(Violation::silent_reset, 1, "the {} had no timely reset after {:.6f} s",
                        describe_end(key, role), to_scenario_seconds(peer_end_time));

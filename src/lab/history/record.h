@@ -159,11 +159,21 @@ struct SkippedOfferRecord {
   friend bool operator==(const SkippedOfferRecord&, const SkippedOfferRecord&) = default;
 };
 
+inline constexpr Duration kDelayedPacketThreshold = std::chrono::milliseconds{500};
+
+/// A packet reached the process after more than kDelayedPacketThreshold in the network.
+struct DelayedPacketRecord {
+  std::uint32_t gateway = 0;
+  Duration transit_time{};
+  friend bool operator==(const DelayedPacketRecord&, const DelayedPacketRecord&) = default;
+};
+
 /// The index of an alternative is its type code in history files.
 using RecordDetail =
     std::variant<OfferRecord, SendResultRecord, DeliveryRecord, ConnectedRecord, ResetRecord,
                  GapRecord, OutcomeRecord, PathTableRecord, StatisticsRecord, LogRangeRecord,
-                 TransmissionRecord, LifecycleRecord, TrafficStartRecord, SkippedOfferRecord>;
+                 TransmissionRecord, LifecycleRecord, TrafficStartRecord, SkippedOfferRecord,
+                 DelayedPacketRecord>;
 
 /// Record::robot of a LifecycleRecord, a TrafficStartRecord and a StatisticsRecord.
 inline constexpr std::uint32_t kNoRobot = std::numeric_limits<std::uint32_t>::max();

@@ -45,6 +45,9 @@ auto tie_members(TransmissionRecord& record) {
 auto tie_members(LifecycleRecord& record) { return std::tie(record.process, record.transition); }
 auto tie_members(TrafficStartRecord& /*record*/) { return std::tie(); }
 auto tie_members(SkippedOfferRecord& record) { return std::tie(record.count); }
+auto tie_members(DelayedPacketRecord& record) {
+  return std::tie(record.gateway, record.transit_time);
+}
 
 /// Calls `visitor` for each integer, boolean and enumeration in `value`. It may assign to them.
 template <typename Value, typename Visitor>

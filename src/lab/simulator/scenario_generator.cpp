@@ -66,7 +66,11 @@ class ScenarioWriter {
     for (std::uint32_t count = draw_count(1, 10); count > 0; --count) {
       write_event();
     }
-    return {text_, policy, is_recovery_expected_};
+    // Without a reorder buffer, a receiver drops what a faster path has overtaken. An MTU that has
+    // risen again is found only by a periodic probe.
+    const bool can_recover =
+        policy.reorder != ReorderKind::none && text_.find("mtu_bytes") == std::string::npos;
+    return {text_, policy, is_recovery_expected_ && can_recover};
   }
 
  private:

@@ -65,11 +65,7 @@ void SimulatedHost::run_window(TrueTime window_end) {
       apply_action(actions_[applied_action_count_++].kind);
     }
     for (; get_arrival_time() == shard_.now; ++arrival) {
-      if (is_paused_) {
-        process_->get_driver().enqueue_packet_copy(**arrival);
-      } else if (process_) {
-        process_->get_driver().enqueue_packet(**arrival);
-      }
+      handle_arrival(**arrival);
     }
     wake_time_ = kEndOfTime;
     if (process_ && !is_paused_) {
@@ -77,6 +73,22 @@ void SimulatedHost::run_window(TrueTime window_end) {
     }
   }
   arrivals_.clear();
+}
+
+void SimulatedHost::handle_arrival(emulation::Packet& packet) {
+  if (!process_) {
+    return;
+  }
+  if (const Duration transit_time = packet.time - packet.send_time;
+      transit_time > kDelayedPacketThreshold) {
+    recorders_[id_.incarnation]->append_record(
+        {shard_.now, packet.flow.robot, DelayedPacketRecord{packet.flow.gateway, transit_time}});
+  }
+  if (is_paused_) {
+    process_->get_driver().enqueue_packet_copy(packet);
+  } else {
+    process_->get_driver().enqueue_packet(packet);
+  }
 }
 
 TrueTime SimulatedHost::get_next_action_time() const {

@@ -31,6 +31,7 @@ class SimulatedHost {
   }
 
  private:
+  void handle_arrival(emulation::Packet& packet);
   [[nodiscard]] TrueTime get_next_action_time() const;
   void apply_action(scenario::ProcessActionKind kind);
   void record_transition(Transition transition);
