@@ -7,7 +7,8 @@ option(MPDGRAM_BUILD_PROGRAM "Build the mpdgram program, not only the library"
        ${PROJECT_IS_TOP_LEVEL})
 cmake_dependent_option(MPDGRAM_BUILD_TESTS "Build the tests and examples" ${PROJECT_IS_TOP_LEVEL}
                        MPDGRAM_BUILD_PROGRAM OFF)
-option(MPDGRAM_UNITY_BUILD "Compile the sources of a module together, which is much faster" OFF)
+option(MPDGRAM_INSTALL "Generate the install rules" ${PROJECT_IS_TOP_LEVEL})
+option(MPDGRAM_USE_UNITY_BUILD "Compile the sources of a module together, which is faster" ON)
 option(MPDGRAM_BUILD_FUZZERS "Link the fuzzers with libFuzzer (needs Clang)" OFF)
 set(MPDGRAM_SANITIZERS "" CACHE STRING "Value of -fsanitize, such as address,undefined or thread")
 
@@ -16,8 +17,15 @@ include(cmake/Modules.cmake)
 include(cmake/Sanitizers.cmake)
 
 add_subdirectory(src)
+include(cmake/SharedLibrary.cmake)
 
 if(MPDGRAM_BUILD_TESTS)
   enable_testing()
+  add_subdirectory(benchmarks/api_cost)
+  add_subdirectory(examples)
   add_subdirectory(tests)
+endif()
+
+if(MPDGRAM_INSTALL)
+  include(cmake/Install.cmake)
 endif()

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Installs the missing Debian packages and builds build/mpdgram in release mode.
+# Installs the missing Debian packages and builds build/mpdgram and libmpdgram in release mode.
 set -euo pipefail
 source "$(dirname "$0")/common.sh"
 
@@ -9,4 +9,4 @@ if [[ -f build/CMakeCache.txt ]]; then
 else
   configure_build build -DMPDGRAM_BUILD_TESTS=OFF
 fi
-cmake --build build --parallel "$(nproc)" --target mpdgram_cli
+build_targets build mpdgram_cli mpdgram_shared

@@ -1,4 +1,5 @@
 add_subdirectory(base)
+add_subdirectory(c_api)
 add_subdirectory(emulation)
 add_subdirectory(scenario)
 add_subdirectory(daemon)

@@ -31,7 +31,6 @@ class AsyncDriver:
         # The peer and epoch of each connection. Two overlap while a robot changes gateways.
         self._connections: set[tuple[int, int]] = set()
         self._waiters: list[asyncio.Future[None]] = []
-        self._resume_timer: asyncio.TimerHandle | None = None
         self._receiver_count = 0
         self._is_running = False
         self._failure: Exception | None = None
@@ -42,14 +41,14 @@ class AsyncDriver:
         self._connections = {(connection.peer, connection.epoch) for connection in connections}
         self._is_running = True
         self._watch_descriptor()
-        self._endpoint.add_close_callback(self._handle_endpoint_closed)
+        self._endpoint.add_shutdown_callback(self._handle_shutdown)
         return self
 
     async def __aexit__(self, *exception_info: object) -> None:
         try:
             if not self._endpoint.is_closed:
                 self._endpoint.start_shutdown()
-            await self._wait_until(lambda: self._endpoint.is_closed)
+            await self._wait_until(lambda: not self._is_running)
         finally:
             self._stop_driving()
             await asyncio.to_thread(self._endpoint.abort)
@@ -104,29 +103,33 @@ class AsyncDriver:
         raise self._failure
 
     def _watch_descriptor(self) -> None:
-        self._loop.add_reader(self._descriptor, self._handle_readable)
+        if self._is_running:
+            self._loop.add_reader(self._descriptor, self._drive_endpoint)
 
-    def _handle_readable(self) -> None:
+    def _drive_endpoint(self) -> None:
+        if not self._is_running:
+            return
         try:
             self._endpoint.process()
             for event in iter(self._endpoint.poll_event, None):
                 self._dispatch_event(event)
+        except ClosedError:
+            self._stop_driving()
         except Exception as error:
             self._failure = error
             self._stop_driving()
             self._endpoint.abort()
-            return
         self._wake_waiters()
         if self._endpoint.is_closed:
             self._stop_driving()
         elif self._receiver_count == 0 and self._endpoint.wait_until_readable(0):
             # A datagram that no task takes keeps the descriptor readable. Avoid a busy loop.
             self._loop.remove_reader(self._descriptor)
-            self._resume_timer = self._loop.call_later(PROCESS_INTERVAL, self._watch_descriptor)
+            self._loop.call_later(PROCESS_INTERVAL, self._watch_descriptor)
 
-    def _handle_endpoint_closed(self) -> None:
+    def _handle_shutdown(self) -> None:
         if self._is_running:
-            self._loop.call_soon_threadsafe(self._stop_driving)
+            self._loop.call_soon_threadsafe(self._drive_endpoint)
 
     def _dispatch_event(self, event: Event) -> None:
         if isinstance(event, Connected):
@@ -146,6 +149,4 @@ class AsyncDriver:
         if self._is_running:
             self._is_running = False
             self._loop.remove_reader(self._descriptor)
-            if self._resume_timer is not None:
-                self._resume_timer.cancel()
             self._wake_waiters()

@@ -52,7 +52,7 @@ class Endpoint:
     def __init__(self, handle: c_void_p) -> None:
         self._handle: c_void_p | None = handle
         self._finalizer = weakref.finalize(self, _destroy_handle, handle, os.getpid())
-        self._close_callbacks: list[Callable[[], object]] = []
+        self._shutdown_callbacks: list[Callable[[], object]] = []
         # Guards the handle, the reusable structures below and the memory that the library lends.
         self._lock = threading.RLock()
         self._datagram = structs.mpdgram_datagram(struct_size=sizeof(structs.mpdgram_datagram))
@@ -135,6 +135,7 @@ class Endpoint:
     def start_shutdown(self) -> None:
         """Start an orderly shutdown. Drive the endpoint until `is_closed` to see every outcome."""
         self._call(library.mpdgram_close)
+        self._run_shutdown_callbacks()
 
     @property
     def is_closed(self) -> bool:
@@ -158,12 +159,15 @@ class Endpoint:
         with self._lock:
             self._handle = None
             self._finalizer()
-            while self._close_callbacks:
-                self._close_callbacks.pop()()
+        self._run_shutdown_callbacks()
 
-    def add_close_callback(self, callback: Callable[[], object]) -> None:
-        """Call `callback` when `close` or `abort` has freed the endpoint, on the same thread."""
-        self._close_callbacks.append(callback)
+    def add_shutdown_callback(self, callback: Callable[[], object]) -> None:
+        """Make `start_shutdown` and `abort` call `callback`, as neither signals the descriptor."""
+        self._shutdown_callbacks.append(callback)
+
+    def _run_shutdown_callbacks(self) -> None:
+        for callback in self._shutdown_callbacks:
+            callback()
 
     def _get_handle(self) -> c_void_p:
         if self._handle is None:

@@ -1,0 +1,28 @@
+include(CMakePackageConfigHelpers)
+include(GNUInstallDirs)
+
+set(MPDGRAM_INSTALL_PYTHONDIR lib/python3/dist-packages
+    CACHE STRING "Directory of the Python package, relative to the installation prefix")
+set(package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/mpdgram)
+
+install(TARGETS mpdgram_shared EXPORT mpdgram-targets FILE_SET HEADERS
+        INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
+install(EXPORT mpdgram-targets NAMESPACE mpdgram:: DESTINATION ${package_directory})
+write_basic_package_version_file(mpdgram-config-version.cmake COMPATIBILITY SameMinorVersion)
+install(FILES cmake/mpdgram-config.cmake ${PROJECT_BINARY_DIR}/mpdgram-config-version.cmake
+        DESTINATION ${package_directory})
+
+# Paths relative to the pkg-config file stay correct under `cmake --install --prefix`.
+file(RELATIVE_PATH include_directory_from_libdir ${CMAKE_INSTALL_FULL_LIBDIR}
+     ${CMAKE_INSTALL_FULL_INCLUDEDIR})
+configure_file(cmake/mpdgram.pc.in mpdgram.pc @ONLY)
+install(FILES ${PROJECT_BINARY_DIR}/mpdgram.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
+
+install(DIRECTORY python/src/mpdgram DESTINATION ${MPDGRAM_INSTALL_PYTHONDIR}
+        PATTERN __pycache__ EXCLUDE)
+install(FILES CHANGELOG.md LICENSE README.md TYPE DOC)
+install(DIRECTORY docs examples TYPE DOC USE_SOURCE_PERMISSIONS PATTERN __pycache__ EXCLUDE)
+
+if(MPDGRAM_BUILD_PROGRAM)
+  add_subdirectory(packaging)
+endif()

@@ -1,0 +1,39 @@
+# Installs the program with its services and data files, and describes the Debian package.
+
+function(mpdgram_install_service role network_target reload_setting)
+  configure_file(mpdgram.service.in mpdgram-${role}.service @ONLY)
+  install(FILES ${CMAKE_CURRENT_BINARY_DIR}/mpdgram-${role}.service DESTINATION lib/systemd/system)
+endfunction()
+
+# A robot does not wait for all of its links, because it starts on any one of them.
+mpdgram_install_service(robot network.target "")
+mpdgram_install_service(gateway network-online.target "ExecReload=/bin/sh -c 'kill -HUP $MAINPID'")
+
+install(TARGETS mpdgram_cli)
+install(FILES sysusers.conf DESTINATION lib/sysusers.d RENAME mpdgram.conf)
+install(FILES tmpfiles.conf DESTINATION lib/tmpfiles.d RENAME mpdgram.conf)
+install(DIRECTORY config ../scenarios DESTINATION ${CMAKE_INSTALL_DATADIR}/mpdgram)
+install(FILES ../examples/monitoring/alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/mpdgram)
+install(DIRECTORY ../tools/wireshark DESTINATION ${CMAKE_INSTALL_DATADIR}/mpdgram)
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_PACKAGE_CONTACT "The mpdgram authors <mpdgram@localhost>")
+set(CPACK_PACKAGE_DESCRIPTION
+    "Carries datagrams between robots and gateways over several network paths, in
+order and never late. Contains the program, its services, the C and C++ library
+and the Python package.")
+set(CPACK_STRIP_FILES ON)
+# Only the package writes to /etc: dpkg keeps edited files, and `cmake --install` would not.
+set(CPACK_PRE_BUILD_SCRIPTS ${CMAKE_CURRENT_SOURCE_DIR}/debian/stage-config.cmake)
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION net)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS
+    "libexpected-dev, systemd | systemd-sysusers, systemd | systemd-tmpfiles")
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS "python3 (>= 3.10)")
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_GENERATE_SHLIBS ON)
+set(CPACK_DEBIAN_PACKAGE_GENERATE_SHLIBS_POLICY ">=")
+set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA conffiles postinst postrm prerm triggers)
+list(TRANSFORM CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA PREPEND ${CMAKE_CURRENT_SOURCE_DIR}/debian/)
+include(CPack)

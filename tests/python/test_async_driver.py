@@ -1,0 +1,91 @@
+import asyncio
+import contextlib
+import functools
+from unittest import mock
+
+import pytest
+
+import mpdgram
+from loopback_pair import LIFETIME_S, TIMEOUT_S, try_send
+
+
+def run_in_event_loop(test):
+    @functools.wraps(test)
+    def run_test(**fixtures):
+        asyncio.run(asyncio.wait_for(test(**fixtures), TIMEOUT_S))
+
+    return run_test
+
+
+@contextlib.asynccontextmanager
+async def drive_pair(pair, on_robot_event=None):
+    """Drives both endpoints, and yields the gateway's driver."""
+    async with mpdgram.AsyncDriver(pair.gateway) as gateway_driver:
+        async with mpdgram.AsyncDriver(pair.robot, on_robot_event) as robot_driver:
+            await robot_driver.wait_until_connected()
+            yield gateway_driver
+
+
+async def send_until_accepted(robot, payload):
+    while try_send(robot.send, payload) is None:
+        await asyncio.sleep(0.01)
+
+
+@run_in_event_loop
+async def test_block_reports_connection_outcome_and_reset(unopened_pair):
+    unopened_pair.open_gateway()
+    unopened_pair.open_robot()
+    events = []
+    async with drive_pair(unopened_pair, events.append) as driver:
+        await send_until_accepted(unopened_pair.robot, b"frame")
+        assert (await driver.receive()).payload == b"frame"
+    outcomes = [event.outcome for event in events if isinstance(event, mpdgram.OutcomeReport)]
+    assert outcomes == [mpdgram.Outcome.DELIVERED]
+    assert (type(events[0]), type(events[-1])) == (mpdgram.Connected, mpdgram.Reset)
+
+
+@run_in_event_loop
+async def test_slow_reader_gets_no_late_datagram_and_causes_no_busy_loop(pair):
+    async with drive_pair(pair) as driver:
+        await send_until_accepted(pair.robot, b"late")
+        with mock.patch.object(pair.gateway, "process", wraps=pair.gateway.process) as process:
+            await asyncio.sleep(LIFETIME_S + 0.1)
+        assert process.call_count <= (LIFETIME_S + 0.2) / mpdgram.endpoint.PROCESS_INTERVAL
+        await send_until_accepted(pair.robot, b"fresh")
+        assert (await driver.receive()).payload == b"fresh"
+        assert pair.gateway.get_statistics().datagrams.missed == 1
+
+
+@run_in_event_loop
+async def test_cancelled_receive_loses_no_datagram(pair):
+    async with drive_pair(pair) as driver:
+        with pytest.raises(asyncio.TimeoutError):
+            await asyncio.wait_for(driver.receive(), 0.01)
+        await send_until_accepted(pair.robot, b"frame")
+        assert (await driver.receive()).payload == b"frame"
+
+
+@run_in_event_loop
+async def test_wait_for_event_returns_reset_of_aborted_robot(pair):
+    async with drive_pair(pair) as driver:
+        pair.robot.abort()
+        reset = await driver.wait_for_event(mpdgram.Reset, peer=0)
+        assert reset.reason == mpdgram.ResetReason.CLOSED_BY_PEER
+
+
+@pytest.mark.parametrize("method_name", ["start_shutdown", "abort"])
+@run_in_event_loop
+async def test_iteration_ends_when_endpoint_closes(unopened_pair, method_name):
+    unopened_pair.open_gateway()
+    async with mpdgram.AsyncDriver(unopened_pair.gateway) as driver:
+        asyncio.get_running_loop().call_later(0.01, getattr(unopened_pair.gateway, method_name))
+        assert [datagram async for datagram in driver] == []
+
+
+@run_in_event_loop
+async def test_exception_in_event_handler_aborts_endpoint_and_propagates(pair):
+    with pytest.raises(ZeroDivisionError):
+        async with mpdgram.AsyncDriver(pair.gateway, on_event=lambda event: 1 / 0) as driver:
+            pair.robot.abort()
+            await driver.receive()
+    assert pair.gateway.is_closed
