@@ -60,20 +60,27 @@ std::optional<Transmit> poll_subflow_packet(TimePoint now, const ConnectionState
   return std::nullopt;
 }
 
-std::optional<Transmit> poll_measurement_packet(TimePoint now, ConnectionState& state, Path& path,
-                                                std::span<std::byte> buffer) {
-  if (now < std::min(path.mtu.get_next_timeout(), path.next_rtt_report_time) ||
-      !state.paths.is_responsive(now, path)) {
+std::optional<Transmit> poll_rtt_report(TimePoint now, const ConnectionState& state, Path& path,
+                                        std::span<std::byte> buffer) {
+  if (!path.is_in_service || now < path.next_rtt_report_time) {
+    return std::nullopt;
+  }
+  path.next_rtt_report_time = now + kRttReportInterval;
+  PacketBuilder builder{path, {PacketType::ack}, buffer};
+  const auto rtt_ms =
+      static_cast<std::uint32_t>(state.paths.get_rtt(path) / std::chrono::milliseconds{1});
+  wire::encode_option(wire::MpRtt{wire::RttType::smoothed, rtt_ms}, builder.get_writer());
+  return builder.finish_packet(path.routes.get_route());
+}
+
+std::optional<Transmit> poll_mtu_probe(TimePoint now, ConnectionState& state, Path& path,
+                                       std::span<std::byte> buffer) {
+  // An MTU black hole also makes a path unresponsive, so that alone does not pause the probes.
+  if (!path.is_in_service || now < path.mtu.get_next_timeout() ||
+      (path.mtu.is_unanswered() && !state.paths.is_responsive(now, path))) {
     return std::nullopt;
   }
   const Duration rtt = state.paths.get_rtt(path);
-  if (now >= path.next_rtt_report_time) {
-    path.next_rtt_report_time = now + kRttReportInterval;
-    PacketBuilder builder{path, {PacketType::ack}, buffer};
-    const auto rtt_ms = static_cast<std::uint32_t>(rtt / std::chrono::milliseconds{1});
-    wire::encode_option(wire::MpRtt{wire::RttType::smoothed, rtt_ms}, builder.get_writer());
-    return builder.finish_packet(path.routes.get_route());
-  }
   const auto probe_size =
       path.mtu.poll_probe(now, rtt, path.machine.get_sequence().get_next_number());
   state.paths.update_path(now, path);
@@ -144,7 +151,10 @@ std::optional<Transmit> poll_control_packet(TimePoint now, ConnectionState& stat
     if (auto transmit = poll_subflow_packet(now, state, *path, buffer)) {
       return transmit;
     }
-    if (auto transmit = poll_measurement_packet(now, state, *path, buffer)) {
+    if (auto transmit = poll_mtu_probe(now, state, *path, buffer)) {
+      return transmit;
+    }
+    if (auto transmit = poll_rtt_report(now, state, *path, buffer)) {
       return transmit;
     }
   }

@@ -14,6 +14,7 @@ constexpr unsigned kVerifyFailureCount = 4;
 constexpr unsigned kConfirmFailureCount = 16;
 /// Consecutive rounds without any answer after which the reference size itself is in doubt.
 constexpr unsigned kMaxUnansweredRoundCount = 8;
+constexpr Duration kMinRestartInterval = 1s;
 constexpr Duration kMinRaiseInterval = 30s;
 constexpr Duration kMaxRaiseInterval = 480s;
 constexpr Duration kRoundTimeoutMargin = 100ms;
@@ -32,15 +33,15 @@ void MtuProber::restart(TimePoint now) {
   if (phase_ == Phase::raise) {
     end_round();
     enter_phase(Phase::verify);
-    next_time_ = now;
+    next_time_ = std::max(now, finish_time_ + kMinRestartInterval);
   }
 }
 
 std::optional<std::size_t> MtuProber::poll_probe(TimePoint now, Duration rtt, PacketNumber number) {
   if (reference_number_ && now >= next_time_) {
-    const bool has_failed = is_reference_acknowledged_;
+    is_unanswered_ = !is_reference_acknowledged_;
     end_round();
-    if (has_failed || phase_ == Phase::raise) {
+    if (!is_unanswered_ || phase_ == Phase::raise) {
       handle_failure(now);
     } else if (++unanswered_round_count_ == kMaxUnansweredRoundCount) {
       enter_phase(Phase::verify);
@@ -60,6 +61,7 @@ std::optional<std::size_t> MtuProber::poll_probe(TimePoint now, Duration rtt, Pa
 }
 
 void MtuProber::handle_sync_ack(TimePoint now, Duration rtt, PacketNumber acknowledged_number) {
+  is_unanswered_ = false;
   if (reference_number_ == acknowledged_number) {
     is_reference_acknowledged_ = true;
     unanswered_round_count_ = 0;
@@ -104,6 +106,7 @@ void MtuProber::handle_failure(TimePoint now) {
 }
 
 void MtuProber::finish(TimePoint now) {
+  finish_time_ = now;
   limit_ = lower_bound_;
   upper_bound_ = lower_bound_;
   enter_phase(Phase::raise);

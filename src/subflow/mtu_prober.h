@@ -30,13 +30,17 @@ class MtuProber {
   /// The limit starts optimistically at `max_size`. The first round is due at `start_time`.
   MtuProber(TimePoint start_time, std::size_t max_size);
 
-  /// Verifies the limit again, unless that is in progress.
+  /// Verifies the limit again, unless that is in progress. Congestion also causes restarts, so they
+  /// take effect at most once per second.
   void restart(TimePoint now);
   /// Returns the size of the probe to send now as packet `number`. `rtt` is the path's.
   [[nodiscard]] std::optional<std::size_t> poll_probe(TimePoint now, Duration rtt,
                                                       PacketNumber number);
   void handle_sync_ack(TimePoint now, Duration rtt, PacketNumber acknowledged_number);
   [[nodiscard]] TimePoint get_next_timeout() const { return next_time_; }
+
+  /// Returns true if neither probe of the latest round was acknowledged.
+  [[nodiscard]] bool is_unanswered() const { return is_unanswered_; }
 
   /// Returns the largest size that is not known to fail.
   [[nodiscard]] std::size_t get_limit() const { return limit_; }
@@ -72,7 +76,9 @@ class MtuProber {
   std::optional<Probe> previous_trial_;
   std::optional<PacketNumber> reference_number_;
   bool is_reference_acknowledged_ = false;
+  bool is_unanswered_ = false;
   Duration raise_interval_;
+  TimePoint finish_time_;
   TimePoint next_time_;
 };
 
