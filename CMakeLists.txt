@@ -10,6 +10,7 @@ cmake_dependent_option(MPDGRAM_BUILD_TESTS "Build the tests and examples" ${PROJ
 option(MPDGRAM_INSTALL "Generate the install rules" ${PROJECT_IS_TOP_LEVEL})
 option(MPDGRAM_USE_UNITY_BUILD "Compile the sources of a module together, which is faster" ON)
 option(MPDGRAM_BUILD_FUZZERS "Link the fuzzers with libFuzzer (needs Clang)" OFF)
+option(MPDGRAM_BUILD_COMPARISONS "Build the benchmarks of libsrt, librist and the kernel" OFF)
 set(MPDGRAM_SANITIZERS "" CACHE STRING "Value of -fsanitize, such as address,undefined or thread")
 
 include(cmake/Dependencies.cmake)
@@ -18,6 +19,11 @@ include(cmake/Sanitizers.cmake)
 
 add_subdirectory(src)
 include(cmake/SharedLibrary.cmake)
+
+if(MPDGRAM_BUILD_COMPARISONS)
+  add_subdirectory(benchmarks/peers)
+  add_subdirectory(benchmarks/send_path)
+endif()
 
 if(MPDGRAM_BUILD_TESTS)
   enable_testing()

@@ -1,3 +1,4 @@
+add_subdirectory(api)
 add_subdirectory(base)
 add_subdirectory(c_api)
 add_subdirectory(emulation)

@@ -13,10 +13,12 @@ add_executable(mpdgram_cli
   sim_command.cpp
   check_command.cpp
   run_command.cpp
+  bench_command.cpp
   reconcile_command.cpp
 )
 target_link_libraries(mpdgram_cli PRIVATE
   CLI11::CLI11
+  mpdgram_bench
   mpdgram_emulator
   mpdgram_html
   mpdgram_scenario

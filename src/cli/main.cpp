@@ -30,6 +30,7 @@ int run_command(int argument_count, char** arguments) {
   add_reconcile_command(app, exit_status);
   add_run_command(app, exit_status);
   add_check_command(app, exit_status);
+  add_bench_command(app, exit_status);
 
   try {
     app.parse(argument_count, arguments);

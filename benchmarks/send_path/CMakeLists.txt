@@ -1,0 +1,3 @@
+find_package(benchmark REQUIRED)
+add_executable(send_path_benchmark send_path_benchmark.cpp)
+target_link_libraries(send_path_benchmark PRIVATE benchmark::benchmark mpdgram_bench)

@@ -1,0 +1,122 @@
+#include <fmt/core.h>
+
+#include "api/worker_sockets.h"
+#include "bench/benchmarks.h"
+#include "cli/commands.h"
+
+namespace mpdgram::cli {
+namespace {
+
+constexpr const char* kExamples = R"(Examples:
+  mpdgram bench gateway
+  mpdgram bench gateway --robots 3000 --profile economy --resilient-robots 40 --workers 6
+  mpdgram bench capacity --profile economy
+  mpdgram bench load --robots 300 --fail-path
+  mpdgram bench load --robots 1 --rate 5210 --delay-ms 30,30    (50 Mbit/s at 60 ms RTT)
+  mpdgram bench robot
+  mpdgram bench interfaces)";
+
+/// The largest payload that fits a 1,500-byte MTU with every option.
+constexpr std::size_t kMaxBenchPayloadSize = 1316;
+
+using Benchmark = std::function<bench::Report(const bench::LoadConfig&)>;
+
+void add_seconds_option(CLI::App& command, const std::string& name, Duration& target,
+                        const std::string& description) {
+  using Seconds = std::chrono::duration<double>;
+  command
+      .add_option_function<double>(
+          name, [&target](double value) { target = std::chrono::round<Duration>(Seconds{value}); },
+          description)
+      ->check(CLI::Range(0.5, 3600.0))
+      ->default_val(Seconds{target}.count());
+}
+
+CLI::App& add_benchmark(CLI::App& parent, const std::string& name, const std::string& description,
+                        const std::shared_ptr<bench::LoadConfig>& config,
+                        const Benchmark& benchmark) {
+  CLI::App& command = *parent.add_subcommand(name, description);
+  command.option_defaults()->always_capture_default();
+  command.add_option_function<std::string>(
+      "--profile",
+      [config](const std::string& text) {
+        const auto profile = parse_profile(text);
+        if (!profile) {
+          throw CLI::ValidationError{"--profile", profile.error().message};
+        }
+        config->profile = *profile;
+      },
+      "resilient (default), low-latency or economy");
+  command.add_option("--rate", config->datagrams_per_second, "Datagrams per second and robot")
+      ->check(CLI::Range(10.0, 1e6));
+  command
+      .add_option_function<std::vector<unsigned>>(
+          "--delay-ms",
+          [config](const std::vector<unsigned>& delays) {
+            for (const unsigned delay : delays) {
+              config->path_delays.emplace_back(std::chrono::milliseconds{delay});
+            }
+          },
+          "Emulate the two paths with these one-way delays, such as 15,35")
+      ->delimiter(',')
+      ->expected(bench::kPathCount)
+      ->check(CLI::Range(0, 70));
+  add_seconds_option(command, "--warmup", config->warmup,
+                     "Seconds of traffic before a measurement");
+  add_seconds_option(command, "--duration", config->duration, "Seconds per measurement");
+  command.callback([config, benchmark] { fmt::print("{}\n", benchmark(*config).dump(2)); });
+  return command;
+}
+
+void add_fleet_options(CLI::App& command, bench::LoadConfig& config) {
+  command.add_option("--robots", config.robot_count, "Robots, each with two paths")
+      ->check(CLI::Range(1, 10'000));
+  command
+      .add_option("--resilient-robots", config.resilient_robot_count,
+                  "Robots that use the resilient profile instead of --profile")
+      ->check(CLI::Range(0, 10'000));
+  command.add_option("--workers", config.worker_count, "Worker threads of the gateway")
+      ->check(CLI::Range(std::size_t{1}, api::kMaxWorkerCount));
+  command.add_option("--payload", config.payload_size, "Bytes per datagram")
+      ->check(CLI::Range(sizeof(bench::PayloadHeader), kMaxBenchPayloadSize));
+}
+
+}  // namespace
+
+void add_bench_command(CLI::App& app, int& /*exit_status*/) {
+  CLI::App& parent =
+      *app.add_subcommand("bench", "Measure CPU, memory and latency on loopback, as JSON");
+  parent.require_subcommand(1)->footer(kExamples);
+  const auto config = std::make_shared<bench::LoadConfig>();
+  const auto interface = std::make_shared<std::string>("cpp");
+
+  CLI::App& gateway =
+      add_benchmark(parent, "gateway", "A gateway beside a bare receive, AEAD and send loop",
+                    config, bench::compare_with_bare_loop);
+  CLI::App& load = add_benchmark(
+      parent, "load", "A gateway under one load", config, [interface](const auto& values) {
+        return bench::measure_load(bench::kInterfaces.at(*interface), values);
+      });
+  CLI::App& capacity =
+      add_benchmark(parent, "capacity", "The most robots that are 99% on time", config,
+                    [interface](const auto& values) {
+                      return bench::measure_capacity(bench::kInterfaces.at(*interface), values);
+                    });
+  for (CLI::App* command : {&gateway, &load, &capacity}) {
+    add_fleet_options(*command, *config);
+  }
+  for (CLI::App* command : {&load, &capacity}) {
+    command->add_option("--interface", *interface, "How the applications use mpdgram")
+        ->check(CLI::IsMember(bench::kInterfaces));
+  }
+  load.add_flag("--fail-path", config->has_path_failure, "Every robot loses one path halfway")
+      ->excludes("--interface");
+
+  add_benchmark(parent, "robot", "One robot daemon", config, bench::measure_robot_daemon);
+  add_benchmark(
+      parent, "interfaces", "One connection through each interface",
+      std::make_shared<bench::LoadConfig>(bench::LoadConfig{.datagrams_per_second = 5000}),
+      bench::measure_interfaces);
+}
+
+}  // namespace mpdgram::cli

@@ -1,0 +1,69 @@
+#include <gmock/gmock.h>
+
+#include "api/loopback_fixture.h"
+
+namespace mpdgram::api {
+namespace {
+
+using testing::HasSubstr;
+
+class OpenTest : public LoopbackFixture {
+ protected:
+  template <typename Value>
+  static std::string get_error_message(const Result<Value>& result) {
+    return result ? "" : result.error().message;
+  }
+
+  RobotConfig& robot_config = add_robot();
+  Application& gateway = start_gateway();
+};
+
+TEST_F(OpenTest, ErrorNamesInvalidPathSetting) {
+  const std::vector<std::pair<std::vector<PathConfig>, std::string>> cases{
+      {{}, "needs 1 to 8 paths"},
+      {{{.name = "a"}, {.name = "a"}}, "more than one path is named \"a\""},
+      {{{.name = "a/b"}}, "path \"a/b\": the name must not"},
+      {{{.name = "a", .priority = 16}}, "path \"a\": priority 16"},
+      {{{.name = "a", .device = "sixteen-letters0"}}, "longer than 15 characters"},
+      {{{.name = "a", .bind = "wwan0"}}, "bind \"wwan0\" is not an IP address"},
+      {{{.name = "a", .bind = gateway_config.listen}}, "Address already in use"},
+      {{{.name = "a", .via = {"127.0.0.1"}}}, "not of the form HOST:PORT"},
+      {{{.name = "a", .via = {"127.0.0.1:0"}}}, "the port must not be 0"},
+      {{{.name = "a", .via = {gateway_config.listen, gateway_config.listen}}}, "2 relays for 1"}};
+  for (const auto& [paths, expected_message] : cases) {
+    robot_config.paths = paths;
+    EXPECT_THAT(get_error_message(open_robot(robot_config)), HasSubstr(expected_message));
+  }
+}
+
+TEST_F(OpenTest, RejectsStateDirectoryOfRunningEndpoint) {
+  robot_config.state_directory = gateway_config.state_directory;
+  EXPECT_THAT(get_error_message(open_robot(robot_config)),
+              HasSubstr(gateway_config.state_directory.string()));
+}
+
+TEST_F(OpenTest, RejectsListenAddressInUse) {
+  EXPECT_THAT(get_error_message(open_gateway(gateway_config)), HasSubstr("Address already in use"));
+}
+
+TEST_F(OpenTest, RejectsCaptureFileInMissingDirectory) {
+  robot_config.capture_file = directory.get_path() / "missing" / "robot.pcap";
+  EXPECT_THAT(get_error_message(open_robot(robot_config)), HasSubstr("cannot create capture file"));
+}
+
+TEST_F(OpenTest, RobotConnectsWhileFirstDeviceIsAbsent) {
+  robot_config.paths = {{.name = "lte", .device = "absent*"}, {.name = "local", .device = "lo"}};
+  const Statistics statistics = connect_robot(robot_config).endpoint->get_statistics();
+  ASSERT_EQ(statistics.unconnected_paths.size(), 1U);
+  EXPECT_EQ(statistics.unconnected_paths[0].name, "lte");
+  EXPECT_EQ(statistics.unconnected_paths[0].status, PathStatus::link_down);
+}
+
+TEST_F(OpenTest, RobotConnectsByHostName) {
+  const std::uint16_t port = gateway.get_gateway().get_listen_address().port;
+  robot_config.gateways[0].address = "localhost:" + std::to_string(port);
+  EXPECT_TRUE(connect_robot(robot_config).has_event(Connected{}));
+}
+
+}  // namespace
+}  // namespace mpdgram::api

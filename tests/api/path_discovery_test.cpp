@@ -1,0 +1,93 @@
+#include "api/path_discovery.h"
+
+#include <gmock/gmock.h>
+
+namespace mpdgram::api {
+namespace {
+
+using fleet::LinkState;
+using testing::ElementsAre;
+using testing::Pair;
+
+const SocketAddress kIpv4Gateway = parse_socket_address("192.0.2.1:7000").value();
+const SocketAddress kIpv6Gateway = parse_socket_address("[2001:db8::1]:7000").value();
+
+class PathDiscoveryTest : public testing::Test {
+ protected:
+  io::Interface& add_interface(const std::string& name) {
+    const auto index = static_cast<unsigned>(network.interfaces.size() + 1);
+    return network.interfaces.emplace_back(
+        io::Interface{.name = name, .index = index, .is_running = true, .has_ipv4_address = true});
+  }
+
+  [[nodiscard]] DiscoveredPaths discover_configured_paths(std::vector<PathConfig> paths) const {
+    const RobotConfig config{.gateways = {{.address = "gateway.test:7000"}},
+                             .paths = std::move(paths)};
+    return discover_paths(make_path_selectors(config).value(), network);
+  }
+
+  [[nodiscard]] std::map<std::string, LinkState> discover_states(
+      std::vector<PathConfig> paths) const {
+    std::map<std::string, LinkState> states;
+    for (const auto& [binding, path] : discover_configured_paths(std::move(paths))) {
+      states[path.properties.name] = path.properties.link_state;
+    }
+    return states;
+  }
+
+  NetworkView network{.addresses = {{"gateway.test:7000", {kIpv6Gateway, kIpv4Gateway}}},
+                      .is_local_address = [](const SocketAddress&) { return true; },
+                      .has_route = [](const io::RouteQuery&) { return true; }};
+};
+
+TEST_F(PathDiscoveryTest, PatternYieldsOnePathPerMatchingInterface) {
+  for (const char* name : {"eth0", "wwan0", "wwan1"}) {
+    add_interface(name);
+  }
+  EXPECT_THAT(discover_states({{"lte", "wwan*"}}),
+              ElementsAre(Pair("lte/wwan0", LinkState::up), Pair("lte/wwan1", LinkState::up)));
+}
+
+TEST_F(PathDiscoveryTest, PatternSkipsInterfaceThatAnotherPathNames) {
+  add_interface("wwan0");
+  add_interface("wwan1");
+  EXPECT_THAT(discover_states({{"lte", "wwan*"}, {"backup", "wwan1"}}),
+              ElementsAre(Pair("backup", LinkState::up), Pair("lte/wwan0", LinkState::up)));
+}
+
+TEST_F(PathDiscoveryTest, PathIsDownWithoutInterfaceCarrierOrAddress) {
+  add_interface("wlan0").is_running = false;
+  add_interface("wlan1").has_ipv4_address = false;
+  EXPECT_THAT(discover_states({{"lte", "wwan*"}, {"wifi", "wlan*"}}),
+              ElementsAre(Pair("lte", LinkState::down), Pair("wifi/wlan0", LinkState::down),
+                          Pair("wifi/wlan1", LinkState::down)));
+}
+
+TEST_F(PathDiscoveryTest, PathIsDownWhileBindAddressIsNotLocal) {
+  network.is_local_address = [](const SocketAddress&) { return false; };
+  EXPECT_THAT(discover_states({{.name = "lte", .bind = "192.0.2.9"}}),
+              ElementsAre(Pair("lte", LinkState::down)));
+}
+
+TEST_F(PathDiscoveryTest, ChecksRoutePerInterface) {
+  const unsigned routed_index = add_interface("wwan0").index;
+  add_interface("wwan1");
+  network.has_route = [=](const io::RouteQuery& query) {
+    return query.interface_index == routed_index;
+  };
+  EXPECT_THAT(
+      discover_states({{"lte", "wwan*"}}),
+      ElementsAre(Pair("lte/wwan0", LinkState::up), Pair("lte/wwan1", LinkState::no_route)));
+}
+
+TEST_F(PathDiscoveryTest, CandidatesHaveAddressFamiliesOfInterface) {
+  io::Interface& interface = add_interface("wwan0");
+  EXPECT_THAT(discover_configured_paths({{"lte", "wwan0"}}).begin()->second.candidates,
+              ElementsAre(ElementsAre(kIpv4Gateway)));
+  interface.has_ipv6_address = true;
+  EXPECT_THAT(discover_configured_paths({{"lte", "wwan0"}}).begin()->second.candidates,
+              ElementsAre(ElementsAre(kIpv6Gateway, kIpv4Gateway)));
+}
+
+}  // namespace
+}  // namespace mpdgram::api

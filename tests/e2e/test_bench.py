@@ -1,0 +1,43 @@
+"""`mpdgram bench` at a small size. The tests check its accounting, and no speed."""
+
+import json
+
+import pytest
+
+SHORT_RUN = ["--warmup", "0.5", "--duration", "1", "--rate", "50"]
+
+
+def run_benchmark(fleet, *arguments):
+    result = fleet.run_command("bench", *arguments, *SHORT_RUN)
+    assert result.returncode == 0, result.stderr
+    return json.loads(result.stdout)
+
+
+def test_gateway_and_bare_loop_get_the_same_load(fleet):
+    report = run_benchmark(fleet, "gateway", "--robots", "4", "--workers", "2")
+    for measurement in (report, report["bare_loop"]):
+        assert measurement["offered"] == 200
+        assert 0 < measurement["on_time_ratio"] <= 1
+        assert measurement["gateway_cpu_us_per_datagram"] > 0
+        assert measurement["feedback_per_datagram"] > 0
+
+
+def test_latency_includes_emulated_delay(fleet):
+    report = run_benchmark(fleet, "load", "--robots", "1", "--interface", "c", "--delay-ms", "9,9")
+    assert report["latency_p50_ms"] >= 9
+
+
+def test_robot_benchmark_measures_a_daemon(fleet):
+    report = run_benchmark(fleet, "robot")
+    assert report["on_time_ratio"] > 0
+    assert report["daemon_cpu_percent"] > 0
+    assert report["daemon_rss_mib"] > 1
+
+
+@pytest.mark.parametrize(
+    "option, value", [("--robots", "0"), ("--profile", "fast"), ("--payload", "8")]
+)
+def test_invalid_option_is_named(fleet, option, value):
+    result = fleet.run_command("bench", "gateway", option, value)
+    assert result.returncode == 2
+    assert option in result.stderr

@@ -1,0 +1,289 @@
+"""The daemons on real devices, routes and NAT. Needs root, and is skipped without it."""
+
+import itertools
+import time
+
+import pytest
+
+from daemons import send_until_received, wait_until
+from namespaces import GATEWAY_IPV4, GATEWAY_IPV6, GATEWAY_SECOND_IPV4
+
+CHANNEL_ADDRESS = "127.0.0.1:5000"
+ALL_MODEMS = "name=lte,device=wwan*"
+PRIMARY = "name=primary,device=wwan0"
+METERED_BACKUP = "name=backup,device=wwan1,priority=1,metered=true"
+WORKING = ("active", "standby")
+
+
+def get_paths(daemon):
+    return {path["name"]: path for peer in daemon.get_status()["peers"] for path in peer["paths"]}
+
+
+def wait_for_path(daemon, name, *statuses):
+    wait_until(
+        lambda: get_paths(daemon).get(name, {}).get("status") in statuses,
+        f"path {name} is one of {statuses}",
+    )
+
+
+class Deployment:
+    """One robot and one gateway in `network`, each with a UDP application on channel 1."""
+
+    def __init__(self, fleet, network):
+        self.fleet = fleet
+        self.network = network
+        self.payload_numbers = itertools.count()
+        with network.robot.enter_network():
+            self.sender = fleet.open_application()
+        with network.gateway.enter_network():
+            self.receiver = fleet.open_application()
+
+    def start_daemons(self, *paths, host=GATEWAY_IPV4, listen="0.0.0.0", gateway_arguments=()):
+        key = self.fleet.authorize_robot("robot")
+        self.gateway = self.fleet.start_gateway(
+            "--channel", f"id=1,forward={self.receiver.address}", *gateway_arguments,
+            listen=f"{listen}:7000", prefix=self.network.gateway.prefix,
+        )
+        self.gateway.contact = f"{self.gateway.key.public_key}@{host}:7000"
+        self.robot = self.fleet.start_robot(
+            key, [self.gateway], "--channel", f"id=1,listen={CHANNEL_ADDRESS},lifetime_ms=1000",
+            *(argument for path in paths for argument in ("--path", path)),
+            is_connection_expected=False, prefix=self.network.robot.prefix,
+        )
+
+    def start_on_both_modems(self):
+        self.network.attach_modems()
+        self.start_daemons(ALL_MODEMS)
+        self.wait_for_working_paths("lte/wwan0", "lte/wwan1")
+
+    def wait_for_working_paths(self, *names):
+        for name, daemon in itertools.product(names, (self.robot, self.gateway)):
+            wait_for_path(daemon, name, *WORKING)
+
+    def make_payload(self, size=1200):
+        return str(next(self.payload_numbers)).encode().ljust(size)
+
+    def exchange_datagrams(self):
+        """Waits until a datagram arrives at the gateway, and then a reply at the robot."""
+        payload = self.make_payload()
+        source = send_until_received(self.sender, CHANNEL_ADDRESS, self.receiver, payload)
+        send_until_received(self.receiver, source, self.sender, payload)
+
+    def send_stream(self, count=50):
+        """Sends `count` datagrams at 200 per second, and returns whether all of them arrived."""
+        payloads = [self.make_payload() for _ in range(count)]
+        for payload in payloads:
+            self.sender.send_datagram(payload, CHANNEL_ADDRESS)
+            time.sleep(0.005)
+        return set(payloads) <= set(self.receiver.receive_payloads(0.1))
+
+    def wait_for_lossless_stream(self):
+        wait_until(self.send_stream, "50 consecutive datagrams arrive")
+
+    def stream_until(self, condition, description):
+        def check_after_stream():
+            self.send_stream()
+            return condition()
+
+        wait_until(check_after_stream, description)
+
+    def get_payload_limit(self, path_name):
+        return get_paths(self.robot)[path_name]["max_payload_size"]
+
+
+@pytest.fixture
+def deployment(network, fleet):
+    return Deployment(fleet, network)
+
+
+def test_connects_although_first_link_drops_every_packet(network, deployment):
+    network.attach_modems()
+    network.modems[0].drop_packets("")
+    deployment.start_daemons(ALL_MODEMS)
+    deployment.exchange_datagrams()
+    assert get_paths(deployment.robot)["lte/wwan0"]["status"] not in WORKING
+
+
+def test_modems_with_identical_subnets_each_carry_their_own_path(deployment):
+    deployment.start_on_both_modems()
+    paths = get_paths(deployment.gateway)
+    assert paths["lte/wwan0"]["remote_address"].startswith("100.64.0.2:")
+    assert paths["lte/wwan1"]["remote_address"].startswith("100.64.1.2:")
+
+
+@pytest.mark.parametrize(
+    "device, address", [("wwan0", "192.168.8.100/24"), ("wwan7", "192.168.8.77/24")]
+)
+def test_reenumerated_modem_rejoins_the_connection(network, deployment, device, address):
+    deployment.start_on_both_modems()
+    network.modems[0].detach_device()
+    wait_until(lambda: "lte/wwan0" not in get_paths(deployment.gateway), "the path is removed")
+    network.modems[0].attach_device(device, address)
+    deployment.wait_for_working_paths(f"lte/{device}")
+    network.modems[1].detach_device()
+    deployment.exchange_datagrams()
+    assert deployment.robot.get_status()["connections_established"] == 1
+
+
+def test_path_survives_change_of_local_address(network, deployment):
+    network.modems[0].attach_device()
+    deployment.start_daemons(ALL_MODEMS)
+    deployment.exchange_datagrams()
+    network.robot.run_script("ip address flush wwan0", "ip address add 192.168.8.9/24 dev wwan0")
+    network.modems[0].add_route()
+    deployment.exchange_datagrams()
+
+
+def test_status_says_why_a_path_is_unused_at_each_stage(network, deployment):
+    deployment.start_daemons(PRIMARY)
+    wait_for_path(deployment.robot, "primary", "link_down")
+    network.modems[0].attach_device(has_route=False)
+    wait_for_path(deployment.robot, "primary", "no_route")
+    network.modems[0].add_route()
+    deployment.exchange_datagrams()
+    network.modems[0].run_script("ip link set lan down")
+    wait_for_path(deployment.robot, "primary", "link_down")
+
+
+def test_bind_address_selects_modem_through_routing_rule(network, deployment):
+    network.modems[0].attach_device()
+    deployment.start_daemons("name=lte,bind=192.168.8.50")
+    wait_for_path(deployment.robot, "lte", "link_down")
+    network.modems[1].attach_device(address="192.168.8.50/24", has_route=False)
+    network.robot.run_script(
+        "ip route add default via 192.168.8.1 dev wwan1 table 7",
+        "ip rule add from 192.168.8.50 table 7",
+    )
+    deployment.wait_for_working_paths("lte")
+    deployment.stream_until(
+        lambda: get_paths(deployment.gateway)["lte"]["remote_address"].startswith("100.64.1.2:"),
+        "the path arrives through modem 1",
+    )
+
+
+@pytest.mark.parametrize("listen", ["0.0.0.0", "[::]"])
+def test_multihomed_gateway_replies_from_contacted_address(network, deployment, listen):
+    network.attach_modems()
+    deployment.start_daemons(ALL_MODEMS, host=GATEWAY_SECOND_IPV4, listen=listen)
+    deployment.exchange_datagrams()
+
+
+def test_path_joins_through_advertised_gateway_address(network, deployment):
+    network.attach_modems()
+    network.modems[1].drop_packets(f"ip daddr {GATEWAY_IPV4}")
+    deployment.start_daemons(ALL_MODEMS, gateway_arguments=["--advertise", GATEWAY_SECOND_IPV4])
+    deployment.wait_for_working_paths("lte/wwan1")
+    remote_address = get_paths(deployment.robot)["lte/wwan1"]["remote_address"]
+    assert remote_address == f"{GATEWAY_SECOND_IPV4}:7000"
+
+
+def test_ipv6_only_modem_joins_ipv4_connection_through_advertised_address(network, deployment):
+    network.modems[0].attach_device()
+    network.modems[1].attach_device(address="fd00:8::100/64")
+    deployment.start_daemons(
+        ALL_MODEMS, listen="[::]", gateway_arguments=["--advertise", GATEWAY_IPV6]
+    )
+    deployment.wait_for_working_paths("lte/wwan0", "lte/wwan1")
+
+
+def test_1200_bytes_fit_cellular_mtu_over_ipv6(network, deployment):
+    network.modems[0].attach_device(address="fd00:8::100/64")
+    network.robot.run_script("ip link set wwan0 mtu 1358")
+    deployment.start_daemons(ALL_MODEMS, host=f"[{GATEWAY_IPV6}]", listen="[::]")
+    deployment.exchange_datagrams()
+    assert deployment.get_payload_limit("lte/wwan0") < 1358 - 48
+    assert network.robot.run_script("grep Ip6FragCreates /proc/net/snmp6").split()[1] == "0"
+
+
+def test_stalled_modem_affects_only_its_own_path(network, deployment):
+    deployment.start_on_both_modems()
+    network.robot.run_script("tc qdisc add dev wwan0 root tbf rate 8bit burst 1600 limit 100mb")
+    deployment.wait_for_lossless_stream()
+    assert get_paths(deployment.robot)["lte/wwan0"]["status"] != "active"
+    assert deployment.robot.get_status()["connections_established"] == 1
+
+
+def test_connection_follows_replaced_nat_mapping(network, deployment):
+    network.modems[0].attach_device()
+    deployment.start_daemons(ALL_MODEMS)
+    deployment.exchange_datagrams()
+    for host_number in (3, 4, 5):
+        public_address = network.modems[0].set_public_address(host_number)
+        deployment.exchange_datagrams()
+        (path,) = deployment.gateway.get_status()["peers"][0]["paths"]
+        assert path["remote_address"].startswith(f"{public_address}:")
+    assert deployment.robot.get_status()["connections_established"] == 1
+
+
+def test_metered_backup_is_nearly_silent_until_primary_fails(network, deployment):
+    def count_backup_bytes():
+        backup = get_paths(deployment.robot)["backup"]
+        return backup["bytes_sent"] + backup["bytes_received"]
+
+    def is_backup_nearly_silent():
+        initial_byte_count = count_backup_bytes()
+        deployment.send_stream(200)
+        return count_backup_bytes() - initial_byte_count < 1000
+
+    network.attach_modems()
+    deployment.start_daemons(PRIMARY, METERED_BACKUP)
+    deployment.wait_for_working_paths("primary", "backup")
+    wait_until(is_backup_nearly_silent, "the backup carries less than 1,000 bytes in a second")
+    network.modems[0].drop_packets("")
+    deployment.wait_for_lossless_stream()
+    assert count_backup_bytes() > 50 * 1200
+
+
+@pytest.mark.parametrize("is_present_at_start", [True, False])
+def test_large_datagrams_avoid_mtu_black_hole(network, deployment, is_present_at_start):
+    if is_present_at_start:
+        network.modems[0].drop_packets("ip length > 1280")
+    deployment.start_on_both_modems()
+    if not is_present_at_start:
+        wait_until(lambda: deployment.get_payload_limit("lte/wwan0") >= 1316, "the MTU is probed")
+        network.modems[0].drop_packets("ip length > 1280")
+    deployment.stream_until(
+        lambda: deployment.get_payload_limit("lte/wwan0") < 1200, "the payload limit is lowered"
+    )
+    deployment.wait_for_lossless_stream()
+
+
+def test_random_loss_does_not_lower_payload_limit(network, deployment):
+    network.modems[0].attach_device()
+    deployment.start_daemons(PRIMARY)
+    deployment.wait_for_working_paths("primary")
+    wait_until(lambda: deployment.get_payload_limit("primary") >= 1316, "the MTU is probed")
+    network.modems[0].drop_packets("numgen random mod 10 == 0")
+    for _ in range(8):
+        deployment.send_stream()
+        assert deployment.get_payload_limit("primary") >= 1316
+    assert get_paths(deployment.robot)["primary"]["packets_lost"] > 0
+
+
+@pytest.fixture
+def hosts_path(network, tmp_path):
+    """The robot's /etc/hosts. Its only name server is on its own loopback interface."""
+    for name, text in (("hosts", ""), ("resolv.conf", "nameserver 127.0.0.1\n")):
+        (tmp_path / name).write_text(text)
+        network.robot.run_script(f"mount --bind {tmp_path / name} /etc/{name}")
+    return tmp_path / "hosts"
+
+
+def test_robot_starts_before_gateway_name_resolves(network, deployment, hosts_path):
+    network.attach_modems()
+    deployment.start_daemons(PRIMARY, host="gateway.test")
+    wait_for_path(deployment.robot, "primary", "no_route")
+    hosts_path.write_text(f"{GATEWAY_IPV4} gateway.test\n")
+    deployment.exchange_datagrams()
+
+
+@pytest.mark.parametrize("filtered_family", ["ipv4", "ipv6"])
+def test_robot_tries_each_address_of_gateway_name(network, deployment, hosts_path, filtered_family):
+    hosts_path.write_text(f"{GATEWAY_IPV6} gateway.test\n{GATEWAY_IPV4} gateway.test\n")
+    network.modems[0].attach_device()
+    network.robot.run_script(
+        "ip address add fd00:8::100/64 dev wwan0", "ip route add default via fd00:8::1"
+    )
+    network.modems[0].drop_packets(f"meta nfproto {filtered_family}")
+    deployment.start_daemons(PRIMARY, host="gateway.test", listen="[::]")
+    deployment.exchange_datagrams()
