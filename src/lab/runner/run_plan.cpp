@@ -103,7 +103,7 @@ SocketAddress add_to_port(SocketAddress address, std::size_t offset) {
   return address;
 }
 
-/// The ports of a run are those of the coordinator, the gateways, the relays and the robots.
+/// The ports of a run are those of the start barrier, the gateways, the relays and the robots.
 Result<RunPlan> place_processes(RunPlan plan) {
   const scenario::Scenario& scenario = plan.scenario;
   const std::vector<Host> hosts =
@@ -122,8 +122,8 @@ Result<RunPlan> place_processes(RunPlan plan) {
     return tl::unexpected{addresses.error()};
   }
   plan.is_on_loopback = std::ranges::all_of(*addresses, io::is_loopback);
-  plan.coordinator_address = addresses->front();
-  const std::uint16_t base_port = plan.coordinator_address.port;
+  plan.barrier_addresses = *addresses;
+  const std::uint16_t base_port = addresses->front().port;
   if (base_port + port_count > kPortLimit) {
     return make_error("the run needs {} consecutive ports from {}, and they must be below {}",
                       port_count, base_port, kPortLimit);

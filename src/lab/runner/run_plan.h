@@ -43,7 +43,7 @@ struct RunPlan {
   IndexRange local_gateways;
   std::optional<std::size_t> local_emulator;
   /// Addresses as other processes send to them.
-  SocketAddress coordinator_address;
+  std::vector<SocketAddress> barrier_addresses;  ///< One for each host.
   std::vector<SocketAddress> gateway_addresses;
   std::vector<emulation::RelayLayout> emulators;
   bool is_on_loopback = true;  ///< Whether every host has a loopback address.

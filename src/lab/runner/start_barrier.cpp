@@ -40,7 +40,8 @@ class MessageSocket {
  public:
   MessageSocket(const RunPlan& plan, io::Poller& poller)
       : socket_(get_or_throw(io::UdpSocket::open(
-            {.local_address = plan.get_listen_address(plan.coordinator_address)}))) {
+            {.local_address =
+                 plan.get_listen_address(plan.barrier_addresses[plan.options.host_index])}))) {
     get_or_throw(poller.add_descriptor(socket_.get_descriptor(), 0));
   }
 
@@ -152,7 +153,7 @@ class Coordinator final : public StartBarrier {
 class Participant final : public StartBarrier {
  public:
   Participant(const RunPlan& plan, io::Poller& poller, ClockSampleHandler sample_handler)
-      : coordinator_address_(plan.coordinator_address),
+      : coordinator_address_(plan.barrier_addresses.front()),
         socket_(plan, poller),
         sample_handler_(std::move(sample_handler)),
         request_{.settings_checksum = compute_settings_checksum(plan),

@@ -1,0 +1,104 @@
+"""`mpdgram run --hosts`, with a loopback address or a network namespace for each host."""
+
+import contextlib
+import os
+import signal
+import time
+
+import pytest
+
+from namespaces import Host, find_missing_support
+from runs import get_safe_report, wait_for_traffic_start, write_scenario
+
+ROLES = ["emulator", "gateway", "gateway", "robot,emulator", "robot"]
+
+
+class MultiHostRun:
+    """Host i runs its command behind `prefixes[i]`."""
+
+    def __init__(self, fleet, duration_s, addresses=None, prefixes=None):
+        self.fleet = fleet
+        self.scenario = write_scenario(fleet.directory, duration_s)
+        self.output = fleet.directory / "output"
+        self.prefixes = prefixes or [[]] * len(ROLES)
+        subnet = f"127.{os.getpid() // 256 % 60 + 1}.{os.getpid() % 256}"
+        addresses = addresses or [f"{subnet}.{index + 1}" for index in range(len(ROLES))]
+        self.host_list = fleet.directory / "hosts.txt"
+        self.host_list.write_text("".join(map("{} {}\n".format, addresses, ROLES)))
+
+    def start_host(self, index, *options):
+        return self.fleet.start_process(
+            f"host-{index}", *self.prefixes[index], self.fleet.binary, "run", self.scenario,
+            "--hosts", self.host_list, "--host-index", index, "--output-dir", self.output,
+            "--state-dir", self.fleet.directory / "state", *options,
+        )
+
+    def start_traffic(self):
+        """Starts every host, and returns after one second of traffic."""
+        self.hosts = [self.start_host(index) for index in range(len(ROLES))]
+        start_time = max(wait_for_traffic_start(self.output, index) for index in range(len(ROLES)))
+        time.sleep(max(start_time + 1 - time.time(), 0))
+
+    def get_report(self):
+        assert [host.wait_for_exit() for host in self.hosts] == [0] * len(ROLES)
+        return get_safe_report(self.fleet, "check", self.scenario, self.output)
+
+
+def test_killed_gateway_host_rejoins(fleet):
+    run = MultiHostRun(fleet, 8)
+    run.start_traffic()
+    run.hosts[1].stop(signal.SIGKILL)
+    time.sleep(1)
+    run.hosts[1].start()
+    time.sleep(1)
+    run.hosts[2].stop(signal.SIGKILL)
+    assert [run.hosts[index].wait_for_exit() for index in (0, 1, 3, 4)] == [0] * 4
+
+    result = fleet.run_command("check", run.scenario, run.output)
+    assert result.returncode == 2
+    assert "the first from host 2" in result.stderr
+    run.hosts[2].start()
+    report = run.get_report()
+    assert {"host 1 was killed", "host 2 was killed"} <= set(report["external_faults"])
+    assert sum(interval["delivered"] for interval in report["timeline"][-10:]) > 0
+    assert (report["hosts"], report["bottleneck_slices"]) == (5, 2)
+    assert len(list(run.output.iterdir())) == len(ROLES)
+
+
+def test_host_with_other_settings_is_refused(fleet):
+    run = MultiHostRun(fleet, 1)
+    coordinator = run.start_host(0, "--start-timeout=3")
+    other_host = run.start_host(1, "--seed=2")
+    assert (other_host.wait_for_exit(), coordinator.wait_for_exit()) == (1, 1)
+    assert "host 0 has another scenario" in other_host.read_log()
+    assert "4 of 5 hosts are not ready; the first is host 1" in coordinator.read_log()
+
+
+@pytest.fixture
+def bridged_hosts():
+    """Network namespaces with the addresses from 10.0.0.1, on a bridge in the first one."""
+    if reason := find_missing_support():
+        pytest.skip(f"cannot create network namespaces: {reason}")
+    with contextlib.ExitStack() as stack:
+        hosts = [stack.enter_context(contextlib.closing(Host())) for _ in ROLES]
+        hosts[0].run_script("ip link add name lan type bridge")
+        for index, host in enumerate(hosts):
+            if index > 0:
+                hosts[0].run_script(
+                    f"ip link add name port{index} up master lan type veth "
+                    f"peer name lan netns {host.holder.pid}"
+                )
+            host.run_script(f"ip address add 10.0.0.{index + 1}/24 dev lan", "ip link set lan up")
+        yield hosts
+
+
+def test_guarantees_hold_through_partition_of_gateway_host(bridged_hosts, fleet):
+    addresses = [f"10.0.0.{index + 1}" for index in range(len(ROLES))]
+    run = MultiHostRun(fleet, 5, addresses, [host.prefix for host in bridged_hosts])
+    run.start_traffic()
+    bridged_hosts[0].run_script("ip link set port1 nomaster")
+    time.sleep(2)
+    bridged_hosts[0].run_script("ip link set port1 master lan")
+    report = run.get_report()
+    assert report["resets"]["robot"]["gateway_failed"] > 0
+    assert report["clock_error_ms"] > 0

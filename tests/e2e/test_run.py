@@ -1,0 +1,85 @@
+"""`mpdgram run`, `check` and `reconcile` on one host."""
+
+import json
+import os
+import signal
+
+import pytest
+
+from daemons import wait_until
+from runs import (
+    ROBOT_COUNT,
+    get_safe_report,
+    has_ended,
+    list_children,
+    wait_for_traffic_start,
+    write_scenario,
+)
+
+PROCESS_FAULTS = """
+event = [
+    {at_s = 0.5, until_s = 1.5, gateway = 0, action = "kill"},
+    {at_s = 2, until_s = 3, gateway = 1, action = "pause"},
+    {at_s = 3.5, until_s = 4, robots = [0, 1], action = "kill"},
+    {at_s = 3.5, until_s = 4, robots = [1, 3], action = "pause"},
+    {at_s = 4.5, gateway = 0, action = "drain"},
+    {at_s = 5.5, robots = [3, 4], action = "pause"},
+]
+"""
+
+
+@pytest.mark.parametrize("options", [[], ["--robots-per-process=4", "--gateway-workers=2"]])
+def test_guarantees_hold_through_process_faults(fleet, tmp_path, options):
+    scenario = write_scenario(tmp_path, 6, PROCESS_FAULTS)
+    output = tmp_path / "output"
+    report = get_safe_report(fleet, "run", scenario, "--output-dir", output, *options)
+    assert report["reset_notice_max_ms"] > 0
+    assert get_safe_report(fleet, "check", scenario, output) == report
+
+    result = fleet.run_command("reconcile", output / "state")
+    assert result.returncode == 0, result.stderr
+    summary = json.loads(result.stdout)["summary"]
+    assert 0 < summary["acknowledged"]["confirmed"] <= report["delivered"]
+    assert summary["unknown"]["not_delivered"] > 0
+
+
+def test_bad_input_is_reported(fleet, tmp_path):
+    def assert_failure(exit_status, message, *arguments):
+        result = fleet.run_command(*arguments)
+        assert (result.returncode, message in result.stderr) == (exit_status, True), result.stderr
+
+    scenario = write_scenario(tmp_path, 1)
+    output = tmp_path / "output"
+    get_safe_report(fleet, "run", scenario, "--output-dir", output)
+    assert_failure(2, "another run", "run", scenario, "--output-dir", output)
+    assert_failure(2, "not the scenario", "check", write_scenario(tmp_path, 2), output)
+    os.truncate(output / "host-0.mpdrun", 100)
+    assert_failure(2, "not an intact host archive", "check", scenario, output)
+    os.truncate(next(output.glob("state/robot-0/log/*")), 180)
+    assert_failure(1, "pass --snapshot", "reconcile", output)
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGKILL])
+def test_no_process_outlives_the_run(fleet, tmp_path, signal_number):
+    scenario = write_scenario(tmp_path, 600)
+    run = fleet.start_process("run", fleet.binary, "run", scenario, "--output-dir", tmp_path)
+    wait_for_traffic_start(tmp_path)
+    children = list_children(run)
+    assert len(children) == ROBOT_COUNT + 3
+    os.kill(children["robot-0"], signal.SIGSTOP)
+    assert run.stop(signal_number) in (128 + signal.SIGINT, -signal.SIGKILL)
+    wait_until(lambda: all(map(has_ended, children.values())), "every child has ended")
+
+
+def test_crash_and_stalled_emulator_invalidate_the_run(fleet, tmp_path):
+    scenario = write_scenario(tmp_path, 7)
+    run = fleet.start_process("run", fleet.binary, "run", scenario, "--output-dir", tmp_path)
+    wait_for_traffic_start(tmp_path)
+    children = list_children(run)
+    os.kill(children["robot-1"], signal.SIGKILL)
+    os.kill(children["emulator"], signal.SIGSTOP)
+    run.wait_for_log("robots connected", run.read_log().count("robots connected") + 1)
+    os.kill(children["emulator"], signal.SIGCONT)
+    assert run.wait_for_exit() == 1
+    assert "robot-1 was killed by signal 9" in run.read_log()
+    assert "INVALID RUN   the emulator was overloaded" in run.read_log()
