@@ -1,0 +1,110 @@
+"""The package from scripts/build-deb.sh, installed in a minimal Debian 12 system."""
+
+import json
+import os
+import re
+import shutil
+import subprocess
+
+import pytest
+
+from daemons import send_until_received
+from namespaces import GATEWAY_IPV4
+
+pytestmark = [
+    pytest.mark.packaging,
+    pytest.mark.timeout(3600),
+    pytest.mark.skipif(os.geteuid() != 0, reason="a chroot needs root"),
+]
+
+# --pdeathsig keeps the effect of --kill-child below, which a change of user would clear.
+AS_SERVICE_USER = "setpriv --reuid=mpdgram --regid=mpdgram --clear-groups --pdeathsig=keep".split()
+
+
+class DebianSystem:
+    def __init__(self, root):
+        self.root = root
+        self.prefix = ["unshare", "--pid", "--kill-child", "--mount-proc", f"--root={root}"]
+        self.prefix += ["env", "--ignore-environment", "PATH=/usr/sbin:/usr/bin:/sbin:/bin"]
+
+    def run_command(self, *command):
+        return subprocess.check_output([*self.prefix, *command], text=True).strip()
+
+    def start_service(self, fleet, role, host):
+        """Runs the command of the systemd unit for `role` as its user, in the network of `host`."""
+        unit = (self.root / f"usr/lib/systemd/system/mpdgram-{role}.service").read_text()
+        command = re.search(r"^ExecStart=(.*)", unit, re.M)[1].split()
+        return fleet.start_process(role, *host.prefix, *self.prefix, *AS_SERVICE_USER, *command)
+
+
+@pytest.fixture(scope="module")
+def installed_root(repository_root, tmp_path_factory):
+    subprocess.run(repository_root / "scripts/build-deb.sh", check=True)
+    package = max(repository_root.glob("build-deb/mpdgram_*.deb"), key=os.path.getmtime)
+    root = tmp_path_factory.mktemp("debian") / "root"
+    root.mkdir()
+    subprocess.run(
+        ["unshare", "--mount", "mmdebstrap", "--quiet", "--variant=apt",
+         "--hook-dir=/usr/share/mmdebstrap/hooks/file-mirror-automount",
+         "--include=python3,systemd", f"--include={package}", "bookworm", root],
+        stdin=subprocess.DEVNULL, check=True,
+    )
+    yield root
+    shutil.rmtree(root)
+
+
+@pytest.fixture
+def system(installed_root, tmp_path):
+    subprocess.run(["cp", "--archive", installed_root, tmp_path / "root"], check=True)
+    yield DebianSystem(tmp_path / "root")
+    shutil.rmtree(tmp_path / "root")
+
+
+def test_quick_start_carries_datagrams_after_a_modem_fails(system, network, fleet):
+    robot_key, gateway_key = (
+        system.run_command(*AS_SERVICE_USER, "mpdgram", "keygen", f"/var/lib/mpdgram/{role}.key")
+        for role in ("robot", "gateway")
+    )
+    (system.root / "etc/mpdgram/robots").write_text(f"robot-1 {robot_key}\n")
+    settings = system.root / "etc/mpdgram/robot.toml"
+    gateway_setting = f'gateway = ["{gateway_key}@{GATEWAY_IPV4}:7000"]'
+    settings.write_text(settings.read_text().replace("gateway = []", gateway_setting))
+    network.attach_modems()
+    with network.robot.enter_network():
+        encoder = fleet.open_application()
+    with network.gateway.enter_network():
+        player = fleet.open_application(port=6000)
+    system.start_service(fleet, "gateway", network.gateway)
+    system.start_service(fleet, "robot", network.robot)
+
+    send_until_received(encoder, "127.0.0.1:5000", player, b"before")
+    network.modems[0].drop_packets("meta l4proto udp")
+    send_until_received(encoder, "127.0.0.1:5000", player, b"after")
+    assert "mpdgram" in system.run_command("stat", "--format=%U", "/var/lib/mpdgram/robot")
+
+
+def test_installed_scenario_runs_without_violation(system):
+    scenario = "/usr/share/mpdgram/scenarios/demo.toml"
+    system.run_command("mpdgram", "sim", scenario, "--report", "/report.json")
+    report = json.loads((system.root / "report.json").read_text())
+    assert report["on_time_ratio"] > 0.95
+    assert set(report["violations"].values()) == {0}
+
+
+def test_python_example_runs_without_configuration(system):
+    example = "/usr/share/doc/mpdgram/examples/python/loopback_echo.py"
+    assert "echoed" in system.run_command("python3", example)
+
+
+@pytest.mark.parametrize("unit", ["mpdgram-robot.service", "mpdgram-gateway.service"])
+def test_unit_is_valid_and_hardened(system, unit):
+    assert system.run_command("sh", "-c", f"systemd-analyze verify {unit} 2>&1") == ""
+    system.run_command("systemd-analyze", "security", "--offline=true", "--threshold=20", unit)
+
+
+def test_purge_removes_everything_except_keys_and_logs(system):
+    system.run_command("mpdgram", "keygen", "/var/lib/mpdgram/robot.key")
+    system.run_command("python3", "-c", "import mpdgram")
+    system.run_command("dpkg", "--purge", "mpdgram")
+    remaining_paths = system.run_command("find", "/etc", "/usr", "/var/lib", "-path", "*mpdgram*")
+    assert remaining_paths.split() == ["/var/lib/mpdgram", "/var/lib/mpdgram/robot.key"]

@@ -1,0 +1,98 @@
+"""Each way to obtain mpdgram, used outside the checkout as in docs/installation.md."""
+
+import json
+import os
+import re
+import shlex
+import shutil
+import subprocess
+import sys
+
+import pytest
+
+from example_programs import check_video_survives_each_modem, start_examples
+
+pytestmark = [pytest.mark.packaging, pytest.mark.timeout(1800)]
+
+
+def run_command(*command, **options):
+    result = subprocess.run(command, capture_output=True, text=True, **options)
+    assert result.returncode == 0, result.stdout + result.stderr
+    return result.stdout
+
+
+def build_project(source_directory, *cmake_options):
+    build_directory = source_directory / "build"
+    run_command("cmake", "-GNinja", "-S", source_directory, "-B", build_directory, *cmake_options)
+    run_command("cmake", "--build", build_directory)
+    return build_directory
+
+
+@pytest.fixture(scope="module")
+def prefix(mpdgram_binary, tmp_path_factory):
+    """An installation that was moved afterwards, so that no recorded absolute path can work."""
+    directory = tmp_path_factory.mktemp("installation")
+    run_command("cmake", "--install", mpdgram_binary.parent, "--prefix", directory / "original")
+    return (directory / "original").rename(directory / "moved")
+
+
+def test_find_package_builds_installed_examples(prefix, fleet, network, tmp_path):
+    examples = shutil.copytree(prefix / "share/doc/mpdgram/examples", tmp_path / "examples")
+    build_directory = build_project(examples, f"-DCMAKE_PREFIX_PATH={prefix}")
+    check_video_survives_each_modem(fleet, build_directory, network)
+
+
+def test_pkg_config_builds_c_and_cpp_programs(prefix, fleet, tmp_path, monkeypatch):
+    monkeypatch.setenv("PKG_CONFIG_PATH", str(prefix / "lib/pkgconfig"))
+    monkeypatch.setenv("LD_LIBRARY_PATH", str(prefix / "lib"))
+    flags = shlex.split(run_command("pkg-config", "--cflags", "--libs", "mpdgram"))
+    examples = prefix / "share/doc/mpdgram/examples"
+    for compiler, source in [
+        (["cc", "-std=c99"], examples / "c/safe_stop.c"),
+        (["c++", "-std=c++20"], examples / "cpp/command_gateway.cpp"),
+    ]:
+        strict_compiler = [*compiler, "-Wall", "-Wpedantic", "-Werror"]
+        run_command(*strict_compiler, source, *flags, "-o", tmp_path / source.stem)
+    _, robot = start_examples(fleet, tmp_path, "safe_stop")
+    robot.wait_for_log("moving: forward")
+
+
+def test_fetch_content_builds_only_library_and_leaks_no_flags(
+    repository_root, fleet, network, tmp_path
+):
+    project = tmp_path / "project"
+    shutil.copytree(repository_root / "examples", project / "examples")
+    commit = run_command("git", "-C", repository_root, "rev-parse", "HEAD").strip()
+    (project / "CMakeLists.txt").write_text(
+        f"""cmake_minimum_required(VERSION 3.25)
+        project(consumer C CXX)
+        include(FetchContent)
+        FetchContent_Declare(mpdgram GIT_REPOSITORY {repository_root.as_uri()} GIT_TAG {commit})
+        FetchContent_MakeAvailable(mpdgram)
+        add_subdirectory(examples)
+        """
+    )
+    unneeded_packages = "CLI11 GTest nlohmann_json prometheus-cpp rapidcheck spdlog tomlplusplus"
+    build_directory = build_project(
+        project,
+        "-DCMAKE_EXPORT_COMPILE_COMMANDS=ON",
+        *(f"-DCMAKE_DISABLE_FIND_PACKAGE_{name}=ON" for name in unneeded_packages.split()),
+    )
+    entries = json.loads((build_directory / "compile_commands.json").read_text())
+    [command] = [entry["command"] for entry in entries if "adaptive_encoder" in entry["file"]]
+    include_flag = f"-I{build_directory}/_deps/mpdgram-src/include"
+    assert re.findall(r" (-\S+)", command) == [include_flag, "-std=gnu++20", "-o", "-c"]
+    check_video_survives_each_modem(fleet, build_directory / "examples", network)
+
+
+def test_pip_installs_typed_python_package(repository_root, prefix, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.delenv("MPDGRAM_LIBRARY", raising=False)
+    monkeypatch.setenv("LD_LIBRARY_PATH", str(prefix / "lib"))
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path / "packages"))
+    source = shutil.copytree(repository_root / "python", tmp_path / "python")
+    offline_options = ["--no-index", "--no-build-isolation"]
+    run_command(sys.executable, "-m", "pip", "install", *offline_options, "-t", "packages", source)
+    example = prefix / "share/doc/mpdgram/examples/python/loopback_echo.py"
+    assert "echoed" in run_command(sys.executable, example)
+    assert "Success" in run_command(sys.executable, "-m", "mypy", "--strict", example)
