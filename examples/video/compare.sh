@@ -16,12 +16,13 @@ gateway_address=127.0.0.1:$((first_port + 4))
 camera_address=127.0.0.1:$((first_port + 5))
 ffmpeg=(ffmpeg -nostdin -loglevel error)
 
-# start_decoder NAME PORT: writes the checksum of each frame to NAME.md5, until 6 s of silence.
+# start_decoder NAME PORT: writes the checksum of each frame to NAME.md5.
 start_decoder() {
   printf 'v=0\nc=IN IP4 127.0.0.1\nm=video %s RTP/AVP 96\na=rtpmap:96 H264/90000\n' "$2" >"$1.sdp"
-  "${ffmpeg[@]}" -protocol_whitelist file,udp,rtp -localaddr 127.0.0.1 -listen_timeout 6 \
-    -i "$1.sdp" -fps_mode passthrough -f framemd5 "$1.md5" -c copy "$1.h264" 2>"$1-decoder.log" &
-  ffmpeg_pids+=($!)
+  "${ffmpeg[@]}" -protocol_whitelist file,udp,rtp -localaddr 127.0.0.1 -threads 1 -i "$1.sdp" \
+    -flush_packets 1 -fps_mode passthrough -f framemd5 "$1.md5" \
+    -flush_packets 1 -c copy "$1.h264" 2>"$1-decoder.log" &
+  decoder_pids+=($!)
 }
 
 # start_emulator NAME DESTINATION: sets path_arguments to the --path options that lead through it.
@@ -36,19 +37,27 @@ start_emulator() {
 start_camera() {
   "${ffmpeg[@]}" -re -i source.ts -c copy -f rtp -rtpflags skip_rtcp \
     "rtp://$1?pkt_size=1200${2:-}" >/dev/null &
-  ffmpeg_pids+=($!)
+  camera_pids+=($!)
+}
+
+stop_processes() {
+  for pid in $(jobs -pr | tac); do
+    kill "$pid" || continue
+    wait "$pid" || true
+  done
 }
 
 list_checksums() { awk '!/^#/ { print $NF }' "$1.md5" | sort; }
 
 mkdir "$output_directory"
 cd "$output_directory"
-trap 'jobs -pr | xargs -r kill; wait' EXIT
-ffmpeg_pids=()
+trap stop_processes EXIT
+decoder_pids=()
+camera_pids=()
 
-"${ffmpeg[@]}" -f lavfi -i testsrc2=size=640x360:rate=30:duration=10 -c:v libx264 \
+"${ffmpeg[@]}" -f lavfi -i testsrc2=size=640x360:rate=30:duration=10.3 -c:v libx264 \
   -preset veryfast -tune zerolatency -g 30 -b:v 1500k -maxrate 1500k -bufsize 150k source.ts
-"${ffmpeg[@]}" -i source.ts -f framemd5 source.md5
+"${ffmpeg[@]}" -i source.ts -t 10 -f framemd5 source.md5 # The rest flushes the decoders.
 
 echo "camera $("$mpdgram" keygen robot.key)" >robots.txt
 gateway_key=$("$mpdgram" keygen gateway.key)
@@ -66,7 +75,11 @@ start_decoder plain "$plain_port"
 sleep 1 # The robot connects, and the decoders bind their ports.
 start_camera "$camera_address"
 start_camera "$plain_relay" "&localaddr=$plain_bind"
-wait "${ffmpeg_pids[@]}"
+wait "${camera_pids[@]}"
+sleep 1
+kill -INT "${decoder_pids[@]}" # ffmpeg leaves a blocking read only on its second signal.
+kill -TERM "${decoder_pids[@]}"
+wait "${decoder_pids[@]}" || true
 
 for name in mpdgram plain; do
   damaged_count=$(comm -23 <(list_checksums source) <(list_checksums "$name") | wc -l)

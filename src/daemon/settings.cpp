@@ -61,8 +61,10 @@ std::vector<Setting> convert_table(const toml::table& table, const std::filesyst
 
 Result<std::vector<Setting>> load_settings(const std::filesystem::path& path) {
   const auto text = read_text_file(path, kMaxConfigFileSize);
-  if (!text) {
-    return tl::unexpected{text.error()};
+  const auto checked =
+      text.and_then([&](const auto& value) { return check_toml_key_depth(value, path); });
+  if (!checked) {
+    return tl::unexpected{checked.error()};
   }
   try {
     return convert_table(toml::parse(*text), path, 1);

@@ -15,7 +15,7 @@ using Messages = std::vector<std::string>;
 /// The share of datagrams that a healthy connection may miss.
 constexpr double kMaxHealthyMissRatio = 0.01;
 constexpr Duration kMaxHealthyLogDelay = 1s;
-constexpr Duration kMaxHealthySnapshotAge = 2s;
+constexpr Duration kMaxHealthySnapshotAge = 1s;
 
 template <typename Counts>
 std::uint64_t sum_counts(const Counts& counts) {
@@ -147,8 +147,8 @@ void diagnose_daemon(const Statistics& baseline, StatusReport& report) {
             report.file_errors.saved_ports);
   report_if(!report.file_errors.reload.empty(), "reload failed, so the previous keys apply: {}",
             report.file_errors.reload);
-  report_if(report.snapshot_age > kMaxHealthySnapshotAge, "a worker has not run for {} s",
-            report.snapshot_age / 1s);
+  report_if(report.snapshot_age > kMaxHealthySnapshotAge,
+            "a worker is stalled, and its statistics are {} s old", report.snapshot_age / 1s);
 
   const auto overflow_count = totals.socket_receive_drops - baseline.socket_receive_drops;
   report_if(totals.socket_receive_drops > baseline.socket_receive_drops,

@@ -15,6 +15,9 @@ namespace mpdgram::daemon {
 namespace {
 
 constexpr Duration kMaintenanceInterval = std::chrono::milliseconds{500};
+constexpr Duration kSnapshotTimeout = std::chrono::seconds{1};
+/// Scrapes are unauthenticated, so their rate must not determine the workers' load.
+constexpr Duration kMaxMetricsAge = std::chrono::milliseconds{500};
 
 /// Builds status reports for the main thread and the metrics thread.
 class Reporter {
@@ -27,10 +30,16 @@ class Reporter {
     file_errors_ = std::move(errors);
   }
 
-  [[nodiscard]] StatusReport get_report() const {
+  /// Asks each worker whose snapshot is older than `max_age` for a new one.
+  [[nodiscard]] StatusReport get_report(Duration max_age) const {
+    const TimePoint min_time = io::read_host_time() - max_age;
+    for (const auto& worker : workers_) {
+      worker->request_snapshot(min_time);
+    }
+    const auto deadline = std::chrono::steady_clock::now() + kSnapshotTimeout;
     std::vector<SnapshotWindow> windows;
     for (const auto& worker : workers_) {
-      windows.push_back(worker->get_snapshots());
+      windows.push_back(worker->wait_for_snapshot(min_time, deadline));
     }
     const std::scoped_lock lock{mutex_};
     const TimePoint now = io::read_host_time();
@@ -50,7 +59,9 @@ class Reporter {
 }  // namespace
 
 Result<Supervisor> Supervisor::open(std::size_t worker_count) {
-  (void)std::signal(SIGPIPE, SIG_IGN);  // A closed standard error must not end the daemon.
+  // A closed standard error or a file size limit must fail the write, and not end the daemon.
+  (void)std::signal(SIGPIPE, SIG_IGN);
+  (void)std::signal(SIGXFSZ, SIG_IGN);
   io::raise_descriptor_limit();
   auto signals = io::SignalReader::open({SIGTERM, SIGINT, SIGHUP});
   auto poller = io::Poller::open();
@@ -73,7 +84,8 @@ Result<void> Supervisor::run_workers(const SupervisorOptions& options) {
   Reporter reporter{options.identity, workers_};
   const auto metrics =
       options.metrics_address
-          ? open_metrics_server(*options.metrics_address, [&] { return reporter.get_report(); })
+          ? open_metrics_server(*options.metrics_address,
+                                [&] { return reporter.get_report(kMaxMetricsAge); })
           : nullptr;
   auto status_server = StatusServer::open(options.state_directory);
   auto result = api::check_all(metrics, status_server).and_then([&] {
@@ -92,10 +104,11 @@ Result<void> Supervisor::run_workers(const SupervisorOptions& options) {
   threads.reserve(workers_.size());
   for (const auto& worker : workers_) {
     threads.emplace_back([&](const std::stop_token& stop_token) {
-      worker->run_loop(stop_token);
-      if (--running_count == 0) {
-        exit_notifier_.notify();
-      }
+      worker->run_loop(stop_token, [&] {
+        if (--running_count == 0) {
+          exit_notifier_.notify();
+        }
+      });
     });
   }
 
@@ -110,10 +123,8 @@ Result<void> Supervisor::run_workers(const SupervisorOptions& options) {
       reporter.set_file_errors(options.maintain_files(std::exchange(requests.has_reload, false)));
       maintenance_time = now + kMaintenanceInterval;
     }
-    status_server->serve_client([&] { return format_status_json(reporter.get_report()); });
-  }
-  for (std::jthread& thread : threads) {
-    thread.request_stop();
+    status_server->serve_client(
+        [&] { return format_status_json(reporter.get_report(Duration::zero())); });
   }
   return {};
 }

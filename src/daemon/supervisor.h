@@ -55,7 +55,7 @@ class Supervisor {
 
   io::SignalReader signals_;
   io::Poller poller_;
-  io::Notifier exit_notifier_;  ///< Readable once the last worker has returned.
+  io::Notifier exit_notifier_;  ///< Readable once the last service is closed.
   std::vector<std::unique_ptr<Worker>> workers_;
 };
 

@@ -11,7 +11,6 @@ using namespace std::chrono_literals;
 constexpr std::uint64_t kTimerToken = std::uint64_t{1} << 63U;
 constexpr std::uint64_t kTaskToken = kTimerToken + 1;
 
-constexpr Duration kSnapshotInterval = 500ms;
 /// A SnapshotWindow spans between one and two of these intervals.
 constexpr Duration kBaselineInterval = 5s;
 
@@ -40,24 +39,32 @@ void Worker::set_service(std::unique_ptr<Service> service) {
   window_ = {next_baseline_, next_baseline_};
 }
 
-void Worker::run_loop(const std::stop_token& stop_token) {
+void Worker::run_loop(const std::stop_token& stop_token, Task handle_closed) {
+  const std::stop_callback interrupt_wait{stop_token, [this] { post_task([] {}); }};
   handle_tick();
-  while (!service_->is_closed() && !stop_token.stop_requested()) {
-    bool is_tick_due = false;
-    for (const std::uint64_t token : poller_.wait_for_events(io::kNoTimeout)) {
-      if (token == kTimerToken) {
-        is_tick_due = true;
-      } else if (token == kTaskToken) {
-        for (const Task& task : tasks_->take_messages()) {
-          task();
-        }
-      } else {
-        service_->handle_readable(token);
+  while (!stop_token.stop_requested()) {
+    handle_events();
+    if (handle_closed && service_->is_closed()) {
+      std::exchange(handle_closed, nullptr)();
+    }
+  }
+}
+
+void Worker::handle_events() {
+  bool is_tick_due = false;
+  for (const std::uint64_t token : poller_.wait_for_events(io::kNoTimeout)) {
+    if (token == kTimerToken) {
+      is_tick_due = true;
+    } else if (token == kTaskToken) {
+      for (const Task& task : tasks_->take_messages()) {
+        task();
       }
+    } else {
+      service_->handle_readable(token);
     }
-    if (is_tick_due) {
-      handle_tick();
-    }
+  }
+  if (is_tick_due) {
+    handle_tick();
   }
 }
 
@@ -65,8 +72,18 @@ void Worker::request_close() {
   post_task([this] { service_->close(); });
 }
 
-SnapshotWindow Worker::get_snapshots() const {
-  const std::scoped_lock lock{window_mutex_};
+void Worker::request_snapshot(TimePoint min_time) {
+  post_task([this, min_time] {
+    if (window_.latest->time < min_time) {
+      publish_snapshot(io::read_host_time());
+    }
+  });
+}
+
+SnapshotWindow Worker::wait_for_snapshot(TimePoint min_time,
+                                         std::chrono::steady_clock::time_point deadline) {
+  std::unique_lock lock{window_mutex_};
+  window_changed_.wait_until(lock, deadline, [&] { return window_.latest->time >= min_time; });
   return window_;
 }
 
@@ -74,7 +91,7 @@ void Worker::handle_tick() {
   const TimePoint now = io::read_host_time();
   timer_.set_expiry(now, now + Service::kTickInterval);
   service_->handle_tick(now);
-  if (now >= window_.latest->time + kSnapshotInterval) {
+  if (now >= next_baseline_->time + kBaselineInterval) {
     publish_snapshot(now);
   }
 }
@@ -87,6 +104,7 @@ void Worker::publish_snapshot(TimePoint now) {
   }
   const std::scoped_lock lock{window_mutex_};
   std::swap(window_, window);
+  window_changed_.notify_all();
 }
 
 }  // namespace mpdgram::daemon

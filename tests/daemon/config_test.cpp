@@ -60,6 +60,7 @@ TEST_F(ConfigTest, ErrorNamesFileLineAndCause) {
       {"profile = ['economy', 'resilient']", "robot.toml:4: profile: expected one value"},
       {"[profile]\nname = 1", "robot.toml:4: profile: expected a non-empty string"},
       {"weight = 65", "robot.toml:4: weight: expected an integer from 1 to 64, but found \"65\""},
+      {std::string(3000, '.'), "robot.toml:4: too many dots"},
       {"weight = -1", "robot.toml:4: weight: expected an integer"},
       {"lease_ms = nan", "robot.toml:4: lease_ms: expected a number"},
       {"[[channel]]\nid = 255", "robot.toml:5: id: expected an integer from 0 to 254"},

@@ -73,7 +73,7 @@ TEST_F(StatusTest, ReportsSlowDiskStalledWorkerAndOverflow) {
   latest.totals.log_delay = 4s;
   latest.totals.socket_receive_drops = 12;
   EXPECT_THAT(get_report(3s).problems,
-              ElementsAre(HasSubstr("the log is 4 s behind"), HasSubstr("has not run for 3 s"),
+              ElementsAre(HasSubstr("the log is 4 s behind"), HasSubstr("statistics are 3 s old"),
                           HasSubstr("the kernel dropped 12 packets")));
 }
 

@@ -205,25 +205,6 @@ Scenario read_scenario(TableReader root, const std::filesystem::path& path,
   return scenario;
 }
 
-/// toml++ recurses once per part of a dotted key, and limits only the nesting of values.
-void reject_deep_keys(std::string_view text) {
-  constexpr std::size_t kOrdinaryDotsPerLine = 16;
-  constexpr std::size_t kMaxExcessDotCount = 2000;
-  std::size_t line_number = 1;
-  std::size_t line_dot_count = 0;
-  std::size_t excess_dot_count = 0;
-  for (const char character : text) {
-    if (character == '\n') {
-      ++line_number;
-      line_dot_count = 0;
-    } else if (character == '.' && ++line_dot_count > kOrdinaryDotsPerLine &&
-               ++excess_dot_count > kMaxExcessDotCount) {
-      throw InvalidScenario{
-          fmt::format("{}: too many dots; shorten the key or split the line", line_number)};
-    }
-  }
-}
-
 }  // namespace
 
 Result<Scenario> load_scenario(const std::filesystem::path& path, const Overrides& overrides) {
@@ -238,8 +219,10 @@ Result<Scenario> parse_scenario(std::string_view text, const std::filesystem::pa
     return make_error("--robots: expected an integer from 1 to {}, found {}", kMaxRobotCount,
                       *count);
   }
+  if (const auto depth = check_toml_key_depth(text, path); !depth) {
+    return tl::unexpected{depth.error()};
+  }
   try {
-    reject_deep_keys(text);
     const toml::table root = toml::parse(text, path.string());
     return read_scenario(TableReader{root}, path, overrides);
   } catch (const toml::parse_error& error) {

@@ -1,0 +1,112 @@
+"""Unmodified UDP applications through `mpdgram robot` and `mpdgram gateway`."""
+
+import json
+import os
+import signal
+import time
+
+import pytest
+
+from daemons import parse_record, send_until_received, wait_for_record
+
+
+def test_carries_requests_and_replies(link):
+    for size in [0, 1, 1200, 1316]:
+        reply_address = link.send_uplink(os.urandom(size))
+        link.send_downlink(reply_address, os.urandom(size))
+
+
+@pytest.mark.parametrize("worker_count", [1, 3])
+def test_reply_reaches_only_the_robot_and_channel_of_its_port(fleet, worker_count):
+    keys = [fleet.authorize_robot(f"robot-{index}") for index in range(4)]
+    server = fleet.open_application()
+    gateway = fleet.start_gateway(
+        f"--workers={worker_count}",
+        *[f"--channel=id={channel},forward={server.address}" for channel in (0, 254)],
+    )
+    clients = {}
+    for key in keys:
+        addresses = {channel: fleet.allocate_address() for channel in (0, 254)}
+        channels = [f"--channel=id={channel},listen={addresses[channel]}" for channel in addresses]
+        fleet.start_robot(key, [gateway], *channels)
+        for address in addresses.values():
+            client = fleet.open_application()
+            clients[send_until_received(client, address, server, address.encode())] = client
+
+    assert len(clients) == 8
+    for reply_address, client in clients.items():
+        send_until_received(server, reply_address, client, reply_address.encode())
+    for reply_address, client in clients.items():
+        assert set(client.receive_payloads()) <= {reply_address.encode()}
+
+
+def test_robot_forwards_commands_to_application_that_never_sends(fleet):
+    key = fleet.authorize_robot("r1")
+    server, actuator = fleet.open_application(), fleet.open_application()
+    gateway = fleet.start_gateway(f"--channel=id=1,forward={server.address},header=true")
+    fleet.start_robot(key, [gateway], f"--channel=id=1,forward={actuator.address}")
+
+    notice, reply_address = server.receive_datagram(30)
+    assert parse_record(notice).type == "connected"
+    send_until_received(server, reply_address, actuator, b"stop")
+
+
+def test_oversized_datagram_is_refused_and_not_truncated(link):
+    link.client.send_datagram(bytes(3000), link.robot_address)
+
+    link.robot.wait_for_log("refused a datagram of at least 1401 bytes")
+    link.robot.wait_for_status(
+        lambda status: status["datagrams"]["refused"] == {"too_large": 1}, "refusal is counted"
+    )
+    assert link.server.receive_payloads() == []
+
+
+@pytest.mark.parametrize("paused_daemon", ["robot", "gateway"])
+def test_paused_daemon_delivers_nothing_stale(link, paused_daemon):
+    reply_address = link.send_uplink(b"fresh")
+    with getattr(link, paused_daemon).pause():
+        for _ in range(20):
+            link.client.send_datagram(b"stale", link.robot_address)
+            link.server.send_datagram(b"stale", reply_address)
+            time.sleep(0.005)
+        time.sleep(0.16)
+
+    link.send_uplink(b"resumed")
+    link.send_downlink(reply_address, b"resumed")
+    assert b"stale" not in link.server.history + link.client.history
+
+
+def test_header_reports_name_sequence_age_gap_and_reset(fleet):
+    link = fleet.start_link(gateway_fields=",header=true")
+    connected = wait_for_record(link.server, "connected")
+
+    def send_datagram():
+        link.client.send_datagram(b"payload", link.robot_address)
+
+    first = wait_for_record(link.server, "datagram", send_datagram)
+    assert (first.name, first.channel, first.payload) == ("r1", 1, b"payload")
+    assert first.epoch == connected.epoch
+    assert first.age_us > 0
+    assert 145_000 <= first.age_us + first.remaining_us <= 150_001
+
+    with link.gateway.pause():
+        send_datagram()
+        time.sleep(0.2)
+    assert wait_for_record(link.server, "gap", send_datagram).sequence > first.sequence
+
+    assert link.robot.stop() == 0
+    assert wait_for_record(link.server, "reset").payload == b"closed_by_peer"
+    records = [parse_record(data) for data in link.server.history]
+    sequences = [record.sequence + offset for record in records for offset in range(record.count)]
+    assert sorted(sequences) == list(range(len(sequences)))
+
+
+def test_logs_of_both_daemons_reconcile(fleet, link):
+    link.send_downlink(link.send_uplink(b"request"), b"reply")
+    assert link.robot.stop() == 0
+    assert link.gateway.stop(signal.SIGINT) == 0
+
+    directories = [link.robot.state_directory, link.gateway.state_directory]
+    result = fleet.run_command("reconcile", *directories)
+    assert result.returncode == 0, result.stderr
+    assert json.loads(result.stdout)["summary"]["acknowledged"]["confirmed"] >= 2

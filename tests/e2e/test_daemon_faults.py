@@ -1,0 +1,131 @@
+"""The daemons through crashes, restarts, a full disk and changes of keys."""
+
+import resource
+import signal
+import subprocess
+
+import pytest
+
+from daemons import send_until_received, wait_until
+
+
+def has_problem(status, text):
+    return any(text in problem for problem in status["problems"])
+
+
+def test_killed_gateway_resets_robot_and_keeps_its_reply_port(link):
+    reply_address = link.send_uplink(b"before")
+    wait_until((link.gateway.state_directory / "channel-ports").exists, "the ports are saved")
+
+    link.gateway.stop(signal.SIGKILL)
+    link.gateway.start()
+
+    link.robot.wait_for_log("connection reset")
+    assert link.send_uplink(b"after") == reply_address
+    link.send_downlink(reply_address, b"reply")
+
+
+def test_killed_robot_reconnects(link):
+    reply_address = link.send_uplink(b"before")
+    link.robot.stop(signal.SIGKILL)
+    link.robot.start()
+    assert link.send_uplink(b"after") == reply_address
+
+
+@pytest.mark.parametrize(
+    "signal_number, exit_status, reason",
+    [(signal.SIGKILL, -signal.SIGKILL, "gateway_failed"), (signal.SIGTERM, 0, "drained")],
+)
+def test_robot_moves_to_other_gateway(fleet, signal_number, exit_status, reason):
+    link = fleet.start_link(gateway_count=2, gateway_arguments=["--workers=2"])
+    first_gateway = link.gateway
+
+    assert first_gateway.stop(signal_number) == exit_status
+
+    link.robot.wait_for_log(f"{first_gateway.address}: connection reset ({reason})")
+    link.send_downlink(link.send_uplink(b"request"), b"reply")
+
+
+def test_failing_disk_is_reported_and_does_not_stop_delivery(link):
+    def limit_file_size(size):
+        limits = (size, resource.RLIM_INFINITY)
+        resource.prlimit(link.gateway.popen.pid, resource.RLIMIT_FSIZE, limits)
+
+    def is_failure_reported():
+        link.send_uplink(b"needs a log record")
+        return "PROBLEM: disk: cannot write the log" in link.gateway.run_status()
+
+    limit_file_size(0)
+    wait_until(is_failure_reported, "the status reports the disk")
+    link.send_downlink(link.send_uplink(b"still delivered"), b"still delivered")
+
+    limit_file_size(resource.RLIM_INFINITY)
+    wait_until(lambda: not is_failure_reported(), "the problem disappears")
+
+
+def test_gateway_starts_and_delivers_on_full_disk(fleet):
+    namespace = ["unshare", "--map-root-user", "--mount"]
+    if subprocess.run([*namespace, "mount", "-t", "tmpfs", "none", fleet.directory]).returncode:
+        pytest.skip("mounting a small file system needs a mount namespace")
+    script = """mkdir "$0" && mount -t tmpfs -o size=64k none "$0" &&
+                head -c 65536 /dev/zero >"$0/filler" && exec "$@" """
+    key = fleet.authorize_robot("r1")
+    client, server = fleet.open_application(), fleet.open_application()
+    address = fleet.allocate_address()
+    gateway = fleet.start_gateway(
+        f"--channel=id=1,forward={server.address}",
+        prefix=[*namespace, "sh", "-c", script, fleet.directory / "gateway.state"],
+    )
+    gateway.state_directory = f"/proc/{gateway.popen.pid}/root{gateway.state_directory}"
+    robot = fleet.start_robot(key, [gateway], f"--channel=id=1,listen={address}")
+
+    send_until_received(client, address, server, b"first")
+    gateway.wait_for_status(lambda status: "No space" in status["log"]["error"], "disk is full")
+    send_until_received(client, address, server, b"second")
+    status = robot.wait_for_status(lambda status: status["datagrams"]["unknown"], "an outcome")
+    assert status["datagrams"]["acknowledged"] == 0
+
+
+def test_changed_robots_file_admits_and_revokes_without_signal(fleet, link):
+    key = fleet.create_key("r2")
+    robot = fleet.start_robot(key, link.gateways, is_connection_expected=False)
+    robot.wait_for_peer(lambda peer: "unauthorized" in peer["causes"][0], "r2 is rejected")
+
+    fleet.robots_path.write_text(f"r2 {key.public_key}\n")
+
+    robot.wait_for_log(": connected")
+    link.robot.wait_for_log("connection reset (revoked)")
+    link.client.send_datagram(b"revoked", link.robot_address)
+    assert link.server.receive_payloads(0.3) == []
+
+
+def test_robot_with_replaced_key_keeps_its_reply_port(fleet, link):
+    reply_address = link.send_uplink(b"before")
+    key, address = fleet.create_key("replacement"), fleet.allocate_address()
+    fleet.robots_path.write_text(f"r1 {key.public_key}\n")
+    link.robot.wait_for_log("connection reset (revoked)")
+
+    fleet.start_robot(key, link.gateways, f"--channel=id=1,listen={address}")
+    assert send_until_received(link.client, address, link.server, b"after") == reply_address
+
+
+def test_bad_reload_keeps_running_configuration(fleet, link):
+    valid_text = fleet.robots_path.read_text()
+    fleet.robots_path.write_text("# edited\nr1 not-a-key\n")
+    link.gateway.send_signal(signal.SIGHUP)
+
+    link.gateway.wait_for_status(lambda status: has_problem(status, "robots.txt:2: "), "an error")
+    link.send_uplink(b"still authorized")
+    assert "reset" not in link.robot.read_log()
+
+    fleet.robots_path.write_text(valid_text)
+    link.gateway.wait_for_status(lambda status: not has_problem(status, "reload"), "no error")
+
+
+def test_gateway_accepts_robot_that_knows_its_previous_key(fleet):
+    key, previous_key = fleet.authorize_robot("r1"), fleet.create_key("previous")
+    gateway = fleet.start_gateway("--previous-key", previous_key.path)
+    gateway.contact = f"{previous_key.public_key}@{gateway.address}"
+
+    fleet.start_robot(key, [gateway])
+    assert gateway.wait_for_peer(lambda peer: peer["connection"], "r1 is connected")["name"] == "r1"

@@ -1,0 +1,166 @@
+"""An operator's takeover of a robot, through gateways with several workers."""
+
+import os
+import signal
+import time
+
+import pytest
+
+from daemons import parse_record, send_until_received, wait_for_record
+
+
+@pytest.fixture
+def operator_keys(fleet):
+    return {name: fleet.authorize_operator(name) for name in ("alice", "bob")}
+
+
+@pytest.fixture
+def link(fleet, operator_keys):
+    return fleet.start_link(2, ["--workers=3"], ["--profile=economy", "--lease-ms=2000"])
+
+
+@pytest.fixture
+def start_operator(fleet, link, operator_keys):
+    """Starts an operator with the application `console`, which sends to `command_address`."""
+
+    def start(name, *arguments, robot_name="r1", fields=""):
+        console, address = fleet.open_application(), fleet.allocate_address()
+        channel = f"--channel=id=1,listen={address},forward={console.address}{fields}"
+        operator = fleet.start_operator(
+            operator_keys[name], robot_name, link.gateways, channel,
+            *(arguments or ["--timeout-s=30"])
+        )
+        operator.console, operator.command_address = console, address
+        return operator
+
+    link.send_uplink(b"tells the robot where its application is")
+    return start
+
+
+def send_command(operator, link, payload):
+    send_until_received(operator.console, operator.command_address, link.client, payload)
+
+
+def wait_for_lease(link, operator_name, profile, weight):
+    def is_expected(peer):
+        connection = peer["connection"] or {}
+        state = peer["name"], peer["operator"], connection.get("profile"), connection.get("weight")
+        return state == ("r1", operator_name, profile, weight)
+
+    link.gateway.wait_for_peer(is_expected, f"r1 has operator {operator_name}, {profile}, {weight}")
+
+
+def test_takeover_carries_both_directions_and_release_undoes_it(link, start_operator):
+    alice = start_operator("alice")
+    wait_for_lease(link, "alice", "resilient", 8)
+
+    send_command(alice, link, b"drive")
+    max_size = link.robot.get_status()["peers"][0]["connection"]["max_payload_size"]
+    for size in [1, 1200, max_size]:
+        send_until_received(link.client, link.robot_address, alice.console, os.urandom(size))
+    reply_address = link.send_uplink(b"the gateway's application still receives")
+    link.server.send_datagram(b"from the gateway's application", reply_address)
+    link.gateway.wait_for_status(
+        lambda status: "not_lease_holder" in status["channels"]["dropped"], "the reply is dropped"
+    )
+    assert b"from the gateway's application" not in link.client.receive_payloads()
+
+    assert alice.stop(signal.SIGINT) == 0
+    link.gateway.wait_for_log("operator alice released the lease")
+    wait_for_lease(link, None, "economy", 1)
+    link.send_downlink(reply_address, b"accepted again")
+
+
+def test_second_operator_is_refused_with_name_of_holder(link, start_operator):
+    start_operator("alice").wait_for_log("holding the lease")
+
+    bob = start_operator("bob", "--timeout-s=3")
+    while bob.popen.poll() is None:
+        bob.console.send_datagram(b"from bob", bob.command_address)
+        link.client.send_datagram(b"video", link.robot_address)
+        time.sleep(0.01)
+
+    assert bob.wait_for_exit() == 1
+    assert "cannot take over r1: operator alice holds its lease" in bob.read_log()
+    assert link.client.receive_payloads() == []
+    assert bob.console.receive_payloads() == []
+
+
+def test_lease_of_paused_operator_passes_to_waiting_one(link, start_operator):
+    alice = start_operator("alice")
+    send_command(alice, link, b"from alice")
+    bob = start_operator("bob")
+    bob.wait_for_log("waiting: operator alice")
+
+    with alice.pause():
+        send_command(bob, link, b"from bob")
+    while alice.popen.poll() is None:
+        alice.console.send_datagram(b"from alice", alice.command_address)
+        time.sleep(0.002)
+
+    assert "passed to operator bob" in alice.read_log()
+    assert b"from alice" not in link.client.receive_payloads()
+
+
+def test_revoked_operator_loses_lease(fleet, link, start_operator):
+    start_operator("alice")
+    wait_for_lease(link, "alice", "resilient", 8)
+    fleet.operators_path.write_text("")
+    wait_for_lease(link, None, "economy", 1)
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGTERM])
+def test_takeover_survives_move_to_another_gateway(link, start_operator, signal_number):
+    alice = start_operator("alice", fields=",header=true")
+    send_command(alice, link, b"before")
+    bob = start_operator("bob")
+    bob.wait_for_log("waiting: operator alice")
+    first_epoch = wait_for_record(alice.console, "connected").epoch
+
+    link.gateway.stop(signal_number)
+
+    send_command(alice, link, b"after")
+    record = wait_for_record(
+        alice.console, "datagram", lambda: link.client.send_datagram(b"video", link.robot_address)
+    )
+    assert (record.name, record.payload) == ("r1", b"video")
+    assert record.epoch > first_epoch
+    records = [parse_record(data) for data in alice.console.history]
+    assert ("reset", first_epoch) in [(record.type, record.epoch) for record in records]
+    assert link.robot.read_log().count("acquired the lease") == 1
+
+
+def test_command_expires_during_pause_of_any_daemon(link, start_operator):
+    alice = start_operator("alice")
+    for index, daemon in enumerate([alice, link.robot, link.gateway]):
+        send_command(alice, link, b"fresh %d" % index)
+        with daemon.pause():
+            alice.console.send_datagram(b"stale", alice.command_address)
+            time.sleep(0.16)
+    send_command(alice, link, b"last")
+
+    assert b"stale" not in link.client.history
+
+
+@pytest.mark.parametrize(
+    "key_name, robot_name, expected_error",
+    [
+        ("other-robot", "r1", "this key is not an operator's"),
+        ("unlisted", "r1", "this key is not in the gateways' operators file"),
+        ("alice", "r9", "the name is not in the gateways' robots file"),
+    ],
+)
+def test_failed_takeover_names_cause(
+    fleet, link, operator_keys, start_operator, key_name, robot_name, expected_error
+):
+    operator_keys["other-robot"] = fleet.authorize_robot("other-robot")
+    operator_keys["unlisted"] = fleet.create_key("unlisted")
+    for gateway in link.gateways:
+        gateway.send_signal(signal.SIGHUP)
+        gateway.wait_for_log("reloaded the keys of 2 robots")
+
+    operator = start_operator(key_name, "--timeout-s=2", robot_name=robot_name)
+
+    assert operator.wait_for_exit() == 1
+    assert expected_error in operator.read_log()
+    assert "lease" not in link.robot.read_log()
