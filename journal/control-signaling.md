@@ -20,7 +20,8 @@ longest time that the tables differed.
 | 1.5 RTT within 30 to 100 ms | at once | 297 ms | 1,849 ms |
 | **1.5 RTT within 30 to 100 ms** | **after 8 transmissions** | **235 ms** | **480 ms** |
 
-The short interval alone meets the target. Delaying the backoff matters only at high loss, and costs
+A later change to MTU probing shifted the random draws, and the last row became 274 ms and 360 ms; so
+differences of that size are noise. The short interval alone meets the target. Delaying the backoff matters only at high loss, and costs
 a few packets of about 100 bytes, so it was chosen too.
 
 ## What failed

@@ -1,4 +1,4 @@
 mpdgram_add_test(connection
-  SOURCES connection_pair.cpp control_loss_test.cpp join_test.cpp packet_validation_test.cpp
-          route_test.cpp signaling_test.cpp termination_test.cpp
+  SOURCES ccid2_conformance_test.cpp connection_pair.cpp control_loss_test.cpp join_test.cpp
+          packet_validation_test.cpp route_test.cpp signaling_test.cpp termination_test.cpp
   DEPENDS mpdgram_connection)

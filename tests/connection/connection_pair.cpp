@@ -29,8 +29,8 @@ void pass_features(const subflow::FeatureNegotiation& sender, wire::PacketType t
 ConnectionPair::ConnectionPair(const PairConfig& config) : random(config.seed) {
   random.fill_bytes(secret.robot_secret.bytes);
   random.fill_bytes(secret.gateway_secret.bytes);
-  subflow::FeatureNegotiation robot_features{true, CongestionKind::delay_target};
-  subflow::FeatureNegotiation gateway_features{false, CongestionKind::delay_target};
+  subflow::FeatureNegotiation robot_features{true, config.policy.congestion};
+  subflow::FeatureNegotiation gateway_features{false, config.policy.congestion};
   pass_features(robot_features, wire::PacketType::request, gateway_features);
   pass_features(gateway_features, wire::PacketType::response, robot_features);
 
@@ -40,6 +40,7 @@ ConnectionPair::ConnectionPair(const PairConfig& config) : random(config.seed) {
     const ConnectionConfig connection_config{{.epoch = 1,
                                               .connection_id = ConnectionId{7},
                                               .is_robot = is_robot,
+                                              .policy = config.policy,
                                               .random_seed = random.draw_integer()},
                                              make_key(is_robot),
                                              make_key(!is_robot)};

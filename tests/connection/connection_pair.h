@@ -60,6 +60,7 @@ struct PairConfig {
   /// The initial sequence number of the first subflow, at both ends.
   PacketNumber initial_number = 1000;
   wire::Bytes init_cookie;
+  TransportPolicy policy;
 };
 
 /// Starts after the first Response, with the first subflow on link 0.
