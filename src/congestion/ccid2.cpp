@@ -13,7 +13,8 @@ constexpr double kQueuePackets = 32;
 
 }  // namespace
 
-void Ccid2::handle_data_sent(TimePoint now, const estimation::Flight& flight) {
+void Ccid2::handle_data_sent(TimePoint now, std::size_t /*size*/,
+                             const estimation::Flight& flight) {
   const auto pipe = static_cast<double>(flight.get_data_packet_count());
   if (pipe == 1) {
     // RFC 4341 section 5.1: restart slowly after an idle period.

@@ -12,7 +12,7 @@ namespace mpdgram::congestion {
 /// compare with standard MP-DCCP; see journal/congestion-control.md.
 class Ccid2 final : public Controller {
  public:
-  void handle_data_sent(TimePoint now, const estimation::Flight& flight) override;
+  void handle_data_sent(TimePoint now, std::size_t size, const estimation::Flight& flight) override;
   void handle_feedback(const Feedback& feedback) override;
   void handle_refusal(TimePoint /*now*/) override {}
   [[nodiscard]] double get_admissible_bytes(TimePoint now, const estimation::Flight& flight,

@@ -13,8 +13,8 @@ inline constexpr double kSegmentSize = 1300;
 /// What one feedback packet has newly shown about a subflow.
 struct Feedback {
   TimePoint now;
-  /// The latest acknowledged packet, which may be a probe.
-  estimation::SentPacket latest_packet;
+  /// The latest acknowledged packet, which may be a probe. Unset if no later one than before.
+  estimation::SentPacket latest_packet{.send_time = kDistantPast};
   std::size_t acknowledged_bytes = 0;
   std::size_t acknowledged_count = 0;  ///< Data packets only, as is `lost_count`.
   std::size_t lost_count = 0;
@@ -34,8 +34,9 @@ class Controller {
  public:
   virtual ~Controller() = default;
 
-  /// `flight` already holds the Data packet that was sent.
-  virtual void handle_data_sent(TimePoint now, const estimation::Flight& flight) = 0;
+  /// `flight` already holds the Data packet of `size` bytes.
+  virtual void handle_data_sent(TimePoint now, std::size_t size,
+                                const estimation::Flight& flight) = 0;
   virtual void handle_feedback(const Feedback& feedback) = 0;
   /// Reports that the windows of all usable subflows together had no room for a batch.
   virtual void handle_refusal(TimePoint now) = 0;
@@ -47,6 +48,10 @@ class Controller {
   [[nodiscard]] virtual bool may_transmit(TimePoint now,
                                           const estimation::Flight& flight) const = 0;
   [[nodiscard]] virtual double get_window_bytes() const = 0;
+  /// Returns the bytes per second that the controller allows when feedback takes `rtt`.
+  [[nodiscard]] virtual double get_allowed_rate(Duration rtt) const {
+    return get_window_bytes() / to_seconds(rtt);
+  }
 };
 
 [[nodiscard]] std::unique_ptr<Controller> make_controller(CongestionKind kind);

@@ -1,53 +1,110 @@
 #include "congestion/delay_target.h"
 
+#include <cmath>
+
 namespace mpdgram::congestion {
 namespace {
 
-constexpr Duration kTargetDelay = 30ms;
+constexpr Duration kTargetDelay = 20ms;
+/// Jitter raises the measured delay without any queue, so it raises the thresholds, up to this.
+constexpr Duration kMaxJitterAllowance = 15ms;
+/// This far above the target, the window is set in one step instead of being steered.
+constexpr Duration kOverloadExcess = 30ms;
+/// Loss counts as congestion only together with this much queue delay.
+constexpr Duration kMinQueueDelay = 10ms;
+
 constexpr double kMinWindow = 0.5 * kSegmentSize;
-constexpr double kDelayGain = 0.7;
-constexpr double kAdditiveIncrease = 0.5 * kSegmentSize;
+/// The share of the queue delay's error that one round trip corrects. Twice as much oscillates.
+constexpr double kDelayGain = 0.3;
+/// The increase per round trip, in segments per square root of window times weight. It makes
+/// windows converge to weighted shares. A constant increase would lengthen the queue when windows
+/// are tiny.
+constexpr double kFairnessGain = 0.045;
+/// The relative increase per round trip once congestion has ended.
+constexpr double kRecoveryGain = 1;
 constexpr double kLossFactor = 0.7;
+
+/// For this long after the target was exceeded, the window stays close to the bytes in flight.
+constexpr Duration kCongestionMemory = 1000ms;
+constexpr double kCongestedHeadroom = 1.25;
+constexpr double kAllowancePerWeight = 2 * kSegmentSize;
+/// Lets a fast subflow take over the traffic of a second one at once.
+constexpr double kUncongestedHeadroom = 2.5;
 constexpr double kPriorityHeadroom = 1.5;
 
 }  // namespace
 
-void DelayTarget::handle_data_sent(TimePoint now, const estimation::Flight& flight) {
+void DelayTarget::handle_data_sent(TimePoint now, std::size_t size,
+                                   const estimation::Flight& flight) {
   recent_peak_.add_sample(now, static_cast<double>(flight.get_bytes()));
   sustained_peak_.add_sample(now, static_cast<double>(flight.get_bytes()));
+  drain_.handle_data_sent(now);
+  loss_limiter_.handle_data_sent(now, size);
 }
 
 void DelayTarget::handle_feedback(const Feedback& feedback) {
-  if (feedback.acknowledged_bytes == 0) {
-    return;
+  const Duration jitter_allowance = std::min(2 * feedback.jitter, kMaxJitterAllowance);
+  if (feedback.latest_packet.send_time != kDistantPast) {
+    if (step_detector_.detect_step(feedback, is_congested(feedback.now))) {
+      drain_.raise_floor(feedback.delay);
+      congestion_time_ = kDistantPast;
+      window_ = get_max_window(feedback);
+    }
+    queue_delay_ = drain_.measure_queue_delay(feedback) - jitter_allowance;
+    adjust_to_delay(feedback);
   }
-  const Duration queue_delay = feedback.queue_delay;
-  const Duration rtt = feedback.base_rtt + queue_delay;
-  const auto bytes = static_cast<double>(feedback.acknowledged_bytes);
-  if (queue_delay > kTargetDelay) {
-    window_ = std::min(window_, recent_peak_.get_value() + 2 * kSegmentSize);
+  loss_limiter_.handle_feedback(feedback, feedback.queue_delay - jitter_allowance > kMinQueueDelay);
+  if (queue_delay_ > kMinQueueDelay && feedback.latest_loss_send_time > reduction_time_) {
+    reduction_time_ = congestion_time_ = feedback.now;
+    window_ = kLossFactor * std::min(window_, get_max_window(feedback));
   }
-  if (queue_delay > 2 * kTargetDelay) {
-    window_ = std::min(window_, feedback.latest_packet.bytes_in_flight *
-                                    divide_durations(feedback.base_rtt + kTargetDelay, rtt));
-  } else {
-    window_ +=
-        bytes * (kDelayGain * divide_durations(kTargetDelay - queue_delay, rtt) +
-                 kAdditiveIncrease * feedback.weight / std::max(window_, recent_peak_.get_value()));
-  }
-  if (feedback.latest_loss_send_time > reduction_time_ &&
-      queue_delay > 10ms + 2 * feedback.jitter) {
-    window_ = kLossFactor * std::min(window_, recent_peak_.get_value() + 2 * kSegmentSize);
-    reduction_time_ = feedback.now;
-  }
-  window_ = std::clamp(window_, kMinWindow, std::max(kOpenWindow, 2 * sustained_peak_.get_value()));
+  window_ = std::max(std::min(window_, get_max_window(feedback)), kMinWindow);
 }
 
-double DelayTarget::get_admissible_bytes(TimePoint /*now*/, const estimation::Flight& flight,
+void DelayTarget::adjust_to_delay(const Feedback& feedback) {
+  const Duration rtt = feedback.base_rtt + feedback.queue_delay;
+  const Duration excess = queue_delay_ - kTargetDelay;
+  const double error = divide_durations(-excess, rtt);
+  // Samples count by the time that they cover and not by bytes. Otherwise a sender that refuses
+  // datagrams while the queue is long would hardly notice the queue.
+  const TimePoint send_time = feedback.latest_packet.send_time;
+  const double round_trips =
+      std::min(divide_durations(send_time - std::exchange(sample_time_, send_time), rtt), 1.0);
+  if (excess > Duration::zero()) {
+    congestion_time_ = feedback.now;
+  }
+  if (excess > kOverloadExcess && feedback.acknowledged_bytes > 0) {
+    window_ = std::min(window_, feedback.latest_packet.bytes_in_flight * (1 + error) +
+                                    kSegmentSize * feedback.weight);
+  } else if (!drain_.is_refilling(send_time)) {
+    const double gain = is_congested(feedback.now) ? kDelayGain * error : kRecoveryGain;
+    window_ += round_trips * (gain * window_ +
+                              kFairnessGain * std::sqrt(window_ * kSegmentSize * feedback.weight));
+  }
+}
+
+bool DelayTarget::is_congested(TimePoint now) const {
+  return now - congestion_time_ < kCongestionMemory;
+}
+
+double DelayTarget::get_max_window(const Feedback& feedback) const {
+  if (!is_congested(feedback.now)) {
+    return std::max(kOpenWindow, kUncongestedHeadroom * sustained_peak_.get_value());
+  }
+  return recent_peak_.get_value() * (queue_delay_ > kTargetDelay ? 1 : kCongestedHeadroom) +
+         kAllowancePerWeight * feedback.weight;
+}
+
+double DelayTarget::get_admissible_bytes(TimePoint now, const estimation::Flight& flight,
                                          Priority priority) const {
-  const double limit = priority == Priority::low ? window_ : kPriorityHeadroom * window_;
-  return limit + (priority == Priority::high ? kSegmentSize : 0) -
-         static_cast<double>(flight.get_bytes(priority));
+  double limit = priority == Priority::low ? window_ : kPriorityHeadroom * window_;
+  limit = priority == Priority::high ? limit + kSegmentSize : limit * drain_.get_window_share(now);
+  return std::min(limit - static_cast<double>(flight.get_bytes(priority)),
+                  loss_limiter_.get_admissible_bytes(now, priority));
+}
+
+double DelayTarget::get_allowed_rate(Duration rtt) const {
+  return std::min(Controller::get_allowed_rate(rtt), loss_limiter_.get_rate_limit());
 }
 
 }  // namespace mpdgram::congestion

@@ -1,6 +1,8 @@
 #pragma once
 
-#include "congestion/controller.h"
+#include "congestion/loss_limiter.h"
+#include "congestion/queue_drain.h"
+#include "congestion/step_detector.h"
 #include "estimation/filters.h"
 
 namespace mpdgram::congestion {
@@ -8,12 +10,13 @@ namespace mpdgram::congestion {
 /// The default controller: a byte window that steers the forward queue delay to a target.
 ///
 /// Without a queue the window is far larger than the traffic needs, so a keyframe or a failover
-/// passes at once. When a queue appears, the window first drops to what is in use.
+/// passes at once. When a queue appears, the window first drops to what is in use. Each priority
+/// counts only its own and higher priorities' bytes, so video never takes the room of control data.
 class DelayTarget final : public Controller {
  public:
-  void handle_data_sent(TimePoint now, const estimation::Flight& flight) override;
+  void handle_data_sent(TimePoint now, std::size_t size, const estimation::Flight& flight) override;
   void handle_feedback(const Feedback& feedback) override;
-  void handle_refusal(TimePoint /*now*/) override {}
+  void handle_refusal(TimePoint now) override { drain_.handle_refusal(now); }
   [[nodiscard]] double get_admissible_bytes(TimePoint now, const estimation::Flight& flight,
                                             Priority priority) const override;
   [[nodiscard]] bool may_transmit(TimePoint /*now*/,
@@ -21,14 +24,25 @@ class DelayTarget final : public Controller {
     return true;
   }
   [[nodiscard]] double get_window_bytes() const override { return window_; }
+  [[nodiscard]] double get_allowed_rate(Duration rtt) const override;
 
  private:
   static constexpr double kOpenWindow = 48 * kSegmentSize;
 
+  void adjust_to_delay(const Feedback& feedback);
+  [[nodiscard]] bool is_congested(TimePoint now) const;
+  [[nodiscard]] double get_max_window(const Feedback& feedback) const;
+
   double window_ = kOpenWindow;
+  Duration queue_delay_{};  ///< Above the floor that `drain_` has found, less jitter.
   estimation::WindowedMaximum<double, 2> recent_peak_{60ms};
   estimation::WindowedMaximum<double, 4> sustained_peak_{1s};
+  TimePoint congestion_time_ = kDistantPast;
   TimePoint reduction_time_ = kDistantPast;
+  TimePoint sample_time_ = kDistantPast;
+  StepDetector step_detector_;
+  QueueDrain drain_;
+  LossLimiter loss_limiter_;
 };
 
 }  // namespace mpdgram::congestion

@@ -5,7 +5,9 @@ namespace {
 
 /// Packets sent this close together queue behind each other at the slowest link.
 constexpr Duration kMaxBurstSpacing = 200us;
-constexpr double kDispersionGain = 1.0 / 32;
+/// Jitter inflates the spacing at the start of a burst, so a pair's gain grows with its position.
+constexpr double kGainPerPosition = 1.0 / 128;
+constexpr int kMaxPosition = 16;
 /// A longer spacing is a stall of the link, which says little about its rate.
 constexpr Duration kMaxDispersion = 30ms;
 constexpr Duration kMaxReorderTolerance = 40ms;
@@ -29,7 +31,8 @@ void ArrivalMeter::handle_arrival(const Arrival& arrival) {
     latest_ = arrival;
   }
   const Duration delay = arrival.time - arrival.send_time;
-  recent_min_delay_.add_sample(arrival.time, delay);
+  // The window spans send times, so the queue that one burst builds by itself does not count.
+  recent_min_delay_.add_sample(arrival.send_time, delay);
   if (arrival.is_ack_eliciting && arrival.number >= ack_eliciting_number_) {
     ack_eliciting_number_ = arrival.number;
     ack_eliciting_time_ = arrival.time;
@@ -45,15 +48,24 @@ void ArrivalMeter::measure_reordering(const Arrival& arrival) {
 }
 
 void ArrivalMeter::measure_dispersion(const Arrival& arrival) {
-  if (arrival.size == 0 || latest_.size == 0 ||
-      arrival.send_time - latest_.send_time > kMaxBurstSpacing) {
+  if (arrival.size == 0 || latest_.size == 0) {
+    burst_position_ = 0;
     return;
   }
+  const auto size = static_cast<Duration::rep>(arrival.size);
   const Duration spacing =
       std::clamp(arrival.time - latest_.time, Duration::zero(), kMaxDispersion);
-  burst_nanoseconds_ +=
-      (static_cast<double>(spacing.count()) - burst_nanoseconds_) * kDispersionGain;
-  burst_bytes_ += (static_cast<double>(arrival.size) - burst_bytes_) * kDispersionGain;
+  min_spacing_per_byte_.add_sample(arrival.time, spacing / size);
+  // Packets also queued if they were sent clearly closer together than any have lately arrived.
+  if (arrival.send_time - latest_.send_time >
+      std::max(kMaxBurstSpacing, min_spacing_per_byte_.get_value() * size * 3 / 4)) {
+    burst_position_ = 0;
+    return;
+  }
+  burst_position_ = std::min(burst_position_ + 1, kMaxPosition);
+  const double gain = kGainPerPosition * burst_position_;
+  burst_nanoseconds_ += (static_cast<double>(spacing.count()) - burst_nanoseconds_) * gain;
+  burst_bytes_ += (static_cast<double>(arrival.size) - burst_bytes_) * gain;
 }
 
 wire::ArrivalReport ArrivalMeter::make_report(TimePoint now) const {

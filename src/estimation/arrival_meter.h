@@ -41,6 +41,8 @@ class ArrivalMeter {
   PacketNumber ack_eliciting_number_ = 0;
   TimePoint ack_eliciting_time_ = kDistantPast;
   Duration excess_delay_{};
+  WindowedMinimum<Duration, 2> min_spacing_per_byte_{1s};
+  int burst_position_ = 0;
   double burst_nanoseconds_ = 0;
   double burst_bytes_ = 200;  ///< Not 0, so that the jitter of the first pairs has little weight.
   Duration reorder_tolerance_{};

@@ -22,7 +22,7 @@ class DelayPredictor {
                                          const Flight& flight) const;
 
   [[nodiscard]] bool has_sample() const { return latest_arrival_ != kDistantPast; }
-  /// Returns the smallest relative delay of the last 30 ms of arrivals, which filters out jitter.
+  /// Returns the smallest relative delay among the latest 15 to 30 ms of packets, free of jitter.
   [[nodiscard]] Duration get_current_delay() const { return current_delay_; }
   /// Returns the relative delay with empty queues.
   [[nodiscard]] Duration get_base_delay() const { return base_delay_.get_value(); }

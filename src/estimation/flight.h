@@ -19,6 +19,7 @@ struct SentPacket {
   PacketNumber number = 0;
   TimePoint send_time;
   PeerTime expected_arrival;
+  PeerTime deadline = kNever;
   std::uint32_t bytes_in_flight = 0;  ///< Just after this packet was sent.
   std::uint16_t size = 0;             ///< The IP packet size of a Data packet, and 0 for a probe.
   Priority priority = Priority::high;

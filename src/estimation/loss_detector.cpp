@@ -6,10 +6,12 @@ namespace mpdgram::estimation {
 namespace {
 
 constexpr double kScorePerAcknowledgement = 1.0 / 70;
-constexpr double kLossyScore = 2.5;
+constexpr double kLossyScore = 3.2;
 constexpr double kMaxScore = 5;
 /// A longer run of losses is an outage, which has ended by the time that it is reported.
 constexpr std::size_t kMaxRunLength = 5;
+constexpr double kRiskPerMissRate = 0.015;
+constexpr double kMaxOutageRisk = 0.004;
 constexpr double kMemoryPackets = 1000;
 /// Loss-free packets assumed in advance, which keep a ratio over few packets low.
 constexpr double kPriorPackets = 100;
@@ -28,8 +30,12 @@ void LossDetector::Counts::add_counts(double packet_count, double loss_count) {
 
 double LossDetector::Counts::get_ratio() const { return losses / (packets + kPriorPackets); }
 
-void LossDetector::handle_feedback(std::size_t acknowledged_count, std::size_t lost_count) {
-  const auto losses = static_cast<double>(lost_count > kMaxRunLength ? 2 : lost_count);
+void LossDetector::handle_feedback(TimePoint now, std::size_t acknowledged_count,
+                                   std::size_t lost_count) {
+  if (lost_count > kMaxRunLength) {
+    handle_outage(now, std::exchange(lost_count, 1));
+  }
+  const auto losses = static_cast<double>(lost_count);
   const auto acknowledgements = static_cast<double>(acknowledged_count);
   recent_.add_counts(acknowledgements + losses, losses);
   score_ =
@@ -41,6 +47,15 @@ void LossDetector::handle_feedback(std::size_t acknowledged_count, std::size_t l
     is_lossy_ = is_lossy_ || score_ >= kLossyScore;
     excursion_.add_counts(acknowledgements + losses, losses);
   }
+}
+
+void LossDetector::handle_outage(TimePoint now, std::size_t missed_count) {
+  // The rest of a long run are probes, which cost nothing.
+  outage_miss_rate_.add_amount(now, static_cast<double>(std::min(missed_count, kMaxRunLength)));
+}
+
+double LossDetector::get_outage_risk(TimePoint now) const {
+  return std::min(outage_miss_rate_.get_rate(now) * kRiskPerMissRate, kMaxOutageRisk);
 }
 
 void BlackHoleDetector::handle_acknowledged(std::size_t size) {

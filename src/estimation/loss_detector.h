@@ -3,6 +3,8 @@
 #include <cstddef>
 #include <utility>
 
+#include "estimation/filters.h"
+
 namespace mpdgram::estimation {
 
 /// Decides whether a path loses more than about 1% of its packets, with a CUSUM test: a score rises
@@ -10,7 +12,12 @@ namespace mpdgram::estimation {
 class LossDetector {
  public:
   /// Counts the packets that one feedback packet resolved.
-  void handle_feedback(std::size_t acknowledged_count, std::size_t lost_count);
+  void handle_feedback(TimePoint now, std::size_t acknowledged_count, std::size_t lost_count);
+  /// Counts packets that a stall or an outage made late or dropped.
+  void handle_outage(TimePoint now, std::size_t missed_count);
+
+  /// Returns a small risk that grows with recent outages, enough to prefer a steadier path.
+  [[nodiscard]] double get_outage_risk(TimePoint now) const;
 
   [[nodiscard]] bool is_lossy() const { return is_lossy_; }
   /// Returns the recent loss ratio; for a lossy path, the ratio since its losses began.
@@ -29,6 +36,7 @@ class LossDetector {
 
   double score_ = 0;
   bool is_lossy_ = false;
+  RateMeter outage_miss_rate_{20s};
   Counts recent_;
   Counts excursion_;  ///< Since `score_` left zero.
 };

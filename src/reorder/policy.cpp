@@ -23,8 +23,8 @@ Policy get_policy(ReorderKind kind) {
       // The reference MP-DCCP policy, for comparisons; see journal/scheduling.md.
       return {.max_wait = 50ms};
     case ReorderKind::none:
-      // Saves the wait for the slower path, but drops what that path delivers. For use with a
-      // profile that does not split traffic; see journal/scheduling.md.
+      // Saves every wait, but drops each datagram that another one overtakes. For applications that
+      // want only the latest value; see journal/scheduling.md.
       return {};
     case ReorderKind::deadline:
       break;

@@ -46,7 +46,7 @@ double estimate_lateness_risk(const Candidate& path, const Demand& demand) {
 
 double estimate_risk(const Candidate& path, const Demand& demand) {
   return estimate_failure_risk(path) + estimate_lateness_risk(path, demand) + path.loss_ratio +
-         (path.is_size_validated ? 0 : kUnvalidatedSizeRisk);
+         path.outage_risk + (path.is_size_validated ? 0 : kUnvalidatedSizeRisk);
 }
 
 double get_penalty(const Candidate& path, const Candidates& candidates) {
@@ -91,7 +91,7 @@ PathSlot DeadlineScheduler::select_path(const Candidates& candidates, const Dema
 
   const Candidate* const fastest = std::ranges::min(safest, {}, &Candidate::predicted_delay);
   PathSlot slot = fastest->slot;
-  if (demand.profile == Profile::resilient) {
+  if (demand.should_split) {
     for (const Candidate* path : safest) {
       if (may_share(*path, *fastest) && latest_selection_[path->slot] < latest_selection_[slot]) {
         slot = path->slot;

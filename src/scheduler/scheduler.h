@@ -20,7 +20,8 @@ struct Demand {
   Priority priority = Priority::normal;
   std::size_t payload_size = 0;
   Duration remaining_lifetime = kDefaultLifetime;
-  Profile profile = Profile::resilient;
+  /// Whether equally safe paths share the traffic, instead of the fastest one taking it all.
+  bool should_split = true;
 };
 
 /// What a path offers to a Demand.
@@ -40,6 +41,8 @@ struct Candidate {
   Duration overdue_time{};
   /// 0 unless the path is significantly lossy.
   double loss_ratio = 0;
+  /// The risk that recent stalls and outages of the path repeat.
+  double outage_risk = 0;
   /// The room in the congestion window. Negative if the window is exceeded.
   double admissible_bytes = 0;
 };

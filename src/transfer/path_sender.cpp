@@ -42,7 +42,7 @@ void PathSender::handle_packet_sent(SentPacket packet, Duration feedback_interva
   if (packet.size > 0) {
     ++datagram_count_;
     send_rate_.add_amount(now, packet.size);
-    controller_->handle_data_sent(now, flight_);
+    controller_->handle_data_sent(now, packet.size, flight_);
   }
 }
 
@@ -72,8 +72,11 @@ void PathSender::handle_report(TimePoint now, const PathReport& report, double w
   if (acknowledged_count_ == previous_acknowledged_count && lost_count_ == previous_lost_count) {
     return;
   }
-  loss_detector_.handle_feedback(acknowledged_count_ - previous_acknowledged_count,
+  loss_detector_.handle_feedback(now, acknowledged_count_ - previous_acknowledged_count,
                                  lost_count_ - previous_lost_count);
+  if (report.time - report.arrival.elapsed_time > feedback.latest_packet.deadline) {
+    loss_detector_.handle_outage(now, feedback.acknowledged_count);
+  }
   feedback.delay = predictor_.get_current_delay();
   feedback.queue_delay = predictor_.get_queue_delay();
   feedback.jitter = predictor_.get_error().get_deviation();
@@ -155,6 +158,7 @@ void PathSender::fill_candidate(TimePoint now, PeerTime peer_now, std::size_t si
   candidate.time_per_byte = predictor_.get_time_per_byte();
   candidate.overdue_time =
       std::max(get_packet_overdue_time(now, 0), get_heartbeat_overdue_time(now));
+  candidate.outage_risk = loss_detector_.get_outage_risk(now);
   candidate.loss_ratio = loss_detector_.is_lossy() ? loss_detector_.get_loss_ratio() : 0;
 }
 
@@ -171,8 +175,8 @@ bool PathSender::has_failed(TimePoint now) const {
 }
 
 double PathSender::get_sustainable_rate() const {
-  const double window_rate = controller_->get_window_bytes() /
-                             to_seconds(base_feedback_delay_ + predictor_.get_queue_delay());
+  const double window_rate =
+      controller_->get_allowed_rate(base_feedback_delay_ + predictor_.get_queue_delay());
   const Duration time_per_byte = std::max<Duration>(predictor_.get_time_per_byte(), 1ns);
   return std::min(window_rate, kSustainableShareOfBurstRate / to_seconds(time_per_byte));
 }

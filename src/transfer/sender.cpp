@@ -44,7 +44,7 @@ std::optional<RefusalReason> Sender::send_batch(TimePoint now, SendId first_send
   const TimePoint deadline = options.capture_time.value_or(now) + options.lifetime;
   Demand demand{.priority = options.priority,
                 .remaining_lifetime = deadline - now,
-                .profile = context_.config.policy.profile};
+                .should_split = should_split()};
   std::size_t payload_bytes = 0;
   for (const Payload payload : batch) {
     demand.payload_size = std::max(demand.payload_size, payload.size());
@@ -102,7 +102,7 @@ std::optional<Transmission> Sender::poll_datagram(TimePoint now) {
     const Demand demand{.priority = datagram.priority,
                         .payload_size = datagram.payload->get_payload().size(),
                         .remaining_lifetime = datagram.deadline - now,
-                        .profile = context_.config.policy.profile};
+                        .should_split = should_split()};
     Candidates candidates;
     const auto refusal = collect_candidates(now, context_.peer_clock, paths_, demand, candidates);
     if (!refusal) {
@@ -133,6 +133,7 @@ Transmission Sender::transmit_next(TimePoint now, PathSlot slot, std::size_t pat
       .slot = slot,
       .priority = datagram.priority,
       .sequence = outcomes_.record_transmission(now, datagram.send_id),
+      .deadline = deadline,
       .option = {.deadline = make_timestamp(deadline),
                  .lifetime = datagram.lifetime,
                  .channel = datagram.channel,
@@ -145,19 +146,24 @@ Transmission Sender::transmit_next(TimePoint now, PathSlot slot, std::size_t pat
 }
 
 wire::FeedbackRequest Sender::make_feedback_request(TimePoint now, std::size_t path_count) const {
-  const Profile profile = context_.config.policy.profile;
-  if (profile == Profile::economy) {
+  if (context_.config.policy.profile == Profile::economy) {
     return {.interval = kEconomyFeedbackInterval};
   }
   // Heartbeats are of no use without another path to move to.
   if (path_count == 1 || !is_active(now)) {
     return {.interval = kSinglePathFeedbackInterval};
   }
-  const double sharing_count = profile == Profile::resilient ? static_cast<double>(path_count) : 2;
+  const double sharing_count = should_split() ? static_cast<double>(path_count) : 2;
   const double rate = std::clamp(offered_rate_.get_rate(now), kActiveRate, kFullHeartbeatRate);
   return {.interval = std::chrono::floor<std::chrono::milliseconds>(
               scale_duration(kHeartbeatIntervalPerPath, sharing_count * kFullHeartbeatRate / rate)),
           .needs_heartbeats = true};
+}
+
+bool Sender::should_split() const {
+  // Without a reorder buffer, the receiver would drop the slower path's share.
+  const TransportPolicy& policy = context_.config.policy;
+  return policy.profile == Profile::resilient && policy.reorder != ReorderKind::none;
 }
 
 void Sender::update_writability(TimePoint now) {

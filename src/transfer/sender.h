@@ -11,6 +11,7 @@ struct Transmission {
   PathSlot slot = 0;
   Priority priority = Priority::normal;
   SequenceNumber sequence = 0;
+  PeerTime deadline;
   wire::DatagramOption option;
   Payload payload;  ///< Valid until the next transmission.
 };
@@ -44,6 +45,7 @@ class Sender {
                                                              const scheduler::Demand& demand,
                                                              double bytes,
                                                              double window_share) const;
+  [[nodiscard]] bool should_split() const;
   Transmission transmit_next(TimePoint now, PathSlot slot, std::size_t path_count);
   [[nodiscard]] wire::FeedbackRequest make_feedback_request(TimePoint now,
                                                             std::size_t path_count) const;

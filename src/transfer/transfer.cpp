@@ -141,7 +141,7 @@ bool Transfer::poll_packet(TimePoint now, OutgoingPacket& packet) {
     packet.datagram_sequence = transmission->sequence;
     packet.payload = transmission->payload;
     polled_ = {find_path(paths_, transmission->slot), true, transmission->priority,
-               transmission->option.feedback_request.interval};
+               transmission->option.feedback_request.interval, transmission->deadline};
     fill_timing(now, *polled_.path, packet);
     return true;
   }
@@ -201,7 +201,7 @@ void Transfer::handle_packet_sent(TimePoint now, PacketNumber number, std::size_
   if (!polled_.is_ack_eliciting) {
     return;
   }
-  estimation::SentPacket packet{.number = number, .send_time = now};
+  estimation::SentPacket packet{.number = number, .send_time = now, .deadline = polled_.deadline};
   if (polled_.priority) {
     packet.size = size + get_ip_udp_header_size(path.properties.remote_address);
     packet.priority = *polled_.priority;

@@ -92,6 +92,7 @@ class Transfer {
     bool is_ack_eliciting = false;
     std::optional<Priority> priority;  ///< Set for a Data packet.
     Duration feedback_interval{};
+    PeerTime deadline = kNever;
   };
 
   void sample_peer_clock(TimePoint now, const Path& path, PeerTime send_time,

@@ -8,7 +8,7 @@ namespace {
 
 using std::chrono::milliseconds;
 using LifetimeTicks = std::chrono::duration<std::int64_t, std::ratio<1, 20'000>>;
-using ExcessDelayTicks = std::chrono::duration<std::int64_t, std::ratio<1, 4'000>>;
+using ExcessDelayTicks = std::chrono::duration<std::int64_t, std::ratio<1, 2'000>>;
 
 constexpr std::uint8_t kAckVectorType = 38;
 constexpr std::uint8_t kAckVectorNonceType = 39;
