@@ -18,6 +18,9 @@ int run_child(pid_t parent_id, const std::string& name, const std::function<void
   if (::getppid() != parent_id) {
     return EXIT_FAILURE;  // The parent ended before the request took effect.
   }
+  // Linux shares the processors equally between sessions (autogroups). In one session, hundreds of
+  // processes together would have the weight of any single other job, and wait for it.
+  ::setsid();
   ::prctl(PR_SET_NAME, name.c_str());
   try {
     body();
