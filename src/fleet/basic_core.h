@@ -87,6 +87,7 @@ class BasicCore : public Interface {
   [[nodiscard]] SessionTable& get_sessions() { return sessions_; }
   [[nodiscard]] const SessionTable& get_sessions() const { return sessions_; }
   [[nodiscard]] RingQueue<Event>& get_events() { return context_.endpoint.events; }
+  [[nodiscard]] DatagramCounters& get_counters() { return context_.totals.datagrams; }
   [[nodiscard]] bool is_closing() const { return is_closing_; }
   void begin_closing() { is_closing_ = true; }
 

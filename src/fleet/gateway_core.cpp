@@ -27,7 +27,7 @@ class GatewayCoreImpl final : public BasicCore<GatewayCore> {
 
   void handle_timeout(TimePoint now) override {
     get_sessions().handle_timeout(now);
-    listener_.handle_timeout(now);
+    listener_.handle_timeout(now, get_counters());
     if (now >= drain_deadline_) {
       drain_deadline_ = kNever;
       get_sessions().modify_sessions(

@@ -1,17 +1,18 @@
 #include "fleet/handshake_budget.h"
 
 #include "crypto/hash.h"
+#include "fleet/request_pacer.h"
 #include "wire/byte_io.h"
 
 namespace mpdgram::fleet {
 namespace {
 
-constexpr int kTotalRate = HandshakeBudget::kTotalLimit.events_per_second;
-/// Overload begins when half of the burst is used.
-constexpr RateLimit kOverloadThreshold{kTotalRate, HandshakeBudget::kTotalLimit.burst_size / 2};
+constexpr int kTotalRate = RequestPacer::kLimit.events_per_second;
+/// The burst covers the failover of a whole gateway, which then needs no round trip for a cookie.
+constexpr RateLimit kOverloadThreshold{kTotalRate, RequestPacer::kCapacity * 3 / 4};
 constexpr Duration kOverloadDuration = std::chrono::seconds{1};
 /// A carrier's NAT may put a whole fleet behind one address, so one host gets most of the budget.
-constexpr RateLimit kHostLimit{kTotalRate * 3 / 4, kOverloadThreshold.burst_size};
+constexpr RateLimit kHostLimit{kTotalRate * 3 / 4, RequestPacer::kCapacity / 16};
 constexpr RateLimit kSocketLimit{.events_per_second = 10, .burst_size = 4};
 constexpr std::size_t kLimiterCount = 4096;
 constexpr std::size_t kIpv6PrefixSize = 8;
@@ -27,20 +28,17 @@ SocketAddress get_host(SocketAddress address) {
 
 HandshakeBudget::Decision HandshakeBudget::admit_request(TimePoint now, const SocketAddress& source,
                                                          bool has_valid_cookie) {
-  if (!total_limiter_.has_token(now, kOverloadThreshold)) {
+  if (!arrival_limiter_.take_token(now, kOverloadThreshold)) {
     overload_end_time_ = now + kOverloadDuration;
   }
-  if (now < overload_end_time_) {
-    // Without a cookie the source may be forged, and must not be charged.
-    if (!has_valid_cookie) {
-      return Decision::demand_cookie;
-    }
-    if (!total_limiter_.has_token(now, kTotalLimit) || !take_source_tokens(now, source)) {
-      return Decision::drop;
-    }
+  if (now >= overload_end_time_) {
+    return Decision::process;
   }
-  total_limiter_.take_token(now, kTotalLimit);
-  return Decision::process;
+  // Without a cookie the source may be forged, and must not be charged.
+  if (!has_valid_cookie) {
+    return Decision::demand_cookie;
+  }
+  return take_source_tokens(now, source) ? Decision::process : Decision::drop;
 }
 
 std::size_t HandshakeBudget::compute_limiter_index(const SocketAddress& address) const {

@@ -9,13 +9,11 @@
 
 namespace mpdgram::fleet {
 
-/// Bounds the processor time that a worker spends on public-key operations, and divides it between
-/// sources when it is scarce. Its memory is fixed (journal/handshake-admission.md).
+/// Divides the rate of RequestPacer between sources when more Requests arrive than it can queue.
+/// Its memory is fixed (journal/handshake-admission.md).
 class HandshakeBudget {
  public:
   enum class Decision : std::uint8_t { process, demand_cookie, drop };
-
-  static constexpr RateLimit kTotalLimit{.events_per_second = 2400, .burst_size = 32};
 
   explicit HandshakeBudget(RandomSource& random) { random.fill_bytes(hash_key_.bytes); }
 
@@ -28,7 +26,7 @@ class HandshakeBudget {
   [[nodiscard]] bool take_source_tokens(TimePoint now, const SocketAddress& source);
 
   crypto::Secret hash_key_;
-  RateLimiter total_limiter_;
+  RateLimiter arrival_limiter_;
   TimePoint overload_end_time_ = TimePoint::min();
   /// Indexed by a keyed hash. Allocated at the first overload.
   std::vector<RateLimiter> socket_limiters_;

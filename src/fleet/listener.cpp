@@ -48,9 +48,7 @@ std::optional<DropReason> Listener::handle_packet(TimePoint now, const ReceivedP
     return handle_confirmation(input, *handshake);
   }
   if (header.type == PacketType::request && header.source_port == wire::kFirstSubflowId) {
-    HalfOpenHandshake* handshake = half_open_.find_by_request_id(header.connection_id);
-    return handshake != nullptr ? handle_repeated_request(input, *handshake)
-                                : handle_new_request(input);
+    return handle_request(input);
   }
   if (header.type != PacketType::reset) {
     send_stateless_reset(input);
@@ -58,9 +56,30 @@ std::optional<DropReason> Listener::handle_packet(TimePoint now, const ReceivedP
   return DropReason::unknown_connection;
 }
 
+void Listener::handle_timeout(TimePoint now, DatagramCounters& counters) {
+  half_open_.remove_expired_handshakes(now);
+  while (auto request = pacer_.poll_request(now)) {
+    const ReceivedPacket packet{request->route, now, request->bytes};
+    if (const auto reason =
+            handle_request({now, packet, *wire::parse_packet(packet.bytes), true})) {
+      ++counters.dropped[static_cast<std::size_t>(*reason)];
+    }
+  }
+}
+
+TimePoint Listener::get_next_timeout() const {
+  return std::min(half_open_.get_next_expiry_time(), pacer_.get_next_timeout());
+}
+
 void Listener::stop_accepting() {
   is_accepting_ = false;
   half_open_.remove_expired_handshakes(kNever);
+}
+
+std::optional<DropReason> Listener::handle_request(const Input& input) {
+  HalfOpenHandshake* handshake = half_open_.find_by_request_id(input.view.header.connection_id);
+  return handshake != nullptr ? handle_repeated_request(input, *handshake)
+                              : handle_new_request(input);
 }
 
 std::optional<DropReason> Listener::handle_new_request(const Input& input) {
@@ -86,9 +105,14 @@ std::optional<DropReason> Listener::handle_new_request(const Input& input) {
     send_unauthenticated_reply(input, encode_rejection(header, {RejectionCode::unauthorized}));
     return DropReason::unauthenticated;
   }
-  if (!charge_budget(input)) {
+  if (!input.is_deferred && !charge_budget(input)) {
     return DropReason::rate_limited;
   }
+  if (!input.is_deferred && pacer_.is_busy(input.now)) {
+    return pacer_.defer_request(input.packet) ? std::nullopt
+                                              : std::optional{DropReason::rate_limited};
+  }
+  pacer_.charge_handshake(input.now);
   crypto::NoiseResponder noise{content->cipher, make_prologue(header.connection_id), key->key_pair};
   const auto opened = open_request(noise, content->message);
   if (!opened || !has_authentic_header(opened->payload.header_key, input.packet.bytes)) {

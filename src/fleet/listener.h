@@ -6,6 +6,7 @@
 #include "fleet/half_open_table.h"
 #include "fleet/handshake_budget.h"
 #include "fleet/reply_queue.h"
+#include "fleet/request_pacer.h"
 #include "fleet/robot_registry.h"
 
 namespace mpdgram::fleet {
@@ -21,8 +22,9 @@ class Listener {
 
   [[nodiscard]] std::optional<DropReason> handle_packet(TimePoint now, const ReceivedPacket& packet,
                                                         const wire::PacketView& view);
-  void handle_timeout(TimePoint now) { half_open_.remove_expired_handshakes(now); }
-  [[nodiscard]] TimePoint get_next_timeout() const { return half_open_.get_next_expiry_time(); }
+  /// Counts the deferred Requests that it drops in `counters`.
+  void handle_timeout(TimePoint now, DatagramCounters& counters);
+  [[nodiscard]] TimePoint get_next_timeout() const;
   [[nodiscard]] std::optional<Transmit> poll_transmit(std::span<std::byte> buffer) {
     return replies_.poll_transmit(buffer);
   }
@@ -37,6 +39,7 @@ class Listener {
     TimePoint now;
     const ReceivedPacket& packet;
     const wire::PacketView& view;
+    bool is_deferred = false;  ///< If true, it is a Request whose turn has come.
   };
   /// A Request whose Noise message and header are authentic.
   struct AuthenticatedRequest {
@@ -46,6 +49,7 @@ class Listener {
     const OpenedRequest& content;
   };
 
+  std::optional<DropReason> handle_request(const Input& input);
   std::optional<DropReason> handle_new_request(const Input& input);
   std::optional<DropReason> handle_repeated_request(const Input& input,
                                                     HalfOpenHandshake& handshake);
@@ -70,6 +74,7 @@ class Listener {
   bool is_accepting_ = true;
   CookieIssuer cookies_;
   HandshakeBudget budget_;
+  RequestPacer pacer_;
   HalfOpenTable half_open_;
   RateLimiter reply_limiter_;
   ReplyQueue replies_;

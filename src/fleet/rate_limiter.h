@@ -22,6 +22,11 @@ class RateLimiter {
     return refill_time_ <= now + (limit.burst_size - 1) * limit.get_interval();
   }
 
+  /// Returns when has_token becomes true. A token must have been taken before.
+  [[nodiscard]] TimePoint get_token_time(const RateLimit& limit) const {
+    return refill_time_ - (limit.burst_size - 1) * limit.get_interval();
+  }
+
   /// Returns false if there is no token.
   bool take_token(TimePoint now, const RateLimit& limit) {
     if (!has_token(now, limit)) {

@@ -2,9 +2,9 @@
 
 #include <gmock/gmock.h>
 
-#include "fleet/handshake_budget.h"
 #include "fleet/handshake_packets.h"
 #include "fleet/hostile_peer.h"
+#include "fleet/request_pacer.h"
 #include "wire/control_options.h"
 
 namespace mpdgram::fleet {
@@ -238,7 +238,8 @@ TEST_P(HandshakeFloodTest, GetsBoundedProcessorTimeWhileRobotsConnect) {
   EXPECT_THAT(fleet.gateways[0].find_events<Connected>(), SizeIs(20));
   const auto decryption_count = fleet.count_drops(fleet.gateways[0], DropReason::unauthenticated);
   EXPECT_GT(decryption_count, GetParam() ? 1000 : 0);
-  EXPECT_LT(decryption_count, GetParam() ? HandshakeBudget::kTotalLimit.events_per_second : 50);
+  EXPECT_LT(decryption_count,
+            GetParam() ? RequestPacer::kLimit.events_per_second : RequestPacer::kCapacity);
 }
 
 INSTANTIATE_TEST_SUITE_P(Sources, HandshakeFloodTest, testing::Bool());
