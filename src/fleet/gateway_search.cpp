@@ -84,6 +84,12 @@ Result<std::optional<GatewaySearch::Offer>, DropReason> GatewaySearch::handle_pa
   if (candidate == candidates_.end() || now >= candidate->get_expiry_time()) {
     return tl::unexpected{DropReason::unknown_connection};
   }
+  // A reply may have waited in the socket while its link went down.
+  const auto path = paths_.find(packet.route.path);
+  if (path == paths_.end() ||
+      !find_gateway_address(path->second, candidate->attempt.get_gateway())) {
+    return std::nullopt;
+  }
   auto reply = candidate->attempt.handle_packet(packet, view);
   if (const auto* reason = std::get_if<DropReason>(&reply)) {
     return tl::unexpected{*reason};

@@ -17,6 +17,9 @@ using namespace std::chrono_literals;
 /// The robots of one gateway all start to search at once. Jitter spreads their handshakes.
 constexpr Duration kReconnectJitter = 40ms;
 constexpr Duration kDrainJitter = 500ms;
+/// A robot with no other gateway leaves a draining one after this time, by when the others have
+/// moved. It may be an operator's endpoint, whose robot is among them.
+constexpr Duration kSoleGatewayDrainTime = kDrainJitter + 500ms;
 /// A connection that ends sooner than this defers its gateway, so that reconnects cannot spin.
 constexpr Duration kMinConnectionDuration = 2s;
 constexpr Duration kFailedGatewayDelay = 200ms;
@@ -56,6 +59,10 @@ class RobotCoreImpl final : public BasicCore<RobotCore> {
   void handle_timeout(TimePoint now) override {
     get_sessions().handle_timeout(now);
     update_search(now);
+    if (now >= departure_time_) {
+      departure_time_ = kNever;
+      close_drained_session(now);
+    }
     if (search_.is_active() && search_.handle_timeout(now)) {
       get_sessions().modify_session(now, destination_.connection_id,
                                     [&](Session& session) { session.probe_peer(now); });
@@ -72,7 +79,7 @@ class RobotCoreImpl final : public BasicCore<RobotCore> {
   }
 
   [[nodiscard]] TimePoint get_next_timeout() const override {
-    return std::min(BasicCore::get_next_timeout(), search_.get_next_timeout());
+    return std::min({BasicCore::get_next_timeout(), search_.get_next_timeout(), departure_time_});
   }
 
   SendResult send_batch(TimePoint now, Batch batch, const SendOptions& options) override {
@@ -185,6 +192,9 @@ class RobotCoreImpl final : public BasicCore<RobotCore> {
   }
 
   void open_pending_session(TimePoint now, const SessionSetup& setup) {
+    // A second session from this handshake would repeat nonces, even if this one ends at once.
+    search_.stop();
+    search_cause_ = SearchCause::none;
     Session& session = get_sessions().create_session(now, setup);
     for (const auto& [path_id, path] : paths_) {
       apply_path(now, session, path_id, path);
@@ -245,6 +255,7 @@ class RobotCoreImpl final : public BasicCore<RobotCore> {
     if (cause == std::exchange(search_cause_, cause)) {
       return;
     }
+    departure_time_ = kNever;
     if (cause == SearchCause::none) {
       search_.stop();
     } else if (cause == SearchCause::disconnected) {
@@ -256,14 +267,14 @@ class RobotCoreImpl final : public BasicCore<RobotCore> {
       const auto jitter = cause == SearchCause::gateway_draining ? kDrainJitter : kReconnectJitter;
       search_.start(now + random_.draw_duration(jitter), find_current_session()->get_peer());
     } else if (cause == SearchCause::gateway_draining) {
-      // With no other gateway, staying would only delay this one's restart.
-      close_drained_session(now);
+      departure_time_ = now + kSoleGatewayDrainTime;
     }
   }
 
   Destination destination_;
   std::optional<ConnectionId> pending_id_;
   SearchCause search_cause_ = SearchCause::disconnected;
+  TimePoint departure_time_ = kNever;  ///< When to leave the only gateway, which is draining.
   RobotCoreConfig config_;
   RandomSource& random_;
   LocalPaths paths_;

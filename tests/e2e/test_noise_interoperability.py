@@ -21,6 +21,7 @@ from daemons import wait_until
 
 REQUEST, RESPONSE, ACK, RESET = 0, 1, 3, 7
 CHANGE_L, CHANGE_R, INIT_COOKIE, MULTIPATH = 32, 34, 36, 46
+CONFIRMS = {CHANGE_L: 35, CHANGE_R: 33}
 CONNECTION, RESET_TOKEN, CONTROL, HANDSHAKE = 120, 124, 125, 126
 MULTIPATH_CAPABLE, EXTENSION = 10, 120
 MP_KEY, EXPERIMENTAL_KEY_TYPE, KEY_DATA_SIZE = 3, 255, 64
@@ -122,12 +123,11 @@ class Client:
         self.connection_id, self.reset_token = bytes(payload[:8]), bytes(payload[8:])
 
     def encode_ack(self, number):
-        changes = [option for option in self.response.options if option[0] in (CHANGE_L, CHANGE_R)]
         options = [
             (CONNECTION, self.connection_id),
             (INIT_COOKIE, self.response.get_option(INIT_COOKIE)),
             (CONTROL, bytes([PATH_INFO, DEFAULT_PRIORITY]) + b"python"),
-            *((change_type + 1, body) for change_type, body in changes),
+            *((CONFIRMS[kind], body) for kind, body in self.response.options if kind in CONFIRMS),
         ]
         header = encode_header(ACK, number, struct.pack(">Q", self.response.number), options)
         key = derive_packet_key(self.robot_secret, number)

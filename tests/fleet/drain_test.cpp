@@ -68,12 +68,14 @@ TEST(DrainTest, EndsInBoundedTimeWhenEveryGatewayDrains) {
   EXPECT_EQ(fleet.robots[0].find_events<Rejected>().at(0).value.reason, RejectionReason::draining);
 }
 
-TEST(DrainTest, OnlyGatewayClosesQuicklyAndItsRobotReturns) {
+TEST(DrainTest, RobotWithOneGatewayStaysOneSecondAndReturns) {
   TestFleet fleet;
   fleet.start_traffic(10ms);
   fleet.start_all();
   close_gateway(fleet, 0);
-  fleet.run_for(1300ms);
+  fleet.run_for(900ms);
+  EXPECT_LT(fleet.get_time() - fleet.robots[0].deliveries.back().time, 50ms);
+  fleet.run_for(1400ms);
   EXPECT_TRUE(fleet.gateways[0].core->is_closed());
   fleet.start_gateway(0);
   fleet.run_for(1s);

@@ -1,5 +1,7 @@
 // One robot and one gateway: connecting, send identifiers, logs, statistics and closing.
 
+#include <set>
+
 #include <gmock/gmock.h>
 
 #include "fleet/test_fleet.h"
@@ -76,6 +78,22 @@ TEST(LifecycleTest, ConnectsWhenPathDiesDuringHandshake) {
   fleet.run_for(2s);
   EXPECT_THAT(fleet.robots[0].find_events<Connected>(), SizeIs(1));
   EXPECT_THAT(fleet.robots[0].get_reset_reasons(), IsEmpty());
+}
+
+// Two connections from one handshake would repeat nonces under one key.
+TEST(LifecycleTest, UsesHandshakeOnceWhenResponseArrivesOnLinkThatIsDown) {
+  TestFleet fleet;
+  TestRobot& robot = fleet.robots[0];
+  fleet.start_all(20ms);
+  robot.get_core().remove_path(fleet.get_time(), PathId{0});
+  fleet.run_for(2s);
+  std::set<ConnectionId> connection_ids;
+  for (const LogBatch& batch : robot.log_batches) {
+    for (const ConnectionOpenedRecord& record : batch.opened) {
+      EXPECT_TRUE(connection_ids.insert(record.connection_id).second);
+    }
+  }
+  EXPECT_EQ(robot.find_events<Connected>().at(0).epoch, 1U);
 }
 
 enum class Fault { lose, duplicate, delay };
