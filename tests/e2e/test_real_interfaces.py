@@ -60,6 +60,12 @@ class Deployment:
         for name, daemon in itertools.product(names, (self.robot, self.gateway)):
             wait_for_path(daemon, name, *WORKING)
 
+    def wait_for_only_source(self, host):
+        def has_only_source(peer):
+            return [path["remote_address"].split(":")[0] for path in peer["paths"]] == [host]
+
+        self.gateway.wait_for_peer(has_only_source, f"the robot's only path comes from {host}")
+
     def make_payload(self, size=1200):
         return str(next(self.payload_numbers)).encode().ljust(size)
 
@@ -154,11 +160,7 @@ def test_bind_address_selects_modem_through_routing_rule(network, deployment):
         "ip route add default via 192.168.8.1 dev wwan1 table 7",
         "ip rule add from 192.168.8.50 table 7",
     )
-    deployment.wait_for_working_paths("lte")
-    deployment.stream_until(
-        lambda: get_paths(deployment.gateway)["lte"]["remote_address"].startswith("100.64.1.2:"),
-        "the path arrives through modem 1",
-    )
+    deployment.wait_for_only_source("100.64.1.2")
 
 
 @pytest.mark.parametrize("listen", ["0.0.0.0", "[::]"])
@@ -175,15 +177,6 @@ def test_path_joins_through_advertised_gateway_address(network, deployment):
     deployment.wait_for_working_paths("lte/wwan1")
     remote_address = get_paths(deployment.robot)["lte/wwan1"]["remote_address"]
     assert remote_address == f"{GATEWAY_SECOND_IPV4}:7000"
-
-
-def test_ipv6_only_modem_joins_ipv4_connection_through_advertised_address(network, deployment):
-    network.modems[0].attach_device()
-    network.modems[1].attach_device(address="fd00:8::100/64")
-    deployment.start_daemons(
-        ALL_MODEMS, listen="[::]", gateway_arguments=["--advertise", GATEWAY_IPV6]
-    )
-    deployment.wait_for_working_paths("lte/wwan0", "lte/wwan1")
 
 
 def test_1200_bytes_fit_cellular_mtu_over_ipv6(network, deployment):
@@ -210,8 +203,7 @@ def test_connection_follows_replaced_nat_mapping(network, deployment):
     for host_number in (3, 4, 5):
         public_address = network.modems[0].set_public_address(host_number)
         deployment.exchange_datagrams()
-        (path,) = deployment.gateway.get_status()["peers"][0]["paths"]
-        assert path["remote_address"].startswith(f"{public_address}:")
+        deployment.wait_for_only_source(public_address)
     assert deployment.robot.get_status()["connections_established"] == 1
 
 
@@ -287,3 +279,11 @@ def test_robot_tries_each_address_of_gateway_name(network, deployment, hosts_pat
     network.modems[0].drop_packets(f"meta nfproto {filtered_family}")
     deployment.start_daemons(PRIMARY, host="gateway.test", listen="[::]")
     deployment.exchange_datagrams()
+
+
+def test_one_connection_spans_ipv4_and_ipv6_modems(network, deployment, hosts_path):
+    hosts_path.write_text(f"{GATEWAY_IPV6} gateway.test\n{GATEWAY_IPV4} gateway.test\n")
+    network.modems[0].attach_device()
+    network.modems[1].attach_device(address="fd00:8::100/64")
+    deployment.start_daemons(ALL_MODEMS, host="gateway.test", listen="[::]")
+    deployment.wait_for_working_paths("lte/wwan0", "lte/wwan1")
