@@ -10,6 +10,7 @@ namespace {
 constexpr double kRequiredOnTimeRatio = 0.99;
 constexpr double kCapacityResolution = 1.05;
 constexpr double kBytesPerKibibyte = 1024;
+constexpr double kBytesPerMebibyte = 1024 * 1024;
 
 double round_to_decimals(double value, int decimal_count) {
   const double scale = std::pow(10, decimal_count);
@@ -106,8 +107,8 @@ Report measure_robot_daemon(LoadConfig config) {
   const ResourceUsage& usage = result.robot_daemon_usage;
   Report report = describe_delivery(result);
   report["daemon_cpu_percent"] = round_to_decimals(100 * result.get_core_count(usage), 2);
-  report["daemon_rss_mib"] =
-      round_to_decimals(usage.resident_bytes / kBytesPerKibibyte / kBytesPerKibibyte, 1);
+  report["daemon_rss_mib"] = round_to_decimals(usage.resident_bytes / kBytesPerMebibyte, 1);
+  report["daemon_anonymous_mib"] = round_to_decimals(usage.anonymous_bytes / kBytesPerMebibyte, 1);
   return report;
 }
 
