@@ -67,9 +67,10 @@ void add_process_options(CLI::App& command, runner::RunOptions& options) {
                   "Runs up to this many robots in each process")
       ->check(CLI::Range(std::uint32_t{1}, scenario::kMaxRobotCount).description(""))
       ->capture_default_str();
-  command.add_option("--gateway-workers", options.gateway_worker_count, "Threads of each gateway")
-      ->check(CLI::Range(1, kMaxWorkerCount).description(""))
-      ->capture_default_str();
+  command
+      .add_option("--gateway-workers", options.gateway_worker_count,
+                  "Threads of each gateway. Default: enough for the traffic")
+      ->check(CLI::Range(1, kMaxWorkerCount).description(""));
   command
       .add_option("--emulator-workers", options.emulator_worker_count,
                   "Threads of each emulator. Default: enough for the traffic")

@@ -20,24 +20,38 @@ namespace {
 /// that owns it is down.
 constexpr std::size_t kPortLimit = 32768;
 constexpr std::uint16_t kFirstLoopbackPort = 20000;
-/// Each datagram causes up to two feedback packets, and a worker needs headroom for bursts.
-constexpr double kDatagramRatePerWorker = 15'000;
-/// Hosts must agree on the worker count, so it cannot depend on their processors.
-constexpr std::size_t kMaxDefaultWorkerCount = 8;
+/// Datagrams per second that leave a thread headroom for bursts, with the most frequent feedback.
+constexpr double kEmulatorWorkerRate = 7'500;
+constexpr double kGatewayWorkerRate = 30'000;
+/// Hosts must agree on the emulators' worker count, so it cannot depend on their processors.
+constexpr std::size_t kMaxSharedWorkerCount = 8;
 
-std::size_t choose_emulator_worker_count(const RunPlan& plan, std::size_t emulator_count) {
-  if (plan.options.emulator_worker_count > 0) {
-    return plan.options.emulator_worker_count;
-  }
+/// Returns how many threads, from 1 to `max_count`, each of `process_count` processes needs for its
+/// share of the traffic.
+std::size_t count_needed_workers(const scenario::Scenario& scenario, double worker_rate,
+                                 std::size_t process_count, std::size_t max_count) {
   double datagram_rate = 0;
-  for (const scenario::Traffic& traffic : plan.scenario.traffic) {
+  for (const scenario::Traffic& traffic : scenario.traffic) {
     datagram_rate += traffic.rate_pps * traffic.robots.size();
   }
   const auto count =
-      static_cast<std::size_t>(std::ceil(datagram_rate / kDatagramRatePerWorker / emulator_count));
-  const std::size_t limit =
-      plan.has_host_list() ? kMaxDefaultWorkerCount : std::thread::hardware_concurrency() / 2;
-  return std::max<std::size_t>(std::min(count, limit), 1);
+      static_cast<std::size_t>(std::ceil(datagram_rate / worker_rate / process_count));
+  return std::max<std::size_t>(std::min(count, max_count), 1);
+}
+
+void choose_worker_counts(RunPlan& plan, std::size_t emulator_count) {
+  const std::size_t core_count = std::thread::hardware_concurrency();
+  const std::size_t gateway_count = plan.scenario.gateway_count;
+  if (plan.options.emulator_worker_count == 0) {
+    plan.options.emulator_worker_count =
+        count_needed_workers(plan.scenario, kEmulatorWorkerRate, emulator_count,
+                             plan.has_host_list() ? kMaxSharedWorkerCount : core_count / 2);
+  }
+  if (plan.options.gateway_worker_count == 0) {
+    plan.options.gateway_worker_count =
+        count_needed_workers(plan.scenario, kGatewayWorkerRate, gateway_count,
+                             plan.has_host_list() ? core_count : core_count / 4 / gateway_count);
+  }
 }
 
 /// Returns the first of `port_count` free ports, on a loopback address that is derived from the
@@ -108,8 +122,8 @@ Result<RunPlan> place_processes(RunPlan plan) {
   const scenario::Scenario& scenario = plan.scenario;
   const std::vector<Host> hosts =
       plan.has_host_list() ? plan.options.hosts : std::vector{Host{"localhost", true, true, true}};
-  const std::size_t worker_count =
-      choose_emulator_worker_count(plan, std::ranges::count_if(hosts, &Host::runs_emulator));
+  choose_worker_counts(plan, std::ranges::count_if(hosts, &Host::runs_emulator));
+  const std::size_t worker_count = plan.options.emulator_worker_count;
   const std::size_t relay_offset = 1 + scenario.gateway_count;
   const std::size_t robot_offset =
       relay_offset + worker_count * scenario.paths.size() * scenario.gateway_count;

@@ -18,8 +18,8 @@ struct RunOptions {
   std::filesystem::path output_directory;  ///< Receives the histories.
   std::filesystem::path state_directory;   ///< Receives one state directory per endpoint.
   std::uint32_t robots_per_process = 1;
-  std::size_t gateway_worker_count = 1;
-  /// Threads of each emulator. 0: enough for the scenario's traffic.
+  /// Threads of each gateway and of each emulator. 0: enough for the scenario's traffic.
+  std::size_t gateway_worker_count = 0;
   std::size_t emulator_worker_count = 0;
 
   std::vector<Host> hosts;  ///< Empty: this host runs everything, on loopback addresses.
