@@ -85,7 +85,7 @@ TEST(LifecycleTest, UsesHandshakeOnceWhenResponseArrivesOnLinkThatIsDown) {
   TestFleet fleet;
   TestRobot& robot = fleet.robots[0];
   fleet.start_all(20ms);
-  robot.get_core().remove_path(fleet.get_time(), PathId{0});
+  robot.get_core().set_path(fleet.get_time(), PathId{0}, {.link_state = LinkState::down});
   fleet.run_for(2s);
   std::set<ConnectionId> connection_ids;
   for (const LogBatch& batch : robot.log_batches) {
