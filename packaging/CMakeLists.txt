@@ -24,7 +24,7 @@ order and never late. Contains the program, its services, the C and C++ library
 and the Python package.")
 set(CPACK_STRIP_FILES ON)
 # Only the package writes to /etc: dpkg keeps edited files, and `cmake --install` would not.
-set(CPACK_PRE_BUILD_SCRIPTS ${CMAKE_CURRENT_SOURCE_DIR}/debian/stage-config.cmake)
+set(CPACK_PRE_BUILD_SCRIPTS ${CMAKE_CURRENT_SOURCE_DIR}/debian/stage-files.cmake)
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION net)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS

@@ -1,2 +1,2 @@
 add_executable(api_cost api_cost.cpp)
-target_link_libraries(api_cost PRIVATE mpdgram_c_api)
+target_link_libraries(api_cost PRIVATE mpdgram_api)

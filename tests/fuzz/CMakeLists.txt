@@ -1,4 +1,4 @@
-# One line per fuzzer. Its optional seed inputs are in corpus/<name>/.
+# One line per fuzzer.
 mpdgram_add_fuzzer(log_reader SOURCES log_reader_fuzzer.cpp DEPENDS mpdgram_log)
 mpdgram_add_fuzzer(takeover_message SOURCES takeover_message_fuzzer.cpp DEPENDS mpdgram_daemon)
 mpdgram_add_fuzzer(packet_parser SOURCES packet_parser_fuzzer.cpp DEPENDS mpdgram_connection)

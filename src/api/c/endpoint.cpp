@@ -8,16 +8,6 @@ namespace {
 
 static_assert(MPDGRAM_NEVER == kNever.time_since_epoch().count());
 
-/// Writes the members of `value` that fit the caller's version, of `struct_size` bytes, to
-/// `output`.
-template <typename Struct>
-void write_versioned(Struct value, std::size_t struct_size, Struct* output) {
-  value.struct_size = struct_size;
-  std::memcpy(output, &value, struct_size);
-}
-
-}  // namespace
-
 std::unique_ptr<mpdgram_endpoint> make_handle(std::unique_ptr<Robot> robot) {
   auto handle = std::make_unique<mpdgram_endpoint>();
   handle->robot = robot.get();
@@ -32,6 +22,16 @@ std::unique_ptr<mpdgram_endpoint> make_handle(std::unique_ptr<Gateway> gateway) 
   handle->endpoint = std::move(gateway);
   return handle;
 }
+
+/// Writes the members of `value` that fit the caller's version, of `struct_size` bytes, to
+/// `output`.
+template <typename Struct>
+void write_versioned(Struct value, std::size_t struct_size, Struct* output) {
+  value.struct_size = struct_size;
+  std::memcpy(output, &value, struct_size);
+}
+
+}  // namespace
 
 // Each function checks its output parameters first, so that an invalid call has no effect.
 extern "C" {

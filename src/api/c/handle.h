@@ -21,9 +21,6 @@ struct mpdgram_endpoint {
 
 namespace mpdgram::api::c {
 
-[[nodiscard]] std::unique_ptr<mpdgram_endpoint> make_handle(std::unique_ptr<Robot> robot);
-[[nodiscard]] std::unique_ptr<mpdgram_endpoint> make_handle(std::unique_ptr<Gateway> gateway);
-
 [[nodiscard]] inline Endpoint& require_endpoint(const mpdgram_endpoint* handle) {
   return *require_pointer(handle, "endpoint")->endpoint;
 }
