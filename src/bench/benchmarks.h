@@ -15,7 +15,10 @@ using Report = nlohmann::ordered_json;
 
 /// The ways in which an application can use mpdgram, by name.
 inline const std::map<std::string, TransportFactory> kInterfaces{
-    {"c", make_c_transport}, {"cpp", make_cpp_transport}, {"udp-channel", make_channel_transport}};
+    {"c", make_c_transport},
+    {"cpp", make_cpp_transport},
+    {"gateway-daemon", make_gateway_daemon_transport},
+    {"udp-channel", make_channel_transport}};
 
 /// Measures the gateway of `factory` under the load of `config`.
 [[nodiscard]] Report measure_load(TransportFactory factory, const LoadConfig& config);

@@ -37,8 +37,13 @@ class ChannelSender final : public Sender {
 
 class ChannelReceiver final : public Receiver {
  public:
+  ChannelReceiver(const SocketAddress& gateway_address, const SocketAddress& forward_address)
+      : socket_(get_or_throw(io::UdpSocket::open({.local_address = forward_address,
+                                                  .receive_buffer_size = 8 << 20,
+                                                  .reuses_port = true}))),
+        gateway_address_(gateway_address) {}
+
   [[nodiscard]] SocketAddress get_address() const override { return gateway_address_; }
-  [[nodiscard]] SocketAddress get_forward_address() const { return socket_.get_local_address(); }
 
   void receive_datagrams(DeliveryRecorder& recorder) override {
     io::wait_until_readable(socket_.get_descriptor(), kReceiveTimeout);
@@ -51,33 +56,38 @@ class ChannelReceiver final : public Receiver {
   }
 
  private:
-  io::UdpSocket socket_ = get_or_throw(
-      io::UdpSocket::open({.local_address = kLoopback, .receive_buffer_size = 8 << 20}));
-  SocketAddress gateway_address_ = find_free_address();
+  io::UdpSocket socket_;
+  SocketAddress gateway_address_;
   io::ReceiveBatch batch_;
 };
 
 class ChannelTransport final : public Transport {
  public:
-  explicit ChannelTransport(const LoadConfig& config)
-      : config_(config), keys_(config.robot_count) {}
+  ChannelTransport(const LoadConfig& config, bool has_robot_daemons)
+      : config_(config), keys_(config.robot_count), has_robot_daemons_(has_robot_daemons) {}
 
   Receivers open_receivers(const std::filesystem::path& state_directory) override {
     const std::filesystem::path robots_path = state_directory / "robots";
     for (std::ofstream file{robots_path}; const Peer& robot : keys_.robots) {
       file << robot.name << ' ' << to_string(robot.public_key) << '\n';
     }
-    auto receiver = std::make_unique<ChannelReceiver>();
+    const SocketAddress gateway_address = find_free_address();
+    const SocketAddress forward_address = find_free_address();
     start_daemon(state_directory, keys_.gateway_key,
-                 {"gateway", "--listen", to_string(receiver->get_address()), "--robots",
-                  robots_path, "--workers", std::to_string(config_.worker_count), "--channel",
-                  "id=1,forward=" + to_string(receiver->get_forward_address())});
+                 {"gateway", "--listen", to_string(gateway_address), "--robots", robots_path,
+                  "--workers", std::to_string(config_.worker_count), "--channel",
+                  "id=0,forward=" + to_string(forward_address)});
     Receivers receivers;
-    receivers.push_back(std::move(receiver));
+    while (receivers.size() < config_.worker_count) {
+      receivers.push_back(std::make_unique<ChannelReceiver>(gateway_address, forward_address));
+    }
     return receivers;
   }
 
   std::unique_ptr<Sender> open_sender(const SenderConfig& sender) override {
+    if (!has_robot_daemons_) {
+      return open_cpp_sender(config_, keys_, sender);
+    }
     const SocketAddress channel_address = find_free_address();
     std::vector<std::string> arguments{
         "robot",
@@ -86,7 +96,7 @@ class ChannelTransport final : public Transport {
         "--profile",
         std::string{to_string(config_.get_profile(sender.robot_index))},
         "--channel",
-        "id=1,listen=" + to_string(channel_address)};
+        "id=0,listen=" + to_string(channel_address)};
     for (const PathConfig& path : sender.paths) {
       // With a device, the daemon monitors the network as it does on a real robot.
       arguments.push_back(fmt::format("--path=name={},device=lo", path.name));
@@ -122,13 +132,18 @@ class ChannelTransport final : public Transport {
 
   LoadConfig config_;
   FleetKeys keys_;
+  bool has_robot_daemons_;
   std::list<ForkedProcess> daemons_;
 };
 
 }  // namespace
 
 std::unique_ptr<Transport> make_channel_transport(const LoadConfig& config) {
-  return std::make_unique<ChannelTransport>(config);
+  return std::make_unique<ChannelTransport>(config, true);
+}
+
+std::unique_ptr<Transport> make_gateway_daemon_transport(const LoadConfig& config) {
+  return std::make_unique<ChannelTransport>(config, false);
 }
 
 }  // namespace mpdgram::bench

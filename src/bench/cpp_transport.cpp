@@ -79,12 +79,7 @@ class CppTransport final : public Transport {
   }
 
   std::unique_ptr<Sender> open_sender(const SenderConfig& sender) override {
-    return std::make_unique<CppSender>(
-        RobotConfig{.private_key = keys_.robot_keys[sender.robot_index],
-                    .state_directory = sender.state_directory,
-                    .gateways = {{keys_.gateway_public_key, to_string(sender.gateway_address)}},
-                    .paths = sender.paths,
-                    .policy = {.profile = config_.get_profile(sender.robot_index)}});
+    return open_cpp_sender(config_, keys_, sender);
   }
 
  private:
@@ -93,6 +88,16 @@ class CppTransport final : public Transport {
 };
 
 }  // namespace
+
+std::unique_ptr<Sender> open_cpp_sender(const LoadConfig& config, const FleetKeys& keys,
+                                        const SenderConfig& sender) {
+  return std::make_unique<CppSender>(
+      RobotConfig{.private_key = keys.robot_keys[sender.robot_index],
+                  .state_directory = sender.state_directory,
+                  .gateways = {{keys.gateway_public_key, to_string(sender.gateway_address)}},
+                  .paths = sender.paths,
+                  .policy = {.profile = config.get_profile(sender.robot_index)}});
+}
 
 std::unique_ptr<Transport> make_cpp_transport(const LoadConfig& config) {
   return std::make_unique<CppTransport>(config);

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "bench/delivery_recorder.h"
+#include "bench/fleet_keys.h"
 #include "bench/load_config.h"
 #include "io/udp_socket.h"
 #include "mpdgram/robot.h"
@@ -92,6 +93,10 @@ class Transport {
   [[nodiscard]] virtual std::vector<pid_t> get_daemon_ids() const { return {}; }
 };
 
+[[nodiscard]] std::unique_ptr<Sender> open_cpp_sender(const LoadConfig& config,
+                                                      const FleetKeys& keys,
+                                                      const SenderConfig& sender);
+
 /// Called before the processes of a test are forked, so it must start no thread.
 using TransportFactory = std::unique_ptr<Transport> (*)(const LoadConfig& config);
 
@@ -101,6 +106,8 @@ using TransportFactory = std::unique_ptr<Transport> (*)(const LoadConfig& config
 [[nodiscard]] std::unique_ptr<Transport> make_c_transport(const LoadConfig& config);
 /// Plain UDP through the `robot` and `gateway` subcommands of the running executable.
 [[nodiscard]] std::unique_ptr<Transport> make_channel_transport(const LoadConfig& config);
+/// The C++ API on the robots, so that one process holds many, and the `gateway` subcommand.
+[[nodiscard]] std::unique_ptr<Transport> make_gateway_daemon_transport(const LoadConfig& config);
 /// The floor of a gateway's cost: batched receive, AEAD and batched send, with no protocol logic.
 [[nodiscard]] std::unique_ptr<Transport> make_bare_transport(const LoadConfig& config);
 
