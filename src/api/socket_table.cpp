@@ -31,7 +31,7 @@ Result<void> SocketTable::add_socket(PathId path_id, io::UdpSocket socket) {
 
 void SocketTable::remove_socket(PathId path_id) {
   if (Entry* const entry = find_entry(path_id)) {
-    removed_socket_drop_count_ += entry->socket.get_receive_drop_count();
+    other_drop_count_ += entry->socket.get_receive_drop_count();
     update_polling(*entry, false);
     entries_.erase(entries_.begin() + (entry - entries_.data()));
   }
@@ -84,9 +84,16 @@ std::size_t SocketTable::receive_packets(fleet::EndpointCore& core) {
 }
 
 std::size_t SocketTable::receive_batch(fleet::EndpointCore& core, Entry& entry) {
-  const std::span<ReceivedPacket> packets = entry.socket.receive(receive_batch_, clock_);
-  entry.is_readable = packets.size() == receive_batch_.get_capacity();
+  std::span<ReceivedPacket> packets = entry.socket.receive(receive_batch_, clock_);
+  const std::size_t packet_count = packets.size();
+  entry.is_readable = packet_count == receive_batch_.get_capacity();
   const TimePoint now = clock_.get_time();
+  entry.overload_policy.handle_read(now, entry.is_readable);
+  while (!packets.empty() &&
+         packets.front().arrival_time < entry.overload_policy.get_drop_threshold(now)) {
+    packets = packets.subspan(1);
+    ++other_drop_count_;
+  }
   for (ReceivedPacket& packet : packets) {
     packet.route.path = entry.path_id;
     entry.unanswered_since = kNever;
@@ -97,7 +104,7 @@ std::size_t SocketTable::receive_batch(fleet::EndpointCore& core, Entry& entry) 
     }
     core.handle_packet(now, packet);
   }
-  return packets.size();
+  return packet_count;
 }
 
 void SocketTable::transmit_packets(fleet::EndpointCore& core, TimePoint now) {
@@ -145,7 +152,7 @@ TimePoint SocketTable::get_unanswered_since(PathId path_id) {
 
 void SocketTable::fill_statistics(Statistics& statistics) const {
   statistics.socket_send_errors = send_error_count_;
-  statistics.socket_receive_drops = removed_socket_drop_count_;
+  statistics.socket_receive_drops = other_drop_count_;
   for (const Entry& entry : entries_) {
     statistics.socket_receive_drops += entry.socket.get_receive_drop_count();
   }

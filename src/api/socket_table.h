@@ -3,6 +3,7 @@
 #include <memory>
 #include <vector>
 
+#include "api/overload_policy.h"
 #include "fleet/endpoint_core.h"
 #include "io/packet_capture.h"
 #include "io/poller.h"
@@ -43,6 +44,7 @@ class SocketTable {
     bool is_polled = false;
     bool is_readable = false;
     TimePoint unanswered_since = kNever;
+    OverloadPolicy overload_policy;
   };
 
   [[nodiscard]] Entry* find_entry(PathId path_id);
@@ -58,7 +60,8 @@ class SocketTable {
   io::SendBatch send_batch_;
   bool has_wakeups_ = true;
   std::uint64_t send_error_count_ = 0;
-  std::uint64_t removed_socket_drop_count_ = 0;
+  /// Packets dropped under overload, or by sockets that have since been removed.
+  std::uint64_t other_drop_count_ = 0;
 };
 
 }  // namespace mpdgram::api

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <algorithm>
+
+#include "mpdgram/clock.h"
+
+namespace mpdgram::api {
+
+/// Limits the standing queue in the receive buffer of a worker that is short of CPU time.
+///
+/// The buffer is large so that a short stall loses nothing. Under lasting overload it would stay
+/// full, and the worker would spend all its time on datagrams that have expired.
+class OverloadPolicy {
+ public:
+  static constexpr Duration kOverloadInterval = std::chrono::milliseconds{200};
+  static constexpr Duration kMaxStandingDelay = std::chrono::milliseconds{40};
+
+  /// Records a read at `now`. `has_backlog` is false if it emptied the socket.
+  void handle_read(TimePoint now, bool has_backlog) {
+    backlog_start_ = has_backlog ? std::min(backlog_start_, now) : kNever;
+  }
+
+  /// Returns the arrival time before which packets are dropped without being processed.
+  [[nodiscard]] TimePoint get_drop_threshold(TimePoint now) const {
+    return backlog_start_ <= now - kOverloadInterval ? now - kMaxStandingDelay : TimePoint::min();
+  }
+
+ private:
+  TimePoint backlog_start_ = kNever;
+};
+
+}  // namespace mpdgram::api
