@@ -8,6 +8,7 @@ namespace {
 
 /// Bounds one call of receive_packets, so that a flood cannot starve timers and the application.
 constexpr std::size_t kMaxPacketsPerRead = 512;
+constexpr std::size_t kPrefetchDistance = 2;
 
 const SocketAddress& get_local_address(const Route& route, const io::UdpSocket& socket) {
   return route.local.family == AddressFamily::unspecified ? socket.get_local_address()
@@ -94,7 +95,11 @@ std::size_t SocketTable::receive_batch(fleet::EndpointCore& core, Entry& entry) 
     packets = packets.subspan(1);
     ++other_drop_count_;
   }
-  for (ReceivedPacket& packet : packets) {
+  for (std::size_t index = 0; index < packets.size(); ++index) {
+    if (index + kPrefetchDistance < packets.size()) {
+      core.prefetch_state(packets[index + kPrefetchDistance]);
+    }
+    ReceivedPacket& packet = packets[index];
     packet.route.path = entry.path_id;
     entry.unanswered_since = kNever;
     if (capture_) {

@@ -5,6 +5,8 @@
 #include <utility>
 #include <vector>
 
+#include "base/prefetch.h"
+
 namespace mpdgram {
 
 /// A first-in first-out queue with random access. Unlike std::deque, it stops allocating once it
@@ -24,6 +26,12 @@ class RingQueue {
   Element& back() { return (*this)[size_ - 1]; }
   [[nodiscard]] const Element& back() const { return (*this)[size_ - 1]; }
 
+  void prefetch_front() const {
+    if (capacity_ > 0) {
+      prefetch_object(front());
+    }
+  }
+
   void push_back(Element element) {
     if (size_ == capacity_) {
       double_capacity();
@@ -33,8 +41,8 @@ class RingQueue {
 
   Element pop_front() {
     Element element = std::move(front());
-    ++head_;
-    --size_;
+    // A queue that is usually empty stays within one cache line.
+    head_ = --size_ == 0 ? 0 : head_ + 1;
     return element;
   }
 

@@ -74,6 +74,9 @@ class Connection {
   [[nodiscard]] bool is_closed() const;
   [[nodiscard]] ConnectionStatistics get_statistics(TimePoint now) const;
 
+  /// Prefetches the state outside this object that a packet of `subflow_id` needs.
+  void prefetch_state(std::uint16_t subflow_id) const;
+
  private:
   /// Applies the connection timeout. Returns false if the connection has ended.
   bool check_liveness(TimePoint now);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
 #include "connection/connection.h"
 #include "connection/control_receiver.h"
 #include "connection/subflow_handshake.h"
@@ -9,6 +10,17 @@
 namespace mpdgram::connection {
 
 using wire::PacketType;
+
+void Connection::prefetch_state(std::uint16_t subflow_id) const {
+  if (const Path* path = state_.paths.get_path(subflow_id % kMaxSubflows)) {
+    prefetch_object(path->receive_key);
+    prefetch_object(path->identity);
+    prefetch_object(path->routes);
+    prefetch_object(path->machine);
+    prefetch_object(path->is_in_service);
+  }
+  state_.transfer.prefetch_state();
+}
 
 bool Connection::check_liveness(TimePoint now) {
   if (now - last_receive_time_ >= kConnectionTimeout && !state_.reset_reason) [[unlikely]] {
@@ -131,6 +143,7 @@ std::optional<Transmit> Connection::poll_transfer(TimePoint now, std::span<std::
     return std::nullopt;
   }
   Path& path = *state_.paths.get_path(packet.slot);
+  prefetch_object(path.send_key);
   subflow::PacketBuilder builder{
       path, {packet.datagram_sequence ? PacketType::data : PacketType::ack}, buffer};
   if (packet.datagram_sequence) {

@@ -22,6 +22,8 @@ class EndpointCore {
 
   /// `now` must have been read after `packet` was taken from the socket.
   virtual void handle_packet(TimePoint now, const ReceivedPacket& packet) = 0;
+  /// An optional hint that `packet` goes to handle_packet after two other packets.
+  virtual void prefetch_state(const ReceivedPacket& /*packet*/) {}
   /// Runs the timers that have expired at `now`. Pass the waiting packets to handle_packet first.
   virtual void handle_timeout(TimePoint now) = 0;
   /// Reports the result of committing a batch from poll_log_batch: once per batch, in order.

@@ -25,6 +25,12 @@ class GatewayCoreImpl final : public BasicCore<GatewayCore> {
     }
   }
 
+  void prefetch_state(const ReceivedPacket& packet) override {
+    if (const auto view = wire::parse_packet(packet.bytes)) {
+      get_sessions().prefetch_state(view->header.connection_id, view->header.source_port);
+    }
+  }
+
   void handle_timeout(TimePoint now) override {
     get_sessions().handle_timeout(now);
     listener_.handle_timeout(now, get_counters());

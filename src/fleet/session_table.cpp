@@ -1,5 +1,7 @@
 #include "fleet/session_table.h"
 
+#include "base/prefetch.h"
+
 namespace mpdgram::fleet {
 namespace {
 
@@ -54,10 +56,24 @@ bool SessionTable::handle_packet(TimePoint now, const ReceivedPacket& packet,
   return true;
 }
 
+void SessionTable::prefetch_state(ConnectionId id, std::uint16_t subflow_id) {
+  if (const auto next = entries_.find(id); next != entries_.end()) {
+    prefetch_object(*next->second);
+  }
+  if (const Entry* entry = find_live_entry(prefetched_id_)) {
+    prefetch_object(*entry->timer);
+    entry->session.get_connection().prefetch_state(prefetched_subflow_id_);
+  }
+  prefetched_id_ = id;
+  prefetched_subflow_id_ = subflow_id;
+}
+
 void SessionTable::handle_timeout(TimePoint now) {
   while (!timers_.empty() && timers_.top().expiry_time <= now) {
     Entry& entry = *timers_.top().entry;
+    prefetch_object(entry);
     set_timer(entry, kNever);
+    entry.session.get_connection().get_transfer().prefetch_state();
     entry.session.get_connection().handle_timeout(now);
     schedule_entry(now, entry);
   }

@@ -57,6 +57,8 @@ class SessionTable {
   /// Returns false if no session has the packet's connection identifier.
   [[nodiscard]] bool handle_packet(TimePoint now, const ReceivedPacket& packet,
                                    const wire::PacketView& view);
+  /// Prefetches the session `id`, and what the session of the previous call points to.
+  void prefetch_state(ConnectionId id, std::uint16_t subflow_id);
   void handle_timeout(TimePoint now);
   [[nodiscard]] std::optional<Transmit> poll_transmit(TimePoint now, std::span<std::byte> buffer);
   [[nodiscard]] std::optional<Datagram> receive(TimePoint now);
@@ -106,6 +108,8 @@ class SessionTable {
   EntryList<&Entry::receive_hook> receive_queue_;
   TimerHeap timers_;
   TimePoint latest_input_time_;
+  ConnectionId prefetched_id_{};
+  std::uint16_t prefetched_subflow_id_ = 0;
 };
 
 }  // namespace mpdgram::fleet

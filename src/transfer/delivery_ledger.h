@@ -23,6 +23,8 @@ class DeliveryLedger {
   [[nodiscard]] SequenceNumber get_end() const { return end_; }
   [[nodiscard]] bool has_unacknowledged_ranges() const { return !runs_.empty(); }
 
+  void prefetch_state() const { runs_.prefetch_front(); }
+
  private:
   struct Run {
     SequenceNumber first_sequence = 0;

@@ -25,6 +25,8 @@ class Receiver {
   [[nodiscard]] bool is_readable() const { return buffer_.is_readable(); }
   [[nodiscard]] TimePoint get_next_timeout() const { return buffer_.get_next_timeout(); }
 
+  void prefetch_state() const { buffer_.prefetch_state(); }
+
  private:
   /// Reports the sequence numbers before `end` that the ledger lacks as a gap.
   void report_gap_until(SequenceNumber end);

@@ -1,5 +1,6 @@
 #include "transfer/transfer.h"
 
+#include "base/prefetch.h"
 #include "wire/truncated_number.h"
 
 namespace mpdgram::transfer {
@@ -34,6 +35,14 @@ void Transfer::update_path(TimePoint now, PathSlot slot, const PathProperties& p
 void Transfer::close_path(TimePoint now, PathSlot slot) {
   paths_.erase(std::ranges::find(paths_, slot, &Path::slot));
   prober_.handle_path_closed(now);
+}
+
+void Transfer::prefetch_state() const {
+  for (const auto& path : paths_) {
+    prefetch_object(*path);
+  }
+  receiver_.prefetch_state();
+  ledger_.prefetch_state();
 }
 
 void Transfer::handle_packet(TimePoint now, const IncomingPacket& packet,

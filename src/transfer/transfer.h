@@ -40,6 +40,8 @@ class Transfer {
   /// Returns true if receive has work. Only handle_packet and handle_timeout make it true.
   [[nodiscard]] bool is_readable() const { return receiver_.is_readable(); }
 
+  /// Prefetches the state outside this object that every packet needs.
+  void prefetch_state() const;
   /// `packet` must already be in its subflow's history.
   void handle_packet(TimePoint now, const IncomingPacket& packet,
                      const wire::TransferOptions& options);
