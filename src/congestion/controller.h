@@ -25,8 +25,9 @@ struct Feedback {
   Duration jitter{};
   /// The time from sending to acknowledgement with an empty forward queue.
   Duration base_rtt{};
-  /// The connection's weight times this subflow's share of the connection's traffic.
+  /// The connection's weight, and this subflow's share of the connection's traffic.
   double weight = 1;
+  double traffic_share = 1;
 };
 
 /// The congestion controller of one subflow's sending direction.

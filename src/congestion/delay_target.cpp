@@ -5,21 +5,20 @@
 namespace mpdgram::congestion {
 namespace {
 
-constexpr Duration kTargetDelay = 20ms;
+constexpr Duration kTargetDelay = 14ms;
 /// Jitter raises the measured delay without any queue, so it raises the thresholds, up to this.
 constexpr Duration kMaxJitterAllowance = 15ms;
 /// This far above the target, the window is set in one step instead of being steered.
-constexpr Duration kOverloadExcess = 30ms;
+constexpr Duration kOverloadExcess = 36ms;
 /// Loss counts as congestion only together with this much queue delay.
 constexpr Duration kMinQueueDelay = 10ms;
 
 constexpr double kMinWindow = 0.5 * kSegmentSize;
 /// The share of the queue delay's error that one round trip corrects. Twice as much oscillates.
 constexpr double kDelayGain = 0.3;
-/// The increase per round trip, in segments per square root of window times weight. It makes
-/// windows converge to weighted shares. A constant increase would lengthen the queue when windows
-/// are tiny.
-constexpr double kFairnessGain = 0.045;
+constexpr double kFairnessGain = 0.07;
+constexpr double kMaxFairnessSegments = 16;
+constexpr Duration kReferenceRtt = 100ms;
 /// The relative increase per round trip once congestion has ended.
 constexpr double kRecoveryGain = 1;
 constexpr double kLossFactor = 0.7;
@@ -30,7 +29,17 @@ constexpr double kCongestedHeadroom = 1.25;
 constexpr double kAllowancePerWeight = 2 * kSegmentSize;
 /// Lets a fast subflow take over the traffic of a second one at once.
 constexpr double kUncongestedHeadroom = 2.5;
-constexpr double kPriorityHeadroom = 1.5;
+constexpr double kPriorityHeadroom = 1.8;
+
+/// Returns the increase of `window` per round trip that makes rates converge to weighted shares,
+/// whatever the `rtt` and the number of subflows. It shrinks with the window, because a constant
+/// increase would lengthen the queue when hundreds of senders have a few segments each.
+double get_fairness_increase(double window, Duration rtt, const Feedback& feedback) {
+  const double unit = kSegmentSize * feedback.traffic_share *
+                      std::clamp(divide_durations(rtt, kReferenceRtt), 0.5, 2.0);
+  return kFairnessGain * feedback.weight *
+         std::sqrt(std::min(window, kMaxFairnessSegments * unit) * unit);
+}
 
 }  // namespace
 
@@ -78,8 +87,7 @@ void DelayTarget::adjust_to_delay(const Feedback& feedback) {
                                     kSegmentSize * feedback.weight);
   } else if (!drain_.is_refilling(send_time)) {
     const double gain = is_congested(feedback.now) ? kDelayGain * error : kRecoveryGain;
-    window_ += round_trips * (gain * window_ +
-                              kFairnessGain * std::sqrt(window_ * kSegmentSize * feedback.weight));
+    window_ += round_trips * (gain * window_ + get_fairness_increase(window_, rtt, feedback));
   }
 }
 

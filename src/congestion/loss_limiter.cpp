@@ -48,7 +48,8 @@ void LossLimiter::handle_feedback(const Feedback& feedback, bool has_queue) {
     round_.packet_count += feedback.acknowledged_count;
     round_.acknowledged_bytes += feedback.acknowledged_bytes;
     if (round_.packet_count >= kRoundPackets && send_time - round_.start >= kMinRoundDuration) {
-      finish_round(feedback.now, send_time - round_.start, feedback.weight);
+      finish_round(feedback.now, send_time - round_.start,
+                   feedback.weight * feedback.traffic_share);
     }
   }
 }

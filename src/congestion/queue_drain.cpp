@@ -14,6 +14,7 @@ constexpr double kDrainWindowShare = 0.4;
 constexpr Duration kRefusalMemory = 300ms;
 /// Delays this close to the least one count as equal to it.
 constexpr Duration kDelayTolerance = 6ms;
+constexpr Duration kMaxCompetitionDelay = 30ms;
 
 }  // namespace
 
@@ -27,9 +28,14 @@ Duration QueueDrain::measure_queue_delay(const Feedback& feedback) {
   }
   if (is_awaiting_result_ && send_time >= drain_start_ + kDrainDuration) {
     is_awaiting_result_ = false;
+    confirmed_floor_ = std::min(floor_, least_delay_);
     floor_ = least_delay_;
   }
-  return feedback.delay - floor_;
+  // A queue that two drains in a row did not empty belongs to a loss-based flow, which takes
+  // whatever this sender gives up. Tolerating more delay keeps a share of the link.
+  const Duration foreign_delay = std::clamp(confirmed_floor_, base_delay, floor_) - base_delay;
+  return feedback.delay - floor_ -
+         std::clamp(2 * (foreign_delay - kDelayTolerance), Duration::zero(), kMaxCompetitionDelay);
 }
 
 void QueueDrain::handle_data_sent(TimePoint now) {

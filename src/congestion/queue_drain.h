@@ -15,7 +15,7 @@ namespace mpdgram::congestion {
 /// queue.
 class QueueDrain {
  public:
-  /// Returns the delay of `feedback` above the floor.
+  /// Returns the part of the delay in `feedback` that the sender should react to.
   Duration measure_queue_delay(const Feedback& feedback);
   /// Starts a drain if one is due and the window has recently refused datagrams.
   void handle_data_sent(TimePoint now);
@@ -29,6 +29,7 @@ class QueueDrain {
 
  private:
   Duration floor_ = Duration::min();
+  Duration confirmed_floor_ = Duration::min();
   /// The least delay since the latest drain began, and when a packet that met it was last sent.
   Duration least_delay_ = Duration::max();
   TimePoint least_delay_time_ = kDistantPast;

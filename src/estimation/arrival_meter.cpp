@@ -8,6 +8,7 @@ constexpr Duration kMaxBurstSpacing = 200us;
 /// Jitter inflates the spacing at the start of a burst, so a pair's gain grows with its position.
 constexpr double kGainPerPosition = 1.0 / 128;
 constexpr int kMaxPosition = 16;
+constexpr Duration kBurstMemory = 500ms;
 /// A longer spacing is a stall of the link, which says little about its rate.
 constexpr Duration kMaxDispersion = 30ms;
 constexpr Duration kMaxReorderTolerance = 40ms;
@@ -63,15 +64,19 @@ void ArrivalMeter::measure_dispersion(const Arrival& arrival) {
     return;
   }
   burst_position_ = std::min(burst_position_ + 1, kMaxPosition);
+  burst_time_ = arrival.time;
   const double gain = kGainPerPosition * burst_position_;
   burst_nanoseconds_ += (static_cast<double>(spacing.count()) - burst_nanoseconds_) * gain;
   burst_bytes_ += (static_cast<double>(arrival.size) - burst_bytes_) * gain;
 }
 
 wire::ArrivalReport ArrivalMeter::make_report(TimePoint now) const {
+  // An estimate fades, because a sender that believes the link to be too slow for its bursts sends
+  // none, and would never learn that the link has recovered.
+  const double fading = divide_durations(kBurstMemory, std::max(now - burst_time_, kBurstMemory));
   return {.elapsed_time = std::min(now - ack_eliciting_time_, wire::kMaxElapsedTime),
           .excess_delay = excess_delay_,
-          .time_per_byte = scale_duration(1ns, burst_nanoseconds_ / burst_bytes_)};
+          .time_per_byte = scale_duration(1ns, fading * burst_nanoseconds_ / burst_bytes_)};
 }
 
 TimePoint ArrivalMeter::get_heartbeat_deadline() const {

@@ -42,6 +42,7 @@ class ArrivalMeter {
   TimePoint ack_eliciting_time_ = kDistantPast;
   Duration excess_delay_{};
   WindowedMinimum<Duration, 2> min_spacing_per_byte_{1s};
+  TimePoint burst_time_ = kDistantPast;
   int burst_position_ = 0;
   double burst_nanoseconds_ = 0;
   double burst_bytes_ = 200;  ///< Not 0, so that the jitter of the first pairs has little weight.

@@ -10,7 +10,7 @@ constexpr double kLossyScore = 3.2;
 constexpr double kMaxScore = 5;
 /// A longer run of losses is an outage, which has ended by the time that it is reported.
 constexpr std::size_t kMaxRunLength = 5;
-constexpr double kRiskPerMissRate = 0.015;
+constexpr double kRiskPerMissRate = 0.0075;
 constexpr double kMaxOutageRisk = 0.004;
 constexpr double kMemoryPackets = 1000;
 /// Loss-free packets assumed in advance, which keep a ratio over few packets low.

@@ -46,14 +46,15 @@ void PathSender::handle_packet_sent(SentPacket packet, Duration feedback_interva
   }
 }
 
-void PathSender::handle_report(TimePoint now, const PathReport& report, double weight) {
+void PathSender::handle_report(TimePoint now, const PathReport& report, double weight,
+                               double traffic_share) {
   if (report.time < latest_report_time_) {
     return;  // A faster subflow has already delivered a newer report.
   }
   latest_report_time_ = report.time;
   const std::uint64_t previous_acknowledged_count = acknowledged_count_;
   const std::uint64_t previous_lost_count = lost_count_;
-  congestion::Feedback feedback{.now = now, .weight = weight};
+  congestion::Feedback feedback{.now = now, .weight = weight, .traffic_share = traffic_share};
   const auto handle_fate = [&](const SentPacket& packet, PacketFate fate) {
     count_fate(packet, fate, feedback);
   };

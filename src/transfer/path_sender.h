@@ -29,8 +29,8 @@ class PathSender {
 
   /// The peer acknowledges `packet` at most `feedback_interval` after its arrival.
   void handle_packet_sent(estimation::SentPacket packet, Duration feedback_interval);
-  /// `weight` is passed on to the congestion controller.
-  void handle_report(TimePoint now, const PathReport& report, double weight);
+  /// `weight` and `traffic_share` are passed on to the congestion controller.
+  void handle_report(TimePoint now, const PathReport& report, double weight, double traffic_share);
 
   /// Sets the estimates and the window of `candidate`, for a packet of `size` bytes.
   void fill_candidate(TimePoint now, PeerTime peer_now, std::size_t size, Priority priority,

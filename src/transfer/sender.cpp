@@ -167,9 +167,13 @@ bool Sender::should_split() const {
 }
 
 void Sender::update_writability(TimePoint now) {
-  if (blocked_demand_ &&
-      !check_admission(now, *blocked_demand_, get_packet_bytes(blocked_demand_->payload_size, 1),
-                       0.25)) {
+  if (!blocked_demand_) {
+    return;
+  }
+  // The smallest window still has room for a quarter of a packet.
+  const auto refusal = check_admission(now, *blocked_demand_,
+                                       get_packet_bytes(blocked_demand_->payload_size, 1), 0.25);
+  if (refusal != RefusalReason::would_block && refusal != RefusalReason::no_usable_path) {
     blocked_demand_.reset();
     context_.emit_event(Writable{});
   }

@@ -102,7 +102,7 @@ void Transfer::handle_path_reports(TimePoint now, const IncomingPacket& packet, 
   // The subflows divide the connection's weight, so two of them on one bottleneck earn one share.
   const auto handle_report = [&](PathSender& sender, const PathReport& report) {
     const double share = std::max(sender.get_send_rate(now) / total_rate, kMinCouplingShare);
-    sender.handle_report(now, report, context_.config.policy.weight * share);
+    sender.handle_report(now, report, context_.config.policy.weight, share);
   };
   handle_report(find_path(paths_, packet.slot)->sender,
                 {send_time, *packet.acknowledgement_number, options.ack_vector, *options.arrival});
