@@ -14,7 +14,6 @@ class Ccid2 final : public Controller {
  public:
   void handle_data_sent(TimePoint now, std::size_t size, const estimation::Flight& flight) override;
   void handle_feedback(const Feedback& feedback) override;
-  void handle_refusal(TimePoint /*now*/) override {}
   [[nodiscard]] double get_admissible_bytes(TimePoint now, const estimation::Flight& flight,
                                             Priority priority) const override;
   [[nodiscard]] bool may_transmit(TimePoint now, const estimation::Flight& flight) const override;

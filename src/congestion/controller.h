@@ -40,7 +40,9 @@ class Controller {
                                 const estimation::Flight& flight) = 0;
   virtual void handle_feedback(const Feedback& feedback) = 0;
   /// Reports that the windows of all usable subflows together had no room for a batch.
-  virtual void handle_refusal(TimePoint now) = 0;
+  virtual void handle_refusal(TimePoint /*now*/) {}
+  /// Reports the gateway's estimate that only `fitting_share` of the current rate fits.
+  virtual void handle_surge(TimePoint /*now*/, double /*fitting_share*/) {}
 
   /// Returns how many more bytes of `priority` the sender may accept for this subflow.
   [[nodiscard]] virtual double get_admissible_bytes(TimePoint now, const estimation::Flight& flight,

@@ -5,23 +5,27 @@
 namespace mpdgram::congestion {
 namespace {
 
-constexpr Duration kTargetDelay = 14ms;
+constexpr Duration kTargetDelay = 10ms;
+/// Congestion begins only here, because the delay of a radio link wanders by more than the target.
+constexpr Duration kOnsetDelay = 26ms;
 /// Jitter raises the measured delay without any queue, so it raises the thresholds, up to this.
 constexpr Duration kMaxJitterAllowance = 15ms;
 /// This far above the target, the window is set in one step instead of being steered.
-constexpr Duration kOverloadExcess = 36ms;
+constexpr Duration kOverloadExcess = 40ms;
 /// Loss counts as congestion only together with this much queue delay.
 constexpr Duration kMinQueueDelay = 10ms;
 
 constexpr double kMinWindow = 0.5 * kSegmentSize;
 /// The share of the queue delay's error that one round trip corrects. Twice as much oscillates.
 constexpr double kDelayGain = 0.3;
-constexpr double kFairnessGain = 0.07;
+constexpr double kFairnessGain = 0.1;
 constexpr double kMaxFairnessSegments = 16;
 constexpr Duration kReferenceRtt = 100ms;
 /// The relative increase per round trip once congestion has ended.
 constexpr double kRecoveryGain = 1;
 constexpr double kLossFactor = 0.7;
+/// For how long the gateway may refine its estimate of a surge.
+constexpr Duration kSurgeResponseTime = 100ms;
 
 /// For this long after the target was exceeded, the window stays close to the bytes in flight.
 constexpr Duration kCongestionMemory = 1000ms;
@@ -35,7 +39,7 @@ constexpr double kPriorityHeadroom = 1.8;
 /// whatever the `rtt` and the number of subflows. It shrinks with the window, because a constant
 /// increase would lengthen the queue when hundreds of senders have a few segments each.
 double get_fairness_increase(double window, Duration rtt, const Feedback& feedback) {
-  const double unit = kSegmentSize * feedback.traffic_share *
+  const double unit = kSegmentSize * feedback.traffic_share * feedback.traffic_share *
                       std::clamp(divide_durations(rtt, kReferenceRtt), 0.5, 2.0);
   return kFairnessGain * feedback.weight *
          std::sqrt(std::min(window, kMaxFairnessSegments * unit) * unit);
@@ -70,6 +74,17 @@ void DelayTarget::handle_feedback(const Feedback& feedback) {
   window_ = std::max(std::min(window_, get_max_window(feedback)), kMinWindow);
 }
 
+void DelayTarget::handle_surge(TimePoint now, double fitting_share) {
+  // Once the window is steered by delay, a rising queue is part of its normal movement.
+  if (!is_congested(now)) {
+    surge_time_ = congestion_time_ = now;
+    surge_peak_ = recent_peak_.get_value();
+  }
+  if (now - surge_time_ < kSurgeResponseTime) {
+    window_ = std::clamp(fitting_share * surge_peak_, kMinWindow, window_);
+  }
+}
+
 void DelayTarget::adjust_to_delay(const Feedback& feedback) {
   const Duration rtt = feedback.base_rtt + feedback.queue_delay;
   const Duration excess = queue_delay_ - kTargetDelay;
@@ -79,7 +94,7 @@ void DelayTarget::adjust_to_delay(const Feedback& feedback) {
   const TimePoint send_time = feedback.latest_packet.send_time;
   const double round_trips =
       std::min(divide_durations(send_time - std::exchange(sample_time_, send_time), rtt), 1.0);
-  if (excess > Duration::zero()) {
+  if (queue_delay_ > (is_congested(feedback.now) ? kTargetDelay : kOnsetDelay)) {
     congestion_time_ = feedback.now;
   }
   if (excess > kOverloadExcess && feedback.acknowledged_bytes > 0) {

@@ -17,6 +17,7 @@ class DelayTarget final : public Controller {
   void handle_data_sent(TimePoint now, std::size_t size, const estimation::Flight& flight) override;
   void handle_feedback(const Feedback& feedback) override;
   void handle_refusal(TimePoint now) override { drain_.handle_refusal(now); }
+  void handle_surge(TimePoint now, double fitting_share) override;
   [[nodiscard]] double get_admissible_bytes(TimePoint now, const estimation::Flight& flight,
                                             Priority priority) const override;
   [[nodiscard]] bool may_transmit(TimePoint /*now*/,
@@ -39,6 +40,8 @@ class DelayTarget final : public Controller {
   estimation::WindowedMaximum<double, 4> sustained_peak_{1s};
   TimePoint congestion_time_ = kDistantPast;
   TimePoint reduction_time_ = kDistantPast;
+  TimePoint surge_time_ = kDistantPast;
+  double surge_peak_ = 0;  ///< The bytes in flight at `surge_time_`.
   TimePoint sample_time_ = kDistantPast;
   StepDetector step_detector_;
   QueueDrain drain_;

@@ -29,7 +29,7 @@ Duration QueueDrain::measure_queue_delay(const Feedback& feedback) {
   if (is_awaiting_result_ && send_time >= drain_start_ + kDrainDuration) {
     is_awaiting_result_ = false;
     confirmed_floor_ = std::min(floor_, least_delay_);
-    floor_ = least_delay_;
+    floor_ = least_delay_ > base_delay + kDelayTolerance ? least_delay_ : base_delay;
   }
   // A queue that two drains in a row did not empty belongs to a loss-based flow, which takes
   // whatever this sender gives up. Tolerating more delay keeps a share of the link.

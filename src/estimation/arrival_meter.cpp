@@ -16,7 +16,8 @@ constexpr Duration kReorderMemory = 30s;
 
 }  // namespace
 
-void ArrivalMeter::handle_arrival(const Arrival& arrival) {
+std::optional<Duration> ArrivalMeter::handle_arrival(const Arrival& arrival) {
+  const bool starts_burst = arrival.send_time - latest_.send_time > kMaxBurstSpacing;
   if (has_arrivals() && arrival.number < latest_.number) {
     measure_reordering(arrival);
   } else {
@@ -39,6 +40,12 @@ void ArrivalMeter::handle_arrival(const Arrival& arrival) {
     ack_eliciting_time_ = arrival.time;
     excess_delay_ = delay - recent_min_delay_.get_value();
   }
+  settled_delay_.add_sample(arrival.time, delay);
+  base_delay_.add_sample(arrival.time, delay);
+  queue_signature_.add_sample(
+      arrival.time, recent_min_delay_.get_value() - base_delay_.get_value(),
+      scale_duration(Duration{arrival.size}, burst_nanoseconds_ / burst_bytes_));
+  return starts_burst ? std::optional{get_rise()} : std::nullopt;
 }
 
 void ArrivalMeter::measure_reordering(const Arrival& arrival) {

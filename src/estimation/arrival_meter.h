@@ -2,6 +2,7 @@
 
 #include "estimation/filters.h"
 #include "estimation/peer_time.h"
+#include "estimation/queue_correlator.h"
 #include "wire/transfer_options.h"
 
 namespace mpdgram::estimation {
@@ -18,7 +19,8 @@ struct Arrival {
 /// Measures the packets that arrive on one subflow.
 class ArrivalMeter {
  public:
-  void handle_arrival(const Arrival& arrival);
+  /// Returns the rise of `arrival`, unless it may have queued behind this subflow's own packets.
+  std::optional<Duration> handle_arrival(const Arrival& arrival);
 
   [[nodiscard]] wire::ArrivalReport make_report(TimePoint now) const;
   [[nodiscard]] TimePoint get_latest_ack_eliciting_time() const { return ack_eliciting_time_; }
@@ -30,6 +32,11 @@ class ArrivalMeter {
   [[nodiscard]] TimePoint get_heartbeat_deadline() const;
   /// Returns how long after a later packet an overtaken one may still arrive.
   [[nodiscard]] Duration get_reorder_tolerance(TimePoint now) const;
+  /// Returns the latest packet's delay above the minimum of the last few hundred milliseconds.
+  [[nodiscard]] Duration get_rise() const {
+    return latest_.time - latest_.send_time - settled_delay_.get_value();
+  }
+  [[nodiscard]] QueueSignature& get_queue_signature() { return queue_signature_; }
 
  private:
   void measure_reordering(const Arrival& arrival);
@@ -38,6 +45,8 @@ class ArrivalMeter {
   Arrival latest_{.time = kDistantPast};  ///< The packet with the greatest number.
   DelayStatistics delay_;
   WindowedMinimum<Duration, 2> recent_min_delay_{15ms};
+  WindowedMinimum<Duration, 2> settled_delay_{200ms};
+  BaseDelayFilter base_delay_;
   PacketNumber ack_eliciting_number_ = 0;
   TimePoint ack_eliciting_time_ = kDistantPast;
   Duration excess_delay_{};
@@ -48,6 +57,7 @@ class ArrivalMeter {
   double burst_bytes_ = 200;  ///< Not 0, so that the jitter of the first pairs has little weight.
   Duration reorder_tolerance_{};
   TimePoint reorder_time_ = kDistantPast;
+  QueueSignature queue_signature_;
 };
 
 }  // namespace mpdgram::estimation

@@ -39,8 +39,7 @@ class DelayPredictor {
   Duration current_delay_{};
   Duration time_per_byte_{};
   DelayStatistics error_;
-  /// Spans at least two queue drains, and little enough clock drift to ignore.
-  WindowedMinimum<Duration, 6> base_delay_{2s};
+  BaseDelayFilter base_delay_;
 };
 
 }  // namespace mpdgram::estimation

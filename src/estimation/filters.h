@@ -43,6 +43,12 @@ using WindowedMinimum = WindowedExtremum<Value, BucketCount, std::less<>>;
 template <typename Value, std::size_t BucketCount>
 using WindowedMaximum = WindowedExtremum<Value, BucketCount, std::greater<>>;
 
+/// The delay with empty queues. It spans several queue drains, and too little time for clock drift
+/// to matter.
+struct BaseDelayFilter : WindowedMinimum<Duration, 6> {
+  BaseDelayFilter() : WindowedMinimum<Duration, 6>(2s) {}
+};
+
 /// The moving mean and mean deviation of a delay, as in RFC 6298, with a gain of 1/16.
 class DelayStatistics {
  public:

@@ -4,6 +4,8 @@
 
 #include "base/payload_pool.h"
 #include "base/ring_queue.h"
+#include "estimation/queue_correlator.h"
+#include "estimation/surge_detector.h"
 #include "mpdgram/events.h"
 
 namespace mpdgram::transfer {
@@ -15,6 +17,9 @@ struct EndpointContext {
   PayloadPool payload_pool;
   /// Holds the payload of the datagram that the application received last.
   PayloadPool::Handle delivered_payload;
+  estimation::SurgeDetector surge_detector;
+  estimation::QueueCorrelator outgoing_queues;
+  estimation::QueueCorrelator incoming_queues;
   /// The wall clock (since 1970) less the endpoint's clock. Used only with a stated clock error.
   std::optional<Duration> wall_clock_offset;
 };

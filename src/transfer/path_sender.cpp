@@ -67,6 +67,9 @@ void PathSender::handle_report(TimePoint now, const PathReport& report, double w
         flight_.get_outstanding_count() > 0 ? flight_.get_outstanding(0).send_time : kNever;
     predictor_.handle_arrival(*latest, report.time, report.arrival, flight_);
     update_round_trip_times(now, latest->send_time);
+    queue_signature_.add_sample(
+        latest->send_time, predictor_.get_queue_delay(),
+        predictor_.get_time_per_byte() * static_cast<Duration::rep>(feedback.acknowledged_bytes));
   }
   flight_.resolve_overtaken(report.time - predictor_.get_current_delay() - kReorderWindow,
                             handle_fate);

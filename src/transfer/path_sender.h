@@ -47,6 +47,7 @@ class PathSender {
   [[nodiscard]] double get_sustainable_rate() const;
   [[nodiscard]] bool poll_mtu_suspicion() { return black_hole_detector_.poll_suspicion(); }
   [[nodiscard]] congestion::Controller& get_controller() { return *controller_; }
+  [[nodiscard]] estimation::QueueSignature& get_queue_signature() { return queue_signature_; }
 
  private:
   void count_fate(const estimation::SentPacket& packet, estimation::PacketFate fate,
@@ -76,6 +77,7 @@ class PathSender {
   std::uint64_t datagram_count_ = 0;
   std::uint64_t acknowledged_count_ = 0;
   std::uint64_t lost_count_ = 0;
+  estimation::QueueSignature queue_signature_;
 };
 
 }  // namespace mpdgram::transfer

@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kOtherPathReportTime = 200ms;
 /// Keeps the window of a little-used subflow growing.
 constexpr double kMinCouplingShare = 0.1;
+/// A subflow takes part in a surge only if its own delay has risen this much.
+constexpr Duration kMinSurgeRise = 6ms;
 
 wire::AckVector make_ack_vector(const Path& path) {
   return {.bitmap = path.history.get_latest_bitmap(), .length = 64};
@@ -24,6 +26,8 @@ void Transfer::open_path(TimePoint now, PathSlot slot, const subflow::ReceiveHis
                          Duration handshake_rtt, const PathProperties& properties) {
   paths_.push_back(std::make_unique<Path>(slot, history, properties,
                                           context_.config.policy.congestion, handshake_rtt));
+  context_.endpoint.outgoing_queues.add_signature(paths_.back()->sender.get_queue_signature());
+  context_.endpoint.incoming_queues.add_signature(paths_.back()->arrivals.get_queue_signature());
   transmit_time_ = now;
 }
 
@@ -57,12 +61,16 @@ void Transfer::handle_packet(TimePoint now, const IncomingPacket& packet,
   Path& path = *find_path(paths_, packet.slot);
   const PeerTime send_time =
       context_.peer_clock.expand_peer_timestamp(now, options.timing.send_time);
-  path.arrivals.handle_arrival({.time = packet.arrival_time,
-                                .send_time = send_time,
-                                .number = packet.number,
-                                .size = is_data ? path.get_wire_size(packet.payload.size()) : 0,
-                                .is_ack_eliciting = is_data || options.timing.is_probe,
-                                .heartbeat_interval = options.timing.heartbeat_interval});
+  const auto rise =
+      path.arrivals.handle_arrival({.time = packet.arrival_time,
+                                    .send_time = send_time,
+                                    .number = packet.number,
+                                    .size = is_data ? path.get_wire_size(packet.payload.size()) : 0,
+                                    .is_ack_eliciting = is_data || options.timing.is_probe,
+                                    .heartbeat_interval = options.timing.heartbeat_interval});
+  if (rise && !context_.config.is_robot) {
+    context_.endpoint.surge_detector.add_sample(packet.arrival_time, *rise);
+  }
   if (is_data) {
     path.feedback_timer.handle_data(now, options.datagram->feedback_request);
     receiver_.handle_datagram(now, packet, *options.datagram,
@@ -121,6 +129,9 @@ void Transfer::handle_path_reports(TimePoint now, const IncomingPacket& packet, 
 
 void Transfer::handle_connection_reports(TimePoint now, Path& path,
                                          const wire::TransferOptions& options) {
+  if (options.fitting_percent) {
+    path.sender.get_controller().handle_surge(now, *options.fitting_percent / 100.0);
+  }
   if (options.progress) {
     receiver_.handle_progress(now, *options.progress);
   }
@@ -189,6 +200,10 @@ void Transfer::fill_feedback(TimePoint now, const Path& path, wire::TransferOpti
                                      static_cast<std::uint16_t>(other->history.get_greatest()),
                                      make_ack_vector(*other), other->arrivals.make_report(now)});
     }
+  }
+  if (const auto share = context_.endpoint.surge_detector.get_fitting_share(now);
+      share && path.arrivals.get_rise() > kMinSurgeRise) {
+    options.fitting_percent = static_cast<std::uint8_t>(100 * *share);
   }
   ledger_.fill_report(now, options.delivery_report);
   // Progress on a probe reveals the loss of the last datagrams to the receiver.
@@ -265,8 +280,11 @@ void Transfer::fill_statistics(TimePoint now, ConnectionStatistics& statistics) 
 
 void Transfer::fill_path_statistics(TimePoint now, PathSlot slot,
                                     PathStatistics& statistics) const {
-  const Path& path = *find_path(paths_, slot);
+  Path& path = *find_path(paths_, slot);
   path.sender.fill_statistics(statistics);
+  statistics.has_shared_bottleneck =
+      context_.endpoint.outgoing_queues.is_shared(now, path.sender.get_queue_signature()) ||
+      context_.endpoint.incoming_queues.is_shared(now, path.arrivals.get_queue_signature());
   statistics.status = sender_.get_path_status(now, path);
   statistics.max_payload_size = path.get_max_payload_size();
 }

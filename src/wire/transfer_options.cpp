@@ -19,6 +19,7 @@ constexpr std::uint8_t kReportType = 123;
 constexpr std::uint8_t kProgressSubtype = 0;
 constexpr std::uint8_t kDeliverySubtype = 1;
 constexpr std::uint8_t kWallTimeSubtype = 2;
+constexpr std::uint8_t kSurgeSubtype = 3;
 
 constexpr unsigned kFlagBit = 0x80;
 constexpr unsigned kSlotBits = 3;
@@ -200,6 +201,12 @@ void write_reports(ByteWriter& writer, const TransferOptions& options) {
       }
     });
   }
+  if (options.fitting_percent) {
+    write_option(writer, kReportType, [&, percent = *options.fitting_percent] {
+      writer.write_integer<1>(kSurgeSubtype);
+      writer.write_integer<1>(percent);
+    });
+  }
   if (options.latest_wall_time) {
     write_option(writer, kReportType, [&, time = *options.latest_wall_time] {
       writer.write_integer<1>(kWallTimeSubtype);
@@ -224,6 +231,10 @@ bool read_report(ByteReader& reader, TransferOptions& options) {
     while (reader.get_remaining_size() > 0) {
       options.delivery_report.run_lengths.push_back(reader.read_integer<std::uint16_t>());
     }
+    return true;
+  }
+  if (subtype == kSurgeSubtype && size == 1) {
+    options.fitting_percent = reader.read_integer<std::uint8_t>();
     return true;
   }
   if (subtype == kWallTimeSubtype && size == 8) {

@@ -120,6 +120,8 @@ struct TransferOptions {
   DeliveryReport delivery_report;
   /// The wall clock (since 1970) at `timing.send_time`, plus its stated error.
   std::optional<Duration> latest_wall_time;
+  /// Announces a surge: only this percentage of the subflow's rate fits a queue that many share.
+  std::optional<std::uint8_t> fitting_percent;
   friend bool operator==(const TransferOptions&, const TransferOptions&) = default;
 };
 

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include <boost/intrusive/list.hpp>
+
+#include "base/duration_math.h"
+
+namespace mpdgram::estimation {
+
+/// How one direction of a subflow's queue delay changed over the last few seconds. Subflows that
+/// cross one queue see the same changes, whatever their base delays and clocks.
+class QueueSignature : public boost::intrusive::list_base_hook<
+                           boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+ public:
+  /// `own_busy_time` is how long the subflow's own link worked for the packets since the last call.
+  void add_sample(TimePoint time, Duration queue_delay, Duration own_busy_time);
+
+  /// Returns true if the subflow waits in a queue that its own traffic does not explain.
+  [[nodiscard]] bool has_foreign_queue(TimePoint now) const;
+  [[nodiscard]] bool is_correlated(const QueueSignature& other) const;
+
+ private:
+  static constexpr std::size_t kIntervalCount = 32;
+
+  void finish_interval();
+
+  std::int64_t interval_number_ = 0;
+  Duration delay_sum_{};
+  Duration busy_time_{};
+  int sample_count_ = 0;
+  Duration previous_delay_{};
+  Duration mean_delay_{};
+  double utilization_ = 0;
+  std::array<std::int8_t, kIntervalCount> changes_{};  ///< Latest first.
+};
+
+/// Finds the subflows of one endpoint that share a congested queue in one direction.
+class QueueCorrelator {
+ public:
+  /// `signature` removes itself when it is destroyed.
+  void add_signature(QueueSignature& signature) { signatures_.push_back(signature); }
+  [[nodiscard]] bool is_shared(TimePoint now, const QueueSignature& signature) const;
+
+ private:
+  boost::intrusive::list<QueueSignature, boost::intrusive::constant_time_size<false>> signatures_;
+};
+
+}  // namespace mpdgram::estimation
