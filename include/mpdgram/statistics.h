@@ -79,6 +79,8 @@ struct PathStatistics {
   std::uint64_t packets_lost = 0;
   std::uint64_t bytes_sent = 0;
   std::uint64_t bytes_received = 0;
+  /// Time since the latest packet arrived. `status` describes the sending direction only.
+  Duration receive_silence{};
 };
 
 /// The payload rate that an encoder should not exceed, over all channels of a connection.

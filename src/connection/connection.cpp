@@ -204,7 +204,8 @@ ConnectionStatistics Connection::get_statistics(TimePoint now) const {
                                 .packets_sent = path->sent.packet_count,
                                 .packets_received = path->received.packet_count,
                                 .bytes_sent = path->sent.byte_count,
-                                .bytes_received = path->received.byte_count});
+                                .bytes_received = path->received.byte_count,
+                                .receive_silence = now - path->last_receive_time});
     if (path->is_in_service) {
       state_.transfer.fill_path_statistics(now, path->identity.get_slot(), statistics.paths.back());
     }

@@ -82,7 +82,7 @@ void add_peer_families(FamilyList& list, const StatusReport& report) {
     ++peer_counts[static_cast<std::size_t>(peer.health)];
     lease_count += peer.snapshot->operator_name.empty() ? 0 : 1;
     for (const PathStatistics& path : peer.snapshot->connection.paths) {
-      ++path_counts[static_cast<std::size_t>(path.status)];
+      ++path_counts[static_cast<std::size_t>(get_two_way_status(path))];
       bottleneck_count += path.has_shared_bottleneck ? 1 : 0;
     }
   }
@@ -128,7 +128,7 @@ void add_path_families(FamilyList& list, std::span<const PathStatistics> paths) 
     }
   };
   add_family("path_usable", "1 unless the path is faulty.",
-             [](const PathStatistics& path) { return !is_faulty(path.status); });
+             [](const PathStatistics& path) { return !is_faulty(path); });
   add_family("path_rtt_seconds", "Smoothed round-trip time.",
              [](const PathStatistics& path) { return to_seconds(path.smoothed_rtt); });
   add_family("path_loss_ratio", "Uplink packet loss.", &PathStatistics::loss_ratio);

@@ -40,13 +40,14 @@ Json convert_counters(const ChannelCounters& counters) {
 
 Json convert_path(const PathStatistics& path) {
   return {{"name", path.name},
-          {"status", to_string(path.status)},
-          {"is_faulty", is_faulty(path.status)},
+          {"status", to_string(get_two_way_status(path))},
+          {"is_faulty", is_faulty(path)},
           {"remote_address", to_string(path.remote_address)},
           {"priority", path.priority},
           {"rtt_ms", to_milliseconds(path.smoothed_rtt)},
           {"min_rtt_ms", to_milliseconds(path.min_rtt)},
           {"queue_delay_ms", to_milliseconds(path.queue_delay)},
+          {"receive_silence_ms", to_milliseconds(path.receive_silence)},
           {"loss_ratio", path.loss_ratio},
           {"has_shared_bottleneck", path.has_shared_bottleneck},
           {"congestion_window_bytes", path.congestion_window_bytes},

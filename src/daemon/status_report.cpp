@@ -14,6 +14,8 @@ using Messages = std::vector<std::string>;
 
 /// The share of datagrams that a healthy connection may miss.
 constexpr double kMaxHealthyMissRatio = 0.01;
+/// Each end probes every path at least every 5 s.
+constexpr Duration kMaxHealthySilence = 6s;
 constexpr Duration kMaxHealthyLogDelay = 1s;
 constexpr Duration kMaxHealthySnapshotAge = 1s;
 
@@ -40,11 +42,14 @@ std::string format_reasons(const Counts& counts) {
 
 void diagnose_paths(std::span<const PathStatistics> paths, Messages& causes) {
   for (const PathStatistics& path : paths) {
-    if (path.status == PathStatus::lossy) {
+    if (path.receive_silence > kMaxHealthySilence) {
+      causes.push_back(fmt::format("path {} failed (nothing received for {} s)", path.name,
+                                   path.receive_silence / 1s));
+    } else if (path.status == PathStatus::lossy) {
       causes.push_back(fmt::format("path {} lossy ({:.1f}%)", path.name, 100 * path.loss_ratio));
     } else if (path.status == PathStatus::slow) {
       causes.push_back(fmt::format("path {} slow (RTT {} ms)", path.name, path.smoothed_rtt / 1ms));
-    } else if (is_faulty(path.status)) {
+    } else if (is_faulty(path)) {
       causes.push_back(fmt::format("path {} {}", path.name, to_string(path.status)));
     }
     if (path.has_shared_bottleneck) {
@@ -193,7 +198,12 @@ double get_miss_ratio(const DatagramCounters& counters) {
                    counters.acknowledged + counters.delivered);
 }
 
-bool is_faulty(PathStatus status) {
+PathStatus get_two_way_status(const PathStatistics& path) {
+  return path.receive_silence > kMaxHealthySilence ? PathStatus::failed : path.status;
+}
+
+bool is_faulty(const PathStatistics& path) {
+  const PathStatus status = get_two_way_status(path);
   // `suspect` lasts a few round trips at most, and is usually a false alarm.
   return status != PathStatus::active && status != PathStatus::standby &&
          status != PathStatus::disabled && status != PathStatus::suspect;

@@ -61,8 +61,10 @@ struct StatusReport {
 
 /// Returns the share of the datagrams of both directions that were refused, unconfirmed or missed.
 [[nodiscard]] double get_miss_ratio(const DatagramCounters& counters);
-/// Returns true if a path with `status` cannot carry its share of the traffic.
-[[nodiscard]] bool is_faulty(PathStatus status);
+/// Returns `path.status`, or `failed` if the path works in the sending direction only.
+[[nodiscard]] PathStatus get_two_way_status(const PathStatistics& path);
+/// Returns true if `path` cannot carry its share of the traffic in both directions.
+[[nodiscard]] bool is_faulty(const PathStatistics& path);
 
 [[nodiscard]] std::string_view to_string(DaemonRole role);
 [[nodiscard]] std::string_view to_string(Health health);

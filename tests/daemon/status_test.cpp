@@ -63,6 +63,12 @@ TEST_F(StatusTest, NamesRefusalReasons) {
               ElementsAre("20.0% of outgoing datagrams refused (would_block 250)"));
 }
 
+TEST_F(StatusTest, ReportsPathThatOnlySends) {
+  add_robot("r1").connection.paths[0].receive_silence = 7s;
+  EXPECT_THAT(get_report().peers.at(0).causes,
+              ElementsAre("path lte-a failed (nothing received for 7 s)"));
+}
+
 TEST_F(StatusTest, StandbyPathIsHealthy) {
   add_robot("r1").connection.paths.push_back({.name = "wifi", .status = PathStatus::standby});
   EXPECT_EQ(get_report().peers.at(0).health, Health::ok);

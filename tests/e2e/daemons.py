@@ -272,6 +272,17 @@ class Fleet:
             ["operator", robot_name, *self._list_gateways(gateways), *arguments], key
         )
 
+    def start_emulator(self, scenario_text, gateways):
+        """Returns an emulator, whose events start on SIGUSR1, and its robot's --path arguments."""
+        path = self.directory / "scenario.toml"
+        path.write_text(f'name = "test"\nduration_s = 600\nrobots = 1\n{scenario_text}')
+        addresses = [f"--gateway={gateway.address}" for gateway in gateways]
+        emulator = self.start_process(
+            "emulator", self.binary, "emulator", path, "--wait-for-signal", *addresses
+        )
+        emulator.wait_for_log("\n")
+        return emulator, emulator.read_log().split()[2:]
+
     def start_link(self, gateway_count=1, gateway_arguments=(), robot_arguments=(),
                    gateway_fields=""):
         """Returns a connected Link. `gateway_fields` are appended to the gateways' channel."""

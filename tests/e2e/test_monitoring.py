@@ -2,6 +2,7 @@
 
 import json
 import re
+import signal
 import socket
 import subprocess
 import urllib.parse
@@ -41,6 +42,22 @@ def test_status_explains_missing_interface(fleet):
 
     robot.wait_for_peer(lambda peer: peer["health"] == "degraded", "the robot is degraded")
     assert re.search(r"degraded +1/2 .*path modem link_down", robot.run_status())
+
+
+def test_gateway_status_explains_path_with_dead_uplink(fleet):
+    key, gateway = fleet.authorize_robot("r1"), fleet.start_gateway()
+    scenario_text = """
+        path = [{name = "lte-a", delay_ms = 5}, {name = "lte-b", delay_ms = 5}]
+        event = [{at_s = 0, path = "lte-a", direction = "up", state = "blackhole"}]
+        """
+    emulator, paths = fleet.start_emulator(scenario_text, [gateway])
+    fleet.start_robot(key, [gateway], *paths)
+    wait_until(lambda: re.search("r1 +ok +2/2", gateway.run_status()), "both paths work")
+
+    emulator.send_signal(signal.SIGUSR1)
+
+    expected_row = r"r1 +degraded +1/2 .*path lte-a failed \(nothing received"
+    wait_until(lambda: re.search(expected_row, gateway.run_status()), "the cause is shown")
 
 
 def test_status_explains_application_that_is_not_listening(link):
