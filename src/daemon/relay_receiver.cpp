@@ -6,7 +6,7 @@ namespace mpdgram::daemon {
 
 std::optional<Payload> RelayReceiver::handle_datagram(const RelayedDatagram& datagram) {
   const bool is_in_order = datagram.epoch > epoch_ || (datagram.epoch == epoch_ && is_connected_ &&
-                                                       datagram.sequence >= next_sequence_);
+                                                       datagram.sequence > last_sequence_);
   const auto payload = is_in_order ? reassemble_payload(datagram) : std::nullopt;
   if (!payload) {
     return std::nullopt;
@@ -16,11 +16,10 @@ std::optional<Payload> RelayReceiver::handle_datagram(const RelayedDatagram& dat
     epoch_ = datagram.epoch;
     is_connected_ = true;
     events_.push_back({.epoch = epoch_, .detail = Connected{}});
-  } else if (datagram.sequence > next_sequence_) {
-    events_.push_back(
-        {.epoch = epoch_, .detail = Gap{next_sequence_, datagram.sequence - next_sequence_}});
+  } else if (const SequenceNumber expected = last_sequence_ + 1; datagram.sequence > expected) {
+    events_.push_back({.epoch = epoch_, .detail = Gap{expected, datagram.sequence - expected}});
   }
-  next_sequence_ = datagram.sequence + 1;
+  last_sequence_ = datagram.sequence;
   return payload;
 }
 

@@ -26,7 +26,7 @@ class RelayReceiver {
 
   Epoch epoch_ = 0;
   bool is_connected_ = false;
-  SequenceNumber next_sequence_ = 0;
+  SequenceNumber last_sequence_ = 0;
   std::optional<Position> fragment_position_;
   std::vector<std::byte> fragment_bytes_;
   std::vector<Event> events_;

@@ -42,6 +42,12 @@ TEST(RelayReceiverTest, ReportsGapAndDropsOlderSequenceNumber) {
               ElementsAre(Event{{}, 1, Connected{}}, Event{{}, 1, Gap{11, 2}}));
 }
 
+TEST(RelayReceiverTest, DoesNotWrapAtLargestSequenceNumber) {
+  RelayReceiver receiver;
+  EXPECT_TRUE(receiver.handle_datagram({.epoch = 1, .sequence = ~SequenceNumber{0}}));
+  EXPECT_FALSE(receiver.handle_datagram({.epoch = 1, .sequence = 5}));
+}
+
 TEST(RelayReceiverTest, DropsPreviousGatewayAfterNewerEpoch) {
   RelayReceiver receiver;
   EXPECT_TRUE(receiver.handle_datagram({.epoch = 1, .sequence = 10}));
