@@ -115,6 +115,7 @@ TEST_P(ViolationTest, CountsSkippedSequenceNumberWithoutGap) {
 
 TEST_P(ViolationTest, CountsTailLossWithoutGap) {
   report_outcome(offer_batch(1s), Outcome::unknown);
+  add_record(receiver, 14s, DelayedPacketRecord{0, 2s});
   expect_violations({{"unreported_gap", 1}});
 }
 
@@ -122,6 +123,18 @@ TEST_P(ViolationTest, AcceptsTailLossBeforeReset) {
   report_outcome(offer_batch(1s), Outcome::unknown);
   add_record(sender, 4s, ResetRecord{connection});
   add_record(receiver, 4s, ResetRecord{connection});
+  expect_violations({});
+}
+
+TEST_P(ViolationTest, AcceptsTailLossWhileResetIsStillPending) {
+  report_outcome(offer_batch(9s), Outcome::unknown);
+  add_record(sender, 13s, ResetRecord{connection});
+  expect_violations({});
+}
+
+TEST_P(ViolationTest, AcceptsTailThatIsStillInTheNetwork) {
+  report_outcome(offer_batch(9s), Outcome::unknown);
+  add_record(receiver, 14s, DelayedPacketRecord{0, 6s});
   expect_violations({});
 }
 

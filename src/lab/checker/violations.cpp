@@ -6,6 +6,8 @@
 
 #include <fmt/format.h>
 
+#include "lab/application/test_application.h"
+
 namespace mpdgram::lab {
 namespace {
 
@@ -100,7 +102,8 @@ class RobotChecker {
         has_all_events(receiver) ? receiver.accounted.get_end() : receiver.gaps.get_end();
     report_gap(owed_end - receiver.accounted.count_between(0, owed_end),
                "were skipped without a gap");
-    if (has_all_events(receiver) && receiver.reset_time == kEndOfTime) {
+    const bool is_reset = std::min(receiver.reset_time, sender.reset_time) != kEndOfTime;
+    if (has_all_events(receiver) && !is_reset && !has_delay_beyond_drain(receiver)) {
       report_gap(sender.sent.get_size() - sender.sent.count_between(0, owed_end),
                  "at the tail were lost without a gap");
     }
@@ -196,6 +199,17 @@ class RobotChecker {
   [[nodiscard]] bool has_all_events(const ConnectionEnd& end) const {
     return end.reset_time != kEndOfTime ||
            (end.process && lifecycle_.get_lifetime(*end.process).is_finished());
+  }
+
+  /// Returns whether the network was so slow at the end of the run that the sender's last packets
+  /// cannot have reached `receiver`.
+  [[nodiscard]] bool has_delay_beyond_drain(const ConnectionEnd& receiver) const {
+    const TrueTime drain_start =
+        lifecycle_.get_lifetime(*receiver.process).finish_time - kDrainDuration;
+    return std::ranges::any_of(history_.delayed_packets, [&](const DelayedPacket& packet) {
+      return packet.receiver == receiver.process && packet.transit.end > drain_start &&
+             packet.transit.end - packet.transit.begin >= kDrainDuration;
+    });
   }
 
   [[nodiscard]] double to_scenario_seconds(TrueTime time) const {
