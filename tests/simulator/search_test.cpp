@@ -23,11 +23,11 @@ TEST(ScenarioGeneratorTest, WritesValidScenariosWithEveryKindOfFault) {
   EXPECT_EQ(kinds.size(), static_cast<std::size_t>(scenario::EventKind::drain) + 1);
 }
 
-constexpr std::uint64_t kSliceSize = 10;
+constexpr std::uint64_t kSliceSize = 25;
 
 /// The parameter is the first seed of a slice.
 using SearchTest = testing::TestWithParam<std::uint64_t>;
-INSTANTIATE_TEST_SUITE_P(Seeds, SearchTest, testing::Range<std::uint64_t>(0, 100, kSliceSize));
+INSTANTIATE_TEST_SUITE_P(Seeds, SearchTest, testing::Range<std::uint64_t>(0, 300, kSliceSize));
 
 TEST_P(SearchTest, FindsNoFailure) {
   std::set<std::uint64_t> seeds;

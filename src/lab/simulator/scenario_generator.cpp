@@ -236,9 +236,12 @@ class ScenarioWriter {
       write_path_event();
     } else if (draw_chance(0.7)) {
       write_string("action", draw_element({"kill", "pause"}));
-    } else {
+    } else if (draw_chance(0.7)) {
       write_string("action", "set_profile");
       write_string("value", draw_profile());
+    } else {
+      write_string("action", "set_weight");
+      write_number("value", draw_count(1, kMaxWeight));
     }
   }
 
