@@ -57,10 +57,11 @@ void SimulatedHost::run_window(TrueTime window_end) {
     return arrival == arrivals_.end() ? kEndOfTime : (*arrival)->time.time_since_epoch();
   };
   while (true) {
-    shard_.now = std::min({get_arrival_time(), wake_time_, next_action_time_});
-    if (shard_.now >= window_end) {
+    const TrueTime next_time = std::min({get_arrival_time(), wake_time_, next_action_time_});
+    if (next_time >= window_end) {
       break;
     }
+    shard_.now = next_time;
     for (; next_action_time_ == shard_.now; next_action_time_ = get_next_action_time()) {
       apply_action(actions_[applied_action_count_++].kind);
     }
