@@ -24,6 +24,7 @@ class HistoryFixture : public testing::Test {
   HistoryFixture() {
     scenario.duration = 10s;
     scenario.gateway_count = 2;
+    scenario.paths = {{.name = "lte", .robots = {0, 1}}};
     scenario.traffic = {{.name = "video", .robots = {0, 1}}, {.name = "control", .robots = {0, 1}}};
     add_record(kRobot, 0s, TrafficStartRecord{}, kNoRobot);
     open_connection(0s);

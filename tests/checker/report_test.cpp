@@ -109,7 +109,6 @@ TEST_F(ReportTest, MeasuresOnlyOffersOfGatewayWithNewestEpoch) {
 }
 
 TEST_F(ReportTest, ExcludesOutageAndPauseFromPathDisagreement) {
-  scenario.paths = {{.name = "lte", .robots = {0, 1}}};
   scenario.events = {{.kind = scenario::EventKind::change_path,
                       .at = 2s,
                       .until = 3s,

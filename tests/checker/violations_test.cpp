@@ -138,6 +138,14 @@ TEST_P(ViolationTest, AcceptsTailThatIsStillInTheNetwork) {
   expect_violations({});
 }
 
+TEST_P(ViolationTest, OutageExcusesTailOnlyIfDelayedPacketPostponedTheTimeout) {
+  scenario.paths[0].link.up.state = emulation::LinkState::blackhole;
+  report_outcome(offer_batch(9s), Outcome::unknown);
+  expect_violations({{"unreported_gap", 1}});
+  add_record(receiver, 11s, DelayedPacketRecord{0, 2s});
+  expect_violations({});
+}
+
 TEST_P(ViolationTest, CountsEachKindOfFalseGap) {
   complete_loss(offer_batch(1s));
   complete_delivery(offer_batch(2s), 2020ms);

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/error.h"
+#include "lab/checker/outages.h"
 #include "lab/scenario/network_builder.h"
 
 namespace mpdgram::lab {
@@ -22,6 +23,7 @@ struct AnalysisInput {
 };
 
 Result<RobotAnalysis> analyze_robots(const AnalysisInput& input, scenario::RobotRange robots) {
+  const TrueTime traffic_start = input.lifecycle.get_traffic_start().value();
   RobotAnalysis analysis{input.scenario};
   for (std::uint32_t robot = robots.begin; robot < robots.end; ++robot) {
     const auto history =
@@ -29,11 +31,12 @@ Result<RobotAnalysis> analyze_robots(const AnalysisInput& input, scenario::Robot
     if (!history) {
       return tl::unexpected{history.error()};
     }
-    analysis.violations.merge_with(find_violations(*history, input.lifecycle, input.max_age));
-    analysis.connections.merge_with(
-        measure_connections(*history, input.lifecycle, input.links_by_robot[robot]));
-    analysis.robots.push_back(measure_traffic(
-        input.scenario, *history, input.lifecycle.get_traffic_start().value(), analysis.totals));
+    const std::vector<TimeSpan> outages = find_outages(input.links_by_robot[robot], traffic_start);
+    analysis.violations.merge_with(
+        find_violations(*history, input.lifecycle, outages, input.max_age));
+    analysis.connections.merge_with(measure_connections(*history, input.lifecycle, outages));
+    analysis.robots.push_back(
+        measure_traffic(input.scenario, *history, traffic_start, analysis.totals));
   }
   return analysis;
 }

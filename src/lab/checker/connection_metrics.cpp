@@ -1,61 +1,12 @@
 #include "lab/checker/connection_metrics.h"
 
 #include <algorithm>
-#include <set>
 
 namespace mpdgram::lab {
 namespace {
 
-using emulation::Direction;
-using emulation::LinkConfig;
-using emulation::LinkParameters;
-using emulation::LinkState;
-using Links = std::span<const LinkConfig* const>;
-
 /// A reset this soon after a gateway resumed is still attributed to its pause.
 constexpr Duration kPauseAttributionMargin = std::chrono::milliseconds{500};
-
-const LinkParameters& get_parameters(const LinkConfig& link, Direction direction, Duration time) {
-  const auto& schedule = link.parameters[direction];
-  const auto next = std::ranges::partition_point(
-      schedule.changes, [&](const auto& change) { return change.time <= time; });
-  return next == schedule.changes.begin() ? schedule.initial : std::prev(next)->value;
-}
-
-bool has_working_path(Links links, Direction direction, Duration time) {
-  return std::ranges::any_of(links, [&](const LinkConfig* link) {
-    const LinkParameters& parameters = get_parameters(*link, direction, time);
-    const Direction reverse = direction == Direction::up ? Direction::down : Direction::up;
-    // A robot that was told that a link is down uses neither direction.
-    return parameters.state == LinkState::up && parameters.loss_ratio < 1 &&
-           parameters.bits_per_second > 0 &&
-           get_parameters(*link, reverse, time).state != LinkState::down;
-  });
-}
-
-/// Returns the spans in which some direction has no working path.
-std::vector<TimeSpan> find_outages(Links links, TrueTime traffic_start) {
-  std::set<Duration> change_times{Duration::min()};
-  for (const LinkConfig* link : links) {
-    for (const Direction direction : emulation::kDirections) {
-      for (const auto& change : link->parameters[direction].changes) {
-        change_times.insert(change.time);
-      }
-    }
-  }
-  std::vector<TimeSpan> outages;
-  for (const Duration time : change_times) {
-    const TrueTime true_time = time == Duration::min() ? time : traffic_start + time;
-    if (!outages.empty()) {
-      outages.back().end = std::min(outages.back().end, true_time);
-    }
-    if (!has_working_path(links, Direction::up, time) ||
-        !has_working_path(links, Direction::down, time)) {
-      outages.push_back({true_time, kEndOfTime});
-    }
-  }
-  return outages;
-}
 
 /// Returns the spans in which both ends had reported a path table, and their latest ones differed.
 std::vector<TimeSpan> find_disagreements(const ConnectionHistory& connection) {
@@ -164,8 +115,7 @@ void ConnectionMetrics::merge_with(const ConnectionMetrics& other) {
 }
 
 ConnectionMetrics measure_connections(const RobotHistory& history, const Lifecycle& lifecycle,
-                                      Links links) {
-  const std::vector<TimeSpan> outages = find_outages(links, lifecycle.get_traffic_start().value());
+                                      const std::vector<TimeSpan>& outages) {
   ConnectionMetrics total;
   for (const auto& [key, connection] : history.connections) {
     ConnectionMetrics metrics = measure_failover(history, key, lifecycle);

@@ -2,9 +2,8 @@
 
 #include <cstdint>
 #include <map>
-#include <span>
+#include <vector>
 
-#include "emulation/network_config.h"
 #include "lab/checker/lifecycle.h"
 #include "lab/checker/robot_history.h"
 
@@ -22,9 +21,9 @@ struct ConnectionMetrics {
   PerRole<std::map<ResetReason, std::uint64_t>> resets;
 };
 
-/// `links` are the access links of the robot of `history`.
-[[nodiscard]] ConnectionMetrics measure_connections(
-    const RobotHistory& history, const Lifecycle& lifecycle,
-    std::span<const emulation::LinkConfig* const> links);
+/// `outages` is the result of find_outages for the robot of `history`.
+[[nodiscard]] ConnectionMetrics measure_connections(const RobotHistory& history,
+                                                    const Lifecycle& lifecycle,
+                                                    const std::vector<TimeSpan>& outages);
 
 }  // namespace mpdgram::lab

@@ -44,8 +44,9 @@ class OrderTracker {
 
 class RobotChecker {
  public:
-  RobotChecker(const RobotHistory& history, const Lifecycle& lifecycle, Violations& violations)
-      : history_(history), lifecycle_(lifecycle), violations_(violations) {}
+  RobotChecker(const RobotHistory& history, const Lifecycle& lifecycle,
+               std::span<const TimeSpan> outages, Violations& violations)
+      : history_(history), lifecycle_(lifecycle), outages_(outages), violations_(violations) {}
 
   void check_deliveries(Duration max_age) {
     std::map<std::pair<ProcessRole, std::uint32_t>, OrderTracker> trackers;
@@ -103,7 +104,7 @@ class RobotChecker {
     report_gap(owed_end - receiver.accounted.count_between(0, owed_end),
                "were skipped without a gap");
     const bool is_reset = std::min(receiver.reset_time, sender.reset_time) != kEndOfTime;
-    if (has_all_events(receiver) && !is_reset && !has_delay_beyond_drain(receiver)) {
+    if (has_all_events(receiver) && !is_reset && !is_drain_too_short(receiver)) {
       report_gap(sender.sent.get_size() - sender.sent.count_between(0, owed_end),
                  "at the tail were lost without a gap");
     }
@@ -201,14 +202,16 @@ class RobotChecker {
            (end.process && lifecycle_.get_lifetime(*end.process).is_finished());
   }
 
-  /// Returns whether the network was so slow at the end of the run that the sender's last packets
-  /// cannot have reached `receiver`.
-  [[nodiscard]] bool has_delay_beyond_drain(const ConnectionEnd& receiver) const {
-    const TrueTime drain_start =
-        lifecycle_.get_lifetime(*receiver.process).finish_time - kDrainDuration;
+  /// Returns whether old packets kept `receiver` from timing out during the drain, while an outage
+  /// or their own delay shows that the sender's last packets cannot have arrived.
+  [[nodiscard]] bool is_drain_too_short(const ConnectionEnd& receiver) const {
+    const TrueTime finish_time = lifecycle_.get_lifetime(*receiver.process).finish_time;
+    const bool has_outage = std::ranges::any_of(
+        outages_, [&](const TimeSpan& outage) { return outage.contains(finish_time); });
     return std::ranges::any_of(history_.delayed_packets, [&](const DelayedPacket& packet) {
-      return packet.receiver == receiver.process && packet.transit.end > drain_start &&
-             packet.transit.end - packet.transit.begin >= kDrainDuration;
+      const auto [send_time, arrival_time] = packet.transit;
+      return packet.receiver == receiver.process && arrival_time > finish_time - kDrainDuration &&
+             (has_outage || arrival_time - send_time >= kDrainDuration);
     });
   }
 
@@ -246,6 +249,7 @@ class RobotChecker {
 
   const RobotHistory& history_;
   const Lifecycle& lifecycle_;
+  std::span<const TimeSpan> outages_;
   Violations& violations_;
 };
 
@@ -261,9 +265,9 @@ void Violations::merge_with(const Violations& other) {
 }
 
 Violations find_violations(const RobotHistory& history, const Lifecycle& lifecycle,
-                           Duration max_age) {
+                           std::span<const TimeSpan> outages, Duration max_age) {
   Violations violations;
-  RobotChecker checker{history, lifecycle, violations};
+  RobotChecker checker{history, lifecycle, outages, violations};
   checker.check_deliveries(max_age);
   for (const auto& [process, sender] : history.senders) {
     checker.check_sender(process, sender);

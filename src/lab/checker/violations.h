@@ -46,7 +46,8 @@ struct Violations {
 };
 
 /// Returns the broken guarantees in `history`. A delivery is late if its age exceeds `max_age`.
+/// `outages` is the result of find_outages for the robot.
 [[nodiscard]] Violations find_violations(const RobotHistory& history, const Lifecycle& lifecycle,
-                                         Duration max_age);
+                                         std::span<const TimeSpan> outages, Duration max_age);
 
 }  // namespace mpdgram::lab
