@@ -22,6 +22,15 @@ io::UdpSocketOptions make_socket_options(const SocketAddress& address) {
           .allows_fragmentation = true};
 }
 
+/// Returns true if `source` is a new socket that replaces another, as after a robot's restart.
+bool update_robot_address(std::map<std::uint16_t, SocketAddress>& addresses, std::uint16_t gateway,
+                          const SocketAddress& source) {
+  const bool is_new_socket =
+      std::ranges::none_of(addresses, [&](const auto& entry) { return entry.second == source; });
+  const bool is_new_gateway = addresses.insert_or_assign(gateway, source).second;
+  return is_new_socket && !is_new_gateway;
+}
+
 }  // namespace
 
 EmulatorWorker::EmulatorWorker(const EmulatorConfig& config, LinkModel& model, std::size_t index,
@@ -153,7 +162,7 @@ void EmulatorWorker::handle_uplink_packet(std::size_t relay_index, const Receive
             .gateway = static_cast<std::uint16_t>(relay_index % config_.gateways.size()),
             .path = static_cast<std::uint8_t>(path)};
   Nat& nat = model_.get_nat(flow);
-  if (std::exchange(links_[get_link_index(flow)].robot_address, source) != source) {
+  if (update_robot_address(links_[get_link_index(flow)].robot_addresses, flow.gateway, source)) {
     nat.discard_mapping();
   }
   flow.mapping = nat.refresh_mapping(received.arrival_time);
@@ -214,7 +223,8 @@ void EmulatorWorker::forward_packet(const Packet& packet) {
     return;
   }
   const SocketAddress& destination =
-      is_uplink ? config_.gateways[flow.gateway] : links_[get_link_index(flow)].robot_address;
+      is_uplink ? config_.gateways[flow.gateway]
+                : links_[get_link_index(flow)].robot_addresses[flow.gateway];
   io::UdpSocket* socket = find_sending_socket(packet);
   EmulatorHealth& health = result_.health;
   if (socket == nullptr || socket->send_to(destination, packet.bytes) != 0) {

@@ -34,7 +34,8 @@ class EmulatorWorker {
  private:
   struct LinkSockets {
     Flow flow;  ///< The robot, the path and the mapping of `mapping_socket`.
-    SocketAddress robot_address;
+    /// By gateway, because a client may use a socket for each.
+    std::map<std::uint16_t, SocketAddress> robot_addresses;
     std::optional<io::UdpSocket> mapping_socket;
   };
 

@@ -82,6 +82,15 @@ TEST_F(EmulatorTest, NewRobotSocketGetsANewSourcePort) {
   EXPECT_NE(wait_for_packet(gateways[0]).route.remote, first_source);
 }
 
+TEST_F(EmulatorTest, RepliesReachAClientWithOneSocketPerGateway) {
+  start_relay("");
+  std::array sockets{send_from_robot(0, 0), send_from_robot(0, 1)};
+  for (const std::size_t index : {1, 0}) {
+    gateways[index].send_to(wait_for_packet(gateways[index]).route.remote, payload);
+    EXPECT_EQ(wait_for_packet(sockets[index]).bytes.size(), payload.size());
+  }
+}
+
 TEST_F(EmulatorTest, ReplayComesFromAnotherSource) {
   start_relay("replay_percent = 100");
   send_from_robot(0);
