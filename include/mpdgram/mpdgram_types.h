@@ -327,6 +327,7 @@ typedef struct mpdgram_path_statistics {
   uint64_t packets_lost;
   uint64_t bytes_sent;
   uint64_t bytes_received;
+  int64_t receive_silence_ns;
 } mpdgram_path_statistics;
 
 typedef struct mpdgram_connection_statistics {

@@ -1,7 +1,6 @@
 """Each way to obtain mpdgram, used outside the checkout as in docs/installation.md."""
 
 import json
-import os
 import re
 import shlex
 import shutil

@@ -4,6 +4,7 @@ import ctypes
 import os
 import re
 import subprocess
+import typing
 
 import pytest
 
@@ -63,6 +64,16 @@ def test_enumeration_has_exactly_the_values_of_the_library(enumeration, noun):
     get_name.restype = ctypes.c_char_p
     names = [get_name(value).decode().replace("-", "_") for value in range(len(enumeration) + 1)]
     assert names == [member.name.lower() for member in enumeration] + ["invalid"]
+
+
+@pytest.mark.parametrize("header_name", ["gateway.h", "policy.h", "robot.h", "statistics.h"])
+def test_classes_have_the_members_of_the_cpp_structures(include_directory, header_name):
+    header = re.sub("//.*", "", (include_directory / "mpdgram" / header_name).read_text())
+    structures = re.findall(r"^struct (\w+) \{(.*?)^\};", header, re.M | re.S)
+    assert structures
+    for name, body in structures:
+        member_names = re.findall(r"(\w+)(?:\{\}| = .*)?;", body)
+        assert set(typing.get_type_hints(getattr(mpdgram, name))) == set(member_names)
 
 
 def test_library_exports_exactly_the_functions_of_the_public_headers(include_directory):

@@ -232,6 +232,7 @@ class mpdgram_path_statistics(Structure):
         ("packets_lost", c_uint64),
         ("bytes_sent", c_uint64),
         ("bytes_received", c_uint64),
+        ("receive_silence_ns", c_int64),
     ]
 
 

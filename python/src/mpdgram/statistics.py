@@ -53,6 +53,7 @@ class PathStatistics:
     packets_lost: int
     bytes_sent: int
     bytes_received: int
+    receive_silence: float
 
 
 @dataclass(frozen=True)
@@ -113,6 +114,7 @@ def _decode_path(path: Any) -> PathStatistics:
         smoothed_rtt=path.smoothed_rtt_ns / NANOSECONDS_PER_SECOND,
         min_rtt=path.min_rtt_ns / NANOSECONDS_PER_SECOND,
         queue_delay=path.queue_delay_ns / NANOSECONDS_PER_SECOND,
+        receive_silence=path.receive_silence_ns / NANOSECONDS_PER_SECOND,
     )
 
 

@@ -114,6 +114,7 @@ const mpdgram_path_statistics* convert_path(Arena& arena, const PathStatistics& 
       .packets_lost = path.packets_lost,
       .bytes_sent = path.bytes_sent,
       .bytes_received = path.bytes_received,
+      .receive_silence_ns = path.receive_silence.count(),
   };
   return store_struct(arena, output);
 }
