@@ -77,7 +77,7 @@ void ProcessTable::record_host_pause(lab::TrueTime begin, lab::TrueTime end) {
       record_transition(process, lab::Transition::resumed, end);
     }
   }
-  host_.attempt.record_external_fault(fmt::format("host {} was paused for {:.1f} s",
+  host_.attempt.record_external_fault(fmt::format("host {} was paused or starved for {:.1f} s",
                                                   host_.plan.options.host_index,
                                                   emulation::to_seconds(end - begin)));
 }

@@ -17,6 +17,7 @@ using Json = nlohmann::ordered_json;
 
 /// A run is invalid if stalled applications skipped more than this share of their offers.
 constexpr double kMaxSkippedRatio = 0.01;
+constexpr std::size_t kMaxListedCount = 8;
 
 std::uint64_t get_run_id(const HostArchive& archive) {
   return summarize_attempt(archive.attempts.at(0)).run_id;
@@ -128,8 +129,12 @@ std::string format_run_conditions(const Json& report) {
   for (const auto& [key, label] :
        {std::pair{"external_faults", "from outside"}, std::pair{"process_failures", "FAILURE"},
         std::pair{"invalid_reasons", "INVALID RUN"}}) {
-    for (const Json& description : report.at(key)) {
-      text += fmt::format("{:14}{}\n", label, description.get<std::string>());
+    const auto descriptions = report.at(key).get<std::vector<std::string>>();
+    for (std::size_t index = 0; index < std::min(descriptions.size(), kMaxListedCount); ++index) {
+      text += fmt::format("{:14}{}\n", label, descriptions[index]);
+    }
+    if (descriptions.size() > kMaxListedCount) {
+      text += fmt::format("{:14}and {} more\n", label, descriptions.size() - kMaxListedCount);
     }
   }
   return text;
