@@ -28,14 +28,32 @@ class PeerClock {
   [[nodiscard]] PeerTime expand_peer_timestamp(TimePoint now, wire::Timestamp timestamp);
   /// Records that the peer's clock reads at least `time` at `now`.
   void add_sample(TimePoint now, PeerTime time);
+  /// Records that, by the two wall clocks and their stated errors, the packet sent at `send_time`
+  /// took at least `transit_time`. `stated_error` is this host's, and `rtt` is the packet's path's.
+  ///
+  /// That is no proof, so only the latest sample counts, and only if `rtt` allows it. After a step
+  /// that exceeds the stated errors and would extend deadlines, all later samples are ignored.
+  void add_wall_clock_sample(TimePoint now, PeerTime send_time, Duration transit_time,
+                             Duration stated_error, Duration rtt);
   [[nodiscard]] bool has_sample() const { return sample_time_ != kDistantPast; }
   /// Returns the least that the peer's clock reads at `local_time`, which may be in the future.
   [[nodiscard]] PeerTime get_lower_bound(TimePoint local_time) const;
 
  private:
+  struct Sample {
+    TimePoint time;
+    Duration offset{};
+    [[nodiscard]] Duration get_max_drift(TimePoint local_time) const;
+    [[nodiscard]] PeerTime get_lower_bound(TimePoint local_time) const {
+      return local_time + offset - get_max_drift(local_time);
+    }
+  };
+
   TimePoint sample_time_ = kDistantPast;
   /// The peer's clock less the local one. Until the first sample, only good enough for unwrapping.
   std::optional<Duration> offset_;
+  std::optional<Sample> wall_clock_sample_;
+  bool has_wall_clock_stepped_ = false;
 };
 
 }  // namespace mpdgram::transfer

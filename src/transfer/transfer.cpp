@@ -86,19 +86,18 @@ void Transfer::handle_packet(TimePoint now, const IncomingPacket& packet,
 // old as to have wrapped.
 void Transfer::sample_peer_clock(TimePoint now, const Path& path, PeerTime send_time,
                                  std::optional<Duration> latest_wall_time) {
-  Duration min_transit_time{};
+  context_.peer_clock.add_sample(now, send_time);
   const auto& clock_error = context_.config.policy.stated_clock_error;
   const auto& wall_clock_offset = context_.endpoint.wall_clock_offset;
   if (latest_wall_time && clock_error && wall_clock_offset) {
     const Duration earliest_wall_time = now.time_since_epoch() + *wall_clock_offset - *clock_error;
-    // A transit time above the round-trip time shows that a stated error is wrong.
-    if (*latest_wall_time<earliest_wall_time&& * latest_wall_time> earliest_wall_time -
-        path.sender.get_smoothed_rtt()) {
-      min_transit_time =
-          scale_duration(earliest_wall_time - *latest_wall_time, 1 - PeerClock::kMaxDrift);
-    }
+    // Clamping keeps the subtraction from overflowing, whatever the peer sends.
+    const Duration transit_time =
+        earliest_wall_time -
+        std::clamp(*latest_wall_time, earliest_wall_time - 1h, earliest_wall_time + 1h);
+    context_.peer_clock.add_wall_clock_sample(now, send_time, transit_time, *clock_error,
+                                              path.sender.get_smoothed_rtt());
   }
-  context_.peer_clock.add_sample(now, send_time + min_transit_time);
 }
 
 void Transfer::handle_path_reports(TimePoint now, const IncomingPacket& packet, PeerTime send_time,
