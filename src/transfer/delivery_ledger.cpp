@@ -79,6 +79,11 @@ void DeliveryLedger::handle_acknowledgement(SequenceNumber end) {
   while (collected_count_ > 0 && runs_.front().first_sequence + runs_.front().count <= end) {
     remove_oldest();
   }
+  // The rest of a run that exceeds one report must move to the start of the next report.
+  if (collected_count_ > 0 && runs_.front().first_sequence < end) {
+    runs_.front().count -= end - runs_.front().first_sequence;
+    runs_.front().first_sequence = end;
+  }
 }
 
 void DeliveryLedger::remove_oldest() {

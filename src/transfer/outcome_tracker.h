@@ -12,7 +12,11 @@ class OutcomeTracker {
   /// The outcome of a datagram is unknown if no report has covered it after this time.
   static constexpr Duration kReportTimeout = 4s;
 
-  explicit OutcomeTracker(ConnectionContext& context) : context_(context) {}
+  explicit OutcomeTracker(ConnectionContext& context, SequenceNumber first_sequence = 0)
+      : context_(context),
+        first_unresolved_(first_sequence),
+        next_sequence_(first_sequence),
+        reported_end_(first_sequence) {}
 
   /// Returns the sequence number of the datagram `send_id`, which is transmitted at `now`.
   SequenceNumber record_transmission(TimePoint now, SendId send_id);
@@ -45,9 +49,9 @@ class OutcomeTracker {
 
   ConnectionContext& context_;
   RingQueue<PendingRun> pending_;  ///< Starts at `first_unresolved_`.
-  SequenceNumber first_unresolved_ = 0;
-  SequenceNumber next_sequence_ = 0;
-  SequenceNumber reported_end_ = 0;
+  SequenceNumber first_unresolved_;
+  SequenceNumber next_sequence_;
+  SequenceNumber reported_end_;
   std::vector<RangeRecord> log_records_;
 };
 
