@@ -12,7 +12,8 @@ add_library(mpdgram::mpdgram ALIAS mpdgram_shared)
 
 file(GLOB public_headers CONFIGURE_DEPENDS include/mpdgram/*.h)
 target_sources(mpdgram_shared PUBLIC FILE_SET HEADERS BASE_DIRS include FILES ${public_headers})
-target_compile_features(mpdgram_shared INTERFACE cxx_std_20)
+# CMake rejects a C++ requirement in a project that has enabled only C.
+target_compile_features(mpdgram_shared INTERFACE $<$<BOOL:$<CXX_COMPILER_ID>>:cxx_std_20>)
 target_link_libraries(mpdgram_shared PUBLIC tl::expected PRIVATE mpdgram_c_api)
 target_link_options(mpdgram_shared PRIVATE "LINKER:--version-script=${exports_file}")
 set_target_properties(mpdgram_shared PROPERTIES

@@ -84,6 +84,18 @@ def test_fetch_content_builds_only_library_and_leaks_no_flags(
     check_video_survives_each_modem(fleet, build_directory / "examples", network)
 
 
+def test_project_without_cpp_configures_with_source_tree(repository_root, tmp_path):
+    (tmp_path / "CMakeLists.txt").write_text(
+        f"""cmake_minimum_required(VERSION 3.25)
+        project(consumer C)
+        add_subdirectory("{repository_root}" mpdgram)
+        add_executable(safe_stop "{repository_root}/examples/c/safe_stop.c")
+        target_link_libraries(safe_stop PRIVATE mpdgram::mpdgram)
+        """
+    )
+    assert "Generating done" in run_command("cmake", "-GNinja", "-B", "build", cwd=tmp_path)
+
+
 def test_pip_installs_typed_python_package(repository_root, prefix, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     monkeypatch.delenv("MPDGRAM_LIBRARY", raising=False)
