@@ -106,6 +106,9 @@ void SocketDriver::update_descriptor() {
     resources_.work_notifier.clear();
   }
   is_work_notified_ = has_work;
+  if (sockets_.has_backlog()) {
+    return;  // The next process is due at once, and arms the timer.
+  }
 
   // Under load the core's timers wait for the tick too.
   const TimePoint expiry =

@@ -12,7 +12,7 @@ namespace mpdgram::api {
 /// estimates exact while packets wait for the tick. See journal/gateway-cpu.md.
 class TickPolicy {
  public:
-  static constexpr Duration kTickInterval = std::chrono::milliseconds{1};
+  static constexpr Duration kTickInterval = std::chrono::microseconds{500};
 
   explicit TickPolicy(TimePoint now) : window_start_(now) {}
 
@@ -35,8 +35,8 @@ class TickPolicy {
 
  private:
   static constexpr Duration kWindow = std::chrono::milliseconds{20};
-  static constexpr std::size_t kStartPacketsPerTick = 4;
-  static constexpr std::size_t kStopPacketsPerTick = 2;
+  static constexpr std::size_t kStartPacketsPerTick = 2;
+  static constexpr std::size_t kStopPacketsPerTick = 1;
 
   TimePoint window_start_;
   TimePoint last_read_time_;
