@@ -5,20 +5,23 @@
 namespace mpdgram::congestion {
 namespace {
 
-constexpr Duration kTargetDelay = 10ms;
+constexpr Duration kTargetDelay = 11ms;
 /// Congestion begins only here, because the delay of a radio link wanders by more than the target.
-constexpr Duration kOnsetDelay = 26ms;
-/// Jitter raises the measured delay without any queue, so it raises the thresholds, up to this.
+constexpr Duration kOnsetDelay = 28ms;
+/// Heavy jitter raises the measured delay without any queue, so it raises the thresholds.
+constexpr Duration kOrdinaryJitter = 3ms;
 constexpr Duration kMaxJitterAllowance = 15ms;
+/// The queue behind a keyframe is no congestion if it is gone within this time.
+constexpr Duration kMaxBurstDuration = 300ms;
 /// This far above the target, the window is set in one step instead of being steered.
 constexpr Duration kOverloadExcess = 40ms;
 /// Loss counts as congestion only together with this much queue delay.
-constexpr Duration kMinQueueDelay = 10ms;
+constexpr Duration kMinQueueDelay = 12ms;
 
 constexpr double kMinWindow = 0.5 * kSegmentSize;
 /// The share of the queue delay's error that one round trip corrects. Twice as much oscillates.
 constexpr double kDelayGain = 0.3;
-constexpr double kFairnessGain = 0.1;
+constexpr double kFairnessGain = 0.115;
 constexpr double kMaxFairnessSegments = 16;
 constexpr Duration kReferenceRtt = 100ms;
 /// The relative increase per round trip once congestion has ended.
@@ -27,8 +30,13 @@ constexpr double kLossFactor = 0.7;
 /// For how long the gateway may refine its estimate of a surge.
 constexpr Duration kSurgeResponseTime = 100ms;
 
-/// For this long after the target was exceeded, the window stays close to the bytes in flight.
-constexpr Duration kCongestionMemory = 1000ms;
+/// After the queue has gone, the window stays close to the bytes in flight for as long as the
+/// congestion lasted, within these limits. A radio stall is thus soon forgotten, and overload is
+/// not.
+constexpr Duration kMinCongestionMemory = 200ms;
+constexpr Duration kMaxCongestionMemory = 1500ms;
+/// Congestion that returns this soon continues the previous episode.
+constexpr Duration kRelapseTime = 400ms;
 constexpr double kCongestedHeadroom = 1.25;
 constexpr double kAllowancePerWeight = 2 * kSegmentSize;
 /// Lets a fast subflow take over the traffic of a second one at once.
@@ -39,7 +47,9 @@ constexpr double kPriorityHeadroom = 1.8;
 /// whatever the `rtt` and the number of subflows. It shrinks with the window, because a constant
 /// increase would lengthen the queue when hundreds of senders have a few segments each.
 double get_fairness_increase(double window, Duration rtt, const Feedback& feedback) {
-  const double unit = kSegmentSize * feedback.traffic_share * feedback.traffic_share *
+  // Two small windows admit more batches than one of their sum, so the power of `share` exceeds 1.
+  const double share = feedback.traffic_share;
+  const double unit = kSegmentSize * share * std::sqrt(share) *
                       std::clamp(divide_durations(rtt, kReferenceRtt), 0.5, 2.0);
   return kFairnessGain * feedback.weight *
          std::sqrt(std::min(window, kMaxFairnessSegments * unit) * unit);
@@ -56,19 +66,25 @@ void DelayTarget::handle_data_sent(TimePoint now, std::size_t size,
 }
 
 void DelayTarget::handle_feedback(const Feedback& feedback) {
-  const Duration jitter_allowance = std::min(2 * feedback.jitter, kMaxJitterAllowance);
+  const Duration jitter_allowance =
+      std::clamp(4 * (feedback.jitter - kOrdinaryJitter), Duration::zero(), kMaxJitterAllowance);
   if (feedback.latest_packet.send_time != kDistantPast) {
     if (step_detector_.detect_step(feedback, is_congested(feedback.now))) {
       drain_.raise_floor(feedback.delay);
-      congestion_time_ = kDistantPast;
+      congestion_start_ = congestion_end_ = kDistantPast;
       window_ = get_max_window(feedback);
     }
     queue_delay_ = drain_.measure_queue_delay(feedback) - jitter_allowance;
+    discount_own_burst(feedback);
     adjust_to_delay(feedback);
+  }
+  if (queue_delay_ > kTargetDelay + kOverloadExcess) {
+    loss_limiter_ = {};  // A queue this deep is the window's to control.
   }
   loss_limiter_.handle_feedback(feedback, feedback.queue_delay - jitter_allowance > kMinQueueDelay);
   if (queue_delay_ > kMinQueueDelay && feedback.latest_loss_send_time > reduction_time_) {
-    reduction_time_ = congestion_time_ = feedback.now;
+    reduction_time_ = feedback.now;
+    extend_congestion(feedback.now);
     window_ = kLossFactor * std::min(window_, get_max_window(feedback));
   }
   window_ = std::max(std::min(window_, get_max_window(feedback)), kMinWindow);
@@ -77,11 +93,20 @@ void DelayTarget::handle_feedback(const Feedback& feedback) {
 void DelayTarget::handle_surge(TimePoint now, double fitting_share) {
   // Once the window is steered by delay, a rising queue is part of its normal movement.
   if (!is_congested(now)) {
-    surge_time_ = congestion_time_ = now;
+    extend_congestion(now);
+    surge_time_ = now;
     surge_peak_ = recent_peak_.get_value();
   }
   if (now - surge_time_ < kSurgeResponseTime) {
     window_ = std::clamp(fitting_share * surge_peak_, kMinWindow, window_);
+  }
+}
+
+void DelayTarget::discount_own_burst(const Feedback& feedback) {
+  if (queue_delay_ < kTargetDelay) {
+    short_queue_time_ = feedback.now;
+  } else if (!is_congested(feedback.now) && feedback.now - short_queue_time_ < kMaxBurstDuration) {
+    queue_delay_ -= feedback.latest_packet.own_queue_delay;
   }
 }
 
@@ -95,7 +120,7 @@ void DelayTarget::adjust_to_delay(const Feedback& feedback) {
   const double round_trips =
       std::min(divide_durations(send_time - std::exchange(sample_time_, send_time), rtt), 1.0);
   if (queue_delay_ > (is_congested(feedback.now) ? kTargetDelay : kOnsetDelay)) {
-    congestion_time_ = feedback.now;
+    extend_congestion(feedback.now);
   }
   if (excess > kOverloadExcess && feedback.acknowledged_bytes > 0) {
     window_ = std::min(window_, feedback.latest_packet.bytes_in_flight * (1 + error) +
@@ -106,8 +131,12 @@ void DelayTarget::adjust_to_delay(const Feedback& feedback) {
   }
 }
 
-bool DelayTarget::is_congested(TimePoint now) const {
-  return now - congestion_time_ < kCongestionMemory;
+void DelayTarget::extend_congestion(TimePoint now) {
+  if (now - congestion_end_ > kRelapseTime) {
+    congestion_start_ = now;
+  }
+  congestion_end_ =
+      now + std::clamp(now - congestion_start_, kMinCongestionMemory, kMaxCongestionMemory);
 }
 
 double DelayTarget::get_max_window(const Feedback& feedback) const {

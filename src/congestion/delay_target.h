@@ -30,18 +30,22 @@ class DelayTarget final : public Controller {
  private:
   static constexpr double kOpenWindow = 48 * kSegmentSize;
 
+  void discount_own_burst(const Feedback& feedback);
   void adjust_to_delay(const Feedback& feedback);
-  [[nodiscard]] bool is_congested(TimePoint now) const;
+  void extend_congestion(TimePoint now);
+  [[nodiscard]] bool is_congested(TimePoint now) const { return now < congestion_end_; }
   [[nodiscard]] double get_max_window(const Feedback& feedback) const;
 
   double window_ = kOpenWindow;
   Duration queue_delay_{};  ///< Above the floor that `drain_` has found, less jitter.
   estimation::WindowedMaximum<double, 2> recent_peak_{60ms};
   estimation::WindowedMaximum<double, 4> sustained_peak_{1s};
-  TimePoint congestion_time_ = kDistantPast;
+  TimePoint congestion_start_ = kDistantPast;
+  TimePoint congestion_end_ = kDistantPast;
   TimePoint reduction_time_ = kDistantPast;
   TimePoint surge_time_ = kDistantPast;
   double surge_peak_ = 0;  ///< The bytes in flight at `surge_time_`.
+  TimePoint short_queue_time_ = kDistantPast;
   TimePoint sample_time_ = kDistantPast;
   StepDetector step_detector_;
   QueueDrain drain_;

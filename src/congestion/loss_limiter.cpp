@@ -20,9 +20,10 @@ constexpr double kUnresponsiveShare = 0.6;
 constexpr double kToleranceFactor = 1.6;
 constexpr double kToleranceDecay = 0.995;
 constexpr double kReductionFactor = 0.95;
-/// The limit's growth per second: in bytes per second, and as a share of the rate.
+/// The limit's least growth, in bytes per second per second and unit of weight.
 constexpr double kAdditiveIncrease = 2 * kSegmentSize;
-constexpr double kRelativeIncrease = 0.02;
+/// This long after a reduction, the limit grows by the whole rate per second.
+constexpr Duration kRecoveryTime = 2500ms;
 constexpr double kBucketBytes = 8 * kSegmentSize;
 constexpr Duration kBucketDuration = 50ms;
 
@@ -47,14 +48,23 @@ void LossLimiter::handle_feedback(const Feedback& feedback, bool has_queue) {
   if (feedback.acknowledged_count > 0 && send_time >= round_.start) {
     round_.packet_count += feedback.acknowledged_count;
     round_.acknowledged_bytes += feedback.acknowledged_bytes;
+ raise_limit(feedback);
     if (round_.packet_count >= kRoundPackets && send_time - round_.start >= kMinRoundDuration) {
-      finish_round(feedback.now, send_time - round_.start,
-                   feedback.weight * feedback.traffic_share);
+      finish_round(feedback.now, send_time - round_.start);
     }
   }
 }
 
-void LossLimiter::finish_round(TimePoint now, Duration duration, double weight) {
+void LossLimiter::raise_limit(const Feedback& feedback) {
+  if (rate_limit_) {
+    // As in CUBIC, growth is slow near the rate that caused loss, and fast once that is long past.
+    const double age = divide_durations(feedback.now - reduction_time_, kRecoveryTime);
+    *rate_limit_ += static_cast<double>(feedback.acknowledged_bytes) *
+                    (age * age * age * age + kAdditiveIncrease * feedback.weight * feedback.traffic_share / *rate_limit_);
+  }
+}
+
+void LossLimiter::finish_round(TimePoint now, Duration duration) {
   const Round round = std::exchange(round_, {});
   const auto previous_loss = std::exchange(loss_before_reduction_, std::nullopt);
   const double loss =
@@ -67,10 +77,7 @@ void LossLimiter::finish_round(TimePoint now, Duration duration, double weight) 
                                   round.loss_event_count >= kMinLossEvents;
   if (!is_lossy) {
     tolerated_loss_ *= kToleranceDecay;
-    if (rate_limit_ && *rate_limit_ < 2 * delivery_rate) {
-      *rate_limit_ +=
-          to_seconds(duration) * (kAdditiveIncrease * weight + kRelativeIncrease * delivery_rate);
-    } else {
+    if (rate_limit_ > 2 * delivery_rate) {
       rate_limit_.reset();
     }
   } else if (!is_overflow && previous_loss && loss > kUnresponsiveShare * *previous_loss) {
@@ -81,7 +88,7 @@ void LossLimiter::finish_round(TimePoint now, Duration duration, double weight) 
     rate_limit_ = kReductionFactor * delivery_rate;
     // The debt lets the policer's own bucket refill, so that the next round is a fair test.
     tokens_ = -kBucketBytes;
-    token_time_ = now;
+    token_time_ = reduction_time_ = now;
   }
 }
 

@@ -10,7 +10,7 @@ namespace mpdgram::congestion {
 ///
 /// Heavy loss is either overload or a bad radio link, and only an experiment tells them apart. The
 /// limiter lowers the rate to what was delivered. If the loss goes away, the limit stays and rises
-/// slowly. If not, the limit is lifted, and that much loss is tolerated.
+/// again. If not, the limit is lifted, and that much loss is tolerated.
 class LossLimiter {
  public:
   void handle_data_sent(TimePoint now, std::size_t size);
@@ -32,12 +32,14 @@ class LossLimiter {
     std::size_t overflow_event_count = 0;  ///< The loss events that came with a queue.
   };
 
-  void finish_round(TimePoint now, Duration duration, double weight);
+  void finish_round(TimePoint now, Duration duration);
+  void raise_limit(const Feedback& feedback);
   [[nodiscard]] double get_tokens(TimePoint now) const;
 
   std::optional<double> rate_limit_;  ///< Bytes per second.
   double tokens_ = 0;
   TimePoint token_time_;
+  TimePoint reduction_time_;
   Round round_;
   /// The loss ratio of the previous round, if that round lowered the limit.
   std::optional<double> loss_before_reduction_;

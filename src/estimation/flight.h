@@ -20,6 +20,7 @@ struct SentPacket {
   TimePoint send_time;
   PeerTime expected_arrival;
   PeerTime deadline = kNever;
+  Duration own_queue_delay{};         ///< The expected wait behind this subflow's own packets.
   std::uint32_t bytes_in_flight = 0;  ///< Just after this packet was sent.
   std::uint16_t size = 0;             ///< The IP packet size of a Data packet, and 0 for a probe.
   Priority priority = Priority::high;

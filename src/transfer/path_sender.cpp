@@ -13,9 +13,6 @@ constexpr Duration kFailureTimeout = 500ms;
 constexpr Duration kMaxTrackingTime = 3s;
 /// Allows for the granularity of the peer's timers.
 constexpr Duration kTimerSlack = 1ms;
-/// Fewer overdue packets may simply be lost. This many indicate a stalled link, which also delays
-/// the next packet.
-constexpr std::size_t kStallPacketCount = 3;
 /// Links deliver bursts faster than they can sustain.
 constexpr double kSustainableShareOfBurstRate = 0.8;
 
@@ -36,6 +33,9 @@ void PathSender::handle_packet_sent(SentPacket packet, Duration feedback_interva
     feedback_interval_ = feedback_interval;
   }
   packet.expected_arrival = predictor_.predict_arrival(now, packet.size, flight_);
+  link_idle_time_ = std::clamp(link_idle_time_, now, now + kDefaultLifetime) +
+                    predictor_.get_time_per_byte() * packet.size;
+  packet.own_queue_delay = link_idle_time_ - now;
   flight_.add_packet(packet);
   latest_send_time_ = now;
   unacknowledged_since_ = std::min(unacknowledged_since_, now);
@@ -120,8 +120,8 @@ void PathSender::update_round_trip_times(TimePoint now, TimePoint send_time) {
   }
 }
 
-Duration PathSender::get_packet_overdue_time(TimePoint now, std::size_t index) const {
-  if (index >= flight_.get_outstanding_count()) {
+Duration PathSender::get_packet_overdue_time(TimePoint now) const {
+  if (flight_.get_outstanding_count() == 0) {
     return Duration::zero();
   }
   // An arrival before `known_until` would have been reported by now.
@@ -130,7 +130,7 @@ Duration PathSender::get_packet_overdue_time(TimePoint now, std::size_t index) c
     known_until = std::max(known_until, now - reverse_.get_delay().get_upper_quantile() -
                                             feedback_interval_ - kTimerSlack);
   }
-  return known_until - flight_.get_outstanding(index).expected_arrival -
+  return known_until - flight_.get_outstanding(0).expected_arrival -
          predictor_.get_error().get_upper_quantile();
 }
 
@@ -154,14 +154,10 @@ void PathSender::fill_candidate(TimePoint now, PeerTime peer_now, std::size_t si
     candidate.overdue_time = now - std::min(now, get_acknowledgement_deadline());
     return;
   }
-  const Duration stall_time =
-      std::max(get_packet_overdue_time(now, kStallPacketCount - 1), Duration::zero());
   candidate.base_delay = now + predictor_.get_base_delay() - peer_now;
-  candidate.predicted_delay =
-      predictor_.predict_arrival(now, size, flight_) + stall_time - peer_now;
+  candidate.predicted_delay = predictor_.predict_arrival(now, size, flight_) - peer_now;
   candidate.time_per_byte = predictor_.get_time_per_byte();
-  candidate.overdue_time =
-      std::max(get_packet_overdue_time(now, 0), get_heartbeat_overdue_time(now));
+  candidate.overdue_time = std::max(get_packet_overdue_time(now), get_heartbeat_overdue_time(now));
   candidate.outage_risk = loss_detector_.get_outage_risk(now);
   candidate.loss_ratio = loss_detector_.is_lossy() ? loss_detector_.get_loss_ratio() : 0;
 }

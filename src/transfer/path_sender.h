@@ -53,8 +53,8 @@ class PathSender {
   void count_fate(const estimation::SentPacket& packet, estimation::PacketFate fate,
                   congestion::Feedback& feedback);
   void update_round_trip_times(TimePoint now, TimePoint send_time);
-  /// Returns by how much the outstanding packet at `index` is overdue at the peer.
-  [[nodiscard]] Duration get_packet_overdue_time(TimePoint now, std::size_t index) const;
+  /// Returns by how much the oldest outstanding packet is overdue at the peer.
+  [[nodiscard]] Duration get_packet_overdue_time(TimePoint now) const;
   [[nodiscard]] Duration get_heartbeat_overdue_time(TimePoint now) const;
 
   const estimation::ArrivalMeter& reverse_;
@@ -66,6 +66,8 @@ class PathSender {
   estimation::RateMeter send_rate_{500ms};
 
   TimePoint latest_send_time_ = kDistantPast;
+  /// When the slowest link will have transmitted all packets sent so far, if it carries no others.
+  TimePoint link_idle_time_ = kDistantPast;
   TimePoint latest_acknowledged_send_time_ = kDistantPast;
   TimePoint unacknowledged_since_ = kNever;
   PeerTime latest_report_time_ = kDistantPast;
