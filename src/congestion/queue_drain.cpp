@@ -7,14 +7,15 @@ namespace {
 
 /// The first drain comes soon, so that a step in the base delay costs little.
 constexpr Duration kFirstDrainDelay = 600ms;
-constexpr Duration kDrainInterval = 3s;
+constexpr Duration kDrainInterval = 2s;
 constexpr Duration kDrainDuration = 150ms;
 constexpr double kDrainWindowShare = 0.4;
 /// A subflow is limited by its window for this long after a refusal.
 constexpr Duration kRefusalMemory = 300ms;
 /// Delays this close to the least one count as equal to it.
 constexpr Duration kDelayTolerance = 6ms;
-constexpr Duration kMaxCompetitionDelay = 30ms;
+constexpr Duration kMaxCompetitionDelay = 50ms;
+constexpr int kCompetitionGain = 6;
 
 }  // namespace
 
@@ -35,7 +36,8 @@ Duration QueueDrain::measure_queue_delay(const Feedback& feedback) {
   // whatever this sender gives up. Tolerating more delay keeps a share of the link.
   const Duration foreign_delay = std::clamp(confirmed_floor_, base_delay, floor_) - base_delay;
   return feedback.delay - floor_ -
-         std::clamp(2 * (foreign_delay - kDelayTolerance), Duration::zero(), kMaxCompetitionDelay);
+         std::clamp(kCompetitionGain * (foreign_delay - kDelayTolerance), Duration::zero(),
+                    kMaxCompetitionDelay);
 }
 
 void QueueDrain::handle_data_sent(TimePoint now) {
