@@ -24,6 +24,10 @@ int run_simulation(const SimArguments& arguments) {
   if (!scenario) {
     return report_error(scenario.error());
   }
+  if (const auto fits = lab::check_history_size(*scenario); !fits) {
+    return report_error(
+        {fmt::format("{}: {}", arguments.scenario.scenario_path.string(), fits.error().message)});
+  }
   if (arguments.listed_robot >= scenario->robot_count) {
     return report_error(
         {fmt::format("--history: expected a robot index below {}", scenario->robot_count)});

@@ -96,6 +96,13 @@ def test_bad_input_has_exit_status_2(run_mpdgram, arguments, expected_message):
     assert expected_message in process.stderr
 
 
+def test_scenario_beyond_memory_is_refused_at_once(run_mpdgram, tmp_path):
+    (tmp_path / "day.toml").write_text(SCENARIO.replace("duration_s = 3", "duration_s = 86400"))
+    process = run_mpdgram("sim day.toml --robots 100000")
+    assert process.returncode == 2
+    assert "reduce robots" in process.stderr
+
+
 def test_printed_scenario_reproduces_the_search(run_mpdgram, tmp_path):
     text = run_mpdgram("search --seed 3 --print").stdout
     (tmp_path / "FILE").write_text(text)

@@ -11,7 +11,7 @@
 
 namespace mpdgram::lab {
 
-/// The records of one process about one robot, encoded in about 20 bytes per datagram.
+/// The records of one process about one robot, encoded in about 25 bytes per datagram.
 class RecordStream {
  public:
   explicit RecordStream(ProcessId process) : process_(process) {}

@@ -4,6 +4,8 @@
 
 #include "lab/simulator/simulator.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <barrier>
 #include <deque>
@@ -12,6 +14,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/error.h"
 #include "emulation/units.h"
 #include "lab/checker/report.h"
 #include "lab/history/history_listing.h"
@@ -22,7 +25,9 @@
 namespace mpdgram::lab {
 namespace {
 
-constexpr Duration kProgressInterval = std::chrono::seconds{1};
+/// A step is a run of windows after which progress, errors and the end of the run are checked.
+/// Until the traffic starts, it is one window.
+constexpr Duration kStepDuration = std::chrono::seconds{1};
 
 /// The hosts of one thread.
 struct Shard {
@@ -42,7 +47,7 @@ class Simulation {
     const emulation::ShardAssignment assignment = assign_shards(scenario, options.thread_count);
     network_ = emulation::make_virtual_network(scenario::make_network_config(scenario), assignment);
     window_ = network_->get_max_window();
-    window_end_ = window_;
+    step_end_ = window_;
     for (std::size_t index = 0; index < assignment.shard_count; ++index) {
       shards_.emplace_back(network_->get_shard(index), history.add_recorder({}));
     }
@@ -50,14 +55,14 @@ class Simulation {
   }
 
   [[nodiscard]] Result<emulation::NetworkStatistics> run_to_end() {
-    std::barrier window_barrier{std::ssize(shards_), [this]() noexcept { start_next_window(); }};
+    std::barrier step_barrier{std::ssize(shards_), [this]() noexcept { start_next_step(); }};
     std::vector<std::jthread> threads;
     threads.reserve(shards_.size());
     for (Shard& shard : shards_) {
       threads.emplace_back([&] {
         while (!is_complete_) {
-          run_window(shard);
-          window_barrier.arrive_and_wait();
+          run_step(shard);
+          step_barrier.arrive_and_wait();
         }
       });
     }
@@ -92,22 +97,31 @@ class Simulation {
     destinations_.down = add_role(ProcessRole::robot, assignment.robot_shards);
   }
 
-  void run_window(Shard& shard) {
+  void run_step(Shard& shard) {
+    for (TrueTime window_end = step_start_; window_end < step_end_;) {
+      window_end = std::min(window_end + window_, step_end_);
+      if (!shard.error) {
+        run_hosts(shard, window_end);
+      }
+      shard.context.network.finish_window(TimePoint{window_end});
+    }
+  }
+
+  void run_hosts(Shard& shard, TrueTime window_end) {
     try {
-      distribute_arrivals(shard);
+      distribute_arrivals(shard, window_end);
       for (SimulatedHost& host : shard.hosts) {
-        host.run_window(window_end_);
+        host.run_window(window_end);
       }
     } catch (const std::exception& error) {
       shard.error = Error{error.what()};
     }
-    shard.context.network.finish_window(TimePoint{window_end_});
   }
 
-  void distribute_arrivals(Shard& shard) {
+  void distribute_arrivals(Shard& shard, TrueTime window_end) {
     std::size_t count = 0;
     while (emulation::Packet* packet =
-               shard.context.network.poll_arrival(TimePoint{window_end_ - Duration{1}})) {
+               shard.context.network.poll_arrival(TimePoint{window_end - Duration{1}})) {
       if (count == shard.arrivals.size()) {
         shard.arrivals.push_back(*packet);
       }
@@ -121,31 +135,34 @@ class Simulation {
   }
 
   /// Runs on one thread while the others wait.
-  void start_next_window() {
+  void start_next_step() {
     if (!traffic_start_ &&
-        (window_end_ >= kConnectTimeout ||
+        (step_end_ >= kConnectTimeout ||
          std::ranges::none_of(destinations_.down, &SimulatedHost::is_connecting))) {
       start_traffic();
     }
     is_complete_ =
         std::ranges::any_of(shards_, [](const Shard& shard) { return shard.error.has_value(); });
-    if (traffic_start_) {
-      const Duration elapsed = window_end_ - *traffic_start_;
-      const Duration total = fleet_.scenario.duration + kDrainDuration;
-      is_complete_ = is_complete_ || elapsed > total;
-      if (options_.progress_callback && elapsed % kProgressInterval < window_) {
-        options_.progress_callback(std::min(1.0 * elapsed / total, 1.0));
-      }
+    step_start_ = step_end_;
+    if (!traffic_start_) {
+      step_end_ += window_;
+      return;
     }
-    window_end_ += window_;
+    const Duration elapsed = step_start_ - *traffic_start_;
+    const Duration total = fleet_.scenario.duration + kDrainDuration + Duration{1};
+    is_complete_ = is_complete_ || elapsed == total;
+    step_end_ += std::min(kStepDuration, total - elapsed);
+    if (options_.progress_callback) {
+      options_.progress_callback(1.0 * elapsed / total);
+    }
   }
 
   void start_traffic() {
-    traffic_start_ = window_end_;
-    network_->start_traffic(TimePoint{window_end_});
+    traffic_start_ = step_end_;
+    network_->start_traffic(TimePoint{step_end_});
     for (Shard& shard : shards_) {
       for (SimulatedHost& host : shard.hosts) {
-        host.start_traffic(window_end_);
+        host.start_traffic(step_end_);
       }
     }
   }
@@ -157,12 +174,36 @@ class Simulation {
   /// The gateways for the uplink and the robots for the downlink, by index.
   emulation::PerDirection<std::vector<SimulatedHost*>> destinations_;
   Duration window_{};
-  TrueTime window_end_{};
+  TrueTime step_start_{};
+  TrueTime step_end_{};
   std::optional<TrueTime> traffic_start_;
   bool is_complete_ = false;
 };
 
 }  // namespace
+
+Result<void> check_history_size(const scenario::Scenario& scenario) {
+  constexpr double kBytesPerDatagram = 25;
+  constexpr double kGibibyte = 0x1p30;
+  double datagram_count = 0;
+  for (const scenario::Traffic& traffic : scenario.traffic) {
+    const double keyframe_rate =
+        traffic.keyframe_burst == 0
+            ? 0
+            : traffic.keyframe_burst / emulation::to_seconds(traffic.keyframe_interval);
+    datagram_count += (traffic.rate_pps + keyframe_rate) * traffic.robots.size() *
+                      emulation::to_seconds(traffic.stop - traffic.start);
+  }
+  const double required_size = datagram_count * kBytesPerDatagram;
+  const double memory_size = static_cast<double>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
+  if (required_size > memory_size) {
+    return make_error(
+        "the history of {:.3g} datagrams needs {:.0f} GiB, but this machine has {:.0f} GiB: "
+        "reduce robots, duration_s or rate_pps",
+        datagram_count, required_size / kGibibyte, memory_size / kGibibyte);
+  }
+  return {};
+}
 
 Result<nlohmann::ordered_json> simulate_scenario(const scenario::Scenario& scenario,
                                                  const SimulationOptions& options) {

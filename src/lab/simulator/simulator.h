@@ -27,6 +27,9 @@ struct SimulationOptions {
   std::function<void(const std::string&)> listing_callback;
 };
 
+/// Fails if the history of `scenario` would not fit the memory of this machine.
+[[nodiscard]] Result<void> check_history_size(const scenario::Scenario& scenario);
+
 /// Runs `scenario` in virtual time on the real protocol core, and returns the checker's report.
 /// Equal arguments give equal reports.
 [[nodiscard]] Result<nlohmann::ordered_json> simulate_scenario(const scenario::Scenario& scenario,
