@@ -32,6 +32,10 @@ install_packages() {
     run_as_root env DEBIAN_FRONTEND=noninteractive apt-get -qq -o DPkg::Lock::Timeout=300 \
       install --no-install-recommends "${missing_packages[@]}"
   fi
+  # Debian starts a Prometheus server on every address. The tests need only the executable.
+  if [[ " ${missing_packages[*]} " == *" prometheus "* && -d /run/systemd/system ]]; then
+    run_as_root systemctl disable --now prometheus
+  fi
 }
 
 # Usage: configure_build BUILD_DIRECTORY [CMAKE_OPTION...]. The default is a release build with
