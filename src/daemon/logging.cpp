@@ -15,17 +15,22 @@ namespace {
 
 constexpr std::size_t kLogQueueSize = 256;
 
+struct AsyncLog {
+  std::shared_ptr<spdlog::async_logger> logger;
+  /// Declared last, because its destructor writes the queued messages through `logger`.
+  std::shared_ptr<spdlog::details::thread_pool> pool;
+};
+
 spdlog::logger& get_logger() {
-  // The destructor of the pool writes the queued messages at exit.
-  static const auto pool = std::make_shared<spdlog::details::thread_pool>(kLogQueueSize, 1);
-  static const auto logger = [] {
-    auto result = std::make_shared<spdlog::async_logger>(
+  static const AsyncLog async_log = [] {
+    const auto pool = std::make_shared<spdlog::details::thread_pool>(kLogQueueSize, 1);
+    const auto logger = std::make_shared<spdlog::async_logger>(
         "", std::make_shared<spdlog::sinks::stderr_sink_st>(), pool,
         spdlog::async_overflow_policy::overrun_oldest);
-    result->set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %l: %v", spdlog::pattern_time_type::utc);
-    return result;
+    logger->set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %l: %v", spdlog::pattern_time_type::utc);
+    return AsyncLog{logger, pool};
   }();
-  return *logger;
+  return *async_log.logger;
 }
 
 }  // namespace
