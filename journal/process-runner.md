@@ -34,7 +34,7 @@ had no violation.
 
 ## Archive size
 
-A history has about 20 bytes per datagram at each end. Grouping by robot, one column per member,
+A history has 20 to 30 bytes per datagram at each end. Grouping by robot, one column per member,
 differences, times rounded to 20 µs and zstd leave 1.0 byte per datagram on a gateway and 0.9 on a
 robot. The steps were not measured separately.
 
