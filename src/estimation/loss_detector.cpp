@@ -19,6 +19,8 @@ constexpr double kPriorPackets = 100;
 /// Every IP path carries packets of this size.
 constexpr std::size_t kSafePacketSize = 576;
 constexpr std::size_t kBlackHoleLossCount = 4;
+/// The scheduler may leave a path after fewer losses, and then only probes are acknowledged.
+constexpr std::size_t kBlackHoleSmallPacketCount = 8;
 
 }  // namespace
 
@@ -61,7 +63,8 @@ double LossDetector::get_outage_risk(TimePoint now) const {
 void BlackHoleDetector::handle_acknowledged(std::size_t size) {
   if (size >= smallest_lost_size_) {
     loss_count_ = 0;
-  } else if (loss_count_ >= kBlackHoleLossCount) {
+  } else if (loss_count_ >= kBlackHoleLossCount ||
+             (loss_count_ > 0 && ++small_packet_count_ >= kBlackHoleSmallPacketCount)) {
     has_suspicion_ = true;
     loss_count_ = 0;
   }
@@ -70,6 +73,7 @@ void BlackHoleDetector::handle_acknowledged(std::size_t size) {
 void BlackHoleDetector::handle_lost(std::size_t size) {
   if (size > kSafePacketSize) {
     smallest_lost_size_ = loss_count_ == 0 ? size : std::min(size, smallest_lost_size_);
+    small_packet_count_ = 0;
     ++loss_count_;
   }
 }

@@ -52,6 +52,7 @@ class BlackHoleDetector {
  private:
   std::size_t smallest_lost_size_ = 0;
   std::size_t loss_count_ = 0;
+  std::size_t small_packet_count_ = 0;  ///< Acknowledged since the latest loss.
   bool has_suspicion_ = false;
 };
 

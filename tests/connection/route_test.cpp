@@ -142,6 +142,26 @@ TEST_F(RouteTest, LargeDatagramsLeavePathWhoseMtuDecreases) {
   EXPECT_EQ(count_missed_datagrams(100, 1200), 0U);
 }
 
+TEST_F(RouteTest, PayloadLimitFallsAlthoughSchedulerLeavesPath) {
+  for (std::uint64_t seed = 1; seed <= 30; ++seed) {
+    ConnectionPair pair{{.seed = seed}};
+    pair.links[1].delay = 35ms;
+    pair.links[0].set_loss_ratio(seed % 2 == 0 ? 0.005 : 0);
+    pair.open_paths(2);
+    const auto send_datagrams = [&](Duration duration) {
+      for (const TimePoint end = pair.now + duration; pair.now < end;) {
+        pair.send_datagram(pair.robot, 1200);
+        pair.advance_time(seed * 2ms);
+      }
+    };
+    send_datagrams(2s);
+    pair.links[0].uplink_mtu = 1000;
+    send_datagrams(4s);
+    EXPECT_EQ(pair.get_path_statistics(pair.robot, 0).max_payload_size, get_payload_limit(1000))
+        << "seed " << seed;
+  }
+}
+
 TEST_F(RouteTest, DetectsMtuDecreaseFromLostDatagrams) {
   open_paths(1);
   count_missed_datagrams(50, 1200);
