@@ -215,6 +215,7 @@ option_parsers[123] = define_suboptions({
     define_integer("delivery.first", "First sequence number", 4),
     define_repetition(define_integer("delivery.run", "Run (delivered, unconfirmed, ...)", 2))),
   define_option("wall_time", "Wall Time", define_integer("wall_time.ns", "Since 1970 (ns)", 8)),
+  define_option("surge", "Surge", define_integer("surge.percent", "Fitting share (%)", 1)),
 })
 
 -- Handshake and path management
