@@ -80,7 +80,7 @@ Duration Prober::get_regular_interval(TimePoint now, const Path& path, bool is_s
     return kIdleInterval;
   }
   if (!is_sending) {
-    return now - latest_data_arrival_ < kKeepaliveInterval ? kSparseInterval : kIdleInterval;
+    return now - latest_data_arrival_ < kIdleInterval ? kSparseInterval : kIdleInterval;
   }
   const bool is_sparse = context_.config.policy.profile == Profile::economy ||
                          path.properties.is_metered ||

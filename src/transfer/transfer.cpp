@@ -12,6 +12,8 @@ constexpr Duration kOtherPathReportTime = 200ms;
 constexpr double kMinCouplingShare = 0.1;
 /// A subflow takes part in a surge only if its own delay has risen this much.
 constexpr Duration kMinSurgeRise = 6ms;
+/// Keeps one connection, overloaded or lying about time, from simulating a surge by itself.
+constexpr Duration kMinSurgeSampleInterval = 1ms;
 
 wire::AckVector make_ack_vector(const Path& path) {
   return {.bitmap = path.history.get_latest_bitmap(), .length = 64};
@@ -68,7 +70,8 @@ void Transfer::handle_packet(TimePoint now, const IncomingPacket& packet,
                                     .size = is_data ? path.get_wire_size(packet.payload.size()) : 0,
                                     .is_ack_eliciting = is_data || options.timing.is_probe,
                                     .heartbeat_interval = options.timing.heartbeat_interval});
-  if (rise && !context_.config.is_robot) {
+  if (rise && !context_.config.is_robot && packet.arrival_time >= next_surge_sample_time_) {
+    next_surge_sample_time_ = packet.arrival_time + kMinSurgeSampleInterval;
     context_.endpoint.surge_detector.add_sample(packet.arrival_time, *rise);
   }
   if (is_data) {
@@ -79,6 +82,13 @@ void Transfer::handle_packet(TimePoint now, const IncomingPacket& packet,
     sample_peer_clock(now, path, send_time, options.latest_wall_time);
     handle_path_reports(now, packet, send_time, options);
     handle_connection_reports(now, path, options);
+  }
+  if ((is_data || options.timing.is_probe) && now > path.sender.get_acknowledgement_deadline()) {
+    // Feedback on this path may not arrive, and the other paths' feedback covers it too.
+    const Duration delay = is_data ? options.datagram->feedback_request.interval : Duration{};
+    for (const auto& other : paths_) {
+      other->feedback_timer.request_acknowledgement(now + delay);
+    }
   }
 }
 

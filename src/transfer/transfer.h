@@ -109,6 +109,7 @@ class Transfer {
   Paths paths_;
   /// When poll_packet next has output, as of its latest call.
   TimePoint transmit_time_;
+  TimePoint next_surge_sample_time_ = kDistantPast;
   PolledPacket polled_;
   bool has_unacknowledged_report_ = false;
   Prober prober_{context_, paths_};
