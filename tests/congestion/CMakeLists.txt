@@ -1,0 +1,1 @@
+mpdgram_add_test(congestion SOURCES controller_test.cpp DEPENDS transfer_test_support)

@@ -1,0 +1,96 @@
+// The controllers in a closed loop, on the only path of a connection.
+
+#include <gtest/gtest.h>
+
+#include "transfer/transfer_pair.h"
+
+namespace mpdgram::transfer {
+namespace {
+
+/// 5.2 Mbit/s with headers.
+constexpr Load kLoad{.interval = 2ms, .priority = Priority::low};
+
+struct SinglePathPair : TransferPair {
+  explicit SinglePathPair(double rate_mbps, CongestionKind kind = CongestionKind::delay_target)
+      : TransferPair({.policy = {.congestion = kind}, .path_delays = {20ms}}) {
+    link.rate_mbps = rate_mbps;
+    advance_time(200ms);
+    offer_load(robot, 5s, kLoad);
+  }
+
+  double measure_ratio(Duration duration = 5s) {
+    return measure_delivery_ratio(robot, duration, kLoad);
+  }
+
+  Duration measure_mean_queue_delay() {
+    Duration sum{};
+    for (int index = 0; index < 500; ++index) {
+      offer_load(robot, 10ms, kLoad);
+      sum += std::max(link.busy_until, now) - now;
+    }
+    return sum / 500;
+  }
+
+  Link& link = robot.links[0];
+};
+
+class ControllerTest : public testing::TestWithParam<CongestionKind> {};
+
+INSTANTIATE_TEST_SUITE_P(Kinds, ControllerTest,
+                         testing::Values(CongestionKind::delay_target, CongestionKind::ccid2));
+
+TEST_P(ControllerTest, FollowsCapacityDownAndUp) {
+  SinglePathPair pair{20, GetParam()};
+  EXPECT_EQ(pair.measure_ratio(), 1);
+  pair.link.rate_mbps = 2.6;
+  pair.offer_load(pair.robot, 2s, kLoad);
+  EXPECT_GE(pair.measure_ratio(), 0.5 * 0.85);
+  pair.link.rate_mbps = 20;
+  pair.offer_load(pair.robot, 3s, kLoad);
+  EXPECT_GE(pair.measure_ratio(), 0.99);
+}
+
+TEST_P(ControllerTest, StopsSendingWithoutFeedback) {
+  SinglePathPair pair{20, GetParam()};
+  pair.gateway.links[0].loss_ratio = 1;
+  pair.offer_load(pair.robot, 1s, kLoad);
+  EXPECT_EQ(pair.measure_ratio(1s), 0);
+}
+
+TEST(DelayTargetTest, QueueStaysShortThroughLongOverload) {
+  SinglePathPair pair{2.6};
+  EXPECT_LT(pair.measure_mean_queue_delay() / 1ms, 50);
+  pair.offer_load(pair.robot, 2min, kLoad);
+  EXPECT_LT(pair.measure_mean_queue_delay() / 1ms, 50);
+}
+
+TEST(DelayTargetTest, RandomLossLowersOnlyTheRateOfCcid2) {
+  SinglePathPair pair{20};
+  SinglePathPair reference{20, CongestionKind::ccid2};
+  pair.link.loss_ratio = reference.link.loss_ratio = 0.05;
+  EXPECT_GE(pair.measure_ratio(20s), 0.94);
+  EXPECT_LT(reference.measure_ratio(), 0.5);
+}
+
+TEST(DelayTargetTest, IdlePathTakesFullLoadAtOnce) {
+  SinglePathPair pair{20};
+  pair.advance_time(30s);
+  EXPECT_EQ(pair.measure_ratio(500ms), 1);
+}
+
+TEST(DelayTargetTest, SurgeReportLowersRateTemporarily) {
+  SinglePathPair pair{20};
+  pair.filter = [&, end = pair.now + 30ms](const Host& sender, OutgoingPacket& packet) {
+    if (&sender == &pair.gateway && pair.now < end) {
+      packet.options.fitting_percent = 30;
+    }
+    return true;
+  };
+  pair.offer_load(pair.robot, 50ms, kLoad);
+  EXPECT_LT(pair.measure_ratio(100ms), 0.6);
+  pair.offer_load(pair.robot, 3s, kLoad);
+  EXPECT_EQ(pair.measure_ratio(), 1);
+}
+
+}  // namespace
+}  // namespace mpdgram::transfer

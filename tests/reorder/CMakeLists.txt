@@ -1,0 +1,1 @@
+mpdgram_add_test(reorder SOURCES reorder_buffer_test.cpp DEPENDS mpdgram_reorder rapidcheck)

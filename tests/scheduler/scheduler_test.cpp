@@ -1,0 +1,137 @@
+#include "scheduler/scheduler.h"
+
+#include <gmock/gmock.h>
+#include <rapidcheck/gtest.h>
+
+namespace mpdgram::scheduler {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr std::array kKinds{SchedulerKind::deadline, SchedulerKind::lowest_rtt,
+                            SchedulerKind::round_robin};
+
+Candidate make_path(PathSlot slot, Duration delay) {
+  return {.slot = slot,
+          .smoothed_rtt = delay,
+          .base_delay = delay,
+          .predicted_delay = delay,
+          .jitter = 1ms,
+          .admissible_bytes = 100'000};
+}
+
+class SchedulerTest : public testing::Test {
+ protected:
+  /// Returns how many of 100 datagrams each path gets.
+  [[nodiscard]] std::vector<int> count_selections(
+      SchedulerKind kind = SchedulerKind::deadline) const {
+    const auto scheduler = make_scheduler(kind);
+    std::vector<int> counts(2);
+    for (int index = 0; index < 100; ++index) {
+      Candidates candidates{fast, slow};
+      scheduler->remove_unusable(candidates, demand);
+      ++counts.at(scheduler->select_path(candidates, demand));
+    }
+    return counts;
+  }
+
+  Candidate fast = make_path(0, 30ms);
+  Candidate slow = make_path(1, 50ms);
+  Demand demand{.payload_size = 1200};
+};
+
+TEST_F(SchedulerTest, HealthyPathsShareTraffic) {
+  EXPECT_THAT(count_selections(), testing::Each(testing::Ge(30)));
+}
+
+TEST_F(SchedulerTest, EarliestArrivalWinsWithoutSplitting) {
+  demand.should_split = false;
+  EXPECT_THAT(count_selections(), ElementsAre(100, 0));
+  fast.predicted_delay = 60ms;
+  EXPECT_THAT(count_selections(), ElementsAre(0, 100));
+}
+
+TEST_F(SchedulerTest, AvoidsPathWithOverdueFeedback) {
+  fast.overdue_time = 10ms;
+  EXPECT_THAT(count_selections(), ElementsAre(0, 100));
+}
+
+TEST_F(SchedulerTest, AvoidsLossierPath) {
+  fast.loss_ratio = 0.05;
+  EXPECT_THAT(count_selections(), ElementsAre(0, 100));
+  slow.loss_ratio = 0.3;
+  EXPECT_THAT(count_selections(), ElementsAre(100, 0));
+}
+
+TEST_F(SchedulerTest, AvoidsPathThatIsTooSlowForRemainingLifetime) {
+  demand.remaining_lifetime = 48ms;
+  fast.loss_ratio = 0.05;
+  EXPECT_THAT(count_selections(), ElementsAre(100, 0));
+}
+
+TEST_F(SchedulerTest, AvoidsPathNotValidatedForPayloadSize) {
+  fast.is_size_validated = false;
+  EXPECT_THAT(count_selections(), ElementsAre(0, 100));
+}
+
+TEST_F(SchedulerTest, FullWindowOverflowsToSecondaryPathButNotToSilentOne) {
+  slow.priority = kSecondaryPriority;
+  EXPECT_THAT(count_selections(), ElementsAre(100, 0));
+  fast.admissible_bytes = 0;
+  EXPECT_THAT(count_selections(), ElementsAre(0, 100));
+  slow.overdue_time = 200ms;
+  EXPECT_THAT(count_selections(), ElementsAre(100, 0));
+}
+
+TEST_F(SchedulerTest, StandbyPathReplacesSilentPathButNotFullOne) {
+  fast.priority = kStandbyPriority;
+  slow.admissible_bytes = 0;
+  for (const SchedulerKind kind : kKinds) {
+    EXPECT_THAT(count_selections(kind), ElementsAre(0, 100));
+  }
+  slow.overdue_time = 200ms;
+  EXPECT_THAT(count_selections(), ElementsAre(100, 0));
+}
+
+TEST_F(SchedulerTest, EverySchedulerPrefersHigherPathPriority) {
+  slow.priority = kDefaultPathPriority + 1;
+  for (const SchedulerKind kind : kKinds) {
+    EXPECT_THAT(count_selections(kind), ElementsAre(0, 100));
+  }
+}
+
+TEST_F(SchedulerTest, ReferenceSchedulersIgnoreLossAndOverdueFeedback) {
+  fast.loss_ratio = 0.5;
+  fast.overdue_time = 200ms;
+  EXPECT_THAT(count_selections(SchedulerKind::lowest_rtt), ElementsAre(100, 0));
+  EXPECT_THAT(count_selections(SchedulerKind::round_robin), ElementsAre(50, 50));
+}
+
+RC_GTEST_PROP(SchedulerProperty, SelectsRemainingCandidateForAnyEstimates, ()) {
+  const auto draw_duration = [] { return *rc::gen::inRange(0, 5000) * 1ms; };
+  Candidates paths;
+  for (const int slot :
+       *rc::gen::nonEmpty(rc::gen::container<std::vector<int>>(rc::gen::inRange(0, 8)))) {
+    if (std::ranges::count(paths, slot, &Candidate::slot) == 0) {
+      Candidate& path = paths.emplace_back(make_path(slot, draw_duration()));
+      path.priority = *rc::gen::inRange(1, 16);
+      path.predicted_delay += draw_duration();
+      path.overdue_time = draw_duration() - draw_duration();
+      path.loss_ratio = *rc::gen::inRange(0, 101) / 100.0;
+      path.admissible_bytes = *rc::gen::arbitrary<std::int16_t>();
+    }
+  }
+  const Demand demand{.remaining_lifetime = draw_duration(),
+                      .should_split = *rc::gen::arbitrary<bool>()};
+  for (const SchedulerKind kind : kKinds) {
+    const auto scheduler = make_scheduler(kind);
+    Candidates candidates = paths;
+    scheduler->remove_unusable(candidates, demand);
+    RC_ASSERT(!candidates.empty());
+    const PathSlot slot = scheduler->select_path(candidates, demand);
+    RC_ASSERT(std::ranges::count(candidates, slot, &Candidate::slot) == 1);
+  }
+}
+
+}  // namespace
+}  // namespace mpdgram::scheduler
