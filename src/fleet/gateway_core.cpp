@@ -17,6 +17,7 @@ class GatewayCoreImpl final : public BasicCore<GatewayCore> {
       : BasicCore(random), listener_(config, robots_, get_sessions(), random) {}
 
   void handle_packet(TimePoint now, const ReceivedPacket& packet) override {
+    listener_.sample_socket_delay(now, packet.arrival_time);
     const auto view = wire::parse_packet(packet.bytes);
     if (!view) {
       count_drop(DropReason::malformed);

@@ -31,7 +31,7 @@ HandshakeBudget::Decision HandshakeBudget::admit_request(TimePoint now, const So
   if (!arrival_limiter_.take_token(now, kOverloadThreshold)) {
     overload_end_time_ = now + kOverloadDuration;
   }
-  if (now >= overload_end_time_) {
+  if (!is_overloaded(now)) {
     return Decision::process;
   }
   // Without a cookie the source may be forged, and must not be charged.

@@ -17,6 +17,7 @@ class HandshakeBudget {
 
   explicit HandshakeBudget(RandomSource& random) { random.fill_bytes(hash_key_.bytes); }
 
+  [[nodiscard]] bool is_overloaded(TimePoint now) const { return now < overload_end_time_; }
   /// Decides on a new handshake from `source`, and charges it if the decision is `process`.
   [[nodiscard]] Decision admit_request(TimePoint now, const SocketAddress& source,
                                        bool has_valid_cookie);

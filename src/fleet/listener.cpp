@@ -84,6 +84,9 @@ std::optional<DropReason> Listener::handle_request(const Input& input) {
 
 std::optional<DropReason> Listener::handle_new_request(const Input& input) {
   const wire::PacketHeader& header = input.view.header;
+  if (!input.is_deferred && pacer_.is_lagging(input.now)) {
+    return DropReason::rate_limited;  // Even a cookie would take time from the sessions.
+  }
   // Versions come first, because another version may authenticate differently.
   subflow::FeatureNegotiation features{false, policy_.congestion};
   const auto cause = header.service_code == wire::kServiceCode

@@ -29,6 +29,13 @@ class Listener {
     return replies_.poll_transmit(buffer);
   }
 
+  /// Call it for every packet, so that handshakes yield to the sessions of a saturated worker.
+  /// Those of a failover are too few to overload the budget, and never yield.
+  void sample_socket_delay(TimePoint now, TimePoint arrival_time) {
+    if (budget_.is_overloaded(now)) {
+      pacer_.sample_socket_delay(now, arrival_time);
+    }
+  }
   void cancel_handshake(PeerId robot) { half_open_.remove_handshake(robot); }
   /// Cancels all handshakes, and rejects later ones as `draining`.
   void stop_accepting();

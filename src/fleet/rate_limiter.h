@@ -32,8 +32,13 @@ class RateLimiter {
     if (!has_token(now, limit)) {
       return false;
     }
-    refill_time_ = std::max(refill_time_, now) + limit.get_interval();
+    charge_tokens(now, limit, 1);
     return true;
+  }
+
+  /// Takes `count` tokens, even if that leaves a deficit.
+  void charge_tokens(TimePoint now, const RateLimit& limit, int count) {
+    refill_time_ = std::max(refill_time_, now) + count * limit.get_interval();
   }
 
  private:

@@ -133,6 +133,23 @@ TEST(AdmissionTest, GatewayKeyIsReplacedWithOverlap) {
   EXPECT_THAT(fleet.robots[1].find_events<Connected>(), SizeIs(3));
 }
 
+TEST(AdmissionTest, SaturatedWorkerPostponesStormButNotFailover) {
+  const auto count_connections = [](const TestFleet& fleet) {
+    return fleet.gateways[0].find_events<Connected>().size();
+  };
+  TestFleet failover{{.robot_count = 250}};
+  TestFleet storm{{.robot_count = 500}};
+  for (TestFleet* fleet : {&failover, &storm}) {
+    fleet->gateways[0].socket_delay = 10ms;
+    fleet->start_all(300ms);
+  }
+  EXPECT_EQ(count_connections(failover), 250U);
+  EXPECT_LT(count_connections(storm), 150U);
+  storm.gateways[0].socket_delay = 0ms;
+  storm.run_for(700ms);
+  EXPECT_EQ(count_connections(storm), 500U);
+}
+
 TEST(AdmissionTest, ThreeThousandRobotsConnectToOneWorkerWithinThreeSeconds) {
   TestFleet fleet{{.robot_count = 3000, .loss_ratio = 0.002}};
   fleet.start_all(3s);

@@ -196,6 +196,14 @@ TEST(FailoverTest, TotalOutageIsReportedAtOnceAndResetsBothEndsLater) {
   EXPECT_THAT(robot.find_events<Connected>(), SizeIs(2));
 }
 
+TEST(FailoverTest, IdleRobotsOnOneLossyLinkNeverMove) {
+  TestFleet fleet{{.robot_count = 30, .gateway_count = 3, .path_delays = {25ms}}};
+  fleet.start_all();
+  fleet.options.loss_ratio = 0.3;
+  fleet.run_for(60s);
+  expect_no_reset(fleet);
+}
+
 /// The parameters are the robots' profile, and whether they send datagrams.
 class CoverageTest : public testing::TestWithParam<std::tuple<Profile, bool>> {
  public:

@@ -180,7 +180,7 @@ void TestFleet::deliver_packet(TestPacket packet) {
     node->socket_buffer.push_back(std::move(packet));
   } else if (node->core) {
     const Route route{.path = PathId{packet.destination.ip[1]}, .remote = packet.source};
-    node->core->handle_packet(now_, {route, now_, packet.bytes});
+    node->core->handle_packet(now_, {route, now_ - node->socket_delay, packet.bytes});
     flush_node(*node);
   }
 }

@@ -53,6 +53,7 @@ struct TestNode {
   bool is_reading = true;
   bool is_paused = false;
   std::vector<TestPacket> socket_buffer;  ///< What arrived during a pause.
+  Duration socket_delay{};                ///< How long each packet appears to have waited.
   TimePoint timer = kNever;
 
   template <typename Detail>
