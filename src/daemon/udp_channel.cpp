@@ -116,6 +116,7 @@ void UdpChannel::write_datagram(const Delivery& delivery, std::string_view peer_
     const TimePoint now = io::read_host_time();
     if (now > delivery.deadline) {
       counters.count_drops(ChannelDropReason::expired);
+      write_notice({delivery.peer, delivery.epoch, Gap{delivery.sequence, 1}}, peer_name);
       return;
     }
     HeaderBuffer buffer;

@@ -39,7 +39,7 @@ class UdpChannel {
   /// receive timestamp.
   void read_datagrams(io::ReceiveBatch& storage, BatchHandler send_batch,
                       ChannelCounters& counters);
-  /// Sends `delivery` to the application, unless its deadline has passed.
+  /// Sends `delivery` to the application, or a gap notice if its deadline has passed.
   void write_datagram(const Delivery& delivery, std::string_view peer_name,
                       ChannelCounters& counters);
   /// Tells the application about `event` if the channel has a header.

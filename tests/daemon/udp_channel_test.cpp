@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "daemon/channel_header.h"
 #include "daemon/port_registry.h"
 #include "daemon/support.h"
 #include "io/poller.h"
@@ -59,6 +60,15 @@ TEST_F(UdpChannelTest, RechecksDeadlineAtHandOver) {
   ASSERT_TRUE(io::wait_until_readable(application.get_descriptor(), 10s));
   EXPECT_EQ(to_text(application.receive(storage).front().bytes), "fresh");
   EXPECT_EQ(get_drop_count(ChannelDropReason::expired), 1);
+}
+
+TEST_F(UdpChannelTest, ReportsExpiryAtHandOverAsGap) {
+  config.has_header = true;
+  write_channel("late", -1ns);
+  ASSERT_TRUE(io::wait_until_readable(application.get_descriptor(), 10s));
+  HeaderBuffer buffer;
+  EXPECT_EQ(to_text(application.receive(storage).front().bytes),
+            to_text(encode_notice({.detail = Gap{0, 1}}, 0, "r1", buffer).value()));
 }
 
 TEST_F(UdpChannelTest, AcceptsRepliesFromForwardAddressOnly) {
