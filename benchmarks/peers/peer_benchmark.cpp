@@ -9,9 +9,12 @@
 int main(int argc, char** argv) try {
   namespace bench = mpdgram::bench;
   const std::map<std::string, bench::TransportFactory> factories{
-      {"rist", bench::make_rist_transport}, {"srt", bench::make_srt_transport}};
+      {"rist", bench::make_rist_transport},
+      {"srt", bench::make_srt_transport},
+      {"srt-untimed", bench::make_untimed_srt_transport}};
   std::string peer_name;
-  bench::LoadConfig config{.robot_count = 50};
+  bench::LoadConfig config{
+      .robot_count = 50, .warmup = std::chrono::seconds{1}, .duration = std::chrono::seconds{2}};
   bool searches_capacity = false;
 
   CLI::App app{"Measure a receiver of another transport under the load of `mpdgram bench`"};

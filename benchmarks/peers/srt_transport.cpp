@@ -18,10 +18,12 @@ void set_option(SRTSOCKET socket, SRT_SOCKOPT option, int value) {
 }
 
 /// Returns an encrypted socket in live mode. It stays open until the process is killed.
-SRTSOCKET open_socket() {
+SRTSOCKET open_socket(bool has_deadlines) {
   srt_setloglevel(LOG_CRIT);
   const SRTSOCKET socket = check_result(srt_create_socket());
   set_option(socket, SRTO_LATENCY, kPeerLatencyMilliseconds);
+  set_option(socket, SRTO_TSBPDMODE, static_cast<int>(has_deadlines));
+  set_option(socket, SRTO_TLPKTDROP, static_cast<int>(has_deadlines));
   set_option(socket, SRTO_PBKEYLEN, 32);
   check_result(
       srt_setsockflag(socket, SRTO_PASSPHRASE, kPeerPassphrase.data(), kPeerPassphrase.size()));
@@ -30,7 +32,7 @@ SRTSOCKET open_socket() {
 
 class SrtSender final : public Sender {
  public:
-  explicit SrtSender(const SocketAddress& address) {
+  SrtSender(SRTSOCKET socket, const SocketAddress& address) : socket_(socket) {
     const io::NativeAddress native = io::to_native_address(address);
     check_result(srt_connect(socket_, &native.generic, native.get_size()));
     set_option(socket_, SRTO_SNDSYN, 0);
@@ -42,12 +44,12 @@ class SrtSender final : public Sender {
   }
 
  private:
-  SRTSOCKET socket_ = open_socket();
+  SRTSOCKET socket_;
 };
 
 class SrtReceiver final : public Receiver {
  public:
-  SrtReceiver() {
+  explicit SrtReceiver(SRTSOCKET listener) : listener_(listener) {
     const io::NativeAddress native = io::to_native_address(kLoopback);
     set_option(listener_, SRTO_RCVSYN, 0);
     check_result(srt_bind(listener_, &native.generic, native.get_size()));
@@ -80,28 +82,33 @@ class SrtReceiver final : public Receiver {
     srt_epoll_add_usock(poller_, socket, &event_mask);
   }
 
-  SRTSOCKET listener_ = open_socket();
+  SRTSOCKET listener_;
   int poller_ = check_result(srt_epoll_create());
   std::array<SRT_EPOLL_EVENT, 1024> events_{};
   std::array<char, SRT_LIVE_MAX_PLSIZE> buffer_{};
 };
 
+template <bool HasDeadlines>
 class SrtTransport final : public Transport {
  public:
   Receivers open_receivers(const std::filesystem::path& /*state_directory*/) override {
     Receivers receivers;
-    receivers.push_back(std::make_unique<SrtReceiver>());
+    receivers.push_back(std::make_unique<SrtReceiver>(open_socket(HasDeadlines)));
     return receivers;
   }
   std::unique_ptr<Sender> open_sender(const SenderConfig& config) override {
-    return std::make_unique<SrtSender>(config.gateway_address);
+    return std::make_unique<SrtSender>(open_socket(HasDeadlines), config.gateway_address);
   }
 };
 
 }  // namespace
 
 std::unique_ptr<Transport> make_srt_transport(const LoadConfig& /*config*/) {
-  return std::make_unique<SrtTransport>();
+  return std::make_unique<SrtTransport<true>>();
+}
+
+std::unique_ptr<Transport> make_untimed_srt_transport(const LoadConfig& /*config*/) {
+  return std::make_unique<SrtTransport<false>>();
 }
 
 }  // namespace mpdgram::bench
