@@ -20,7 +20,7 @@ struct GatewayAddress {
 };
 
 struct PathConfig {
-  std::string name;  ///< Unique, and without "/".
+  std::string name;  ///< Unique, of at most 48 bytes, and without "/".
   /// An interface name, or a pattern such as "wwan*" that makes each matching interface a path
   /// named "NAME/INTERFACE". Empty: the routing table decides.
   std::string device;

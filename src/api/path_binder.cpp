@@ -1,5 +1,7 @@
 #include "api/path_binder.h"
 
+#include <algorithm>
+
 #include "base/error.h"
 
 namespace mpdgram::api {
@@ -8,7 +10,19 @@ namespace {
 /// About 80 full-size packets, which bounds what a stalled modem holds.
 constexpr int kSendBufferSize = 96 << 10;
 constexpr int kReceiveBufferSize = 1 << 20;
-constexpr Duration kAddressTimeout = std::chrono::seconds{2};
+constexpr Duration kJoinCheckInterval = std::chrono::seconds{1};
+constexpr unsigned kJoinChecksPerAddress = 3;
+
+bool is_joining(const Statistics& statistics, const std::string& path_name) {
+  const auto has_joining_path = [&](const std::vector<PathStatistics>& paths) {
+    return std::ranges::any_of(paths, [&](const PathStatistics& path) {
+      return path.name == path_name && path.status == PathStatus::joining;
+    });
+  };
+  return has_joining_path(statistics.unconnected_paths) ||
+         std::ranges::any_of(statistics.connections, has_joining_path,
+                             &ConnectionStatistics::paths);
+}
 
 /// Returns [::], which carries both families, or 0.0.0.0 if the kernel has no IPv6.
 SocketAddress get_wildcard_address() {
@@ -34,7 +48,6 @@ Result<void> PathBinder::update_paths(TimePoint now, const DiscoveredPaths& disc
     BoundPath& path = entry->second;
     if (is_new) {
       path.path_id = static_cast<PathId>(next_path_id_++);
-      path.rotation_time = now;
     }
     path.discovered = discovered_path;
     if (const auto opened = open_socket(binding, path); !opened) {
@@ -62,12 +75,17 @@ Result<void> PathBinder::open_socket(const PathBinding& binding, BoundPath& path
 }
 
 void PathBinder::rotate_silent_addresses(TimePoint now) {
+  if (now < next_check_time_) {
+    return;
+  }
+  next_check_time_ = now + kJoinCheckInterval;
   for (auto& [binding, path] : paths_) {
-    const TimePoint silence_start =
-        std::max(sockets_.get_unanswered_since(path.path_id), path.rotation_time);
-    if (silence_start <= now - kAddressTimeout) {
+    const bool has_alternative = std::ranges::any_of(
+        path.discovered.candidates, [](const auto& addresses) { return addresses.size() > 1; });
+    if (!has_alternative || !is_joining(core_.get_statistics(now), binding.path_name)) {
+      path.joining_check_count = 0;
+    } else if (++path.joining_check_count % kJoinChecksPerAddress == 0) {
       ++path.rotation_count;
-      path.rotation_time = now;
       publish_path(now, path);
     }
   }

@@ -11,14 +11,14 @@ namespace mpdgram::api {
 /// Gives each discovered path of a robot a PathId, a socket and one address per gateway.
 class PathBinder {
  public:
-  PathBinder(SocketTable& sockets, PathRegistry& registry)
-      : sockets_(sockets), registry_(registry) {}
+  PathBinder(const fleet::RobotCore& core, SocketTable& sockets, PathRegistry& registry)
+      : core_(core), sockets_(sockets), registry_(registry) {}
 
   /// Replaces the paths with `discovered`. A path whose socket cannot be opened is down until a
   /// later call opens it, and the result is that failure.
   Result<void> update_paths(TimePoint now, const DiscoveredPaths& discovered);
 
-  /// Moves each path that gets no answer to the next address of each gateway's host name. A route
+  /// Moves each path that cannot join to the next address of each gateway's host name. A route
   /// does not prove that an address works: IPv6 is often routed and then filtered.
   void rotate_silent_addresses(TimePoint now);
 
@@ -28,16 +28,18 @@ class PathBinder {
     DiscoveredPath discovered;
     bool has_socket = false;
     std::size_t rotation_count = 0;
-    TimePoint rotation_time;
+    unsigned joining_check_count = 0;  ///< Consecutive checks that found the path joining.
   };
 
   Result<void> open_socket(const PathBinding& binding, BoundPath& path);
   void publish_path(TimePoint now, const BoundPath& path);
 
+  const fleet::RobotCore& core_;
   SocketTable& sockets_;
   PathRegistry& registry_;
   std::map<PathBinding, BoundPath> paths_;
   std::uint32_t next_path_id_ = 0;
+  TimePoint next_check_time_ = TimePoint::min();
 };
 
 }  // namespace mpdgram::api

@@ -8,9 +8,13 @@
 #include "api/path_registry.h"
 #include "base/error.h"
 #include "base/path_slot.h"
+#include "wire/control_options.h"
 
 namespace mpdgram::api {
 namespace {
+
+/// Leaves room for "/INTERFACE".
+constexpr std::size_t kMaxConfiguredNameSize = wire::kMaxPathNameSize - IFNAMSIZ;
 
 bool is_pattern(const std::string& device) {
   return device.find_first_of("*?[") != std::string::npos;
@@ -31,6 +35,9 @@ Result<PathSelector> make_path_selector(const PathConfig& path,
                                         const std::vector<GatewayAddress>& gateways) {
   if (path.name.empty() || path.name.find(PathRegistry::kGroupSeparator) != std::string::npos) {
     return make_error("the name must not be empty or contain {:?}", PathRegistry::kGroupSeparator);
+  }
+  if (path.name.size() > kMaxConfiguredNameSize) {
+    return make_error("the name is longer than {} bytes", kMaxConfiguredNameSize);
   }
   if (path.priority > kMaxPathPriority) {
     return make_error("priority {} is not between 0 and {}", path.priority, kMaxPathPriority);

@@ -26,8 +26,16 @@ void PathRegistry::set_path(TimePoint now, PathId path_id, const fleet::LocalPat
 }
 
 void PathRegistry::remove_path(TimePoint now, PathId path_id) {
-  if (paths_.erase(path_id) > 0) {
-    core_.remove_path(now, path_id);
+  const auto removed = paths_.extract(path_id);
+  if (removed.empty()) {
+    return;
+  }
+  core_.remove_path(now, path_id);
+  // A modem can return under a new name each time, so inherited settings are not kept.
+  const std::string& name = removed.mapped().name;
+  const std::string group_name{get_group_name(name)};
+  if (name != group_name && settings_.at(name) == settings_.at(group_name)) {
+    settings_.erase(name);
   }
 }
 

@@ -31,6 +31,7 @@ class PathRegistry {
   struct Settings {
     std::optional<std::uint8_t> priority;
     bool is_available = true;
+    friend bool operator==(const Settings&, const Settings&) = default;
   };
 
   template <typename Update>

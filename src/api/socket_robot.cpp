@@ -22,7 +22,7 @@ class RobotDriver final : public SocketDriver {
         core_(core),
         epoch_store_(std::move(epoch_store)),
         registry_(core),
-        binder_(get_sockets(), registry_) {}
+        binder_(core, get_sockets(), registry_) {}
 
   [[nodiscard]] PathRegistry& get_registry() { return registry_; }
 

@@ -101,7 +101,6 @@ std::size_t SocketTable::receive_batch(fleet::EndpointCore& core, Entry& entry) 
     }
     ReceivedPacket& packet = packets[index];
     packet.route.path = entry.path_id;
-    entry.unanswered_since = kNever;
     if (capture_) {
       capture_->record_packet(io::Direction::received,
                               get_local_address(packet.route, entry.socket), packet.route.remote,
@@ -129,7 +128,6 @@ void SocketTable::transmit_packets(fleet::EndpointCore& core, TimePoint now) {
       std::memcpy(send_batch_.get_buffer().data(), buffer.data(), transmit->size);
     }
     batch_entry = entry;
-    entry->unanswered_since = std::min(entry->unanswered_since, now);
     if (capture_) {
       capture_->record_packet(io::Direction::sent,
                               get_local_address(transmit->route, entry->socket),
@@ -148,11 +146,6 @@ void SocketTable::send_batch(Entry* entry) {
   if (entry != nullptr) {
     send_error_count_ += entry->socket.send(send_batch_).packet_count;
   }
-}
-
-TimePoint SocketTable::get_unanswered_since(PathId path_id) {
-  const Entry* const entry = find_entry(path_id);
-  return entry == nullptr ? kNever : entry->unanswered_since;
 }
 
 void SocketTable::fill_statistics(Statistics& statistics) const {

@@ -33,8 +33,6 @@ class SocketTable {
   /// Sends all the packets that `core` has.
   void transmit_packets(fleet::EndpointCore& core, TimePoint now);
 
-  /// Returns when the first packet was sent on `path_id` since one was received there, or kNever.
-  [[nodiscard]] TimePoint get_unanswered_since(PathId path_id);
   void fill_statistics(Statistics& statistics) const;
 
  private:
@@ -43,7 +41,6 @@ class SocketTable {
     io::UdpSocket socket;
     bool is_polled = false;
     bool is_readable = false;
-    TimePoint unanswered_since = kNever;
     OverloadPolicy overload_policy;
   };
 

@@ -23,6 +23,7 @@ TEST_F(OpenTest, ErrorNamesInvalidPathSetting) {
       {{}, "needs 1 to 8 paths"},
       {{{.name = "a"}, {.name = "a"}}, "more than one path is named \"a\""},
       {{{.name = "a/b"}}, "path \"a/b\": the name must not"},
+      {{{.name = std::string(49, 'a')}}, "longer than 48 bytes"},
       {{{.name = "a", .priority = 16}}, "path \"a\": priority 16"},
       {{{.name = "a", .device = "sixteen-letters0"}}, "longer than 15 characters"},
       {{{.name = "a", .bind = "wwan0"}}, "bind \"wwan0\" is not an IP address"},

@@ -183,8 +183,9 @@ def test_1200_bytes_fit_cellular_mtu_over_ipv6(network, deployment):
     network.modems[0].attach_device(address="fd00:8::100/64")
     network.robot.run_script("ip link set wwan0 mtu 1358")
     deployment.start_daemons(ALL_MODEMS, host=f"[{GATEWAY_IPV6}]", listen="[::]")
+    deployment.wait_for_working_paths("lte/wwan0")
+    wait_until(lambda: deployment.get_payload_limit("lte/wwan0") < 1358 - 48, "the MTU is probed")
     deployment.exchange_datagrams()
-    assert deployment.get_payload_limit("lte/wwan0") < 1358 - 48
     assert network.robot.run_script("grep Ip6FragCreates /proc/net/snmp6").split()[1] == "0"
 
 
@@ -255,7 +256,8 @@ def test_random_loss_does_not_lower_payload_limit(network, deployment):
 @pytest.fixture
 def hosts_path(network, tmp_path):
     """The robot's /etc/hosts. Its only name server is on its own loopback interface."""
-    for name, text in (("hosts", ""), ("resolv.conf", "nameserver 127.0.0.1\n")):
+    resolver_text = "nameserver 127.0.0.1\noptions timeout:30\n"
+    for name, text in (("hosts", ""), ("resolv.conf", resolver_text)):
         (tmp_path / name).write_text(text)
         network.robot.run_script(f"mount --bind {tmp_path / name} /etc/{name}")
     return tmp_path / "hosts"
@@ -269,14 +271,43 @@ def test_robot_starts_before_gateway_name_resolves(network, deployment, hosts_pa
     deployment.exchange_datagrams()
 
 
-@pytest.mark.parametrize("filtered_family", ["ipv4", "ipv6"])
-def test_robot_tries_each_address_of_gateway_name(network, deployment, hosts_path, filtered_family):
+def test_silent_name_server_delays_neither_datagrams_nor_exit(network, deployment, hosts_path):
+    network.attach_modems()
+    with network.robot.enter_network():
+        name_server = deployment.fleet.open_application(port=53)
+    deployment.start_daemons(PRIMARY, "name=relayed,via=relay.test:7000")
+    wait_until(name_server.receive_datagram, "the robot queries its name server")
+    deployment.exchange_datagrams()
+    assert deployment.robot.stop() == 0
+
+
+@pytest.fixture
+def dual_stack_modem(network, hosts_path):
+    """Modem 0, on which gateway.test has an IPv4 and an IPv6 address."""
     hosts_path.write_text(f"{GATEWAY_IPV6} gateway.test\n{GATEWAY_IPV4} gateway.test\n")
     network.modems[0].attach_device()
     network.robot.run_script(
         "ip address add fd00:8::100/64 dev wwan0", "ip route add default via fd00:8::1"
     )
-    network.modems[0].drop_packets(f"meta nfproto {filtered_family}")
+    return network.modems[0]
+
+
+def test_idle_path_keeps_its_address_of_gateway_name(network, deployment, dual_stack_modem):
+    network.modems[1].attach_device()
+    deployment.start_daemons(
+        "name=idle,device=wwan0,priority=1,metered=true", ALL_MODEMS,
+        host="gateway.test", listen="[::]",
+    )
+    deployment.wait_for_working_paths("idle")
+    initial_address = get_paths(deployment.robot)["idle"]["remote_address"]
+    for _ in range(4):
+        time.sleep(1)
+        assert get_paths(deployment.robot)["idle"]["remote_address"] == initial_address
+
+
+@pytest.mark.parametrize("filtered_family", ["ipv4", "ipv6"])
+def test_robot_tries_each_address_of_gateway_name(deployment, dual_stack_modem, filtered_family):
+    dual_stack_modem.drop_packets(f"meta nfproto {filtered_family}")
     deployment.start_daemons(PRIMARY, host="gateway.test", listen="[::]")
     deployment.exchange_datagrams()
 
