@@ -146,6 +146,13 @@ TEST_P(ViolationTest, OutageExcusesTailOnlyIfDelayedPacketPostponedTheTimeout) {
   expect_violations({});
 }
 
+TEST_P(ViolationTest, ReceiverPausedDuringDrainOwesNoTail) {
+  report_outcome(offer_batch(9s), Outcome::unknown);
+  add_transition(receiver, 9s, Transition::paused);
+  add_transition(receiver, 12s, Transition::resumed);
+  expect_violations({});
+}
+
 TEST_P(ViolationTest, CountsEachKindOfFalseGap) {
   complete_loss(offer_batch(1s));
   complete_delivery(offer_batch(2s), 2020ms);

@@ -202,10 +202,14 @@ class RobotChecker {
            (end.process && lifecycle_.get_lifetime(*end.process).is_finished());
   }
 
-  /// Returns whether old packets kept `receiver` from timing out during the drain, while an outage
-  /// or their own delay shows that the sender's last packets cannot have arrived.
+  /// Returns whether `receiver` was paused during the drain, or old packets kept it from timing out
+  /// while an outage or their own delay shows that the sender's last packets cannot have arrived.
   [[nodiscard]] bool is_drain_too_short(const ConnectionEnd& receiver) const {
     const TrueTime finish_time = lifecycle_.get_lifetime(*receiver.process).finish_time;
+    if (lifecycle_.measure_running_time(
+            *receiver.process, {finish_time - kDrainDuration, finish_time}) < kDrainDuration) {
+      return true;
+    }
     const bool has_outage = std::ranges::any_of(
         outages_, [&](const TimeSpan& outage) { return outage.contains(finish_time); });
     return std::ranges::any_of(history_.delayed_packets, [&](const DelayedPacket& packet) {
