@@ -8,7 +8,7 @@ import time
 import pytest
 
 from namespaces import Host, find_missing_support
-from runs import get_safe_report, wait_for_traffic_start, write_scenario
+from runs import get_safe_report, list_children, wait_for_traffic_start, write_scenario
 
 ROLES = ["emulator", "gateway", "gateway", "robot,emulator", "robot"]
 
@@ -63,6 +63,22 @@ def test_killed_gateway_host_rejoins(fleet):
     assert sum(interval["delivered"] for interval in report["timeline"][-10:]) > 0
     assert (report["hosts"], report["bottleneck_slices"]) == (5, 2)
     assert len(list(run.output.iterdir())) == len(ROLES)
+
+
+def test_host_finishes_after_host_0_has_started_the_next_run(fleet):
+    run = MultiHostRun(fleet, 2)
+    run.start_traffic()
+    # The stopped process keeps its host in the first run.
+    robot_process_id = list_children(run.hosts[4])["robot-5"]
+    os.kill(robot_process_id, signal.SIGSTOP)
+    assert run.hosts[0].wait_for_exit() == 0
+    next_run = MultiHostRun(fleet, 2)
+    next_run.output = fleet.directory / "next-output"
+    next_run.start_host(0, "--seed=2", "--start-timeout=2").wait_for_exit()
+    assert run.hosts[4].popen.poll() is None
+    os.kill(robot_process_id, signal.SIGCONT)
+    assert run.hosts[4].wait_for_exit() == 0
+    assert (run.output / "host-4.mpdrun").exists()
 
 
 def test_host_with_other_settings_is_refused(fleet):

@@ -184,6 +184,10 @@ class Participant final : public StartBarrier {
 
  private:
   void handle_reply(const Message& reply) {
+    // Host 0 can finish first and start the next run of a series, while this host still drains.
+    if (state_.phase == Phase::running && reply.run_id != state_.run_id) {
+      return;
+    }
     const ClockSample sample =
         make_clock_sample(reply.request_time, reply.reference_time, read_true_time());
     if (reply.settings_checksum != request_.settings_checksum) {
