@@ -1,5 +1,8 @@
 #include "crypto/key_pair.h"
 
+#include <algorithm>
+
+#include <fmt/format.h>
 #include <openssl/evp.h>
 
 #include "crypto/openssl_support.h"
@@ -31,6 +34,20 @@ std::optional<Secret> KeyPair::compute_shared_secret(const PublicKey& peer_key) 
     return std::nullopt;
   }
   return secret;
+}
+
+bool has_small_order(PublicKey key) {
+  // Little-endian: 0, 1, the two coordinates of order 8, p - 1, p and p + 1.
+  constexpr std::array<std::string_view, 7> kCoordinates{
+      "0000000000000000000000000000000000000000000000000000000000000000",
+      "0100000000000000000000000000000000000000000000000000000000000000",
+      "e0eb7a7c3b41b8ae1656e3faf19fc46ada098deb9c32b1fd866205165f49b800",
+      "5f9c95bca3508c24b1d0b1559c83ef5b04445cc4581c8e86d8224eddd09f1157",
+      "ecffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+      "edffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+      "eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f"};
+  key.bytes.back() &= std::byte{0x7F};  // X25519 ignores the top bit.
+  return std::ranges::count(kCoordinates, fmt::format("{:02x}", fmt::join(key.bytes, ""))) > 0;
 }
 
 PrivateKey draw_private_key(RandomSource& random) {

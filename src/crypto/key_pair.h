@@ -25,6 +25,9 @@ class KeyPair {
   PublicKey public_key_;
 };
 
+/// Returns true if compute_shared_secret rejects `key`, without the cost of trying it.
+[[nodiscard]] bool has_small_order(PublicKey key);
+
 [[nodiscard]] PrivateKey draw_private_key(RandomSource& random);
 
 }  // namespace mpdgram::crypto

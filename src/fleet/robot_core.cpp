@@ -291,10 +291,9 @@ Result<void> validate_config(const RobotCoreConfig& config) {
   if (config.first_epoch == 0 || config.first_epoch > kMaxEpoch) {
     return make_error("invalid first epoch {}: expected 1 to {}", config.first_epoch, kMaxEpoch);
   }
-  const crypto::KeyPair key_pair{config.private_key};
   std::set<PublicKey> public_keys;
   for (const auto& [name, public_key] : config.gateways) {
-    if (!key_pair.compute_shared_secret(public_key)) {
+    if (crypto::has_small_order(public_key)) {
       return make_error("gateway {}: {} is not a valid public key", name, to_string(public_key));
     }
     // Gateways with one key could reset each other's connections.

@@ -33,8 +33,20 @@ TEST(KeyPairTest, MatchesVectorOfRfc7748) {
 
 TEST(KeyPairTest, RejectsPeerKeysOfSmallOrder) {
   const KeyPair key_pair{generate_private_key()};
-  EXPECT_FALSE(key_pair.compute_shared_secret(PublicKey{}));
-  EXPECT_FALSE(key_pair.compute_shared_secret(PublicKey{{std::byte{1}}}));
+  int rejected_count = 0;
+  for (const char* text : {"00", "e0eb7a7c3b41b8ae1656e3faf19fc46ada098deb9c32b1fd866205165f49b800",
+                           "5f9c95bca3508c24b1d0b1559c83ef5b04445cc4581c8e86d8224eddd09f1157",
+                           "ecffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f"}) {
+    PublicKey key{parse_hex<32>(text)};
+    for (int variant = 0; variant < 512; ++variant) {
+      key.bytes.front() = static_cast<std::byte>(variant / 2);
+      key.bytes.back() ^= std::byte{0x80};
+      const bool is_rejected = !key_pair.compute_shared_secret(key);
+      EXPECT_EQ(has_small_order(key), is_rejected) << to_string(key);
+      rejected_count += is_rejected ? 1 : 0;
+    }
+  }
+  EXPECT_EQ(rejected_count, 14);
 }
 
 class AeadTest : public testing::TestWithParam<Cipher> {};
