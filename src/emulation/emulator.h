@@ -22,11 +22,17 @@ namespace mpdgram::emulation {
 using PacketObserver = std::function<void(std::size_t worker_index, TimePoint now, const Flow& flow,
                                           std::span<const std::byte> bytes)>;
 
+/// Called on the same thread for each packet that is forwarded, `transit_time` after it arrived.
+/// That time includes the emulator's own lateness.
+using ForwardObserver =
+    std::function<void(std::size_t worker_index, const Flow& flow, Duration transit_time)>;
+
 struct EmulatorConfig {
   NetworkConfig network;
   RelayLayout layout;
   std::vector<SocketAddress> gateways;
-  PacketObserver observer;  ///< Optional.
+  PacketObserver observer;           ///< Optional.
+  ForwardObserver forward_observer;  ///< Optional.
 };
 
 /// How faithfully the emulator kept real time between the start of traffic and its end.

@@ -229,8 +229,14 @@ void EmulatorWorker::forward_packet(const Packet& packet) {
   EmulatorHealth& health = result_.health;
   if (socket == nullptr || socket->send_to(destination, packet.bytes) != 0) {
     ++health.socket_drop_count;
-  } else if (model_.get_period().find_interval(packet.time)) {
-    const Duration lateness = io::read_host_time() - packet.time + packet.entry_lateness;
+    return;
+  }
+  const TimePoint now = io::read_host_time();
+  if (config_.forward_observer) {
+    config_.forward_observer(index_, flow, now - packet.send_time);
+  }
+  if (model_.get_period().find_interval(packet.time)) {
+    const Duration lateness = now - packet.time + packet.entry_lateness;
     ++health.forwarded_packet_count;
     health.late_packet_count += lateness > kMaxLateness ? 1 : 0;
     health.max_lateness_ms = std::max(health.max_lateness_ms, to_milliseconds(lateness));

@@ -115,7 +115,7 @@ TEST_P(ViolationTest, CountsSkippedSequenceNumberWithoutGap) {
 
 TEST_P(ViolationTest, CountsTailLossWithoutGap) {
   report_outcome(offer_batch(1s), Outcome::unknown);
-  add_record(receiver, 14s, DelayedPacketRecord{0, 2s});
+  add_record(receiver, 14s, DelayedPacketRecord{receiver.role, 0, 2s});
   expect_violations({{"unreported_gap", 1}});
 }
 
@@ -134,7 +134,7 @@ TEST_P(ViolationTest, AcceptsTailLossWhileResetIsStillPending) {
 
 TEST_P(ViolationTest, AcceptsTailThatIsStillInTheNetwork) {
   report_outcome(offer_batch(9s), Outcome::unknown);
-  add_record(receiver, 14s, DelayedPacketRecord{0, 6s});
+  add_record(receiver, 14s, DelayedPacketRecord{receiver.role, 0, 6s});
   expect_violations({});
 }
 
@@ -142,7 +142,7 @@ TEST_P(ViolationTest, OutageExcusesTailOnlyIfDelayedPacketPostponedTheTimeout) {
   scenario.paths[0].link.up.state = emulation::LinkState::blackhole;
   report_outcome(offer_batch(9s), Outcome::unknown);
   expect_violations({{"unreported_gap", 1}});
-  add_record(receiver, 11s, DelayedPacketRecord{0, 2s});
+  add_record(receiver, 11s, DelayedPacketRecord{receiver.role, 0, 2s});
   expect_violations({});
 }
 
@@ -227,14 +227,21 @@ TEST_P(ViolationTest, ExcludesPauseFromResetDelay) {
 
 TEST_P(ViolationTest, StartsResetDelayAtLastPacketOfKilledPeer) {
   add_transition(sender, 1s, Transition::killed);
-  add_record(receiver, 3s, DelayedPacketRecord{0, 2s});
+  add_record(receiver, 3s, DelayedPacketRecord{receiver.role, 0, 2s});
   add_record(receiver, 7s, ResetRecord{connection});
   expect_violations({});
 }
 
+TEST_P(ViolationTest, PacketInOppositeDirectionDoesNotExcuseLateReset) {
+  add_transition(sender, 1s, Transition::killed);
+  add_record(receiver, 3s, DelayedPacketRecord{sender.role, 0, 2s});
+  add_record(receiver, 7s, ResetRecord{connection});
+  expect_violations({{"silent_reset", 1}});
+}
+
 TEST_P(ViolationTest, PacketOfRestartedPeerDoesNotExcuseLateReset) {
   add_transition(sender, 1s, Transition::killed);
-  add_record(receiver, 3s, DelayedPacketRecord{0, 1s});
+  add_record(receiver, 3s, DelayedPacketRecord{receiver.role, 0, 1s});
   add_record(receiver, 7s, ResetRecord{connection});
   expect_violations({{"silent_reset", 1}});
 }

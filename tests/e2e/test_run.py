@@ -83,3 +83,16 @@ def test_crash_and_stalled_emulator_invalidate_the_run(fleet, tmp_path):
     assert run.wait_for_exit() == 1
     assert "robot-1 was killed by signal 9" in run.read_log()
     assert "INVALID RUN   the emulator was overloaded" in run.read_log()
+
+
+def test_reset_delay_starts_at_last_packet_of_killed_peer(fleet, tmp_path):
+    # The gateways time out 3 s after that packet, which is over the limit of 5 s after the kill.
+    scenario = write_scenario(tmp_path, 4, """
+        event = [
+            {at_s = 1, path = "a", direction = "up", delay_ms = 2300},
+            {at_s = 1, path = "b", direction = "up", delay_ms = 2300},
+            {at_s = 1.5, robots = [0, 6], action = "kill"},
+        ]
+    """)
+    report = get_safe_report(fleet, "run", scenario)
+    assert report["resets"]["gateway"]["timeout"] >= ROBOT_COUNT

@@ -33,7 +33,7 @@ std::vector<Record> make_records(std::size_t count) {
       LifecycleRecord{kProcess, Transition::resumed},
       TrafficStartRecord{},
       SkippedOfferRecord{14},
-      DelayedPacketRecord{15, 16s}};
+      DelayedPacketRecord{ProcessRole::gateway, 15, 16s}};
   std::vector<Record> records(count);
   for (std::size_t index = 0; index < count; ++index) {
     records[index] = {1h * (index % 5), 0, details[index % details.size()]};

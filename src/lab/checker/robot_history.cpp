@@ -141,7 +141,7 @@ class StreamReader {
 
   void read_detail(TrueTime time, const DelayedPacketRecord& record) {
     history_.delayed_packets.push_back(
-        {process_, record.gateway, {time - record.transit_time, time}});
+        {record.receiver_role, record.gateway, {time - record.transit_time, time}});
   }
 
   /// The remaining record types describe no robot.

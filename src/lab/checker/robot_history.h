@@ -92,7 +92,7 @@ struct ConnectionEnd {
 using ConnectionHistory = PerRole<ConnectionEnd>;
 
 struct DelayedPacket {
-  ProcessId receiver;
+  ProcessRole receiver_role = ProcessRole::robot;
   std::uint32_t gateway = 0;
   TimeSpan transit;
 };

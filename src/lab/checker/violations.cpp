@@ -145,7 +145,7 @@ class RobotChecker {
     TimeSpan unaware_span{std::max(peer_end_time, end.connect_time), end.reset_time};
     // No endpoint can notice the end of its peer while that peer's packets still arrive.
     for (const DelayedPacket& packet : history_.delayed_packets) {
-      if (packet.receiver == end.process && packet.gateway == key.gateway &&
+      if (find_receiver(packet) == end.process && packet.gateway == key.gateway &&
           packet.transit.begin <= peer_end_time) {
         unaware_span.begin = std::max(unaware_span.begin, packet.transit.end);
       }
@@ -202,6 +202,12 @@ class RobotChecker {
            (end.process && lifecycle_.get_lifetime(*end.process).is_finished());
   }
 
+  [[nodiscard]] ProcessId find_receiver(const DelayedPacket& packet) const {
+    const bool is_robot = packet.receiver_role == ProcessRole::robot;
+    return lifecycle_.find_incarnation(
+        packet.receiver_role, is_robot ? history_.robot : packet.gateway, packet.transit.end);
+  }
+
   /// Returns whether `receiver` was paused during the drain, or old packets kept it from timing out
   /// while an outage or their own delay shows that the sender's last packets cannot have arrived.
   [[nodiscard]] bool is_drain_too_short(const ConnectionEnd& receiver) const {
@@ -214,7 +220,8 @@ class RobotChecker {
         outages_, [&](const TimeSpan& outage) { return outage.contains(finish_time); });
     return std::ranges::any_of(history_.delayed_packets, [&](const DelayedPacket& packet) {
       const auto [send_time, arrival_time] = packet.transit;
-      return packet.receiver == receiver.process && arrival_time > finish_time - kDrainDuration &&
+      return find_receiver(packet) == receiver.process &&
+             arrival_time > finish_time - kDrainDuration &&
              (has_outage || arrival_time - send_time >= kDrainDuration);
     });
   }

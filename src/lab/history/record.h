@@ -161,8 +161,9 @@ struct SkippedOfferRecord {
 
 inline constexpr Duration kDelayedPacketThreshold = std::chrono::milliseconds{500};
 
-/// A packet reached the process after more than kDelayedPacketThreshold in the network.
+/// A packet left the network after more than kDelayedPacketThreshold.
 struct DelayedPacketRecord {
+  ProcessRole receiver_role = ProcessRole::robot;
   std::uint32_t gateway = 0;
   Duration transit_time{};
   friend bool operator==(const DelayedPacketRecord&, const DelayedPacketRecord&) = default;

@@ -46,7 +46,7 @@ auto tie_members(LifecycleRecord& record) { return std::tie(record.process, reco
 auto tie_members(TrafficStartRecord& /*record*/) { return std::tie(); }
 auto tie_members(SkippedOfferRecord& record) { return std::tie(record.count); }
 auto tie_members(DelayedPacketRecord& record) {
-  return std::tie(record.gateway, record.transit_time);
+  return std::tie(record.receiver_role, record.gateway, record.transit_time);
 }
 
 /// Calls `visitor` for each integer, boolean and enumeration in `value`. It may assign to them.

@@ -1,8 +1,10 @@
 #include "lab/runner/emulator_process.h"
 
+#include <atomic>
 #include <deque>
 #include <thread>
 
+#include "lab/application/test_application.h"
 #include "lab/history/wire_tap.h"
 #include "lab/runner/failure.h"
 #include "lab/scenario/network_builder.h"
@@ -26,6 +28,34 @@ emulation::EmulatorConfig make_emulator_config(const RunPlan& plan) {
   return config;
 }
 
+/// Old packets postpone their receiver's timeout, so the checker's time limits depend on them.
+class DelayMonitor {
+ public:
+  void observe_packet(lab::Recorder& recorder, const emulation::Flow& flow, Duration transit_time) {
+    if (transit_time <= lab::kDelayedPacketThreshold) {
+      return;
+    }
+    const bool is_uplink = flow.direction == emulation::Direction::up;
+    const auto receiver_role = is_uplink ? lab::ProcessRole::gateway : lab::ProcessRole::robot;
+    recorder.append_record({read_true_time(), flow.robot,
+                            lab::DelayedPacketRecord{receiver_role, flow.gateway, transit_time}});
+    has_backlog_ = true;
+  }
+
+  /// Lets overloaded workers forward, and so record, the packets that they still hold at the end.
+  void wait_for_backlog() {
+    const lab::TrueTime timeout = read_true_time() + lab::kDrainDuration;
+    while (has_backlog_.exchange(false) && read_true_time() < timeout) {
+      std::this_thread::sleep_for(kBacklogPollInterval);
+    }
+  }
+
+ private:
+  static constexpr Duration kBacklogPollInterval = std::chrono::milliseconds{250};
+
+  std::atomic<bool> has_backlog_ = false;
+};
+
 }  // namespace
 
 void run_emulator_process(const HostContext& host) {
@@ -41,6 +71,11 @@ void run_emulator_process(const HostContext& host) {
     taps[worker_index].observe_packet(
         flow.robot, is_uplink ? lab::ProcessRole::robot : lab::ProcessRole::gateway, packet);
   };
+  DelayMonitor delay_monitor;
+  config.forward_observer = [&](std::size_t worker_index, const emulation::Flow& flow,
+                                Duration transit_time) {
+    delay_monitor.observe_packet(*recorders[worker_index], flow, transit_time);
+  };
   const auto emulator = get_or_throw(start_emulator(std::move(config)));
   host.status.set_emulator_ready();
 
@@ -49,6 +84,7 @@ void run_emulator_process(const HostContext& host) {
   }
   emulator->start_traffic(TimePoint{host.status.get_traffic_start()});
   std::this_thread::sleep_for(host.status.get_end_time() - read_true_time());
+  delay_monitor.wait_for_backlog();
 
   const emulation::EmulatorResult result = emulator->stop();
   for (lab::WireTap& tap : taps) {

@@ -83,7 +83,8 @@ void SimulatedHost::handle_arrival(emulation::Packet& packet) {
   if (const Duration transit_time = packet.time - packet.send_time;
       transit_time > kDelayedPacketThreshold) {
     recorders_[id_.incarnation]->append_record(
-        {shard_.now, packet.flow.robot, DelayedPacketRecord{packet.flow.gateway, transit_time}});
+        {shard_.now, packet.flow.robot,
+         DelayedPacketRecord{id_.role, packet.flow.gateway, transit_time}});
   }
   if (is_paused_) {
     process_->get_driver().enqueue_packet_copy(packet);
