@@ -19,6 +19,10 @@ constexpr Duration kMaxRetryInterval = 2s;
 constexpr int kMaxBackoffFactor = 5;
 /// All paths are probed once the peer's answer is this much later than a round trip.
 constexpr Duration kSilenceMargin = 70ms;
+/// Those probes back off once the silence outlasts a gateway failover, because they would keep an
+/// overloaded peer overloaded. The limit bounds how late the end of a coverage gap is noticed.
+constexpr Duration kFullAlarmDuration = 400ms;
+constexpr Duration kMaxAlarmInterval = 250ms;
 
 }  // namespace
 
@@ -65,7 +69,12 @@ TimePoint Prober::get_probe_time(TimePoint now, const Path& path, bool is_sendin
   if (unanswered_since_ != kNever) {
     const TimePoint alarm_time =
         unanswered_since_ + path.sender.get_smoothed_rtt() + kSilenceMargin;
-    probe_time = std::min(probe_time, std::max(alarm_time, send_time + kMinRetryInterval));
+    const Duration interval =
+        context_.config.is_robot || is_sending
+            ? std::clamp((send_time - unanswered_since_ - kFullAlarmDuration) / 3,
+                         kMinRetryInterval, kMaxAlarmInterval)
+            : kMaxAlarmInterval;
+    probe_time = std::min(probe_time, std::max(alarm_time, send_time + interval));
   }
   if (const TimePoint keepalive_time = latest_send_time_ + kKeepaliveInterval;
       context_.config.is_robot && keepalive_time < probe_time &&

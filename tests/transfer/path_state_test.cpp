@@ -65,6 +65,21 @@ TEST_P(PathStateTest, FailedPathIsProbedIndefinitelyWithCappedJitteredBackoff) {
   EXPECT_LE(*intervals.rbegin(), 10s);
 }
 
+TEST_P(PathStateTest, ProbesOfSilentPeerBackOffAndStillFindItsReturn) {
+  advance_time(10s);
+  set_loss_ratio(0, 1);
+  set_loss_ratio(1, 1);
+  sender.transfer->request_probes(read_clock(sender));
+  advance_time(0ms);
+  advance_time(1s);
+  sender.links[0].packet_count = 0;
+  advance_time(2s);
+  EXPECT_LE(sender.links[0].packet_count, 12U);
+  set_loss_ratio(1, 0);
+  advance_time(400ms);
+  EXPECT_EQ(send_batch(sender), std::nullopt);
+}
+
 TEST_P(PathStateTest, RecoveredPathIsSelectedAtLowLoad) {
   set_loss_ratio(0, 1);
   offer_load(sender, 1s);
