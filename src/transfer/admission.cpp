@@ -33,6 +33,13 @@ scheduler::Candidate make_candidate(TimePoint now, const PeerClock& peer_clock, 
   return candidate;
 }
 
+RefusalReason get_lateness_reason(TimePoint now, const Paths& paths) {
+  const bool is_any_responsive = std::ranges::any_of(paths, [now](const auto& path) {
+    return path->properties.priority > 0 && now <= path->sender.get_acknowledgement_deadline();
+  });
+  return is_any_responsive ? RefusalReason::paths_too_slow : RefusalReason::no_usable_path;
+}
+
 std::optional<RefusalReason> collect_candidates(TimePoint now, const PeerClock& peer_clock,
                                                 const Paths& paths, const scheduler::Demand& demand,
                                                 scheduler::Candidates& candidates) {
@@ -53,7 +60,7 @@ std::optional<RefusalReason> collect_candidates(TimePoint now, const PeerClock& 
     }
     candidates.push_back(make_candidate(now, peer_clock, *path, demand));
     if (candidates.back().base_delay > demand.remaining_lifetime) {
-      reason = RefusalReason::paths_too_slow;
+      reason = get_lateness_reason(now, paths);
       candidates.pop_back();
     }
   }

@@ -14,6 +14,10 @@ namespace mpdgram::transfer {
                                                   const Path& path,
                                                   const scheduler::Demand& demand);
 
+/// Returns why no path is predicted to deliver on time. The predictions mean nothing while every
+/// path is silent, so the reason is then no_usable_path instead of paths_too_slow.
+[[nodiscard]] RefusalReason get_lateness_reason(TimePoint now, const Paths& paths);
+
 /// Appends the paths that could carry `demand` on time to `candidates`, or returns why none can.
 [[nodiscard]] std::optional<RefusalReason> collect_candidates(TimePoint now,
                                                               const PeerClock& peer_clock,

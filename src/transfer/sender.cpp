@@ -86,7 +86,7 @@ std::optional<RefusalReason> Sender::check_admission(TimePoint now, const Demand
   scheduler_->remove_unusable(candidates, demand);
   const Room room = measure_room(candidates, demand);
   if (room.on_time_bytes == 0) {
-    return RefusalReason::paths_too_slow;
+    return get_lateness_reason(now, paths_);
   }
   const auto queued_bytes = static_cast<double>(queue_.get_bytes(demand.priority));
   if (queued_bytes + bytes > room.on_time_bytes ||

@@ -56,6 +56,17 @@ TEST_F(RefusalTest, NoUsablePathIfAllAreSilentDisabledOrClosed) {
   EXPECT_EQ(get_statistics(robot).send_rate.bits_per_second, 0U);
 }
 
+TEST_F(RefusalTest, SilentPeerIsNotReportedAsSlowPaths) {
+  robot.links[0].rate_mbps = robot.links[1].rate_mbps = 1;
+  const Load overload{.interval = 10ms, .batch_size = 5};
+  offer_load(robot, 2s, overload);
+  gateway.is_suspended = true;
+  offer_load(robot, 300ms, overload);
+  for (int step = 0; step < 100; ++step, advance_time(10ms)) {
+    ASSERT_EQ(send_batch(robot, {.lifetime = 25ms}), RefusalReason::no_usable_path);
+  }
+}
+
 TEST_F(RefusalTest, PathsTooSlowIfRoundTripExceedsRemainingLifetime) {
   EXPECT_EQ(send_batch(robot, {.lifetime = 25ms}), RefusalReason::paths_too_slow);
   EXPECT_EQ(send_batch(robot, {.capture_age = 125ms}), RefusalReason::paths_too_slow);
