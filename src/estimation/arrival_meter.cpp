@@ -64,9 +64,12 @@ void ArrivalMeter::measure_dispersion(const Arrival& arrival) {
   const Duration spacing =
       std::clamp(arrival.time - latest_.time, Duration::zero(), kMaxDispersion);
   min_spacing_per_byte_.add_sample(arrival.time, spacing / size);
-  // Packets also queued if they were sent clearly closer together than any have lately arrived.
+  // Packets also queued if they were sent clearly closer together than any have lately arrived, or
+  // than the estimate allows. If they did not, they correct an estimate that is too high.
+  const Duration time_per_byte = std::max(min_spacing_per_byte_.get_value(),
+                                          scale_duration(1ns, burst_nanoseconds_ / burst_bytes_));
   if (arrival.send_time - latest_.send_time >
-      std::max(kMaxBurstSpacing, min_spacing_per_byte_.get_value() * size * 3 / 4)) {
+      std::max(kMaxBurstSpacing, time_per_byte * size * 3 / 4)) {
     burst_position_ = 0;
     return;
   }

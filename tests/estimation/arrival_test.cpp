@@ -68,6 +68,18 @@ TEST_F(ArrivalMeterTest, SparsePacketsAreNotMistakenForSlowLink) {
   EXPECT_LE(meter.make_report(latest.time).time_per_byte, 1000ns);
 }
 
+TEST_F(ArrivalMeterTest, RareBurstsDoNotPreserveEstimateThatTrafficDisproves) {
+  // First a link that takes 25 ms per packet, and then one without any delay.
+  for (int index = 0; index < 100; ++index, ++latest.number, latest.time += 25ms) {
+    meter.handle_arrival(latest);
+  }
+  for (int index = 0; index < 400; ++index, ++latest.number) {
+    latest.send_time = latest.time += index % 60 == 0 ? 0ms : 6ms;
+    meter.handle_arrival(latest);
+  }
+  EXPECT_LE(meter.make_report(latest.time).time_per_byte.count(), 10'000);
+}
+
 TEST_F(ArrivalMeterTest, ReportSeparatesOwnBurstAndFeedbackDelayFromPathDelay) {
   receive_bursts(3, 10);
   const wire::ArrivalReport report = meter.make_report(latest.time + 4ms);
