@@ -22,7 +22,11 @@ struct Feedback {
   /// The relative one-way delay, and the part of it above the base delay.
   Duration delay{};
   Duration queue_delay{};
+  /// The mean deviation of the delay, in the sending direction and in the other one.
   Duration jitter{};
+  Duration reverse_jitter{};
+  /// Whether there is a queue that the subflow's own traffic does not explain.
+  bool has_foreign_queue = false;
   /// The time from sending to acknowledgement with an empty forward queue.
   Duration base_rtt{};
   /// The connection's weight, and this subflow's share of the connection's traffic.

@@ -37,6 +37,11 @@ constexpr Duration kMinCongestionMemory = 200ms;
 constexpr Duration kMaxCongestionMemory = 1500ms;
 /// Congestion that returns this soon continues the previous episode.
 constexpr Duration kRelapseTime = 400ms;
+/// Shorter congestion may be a dip in a radio link's rate; see journal/small-bottlenecks.md.
+constexpr Duration kMinContentionDuration = 2s;
+/// In overload, a window keeps a segment per unit of weight above what fits. Those of contending
+/// senders add up in one queue, so each keeps only this share.
+constexpr double kContendedAllowanceShare = 0.5;
 constexpr double kCongestedHeadroom = 1.25;
 constexpr double kAllowancePerWeight = 2 * kSegmentSize;
 /// Lets a fast subflow take over the traffic of a second one at once.
@@ -66,8 +71,12 @@ void DelayTarget::handle_data_sent(TimePoint now, std::size_t size,
 }
 
 void DelayTarget::handle_feedback(const Feedback& feedback) {
+  // Other senders' bursts look like jitter. Allowing for them would lengthen the queue, so under
+  // contention only the jitter that both directions show counts.
+  const Duration jitter =
+      is_contended(feedback) ? std::min(feedback.jitter, feedback.reverse_jitter) : feedback.jitter;
   const Duration jitter_allowance =
-      std::clamp(4 * (feedback.jitter - kOrdinaryJitter), Duration::zero(), kMaxJitterAllowance);
+      std::clamp(4 * (jitter - kOrdinaryJitter), Duration::zero(), kMaxJitterAllowance);
   if (feedback.latest_packet.send_time != kDistantPast) {
     if (step_detector_.detect_step(feedback, is_congested(feedback.now))) {
       drain_.raise_floor(feedback.delay);
@@ -123,8 +132,9 @@ void DelayTarget::adjust_to_delay(const Feedback& feedback) {
     extend_congestion(feedback.now);
   }
   if (excess > kOverloadExcess && feedback.acknowledged_bytes > 0) {
-    window_ = std::min(window_, feedback.latest_packet.bytes_in_flight * (1 + error) +
-                                    kSegmentSize * feedback.weight);
+    const double allowance =
+        kSegmentSize * feedback.weight * (is_contended(feedback) ? kContendedAllowanceShare : 1);
+    window_ = std::min(window_, feedback.latest_packet.bytes_in_flight * (1 + error) + allowance);
   } else if (!drain_.is_refilling(send_time)) {
     const double gain = is_congested(feedback.now) ? kDelayGain * error : kRecoveryGain;
     window_ += round_trips * (gain * window_ + get_fairness_increase(window_, rtt, feedback));
@@ -137,6 +147,11 @@ void DelayTarget::extend_congestion(TimePoint now) {
   }
   congestion_end_ =
       now + std::clamp(now - congestion_start_, kMinCongestionMemory, kMaxCongestionMemory);
+}
+
+bool DelayTarget::is_contended(const Feedback& feedback) const {
+  return feedback.has_foreign_queue && is_congested(feedback.now) &&
+         feedback.now - congestion_start_ >= kMinContentionDuration;
 }
 
 double DelayTarget::get_max_window(const Feedback& feedback) const {

@@ -34,6 +34,8 @@ class DelayTarget final : public Controller {
   void adjust_to_delay(const Feedback& feedback);
   void extend_congestion(TimePoint now);
   [[nodiscard]] bool is_congested(TimePoint now) const { return now < congestion_end_; }
+  /// Returns true during lasting congestion of a queue that other senders share.
+  [[nodiscard]] bool is_contended(const Feedback& feedback) const;
   [[nodiscard]] double get_max_window(const Feedback& feedback) const;
 
   double window_ = kOpenWindow;

@@ -22,8 +22,11 @@ constexpr double kToleranceDecay = 0.995;
 constexpr double kReductionFactor = 0.95;
 /// The limit's least growth, in bytes per second per second and unit of weight.
 constexpr double kAdditiveIncrease = 2 * kSegmentSize;
-/// This long after a reduction, the limit grows by the whole rate per second.
-constexpr Duration kRecoveryTime = 2500ms;
+/// This long after a reduction, the limit grows by the whole rate per second. Each further
+/// reduction is evidence of a real limit, and adds a step to the time.
+constexpr Duration kMinRecoveryTime = 2500ms;
+constexpr Duration kRecoveryTimeStep = 500ms;
+constexpr Duration kMaxRecoveryTime = 6000ms;
 constexpr double kBucketBytes = 8 * kSegmentSize;
 constexpr Duration kBucketDuration = 50ms;
 
@@ -48,7 +51,7 @@ void LossLimiter::handle_feedback(const Feedback& feedback, bool has_queue) {
   if (feedback.acknowledged_count > 0 && send_time >= round_.start) {
     round_.packet_count += feedback.acknowledged_count;
     round_.acknowledged_bytes += feedback.acknowledged_bytes;
- raise_limit(feedback);
+    raise_limit(feedback);
     if (round_.packet_count >= kRoundPackets && send_time - round_.start >= kMinRoundDuration) {
       finish_round(feedback.now, send_time - round_.start);
     }
@@ -58,9 +61,10 @@ void LossLimiter::handle_feedback(const Feedback& feedback, bool has_queue) {
 void LossLimiter::raise_limit(const Feedback& feedback) {
   if (rate_limit_) {
     // As in CUBIC, growth is slow near the rate that caused loss, and fast once that is long past.
-    const double age = divide_durations(feedback.now - reduction_time_, kRecoveryTime);
+    const double age = divide_durations(feedback.now - reduction_time_, recovery_time_);
     *rate_limit_ += static_cast<double>(feedback.acknowledged_bytes) *
-                    (age * age * age * age + kAdditiveIncrease * feedback.weight * feedback.traffic_share / *rate_limit_);
+                    (age * age * age * age +
+                     kAdditiveIncrease * feedback.weight * feedback.traffic_share / *rate_limit_);
   }
 }
 
@@ -85,6 +89,8 @@ void LossLimiter::finish_round(TimePoint now, Duration duration) {
     rate_limit_.reset();
   } else {
     loss_before_reduction_ = loss;
+    recovery_time_ = rate_limit_ ? std::min(recovery_time_ + kRecoveryTimeStep, kMaxRecoveryTime)
+                                 : kMinRecoveryTime;
     rate_limit_ = kReductionFactor * delivery_rate;
     // The debt lets the policer's own bucket refill, so that the next round is a fair test.
     tokens_ = -kBucketBytes;

@@ -40,6 +40,7 @@ class LossLimiter {
   double tokens_ = 0;
   TimePoint token_time_;
   TimePoint reduction_time_;
+  Duration recovery_time_{};
   Round round_;
   /// The loss ratio of the previous round, if that round lowered the limit.
   std::optional<double> loss_before_reduction_;

@@ -7,13 +7,14 @@ namespace mpdgram::estimation {
 namespace {
 
 constexpr Duration kSurgeInterval = 10ms;
-constexpr double kMinSampleCount = 12;
+/// More than one connection can contribute in an interval.
+constexpr double kMinSampleCount = 6;
 /// The least growth of the mean delay per unit of arrival time, in every interval. A queue cannot
 /// grow as fast as time passes, so anything near that is a step in the base delay.
 constexpr double kMinSlope = 0.06;
 constexpr double kMaxSlope = 0.9;
 /// By how many standard errors the mean must have risen.
-constexpr double kSignificance = 7;
+constexpr double kSignificance = 6;
 constexpr Duration kSurgeDuration = 50ms;
 
 }  // namespace
@@ -49,7 +50,8 @@ void SurgeDetector::detect_surge(TimePoint now) {
     }
   }
   const Interval& latest = intervals_.back();
-  const double variance = latest.square_sum / latest.count - latest.get_mean() * latest.get_mean();
+  // With few samples, the variance of a single interval is often too small by chance.
+  const double variance = std::ranges::max(intervals_, {}, &Interval::get_variance).get_variance();
   const double rise = latest.get_mean() - intervals_.front().get_mean();
   if (rise * rise * latest.count > kSignificance * kSignificance * variance) {
     fitting_share_ = 1 - slope;

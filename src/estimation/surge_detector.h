@@ -29,6 +29,9 @@ class SurgeDetector {
     double sum = 0;
     double square_sum = 0;
     [[nodiscard]] double get_mean() const { return sum / count; }
+    [[nodiscard]] double get_variance() const {
+      return square_sum / count - get_mean() * get_mean();
+    }
   };
 
   void detect_surge(TimePoint now);

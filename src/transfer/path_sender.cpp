@@ -84,6 +84,8 @@ void PathSender::handle_report(TimePoint now, const PathReport& report, double w
   feedback.delay = predictor_.get_current_delay();
   feedback.queue_delay = predictor_.get_queue_delay();
   feedback.jitter = predictor_.get_error().get_deviation();
+  feedback.reverse_jitter = reverse_.get_delay().get_deviation();
+  feedback.has_foreign_queue = queue_signature_.has_foreign_queue(now);
   feedback.base_rtt = base_feedback_delay_;
   controller_->handle_feedback(feedback);
 }

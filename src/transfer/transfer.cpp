@@ -13,7 +13,7 @@ constexpr double kMinCouplingShare = 0.1;
 /// A subflow takes part in a surge only if its own delay has risen this much.
 constexpr Duration kMinSurgeRise = 6ms;
 /// Keeps one connection, overloaded or lying about time, from simulating a surge by itself.
-constexpr Duration kMinSurgeSampleInterval = 1ms;
+constexpr Duration kMinSurgeSampleInterval = 2ms;
 
 wire::AckVector make_ack_vector(const Path& path) {
   return {.bitmap = path.history.get_latest_bitmap(), .length = 64};
