@@ -1,6 +1,7 @@
 """The daemons on real devices, routes and NAT. Needs root, and is skipped without it."""
 
 import itertools
+import os
 import time
 
 import pytest
@@ -131,6 +132,20 @@ def test_reenumerated_modem_rejoins_the_connection(network, deployment, device, 
     assert deployment.robot.get_status()["connections_established"] == 1
 
 
+def test_flapping_modem_leaks_no_descriptors(network, deployment):
+    def count_descriptors():
+        return len(os.listdir(f"/proc/{deployment.robot.popen.pid}/fd"))
+
+    deployment.start_on_both_modems()
+    initial_count = count_descriptors()
+    for number in range(10, 22):
+        network.modems[0].detach_device()
+        network.modems[0].attach_device(f"wwan{number}")
+        wait_for_path(deployment.robot, f"lte/wwan{number}", *WORKING)
+    # The log may have opened its first segment since the initial count.
+    wait_until(lambda: count_descriptors() <= initial_count + 2, "the old sockets are closed")
+
+
 def test_path_survives_change_of_local_address(network, deployment):
     network.modems[0].attach_device()
     deployment.start_daemons(ALL_MODEMS)
@@ -206,6 +221,24 @@ def test_connection_follows_replaced_nat_mapping(network, deployment):
         deployment.exchange_datagrams()
         deployment.wait_for_only_source(public_address)
     assert deployment.robot.get_status()["connections_established"] == 1
+
+
+def test_idle_backup_keeps_its_nat_mapping(network, deployment):
+    nat_timeout_s = 7
+    network.modems[1].run_script(
+        f"echo {nat_timeout_s} | tee /proc/sys/net/netfilter/nf_conntrack_udp_timeout*"
+    )
+    network.attach_modems()
+    deployment.start_daemons(PRIMARY, METERED_BACKUP)
+    deployment.wait_for_working_paths("primary", "backup")
+    initial_address = get_paths(deployment.gateway)["backup"]["remote_address"]
+    time.sleep(nat_timeout_s + 1)
+    idle_count = get_paths(deployment.gateway)["backup"]["packets_received"]
+    deployment.stream_until(
+        lambda: get_paths(deployment.gateway)["backup"]["packets_received"] > idle_count,
+        "another packet arrives on the backup",
+    )
+    assert get_paths(deployment.gateway)["backup"]["remote_address"] == initial_address
 
 
 def test_metered_backup_is_nearly_silent_until_primary_fails(network, deployment):
