@@ -153,6 +153,13 @@ TEST_P(ViolationTest, ReceiverPausedDuringDrainOwesNoTail) {
   expect_violations({});
 }
 
+TEST_P(ViolationTest, PauseThatStartsDuringDrainDoesNotExcuseTail) {
+  report_outcome(offer_batch(9s), Outcome::unknown);
+  add_transition(receiver, 11s, Transition::paused);
+  add_transition(receiver, 12s, Transition::resumed);
+  expect_violations({{"unreported_gap", 1}});
+}
+
 TEST_P(ViolationTest, CountsEachKindOfFalseGap) {
   complete_loss(offer_batch(1s));
   complete_delivery(offer_batch(2s), 2020ms);

@@ -208,20 +208,21 @@ class RobotChecker {
         packet.receiver_role, is_robot ? history_.robot : packet.gateway, packet.transit.end);
   }
 
-  /// Returns whether `receiver` was paused during the drain, or old packets kept it from timing out
-  /// while an outage or their own delay shows that the sender's last packets cannot have arrived.
+  /// Returns whether `receiver` stayed paused into the drain, or old packets kept it from timing
+  /// out while an outage or their own delay shows that the sender's last packets cannot have
+  /// arrived.
   [[nodiscard]] bool is_drain_too_short(const ConnectionEnd& receiver) const {
     const TrueTime finish_time = lifecycle_.get_lifetime(*receiver.process).finish_time;
-    if (lifecycle_.measure_running_time(
-            *receiver.process, {finish_time - kDrainDuration, finish_time}) < kDrainDuration) {
+    const TrueTime drain_start = finish_time - kDrainDuration;
+    const TimeSpan early_drain{drain_start, drain_start + kDelayedPacketThreshold};
+    if (lifecycle_.measure_running_time(*receiver.process, early_drain) == Duration{}) {
       return true;
     }
     const bool has_outage = std::ranges::any_of(
         outages_, [&](const TimeSpan& outage) { return outage.contains(finish_time); });
     return std::ranges::any_of(history_.delayed_packets, [&](const DelayedPacket& packet) {
       const auto [send_time, arrival_time] = packet.transit;
-      return find_receiver(packet) == receiver.process &&
-             arrival_time > finish_time - kDrainDuration &&
+      return find_receiver(packet) == receiver.process && arrival_time > drain_start &&
              (has_outage || arrival_time - send_time >= kDrainDuration);
     });
   }
