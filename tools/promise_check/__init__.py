@@ -1,0 +1,1 @@
+"""Checks mpdgram's guarantees from outside, sharing no code with the lab. See docs/testing.md."""

@@ -1,0 +1,81 @@
+"""Check mpdgram's guarantees on real processes, under seeded network, process and disk faults.
+
+The exit status is 0 if all hold, 1 for a safety violation, 2 if the run itself failed, and 3 if
+only a timing limit was missed, which an overloaded machine also causes.
+"""
+
+import argparse
+import gc
+import os
+import pickle
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+import traceback
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from .daemon_config import create_keys
+from .history import load_history
+from .injector import Injector
+from .plan import NODES, Plan
+from .report import ExitStatus, check_history
+
+REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
+STARTUP_DURATION_S = 3
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog=f"python3 -m {__package__}", description=__doc__)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--fault-duration-s", type=float, default=60)
+    parser.add_argument("--build-directory", type=Path, default=REPOSITORY_ROOT / "build",
+                        help="contains mpdgram and libmpdgram.so")
+    parser.add_argument("--recheck", type=Path, metavar="DIRECTORY",
+                        help="check the records that a failed run has kept, without a new run")
+    return parser.parse_args()
+
+
+def enter_namespaces(build_directory: Path) -> None:
+    """Restart as process 1 of new namespaces, which no packet leaves and no child outlives."""
+    os.environ["PYTHONPATH"] = f"{REPOSITORY_ROOT}:{REPOSITORY_ROOT / 'python' / 'src'}"
+    os.environ["MPDGRAM_LIBRARY"] = str(build_directory / "libmpdgram.so")
+    os.execvp("unshare", ["unshare", "--map-root-user", "--net", "--pid", "--mount-proc",
+                          "--kill-child", sys.executable, *sys.orig_argv[1:]])
+
+
+def record_run(binary: Path, seed: int, fault_duration_s: float) -> None:
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    create_keys(binary)
+    plan = Plan(seed, time.time() + STARTUP_DURATION_S, fault_duration_s)
+    Path("plan.pickle").write_bytes(pickle.dumps(plan))
+    executor = ThreadPoolExecutor(len(NODES))
+    list(executor.map(lambda node: Injector(binary, plan, node).run_plan(), NODES.values()))
+
+
+def main() -> ExitStatus:
+    arguments = parse_arguments()
+    build_directory = arguments.build_directory.resolve()
+    if os.getpid() != 1:
+        enter_namespaces(build_directory)
+    binary = build_directory / "mpdgram"
+    os.chdir(arguments.recheck or tempfile.mkdtemp(prefix="promise-check-"))
+    gc.disable()  # The history has millions of objects and no reference cycles.
+    try:
+        if not arguments.recheck:
+            record_run(binary, arguments.seed, arguments.fault_duration_s)
+        status = check_history(load_history(binary, pickle.loads(Path("plan.pickle").read_bytes())))
+    except (Exception, KeyboardInterrupt):
+        traceback.print_exc()
+        status = ExitStatus.INVALID_RUN
+    if status == ExitStatus.PASSED and not arguments.recheck:
+        shutil.rmtree(Path.cwd())
+    else:
+        print(f"the records, logs and standard errors are in {Path.cwd()}", flush=True)
+    return status
+
+
+if __name__ == "__main__":
+    os._exit(main())  # After a failure, sys.exit would wait for the injector threads.

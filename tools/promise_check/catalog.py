@@ -1,0 +1,99 @@
+"""Every check, with a mutation of the recorded history that the check must detect.
+
+Each run applies the mutations too. That shows that a check can fail, and that the run has
+exercised it: a history without gaps, for example, does not change when its gaps are removed.
+"""
+
+from collections.abc import Callable, Iterator
+from dataclasses import replace
+from typing import Any
+
+from . import delivery_checks, outcome_checks, timing_checks
+from .history import History
+from .plan import LEASED_ROBOT
+
+Mutation = Callable[[History], History]
+
+
+def repeat_record(list_name: str) -> Mutation:
+    return lambda history: replace(
+        history, **{list_name: getattr(history, list_name) + getattr(history, list_name)[:1]})
+
+
+def remove_records(list_name: str, is_removed: Callable[[Any], object]) -> Mutation:
+    return lambda history: replace(history, **{list_name: [
+        record for record in getattr(history, list_name) if not is_removed(record)]})
+
+
+def change_field(list_name: str, field: str, get_value: Callable[[Any], object]) -> Mutation:
+    """Return a mutation that sets `field` of every seventh record to `get_value(record)`."""
+    def mutate_history(history: History) -> History:
+        records = list(getattr(history, list_name))
+        records[::7] = [record._replace(**{field: get_value(record)}) for record in records[::7]]
+        return replace(history, **{list_name: records})
+    return mutate_history
+
+
+def swap_log_kinds(history: History) -> History:
+    """Turn logged deliveries into gaps, and gaps into deliveries."""
+    return replace(history, log_entries={
+        entry._replace(kind=1 - entry.kind) if entry.kind < 2 and entry.sequence < 50 else entry
+        for entry in history.log_entries})
+
+
+def delay_resets(history: History) -> History:
+    return replace(history, events=[
+        event._replace(time=event.time + 6) if event.kind == "reset" else event
+        for event in history.events])
+
+
+SAFETY_CHECKS: dict[Callable[[History], Iterator[str]], Mutation] = {
+    delivery_checks.check_no_duplicate: repeat_record("deliveries"),
+    delivery_checks.check_integrity:
+        change_field("deliveries", "checksum", lambda delivery: delivery.checksum ^ 1),
+    delivery_checks.check_sender_and_recipient:
+        change_field("deliveries", "robot", lambda _: "robot-0"),
+    delivery_checks.check_authorization: change_field("events", "robot", lambda _: "unauthorized"),
+    delivery_checks.check_encryption: change_field("packets", "has_plaintext", lambda _: True),
+    delivery_checks.check_no_retransmission: repeat_record("packets"),
+    delivery_checks.check_order:
+        change_field("deliveries", "epoch", lambda delivery: delivery.epoch - 1),
+    delivery_checks.check_deadline:
+        change_field("deliveries", "earliest_time", lambda delivery: delivery.time + 0.02),
+    delivery_checks.check_age_bound:
+        change_field("deliveries", "age_bound_s", lambda delivery: delivery.age_bound_s - 0.01),
+    delivery_checks.check_gaps_are_exclusive: repeat_record("gaps"),
+    delivery_checks.check_gaps_are_complete: remove_records("gaps", lambda gap: gap.sequence < 50),
+    delivery_checks.check_tail_gaps: lambda history: remove_records(
+        "gaps", lambda gap: gap.time > history.plan.traffic_end_time - 1)(history),
+    delivery_checks.check_lease_is_exclusive: change_field(
+        "deliveries", "sender",
+        lambda delivery: "gateway-0" if delivery.node == LEASED_ROBOT else delivery.sender),
+    outcome_checks.check_one_outcome: remove_records("outcomes", lambda item: item.sequence == 0),
+    outcome_checks.check_acknowledged_was_received:
+        change_field("outcomes", "outcome", lambda _: "delivered"),
+    outcome_checks.check_acknowledged_was_logged: swap_log_kinds,
+    outcome_checks.check_refused_was_not_sent:
+        change_field("outcomes", "outcome", lambda _: "refused"),
+    outcome_checks.check_log_is_accurate: swap_log_kinds,
+    outcome_checks.check_log_is_complete: swap_log_kinds,
+    outcome_checks.check_reconcile: lambda history: replace(
+        history, resolutions=dict.fromkeys(history.resolutions, "not_delivered")),
+    outcome_checks.check_one_reset: remove_records("events", lambda event: event.kind == "reset"),
+    outcome_checks.check_no_crash: change_field("exits", "status", lambda _: -11),
+}
+
+TIMING_CHECKS: dict[Callable[[History], timing_checks.Measurement], Mutation] = {
+    timing_checks.measure_miss_ratio_with_a_healthy_path:
+        remove_records("deliveries", lambda delivery: delivery.sequence % 50 == 0),
+    timing_checks.measure_miss_ratio_after_path_death:
+        remove_records("deliveries", lambda delivery: delivery.sequence % 50 == 0),
+    timing_checks.measure_late_handover_ratio:
+        change_field("deliveries", "time", lambda delivery: delivery.time + 0.05),
+    timing_checks.measure_reset_delay_s: delay_resets,
+    timing_checks.measure_outcome_delay_s:
+        change_field("outcomes", "time", lambda outcome: outcome.time + 5),
+    timing_checks.measure_missing_writable_ratio: remove_records("events", lambda _: True),
+    timing_checks.measure_unrecovered_flow_ratio:
+        remove_records("deliveries", lambda delivery: delivery.node == "robot-0"),
+}

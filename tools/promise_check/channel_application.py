@@ -1,0 +1,98 @@
+"""A plain UDP application behind a daemon's channels. It outlives the daemon's restarts."""
+
+import select
+import socket
+import struct
+import time
+import zlib
+
+from . import records
+from .plan import CHANNELS, Address, Node, Plan, Role, format_address, list_nodes
+from .workload import Batch, Workload, get_payload_id
+
+CHANNEL_HEADER = struct.Struct(">BBBBIQQII")
+DATAGRAM_TYPE = 0
+GAP_TYPE = 1
+EVENT_KINDS = {2: "connected", 3: "reset"}
+SO_TIMESTAMPNS = 35
+SO_RXQ_OVFL = 40
+POLL_INTERVAL_S = 0.004
+GATEWAY_NAMES = {format_address(node.get_listen_address()): node.name
+                 for node in list_nodes(Role.GATEWAY)}
+
+
+class ChannelApplication:
+    def __init__(self, plan: Plan, node: Node, launch_id: int) -> None:
+        self._node = node
+        self._launch_id = launch_id
+        self._recorder = records.Recorder(f"application-{launch_id:06}")
+        self._workload = Workload(plan, node, launch_id, self._recorder)
+        self._socket = socket.socket(type=socket.SOCK_DGRAM)
+        for option, value in ((socket.SO_RCVBUF, 1 << 24), (SO_TIMESTAMPNS, 1), (SO_RXQ_OVFL, 1)):
+            self._socket.setsockopt(socket.SOL_SOCKET, option, value)
+        self._socket.bind(node.get_application_address())
+        self._previous_arrival_times: dict[str, float] = {}
+        self._previous_notices: dict[str, tuple[tuple[int, ...], int]] = {}
+        # A gateway's application keeps sending to the last address that it saw for each robot.
+        self._destinations: dict[str, dict[int, Address]] = {}
+        if node.role != Role.GATEWAY:
+            self._destinations[node.get_robot_name()] = {
+                channel: node.get_channel_address(channel) for channel in CHANNELS}
+
+    def run_loop(self) -> None:
+        """Run until an empty datagram arrives, which follows everything that the daemon sent."""
+        while True:
+            if select.select([self._socket], [], [], POLL_INTERVAL_S)[0]:
+                message, ancillary, _, source = self._socket.recvmsg(2048, 128)
+                options = {option: value for _, option, value in ancillary}
+                if SO_RXQ_OVFL in options:
+                    raise OSError("the receive buffer overflowed; raise net.core.rmem_max")
+                if not message:
+                    return
+                seconds, nanoseconds = struct.unpack("ll", options[SO_TIMESTAMPNS])
+                self._record_message(message, source, seconds + nanoseconds / 1e9)
+            robots = [robot for robot, addresses in self._destinations.items()
+                      if len(addresses) == len(CHANNELS)]
+            for batch in self._workload.poll_batches(robots):
+                self._send_batch(batch)
+
+    def _send_batch(self, batch: Batch) -> None:
+        for payload in batch.payloads:
+            self._socket.sendto(payload, self._destinations[batch.robot][batch.channel])
+            self._recorder.write_record(records.SendResult(
+                self._launch_id, batch.robot, get_payload_id(payload), time.time(), None, None))
+
+    def _record_message(self, message: bytes, source: Address, arrival_time: float) -> None:
+        _, message_type, channel, name_size, count, epoch, sequence, age_us, _ = (
+            CHANNEL_HEADER.unpack_from(message))
+        body = message[CHANNEL_HEADER.size:]
+        name, payload = body[:name_size].decode(), body[name_size:]
+        peer = GATEWAY_NAMES.get(name, name)
+        if self._node.role == Role.GATEWAY:
+            robot = peer
+            self._destinations.setdefault(robot, {})[channel] = source
+        else:
+            robot = self._node.get_robot_name()
+        # One thread serves a robot, so it checked this deadline after it sent the previous message.
+        earliest_time = self._previous_arrival_times.get(robot, 0.0)
+        self._previous_arrival_times[robot] = arrival_time
+        connection = (self._node.name, robot, epoch)
+        if message_type == DATAGRAM_TYPE:
+            self._recorder.write_record(records.Delivery(
+                *connection, sequence, peer, get_payload_id(payload), channel, zlib.crc32(payload),
+                age_us / 1e6, earliest_time, arrival_time))
+        elif self._is_repeated_notice(robot, channel, (message_type, epoch, sequence, count)):
+            return
+        elif message_type == GAP_TYPE:
+            for missing_sequence in range(sequence, sequence + count):
+                self._recorder.write_record(
+                    records.Gap(*connection, missing_sequence, arrival_time))
+        elif message_type in EVENT_KINDS:
+            self._recorder.write_record(records.ConnectionEvent(
+                *connection, self._launch_id, peer, EVENT_KINDS[message_type], arrival_time))
+
+    def _is_repeated_notice(self, robot: str, channel: int, notice: tuple[int, ...]) -> bool:
+        """Return whether `notice` is the copy for `channel` of the previous notice of `robot`."""
+        previous_notice, previous_channel = self._previous_notices.get(robot, ((), 0))
+        self._previous_notices[robot] = (notice, channel)
+        return notice == previous_notice and channel > previous_channel

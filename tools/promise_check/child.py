@@ -1,0 +1,20 @@
+"""The entry point of the relay and application processes: child KIND NODE LAUNCH_ID."""
+
+import pickle
+import sys
+from pathlib import Path
+
+from .channel_application import ChannelApplication
+from .library_application import LibraryApplication
+from .plan import NODES
+from .relay import Relay
+
+PROGRAMS: dict[str, type[ChannelApplication | LibraryApplication | Relay]] = {
+    "channel": ChannelApplication, "library": LibraryApplication, "relay": Relay}
+
+if __name__ == "__main__":
+    kind, node_name, launch_id = sys.argv[1:]
+    plan = pickle.loads(Path("plan.pickle").read_bytes())
+    program = PROGRAMS[kind](plan, NODES[node_name], int(launch_id))
+    print("ready", flush=True)
+    program.run_loop()

@@ -1,0 +1,52 @@
+"""The key files, and the settings of the daemons."""
+
+import json
+import subprocess
+from pathlib import Path
+
+from .plan import (CHANNELS, LEASED_ROBOT, NODES, PATH_COUNT, Node, Role, format_address,
+                   list_gateways, list_nodes)
+
+
+def create_keys(binary: Path) -> None:
+    for name in NODES:
+        public_key = subprocess.check_output([binary, "keygen", f"{name}.key"], text=True)
+        Path(f"{name}.pub").write_text(public_key.strip())
+    for role in (Role.ROBOT, Role.OPERATOR):
+        Path(f"{role.value}s.txt").write_text(
+            "".join(f"{node.name} {read_public_key(node)}\n" for node in list_nodes(role)))
+
+
+def read_public_key(node: Node) -> str:
+    return Path(f"{node.name}.pub").read_text()
+
+
+def make_daemon_arguments(node: Node) -> list[str]:
+    arguments = [node.role.value, f"--key={node.name}.key", f"--state-dir=state/{node.name}"]
+    for channel_id, channel in CHANNELS.items():
+        setting = (f"--channel=id={channel_id},header=true,priority={channel.priority},"
+                   f"lifetime_ms={round(channel.lifetime_s * 1000)},"
+                   f"forward={format_address(node.get_application_address())}")
+        if node.role != Role.GATEWAY:
+            setting += f",listen={format_address(node.get_channel_address(channel_id))}"
+        arguments.append(setting)
+    if node.role == Role.GATEWAY:
+        return [*arguments, f"--listen={format_address(node.get_listen_address())}",
+                "--robots=robots.txt", "--operators=operators.txt",
+                f"--workers={1 + node.index % 2}"]
+    if node.role == Role.OPERATOR:
+        arguments[1:1] = [LEASED_ROBOT, "--timeout-s=86400"]
+    return [*arguments, f"--config={write_path_config(node)}"]
+
+
+def write_path_config(node: Node) -> Path:
+    gateways = list_gateways(node)
+    addresses = [f"{read_public_key(gateway)}@{format_address(gateway.get_listen_address())}"
+                 for gateway in gateways]
+    text = f"gateway = {json.dumps(addresses)}\n"
+    for index in range(PATH_COUNT):
+        relays = [format_address(node.get_relay_address(gateway, index)) for gateway in gateways]
+        text += f'[[path]]\nname = "path-{index}"\nvia = {json.dumps(relays)}\n'
+    path = Path(f"{node.name}.toml")
+    path.write_text(text)
+    return path

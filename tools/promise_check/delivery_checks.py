@@ -1,0 +1,119 @@
+"""Safety checks of what receivers got. Each yields its violations, and holds at any CPU load."""
+
+from collections import Counter
+from collections.abc import Hashable, Iterable, Iterator
+from itertools import groupby
+
+from .history import History, get_incoming_stream, is_operator
+from .plan import CHANNELS, LEASE_DURATION_S, LEASED_ROBOT, NODES
+
+# The resolution of lifetimes on the wire, and the wall clock's slew over one lifetime.
+CLOCK_TOLERANCE_S = 0.0002
+LEASE_REQUEST_LIFETIME_S = 0.5
+
+
+def find_repetitions(keys: Iterable[Hashable]) -> Iterator[str]:
+    return (f"{key} occurs {count} times" for key, count in Counter(keys).items() if count > 1)
+
+
+def check_no_duplicate(history: History) -> Iterator[str]:
+    return find_repetitions((delivery.payload_id, is_operator(delivery.node))
+                            for delivery in history.deliveries)
+
+
+def check_integrity(history: History) -> Iterator[str]:
+    for delivery in history.deliveries:
+        offer = history.offers_by_payload.get(delivery.payload_id)
+        if not offer or (offer.checksum, offer.channel) != (delivery.checksum, delivery.channel):
+            yield f"{delivery} differs from {offer}"
+
+
+def check_sender_and_recipient(history: History) -> Iterator[str]:
+    for delivery in history.deliveries:
+        offer = history.offers_by_payload.get(delivery.payload_id)
+        if offer and (offer.node, offer.robot) != (delivery.sender, delivery.robot):
+            yield f"{offer} arrived as {delivery}"
+
+
+def check_authorization(history: History) -> Iterator[str]:
+    return (str(event) for event in history.events if not NODES[event.robot].is_authorized)
+
+
+def check_encryption(history: History) -> Iterator[str]:
+    return (str(packet) for packet in history.packets if packet.has_plaintext)
+
+
+def check_no_retransmission(history: History) -> Iterator[str]:
+    return find_repetitions(history.packets)
+
+
+def check_order(history: History) -> Iterator[str]:
+    """(epoch, sequence) increases across restarts, and each channel keeps its order of offers."""
+    positions: dict[tuple[str, str], tuple[int, int]] = {}
+    payload_ids: dict[tuple[str, str, str, int], int] = {}
+    for delivery in history.deliveries:
+        receiver = (delivery.node, delivery.robot)
+        flow = (*receiver, delivery.sender, delivery.channel)
+        if (delivery.epoch, delivery.sequence) <= positions.get(receiver, (0, 0)):
+            yield f"{delivery} follows position {positions[receiver]}"
+        elif delivery.payload_id < payload_ids.get(flow, 0):
+            yield f"{delivery} follows payload {payload_ids[flow]}"
+        positions[receiver] = (delivery.epoch, delivery.sequence)
+        payload_ids[flow] = delivery.payload_id
+
+
+def check_deadline(history: History) -> Iterator[str]:
+    for delivery in history.deliveries:
+        if result := history.results_by_payload.get(delivery.payload_id):
+            age_s = delivery.earliest_time - result.capture_time
+            if age_s > CHANNELS[delivery.channel].lifetime_s + CLOCK_TOLERANCE_S:
+                yield f"{delivery} was at least {age_s:.4f} s old"
+
+
+def check_age_bound(history: History) -> Iterator[str]:
+    for delivery in history.deliveries:
+        if result := history.results_by_payload.get(delivery.payload_id):
+            age_s = delivery.earliest_time - result.capture_time
+            if age_s > delivery.age_bound_s + CLOCK_TOLERANCE_S:
+                yield f"{delivery} was at least {age_s:.4f} s old"
+
+
+def check_gaps_are_exclusive(history: History) -> Iterator[str]:
+    """No sequence number is in two gaps, or both in a gap and delivered."""
+    return find_repetitions(
+        [(gap.node, get_incoming_stream(gap), gap.sequence) for gap in history.gaps]
+        + [(item.node, get_incoming_stream(item), item.sequence) for item in history.deliveries])
+
+
+def check_gaps_are_complete(history: History) -> Iterator[str]:
+    """A receiver that lived until the reset has accounted for every number up to its last one."""
+    positions = history.deliveries_by_position.keys() | history.gaps_by_position.keys()
+    resets = history.get_events("reset")
+    for stream, sequence in positions:
+        # Lease messages use sequence numbers that no application sees.
+        if stream in resets and stream.robot != LEASED_ROBOT:
+            if sequence > 0 and (stream, sequence - 1) not in positions:
+                yield f"{stream}: {sequence - 1} is neither delivered nor in a gap"
+
+
+def check_tail_gaps(history: History) -> Iterator[str]:
+    """A connection that outlasts the idle phase has accounted for every transmitted datagram."""
+    streams = {stream for stream, reset in history.get_events("reset").items()
+               if reset.time >= history.plan.shutdown_time}
+    for position in history.transmitted_positions - history.deliveries_by_position.keys():
+        if position[0] in streams and position[0].robot != LEASED_ROBOT:
+            gap = history.gaps_by_position.get(position)
+            if not gap or gap.time >= history.plan.shutdown_time:
+                yield f"{position} was transmitted, and is neither delivered nor in a gap"
+
+
+def check_lease_is_exclusive(history: History) -> Iterator[str]:
+    """Unless an operator releases its lease, other senders are excluded for a lease's duration."""
+    commands = [delivery for delivery in history.deliveries if delivery.node == LEASED_ROBOT]
+    runs = [list(run) for _, run in groupby(commands, lambda delivery: delivery.sender)]
+    for previous_run, run, next_run in zip(runs, runs[1:], runs[2:]):
+        holder, start_time, end_time = run[0].sender, previous_run[-1].time, next_run[0].time
+        is_released = history.has_fault(holder, "TERMINATE", start_time, end_time)
+        is_short = end_time - start_time < LEASE_DURATION_S - LEASE_REQUEST_LIFETIME_S
+        if is_operator(holder) and is_short and not is_released:
+            yield f"{next_run[0]} arrived during the lease of {holder}"

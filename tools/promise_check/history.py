@@ -1,0 +1,131 @@
+"""Everything that a run observed, with the indexes that the checks share."""
+
+import json
+import subprocess
+from collections import defaultdict
+from dataclasses import dataclass
+from functools import cached_property
+from pathlib import Path
+from typing import Any, NamedTuple
+
+from . import log_reader, records
+from .plan import NODES, Plan, Role
+
+
+class Stream(NamedTuple):
+    """One direction of one connection."""
+
+    robot: str
+    epoch: int
+    is_uplink: bool
+
+
+Position = tuple[Stream, int]
+ConnectionRecord = (records.Delivery | records.Gap | records.Outcome | records.ConnectionEvent
+                    | log_reader.LoggedConnection)
+
+
+def get_incoming_stream(record: ConnectionRecord) -> Stream:
+    return Stream(record.robot, record.epoch, record.node != record.robot)
+
+
+def get_outgoing_stream(record: ConnectionRecord) -> Stream:
+    return Stream(record.robot, record.epoch, record.node == record.robot)
+
+
+def is_operator(node: str) -> bool:
+    return NODES[node].role == Role.OPERATOR
+
+
+@dataclass(frozen=True)
+class History:
+    """Each node's records are in the order in which it observed them."""
+
+    plan: Plan
+    offers: list[records.Offer]
+    send_results: list[records.SendResult]
+    deliveries: list[records.Delivery]
+    gaps: list[records.Gap]
+    outcomes: list[records.Outcome]
+    events: list[records.ConnectionEvent]
+    packets: list[records.DataPacket]
+    faults: list[records.AppliedFault]
+    exits: list[records.ProcessExit]
+    log_entries: set[log_reader.LogEntry]
+    reconcile_status: int
+    resolutions: dict[Position, str]
+
+    @cached_property
+    def offers_by_payload(self) -> dict[int, records.Offer]:
+        return {offer.payload_id: offer for offer in self.offers}
+
+    @cached_property
+    def results_by_payload(self) -> dict[int, records.SendResult]:
+        return {result.payload_id: result for result in self.send_results}
+
+    @cached_property
+    def results_by_send_id(self) -> dict[tuple[int, str, int | None], records.SendResult]:
+        return {(result.launch_id, result.robot, result.send_id): result
+                for result in self.send_results}
+
+    @cached_property
+    def deliveries_by_position(self) -> dict[Position, records.Delivery]:
+        """Omits the copies that gateways relay to operators, as does `gaps_by_position`."""
+        return {(get_incoming_stream(delivery), delivery.sequence): delivery
+                for delivery in self.deliveries if not is_operator(delivery.node)}
+
+    @cached_property
+    def gaps_by_position(self) -> dict[Position, records.Gap]:
+        return {(get_incoming_stream(gap), gap.sequence): gap
+                for gap in self.gaps if not is_operator(gap.node)}
+
+    @cached_property
+    def transmitted_positions(self) -> set[Position]:
+        """The datagrams that a relay saw, on the connections that some log identifies."""
+        connections = {entry.connection.connection_id: entry.connection
+                       for entry in self.log_entries}
+        return {(Stream(connection.robot, connection.epoch, packet.is_uplink), packet.sequence)
+                for packet in self.packets if (connection := connections.get(packet.connection_id))}
+
+    def get_events(self, kind: str) -> dict[Stream, records.ConnectionEvent]:
+        """Return the robots' and gateways' events of `kind`, by the observer's incoming stream."""
+        return {get_incoming_stream(event): event for event in self.events
+                if event.kind == kind and not is_operator(event.node)}
+
+    def get_logged_positions(self, kind: int) -> set[Position]:
+        """Return the positions that the receivers logged with the record type `kind`."""
+        return {(get_incoming_stream(entry.connection), entry.sequence)
+                for entry in self.log_entries if entry.kind == kind}
+
+    def find_exit(self, node: str, time: float) -> records.ProcessExit:
+        """Return the exit of the endpoint process that `node` ran at `time`."""
+        return next(record for record in self.exits if record.node == node and record.time >= time)
+
+    def has_fault(self, node: str, kind: str, start_time: float, end_time: float) -> bool:
+        return any(fault.node == node and fault.kind == kind and fault.start_time <= end_time
+                   and start_time <= fault.end_time for fault in self.faults)
+
+
+def run_reconcile(binary: Path) -> tuple[int, dict[Position, str]]:
+    result = subprocess.run([binary, "reconcile", "state"], capture_output=True, check=False)
+    Path("reconcile.stderr").write_bytes(result.stderr)
+    names = {path.read_text(): path.stem for path in Path().glob("*.pub")}
+    resolutions = {}
+    for row in json.loads(result.stdout)["ranges"]:
+        robot = names.get(row["robot"], row["robot"])
+        if robot in NODES and not is_operator(robot):
+            stream = Stream(robot, row["epoch"], row["direction"] == "up")
+            for offset in range(row["count"]):
+                resolutions[stream, row["first_sequence"] + offset] = row["resolution"]
+    return result.returncode, resolutions
+
+
+def load_history(binary: Path, plan: Plan) -> History:
+    groups: dict[type, list[Any]] = defaultdict(list)
+    for record in records.read_records():
+        groups[type(record)].append(record)
+    return History(
+        plan, groups[records.Offer], groups[records.SendResult], groups[records.Delivery],
+        groups[records.Gap], groups[records.Outcome], groups[records.ConnectionEvent],
+        groups[records.DataPacket], groups[records.AppliedFault], groups[records.ProcessExit],
+        log_reader.read_logs(Path("state")), *run_reconcile(binary))

@@ -1,0 +1,121 @@
+"""Starts the processes of one node, and applies the plan's faults to its endpoint."""
+
+import itertools
+import resource
+import shutil
+import socket
+import subprocess
+import sys
+import time
+from pathlib import Path
+from signal import Signals
+
+from .daemon_config import make_daemon_arguments
+from .plan import Fault, FaultKind, Node, Plan, Role
+from .records import AppliedFault, ProcessExit, Recorder
+
+EXIT_TIMEOUT_S = 30
+LAUNCH_IDS_PER_NODE = 10000
+
+
+class Injector:
+    def __init__(self, binary: Path, plan: Plan, node: Node) -> None:
+        self._binary = binary
+        self._plan = plan
+        self._node = node
+        self._recorder = Recorder(f"injector-{node.name}")
+        self._generator = plan.make_generator("injector", node.name)
+        self._launch_ids = itertools.count(node.index * LAUNCH_IDS_PER_NODE)
+        self._state_directory = Path("state", node.name)
+        self._backup_directory = Path("backups", node.name)
+        self._relay = self._start_child("relay") if node.role != Role.GATEWAY else None
+        self._application = self._start_child("channel") if node.is_daemon else None
+        self._endpoint = self._start_endpoint()
+
+    def run_plan(self) -> None:
+        self._wait_until(self._plan.fault_start_time)
+        shutil.copytree(self._state_directory, self._backup_directory,
+                        ignore=shutil.ignore_patterns("*.sock", "*.tmp"))
+        for fault in self._plan.faults[self._node.name]:
+            self._wait_until(fault.start_time)
+            start_time = time.time()
+            self._apply_fault(fault)
+            self._recorder.write_record(
+                AppliedFault(self._node.name, fault.kind.name, start_time, time.time()))
+        self._wait_until(self._plan.shutdown_time)
+        self._stop_endpoint(Signals.SIGTERM)
+        if self._application:
+            with socket.socket(type=socket.SOCK_DGRAM) as sender:
+                sender.sendto(b"", self._node.get_application_address())
+            if self._application.wait(EXIT_TIMEOUT_S) != 0:
+                raise ChildProcessError(f"the UDP application of {self._node.name} failed")
+        if self._relay:
+            self._relay.kill()
+            if self._relay.wait() != -Signals.SIGKILL:
+                raise ChildProcessError(f"the relay of {self._node.name} failed")
+
+    def _apply_fault(self, fault: Fault) -> None:
+        if fault.kind in (FaultKind.PARTITION, FaultKind.SLOW_READER):
+            self._wait_until(fault.end_time)  # The relays and the application follow the plan.
+        elif fault.kind == FaultKind.PAUSE:
+            self._endpoint.send_signal(Signals.SIGSTOP)
+            self._wait_until(fault.end_time)
+            self._endpoint.send_signal(Signals.SIGCONT)
+        elif fault.kind == FaultKind.FULL_DISK:
+            # A limit just above the newest segment's size also causes a partial write.
+            segments = sorted(self._state_directory.rglob("*.mlog"))
+            is_partial = segments and self._generator.random() < 0.3
+            self._limit_file_size(segments[-1].stat().st_size + 15 if is_partial else 0)
+            self._wait_until(fault.end_time)
+            self._limit_file_size(resource.RLIM_INFINITY)
+        else:
+            is_orderly = fault.kind == FaultKind.TERMINATE
+            self._stop_endpoint(Signals.SIGTERM if is_orderly else Signals.SIGKILL)
+            if fault.kind in (FaultKind.KILL_WITH_EMPTY_STATE, FaultKind.KILL_WITH_OLD_STATE):
+                # The checks still need the logs of the replaced directory.
+                self._state_directory.rename(f"{self._state_directory}.{self._launch_id}")
+            if fault.kind == FaultKind.KILL_WITH_OLD_STATE:
+                shutil.copytree(self._backup_directory, self._state_directory)
+            time.sleep(max(0, fault.end_time - time.time()))
+            self._endpoint = self._start_endpoint()
+
+    def _limit_file_size(self, size: int) -> None:
+        resource.prlimit(self._endpoint.pid, resource.RLIMIT_FSIZE, (size, resource.RLIM_INFINITY))
+
+    def _wait_until(self, end_time: float) -> None:
+        """Restart the endpoint whenever it exits by itself, as an operator without a lease does."""
+        while (remaining_s := end_time - time.time()) > 0:
+            time.sleep(min(remaining_s, 0.2))
+            if self._endpoint.poll() is not None:
+                self._stop_endpoint(None)
+                self._endpoint = self._start_endpoint()
+
+    def _stop_endpoint(self, signal: Signals | None) -> None:
+        if signal:
+            self._endpoint.send_signal(signal)
+        status = self._endpoint.wait(EXIT_TIMEOUT_S)
+        self._recorder.write_record(ProcessExit(
+            self._node.name, self._launch_id, signal.name if signal else None, status, time.time()))
+
+    def _start_endpoint(self) -> "subprocess.Popen[bytes]":
+        self._state_directory.mkdir(parents=True, exist_ok=True)
+        if not self._node.is_daemon:
+            return self._start_child("library")
+        self._launch_id = next(self._launch_ids)
+        return self._start_process(str(self._binary), *make_daemon_arguments(self._node))
+
+    def _start_child(self, kind: str) -> "subprocess.Popen[bytes]":
+        self._launch_id = next(self._launch_ids)
+        process = self._start_process(sys.executable, "-m", f"{__package__}.child", kind,
+                                      self._node.name, str(self._launch_id))
+        if not process.stdout or not process.stdout.readline():
+            raise ChildProcessError(f"the {kind} process of {self._node.name} did not start")
+        return process
+
+    def _start_process(self, *command: str) -> "subprocess.Popen[bytes]":
+        offset_s = self._generator.randrange(1_000_000)
+        with open(f"{self._node.name}.stderr", "ab") as log:
+            # The process inherits Python's ignored SIGXFSZ, so a write over the limit only fails.
+            return subprocess.Popen(
+                ["unshare", "--time", f"--monotonic={offset_s}", f"--boottime={offset_s}",
+                 *command], stdout=subprocess.PIPE, stderr=log, restore_signals=False)

@@ -1,0 +1,161 @@
+"""A robot or gateway that uses the Python library, and records all that the library tells it."""
+
+import random
+import signal
+import threading
+import time
+import zlib
+from pathlib import Path
+
+import mpdgram
+
+from . import records
+from .plan import CHANNELS, PATH_COUNT, FaultKind, Node, Plan, Role, format_address, list_nodes
+from .workload import Batch, Workload, get_payload_id
+
+POLL_INTERVAL_S = 0.004
+MAX_SLOW_READ_INTERVAL_S = 0.2
+
+
+def load_peer(node: Node) -> mpdgram.Peer:
+    return mpdgram.Peer(node.name, mpdgram.PublicKey.parse(Path(f"{node.name}.pub").read_text()))
+
+
+def draw_policy(node: Node, generator: random.Random) -> mpdgram.TransportPolicy:
+    if node.has_default_policy:
+        return mpdgram.TransportPolicy()
+    if node.role == Role.GATEWAY:
+        return mpdgram.TransportPolicy(stated_clock_error=0.002)
+    return mpdgram.TransportPolicy(
+        profile=generator.choice(list(mpdgram.Profile)),
+        scheduler=generator.choice(list(mpdgram.SchedulerKind)),
+        congestion=generator.choice(list(mpdgram.CongestionKind)),
+        reorder=generator.choice(list(mpdgram.ReorderKind)),
+        stated_clock_error=generator.choice((None, 0.002)))
+
+
+def open_endpoint(node: Node, policy: mpdgram.TransportPolicy) -> mpdgram.Robot | mpdgram.Gateway:
+    key = mpdgram.PrivateKey.load(f"{node.name}.key")
+    state_directory = f"state/{node.name}"
+    if node.role == Role.GATEWAY:
+        return mpdgram.open_gateway(mpdgram.GatewayConfig(
+            private_key=key, state_directory=state_directory, policy=policy,
+            listen=format_address(node.get_listen_address()),
+            robots=[load_peer(robot) for robot in list_nodes(Role.ROBOT)]))
+    gateways = list_nodes(Role.GATEWAY)
+    return mpdgram.open_robot(mpdgram.RobotConfig(
+        private_key=key, state_directory=state_directory, policy=policy,
+        gateways=[mpdgram.GatewayAddress(load_peer(gateway).public_key,
+                                         format_address(gateway.get_listen_address()))
+                  for gateway in gateways],
+        paths=[mpdgram.PathConfig(f"path-{index}", via=[
+            format_address(node.get_relay_address(gateway, index)) for gateway in gateways])
+            for index in range(PATH_COUNT)]))
+
+
+class LibraryApplication:
+    def __init__(self, plan: Plan, node: Node, launch_id: int) -> None:
+        self._plan = plan
+        self._node = node
+        self._launch_id = launch_id
+        self._generator = plan.make_generator("library", launch_id)
+        self._recorder = records.Recorder(f"application-{launch_id:06}")
+        self._workload = Workload(plan, node, launch_id, self._recorder)
+        self._endpoint = open_endpoint(node, draw_policy(node, self._generator))
+        self._connections: set[tuple[str, int]] = set()
+        self._next_read_time = 0.0
+        self._termination = threading.Event()
+        signal.signal(signal.SIGTERM, lambda *_: self._termination.set())
+
+    def run_loop(self) -> None:
+        while not self._endpoint.is_closed:
+            if self._termination.is_set():
+                self._termination.clear()
+                self._endpoint.start_shutdown()
+            self._endpoint.process(POLL_INTERVAL_S)
+            self._read_datagrams()
+            robots = sorted(robot for robot, _ in self._connections)
+            is_gateway = self._node.role == Role.GATEWAY
+            for batch in self._workload.poll_batches(robots if is_gateway else [self._node.name]):
+                self._send_batch(batch)
+            while event := self._endpoint.poll_event():
+                self._record_event(event)
+        self._endpoint.close()
+
+    def _get_names(self, peer: int) -> tuple[str, str]:
+        """Return the names of the connection's robot and of `peer`."""
+        if self._node.role == Role.GATEWAY:
+            name = self._endpoint.get_peer(peer).name
+            return name, name
+        return self._node.name, list_nodes(Role.GATEWAY)[peer].name
+
+    def _read_datagrams(self) -> None:
+        now = time.time()
+        if not self._plan.has_fault(self._node, FaultKind.SLOW_READER, now):
+            while self._read_datagram():
+                pass
+        elif now >= self._next_read_time:
+            self._next_read_time = now + self._generator.uniform(0, MAX_SLOW_READ_INTERVAL_S)
+            self._read_datagram()
+        else:
+            time.sleep(POLL_INTERVAL_S)
+
+    def _read_datagram(self) -> bool:
+        call_time = time.time()
+        datagram = self._endpoint.receive()
+        return_time = time.time()
+        if datagram is None:
+            return False
+        robot, sender = self._get_names(datagram.peer)
+        self._recorder.write_record(records.Delivery(
+            self._node.name, robot, datagram.epoch, datagram.sequence, sender,
+            get_payload_id(datagram.payload), datagram.channel, zlib.crc32(datagram.payload),
+            datagram.age_bound, call_time, return_time))
+        return True
+
+    def _send_batch(self, batch: Batch) -> None:
+        has_initial_age = self._plan.is_fault_phase(time.time()) and self._generator.random() < 0.1
+        initial_age_s = self._generator.uniform(0, 0.16) if has_initial_age else 0
+        capture_time = self._endpoint.get_time() - initial_age_s
+        wall_capture_time = time.time() - initial_age_s
+        refusal = None
+        try:
+            first_send_id = self._call_send(batch, capture_time)
+        except mpdgram.RefusedError as error:
+            first_send_id, refusal = error.first_send_id, error.reason.name.lower()
+        for send_id, payload in enumerate(batch.payloads, first_send_id):
+            self._recorder.write_record(records.SendResult(
+                self._launch_id, batch.robot, get_payload_id(payload), wall_capture_time, send_id,
+                refusal))
+
+    def _call_send(self, batch: Batch, capture_time: float) -> int:
+        priority = mpdgram.Priority[CHANNELS[batch.channel].priority.upper()]
+        lifetime = CHANNELS[batch.channel].lifetime_s
+        if isinstance(self._endpoint, mpdgram.Gateway):
+            return self._endpoint.send_batch(
+                self._endpoint.find_robot(batch.robot), batch.payloads, channel=batch.channel,
+                priority=priority, lifetime=lifetime, capture_time=capture_time)
+        return self._endpoint.send_batch(batch.payloads, channel=batch.channel, priority=priority,
+                                         lifetime=lifetime, capture_time=capture_time)
+
+    def _record_event(self, event: mpdgram.Event) -> None:
+        robot, peer = self._get_names(event.peer)
+        connection = (self._node.name, robot, event.epoch)
+        now = time.time()
+        if isinstance(event, mpdgram.Gap):
+            for sequence in range(event.first_sequence, event.first_sequence + event.count):
+                self._recorder.write_record(records.Gap(*connection, sequence, now))
+        elif isinstance(event, mpdgram.OutcomeReport):
+            for offset in range(event.count):
+                self._recorder.write_record(records.Outcome(
+                    *connection,
+                    None if event.first_sequence is None else event.first_sequence + offset,
+                    self._launch_id, event.first_send_id + offset, event.outcome.name.lower(), now))
+        elif isinstance(event, (mpdgram.Connected, mpdgram.Reset, mpdgram.Writable)):
+            kind = type(event).__name__.lower()
+            self._recorder.write_record(
+                records.ConnectionEvent(*connection, self._launch_id, peer, kind, now))
+            if kind == "connected":
+                self._connections.add((robot, event.epoch))
+            elif kind == "reset":
+                self._connections.discard((robot, event.epoch))

@@ -1,0 +1,94 @@
+"""Reads delivery logs, by the description in docs/logs.md alone."""
+
+import io
+import struct
+import zlib
+from collections.abc import Iterator
+from pathlib import Path
+from typing import NamedTuple
+
+SEGMENT_HEADER = struct.Struct(">8sHBHQQI")
+FRAME_HEADER = struct.Struct(">IIH")
+DELIVERED, GAP, SENT, ACKNOWLEDGED, REFUSED, OPENED, CLOSED = range(7)
+IMPLIED_CONNECTION, IMPLIED_SEQUENCE, IMPLIED_SEND_ID = 0x08, 0x10, 0x20
+KEY_SIZE = 32
+
+
+class LoggedConnection(NamedTuple):
+    node: str
+    robot: str
+    epoch: int
+    connection_id: int
+
+
+class LogEntry(NamedTuple):
+    """For the `kind` CLOSED, `sequence` is the first one from which nothing was delivered."""
+
+    connection: LoggedConnection
+    kind: int
+    sequence: int
+
+
+def read_integer(stream: io.BytesIO) -> int:
+    """Read an unsigned LEB128 integer."""
+    byte = stream.read(1)[0]
+    return byte if byte < 0x80 else byte & 0x7F | read_integer(stream) << 7
+
+
+def read_frames(content: bytes) -> Iterator[bytes]:
+    offset = SEGMENT_HEADER.size
+    while offset + FRAME_HEADER.size <= len(content):
+        size, checksum, _ = FRAME_HEADER.unpack_from(content, offset)
+        offset += FRAME_HEADER.size + size
+        payload = content[offset - size:offset]
+        if zlib.crc32(payload) != checksum:
+            return
+        yield payload
+
+
+class SegmentReader:
+    def __init__(self, path: Path, node: str) -> None:
+        self._content = path.read_bytes()
+        self._node = node
+        self._connections: dict[int, LoggedConnection] = {}
+
+    def read_entries(self) -> Iterator[LogEntry]:
+        for payload in read_frames(self._content):
+            yield from self._read_commit(payload)
+
+    def _read_commit(self, payload: bytes) -> Iterator[LogEntry]:
+        stream = io.BytesIO(payload)
+        read_integer(stream)  # The time.
+        number = end_sequence = 0
+        while tag_bytes := stream.read(1):
+            tag, kind = tag_bytes[0], tag_bytes[0] & 7
+            number = number if tag & IMPLIED_CONNECTION else read_integer(stream)
+            if kind == OPENED:
+                self._connections[number] = self._read_connection(stream)
+                continue
+            count_or_reason = read_integer(stream)
+            if kind == CLOSED:
+                yield LogEntry(self._connections[number], kind, read_integer(stream))
+            elif kind == REFUSED:
+                read_integer(stream)  # The reason.
+            else:
+                first_sequence = end_sequence if tag & IMPLIED_SEQUENCE else read_integer(stream)
+                end_sequence = first_sequence + count_or_reason
+                for sequence in range(first_sequence, end_sequence):
+                    yield LogEntry(self._connections[number], kind, sequence)
+            if kind in (SENT, REFUSED) and not tag & IMPLIED_SEND_ID:
+                read_integer(stream)
+
+    def _read_connection(self, stream: io.BytesIO) -> LoggedConnection:
+        connection_id, epoch = read_integer(stream), read_integer(stream)
+        stream.read(2 * KEY_SIZE)
+        peer = stream.read(read_integer(stream)).decode()
+        _, _, is_gateway, *_ = SEGMENT_HEADER.unpack_from(self._content)
+        robot = peer if is_gateway else self._node
+        return LoggedConnection(self._node, robot, epoch, connection_id)
+
+
+def read_logs(state_root: Path) -> set[LogEntry]:
+    """Read every state directory `state_root`/NODE or `state_root`/NODE.SUFFIX."""
+    return {entry for directory in state_root.iterdir() for path in directory.glob("log/*.mlog")
+            for entry in SegmentReader(path, directory.stem).read_entries()}

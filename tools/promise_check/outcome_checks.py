@@ -1,0 +1,135 @@
+"""Safety checks of outcomes, logs and resets. Each yields its violations."""
+
+from collections import Counter
+from collections.abc import Iterator
+
+from . import log_reader
+from .delivery_checks import find_repetitions
+from .history import History, get_incoming_stream, get_outgoing_stream, is_operator
+from .plan import LEASED_ROBOT, NODES
+
+
+def check_one_outcome(history: History) -> Iterator[str]:
+    results = [result for result in history.send_results if result.send_id is not None]
+    yield from find_repetitions((item.launch_id, item.robot, item.send_id) for item in results)
+    killed_launches = {record.launch_id for record in history.exits if record.signal == "SIGKILL"}
+    report_counts: Counter[tuple[int, str, int | None]] = Counter(
+        (outcome.launch_id, outcome.robot, outcome.send_id) for outcome in history.outcomes)
+    for result in results:
+        count = report_counts.pop((result.launch_id, result.robot, result.send_id), 0)
+        count += result.refusal is not None
+        if count > 1 or (count == 0 and result.launch_id not in killed_launches):
+            yield f"{result} has {count} outcomes"
+    yield from (f"{key} has an outcome but no send" for key in report_counts)
+
+
+def check_acknowledged_was_received(history: History) -> Iterator[str]:
+    for outcome in history.outcomes:
+        if outcome.outcome != "delivered" or outcome.sequence is None:
+            continue
+        position = (get_outgoing_stream(outcome), outcome.sequence)
+        result = history.results_by_send_id.get((outcome.launch_id, outcome.robot, outcome.send_id))
+        if delivery := history.deliveries_by_position.get(position):
+            if result and result.payload_id != delivery.payload_id:
+                yield f"{outcome} names the position of another payload: {delivery}"
+            continue
+        # A daemon may take a datagram and drop it: with a gap if it expires, or under a lease.
+        gap = history.gaps_by_position.get(position)
+        if not (gap and NODES[gap.node].is_daemon) and outcome.robot != LEASED_ROBOT:
+            yield f"{outcome} has no delivery"
+
+
+def check_acknowledged_was_logged(history: History) -> Iterator[str]:
+    """Covers what library applications were told, and what every sender logged."""
+    acknowledged = {(get_outgoing_stream(outcome), outcome.sequence)
+                    for outcome in history.outcomes if outcome.outcome == "delivered"}
+    acknowledged |= {(get_outgoing_stream(entry.connection), entry.sequence)
+                     for entry in history.log_entries
+                     if entry.kind == log_reader.ACKNOWLEDGED and entry.connection.robot in NODES}
+    for position in acknowledged - history.get_logged_positions(log_reader.DELIVERED):
+        yield f"{position} is not in the receiver's log"
+
+
+def check_refused_was_not_sent(history: History) -> Iterator[str]:
+    refused = {(outcome.launch_id, outcome.robot, outcome.send_id)
+               for outcome in history.outcomes if outcome.outcome == "refused"}
+    for delivery in history.deliveries:
+        if result := history.results_by_payload.get(delivery.payload_id):
+            if result.refusal or (result.launch_id, result.robot, result.send_id) in refused:
+                yield f"{result} was refused, and arrived as {delivery}"
+    # A reset follows all outcomes, so every transmitted datagram must be among them.
+    streams = {get_outgoing_stream(reset) for reset in history.get_events("reset").values()
+               if not NODES[reset.node].is_daemon}
+    reported = {(get_outgoing_stream(outcome), outcome.sequence) for outcome in history.outcomes}
+    for position in history.transmitted_positions:
+        if position[0] in streams and position not in reported:
+            yield f"{position} was transmitted, but is no accepted datagram"
+
+
+def check_log_is_accurate(history: History) -> Iterator[str]:
+    logged = history.get_logged_positions(log_reader.DELIVERED)
+    received = history.deliveries_by_position.keys()
+    for position in history.get_logged_positions(log_reader.GAP) & received:
+        yield f"{position} was delivered, and logged as a gap"
+    resets = history.get_events("reset")
+    for stream, sequence in logged - received:
+        if stream in resets and not NODES[resets[stream].node].is_daemon:
+            yield f"{stream}: {sequence} was logged, and not delivered"
+
+
+def check_log_is_complete(history: History) -> Iterator[str]:
+    """A process that exits in order, and whose disk worked, has logged all of its deliveries."""
+    streams = set()
+    for stream, event in history.get_events("connected").items():
+        process_exit = history.find_exit(event.node, event.time)
+        if process_exit.signal == "SIGTERM" and not history.has_fault(
+                event.node, "FULL_DISK", event.time, process_exit.time):
+            streams.add(stream)
+    logged = history.get_logged_positions(log_reader.DELIVERED)
+    for position in history.deliveries_by_position.keys() - logged:
+        if position[0] in streams:
+            yield f"{position} was delivered, and not logged"
+
+
+def check_reconcile(history: History) -> Iterator[str]:
+    if history.reconcile_status != 0:
+        yield f"the exit status is {history.reconcile_status}; see reconcile.stderr"
+    delivered = history.get_logged_positions(log_reader.DELIVERED)
+    gaps = history.get_logged_positions(log_reader.GAP)
+    end_sequences = dict(history.get_logged_positions(log_reader.CLOSED))
+    sent, acknowledged = (
+        {(get_outgoing_stream(entry.connection), entry.sequence) for entry in history.log_entries
+         if entry.kind == kind} for kind in (log_reader.SENT, log_reader.ACKNOWLEDGED))
+    for position in ((sent | delivered) - acknowledged) | history.resolutions.keys():
+        stream, sequence = position
+        expected = "indeterminate"
+        if position in delivered:
+            expected = "delivered"
+        elif position in gaps or sequence >= end_sequences.get(stream, sequence + 1):
+            expected = "not_delivered"
+        resolution = history.resolutions.get(position)
+        if stream.robot in NODES and resolution != expected:
+            yield f"{position} is resolved as {resolution}, expected {expected}"
+        if resolution == "not_delivered" and position in history.deliveries_by_position:
+            yield f"{position} was delivered, and is resolved as not_delivered"
+
+
+def check_one_reset(history: History) -> Iterator[str]:
+    """Each end sees one start and one reset of a connection, and no delivery after the reset."""
+    yield from find_repetitions((get_incoming_stream(event), event.kind) for event in history.events
+                                if event.kind != "writable" and not is_operator(event.node))
+    resets = history.get_events("reset")
+    for stream, event in history.get_events("connected").items():
+        if stream not in resets and history.find_exit(event.node, event.time).signal != "SIGKILL":
+            yield f"{event} has no reset"
+    for (stream, _), delivery in history.deliveries_by_position.items():
+        if stream in resets and delivery.time > resets[stream].time:
+            yield f"{delivery} follows {resets[stream]}"
+
+
+def check_no_crash(history: History) -> Iterator[str]:
+    for record in history.exits:
+        has_lost_lease = is_operator(record.node) and record.status == 1
+        is_expected = (record.signal, record.status) in (("SIGKILL", -9), ("SIGTERM", 0))
+        if not is_expected and not has_lost_lease:
+            yield str(record)

@@ -1,0 +1,152 @@
+"""The nodes, channels, addresses and process faults of a run. All follow from the seed."""
+
+import enum
+import random
+from collections.abc import Iterator
+from dataclasses import dataclass
+from typing import NamedTuple
+
+Address = tuple[str, int]
+
+# A run has its own network namespace, so its ports are fixed.
+HOST = "127.0.0.1"
+PATH_COUNT = 3
+LEASE_DURATION_S = 3.0
+LEASED_ROBOT = "leased"
+
+# The phases of a run, in seconds: path deaths only, all faults, no faults, no traffic.
+PATH_PHASE_S = 20.0
+RECOVERY_PHASE_S = 12.0
+IDLE_PHASE_S = 6.0
+PATH_DEATH_OFFSETS_S = (5.0, 10.0, 15.0)
+
+
+class Channel(NamedTuple):
+    priority: str
+    lifetime_s: float
+    max_batch_size: int
+
+
+CHANNELS = {1: Channel("high", 0.15, 1), 2: Channel("normal", 0.06, 1), 3: Channel("low", 0.15, 6)}
+
+
+class Role(enum.Enum):
+    GATEWAY = "gateway"
+    ROBOT = "robot"
+    OPERATOR = "operator"
+
+
+class FaultKind(enum.Enum):
+    KILL = enum.auto()
+    KILL_WITH_EMPTY_STATE = enum.auto()
+    KILL_WITH_OLD_STATE = enum.auto()
+    TERMINATE = enum.auto()
+    PAUSE = enum.auto()
+    PARTITION = enum.auto()
+    FULL_DISK = enum.auto()
+    SLOW_READER = enum.auto()
+
+
+class Fault(NamedTuple):
+    kind: FaultKind
+    start_time: float
+    end_time: float
+
+
+@dataclass(frozen=True)
+class Node:
+    """An endpoint: a daemon with a UDP application, or a program that uses the Python library."""
+
+    index: int
+    name: str
+    role: Role
+    is_daemon: bool
+    batches_per_second: float
+    is_authorized: bool = True
+    has_default_policy: bool = True
+
+    def get_robot_name(self) -> str:
+        """Return the robot whose traffic this robot or operator carries."""
+        return LEASED_ROBOT if self.role == Role.OPERATOR else self.name
+
+    def get_listen_address(self) -> Address:
+        return HOST, 7000 + self.index
+
+    def get_application_address(self) -> Address:
+        return HOST, 7100 + self.index
+
+    def get_channel_address(self, channel: int) -> Address:
+        return HOST, 8000 + 10 * self.index + channel
+
+    def get_relay_address(self, gateway: "Node", path_index: int) -> Address:
+        return HOST, 10000 + 100 * self.index + 10 * gateway.index + path_index
+
+
+NODES = {node.name: node for node in (
+    Node(0, "gateway-0", Role.GATEWAY, False, 20),
+    Node(1, "gateway-1", Role.GATEWAY, False, 20, has_default_policy=False),
+    Node(2, "gateway-2", Role.GATEWAY, True, 20),
+    Node(3, "gateway-3", Role.GATEWAY, True, 20),
+    Node(4, "robot-0", Role.ROBOT, False, 250),
+    Node(5, "robot-1", Role.ROBOT, False, 100),
+    Node(6, "robot-2", Role.ROBOT, False, 30, has_default_policy=False),
+    Node(7, "robot-3", Role.ROBOT, False, 30, has_default_policy=False),
+    Node(8, "robot-4", Role.ROBOT, False, 5, has_default_policy=False),
+    Node(9, "robot-5", Role.ROBOT, True, 250),
+    Node(10, "robot-6", Role.ROBOT, True, 30),
+    Node(11, "robot-7", Role.ROBOT, True, 5),
+    Node(12, LEASED_ROBOT, Role.ROBOT, True, 30),
+    Node(13, "unauthorized", Role.ROBOT, False, 5, is_authorized=False),
+    Node(14, "operator-0", Role.OPERATOR, True, 20),
+    Node(15, "operator-1", Role.OPERATOR, True, 20),
+)}
+
+
+def list_nodes(role: Role) -> list[Node]:
+    """Return the authorized nodes that have `role`."""
+    return [node for node in NODES.values() if node.role == role and node.is_authorized]
+
+
+def list_gateways(node: Node) -> list[Node]:
+    """Return the gateways that `node` knows. A takeover needs gateways that are daemons."""
+    return [gateway for gateway in list_nodes(Role.GATEWAY)
+            if gateway.is_daemon or node.get_robot_name() != LEASED_ROBOT]
+
+
+def format_address(address: Address) -> str:
+    return "{}:{}".format(*address)
+
+
+class Plan:
+    """Times are on the wall clock, because each endpoint has its own monotonic clock offset."""
+
+    def __init__(self, seed: int, start_time: float, fault_phase_s: float) -> None:
+        self.seed = seed
+        self.start_time = start_time
+        self.fault_start_time = start_time + PATH_PHASE_S
+        self.fault_end_time = self.fault_start_time + fault_phase_s
+        self.traffic_end_time = self.fault_end_time + RECOVERY_PHASE_S
+        self.shutdown_time = self.traffic_end_time + IDLE_PHASE_S
+        self.faults = {name: list(self._draw_faults(node)) for name, node in NODES.items()}
+
+    def make_generator(self, *labels: object) -> random.Random:
+        return random.Random(repr((self.seed, labels)))
+
+    def is_fault_phase(self, time: float) -> bool:
+        return self.fault_start_time <= time < self.fault_end_time
+
+    def has_fault(self, node: Node, kind: FaultKind, time: float) -> bool:
+        return any(fault.kind == kind and fault.start_time <= time < fault.end_time
+                   for fault in self.faults[node.name])
+
+    def _draw_faults(self, node: Node) -> Iterator[Fault]:
+        generator = self.make_generator("faults", node.name)
+        kinds = [kind for kind in FaultKind if kind != FaultKind.SLOW_READER or not node.is_daemon]
+        end_time = self.fault_start_time
+        while True:
+            start_time = end_time + generator.uniform(1, 12)
+            # These span the deadline, the failover time and the connection timeout.
+            end_time = start_time + generator.choice((0.2, 1, 5)) * generator.uniform(0.3, 1.3)
+            if end_time >= self.fault_end_time:
+                return
+            yield Fault(generator.choice(kinds), start_time, end_time)

@@ -1,0 +1,133 @@
+"""What applications, relays and the fault injector observe, and the files that store it."""
+
+import json
+import mmap
+from collections.abc import Iterator
+from pathlib import Path
+from typing import NamedTuple, get_args
+
+RECORD_DIRECTORY = Path("records")
+MAX_FILE_SIZE = 1 << 30
+
+
+class Offer(NamedTuple):
+    """Recorded before the send call, so that a kill cannot hide it."""
+
+    node: str
+    robot: str
+    payload_id: int
+    channel: int
+    checksum: int
+
+
+class SendResult(NamedTuple):
+    """`capture_time` is an upper bound. A UDP application has no `send_id` and no `refusal`."""
+
+    launch_id: int
+    robot: str
+    payload_id: int
+    capture_time: float
+    send_id: int | None
+    refusal: str | None
+
+
+class Delivery(NamedTuple):
+    """The endpoint checked the deadline between `earliest_time` and `time`."""
+
+    node: str
+    robot: str
+    epoch: int
+    sequence: int
+    sender: str
+    payload_id: int
+    channel: int
+    checksum: int
+    age_bound_s: float
+    earliest_time: float
+    time: float
+
+
+class Gap(NamedTuple):
+    node: str
+    robot: str
+    epoch: int
+    sequence: int
+    time: float
+
+
+class Outcome(NamedTuple):
+    node: str
+    robot: str
+    epoch: int
+    sequence: int | None
+    launch_id: int
+    send_id: int
+    outcome: str
+    time: float
+
+
+class ConnectionEvent(NamedTuple):
+    """`kind` is "connected", "reset" or "writable"."""
+
+    node: str
+    robot: str
+    epoch: int
+    launch_id: int
+    peer: str
+    kind: str
+    time: float
+
+
+class DataPacket(NamedTuple):
+    """A packet with a datagram, as it entered a relay."""
+
+    connection_id: int
+    is_uplink: bool
+    sequence: int
+    has_plaintext: bool
+
+
+class AppliedFault(NamedTuple):
+    node: str
+    kind: str
+    start_time: float
+    end_time: float
+
+
+class ProcessExit(NamedTuple):
+    """`signal` is the name of the signal that the injector sent, if it sent one."""
+
+    node: str
+    launch_id: int
+    signal: str | None
+    status: int
+    time: float
+
+
+Record = (Offer | SendResult | Delivery | Gap | Outcome | ConnectionEvent | DataPacket
+          | AppliedFault | ProcessExit)
+
+
+class Recorder:
+    """Appends to a mapped sparse file, which neither SIGKILL nor RLIMIT_FSIZE affects."""
+
+    def __init__(self, name: str) -> None:
+        RECORD_DIRECTORY.mkdir(exist_ok=True)
+        with open(RECORD_DIRECTORY / name, "x+b") as file:
+            file.truncate(MAX_FILE_SIZE)
+            self._mapping = mmap.mmap(file.fileno(), 0)
+
+    def write_record(self, record: Record) -> None:
+        self._mapping.write(json.dumps([type(record).__name__, *record]).encode() + b"\n")
+
+
+def read_records() -> Iterator[Record]:
+    """Yield the complete records of every file, in the order of writing within each file."""
+    record_types = {record_type.__name__: record_type for record_type in get_args(Record)}
+    for path in sorted(RECORD_DIRECTORY.iterdir()):
+        if path.stat().st_size == 0:
+            continue
+        with open(path, "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+            for line in mapping[:mapping.find(b"\0")].split(b"\n")[:-1]:
+                type_name, *fields = json.loads(line)
+                yield record_types[type_name](*fields)

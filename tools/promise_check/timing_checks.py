@@ -1,0 +1,108 @@
+"""Checks that an overloaded machine can fail too. Each returns a measurement and its limit."""
+
+from collections import defaultdict
+from collections.abc import Callable
+from typing import NamedTuple
+
+from .history import History
+from .plan import CHANNELS, LEASED_ROBOT, NODES, PATH_DEATH_OFFSETS_S, Role, list_nodes
+
+# Allows for the relays' greatest delay, and for scheduling.
+TIMEOUT_MARGIN_S = 1.0
+RECOVERY_TIMEOUT_S = 6.0
+MIN_BATCH_RATE_FOR_FAST_FEEDBACK = 30
+
+
+class Measurement(NamedTuple):
+    value: float
+    limit: float
+    sample_count: int
+
+    def is_within_limit(self) -> bool:
+        return self.value <= self.limit
+
+
+def measure_ratio(failures: list[bool], limit: float) -> Measurement:
+    return Measurement(sum(failures) / max(len(failures), 1), limit, len(failures))
+
+
+def measure_misses(history: History, is_selected: Callable[[float], bool]) -> Measurement:
+    """Cover the uplink datagrams with default settings whose offset in the run `is_selected`."""
+    delivered_ids = {delivery.payload_id for delivery in history.deliveries}
+    misses = []
+    for result in history.send_results:
+        offer = history.offers_by_payload[result.payload_id]
+        node = NODES[offer.node]
+        if (node.role == Role.ROBOT and node.has_default_policy
+                and node.batches_per_second >= MIN_BATCH_RATE_FOR_FAST_FEEDBACK
+                and CHANNELS[offer.channel].lifetime_s == 0.15
+                and is_selected(result.capture_time - history.plan.start_time)):
+            misses.append(result.payload_id not in delivered_ids)
+    return measure_ratio(misses, 0.01)
+
+
+def measure_miss_ratio_with_a_healthy_path(history: History) -> Measurement:
+    end_offset_s = history.plan.fault_start_time - history.plan.start_time - 1
+    return measure_misses(history, lambda offset_s: 2 <= offset_s < end_offset_s)
+
+
+def measure_miss_ratio_after_path_death(history: History) -> Measurement:
+    return measure_misses(history, lambda offset_s: any(
+        0 <= offset_s - death_offset_s < 0.5 for death_offset_s in PATH_DEATH_OFFSETS_S))
+
+
+def measure_late_handover_ratio(history: History) -> Measurement:
+    """A receiver can be preempted between its deadline check and the hand-over."""
+    return measure_ratio([
+        delivery.time - result.capture_time > CHANNELS[delivery.channel].lifetime_s
+        for delivery in history.deliveries
+        if (result := history.results_by_payload.get(delivery.payload_id))], 0.0001)
+
+
+def measure_reset_delay_s(history: History) -> Measurement:
+    """From the exit of a process to the reset at each peer that was not paused."""
+    connections = history.get_events("connected")
+    delays = []
+    for stream, reset in history.get_events("reset").items():
+        if peer_event := connections.get(stream._replace(is_uplink=not stream.is_uplink)):
+            exit_time = history.find_exit(peer_event.node, peer_event.time).time
+            is_paused = history.has_fault(reset.node, "PAUSE", exit_time, reset.time)
+            if exit_time < reset.time and not is_paused:
+                delays.append(reset.time - exit_time)
+    return Measurement(max(delays, default=0), 4.2 + TIMEOUT_MARGIN_S, len(delays))
+
+
+def measure_outcome_delay_s(history: History) -> Measurement:
+    longest_delay_s = 0.0
+    for outcome in history.outcomes:
+        result = history.results_by_send_id.get((outcome.launch_id, outcome.robot, outcome.send_id))
+        if result and outcome.time - result.capture_time > longest_delay_s:
+            if not history.has_fault(outcome.node, "PAUSE", result.capture_time, outcome.time):
+                longest_delay_s = outcome.time - result.capture_time
+    return Measurement(longest_delay_s, 4 + TIMEOUT_MARGIN_S, len(history.outcomes))
+
+
+def measure_missing_writable_ratio(history: History) -> Measurement:
+    """A would_block is followed by a Writable event or a reset, unless the process is killed."""
+    latest_times: dict[tuple[int, str], float] = defaultdict(float)
+    for event in history.events:
+        if event.kind != "connected" and event.time < history.plan.shutdown_time:
+            latest_times[event.launch_id, event.robot] = event.time
+    killed_launches = {record.launch_id for record in history.exits if record.signal == "SIGKILL"}
+    return measure_ratio([
+        result.capture_time > latest_times[result.launch_id, result.robot]
+        for result in history.send_results
+        if result.refusal == "would_block" and result.launch_id not in killed_launches], 0)
+
+
+def measure_unrecovered_flow_ratio(history: History) -> Measurement:
+    """After the faults, every robot delivers in both directions, and an operator has the lease."""
+    flows = {(delivery.robot, NODES[delivery.sender].role, NODES[delivery.node].role)
+             for delivery in history.deliveries
+             if delivery.time > history.plan.fault_end_time + RECOVERY_TIMEOUT_S}
+    failures = []
+    for robot in list_nodes(Role.ROBOT):
+        peer_role = Role.OPERATOR if robot.name == LEASED_ROBOT else Role.GATEWAY
+        failures.append((robot.name, Role.ROBOT, peer_role) not in flows)
+        failures.append((robot.name, peer_role, Role.ROBOT) not in flows)
+    return measure_ratio(failures, 0)
