@@ -18,11 +18,13 @@ check_files() {
 
 install_packages build test lint
 configure_build "$build_directory" -DCMAKE_BUILD_TYPE=Debug -DCMAKE_CXX_FLAGS= \
-  -DMPDGRAM_BUILD_TESTS=ON -DMPDGRAM_BUILD_COMPARISONS=ON -DMPDGRAM_USE_UNITY_BUILD=OFF >/dev/null
+  -DMPDGRAM_BUILD_TESTS=ON -DMPDGRAM_BUILD_COMPARISONS=ON \
+  -DMPDGRAM_USE_UNITY_BUILD=OFF >/dev/null
 
 check_files '\.(c|cpp|h)$' clang-format-14 --dry-run --Werror
 check_files '\.py$' /usr/bin/python3 -m flake8
-check_files '^(?!tests/).*\.py$' env MYPYPATH=python/src /usr/bin/python3 -m mypy --strict
+check_files '^(?!tests/).*\.py$' env MYPYPATH=python/src:examples/python \
+  /usr/bin/python3 -m mypy --strict
 check_files '\.sh$|^\.ci/run$|/(postinst|prerm|postrm)$' shellcheck --external-sources \
   --source-path=SCRIPTDIR
 # -fno-caret-diagnostics removes only the count of suppressed warnings in system headers.
