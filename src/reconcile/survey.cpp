@@ -19,6 +19,28 @@ Series get_series(const log::SegmentFile& file) {
   return {file.path.parent_path(), file.header->worker_index};
 }
 
+/// Power loss can leave a first segment without a header. Its file name then identifies it.
+std::set<Series> find_series_with_first_segment(std::span<const log::SegmentFile> files) {
+  std::set<std::filesystem::path> paths_without_header;
+  for (const auto& file : files) {
+    if (!file.header) {
+      paths_without_header.insert(file.path);
+    }
+  }
+  std::set<Series> found_series;
+  for (const auto& file : files) {
+    if (!file.header) {
+      continue;
+    }
+    const auto [directory, worker_index] = get_series(file);
+    if (file.header->segment_index == 0 ||
+        paths_without_header.contains(directory / log::make_segment_name(worker_index, 0))) {
+      found_series.emplace(directory, worker_index);
+    }
+  }
+  return found_series;
+}
+
 Result<std::vector<log::SegmentFile>> inspect_segments(
     std::span<const std::filesystem::path> paths) {
   const auto segment_paths = log::find_files(paths, log::kSegmentExtension);
@@ -133,12 +155,8 @@ Result<Survey> survey_logs(std::span<const std::filesystem::path> paths) {
     return tl::unexpected{files.error()};
   }
   Survey survey{.segments = std::move(*files)};
-  std::set<Series> series_with_first_segment;
-  for (const auto& file : survey.segments) {
-    if (file.header && file.header->segment_index == 0) {
-      series_with_first_segment.insert(get_series(file));
-    }
-  }
+  const std::set<Series> series_with_first_segment =
+      find_series_with_first_segment(survey.segments);
   remove_copies(survey.segments);
   for (std::size_t index = 0; index < survey.segments.size(); ++index) {
     const log::SegmentFile& file = survey.segments[index];

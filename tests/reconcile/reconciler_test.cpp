@@ -133,6 +133,14 @@ TEST_F(ReconcilerTest, LeavesAcknowledgementUnverifiedAfterRetention) {
   EXPECT_THAT(resolve_ranges(), ElementsAre("0-10 unverified"));
 }
 
+TEST_F(ReconcilerTest, DoesNotMistakeEmptyFirstSegmentForRetention) {
+  write_segment(Role::robot, {make_range(acknowledged, 0, 20)});
+  const auto oldest_segment = write_segment(Role::gateway, {make_range(delivered, 0, 10)});
+  write_segment(Role::gateway, {make_range(delivered, 10, 20)});
+  resize_file(oldest_segment, 0);
+  EXPECT_THAT(resolve_ranges(), ElementsAre("0-10 acknowledged_but_missing"));
+}
+
 TEST_F(ReconcilerTest, LeavesAcknowledgementUnverifiedWhileReceiverLogMayGrow) {
   write_segment(Role::robot, {make_range(acknowledged, 0, 20)});
   {
