@@ -35,6 +35,7 @@ Connection::Connection(TimePoint now, const ConnectionConfig& config,
                        const crypto::ConnectionSecret& secret, const FirstSubflow& first,
                        transfer::EndpointContext& context, RandomSource& random)
     : last_receive_time_(now),
+      last_transfer_receive_time_(now),
       control_deadline_(now),
       state_(now, config, secret, context, random),
       context_(context) {

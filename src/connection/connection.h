@@ -12,6 +12,10 @@ namespace mpdgram::connection {
 /// A connection ends when it has received no authentic packet for this long: 3 s of outage, plus
 /// the keepalive interval before the outage and a probe or a join after it.
 inline constexpr Duration kConnectionTimeout = std::chrono::milliseconds{4200};
+/// A connection also ends when its Transfer has received no packet for this long, because only
+/// those packets reveal the loss of the peer's last datagrams. The margin over kConnectionTimeout
+/// lets a join that ends an outage complete.
+inline constexpr Duration kTransferTimeout = std::chrono::seconds{6};
 
 struct InboundPacket;
 
@@ -78,7 +82,8 @@ class Connection {
   void prefetch_state(std::uint16_t subflow_id) const;
 
  private:
-  /// Applies the connection timeout. Returns false if the connection has ended.
+  [[nodiscard]] TimePoint get_liveness_deadline() const;
+  /// Applies the two timeouts. Returns false if the connection has ended.
   bool check_liveness(TimePoint now);
   std::optional<DropReason> authenticate_packet(TimePoint now, const ReceivedPacket& received,
                                                 const wire::PacketView& view);
@@ -93,6 +98,7 @@ class Connection {
   void report_path_table();
 
   TimePoint last_receive_time_;
+  TimePoint last_transfer_receive_time_;
   /// The per-packet functions do control-plane work only if one of these two says so.
   TimePoint control_deadline_;
   bool has_control_output_ = true;

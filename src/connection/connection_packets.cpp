@@ -22,8 +22,13 @@ void Connection::prefetch_state(std::uint16_t subflow_id) const {
   state_.transfer.prefetch_state();
 }
 
+TimePoint Connection::get_liveness_deadline() const {
+  return std::min(last_receive_time_ + kConnectionTimeout,
+                  last_transfer_receive_time_ + kTransferTimeout);
+}
+
 bool Connection::check_liveness(TimePoint now) {
-  if (now - last_receive_time_ >= kConnectionTimeout && !state_.reset_reason) [[unlikely]] {
+  if (now >= get_liveness_deadline() && !state_.reset_reason) [[unlikely]] {
     abort(now, ResetReason::timeout);
   }
   return !state_.reset_reason;
@@ -113,6 +118,7 @@ std::optional<DropReason> Connection::process_packet(TimePoint now, Path& path,
     return DropReason::malformed;
   }
   if (is_for_transfer && path.is_in_service) {
+    last_transfer_receive_time_ = now;
     transfer::IncomingPacket incoming{path.identity.get_slot(), received.arrival_time, number};
     if (wire::has_acknowledgement(type)) {
       incoming.acknowledgement_number = acknowledgement_number;
@@ -168,8 +174,7 @@ TimePoint Connection::get_next_timeout() const {
   if (state_.reset_reason) [[unlikely]] {
     return is_closed() ? kNever : control_deadline_;
   }
-  return std::min({control_deadline_, last_receive_time_ + kConnectionTimeout,
-                   state_.transfer.get_next_timeout()});
+  return std::min({control_deadline_, get_liveness_deadline(), state_.transfer.get_next_timeout()});
 }
 
 std::optional<RefusalReason> Connection::send_batch(TimePoint now, SendId first_send_id,

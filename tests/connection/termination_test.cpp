@@ -1,5 +1,6 @@
 #include "connection/termination.h"
 #include "connection/connection_fixture.h"
+#include "connection/packet_options.h"
 
 namespace mpdgram::connection {
 namespace {
@@ -105,6 +106,21 @@ TEST_F(TerminationTest, EndThatTimesOutTellsItsPeer) {
   open_paths(1);
   links[0].uplink_loss_ratio = 1;
   ASSERT_TRUE(wait_until_closed(kConnectionTimeout + 31ms));
+  EXPECT_EQ(robot.connection->get_reset_reason(), ResetReason::timeout);
+  EXPECT_EQ(gateway.connection->get_reset_reason(), ResetReason::timeout);
+}
+
+TEST_F(TerminationTest, PathManagementAloneDoesNotKeepConnectionAlive) {
+  open_paths(1);
+  filter = [](const LinkPacket& packet) {
+    wire::TransferOptions options;
+    return !scan_options(packet.get_view().options, options).has_transfer_options;
+  };
+  const TimePoint deadline = now + kTransferTimeout + 100ms;
+  for (std::uint8_t weight = 1; now < deadline; ++weight) {
+    robot.connection->set_weight(now, weight);
+    advance_time(100ms);
+  }
   EXPECT_EQ(robot.connection->get_reset_reason(), ResetReason::timeout);
   EXPECT_EQ(gateway.connection->get_reset_reason(), ResetReason::timeout);
 }
