@@ -103,7 +103,9 @@ void GatewayService::handle_delivery(const Delivery& delivery) {
     return;
   }
   relay_.handle_robot_delivery(delivery);
-  if (delivery.channel != kControlChannel) {
+  // A channel may be meant for the lease holder only.
+  if (delivery.channel != kControlChannel && (session.channels.has_channel(delivery.channel) ||
+                                              relay_.get_lease_holder(delivery.peer).empty())) {
     session.channels.write_datagram(delivery, session.identity.name);
   }
 }
@@ -114,7 +116,9 @@ void GatewayService::handle_event(const Event& event) {
   }
   Session& session = find_or_create_session(event.peer);
   session.state.handle_event(event, session.identity.name);
-  if (!session.is_operator) {
+  if (session.is_operator) {
+    relay_.handle_operator_event(event);
+  } else {
     relay_.handle_robot_event(event);
     session.channels.write_notice(event, session.identity.name);
   }

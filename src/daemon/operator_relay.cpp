@@ -24,6 +24,7 @@ void OperatorRelay::handle_operator_delivery(const Delivery& delivery,
   RelayMessage message{.direction = RelayMessage::Direction::to_robot,
                        .source_worker = worker_index_,
                        .operator_peer = delivery.peer,
+                       .operator_epoch = delivery.epoch,
                        .operator_name = std::string{operator_name},
                        .options = delivery.get_relay_options(kControlChannel, Priority::high),
                        .size = delivery.payload.size()};
@@ -42,6 +43,12 @@ void OperatorRelay::handle_operator_delivery(const Delivery& delivery,
     for (std::size_t index = 0; index < mailboxes_.size(); ++index) {
       post_message(index, message);
     }
+  }
+}
+
+void OperatorRelay::handle_operator_event(const Event& event) {
+  if (std::holds_alternative<Connected>(event.detail)) {
+    operators_[event.peer].epoch = event.epoch;
   }
 }
 
@@ -102,8 +109,12 @@ void OperatorRelay::forward_request(const RelayMessage& message, const LeaseRequ
   if (!robot) {
     return;
   }
-  requests_[message.operator_name] = {message.source_worker, message.operator_peer, request.session,
-                                      *robot, *message.options.capture_time + kRequestTimeout};
+  requests_[message.operator_name] = {.worker_index = message.source_worker,
+                                      .operator_peer = message.operator_peer,
+                                      .operator_epoch = message.operator_epoch,
+                                      .session = request.session,
+                                      .robot = *robot,
+                                      .expiry = *message.options.capture_time + kRequestTimeout};
   if (robot_epochs_.contains(*robot)) {
     ControlBuffer buffer;
     const LeaseRequest forwarded{request.session, request.is_release, message.operator_name};
@@ -157,6 +168,7 @@ void OperatorRelay::post_to_operator(const Request& request, const ControlMessag
   RelayMessage message{.direction = RelayMessage::Direction::to_operator,
                        .source_worker = worker_index_,
                        .operator_peer = request.operator_peer,
+                       .operator_epoch = request.operator_epoch,
                        .options = options};
   message.size = encode_control_message(content, message.buffer).size();
   post_message(request.worker_index, message);
@@ -172,6 +184,9 @@ void OperatorRelay::post_delivery(const Request& request, const Delivery& delive
 
 void OperatorRelay::send_to_operator(const RelayMessage& message) {
   Operator& state = operators_[message.operator_peer];
+  if (message.operator_epoch < state.epoch) {
+    return;  // The new connection may belong to the takeover of another robot.
+  }
   state.robot_worker = message.source_worker;
   if (message.size <= state.max_message_size) {
     const auto result = gateway_.send(message.operator_peer, message.get_bytes(), message.options);

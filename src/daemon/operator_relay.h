@@ -22,6 +22,7 @@ struct RelayMessage {
   Direction direction = Direction::to_robot;
   std::size_t source_worker = 0;
   PeerId operator_peer{};     ///< On the operator's worker.
+  Epoch operator_epoch = 0;   ///< Of the operator's connection that carried the request.
   std::string operator_name;  ///< For `to_robot`.
   SendOptions options;
   std::size_t size = 0;
@@ -47,6 +48,7 @@ class OperatorRelay {
         counters_(counters) {}
 
   void handle_operator_delivery(const Delivery& delivery, std::string_view operator_name);
+  void handle_operator_event(const Event& event);
   void handle_robot_delivery(const Delivery& delivery);
   void handle_robot_event(const Event& event);
   /// Handles the messages in this worker's mailbox.
@@ -61,6 +63,7 @@ class OperatorRelay {
   struct Request {
     std::size_t worker_index = 0;
     PeerId operator_peer{};
+    Epoch operator_epoch = 0;
     SessionId session{};
     PeerId robot{};
     TimePoint expiry;
@@ -73,6 +76,7 @@ class OperatorRelay {
   };
   /// An operator on this worker.
   struct Operator {
+    Epoch epoch = 0;  ///< Of its latest connection.
     std::size_t robot_worker = 0;
     std::size_t max_message_size = kMaxPayloadSize;
   };

@@ -157,6 +157,13 @@ TEST_F(OperatorRelayTest, RobotCannotReachOperatorOfAnotherRobot) {
   EXPECT_THAT(operator_side.sent, IsEmpty());
 }
 
+TEST_F(OperatorRelayTest, RequestDoesNotApplyToNextConnectionOfOperator) {
+  grant_lease_to_alice();
+  operator_relay.handle_operator_event({kAlice, 2, Connected{}});
+  receive_uplink(kRobot, "frame");
+  EXPECT_THAT(operator_side.sent, IsEmpty());
+}
+
 TEST_F(OperatorRelayTest, StopsRelayingWhenLeaseExpires) {
   grant_lease_to_alice();
   robot_relay.remove_expired_state(kStart + 3s);

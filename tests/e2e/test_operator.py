@@ -86,6 +86,18 @@ def test_second_operator_is_refused_with_name_of_holder(link, start_operator):
     assert bob.console.receive_payloads() == []
 
 
+def test_new_takeover_receives_nothing_from_previous_robot(link, start_operator):
+    first = start_operator("alice")
+    first.wait_for_log("holding the lease")
+    first.stop(signal.SIGKILL)
+    start_operator("bob")  # The robot answers each of these requests with a status.
+
+    second = start_operator("alice", "--timeout-s=1", robot_name="r2")
+
+    assert second.wait_for_exit() == 1
+    assert "holds" not in second.read_log()
+
+
 def test_lease_of_paused_operator_passes_to_waiting_one(link, start_operator):
     alice = start_operator("alice")
     send_command(alice, link, b"from alice")
