@@ -21,6 +21,8 @@ namespace {
 
 constexpr std::size_t kKeyTextSize = 44;
 constexpr std::size_t kMaxKeyFileSize = 4096;
+/// Any 32 bytes are a valid key of either kind, so only this tells a private key from a public one.
+constexpr std::string_view kPrivateKeyPrefix = "mpdgram-private-key:";
 using KeyBytes = std::array<std::byte, kKeySize>;
 
 void wipe_text(std::string& text) { crypto::wipe_bytes(std::as_writable_bytes(std::span{text})); }
@@ -54,10 +56,16 @@ Result<PrivateKey> parse_private_key_file(const std::string& file_name, std::str
   if (lines.empty()) {
     return make_error("{}:1: no private key; create one with 'mpdgram keygen'", file_name);
   }
+  const auto [line_number, line] = lines[0];
   PrivateKey key;
-  if (!decode_key(lines[0].text, key.bytes)) {
-    return make_error("{}:{}: invalid private key: expected {} characters of base64 ending in '='",
-                      file_name, lines[0].number, kKeyTextSize);
+  if (decode_key(line, key.bytes)) {
+    return make_error("{}:{}: expected a private key, but found a public key", file_name,
+                      line_number);
+  }
+  if (!line.starts_with(kPrivateKeyPrefix) ||
+      !decode_key(line.substr(kPrivateKeyPrefix.size()), key.bytes)) {
+    return make_error("{}:{}: invalid private key: expected '{}' and {} characters of base64",
+                      file_name, line_number, kPrivateKeyPrefix, kKeyTextSize);
   }
   if (lines.size() > 1) {
     return make_error("{}:{}: unexpected text after the private key", file_name, lines[1].number);
@@ -88,6 +96,11 @@ PublicKey derive_public_key(const PrivateKey& key) { return crypto::KeyPair{key}
 std::string to_string(const PublicKey& key) { return encode_key(key.bytes); }
 
 Result<PublicKey> parse_public_key(std::string_view text) {
+  if (text.starts_with(kPrivateKeyPrefix)) {
+    return make_error(
+        "expected a public key, but found a private key; 'mpdgram keygen --public FILE' prints the "
+        "public one");
+  }
   PublicKey key;
   if (!decode_key(text, key.bytes)) {
     return make_error(
@@ -114,8 +127,11 @@ Result<void> save_private_key(const std::filesystem::path& path, const PrivateKe
     const std::string cause = std::generic_category().message(errno);
     return make_error("{}: cannot create the key file: {}", path.string(), cause);
   }
-  std::string text = encode_key(key.bytes);
-  text.push_back('\n');
+  std::string encoded_key = encode_key(key.bytes);
+  std::string text;
+  text.reserve(kMaxKeyFileSize);  // A reallocation would leave a copy that is not wiped.
+  text.append(kPrivateKeyPrefix).append(encoded_key).push_back('\n');
+  wipe_text(encoded_key);
   const int error = write_and_close(descriptor, text);
   wipe_text(text);
   if (error != 0) {

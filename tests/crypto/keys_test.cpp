@@ -54,20 +54,37 @@ TEST_F(KeyFileTest, NeverOverwritesKey) {
 }
 
 TEST_F(KeyFileTest, AcceptsByteOrderMarkCommentsAndCrlf) {
-  const auto key = load_text(fmt::format("\xEF\xBB\xBF# robot 7\r\n\r\n {} \r\n", kKeyText));
+  const auto key =
+      load_text(fmt::format("\xEF\xBB\xBF# robot 7\r\n\r\n mpdgram-private-key:{} \r\n", kKeyText));
   EXPECT_EQ(key.value().bytes, parse_public_key(kKeyText).value().bytes);
 }
 
 TEST_F(KeyFileTest, ErrorNamesFileAndLineButNotContent) {
-  const auto key = load_text(fmt::format("\n{}\n", kKeyText.substr(1)));
+  const auto key = load_text(fmt::format("\nmpdgram-private-key:{}\n", kKeyText.substr(1)));
   ASSERT_FALSE(key);
   EXPECT_THAT(key.error().message, HasSubstr(path.string() + ":2: invalid private key"));
   EXPECT_THAT(key.error().message, testing::Not(HasSubstr(std::string{kKeyText.substr(4, 8)})));
 }
 
+TEST_F(KeyFileTest, RejectsPublicKeyAsPrivateKey) {
+  const auto key = load_text(std::string{kKeyText});
+  ASSERT_FALSE(key);
+  EXPECT_THAT(key.error().message, HasSubstr("found a public key"));
+}
+
+TEST_F(KeyFileTest, RejectsPrivateKeyAsPublicKey) {
+  ASSERT_TRUE(save_private_key(path, generate_private_key()));
+  std::string line;
+  std::ifstream{path} >> line;
+  const auto key = parse_public_key(line);
+  ASSERT_FALSE(key);
+  EXPECT_THAT(key.error().message, HasSubstr("found a private key"));
+}
+
 TEST_F(KeyFileTest, RejectsEmptyFileAndSecondKey) {
   EXPECT_FALSE(load_text(""));
-  EXPECT_FALSE(load_text(fmt::format("{0}\n{0}\n", kKeyText)));
+  EXPECT_FALSE(
+      load_text(fmt::format("mpdgram-private-key:{0}\nmpdgram-private-key:{0}\n", kKeyText)));
 }
 
 }  // namespace

@@ -77,7 +77,7 @@ class Client:
         self.protocol = NoiseProtocolFactory().get_noise_protocol(f"Noise_IK_25519_{cipher}_SHA256")
         self.noise = self.protocol.create_handshakestate()
         key_pair = self.protocol.dh.generate_keypair(
-            PrivateKey(base64.b64decode(key.path.read_text()))
+            PrivateKey(base64.b64decode(key.path.read_text().partition(":")[2]))
         )
         steering = hashlib.sha256(b"mpdgram steering" + key_pair.public.data + self.gateway_key)
         self.request_id = steering.digest()[:1] + os.urandom(7)
