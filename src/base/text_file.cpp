@@ -37,6 +37,12 @@ Result<std::string> read_text_file(const std::filesystem::path& path, std::size_
   if (text.starts_with(kByteOrderMark)) {
     text.erase(0, kByteOrderMark.size());
   }
+  for (auto index = text.find('\r'); index != std::string::npos;
+       index = text.find('\r', index + 1)) {
+    if (text[index + 1] != '\n') {
+      text[index] = '\n';
+    }
+  }
   return text;
 }
 

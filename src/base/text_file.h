@@ -10,8 +10,9 @@
 
 namespace mpdgram {
 
-/// Returns the content of a file that a person wrote, without a UTF-8 byte order mark.
-/// Fails if the file has more than `max_size` bytes or is not UTF-8 text.
+/// Returns the content of a file that a person wrote, without a UTF-8 byte order mark, and with
+/// LF in place of each lone CR. Fails if the file has more than `max_size` bytes or is not UTF-8
+/// text.
 [[nodiscard]] Result<std::string> read_text_file(const std::filesystem::path& path,
                                                  std::size_t max_size);
 

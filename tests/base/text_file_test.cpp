@@ -31,6 +31,10 @@ TEST_F(TextFileTest, RemovesByteOrderMark) {
   EXPECT_EQ(read_content("").value(), "");
 }
 
+TEST_F(TextFileTest, LoneCarriageReturnEndsLine) {
+  EXPECT_EQ(read_content("# comment\ra\r\nb\r").value(), "# comment\na\r\nb\n");
+}
+
 TEST_F(TextFileTest, SizeLimitIsInclusive) {
   const std::string content(32768, 'x');
   EXPECT_EQ(read_content(content, 32768).value(), content);
