@@ -117,6 +117,18 @@ TEST(LoaderTest, RefusesInputPastItsLimits) {
               testing::StartsWith("--robots"));
 }
 
+TEST(LoaderTest, RefusesPathsThatARobotCannotOpen) {
+  std::string paths = "robots = [0, 5]\n";
+  for (int index = 0; index < 7; ++index) {
+    paths += "[[path]]\nname = 'p" + std::to_string(index) + "'\n";
+  }
+  EXPECT_TRUE(parse_with_prefix(paths + "[[path]]\nname = 'q'\nrobots = [5, 9]"));
+  EXPECT_THAT(get_error(parse_with_prefix(paths + "[[path]]\nname = 'q'\nrobots = [4, 9]")),
+              testing::HasSubstr("at most 8 paths"));
+  EXPECT_THAT(get_error(parse_with_prefix("[[path]]\nname = '" + std::string(49, 'q') + "'")),
+              testing::HasSubstr("at most 48 bytes"));
+}
+
 TEST(LoaderTest, RefusesAKeyThatWouldOverflowTheStack) {
   std::string key = "a";
   while (key.size() < 1'000'000) {

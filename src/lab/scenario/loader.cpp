@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "base/path_slot.h"
 #include "base/text_file.h"
 #include "emulation/units.h"
 #include "lab/scenario/event_loader.h"
@@ -12,7 +13,8 @@ namespace mpdgram::scenario {
 namespace {
 
 constexpr std::size_t kMaxFileSize = std::size_t{4} << 20U;
-constexpr std::size_t kMaxNameSize = 64;
+/// The limit of open_robot for a path's name.
+constexpr std::size_t kMaxNameSize = 48;
 constexpr std::size_t kMaxGroupCount = 1000;
 constexpr std::size_t kMaxBottleneckCount = 64;
 constexpr std::size_t kMaxEventCount = 10'000;
@@ -111,8 +113,25 @@ Bottleneck read_bottleneck(TableReader& table, const LoadContext& context,
   return bottleneck;
 }
 
+/// Returns the most of `paths` that any one of `robots` has.
+std::size_t count_paths_per_robot(const std::vector<Path>& paths, emulation::RobotRange robots) {
+  std::size_t max_count = 0;
+  for (const Path& path : paths) {
+    // The count rises only where a range begins.
+    const std::uint32_t robot = std::max(path.robots.begin, robots.begin);
+    const auto count = std::ranges::count_if(paths, [&](const Path& other) {
+      return robots.contains(robot) && other.robots.contains(robot);
+    });
+    max_count = std::max(max_count, static_cast<std::size_t>(count));
+  }
+  return max_count;
+}
+
 Path read_path(TableReader& table, LoadContext& context, const Scenario& scenario) {
   Path path{.name = read_name(table, scenario.paths), .robots = context.read_robots(table)};
+  if (count_paths_per_robot(scenario.paths, path.robots) >= kMaxSubflows) {
+    table.reject_key("name", fmt::format("a robot can have at most {} paths", kMaxSubflows));
+  }
   for (const std::string& name : table.read_strings("via")) {
     const std::size_t index = table.find_name("via", name, get_names(scenario.bottlenecks));
     if (std::ranges::count(path.via, index) != 0) {
