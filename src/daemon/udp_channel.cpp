@@ -33,7 +33,8 @@ io::ReceiveBatch make_ingress_batch() {
 
 std::size_t get_burst_length(std::span<const ReceivedPacket> packets) {
   const auto last = std::ranges::adjacent_find(packets, [&](const auto& packet, const auto& next) {
-    return next.route.remote != packet.route.remote || next.arrival_time < packet.arrival_time ||
+    return std::max(packet.bytes.size(), next.bytes.size()) > kMaxPayloadSize ||
+           next.route.remote != packet.route.remote || next.arrival_time < packet.arrival_time ||
            next.arrival_time > packet.arrival_time + kMaxBurstGap ||
            next.arrival_time > packets.front().arrival_time + kMaxBurstDuration;
   });

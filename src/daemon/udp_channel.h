@@ -22,6 +22,7 @@ using BatchHandler = absl::FunctionRef<SendResult(Batch, const SendOptions&)>;
 [[nodiscard]] io::ReceiveBatch make_ingress_batch();
 
 /// Returns how many packets at the start of `packets`, which is not empty, arrived back to back.
+/// A packet above kMaxPayloadSize is a burst by itself.
 [[nodiscard]] std::size_t get_burst_length(std::span<const ReceivedPacket> packets);
 
 /// The socket through which one channel of one peer reaches a UDP application.

@@ -110,6 +110,13 @@ TEST(BurstTest, EndsAtGapBetweenArrivals) {
   EXPECT_EQ(get_length({0us, 20us, 1000us, 1020us}), 2);
 }
 
+TEST(BurstTest, IsolatesOversizedPacket) {
+  std::vector<std::byte> oversized(kMaxPayloadSize + 1);
+  const std::array<ReceivedPacket, 4> packets{{{}, {}, {.bytes = oversized}, {}}};
+  EXPECT_EQ(get_burst_length(packets), 2);
+  EXPECT_EQ(get_burst_length(std::span{packets}.subspan(2)), 1);
+}
+
 TEST(BurstTest, SplitsContinuousStream) {
   std::vector<Duration> arrival_times;
   for (Duration time{}; time < 10ms; time += 200us) {
