@@ -9,8 +9,8 @@ mpdgram_add_module(daemon
     # Operator takeover
     control_message.cpp lease.cpp lease_client.cpp operator_relay.cpp relay_receiver.cpp
     # Observability
-    logging.cpp metrics.cpp snapshot.cpp status_json.cpp status_report.cpp status_socket.cpp
-    status_view.cpp
+    logging.cpp metrics.cpp path_logger.cpp snapshot.cpp status_json.cpp status_report.cpp
+    status_socket.cpp status_view.cpp
     # Processes
     gateway_daemon.cpp gateway_service.cpp operator_service.cpp robot_service.cpp supervisor.cpp
     worker.cpp

@@ -1,7 +1,9 @@
 #include "daemon/config.h"
 
+#include <algorithm>
 #include <cstdlib>
 
+#include "api/path_discovery.h"
 #include "base/error.h"
 #include "daemon/peer_file.h"
 #include "daemon/setting_parsers.h"
@@ -40,7 +42,7 @@ SettingSpecs add_common_settings(ServiceConfig& service, EndpointConfig& endpoin
       {"log_retention_days", optional,
        store_duration<days, seconds>(endpoint.log_retention, 0.001, 36500), "DAYS",
        "Delete older delivery and outcome logs (default: keep all)"},
-      {"capture", optional, store_value(endpoint.capture_file, parse_file_path), "FILE",
+      {"capture", optional, store_value(endpoint.capture_file, parse_capture_path), "FILE",
        "Write every packet, with its payload encrypted, to this pcap file"},
       {"clock_error_ms", optional, store_duration<milliseconds>(policy.stated_clock_error, 0, 1000),
        "MS", "The largest error of this host's wall clock, if GNSS or NTP guarantees one"},
@@ -66,14 +68,19 @@ SettingSpecs list_client_settings(ServiceConfig& service, RobotConfig& endpoint,
        "[,header=true][,batch=false]"}};
 }
 
-Result<void> check_relays(const RobotConfig& config) {
-  for (const PathConfig& path : config.paths) {
-    if (path.via.size() > 1 && path.via.size() != config.gateways.size()) {
-      return make_error("path {}: via has {} addresses; expected 1, or 1 for each of {} gateways",
-                        path.name, path.via.size(), config.gateways.size());
+/// Finds the faults that would fail open_robot, so that --check reports them too.
+Result<void> check_client_config(const RobotConfig& config) {
+  const PublicKey own_key = derive_public_key(config.private_key);
+  for (const GatewayAddress& gateway : config.gateways) {
+    if (gateway.public_key == own_key) {
+      return make_error("gateway {}: expected the gateway's public key, but found this host's own",
+                        gateway.address);
+    }
+    if (std::ranges::count(config.gateways, gateway.public_key, &GatewayAddress::public_key) > 1) {
+      return make_error("gateway {}: its public key is listed twice", gateway.address);
     }
   }
-  return {};
+  return api::make_path_selectors(config).map([](const auto& /*selectors*/) {});
 }
 
 /// Returns the directory of the XDG Base Directory Specification for a user's state files.
@@ -144,7 +151,9 @@ Result<void> complete_config(GatewayServiceConfig& config) {
   });
 }
 
-Result<void> complete_config(RobotServiceConfig& config) { return check_relays(config.endpoint); }
+Result<void> complete_config(RobotServiceConfig& config) {
+  return check_client_config(config.endpoint);
+}
 
 Result<void> complete_config(OperatorServiceConfig& config) {
   RobotConfig& endpoint = config.endpoint;
@@ -162,7 +171,7 @@ Result<void> complete_config(OperatorServiceConfig& config) {
                                   fmt::join(std::span{key.bytes}.first(kKeyPrefixSize), ""));
   }
   return parse_peer_name(config.robot_name).and_then([&](const auto&) {
-    return check_relays(endpoint);
+    return check_client_config(endpoint);
   });
 }
 

@@ -182,7 +182,7 @@ class OperatorService final : public Service {
     if (has_link([](const auto& link) {
           return link.state.rejection_reason == RejectionReason::unauthorized;
         })) {
-      return "this key is not in the gateways' operators file";
+      return "this key is not in the gateways' operators file, or a gateway's public key is wrong";
     }
     return "no gateway accepted a connection; check their addresses and public keys";
   }

@@ -4,6 +4,7 @@
 #include "daemon/channel_set.h"
 #include "daemon/lease.h"
 #include "daemon/logging.h"
+#include "daemon/path_logger.h"
 #include "daemon/services.h"
 #include "daemon/supervisor.h"
 
@@ -11,6 +12,7 @@ namespace mpdgram::daemon {
 namespace {
 
 constexpr std::uint64_t kRobotToken = kChannelTokenCount;
+constexpr Duration kPathLogInterval = std::chrono::seconds{1};
 
 /// Connects a robot's UDP applications to its gateway, and enforces the operator lease.
 class RobotService final : public Service {
@@ -35,7 +37,13 @@ class RobotService final : public Service {
                              });
   }
 
-  void handle_tick(TimePoint now) override { apply_lease_policy(now); }
+  void handle_tick(TimePoint now) override {
+    apply_lease_policy(now);
+    if (now >= path_log_time_) {
+      path_logger_.log_changes(get_snapshot(now).peers.front().connection.paths);
+      path_log_time_ = now + kPathLogInterval;
+    }
+  }
 
   [[nodiscard]] Snapshot get_snapshot(TimePoint now) const override {
     Snapshot snapshot{now, robot_->get_statistics(), channels_.get_counters()};
@@ -47,6 +55,7 @@ class RobotService final : public Service {
   }
 
   void close() override {
+    path_log_time_ = TimePoint::max();
     robot_->close();
     handle_readable(kRobotToken);
   }
@@ -124,6 +133,8 @@ class RobotService final : public Service {
   std::string gateway_name_ = "-";  ///< Of the latest connection.
   Lease lease_;
   std::string policy_holder_;  ///< The holder that apply_lease_policy last saw.
+  PathLogger path_logger_;
+  TimePoint path_log_time_ = robot_->get_time() + kPathLogInterval;
 };
 
 }  // namespace

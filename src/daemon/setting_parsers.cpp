@@ -1,6 +1,7 @@
 #include "daemon/setting_parsers.h"
 
 #include <algorithm>
+#include <fstream>
 
 #include "base/error.h"
 #include "daemon/control_message.h"
@@ -76,7 +77,23 @@ Result<std::filesystem::path> parse_file_path(const Setting& setting) {
   return setting.base_directory / setting.text;
 }
 
+Result<std::filesystem::path> parse_capture_path(const Setting& setting) {
+  constexpr int kFirstPcapByte = 0xA1;
+  auto path = parse_file_path(setting);
+  std::error_code error;
+  if (std::filesystem::is_regular_file(*path, error) && !std::filesystem::is_empty(*path, error) &&
+      std::ifstream{*path}.get() != kFirstPcapByte) {
+    return make_error("would overwrite {}, which is not an earlier capture", path->string());
+  }
+  return path;
+}
+
 Result<PrivateKey> load_key_setting(const Setting& setting) {
+  if (std::error_code error;
+      setting.text.ends_with('=') && !std::filesystem::exists(*parse_file_path(setting), error)) {
+    // The usual error would copy the secret to the log.
+    return make_error("expected the path of a key file, but found a key");
+  }
   return parse_file_path(setting).and_then(load_private_key);
 }
 

@@ -9,6 +9,8 @@
 namespace mpdgram::daemon {
 
 [[nodiscard]] Result<std::filesystem::path> parse_file_path(const Setting& setting);
+/// Like parse_file_path, but fails if a packet capture would replace a file of another type.
+[[nodiscard]] Result<std::filesystem::path> parse_capture_path(const Setting& setting);
 /// Reads the private key in the file that `setting` names.
 [[nodiscard]] Result<PrivateKey> load_key_setting(const Setting& setting);
 /// Parses "PUBLIC_KEY@HOST:PORT".

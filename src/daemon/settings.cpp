@@ -164,7 +164,7 @@ Result<void> apply_settings(const SettingSpecs& specs, std::span<const Setting> 
   if (config_path.empty()) {
     return make_error("{} {} is required", get_option_name(missing->name), missing->value_syntax);
   }
-  return make_error("{}: the top-level key {} or the option {} is required", config_path.string(),
+  return make_error("{}: the top-level key {:?} or the option {} is required", config_path.string(),
                     missing->name, get_option_name(missing->name));
 }
 

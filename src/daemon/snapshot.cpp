@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <functional>
 
+#include <absl/container/flat_hash_map.h>
+
 #include "daemon/logging.h"
 #include "io/clock.h"
 
@@ -37,7 +39,42 @@ std::uint64_t subtract_saturating(std::uint64_t later, std::uint64_t earlier) {
   return later - std::min(later, earlier);
 }
 
+std::vector<std::string> list_removed_paths(const PeerSnapshot& previous,
+                                            const std::vector<PathStatistics>& paths) {
+  std::vector<std::string> names;
+  const auto add_if_absent = [&](const std::string& name) {
+    if (names.size() + paths.size() <
+            previous.connection.paths.size() + previous.removed_paths.size() &&
+        std::ranges::count(paths, name, &PathStatistics::name) == 0) {
+      names.push_back(name);
+    }
+  };
+  std::ranges::for_each(previous.connection.paths, add_if_absent, &PathStatistics::name);
+  std::ranges::for_each(previous.removed_paths, add_if_absent);
+  return names;
+}
+
 }  // namespace
+
+void track_removed_paths(const Snapshot& previous, Snapshot& latest) {
+  absl::flat_hash_map<std::pair<std::string_view, Epoch>, const PeerSnapshot*> connections;
+  connections.reserve(previous.peers.size());
+  for (const PeerSnapshot& peer : previous.peers) {
+    connections[{peer.name, peer.state.epoch}] = &peer;
+  }
+  for (PeerSnapshot& peer : latest.peers) {
+    if (const auto entry = connections.find({peer.name, peer.state.epoch});
+        entry != connections.end() && peer.state.is_connected) {
+      peer.removed_paths = list_removed_paths(*entry->second, peer.connection.paths);
+    }
+  }
+}
+
+std::string_view describe_rejection(RejectionReason reason) {
+  return reason == RejectionReason::unauthorized
+             ? "unauthorized: the gateway does not list this key, or its own public key differs"
+             : to_string(reason);
+}
 
 void ConnectionState::handle_event(const Event& event, std::string_view peer_name) {
   if (std::holds_alternative<Connected>(event.detail)) {
@@ -56,7 +93,7 @@ void ConnectionState::handle_event(const Event& event, std::string_view peer_nam
     }
   } else if (const auto* rejected = std::get_if<Rejected>(&event.detail)) {
     log_message(LogLevel::warning, "{}: handshake rejected ({})", peer_name,
-                to_string(rejected->reason));
+                describe_rejection(rejected->reason));
     rejection_reason = rejected->reason;
   } else if (const auto* reachability = std::get_if<Reachability>(&event.detail)) {
     log_message(reachability->is_reachable ? LogLevel::info : LogLevel::warning, "{}: {}",

@@ -30,6 +30,8 @@ struct PeerSnapshot {
   ConnectionStatistics connection;  ///< Without a connection, only `paths` has meaning.
   ChannelCounters channels;
   std::string operator_name;  ///< The holder of the robot's lease, if any.
+  /// The names of the paths that the connection had earlier, such as that of an unplugged modem.
+  std::vector<std::string> removed_paths;
 };
 
 struct Snapshot {
@@ -50,10 +52,17 @@ struct SnapshotWindow {
 [[nodiscard]] PeerSnapshot extract_gateway_snapshot(Statistics& statistics, std::string name,
                                                     const ConnectionState& state);
 
+/// Sets `removed_paths` of each peer in `latest` from the snapshot before it. A new path replaces a
+/// removed one, because a modem may return under another name.
+void track_removed_paths(const Snapshot& previous, Snapshot& latest);
+
 /// Adds the totals in `part` to `sum`, which also takes the worse state of the two logs.
 void add_totals(Statistics& sum, const Statistics& part);
 void add_counters(ChannelCounters& sum, const ChannelCounters& part);
 void subtract_counters(ChannelCounters& later, const ChannelCounters& earlier);
 void subtract_counters(DatagramCounters& later, const DatagramCounters& earlier);
+
+/// Returns the name of `reason`, followed by its causes if it has several.
+[[nodiscard]] std::string_view describe_rejection(RejectionReason reason);
 
 }  // namespace mpdgram::daemon

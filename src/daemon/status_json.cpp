@@ -87,7 +87,8 @@ Json convert_peer(const PeerReport& peer) {
            {{"duration_ms", peer.recent_duration / 1ms},
             {"miss_ratio", get_miss_ratio(peer.recent_datagrams)},
             {"datagrams", convert_counters(peer.recent_datagrams)}}},
-          {"paths", std::move(paths)}};
+          {"paths", std::move(paths)},
+          {"removed_paths", snapshot.removed_paths}};
 }
 
 }  // namespace

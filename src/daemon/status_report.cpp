@@ -49,8 +49,8 @@ void diagnose_paths(std::span<const PathStatistics> paths, Messages& causes) {
       causes.push_back(fmt::format("path {} lossy ({:.1f}%)", path.name, 100 * path.loss_ratio));
     } else if (path.status == PathStatus::slow) {
       causes.push_back(fmt::format("path {} slow (RTT {} ms)", path.name, path.smoothed_rtt / 1ms));
-    } else if (is_faulty(path)) {
-      causes.push_back(fmt::format("path {} {}", path.name, to_string(path.status)));
+    } else if (const auto outage = describe_outage(path.status); !outage.empty()) {
+      causes.push_back(fmt::format("path {} {}", path.name, outage));
     }
     if (path.has_shared_bottleneck) {
       causes.push_back(fmt::format("path {} shares a congested bottleneck (queue {} ms)", path.name,
@@ -59,8 +59,7 @@ void diagnose_paths(std::span<const PathStatistics> paths, Messages& causes) {
   }
 }
 
-void diagnose_datagrams(const DatagramCounters& recent, ChannelCounters channels,
-                        Messages& causes) {
+void diagnose_datagrams(const DatagramCounters& recent, Messages& causes) {
   const auto report_ratio = [&](double ratio, std::string_view text, const std::string& reasons) {
     if (ratio > kMaxHealthyMissRatio) {
       causes.push_back(fmt::format("{:.1f}% {}{}", 100 * ratio, text, reasons));
@@ -72,6 +71,13 @@ void diagnose_datagrams(const DatagramCounters& recent, ChannelCounters channels
                format_reasons<RefusalReason>(recent.refused));
   report_ratio(get_ratio(recent.unknown, recent.acknowledged), "of outgoing datagrams unconfirmed",
                "");
+}
+
+/// `is_relayed`: an operator receives the datagrams, so no local application needs to.
+void diagnose_channels(ChannelCounters channels, bool is_relayed, Messages& causes) {
+  if (is_relayed) {
+    channels.dropped[static_cast<std::size_t>(ChannelDropReason::port_unreachable)] = 0;
+  }
   // Excluding other senders is the purpose of a lease, and no fault.
   channels.dropped[static_cast<std::size_t>(ChannelDropReason::not_lease_holder)] = 0;
   if (sum_counts(channels.dropped) > 0) {
@@ -80,15 +86,19 @@ void diagnose_datagrams(const DatagramCounters& recent, ChannelCounters channels
   }
 }
 
-std::string describe_disconnection(TimePoint now, const ConnectionState& state) {
+std::string describe_disconnection(TimePoint now, const PeerSnapshot& peer) {
+  const ConnectionState& state = peer.state;
   std::string text = fmt::format("not connected for {} s", (now - state.change_time) / 1s);
   if (state.rejection_reason) {
-    return text + fmt::format(" (handshake rejected: {})", to_string(*state.rejection_reason));
+    return text +
+           fmt::format(" (handshake rejected: {})", describe_rejection(*state.rejection_reason));
   }
   if (state.reset_reason) {
     return text + fmt::format(" (reset: {})", to_string(*state.reset_reason));
   }
-  return text + " (no answer; check the gateway's address and public key)";
+  const bool can_send =
+      std::ranges::count(peer.connection.paths, PathStatus::joining, &PathStatistics::status) > 0;
+  return can_send ? text + " (no answer; check the gateway's address and firewall)" : text;
 }
 
 void diagnose_peer(TimePoint now, DaemonRole role, PeerReport& peer) {
@@ -98,13 +108,19 @@ void diagnose_peer(TimePoint now, DaemonRole role, PeerReport& peer) {
                             snapshot.state.reset_reason != ResetReason::timeout &&
                             snapshot.state.reset_reason != ResetReason::protocol_error;
     peer.health = is_orderly ? Health::closed : Health::down;
-    peer.causes.push_back(describe_disconnection(now, snapshot.state));
+    peer.causes.push_back(describe_disconnection(now, snapshot));
   } else if (!snapshot.connection.is_reachable) {
     peer.health = Health::down;
     peer.causes.emplace_back("silent on every path");
   }
   diagnose_paths(snapshot.connection.paths, peer.causes);
-  diagnose_datagrams(peer.recent_datagrams, peer.recent_channels, peer.causes);
+  for (const std::string& name : snapshot.removed_paths) {
+    peer.causes.push_back(
+        fmt::format("path {} removed (its interface is down, or it cannot rejoin)", name));
+  }
+  diagnose_datagrams(peer.recent_datagrams, peer.causes);
+  diagnose_channels(peer.recent_channels,
+                    role == DaemonRole::gateway && !snapshot.operator_name.empty(), peer.causes);
   if (peer.health == Health::ok && !peer.causes.empty()) {
     peer.health = Health::degraded;
   }
@@ -207,6 +223,21 @@ bool is_faulty(const PathStatistics& path) {
   // `suspect` lasts a few round trips at most, and is usually a false alarm.
   return status != PathStatus::active && status != PathStatus::standby &&
          status != PathStatus::disabled && status != PathStatus::suspect;
+}
+
+std::string_view describe_outage(PathStatus status) {
+  switch (status) {
+    case PathStatus::link_down:
+      return "link_down (no interface, carrier or address)";
+    case PathStatus::no_route:
+      return "no_route (or the gateway's name is unresolved)";
+    case PathStatus::joining:
+      return "joining (the handshake is incomplete)";
+    case PathStatus::failed:
+      return "failed";
+    default:
+      return {};
+  }
 }
 
 std::string_view to_string(DaemonRole role) {

@@ -8,6 +8,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <cerrno>
 
 #include "base/error.h"
 #include "io/clock.h"
@@ -44,8 +45,8 @@ Result<io::FileDescriptor> open_socket(const std::filesystem::path& state_direct
 }
 
 bool listen_at_address(int descriptor, const sockaddr_un& address) {
-  unlink(address.sun_path);
-  return bind(descriptor, reinterpret_cast<const sockaddr*>(&address), sizeof(address)) == 0 &&
+  return (unlink(address.sun_path) == 0 || errno == ENOENT) &&
+         bind(descriptor, reinterpret_cast<const sockaddr*>(&address), sizeof(address)) == 0 &&
          chmod(address.sun_path, kSocketMode) == 0 && listen(descriptor, SOMAXCONN) == 0;
 }
 

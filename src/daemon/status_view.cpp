@@ -79,6 +79,9 @@ std::string format_fleet_summary(const Json& peers) {
         ++fault_counts[get_text(path, "name") + " " + get_text(path, "status")];
       }
     }
+    for (const Json& name : peer.at("removed_paths")) {
+      ++fault_counts[escape_text(name.get<std::string>()) + " removed"];
+    }
   }
   return fmt::format("peers: {}\nfaulty paths: {}\n", format_counters(health_counts),
                      format_counters(fault_counts));
@@ -97,7 +100,7 @@ Row make_peer_row(const Json& peer) {
   const Json& connection = peer.at("connection");
   return {get_text(peer, "name"),
           get_text(peer, "health"),
-          fmt::format("{}/{}", usable_count, paths.size()),
+          fmt::format("{}/{}", usable_count, paths.size() + peer.at("removed_paths").size()),
           format_rate("delivered"),
           format_rate("sent"),
           fmt::format("{:.1f}%", 100 * get_number(recent, "miss_ratio")),

@@ -73,10 +73,29 @@ TEST_F(ConfigTest, ErrorNamesFileLineAndCause) {
       {"channel = ['id=1,listen=[::1]:1',\n'id=1,listen=[::1]:2']", ":5: channel: id 1 is used"},
       {"path = ['name=a', 'name=a']", "robot.toml:4: path: the name \"a\" is used twice"},
       {"path = 'name=a,bind=wwan0'", "robot.toml:4: path: bind: \"wwan0\" is not an IP address"},
-      {"path = 'name=a,via=x:1,via=y:1'", "path a: via has 2 addresses"}};
+      {"path = 'name=a,device=sixteen-letters-'", "is longer than 15 characters"},
+      {"capture = 'a.key'", "robot.toml:4: capture: would overwrite"},
+      {"path = 'name=a,via=x:1,via=y:1'", "via has 2 relays for 1 gateways"}};
   for (const auto& [text, expected_error] : cases) {
     EXPECT_THAT(get_error(load_robot(text)), HasSubstr(expected_error)) << text;
   }
+}
+
+TEST_F(ConfigTest, RejectsRepeatedGatewayKey) {
+  const Setting gateway{.name = "gateway", .text = make_public_key() + "@host:1"};
+  EXPECT_THAT(get_error(load_robot("", {gateway, gateway})), HasSubstr("listed twice"));
+}
+
+TEST_F(ConfigTest, RejectsOwnKeyAsGatewayKey) {
+  const PublicKey key = derive_public_key(load_private_key(get_directory() / "a.key").value());
+  EXPECT_THAT(get_error(load_robot("", {{.name = "gateway", .text = to_string(key) + "@host:1"}})),
+              HasSubstr("this host's own"));
+}
+
+TEST_F(ConfigTest, ErrorOmitsKeyGivenInsteadOfKeyFile) {
+  EXPECT_EQ(
+      get_error(load_robot("", {{.name = "key", .text = make_public_key(), .origin = "--key"}})),
+      "--key: expected the path of a key file, but found a key");
 }
 
 TEST_F(ConfigTest, NamesMissingRequiredOption) {

@@ -69,6 +69,29 @@ TEST_F(StatusTest, ReportsPathThatOnlySends) {
               ElementsAre("path lte-a failed (nothing received for 7 s)"));
 }
 
+TEST_F(StatusTest, ReportsRemovedPathUntilAnotherReplacesIt) {
+  auto& paths = add_robot("r1").connection.paths;
+  paths.push_back({.name = "lte/wwan0", .status = PathStatus::active});
+  const Snapshot complete = latest;
+  paths.pop_back();
+  track_removed_paths(complete, latest);
+  track_removed_paths(Snapshot{latest}, latest);
+  EXPECT_THAT(get_table(), testing::ContainsRegex("r1 +degraded +1/2 .*path lte/wwan0 removed"));
+
+  const Snapshot reduced = latest;
+  paths.push_back({.name = "lte/wwan1", .status = PathStatus::active});
+  track_removed_paths(reduced, latest);
+  EXPECT_THAT(get_table(), testing::ContainsRegex("r1 +ok +2/2"));
+}
+
+TEST_F(StatusTest, ClosedForwardPortIsNoFaultWhileOperatorReceives) {
+  PeerSnapshot& robot = add_robot("r1");
+  robot.channels.count_drops(ChannelDropReason::port_unreachable);
+  EXPECT_EQ(get_report().peers.at(0).health, Health::degraded);
+  robot.operator_name = "alice";
+  EXPECT_EQ(get_report().peers.at(0).health, Health::ok);
+}
+
 TEST_F(StatusTest, StandbyPathIsHealthy) {
   add_robot("r1").connection.paths.push_back({.name = "wifi", .status = PathStatus::standby});
   EXPECT_EQ(get_report().peers.at(0).health, Health::ok);
