@@ -8,6 +8,7 @@ add_executable(mpdgram_cli
   robot_command.cpp
   operator_command.cpp
   main.cpp
+  output_option.cpp
   scenario_options.cpp
   search_command.cpp
   sim_command.cpp

@@ -37,8 +37,7 @@ void add_check_command(CLI::App& app, int& exit_status) {
       ->add_option("PATH", arguments->paths,
                    "The archives of all hosts, or directories that contain them at any depth")
       ->required();
-  command->add_option("--report", arguments->report_path, "Writes the JSON report to this file")
-      ->type_name("FILE");
+  add_report_option(*command, arguments->report_path);
   command->footer(R"(Exit status: 0, or 1 for a violation or a failed process, or 2 for bad input.
 
 Example:

@@ -7,6 +7,8 @@
 #include "base/error.h"
 #include "base/output_file.h"
 #include "cli/commands.h"
+#include "cli/output_option.h"
+#include "cli/scenario_options.h"
 #include "emulation/emulator.h"
 #include "io/clock.h"
 #include "io/event_sources.h"
@@ -119,14 +121,9 @@ void add_emulator_command(CLI::App& app, int& exit_status) {
   const auto arguments = std::make_shared<EmulatorArguments>();
   CLI::App& command = *app.add_subcommand(
       "emulator", "Relay UDP between robots and gateways through a scenario's network");
-  command.add_option("SCENARIO", arguments->scenario_path, "The file that describes the network")
-      ->type_name("FILE")
-      ->required();
-  command.add_option("--seed", arguments->overrides.seed, "As for sim")
-      ->check(CLI::NonNegativeNumber.description(""));
-  command.add_option("--robots", arguments->overrides.robot_count, "As for sim");
-  command.add_option("--report", arguments->report_path, "Writes the network's statistics as JSON")
-      ->type_name("FILE");
+  add_scenario_file_options(command, arguments->scenario_path, arguments->overrides);
+  add_output_option(command, "--report", arguments->report_path,
+                    "Writes the network's statistics as JSON");
   command
       .add_option("--gateway", arguments->gateways,
                   "A gateway to relay to; repeat in the robots' order")

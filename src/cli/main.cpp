@@ -1,8 +1,10 @@
+#include <cstdio>
 #include <exception>
 
 #include <fmt/core.h>
 
 #include "cli/commands.h"
+#include "io/file_descriptor.h"
 
 namespace mpdgram::cli {
 
@@ -13,10 +15,22 @@ int report_error(const Error& error, int exit_status) {
 
 namespace {
 
+/// Lists the subcommands if none was recognized.
+std::string format_parse_error(const CLI::App* app, const CLI::Error& error) {
+  if (!app->get_subcommands().empty()) {
+    return "mpdgram: " + CLI::FailureMessage::simple(app, error);
+  }
+  const auto arguments = app->remaining();
+  return arguments.empty() ? app->help()
+                           : fmt::format("mpdgram: unknown subcommand {:?}\n\n{}",
+                                         arguments.front(), app->help());
+}
+
 int run_command(int argument_count, char** arguments) {
   CLI::App app{"Deadline-aware multipath datagram transport", "mpdgram"};
   app.set_version_flag("--version", "mpdgram " MPDGRAM_VERSION);
   app.require_subcommand(1);
+  app.failure_message(format_parse_error);
   int exit_status = kExitSuccess;
   add_keygen_command(app, exit_status);
   add_gateway_command(app, exit_status);
@@ -36,6 +50,10 @@ int run_command(int argument_count, char** arguments) {
     app.parse(argument_count, arguments);
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? kExitSuccess : kExitBadInput;
+  }
+  if (exit_status == kExitSuccess && (std::fflush(stdout) != 0 || std::ferror(stdout) != 0)) {
+    return report_error(io::make_system_error("cannot write to standard output").value(),
+                        kExitFailure);
   }
   return exit_status;
 }

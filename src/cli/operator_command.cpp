@@ -11,7 +11,7 @@ The default state directory is under ~/.local/state/mpdgram.
 
 Examples:
   mpdgram operator robot-17 --key alice.key --gateway PUBLIC_KEY@gateway.example.com:7000 \
-      --channel id=1,listen=127.0.0.1:5000,priority=high --channel id=2,forward=127.0.0.1:5004
+      --channel id=1,forward=127.0.0.1:6000 --channel id=2,listen=127.0.0.1:5002,priority=high
   mpdgram operator robot-17 --config operator.toml)");
   auto& config = configure_daemon_command(command, daemon::run_operator, exit_status);
   command.add_option("ROBOT", config.robot_name, "The robot's name in the robots file")->required();

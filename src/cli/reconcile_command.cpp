@@ -2,8 +2,8 @@
 #include <iostream>
 
 #include "cli/commands.h"
+#include "cli/output_option.h"
 #include "io/file_descriptor.h"
-#include "log/segment_directory.h"
 #include "reconcile/output.h"
 
 namespace mpdgram::cli {
@@ -12,14 +12,11 @@ namespace {
 struct ReconcileArguments {
   std::vector<std::filesystem::path> paths;
   std::string format;
-  std::string output_path;
+  std::filesystem::path output_path;
   reconcile::ReconcileOptions options;
 };
 
 int run_reconcile(const ReconcileArguments& arguments) {
-  if (arguments.output_path.ends_with(log::kSegmentExtension)) {
-    return report_error({"--output " + arguments.output_path + " names a log segment"});
-  }
   const auto survey = reconcile::survey_logs(arguments.paths);
   if (!survey) {
     return report_error(survey.error());
@@ -28,12 +25,13 @@ int run_reconcile(const ReconcileArguments& arguments) {
   if (!arguments.output_path.empty()) {
     file.open(arguments.output_path);
     if (!file) {
-      return report_error(io::make_system_error("cannot write " + arguments.output_path).value());
+      return report_error(
+          io::make_system_error("cannot write " + arguments.output_path.string()).value());
     }
   }
   std::ostream& stream = file.is_open() ? file : std::cout;
   const bool is_csv = arguments.format == "csv" ||
-                      (arguments.format.empty() && arguments.output_path.ends_with(".csv"));
+                      (arguments.format.empty() && arguments.output_path.extension() == ".csv");
   const auto writer =
       is_csv ? reconcile::make_csv_writer(stream) : reconcile::make_json_writer(stream);
   const auto counts = reconcile::reconcile_logs(
@@ -63,8 +61,7 @@ void add_reconcile_command(CLI::App& app, int& exit_status) {
       ->required();
   command->add_option("--format", arguments->format, "Default: json, or csv for --output *.csv")
       ->check(CLI::IsMember({"json", "csv"}));
-  command->add_option("-o,--output", arguments->output_path, "Default: standard output")
-      ->type_name("FILE");
+  add_output_option(*command, "-o,--output", arguments->output_path, "Default: standard output");
   command->add_flag("--snapshot", arguments->options.is_snapshot,
                     "The logs were copied from running endpoints, and end at different times");
   command->footer(R"(Exit status: 0, or 1 for a contradiction or a corrupt log, or 2 for bad input.

@@ -4,6 +4,7 @@
 
 #include "base/output_file.h"
 #include "cli/commands.h"
+#include "cli/output_option.h"
 #include "lab/html/report_page.h"
 
 namespace mpdgram::cli {
@@ -17,9 +18,6 @@ struct ReportArguments {
 int run_report(const ReportArguments& arguments) {
   std::vector<html::RunReport> runs;
   for (const std::filesystem::path& path : arguments.report_paths) {
-    if (std::error_code error; std::filesystem::equivalent(path, arguments.output_path, error)) {
-      return report_error({fmt::format("--output would overwrite the input {}", path.string())});
-    }
     auto run = html::load_run_report(path);
     if (!run) {
       return report_error(run.error());
@@ -40,12 +38,13 @@ void add_report_command(CLI::App& app, int& exit_status) {
   const auto arguments = std::make_shared<ReportArguments>();
   CLI::App& command = *app.add_subcommand(
       "report", "Make a self-contained HTML page of one run, or of two runs side by side");
-  command.add_option("REPORT", arguments->report_paths, "JSON reports from sim, run or check")
+  command
+      .add_option("REPORT", arguments->report_paths,
+                  "One or two JSON reports from sim, run or check")
       ->type_name("FILE")
       ->expected(1, 2)
       ->required();
-  command.add_option("-o,--output", arguments->output_path, "Default: report.html")
-      ->type_name("FILE");
+  add_output_option(command, "-o,--output", arguments->output_path, "Default: report.html");
   command.footer(R"(Examples:
   mpdgram sim fleet.toml --report default.json
   mpdgram report default.json

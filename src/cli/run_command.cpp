@@ -100,7 +100,7 @@ void add_host_options(CLI::App& command, RunArguments& arguments) {
           ->needs(hosts);
   hosts->needs(host_index);
   command.add_option("--base-port", options.base_port, "The first of the run's UDP ports")
-      ->check(CLI::PositiveNumber.description(""))
+      ->check(CLI::Range(1, 65535).description(""))
       ->capture_default_str()
       ->needs(hosts);
   command

@@ -1,10 +1,13 @@
 #include "cli/scenario_options.h"
 
+#include <limits>
+
 #include <fmt/core.h>
 #include <nlohmann/json.hpp>
 
 #include "base/output_file.h"
 #include "cli/commands.h"
+#include "cli/output_option.h"
 #include "lab/application/test_application.h"
 #include "lab/checker/report.h"
 
@@ -25,28 +28,26 @@ void add_named_option(CLI::App& command, const std::string& flag, Target& target
   command.add_option_function<std::string>(flag, store_value, description)->type_name("NAME");
 }
 
-/// Rejects an unusable report path before the run, which may take minutes.
-std::string validate_report_path(const std::string& path) {
-  std::error_code error;
-  const std::filesystem::path directory = std::filesystem::absolute(path, error).parent_path();
-  if (std::filesystem::is_directory(path, error)) {
-    return fmt::format("{} is a directory", path);
-  }
-  return CLI::ExistingDirectory(directory.string());
-}
-
 }  // namespace
 
-void add_scenario_options(CLI::App& command, ScenarioOptions& options) {
-  command.add_option("SCENARIO", options.scenario_path, "The scenario file")
-      ->type_name("FILE")
-      ->required();
-  command.add_option("--seed", options.overrides.seed, "Replaces the scenario's seed")
-      ->check(CLI::NonNegativeNumber.description(""));
+void add_scenario_file_options(CLI::App& command, std::filesystem::path& scenario_path,
+                               scenario::Overrides& overrides) {
+  command.add_option("SCENARIO", scenario_path, "The scenario file")->type_name("FILE")->required();
+  command.add_option("--seed", overrides.seed, "Replaces the scenario's seed")
+      ->check(
+          CLI::Range(std::int64_t{0}, std::numeric_limits<std::int64_t>::max()).description(""));
   command
-      .add_option("--robots", options.overrides.robot_count,
+      .add_option("--robots", overrides.robot_count,
                   "Replaces the robot count, and rescales robot ranges and fleet-wide bottlenecks")
       ->check(CLI::Range(std::uint32_t{1}, scenario::kMaxRobotCount).description(""));
+}
+
+void add_report_option(CLI::App& command, std::filesystem::path& report_path) {
+  add_output_option(command, "--report", report_path, "Writes the JSON report to this file");
+}
+
+void add_scenario_options(CLI::App& command, ScenarioOptions& options) {
+  add_scenario_file_options(command, options.scenario_path, options.overrides);
   add_named_option(command, "--scheduler", options.policy.scheduler, parse_scheduler,
                    "deadline (default), lowest-rtt or round-robin");
   add_named_option(command, "--congestion", options.policy.congestion, parse_congestion,
@@ -55,9 +56,7 @@ void add_scenario_options(CLI::App& command, ScenarioOptions& options) {
                    "deadline (default), fixed-timeout or none");
   add_named_option(command, "--profile", options.overrides.profile, parse_profile,
                    "Replaces the scenario's profile: resilient, low-latency or economy");
-  command.add_option("--report", options.report_path, "Writes the JSON report to this file")
-      ->type_name("FILE")
-      ->check(validate_report_path);
+  add_report_option(command, options.report_path);
 }
 
 TransportPolicy make_policy(const ScenarioOptions& options, const scenario::Scenario& scenario) {

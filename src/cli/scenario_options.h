@@ -20,7 +20,11 @@ struct ScenarioOptions {
   std::filesystem::path report_path;  ///< Empty: only the summary is printed.
 };
 
-/// Adds SCENARIO, --seed, --robots, --scheduler, --congestion, --reorder, --profile and --report.
+/// Adds SCENARIO, --seed and --robots.
+void add_scenario_file_options(CLI::App& command, std::filesystem::path& scenario_path,
+                               scenario::Overrides& overrides);
+void add_report_option(CLI::App& command, std::filesystem::path& report_path);
+/// Adds the options above, and --scheduler, --congestion, --reorder and --profile.
 void add_scenario_options(CLI::App& command, ScenarioOptions& options);
 
 /// Returns `options.policy` with the profile and the stated clock error of `scenario`.
