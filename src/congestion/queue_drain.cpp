@@ -8,7 +8,8 @@ namespace {
 /// The first drain comes soon, so that a step in the base delay costs little.
 constexpr Duration kFirstDrainDelay = 600ms;
 constexpr Duration kDrainInterval = 2s;
-constexpr Duration kDrainDuration = 150ms;
+/// Long enough to overlap with the drains of senders that saw the shortest queue a little later.
+constexpr Duration kDrainDuration = 220ms;
 constexpr double kDrainWindowShare = 0.4;
 /// A subflow is limited by its window for this long after a refusal.
 constexpr Duration kRefusalMemory = 300ms;
