@@ -115,11 +115,11 @@ Report measure_robot_daemon(LoadConfig config) {
 Report measure_interfaces(LoadConfig config) {
   config.robot_count = 1;
   Report report;
-  for (const auto& [name, factory] : kInterfaces) {
+  for (const char* name : {"cpp", "c", "udp-channel"}) {
     for (const std::size_t payload_size : {64, 1200}) {
       config.payload_size = payload_size;
       report[name][std::to_string(payload_size)] =
-          describe_delivery(run_load_test(factory, config));
+          describe_delivery(run_load_test(kInterfaces.at(name), config));
     }
   }
   return report;

@@ -4,9 +4,11 @@
 #include <algorithm>
 #include <fstream>
 #include <list>
+#include <thread>
 
 #include <fmt/format.h>
 
+#include "api/tick_policy.h"
 #include "bench/fleet_keys.h"
 #include "bench/forked_process.h"
 #include "bench/transport.h"
@@ -46,8 +48,16 @@ class ChannelReceiver final : public Receiver {
   [[nodiscard]] SocketAddress get_address() const override { return gateway_address_; }
 
   void receive_datagrams(DeliveryRecorder& recorder) override {
-    io::wait_until_readable(socket_.get_descriptor(), kReceiveTimeout);
-    for (const ReceivedPacket& packet : socket_.receive(batch_)) {
+    // Under load the application reads in batches, like the API, so that no send has to wake it.
+    if (!tick_policy_.is_ticking()) {
+      io::wait_until_readable(socket_.get_descriptor(), kReceiveTimeout);
+    } else if (!has_backlog_) {
+      std::this_thread::sleep_for(tick_policy_.get_next_tick() - io::read_host_time());
+    }
+    const std::span<const ReceivedPacket> packets = socket_.receive(batch_);
+    tick_policy_.handle_read(io::read_host_time(), packets.size());
+    has_backlog_ = packets.size() == batch_.get_capacity();
+    for (const ReceivedPacket& packet : packets) {
       if (packet.bytes.size() == kProbe.size()) {
         socket_.send_to(packet.route.remote, kProbe);
       }
@@ -59,6 +69,8 @@ class ChannelReceiver final : public Receiver {
   io::UdpSocket socket_;
   SocketAddress gateway_address_;
   io::ReceiveBatch batch_;
+  api::TickPolicy tick_policy_{io::read_host_time()};
+  bool has_backlog_ = false;
 };
 
 class ChannelTransport final : public Transport {
