@@ -97,8 +97,9 @@ void Worker::handle_tick() {
 }
 
 void Worker::publish_snapshot(TimePoint now) {
-  SnapshotWindow window{window_.baseline,
-                        std::make_shared<const Snapshot>(service_->get_snapshot(now))};
+  Snapshot snapshot = service_->get_snapshot(now);
+  track_removed_paths(*window_.latest, snapshot);
+  SnapshotWindow window{window_.baseline, std::make_shared<const Snapshot>(std::move(snapshot))};
   if (now >= next_baseline_->time + kBaselineInterval) {
     window.baseline = std::exchange(next_baseline_, window.latest);
   }

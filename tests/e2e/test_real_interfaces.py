@@ -132,6 +132,20 @@ def test_reenumerated_modem_rejoins_the_connection(network, deployment, device, 
     assert deployment.robot.get_status()["connections_established"] == 1
 
 
+def test_unplugged_modem_is_a_cause_at_both_ends_until_it_returns(network, deployment):
+    def names_removal(peer):
+        return any("path lte/wwan0 removed" in cause for cause in peer["causes"])
+
+    deployment.start_on_both_modems()
+    network.modems[0].detach_device()
+    for daemon in (deployment.robot, deployment.gateway):
+        daemon.wait_for_peer(names_removal, "the status names the removed path")
+
+    network.modems[0].attach_device("wwan7")
+    for daemon in (deployment.robot, deployment.gateway):
+        daemon.wait_for_peer(lambda peer: not names_removal(peer), "the new path replaces it")
+
+
 def test_flapping_modem_leaks_no_descriptors(network, deployment):
     def count_descriptors():
         return len(os.listdir(f"/proc/{deployment.robot.popen.pid}/fd"))
