@@ -50,7 +50,13 @@ of a timer. It was not tried.
 The first design let the kernel pick each socket's port. An application that still has a robot's old
 port after a gateway restart would then command whichever robot got that port: with 250 robots and
 28,232 ephemeral ports, about two robots per restart. A port derived from a hash of the key has
-collisions, whose resolution depends on the order of connections. The gateway now records its
-assignments in the state directory and never reuses one. A lost state directory, or a crash within
-half a second of a robot's first connection, still loses the assignment. An application that needs
-certainty takes each robot's address from the channel header's `connected` notice.
+collisions, whose resolution depends on the order of connections. The second design recorded the
+kernel's choices in the state directory. The audit showed that this only moved the fault: with an empty
+directory or a full disk, commands reached the wrong robot again.
+
+The third design needs no state. A hashed port alone has 15 bits, and 6,000 sockets have about 550
+colliding pairs, so the gateway assigns the ports of the whole robots file at its start. File order was
+preferred to sorted order, because appending is the usual edit and then moves nothing. Removing a line
+can still move a port, so the file of assignments stays as a second defence. On IPv4 loopback, the usual
+case, a hashed 127.x.y.z source adds 24 bits and makes safety independent of both files. The price: an
+application must reply to the source address, not to 127.0.0.1 with the source port.

@@ -46,6 +46,14 @@ Result<std::string> read_text_file(const std::filesystem::path& path, std::size_
   return text;
 }
 
+Result<std::string> read_optional_text_file(const std::filesystem::path& path,
+                                            std::size_t max_size) {
+  if (std::error_code error; !std::filesystem::exists(path, error) && !error) {
+    return "";
+  }
+  return read_text_file(path, max_size);
+}
+
 Result<void> check_toml_key_depth(std::string_view text, const std::filesystem::path& path) {
   constexpr std::size_t kOrdinaryDotsPerLine = 16;
   constexpr std::size_t kMaxExcessDotCount = 2000;

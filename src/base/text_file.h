@@ -15,6 +15,9 @@ namespace mpdgram {
 /// text.
 [[nodiscard]] Result<std::string> read_text_file(const std::filesystem::path& path,
                                                  std::size_t max_size);
+/// Like read_text_file, but a file that does not exist is empty.
+[[nodiscard]] Result<std::string> read_optional_text_file(const std::filesystem::path& path,
+                                                          std::size_t max_size);
 
 /// Fails if `text`, the content of `path`, may have a dotted key that overflows the stack of
 /// toml++, which recurses once per part and limits only the nesting of values.

@@ -49,7 +49,8 @@ class GatewayDaemon {
   Result<void> run_workers(std::vector<std::unique_ptr<Gateway>> gateways) {
     const GatewayServiceConfig& config = context_.config;
     const SocketAddress listen_address = gateways.front()->get_listen_address();
-    auto result = context_.ports.load_ports(config.endpoint.robots);
+    auto result = context_.ports.load_ports();
+    context_.ports.assign_ports(config.endpoint.robots, config.channels);
     for (auto& gateway : gateways) {
       result = result.and_then([&] { return add_service(std::move(gateway)); });
     }
@@ -81,6 +82,7 @@ class GatewayDaemon {
 
   FileErrors maintain_files(bool is_reload_requested) {
     if (auto peers = reloader_.poll_peers(is_reload_requested)) {
+      context_.ports.assign_ports(*peers, context_.config.channels);
       const auto shared_peers = std::make_shared<const std::vector<Peer>>(std::move(*peers));
       for (std::size_t index = 0; index < services_.size(); ++index) {
         supervisor_.get_worker(index).post_task(

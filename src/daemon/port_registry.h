@@ -1,6 +1,5 @@
 #pragma once
 
-#include <bitset>
 #include <filesystem>
 #include <map>
 #include <mutex>
@@ -11,38 +10,41 @@
 
 namespace mpdgram::daemon {
 
-/// Gives each robot and channel of a gateway the same source port, also after a restart.
+/// Gives each robot and channel of a gateway a source address that no other robot gets.
 ///
-/// A UDP application addresses a robot by that port. If the kernel gave the port to another robot's
-/// socket, the application's commands would reach the wrong robot. Thread-safe.
+/// A UDP application sends its commands to that address, also after the gateway has restarted, so
+/// the address must not depend on the order of connections or on the disk. The IP address is a hash
+/// of the robot's name where the application is on IPv4 loopback. The port is the first one without
+/// an owner in a sequence of hashes of the name and the channel; the saved owners matter only where
+/// an edit of the robots file would resolve a collision differently. Thread-safe.
 class PortRegistry {
  public:
   explicit PortRegistry(const std::filesystem::path& state_directory);
 
-  /// Reads the saved ports, if any. The ports of names that are not in `peers` stay reserved until
-  /// the next restart.
-  [[nodiscard]] Result<void> load_ports(std::span<const Peer> peers);
+  /// Reads the saved ports, if any. Those of revoked robots stay reserved.
+  [[nodiscard]] Result<void> load_ports();
+  /// Reserves the ports of the robots in `peers`, in their order, so that appending a robot changes
+  /// no other port. Call it before they can connect.
+  void assign_ports(std::span<const Peer> peers, std::span<const ChannelConfig> channels);
   /// Writes the ports to the state directory if they have changed. Blocks on the disk.
   [[nodiscard]] Result<void> save_ports();
 
-  /// Opens the channel on its recorded port. If there is none, or another process has it, records a
-  /// port that no other robot or channel has had.
+  /// Opens the channel on its port. If another process has that, reserves an additional one.
   [[nodiscard]] Result<UdpChannel> open_channel(const std::string& robot_name,
                                                 const ChannelConfig& config);
 
  private:
-  using Key = std::pair<std::string, ChannelId>;
+  using Owner = std::pair<std::string, ChannelId>;
 
-  [[nodiscard]] std::uint16_t find_port(const Key& key);
-  /// Returns false if `port` is reserved already.
-  [[nodiscard]] bool reserve_port(const Key& key, std::uint16_t port);
+  /// Both return false if `port` has another owner.
+  [[nodiscard]] bool is_available(const Owner& owner, std::uint16_t port);
+  [[nodiscard]] bool reserve_port(const Owner& owner, std::uint16_t port);
+  [[nodiscard]] std::size_t count_reserved_ports();
 
   std::filesystem::path path_;
   std::mutex mutex_;
-  std::map<Key, std::uint16_t> ports_;
-  std::bitset<65536> reserved_ports_;
-  std::uint64_t change_count_ = 0;
-  std::uint64_t saved_change_count_ = 0;  ///< Used by the thread of save_ports only.
+  std::map<std::uint16_t, Owner> owners_;  ///< An entry is never changed or removed.
+  std::size_t saved_port_count_ = 0;       ///< Used by the thread of save_ports only.
 };
 
 }  // namespace mpdgram::daemon

@@ -41,13 +41,13 @@ std::size_t get_burst_length(std::span<const ReceivedPacket> packets) {
   return std::min(packets.size(), static_cast<std::size_t>(last - packets.begin()) + 1);
 }
 
-Result<UdpChannel> UdpChannel::open(const ChannelConfig& config, std::uint16_t local_port) {
+Result<UdpChannel> UdpChannel::open(const ChannelConfig& config, const SocketAddress& source) {
   io::UdpSocketOptions options{.allows_fragmentation = true};
   if (config.listen) {
     options.local_address = *config.listen;
     options.receive_buffer_size = kListenBufferSize;
   } else {
-    options.local_address = {.port = local_port, .family = config.forward->family};
+    options.local_address = {source.ip, source.port, config.forward->family};
   }
   auto socket = io::UdpSocket::open(options);
   const auto result = socket.and_then([&](io::UdpSocket& opened) {

@@ -28,10 +28,10 @@ using BatchHandler = absl::FunctionRef<SendResult(Batch, const SendOptions&)>;
 /// The socket through which one channel of one peer reaches a UDP application.
 class UdpChannel {
  public:
-  /// Binds to `config.listen`. Without it, binds to `local_port` (0: any) and accepts datagrams
+  /// Binds to `config.listen`. Without it, binds to `source` (default: any) and accepts datagrams
   /// from `config.forward` only. `config` must outlive the channel.
   [[nodiscard]] static Result<UdpChannel> open(const ChannelConfig& config,
-                                               std::uint16_t local_port = 0);
+                                               const SocketAddress& source = {});
 
   [[nodiscard]] ChannelId get_id() const { return config_->send_options.channel; }
   [[nodiscard]] const io::UdpSocket& get_socket() const { return socket_; }

@@ -1,9 +1,6 @@
 #include "daemon/udp_channel.h"
 
-#include <set>
-
 #include "daemon/channel_header.h"
-#include "daemon/port_registry.h"
 #include "daemon/support.h"
 #include "io/poller.h"
 
@@ -123,36 +120,6 @@ TEST(BurstTest, SplitsContinuousStream) {
     arrival_times.push_back(time);
   }
   EXPECT_EQ(get_length(arrival_times), 11);
-}
-
-class PortRegistryTest : public UdpChannelTest {
- protected:
-  /// Opens and closes the channel of `robot_name`.
-  std::uint16_t get_port(PortRegistry& registry, const std::string& robot_name) const {
-    return registry.open_channel(robot_name, config).value().get_socket().get_local_address().port;
-  }
-};
-
-TEST_F(PortRegistryTest, NeverGivesPortToAnotherRobotAcrossRestart) {
-  // Without the registry, the kernel would repeat about 70 of these 2,000 ports.
-  constexpr int kRobotCount = 1000;
-  std::set<std::uint16_t> ports;
-  for (const std::string prefix : {"before-", "after-"}) {
-    PortRegistry registry{get_directory()};
-    ASSERT_TRUE(registry.load_ports({}));
-    for (int index = 0; index < kRobotCount; ++index) {
-      ports.insert(get_port(registry, prefix + std::to_string(index)));
-    }
-    ASSERT_TRUE(registry.save_ports());
-  }
-  EXPECT_EQ(ports.size(), 2 * kRobotCount);
-}
-
-TEST_F(PortRegistryTest, ReplacesPortThatAnotherSocketHolds) {
-  write_file("channel-ports", "r1 0 " + std::to_string(config.forward->port));
-  PortRegistry registry{get_directory()};
-  ASSERT_TRUE(registry.load_ports(std::vector<Peer>{{.name = "r1"}}));
-  EXPECT_NE(get_port(registry, "r1"), config.forward->port);
 }
 
 }  // namespace

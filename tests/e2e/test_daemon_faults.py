@@ -1,6 +1,7 @@
 """The daemons through crashes, restarts, a full disk and changes of keys."""
 
 import resource
+import shutil
 import signal
 import subprocess
 
@@ -13,11 +14,14 @@ def has_problem(status, text):
     return any(text in problem for problem in status["problems"])
 
 
-def test_killed_gateway_resets_robot_and_keeps_its_reply_port(link):
+@pytest.mark.parametrize("is_state_lost", [False, True])
+def test_killed_gateway_resets_robot_and_keeps_its_reply_port(link, is_state_lost):
     reply_address = link.send_uplink(b"before")
     wait_until((link.gateway.state_directory / "channel-ports").exists, "the ports are saved")
 
     link.gateway.stop(signal.SIGKILL)
+    if is_state_lost:
+        shutil.rmtree(link.gateway.state_directory)
     link.gateway.start()
 
     link.robot.wait_for_log("connection reset")
