@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "api/driver.h"
+#include "api/epoch_history_file.h"
 #include "api/socket_table.h"
 #include "api/tick_policy.h"
 #include "base/random_source.h"
@@ -19,6 +20,7 @@ struct SharedFiles {
   /// Duplicates that keep every worker's socket open until the last worker ends. Closing one
   /// earlier would change the indices by which the kernel steers packets to the others.
   std::shared_ptr<const std::vector<io::FileDescriptor>> worker_sockets;
+  std::shared_ptr<EpochHistoryFile> epoch_history;  ///< Null on a robot.
 };
 
 [[nodiscard]] Result<SharedFiles> open_shared_files(const std::filesystem::path& state_directory,

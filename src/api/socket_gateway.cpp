@@ -83,6 +83,12 @@ Result<std::vector<std::unique_ptr<Gateway>>> open_socket_gateways(const Gateway
   if (const auto valid = check_all(core_config, files, duplicates); !valid) {
     return tl::unexpected{valid.error()};
   }
+  const auto epoch_history = EpochHistoryFile::open(config.state_directory);
+  if (!epoch_history) {
+    return tl::unexpected{epoch_history.error()};
+  }
+  files->epoch_history = *epoch_history;
+  core_config->epoch_history = epoch_history->get();
   files->worker_sockets = std::make_shared<std::vector<io::FileDescriptor>>(std::move(*duplicates));
   core_config->worker_count = worker_count;
   std::vector<std::unique_ptr<Gateway>> workers;

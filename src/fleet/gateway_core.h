@@ -7,6 +7,7 @@
 
 #include "base/random_source.h"
 #include "fleet/endpoint_core.h"
+#include "fleet/epoch_history.h"
 #include "mpdgram/gateway.h"
 
 namespace mpdgram::fleet {
@@ -21,6 +22,8 @@ struct GatewayCoreConfig {
   /// This core serves the packets whose steering byte modulo `worker_count` is `worker_index`.
   std::size_t worker_index = 0;
   std::size_t worker_count = 1;
+  /// Must outlive the core. If null, the core knows only the epochs that it has accepted itself.
+  EpochHistory* epoch_history = nullptr;
 };
 
 /// The core of mpdgram::Gateway, which documents the operations.

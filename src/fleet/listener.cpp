@@ -26,6 +26,7 @@ Listener::Listener(const GatewayCoreConfig& config, RobotRegistry& robots, Sessi
     : robots_(robots),
       sessions_(sessions),
       random_(random),
+      epoch_history_(config.epoch_history),
       keys_(config.private_keys.begin(), config.private_keys.end()),
       advertised_addresses_(config.advertised_addresses),
       policy_(config.policy),
@@ -178,6 +179,9 @@ std::optional<DropReason> Listener::admit_robot(const Input& input,
     return DropReason::gateway_full;
   }
   RobotRecord& record = robots_[*robot];
+  if (epoch_history_ != nullptr) {
+    record.highest_epoch = epoch_history_->get_highest_epoch(record.identity.public_key);
+  }
   if (payload.epoch <= record.highest_epoch) {
     send_rejection({RejectionCode::stale_epoch, record.highest_epoch});
     return DropReason::stale_epoch;
@@ -186,6 +190,9 @@ std::optional<DropReason> Listener::admit_robot(const Input& input,
     return DropReason::rate_limited;
   }
   record.highest_epoch = payload.epoch;
+  if (epoch_history_ != nullptr) {
+    epoch_history_->record_epoch(record.identity.public_key, payload.epoch);
+  }
   accept_request(input, request, *robot);
   return std::nullopt;
 }

@@ -72,6 +72,7 @@ class Listener {
   RobotRegistry& robots_;
   SessionTable& sessions_;
   RandomSource& random_;
+  EpochHistory* epoch_history_;
   std::vector<GatewayKey> keys_;
   std::vector<SocketAddress> advertised_addresses_;
   TransportPolicy policy_;

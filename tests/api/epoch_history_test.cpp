@@ -1,0 +1,48 @@
+#include <fstream>
+
+#include <gmock/gmock.h>
+
+#include "api/epoch_history_file.h"
+#include "api/loopback_fixture.h"
+
+namespace mpdgram::api {
+namespace {
+
+using EpochHistoryTest = LoopbackFixture;
+
+TEST_F(EpochHistoryTest, RestartedGatewayRaisesEpochOfRobotWithoutDiskAndClock) {
+  constexpr Epoch kEpochAheadOfClock = Epoch{1} << 50U;
+  const RobotConfig& config = add_robot();
+  std::filesystem::create_directory(config.state_directory);
+  std::ofstream{config.state_directory / "epoch"} << kEpochAheadOfClock;
+  start_gateway();
+  const Epoch previous_epoch = connect_robot(config).events.back().epoch;
+  ASSERT_GE(previous_epoch, kEpochAheadOfClock);
+
+  applications.clear();
+  std::filesystem::remove_all(config.state_directory);
+  start_gateway(2);
+  EXPECT_GT(connect_robot(config).events.back().epoch, previous_epoch);
+}
+
+TEST_F(EpochHistoryTest, ReportsAndRetriesFailedWrite) {
+  const std::filesystem::path missing_directory = directory.get_path() / "missing";
+  const PublicKey robot_key = derive_public_key(generate_private_key());
+  const auto history = EpochHistoryFile::open(missing_directory).value();
+  history->record_epoch(robot_key, 7);
+  ASSERT_TRUE(run_until([&] { return !history->get_error().empty(); }));
+
+  std::filesystem::create_directory(missing_directory);
+  ASSERT_TRUE(run_until([&] { return history->get_error().empty(); }));
+  EXPECT_EQ(EpochHistoryFile::open(missing_directory).value()->get_highest_epoch(robot_key), 7U);
+}
+
+TEST_F(EpochHistoryTest, NamesDamagedLine) {
+  std::ofstream{directory.get_path() / "robot-epochs"} << "# comment\nnot-a-key 7\n";
+  const auto history = EpochHistoryFile::open(directory.get_path());
+  ASSERT_FALSE(history);
+  EXPECT_THAT(history.error().message, testing::HasSubstr("robot-epochs:2: expected"));
+}
+
+}  // namespace
+}  // namespace mpdgram::api
