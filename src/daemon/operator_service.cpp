@@ -104,9 +104,10 @@ class OperatorService final : public Service {
       return;
     }
     if (const auto datagram = decode_message_as<RelayedDatagram>(delivery.payload)) {
-      if (const auto payload = receiver_.handle_datagram(*datagram)) {
+      const RelayTimes times{delivery.capture_time, link.endpoint->get_time()};
+      if (const auto payload = receiver_.handle_datagram(*datagram, times)) {
         robot_link_ = &link;
-        handle_robot_delivery({delivery.peer, datagram->epoch, datagram->sequence,
+        handle_robot_delivery({delivery.peer, receiver_.get_stream_epoch(), datagram->sequence,
                                datagram->channel, delivery.capture_time, delivery.deadline,
                                *payload});
       }

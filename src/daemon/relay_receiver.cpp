@@ -3,29 +3,53 @@
 #include <utility>
 
 namespace mpdgram::daemon {
+namespace {
 
-std::optional<Payload> RelayReceiver::handle_datagram(const RelayedDatagram& datagram) {
-  const bool is_in_order = datagram.epoch > epoch_ || (datagram.epoch == epoch_ && is_connected_ &&
-                                                       datagram.sequence > last_sequence_);
-  const auto payload = is_in_order ? reassemble_payload(datagram) : std::nullopt;
+/// A robot answers its operator every 100 ms, so a second robot that runs with the same name
+/// cannot take over the stream.
+constexpr Duration kMinRestartSilence = std::chrono::milliseconds{500};
+
+}  // namespace
+
+std::optional<Payload> RelayReceiver::handle_datagram(const RelayedDatagram& datagram,
+                                                      const RelayTimes& times) {
+  const bool is_continuation =
+      datagram.epoch == epoch_ && is_connected_ && datagram.sequence > last_sequence_;
+  const bool is_newer_epoch = datagram.epoch > epoch_ && times.capture_time >= restart_time_;
+  // A delayed datagram was captured before the latest delivered one arrived.
+  const bool is_restart =
+      Position{datagram.epoch, datagram.sequence} <= Position{epoch_, last_sequence_} &&
+      times.capture_time > last_arrival_time_ + kMinRestartSilence;
+  const auto payload =
+      is_continuation || is_newer_epoch || is_restart ? reassemble_payload(datagram) : std::nullopt;
   if (!payload) {
     return std::nullopt;
   }
-  if (datagram.epoch > epoch_) {
-    handle_reset({epoch_, ResetReason::superseded});
-    epoch_ = datagram.epoch;
-    is_connected_ = true;
-    events_.push_back({.epoch = epoch_, .detail = Connected{}});
+  if (is_restart) {
+    restart_time_ = times.arrival_time;
+  }
+  if (!is_continuation) {
+    start_connection(datagram.epoch);
   } else if (const SequenceNumber expected = last_sequence_ + 1; datagram.sequence > expected) {
-    events_.push_back({.epoch = epoch_, .detail = Gap{expected, datagram.sequence - expected}});
+    events_.push_back(
+        {.epoch = stream_epoch_, .detail = Gap{expected, datagram.sequence - expected}});
   }
   last_sequence_ = datagram.sequence;
+  last_arrival_time_ = times.arrival_time;
   return payload;
+}
+
+void RelayReceiver::start_connection(Epoch epoch) {
+  handle_reset({epoch_, ResetReason::superseded});
+  epoch_ = epoch;
+  stream_epoch_ = std::max(epoch, stream_epoch_ + 1);
+  is_connected_ = true;
+  events_.push_back({.epoch = stream_epoch_, .detail = Connected{}});
 }
 
 void RelayReceiver::handle_reset(const RelayedReset& reset) {
   if (reset.epoch == epoch_ && std::exchange(is_connected_, false)) {
-    events_.push_back({.epoch = epoch_, .detail = Reset{reset.reason}});
+    events_.push_back({.epoch = stream_epoch_, .detail = Reset{reset.reason}});
   }
 }
 

@@ -34,38 +34,65 @@ TEST(ControlMessageTest, RejectsTruncationUnknownTypeAndInvalidFields) {
 
 TEST(RelayReceiverTest, ReportsGapAndDropsOlderSequenceNumber) {
   RelayReceiver receiver;
-  EXPECT_TRUE(receiver.handle_datagram({.epoch = 1, .sequence = 10}));
-  EXPECT_TRUE(receiver.handle_datagram({.epoch = 1, .sequence = 13}));
-  EXPECT_FALSE(receiver.handle_datagram({.epoch = 1, .sequence = 13}));
-  EXPECT_FALSE(receiver.handle_datagram({.epoch = 1, .sequence = 11}));
+  EXPECT_TRUE(receiver.handle_datagram({.epoch = 1, .sequence = 10}, {}));
+  EXPECT_TRUE(receiver.handle_datagram({.epoch = 1, .sequence = 13}, {}));
+  EXPECT_FALSE(receiver.handle_datagram({.epoch = 1, .sequence = 13}, {}));
+  EXPECT_FALSE(receiver.handle_datagram({.epoch = 1, .sequence = 11}, {}));
   EXPECT_THAT(receiver.take_events(),
               ElementsAre(Event{{}, 1, Connected{}}, Event{{}, 1, Gap{11, 2}}));
 }
 
 TEST(RelayReceiverTest, DoesNotWrapAtLargestSequenceNumber) {
   RelayReceiver receiver;
-  EXPECT_TRUE(receiver.handle_datagram({.epoch = 1, .sequence = ~SequenceNumber{0}}));
-  EXPECT_FALSE(receiver.handle_datagram({.epoch = 1, .sequence = 5}));
+  EXPECT_TRUE(receiver.handle_datagram({.epoch = 1, .sequence = ~SequenceNumber{0}}, {}));
+  EXPECT_FALSE(receiver.handle_datagram({.epoch = 1, .sequence = 5}, {}));
 }
 
 TEST(RelayReceiverTest, DropsPreviousGatewayAfterNewerEpoch) {
   RelayReceiver receiver;
-  EXPECT_TRUE(receiver.handle_datagram({.epoch = 1, .sequence = 10}));
-  EXPECT_TRUE(receiver.handle_datagram({.epoch = 2, .sequence = 0}));
-  EXPECT_FALSE(receiver.handle_datagram({.epoch = 1, .sequence = 11}));
+  EXPECT_TRUE(receiver.handle_datagram({.epoch = 1, .sequence = 10}, {}));
+  EXPECT_TRUE(receiver.handle_datagram({.epoch = 2, .sequence = 0}, {}));
+  EXPECT_FALSE(receiver.handle_datagram({.epoch = 1, .sequence = 11}, {}));
   receiver.handle_reset({1, ResetReason::timeout});
   EXPECT_THAT(receiver.take_events(),
               ElementsAre(Event{{}, 1, Connected{}}, Event{{}, 1, Reset{ResetReason::superseded}},
                           Event{{}, 2, Connected{}}));
 }
 
+TEST(RelayReceiverTest, ContinuesWithGreaterEpochAfterRobotLostItsEpoch) {
+  RelayReceiver receiver;
+  EXPECT_TRUE(receiver.handle_datagram({.epoch = 100}, {kStart, kStart}));
+  EXPECT_TRUE(receiver.handle_datagram({.epoch = 5}, {kStart + 1s, kStart + 1s}));
+  EXPECT_TRUE(receiver.handle_datagram({.epoch = 6}, {kStart + 1100ms, kStart + 1100ms}));
+  const Reset reset{ResetReason::superseded};
+  EXPECT_THAT(
+      receiver.take_events(),
+      ElementsAre(Event{{}, 100, Connected{}}, Event{{}, 100, reset}, Event{{}, 101, Connected{}},
+                  Event{{}, 101, reset}, Event{{}, 102, Connected{}}));
+  EXPECT_EQ(receiver.get_stream_epoch(), 102U);
+}
+
+TEST(RelayReceiverTest, DropsDelayedOlderEpochAfterSilence) {
+  RelayReceiver receiver;
+  EXPECT_TRUE(receiver.handle_datagram({.epoch = 100}, {kStart, kStart}));
+  EXPECT_FALSE(receiver.handle_datagram({.epoch = 99}, {kStart, kStart + 2s}));
+}
+
+TEST(RelayReceiverTest, DropsDelayedDatagramFromBeforeRobotLostItsEpoch) {
+  RelayReceiver receiver;
+  EXPECT_TRUE(receiver.handle_datagram({.epoch = 100}, {kStart, kStart}));
+  EXPECT_TRUE(receiver.handle_datagram({.epoch = 5}, {kStart + 1s, kStart + 1s}));
+  EXPECT_FALSE(receiver.handle_datagram({.epoch = 100, .sequence = 1}, {kStart, kStart + 2s}));
+}
+
 TEST(RelayReceiverTest, NeverJoinsFragmentsOfDifferentDatagrams) {
   RelayReceiver receiver;
-  EXPECT_FALSE(receiver.handle_datagram({1, 0, 1, Fragment::first, to_payload("a")}));
-  EXPECT_FALSE(receiver.handle_datagram({1, 1, 1, Fragment::second, to_payload("b")}));
-  EXPECT_FALSE(receiver.handle_datagram({1, 2, 1, Fragment::first, to_payload("c")}));
-  EXPECT_EQ(to_text(receiver.handle_datagram({1, 2, 1, Fragment::second, to_payload("d")}).value()),
-            "cd");
+  EXPECT_FALSE(receiver.handle_datagram({1, 0, 1, Fragment::first, to_payload("a")}, {}));
+  EXPECT_FALSE(receiver.handle_datagram({1, 1, 1, Fragment::second, to_payload("b")}, {}));
+  EXPECT_FALSE(receiver.handle_datagram({1, 2, 1, Fragment::first, to_payload("c")}, {}));
+  EXPECT_EQ(
+      to_text(receiver.handle_datagram({1, 2, 1, Fragment::second, to_payload("d")}, {}).value()),
+      "cd");
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 """An operator's takeover of a robot, through gateways with several workers."""
 
 import os
+import shutil
 import signal
 import time
 
@@ -176,3 +177,29 @@ def test_failed_takeover_names_cause(
     assert operator.wait_for_exit() == 1
     assert expected_error in operator.read_log()
     assert "lease" not in link.robot.read_log()
+
+
+def test_takeover_survives_robot_that_returns_with_lower_epoch(link, start_operator):
+    def receive_epoch(record_type):
+        return wait_for_record(
+            alice.console, record_type, lambda: link.client.send_datagram(b"up", link.robot_address)
+        ).epoch
+
+    epoch_ahead_of_clock = 2**50
+    link.robot.stop(signal.SIGKILL)
+    (link.robot.state_directory / "epoch").write_text(str(epoch_ahead_of_clock))
+    link.robot.start()
+    alice = start_operator("alice", fields=",header=true")
+    previous_epoch = receive_epoch("datagram")
+    assert previous_epoch >= epoch_ahead_of_clock
+
+    daemons = [link.robot, *link.gateways]
+    for daemon in daemons:
+        daemon.stop(signal.SIGKILL)
+        shutil.rmtree(daemon.state_directory)
+    for daemon in daemons:
+        daemon.start()
+
+    assert receive_epoch("connected") > previous_epoch
+    assert receive_epoch("datagram") > previous_epoch
+    send_command(alice, link, b"drive")

@@ -23,7 +23,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
       std::abort();
     }
     const auto* datagram = std::get_if<daemon::RelayedDatagram>(&*message);
-    if (datagram != nullptr && receiver.handle_datagram(*datagram)) {
+    if (datagram != nullptr && receiver.handle_datagram(*datagram, {})) {
       const std::pair position{datagram->epoch, datagram->sequence};
       if (std::exchange(last_position, position) >= position) {
         std::abort();
