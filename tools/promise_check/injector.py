@@ -14,7 +14,7 @@ from .daemon_config import make_daemon_arguments
 from .plan import Fault, FaultKind, Node, Plan, Role
 from .records import AppliedFault, ProcessExit, Recorder
 
-EXIT_TIMEOUT_S = 30
+PROCESS_TIMEOUT_S = 30
 LAUNCH_IDS_PER_NODE = 10000
 
 
@@ -47,7 +47,7 @@ class Injector:
         if self._application:
             with socket.socket(type=socket.SOCK_DGRAM) as sender:
                 sender.sendto(b"", self._node.get_application_address())
-            if self._application.wait(EXIT_TIMEOUT_S) != 0:
+            if self._application.wait(PROCESS_TIMEOUT_S) != 0:
                 raise ChildProcessError(f"the UDP application of {self._node.name} failed")
         if self._relay:
             self._relay.kill()
@@ -91,11 +91,21 @@ class Injector:
                 self._endpoint = self._start_endpoint()
 
     def _stop_endpoint(self, signal: Signals | None) -> None:
+        if signal == Signals.SIGTERM and self._node.is_daemon:
+            self._wait_for_daemon_start()
         if signal:
             self._endpoint.send_signal(signal)
-        status = self._endpoint.wait(EXIT_TIMEOUT_S)
+        status = self._endpoint.wait(PROCESS_TIMEOUT_S)
         self._recorder.write_record(ProcessExit(
             self._node.name, self._launch_id, signal.name if signal else None, status, time.time()))
+
+    def _wait_for_daemon_start(self) -> None:
+        """A process that is still being loaded has no signal handlers."""
+        deadline = time.time() + PROCESS_TIMEOUT_S
+        while self._endpoint.poll() is None and time.time() < deadline:
+            if subprocess.run([self._binary, "status", self._state_directory],
+                              capture_output=True, check=False).returncode == 0:
+                return
 
     def _start_endpoint(self) -> "subprocess.Popen[bytes]":
         self._state_directory.mkdir(parents=True, exist_ok=True)
