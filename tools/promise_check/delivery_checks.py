@@ -108,12 +108,13 @@ def check_tail_gaps(history: History) -> Iterator[str]:
 
 
 def check_lease_is_exclusive(history: History) -> Iterator[str]:
-    """Unless an operator releases its lease, other senders are excluded for a lease's duration."""
+    """A lease excludes other senders until it expires, is released, or the robot restarts."""
     commands = [delivery for delivery in history.deliveries if delivery.node == LEASED_ROBOT]
     runs = [list(run) for _, run in groupby(commands, lambda delivery: delivery.sender)]
     for previous_run, run, next_run in zip(runs, runs[1:], runs[2:]):
         holder, start_time, end_time = run[0].sender, previous_run[-1].time, next_run[0].time
         is_released = history.has_fault(holder, "TERMINATE", start_time, end_time)
         is_short = end_time - start_time < LEASE_DURATION_S - LEASE_REQUEST_LIFETIME_S
-        if is_operator(holder) and is_short and not is_released:
+        has_restarted = history.find_exit(LEASED_ROBOT, run[-1].time).time < end_time
+        if is_operator(holder) and is_short and not is_released and not has_restarted:
             yield f"{next_run[0]} arrived during the lease of {holder}"
