@@ -1,19 +1,17 @@
 #pragma once
 
-#include <condition_variable>
 #include <filesystem>
 #include <map>
 #include <memory>
 #include <mutex>
 #include <string>
-#include <thread>
 
+#include "api/background_file_writer.h"
 #include "fleet/epoch_history.h"
 
 namespace mpdgram::api {
 
-/// An EpochHistory in a gateway's state directory. A thread saves every change at once, and the
-/// destructor waits for it. Thread-safe.
+/// An EpochHistory in a gateway's state directory. Every change starts a write. Thread-safe.
 class EpochHistoryFile final : public fleet::EpochHistory {
  public:
   using Epochs = std::map<PublicKey, Epoch>;
@@ -26,18 +24,14 @@ class EpochHistoryFile final : public fleet::EpochHistory {
   [[nodiscard]] Epoch get_highest_epoch(const PublicKey& robot_key) const override;
   void record_epoch(const PublicKey& robot_key, Epoch epoch) override;
   /// Returns why the latest write failed, or an empty string.
-  [[nodiscard]] std::string get_error() const;
+  [[nodiscard]] std::string get_error() const { return writer_.get_error(); }
 
  private:
-  void save_changes(const std::stop_token& stop_token);
+  [[nodiscard]] std::string format_epochs() const;
 
-  std::filesystem::path path_;
   mutable std::mutex mutex_;
-  std::condition_variable_any change_condition_;
   Epochs epochs_;
-  bool has_unsaved_changes_ = false;
-  std::string error_;
-  std::jthread writer_thread_;  ///< Last, because it uses the other members.
+  BackgroundFileWriter writer_;  ///< Last, because its thread reads the other members.
 };
 
 }  // namespace mpdgram::api

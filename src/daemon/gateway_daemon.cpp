@@ -62,9 +62,7 @@ class GatewayDaemon {
     SupervisorOptions options = make_supervisor_options(DaemonRole::gateway, config);
     options.identity.listen_address = listen_address;
     options.maintain_files = [this](bool is_requested) { return maintain_files(is_requested); };
-    result = supervisor_.run_workers(options);
-    save_ports();
-    return result;
+    return supervisor_.run_workers(options);
   }
 
  private:
@@ -89,13 +87,7 @@ class GatewayDaemon {
             [service = services_[index], shared_peers] { service->set_peers(*shared_peers); });
       }
     }
-    return {.reload = reloader_.get_error(), .saved_ports = save_ports()};
-  }
-
-  /// Returns the cause of a failure, or an empty string.
-  std::string save_ports() {
-    const auto result = context_.ports.save_ports();
-    return result ? "" : result.error().message;
+    return {.reload = reloader_.get_error(), .saved_ports = context_.ports.get_save_error()};
   }
 
   GatewayContext context_;

@@ -1,12 +1,12 @@
 #include "daemon/port_registry.h"
 
 #include <sstream>
+#include <vector>
 
 #include "base/error.h"
 #include "base/text_file.h"
 #include "crypto/hash.h"
 #include "daemon/peer_file.h"
-#include "log/durable_file.h"
 #include "wire/byte_io.h"
 
 namespace mpdgram::daemon {
@@ -51,26 +51,28 @@ SocketAddress derive_ip_address(std::string_view robot_name, const SocketAddress
 }  // namespace
 
 PortRegistry::PortRegistry(const std::filesystem::path& state_directory)
-    : path_(state_directory / "channel-ports") {}
+    : writer_(state_directory / "channel-ports", [this] { return format_ports(); }) {}
 
 Result<void> PortRegistry::load_ports() {
-  const auto text = read_optional_text_file(path_, kMaxFileSize);
+  const auto text = read_optional_text_file(writer_.get_path(), kMaxFileSize);
   if (!text) {
     return tl::unexpected{text.error()};
   }
+  const std::scoped_lock lock{mutex_};
   for (const TextLine& line : split_content_lines(*text)) {
     std::istringstream fields{std::string{line.text}};
     std::string name;
     std::uint16_t channel = 0;
     std::uint16_t port = 0;
     if (!(fields >> name >> channel >> port)) {
-      return make_error("{}:{}: expected NAME CHANNEL PORT", path_.string(), line.number);
+      return make_error("{}:{}: expected NAME CHANNEL PORT", writer_.get_path().string(),
+                        line.number);
     }
-    if (!reserve_port({name, static_cast<ChannelId>(channel)}, port)) {
-      return make_error("{}:{}: port {} is repeated", path_.string(), line.number, port);
+    if (!owners_.try_emplace(port, name, static_cast<ChannelId>(channel)).second) {
+      return make_error("{}:{}: port {} is repeated", writer_.get_path().string(), line.number,
+                        port);
     }
   }
-  saved_port_count_ = count_reserved_ports();
   return {};
 }
 
@@ -92,20 +94,15 @@ void PortRegistry::assign_ports(std::span<const Peer> peers,
   }
 }
 
-Result<void> PortRegistry::save_ports() {
+std::string PortRegistry::format_ports() {
   std::unique_lock lock{mutex_};
-  const std::size_t port_count = owners_.size();
-  if (port_count == saved_port_count_) {
-    return {};
-  }
+  const std::vector<std::pair<std::uint16_t, Owner>> owners{owners_.begin(), owners_.end()};
+  lock.unlock();
   std::string text = "# NAME CHANNEL PORT: the source ports of each robot's channels.\n";
-  for (const auto& [port, owner] : owners_) {
+  for (const auto& [port, owner] : owners) {
     fmt::format_to(std::back_inserter(text), "{} {} {}\n", owner.first, owner.second, port);
   }
-  lock.unlock();
-  return log::replace_file_durably(path_, std::as_bytes(std::span{text})).map([&] {
-    saved_port_count_ = port_count;
-  });
+  return text;
 }
 
 Result<UdpChannel> PortRegistry::open_channel(const std::string& robot_name,
@@ -126,7 +123,7 @@ Result<UdpChannel> PortRegistry::open_channel(const std::string& robot_name,
   return make_error(
       "the UDP ports from {} are reserved in {}; stop the gateway and delete the lines of robots "
       "that no longer exist",
-      kFirstPort, path_.string());
+      kFirstPort, writer_.get_path().string());
 }
 
 bool PortRegistry::is_available(const Owner& owner, std::uint16_t port) {
@@ -137,7 +134,11 @@ bool PortRegistry::is_available(const Owner& owner, std::uint16_t port) {
 
 bool PortRegistry::reserve_port(const Owner& owner, std::uint16_t port) {
   const std::scoped_lock lock{mutex_};
-  return owners_.try_emplace(port, owner).first->second == owner;
+  const auto [entry, is_new] = owners_.try_emplace(port, owner);
+  if (is_new) {
+    writer_.request_write();
+  }
+  return entry->second == owner;
 }
 
 std::size_t PortRegistry::count_reserved_ports() {

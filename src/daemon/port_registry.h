@@ -6,6 +6,7 @@
 #include <span>
 #include <string>
 
+#include "api/background_file_writer.h"
 #include "daemon/udp_channel.h"
 
 namespace mpdgram::daemon {
@@ -26,8 +27,8 @@ class PortRegistry {
   /// Reserves the ports of the robots in `peers`, in their order, so that appending a robot changes
   /// no other port. Call it before they can connect.
   void assign_ports(std::span<const Peer> peers, std::span<const ChannelConfig> channels);
-  /// Writes the ports to the state directory if they have changed. Blocks on the disk.
-  [[nodiscard]] Result<void> save_ports();
+  /// Returns why the ports could not be saved, or an empty string.
+  [[nodiscard]] std::string get_save_error() const { return writer_.get_error(); }
 
   /// Opens the channel on its port. If another process has that, reserves an additional one.
   [[nodiscard]] Result<UdpChannel> open_channel(const std::string& robot_name,
@@ -40,11 +41,11 @@ class PortRegistry {
   [[nodiscard]] bool is_available(const Owner& owner, std::uint16_t port);
   [[nodiscard]] bool reserve_port(const Owner& owner, std::uint16_t port);
   [[nodiscard]] std::size_t count_reserved_ports();
+  [[nodiscard]] std::string format_ports();
 
-  std::filesystem::path path_;
   std::mutex mutex_;
   std::map<std::uint16_t, Owner> owners_;  ///< An entry is never changed or removed.
-  std::size_t saved_port_count_ = 0;       ///< Used by the thread of save_ports only.
+  api::BackgroundFileWriter writer_;       ///< Last, because its thread reads the other members.
 };
 
 }  // namespace mpdgram::daemon

@@ -16,7 +16,8 @@ struct SupervisorOptions {
   /// Gets the status socket. The process must hold the directory's lock.
   std::filesystem::path state_directory;
   std::optional<SocketAddress> metrics_address;
-  /// If set, runs on the main thread about twice a second, and with `true` after SIGHUP.
+  /// If set, runs on the main thread about twice a second, and with `true` after SIGHUP. It
+  /// must not write to a disk, whose stall would then delay revocations and status requests.
   std::function<FileErrors(bool is_reload_requested)> maintain_files;
 };
 

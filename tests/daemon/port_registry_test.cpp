@@ -29,9 +29,7 @@ class PortRegistryTest : public FileTest {
 
   /// Returns the lines that a registry without saved state saves for `robots`.
   [[nodiscard]] std::set<std::string> list_assignments(const std::vector<Peer>& robots) const {
-    PortRegistry registry{get_directory()};
-    registry.assign_ports(robots, {&config, 1});
-    EXPECT_TRUE(registry.save_ports());
+    PortRegistry{get_directory()}.assign_ports(robots, {&config, 1});
     std::set<std::string> lines;
     std::ifstream file{get_directory() / "channel-ports"};
     for (std::string line; std::getline(file, line);) {
@@ -53,7 +51,6 @@ TEST_F(PortRegistryTest, NeverGivesPortOfRevokedRobotToAnotherAcrossRestarts) {
     for (const Peer& robot : make_robots(prefix)) {
       ports.insert(get_source(registry, robot.name).port);
     }
-    ASSERT_TRUE(registry.save_ports());
   }
   EXPECT_EQ(ports.size(), 3 * kRobotCount);
 }

@@ -1,5 +1,6 @@
 """The daemons through crashes, restarts, a full disk and changes of keys."""
 
+import os
 import resource
 import shutil
 import signal
@@ -65,6 +66,19 @@ def test_failing_disk_is_reported_and_does_not_stop_delivery(link):
 
     limit_file_size(resource.RLIM_INFINITY)
     wait_until(lambda: not is_failure_reported(), "the problem disappears")
+
+
+def test_stalled_write_does_not_delay_revocation_or_status(fleet, link):
+    ports_path = link.gateway.state_directory / "channel-ports"
+    wait_until(ports_path.exists, "the ports are saved")
+    os.mkfifo(ports_path.with_suffix(".new"))  # Without a reader, the next write blocks in open.
+    key = fleet.authorize_robot("r2")
+    link.gateway.wait_for_log("reloaded the keys of 2 robots")
+
+    fleet.robots_path.write_text(f"r2 {key.public_key}\n")
+
+    link.robot.wait_for_log("connection reset (revoked)")
+    assert link.gateway.get_status()
 
 
 def test_gateway_starts_and_delivers_on_full_disk(fleet):
