@@ -9,7 +9,8 @@
 namespace mpdgram::cli {
 
 int report_error(const Error& error, int exit_status) {
-  fmt::print(stderr, "mpdgram: {}\n", error.message);
+  // fmt::print would throw if standard error is on a full disk.
+  (void)std::fputs(fmt::format("mpdgram: {}\n", error.message).c_str(), stderr);
   return exit_status;
 }
 

@@ -68,6 +68,13 @@ def test_failing_disk_is_reported_and_does_not_stop_delivery(link):
     wait_until(lambda: not is_failure_reported(), "the problem disappears")
 
 
+def test_full_standard_error_does_not_change_exit_status(fleet):
+    with open("/dev/full", "w") as full_device:
+        command = [fleet.binary, "status", fleet.directory / "missing"]
+        exit_status = subprocess.run(command, stderr=full_device).returncode
+    assert exit_status == fleet.run_command(*command[1:]).returncode > 0
+
+
 def test_stalled_write_does_not_delay_revocation_or_status(fleet, link):
     ports_path = link.gateway.state_directory / "channel-ports"
     wait_until(ports_path.exists, "the ports are saved")
