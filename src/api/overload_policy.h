@@ -14,6 +14,7 @@ class OverloadPolicy {
  public:
   static constexpr Duration kOverloadInterval = std::chrono::milliseconds{200};
   static constexpr Duration kMaxStandingDelay = std::chrono::milliseconds{40};
+  static constexpr Duration kMaxHiddenDelay = std::chrono::milliseconds{15};
 
   /// Records a read at `now`. `has_backlog` is false if it emptied the socket.
   void handle_read(TimePoint now, bool has_backlog) {
@@ -23,6 +24,12 @@ class OverloadPolicy {
   /// Returns the arrival time before which packets are dropped without being processed.
   [[nodiscard]] TimePoint get_drop_threshold(TimePoint now) const {
     return backlog_start_ <= now - kOverloadInterval ? now - kMaxStandingDelay : TimePoint::min();
+  }
+
+  /// Makes the wait in the socket beyond kMaxHiddenDelay count as path delay, so that the peers'
+  /// congestion control reduces the load.
+  [[nodiscard]] static TimePoint get_reported_arrival_time(TimePoint now, TimePoint kernel_time) {
+    return std::max(kernel_time, now - kMaxHiddenDelay);
   }
 
  private:

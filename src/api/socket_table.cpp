@@ -101,6 +101,7 @@ std::size_t SocketTable::receive_batch(fleet::EndpointCore& core, Entry& entry) 
     }
     ReceivedPacket& packet = packets[index];
     packet.route.path = entry.path_id;
+    packet.arrival_time = OverloadPolicy::get_reported_arrival_time(now, packet.arrival_time);
     if (capture_) {
       capture_->record_packet(io::Direction::received,
                               get_local_address(packet.route, entry.socket), packet.route.remote,

@@ -14,6 +14,12 @@ TEST(OverloadPolicyTest, KeepsEveryPacketAfterShortStall) {
   EXPECT_EQ(policy.get_drop_threshold(TimePoint{1100ms}), TimePoint::min());
 }
 
+TEST(OverloadPolicyTest, OnlyLongWaitInSocketCountsAsPathDelay) {
+  constexpr TimePoint kNow{100ms};
+  EXPECT_EQ(OverloadPolicy::get_reported_arrival_time(kNow, kNow - 1ms), kNow - 1ms);
+  EXPECT_EQ(OverloadPolicy::get_reported_arrival_time(kNow, kNow - 40ms), kNow - 15ms);
+}
+
 TEST(OverloadPolicyTest, DropsOldPacketsUntilLastingBacklogEnds) {
   OverloadPolicy policy;
   policy.handle_read(TimePoint{0ms}, true);
