@@ -27,6 +27,7 @@ auto tie_fields(RelayedDatagram& value) {
 }
 auto tie_fields(RelayedReset& value) { return std::tie(value.epoch, value.reason); }
 auto tie_fields(UnknownRobot& /*value*/) { return std::tie(); }
+auto tie_fields(RelayedGap& /*value*/) { return std::tie(); }
 
 template <typename Field>
 void write_field(wire::ByteWriter& writer, const Field& field) {

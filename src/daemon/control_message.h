@@ -69,9 +69,13 @@ struct RelayedReset {
 /// A gateway's answer to a LeaseRequest with a name that is not in its robots file.
 struct UnknownRobot {};
 
+/// Tells a robot that its gateway did not receive or could not forward datagrams of the lease's
+/// holder. It stands for them in the sequence numbers, so its own loss is a gap too.
+struct RelayedGap {};
+
 /// The index of the alternative is the first byte of the encoding: append new types at the end.
-using ControlMessage =
-    std::variant<LeaseRequest, LeaseStatus, Command, RelayedDatagram, RelayedReset, UnknownRobot>;
+using ControlMessage = std::variant<LeaseRequest, LeaseStatus, Command, RelayedDatagram,
+                                    RelayedReset, UnknownRobot, RelayedGap>;
 
 /// Holds any message, even around an oversized payload, which the transport then refuses.
 using ControlBuffer = std::array<std::byte, kMaxPayloadSize + 32>;

@@ -117,7 +117,7 @@ void GatewayService::handle_event(const Event& event) {
   Session& session = find_or_create_session(event.peer);
   session.state.handle_event(event, session.identity.name);
   if (session.is_operator) {
-    relay_.handle_operator_event(event);
+    relay_.handle_operator_event(event, *get_operator_name(session.identity));
   } else {
     relay_.handle_robot_event(event);
     session.channels.write_notice(event, session.identity.name);

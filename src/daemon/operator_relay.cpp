@@ -46,9 +46,14 @@ void OperatorRelay::handle_operator_delivery(const Delivery& delivery,
   }
 }
 
-void OperatorRelay::handle_operator_event(const Event& event) {
+void OperatorRelay::handle_operator_event(const Event& event, std::string_view operator_name) {
   if (std::holds_alternative<Connected>(event.detail)) {
     operators_[event.peer].epoch = event.epoch;
+  } else if (std::holds_alternative<Gap>(event.detail) ||
+             std::holds_alternative<Reset>(event.detail)) {
+    RelayMessage message{.operator_name = std::string{operator_name}};
+    message.size = encode_control_message(RelayedGap{}, message.buffer).size();
+    post_message(operators_[event.peer].robot_worker, message);
   }
 }
 
@@ -89,6 +94,8 @@ void OperatorRelay::handle_messages() {
       forward_command(message, *command);
     } else if (const auto request = decode_message_as<LeaseRequest>(message.get_bytes())) {
       forward_request(message, *request);
+    } else if (decode_message_as<RelayedGap>(message.get_bytes())) {
+      forward_gap(message);
     }
   }
 }
@@ -119,17 +126,35 @@ void OperatorRelay::forward_request(const RelayMessage& message, const LeaseRequ
     ControlBuffer buffer;
     const LeaseRequest forwarded{request.session, request.is_release, message.operator_name};
     (void)gateway_.send(*robot, encode_control_message(forwarded, buffer), message.options);
+    send_pending_gap(*robot);
   }
 }
 
 void OperatorRelay::forward_command(const RelayMessage& message, const Command& command) {
   // The robot checks the session only, so the gateway must check that it is this operator's.
-  const auto request = requests_.find(message.operator_name);
-  if (request != requests_.end() && request->second.session == command.session &&
-      find_holder_request(request->second.robot) == &request->second) {
-    (void)gateway_.send(request->second.robot, message.get_bytes(), message.options);
-  } else {
+  const Request* const request = find_granted_request(message.operator_name);
+  if (request == nullptr || request->session != command.session) {
     counters_.count_drops(ChannelDropReason::not_lease_holder);
+    return;
+  }
+  send_pending_gap(request->robot);
+  if (!gateway_.send(request->robot, message.get_bytes(), message.options)) {
+    robots_with_pending_gap_.insert(request->robot);
+  }
+}
+
+void OperatorRelay::forward_gap(const RelayMessage& message) {
+  if (const Request* const request = find_granted_request(message.operator_name)) {
+    robots_with_pending_gap_.insert(request->robot);
+    send_pending_gap(request->robot);
+  }
+}
+
+void OperatorRelay::send_pending_gap(PeerId robot) {
+  ControlBuffer buffer;
+  if (robots_with_pending_gap_.contains(robot) &&
+      gateway_.send(robot, encode_control_message(RelayedGap{}, buffer), kControlSendOptions)) {
+    robots_with_pending_gap_.erase(robot);
   }
 }
 
@@ -161,6 +186,14 @@ const OperatorRelay::Request* OperatorRelay::find_holder_request(PeerId robot) c
   const bool is_match = request != requests_.end() && request->second.robot == robot &&
                         request->second.session == lease->second.session;
   return is_match ? &request->second : nullptr;
+}
+
+const OperatorRelay::Request* OperatorRelay::find_granted_request(
+    const std::string& operator_name) const {
+  const auto request = requests_.find(operator_name);
+  const bool is_granted =
+      request != requests_.end() && find_holder_request(request->second.robot) == &request->second;
+  return is_granted ? &request->second : nullptr;
 }
 
 void OperatorRelay::post_to_operator(const Request& request, const ControlMessage& content,

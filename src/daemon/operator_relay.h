@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -48,7 +49,7 @@ class OperatorRelay {
         counters_(counters) {}
 
   void handle_operator_delivery(const Delivery& delivery, std::string_view operator_name);
-  void handle_operator_event(const Event& event);
+  void handle_operator_event(const Event& event, std::string_view operator_name);
   void handle_robot_delivery(const Delivery& delivery);
   void handle_robot_event(const Event& event);
   /// Handles the messages in this worker's mailbox.
@@ -84,8 +85,12 @@ class OperatorRelay {
   // On the robot's worker.
   void forward_request(const RelayMessage& message, const LeaseRequest& request);
   void forward_command(const RelayMessage& message, const Command& command);
+  void forward_gap(const RelayMessage& message);
+  void send_pending_gap(PeerId robot);
   void update_lease(const Delivery& delivery, const LeaseStatus& status);
   [[nodiscard]] const Request* find_holder_request(PeerId robot) const;
+  /// Returns null unless the operator holds the lease that it has requested.
+  [[nodiscard]] const Request* find_granted_request(const std::string& operator_name) const;
   void post_to_operator(const Request& request, const ControlMessage& content,
                         const SendOptions& options);
   void post_delivery(const Request& request, const Delivery& delivery);
@@ -102,6 +107,7 @@ class OperatorRelay {
   absl::flat_hash_map<PeerId, LeaseCopy> leases_;
   absl::flat_hash_map<PeerId, Operator> operators_;
   absl::flat_hash_map<PeerId, Epoch> robot_epochs_;  ///< Of the robots connected to this worker.
+  std::set<PeerId> robots_with_pending_gap_;
 };
 
 }  // namespace mpdgram::daemon

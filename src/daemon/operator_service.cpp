@@ -96,6 +96,10 @@ class OperatorService final : public Service {
     link.state.handle_event(event, link.name);
     if (std::holds_alternative<Connected>(event.detail)) {
       send_request(link);
+    } else if (const auto* reset = std::get_if<Reset>(&event.detail);
+               reset != nullptr && &link == robot_link_) {
+      receiver_.end_connection(reset->reason);
+      write_events();
     }
   }
 

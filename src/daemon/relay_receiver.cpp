@@ -13,22 +13,21 @@ constexpr Duration kMinRestartSilence = std::chrono::milliseconds{500};
 
 std::optional<Payload> RelayReceiver::handle_datagram(const RelayedDatagram& datagram,
                                                       const RelayTimes& times) {
-  const bool is_continuation =
-      datagram.epoch == epoch_ && is_connected_ && datagram.sequence > last_sequence_;
-  const bool is_newer_epoch = datagram.epoch > epoch_ && times.capture_time >= restart_time_;
+  const bool is_in_order =
+      Position{datagram.epoch, datagram.sequence} > Position{epoch_, last_sequence_};
+  const bool is_stale = datagram.epoch != epoch_ && times.capture_time < restart_time_;
   // A delayed datagram was captured before the latest delivered one arrived.
   const bool is_restart =
-      Position{datagram.epoch, datagram.sequence} <= Position{epoch_, last_sequence_} &&
-      times.capture_time > last_arrival_time_ + kMinRestartSilence;
+      !is_in_order && times.capture_time > last_arrival_time_ + kMinRestartSilence;
   const auto payload =
-      is_continuation || is_newer_epoch || is_restart ? reassemble_payload(datagram) : std::nullopt;
+      (is_in_order && !is_stale) || is_restart ? reassemble_payload(datagram) : std::nullopt;
   if (!payload) {
     return std::nullopt;
   }
   if (is_restart) {
     restart_time_ = times.arrival_time;
   }
-  if (!is_continuation) {
+  if (!is_connected_ || is_restart || datagram.epoch != epoch_) {
     start_connection(datagram.epoch);
   } else if (const SequenceNumber expected = last_sequence_ + 1; datagram.sequence > expected) {
     events_.push_back(
@@ -40,7 +39,7 @@ std::optional<Payload> RelayReceiver::handle_datagram(const RelayedDatagram& dat
 }
 
 void RelayReceiver::start_connection(Epoch epoch) {
-  handle_reset({epoch_, ResetReason::superseded});
+  end_connection(ResetReason::superseded);
   epoch_ = epoch;
   stream_epoch_ = std::max(epoch, stream_epoch_ + 1);
   is_connected_ = true;
@@ -48,8 +47,14 @@ void RelayReceiver::start_connection(Epoch epoch) {
 }
 
 void RelayReceiver::handle_reset(const RelayedReset& reset) {
-  if (reset.epoch == epoch_ && std::exchange(is_connected_, false)) {
-    events_.push_back({.epoch = stream_epoch_, .detail = Reset{reset.reason}});
+  if (reset.epoch == epoch_) {
+    end_connection(reset.reason);
+  }
+}
+
+void RelayReceiver::end_connection(ResetReason reason) {
+  if (std::exchange(is_connected_, false)) {
+    events_.push_back({.epoch = stream_epoch_, .detail = Reset{reason}});
   }
 }
 

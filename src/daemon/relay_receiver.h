@@ -25,6 +25,9 @@ class RelayReceiver {
   [[nodiscard]] std::optional<Payload> handle_datagram(const RelayedDatagram& datagram,
                                                        const RelayTimes& times);
   void handle_reset(const RelayedReset& reset);
+  /// For a reset of the operator's leg. If the robot's connection outlives it, the stream continues
+  /// with a greater epoch.
+  void end_connection(ResetReason reason);
 
   /// Returns the Connected, Gap and Reset events that precede the latest payload.
   [[nodiscard]] std::vector<Event> take_events();

@@ -88,6 +88,9 @@ class RobotService final : public Service {
       lease_.handle_request(now, delivery.capture_time, *request);
       apply_lease_policy(now);
       send_lease_status(now);
+    } else if (decode_message_as<RelayedGap>(delivery.payload)) {
+      channels_.write_notice({delivery.peer, delivery.epoch, Gap{delivery.sequence, 1}},
+                             gateway_name_);
     }
   }
 

@@ -16,7 +16,8 @@ TEST(ControlMessageTest, HasDocumentedEncoding) {
       {RelayedDatagram{5, 6, 3, Fragment::first, to_payload("p")},
        "\3\0\0\0\0\0\0\0\5\0\0\0\0\0\0\0\6\3\1p"sv},
       {RelayedReset{5, ResetReason::timeout}, "\4\0\0\0\0\0\0\0\5\2"sv},
-      {UnknownRobot{}, "\5"sv}};
+      {UnknownRobot{}, "\5"sv},
+      {RelayedGap{}, "\6"sv}};
   for (const auto& [message, expected_bytes] : cases) {
     ControlBuffer buffer;
     EXPECT_EQ(to_text(encode_control_message(message, buffer)), expected_bytes);
@@ -26,7 +27,7 @@ TEST(ControlMessageTest, HasDocumentedEncoding) {
 }
 
 TEST(ControlMessageTest, RejectsTruncationUnknownTypeAndInvalidFields) {
-  for (const std::string_view bytes : {""sv, "\2\0\0"sv, "\6"sv, "\0\0\0\0\0\0\0\0\7\0r\n"sv,
+  for (const std::string_view bytes : {""sv, "\2\0\0"sv, "\7"sv, "\0\0\0\0\0\0\0\0\7\0r\n"sv,
                                        "\2\0\0\0\0\0\0\0\7\3\3"sv, "\4\0\0\0\0\0\0\0\5\77"sv}) {
     EXPECT_FALSE(decode_control_message(to_payload(bytes))) << testing::PrintToString(bytes);
   }
@@ -83,6 +84,17 @@ TEST(RelayReceiverTest, DropsDelayedDatagramFromBeforeRobotLostItsEpoch) {
   EXPECT_TRUE(receiver.handle_datagram({.epoch = 100}, {kStart, kStart}));
   EXPECT_TRUE(receiver.handle_datagram({.epoch = 5}, {kStart + 1s, kStart + 1s}));
   EXPECT_FALSE(receiver.handle_datagram({.epoch = 100, .sequence = 1}, {kStart, kStart + 2s}));
+}
+
+TEST(RelayReceiverTest, ContinuesWithGreaterEpochAfterResetOfOperatorLeg) {
+  RelayReceiver receiver;
+  EXPECT_TRUE(receiver.handle_datagram({.epoch = 1, .sequence = 10}, {}));
+  receiver.end_connection(ResetReason::timeout);
+  EXPECT_FALSE(receiver.handle_datagram({.epoch = 1, .sequence = 10}, {}));
+  EXPECT_TRUE(receiver.handle_datagram({.epoch = 1, .sequence = 20}, {}));
+  EXPECT_THAT(receiver.take_events(),
+              ElementsAre(Event{{}, 1, Connected{}}, Event{{}, 1, Reset{ResetReason::timeout}},
+                          Event{{}, 2, Connected{}}));
 }
 
 TEST(RelayReceiverTest, NeverJoinsFragmentsOfDifferentDatagrams) {

@@ -25,6 +25,9 @@ struct SentDatagram {
 class FakeGateway final : public Gateway {
  public:
   SendResult send_batch(PeerId peer, Batch batch, const SendOptions& options) override {
+    if (is_refusing) {
+      return tl::unexpected{Refusal{RefusalReason::would_block}};
+    }
     for (const Payload payload : batch) {
       sent.push_back({peer, to_text(payload), options});
     }
@@ -51,6 +54,7 @@ class FakeGateway final : public Gateway {
   MOCK_METHOD(Result<void>, set_robots, (const std::vector<Peer>&), (override));
 
   std::vector<SentDatagram> sent;
+  bool is_refusing = false;
 
  private:
   Peer robot_{.name = "r1"};
@@ -133,6 +137,26 @@ TEST_F(OperatorRelayTest, DropsCommandWithSessionOfAnotherOperator) {
   EXPECT_THAT(robot_side.sent, IsEmpty());
 }
 
+TEST_F(OperatorRelayTest, ForwardsGapOfHolderOnly) {
+  receive_message(kBob, LeaseRequest{SessionId{8}, false, "r1"});
+  grant_lease_to_alice();
+  operator_relay.handle_operator_event({kBob, 1, Gap{5, 2}}, "bob");
+  operator_relay.handle_operator_event({kAlice, 1, Gap{5, 2}}, "alice");
+  run_workers();
+  ASSERT_EQ(robot_side.sent.size(), 1);
+  EXPECT_TRUE(decode_message_as<RelayedGap>(to_payload(robot_side.sent[0].bytes)));
+}
+
+TEST_F(OperatorRelayTest, ReportsRefusedCommandAsGapBeforeNextCommand) {
+  grant_lease_to_alice();
+  for (const bool is_refusing : {true, false}) {
+    robot_side.is_refusing = is_refusing;
+    receive_message(kAlice, Command{kSession, 1, Priority::high, to_payload("go")});
+  }
+  ASSERT_EQ(robot_side.sent.size(), 2);
+  EXPECT_TRUE(decode_message_as<RelayedGap>(to_payload(robot_side.sent[0].bytes)));
+}
+
 TEST_F(OperatorRelayTest, RelaysUplinkToHolderOnly) {
   receive_message(kBob, LeaseRequest{SessionId{8}, false, "r1"});
   grant_lease_to_alice();
@@ -159,7 +183,7 @@ TEST_F(OperatorRelayTest, RobotCannotReachOperatorOfAnotherRobot) {
 
 TEST_F(OperatorRelayTest, RequestDoesNotApplyToNextConnectionOfOperator) {
   grant_lease_to_alice();
-  operator_relay.handle_operator_event({kAlice, 2, Connected{}});
+  operator_relay.handle_operator_event({kAlice, 2, Connected{}}, "alice");
   receive_uplink(kRobot, "frame");
   EXPECT_THAT(operator_side.sent, IsEmpty());
 }

@@ -203,3 +203,11 @@ def test_takeover_survives_robot_that_returns_with_lower_epoch(link, start_opera
     assert receive_epoch("connected") > previous_epoch
     assert receive_epoch("datagram") > previous_epoch
     send_command(alice, link, b"drive")
+
+
+def test_crash_of_all_gateways_resets_application_of_operator(link, start_operator):
+    alice = start_operator("alice", fields=",header=true")
+    epoch = wait_for_record(alice.console, "connected").epoch
+    for gateway in link.gateways:
+        gateway.stop(signal.SIGKILL)
+    assert wait_for_record(alice.console, "reset").epoch == epoch
