@@ -39,7 +39,7 @@ never waits for a tick, so we expect the same capacity, but did not measure that
 | Frame of 8 slices, `UDP_SEGMENT` | 960 (955 to 1,057) | Not used |
 
 Segmentation needs consecutive packets of one size to one address. A gateway's feedback never has
-them. A robot at 200 datagrams/s would save 0.05% of a core, and the device must offload checksums.
+them. A robot at 200 datagrams/s would save 0.05% of a core.
 
 ## Cache misses in the core
 
