@@ -55,6 +55,12 @@ then took each other for a bulk flow. Means of ten seeds:
 | 200 ms | 43 (85) | 99.73 | 75.4 |
 | **220 ms (chosen)** | 39 (60) | 99.80 | 73.9 |
 
+## False surge warnings
+
+The figures above were measured with a warning for every subflow whose delay had risen by 6 ms. On real
+machines, harmless delay spikes of 20 to 30 ms then caused nearly all refusals, so the threshold is now 30 ms.
+That raises a mass failover's queue p99 from 23 to 62 ms. [real-machines.md](real-machines.md) has the options.
+
 ## What failed
 
 These are single runs during tuning, each against the version just before it.

@@ -10,8 +10,9 @@ namespace {
 constexpr Duration kOtherPathReportTime = 200ms;
 /// Keeps the window of a little-used subflow growing.
 constexpr double kMinCouplingShare = 0.1;
-/// A subflow takes part in a surge only if its own delay has risen this much.
-constexpr Duration kMinSurgeRise = 6ms;
+/// A subflow takes part in a surge only if its own delay has risen this much. A busy host or
+/// switch delays all of a gateway's packets by 20 ms now and then, without any overload.
+constexpr Duration kMinSurgeRise = 30ms;
 /// Keeps one connection, overloaded or lying about time, from simulating a surge by itself.
 constexpr Duration kMinSurgeSampleInterval = 2ms;
 

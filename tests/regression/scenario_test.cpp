@@ -106,6 +106,10 @@ TEST_P(SufficientCapacityTest, EveryTrafficClassIsOnTime) {
   }
 }
 
+TEST(SurgeWarningTest, CommonDelaySpikesKeepThePromise) {
+  EXPECT_GE(Report{load_stress("delay-spikes", 60)}.get_on_time_ratio(), kPromisedRatio);
+}
+
 /// Expects that `scenario` misses at most 0.3 points more than with only the path at `best_index`,
 /// or 2 points more under overload. Events must not affect that path.
 void expect_no_worse_than_best_path(Scenario scenario, std::size_t best_index) {
