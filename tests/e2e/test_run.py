@@ -59,7 +59,7 @@ def test_bad_input_is_reported(fleet, tmp_path):
     assert_failure(1, "pass --snapshot", "reconcile", output)
 
 
-@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGKILL])
+@pytest.mark.parametrize("signal_number", [signal.SIGHUP, signal.SIGINT, signal.SIGKILL])
 def test_no_process_outlives_the_run(fleet, tmp_path, signal_number):
     scenario = write_scenario(tmp_path, 600)
     run = fleet.start_process("run", fleet.binary, "run", scenario, "--output-dir", tmp_path)
@@ -67,7 +67,7 @@ def test_no_process_outlives_the_run(fleet, tmp_path, signal_number):
     children = list_children(run)
     assert len(children) == ROBOT_COUNT + 3
     os.kill(children["robot-0"], signal.SIGSTOP)
-    assert run.stop(signal_number) in (128 + signal.SIGINT, -signal.SIGKILL)
+    assert run.stop(signal_number) in (128 + signal_number, -signal.SIGKILL)
     wait_until(lambda: all(map(has_ended, children.values())), "every child has ended")
 
 

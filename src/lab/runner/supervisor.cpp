@@ -28,12 +28,19 @@ constexpr Duration kExitTimeout = std::chrono::seconds{30};
 constexpr std::array<std::string_view, 5> kPhaseNames{
     "starting", "starting the gateways", "starting the robots", "connecting", "running"};
 
+/// A signalfd reports even an ignored signal, which would defeat nohup.
+bool is_hangup_ignored() {
+  struct sigaction action {};
+  ::sigaction(SIGHUP, nullptr, &action);
+  return action.sa_handler == SIG_IGN;
+}
+
 class Supervisor {
  public:
   Supervisor(const HostContext& host, std::span<const Attempt> earlier_attempts)
       : host_(host),
         earlier_attempts_(earlier_attempts),
-        signals_(get_or_throw(io::SignalReader::open({SIGINT, SIGTERM, SIGCHLD}))),
+        signals_(get_or_throw(io::SignalReader::open({SIGHUP, SIGINT, SIGPIPE, SIGTERM, SIGCHLD}))),
         poller_(get_or_throw(io::Poller::open())),
         barrier_(open_start_barrier(host.plan, poller_, [this](const ClockSample& sample) {
           unrecorded_samples_.push_back(sample);
@@ -123,10 +130,11 @@ class Supervisor {
     const lab::TrueTime now = read_true_time();
     barrier_->exchange_messages();
     while (const std::optional<int> signal_number = signals_.poll_signal()) {
-      if (*signal_number != SIGCHLD) {
+      if (*signal_number == SIGCHLD) {
+        handle_exits();
+      } else if (*signal_number != SIGHUP || !is_hangup_ignored()) {
         throw Interruption{*signal_number};
       }
-      handle_exits();
     }
     if (processes_) {
       record_clock_samples();
