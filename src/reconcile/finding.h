@@ -60,13 +60,15 @@ enum class Resolution : std::uint8_t {
   // The sender was told `delivered`.
   confirmed,   ///< The receiver logged the delivery.
   unverified,  ///< That part of the receiver's log is not among the inputs.
+  // The sender's log is not among the inputs.
+  received,  ///< The receiver logged the delivery.
   // Contradictions.
   acknowledged_but_missing,
   acknowledged_but_in_gap,
   delivered_twice,
   delivered_and_in_gap,
 };
-inline constexpr std::size_t kResolutionCount = 9;
+inline constexpr std::size_t kResolutionCount = 10;
 inline constexpr Resolution kFirstContradiction = Resolution::acknowledged_but_missing;
 
 /// The resolution of `count` consecutive datagrams.

@@ -61,6 +61,9 @@ const char* get_group_name(Resolution resolution) {
   if (resolution >= kFirstContradiction) {
     return "contradictions";
   }
+  if (resolution == Resolution::received) {
+    return "no_sender_log";
+  }
   return resolution >= Resolution::confirmed ? "acknowledged" : "unknown";
 }
 
@@ -158,6 +161,7 @@ std::string_view to_string(Resolution resolution) {
                                                                          "indeterminate",
                                                                          "confirmed",
                                                                          "unverified",
+                                                                         "received",
                                                                          "acknowledged_but_missing",
                                                                          "acknowledged_but_in_gap",
                                                                          "delivered_twice",

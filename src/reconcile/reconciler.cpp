@@ -95,7 +95,12 @@ class Pass {
           finding.names[role] = to_string(key.get_key(role));
         }
       }
-      const auto report_range = [&](const ResolvedRange& range) {
+      const auto report_range = [&](ResolvedRange range) {
+        const Role sender = finding.sender;
+        if (range.resolution == Resolution::delivered &&
+            !survey_.endpoints[sender].contains(finding.connection.get_key(sender))) {
+          range.resolution = Resolution::received;
+        }
         counts[static_cast<std::size_t>(range.resolution)] += range.count;
         finding.range = range;
         if (range.resolution != Resolution::confirmed) {

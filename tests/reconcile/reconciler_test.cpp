@@ -75,6 +75,11 @@ TEST_F(ReconcilerTest, ResolvesEachUnknownOutcome) {
   EXPECT_EQ(counts, (ResolutionCounts{10, 10, 10, 10}));
 }
 
+TEST_F(ReconcilerTest, CountsNoUnknownOutcomeWithoutSenderLog) {
+  write_segment(Role::gateway, {make_range(delivered, 0, 20)});
+  EXPECT_THAT(resolve_ranges(), ElementsAre("0-20 received"));
+}
+
 TEST_F(ReconcilerTest, KeepsDirectionsApart) {
   write_segment(Role::gateway, {make_range(sent, 0, 5), make_range(gap, 0, 3)});
   write_segment(Role::robot, {make_range(sent, 0, 3), make_range(delivered, 0, 5)});
@@ -169,7 +174,7 @@ TEST_F(ReconcilerTest, ReadsOnlyTheLongestCopyOfASegment) {
   const auto shorter_copy = directory.get_path() / "copy.mlog";
   copy_file(segment, shorter_copy);
   resize_file(shorter_copy, file_size(segment) - 1);
-  EXPECT_THAT(resolve_ranges(), ElementsAre("0-20 delivered"));
+  EXPECT_THAT(resolve_ranges(), ElementsAre("0-20 received"));
 }
 
 TEST_F(ReconcilerTest, ReportsCorruptSegment) {
