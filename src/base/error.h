@@ -1,5 +1,7 @@
 #pragma once
 
+#include <stdexcept>
+#include <type_traits>
 #include <utility>
 
 #include <fmt/format.h>
@@ -13,6 +15,18 @@ template <typename... Arguments>
 [[nodiscard]] tl::unexpected<Error> make_error(fmt::format_string<Arguments...> format,
                                                Arguments&&... arguments) {
   return tl::unexpected{Error{fmt::format(format, std::forward<Arguments>(arguments)...)}};
+}
+
+/// Returns the value of `result`, or throws std::runtime_error with its message. For benchmarks and
+/// test runs, which any failure ends; the library and the daemons propagate the Result.
+template <typename Value>
+Value get_or_throw(Result<Value> result) {
+  if (!result) {
+    throw std::runtime_error{result.error().message};
+  }
+  if constexpr (!std::is_void_v<Value>) {
+    return std::move(*result);
+  }
 }
 
 }  // namespace mpdgram

@@ -10,6 +10,7 @@
 #include <stdexcept>
 #include <vector>
 
+#include "base/error.h"
 #include "bench/delivery_recorder.h"
 #include "bench/fleet_keys.h"
 #include "bench/load_config.h"
@@ -21,16 +22,6 @@ namespace mpdgram::bench {
 inline constexpr SocketAddress kLoopback{.ip = {127, 0, 0, 1}, .family = AddressFamily::ipv4};
 /// The longest that Receiver::receive_datagrams may block.
 inline constexpr std::chrono::milliseconds kReceiveTimeout{20};
-
-template <typename Value>
-Value get_or_throw(Result<Value> result) {
-  if (!result) {
-    throw std::runtime_error{result.error().message};
-  }
-  if constexpr (!std::is_void_v<Value>) {
-    return std::move(*result);
-  }
-}
 
 [[nodiscard]] inline SocketAddress find_free_address() {
   return get_or_throw(io::UdpSocket::open({kLoopback})).get_local_address();

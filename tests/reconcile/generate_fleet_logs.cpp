@@ -3,6 +3,7 @@
 
 #include <fmt/core.h>
 
+#include "base/error.h"
 #include "log/segment_writer.h"
 #include "log/synthetic_traffic.h"
 
@@ -20,9 +21,7 @@ struct SyntheticRobot {
 };
 
 void commit_and_clear(SegmentWriter& writer, WallTime time, LogBatch& batch) {
-  if (const auto result = writer.commit_batch(time, batch); !result) {
-    throw std::runtime_error{result.error().message};
-  }
+  get_or_throw(writer.commit_batch(time, batch));
   clear_records(batch);
 }
 

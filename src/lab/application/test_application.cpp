@@ -1,19 +1,11 @@
 #include "lab/application/test_application.h"
 
-#include <stdexcept>
-
+#include "base/error.h"
 #include "lab/application/recording_application.h"
 #include "lab/scenario/timeline.h"
 
 namespace mpdgram::lab {
 namespace {
-
-/// The scenario is validated, so a failed setting means that the endpoint does not match it.
-void require_success(const Result<void>& result) {
-  if (!result) {
-    throw std::logic_error{result.error().message};
-  }
-}
 
 class RobotApplication final : public RecordingApplication {
  public:
@@ -51,14 +43,14 @@ class RobotApplication final : public RecordingApplication {
       robot_.set_profile(next.profile);
     }
     if (previous == nullptr || previous->weight != next.weight) {
-      require_success(robot_.set_weight(next.weight));
+      get_or_throw(robot_.set_weight(next.weight));
     }
     for (std::size_t index = 0; index < next.paths.size(); ++index) {
       const auto& path = next.paths[index];
       if (previous == nullptr || previous->paths[index] != path) {
         const std::string& name = scenario_.paths[path.path].name;
-        require_success(robot_.set_path_available(name, path.is_available));
-        require_success(robot_.set_path_priority(name, path.priority));
+        get_or_throw(robot_.set_path_available(name, path.is_available));
+        get_or_throw(robot_.set_path_priority(name, path.priority));
       }
     }
   }

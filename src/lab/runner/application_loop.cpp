@@ -4,7 +4,7 @@
 #include <csignal>
 #include <thread>
 
-#include "lab/runner/failure.h"
+#include "base/error.h"
 
 namespace mpdgram::runner {
 namespace {

@@ -10,8 +10,8 @@
 #include <fmt/core.h>
 #include <nlohmann/json.hpp>
 
+#include "base/error.h"
 #include "lab/history/history_file.h"
-#include "lab/runner/failure.h"
 #include "log/durable_file.h"
 
 namespace mpdgram::runner {

@@ -4,9 +4,9 @@
 #include <deque>
 #include <thread>
 
+#include "base/error.h"
 #include "lab/application/test_application.h"
 #include "lab/history/wire_tap.h"
-#include "lab/runner/failure.h"
 #include "lab/scenario/network_builder.h"
 
 namespace mpdgram::runner {

@@ -3,9 +3,9 @@
 #include <future>
 
 #include "api/socket_endpoints.h"
+#include "base/error.h"
 #include "lab/application/clock_error.h"
 #include "lab/runner/application_loop.h"
-#include "lab/runner/failure.h"
 #include "lab/scenario/timeline.h"
 
 namespace mpdgram::runner {

@@ -2,7 +2,6 @@
 
 #include "base/error.h"
 #include "lab/history/history_file.h"
-#include "lab/runner/failure.h"
 #include "lab/runner/host_archive.h"
 #include "lab/runner/parallel.h"
 #include "lab/runner/run_settings.h"

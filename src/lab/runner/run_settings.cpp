@@ -6,7 +6,6 @@
 #include "base/error.h"
 #include "base/text_file.h"
 #include "lab/application/test_application.h"
-#include "lab/runner/failure.h"
 #include "lab/scenario/loader.h"
 
 namespace mpdgram::runner {

@@ -5,8 +5,8 @@
 
 #include <fmt/core.h>
 
+#include "base/error.h"
 #include "io/udp_socket.h"
-#include "lab/runner/failure.h"
 #include "lab/runner/run_settings.h"
 #include "lab/runner/shared_status.h"
 #include "wire/byte_io.h"

@@ -5,11 +5,11 @@
 #include <fmt/core.h>
 #include <nlohmann/json.hpp>
 
+#include "base/error.h"
 #include "emulation/units.h"
 #include "io/event_sources.h"
 #include "lab/application/test_application.h"
 #include "lab/runner/emulator_process.h"
-#include "lab/runner/failure.h"
 #include "lab/runner/process_table.h"
 #include "lab/runner/progress_display.h"
 #include "lab/runner/start_barrier.h"

@@ -1,8 +1,7 @@
 #include "lab/simulator/simulated_process.h"
 
-#include <stdexcept>
-
 #include "api/adapter.h"
+#include "base/error.h"
 #include "emulation/virtual_address.h"
 #include "lab/application/fleet_identity.h"
 #include "lab/application/keyed_draw.h"
@@ -15,11 +14,9 @@ namespace {
 template <typename Core>
 Core& adopt_core(Result<std::unique_ptr<Core>> result,
                  std::unique_ptr<fleet::EndpointCore>& owner) {
-  if (!result) {
-    throw std::runtime_error{result.error().message};
-  }
-  Core& core = **result;
-  owner = std::move(*result);
+  std::unique_ptr<Core> pointer = get_or_throw(std::move(result));
+  Core& core = *pointer;
+  owner = std::move(pointer);
   return core;
 }
 
