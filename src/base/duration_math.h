@@ -13,7 +13,19 @@ using namespace std::chrono_literals;
 inline constexpr TimePoint kDistantPast{Duration::min() / 4};
 
 [[nodiscard]] constexpr double to_seconds(Duration duration) {
-  return static_cast<double>(duration.count()) * 1e-9;
+  return std::chrono::duration<double>{duration}.count();
+}
+
+[[nodiscard]] constexpr double to_milliseconds(Duration duration) {
+  return std::chrono::duration<double, std::milli>{duration}.count();
+}
+
+[[nodiscard]] constexpr Duration from_seconds(double seconds) {
+  return std::chrono::round<Duration>(std::chrono::duration<double>{seconds});
+}
+
+[[nodiscard]] constexpr Duration from_milliseconds(double milliseconds) {
+  return from_seconds(milliseconds / 1000);
 }
 
 [[nodiscard]] constexpr Duration scale_duration(Duration duration, double factor) {

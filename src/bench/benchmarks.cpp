@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "base/duration_math.h"
 #include "bench/load_test.h"
 
 namespace mpdgram::bench {
@@ -23,7 +24,7 @@ double get_microseconds_per_datagram(const LoadResult& result, Duration cpu_time
 }
 
 Report describe_delivery(const LoadResult& result) {
-  const double seconds = std::chrono::duration<double>{result.config.duration}.count();
+  const double seconds = to_seconds(result.config.duration);
   const double megabits = result.gateway.on_time_count * result.config.payload_size * 8e-6;
   return {{"offered", result.offered_count},
           {"on_time_ratio", round_to_decimals(result.get_on_time_ratio(), 5)},

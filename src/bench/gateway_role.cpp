@@ -1,6 +1,7 @@
 #include <future>
 #include <thread>
 
+#include "base/duration_math.h"
 #include "bench/roles.h"
 
 namespace mpdgram::bench {
@@ -40,8 +41,7 @@ void run_worker(const std::stop_token& stop_token, Receiver& receiver,
 }
 
 GatewayResult merge_results(std::span<std::future<WorkerResult>> futures, Duration duration) {
-  const double counter_seconds =
-      std::chrono::duration<double>{duration + 2 * kCounterMargin}.count();
+  const double counter_seconds = to_seconds(duration + 2 * kCounterMargin);
   GatewayResult total;
   lab::LatencyHistogram latencies;
   for (std::future<WorkerResult>& future : futures) {
@@ -55,9 +55,7 @@ GatewayResult merge_results(std::span<std::future<WorkerResult>> futures, Durati
     total.socket_drop_count += last.dropped_by_socket - first.dropped_by_socket;
   }
   const auto get_milliseconds = [&latencies](double quantile) {
-    return std::chrono::duration<double, std::milli>{
-        latencies.get_quantile(quantile).value_or(Duration{})}
-        .count();
+    return to_milliseconds(latencies.get_quantile(quantile).value_or(Duration{}));
   };
   total.median_latency_ms = get_milliseconds(0.5);
   total.p99_latency_ms = get_milliseconds(0.99);

@@ -3,6 +3,7 @@
 #include <csignal>
 #include <list>
 
+#include "base/duration_math.h"
 #include "base/temporary_directory.h"
 #include "io/poller.h"
 
@@ -139,7 +140,7 @@ double LoadResult::get_on_time_ratio() const {
 }
 
 double LoadResult::get_core_count(const ResourceUsage& usage) const {
-  return std::chrono::duration<double>{usage.cpu_time} / config.duration;
+  return divide_durations(usage.cpu_time, config.duration);
 }
 
 double LoadResult::get_feedback_ratio() const {

@@ -1,6 +1,7 @@
 #include <fmt/core.h>
 
 #include "api/worker_sockets.h"
+#include "base/duration_math.h"
 #include "bench/benchmarks.h"
 #include "cli/commands.h"
 
@@ -23,13 +24,11 @@ using Benchmark = std::function<bench::Report(const bench::LoadConfig&)>;
 
 void add_seconds_option(CLI::App& command, const std::string& name, Duration& target,
                         const std::string& description) {
-  using Seconds = std::chrono::duration<double>;
   command
       .add_option_function<double>(
-          name, [&target](double value) { target = std::chrono::round<Duration>(Seconds{value}); },
-          description)
+          name, [&target](double value) { target = from_seconds(value); }, description)
       ->check(CLI::Range(0.5, 3600.0))
-      ->default_val(Seconds{target}.count());
+      ->default_val(to_seconds(target));
 }
 
 CLI::App& add_benchmark(CLI::App& parent, const std::string& name, const std::string& description,

@@ -8,6 +8,7 @@
 #include <prometheus/exposer.h>
 #include <prometheus/metric_family.h>
 
+#include "base/duration_math.h"
 #include "base/error.h"
 #include "daemon/logging.h"
 
@@ -15,8 +16,6 @@ namespace mpdgram::daemon {
 namespace {
 
 using Labels = std::vector<prometheus::ClientMetric::Label>;
-
-double to_seconds(Duration duration) { return std::chrono::duration<double>{duration}.count(); }
 
 class FamilyList {
  public:

@@ -2,13 +2,18 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/duration_math.h"
+
 namespace mpdgram::daemon {
 namespace {
 
 using namespace std::chrono_literals;
 using Json = nlohmann::ordered_json;
 
-double to_milliseconds(Duration duration) { return static_cast<double>(duration / 1us) / 1e3; }
+/// Returns `duration` in milliseconds, with three decimals.
+double describe_milliseconds(Duration duration) {
+  return to_milliseconds(duration - duration % 1us);
+}
 
 /// Returns the non-zero `counts` by the name of their reason.
 template <typename Reason, typename Counts>
@@ -44,10 +49,10 @@ Json convert_path(const PathStatistics& path) {
           {"is_faulty", is_faulty(path)},
           {"remote_address", to_string(path.remote_address)},
           {"priority", path.priority},
-          {"rtt_ms", to_milliseconds(path.smoothed_rtt)},
-          {"min_rtt_ms", to_milliseconds(path.min_rtt)},
-          {"queue_delay_ms", to_milliseconds(path.queue_delay)},
-          {"receive_silence_ms", to_milliseconds(path.receive_silence)},
+          {"rtt_ms", describe_milliseconds(path.smoothed_rtt)},
+          {"min_rtt_ms", describe_milliseconds(path.min_rtt)},
+          {"queue_delay_ms", describe_milliseconds(path.queue_delay)},
+          {"receive_silence_ms", describe_milliseconds(path.receive_silence)},
           {"loss_ratio", path.loss_ratio},
           {"has_shared_bottleneck", path.has_shared_bottleneck},
           {"congestion_window_bytes", path.congestion_window_bytes},
@@ -107,7 +112,7 @@ std::string format_status_json(const StatusReport& report) {
                       {"workers", report.worker_count},
                       {"problems", report.problems},
                       {"log",
-                       {{"delay_ms", to_milliseconds(totals.log_delay)},
+                       {{"delay_ms", describe_milliseconds(totals.log_delay)},
                         {"failed_commits", totals.log_failed_commits},
                         {"error", totals.log_error}}},
                       {"connections_established", totals.connections_established},

@@ -4,6 +4,7 @@
 #include <concepts>
 #include <optional>
 
+#include "base/duration_math.h"
 #include "emulation/traffic_period.h"
 #include "emulation/units.h"
 

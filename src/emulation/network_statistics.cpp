@@ -7,8 +7,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/duration_math.h"
 #include "emulation/fifo_queue.h"
-#include "emulation/units.h"
 
 namespace mpdgram::emulation {
 

@@ -9,9 +9,9 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 
+#include "base/duration_math.h"
 #include "base/error.h"
 #include "base/text_file.h"
-#include "emulation/units.h"
 
 namespace mpdgram::emulation {
 namespace {

@@ -6,9 +6,9 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/duration_math.h"
 #include "base/output_file.h"
 #include "base/temporary_directory.h"
-#include "emulation/units.h"
 #include "lab/scenario/loader.h"
 #include "lab/scenario/network_builder.h"
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <functional>
 
-#include "emulation/units.h"
+#include "base/duration_math.h"
 #include "lab/application/keyed_draw.h"
 
 namespace mpdgram::lab {
@@ -13,8 +13,7 @@ Duration get_burst_period(const scenario::Traffic& traffic) {
   constexpr double kMinSeconds = 1e-9;
   constexpr double kMaxSeconds = 1e9;
   const double mean_burst = (traffic.burst.min + traffic.burst.max) / 2.0;
-  return emulation::from_seconds(
-      std::clamp(mean_burst / traffic.rate_pps, kMinSeconds, kMaxSeconds));
+  return from_seconds(std::clamp(mean_burst / traffic.rate_pps, kMinSeconds, kMaxSeconds));
 }
 
 }  // namespace

@@ -4,18 +4,17 @@
 
 #include <nlohmann/json.hpp>
 
-#include "emulation/units.h"
+#include "base/duration_math.h"
 #include "lab/checker/analysis.h"
 
 namespace mpdgram::lab {
 namespace {
 
-using emulation::to_seconds;
 using Json = nlohmann::ordered_json;
 using NamedQuantiles = std::initializer_list<std::pair<const char*, double>>;
 
-Json to_milliseconds(std::optional<Duration> duration) {
-  return duration ? Json(emulation::to_milliseconds(*duration)) : Json();
+Json describe_milliseconds(std::optional<Duration> duration) {
+  return duration ? Json(to_milliseconds(*duration)) : Json();
 }
 
 /// Returns null if `denominator` is 0.
@@ -76,7 +75,7 @@ Json describe_latency(const LatencyHistogram& histogram) {
   Json result;
   for (const auto& [name, quantile] :
        NamedQuantiles{{"p50", 0.5}, {"p99", 0.99}, {"p999", 0.999}, {"max", 1}}) {
-    result[name] = to_milliseconds(histogram.get_quantile(quantile));
+    result[name] = describe_milliseconds(histogram.get_quantile(quantile));
   }
   return result;
 }
@@ -88,7 +87,7 @@ Json list_latency_quantiles(const LatencyHistogram& histogram) {
   Json result = Json::array();
   for (const double quantile : quantiles) {
     if (const auto latency = histogram.get_quantile(quantile)) {
-      result.push_back({{"quantile", quantile}, {"latency_ms", to_milliseconds(latency)}});
+      result.push_back({{"quantile", quantile}, {"latency_ms", describe_milliseconds(latency)}});
     }
   }
   return result;
@@ -113,7 +112,7 @@ Json describe_run(const scenario::Scenario& scenario, const ReportOptions& optio
           {"gateways", scenario.gateway_count},
           {"duration_s", to_seconds(scenario.duration)},
           {"warmup_s", to_seconds(scenario.warmup)},
-          {"deadline_ms", to_milliseconds(scenario.deadline)},
+          {"deadline_ms", describe_milliseconds(scenario.deadline)},
           {"policy",
            {{"profile", to_string(scenario.profile)},
             {"scheduler", to_string(options.policy.scheduler)},
@@ -176,7 +175,7 @@ void add_robot_spread(Json& report, std::span<const RobotTraffic> robots) {
   for (const RobotTraffic& robot : robots) {
     append_on_time_ratio(ratios, sum_tallies(robot.flows));
     if (robot.longest_gap) {
-      gaps.push_back(to_milliseconds(robot.longest_gap));
+      gaps.push_back(describe_milliseconds(robot.longest_gap));
     }
   }
   report["longest_gap_ms"] = describe_quantiles(gaps, {{"p50", 0.5}, {"p99", 0.99}, {"max", 1}});
@@ -246,9 +245,9 @@ void add_connections(Json& report, const scenario::Scenario& scenario,
     gateway_connections.resize(std::max<std::size_t>(gateway_connections.size(), gateway + 1));
     gateway_connections[gateway] = count;
   }
-  report.update({{"path_disagreement_max_ms", to_milliseconds(metrics.max_path_disagreement)},
-                 {"reset_notice_max_ms", to_milliseconds(metrics.max_reset_notice)},
-                 {"reconnect_max_ms", to_milliseconds(metrics.max_reconnect)},
+  report.update({{"path_disagreement_max_ms", describe_milliseconds(metrics.max_path_disagreement)},
+                 {"reset_notice_max_ms", describe_milliseconds(metrics.max_reset_notice)},
+                 {"reconnect_max_ms", describe_milliseconds(metrics.max_reconnect)},
                  {"gateway_connections", gateway_connections},
                  {"resets",
                   {{"robot", count_by_reason(metrics.resets.robot, kResetReasonCount)},

@@ -6,6 +6,7 @@
 
 #include <fmt/format.h>
 
+#include "base/duration_math.h"
 #include "lab/application/test_application.h"
 
 namespace mpdgram::lab {
@@ -228,7 +229,7 @@ class RobotChecker {
   }
 
   [[nodiscard]] double to_scenario_seconds(TrueTime time) const {
-    return std::chrono::duration<double>{time - lifecycle_.get_traffic_start().value()}.count();
+    return to_seconds(time - lifecycle_.get_traffic_start().value());
   }
 
   template <typename... Arguments>

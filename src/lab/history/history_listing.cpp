@@ -5,6 +5,8 @@
 
 #include <fmt/format.h>
 
+#include "base/duration_math.h"
+
 namespace mpdgram::lab {
 namespace {
 
@@ -73,9 +75,9 @@ std::string list_robot_history(const StreamIndex& streams, std::uint32_t robot,
       const std::string text =
           std::visit([](const auto& detail) { return describe_detail(detail); }, record.detail);
       if (!text.empty() && (process.role == ProcessRole::gateway || process.index == robot)) {
-        const std::chrono::duration<double> time = record.time - traffic_start;
+        const double seconds = to_seconds(record.time - traffic_start);
         lines[record.time] +=
-            fmt::format("{:10.6f} {}: {}\n", time.count(), describe_process(process), text);
+            fmt::format("{:10.6f} {}: {}\n", seconds, describe_process(process), text);
       }
     });
   }

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/duration_math.h"
 #include "base/error.h"
 #include "base/text_file.h"
 #include "emulation/network_statistics.h"
@@ -13,7 +14,7 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr std::size_t kMaxReportSize = std::size_t{512} << 20U;
-constexpr double kIntervalSeconds = emulation::to_seconds(emulation::kTimelineInterval);
+constexpr double kIntervalSeconds = to_seconds(emulation::kTimelineInterval);
 
 std::optional<double> find_number(const Json& object, const char* key) {
   const auto value = object.find(key);

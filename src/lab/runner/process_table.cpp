@@ -6,7 +6,7 @@
 
 #include <fmt/core.h>
 
-#include "emulation/units.h"
+#include "base/duration_math.h"
 #include "lab/runner/endpoint_process.h"
 
 namespace mpdgram::runner {
@@ -79,7 +79,7 @@ void ProcessTable::record_host_pause(lab::TrueTime begin, lab::TrueTime end) {
   }
   host_.attempt.record_external_fault(fmt::format("host {} was paused or starved for {:.1f} s",
                                                   host_.plan.options.host_index,
-                                                  emulation::to_seconds(end - begin)));
+                                                  to_seconds(end - begin)));
 }
 
 void ProcessTable::kill_paused_processes() {

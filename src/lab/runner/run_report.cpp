@@ -2,8 +2,8 @@
 
 #include <set>
 
+#include "base/duration_math.h"
 #include "base/error.h"
-#include "emulation/units.h"
 #include "lab/checker/report.h"
 #include "lab/runner/attempt.h"
 #include "lab/runner/merged_run.h"
@@ -77,7 +77,7 @@ void add_run_conditions(Json& report, const MergedRun& run, const RecordedSettin
   report["emulator"] = nlohmann::json(run.emulator.health);
   report["hosts"] = settings.host_count;
   report["bottleneck_slices"] = settings.emulator_count;
-  report["clock_error_ms"] = emulation::to_milliseconds(run.clock_error);
+  report["clock_error_ms"] = to_milliseconds(run.clock_error);
   report["traffic_start_unix_s"] = run.traffic_start_wall_time;
   report["external_faults"] = run.external_faults;
   report["process_failures"] = run.process_failures;

@@ -5,8 +5,8 @@
 #include <fmt/core.h>
 #include <nlohmann/json.hpp>
 
+#include "base/duration_math.h"
 #include "base/error.h"
-#include "emulation/units.h"
 #include "io/event_sources.h"
 #include "lab/application/test_application.h"
 #include "lab/runner/emulator_process.h"
@@ -16,8 +16,6 @@
 
 namespace mpdgram::runner {
 namespace {
-
-using emulation::to_seconds;
 
 constexpr Duration kTickInterval = std::chrono::milliseconds{10};
 /// A wait that overruns by this much means that the whole host was paused.

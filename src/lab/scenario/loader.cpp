@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
+#include "base/duration_math.h"
 #include "base/error.h"
 #include "base/path_slot.h"
 #include "base/text_file.h"
-#include "emulation/units.h"
 #include "lab/scenario/event_loader.h"
 #include "lab/scenario/load_context.h"
 
@@ -153,7 +153,6 @@ Path read_path(TableReader& table, LoadContext& context, const Scenario& scenari
 
 /// Reads the top-level values. `duration` is 0 if its key is missing.
 Scenario read_top_level(TableReader& root, const std::filesystem::path& path) {
-  using emulation::to_milliseconds;
   Scenario scenario;
   scenario.name = root.read_string("name").value_or(path.stem().string());
   scenario.duration =

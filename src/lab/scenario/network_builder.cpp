@@ -4,6 +4,7 @@
 #include <functional>
 #include <ranges>
 
+#include "base/duration_math.h"
 #include "emulation/random_stream.h"
 #include "emulation/trace.h"
 #include "emulation/units.h"
@@ -12,7 +13,6 @@
 namespace mpdgram::scenario {
 namespace {
 
-using emulation::from_milliseconds;
 using emulation::kUnlimitedRate;
 using emulation::LinkParameters;
 
@@ -48,7 +48,7 @@ class LinkResolver {
         .corrupt_ratio = draw_number(LinkKey::corrupt_percent) / 100,
         .replay_ratio = draw_number(LinkKey::replay_percent) / 100,
         .forge_ratio = draw_number(LinkKey::forge_percent) / 100,
-        .nat_timeout = emulation::from_seconds(draw_number(LinkKey::nat_timeout_s)),
+        .nat_timeout = from_seconds(draw_number(LinkKey::nat_timeout_s)),
         .state = find_setting(&LinkSettings::state).value_or(emulation::LinkState::up),
         .failure_location = find_setting(&LinkSettings::failure_location)
                                 .value_or(emulation::FailureLocation::path),

@@ -5,7 +5,7 @@
 
 #include <fmt/format.h>
 
-#include "emulation/units.h"
+#include "base/duration_math.h"
 
 namespace mpdgram::scenario {
 namespace {
@@ -66,8 +66,7 @@ std::optional<Duration> TableReader::read_duration(std::string_view key, Limits 
   if (!number) {
     return std::nullopt;
   }
-  return key.ends_with("_ms") ? emulation::from_milliseconds(*number)
-                              : emulation::from_seconds(*number);
+  return key.ends_with("_ms") ? from_milliseconds(*number) : from_seconds(*number);
 }
 
 std::optional<Interval<double>> TableReader::read_interval(std::string_view key, Limits limits) {

@@ -6,6 +6,7 @@
 
 #include <fmt/format.h>
 
+#include "base/duration_math.h"
 #include "lab/application/keyed_draw.h"
 
 namespace mpdgram::lab {
@@ -165,10 +166,10 @@ void SimulatedHost::run_process() {
   }
   immediate_wake_count_ = wake_time <= shard_.now ? immediate_wake_count_ + 1 : 0;
   if (immediate_wake_count_ > kMaxImmediateWakeCount) {
-    const std::chrono::duration<double> time = shard_.now - traffic_start_.value_or(TrueTime{});
+    const double seconds = to_seconds(shard_.now - traffic_start_.value_or(TrueTime{}));
     throw std::runtime_error{
         fmt::format("{} is in a busy loop at {:.6f} s: its timeout stays expired",
-                    describe_process(id_), time.count())};
+                    describe_process(id_), seconds)};
   }
   wake_time_ = std::max(wake_time, shard_.now);
 }

@@ -14,8 +14,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/duration_math.h"
 #include "base/error.h"
-#include "emulation/units.h"
 #include "lab/checker/report.h"
 #include "lab/history/history_listing.h"
 #include "lab/scenario/network_builder.h"
@@ -190,9 +190,9 @@ Result<void> check_history_size(const scenario::Scenario& scenario) {
     const double keyframe_rate =
         traffic.keyframe_burst == 0
             ? 0
-            : traffic.keyframe_burst / emulation::to_seconds(traffic.keyframe_interval);
+            : traffic.keyframe_burst / to_seconds(traffic.keyframe_interval);
     datagram_count += (traffic.rate_pps + keyframe_rate) * traffic.robots.size() *
-                      emulation::to_seconds(traffic.stop - traffic.start);
+                      to_seconds(traffic.stop - traffic.start);
   }
   const double required_size = datagram_count * kBytesPerDatagram;
   const double memory_size = static_cast<double>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
@@ -215,7 +215,7 @@ Result<nlohmann::ordered_json> simulate_scenario(const scenario::Scenario& scena
         {.mode = "sim", .policy = options.policy, .thread_count = options.thread_count});
   });
   if (report) {
-    (*report)["connect_time_s"] = emulation::to_seconds(simulation.get_traffic_start());
+    (*report)["connect_time_s"] = to_seconds(simulation.get_traffic_start());
   }
   if (report && options.listed_robot) {
     options.listing_callback(list_robot_history(history.index_streams(scenario.robot_count).value(),
