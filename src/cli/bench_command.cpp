@@ -4,6 +4,7 @@
 #include "base/duration_math.h"
 #include "bench/benchmarks.h"
 #include "cli/commands.h"
+#include "cli/named_option.h"
 
 namespace mpdgram::cli {
 namespace {
@@ -36,16 +37,8 @@ CLI::App& add_benchmark(CLI::App& parent, const std::string& name, const std::st
                         const Benchmark& benchmark) {
   CLI::App& command = *parent.add_subcommand(name, description);
   command.option_defaults()->always_capture_default();
-  command.add_option_function<std::string>(
-      "--profile",
-      [config](const std::string& text) {
-        const auto profile = parse_profile(text);
-        if (!profile) {
-          throw CLI::ValidationError{"--profile", profile.error().message};
-        }
-        config->profile = *profile;
-      },
-      "resilient (default), low-latency or economy");
+  add_named_option(command, "--profile", config->profile, parse_profile,
+                   "resilient (default), low-latency or economy");
   command.add_option("--rate", config->datagrams_per_second, "Datagrams per second and robot")
       ->check(CLI::Range(10.0, 1e6));
   command

@@ -7,29 +7,12 @@
 
 #include "base/output_file.h"
 #include "cli/commands.h"
+#include "cli/named_option.h"
 #include "cli/output_option.h"
 #include "lab/application/test_application.h"
 #include "lab/checker/report.h"
 
 namespace mpdgram::cli {
-namespace {
-
-/// Adds an option whose value `parse` converts and `target` receives.
-template <typename Target, typename Parser>
-void add_named_option(CLI::App& command, const std::string& flag, Target& target, Parser parse,
-                      const std::string& description) {
-  const auto store_value = [&target, flag, parse](const std::string& name) {
-    const auto value = parse(name);
-    if (!value) {
-      throw CLI::ValidationError{flag, value.error().message};
-    }
-    target = *value;
-  };
-  command.add_option_function<std::string>(flag, store_value, description)->type_name("NAME");
-}
-
-}  // namespace
-
 void add_scenario_file_options(CLI::App& command, std::filesystem::path& scenario_path,
                                scenario::Overrides& overrides) {
   command.add_option("SCENARIO", scenario_path, "The scenario file")->type_name("FILE")->required();

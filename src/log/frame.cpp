@@ -1,7 +1,6 @@
 #include "log/frame.h"
 
-#include <boost/crc.hpp>
-
+#include "base/checksum.h"
 #include "base/error.h"
 #include "wire/byte_io.h"
 
@@ -9,12 +8,6 @@ namespace mpdgram::log {
 namespace {
 
 constexpr std::uint64_t kMagic = 0x4D50'4447'4C4F'470A;  // "MPDGLOG\n"
-
-std::uint32_t compute_checksum(std::span<const std::byte> bytes) {
-  boost::crc_32_type crc;
-  crc.process_bytes(bytes.data(), bytes.size());
-  return crc.checksum();
-}
 
 std::span<std::byte> extend_buffer(std::vector<std::byte>& buffer, std::size_t size) {
   buffer.resize(buffer.size() + size);

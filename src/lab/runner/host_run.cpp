@@ -1,9 +1,9 @@
 #include "lab/runner/host_run.h"
 
 #include "base/error.h"
+#include "base/parallel.h"
 #include "lab/history/history_file.h"
 #include "lab/runner/host_archive.h"
-#include "lab/runner/parallel.h"
 #include "lab/runner/run_settings.h"
 #include "lab/runner/supervisor.h"
 #include "log/durable_file.h"

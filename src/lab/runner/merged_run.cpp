@@ -5,8 +5,8 @@
 
 #include <fmt/core.h>
 
+#include "base/parallel.h"
 #include "lab/runner/attempt.h"
-#include "lab/runner/parallel.h"
 
 namespace mpdgram::runner {
 namespace {

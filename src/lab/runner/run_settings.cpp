@@ -1,8 +1,8 @@
 #include "lab/runner/run_settings.h"
 
-#include <boost/crc.hpp>
 #include <nlohmann/json.hpp>
 
+#include "base/checksum.h"
 #include "base/error.h"
 #include "base/text_file.h"
 #include "lab/application/test_application.h"
@@ -12,12 +12,6 @@ namespace mpdgram::runner {
 namespace {
 
 constexpr std::size_t kMaxScenarioSize = std::size_t{64} << 20U;
-
-std::uint32_t compute_checksum(std::string_view text) {
-  boost::crc_32_type crc;
-  crc.process_bytes(text.data(), text.size());
-  return crc.checksum();
-}
 
 }  // namespace
 

@@ -1,14 +1,12 @@
 #include "lab/simulator/search.h"
 
 #include <algorithm>
-#include <atomic>
 #include <mutex>
-#include <thread>
-#include <vector>
 
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
+#include "base/parallel.h"
 #include "lab/scenario/loader.h"
 #include "lab/simulator/scenario_generator.h"
 #include "lab/simulator/simulator.h"
@@ -59,19 +57,13 @@ SearchResult simulate_generated_scenario(std::uint64_t seed) {
 
 void search_scenarios(const SearchOptions& options,
                       const std::function<void(const SearchResult&)>& handle_result) {
-  std::atomic<std::uint64_t> next_index = 0;
   std::mutex result_mutex;
-  const auto run_worker = [&] {
-    for (std::uint64_t index = next_index++; index < options.scenario_count; index = next_index++) {
-      const SearchResult result = simulate_generated_scenario(options.first_seed + index);
-      const std::scoped_lock lock{result_mutex};
-      handle_result(result);
-    }
+  const auto run_scenario = [&](std::size_t index) {
+    const SearchResult result = simulate_generated_scenario(options.first_seed + index);
+    const std::scoped_lock lock{result_mutex};
+    handle_result(result);
   };
-  std::vector<std::jthread> threads(options.thread_count > 0
-                                        ? options.thread_count
-                                        : std::max(std::thread::hardware_concurrency(), 1U));
-  std::ranges::generate(threads, [&] { return std::jthread{run_worker}; });
+  run_in_parallel(options.scenario_count, run_scenario, options.thread_count);
 }
 
 }  // namespace mpdgram::lab

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <algorithm>
+#include <atomic>
+#include <functional>
+#include <future>
+#include <thread>
+#include <vector>
+
+namespace mpdgram {
+
+/// Calls `task` with each index below `task_count`, on `thread_count` threads (0: one per
+/// processor). Rethrows an exception.
+inline void run_in_parallel(std::size_t task_count, const std::function<void(std::size_t)>& task,
+                            std::size_t thread_count = 0) {
+  std::atomic<std::size_t> next_index = 0;
+  std::vector<std::future<void>> workers(
+      thread_count > 0 ? thread_count : std::max(std::thread::hardware_concurrency(), 1U));
+  for (auto& worker : workers) {
+    worker = std::async(std::launch::async, [&] {
+      for (std::size_t index = next_index++; index < task_count; index = next_index++) {
+        task(index);
+      }
+    });
+  }
+  for (auto& worker : workers) {
+    worker.get();
+  }
+}
+
+}  // namespace mpdgram
