@@ -1,8 +1,6 @@
 #include "bench/forked_process.h"
 
-#include <sys/prctl.h>
 #include <sys/socket.h>
-#include <sys/wait.h>
 #include <unistd.h>
 
 #include <fstream>
@@ -51,29 +49,13 @@ ForkedProcess::ForkedProcess(const char* name, const std::function<void(MessageC
   }
   channel_ = MessageChannel{io::FileDescriptor{descriptors[0]}};
   MessageChannel child_channel{io::FileDescriptor{descriptors[1]}};
-  const pid_t parent_id = getpid();
-  process_id_ = fork();
-  if (process_id_ < 0) {
-    throw std::system_error{errno, std::generic_category(), "cannot start a benchmark process"};
-  }
-  if (process_id_ > 0) {
-    return;
-  }
-  prctl(PR_SET_NAME, name);
-  prctl(PR_SET_PDEATHSIG, SIGKILL);
-  try {
-    if (getppid() == parent_id) {
+  child_.emplace(name, io::SessionMode::inherited, [&] {
+    try {
       body(child_channel);
+    } catch (const std::exception& error) {
+      child_channel.send_message({{"error", error.what()}});
     }
-  } catch (const std::exception& error) {
-    child_channel.send_message({{"error", error.what()}});
-  }
-  _exit(EXIT_SUCCESS);
-}
-
-ForkedProcess::~ForkedProcess() {
-  kill(process_id_, SIGKILL);
-  waitpid(process_id_, nullptr, 0);
+  });
 }
 
 ResourceUsage read_resource_usage(const std::vector<pid_t>& process_ids) {

@@ -3,9 +3,11 @@
 #include <sys/types.h>
 
 #include <functional>
+#include <optional>
 
 #include <nlohmann/json_fwd.hpp>
 
+#include "io/child_process.h"
 #include "io/file_descriptor.h"
 #include "mpdgram/clock.h"
 
@@ -25,22 +27,19 @@ class MessageChannel {
   io::FileDescriptor descriptor_;
 };
 
-/// A function that runs in a child process, which is killed on destruction or when its parent dies.
+/// An io::ChildProcess that exchanges messages with its parent.
 class ForkedProcess {
  public:
   /// The caller must have one thread. An exception from `body` is rethrown by receive_message.
   /// `name` identifies the process in ps and perf.
   ForkedProcess(const char* name, const std::function<void(MessageChannel& parent)>& body);
-  ForkedProcess(const ForkedProcess&) = delete;
-  ForkedProcess& operator=(const ForkedProcess&) = delete;
-  ~ForkedProcess();
 
-  [[nodiscard]] pid_t get_id() const { return process_id_; }
+  [[nodiscard]] pid_t get_id() const { return child_->get_id(); }
   [[nodiscard]] MessageChannel& get_channel() { return channel_; }
 
  private:
-  pid_t process_id_ = 0;
   MessageChannel channel_{io::FileDescriptor{}};
+  std::optional<io::ChildProcess> child_;
 };
 
 /// What the kernel has accounted to all threads of some processes.

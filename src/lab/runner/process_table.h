@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "lab/runner/child_process.h"
+#include "io/child_process.h"
 #include "lab/runner/host_context.h"
 #include "lab/runner/process_plan.h"
 
@@ -49,7 +49,7 @@ class ProcessTable {
   struct Process {
     ProcessPlan plan;
     std::vector<lab::ProcessId> endpoints;  ///< Of the latest start.
-    std::unique_ptr<ChildProcess> child;
+    std::unique_ptr<io::ChildProcess> child;
     bool is_running = false;  ///< Started, and neither killed nor ended.
     bool is_paused = false;
   };

@@ -56,7 +56,8 @@ class Supervisor {
              (!emulator_ || host_.status.is_emulator_ready());
     };
     if (host_.plan.local_emulator) {
-      emulator_.emplace("emulator", [this] { run_emulator_process(host_); });
+      emulator_.emplace("emulator", io::SessionMode::separate,
+                        [this] { run_emulator_process(host_); });
     }
     processes_->start_processes(lab::ProcessRole::gateway, get_scenario_time());
     pass_phase(Phase::starting_gateways, is_every_process_ready);
@@ -149,7 +150,7 @@ class Supervisor {
   void handle_exits() {
     if (const auto wait_status = emulator_ ? emulator_->poll_exit() : std::nullopt) {
       if (*wait_status != 0) {
-        throw std::runtime_error{"the emulator " + describe_exit(*wait_status)};
+        throw std::runtime_error{"the emulator " + io::describe_exit(*wait_status)};
       }
       emulator_.reset();
     }
@@ -199,7 +200,7 @@ class Supervisor {
   std::vector<ClockSample> unrecorded_samples_;
   std::unique_ptr<StartBarrier> barrier_;
   ProgressDisplay progress_;
-  std::optional<ChildProcess> emulator_;
+  std::optional<io::ChildProcess> emulator_;
   std::optional<ProcessTable> processes_;  ///< From the start of the attempt.
 };
 

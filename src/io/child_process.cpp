@@ -1,4 +1,4 @@
-#include "lab/runner/child_process.h"
+#include "io/child_process.h"
 
 #include <sys/prctl.h>
 #include <sys/wait.h>
@@ -10,17 +10,18 @@
 
 #include <fmt/core.h>
 
-namespace mpdgram::runner {
+namespace mpdgram::io {
 namespace {
 
-int run_child(pid_t parent_id, const std::string& name, const std::function<void()>& body) {
+int run_child(pid_t parent_id, const std::string& name, SessionMode session_mode,
+              const std::function<void()>& body) {
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (::getppid() != parent_id) {
     return EXIT_FAILURE;  // The parent ended before the request took effect.
   }
-  // Linux shares the processors equally between sessions (autogroups). In one session, hundreds of
-  // processes together would have the weight of any single other job, and wait for it.
-  ::setsid();
+  if (session_mode == SessionMode::separate) {
+    ::setsid();
+  }
   ::prctl(PR_SET_NAME, name.c_str());
   try {
     body();
@@ -33,14 +34,16 @@ int run_child(pid_t parent_id, const std::string& name, const std::function<void
 
 }  // namespace
 
-ChildProcess::ChildProcess(const std::string& name, const std::function<void()>& body) {
+ChildProcess::ChildProcess(const std::string& name, SessionMode session_mode,
+                           const std::function<void()>& body) {
   const pid_t parent_id = ::getpid();
   process_id_ = ::fork();
   if (process_id_ < 0) {
     throw std::system_error{errno, std::generic_category(), "cannot start " + name};
   }
   if (process_id_ == 0) {
-    ::_exit(run_child(parent_id, name, body));  // The parent's destructors must not run here.
+    // The parent's destructors must not run here.
+    ::_exit(run_child(parent_id, name, session_mode, body));
   }
 }
 
@@ -69,4 +72,4 @@ std::string describe_exit(int wait_status) {
                                   : fmt::format("exited with status {}", WEXITSTATUS(wait_status));
 }
 
-}  // namespace mpdgram::runner
+}  // namespace mpdgram::io

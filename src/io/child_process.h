@@ -2,11 +2,16 @@
 
 #include <sys/types.h>
 
+#include <cstdint>
 #include <functional>
 #include <optional>
 #include <string>
 
-namespace mpdgram::runner {
+namespace mpdgram::io {
+
+/// Linux shares the processors equally between sessions (autogroups). In an `inherited` session,
+/// hundreds of processes together have the weight of any single other job, and wait for it.
+enum class SessionMode : std::uint8_t { inherited, separate };
 
 /// A forked process that ends with this object, or with the parent if that is killed.
 /// The parent must have a single thread.
@@ -14,12 +19,14 @@ class ChildProcess {
  public:
   /// The child calls `body` and exits: with status 0, or with 1 after printing an exception.
   /// `name` is what ps shows.
-  ChildProcess(const std::string& name, const std::function<void()>& body);
+  ChildProcess(const std::string& name, SessionMode session_mode,
+               const std::function<void()>& body);
   ChildProcess(const ChildProcess&) = delete;
   ChildProcess& operator=(const ChildProcess&) = delete;
   /// Kills the child, and waits until its sockets and locks are released.
   ~ChildProcess();
 
+  [[nodiscard]] pid_t get_id() const { return process_id_; }
   void send_signal(int signal_number) const;
   /// Returns the status of waitpid(2) if the child has ended. It is 0 for success.
   [[nodiscard]] std::optional<int> poll_exit();
@@ -32,4 +39,4 @@ class ChildProcess {
 /// Returns a phrase such as "exited with status 1".
 [[nodiscard]] std::string describe_exit(int wait_status);
 
-}  // namespace mpdgram::runner
+}  // namespace mpdgram::io
