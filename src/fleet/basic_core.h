@@ -35,7 +35,7 @@ class BasicCore : public Interface {
  public:
   void handle_log_commit(TimePoint now, std::uint64_t batch_id, bool is_durable) final {
     sessions_.modify_sessions(now, [&](Session& session) {
-      session.get_connection().get_transfer().handle_log_commit(now, batch_id, is_durable);
+      session.get_connection().get_transfer().handle_log_commit(batch_id, is_durable);
     });
   }
 

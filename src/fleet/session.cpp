@@ -102,7 +102,7 @@ void Session::close(TimePoint now, ResetReason reason) {
     state_ = SessionState::closing;
     state_deadline_ = now + kOutcomeTimeout;
     close_reason_ = reason;
-    connection_.get_transfer().stop_receiving(now);
+    connection_.get_transfer().stop_receiving();
   }
 }
 
@@ -155,7 +155,7 @@ void Session::update_reachability(TimePoint now) {
 
 void Session::finish(TimePoint now, ResetReason reason) {
   transfer::Transfer& transfer = connection_.get_transfer();
-  const SequenceNumber first_undelivered_sequence = transfer.finish(now);
+  const SequenceNumber first_undelivered_sequence = transfer.finish();
   LogBatch& batch = context_.log.get_pending_batch(now);
   transfer.collect_log_records(batch);
   batch.closed.push_back({id_, reason, first_undelivered_sequence});

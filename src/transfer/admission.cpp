@@ -35,7 +35,7 @@ scheduler::Candidate make_candidate(TimePoint now, const PeerClock& peer_clock, 
 
 RefusalReason get_lateness_reason(TimePoint now, const Paths& paths) {
   const bool is_any_responsive = std::ranges::any_of(paths, [now](const auto& path) {
-    return path->properties.priority > 0 && now <= path->sender.get_acknowledgement_deadline();
+    return !path->is_disabled() && path->sender.is_responsive(now);
   });
   return is_any_responsive ? RefusalReason::paths_too_slow : RefusalReason::no_usable_path;
 }
@@ -51,7 +51,7 @@ std::optional<RefusalReason> collect_candidates(TimePoint now, const PeerClock& 
   }
   auto reason = RefusalReason::no_usable_path;
   for (const auto& path : paths) {
-    if (path->properties.priority == 0 || path->sender.has_failed(now)) {
+    if (path->is_disabled() || path->sender.has_failed(now)) {
       continue;
     }
     if (demand.payload_size > path->get_max_payload_size()) {

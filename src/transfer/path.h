@@ -20,6 +20,8 @@ struct Path {
   Path(const Path&) = delete;
   Path& operator=(const Path&) = delete;
 
+  /// Returns true if MP_PRIO excludes the subflow from carrying datagrams.
+  [[nodiscard]] bool is_disabled() const { return properties.priority == 0; }
   /// Returns the IP size of the Data packet that carries `payload_size` bytes.
   [[nodiscard]] std::size_t get_wire_size(std::size_t payload_size) const {
     return payload_size + wire::kDataPacketOverhead +

@@ -39,6 +39,10 @@ class PathSender {
 
   /// Returns when an acknowledgement is clearly overdue, or kNever if none is awaited.
   [[nodiscard]] TimePoint get_acknowledgement_deadline() const;
+  /// Returns true if the subflow is believed to work in both directions.
+  [[nodiscard]] bool is_responsive(TimePoint now) const {
+    return now <= get_acknowledgement_deadline();
+  }
   [[nodiscard]] bool has_failed(TimePoint now) const;
   [[nodiscard]] TimePoint get_latest_send_time() const { return latest_send_time_; }
   [[nodiscard]] Duration get_smoothed_rtt() const { return smoothed_rtt_; }

@@ -85,7 +85,7 @@ TimePoint Prober::get_probe_time(TimePoint now, const Path& path, bool is_sendin
 }
 
 Duration Prober::get_regular_interval(TimePoint now, const Path& path, bool is_sending) const {
-  if (path.properties.priority == 0 || (path.properties.is_metered && !is_sending)) {
+  if (path.is_disabled() || (path.properties.is_metered && !is_sending)) {
     return kIdleInterval;
   }
   if (!is_sending) {
@@ -100,7 +100,7 @@ Duration Prober::get_regular_interval(TimePoint now, const Path& path, bool is_s
 const Path& Prober::select_keepalive_path(TimePoint now) const {
   return **std::ranges::min_element(paths_, {}, [now](const auto& path) {
     return std::tuple{path->sender.has_failed(now),
-                      path->properties.is_metered || path->properties.priority == 0,
+                      path->properties.is_metered || path->is_disabled(),
                       path->sender.get_latest_send_time()};
   });
 }

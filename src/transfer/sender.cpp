@@ -200,13 +200,13 @@ SendRate Sender::get_send_rate(TimePoint now) const {
 }
 
 PathStatus Sender::get_path_status(TimePoint now, const Path& path) const {
-  if (path.properties.priority == 0) {
+  if (path.is_disabled()) {
     return PathStatus::disabled;
   }
   if (path.sender.has_failed(now)) {
     return PathStatus::failed;
   }
-  if (now > path.sender.get_acknowledgement_deadline()) {
+  if (!path.sender.is_responsive(now)) {
     return PathStatus::suspect;
   }
   const Candidate candidate =

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "transfer/feedback_exchange.h"
 #include "transfer/prober.h"
 #include "transfer/receiver.h"
 #include "transfer/sender.h"
@@ -56,7 +57,7 @@ class Transfer {
 
   /// Appends the range records since the previous call to `batch`, whose batch_id is set.
   void collect_log_records(LogBatch& batch);
-  void handle_log_commit(TimePoint now, std::uint64_t batch_id, bool is_durable);
+  void handle_log_commit(std::uint64_t batch_id, bool is_durable);
 
   /// Returns true once the peer's clock was sampled, one round trip after the first open_path at
   /// the latest. Until then no deadline can be expressed, and send_batch refuses.
@@ -75,10 +76,10 @@ class Transfer {
   /// Returns true while either end still waits for an outcome that an orderly close should allow.
   [[nodiscard]] bool has_pending_outcomes() const;
   /// Delivers nothing from now on: buffered and later datagrams become gaps.
-  void stop_receiving(TimePoint /*now*/) { receiver_.stop_receiving(); }
+  void stop_receiving() { receiver_.stop_receiving(); }
   /// Ends the transfer: queued datagrams become refused, and unconfirmed ones unknown. Returns the
   /// first undelivered sequence number. Only collect_log_records and the getters may follow.
-  SequenceNumber finish(TimePoint now);
+  SequenceNumber finish();
 
   [[nodiscard]] SendRate get_send_rate(TimePoint now) const { return sender_.get_send_rate(now); }
   /// Sets `max_payload_size`, `send_rate` and `datagrams`.
@@ -97,13 +98,7 @@ class Transfer {
     PeerTime deadline = kNever;
   };
 
-  void sample_peer_clock(TimePoint now, const Path& path, PeerTime send_time,
-                         std::optional<Duration> latest_wall_time);
-  void handle_path_reports(TimePoint now, const IncomingPacket& packet, PeerTime send_time,
-                           const wire::TransferOptions& options);
-  void handle_connection_reports(TimePoint now, Path& path, const wire::TransferOptions& options);
   static void fill_timing(TimePoint now, Path& path, OutgoingPacket& packet);
-  void fill_feedback(TimePoint now, const Path& path, wire::TransferOptions& options);
 
   ConnectionContext context_;
   Paths paths_;
@@ -111,12 +106,12 @@ class Transfer {
   TimePoint transmit_time_;
   TimePoint next_surge_sample_time_ = kDistantPast;
   PolledPacket polled_;
-  bool has_unacknowledged_report_ = false;
   Prober prober_{context_, paths_};
   OutcomeTracker outcomes_{context_};
   DeliveryLedger ledger_;
   Receiver receiver_{context_, ledger_};
   Sender sender_{context_, paths_, outcomes_};
+  FeedbackExchange feedback_{context_, paths_, outcomes_, ledger_, receiver_, sender_};
 };
 
 }  // namespace mpdgram::transfer

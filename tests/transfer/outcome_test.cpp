@@ -107,7 +107,7 @@ TEST_P(OutcomeTest, DatagramThatArrivesAfterItsGapIsDroppedAndCounted) {
 TEST_P(OutcomeTest, StoppedReceiverReportsBufferedAndLaterDatagramsAsGaps) {
   receiver.is_reading = false;
   offer_load(sender, 50ms);
-  receiver.transfer->stop_receiving(read_clock(receiver));
+  receiver.transfer->stop_receiving();
   receiver.is_reading = true;
   offer_load(sender, 50ms);
   expect_complete_accounting(sender);
@@ -118,7 +118,7 @@ TEST_P(OutcomeTest, FinishRefusesQueuedDatagramsAndMakesTransmittedOnesUnknown) 
   send_batch(sender, {.batch_size = 2});
   sender.is_suspended = true;
   send_batch(sender, {.batch_size = 3});
-  sender.transfer->finish(read_clock(sender));
+  sender.transfer->finish();
   const DatagramCounters counters = get_statistics(sender).datagrams;
   EXPECT_EQ(counters.unknown, 2U);
   EXPECT_EQ(counters.refused[static_cast<std::size_t>(RefusalReason::not_connected)], 3U);

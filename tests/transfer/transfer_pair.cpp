@@ -273,7 +273,7 @@ void TransferPair::start_commit(Host& host) {
     host.is_committing = true;
     schedule_input(now + host.commit_delay, host, [this, &host] {
       host.is_committing = false;
-      host.transfer->handle_log_commit(read_clock(host), ++host.batch_count, host.is_disk_working);
+      host.transfer->handle_log_commit(++host.batch_count, host.is_disk_working);
     });
   }
 }
