@@ -60,7 +60,7 @@ void Connection::run_control_plane(TimePoint now) {
     abort_connection(now, state_, ResetReason::timeout);
   }
   for (Path* path : paths) {
-    if (path->is_in_service && state_.transfer.poll_mtu_suspicion(path->identity.get_slot())) {
+    if (path->is_in_service && state_.transfer.poll_mtu_black_hole(path->identity.get_slot())) {
       path->mtu.restart(now);
     }
   }

@@ -1,6 +1,7 @@
 #include "estimation/loss_detector.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace mpdgram::estimation {
 namespace {
@@ -15,12 +16,6 @@ constexpr double kMaxOutageRisk = 0.004;
 constexpr double kMemoryPackets = 1000;
 /// Loss-free packets assumed in advance, which keep a ratio over few packets low.
 constexpr double kPriorPackets = 100;
-
-/// Every IP path carries packets of this size.
-constexpr std::size_t kSafePacketSize = 576;
-constexpr std::size_t kBlackHoleLossCount = 4;
-/// The scheduler may leave a path after fewer losses, and then only probes are acknowledged.
-constexpr std::size_t kBlackHoleSmallPacketCount = 8;
 
 }  // namespace
 
@@ -58,24 +53,6 @@ void LossDetector::handle_outage(TimePoint now, std::size_t missed_count) {
 
 double LossDetector::get_outage_risk(TimePoint now) const {
   return std::min(outage_miss_rate_.get_rate(now) * kRiskPerMissRate, kMaxOutageRisk);
-}
-
-void BlackHoleDetector::handle_acknowledged(std::size_t size) {
-  if (size >= smallest_lost_size_) {
-    loss_count_ = 0;
-  } else if (loss_count_ >= kBlackHoleLossCount ||
-             (loss_count_ > 0 && ++small_packet_count_ >= kBlackHoleSmallPacketCount)) {
-    has_suspicion_ = true;
-    loss_count_ = 0;
-  }
-}
-
-void BlackHoleDetector::handle_lost(std::size_t size) {
-  if (size > kSafePacketSize) {
-    smallest_lost_size_ = loss_count_ == 0 ? size : std::min(size, smallest_lost_size_);
-    small_packet_count_ = 0;
-    ++loss_count_;
-  }
 }
 
 }  // namespace mpdgram::estimation

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstddef>
-#include <utility>
 
 #include "estimation/filters.h"
 
@@ -39,21 +38,6 @@ class LossDetector {
   RateMeter outage_miss_rate_{20s};
   Counts recent_;
   Counts excursion_;  ///< Since `score_` left zero.
-};
-
-/// Notices when a path loses large packets while it delivers smaller ones: an MTU black hole.
-class BlackHoleDetector {
- public:
-  void handle_acknowledged(std::size_t size);
-  void handle_lost(std::size_t size);
-  /// Returns true once for each run of such losses.
-  [[nodiscard]] bool poll_suspicion() { return std::exchange(has_suspicion_, false); }
-
- private:
-  std::size_t smallest_lost_size_ = 0;
-  std::size_t loss_count_ = 0;
-  std::size_t small_packet_count_ = 0;  ///< Acknowledged since the latest loss.
-  bool has_suspicion_ = false;
 };
 
 }  // namespace mpdgram::estimation

@@ -4,6 +4,7 @@
 
 #include "congestion/controller.h"
 #include "estimation/arrival_meter.h"
+#include "estimation/black_hole_detector.h"
 #include "estimation/delay_predictor.h"
 #include "estimation/loss_detector.h"
 #include "mpdgram/statistics.h"
@@ -49,7 +50,7 @@ class PathSender {
   /// Returns the recent rate of Data packets, and the rate that the path allows, in bytes/s.
   [[nodiscard]] double get_send_rate(TimePoint now) const { return send_rate_.get_rate(now); }
   [[nodiscard]] double get_sustainable_rate() const;
-  [[nodiscard]] bool poll_mtu_suspicion() { return black_hole_detector_.poll_suspicion(); }
+  [[nodiscard]] bool poll_mtu_black_hole() { return black_hole_detector_.poll_detection(); }
   [[nodiscard]] congestion::Controller& get_controller() { return *controller_; }
   [[nodiscard]] estimation::QueueSignature& get_queue_signature() { return queue_signature_; }
 

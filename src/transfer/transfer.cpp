@@ -148,8 +148,8 @@ void Transfer::handle_log_commit(std::uint64_t batch_id, bool is_durable) {
   ledger_.handle_log_commit(batch_id, is_durable);
 }
 
-bool Transfer::poll_mtu_suspicion(PathSlot slot) {
-  return find_path(paths_, slot)->sender.poll_mtu_suspicion();
+bool Transfer::poll_mtu_black_hole(PathSlot slot) {
+  return find_path(paths_, slot)->sender.poll_mtu_black_hole();
 }
 
 Duration Transfer::get_smoothed_rtt(PathSlot slot) const {

@@ -68,7 +68,7 @@ class Transfer {
   /// Probes every open path at once, whatever its state.
   void request_probes(TimePoint now) { prober_.request_probes(now); }
   /// Returns true, once, after large packets were lost on `slot` while small ones arrived.
-  [[nodiscard]] bool poll_mtu_suspicion(PathSlot slot);
+  [[nodiscard]] bool poll_mtu_black_hole(PathSlot slot);
   [[nodiscard]] Duration get_smoothed_rtt(PathSlot slot) const;
   /// Returns true if `slot` is believed to work in both directions.
   [[nodiscard]] bool is_path_responsive(TimePoint now, PathSlot slot) const;

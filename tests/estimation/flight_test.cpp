@@ -5,6 +5,7 @@
 
 #include <gmock/gmock.h>
 
+#include "estimation/black_hole_detector.h"
 #include "estimation/delay_predictor.h"
 #include "estimation/loss_detector.h"
 
@@ -129,8 +130,8 @@ TEST(BlackHoleDetectorTest, SuspectsOnceWhenOnlySmallPacketsArriveAfterLargeLoss
     for (int index = 0; index < 20; ++index) {
       detector.handle_acknowledged(0);
     }
-    EXPECT_TRUE(detector.poll_suspicion()) << loss_count;
-    EXPECT_FALSE(detector.poll_suspicion());
+    EXPECT_TRUE(detector.poll_detection()) << loss_count;
+    EXPECT_FALSE(detector.poll_detection());
   }
 }
 
@@ -141,7 +142,7 @@ TEST(BlackHoleDetectorTest, IgnoresLossWhileLargePacketsArrive) {
     detector.handle_acknowledged(200);
     detector.handle_acknowledged(1300);
   }
-  EXPECT_FALSE(detector.poll_suspicion());
+  EXPECT_FALSE(detector.poll_detection());
 }
 
 }  // namespace
