@@ -17,8 +17,10 @@ constexpr double kStartingLoss = 0.14;
 constexpr double kContinuingLoss = 0.04;
 /// Loss that a reduction leaves above this share of its previous ratio does not depend on the rate.
 constexpr double kUnresponsiveShare = 0.6;
+/// This multiple of such loss then starts no limit. The tolerance decays with each round.
 constexpr double kToleranceFactor = 1.6;
 constexpr double kToleranceDecay = 0.995;
+/// A reduction sets the limit to this share of the round's delivery rate.
 constexpr double kReductionFactor = 0.95;
 /// The limit's least growth, in bytes per second per second and unit of weight.
 constexpr double kAdditiveIncrease = 2 * kSegmentSize;
@@ -27,6 +29,7 @@ constexpr double kAdditiveIncrease = 2 * kSegmentSize;
 constexpr Duration kMinRecoveryTime = 2500ms;
 constexpr Duration kRecoveryTimeStep = 500ms;
 constexpr Duration kMaxRecoveryTime = 6000ms;
+/// The token bucket holds this many bytes, or this duration at the limit if that is more.
 constexpr double kBucketBytes = 8 * kSegmentSize;
 constexpr Duration kBucketDuration = 50ms;
 

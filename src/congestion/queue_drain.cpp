@@ -15,6 +15,7 @@ constexpr double kDrainWindowShare = 0.4;
 constexpr Duration kRefusalMemory = 300ms;
 /// Delays this close to the least one count as equal to it.
 constexpr Duration kDelayTolerance = 6ms;
+/// The extra delay tolerated beside a loss-based flow: its limit, and its multiple of that queue.
 constexpr Duration kMaxCompetitionDelay = 50ms;
 constexpr int kCompetitionGain = 6;
 

@@ -3,8 +3,10 @@
 namespace mpdgram::congestion {
 namespace {
 
+/// A step starts with this rise in delay between two packets sent at most this far apart.
 constexpr Duration kMinJump = 12ms;
 constexpr Duration kMaxJumpDuration = 70ms;
+/// It is confirmed once the delay has stayed within this tolerance for this long.
 constexpr Duration kLevelTolerance = 6ms;
 constexpr Duration kLevelDuration = 60ms;
 

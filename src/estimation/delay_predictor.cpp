@@ -1,6 +1,12 @@
 #include "estimation/delay_predictor.h"
 
 namespace mpdgram::estimation {
+namespace {
+
+/// The chain itself follows a delay step, so the error statistics must not follow it as well.
+constexpr Duration kMaxErrorSample = 30ms;
+
+}  // namespace
 
 void DelayPredictor::handle_arrival(const SentPacket& packet, PeerTime report_time,
                                     const wire::ArrivalReport& report, Flight& flight) {
@@ -9,8 +15,8 @@ void DelayPredictor::handle_arrival(const SentPacket& packet, PeerTime report_ti
   }
   const PeerTime arrival = report_time - report.elapsed_time;
   if (has_sample()) {
-    // The chain itself follows a delay step, so the error statistics must not follow it as well.
-    error_.add_sample(std::clamp<Duration>(arrival - packet.expected_arrival, -30ms, 30ms));
+    error_.add_sample(
+        std::clamp(arrival - packet.expected_arrival, -kMaxErrorSample, kMaxErrorSample));
   }
   latest_arrival_ = arrival;
   current_delay_ = arrival - packet.send_time - report.excess_delay;

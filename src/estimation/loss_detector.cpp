@@ -6,13 +6,17 @@
 namespace mpdgram::estimation {
 namespace {
 
+/// A loss adds 1 to the score, so the score rises while more than 1 packet in 71 is lost.
 constexpr double kScorePerAcknowledgement = 1.0 / 70;
 constexpr double kLossyScore = 3.2;
+/// Bounds the number of acknowledgements after which a recovered path is no longer lossy.
 constexpr double kMaxScore = 5;
 /// A longer run of losses is an outage, which has ended by the time that it is reported.
 constexpr std::size_t kMaxRunLength = 5;
+/// The scheduler's risk for each datagram per second that recent outages cost, and its limit.
 constexpr double kRiskPerMissRate = 0.0075;
 constexpr double kMaxOutageRisk = 0.004;
+/// The decay constant of the loss ratio.
 constexpr double kMemoryPackets = 1000;
 /// Loss-free packets assumed in advance, which keep a ratio over few packets low.
 constexpr double kPriorPackets = 100;

@@ -13,7 +13,10 @@ constexpr double kLossRatioError = 0.5;
 
 /// The risk of a path as soon as its feedback is overdue. Most such alarms are jitter.
 constexpr double kInitialFailureRisk = 0.005;
+/// The risk of a datagram that is larger than any that the path is known to carry.
 constexpr double kUnvalidatedSizeRisk = 0.05;
+/// The prediction error of a path without jitter or a queue.
+constexpr Duration kMinPredictionError = 15ms;
 /// Penalties, in units of risk. A full window outweighs every risk of a usable path.
 constexpr double kFullWindowPenalty = 1;
 constexpr double kSecondaryPenalty = 0.015;
@@ -24,6 +27,8 @@ constexpr double kLowerPrimaryPenalty = 0.004;
 constexpr Duration kMaxExtraDelay = 50ms;
 constexpr Duration kMaxExtraQueueDelay = 15ms;
 
+/// Rises along a sigmoid that reaches kUnusableRisk when feedback is overdue by about six times
+/// the jitter.
 double estimate_failure_risk(const Candidate& path) {
   if (path.overdue_time <= Duration::zero()) {
     return 0;
@@ -35,7 +40,8 @@ double estimate_failure_risk(const Candidate& path) {
 
 /// Rises from 0, at a slack of one prediction error, to kUnusableRisk at no slack.
 double estimate_lateness_risk(const Candidate& path, const Demand& demand) {
-  const Duration error = 15ms + 4 * path.jitter + (path.predicted_delay - path.base_delay);
+  const Duration error =
+      kMinPredictionError + 4 * path.jitter + (path.predicted_delay - path.base_delay);
   const Duration slack = demand.remaining_lifetime - path.predicted_delay;
   if (slack >= error) {
     return 0;

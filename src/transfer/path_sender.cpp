@@ -10,6 +10,9 @@ using estimation::SentPacket;
 constexpr Duration kReorderWindow = 25ms;
 /// A path has failed when an acknowledgement is overdue by this much.
 constexpr Duration kFailureTimeout = 500ms;
+/// An acknowledgement is overdue this long after its estimated latest arrival.
+constexpr Duration kAcknowledgementMargin = 10ms;
+/// Unresolved packets older than this are discarded.
 constexpr Duration kMaxTrackingTime = 3s;
 /// Allows for the granularity of the peer's timers.
 constexpr Duration kTimerSlack = 1ms;
@@ -169,7 +172,7 @@ TimePoint PathSender::get_acknowledgement_deadline() const {
     return kNever;
   }
   return unacknowledged_since_ + smoothed_rtt_ * 5 / 4 + feedback_interval_ +
-         4 * predictor_.get_error().get_deviation() + 10ms;
+         4 * predictor_.get_error().get_deviation() + kAcknowledgementMargin;
 }
 
 bool PathSender::has_failed(TimePoint now) const {

@@ -9,8 +9,9 @@ using scheduler::Demand;
 
 /// The longest that a datagram waits for a congestion window.
 constexpr Duration kMaxQueueTime = 50ms;
-/// Datagrams per second from which a connection counts as active.
+/// Datagrams per second from which a connection counts as active, and for how long afterwards.
 constexpr double kActiveRate = 8;
+constexpr Duration kActiveDuration = 500ms;
 /// Datagrams per second below which heartbeats slow down in proportion, which bounds their cost.
 constexpr double kFullHeartbeatRate = 40;
 /// The share of traffic that a dying path takes with it falls with the number of paths, so the
@@ -19,7 +20,17 @@ constexpr Duration kHeartbeatIntervalPerPath = 3ms;
 constexpr Duration kSinglePathFeedbackInterval = 10ms;
 constexpr Duration kEconomyFeedbackInterval = 40ms;
 
+/// Writable is emitted once this share of a packet fits, for which the smallest window has room.
+constexpr double kWritablePacketShare = 0.25;
+
+/// A path's status is `slow` if a payload of this size would exceed this delay.
 constexpr std::size_t kTypicalPayloadSize = 1200;
+constexpr Duration kSlowPathDelay = kDefaultLifetime * 9 / 10;
+/// A path's status is `standby` if another path carries this multiple of its rate.
+constexpr double kStandbyRateRatio = 20;
+
+/// For this long after a would-block refusal, the send rate is not application-limited.
+constexpr Duration kNetworkLimitedDuration = 2s;
 /// Leaves room for headers and for the variation of frame sizes.
 constexpr double kPublishedShareOfRate = 0.8;
 
@@ -39,7 +50,7 @@ std::optional<RefusalReason> Sender::send_batch(TimePoint now, SendId first_send
                                                 const SendOptions& options) {
   offered_rate_.add_amount(now, static_cast<double>(batch.size()));
   if (offered_rate_.get_rate(now) >= kActiveRate) {
-    active_until_ = now + 500ms;
+    active_until_ = now + kActiveDuration;
   }
   const TimePoint deadline = options.capture_time.value_or(now) + options.lifetime;
   Demand demand{.priority = options.priority,
@@ -170,9 +181,9 @@ void Sender::update_writability(TimePoint now) {
   if (!blocked_demand_) {
     return;
   }
-  // The smallest window still has room for a quarter of a packet.
-  const auto refusal = check_admission(now, *blocked_demand_,
-                                       get_packet_bytes(blocked_demand_->payload_size, 1), 0.25);
+  const auto refusal =
+      check_admission(now, *blocked_demand_, get_packet_bytes(blocked_demand_->payload_size, 1),
+                      kWritablePacketShare);
   if (refusal != RefusalReason::would_block && refusal != RefusalReason::no_usable_path) {
     blocked_demand_.reset();
     context_.emit_event(Writable{});
@@ -186,7 +197,7 @@ void Sender::refuse_queued(RefusalReason reason) {
 }
 
 SendRate Sender::get_send_rate(TimePoint now) const {
-  SendRate rate{.is_application_limited = now - blocked_time_ > 2s};
+  SendRate rate{.is_application_limited = now - blocked_time_ > kNetworkLimitedDuration};
   Candidates candidates;
   if (!collect_candidates(now, context_.peer_clock, paths_, {}, candidates)) {
     scheduler_->remove_unusable(candidates, {});
@@ -211,14 +222,15 @@ PathStatus Sender::get_path_status(TimePoint now, const Path& path) const {
   }
   const Candidate candidate =
       make_candidate(now, context_.peer_clock, path, {.payload_size = kTypicalPayloadSize});
-  if (candidate.predicted_delay > kDefaultLifetime * 9 / 10) {
+  if (candidate.predicted_delay > kSlowPathDelay) {
     return PathStatus::slow;
   }
   if (candidate.loss_ratio > 0) {
     return PathStatus::lossy;
   }
   const bool is_other_preferred = std::ranges::any_of(paths_, [&](const auto& other) {
-    return is_active(now) ? other->sender.get_send_rate(now) > 20 * path.sender.get_send_rate(now)
+    return is_active(now) ? other->sender.get_send_rate(now) >
+                                kStandbyRateRatio * path.sender.get_send_rate(now)
                           : other->properties.priority > path.properties.priority &&
                                 !other->sender.has_failed(now);
   });
