@@ -21,31 +21,29 @@ constexpr Duration kMinQueueDelay = 12ms;
 constexpr double kMinWindow = 0.5 * kSegmentSize;
 /// The share of the queue delay's error that one round trip corrects. Twice as much oscillates.
 constexpr double kDelayGain = 0.3;
+/// See get_fairness_increase.
 constexpr double kFairnessGain = 0.115;
 constexpr double kMaxFairnessSegments = 16;
 constexpr Duration kReferenceRtt = 100ms;
 /// The relative increase per round trip once congestion has ended.
 constexpr double kRecoveryGain = 1;
+/// The multiplicative decrease after a congestive loss, as in CUBIC.
 constexpr double kLossFactor = 0.7;
 /// For how long the gateway may refine its estimate of a surge.
 constexpr Duration kSurgeResponseTime = 100ms;
 
-/// After the queue has gone, the window stays close to the bytes in flight for as long as the
-/// congestion lasted, within these limits. A radio stall is thus soon forgotten, and overload is
-/// not.
-constexpr Duration kMinCongestionMemory = 200ms;
-constexpr Duration kMaxCongestionMemory = 1500ms;
-/// Congestion that returns this soon continues the previous episode.
-constexpr Duration kRelapseTime = 400ms;
 /// Shorter congestion may be a dip in a radio link's rate; see journal/small-bottlenecks.md.
 constexpr Duration kMinContentionDuration = 2s;
 /// In overload, a window keeps a segment per unit of weight above what fits. Those of contending
 /// senders add up in one queue, so each keeps only this share.
 constexpr double kContendedAllowanceShare = 0.5;
+/// During congestion the window is limited to the recent peak of bytes in flight, times this
+/// headroom while the queue is below the target, plus this many bytes per unit of weight.
 constexpr double kCongestedHeadroom = 1.25;
 constexpr double kAllowancePerWeight = 2 * kSegmentSize;
 /// Lets a fast subflow take over the traffic of a second one at once.
 constexpr double kUncongestedHeadroom = 2.5;
+/// The multiple of the window that the priorities above `low` may use.
 constexpr double kPriorityHeadroom = 1.8;
 
 /// Returns the increase of `window` per round trip that makes rates converge to weighted shares,
@@ -71,16 +69,11 @@ void DelayTarget::handle_data_sent(TimePoint now, std::size_t size,
 }
 
 void DelayTarget::handle_feedback(const Feedback& feedback) {
-  // Other senders' bursts look like jitter. Allowing for them would lengthen the queue, so under
-  // contention only the jitter that both directions show counts.
-  const Duration jitter =
-      is_contended(feedback) ? std::min(feedback.jitter, feedback.reverse_jitter) : feedback.jitter;
-  const Duration jitter_allowance =
-      std::clamp(4 * (jitter - kOrdinaryJitter), Duration::zero(), kMaxJitterAllowance);
+  const Duration jitter_allowance = get_jitter_allowance(feedback);
   if (feedback.latest_packet.send_time != kDistantPast) {
-    if (step_detector_.detect_step(feedback, is_congested(feedback.now))) {
+    if (step_detector_.detect_step(feedback, episode_.is_active(feedback.now))) {
       drain_.raise_floor(feedback.delay);
-      congestion_start_ = congestion_end_ = kDistantPast;
+      episode_ = {};
       window_ = get_max_window(feedback);
     }
     queue_delay_ = drain_.measure_queue_delay(feedback) - jitter_allowance;
@@ -93,7 +86,7 @@ void DelayTarget::handle_feedback(const Feedback& feedback) {
   loss_limiter_.handle_feedback(feedback, feedback.queue_delay - jitter_allowance > kMinQueueDelay);
   if (queue_delay_ > kMinQueueDelay && feedback.latest_loss_send_time > reduction_time_) {
     reduction_time_ = feedback.now;
-    extend_congestion(feedback.now);
+    episode_.handle_congestion(feedback.now);
     window_ = kLossFactor * std::min(window_, get_max_window(feedback));
   }
   window_ = std::max(std::min(window_, get_max_window(feedback)), kMinWindow);
@@ -101,8 +94,8 @@ void DelayTarget::handle_feedback(const Feedback& feedback) {
 
 void DelayTarget::handle_surge(TimePoint now, double fitting_share) {
   // Once the window is steered by delay, a rising queue is part of its normal movement.
-  if (!is_congested(now)) {
-    extend_congestion(now);
+  if (!episode_.is_active(now)) {
+    episode_.handle_congestion(now);
     surge_time_ = now;
     surge_peak_ = recent_peak_.get_value();
   }
@@ -111,10 +104,19 @@ void DelayTarget::handle_surge(TimePoint now, double fitting_share) {
   }
 }
 
+Duration DelayTarget::get_jitter_allowance(const Feedback& feedback) const {
+  // Other senders' bursts look like jitter. Allowing for them would lengthen the queue, so under
+  // contention only the jitter that both directions show counts.
+  const Duration jitter =
+      is_contended(feedback) ? std::min(feedback.jitter, feedback.reverse_jitter) : feedback.jitter;
+  return std::clamp(4 * (jitter - kOrdinaryJitter), Duration::zero(), kMaxJitterAllowance);
+}
+
 void DelayTarget::discount_own_burst(const Feedback& feedback) {
   if (queue_delay_ < kTargetDelay) {
     short_queue_time_ = feedback.now;
-  } else if (!is_congested(feedback.now) && feedback.now - short_queue_time_ < kMaxBurstDuration) {
+  } else if (!episode_.is_active(feedback.now) &&
+             feedback.now - short_queue_time_ < kMaxBurstDuration) {
     queue_delay_ -= feedback.latest_packet.own_queue_delay;
   }
 }
@@ -128,34 +130,26 @@ void DelayTarget::adjust_to_delay(const Feedback& feedback) {
   const TimePoint send_time = feedback.latest_packet.send_time;
   const double round_trips =
       std::min(divide_durations(send_time - std::exchange(sample_time_, send_time), rtt), 1.0);
-  if (queue_delay_ > (is_congested(feedback.now) ? kTargetDelay : kOnsetDelay)) {
-    extend_congestion(feedback.now);
+  if (queue_delay_ > (episode_.is_active(feedback.now) ? kTargetDelay : kOnsetDelay)) {
+    episode_.handle_congestion(feedback.now);
   }
   if (excess > kOverloadExcess && feedback.acknowledged_bytes > 0) {
     const double allowance =
         kSegmentSize * feedback.weight * (is_contended(feedback) ? kContendedAllowanceShare : 1);
     window_ = std::min(window_, feedback.latest_packet.bytes_in_flight * (1 + error) + allowance);
   } else if (!drain_.is_refilling(send_time)) {
-    const double gain = is_congested(feedback.now) ? kDelayGain * error : kRecoveryGain;
+    const double gain = episode_.is_active(feedback.now) ? kDelayGain * error : kRecoveryGain;
     window_ += round_trips * (gain * window_ + get_fairness_increase(window_, rtt, feedback));
   }
 }
 
-void DelayTarget::extend_congestion(TimePoint now) {
-  if (now - congestion_end_ > kRelapseTime) {
-    congestion_start_ = now;
-  }
-  congestion_end_ =
-      now + std::clamp(now - congestion_start_, kMinCongestionMemory, kMaxCongestionMemory);
-}
-
 bool DelayTarget::is_contended(const Feedback& feedback) const {
-  return feedback.has_foreign_queue && is_congested(feedback.now) &&
-         feedback.now - congestion_start_ >= kMinContentionDuration;
+  return feedback.has_foreign_queue &&
+         episode_.get_duration(feedback.now) >= kMinContentionDuration;
 }
 
 double DelayTarget::get_max_window(const Feedback& feedback) const {
-  if (!is_congested(feedback.now)) {
+  if (!episode_.is_active(feedback.now)) {
     return std::max(kOpenWindow, kUncongestedHeadroom * sustained_peak_.get_value());
   }
   return recent_peak_.get_value() * (queue_delay_ > kTargetDelay ? 1 : kCongestedHeadroom) +

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "congestion/congestion_episode.h"
 #include "congestion/loss_limiter.h"
 #include "congestion/queue_drain.h"
 #include "congestion/step_detector.h"
@@ -30,10 +31,10 @@ class DelayTarget final : public Controller {
  private:
   static constexpr double kOpenWindow = 48 * kSegmentSize;
 
+  /// Returns how much of the measured queue delay is attributed to jitter.
+  [[nodiscard]] Duration get_jitter_allowance(const Feedback& feedback) const;
   void discount_own_burst(const Feedback& feedback);
   void adjust_to_delay(const Feedback& feedback);
-  void extend_congestion(TimePoint now);
-  [[nodiscard]] bool is_congested(TimePoint now) const { return now < congestion_end_; }
   /// Returns true during lasting congestion of a queue that other senders share.
   [[nodiscard]] bool is_contended(const Feedback& feedback) const;
   [[nodiscard]] double get_max_window(const Feedback& feedback) const;
@@ -42,13 +43,12 @@ class DelayTarget final : public Controller {
   Duration queue_delay_{};  ///< Above the floor that `drain_` has found, less jitter.
   estimation::WindowedMaximum<double, 2> recent_peak_{60ms};
   estimation::WindowedMaximum<double, 4> sustained_peak_{1s};
-  TimePoint congestion_start_ = kDistantPast;
-  TimePoint congestion_end_ = kDistantPast;
   TimePoint reduction_time_ = kDistantPast;
   TimePoint surge_time_ = kDistantPast;
   double surge_peak_ = 0;  ///< The bytes in flight at `surge_time_`.
   TimePoint short_queue_time_ = kDistantPast;
   TimePoint sample_time_ = kDistantPast;
+  CongestionEpisode episode_;
   StepDetector step_detector_;
   QueueDrain drain_;
   LossLimiter loss_limiter_;
