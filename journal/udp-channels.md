@@ -45,13 +45,19 @@ A busy machine wakes the daemon later, which favours this method; an idle robot 
 frames. Waiting for the RTP marker bit would remove the rest, at the price of parsing payloads and
 of a timer. It was not tried.
 
+## Channel header
+
+A bare payload cannot tell the application about its age, a gap or a reset. A header can, but an
+unmodified application would read it as payload. It is therefore a setting of each channel, and off by
+default. This follows from compatibility alone; nothing was measured.
+
 ## Reply ports
 
 The first design let the kernel pick each socket's port. An application that still has a robot's old
 port after a gateway restart would then command whichever robot got that port: with 250 robots and
 28,232 ephemeral ports, about two robots per restart. A port derived from a hash of the key has
 collisions, whose resolution depends on the order of connections. The second design recorded the
-kernel's choices in the state directory. The audit showed that this only moved the fault: with an empty
+kernel's choices in the state directory. `tools/promise_check` showed that this only moved the fault: with an empty
 directory or a full disk, commands reached the wrong robot again.
 
 The third design needs no state. A hashed port alone has 15 bits, and 6,000 sockets have about 550

@@ -28,9 +28,13 @@ struct GatewayConfig {
   std::vector<Peer> robots;
   std::size_t max_connections = kDefaultMaxConnections;  ///< Per worker.
   TransportPolicy policy;
-  /// If set, log segments older than this are deleted. Default: nothing is deleted.
+  /// If set, log segments older than this are deleted, which bounds disk usage. Unset by default,
+  /// because deleted records cannot be reconciled (journal/log-format-and-reconciliation.md). Set
+  /// it if the logs are collected more often than this.
   std::optional<std::chrono::seconds> log_retention;
   /// If not empty, a pcap file that is replaced with every packet sent and received, encrypted.
+  /// Set it to debug the protocol. Empty by default, because the file grows with the traffic and
+  /// each packet costs an extra copy (journal/gateway-cpu.md has the budget per packet).
   std::filesystem::path capture_file;
 };
 

@@ -9,11 +9,13 @@
 
 namespace mpdgram {
 
-/// A trade-off between failover speed, latency and cost. Applies to both directions.
+/// A trade-off between failover speed, latency and cost. Applies to both directions. The default is
+/// `resilient`, because the others lose more datagrams when a path fails; see
+/// journal/scheduling.md.
 enum class Profile : std::uint8_t {
   resilient,    ///< Splits traffic over the healthy paths, with frequent feedback.
-  low_latency,  ///< Prefers the fastest path, with frequent feedback.
-  economy,      ///< Sparse feedback, for robots that nobody is driving.
+  low_latency,  ///< Prefers the fastest path, for the lowest median latency.
+  economy,      ///< Sparse feedback saves bytes and CPU time, for robots without an operator.
 };
 
 /// `lowest_rtt` and `round_robin` are the reference MP-DCCP schedulers.
@@ -38,7 +40,9 @@ struct TransportPolicy {
   CongestionKind congestion = CongestionKind::delay_target;
   ReorderKind reorder = ReorderKind::deadline;
   /// The largest error of this host's wall clock, if GNSS or NTP guarantees one. When both ends
-  /// state it, the age bound no longer includes the reverse delay.
+  /// state it, the age bound no longer includes the reverse delay. Unset by default, because a
+  /// wrong value can cause late deliveries. Set it on hosts with monitored clocks whose round-trip
+  /// times approach the lifetime; see journal/age-bound.md.
   std::optional<Duration> stated_clock_error;
 };
 

@@ -20,7 +20,9 @@ struct ChannelConfig {
   std::optional<SocketAddress> listen;
   /// Where the application receives. If absent, the source of its latest datagram.
   std::optional<SocketAddress> forward;
-  /// Whether datagrams to the application start with a channel header.
+  /// Whether datagrams to the application start with a channel header, which reports the age bound,
+  /// gaps and resets. Off by default, because an unmodified application cannot parse it. Turn it on
+  /// for an application that reacts to those; see journal/udp-channels.md.
   bool has_header = false;
   /// Whether datagrams that arrive back to back are admitted together or not at all.
   bool batches_bursts = true;
