@@ -48,5 +48,5 @@ With the queue of [handshake-admission.md](handshake-admission.md), the same cra
 
 The search was stopped when the robot's state was seen to change. A Response on a link that had just gone
 down made a session that ended within the same call, so no change was seen, and the next Response opened a
-second session with the same keys, which could repeat a nonce. No hand-written test had this order of events;
+second session with the same keys, which could repeat a nonce. No unit test had this order of events;
 the random scenario search found it as a contradiction in the log. Opening a session now destroys the handshake.

@@ -12,7 +12,7 @@
 namespace mpdgram::cli {
 namespace {
 
-/// In `--output logs/*.mlog`, where the output's name is missing, the first input takes its place.
+/// In `--output logs/*.mlog`, the output's name is missing, and the first input is parsed as it.
 constexpr std::array<std::string_view, 4> kInputExtensions{".key", ".mlog", ".mpdrun", ".toml"};
 
 bool is_positional_argument(const CLI::App& command, const std::filesystem::path& path) {

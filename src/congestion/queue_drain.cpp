@@ -12,7 +12,7 @@ constexpr Duration kDrainInterval = 2s;
 constexpr Duration kDrainDuration = 220ms;
 constexpr double kDrainWindowShare = 0.4;
 /// A subflow is limited by its window for this long after a refusal.
-constexpr Duration kRefusalMemory = 300ms;
+constexpr Duration kWindowLimitedDuration = 300ms;
 /// Delays this close to the least one count as equal to it.
 constexpr Duration kDelayTolerance = 6ms;
 /// The extra delay tolerated beside a loss-based flow: its limit, and its multiple of that queue.
@@ -35,7 +35,7 @@ Duration QueueDrain::measure_queue_delay(const Feedback& feedback) {
     floor_ = least_delay_ > base_delay + kDelayTolerance ? least_delay_ : base_delay;
   }
   // A queue that two drains in a row did not empty belongs to a loss-based flow, which takes
-  // whatever this sender gives up. Tolerating more delay keeps a share of the link.
+  // any capacity that this sender releases. Tolerating more delay keeps a share of the link.
   const Duration foreign_delay = std::clamp(confirmed_floor_, base_delay, floor_) - base_delay;
   return feedback.delay - floor_ -
          std::clamp(kCompetitionGain * (foreign_delay - kDelayTolerance), Duration::zero(),
@@ -43,7 +43,7 @@ Duration QueueDrain::measure_queue_delay(const Feedback& feedback) {
 }
 
 void QueueDrain::handle_data_sent(TimePoint now) {
-  if (is_awaiting_result_ || now - refusal_time_ > kRefusalMemory) {
+  if (is_awaiting_result_ || now - refusal_time_ > kWindowLimitedDuration) {
     return;
   }
   const bool is_first = now - drain_start_ > 3 * kDrainInterval;

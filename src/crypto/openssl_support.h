@@ -1,6 +1,6 @@
 #pragma once
 
-// Helpers for the calls into C libraries. Private to this directory.
+// Ownership and error checks for the calls into C libraries. Private to this directory.
 
 #include <cstddef>
 #include <cstdio>

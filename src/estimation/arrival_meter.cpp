@@ -8,11 +8,11 @@ constexpr Duration kMaxBurstSpacing = 200us;
 /// Jitter inflates the spacing at the start of a burst, so a pair's gain grows with its position.
 constexpr double kGainPerPosition = 1.0 / 128;
 constexpr int kMaxPosition = 16;
-constexpr Duration kBurstMemory = 500ms;
+constexpr Duration kBurstDecayTime = 500ms;
 /// A longer spacing is a stall of the link, which says little about its rate.
 constexpr Duration kMaxDispersion = 30ms;
 constexpr Duration kMaxReorderTolerance = 40ms;
-constexpr Duration kReorderMemory = 30s;
+constexpr Duration kReorderToleranceTimeout = 30s;
 
 }  // namespace
 
@@ -81,12 +81,13 @@ void ArrivalMeter::measure_dispersion(const Arrival& arrival) {
 }
 
 wire::ArrivalReport ArrivalMeter::make_report(TimePoint now) const {
-  // An estimate fades, because a sender that believes the link to be too slow for its bursts sends
-  // none, and would never learn that the link has recovered.
-  const double fading = divide_durations(kBurstMemory, std::max(now - burst_time_, kBurstMemory));
+  // The estimate decays, because a sender sends no bursts on a link that is reported to be too slow
+  // for them, so no sample would show that the link has recovered.
+  const double decay =
+      divide_durations(kBurstDecayTime, std::max(now - burst_time_, kBurstDecayTime));
   return {.elapsed_time = std::min(now - ack_eliciting_time_, wire::kMaxElapsedTime),
           .excess_delay = excess_delay_,
-          .time_per_byte = scale_duration(1ns, fading * burst_nanoseconds_ / burst_bytes_)};
+          .time_per_byte = scale_duration(1ns, decay * burst_nanoseconds_ / burst_bytes_)};
 }
 
 TimePoint ArrivalMeter::get_heartbeat_deadline() const {
@@ -97,7 +98,7 @@ TimePoint ArrivalMeter::get_heartbeat_deadline() const {
 }
 
 Duration ArrivalMeter::get_reorder_tolerance(TimePoint now) const {
-  return now - reorder_time_ < kReorderMemory ? reorder_tolerance_ : Duration::zero();
+  return now - reorder_time_ < kReorderToleranceTimeout ? reorder_tolerance_ : Duration::zero();
 }
 
 }  // namespace mpdgram::estimation

@@ -10,6 +10,8 @@ namespace {
 
 /// Covers a late timer and the application's wake-up.
 constexpr Duration kTimerMargin = 8ms;
+/// The longest wait for a missing datagram under ReorderKind::fixed_timeout.
+constexpr Duration kFixedTimeout = 50ms;
 
 }  // namespace
 
@@ -20,11 +22,12 @@ TimePoint Policy::get_release_time(TimePoint arrival_time, TimePoint deadline) c
 Policy get_policy(ReorderKind kind) {
   switch (kind) {
     case ReorderKind::fixed_timeout:
-      // The reference MP-DCCP policy, for comparisons; see journal/scheduling.md.
-      return {.max_wait = 50ms};
+      // The reference MP-DCCP policy. It is not the default because it waits for datagrams that
+      // are provably lost. Select it for comparisons; see journal/scheduling.md.
+      return {.max_wait = kFixedTimeout};
     case ReorderKind::none:
       // Saves every wait, but drops each datagram that another one overtakes. For applications that
-      // want only the latest value; see journal/scheduling.md.
+      // need only the latest value; see journal/scheduling.md.
       return {};
     case ReorderKind::deadline:
       break;

@@ -31,7 +31,7 @@ struct Candidate {
   bool may_transmit = true;
   bool is_size_validated = true;
   Duration smoothed_rtt{};
-  /// The age bound that a packet would gain on the way: with empty queues, and as things are.
+  /// The age bound that a packet would gain in transit: with empty and with the current queues.
   Duration base_delay{};
   Duration predicted_delay{};
   /// The mean deviation of delays from their predictions.

@@ -21,7 +21,7 @@ Receiver::Receiver(ConnectionContext& context, DeliveryLedger& ledger)
 
 void Receiver::handle_datagram(TimePoint now, const IncomingPacket& packet,
                                const wire::DatagramOption& option, Duration reorder_tolerance) {
-  // A sender that lies about time cannot make a datagram stay for longer than kMaxLifetime.
+  // A false deadline or lifetime cannot keep a datagram buffered for longer than kMaxLifetime.
   const Duration lifetime = std::min(option.lifetime, kMaxLifetime);
   const auto drop_reason = buffer_.insert_datagram(
       now, expand_sequence<48>(*packet.datagram_sequence, buffer_.get_next_sequence()),

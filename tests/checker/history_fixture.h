@@ -18,7 +18,7 @@ inline constexpr ProcessId kSecondGateway{ProcessRole::gateway, 1, 0};
 inline constexpr ConnectionKey kConnection{1, 0};
 inline constexpr ConnectionKey kSecondConnection{2, 1};
 
-/// Builds the history of one robot by hand. Traffic starts at true time 0, with kConnection open.
+/// Builds a synthetic history of one robot. Traffic starts at true time 0, with kConnection open.
 class HistoryFixture : public testing::Test {
  public:
   HistoryFixture() {

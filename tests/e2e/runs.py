@@ -1,4 +1,4 @@
-"""Helpers for tests of `mpdgram run` and `mpdgram check`."""
+"""Shared code of the tests of `mpdgram run` and `mpdgram check`."""
 
 import json
 from pathlib import Path

@@ -14,7 +14,7 @@ using testing::IsEmpty;
 using testing::SizeIs;
 using wire::PacketType;
 
-/// Robot 1 is the victim. The test has the keys of robot 0.
+/// The forged packets target robot 1. The test has the keys of robot 0.
 class ForgeryTest : public testing::Test {
  public:
   void SetUp() override {
@@ -50,14 +50,14 @@ class ForgeryTest : public testing::Test {
     }
   }
 
-  void expect_victim_unharmed() {
+  void expect_target_robot_unaffected() {
     fleet.run_for(1s);
-    const TestRobot& victim = fleet.robots[1];
-    EXPECT_THAT(victim.get_reset_reasons(), IsEmpty());
+    const TestRobot& target_robot = fleet.robots[1];
+    EXPECT_THAT(target_robot.get_reset_reasons(), IsEmpty());
     EXPECT_THAT(gateway.get_reset_reasons(), IsEmpty());
     EXPECT_THAT(gateway.find_events<Connected>(), SizeIs(2));
-    EXPECT_NEAR(gateway.count_deliveries(PeerId{1}), victim.offered_count - 2, 2);
-    EXPECT_NEAR(victim.deliveries.size(), victim.offered_count - 2, 2);
+    EXPECT_NEAR(gateway.count_deliveries(PeerId{1}), target_robot.offered_count - 2, 2);
+    EXPECT_NEAR(target_robot.deliveries.size(), target_robot.offered_count - 2, 2);
     for (const auto& connection : gateway.core->get_statistics(fleet.get_time()).connections) {
       EXPECT_THAT(connection.paths, SizeIs(2));
     }
@@ -81,7 +81,7 @@ TEST_F(ForgeryTest, ReplayedHandshakesJoinsAndDataChangeNothing) {
   replay_all_packets();
   fleet.run_for(6s);
   replay_all_packets();
-  expect_victim_unharmed();
+  expect_target_robot_unaffected();
   EXPECT_GT(fleet.count_drops(gateway, DropReason::stale_epoch), 0U);
 }
 
@@ -116,7 +116,7 @@ TEST_F(ForgeryTest, RobotCannotJoinOrSendOnConnectionOfAnother) {
     fleet.deliver_packet(seal_packet(other_secret, forged));
   }
   EXPECT_EQ(fleet.count_drops(gateway, DropReason::unauthenticated), 2U);
-  expect_victim_unharmed();
+  expect_target_robot_unaffected();
 }
 
 TEST_F(ForgeryTest, ResetWithTokenOfAnotherIdentifierIsIgnored) {
@@ -128,7 +128,7 @@ TEST_F(ForgeryTest, ResetWithTokenOfAnotherIdentifierIsIgnored) {
   reset.bytes[wire::get_steering_byte_offset(PacketType::reset) + 7] ^= std::byte{1};
   fleet.deliver_packet({original.destination, original.source, reset.bytes});
   fleet.deliver_packet({original.source, original.destination, reset.bytes});
-  expect_victim_unharmed();
+  expect_target_robot_unaffected();
 }
 
 TEST_F(ForgeryTest, OnlyWorkerOfSteeringByteAnswers) {

@@ -160,11 +160,11 @@ void run_hostile_peer_script(std::span<const std::byte> script) {
   fleet.start_traffic(10ms);
   fleet.run_for(700ms);
 
-  const TestRobot& honest_robot = fleet.robots[1];
-  const std::size_t expected_count = honest_robot.offered_count - 2;  // Two may be in flight.
+  const TestRobot& conforming_robot = fleet.robots[1];
+  const std::size_t expected_count = conforming_robot.offered_count - 2;  // Two may be in flight.
   require_condition(fleet.gateways[0].count_deliveries(PeerId{1}) >= expected_count &&
-                        honest_robot.deliveries.size() >= expected_count,
-                    "the honest robot lost datagrams");
+                        conforming_robot.deliveries.size() >= expected_count,
+                    "the conforming robot lost datagrams");
   for (TestNode* node : std::array<TestNode*, 2>{&fleet.robots[0], &fleet.gateways[0]}) {
     node->core->abort(fleet.get_time());
     fleet.flush_node(*node);
