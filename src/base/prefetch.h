@@ -5,12 +5,13 @@
 
 namespace mpdgram {
 
+inline constexpr std::size_t kCacheLineSize = 64;
+
 /// Starts to load `object` into the cache, so that the misses overlap.
 /// With hundreds of connections, the state of each is evicted between two of its packets
 /// (journal/gateway-cpu.md).
 template <typename Object>
 void prefetch_object(const Object& object) {
-  constexpr std::size_t kCacheLineSize = 64;
   const auto* const bytes = reinterpret_cast<const char*>(&object);
   // An object that is not aligned to a cache line can extend into one more.
   constexpr std::size_t kExtent = sizeof(Object) + kCacheLineSize - alignof(Object);

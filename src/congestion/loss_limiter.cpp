@@ -8,6 +8,7 @@ namespace {
 
 constexpr double kInfinity = std::numeric_limits<double>::infinity();
 
+/// The loss ratio is measured over rounds of at least this many packets and this duration.
 constexpr std::size_t kRoundPackets = 64;
 constexpr Duration kMinRoundDuration = 200ms;
 /// Fewer separate losses in a round are an outage or a burst, and no sign of a policer.

@@ -15,6 +15,7 @@
 #include <tuple>
 #include <utility>
 
+#include "base/prefetch.h"
 #include "emulation/link_model.h"
 #include "emulation/packet_queue.h"
 
@@ -22,7 +23,6 @@ namespace mpdgram::emulation {
 namespace {
 
 constexpr Duration kMaxWindow = std::chrono::milliseconds{50};
-constexpr std::size_t kCacheLineSize = 64;
 
 /// What one shard hands to another.
 struct alignas(kCacheLineSize) Mailbox {

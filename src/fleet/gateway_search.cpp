@@ -23,9 +23,12 @@ constexpr Duration kMaxRoundInterval = 300ms;
 /// A search this old is not a failover, and retransmits slowly to save cellular traffic.
 constexpr Duration kLongOutage = 10s;
 constexpr Duration kLongOutageRoundInterval = 1s;
+/// The delay before a gateway that sent a rejection is tried again. A draining one restarts soon.
+constexpr Duration kRejectionRetryDelay = 1s;
+constexpr Duration kDrainingRetryDelay = 250ms;
 
 Duration get_retry_delay(RejectionReason reason) {
-  return reason == RejectionReason::draining ? 250ms : 1s;
+  return reason == RejectionReason::draining ? kDrainingRetryDelay : kRejectionRetryDelay;
 }
 
 }  // namespace

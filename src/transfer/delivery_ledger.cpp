@@ -5,6 +5,7 @@
 namespace mpdgram::transfer {
 namespace {
 
+/// An unacknowledged report is repeated this often, and at once when more runs become durable.
 constexpr Duration kRepeatInterval = 100ms;
 /// Bounds the memory that a stalled disk or sender costs. Older runs become unknown outcomes.
 constexpr std::size_t kMaxCollectedRuns = 4096;

@@ -5,6 +5,7 @@
 namespace mpdgram::transfer {
 namespace {
 
+/// The datagrams of a run time out together, so this bounds how early a timeout can be.
 constexpr Duration kMaxRunDuration = 100ms;
 
 /// Returns true if `next` describes the datagrams directly after those of `previous`.
