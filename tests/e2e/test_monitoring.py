@@ -4,12 +4,12 @@ import json
 import re
 import signal
 import socket
-import subprocess
 import urllib.parse
 import urllib.request
 
 import pytest
 
+from commands import run_command
 from daemons import wait_until
 
 
@@ -25,10 +25,7 @@ def fetch_text(address, path):
 
 
 def run_promtool(*arguments, input_text=None):
-    result = subprocess.run(
-        ["promtool", *arguments], input=input_text, capture_output=True, text=True
-    )
-    assert result.returncode == 0, result.stdout + result.stderr
+    run_command("promtool", *arguments, input=input_text)
 
 
 def list_series(metrics_text):

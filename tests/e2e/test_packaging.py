@@ -4,20 +4,14 @@ import json
 import re
 import shlex
 import shutil
-import subprocess
 import sys
 
 import pytest
 
+from commands import run_command
 from example_programs import check_video_survives_each_modem, start_examples
 
 pytestmark = [pytest.mark.packaging, pytest.mark.timeout(1800)]
-
-
-def run_command(*command, **options):
-    result = subprocess.run(command, capture_output=True, text=True, **options)
-    assert result.returncode == 0, result.stdout + result.stderr
-    return result.stdout
 
 
 def build_project(source_directory, *cmake_options):

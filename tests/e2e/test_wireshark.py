@@ -2,10 +2,10 @@
 
 import json
 import struct
-import subprocess
 
 import pytest
 
+from commands import run_command
 from daemons import TIMEOUT_S, send_until_received
 
 REQUEST, RESPONSE, DATA, ACK, CLOSE, RESET, SYNC, SYNC_ACK = "0", "1", "2", "3", "6", "7", "8", "9"
@@ -16,9 +16,8 @@ def read_capture(capture_path, script_path, fields):
     command = ["tshark", "-n", "-r", capture_path, "-X", f"lua_script:{script_path}", "-T", "json"]
     command += ["-o", "dccp.check_checksum:FALSE", "-o", "udp.try_heuristic_first:TRUE"]
     command += [f"-e{field}" for field in fields]
-    result = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S)
-    assert result.returncode == 0, result.stderr
-    layers = [packet["_source"]["layers"] for packet in json.loads(result.stdout)]
+    output = run_command(*command, timeout=TIMEOUT_S)
+    layers = [packet["_source"]["layers"] for packet in json.loads(output)]
     return [{field: layer.get(field, []) for field in fields} for layer in layers]
 
 
