@@ -1,6 +1,6 @@
 #include "api/path_monitor.h"
 
-#include "api/check_all.h"
+#include "base/error.h"
 #include "io/background_thread.h"
 #include "io/clock.h"
 #include "io/native_address.h"

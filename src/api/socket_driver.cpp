@@ -1,6 +1,6 @@
 #include "api/socket_driver.h"
 
-#include "api/check_all.h"
+#include "base/error.h"
 
 namespace mpdgram::api {
 namespace {

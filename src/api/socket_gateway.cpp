@@ -1,7 +1,6 @@
 #include <fcntl.h>
 
 #include "api/adapter.h"
-#include "api/check_all.h"
 #include "api/socket_driver.h"
 #include "api/socket_endpoints.h"
 #include "api/worker_sockets.h"

@@ -17,6 +17,19 @@ template <typename... Arguments>
   return tl::unexpected{Error{fmt::format(format, std::forward<Arguments>(arguments)...)}};
 }
 
+/// Returns the first failure among `results`, or success.
+template <typename... Values>
+[[nodiscard]] Result<void> check_all(const Result<Values>&... results) {
+  Result<void> combined;
+  const auto merge = [&combined](const auto& result) {
+    if (combined && !result) {
+      combined = tl::unexpected{result.error()};
+    }
+  };
+  (merge(results), ...);
+  return combined;
+}
+
 /// Returns the value of `result`, or throws std::runtime_error with its message. For benchmarks and
 /// test runs, which any failure ends; the library and the daemons propagate the Result.
 template <typename Value>

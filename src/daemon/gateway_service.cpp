@@ -1,6 +1,6 @@
 #include "daemon/gateway_service.h"
 
-#include "api/check_all.h"
+#include "base/error.h"
 #include "daemon/logging.h"
 #include "daemon/peer_file.h"
 
@@ -28,7 +28,7 @@ GatewayService::GatewayService(GatewayContext& context, std::size_t worker_index
       relay_(*gateway_, context.mailboxes, worker_index, other_counters_) {}
 
 Result<void> GatewayService::add_descriptors() {
-  return api::check_all(
+  return check_all(
       poller_.add_descriptor(gateway_->get_descriptor(), kGatewayToken),
       poller_.add_descriptor(context_.mailboxes[worker_index_]->get_descriptor(), kMailboxToken));
 }

@@ -1,6 +1,5 @@
 #include <algorithm>
 
-#include "api/check_all.h"
 #include "base/error.h"
 #include "crypto/system_random_source.h"
 #include "daemon/channel_set.h"
@@ -243,7 +242,7 @@ Result<std::vector<GatewayLink>> open_links(const RobotConfig& config, io::Polle
 Result<void> run_operator(const OperatorServiceConfig& config) {
   const auto lock = log::lock_state_directory(config.endpoint.state_directory);
   auto supervisor = Supervisor::open(1);
-  return api::check_all(lock, supervisor).and_then([&] {
+  return check_all(lock, supervisor).and_then([&] {
     Worker& worker = supervisor->get_worker(0);
     ChannelSet channels;
     return channels.open_channels(config.channels, worker.get_poller())

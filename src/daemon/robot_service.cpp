@@ -1,6 +1,6 @@
 #include <algorithm>
 
-#include "api/check_all.h"
+#include "base/error.h"
 #include "daemon/channel_set.h"
 #include "daemon/lease.h"
 #include "daemon/logging.h"
@@ -146,11 +146,11 @@ Result<void> run_robot(const RobotServiceConfig& config) {
   auto supervisor = Supervisor::open(1);
   auto robot = open_robot(config.endpoint);
   ChannelSet channels;
-  return api::check_all(supervisor, robot)
+  return check_all(supervisor, robot)
       .and_then([&] {
         io::Poller& poller = supervisor->get_worker(0).get_poller();
-        return api::check_all(channels.open_channels(config.channels, poller),
-                              poller.add_descriptor((*robot)->get_descriptor(), kRobotToken));
+        return check_all(channels.open_channels(config.channels, poller),
+                         poller.add_descriptor((*robot)->get_descriptor(), kRobotToken));
       })
       .and_then([&] {
         supervisor->get_worker(0).set_service(

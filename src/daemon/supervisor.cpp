@@ -4,7 +4,7 @@
 #include <csignal>
 #include <thread>
 
-#include "api/check_all.h"
+#include "base/error.h"
 #include "daemon/logging.h"
 #include "daemon/metrics.h"
 #include "daemon/status_json.h"
@@ -66,7 +66,7 @@ Result<Supervisor> Supervisor::open(std::size_t worker_count) {
   auto signals = io::SignalReader::open({SIGTERM, SIGINT, SIGHUP});
   auto poller = io::Poller::open();
   auto notifier = io::Notifier::open();
-  if (auto result = api::check_all(signals, poller, notifier); !result) {
+  if (auto result = check_all(signals, poller, notifier); !result) {
     return tl::unexpected{result.error()};
   }
   Supervisor supervisor{std::move(*signals), std::move(*poller), std::move(*notifier)};
@@ -88,10 +88,10 @@ Result<void> Supervisor::run_workers(const SupervisorOptions& options) {
                                 [&] { return reporter.get_report(kMaxMetricsAge); })
           : nullptr;
   auto status_server = StatusServer::open(options.state_directory);
-  auto result = api::check_all(metrics, status_server).and_then([&] {
-    return api::check_all(poller_.add_descriptor(signals_.get_descriptor(), 0),
-                          poller_.add_descriptor(exit_notifier_.get_descriptor(), 0),
-                          poller_.add_descriptor(status_server->get_descriptor(), 0));
+  auto result = check_all(metrics, status_server).and_then([&] {
+    return check_all(poller_.add_descriptor(signals_.get_descriptor(), 0),
+                     poller_.add_descriptor(exit_notifier_.get_descriptor(), 0),
+                     poller_.add_descriptor(status_server->get_descriptor(), 0));
   });
   if (!result) {
     return result;

@@ -1,6 +1,6 @@
 #include "daemon/worker.h"
 
-#include "api/check_all.h"
+#include "base/error.h"
 #include "io/clock.h"
 
 namespace mpdgram::daemon {
@@ -20,10 +20,10 @@ Result<std::unique_ptr<Worker>> Worker::open() {
   auto poller = io::Poller::open();
   auto timer = io::Timer::open();
   auto tasks = Mailbox<Task>::open();
-  return api::check_all(poller, timer, tasks)
+  return check_all(poller, timer, tasks)
       .and_then([&] {
-        return api::check_all(poller->add_descriptor(timer->get_descriptor(), kTimerToken),
-                              poller->add_descriptor((*tasks)->get_descriptor(), kTaskToken));
+        return check_all(poller->add_descriptor(timer->get_descriptor(), kTimerToken),
+                         poller->add_descriptor((*tasks)->get_descriptor(), kTaskToken));
       })
       .map([&] {
         return std::make_unique<Worker>(std::move(*poller), std::move(*timer), std::move(*tasks));
