@@ -61,7 +61,7 @@ void Connection::run_control_plane(TimePoint now) {
   }
   for (Path* path : paths) {
     if (path->is_in_service && state_.transfer.poll_mtu_black_hole(path->identity.get_slot())) {
-      path->mtu.restart(now);
+      path->mtu.restart_search(now);
     }
   }
   report_path_table();

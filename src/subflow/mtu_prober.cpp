@@ -12,7 +12,7 @@ using namespace std::chrono_literals;
 constexpr unsigned kInvalidationFailureCount = 2;
 constexpr unsigned kVerifyFailureCount = 4;
 constexpr unsigned kConfirmFailureCount = 16;
-/// Consecutive rounds without any answer after which the reference size itself is in doubt.
+/// Consecutive rounds without any answer after which the reference size itself is unvalidated.
 constexpr unsigned kMaxUnansweredRoundCount = 8;
 constexpr Duration kMinRestartInterval = 1s;
 constexpr Duration kMinRaiseInterval = 30s;
@@ -29,7 +29,7 @@ MtuProber::MtuProber(TimePoint start_time, std::size_t max_size)
       raise_interval_(kMinRaiseInterval),
       next_time_(start_time) {}
 
-void MtuProber::restart(TimePoint now) {
+void MtuProber::restart_search(TimePoint now) {
   if (phase_ == Phase::raise) {
     end_round();
     enter_phase(Phase::verify);
@@ -82,7 +82,7 @@ void MtuProber::handle_success(TimePoint now, std::size_t size) {
   validated_size_ = size;
   limit_ = std::max(limit_, size);
   if (size == max_size_ || (phase_ == Phase::verify && size == limit_)) {
-    finish(now);
+    finish_search(now);
     return;
   }
   if (size > upper_bound_) {
@@ -101,11 +101,11 @@ void MtuProber::handle_failure(TimePoint now) {
     upper_bound_ = get_trial_size() - 1;
     enter_phase(lower_bound_ < upper_bound_ ? Phase::search : Phase::confirm);
   } else if (phase_ == Phase::raise || failure_count_ == kConfirmFailureCount) {
-    finish(now);
+    finish_search(now);
   }
 }
 
-void MtuProber::finish(TimePoint now) {
+void MtuProber::finish_search(TimePoint now) {
   finish_time_ = now;
   limit_ = lower_bound_;
   upper_bound_ = lower_bound_;

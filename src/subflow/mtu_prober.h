@@ -32,7 +32,7 @@ class MtuProber {
 
   /// Verifies the limit again, unless that is in progress. Congestion also causes restarts, so they
   /// take effect at most once per second.
-  void restart(TimePoint now);
+  void restart_search(TimePoint now);
   /// Returns the size of the probe to send now as packet `number`. `rtt` is the path's.
   [[nodiscard]] std::optional<std::size_t> poll_probe(TimePoint now, Duration rtt,
                                                       PacketNumber number);
@@ -57,7 +57,7 @@ class MtuProber {
 
   void enter_phase(Phase phase);
   void end_round();
-  void finish(TimePoint now);
+  void finish_search(TimePoint now);
   void handle_success(TimePoint now, std::size_t size);
   void handle_failure(TimePoint now);
   [[nodiscard]] std::size_t get_trial_size() const;

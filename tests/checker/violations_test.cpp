@@ -138,7 +138,7 @@ TEST_P(ViolationTest, AcceptsTailThatIsStillInTheNetwork) {
   expect_violations({});
 }
 
-TEST_P(ViolationTest, OutageExcusesTailOnlyIfDelayedPacketPostponedTheTimeout) {
+TEST_P(ViolationTest, OutageExemptsTailOnlyIfDelayedPacketPostponedTheTimeout) {
   scenario.paths[0].link.up.state = emulation::LinkState::blackhole;
   report_outcome(offer_batch(9s), Outcome::unknown);
   expect_violations({{"unreported_gap", 1}});
@@ -153,7 +153,7 @@ TEST_P(ViolationTest, ReceiverPausedDuringDrainOwesNoTail) {
   expect_violations({});
 }
 
-TEST_P(ViolationTest, PauseThatStartsDuringDrainDoesNotExcuseTail) {
+TEST_P(ViolationTest, PauseThatStartsDuringDrainDoesNotExemptTail) {
   report_outcome(offer_batch(9s), Outcome::unknown);
   add_transition(receiver, 11s, Transition::paused);
   add_transition(receiver, 12s, Transition::resumed);
@@ -239,14 +239,14 @@ TEST_P(ViolationTest, StartsResetDelayAtLastPacketOfKilledPeer) {
   expect_violations({});
 }
 
-TEST_P(ViolationTest, PacketInOppositeDirectionDoesNotExcuseLateReset) {
+TEST_P(ViolationTest, PacketInOppositeDirectionDoesNotExemptLateReset) {
   add_transition(sender, 1s, Transition::killed);
   add_record(receiver, 3s, DelayedPacketRecord{sender.role, 0, 2s});
   add_record(receiver, 7s, ResetRecord{connection});
   expect_violations({{"silent_reset", 1}});
 }
 
-TEST_P(ViolationTest, PacketOfRestartedPeerDoesNotExcuseLateReset) {
+TEST_P(ViolationTest, PacketOfRestartedPeerDoesNotExemptLateReset) {
   add_transition(sender, 1s, Transition::killed);
   add_record(receiver, 3s, DelayedPacketRecord{receiver.role, 0, 1s});
   add_record(receiver, 7s, ResetRecord{connection});

@@ -138,16 +138,16 @@ TEST(AdmissionTest, SaturatedWorkerPostponesStormButNotFailover) {
     return fleet.gateways[0].find_events<Connected>().size();
   };
   TestFleet failover{{.robot_count = 250}};
-  TestFleet storm{{.robot_count = 500}};
-  for (TestFleet* fleet : {&failover, &storm}) {
+  TestFleet mass_reconnect{{.robot_count = 500}};
+  for (TestFleet* fleet : {&failover, &mass_reconnect}) {
     fleet->gateways[0].socket_delay = 10ms;
     fleet->start_all(300ms);
   }
   EXPECT_EQ(count_connections(failover), 250U);
-  EXPECT_LT(count_connections(storm), 150U);
-  storm.gateways[0].socket_delay = 0ms;
-  storm.run_for(700ms);
-  EXPECT_EQ(count_connections(storm), 500U);
+  EXPECT_LT(count_connections(mass_reconnect), 150U);
+  mass_reconnect.gateways[0].socket_delay = 0ms;
+  mass_reconnect.run_for(700ms);
+  EXPECT_EQ(count_connections(mass_reconnect), 500U);
 }
 
 TEST(AdmissionTest, ThreeThousandRobotsConnectToOneWorkerWithinThreeSeconds) {

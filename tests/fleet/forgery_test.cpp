@@ -45,7 +45,7 @@ class ForgeryTest : public testing::Test {
   void replay_all_packets() {
     for (TestPacket packet : captured_packets) {
       fleet.deliver_packet(packet);
-      packet.source = get_outsider_address();
+      packet.source = get_third_party_address();
       fleet.deliver_packet(packet);
     }
   }
@@ -63,12 +63,12 @@ class ForgeryTest : public testing::Test {
     }
   }
 
-  /// Returns the gateway's replies to `packet` from an outsider.
+  /// Returns the gateway's replies to `packet` from a third-party address.
   std::vector<TestPacket> collect_replies(TestPacket packet) {
-    packet.source = get_outsider_address();
+    packet.source = get_third_party_address();
     fleet.deliver_packet(packet);
     fleet.run_for(20ms);
-    return std::exchange(fleet.outsider_packets, {});
+    return std::exchange(fleet.third_party_packets, {});
   }
 
   TestFleet fleet{{.robot_count = 2}};
@@ -95,7 +95,7 @@ TEST_F(ForgeryTest, ReplayToRestartedGatewayOpensNoConnection) {
   fleet.run_for(6s);
   EXPECT_THAT(gateway.events, IsEmpty());
   EXPECT_THAT(gateway.deliveries, IsEmpty());
-  EXPECT_TRUE(fleet.outsider_packets.at(0).has_type(PacketType::response));
+  EXPECT_TRUE(fleet.third_party_packets.at(0).has_type(PacketType::response));
 }
 
 TEST_F(ForgeryTest, RobotCannotJoinOrSendOnConnectionOfAnother) {
@@ -189,7 +189,7 @@ TEST(HandshakeForgeryTest, CorruptedOrRedirectedCopiesThatArriveFirstDoNotStopHa
   fleet.filter = [&](const TestPacket& packet) {
     TestPacket corrupted = packet;
     corrupted.bytes.back() ^= std::byte{1};
-    const TestPacket redirected{get_outsider_address(), packet.destination, packet.bytes};
+    const TestPacket redirected{get_third_party_address(), packet.destination, packet.bytes};
     if (packet.is_uplink()) {
       fleet.schedule_action(fleet.get_time() + 1ms, [&, corrupted, redirected] {
         fleet.deliver_packet(corrupted);
@@ -222,7 +222,7 @@ TEST_P(HandshakeFloodTest, GetsBoundedProcessorTimeWhileRobotsConnect) {
     return true;
   };
   for (int index = 0; index < 20'000; ++index) {
-    SocketAddress source = get_outsider_address(GetParam() ? 0 : index);
+    SocketAddress source = get_third_party_address(GetParam() ? 0 : index);
     source.port = index % 1000;
     RequestContent content{.cookie = cookies[source]};
     fleet.random.fill_bytes(content.message);

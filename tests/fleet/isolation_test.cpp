@@ -60,13 +60,13 @@ TEST(IsolationTest, HandshakeFloodOfOneRobotHoldsOneReservation) {
     attempt.start_round({{PathId{}, fleet.robots[0].paths[0]}});
     std::vector<std::byte> request(kMaxPacketSize);
     request.resize(attempt.poll_transmit(fleet.get_time(), request).value().size);
-    fleet.deliver_packet({get_outsider_address(), get_gateway_address(0), request});
+    fleet.deliver_packet({get_third_party_address(), get_gateway_address(0), request});
     fleet.run_for(1ms);
   }
   fleet.start_robot(1);
   fleet.run_for(200ms);
   EXPECT_THAT(fleet.robots[1].find_events<Connected>(), testing::SizeIs(1));
-  EXPECT_THAT(fleet.outsider_packets.size(), testing::AllOf(testing::Gt(0), testing::Le(13)));
+  EXPECT_THAT(fleet.third_party_packets.size(), testing::AllOf(testing::Gt(0), testing::Le(13)));
 }
 
 TEST(IsolationTest, ArbitraryAuthenticPacketsHarmOnlyTheirConnection) {

@@ -12,7 +12,7 @@ namespace {
 // An address is KIND.PATH.INDEX.INDEX.
 constexpr std::uint8_t kGatewayKind = 10;
 constexpr std::uint8_t kRobotKind = 11;
-constexpr std::uint8_t kOutsiderKind = 12;
+constexpr std::uint8_t kThirdPartyKind = 12;
 constexpr std::size_t kMaxActionsPerInstant = 200'000;
 
 SocketAddress make_address(std::uint8_t kind, std::size_t index, std::size_t path_index) {
@@ -36,8 +36,8 @@ SocketAddress get_robot_address(std::size_t robot_index, std::size_t path_index)
   return make_address(kRobotKind, robot_index, path_index);
 }
 
-SocketAddress get_outsider_address(std::size_t host_index) {
-  return make_address(kOutsiderKind, host_index, 0);
+SocketAddress get_third_party_address(std::size_t host_index) {
+  return make_address(kThirdPartyKind, host_index, 0);
 }
 
 bool TestPacket::is_uplink() const { return destination.ip[0] == kGatewayKind; }
@@ -175,7 +175,7 @@ void TestFleet::deliver_packet(TestPacket packet) {
     node = &robots[index];
   }
   if (node == nullptr) {
-    outsider_packets.push_back(std::move(packet));
+    third_party_packets.push_back(std::move(packet));
   } else if (node->is_paused) {
     node->socket_buffer.push_back(std::move(packet));
   } else if (node->core) {

@@ -32,8 +32,8 @@ struct TestPacket {
 
 [[nodiscard]] SocketAddress get_gateway_address(std::size_t gateway_index);
 [[nodiscard]] SocketAddress get_robot_address(std::size_t robot_index, std::size_t path_index);
-/// Packets to this address are collected in TestFleet::outsider_packets.
-[[nodiscard]] SocketAddress get_outsider_address(std::size_t host_index = 0);
+/// Packets to this address are collected in TestFleet::third_party_packets.
+[[nodiscard]] SocketAddress get_third_party_address(std::size_t host_index = 0);
 
 template <typename Value>
 struct Observation {
@@ -138,7 +138,7 @@ class TestFleet {
   std::vector<TestGateway> gateways;
   /// Sees each packet as it is sent. The packet is lost if it returns false.
   std::function<bool(TestPacket&)> filter;
-  std::vector<TestPacket> outsider_packets;
+  std::vector<TestPacket> third_party_packets;
 
  private:
   void send_packet(TestPacket packet);

@@ -180,7 +180,7 @@ TEST(OverloadTest, WeightLetsDrivenRobotsKeepTheirVideo) {
   EXPECT_LE(report.get_number("/bottlenecks/backhaul/queue_delay_p99_ms"), kMaxQueueDelayMs);
 }
 
-TEST(OverloadTest, QueueStaysShortAndFairThroughLongOutageWithLatecomers) {
+TEST(OverloadTest, QueueStaysShortAndFairThroughLongOutageWithDelayedStarts) {
   const Report report{load_stress("long-outage", 8)};
   expect_orderly_overload(report);
   EXPECT_LE(report.get_number("/bottlenecks/backhaul/queue_delay_p99_ms"), kMaxQueueDelayMs);

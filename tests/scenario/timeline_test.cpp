@@ -81,7 +81,7 @@ TEST(TimelineTest, MergesOverlappingProcessEvents) {
                           make_action(8s, start)));
 }
 
-TEST(TimelineTest, LatecomerIgnoresEarlierProcessEvents) {
+TEST(TimelineTest, RobotWithDelayedStartIgnoresEarlierProcessEvents) {
   const Scenario scenario = make_scenario(R"(
     group = [{robots = [7, 8], start_s = 10}]
     event = [{at_s = 1, until_s = 2, robots = [7, 8], action = 'kill'}])");

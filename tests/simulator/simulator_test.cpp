@@ -69,7 +69,7 @@ TEST(SimulatorTest, KilledOrPausedRobotDoesNotCatchUp) {
   }
 }
 
-TEST(SimulatorTest, LatecomerStartsDuringTraffic) {
+TEST(SimulatorTest, RobotStartsDuringTraffic) {
   Json report = simulate_text("[[group]]\nrobots = [0, 1]\nstart_s = 2");
   EXPECT_EQ(report["groups"][0]["offered"], 100);
   EXPECT_GT(report["groups"][0]["on_time_ratio"], 0.5);

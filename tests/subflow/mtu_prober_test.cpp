@@ -94,7 +94,7 @@ TEST(MtuProberTest, DetectsDecreaseAfterRestart) {
   ProbedPath path;
   for (const std::size_t size : {1472, 1330, 1000}) {
     path.max_size = size;
-    path.prober.restart(path.now);
+    path.prober.restart_search(path.now);
     path.advance_time(3s);
     EXPECT_EQ(path.prober.get_limit(), size);
   }

@@ -8,12 +8,12 @@
 namespace mpdgram::transfer {
 namespace {
 
-/// Replaces each field of `packet` with probability 2^-`rarity`.
-void falsify_fields(wire::TransferOptionGenerator& generator, unsigned rarity,
+/// Replaces each field of `packet` with probability 2^-`probability_exponent`.
+void falsify_fields(wire::TransferOptionGenerator& generator, unsigned probability_exponent,
                     OutgoingPacket& packet) {
   const auto replace_field = [&](auto& field, const auto& value) {
     bool should_replace = true;
-    for (unsigned draw = 0; draw < rarity; ++draw) {
+    for (unsigned draw = 0; draw < probability_exponent; ++draw) {
       should_replace = should_replace && generator.draw_flag();
     }
     if (should_replace) {

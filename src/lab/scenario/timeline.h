@@ -45,13 +45,13 @@ struct RobotSettings {
 [[nodiscard]] emulation::Schedule<RobotSettings> make_robot_schedule(const Scenario& scenario,
                                                                      std::uint32_t robot);
 
-/// Returns when a latecomer's process starts, or nothing if `robot` starts before the traffic.
+/// Returns when the process of `robot` starts, or nothing if it starts before the traffic.
 [[nodiscard]] std::optional<Duration> get_late_start(const Scenario& scenario, std::uint32_t robot);
 
 enum class ProcessRole : std::uint8_t { robot, gateway };
 
 enum class ProcessActionKind : std::uint8_t {
-  start,   ///< A latecomer's first start, or a restart. Kill a process that is still draining.
+  start,   ///< A delayed first start, or a restart. Kill a process that is still draining.
   kill,    ///< SIGKILL. The process may be paused, draining, or gone after a drain.
   pause,   ///< SIGSTOP.
   resume,  ///< SIGCONT.

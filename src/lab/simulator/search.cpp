@@ -16,7 +16,7 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-/// Traffic has recovered if this share of the last second's offers is delivered. One stuck flow
+/// Traffic has recovered if this share of the last second's offers is delivered. One stalled flow
 /// direction of one robot is enough to miss it.
 constexpr double kMinRecoveredRatio = 0.99;
 constexpr std::ptrdiff_t kIntervalsPerSecond = 10;
