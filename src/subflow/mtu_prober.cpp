@@ -12,7 +12,7 @@ using namespace std::chrono_literals;
 constexpr unsigned kInvalidationFailureCount = 2;
 constexpr unsigned kVerifyFailureCount = 4;
 constexpr unsigned kConfirmFailureCount = 16;
-/// Consecutive rounds without any answer after which the reference size itself is unvalidated.
+/// Consecutive rounds without any answer after which the reference size is verified again.
 constexpr unsigned kMaxUnansweredRoundCount = 8;
 constexpr Duration kMinRestartInterval = 1s;
 constexpr Duration kMinRaiseInterval = 30s;
