@@ -28,9 +28,8 @@ Under that load the run was still invalid at normal priority (95.8% on time), an
 datagrams per second; that gain was not measured by itself.
 
 With 3,000 robots on the starved machine, the emulator held packets for up to 10.5 s, and the checker
-counted 118 `silent_reset` and 23 `unreported_gap`. The likely cause, not confirmed, is that these
-checks assume a network that holds nothing beyond the 5 s drain. With processor time, the same fleet
-had no violation.
+counted 118 `silent_reset` and 23 `unreported_gap`. With processor time, the same fleet had no
+violation. [real-machines.md](real-machines.md) has the cause.
 
 ## Archive size
 
