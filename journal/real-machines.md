@@ -14,7 +14,7 @@ The first full series missed the simulator by up to 0.6 points, almost all of it
 | `mixed-fleet` | 99.80 | 99.56 | 99.72 to 99.78 |
 | `carrier-outage` | 99.74 | 99.38 | 99.58 to 99.73 |
 | `backhaul-overload` | 93.12 before, 92.91 after | 93.02 | 92.92 to 93.01 |
-| `delay-jump` | 99.51 | 98.88, and 98.69 when repeated | 99.00 to 99.45 |
+| `delay-jump` | 99.51 | 98.88, and 98.69 when repeated | 98.997 to 99.45 |
 | `path-churn` | 94.79 | 94.47 | 94.66 to 94.75 |
 | `gateway-faults` | 99.40 | 99.25 | 99.28 to 99.35 |
 
