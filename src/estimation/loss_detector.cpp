@@ -9,6 +9,10 @@ namespace {
 /// A loss adds 1 to the score, so the score rises while more than 1 packet in 71 is lost.
 constexpr double kScorePerAcknowledgement = 1.0 / 70;
 constexpr double kLossyScore = 3.2;
+/// A healthy path reaches kLossyScore by chance now and then. Unless the score goes on to
+/// kConfirmedScore, the path counts as lossy only until the score is back at kUnconfirmedEndScore.
+constexpr double kConfirmedScore = 4;
+constexpr double kUnconfirmedEndScore = 2.5;
 /// Bounds the number of acknowledgements after which a recovered path is no longer lossy.
 constexpr double kMaxScore = 5;
 /// A longer run of losses is an outage, which has ended by the time that it is reported.
@@ -42,10 +46,11 @@ void LossDetector::handle_feedback(TimePoint now, std::size_t acknowledged_count
   score_ =
       std::clamp(score_ + losses - acknowledgements * kScorePerAcknowledgement, 0.0, kMaxScore);
   if (score_ == 0) {
-    is_lossy_ = false;
+    is_lossy_ = is_confirmed_ = false;
     excursion_ = {};
   } else {
-    is_lossy_ = is_lossy_ || score_ >= kLossyScore;
+    is_confirmed_ = is_confirmed_ || score_ >= kConfirmedScore;
+    is_lossy_ = is_confirmed_ || score_ >= (is_lossy_ ? kUnconfirmedEndScore : kLossyScore);
     excursion_.add_counts(acknowledgements + losses, losses);
   }
 }

@@ -35,6 +35,7 @@ class LossDetector {
 
   double score_ = 0;
   bool is_lossy_ = false;
+  bool is_confirmed_ = false;
   RateMeter outage_miss_rate_{20s};
   Counts recent_;
   Counts excursion_;  ///< Since `score_` left zero.
