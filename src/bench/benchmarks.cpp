@@ -46,6 +46,11 @@ Report describe_gateway(const LoadResult& result) {
   Report report{{"robots", config.robot_count}, {"workers", config.worker_count}};
   report.update(describe_delivery(result));
   report["gateway_cores"] = round_to_decimals(core_count, 3);
+  if (const double daemon_core_count = result.get_core_count(result.gateway_daemon_usage);
+      daemon_core_count > 0) {
+    report["gateway_daemon_cores"] = round_to_decimals(daemon_core_count, 3);
+    report["application_cores"] = round_to_decimals(core_count - daemon_core_count, 3);
+  }
   report["robots_per_busy_core"] = std::lround(config.robot_count / core_count);
   report["kib_per_connection"] = round_to_decimals(connection_kibibytes / config.robot_count, 1);
   // The packet counters of a failed path disappear with it.

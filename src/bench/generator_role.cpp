@@ -16,7 +16,8 @@ class Generator {
   Generator(Transport& transport, const LoadConfig& config, std::span<const SenderConfig> robots)
       : poller_(get_or_throw(io::Poller::open())),
         payload_(config.payload_size),
-        send_interval_(1 / (config.datagrams_per_second * robots.size())) {
+        send_interval_(1 / (config.datagrams_per_second * robots.size())),
+        datagrams_per_frame_(config.datagrams_per_frame) {
     for (const SenderConfig& robot : robots) {
       senders_.push_back(transport.open_sender(robot));
       if (const int descriptor = senders_.back()->get_descriptor(); descriptor >= 0) {
@@ -54,7 +55,7 @@ class Generator {
       for (; index < end_index && start_time + get_offset(index) <= now; ++index) {
         const PayloadHeader header{start_time + get_offset(index), io::read_host_time()};
         std::memcpy(payload_.data(), &header, sizeof(header));
-        senders_[index % senders_.size()]->send_datagram(payload_);
+        senders_[index / datagrams_per_frame_ % senders_.size()]->send_datagram(payload_);
       }
       if (index == end_index) {
         next_tick_ = now;
@@ -80,7 +81,7 @@ class Generator {
 
  private:
   [[nodiscard]] Duration get_offset(std::uint64_t index) const {
-    return std::chrono::round<Duration>(send_interval_ * index);
+    return std::chrono::round<Duration>(send_interval_ * (index - index % datagrams_per_frame_));
   }
 
   void process_inputs() {
@@ -97,6 +98,7 @@ class Generator {
   std::vector<std::unique_ptr<Sender>> senders_;
   std::vector<std::byte> payload_;
   std::chrono::duration<double> send_interval_;
+  std::size_t datagrams_per_frame_;
   TimePoint next_tick_;
   std::uint64_t next_datagram_index_ = 0;
 };

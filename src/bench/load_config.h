@@ -10,7 +10,7 @@ namespace mpdgram::bench {
 
 inline constexpr std::size_t kPathCount = 2;
 
-/// Robots that send evenly spaced datagrams to one gateway process over loopback.
+/// Robots that send evenly spaced frames to one gateway process over loopback.
 struct LoadConfig {
   std::size_t robot_count = 250;
   Profile profile = Profile::resilient;
@@ -19,6 +19,8 @@ struct LoadConfig {
   std::size_t worker_count = 1;
   double datagrams_per_second = 200;  ///< Per robot.
   std::size_t payload_size = 1200;
+  /// A robot sends the datagrams of a frame back to back.
+  std::size_t datagrams_per_frame = 1;
   /// The one-way delay of each path, applied by an emulator process. Empty: no emulator.
   std::vector<Duration> path_delays;
   /// If true, every robot loses its first path halfway through the measurement.

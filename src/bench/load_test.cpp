@@ -39,7 +39,8 @@ class LoadTest {
       run_gateway(parent, *transport_, result_.config, gateway_directory_.get_path());
     });
     const nlohmann::json ready = gateway_->get_channel().receive_message();
-    ready.at("daemon_ids").get_to(gateway_ids_);
+    ready.at("daemon_ids").get_to(gateway_daemon_ids_);
+    gateway_ids_ = gateway_daemon_ids_;
     gateway_ids_.push_back(gateway_->get_id());
     result_.idle_gateway_bytes = read_resource_usage(gateway_ids_).anonymous_bytes;
 
@@ -112,6 +113,7 @@ class LoadTest {
       usage.cpu_time -= previous_cpu_time;
     };
     update(result_.gateway_usage, gateway_ids_);
+    update(result_.gateway_daemon_usage, gateway_daemon_ids_);
     update(result_.robot_daemon_usage, robot_daemon_ids_);
     update(result_.generator_usage, generator_ids_);
   }
@@ -124,6 +126,7 @@ class LoadTest {
   std::optional<ForkedProcess> emulator_;
   std::list<ForkedProcess> generators_;
   std::vector<pid_t> gateway_ids_;
+  std::vector<pid_t> gateway_daemon_ids_;
   std::vector<pid_t> generator_ids_;
   std::vector<pid_t> robot_daemon_ids_;
   LoadResult result_;

@@ -71,6 +71,10 @@ void add_fleet_options(CLI::App& command, bench::LoadConfig& config) {
       ->check(CLI::Range(std::size_t{1}, api::kMaxWorkerCount));
   command.add_option("--payload", config.payload_size, "Bytes per datagram")
       ->check(CLI::Range(sizeof(bench::PayloadHeader), kMaxBenchPayloadSize));
+  command
+      .add_option("--datagrams-per-frame", config.datagrams_per_frame,
+                  "Datagrams that a robot sends back to back, at the same mean --rate")
+      ->check(CLI::Range(1, 128));
 }
 
 }  // namespace

@@ -27,6 +27,18 @@ def test_latency_includes_emulated_delay(fleet):
     assert report["latency_p50_ms"] >= 9
 
 
+def test_gateway_daemon_cpu_is_reported_apart_from_application(fleet):
+    report = run_benchmark(fleet, "load", "--robots", "8", "--interface", "gateway-daemon")
+    assert 0 < report["gateway_daemon_cores"] < report["gateway_cores"]
+    assert 0 < report["application_cores"] < report["gateway_cores"]
+
+
+def test_frames_keep_the_mean_rate(fleet):
+    report = run_benchmark(fleet, "load", "--robots", "4", "--datagrams-per-frame", "5")
+    assert report["offered"] == 200
+    assert 0 < report["on_time_ratio"] <= 1
+
+
 def test_robot_benchmark_measures_a_daemon(fleet):
     report = run_benchmark(fleet, "robot")
     assert report["on_time_ratio"] > 0
