@@ -36,16 +36,32 @@ void ChannelSet::read_datagrams(std::size_t channel_index, io::ReceiveBatch& sto
 }
 
 void ChannelSet::write_datagram(const Delivery& delivery, std::string_view peer_name) {
-  const auto channel = std::ranges::find(channels_, delivery.channel, &UdpChannel::get_id);
-  if (channel != channels_.end()) {
+  if (UdpChannel* channel = find_egress_channel({&delivery, 1}, peer_name)) {
     channel->write_datagram(delivery, peer_name, counters_);
-  } else if (has_open_failed_) {
-    counters_.count_drops(ChannelDropReason::socket_error);
-  } else {
-    counters_.count_drops(ChannelDropReason::unconfigured_channel);
-    log_message(LogLevel::warning, "{}: dropped a datagram, because channel {} is not configured",
-                peer_name, delivery.channel);
   }
+}
+
+void ChannelSet::write_batch(const DeliveryBatch& batch, std::string_view peer_name) {
+  if (UdpChannel* channel = find_egress_channel(batch.get_deliveries(), peer_name)) {
+    channel->write_batch(batch, peer_name, counters_);
+  }
+}
+
+UdpChannel* ChannelSet::find_egress_channel(std::span<const Delivery> deliveries,
+                                            std::string_view peer_name) {
+  const ChannelId channel_id = deliveries.front().channel;
+  const auto channel = std::ranges::find(channels_, channel_id, &UdpChannel::get_id);
+  if (channel != channels_.end()) {
+    return &*channel;
+  }
+  if (has_open_failed_) {
+    counters_.count_drops(ChannelDropReason::socket_error, deliveries.size());
+  } else {
+    counters_.count_drops(ChannelDropReason::unconfigured_channel, deliveries.size());
+    log_message(LogLevel::warning, "{}: dropped a datagram, because channel {} is not configured",
+                peer_name, channel_id);
+  }
+  return nullptr;
 }
 
 void ChannelSet::write_notice(const Event& event, std::string_view peer_name) {

@@ -27,6 +27,8 @@ class ChannelSet {
   void read_datagrams(std::size_t channel_index, io::ReceiveBatch& storage,
                       BatchHandler send_batch);
   void write_datagram(const Delivery& delivery, std::string_view peer_name);
+  /// `batch` must not be empty.
+  void write_batch(const DeliveryBatch& batch, std::string_view peer_name);
   void write_notice(const Event& event, std::string_view peer_name);
 
   /// Counts `batch` as dropped because of the robot's lease. Returns a result for a BatchHandler.
@@ -37,6 +39,9 @@ class ChannelSet {
   [[nodiscard]] const ChannelCounters& get_counters() const { return counters_; }
 
  private:
+  /// Returns null, and counts `deliveries` as dropped, if their common channel is not open.
+  UdpChannel* find_egress_channel(std::span<const Delivery> deliveries, std::string_view peer_name);
+
   std::vector<UdpChannel> channels_;
   ChannelCounters counters_;
   bool has_open_failed_ = false;

@@ -49,6 +49,7 @@ void GatewayService::handle_readable(std::uint64_t token) {
     process_endpoint(
         *gateway_, [this](const Delivery& delivery) { handle_delivery(delivery); },
         [this](const Event& event) { handle_event(event); });
+    flush_egress_batches();
   } else if (token == kMailboxToken) {
     relay_.handle_messages();
   } else {
@@ -106,14 +107,41 @@ void GatewayService::handle_delivery(const Delivery& delivery) {
   // A channel may be meant for the lease holder only.
   if (delivery.channel != kControlChannel && (session.channels.has_channel(delivery.channel) ||
                                               relay_.get_lease_holder(delivery.peer).empty())) {
-    session.channels.write_datagram(delivery, session.identity.name);
+    append_to_egress_batch(session, delivery);
   }
+}
+
+void GatewayService::append_to_egress_batch(Session& session, const Delivery& delivery) {
+  if (session.egress_batch == nullptr) {
+    if (egress_sessions_.size() == egress_batches_.size()) {
+      flush_egress_batches();
+    }
+    session.egress_batch = &egress_batches_[egress_sessions_.size()];
+    egress_sessions_.push_back(&session);
+  } else if (!session.egress_batch->can_append(delivery)) {
+    session.flush_egress_batch();
+  }
+  session.egress_batch->append_delivery(delivery);
+}
+
+void GatewayService::flush_egress_batches() {
+  for (Session* session : egress_sessions_) {
+    session->flush_egress_batch();
+    session->egress_batch = nullptr;
+  }
+  egress_sessions_.clear();
+}
+
+void GatewayService::Session::flush_egress_batch() {
+  channels.write_batch(*egress_batch, identity.name);
+  egress_batch->clear();
 }
 
 void GatewayService::handle_event(const Event& event) {
   if (std::holds_alternative<OutcomeReport>(event.detail)) {
     return;  // The endpoint has logged it, and a UDP application has no use for it.
   }
+  flush_egress_batches();  // A notice must follow the earlier deliveries.
   Session& session = find_or_create_session(event.peer);
   session.state.handle_event(event, session.identity.name);
   if (session.is_operator) {

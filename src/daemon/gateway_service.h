@@ -44,11 +44,18 @@ class GatewayService final : public Service {
     Peer identity;
     bool is_operator = false;
     ConnectionState state;
-    ChannelSet channels;  ///< Empty for an operator.
+    ChannelSet channels;                    ///< Empty for an operator.
+    DeliveryBatch* egress_batch = nullptr;  ///< Null or not empty.
+
+    void flush_egress_batch();
   };
+
+  static constexpr std::size_t kEgressBatchCount = 128;
 
   void handle_delivery(const Delivery& delivery);
   void handle_event(const Event& event);
+  void append_to_egress_batch(Session& session, const Delivery& delivery);
+  void flush_egress_batches();
   void read_replies(PeerId robot, std::size_t channel_index);
   Session& find_or_create_session(PeerId peer);
   void open_channels(PeerId robot, Session& session);
@@ -63,6 +70,11 @@ class GatewayService final : public Service {
   ChannelCounters other_counters_;
   OperatorRelay relay_;
   io::ReceiveBatch ingress_batch_ = make_ingress_batch();
+  /// The gateway delivers round-robin, so the frames of several robots are collected at once.
+  std::vector<DeliveryBatch> egress_batches_{kEgressBatchCount};
+  /// The owners of the first `egress_batches_`. Empty outside handle_readable, so no datagram waits
+  /// for a later packet.
+  std::vector<Session*> egress_sessions_;
   TimePoint sweep_time_{};
 };
 

@@ -136,6 +136,39 @@ void UdpChannel::write_datagram(const Delivery& delivery, std::string_view peer_
               to_string(*destination_), std::generic_category().message(error_number));
 }
 
+void UdpChannel::write_batch(const DeliveryBatch& batch, std::string_view peer_name,
+                             ChannelCounters& counters) {
+  const std::span<const Delivery> deliveries = batch.get_deliveries();
+  if (deliveries.size() > 1 && try_send_segments(deliveries, peer_name, counters)) {
+    counters.forwarded += deliveries.size();
+    return;
+  }
+  for (const Delivery& delivery : deliveries) {
+    write_datagram(delivery, peer_name, counters);
+  }
+}
+
+bool UdpChannel::try_send_segments(std::span<const Delivery> deliveries, std::string_view peer_name,
+                                   ChannelCounters& counters) {
+  std::array<HeaderBuffer, io::kMaxSegmentCount> buffers;
+  std::array<Payload, io::kMaxSegmentCount> segments;
+  const TimePoint now = io::read_host_time();
+  for (std::size_t index = 0; index < deliveries.size(); ++index) {
+    const Delivery& delivery = deliveries[index];
+    if (now > delivery.deadline) {
+      return false;
+    }
+    segments[index] = config_->has_header
+                          ? encode_delivery(delivery, peer_name, now, buffers[index])
+                          : delivery.payload;
+  }
+  const int error_number = socket_.send_segments(std::span{segments}.first(deliveries.size()));
+  if (error_number == ECONNREFUSED) {
+    counters.count_drops(ChannelDropReason::port_unreachable);
+  }
+  return error_number == 0;
+}
+
 void UdpChannel::write_notice(const Event& event, std::string_view peer_name) {
   if (!config_->has_header || !destination_) {
     return;

@@ -7,7 +7,7 @@
 
 #include "daemon/channel_counters.h"
 #include "daemon/config.h"
-#include "daemon/delivery.h"
+#include "daemon/delivery_batch.h"
 #include "io/udp_socket.h"
 
 namespace mpdgram::daemon {
@@ -43,6 +43,9 @@ class UdpChannel {
   /// Sends `delivery` to the application, or a gap notice if its deadline has passed.
   void write_datagram(const Delivery& delivery, std::string_view peer_name,
                       ChannelCounters& counters);
+  /// Has the effect of write_datagram on each delivery of `batch`, with less CPU time.
+  void write_batch(const DeliveryBatch& batch, std::string_view peer_name,
+                   ChannelCounters& counters);
   /// Tells the application about `event` if the channel has a header.
   void write_notice(const Event& event, std::string_view peer_name);
 
@@ -51,6 +54,10 @@ class UdpChannel {
       : config_(&config), socket_(std::move(socket)), destination_(config.forward) {}
 
   void offer_burst(std::span<const ReceivedPacket> burst, BatchHandler send_batch) const;
+  /// Sends all of `deliveries` with one system call. Returns false if it has sent none, because a
+  /// deadline has passed or the kernel has refused.
+  bool try_send_segments(std::span<const Delivery> deliveries, std::string_view peer_name,
+                         ChannelCounters& counters);
   /// Sends to the destination. Returns 0 or the errno value.
   int send_bytes(Payload bytes);
 

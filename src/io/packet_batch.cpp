@@ -2,20 +2,9 @@
 
 #include <algorithm>
 #include <cassert>
-#include <cstring>
 
 namespace mpdgram::io {
 namespace {
-
-template <typename Value>
-void set_control_message(msghdr& header, int level, int type, const Value& value) {
-  header.msg_controllen = CMSG_SPACE(sizeof(value));
-  auto* const control = static_cast<cmsghdr*>(header.msg_control);
-  control->cmsg_len = CMSG_LEN(sizeof(value));
-  control->cmsg_level = level;
-  control->cmsg_type = type;
-  std::memcpy(CMSG_DATA(control), &value, sizeof(value));
-}
 
 void set_source_address(msghdr& header, const SocketAddress& source) {
   switch (source.family) {

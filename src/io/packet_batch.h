@@ -3,6 +3,7 @@
 // Preallocated buffers for recvmmsg and sendmmsg. One batch can serve many sockets in turn.
 
 #include <array>
+#include <cstring>
 #include <span>
 #include <vector>
 
@@ -12,6 +13,17 @@
 namespace mpdgram::io {
 
 inline constexpr std::size_t kDefaultBatchCapacity = 64;
+
+/// Makes `value` the only control message of `header`, whose msg_control must be large enough.
+template <typename Value>
+void set_control_message(msghdr& header, int level, int type, const Value& value) {
+  header.msg_controllen = CMSG_SPACE(sizeof(value));
+  auto* const control = static_cast<cmsghdr*>(header.msg_control);
+  control->cmsg_len = CMSG_LEN(sizeof(value));
+  control->cmsg_level = level;
+  control->cmsg_type = type;
+  std::memcpy(CMSG_DATA(control), &value, sizeof(value));
+}
 
 /// `capacity` message headers, each with an address, control data and `packet_size` bytes.
 class MessageArray {

@@ -1,7 +1,9 @@
 #include "io/udp_socket.h"
 
 #include <linux/sock_diag.h>
+#include <netinet/udp.h>
 
+#include <cassert>
 #include <cstring>
 #include <vector>
 
@@ -174,6 +176,20 @@ int UdpSocket::send_to(const SocketAddress& remote, std::span<const std::byte> b
   const auto result =
       sendto(descriptor_.get(), bytes.data(), bytes.size(), 0, &native.generic, native.get_size());
   return result < 0 ? errno : 0;
+}
+
+int UdpSocket::send_segments(std::span<const std::span<const std::byte>> segments) {
+  assert(!segments.empty() && segments.size() <= kMaxSegmentCount);
+  std::array<iovec, kMaxSegmentCount> vectors{};
+  for (std::size_t index = 0; index < segments.size(); ++index) {
+    vectors[index] = {const_cast<std::byte*>(segments[index].data()), segments[index].size()};
+  }
+  alignas(cmsghdr) std::array<std::byte, CMSG_SPACE(sizeof(std::uint16_t))> control{};
+  msghdr header{
+      .msg_iov = vectors.data(), .msg_iovlen = segments.size(), .msg_control = control.data()};
+  set_control_message(header, SOL_UDP, UDP_SEGMENT,
+                      static_cast<std::uint16_t>(segments.front().size()));
+  return sendmsg(descriptor_.get(), &header, 0) < 0 ? errno : 0;
 }
 
 }  // namespace mpdgram::io

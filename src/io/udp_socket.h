@@ -11,6 +11,9 @@
 
 namespace mpdgram::io {
 
+/// The limit of UdpSocket::send_segments. More segments would save little further CPU time.
+inline constexpr std::size_t kMaxSegmentCount = 16;
+
 struct UdpSocketOptions {
   /// Port 0 selects a free port. [::] carries IPv4 too. Unspecified means 0.0.0.0.
   SocketAddress local_address;
@@ -57,6 +60,11 @@ class UdpSocket {
   SendFailures send(SendBatch& batch);
   /// Transmits one packet. Returns 0 or the errno value.
   int send_to(const SocketAddress& remote, std::span<const std::byte> bytes);
+  /// Transmits each of `segments` as a packet to the connected address, with one pass through the
+  /// kernel's network stack (UDP_SEGMENT). They have one size, except that the last may be shorter,
+  /// and none is empty. Returns 0, or the errno value if nothing was sent, as on a route whose MTU
+  /// requires fragmentation.
+  int send_segments(std::span<const std::span<const std::byte>> segments);
 
  private:
   UdpSocket(FileDescriptor descriptor, const SocketAddress& local_address);

@@ -40,6 +40,22 @@ class UdpChannelTest : public FileTest {
         counters);
   }
 
+  void append_to_batch(std::string_view text, Duration remaining_lifetime = 1h) {
+    egress_batch.append_delivery(
+        {.deadline = io::read_host_time() + remaining_lifetime, .payload = to_payload(text)});
+  }
+
+  std::vector<std::string> read_application(std::size_t datagram_count) {
+    std::vector<std::string> texts;
+    while (texts.size() < datagram_count &&
+           io::wait_until_readable(application.get_descriptor(), 10s)) {
+      for (const ReceivedPacket& packet : application.receive(storage)) {
+        texts.emplace_back(to_text(packet.bytes));
+      }
+    }
+    return texts;
+  }
+
   [[nodiscard]] std::uint64_t get_drop_count(ChannelDropReason reason) const {
     return counters.dropped[static_cast<std::size_t>(reason)];
   }
@@ -48,6 +64,7 @@ class UdpChannelTest : public FileTest {
   ChannelConfig config{.forward = application.get_local_address()};
   UdpChannel channel = UdpChannel::open(config).value();
   io::ReceiveBatch storage = make_ingress_batch();
+  DeliveryBatch egress_batch;
   ChannelCounters counters;
 };
 
@@ -91,6 +108,72 @@ TEST_F(UdpChannelTest, CountsClosedForwardPort) {
   write_channel("unread", 1h);
   EXPECT_THAT(read_channel(), IsEmpty());
   EXPECT_EQ(get_drop_count(ChannelDropReason::port_unreachable), 1);
+}
+
+TEST_F(UdpChannelTest, BatchArrivesAsSeparateDatagramsInOrder) {
+  for (const char* text : {"aa", "bb", "c"}) {
+    append_to_batch(text);
+  }
+  channel.write_batch(egress_batch, "r1", counters);
+  EXPECT_THAT(read_application(3), ElementsAre("aa", "bb", "c"));
+  EXPECT_EQ(counters.forwarded, 3);
+}
+
+TEST_F(UdpChannelTest, EachDatagramOfBatchHasHeader) {
+  config.has_header = true;
+  append_to_batch("aa");
+  append_to_batch("b");
+  channel.write_batch(egress_batch, "r1", counters);
+  const std::vector<std::string> texts = read_application(2);
+  ASSERT_EQ(texts.size(), 2);
+  EXPECT_EQ(texts[0].substr(kFixedHeaderSize), "r1aa");
+  EXPECT_EQ(texts[1].substr(kFixedHeaderSize), "r1b");
+}
+
+TEST_F(UdpChannelTest, RechecksEachDeadlineOfBatch) {
+  append_to_batch("a");
+  append_to_batch("b", -1ns);
+  append_to_batch("c");
+  channel.write_batch(egress_batch, "r1", counters);
+  EXPECT_THAT(read_application(2), ElementsAre("a", "c"));
+  EXPECT_EQ(get_drop_count(ChannelDropReason::expired), 1);
+}
+
+TEST_F(UdpChannelTest, SendsBatchIfKernelRefusesSegmentation) {
+  // Segmentation requires UDP checksums.
+  const int is_enabled = 1;
+  ASSERT_EQ(setsockopt(channel.get_socket().get_descriptor(), SOL_SOCKET, SO_NO_CHECK, &is_enabled,
+                       sizeof(is_enabled)),
+            0);
+  append_to_batch("a");
+  append_to_batch("b");
+  channel.write_batch(egress_batch, "r1", counters);
+  EXPECT_THAT(read_application(2), ElementsAre("a", "b"));
+  EXPECT_EQ(counters.forwarded, 2);
+}
+
+TEST_F(UdpChannelTest, BatchHasOnePeerAndChannel) {
+  append_to_batch("a");
+  EXPECT_TRUE(egress_batch.can_append({.payload = to_payload("b")}));
+  EXPECT_FALSE(egress_batch.can_append({.peer = PeerId{1}, .payload = to_payload("b")}));
+  EXPECT_FALSE(egress_batch.can_append({.channel = 1, .payload = to_payload("b")}));
+}
+
+TEST_F(UdpChannelTest, BatchRejectsSizesThatSegmentationWouldChange) {
+  append_to_batch("aa");
+  EXPECT_FALSE(egress_batch.can_append({.payload = to_payload("bbb")}));
+  EXPECT_FALSE(egress_batch.can_append({}));
+  append_to_batch("b");
+  EXPECT_FALSE(egress_batch.can_append({.payload = to_payload("c")}));
+}
+
+TEST_F(UdpChannelTest, BatchEndsAtMaxSegmentCount) {
+  const std::string text(kMaxPayloadSize, 'x');
+  while (egress_batch.can_append({.payload = to_payload(text)})) {
+    append_to_batch(text);
+  }
+  channel.write_batch(egress_batch, "r1", counters);
+  EXPECT_EQ(read_application(io::kMaxSegmentCount), std::vector(io::kMaxSegmentCount, text));
 }
 
 std::size_t get_length(const std::vector<Duration>& arrival_times) {

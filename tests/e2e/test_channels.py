@@ -40,6 +40,36 @@ def test_reply_reaches_only_the_robot_and_channel_of_its_port(fleet, worker_coun
         assert set(client.receive_payloads()) <= {reply_address.encode()}
 
 
+def test_simultaneous_frames_keep_their_source_boundaries_and_order(fleet):
+    keys = [fleet.authorize_robot(f"robot-{index}") for index in range(3)]
+    server, client = fleet.open_application(), fleet.open_application()
+    gateway = fleet.start_gateway("--workers=1", f"--channel=id=0,forward={server.address}")
+    listen_addresses = {}
+    for key in keys:
+        address = fleet.allocate_address()
+        fleet.start_robot(key, [gateway], f"--channel=id=0,listen={address},lifetime_ms=2000")
+        listen_addresses[send_until_received(client, address, server, address.encode())] = address
+    sizes = [100, 100, 100, 50, 200, 200]
+    expected = {
+        source: [f"frame{index} {address}".encode().ljust(size) for index, size in enumerate(sizes)]
+        for source, address in listen_addresses.items()
+    }
+
+    # The gateway resumes with the frames of all robots in its socket.
+    with gateway.pause():
+        for source, payloads in expected.items():
+            for payload in payloads:
+                client.send_datagram(payload, listen_addresses[source])
+        time.sleep(0.02)
+
+    received = {source: [] for source in expected}
+    while sum(map(len, received.values())) < len(keys) * len(sizes):
+        payload, source = server.receive_datagram(30)
+        if payload.startswith(b"frame"):
+            received[source].append(payload)
+    assert received == expected
+
+
 def test_robot_forwards_commands_to_application_that_never_sends(fleet):
     key = fleet.authorize_robot("r1")
     server, actuator = fleet.open_application(), fleet.open_application()
