@@ -34,13 +34,14 @@ std::uint16_t derive_port(std::string_view robot_name, ChannelId channel,
 }
 
 /// Returns an address from 127.1.0.0 to 127.254.255.255 if `forward` is on IPv4 loopback, where the
-/// host owns all of them, and otherwise the wildcard address. It depends on the port of `forward`,
+/// host owns all of them, and otherwise the wildcard address. It depends on all of `forward`,
 /// so that two fleets with equal robot names can share a host.
 SocketAddress derive_ip_address(std::string_view robot_name, const SocketAddress& forward) {
   SocketAddress address{.family = forward.family};
   if (forward.family == AddressFamily::ipv4 && forward.ip[0] == kLoopbackNetwork) {
     const crypto::Digest digest =
-        crypto::compute_sha256({crypto::to_big_endian(forward.port), crypto::to_bytes(robot_name)});
+        crypto::compute_sha256({std::as_bytes(std::span{forward.ip}),
+                                crypto::to_big_endian(forward.port), crypto::to_bytes(robot_name)});
     address.ip = {
         kLoopbackNetwork, static_cast<std::uint8_t>(1 + std::to_integer<int>(digest[0]) % 254),
         std::to_integer<std::uint8_t>(digest[1]), std::to_integer<std::uint8_t>(digest[2])};

@@ -55,6 +55,13 @@ TEST_F(PortRegistryTest, NeverGivesPortOfRevokedRobotToAnotherAcrossRestarts) {
   EXPECT_EQ(ports.size(), 3 * kRobotCount);
 }
 
+TEST_F(PortRegistryTest, SeparatesEqualRobotNamesOfApplicationsOnDifferentAddresses) {
+  PortRegistry registry{get_directory()};
+  const SocketAddress first_source = get_source(registry, "robot");
+  config.forward->ip[3] = 2;
+  EXPECT_NE(get_source(registry, "robot").ip, first_source.ip);
+}
+
 TEST_F(PortRegistryTest, NeverGivesLoopbackAddressToAnotherRobotWithoutSavedState) {
   std::set<SocketAddress> sources;
   for (const std::string prefix : {"before-", "after-"}) {
