@@ -3,7 +3,7 @@
 ## The problem
 
 A surviving path must take the full rate at once, and 800 robots doing that overload a backhaul before any of
-them has feedback. The model's controller also had three open weaknesses: delay steps, bulk flows, and a clock
+them has feedback. The controller of an earlier, simplified model also had three open weaknesses: delay steps, bulk flows, and a clock
 common to all gateways.
 
 ## Immediate failover against collapse: four designs
@@ -89,3 +89,7 @@ These are single runs during tuning, each against the version just before it.
 - On rate traces, the window costs up to 2.8 points of video against no window, and gains 1.6 of control.
 - A `low-latency` or `economy` fleet does not know its idle path. A failover onto 26% of the demand then fills the
   300 ms queue once, and control ends at 97.6%.
+- In `fleet/backhaul-overload`, where a quarter of a mostly `economy` fleet fails over, the queue peaks near 150 ms
+  twice: the windows reopen after the first overreaction. Holding the episode for 1.5 s after a surge warning changed
+  nothing there, so probably no warning is sent. It also lowered the Jain index of `carrier-failover` to 0.965, and
+  was dropped.

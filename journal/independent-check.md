@@ -89,7 +89,7 @@ Two of the 17 runs exceeded 1% after a path death, and exited with status 3. The
 mean, and one run has only 1,500 such datagrams, sent in batches. In seed 12 every miss was offered
 within 15 ms of a death. The limit was left as it is.
 
-The checker itself was wrong three times. Nobody else has reviewed these corrections yet:
+The checker itself was wrong three times. Someone who did not write the corrections reviewed and accepted them:
 
 | Seed | False alarm | Correction |
 | --- | --- | --- |

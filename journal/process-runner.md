@@ -45,3 +45,18 @@ was 0.57 ms for 11 hosts and 1.3 ms for 128, all on one machine with clocks up t
 
 Giving each emulator a contiguous range of robots was rejected before measuring: a failover of robots
 0 to 800 of 3,000 would load only the first quarter of a sliced backhaul. Interleaved blocks spread it.
+
+## 3,000 robots on one idle machine
+
+`mixed-fleet.toml` never gave a valid run on 32 cores. Single runs, none with a violation:
+
+| Setup | On time | Packets forwarded late |
+| --- | --- | --- |
+| 250 robots per process, logs on disk | 64.9% and 50.8% | 63% and 69% |
+| Logs in memory | 89.8% | 53% |
+| Histories in memory too, 150 per process, 10 emulator workers, 1 worker per gateway | 72.2% | 78% |
+| The same with 200 per process and the default emulator workers | 93.6% | 48% |
+| An earlier build under `chrt --rr 1`, on a busy machine | 99.7% | 4.7% |
+
+With 10 workers a quarter of the CPU was idle, so the emulator's workers probably wait for something, perhaps
+the bottleneck's mutex while its holder is preempted. That is unconfirmed.

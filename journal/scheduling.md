@@ -8,7 +8,7 @@ costs cellular bytes and most of the gateway's CPU.
 
 ## The design
 
-The model study gave eight separate rules (skip an overdue path, add 100 ms for a lossy one, split under
+A simplified model, studied before the product was written, gave eight separate rules (skip an overdue path, add 100 ms for a lossy one, split under
 100 ms, and so on). They conflict as soon as two apply: is a path that is 2 ms overdue worse than one that
 loses 5%? So every kind of evidence became a risk of missing the deadline, and the scheduler takes the least.
 A just-overdue path has 0.5%, which grows with the cube of the overdue time. A false alarm therefore moves
@@ -53,7 +53,9 @@ A clean path alone gives 99.8%, so a bad second path still costs up to 0.2 point
 ## What failed
 
 - **A CUSUM threshold of 2.5**, as in the model. The longest gap in `path-death` was 181 ms, probably because a
-  healthy path was marked lossy and one robot had everything on the path that died. At 3.2 it is 122 to 142 ms.
+  healthy path was marked lossy and one robot had everything on the path that died. At 3.2, two of ten seeds
+  still exceeded 150 ms (155 and 194). At 4.1 none did, but a lossy extra path then cost over 0.3 points in its
+  regression test. A mark now starts at 3.2 and ends early unless the score reaches 4: 121 to 148 ms on those seeds.
 - **Counting late datagrams as losses.** It fixed the AT&T case (98.5 to 99.7%), but two thin paths then marked
   each other lossy and overloaded the other (97.6%). Lateness now adds a separate risk of at most 0.4%.
 - **Leaving the split after a single outage.** When two paths die in turn, that put all traffic on the next one
