@@ -1,7 +1,7 @@
 # Gateway CPU: ticks, the kernel's send path, cache misses and overload
 
 The aim was 1.3 times the CPU of a bare receive, AEAD and send loop, with under 2 ms of added latency
-at p99. The median ratio is 1.36 with the default profile and 1.6 to 1.8 with `economy`, so that aim
+at p99. The median ratio is 1.43 with the default profile and 1.5 to 1.7 with `economy`, so that aim
 is missed. The capacity aims (250 and 600 robots per core) are met.
 
 Unless noted, each variant differs from the others by one change, the variants ran alternately on an
@@ -22,7 +22,8 @@ datagram. Identical runs differ by up to 40%, so overlapping ranges mean no meas
 A tick halves the CPU time, and is the only large gain. Above 4,000 packets/s the driver removes its
 sockets from epoll and reads them on a timer; below 2,000 it wakes per packet again. We chose 0.5 ms
 for the latency. We first read this table as "0.5 ms is free". The later comparison with the
-`baseline` tag, which ticks at 1 ms, showed 10 to 20% more CPU at partial load. A saturated worker
+`baseline` tag, which ticks at 1 ms, showed 10 to 20% more CPU at partial load, and its repetition
+between 4% less and 7% more. A saturated worker
 never waits for a tick, so we expect the same capacity, but did not measure that.
 
 ## The kernel's send path
@@ -84,8 +85,29 @@ control. On-time ratio:
 less when we paused a gateway for 70 or 200 ms. The medians improve but the ranges overlap, and an
 overloaded worker can still deliver less than its capacity.
 
-## Not solved
+## Link-time optimization
 
-The robot daemon's resident set is 14 MiB against an aim of 12. Only 2 MiB is anonymous; in a 15.9 MiB
-sample, libcrypto and ipsec-mb had 3.5 MiB of shared code pages each. Its CPU time is wake-ups, 580
-per second, so it rose from 1.8% to between 2.8 and 5.5% on a machine with more threads than cores.
+`CMAKE_INTERPROCEDURAL_OPTIMIZATION` made no measurable difference, and stays off. Cores, three runs;
+the optimized build also had the ipsec-mb change below:
+
+| Load | Without | With |
+| --- | --- | --- |
+| 3,000 robots, 6 workers | 3.39 (3.22 to 3.67) | 3.46 (3.08 to 3.49) |
+| 250 `resilient` | 0.59 (0.58 to 0.66) | 0.63 (0.61 to 0.64) |
+
+## The robot daemon
+
+Its resident set is mostly shared code pages. In a test program, the growth from start to the first
+encrypted packets was, in one run each:
+
+| ipsec-mb | Shared library | Static library |
+| --- | --- | --- |
+| Through `init_mb_mgr_auto` | 3.6 MiB | 4.4 MiB |
+| AES-GCM functions called directly | 0.4 MiB (chosen) | 0.3 MiB |
+
+The direct calls took the daemon from 13.9 MiB (13.9 to 13.9) to 12.3 (12.3 to 12.5) in three runs, so
+the aim of 12 is still missed. libcrypto is now the largest part, at 3.5 MiB. `--gc-sections` and a
+separate robot executable were not tried.
+
+Its CPU time is wake-ups, 580 per second, so it rose from 1.8% to between 2.8 and 5.5% on a machine
+with more threads than cores.

@@ -1,6 +1,6 @@
 # UDP channels: forwarding cost, frames and reply ports
 
-All figures are from a 32-core AMD EPYC virtual machine that other jobs kept busy.
+Unless noted, figures are from a 32-core AMD EPYC virtual machine that other jobs kept busy.
 
 ## How a gateway hands datagrams to an application
 
@@ -19,13 +19,35 @@ receiver that was not waiting. CPU ns per datagram, three runs:
 
 `sendmmsg` gains nothing over the same number of `send` calls, needs a copy, and puts time between
 the deadline check and the send. A shared socket saves a fifth, but the source port would no longer
-identify the robot. We chose one `send` per datagram, directly after the deadline check; leaving out
+identify the robot. We first chose one `send` per datagram, directly after the deadline check; leaving out
 the address gains 8 to 24% by itself. Forwarding 600,000 datagrams/s then costs at least 2.8 cores
 of kernel time.
 
-`UDP_SEGMENT` is the one large gain, and is not built. It needs several equal-sized datagrams of one
-robot in one pass of the event loop, which at 200 datagrams/s and a 1 ms tick we expect only when a
-reorder buffer releases a run. It is the next thing to try for robots with high video rates.
+`UDP_SEGMENT` is the one large gain, and the gateway now uses it. It needs several equal-sized
+datagrams of one robot in one pass of the event loop, so it helps frames and not evenly spaced
+traffic. Holding a datagram for the next one would add 5 ms at 200 datagrams/s, so nothing waits.
+
+The first version kept one batch per worker and gained nothing: the endpoint delivers round-robin,
+which interleaves the robots' frames. The second keeps one batch per robot until the end of the pass.
+The daemon's cores for 250 `economy` robots with frames of 7, three alternating runs:
+
+| One `send` each | One batch per worker | One batch per robot (chosen) |
+| --- | --- | --- |
+| 0.61 (0.60 to 0.64) | 0.63 (0.60 to 0.67) | 0.49 (0.46 to 0.50) |
+
+The same for 3,000 robots, on an idle machine:
+
+| Load | One `send` each | One batch per robot |
+| --- | --- | --- |
+| Frames of 7, 10 workers | 7.0 (6.7 to 7.4) | 5.0 (4.8 to 5.3) |
+| Frames of 7, 6 workers | 5.9 (5.9 to 5.9), 91% on time | 4.8 (4.6 to 4.9), 100% on time |
+| Evenly spaced, 10 workers | 8.7 (7.8 to 9.0) | 8.6 (8.5 to 9.1) |
+| its p99 latency, ms | 2.2 (2.0 to 4.1) | 2.5 (2.4 to 34) |
+
+Evenly spaced traffic therefore still misses the aim of 6 cores. An earlier series was discarded,
+because the vCPUs waited up to 237 s per run for the host, and both variants fell to 7 or 8% on time.
+
+If a deadline in a batch has passed, or the kernel refuses segmentation, the datagrams go one by one.
 
 ## Frames
 
