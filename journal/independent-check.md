@@ -97,6 +97,8 @@ The checker itself was wrong three times. Someone who did not write the correcti
 | 13 | `SIGTERM` ended a daemon 5 ms after its launch | Wait for its status socket first |
 | 22 | A lease changed its holder across a restart of the robot, as documented | A restart ends the lease. The injected bug still gives 47 violations |
 
+After the last code change (c66f12d), seeds 501 and 502 passed all 29 checks.
+
 ## Not covered
 
 Power loss (a killed process keeps its page cache), clock drift and steps, key rotation, forged
@@ -116,6 +118,11 @@ robots or 2 gateways was killed, terminated or paused. The table has medians for
 | 15 to 20 | 27,624 | 262 | 16,448 | 20 |
 | 20 to 25 | 27,816 | 250 | 16,452 | 20 |
 | 25 to 30 | 28,136 | 265 | 16,456 | 20 |
+| 40 to 45 | 28,252 | 264 | 16,456 | 20 |
+| 45 to 50 | 31,534 | 233 | 16,460 | 20 |
+| 55 to 60 | 31,556 | 202 | 16,464 | 20 |
 
 The gateway that never fails collects the others' robots: it began with about 100, and listed 231
-after 16 minutes.
+after 16 minutes. Its one later step, of 3.3 MiB, came while other runs starved the machine of CPU. It is probably
+buffers and pools reaching a new peak, since they never shrink; that was not confirmed. No process exited
+unexpectedly in 1,695 process faults.
