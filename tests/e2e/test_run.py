@@ -62,7 +62,9 @@ def test_bad_input_is_reported(fleet, tmp_path):
 @pytest.mark.parametrize("signal_number", [signal.SIGHUP, signal.SIGINT, signal.SIGKILL])
 def test_no_process_outlives_the_run(fleet, tmp_path, signal_number):
     scenario = write_scenario(tmp_path, 600)
-    run = fleet.start_process("run", fleet.binary, "run", scenario, "--output-dir", tmp_path)
+    # Under nohup, the run would inherit an ignored SIGHUP and honour that.
+    launcher = ["env", "--default-signal=HUP", fleet.binary]
+    run = fleet.start_process("run", *launcher, "run", scenario, "--output-dir", tmp_path)
     wait_for_traffic_start(tmp_path)
     children = list_children(run)
     assert len(children) == ROBOT_COUNT + 3
