@@ -3,6 +3,7 @@
 #include <linux/filter.h>
 
 #include "base/error.h"
+#include "fleet/gateway_core.h"
 #include "wire/packet.h"
 
 namespace mpdgram::api {
@@ -46,8 +47,9 @@ Result<void> set_group_option(const io::UdpSocket& socket, int name, const Value
 
 Result<std::vector<io::UdpSocket>> open_worker_sockets(const SocketAddress& address,
                                                        std::size_t worker_count) {
-  if (worker_count == 0 || worker_count > kMaxWorkerCount) {
-    return make_error("worker count {} is not between 1 and {}", worker_count, kMaxWorkerCount);
+  if (worker_count == 0 || worker_count > fleet::kMaxWorkerCount) {
+    return make_error("worker count {} is not between 1 and {}", worker_count,
+                      fleet::kMaxWorkerCount);
   }
   io::UdpSocketOptions options{.local_address = address,
                                .receive_buffer_size = kWorkerReceiveBufferSize,

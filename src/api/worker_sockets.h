@@ -6,9 +6,6 @@
 
 namespace mpdgram::api {
 
-/// One byte steers a packet to a worker.
-inline constexpr std::size_t kMaxWorkerCount = 256;
-
 /// Opens `worker_count` sockets on `address`. The kernel queues each packet on the socket whose
 /// index is the packet's steering byte modulo `worker_count`, for as long as all of them are open.
 /// Fails if the address is in use, also by another group of workers.

@@ -8,8 +8,6 @@ namespace {
 
 /// How long robots have to move elsewhere before a closing gateway ends their connections.
 constexpr Duration kDrainTimeout = std::chrono::seconds{4};
-/// Each value of the steering byte selects one worker.
-constexpr std::size_t kMaxWorkerCount = 256;
 
 class GatewayCoreImpl final : public BasicCore<GatewayCore> {
  public:

@@ -12,6 +12,9 @@
 
 namespace mpdgram::fleet {
 
+/// The number of values of the steering byte, which selects a worker.
+inline constexpr std::size_t kMaxWorkerCount = 256;
+
 struct GatewayCoreConfig {
   /// The current key, followed by previous keys that are still accepted.
   std::vector<PrivateKey> private_keys;

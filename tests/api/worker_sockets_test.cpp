@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "fleet/gateway_core.h"
 #include "io/poller.h"
 #include "wire/packet.h"
 
@@ -45,7 +46,7 @@ TEST(WorkerSocketsTest, RejectsPortOfAnotherWorkerGroup) {
 
 TEST(WorkerSocketsTest, RejectsWorkerCountOutOfRange) {
   EXPECT_FALSE(open_worker_sockets(kLoopback, 0));
-  EXPECT_FALSE(open_worker_sockets(kLoopback, kMaxWorkerCount + 1));
+  EXPECT_FALSE(open_worker_sockets(kLoopback, fleet::kMaxWorkerCount + 1));
 }
 
 }  // namespace
