@@ -88,7 +88,7 @@ def test_crash_and_stalled_emulator_invalidate_the_run(fleet, tmp_path):
 
 
 def test_reset_delay_starts_at_last_packet_of_killed_peer(fleet, tmp_path):
-    # The gateways time out 3 s after that packet, which is over the limit of 5 s after the kill.
+    # The gateways time out 4.2 s after that packet, which is over the limit of 5 s after the kill.
     scenario = write_scenario(tmp_path, 4, """
         event = [
             {at_s = 1, path = "a", direction = "up", delay_ms = 2300},
