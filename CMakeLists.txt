@@ -17,10 +17,14 @@ option(MPDGRAM_BUILD_COMPARISONS "Build the benchmarks of libsrt, librist and th
 set(MPDGRAM_SANITIZERS "" CACHE STRING "Value of -fsanitize, such as address,undefined or thread")
 
 include(cmake/Dependencies.cmake)
+include(cmake/Layers.cmake)
 include(cmake/Modules.cmake)
 include(cmake/Sanitizers.cmake)
 
-add_subdirectory(src)
+mpdgram_add_layers(${MPDGRAM_LIBRARY_LAYERS})
+if(MPDGRAM_BUILD_PROGRAM)
+  mpdgram_add_layers(${MPDGRAM_PROGRAM_LAYERS})
+endif()
 include(cmake/SharedLibrary.cmake)
 
 if(MPDGRAM_BUILD_COMPARISONS)

@@ -18,7 +18,7 @@ file(RELATIVE_PATH include_directory_from_libdir ${CMAKE_INSTALL_FULL_LIBDIR}
 configure_file(cmake/mpdgram.pc.in mpdgram.pc @ONLY)
 install(FILES ${PROJECT_BINARY_DIR}/mpdgram.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
 
-install(DIRECTORY python/src/mpdgram DESTINATION ${MPDGRAM_INSTALL_PYTHONDIR}
+install(DIRECTORY bindings/python/src/mpdgram DESTINATION ${MPDGRAM_INSTALL_PYTHONDIR}
         PATTERN __pycache__ EXCLUDE)
 install(FILES CHANGELOG.md LICENSE TYPE DOC)
 install(DIRECTORY docs examples TYPE DOC USE_SOURCE_PERMISSIONS PATTERN __pycache__ EXCLUDE)

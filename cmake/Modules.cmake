@@ -10,13 +10,33 @@ add_compile_options(-Wall -Wextra -Wshadow -Wno-missing-field-initializers
 # Deadlines need optimized code, also in a project that sets no build type.
 add_compile_options("$<$<CONFIG:>:-O2;-DNDEBUG>")
 
-# Defines the static library mpdgram_<name> for one directory of src/.
+add_custom_target(mpdgram_check_includes
+  COMMAND ${CMAKE_COMMAND} -DSOURCE_DIRECTORY=${PROJECT_SOURCE_DIR}
+          -P ${PROJECT_SOURCE_DIR}/cmake/CheckIncludes.cmake
+  COMMENT "Checking includes against the layers" VERBATIM)
+
+function(mpdgram_add_layers)
+  foreach(directory IN LISTS ARGN)
+    add_subdirectory(${directory})
+  endforeach()
+endfunction()
+
+# Defines the static library mpdgram_<name> from the sources in the current directory.
 function(mpdgram_add_module name)
-  cmake_parse_arguments(PARSE_ARGV 1 ARG "" "" "SOURCES;DEPENDS")
-  add_library(mpdgram_${name} STATIC ${ARG_SOURCES})
-  target_include_directories(mpdgram_${name} PUBLIC ${PROJECT_SOURCE_DIR}/include
-                                                    ${PROJECT_SOURCE_DIR}/src)
+  cmake_parse_arguments(PARSE_ARGV 1 ARG "" "" "DEPENDS")
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  add_library(mpdgram_${name} STATIC ${sources})
+  target_include_directories(mpdgram_${name} PUBLIC
+    ${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR})
   target_link_libraries(mpdgram_${name} PUBLIC ${ARG_DEPENDS})
+  add_dependencies(mpdgram_${name} mpdgram_check_includes)
+
+  file(RELATIVE_PATH directory ${PROJECT_SOURCE_DIR} ${CMAKE_CURRENT_SOURCE_DIR})
+  if(directory MATCHES "${MPDGRAM_SANS_IO_PATTERN}")
+    add_custom_command(TARGET mpdgram_${name} POST_BUILD
+      COMMAND ${CMAKE_COMMAND} -DNM=${CMAKE_NM} -DLIBRARY=$<TARGET_FILE:mpdgram_${name}>
+              -P ${PROJECT_SOURCE_DIR}/cmake/CheckSansIo.cmake VERBATIM)
+  endif()
 endfunction()
 
 # Defines the GoogleTest executable <name>_test and registers its cases with CTest. Their label

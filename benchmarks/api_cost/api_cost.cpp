@@ -7,9 +7,9 @@
 
 #include <fmt/core.h>
 
-#include "base/temporary_directory.h"
 #include "mpdgram/gateway.h"
 #include "mpdgram/robot.h"
+#include "runtime/io/temporary_directory.h"
 
 namespace mpdgram {
 namespace {

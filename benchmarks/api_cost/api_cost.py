@@ -1,6 +1,6 @@
 """Prints the CPU time per datagram through the Python API, with the loop of api_cost.cpp.
 
-Needs python/src and examples/python in PYTHONPATH.
+Needs bindings/python/src and examples/python in PYTHONPATH.
 """
 
 import tempfile

@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 #include <CLI/CLI.hpp>
 
-#include "bench/benchmarks.h"
+#include "lab/bench/benchmarks.h"
 #include "peer_transports.h"
 
 int main(int argc, char** argv) try {

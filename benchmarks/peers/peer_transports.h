@@ -2,7 +2,7 @@
 
 // Both peers use one path per robot, AES-256, and no log, which costs them less than two paths do.
 
-#include "bench/transport.h"
+#include "lab/bench/transport.h"
 
 namespace mpdgram::bench {
 

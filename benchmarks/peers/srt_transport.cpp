@@ -1,7 +1,7 @@
 #include <srt/srt.h>
 
-#include "io/native_address.h"
 #include "peer_transports.h"
+#include "runtime/io/native_address.h"
 
 namespace mpdgram::bench {
 namespace {

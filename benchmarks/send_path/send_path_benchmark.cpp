@@ -4,7 +4,7 @@
 
 #include <benchmark/benchmark.h>
 
-#include "bench/transport.h"
+#include "lab/bench/transport.h"
 
 namespace mpdgram::bench {
 namespace {

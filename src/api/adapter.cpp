@@ -9,7 +9,7 @@ namespace {
 template <typename Interface, typename Core>
 class EndpointAdapter : public Interface {
  public:
-  EndpointAdapter(Core& core, std::unique_ptr<Driver> driver)
+  EndpointAdapter(Core& core, std::unique_ptr<runtime::Driver> driver)
       : core_(core), driver_(std::move(driver)) {}
 
   ~EndpointAdapter() override {
@@ -74,13 +74,14 @@ class EndpointAdapter : public Interface {
   }
 
   Core& core_;
-  std::unique_ptr<Driver> driver_;
+  std::unique_ptr<runtime::Driver> driver_;
   bool is_flush_due_ = false;
 };
 
-class RobotAdapter final : public EndpointAdapter<Robot, fleet::RobotCore> {
+class RobotAdapter final : public EndpointAdapter<Robot, endpoint::RobotCore> {
  public:
-  RobotAdapter(fleet::RobotCore& core, PathRegistry& paths, std::unique_ptr<Driver> driver)
+  RobotAdapter(endpoint::RobotCore& core, runtime::PathRegistry& paths,
+               std::unique_ptr<runtime::Driver> driver)
       : EndpointAdapter(core, std::move(driver)), paths_(paths) {}
 
   SendResult send_batch(Batch batch, const SendOptions& options) override {
@@ -105,13 +106,13 @@ class RobotAdapter final : public EndpointAdapter<Robot, fleet::RobotCore> {
   }
 
  private:
-  PathRegistry& paths_;
+  runtime::PathRegistry& paths_;
 };
 
-class GatewayAdapter final : public EndpointAdapter<Gateway, fleet::GatewayCore> {
+class GatewayAdapter final : public EndpointAdapter<Gateway, endpoint::GatewayCore> {
  public:
-  GatewayAdapter(fleet::GatewayCore& core, const SocketAddress& listen_address,
-                 std::unique_ptr<Driver> driver)
+  GatewayAdapter(endpoint::GatewayCore& core, const SocketAddress& listen_address,
+                 std::unique_ptr<runtime::Driver> driver)
       : EndpointAdapter(core, std::move(driver)), listen_address_(listen_address) {}
 
   SendResult send_batch(PeerId robot, Batch batch, const SendOptions& options) override {
@@ -141,14 +142,14 @@ class GatewayAdapter final : public EndpointAdapter<Gateway, fleet::GatewayCore>
 
 }  // namespace
 
-std::unique_ptr<Robot> make_robot_adapter(fleet::RobotCore& core, PathRegistry& paths,
-                                          std::unique_ptr<Driver> driver) {
+std::unique_ptr<Robot> make_robot_adapter(endpoint::RobotCore& core, runtime::PathRegistry& paths,
+                                          std::unique_ptr<runtime::Driver> driver) {
   return std::make_unique<RobotAdapter>(core, paths, std::move(driver));
 }
 
-std::unique_ptr<Gateway> make_gateway_adapter(fleet::GatewayCore& core,
+std::unique_ptr<Gateway> make_gateway_adapter(endpoint::GatewayCore& core,
                                               const SocketAddress& listen_address,
-                                              std::unique_ptr<Driver> driver) {
+                                              std::unique_ptr<runtime::Driver> driver) {
   return std::make_unique<GatewayAdapter>(core, listen_address, std::move(driver));
 }
 

@@ -7,20 +7,21 @@
 
 #include <memory>
 
-#include "api/driver.h"
-#include "api/path_registry.h"
-#include "fleet/gateway_core.h"
-#include "fleet/robot_core.h"
+#include "core/gateway/gateway_core.h"
+#include "core/robot/robot_core.h"
 #include "mpdgram/gateway.h"
 #include "mpdgram/robot.h"
+#include "runtime/driver/driver.h"
+#include "runtime/paths/path_registry.h"
 
 namespace mpdgram::api {
 
-[[nodiscard]] std::unique_ptr<Robot> make_robot_adapter(fleet::RobotCore& core, PathRegistry& paths,
-                                                        std::unique_ptr<Driver> driver);
+[[nodiscard]] std::unique_ptr<Robot> make_robot_adapter(endpoint::RobotCore& core,
+                                                        runtime::PathRegistry& paths,
+                                                        std::unique_ptr<runtime::Driver> driver);
 
-[[nodiscard]] std::unique_ptr<Gateway> make_gateway_adapter(fleet::GatewayCore& core,
-                                                            const SocketAddress& listen_address,
-                                                            std::unique_ptr<Driver> driver);
+[[nodiscard]] std::unique_ptr<Gateway> make_gateway_adapter(
+    endpoint::GatewayCore& core, const SocketAddress& listen_address,
+    std::unique_ptr<runtime::Driver> driver);
 
 }  // namespace mpdgram::api

@@ -2,9 +2,9 @@
 
 // The public factories with a choice of clock, for experiments with clock offset and drift.
 
-#include "io/clock.h"
 #include "mpdgram/gateway.h"
 #include "mpdgram/robot.h"
+#include "runtime/io/clock.h"
 
 namespace mpdgram::api {
 

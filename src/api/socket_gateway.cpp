@@ -1,23 +1,23 @@
 #include <fcntl.h>
 
 #include "api/adapter.h"
-#include "api/socket_driver.h"
 #include "api/socket_endpoints.h"
-#include "api/worker_sockets.h"
 #include "base/error.h"
-#include "crypto/system_random_source.h"
-#include "io/resolver.h"
+#include "runtime/driver/socket_driver.h"
+#include "runtime/driver/system_random_source.h"
+#include "runtime/driver/worker_sockets.h"
+#include "runtime/io/resolver.h"
 
 namespace mpdgram {
 namespace api {
 namespace {
 
-Result<fleet::GatewayCoreConfig> make_core_config(const GatewayConfig& config,
-                                                  const SocketAddress& listen_address) {
-  fleet::GatewayCoreConfig core_config{.private_keys = config.previous_private_keys,
-                                       .robots = config.robots,
-                                       .max_connections = config.max_connections,
-                                       .policy = config.policy};
+Result<endpoint::GatewayCoreConfig> make_core_config(const GatewayConfig& config,
+                                                     const SocketAddress& listen_address) {
+  endpoint::GatewayCoreConfig core_config{.private_keys = config.previous_private_keys,
+                                          .robots = config.robots,
+                                          .max_connections = config.max_connections,
+                                          .policy = config.policy};
   core_config.private_keys.insert(core_config.private_keys.begin(), config.private_key);
   for (const std::string& text : config.advertised_addresses) {
     auto address = parse_ip_address(text);
@@ -42,22 +42,22 @@ Result<std::vector<io::FileDescriptor>> duplicate_descriptors(
 }
 
 Result<std::unique_ptr<Gateway>> open_worker(const GatewayConfig& config,
-                                             const fleet::GatewayCoreConfig& core_config,
-                                             const SharedFiles& files, io::UdpSocket socket,
-                                             const io::Clock& clock) {
-  auto random = std::make_unique<crypto::SystemRandomSource>();
-  auto core_owner = fleet::make_gateway_core(clock.get_time(), core_config, *random);
-  auto resources = open_driver_resources(files, {.state_directory = config.state_directory,
-                                                 .role = log::Role::gateway,
-                                                 .worker_index = core_config.worker_index,
-                                                 .retention = config.log_retention});
+                                             const endpoint::GatewayCoreConfig& core_config,
+                                             const runtime::SharedFiles& files,
+                                             io::UdpSocket socket, const io::Clock& clock) {
+  auto random = std::make_unique<runtime::SystemRandomSource>();
+  auto core_owner = endpoint::make_gateway_core(clock.get_time(), core_config, *random);
+  auto resources = runtime::open_driver_resources(files, {.state_directory = config.state_directory,
+                                                          .role = log::Role::gateway,
+                                                          .worker_index = core_config.worker_index,
+                                                          .retention = config.log_retention});
   return check_all(core_owner, resources).and_then([&] {
-    fleet::GatewayCore& core = **core_owner;
+    endpoint::GatewayCore& core = **core_owner;
     const SocketAddress listen_address = socket.get_local_address();
-    const DriverOptions options{.clock = clock,
-                                .needs_wall_clock = config.policy.stated_clock_error.has_value()};
-    auto driver = std::make_unique<SocketDriver>(std::move(random), std::move(*core_owner),
-                                                 std::move(*resources), options);
+    const runtime::DriverOptions options{
+        .clock = clock, .needs_wall_clock = config.policy.stated_clock_error.has_value()};
+    auto driver = std::make_unique<runtime::SocketDriver>(std::move(random), std::move(*core_owner),
+                                                          std::move(*resources), options);
     return driver->get_sockets().add_socket(PathId{}, std::move(socket)).map([&] {
       driver->process();
       return make_gateway_adapter(core, listen_address, std::move(driver));
@@ -71,18 +71,18 @@ Result<std::vector<std::unique_ptr<Gateway>>> open_socket_gateways(const Gateway
                                                                    std::size_t worker_count,
                                                                    const io::Clock& clock) {
   auto sockets = io::resolve_address(config.listen).and_then([&](const SocketAddress& address) {
-    return open_worker_sockets(address, worker_count);
+    return runtime::open_worker_sockets(address, worker_count);
   });
   if (!sockets) {
     return tl::unexpected{sockets.error()};
   }
   auto core_config = make_core_config(config, sockets->front().get_local_address());
-  auto files = open_shared_files(config.state_directory, config.capture_file);
+  auto files = runtime::open_shared_files(config.state_directory, config.capture_file);
   auto duplicates = duplicate_descriptors(*sockets);
   if (const auto valid = check_all(core_config, files, duplicates); !valid) {
     return tl::unexpected{valid.error()};
   }
-  const auto epoch_history = EpochHistoryFile::open(config.state_directory);
+  const auto epoch_history = runtime::EpochHistoryFile::open(config.state_directory);
   if (!epoch_history) {
     return tl::unexpected{epoch_history.error()};
   }

@@ -1,37 +1,39 @@
 #include <sys/auxv.h>
 
 #include "api/adapter.h"
-#include "api/path_binder.h"
-#include "api/path_monitor.h"
-#include "api/socket_driver.h"
 #include "api/socket_endpoints.h"
-#include "crypto/system_random_source.h"
-#include "log/epoch_store.h"
+#include "runtime/driver/path_binder.h"
+#include "runtime/driver/socket_driver.h"
+#include "runtime/driver/system_random_source.h"
+#include "runtime/log/epoch_store.h"
+#include "runtime/paths/path_monitor.h"
 
 namespace mpdgram {
 namespace api {
 namespace {
 
-/// Adds a robot's changing paths and its stored epoch to the SocketDriver.
-class RobotDriver final : public SocketDriver {
+/// Adds a robot's changing paths and its stored epoch to the runtime::SocketDriver.
+class RobotDriver final : public runtime::SocketDriver {
  public:
-  RobotDriver(std::unique_ptr<RandomSource> random, fleet::RobotCore& core,
-              std::unique_ptr<fleet::EndpointCore> core_owner, DriverResources resources,
-              const DriverOptions& options, log::EpochStore epoch_store)
-      : SocketDriver(std::move(random), std::move(core_owner), std::move(resources), options),
+  RobotDriver(std::unique_ptr<RandomSource> random, endpoint::RobotCore& core,
+              std::unique_ptr<endpoint::EndpointCore> core_owner,
+              runtime::DriverResources resources, const runtime::DriverOptions& options,
+              log::EpochStore epoch_store)
+      : runtime::SocketDriver(std::move(random), std::move(core_owner), std::move(resources),
+                              options),
         core_(core),
         epoch_store_(std::move(epoch_store)),
         registry_(core),
         binder_(core, get_sockets(), registry_) {}
 
-  [[nodiscard]] PathRegistry& get_registry() { return registry_; }
+  [[nodiscard]] runtime::PathRegistry& get_registry() { return registry_; }
 
-  [[nodiscard]] Result<void> start_paths(std::vector<PathSelector> selectors) {
-    if (const auto paths = find_static_paths(selectors)) {
+  [[nodiscard]] Result<void> start_paths(std::vector<runtime::PathSelector> selectors) {
+    if (const auto paths = runtime::find_static_paths(selectors)) {
       return binder_.update_paths(get_time(), *paths);
     }
-    return PathMonitor::start(std::move(selectors))
-        .and_then([this](std::unique_ptr<PathMonitor> monitor) {
+    return runtime::PathMonitor::start(std::move(selectors))
+        .and_then([this](std::unique_ptr<runtime::PathMonitor> monitor) {
           monitor_ = std::move(monitor);
           return add_extra_descriptor(monitor_->get_descriptor());
         })
@@ -39,7 +41,7 @@ class RobotDriver final : public SocketDriver {
   }
 
   void complete_statistics(Statistics& statistics) const override {
-    SocketDriver::complete_statistics(statistics);
+    runtime::SocketDriver::complete_statistics(statistics);
     if (statistics.log_error.empty() && epoch_store_.get_error()) {
       statistics.log_error = epoch_store_.get_error()->message;
     }
@@ -60,11 +62,11 @@ class RobotDriver final : public SocketDriver {
     epoch_store_.update_latest_epoch(core_.get_latest_epoch());
   }
 
-  fleet::RobotCore& core_;
+  endpoint::RobotCore& core_;
   log::EpochStore epoch_store_;
-  PathRegistry registry_;
-  PathBinder binder_;
-  std::unique_ptr<PathMonitor> monitor_;
+  runtime::PathRegistry registry_;
+  runtime::PathBinder binder_;
+  std::unique_ptr<runtime::PathMonitor> monitor_;
 };
 
 /// A robot rarely has more packets at once, and small batches keep its memory low.
@@ -80,11 +82,11 @@ bool has_aes_instructions() {
 #endif
 }
 
-fleet::RobotCoreConfig make_core_config(const RobotConfig& config, Epoch first_epoch) {
-  fleet::RobotCoreConfig core_config{.private_key = config.private_key,
-                                     .first_epoch = first_epoch,
-                                     .policy = config.policy,
-                                     .has_aes_instructions = has_aes_instructions()};
+endpoint::RobotCoreConfig make_core_config(const RobotConfig& config, Epoch first_epoch) {
+  endpoint::RobotCoreConfig core_config{.private_key = config.private_key,
+                                        .first_epoch = first_epoch,
+                                        .policy = config.policy,
+                                        .has_aes_instructions = has_aes_instructions()};
   for (const GatewayAddress& gateway : config.gateways) {
     core_config.gateways.push_back({gateway.address, gateway.public_key});
   }
@@ -95,35 +97,36 @@ fleet::RobotCoreConfig make_core_config(const RobotConfig& config, Epoch first_e
 
 Result<std::unique_ptr<Robot>> open_socket_robot(const RobotConfig& config,
                                                  const io::Clock& clock) {
-  auto selectors = make_path_selectors(config);
+  auto selectors = runtime::make_path_selectors(config);
   if (!selectors) {
     return tl::unexpected{selectors.error()};
   }
   auto resources =
-      open_shared_files(config.state_directory, config.capture_file)
-          .and_then([&](const SharedFiles& files) {
-            return open_driver_resources(files, {.state_directory = config.state_directory,
-                                                 .role = log::Role::robot,
-                                                 .retention = config.log_retention});
+      runtime::open_shared_files(config.state_directory, config.capture_file)
+          .and_then([&](const runtime::SharedFiles& files) {
+            return runtime::open_driver_resources(files, {.state_directory = config.state_directory,
+                                                          .role = log::Role::robot,
+                                                          .retention = config.log_retention});
           });
   if (!resources) {
     return tl::unexpected{resources.error()};
   }
   log::EpochStore epoch_store{config.state_directory};
-  auto random = std::make_unique<crypto::SystemRandomSource>();
-  auto core_owner = fleet::make_robot_core(
+  auto random = std::make_unique<runtime::SystemRandomSource>();
+  auto core_owner = endpoint::make_robot_core(
       clock.get_time(), make_core_config(config, epoch_store.get_first_epoch()), *random);
   if (!core_owner) {
     return tl::unexpected{core_owner.error()};
   }
-  fleet::RobotCore& core = **core_owner;
-  const DriverOptions options{clock, kBatchCapacity, config.policy.stated_clock_error.has_value()};
+  endpoint::RobotCore& core = **core_owner;
+  const runtime::DriverOptions options{clock, kBatchCapacity,
+                                       config.policy.stated_clock_error.has_value()};
   auto driver =
       std::make_unique<RobotDriver>(std::move(random), core, std::move(*core_owner),
                                     std::move(*resources), options, std::move(epoch_store));
   return driver->start_paths(std::move(*selectors)).map([&] {
     driver->process();
-    PathRegistry& registry = driver->get_registry();
+    runtime::PathRegistry& registry = driver->get_registry();
     return make_robot_adapter(core, registry, std::move(driver));
   });
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-// What the core asks its runtime to make durable. src/log/ defines the file format.
+// What the core asks its runtime to make durable. src/runtime/log/ defines the file format.
 
 #include <cstdint>
 #include <string>

@@ -1,10 +1,10 @@
 #include <fmt/core.h>
 
 #include "base/duration_math.h"
-#include "bench/benchmarks.h"
 #include "cli/commands.h"
 #include "cli/named_option.h"
-#include "fleet/gateway_core.h"
+#include "core/gateway/gateway_core.h"
+#include "lab/bench/benchmarks.h"
 
 namespace mpdgram::cli {
 namespace {
@@ -68,7 +68,7 @@ void add_fleet_options(CLI::App& command, bench::LoadConfig& config) {
                   "Robots that use the resilient profile instead of --profile")
       ->check(CLI::Range(0, 10'000));
   command.add_option("--workers", config.worker_count, "Worker threads of the gateway")
-      ->check(CLI::Range(std::size_t{1}, fleet::kMaxWorkerCount));
+      ->check(CLI::Range(std::size_t{1}, endpoint::kMaxWorkerCount));
   command.add_option("--payload", config.payload_size, "Bytes per datagram")
       ->check(CLI::Range(sizeof(bench::PayloadHeader), kMaxBenchPayloadSize));
   command

@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "cli/commands.h"
-#include "daemon/config.h"
+#include "daemon/config/config.h"
 
 namespace mpdgram::cli {
 

@@ -5,16 +5,16 @@
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
-#include "base/output_file.h"
 #include "cli/commands.h"
 #include "cli/output_option.h"
 #include "cli/scenario_options.h"
-#include "emulation/emulator.h"
-#include "io/clock.h"
-#include "io/event_sources.h"
-#include "io/poller.h"
+#include "lab/emulator/emulator.h"
 #include "lab/scenario/loader.h"
 #include "lab/scenario/network_builder.h"
+#include "runtime/io/clock.h"
+#include "runtime/io/event_sources.h"
+#include "runtime/io/output_file.h"
+#include "runtime/io/poller.h"
 
 namespace mpdgram::cli {
 namespace {

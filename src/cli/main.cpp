@@ -4,7 +4,7 @@
 #include <fmt/core.h>
 
 #include "cli/commands.h"
-#include "io/file_descriptor.h"
+#include "runtime/io/file_descriptor.h"
 
 namespace mpdgram::cli {
 

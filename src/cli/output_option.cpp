@@ -7,7 +7,7 @@
 
 #include <fmt/core.h>
 
-#include "io/file_descriptor.h"
+#include "runtime/io/file_descriptor.h"
 
 namespace mpdgram::cli {
 namespace {

@@ -3,8 +3,8 @@
 
 #include "cli/commands.h"
 #include "cli/output_option.h"
-#include "io/file_descriptor.h"
-#include "reconcile/output.h"
+#include "runtime/io/file_descriptor.h"
+#include "runtime/reconcile/output.h"
 
 namespace mpdgram::cli {
 namespace {

@@ -2,10 +2,10 @@
 
 #include <fmt/core.h>
 
-#include "base/output_file.h"
 #include "cli/commands.h"
 #include "cli/output_option.h"
-#include "lab/html/report_page.h"
+#include "lab/report/report_page.h"
+#include "runtime/io/output_file.h"
 
 namespace mpdgram::cli {
 namespace {
@@ -16,15 +16,15 @@ struct ReportArguments {
 };
 
 int run_report(const ReportArguments& arguments) {
-  std::vector<html::RunReport> runs;
+  std::vector<report::RunReport> runs;
   for (const std::filesystem::path& path : arguments.report_paths) {
-    auto run = html::load_run_report(path);
+    auto run = report::load_run_report(path);
     if (!run) {
       return report_error(run.error());
     }
     runs.push_back(*std::move(run));
   }
-  if (const auto written = write_text_file(arguments.output_path, html::render_page(runs));
+  if (const auto written = write_text_file(arguments.output_path, report::render_page(runs));
       !written) {
     return report_error(written.error());
   }

@@ -1,5 +1,5 @@
 #include "cli/daemon_options.h"
-#include "daemon/services.h"
+#include "daemon/services/services.h"
 
 namespace mpdgram::cli {
 

@@ -1,11 +1,11 @@
 #include <fmt/core.h>
 
-#include "base/temporary_directory.h"
 #include "cli/check_command.h"
 #include "cli/commands.h"
 #include "cli/scenario_options.h"
 #include "lab/runner/host_run.h"
 #include "lab/runner/supervisor.h"
+#include "runtime/io/temporary_directory.h"
 
 namespace mpdgram::cli {
 namespace {

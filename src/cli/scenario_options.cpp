@@ -5,12 +5,12 @@
 #include <fmt/core.h>
 #include <nlohmann/json.hpp>
 
-#include "base/output_file.h"
 #include "cli/commands.h"
 #include "cli/named_option.h"
 #include "cli/output_option.h"
 #include "lab/application/test_application.h"
 #include "lab/checker/report.h"
+#include "runtime/io/output_file.h"
 
 namespace mpdgram::cli {
 void add_scenario_file_options(CLI::App& command, std::filesystem::path& scenario_path,

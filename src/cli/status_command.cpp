@@ -8,8 +8,8 @@
 #include <fmt/core.h>
 
 #include "cli/commands.h"
-#include "daemon/status_socket.h"
-#include "daemon/status_view.h"
+#include "daemon/status/status_socket.h"
+#include "daemon/status/status_view.h"
 
 namespace mpdgram::cli {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <gmock/gmock.h>
 
-#include "api/epoch_history_file.h"
 #include "api/loopback_fixture.h"
+#include "runtime/driver/epoch_history_file.h"
 
 namespace mpdgram::api {
 namespace {
@@ -28,18 +28,19 @@ TEST_F(EpochHistoryTest, RestartedGatewayRaisesEpochOfRobotWithoutDiskAndClock) 
 TEST_F(EpochHistoryTest, ReportsAndRetriesFailedWrite) {
   const std::filesystem::path missing_directory = directory.get_path() / "missing";
   const PublicKey robot_key = derive_public_key(generate_private_key());
-  const auto history = EpochHistoryFile::open(missing_directory).value();
+  const auto history = runtime::EpochHistoryFile::open(missing_directory).value();
   history->record_epoch(robot_key, 7);
   ASSERT_TRUE(run_until([&] { return !history->get_error().empty(); }));
 
   std::filesystem::create_directory(missing_directory);
   ASSERT_TRUE(run_until([&] { return history->get_error().empty(); }));
-  EXPECT_EQ(EpochHistoryFile::open(missing_directory).value()->get_highest_epoch(robot_key), 7U);
+  EXPECT_EQ(
+      runtime::EpochHistoryFile::open(missing_directory).value()->get_highest_epoch(robot_key), 7U);
 }
 
 TEST_F(EpochHistoryTest, NamesDamagedLine) {
   std::ofstream{directory.get_path() / "robot-epochs"} << "# comment\nnot-a-key 7\n";
-  const auto history = EpochHistoryFile::open(directory.get_path());
+  const auto history = runtime::EpochHistoryFile::open(directory.get_path());
   ASSERT_FALSE(history);
   EXPECT_THAT(history.error().message, testing::HasSubstr("robot-epochs:2: expected"));
 }

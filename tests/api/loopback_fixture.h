@@ -10,9 +10,9 @@
 
 #include <gtest/gtest.h>
 
-#include "base/temporary_directory.h"
 #include "mpdgram/gateway.h"
 #include "mpdgram/robot.h"
+#include "runtime/io/temporary_directory.h"
 
 namespace mpdgram::api {
 

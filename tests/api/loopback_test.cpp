@@ -4,7 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "api/loopback_fixture.h"
-#include "io/poller.h"
+#include "runtime/io/poller.h"
 
 namespace mpdgram::api {
 namespace {

@@ -1,4 +1,4 @@
-#include "api/overload_policy.h"
+#include "runtime/driver/overload_policy.h"
 
 #include <gtest/gtest.h>
 
@@ -8,7 +8,7 @@ namespace {
 using namespace std::chrono_literals;
 
 TEST(OverloadPolicyTest, KeepsEveryPacketAfterShortStall) {
-  OverloadPolicy policy;
+  runtime::OverloadPolicy policy;
   policy.handle_read(TimePoint{0ms}, false);
   policy.handle_read(TimePoint{1000ms}, true);
   EXPECT_EQ(policy.get_drop_threshold(TimePoint{1100ms}), TimePoint::min());
@@ -16,12 +16,12 @@ TEST(OverloadPolicyTest, KeepsEveryPacketAfterShortStall) {
 
 TEST(OverloadPolicyTest, OnlyLongWaitInSocketCountsAsPathDelay) {
   constexpr TimePoint kNow{100ms};
-  EXPECT_EQ(OverloadPolicy::get_reported_arrival_time(kNow, kNow - 1ms), kNow - 1ms);
-  EXPECT_EQ(OverloadPolicy::get_reported_arrival_time(kNow, kNow - 40ms), kNow - 15ms);
+  EXPECT_EQ(runtime::OverloadPolicy::get_reported_arrival_time(kNow, kNow - 1ms), kNow - 1ms);
+  EXPECT_EQ(runtime::OverloadPolicy::get_reported_arrival_time(kNow, kNow - 40ms), kNow - 15ms);
 }
 
 TEST(OverloadPolicyTest, DropsOldPacketsUntilLastingBacklogEnds) {
-  OverloadPolicy policy;
+  runtime::OverloadPolicy policy;
   policy.handle_read(TimePoint{0ms}, true);
   policy.handle_read(TimePoint{300ms}, true);
   EXPECT_EQ(policy.get_drop_threshold(TimePoint{300ms}), TimePoint{260ms});

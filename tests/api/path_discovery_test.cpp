@@ -1,11 +1,11 @@
-#include "api/path_discovery.h"
+#include "runtime/paths/path_discovery.h"
 
 #include <gmock/gmock.h>
 
 namespace mpdgram::api {
 namespace {
 
-using fleet::LinkState;
+using endpoint::LinkState;
 using testing::ElementsAre;
 using testing::Pair;
 
@@ -20,10 +20,11 @@ class PathDiscoveryTest : public testing::Test {
         io::Interface{.name = name, .index = index, .is_running = true, .has_ipv4_address = true});
   }
 
-  [[nodiscard]] DiscoveredPaths discover_configured_paths(std::vector<PathConfig> paths) const {
+  [[nodiscard]] runtime::DiscoveredPaths discover_configured_paths(
+      std::vector<PathConfig> paths) const {
     const RobotConfig config{.gateways = {{.address = "gateway.test:7000"}},
                              .paths = std::move(paths)};
-    return discover_paths(make_path_selectors(config).value(), network);
+    return runtime::discover_paths(runtime::make_path_selectors(config).value(), network);
   }
 
   [[nodiscard]] std::map<std::string, LinkState> discover_states(
@@ -35,9 +36,9 @@ class PathDiscoveryTest : public testing::Test {
     return states;
   }
 
-  NetworkView network{.addresses = {{"gateway.test:7000", {kIpv6Gateway, kIpv4Gateway}}},
-                      .is_local_address = [](const SocketAddress&) { return true; },
-                      .has_route = [](const io::RouteQuery&) { return true; }};
+  runtime::NetworkView network{.addresses = {{"gateway.test:7000", {kIpv6Gateway, kIpv4Gateway}}},
+                               .is_local_address = [](const SocketAddress&) { return true; },
+                               .has_route = [](const io::RouteQuery&) { return true; }};
 };
 
 TEST_F(PathDiscoveryTest, PatternYieldsOnePathPerMatchingInterface) {

@@ -1,4 +1,4 @@
-#include "api/tick_policy.h"
+#include "runtime/driver/tick_policy.h"
 
 #include <gtest/gtest.h>
 
@@ -17,7 +17,7 @@ class TickPolicyTest : public testing::Test {
   }
 
   TimePoint now;
-  TickPolicy policy{now};
+  runtime::TickPolicy policy{now};
 };
 
 TEST_F(TickPolicyTest, WakesPerPacketAtLowLoad) {
@@ -27,7 +27,7 @@ TEST_F(TickPolicyTest, WakesPerPacketAtLowLoad) {
 
 TEST_F(TickPolicyTest, TicksAtHighLoad) {
   apply_load(50);
-  EXPECT_EQ(policy.get_next_tick(), now + TickPolicy::kTickInterval);
+  EXPECT_EQ(policy.get_next_tick(), now + runtime::TickPolicy::kTickInterval);
 }
 
 TEST_F(TickPolicyTest, StopsTickingWhenLoadEnds) {

@@ -6,8 +6,8 @@
 
 #include <gmock/gmock.h>
 
-#include "base/temporary_directory.h"
 #include "mpdgram/mpdgram.h"
+#include "runtime/io/temporary_directory.h"
 
 namespace {
 

@@ -7,7 +7,7 @@
 #include <memory>
 #include <vector>
 
-#include "connection/connection.h"
+#include "core/connection/connection.h"
 #include "wire/wire_test_support.h"
 
 namespace mpdgram::connection {

@@ -1,5 +1,5 @@
 #include "connection/connection_fixture.h"
-#include "connection/packet_options.h"
+#include "core/connection/packet_options.h"
 
 namespace mpdgram::connection {
 namespace {

@@ -1,5 +1,5 @@
 #include "connection/connection_fixture.h"
-#include "crypto/hash.h"
+#include "core/crypto/hash.h"
 
 namespace mpdgram::connection {
 namespace {

@@ -1,6 +1,6 @@
-#include "connection/termination.h"
+#include "core/connection/termination.h"
 #include "connection/connection_fixture.h"
-#include "connection/packet_options.h"
+#include "core/connection/packet_options.h"
 
 namespace mpdgram::connection {
 namespace {

@@ -1,6 +1,6 @@
 mpdgram_add_test(crypto
   SOURCES keys_test.cpp noise_test.cpp packet_key_test.cpp primitives_test.cpp
-  DEPENDS mpdgram_crypto)
+  DEPENDS mpdgram_api)
 
 if(NOT CMAKE_CROSSCOMPILING)
   find_package(benchmark REQUIRED)

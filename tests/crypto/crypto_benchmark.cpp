@@ -2,10 +2,10 @@
 
 #include <benchmark/benchmark.h>
 
+#include "core/crypto/noise.h"
+#include "core/crypto/openssl_aead.h"
+#include "core/crypto/packet_key.h"
 #include "crypto/crypto_test_support.h"
-#include "crypto/noise.h"
-#include "crypto/openssl_aead.h"
-#include "crypto/packet_key.h"
 
 namespace mpdgram::crypto {
 namespace {

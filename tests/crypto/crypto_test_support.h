@@ -8,7 +8,7 @@
 #include <boost/algorithm/hex.hpp>
 
 #include "base/random_source.h"
-#include "crypto/hash.h"
+#include "core/crypto/hash.h"
 
 namespace mpdgram::crypto {
 

@@ -5,7 +5,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include "base/temporary_directory.h"
+#include "runtime/io/temporary_directory.h"
 
 namespace mpdgram {
 namespace {

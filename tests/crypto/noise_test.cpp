@@ -1,6 +1,6 @@
 // tests/e2e/test_noise_interoperability.py checks the handshake against another implementation.
 
-#include "crypto/noise.h"
+#include "core/crypto/noise.h"
 
 #include <gtest/gtest.h>
 

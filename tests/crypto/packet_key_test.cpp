@@ -1,4 +1,4 @@
-#include "crypto/packet_key.h"
+#include "core/crypto/packet_key.h"
 
 #include <gtest/gtest.h>
 

@@ -1,9 +1,9 @@
 #include <gtest/gtest.h>
 
-#include "crypto/aead.h"
+#include "core/crypto/aead.h"
+#include "core/crypto/key_pair.h"
+#include "core/crypto/openssl_aead.h"
 #include "crypto/crypto_test_support.h"
-#include "crypto/key_pair.h"
-#include "crypto/openssl_aead.h"
 
 namespace mpdgram::crypto {
 namespace {

@@ -1,7 +1,7 @@
-#include "daemon/control_message.h"
+#include "daemon/takeover/control_message.h"
 
-#include "daemon/relay_receiver.h"
 #include "daemon/support.h"
+#include "daemon/takeover/relay_receiver.h"
 
 namespace mpdgram::daemon {
 namespace {

@@ -1,7 +1,7 @@
-#include "daemon/lease.h"
+#include "daemon/takeover/lease.h"
 
-#include "daemon/lease_client.h"
 #include "daemon/support.h"
+#include "daemon/takeover/lease_client.h"
 
 namespace mpdgram::daemon {
 namespace {

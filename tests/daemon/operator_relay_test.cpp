@@ -1,4 +1,4 @@
-#include "daemon/operator_relay.h"
+#include "daemon/takeover/operator_relay.h"
 
 #include "daemon/support.h"
 

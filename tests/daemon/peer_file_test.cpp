@@ -1,7 +1,7 @@
-#include "daemon/peer_file.h"
+#include "daemon/config/peer_file.h"
 
 #include "base/error.h"
-#include "daemon/peer_reloader.h"
+#include "daemon/config/peer_reloader.h"
 #include "daemon/support.h"
 
 namespace mpdgram::daemon {

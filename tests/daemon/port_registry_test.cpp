@@ -1,4 +1,4 @@
-#include "daemon/port_registry.h"
+#include "daemon/channels/port_registry.h"
 
 #include <set>
 

@@ -1,6 +1,6 @@
-#include "daemon/logging.h"
-#include "daemon/status_json.h"
-#include "daemon/status_view.h"
+#include "daemon/common/logging.h"
+#include "daemon/status/status_json.h"
+#include "daemon/status/status_view.h"
 #include "daemon/support.h"
 
 namespace mpdgram::daemon {

@@ -9,8 +9,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "base/temporary_directory.h"
 #include "mpdgram/datagram.h"
+#include "runtime/io/temporary_directory.h"
 
 namespace mpdgram::daemon {
 

@@ -1,8 +1,8 @@
-#include "daemon/udp_channel.h"
+#include "daemon/channels/udp_channel.h"
 
-#include "daemon/channel_header.h"
+#include "daemon/channels/channel_header.h"
 #include "daemon/support.h"
-#include "io/poller.h"
+#include "runtime/io/poller.h"
 
 namespace mpdgram::daemon {
 namespace {

@@ -1,10 +1,10 @@
-#include "emulation/emulator.h"
+#include "lab/emulator/emulator.h"
 
 #include <thread>
 
 #include "emulation/test_network.h"
-#include "io/poller.h"
-#include "io/udp_socket.h"
+#include "runtime/io/poller.h"
+#include "runtime/io/udp_socket.h"
 
 namespace mpdgram::emulation {
 namespace {

@@ -3,9 +3,9 @@
 
 #include <fmt/format.h>
 
+#include "core/wire/multipath_options.h"
 #include "emulation/test_network.h"
-#include "emulation/virtual_address.h"
-#include "wire/multipath_options.h"
+#include "lab/emulation/virtual_address.h"
 
 namespace mpdgram::emulation {
 namespace {

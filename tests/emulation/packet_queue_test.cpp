@@ -1,10 +1,10 @@
-#include "emulation/packet_queue.h"
+#include "lab/emulation/packet_queue.h"
 
 #include <set>
 
 #include <gtest/gtest.h>
 
-#include "emulation/random_stream.h"
+#include "lab/emulation/random_stream.h"
 
 namespace mpdgram::emulation {
 namespace {

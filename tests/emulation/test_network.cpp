@@ -7,10 +7,10 @@
 #include <nlohmann/json.hpp>
 
 #include "base/duration_math.h"
-#include "base/output_file.h"
-#include "base/temporary_directory.h"
 #include "lab/scenario/loader.h"
 #include "lab/scenario/network_builder.h"
+#include "runtime/io/output_file.h"
+#include "runtime/io/temporary_directory.h"
 
 namespace mpdgram::emulation {
 namespace {

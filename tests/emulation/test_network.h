@@ -6,7 +6,7 @@
 
 #include <gmock/gmock.h>
 
-#include "emulation/virtual_network.h"
+#include "lab/emulation/virtual_network.h"
 
 namespace mpdgram::emulation {
 

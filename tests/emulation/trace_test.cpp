@@ -1,4 +1,4 @@
-#include "emulation/trace.h"
+#include "lab/emulation/trace.h"
 
 #include <map>
 

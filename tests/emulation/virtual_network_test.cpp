@@ -1,7 +1,7 @@
 #include <algorithm>
 
 #include "emulation/test_network.h"
-#include "emulation/virtual_address.h"
+#include "lab/emulation/virtual_address.h"
 
 namespace mpdgram::emulation {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "estimation/arrival_meter.h"
+#include "core/path/estimation/arrival_meter.h"
 
 namespace mpdgram::estimation {
 namespace {

@@ -5,9 +5,9 @@
 
 #include <gmock/gmock.h>
 
-#include "estimation/black_hole_detector.h"
-#include "estimation/delay_predictor.h"
-#include "estimation/loss_detector.h"
+#include "core/path/estimation/black_hole_detector.h"
+#include "core/path/estimation/delay_predictor.h"
+#include "core/path/estimation/loss_detector.h"
 
 namespace mpdgram::estimation {
 namespace {

@@ -4,8 +4,8 @@
 
 #include <gtest/gtest.h>
 
-#include "estimation/queue_correlator.h"
-#include "estimation/surge_detector.h"
+#include "core/path/estimation/queue_correlator.h"
+#include "core/path/estimation/surge_detector.h"
 
 namespace mpdgram::estimation {
 namespace {

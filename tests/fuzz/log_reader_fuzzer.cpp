@@ -5,7 +5,7 @@
 #include <cstdint>
 #include <cstdlib>
 
-#include "log/segment_reader.h"
+#include "runtime/log/segment_reader.h"
 
 namespace mpdgram::log {
 namespace {

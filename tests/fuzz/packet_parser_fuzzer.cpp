@@ -4,9 +4,9 @@
 #include <cstdint>
 #include <cstdlib>
 
-#include "connection/packet_options.h"
-#include "connection/path_name.h"
-#include "subflow/feature_negotiation.h"
+#include "core/connection/packet_options.h"
+#include "core/connection/path_name.h"
+#include "core/subflow/feature_negotiation.h"
 #include "wire/wire_test_support.h"
 
 namespace mpdgram::wire {

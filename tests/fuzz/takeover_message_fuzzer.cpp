@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <cstdlib>
 
-#include "daemon/relay_receiver.h"
-#include "wire/byte_io.h"
+#include "core/wire/byte_io.h"
+#include "daemon/takeover/relay_receiver.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace mpdgram;

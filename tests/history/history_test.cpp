@@ -3,8 +3,8 @@
 
 #include <gmock/gmock.h>
 
-#include "base/temporary_directory.h"
 #include "lab/history/history_file.h"
+#include "runtime/io/temporary_directory.h"
 
 namespace mpdgram::lab {
 namespace {

@@ -1,8 +1,8 @@
 #include <gtest/gtest.h>
 
+#include "core/wire/multipath_options.h"
 #include "lab/history/log_tap.h"
 #include "lab/history/wire_tap.h"
-#include "wire/multipath_options.h"
 
 namespace mpdgram::lab {
 namespace {

@@ -1,4 +1,4 @@
-#include "io/arrival_time.h"
+#include "runtime/io/arrival_time.h"
 
 #include <gtest/gtest.h>
 

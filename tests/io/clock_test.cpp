@@ -1,4 +1,4 @@
-#include "io/clock.h"
+#include "runtime/io/clock.h"
 
 #include <gtest/gtest.h>
 

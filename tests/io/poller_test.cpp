@@ -1,11 +1,11 @@
-#include "io/poller.h"
+#include "runtime/io/poller.h"
 
 #include <csignal>
 
 #include <gmock/gmock.h>
 
-#include "io/background_thread.h"
-#include "io/event_sources.h"
+#include "runtime/io/background_thread.h"
+#include "runtime/io/event_sources.h"
 
 namespace mpdgram::io {
 namespace {

@@ -1,8 +1,8 @@
-#include "io/tracked_host.h"
+#include "runtime/io/tracked_host.h"
 
 #include <gmock/gmock.h>
 
-#include "io/poller.h"
+#include "runtime/io/poller.h"
 
 namespace mpdgram::io {
 namespace {

@@ -1,10 +1,10 @@
-#include "io/udp_socket.h"
+#include "runtime/io/udp_socket.h"
 
 #include <thread>
 
 #include <gtest/gtest.h>
 
-#include "io/poller.h"
+#include "runtime/io/poller.h"
 
 namespace mpdgram::io {
 namespace {

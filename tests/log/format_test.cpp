@@ -3,8 +3,8 @@
 #include <gmock/gmock.h>
 #include <boost/algorithm/hex.hpp>
 
-#include "log/segment_reader.h"
 #include "log/synthetic_traffic.h"
+#include "runtime/log/segment_reader.h"
 
 namespace mpdgram::log {
 namespace {

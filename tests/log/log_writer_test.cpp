@@ -1,4 +1,4 @@
-#include "log/log_writer.h"
+#include "runtime/log/log_writer.h"
 
 #include <future>
 #include <thread>
@@ -6,10 +6,10 @@
 #include <gmock/gmock.h>
 
 #include "base/error.h"
-#include "base/temporary_directory.h"
-#include "io/poller.h"
-#include "log/segment_reader.h"
 #include "log/synthetic_traffic.h"
+#include "runtime/io/poller.h"
+#include "runtime/io/temporary_directory.h"
+#include "runtime/log/segment_reader.h"
 
 namespace mpdgram::log {
 namespace {

@@ -1,12 +1,12 @@
-#include "log/segment_writer.h"
+#include "runtime/log/segment_writer.h"
 
 #include <gmock/gmock.h>
 
-#include "base/temporary_directory.h"
 #include "log/file_size_limit.h"
-#include "log/segment_directory.h"
-#include "log/segment_reader.h"
 #include "log/synthetic_traffic.h"
+#include "runtime/io/temporary_directory.h"
+#include "runtime/log/segment_directory.h"
+#include "runtime/log/segment_reader.h"
 
 namespace mpdgram::log {
 namespace {

@@ -2,10 +2,10 @@
 
 #include <gmock/gmock.h>
 
-#include "base/temporary_directory.h"
-#include "log/epoch_store.h"
 #include "log/file_size_limit.h"
-#include "log/state_lock.h"
+#include "runtime/io/temporary_directory.h"
+#include "runtime/log/epoch_store.h"
+#include "runtime/log/state_lock.h"
 
 namespace mpdgram::log {
 namespace {

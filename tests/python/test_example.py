@@ -7,7 +7,7 @@ def test_loopback_example_echoes_after_its_path_failure(pytestconfig):
     output = subprocess.check_output(
         [sys.executable, "-X", "dev", "examples/python/loopback_echo.py"],
         cwd=pytestconfig.rootpath,
-        env=os.environ | {"PYTHONPATH": "python/src"},
+        env=os.environ | {"PYTHONPATH": "bindings/python/src"},
         stderr=subprocess.STDOUT,
         text=True,
     )

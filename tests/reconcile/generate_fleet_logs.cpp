@@ -4,8 +4,8 @@
 #include <fmt/core.h>
 
 #include "base/error.h"
-#include "log/segment_writer.h"
 #include "log/synthetic_traffic.h"
+#include "runtime/log/segment_writer.h"
 
 namespace mpdgram::log {
 namespace {

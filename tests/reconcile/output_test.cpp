@@ -1,4 +1,4 @@
-#include "reconcile/output.h"
+#include "runtime/reconcile/output.h"
 
 #include <sstream>
 

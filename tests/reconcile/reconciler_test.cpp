@@ -1,15 +1,15 @@
-#include "reconcile/reconciler.h"
+#include "runtime/reconcile/reconciler.h"
 
 #include <fstream>
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
-#include "base/temporary_directory.h"
-#include "log/segment_directory.h"
-#include "log/segment_writer.h"
 #include "log/synthetic_traffic.h"
-#include "reconcile/output.h"
+#include "runtime/io/temporary_directory.h"
+#include "runtime/log/segment_directory.h"
+#include "runtime/log/segment_writer.h"
+#include "runtime/reconcile/output.h"
 
 namespace mpdgram::reconcile {
 namespace {

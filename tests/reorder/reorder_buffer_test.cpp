@@ -1,4 +1,4 @@
-#include "reorder/reorder_buffer.h"
+#include "core/receive/reorder/reorder_buffer.h"
 
 #include <map>
 #include <set>

@@ -4,10 +4,10 @@
 
 #include <gmock/gmock.h>
 
-#include "base/temporary_directory.h"
 #include "lab/runner/process_plan.h"
 #include "lab/runner/run_settings.h"
 #include "lab/scenario/loader.h"
+#include "runtime/io/temporary_directory.h"
 
 namespace mpdgram::runner {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <gmock/gmock.h>
 
-#include "base/output_file.h"
-#include "base/temporary_directory.h"
+#include "runtime/io/output_file.h"
+#include "runtime/io/temporary_directory.h"
 
 namespace mpdgram::scenario {
 namespace {

@@ -1,4 +1,4 @@
-#include "scheduler/scheduler.h"
+#include "core/send/scheduler/scheduler.h"
 
 #include <gmock/gmock.h>
 #include <rapidcheck/gtest.h>

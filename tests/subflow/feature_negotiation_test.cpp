@@ -1,4 +1,4 @@
-#include "subflow/feature_negotiation.h"
+#include "core/subflow/feature_negotiation.h"
 
 #include <gtest/gtest.h>
 

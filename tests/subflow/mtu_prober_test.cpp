@@ -1,4 +1,4 @@
-#include "subflow/mtu_prober.h"
+#include "core/subflow/mtu_prober.h"
 
 #include <map>
 #include <random>

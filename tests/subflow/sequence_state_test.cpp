@@ -1,4 +1,4 @@
-#include "subflow/sequence_state.h"
+#include "core/subflow/sequence_state.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "subflow/state_machine.h"
+#include "core/subflow/state_machine.h"
 
 #include <gtest/gtest.h>
 

@@ -1,6 +1,6 @@
 add_library(transfer_test_support STATIC transfer_pair.cpp)
 target_include_directories(transfer_test_support PUBLIC ${PROJECT_SOURCE_DIR}/tests)
-target_link_libraries(transfer_test_support PUBLIC mpdgram_transfer GTest::gmock)
+target_link_libraries(transfer_test_support PUBLIC mpdgram_connection GTest::gmock)
 
 mpdgram_add_test(transfer
   SOURCES admission_test.cpp age_bound_test.cpp delivery_report_test.cpp faulty_peer_test.cpp

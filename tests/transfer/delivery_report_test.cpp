@@ -3,8 +3,8 @@
 #include <gmock/gmock.h>
 #include <rapidcheck/gtest.h>
 
-#include "transfer/outcome_tracker.h"
-#include "transfer/receiver.h"
+#include "core/receive/receiver.h"
+#include "core/send/outcome_tracker.h"
 
 namespace mpdgram::transfer {
 namespace {

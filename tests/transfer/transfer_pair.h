@@ -8,7 +8,7 @@
 #include <random>
 #include <vector>
 
-#include "transfer/transfer.h"
+#include "core/connection/transfer.h"
 
 namespace mpdgram::transfer {
 

@@ -1,4 +1,4 @@
-#include "wire/options.h"
+#include "core/wire/options.h"
 
 #include <gtest/gtest.h>
 

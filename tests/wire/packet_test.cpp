@@ -1,8 +1,8 @@
-#include "wire/packet.h"
+#include "core/wire/packet.h"
 
 #include <gtest/gtest.h>
 
-#include "wire/truncated_number.h"
+#include "core/wire/truncated_number.h"
 #include "wire/wire_test_support.h"
 
 namespace mpdgram::wire {

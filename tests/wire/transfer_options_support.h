@@ -3,7 +3,7 @@
 #include <random>
 #include <vector>
 
-#include "wire/transfer_options.h"
+#include "core/wire/transfer_options.h"
 
 namespace mpdgram::wire {
 

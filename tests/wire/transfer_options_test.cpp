@@ -2,8 +2,8 @@
 #include <rapidcheck/gtest.h>
 
 #include "base/duration_math.h"
+#include "core/wire/truncated_number.h"
 #include "wire/transfer_options_support.h"
-#include "wire/truncated_number.h"
 #include "wire/wire_test_support.h"
 
 namespace mpdgram::wire {

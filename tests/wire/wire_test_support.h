@@ -7,8 +7,8 @@
 #include <boost/algorithm/hex.hpp>
 
 #include "base/packet_io.h"
-#include "wire/control_options.h"
-#include "wire/multipath_options.h"
+#include "core/wire/control_options.h"
+#include "core/wire/multipath_options.h"
 
 namespace mpdgram::wire {
 

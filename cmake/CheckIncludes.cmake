@@ -1,0 +1,20 @@
+# Usage: cmake -DSOURCE_DIRECTORY=DIRECTORY -P CheckIncludes.cmake
+# Fails if a file includes a header of a higher layer.
+cmake_minimum_required(VERSION 3.22)
+include(${CMAKE_CURRENT_LIST_DIR}/Layers.cmake)
+
+set(allowed_directories mpdgram)
+foreach(layer IN ITEMS include/mpdgram ${MPDGRAM_LIBRARY_LAYERS} ${MPDGRAM_PROGRAM_LAYERS})
+  string(REGEX REPLACE "^src/" "" include_prefix ${layer})
+  list(APPEND allowed_directories ${include_prefix})
+  file(GLOB files ${SOURCE_DIRECTORY}/${layer}/*.h ${SOURCE_DIRECTORY}/${layer}/*.cpp)
+  foreach(file IN LISTS files)
+    file(STRINGS ${file} lines REGEX "^#include \"")
+    foreach(line IN LISTS lines)
+      string(REGEX REPLACE "^#include \"(.*)/[^/]*\".*" "\\1" directory "${line}")
+      if(NOT directory IN_LIST allowed_directories)
+        message(SEND_ERROR "${file}: ${line} violates the order in cmake/Layers.cmake")
+      endif()
+    endforeach()
+  endforeach()
+endforeach()

@@ -1,0 +1,48 @@
+# The modules, lowest layer first. A module may include only itself and the modules before it.
+set(MPDGRAM_LIBRARY_LAYERS
+  src/base
+  src/core/crypto
+  src/core/wire
+  src/core/subflow
+  src/core/path/estimation
+  src/core/path/congestion
+  src/core/path
+  src/core/send/scheduler
+  src/core/send
+  src/core/receive/reorder
+  src/core/receive
+  src/core/feedback
+  src/core/connection
+  src/core/handshake
+  src/core/endpoint
+  src/core/gateway
+  src/core/robot
+  src/runtime/io
+  src/runtime/log
+  src/runtime/paths
+  src/runtime/driver
+  src/api
+  src/api/c)
+
+set(MPDGRAM_PROGRAM_LAYERS
+  src/runtime/reconcile
+  src/daemon/common
+  src/daemon/config
+  src/daemon/channels
+  src/daemon/takeover
+  src/daemon/status
+  src/daemon/services
+  lab/emulation
+  lab/emulator
+  lab/report
+  lab/scenario
+  lab/history
+  lab/application
+  lab/checker
+  lab/simulator
+  lab/runner
+  lab/bench
+  src/cli)
+
+# Matches the modules that must not use I/O, clocks, threads or global randomness.
+set(MPDGRAM_SANS_IO_PATTERN "^src/(base|core)")

@@ -1,0 +1,1 @@
+mpdgram_add_module(application DEPENDS mpdgram_crypto mpdgram_history mpdgram_scenario)

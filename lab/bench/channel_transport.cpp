@@ -1,0 +1,161 @@
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <fstream>
+#include <list>
+#include <thread>
+
+#include <fmt/format.h>
+
+#include "lab/bench/fleet_keys.h"
+#include "lab/bench/forked_process.h"
+#include "lab/bench/transport.h"
+#include "runtime/driver/tick_policy.h"
+#include "runtime/io/poller.h"
+#include "runtime/io/udp_socket.h"
+
+namespace mpdgram::bench {
+namespace {
+
+/// The receiver echoes this payload, which tells the sender that the daemons are connected.
+constexpr std::array<std::byte, 1> kProbe{};
+
+class ChannelSender final : public Sender {
+ public:
+  explicit ChannelSender(const SocketAddress& channel_address)
+      : channel_address_(channel_address) {}
+
+  bool poll_connection() override {
+    send_datagram(kProbe);
+    return io::wait_until_readable(socket_.get_descriptor(), kReceiveTimeout);
+  }
+  void send_datagram(Payload payload) override { socket_.send_to(channel_address_, payload); }
+
+ private:
+  SocketAddress channel_address_;
+  io::UdpSocket socket_ = get_or_throw(io::UdpSocket::open({kLoopback}));
+};
+
+class ChannelReceiver final : public Receiver {
+ public:
+  ChannelReceiver(const SocketAddress& gateway_address, const SocketAddress& forward_address)
+      : socket_(get_or_throw(io::UdpSocket::open({.local_address = forward_address,
+                                                  .receive_buffer_size = 8 << 20,
+                                                  .reuses_port = true}))),
+        gateway_address_(gateway_address) {}
+
+  [[nodiscard]] SocketAddress get_address() const override { return gateway_address_; }
+
+  void receive_datagrams(DeliveryRecorder& recorder) override {
+    // Under load the application reads in batches, like the API, so that no send has to wake it.
+    if (!tick_policy_.is_ticking()) {
+      io::wait_until_readable(socket_.get_descriptor(), kReceiveTimeout);
+    } else if (!has_backlog_) {
+      std::this_thread::sleep_for(tick_policy_.get_next_tick() - io::read_host_time());
+    }
+    const std::span<const ReceivedPacket> packets = socket_.receive(batch_);
+    tick_policy_.handle_read(io::read_host_time(), packets.size());
+    has_backlog_ = packets.size() == batch_.get_capacity();
+    for (const ReceivedPacket& packet : packets) {
+      if (packet.bytes.size() == kProbe.size()) {
+        socket_.send_to(packet.route.remote, kProbe);
+      }
+      recorder.record_delivery(packet.bytes);
+    }
+  }
+
+ private:
+  io::UdpSocket socket_;
+  SocketAddress gateway_address_;
+  io::ReceiveBatch batch_;
+  runtime::TickPolicy tick_policy_{io::read_host_time()};
+  bool has_backlog_ = false;
+};
+
+class ChannelTransport final : public Transport {
+ public:
+  ChannelTransport(const LoadConfig& config, bool has_robot_daemons)
+      : config_(config), keys_(config.robot_count), has_robot_daemons_(has_robot_daemons) {}
+
+  Receivers open_receivers(const std::filesystem::path& state_directory) override {
+    const std::filesystem::path robots_path = state_directory / "robots";
+    for (std::ofstream file{robots_path}; const Peer& robot : keys_.robots) {
+      file << robot.name << ' ' << to_string(robot.public_key) << '\n';
+    }
+    const SocketAddress gateway_address = find_free_address();
+    const SocketAddress forward_address = find_free_address();
+    start_daemon(state_directory, keys_.gateway_key,
+                 {"gateway", "--listen", to_string(gateway_address), "--robots", robots_path,
+                  "--workers", std::to_string(config_.worker_count), "--channel",
+                  "id=0,forward=" + to_string(forward_address)});
+    Receivers receivers;
+    while (receivers.size() < config_.worker_count) {
+      receivers.push_back(std::make_unique<ChannelReceiver>(gateway_address, forward_address));
+    }
+    return receivers;
+  }
+
+  std::unique_ptr<Sender> open_sender(const SenderConfig& sender) override {
+    if (!has_robot_daemons_) {
+      return open_cpp_sender(config_, keys_, sender);
+    }
+    const SocketAddress channel_address = find_free_address();
+    std::vector<std::string> arguments{
+        "robot",
+        "--gateway",
+        to_string(keys_.gateway_public_key) + "@" + to_string(sender.gateway_address),
+        "--profile",
+        std::string{to_string(config_.get_profile(sender.robot_index))},
+        "--channel",
+        "id=0,listen=" + to_string(channel_address)};
+    for (const PathConfig& path : sender.paths) {
+      // With a device, the daemon monitors the network as it does on a real robot.
+      arguments.push_back(fmt::format("--path=name={},device=lo", path.name));
+      if (!path.via.empty()) {
+        arguments.back() += fmt::format(",bind={},via={}", path.bind, path.via.front());
+      }
+    }
+    start_daemon(sender.state_directory, keys_.robot_keys[sender.robot_index], arguments);
+    return std::make_unique<ChannelSender>(channel_address);
+  }
+
+  [[nodiscard]] std::vector<pid_t> get_daemon_ids() const override {
+    std::vector<pid_t> process_ids(daemons_.size());
+    std::ranges::transform(daemons_, process_ids.begin(), &ForkedProcess::get_id);
+    return process_ids;
+  }
+
+ private:
+  void start_daemon(const std::filesystem::path& directory, const PrivateKey& key,
+                    std::vector<std::string> arguments) {
+    std::filesystem::create_directories(directory);
+    get_or_throw(save_private_key(directory / "key", key));
+    arguments.insert(arguments.begin(), "mpdgram");
+    arguments.insert(arguments.end(), {"--key", directory / "key", "--state-dir", directory});
+    daemons_.emplace_back("mpdgram", [&](MessageChannel& /*parent*/) {
+      dup2(creat((directory / "daemon.log").c_str(), S_IRUSR | S_IWUSR), STDERR_FILENO);
+      std::vector<char*> pointers(arguments.size() + 1);
+      std::ranges::transform(arguments, pointers.begin(),
+                             [](std::string& text) { return text.data(); });
+      execv(std::filesystem::read_symlink("/proc/self/exe").c_str(), pointers.data());
+    });
+  }
+
+  LoadConfig config_;
+  FleetKeys keys_;
+  bool has_robot_daemons_;
+  std::list<ForkedProcess> daemons_;
+};
+
+}  // namespace
+
+std::unique_ptr<Transport> make_channel_transport(const LoadConfig& config) {
+  return std::make_unique<ChannelTransport>(config, true);
+}
+
+std::unique_ptr<Transport> make_gateway_daemon_transport(const LoadConfig& config) {
+  return std::make_unique<ChannelTransport>(config, false);
+}
+
+}  // namespace mpdgram::bench

@@ -1,0 +1,1 @@
+mpdgram_add_module(checker DEPENDS mpdgram_application nlohmann_json::nlohmann_json)

@@ -1,0 +1,186 @@
+#include "lab/checker/traffic_metrics.h"
+
+#include <algorithm>
+
+#include "lab/application/payload.h"
+#include "lab/emulation/network_statistics.h"
+#include "lab/scenario/timeline.h"
+
+namespace mpdgram::lab {
+namespace {
+
+using emulation::kTimelineInterval;
+constexpr Duration kEventWindow = std::chrono::milliseconds{500};
+
+/// Returns whether the robot's application had a connection to `gateway` at `time`.
+bool is_connected(const RobotHistory& history, std::uint32_t gateway, TrueTime time) {
+  return std::ranges::any_of(history.connections, [&](const auto& entry) {
+    const ConnectionEnd& end = entry.second.robot;
+    return entry.first.gateway == gateway && end.connect_time <= time &&
+           time < std::min(end.reset_time, entry.second.gateway.reset_time);
+  });
+}
+
+/// Returns whether another gateway than `sender` had a newer connection to the robot at `time`.
+/// Gateways cannot know that, so both offer, and only the offers of the newer one are measured.
+bool is_superseded(const RobotHistory& history, ProcessId sender, TrueTime time) {
+  const auto newest =
+      std::find_if(history.connections.rbegin(), history.connections.rend(),
+                   [&](const auto& entry) { return entry.second.gateway.connect_time <= time; });
+  return newest != history.connections.rend() && newest->second.gateway.process != sender;
+}
+
+std::optional<Duration> find_longest_gap(const RobotHistory& history, TrueTime warmup_end) {
+  std::vector<TrueTime> times;
+  for (const Delivery& delivery : history.deliveries) {
+    if (delivery.receiver.role == ProcessRole::gateway) {
+      times.push_back(std::max(delivery.call_time, warmup_end));
+    }
+  }
+  if (!std::ranges::is_sorted(times)) {
+    std::ranges::sort(times);
+  }
+  std::optional<Duration> longest_gap;
+  for (std::size_t index = 1; index < times.size(); ++index) {
+    longest_gap = std::max(longest_gap.value_or(Duration{}), times[index] - times[index - 1]);
+  }
+  return longest_gap;
+}
+
+class TrafficMeter {
+ public:
+  TrafficMeter(const scenario::Scenario& scenario, const RobotHistory& history,
+               TrueTime traffic_start, TrafficTotals& totals)
+      : scenario_(scenario), history_(history), traffic_start_(traffic_start), totals_(totals) {
+    traffic_.flows.resize(scenario.traffic.size());
+    traffic_.longest_gap = find_longest_gap(history, traffic_start + scenario.warmup);
+    for (std::size_t index = 0; index < scenario.events.size(); ++index) {
+      const scenario::Event& event = scenario.events[index];
+      if (scenario::is_robot_affected(scenario, event, history.robot) &&
+          (!event.gateway || is_connected(history, *event.gateway, traffic_start + event.at))) {
+        traffic_.events.push_back({.event_index = index});
+        windows_.push_back(scenario::get_event_window(scenario, index, history.robot));
+      }
+    }
+  }
+
+  void add_offer(ProcessId process, const SenderHistory& sender, const Offer& offer) {
+    const auto datagrams =
+        std::span{sender.datagrams}.subspan(offer.batch.first_offer_index, offer.batch.count);
+    const Tally tally = count_datagrams(datagrams);
+    const Duration time = offer.time - traffic_start_;
+    const std::size_t interval = std::max(time, Duration{}) / kTimelineInterval;
+    totals_.timeline[std::min(interval, totals_.timeline.size() - 1)] += tally;
+    add_to_events(time, tally);
+    if (time < scenario_.warmup) {
+      return;
+    }
+    traffic_.flows[offer.batch.flow] += tally;
+    DatagramId id{process, history_.robot, offer.batch.first_offer_index};
+    for (const DatagramHistory& datagram : datagrams) {
+      add_datagram(id, datagram);
+      ++id.offer_index;
+    }
+  }
+
+  [[nodiscard]] RobotTraffic take_result() { return std::move(traffic_); }
+
+ private:
+  static Tally count_datagrams(std::span<const DatagramHistory> burst) {
+    Tally tally{.offered = burst.size(), .bursts = 1};
+    for (const DatagramHistory& datagram : burst) {
+      tally.refused += datagram.outcome == Outcome::refused ? 1 : 0;
+      tally.unknown += datagram.outcome == Outcome::unknown ? 1 : 0;
+      tally.delivered += datagram.delivery_count > 0 ? 1 : 0;
+    }
+    tally.complete_bursts = tally.delivered == tally.offered ? 1 : 0;
+    return tally;
+  }
+
+  void add_to_events(Duration time, const Tally& tally) {
+    for (std::size_t index = 0; index < windows_.size(); ++index) {
+      const Duration elapsed = time - windows_[index].at;
+      EventTally& event = traffic_.events[index];
+      if (elapsed >= 2 * kEventWindow) {
+        if (time < windows_[index].until.value_or(Duration::max())) {
+          event.settled += tally;
+        }
+      } else if (elapsed >= -scenario_.deadline) {
+        event.transient += tally;
+        if (elapsed >= Duration{}) {
+          (elapsed < kEventWindow ? event.first_500ms : event.next_500ms) += tally;
+        }
+      }
+    }
+  }
+
+  void add_datagram(const DatagramId& id, const DatagramHistory& datagram) {
+    if (datagram.outcome == Outcome::refused) {
+      ++totals_.refusals[datagram.refusal_reason];
+    } else {
+      totals_.payload_bytes[id.sender.role] +=
+          get_payload_size(id, scenario_.traffic[datagram.flow]);
+    }
+    if (datagram.delivery_count > 0) {
+      const Duration latency = datagram.delivery_time - datagram.offer_time;
+      totals_.flow_latencies[datagram.flow].add_sample(latency);
+      totals_.late_return_count += latency > scenario_.deadline ? 1 : 0;
+    }
+  }
+
+  const scenario::Scenario& scenario_;
+  const RobotHistory& history_;
+  TrueTime traffic_start_;
+  TrafficTotals& totals_;
+  RobotTraffic traffic_;
+  std::vector<scenario::EventWindow> windows_;  ///< Parallel to `traffic_.events`.
+};
+
+}  // namespace
+
+Tally& Tally::operator+=(const Tally& other) {
+  offered += other.offered;
+  refused += other.refused;
+  delivered += other.delivered;
+  unknown += other.unknown;
+  bursts += other.bursts;
+  complete_bursts += other.complete_bursts;
+  return *this;
+}
+
+TrafficTotals::TrafficTotals(const scenario::Scenario& scenario)
+    : flow_latencies(scenario.traffic.size()),
+      timeline(((scenario.duration - Duration{1}) / kTimelineInterval) + 1) {}
+
+void TrafficTotals::merge_with(const TrafficTotals& other) {
+  for (std::size_t flow = 0; flow < flow_latencies.size(); ++flow) {
+    flow_latencies[flow].merge_with(other.flow_latencies[flow]);
+  }
+  for (std::size_t index = 0; index < timeline.size(); ++index) {
+    timeline[index] += other.timeline[index];
+  }
+  for (const auto& [reason, count] : other.refusals) {
+    refusals[reason] += count;
+  }
+  for (const ProcessRole role : kEndpointRoles) {
+    payload_bytes[role] += other.payload_bytes[role];
+  }
+  late_return_count += other.late_return_count;
+  skipped_offer_count += other.skipped_offer_count;
+}
+
+RobotTraffic measure_traffic(const scenario::Scenario& scenario, const RobotHistory& history,
+                             TrueTime traffic_start, TrafficTotals& totals) {
+  TrafficMeter meter{scenario, history, traffic_start, totals};
+  for (const auto& [process, sender] : history.senders) {
+    for (const Offer& offer : sender.offers) {
+      if (process.role == ProcessRole::robot || !is_superseded(history, process, offer.time)) {
+        meter.add_offer(process, sender, offer);
+      }
+    }
+  }
+  totals.skipped_offer_count += history.skipped_offer_count;
+  return meter.take_result();
+}
+
+}  // namespace mpdgram::lab

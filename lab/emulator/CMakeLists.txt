@@ -1,0 +1,1 @@
+mpdgram_add_module(emulator DEPENDS mpdgram_emulation)

@@ -1,0 +1,273 @@
+#include "lab/emulator/emulator_worker.h"
+
+#include <algorithm>
+#include <thread>
+
+namespace mpdgram::emulation {
+namespace {
+
+/// The shortest time between two iterations. A sleeping worker collects batches, and senders do not
+/// pay for waking it. Kernel timestamps keep the wait out of a packet's entry into the model.
+constexpr Duration kIterationInterval = std::chrono::microseconds{200};
+constexpr Duration kMaxWait = std::chrono::milliseconds{20};
+constexpr std::size_t kMaxUdpPayloadSize = 65'535;
+constexpr std::size_t kReceiveBatchCapacity = 32;
+constexpr std::size_t kMaxRelayBatchCount = 16;
+constexpr int kSocketBufferSize = 16 << 20;
+
+io::UdpSocketOptions make_socket_options(const SocketAddress& address) {
+  return {.local_address = address,
+          .receive_buffer_size = kSocketBufferSize,
+          .send_buffer_size = kSocketBufferSize,
+          .allows_fragmentation = true};
+}
+
+/// Returns true if `source` is a new socket that replaces another, as after a robot's restart.
+bool update_robot_address(std::map<std::uint16_t, SocketAddress>& addresses, std::uint16_t gateway,
+                          const SocketAddress& source) {
+  const bool is_new_socket =
+      std::ranges::none_of(addresses, [&](const auto& entry) { return entry.second == source; });
+  const bool is_new_gateway = addresses.insert_or_assign(gateway, source).second;
+  return is_new_socket && !is_new_gateway;
+}
+
+}  // namespace
+
+EmulatorWorker::EmulatorWorker(const EmulatorConfig& config, LinkModel& model, std::size_t index,
+                               io::Poller poller, io::UdpSocket replay_socket)
+    : config_(config),
+      model_(model),
+      index_(index),
+      path_count_(model.get_config().paths.size()),
+      poller_(std::move(poller)),
+      links_((model.get_config().robot_count / config.layout.worker_count + 1) * path_count_),
+      replay_socket_(std::move(replay_socket)),
+      receive_batch_(kReceiveBatchCapacity, kMaxUdpPayloadSize),
+      result_{.network = make_empty_statistics(model.get_config())} {
+  for (std::size_t gateway = 0; gateway < config.gateways.size(); ++gateway) {
+    gateway_indices_[config.gateways[gateway]] = gateway;
+  }
+}
+
+Result<std::unique_ptr<EmulatorWorker>> EmulatorWorker::open(const EmulatorConfig& config,
+                                                             LinkModel& model, std::size_t index) {
+  auto poller = io::Poller::open();
+  auto replay_socket = io::UdpSocket::open(
+      {.local_address = get_source_address(config.gateways[0]), .allows_fragmentation = true});
+  if (!poller || !replay_socket) {
+    return tl::unexpected{poller ? replay_socket.error() : poller.error()};
+  }
+  std::unique_ptr<EmulatorWorker> worker{
+      new EmulatorWorker{config, model, index, *std::move(poller), *std::move(replay_socket)}};
+  const std::size_t gateway_count = config.gateways.size();
+  for (std::size_t token = 0; token < worker->path_count_ * gateway_count; ++token) {
+    auto socket = worker->open_polled_socket(
+        emulation::get_relay_address(config.layout, worker->path_count_, gateway_count, index,
+                                     token / gateway_count, token % gateway_count),
+        token);
+    if (!socket) {
+      return tl::unexpected{socket.error()};
+    }
+    worker->relay_sockets_.push_back(*std::move(socket));
+  }
+  return worker;
+}
+
+const SocketAddress& EmulatorWorker::get_relay_address(std::size_t path,
+                                                       std::size_t gateway) const {
+  return relay_sockets_[path * config_.gateways.size() + gateway].get_local_address();
+}
+
+void EmulatorWorker::relay_packets(const std::stop_token& stop_token) {
+  TimePoint background_time = io::read_host_time();
+  while (!stop_token.stop_requested()) {
+    const TimePoint start = io::read_host_time();
+    auto tokens =
+        poller_.wait_for_events(std::min(io::get_timeout(start, queue_.get_next_time()), kMaxWait));
+    while (!tokens.empty()) {
+      for (const std::uint64_t token : tokens) {
+        receive_packets(token);
+      }
+      if (io::read_host_time() - start > kIterationInterval) {
+        break;
+      }
+      tokens = poller_.wait_for_events({});
+    }
+    process_due_packets();
+    // Background traffic lags by kMaxWait, so that it does not overtake another worker's packets.
+    if (index_ == 0 && start - background_time > kMaxWait) {
+      model_.advance_bottlenecks(std::exchange(background_time, start));
+    }
+    std::this_thread::sleep_for(start + kIterationInterval - io::read_host_time());
+  }
+}
+
+EmulatorResult EmulatorWorker::get_result() const {
+  EmulatorResult result = result_;
+  for (const io::UdpSocket& socket : relay_sockets_) {
+    result.health.socket_drop_count += socket.get_receive_drop_count();
+  }
+  for (const LinkSockets& link : links_) {
+    if (link.mapping_socket) {
+      result.health.socket_drop_count += link.mapping_socket->get_receive_drop_count();
+    }
+  }
+  return result;
+}
+
+Result<io::UdpSocket> EmulatorWorker::open_polled_socket(const SocketAddress& address,
+                                                         std::size_t token) {
+  auto socket = io::UdpSocket::open(make_socket_options(address));
+  if (socket) {
+    if (const auto added = poller_.add_descriptor(socket->get_descriptor(), token); !added) {
+      return tl::unexpected{added.error()};
+    }
+  }
+  return socket;
+}
+
+std::size_t EmulatorWorker::get_link_index(const Flow& flow) const {
+  return flow.robot / config_.layout.worker_count * path_count_ + flow.path;
+}
+
+void EmulatorWorker::receive_packets(std::size_t token) {
+  if (token >= relay_sockets_.size()) {
+    LinkSockets& link = links_[token - relay_sockets_.size()];
+    for (const ReceivedPacket& packet : link.mapping_socket->receive(receive_batch_)) {
+      handle_downlink_packet(link, packet);
+    }
+    return;
+  }
+  // A relay socket serves many robots, so it gets more batches per turn than a mapping socket.
+  for (std::size_t batch_count = 0; batch_count < kMaxRelayBatchCount; ++batch_count) {
+    const auto packets = relay_sockets_[token].receive(receive_batch_);
+    for (const ReceivedPacket& packet : packets) {
+      handle_uplink_packet(token, packet);
+    }
+    if (packets.size() < kReceiveBatchCapacity) {
+      break;
+    }
+  }
+}
+
+void EmulatorWorker::handle_uplink_packet(std::size_t relay_index, const ReceivedPacket& received) {
+  const SocketAddress& source = received.route.remote;
+  const std::size_t path = relay_index / config_.gateways.size();
+  const auto robot =
+      model_.get_config().robot_count == 1 ? 0 : find_robot(config_.layout, path_count_, source);
+  if (!robot || *robot % config_.layout.worker_count != index_ || !model_.has_link(*robot, path)) {
+    return;
+  }
+  Flow flow{.robot = *robot,
+            .gateway = static_cast<std::uint16_t>(relay_index % config_.gateways.size()),
+            .path = static_cast<std::uint8_t>(path)};
+  Nat& nat = model_.get_nat(flow);
+  if (update_robot_address(links_[get_link_index(flow)].robot_addresses, flow.gateway, source)) {
+    nat.discard_mapping();
+  }
+  flow.mapping = nat.refresh_mapping(received.arrival_time);
+  enter_link(flow, received);
+}
+
+void EmulatorWorker::handle_downlink_packet(const LinkSockets& link,
+                                            const ReceivedPacket& received) {
+  if (const auto gateway = gateway_indices_.find(received.route.remote);
+      gateway != gateway_indices_.end()) {
+    Flow flow = link.flow;
+    flow.gateway = gateway->second;
+    flow.direction = Direction::down;
+    enter_link(flow, received);
+  }
+}
+
+void EmulatorWorker::enter_link(const Flow& flow, const ReceivedPacket& received) {
+  if (config_.observer) {
+    config_.observer(index_, received.arrival_time, flow, received.bytes);
+  }
+  Packet packet = pool_.make_packet(received.arrival_time, flow, received.bytes);
+  const bool is_admitted = model_.enter_link(packet, result_.network);
+  schedule_next_stage(std::move(packet), is_admitted);
+}
+
+void EmulatorWorker::schedule_next_stage(Packet packet, bool is_admitted) {
+  injected_packets_.clear();
+  if (!is_admitted || (packet.remaining_bottleneck_count == 0 &&
+                       !model_.leave_link(packet, pool_, injected_packets_))) {
+    pool_.release_buffer(std::move(packet.bytes));
+    return;
+  }
+  queue_.push_packet(std::move(packet));
+  for (Packet& injected : injected_packets_) {
+    queue_.push_packet(std::move(injected));
+  }
+}
+
+void EmulatorWorker::process_due_packets() {
+  const TimePoint now = io::read_host_time();
+  while (queue_.get_next_time() <= now) {
+    Packet packet = queue_.pop_packet();
+    if (packet.remaining_bottleneck_count > 0) {
+      const bool is_admitted = model_.cross_bottleneck(packet, result_.network);
+      schedule_next_stage(std::move(packet), is_admitted);
+    } else {
+      forward_packet(packet);
+      pool_.release_buffer(std::move(packet.bytes));
+    }
+  }
+}
+
+void EmulatorWorker::forward_packet(const Packet& packet) {
+  const Flow& flow = packet.flow;
+  const bool is_uplink = flow.direction == Direction::up;
+  if (!is_uplink && !model_.get_nat(flow).has_mapping(packet.time, flow.mapping)) {
+    return;
+  }
+  const SocketAddress& destination =
+      is_uplink ? config_.gateways[flow.gateway]
+                : links_[get_link_index(flow)].robot_addresses[flow.gateway];
+  io::UdpSocket* socket = find_sending_socket(packet);
+  EmulatorHealth& health = result_.health;
+  if (socket == nullptr || socket->send_to(destination, packet.bytes) != 0) {
+    ++health.socket_drop_count;
+    return;
+  }
+  const TimePoint now = io::read_host_time();
+  if (config_.forward_observer) {
+    config_.forward_observer(index_, flow, now - packet.send_time);
+  }
+  if (model_.get_period().find_interval(packet.time)) {
+    const Duration lateness = now - packet.time + packet.entry_lateness;
+    ++health.forwarded_packet_count;
+    health.late_packet_count += lateness > kMaxLateness ? 1 : 0;
+    health.max_lateness_ms = std::max(health.max_lateness_ms, to_milliseconds(lateness));
+  }
+}
+
+io::UdpSocket* EmulatorWorker::find_sending_socket(const Packet& packet) {
+  const Flow& flow = packet.flow;
+  if (packet.origin == PacketOrigin::replayed) {
+    return &replay_socket_;
+  }
+  if (flow.direction == Direction::down) {
+    return &relay_sockets_[flow.path * config_.gateways.size() + flow.gateway];
+  }
+  // The first packet of a newer mapping replaces the socket. Identifiers wrap around.
+  const std::size_t link_index = get_link_index(flow);
+  LinkSockets& link = links_[link_index];
+  if (!link.mapping_socket || static_cast<std::int16_t>(flow.mapping - link.flow.mapping) > 0) {
+    auto socket = open_polled_socket(get_source_address(config_.gateways[0]),
+                                     relay_sockets_.size() + link_index);
+    if (!socket) {
+      return nullptr;
+    }
+    if (link.mapping_socket) {
+      result_.health.socket_drop_count += link.mapping_socket->get_receive_drop_count();
+      poller_.remove_descriptor(link.mapping_socket->get_descriptor());
+    }
+    link.mapping_socket = *std::move(socket);
+    link.flow = flow;
+  }
+  return &*link.mapping_socket;
+}
+
+}  // namespace mpdgram::emulation

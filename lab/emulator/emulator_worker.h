@@ -1,0 +1,77 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <stop_token>
+#include <vector>
+
+#include "lab/emulation/link_model.h"
+#include "lab/emulation/packet_queue.h"
+#include "lab/emulator/emulator.h"
+#include "runtime/io/poller.h"
+#include "runtime/io/udp_socket.h"
+
+namespace mpdgram::emulation {
+
+/// One thread of an emulator. It relays both directions of its robots' links, and shares only the
+/// bottlenecks with other workers.
+///
+/// Robots send to the relay sockets. Each NAT mapping is a socket of its own, so a gateway sees one
+/// source port per link, which changes when the mapping does.
+class EmulatorWorker {
+ public:
+  /// `config` and `model` must outlive the worker. The network is that of `model`.
+  [[nodiscard]] static Result<std::unique_ptr<EmulatorWorker>> open(const EmulatorConfig& config,
+                                                                    LinkModel& model,
+                                                                    std::size_t index);
+
+  [[nodiscard]] const SocketAddress& get_relay_address(std::size_t path, std::size_t gateway) const;
+  void relay_packets(const std::stop_token& stop_token);
+  /// Call it after relay_packets has returned.
+  [[nodiscard]] EmulatorResult get_result() const;
+
+ private:
+  struct LinkSockets {
+    Flow flow;  ///< The robot, the path and the mapping of `mapping_socket`.
+    /// By gateway, because a client may use a socket for each.
+    std::map<std::uint16_t, SocketAddress> robot_addresses;
+    std::optional<io::UdpSocket> mapping_socket;
+  };
+
+  EmulatorWorker(const EmulatorConfig& config, LinkModel& model, std::size_t index,
+                 io::Poller poller, io::UdpSocket replay_socket);
+
+  [[nodiscard]] Result<io::UdpSocket> open_polled_socket(const SocketAddress& address,
+                                                         std::size_t token);
+  [[nodiscard]] std::size_t get_link_index(const Flow& flow) const;
+  void receive_packets(std::size_t token);
+  void handle_uplink_packet(std::size_t relay_index, const ReceivedPacket& received);
+  void handle_downlink_packet(const LinkSockets& link, const ReceivedPacket& received);
+  void enter_link(const Flow& flow, const ReceivedPacket& received);
+  void schedule_next_stage(Packet packet, bool is_admitted);
+  void process_due_packets();
+  void forward_packet(const Packet& packet);
+  io::UdpSocket* find_sending_socket(const Packet& packet);
+
+  const EmulatorConfig& config_;
+  LinkModel& model_;
+  std::size_t index_;
+  std::size_t path_count_;
+  std::map<SocketAddress, std::uint16_t> gateway_indices_;
+
+  /// A token is an index into `relay_sockets_`, continued by one into `links_`.
+  io::Poller poller_;
+  std::vector<io::UdpSocket> relay_sockets_;  ///< By path, then gateway.
+  std::vector<LinkSockets> links_;
+  io::UdpSocket replay_socket_;
+  io::ReceiveBatch receive_batch_;
+
+  BufferPool pool_;
+  /// Packets that wait for their next bottleneck or for their arrival.
+  PacketQueue queue_;
+  std::vector<Packet> injected_packets_;
+  EmulatorResult result_;
+};
+
+}  // namespace mpdgram::emulation

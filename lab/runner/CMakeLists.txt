@@ -1,0 +1,1 @@
+mpdgram_add_module(runner DEPENDS mpdgram_api mpdgram_checker mpdgram_emulator PkgConfig::zstd)

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <optional>
+#include <vector>
+
+#include "lab/emulator/emulator.h"
+#include "lab/runner/host_list.h"
+#include "lab/scenario/scenario.h"
+
+namespace mpdgram::runner {
+
+/// A half-open range of robot or gateway indices.
+using IndexRange = scenario::RobotRange;
+
+struct RunOptions {
+  std::filesystem::path output_directory;  ///< Receives the histories.
+  std::filesystem::path state_directory;   ///< Receives one state directory per endpoint.
+  std::uint32_t robots_per_process = 1;
+  /// Threads of each gateway and of each emulator. 0: enough for the scenario's traffic.
+  std::size_t gateway_worker_count = 0;
+  std::size_t emulator_worker_count = 0;
+
+  std::vector<Host> hosts;  ///< Empty: this host runs everything, on loopback addresses.
+  std::size_t host_index = 0;
+  /// The first of the consecutive UDP ports of a run with `hosts`.
+  std::uint16_t base_port = 6100;
+  /// How long each phase of the start may take.
+  std::chrono::seconds start_timeout{120};
+  /// The traffic does not start before this time on the wall clock of host 0.
+  std::chrono::system_clock::time_point earliest_start_time;
+};
+
+/// Where each part of a run executes. Every host computes it by itself.
+struct RunPlan {
+  scenario::Scenario scenario;
+  std::uint32_t scenario_checksum = 0;
+  TransportPolicy policy;
+  RunOptions options;
+
+  IndexRange local_robots;
+  IndexRange local_gateways;
+  std::optional<std::size_t> local_emulator;
+  /// Addresses as other processes send to them.
+  std::vector<SocketAddress> barrier_addresses;  ///< One for each host.
+  std::vector<SocketAddress> gateway_addresses;
+  std::vector<emulation::RelayLayout> emulators;
+  bool is_on_loopback = true;  ///< Whether every host has a loopback address.
+  /// Blocks of this many consecutive robots go to the emulators in turn.
+  std::uint64_t emulator_block_size = 1;
+
+  [[nodiscard]] bool has_host_list() const { return !options.hosts.empty(); }
+  [[nodiscard]] std::size_t get_host_count() const {
+    return has_host_list() ? options.hosts.size() : 1;
+  }
+  [[nodiscard]] std::size_t get_emulator_index(std::uint32_t robot) const {
+    return robot / emulator_block_size % emulators.size();
+  }
+  /// Returns what a process of this host binds in order to receive at `address`.
+  [[nodiscard]] SocketAddress get_listen_address(const SocketAddress& address) const {
+    return is_on_loopback ? address : SocketAddress{.port = address.port, .family = address.family};
+  }
+};
+
+/// `scenario` was loaded from `scenario_path`. Resolves the host names.
+[[nodiscard]] Result<RunPlan> make_run_plan(const scenario::Scenario& scenario,
+                                            const std::filesystem::path& scenario_path,
+                                            const TransportPolicy& policy,
+                                            const RunOptions& options);
+
+}  // namespace mpdgram::runner

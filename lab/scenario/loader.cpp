@@ -1,0 +1,253 @@
+#include "lab/scenario/loader.h"
+
+#include <algorithm>
+
+#include "base/duration_math.h"
+#include "base/error.h"
+#include "base/path_slot.h"
+#include "lab/scenario/event_loader.h"
+#include "lab/scenario/load_context.h"
+#include "runtime/io/text_file.h"
+
+namespace mpdgram::scenario {
+namespace {
+
+constexpr std::size_t kMaxFileSize = std::size_t{4} << 20U;
+/// The limit of open_robot for a path's name.
+constexpr std::size_t kMaxNameSize = 48;
+constexpr std::size_t kMaxGroupCount = 1000;
+constexpr std::size_t kMaxBottleneckCount = 64;
+constexpr std::size_t kMaxEventCount = 10'000;
+/// Limits the sum over events of the robots in their ranges, and thereby the schedules' memory.
+constexpr std::size_t kMaxRobotEventCount = 2'000'000;
+constexpr Duration kDefaultWarmup = std::chrono::seconds{2};
+
+/// Reads `name`, which must differ from the names of `siblings`.
+template <typename Element>
+std::string read_name(TableReader& table, const std::vector<Element>& siblings,
+                      const std::optional<std::string>& default_name = std::nullopt) {
+  const auto given_name = table.read_string("name");
+  std::string name = table.require_value("name", given_name ? given_name : default_name);
+  if (name.size() > kMaxNameSize || name.find_first_of("/,") != std::string::npos) {
+    table.reject_key("name",
+                     fmt::format("must have at most {} bytes, and no '/' or ','", kMaxNameSize));
+  }
+  if (std::ranges::count(siblings, name, &Element::name) != 0) {
+    table.reject_key("name", fmt::format("{:?} is already defined", name));
+  }
+  return name;
+}
+
+/// Appends `read_element(table)` to `elements` for each [[`key`]] table of `root`.
+template <typename Element>
+void read_elements(TableReader& root, std::string_view key, std::size_t max_count,
+                   std::vector<Element>& elements, const auto& read_element) {
+  for (TableReader& table : root.read_tables(key, max_count)) {
+    elements.push_back(read_element(table));
+    table.reject_unread_keys();
+  }
+}
+
+Interval<std::uint32_t> read_count_interval(TableReader& table, std::string_view key,
+                                            std::size_t max,
+                                            Interval<std::uint32_t> default_value) {
+  const auto interval = table.read_interval(key, {1, static_cast<double>(max), true});
+  if (!interval) {
+    return default_value;
+  }
+  return {static_cast<std::uint32_t>(interval->min), static_cast<std::uint32_t>(interval->max)};
+}
+
+Traffic read_traffic(TableReader& table, const LoadContext& context, const Scenario& scenario) {
+  Traffic traffic;
+  traffic.name =
+      read_name(table, scenario.traffic, fmt::format("traffic-{}", scenario.traffic.size()));
+  traffic.direction =
+      table.read_enum<Direction>("direction", {"up", "down"}).value_or(traffic.direction);
+  traffic.priority = table.read_parsed("priority", parse_priority).value_or(traffic.priority);
+  traffic.rate_pps = table.read_number("rate_pps", {0, 100'000}).value_or(traffic.rate_pps);
+  traffic.size_bytes =
+      read_count_interval(table, "size_bytes", kMaxPayloadSize, traffic.size_bytes);
+  traffic.burst = read_count_interval(table, "burst", kMaxBatchSize, traffic.burst);
+  const auto keyframe_interval =
+      table.read_duration("keyframe_interval_s", {0.001, kTimeLimitsSeconds.max});
+  const auto keyframe_burst = table.read_count("keyframe_burst", 1, kMaxBatchSize);
+  if (keyframe_interval || keyframe_burst) {
+    traffic.keyframe_interval = table.require_value("keyframe_interval_s", keyframe_interval);
+    traffic.keyframe_burst = table.require_value("keyframe_burst", keyframe_burst);
+  }
+  traffic.robots = context.read_robots(table);
+  traffic.start = table.read_duration("start_s", kTimeLimitsSeconds).value_or(Duration{});
+  const auto stop = table.read_duration("stop_s", kTimeLimitsSeconds);
+  if (stop && *stop <= traffic.start) {
+    table.reject_key("stop_s", "must be greater than start_s");
+  }
+  if (traffic.start >= scenario.duration) {
+    table.reject_key("start_s", "must be less than duration_s");
+  }
+  traffic.stop = std::min(stop.value_or(scenario.duration), scenario.duration);
+  return traffic;
+}
+
+Group read_group(TableReader& table, const LoadContext& context) {
+  return {.robots = context.read_robots(table),
+          .profile = table.read_parsed("profile", parse_profile),
+          .weight = table.read_count("weight", 1, kMaxWeight),
+          .start = table.read_duration("start_s", kTimeLimitsSeconds)};
+}
+
+Bottleneck read_bottleneck(TableReader& table, const LoadContext& context,
+                           const Scenario& scenario) {
+  Bottleneck bottleneck;
+  bottleneck.name = read_name(table, scenario.bottlenecks);
+  bottleneck.queue_ms = table.read_number("queue_ms", kDelayLimitsMs).value_or(bottleneck.queue_ms);
+  bottleneck.robots_per_instance =
+      table.read_count("robots_per_instance", 1, kMaxRobotCount).value_or(0);
+  const BottleneckSettings settings = context.read_bottleneck_settings(table, bottleneck);
+  bottleneck.rate_mbps = table.require_value("rate_mbps", settings.rate_mbps.up);
+  if (bottleneck.rate_mbps == 0) {
+    table.reject_key("rate_mbps", "must be greater than 0, because it determines the queue's size");
+  }
+  bottleneck.cross_traffic_mbps = settings.cross_traffic_mbps.value_or(0);
+  bottleneck.bulk_flows = settings.bulk_flows.value_or(0);
+  return bottleneck;
+}
+
+/// Returns the most of `paths` that any one of `robots` has.
+std::size_t count_paths_per_robot(const std::vector<Path>& paths, emulation::RobotRange robots) {
+  std::size_t max_count = 0;
+  for (const Path& path : paths) {
+    // The count rises only where a range begins.
+    const std::uint32_t robot = std::max(path.robots.begin, robots.begin);
+    const auto count = std::ranges::count_if(paths, [&](const Path& other) {
+      return robots.contains(robot) && other.robots.contains(robot);
+    });
+    max_count = std::max(max_count, static_cast<std::size_t>(count));
+  }
+  return max_count;
+}
+
+Path read_path(TableReader& table, LoadContext& context, const Scenario& scenario) {
+  Path path{.name = read_name(table, scenario.paths), .robots = context.read_robots(table)};
+  if (count_paths_per_robot(scenario.paths, path.robots) >= kMaxSubflows) {
+    table.reject_key("name", fmt::format("a robot can have at most {} paths", kMaxSubflows));
+  }
+  for (const std::string& name : table.read_strings("via")) {
+    const std::size_t index = table.find_name("via", name, get_names(scenario.bottlenecks));
+    if (std::ranges::count(path.via, index) != 0) {
+      table.reject_key("via", fmt::format("{:?} appears twice", name));
+    }
+    path.via.push_back(index);
+  }
+  context.read_link_settings(table, path.link.up);
+  path.link.down = path.link.up;
+  path.link.down.trace = nullptr;
+  for (const Direction direction : emulation::kDirections) {
+    if (auto overrides = table.read_table(direction == Direction::up ? "up" : "down")) {
+      context.read_link_settings(*overrides, path.link[direction]);
+      overrides->reject_unread_keys();
+    }
+  }
+  return path;
+}
+
+/// Reads the top-level values. `duration` is 0 if its key is missing.
+Scenario read_top_level(TableReader& root, const std::filesystem::path& path) {
+  Scenario scenario;
+  scenario.name = root.read_string("name").value_or(path.stem().string());
+  scenario.duration =
+      root.read_duration("duration_s", {0.001, kTimeLimitsSeconds.max}).value_or(Duration{});
+  scenario.warmup = root.read_duration("warmup_s", kTimeLimitsSeconds)
+                        .value_or(scenario.duration > kDefaultWarmup ? kDefaultWarmup : Duration{});
+  scenario.seed = root.read_seed("seed").value_or(scenario.seed);
+  scenario.robot_count = root.read_count("robots", 1, kMaxRobotCount).value_or(1);
+  scenario.gateway_count = root.read_count("gateways", 1, kMaxGatewayCount).value_or(1);
+  scenario.deadline = root.read_duration("deadline_ms", {to_milliseconds(kMinLifetime),
+                                                         to_milliseconds(kMaxLifetime)})
+                          .value_or(scenario.deadline);
+  scenario.clock_offset = root.read_duration("clock_offset_ms", {0, 1e11}).value_or(Duration{});
+  scenario.clock_drift_ppm = root.read_number("clock_drift_ppm", {0, 100'000}).value_or(0);
+  scenario.stated_clock_error = root.read_duration("stated_clock_error_ms", {0, 1000});
+  scenario.profile = root.read_parsed("profile", parse_profile).value_or(scenario.profile);
+  return scenario;
+}
+
+void read_events(TableReader& root, LoadContext& context, Scenario& scenario) {
+  std::size_t robot_event_count = 0;
+  read_elements(root, "event", kMaxEventCount, scenario.events, [&](TableReader& table) {
+    Event event = read_event(table, context, scenario);
+    robot_event_count += event.robots.size();
+    if (robot_event_count > kMaxRobotEventCount) {
+      table.reject_key("robots",
+                       fmt::format("the ranges of all events exceed the limit of {} robots",
+                                   kMaxRobotEventCount));
+    }
+    return event;
+  });
+}
+
+Scenario read_scenario(TableReader root, const std::filesystem::path& path,
+                       const Overrides& overrides) {
+  Scenario scenario = read_top_level(root, path);
+  // A misspelt key is reported before the errors that its absence would cause.
+  root.accept_keys({"group", "traffic", "bottleneck", "path", "event"});
+  root.reject_unread_keys();
+  if (scenario.duration == Duration{}) {
+    root.reject_key("duration_s", "this key is required");
+  }
+  if (scenario.warmup >= scenario.duration) {
+    root.reject_key("warmup_s", "must be less than duration_s");
+  }
+  const std::uint32_t file_robot_count = scenario.robot_count;
+  scenario.robot_count = overrides.robot_count.value_or(file_robot_count);
+  scenario.seed = overrides.seed.value_or(scenario.seed);
+  scenario.profile = overrides.profile.value_or(scenario.profile);
+
+  LoadContext context{path.parent_path(), file_robot_count, scenario.robot_count};
+  read_elements(root, "group", kMaxGroupCount, scenario.groups,
+                [&](TableReader& table) { return read_group(table, context); });
+  read_elements(root, "traffic", kMaxTrafficCount, scenario.traffic,
+                [&](TableReader& table) { return read_traffic(table, context, scenario); });
+  read_elements(root, "bottleneck", kMaxBottleneckCount, scenario.bottlenecks,
+                [&](TableReader& table) { return read_bottleneck(table, context, scenario); });
+  read_elements(root, "path", emulation::kMaxPathCount, scenario.paths,
+                [&](TableReader& table) { return read_path(table, context, scenario); });
+  if (scenario.paths.empty()) {
+    root.reject_key("path", "at least one [[path]] table is required");
+  }
+  if (scenario.traffic.empty()) {
+    scenario.traffic.push_back(
+        {.name = "default", .robots = {0, scenario.robot_count}, .stop = scenario.duration});
+  }
+  read_events(root, context, scenario);
+  return scenario;
+}
+
+}  // namespace
+
+Result<Scenario> load_scenario(const std::filesystem::path& path, const Overrides& overrides) {
+  return read_text_file(path, kMaxFileSize).and_then([&](const std::string& text) {
+    return parse_scenario(text, path, overrides);
+  });
+}
+
+Result<Scenario> parse_scenario(std::string_view text, const std::filesystem::path& path,
+                                const Overrides& overrides) {
+  if (const auto count = overrides.robot_count; count && (*count < 1 || *count > kMaxRobotCount)) {
+    return make_error("--robots: expected an integer from 1 to {}, found {}", kMaxRobotCount,
+                      *count);
+  }
+  if (const auto depth = check_toml_key_depth(text, path); !depth) {
+    return tl::unexpected{depth.error()};
+  }
+  try {
+    const toml::table root = toml::parse(text, path.string());
+    return read_scenario(TableReader{root}, path, overrides);
+  } catch (const toml::parse_error& error) {
+    return make_error("{}:{}: {}", path.string(), error.source().begin.line, error.description());
+  } catch (const InvalidScenario& error) {
+    return make_error("{}:{}", path.string(), error.what());
+  }
+}
+
+}  // namespace mpdgram::scenario

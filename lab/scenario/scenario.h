@@ -1,0 +1,152 @@
+#pragma once
+
+// A validated scenario file. docs/scenarios.md describes each key.
+
+#include <cstddef>
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "lab/emulation/network_config.h"
+#include "mpdgram/datagram.h"
+#include "mpdgram/policy.h"
+
+namespace mpdgram::scenario {
+
+using emulation::Direction;
+using emulation::PerDirection;
+using emulation::RobotRange;
+
+/// The closed interval of a uniform draw.
+template <typename Value>
+struct Interval {
+  Value min{};
+  Value max{};
+  friend bool operator==(const Interval&, const Interval&) = default;
+};
+
+struct Traffic {
+  std::string name;
+  Direction direction = Direction::up;
+  Priority priority = Priority::normal;
+  double rate_pps = 200;  ///< May be 0, which leaves only the keyframes.
+  Interval<std::uint32_t> size_bytes{1200, 1200};
+  Interval<std::uint32_t> burst{1, 1};
+  Duration keyframe_interval{};  ///< 0: no keyframes.
+  std::uint32_t keyframe_burst = 0;
+  RobotRange robots;
+  Duration start{};
+  Duration stop{};  ///< At most Scenario::duration.
+};
+
+/// Settings for a range of robots. A later group overrides an earlier one.
+struct Group {
+  RobotRange robots;
+  std::optional<Profile> profile;
+  std::optional<std::uint8_t> weight;
+  std::optional<Duration> start;
+};
+
+/// The numeric keys of a link, in the units of their names.
+enum class LinkKey : std::uint8_t {
+  delay_ms,
+  jitter_ms,
+  loss_percent,
+  loss_burst,
+  rate_mbps,
+  queue_ms,
+  policer_mbps,
+  policer_burst_bytes,
+  reorder_percent,
+  reorder_ms,
+  duplicate_percent,
+  corrupt_percent,
+  replay_percent,
+  forge_percent,
+  nat_timeout_s,
+  mtu_bytes,
+};
+
+/// The link keys that one table sets.
+struct LinkSettings {
+  std::map<LinkKey, Interval<double>> numbers;
+  std::optional<emulation::LinkState> state;
+  std::optional<emulation::FailureLocation> failure_location;
+  std::shared_ptr<const emulation::Trace> trace;
+};
+
+struct Path {
+  std::string name;
+  RobotRange robots;
+  std::vector<std::size_t> via;  ///< Indices into Scenario::bottlenecks.
+  PerDirection<LinkSettings> link;
+};
+
+struct Bottleneck {
+  std::string name;
+  double rate_mbps = 0;
+  double queue_ms = 200;
+  std::uint32_t robots_per_instance = 0;  ///< 0: one instance for all robots.
+  double cross_traffic_mbps = 0;
+  std::uint32_t bulk_flows = 0;
+};
+
+/// The bottleneck keys that an event sets.
+struct BottleneckSettings {
+  PerDirection<std::optional<double>> rate_mbps;
+  std::optional<double> cross_traffic_mbps;
+  std::optional<std::uint32_t> bulk_flows;
+};
+
+enum class EventKind : std::uint8_t {
+  marker,  ///< Changes nothing, and only marks a measurement window.
+  change_path,
+  change_bottleneck,
+  rebind,
+  set_priority,
+  set_profile,
+  set_weight,
+  kill,
+  pause,
+  drain,
+};
+
+struct Event {
+  EventKind kind = EventKind::marker;
+  std::string description;  ///< For reports, such as "lte-a: state = blackhole".
+  Duration at{};
+  std::optional<Duration> until;
+  Duration spread{};
+  RobotRange robots;
+  std::optional<std::size_t> path;         ///< Index into Scenario::paths.
+  std::optional<std::size_t> bottleneck;   ///< Index into Scenario::bottlenecks.
+  std::optional<std::uint32_t> gateway;    ///< If empty, kill and pause act on `robots`.
+  PerDirection<LinkSettings> link;         ///< For change_path.
+  BottleneckSettings bottleneck_settings;  ///< For change_bottleneck.
+  std::uint8_t value = 0;                  ///< For set_priority and set_weight.
+  Profile profile = Profile::resilient;    ///< For set_profile.
+};
+
+struct Scenario {
+  std::string name;
+  Duration duration{};
+  Duration warmup{};
+  std::uint64_t seed = 1;
+  std::uint32_t robot_count = 1;
+  std::uint32_t gateway_count = 1;
+  Duration deadline = kDefaultLifetime;
+  Duration clock_offset{};
+  double clock_drift_ppm = 0;
+  std::optional<Duration> stated_clock_error;
+  Profile profile = Profile::resilient;
+  std::vector<Group> groups;
+  std::vector<Traffic> traffic;  ///< Never empty.
+  std::vector<Bottleneck> bottlenecks;
+  std::vector<Path> paths;
+  std::vector<Event> events;  ///< In file order.
+};
+
+}  // namespace mpdgram::scenario

@@ -1,0 +1,184 @@
+#include "lab/scenario/timeline.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "lab/emulation/random_stream.h"
+#include "lab/scenario/event_schedule.h"
+
+namespace mpdgram::scenario {
+namespace {
+
+RobotSettings::PathSettings compute_path_settings(const Scenario& scenario, std::size_t path,
+                                                  ActiveEvents events) {
+  RobotSettings::PathSettings settings{.path = path};
+  for (const Direction direction : emulation::kDirections) {
+    auto state = scenario.paths[path].link[direction].state;
+    for (const Event* event : events) {
+      if (event->path == path && event->link[direction].state) {
+        state = event->link[direction].state;
+      }
+    }
+    settings.is_available = settings.is_available && state != emulation::LinkState::down;
+  }
+  for (const Event* event : events) {
+    if (event->path == path && event->kind == EventKind::set_priority) {
+      settings.priority = event->value;
+    }
+  }
+  return settings;
+}
+
+RobotSettings compute_robot_settings(const Scenario& scenario, std::uint32_t robot,
+                                     ActiveEvents events) {
+  RobotSettings settings{.profile = scenario.profile};
+  for (const Group& group : scenario.groups) {
+    if (group.robots.contains(robot)) {
+      settings.profile = group.profile.value_or(settings.profile);
+      settings.weight = group.weight.value_or(settings.weight);
+    }
+  }
+  for (const Event* event : events) {
+    if (event->kind == EventKind::set_profile) {
+      settings.profile = event->profile;
+    } else if (event->kind == EventKind::set_weight) {
+      settings.weight = event->value;
+    }
+  }
+  for (std::size_t path = 0; path < scenario.paths.size(); ++path) {
+    if (scenario.paths[path].robots.contains(robot)) {
+      settings.paths.push_back(compute_path_settings(scenario, path, events));
+    }
+  }
+  return settings;
+}
+
+/// If events overlap, the greatest state applies.
+enum class ProcessState : std::uint8_t { running, paused, drained, killed };
+
+ProcessState get_process_state(const Event& event) {
+  switch (event.kind) {
+    case EventKind::pause:
+      return ProcessState::paused;
+    case EventKind::drain:
+      return ProcessState::drained;
+    case EventKind::kill:
+      return ProcessState::killed;
+    default:
+      return ProcessState::running;
+  }
+}
+
+emulation::Schedule<ProcessState> make_process_schedule(const Scenario& scenario, ProcessRole role,
+                                                        std::uint32_t index) {
+  const bool is_robot = role == ProcessRole::robot;
+  auto schedule = make_event_schedule(
+      scenario, index,
+      [&](const Event& event) {
+        return get_process_state(event) != ProcessState::running &&
+               (is_robot ? !event.gateway && event.robots.contains(index) : event.gateway == index);
+      },
+      [](ActiveEvents events) {
+        ProcessState state = ProcessState::running;
+        for (const Event* event : events) {
+          state = std::max(state, get_process_state(*event));
+        }
+        return state;
+      });
+  if (const auto start = is_robot ? get_late_start(scenario, index) : std::nullopt) {
+    auto& changes = schedule.changes;
+    const auto later =
+        std::ranges::find_if(changes, [&](const auto& change) { return change.time > *start; });
+    const ProcessState state =
+        later == changes.begin() ? schedule.initial : std::prev(later)->value;
+    changes.insert(changes.erase(changes.begin(), later), {*start, state});
+    schedule.initial = ProcessState::killed;
+  }
+  return schedule;
+}
+
+/// Returns the actions that take a process from `previous` to `next`.
+std::vector<ProcessActionKind> get_transition_actions(ProcessState previous, ProcessState next) {
+  using enum ProcessActionKind;
+  if (next == previous || (previous == ProcessState::killed && next == ProcessState::drained)) {
+    return {};
+  }
+  if (next == ProcessState::killed) {
+    return {kill};
+  }
+  std::vector<ProcessActionKind> actions;
+  if (previous != ProcessState::running) {
+    actions.push_back(previous == ProcessState::paused ? resume : start);
+  }
+  if (next != ProcessState::running) {
+    actions.push_back(next == ProcessState::paused ? pause : drain);
+  }
+  return actions;
+}
+
+}  // namespace
+
+EventWindow get_event_window(const Scenario& scenario, std::size_t event_index,
+                             std::uint32_t robot) {
+  const Event& event = scenario.events[event_index];
+  emulation::RandomStream random{
+      scenario.seed, emulation::RandomPurpose::event_spread, {event_index, robot}};
+  const Duration shift = random.draw_duration(event.spread);
+  return {event.at + shift, event.until ? std::optional{*event.until + shift} : std::nullopt};
+}
+
+bool is_robot_affected(const Scenario& scenario, const Event& event, std::uint32_t robot) {
+  if (!event.robots.contains(robot)) {
+    return false;
+  }
+  if (event.bottleneck) {
+    return std::ranges::any_of(scenario.paths, [&](const Path& path) {
+      return path.robots.contains(robot) && std::ranges::count(path.via, *event.bottleneck) != 0;
+    });
+  }
+  return !event.path || scenario.paths[*event.path].robots.contains(robot);
+}
+
+emulation::Schedule<RobotSettings> make_robot_schedule(const Scenario& scenario,
+                                                       std::uint32_t robot) {
+  return make_event_schedule(
+      scenario, robot,
+      [&](const Event& event) {
+        const bool changes_settings =
+            event.link.up.state || event.link.down.state || event.kind == EventKind::set_priority ||
+            event.kind == EventKind::set_profile || event.kind == EventKind::set_weight;
+        return changes_settings && is_robot_affected(scenario, event, robot);
+      },
+      [&](ActiveEvents events) { return compute_robot_settings(scenario, robot, events); });
+}
+
+std::optional<Duration> get_late_start(const Scenario& scenario, std::uint32_t robot) {
+  std::optional<Duration> start;
+  for (const Group& group : scenario.groups) {
+    if (group.robots.contains(robot) && group.start) {
+      start = group.start;
+    }
+  }
+  return start;
+}
+
+std::vector<ProcessAction> make_process_actions(const Scenario& scenario) {
+  std::vector<ProcessAction> actions;
+  for (const auto& [role, count] : {std::pair{ProcessRole::gateway, scenario.gateway_count},
+                                    std::pair{ProcessRole::robot, scenario.robot_count}}) {
+    for (std::uint32_t index = 0; index < count; ++index) {
+      const auto schedule = make_process_schedule(scenario, role, index);
+      ProcessState previous = schedule.initial;
+      for (const auto& [time, state] : schedule.changes) {
+        for (const ProcessActionKind kind : get_transition_actions(previous, state)) {
+          actions.push_back({time, role, index, kind});
+        }
+        previous = state;
+      }
+    }
+  }
+  std::ranges::stable_sort(actions, {}, &ProcessAction::time);
+  return actions;
+}
+
+}  // namespace mpdgram::scenario

@@ -1,0 +1,1 @@
+mpdgram_add_module(simulator DEPENDS mpdgram_api mpdgram_checker)

@@ -1,0 +1,93 @@
+// The functions of mpdgram/keys.h that need the operating system.
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <system_error>
+
+#include "base/error.h"
+#include "core/crypto/key_pair.h"
+#include "core/crypto/key_text.h"
+#include "mpdgram/keys.h"
+#include "runtime/driver/system_random_source.h"
+#include "runtime/io/text_file.h"
+
+namespace mpdgram {
+namespace {
+
+constexpr std::size_t kMaxKeyFileSize = 4096;
+
+Result<PrivateKey> parse_private_key_file(const std::string& file_name, std::string_view text) {
+  const auto lines = split_content_lines(text);
+  if (lines.empty()) {
+    return make_error("{}:1: no private key; create one with 'mpdgram keygen'", file_name);
+  }
+  const auto [line_number, line] = lines[0];
+  PrivateKey key;
+  if (crypto::decode_key(line, key.bytes)) {
+    return make_error("{}:{}: expected a private key, but found a public key", file_name,
+                      line_number);
+  }
+  if (!line.starts_with(crypto::kPrivateKeyPrefix) ||
+      !crypto::decode_key(line.substr(crypto::kPrivateKeyPrefix.size()), key.bytes)) {
+    return make_error("{}:{}: invalid private key: expected '{}' and {} characters of base64",
+                      file_name, line_number, crypto::kPrivateKeyPrefix, crypto::kKeyTextSize);
+  }
+  if (lines.size() > 1) {
+    return make_error("{}:{}: unexpected text after the private key", file_name, lines[1].number);
+  }
+  return key;
+}
+
+/// Writes `text`, flushes the file and closes `descriptor`. Returns 0 or an errno value.
+int write_and_close(int descriptor, std::string_view text) {
+  ssize_t written_size = 0;
+  while (!text.empty() && (written_size = ::write(descriptor, text.data(), text.size())) > 0) {
+    text.remove_prefix(static_cast<std::size_t>(written_size));
+  }
+  const int error = text.empty() && ::fsync(descriptor) == 0 ? 0 : errno;
+  ::close(descriptor);
+  return error;
+}
+
+}  // namespace
+
+PrivateKey generate_private_key() {
+  runtime::SystemRandomSource random;
+  return crypto::draw_private_key(random);
+}
+
+Result<PrivateKey> load_private_key(const std::filesystem::path& path) {
+  auto text = read_text_file(path, kMaxKeyFileSize);
+  if (!text) {
+    return tl::unexpected{text.error()};
+  }
+  auto key = parse_private_key_file(path.string(), *text);
+  crypto::wipe_text(*text);
+  return key;
+}
+
+Result<void> save_private_key(const std::filesystem::path& path, const PrivateKey& key) {
+  const int descriptor =
+      ::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR);
+  if (descriptor < 0) {
+    const std::string cause = std::generic_category().message(errno);
+    return make_error("{}: cannot create the key file: {}", path.string(), cause);
+  }
+  std::string encoded_key = crypto::encode_key(key.bytes);
+  std::string text;
+  text.reserve(kMaxKeyFileSize);  // A reallocation would leave a copy that is not wiped.
+  text.append(crypto::kPrivateKeyPrefix).append(encoded_key).push_back('\n');
+  crypto::wipe_text(encoded_key);
+  const int error = write_and_close(descriptor, text);
+  crypto::wipe_text(text);
+  if (error != 0) {
+    ::unlink(path.c_str());
+    return make_error("{}: cannot write the key file: {}", path.string(),
+                      std::generic_category().message(error));
+  }
+  return {};
+}
+
+}  // namespace mpdgram

@@ -1,0 +1,1 @@
+mpdgram_add_module(connection DEPENDS mpdgram_feedback)

@@ -1,0 +1,221 @@
+// The control plane of Connection. The per-packet functions are in connection_packets.cpp.
+
+#include "core/connection/connection.h"
+
+#include <algorithm>
+
+#include "core/connection/control_sender.h"
+#include "core/connection/subflow_handshake.h"
+#include "core/connection/termination.h"
+
+namespace mpdgram::connection {
+namespace {
+
+/// The period of the checks that have no timer of their own: join and subflow timeouts, a
+/// suspected MTU decrease, and packets that wait for a responsive subflow.
+constexpr Duration kMaintenanceInterval = std::chrono::milliseconds{200};
+/// Longer than the robot's attempt to join, after which a subflow in RESPOND cannot open.
+constexpr Duration kRespondTimeout = std::chrono::seconds{5};
+
+void remove_finished_paths(TimePoint now, ConnectionState& state) {
+  for (const Path* path : state.paths.list_paths()) {
+    const subflow::State subflow_state = path->machine.get_state();
+    if (path->machine.is_finished() ||
+        (subflow_state != subflow::State::closed && now >= state.close_deadline) ||
+        (subflow_state == subflow::State::respond &&
+         now - path->last_receive_time >= kRespondTimeout)) {
+      state.paths.remove_path(now, path->identity.get_slot());
+    }
+  }
+}
+
+}  // namespace
+
+Connection::Connection(TimePoint now, const ConnectionConfig& config,
+                       const crypto::ConnectionSecret& secret, const FirstSubflow& first,
+                       transfer::EndpointContext& context, RandomSource& random)
+    : last_receive_time_(now),
+      last_transfer_receive_time_(now),
+      control_deadline_(now),
+      state_(now, config, secret, context, random),
+      context_(context) {
+  Path& path = adopt_first_subflow(now, state_, first);
+  if (state_.is_robot()) {
+    path_manager_.emplace(state_).adopt_path(now, path);
+  }
+}
+
+void Connection::run_control_plane(TimePoint now) {
+  if (state_.reset_reason) {
+    path_manager_.reset();
+  }
+  if (path_manager_) {
+    path_manager_->update_subflows(now);
+  } else {
+    remove_finished_paths(now, state_);
+  }
+  const PathSet::List paths = state_.paths.list_paths();
+  if (paths.empty() && !is_established()) {
+    // No join may precede the opening of the first subflow, so the connection cannot recover.
+    abort_connection(now, state_, ResetReason::timeout);
+  }
+  for (Path* path : paths) {
+    if (path->is_in_service && state_.transfer.poll_mtu_black_hole(path->identity.get_slot())) {
+      path->mtu.restart_search(now);
+    }
+  }
+  report_path_table();
+  has_control_output_ = true;
+  control_deadline_ = now + kMaintenanceInterval;
+}
+
+std::optional<Transmit> Connection::poll_control_plane(TimePoint now, std::span<std::byte> buffer) {
+  if (now >= control_deadline_) {
+    run_control_plane(now);
+  }
+  auto transmit = poll_control_packet(now, state_, buffer);
+  if (!transmit) {
+    has_control_output_ = false;
+    control_deadline_ = std::min(
+        {control_deadline_, state_.close_deadline, get_control_packet_timeout(now, state_)});
+  }
+  return transmit;
+}
+
+void Connection::set_path(TimePoint now, const PathDescription& description) {
+  if (check_liveness(now) && path_manager_) {
+    path_manager_->set_path(now, description);
+    run_control_plane(now);
+  }
+}
+
+void Connection::remove_path(TimePoint now, PathId path_id) {
+  if (check_liveness(now) && path_manager_) {
+    path_manager_->remove_path(now, path_id);
+  }
+  for (Path* path : state_.paths.list_paths()) {
+    if (path->routes.get_route().path == path_id) {
+      path->machine.discard();
+    }
+  }
+  run_control_plane(now);
+}
+
+void Connection::advertise_addresses(TimePoint now, std::span<const SocketAddress> addresses) {
+  std::vector<SocketAddress> additions{addresses.begin(), addresses.end()};
+  for (SocketAddress& address : additions) {
+    address.port = 0;
+  }
+  AddressTable& table = state_.gateway_addresses;
+  for (const auto& [address_id, address] : std::vector{table.get_entries()}) {
+    if (std::erase(additions, address) == 0) {
+      table.remove_address(address_id);
+      state_.outbox.queue_message(wire::MpRemoveAddress{address_id, state_.draw_nonce()});
+    }
+  }
+  for (const SocketAddress& address : additions) {
+    const auto address_id = state_.find_free_address_id();
+    if (address_id && table.add_address({*address_id, address})) {
+      state_.outbox.queue_message(wire::MpAddAddress{*address_id, state_.draw_nonce(), address});
+    }
+  }
+  run_control_plane(now);
+}
+
+void Connection::announce_drain(TimePoint now) {
+  state_.outbox.queue_message(wire::DrainNotice{});
+  run_control_plane(now);
+}
+
+void Connection::set_profile(TimePoint now, Profile profile) {
+  set_setting(now, wire::SettingKind::profile, static_cast<std::uint8_t>(profile));
+}
+
+void Connection::set_weight(TimePoint now, std::uint8_t weight) {
+  set_setting(now, wire::SettingKind::weight, weight);
+}
+
+void Connection::set_setting(TimePoint now, wire::SettingKind kind, std::uint8_t value) {
+  if (check_liveness(now)) {
+    state_.outbox.queue_message(state_.settings.set_value(kind, value));
+    state_.apply_settings();
+    run_control_plane(now);
+  }
+}
+
+void Connection::close(TimePoint now, ResetReason reason) {
+  close_connection(now, state_, reason);
+  run_control_plane(now);
+}
+
+void Connection::abort(TimePoint now, ResetReason reason) {
+  abort_connection(now, state_, reason);
+  run_control_plane(now);
+}
+
+bool Connection::is_closed() const {
+  return state_.reset_reason &&
+         std::ranges::all_of(state_.paths.list_paths(),
+                             [](const Path* path) { return path->machine.is_finished(); });
+}
+
+void Connection::enable_path_events() {
+  // No real table has subflow identifier 0, so the current one differs from this.
+  reported_table_ = PathTable{.subflows = {PathTable::Subflow{}}};
+  report_path_table();
+}
+
+void Connection::report_path_table() {
+  if (!reported_table_ || state_.reset_reason) {
+    return;
+  }
+  boost::container::static_vector<PathTable::Subflow, kMaxSubflows> subflows;
+  for (const Path* path : state_.paths.list_paths()) {
+    if (path->is_in_service) {
+      const PathTable::Subflow entry{path->identity.get_id(), path->address_id, path->priority};
+      subflows.insert(std::ranges::upper_bound(subflows, entry), entry);
+    }
+  }
+  const auto& addresses = state_.gateway_addresses.get_entries();
+  if (!std::ranges::equal(subflows, reported_table_->subflows) ||
+      addresses != reported_table_->gateway_addresses) {
+    reported_table_ = PathTable{{subflows.begin(), subflows.end()}, addresses};
+    context_.events.push_back(
+        {state_.config.transfer.peer, state_.config.transfer.epoch, *reported_table_});
+  }
+}
+
+ConnectionStatistics Connection::get_statistics(TimePoint now) const {
+  ConnectionStatistics statistics{.peer = state_.config.transfer.peer,
+                                  .epoch = state_.config.transfer.epoch,
+                                  .profile = state_.settings.get_profile(),
+                                  .weight = state_.settings.get_weight()};
+  state_.transfer.fill_statistics(now, statistics);
+  for (std::size_t reason = 0; reason < kDropReasonCount; ++reason) {
+    statistics.datagrams.dropped[reason] += drop_counts_[reason];
+  }
+  for (const Path* path : state_.paths.list_paths()) {
+    if (path->machine.get_state() == subflow::State::respond) {
+      continue;  // The gateway does not know the path's name yet.
+    }
+    statistics.paths.push_back({.name = path->name,
+                                .subflow_id = path->identity.get_id(),
+                                .remote_address = path->routes.get_route().remote,
+                                .priority = path->priority,
+                                .packets_sent = path->sent.packet_count,
+                                .packets_received = path->received.packet_count,
+                                .bytes_sent = path->sent.byte_count,
+                                .bytes_received = path->received.byte_count,
+                                .receive_silence = now - path->last_receive_time});
+    if (path->is_in_service) {
+      state_.transfer.fill_path_statistics(now, path->identity.get_slot(), statistics.paths.back());
+    }
+  }
+  if (path_manager_) {
+    path_manager_->append_statistics(statistics.paths);
+  }
+  std::ranges::sort(statistics.paths, {}, &PathStatistics::name);
+  return statistics;
+}
+
+}  // namespace mpdgram::connection

@@ -1,0 +1,112 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <span>
+
+#include "core/connection/connection_state.h"
+#include "core/connection/path_manager.h"
+
+namespace mpdgram::connection {
+
+/// A connection ends when it has received no authentic packet for this long: 3 s of outage, plus
+/// the keepalive interval before the outage and a probe or a join after it.
+inline constexpr Duration kConnectionTimeout = std::chrono::milliseconds{4200};
+/// A connection also ends when its Transfer has received no packet for this long, because only
+/// those packets reveal the loss of the peer's last datagrams. The margin over kConnectionTimeout
+/// lets a join that ends an outage complete.
+inline constexpr Duration kTransferTimeout = std::chrono::seconds{6};
+
+struct InboundPacket;
+
+/// One end of an MP-DCCP connection, from the Response of its first subflow on. It authenticates
+/// and seals packets, manages the subflows, and passes datagrams and feedback to its Transfer.
+///
+/// After any input, call poll_transmit until it returns nothing, check get_reset_reason, and arm a
+/// timer for get_next_timeout. Of the events, it emits only PathTable.
+class Connection {
+ public:
+  /// `context` and `random` must outlive the connection. On a robot, call set_path next for every
+  /// usable path, including that of the first subflow.
+  Connection(TimePoint now, const ConnectionConfig& config, const crypto::ConnectionSecret& secret,
+             const FirstSubflow& first, transfer::EndpointContext& context, RandomSource& random);
+
+  /// Handles `packet`, which `view` was parsed from. Returns why it was dropped, if it was; the
+  /// connection's statistics count that.
+  std::optional<DropReason> handle_packet(TimePoint now, const ReceivedPacket& packet,
+                                          const wire::PacketView& view);
+  void handle_timeout(TimePoint now);
+  [[nodiscard]] TimePoint get_next_timeout() const;
+  /// Writes the next packet to `buffer`, which has at least kMaxPacketSize bytes.
+  [[nodiscard]] std::optional<Transmit> poll_transmit(TimePoint now, std::span<std::byte> buffer);
+
+  /// Like the Transfer's functions, but they first check the connection timeout, so that a process
+  /// that resumes from a pause neither sends nor delivers on a connection that has ended.
+  [[nodiscard]] std::optional<RefusalReason> send_batch(TimePoint now, SendId first_send_id,
+                                                        Batch batch, const SendOptions& options);
+  [[nodiscard]] std::optional<Datagram> receive(TimePoint now);
+  [[nodiscard]] transfer::Transfer& get_transfer() { return state_.transfer; }
+  [[nodiscard]] const transfer::Transfer& get_transfer() const { return state_.transfer; }
+
+  /// Robot only: adds a local path or updates it.
+  void set_path(TimePoint now, const PathDescription& description);
+  /// Robot only: removes a path whose link is down. Nothing more is sent on it.
+  void remove_path(TimePoint now, PathId path_id);
+  /// Gateway only: replaces the advertised addresses. Their ports are ignored.
+  void advertise_addresses(TimePoint now, std::span<const SocketAddress> addresses);
+  /// Gateway only: makes is_peer_draining true at the robot.
+  void announce_drain(TimePoint now);
+  /// These settings apply at both ends.
+  void set_profile(TimePoint now, Profile profile);
+  void set_weight(TimePoint now, std::uint8_t weight);
+  /// Emits the current PathTable, and from now on every change.
+  void enable_path_events();
+
+  /// Ends the connection with a close handshake, which takes at most kCloseTimeout. The peer
+  /// reports the same `reason`, except that `closed` becomes `closed_by_peer`.
+  void close(TimePoint now, ResetReason reason);
+  /// Like close, but with one Reset on each subflow and without waiting for an answer.
+  void abort(TimePoint now, ResetReason reason);
+
+  /// Returns true once a subflow has opened, which proves that the peer has the keys.
+  [[nodiscard]] bool is_established() const { return state_.paths.has_opened(); }
+  [[nodiscard]] bool is_peer_draining() const { return state_.is_peer_draining; }
+  [[nodiscard]] TimePoint get_last_receive_time() const { return last_receive_time_; }
+  /// Returns why the connection has ended, if it has. The caller then finishes the Transfer.
+  [[nodiscard]] std::optional<ResetReason> get_reset_reason() const { return state_.reset_reason; }
+  /// Returns true if the connection has ended and has nothing more to send.
+  [[nodiscard]] bool is_closed() const;
+  [[nodiscard]] ConnectionStatistics get_statistics(TimePoint now) const;
+
+  /// Prefetches the state outside this object that a packet of `subflow_id` needs.
+  void prefetch_state(std::uint16_t subflow_id) const;
+
+ private:
+  [[nodiscard]] TimePoint get_liveness_deadline() const;
+  /// Applies the two timeouts. Returns false if the connection has ended.
+  bool check_liveness(TimePoint now);
+  std::optional<DropReason> authenticate_packet(TimePoint now, const ReceivedPacket& received,
+                                                const wire::PacketView& view);
+  std::optional<DropReason> process_packet(TimePoint now, Path& path,
+                                           const ReceivedPacket& received,
+                                           const InboundPacket& packet);
+  std::optional<Transmit> poll_control_plane(TimePoint now, std::span<std::byte> buffer);
+  std::optional<Transmit> poll_transfer(TimePoint now, std::span<std::byte> buffer);
+  void set_setting(TimePoint now, wire::SettingKind kind, std::uint8_t value);
+  /// Runs path management, and makes poll_transmit look for control packets.
+  void run_control_plane(TimePoint now);
+  void report_path_table();
+
+  TimePoint last_receive_time_;
+  TimePoint last_transfer_receive_time_;
+  /// The per-packet functions do control-plane work only if one of these two says so.
+  TimePoint control_deadline_;
+  bool has_control_output_ = true;
+  ConnectionState state_;
+  std::optional<PathManager> path_manager_;
+  transfer::EndpointContext& context_;
+  std::optional<PathTable> reported_table_;
+  std::array<std::uint64_t, kDropReasonCount> drop_counts_{};
+};
+
+}  // namespace mpdgram::connection

@@ -1,0 +1,195 @@
+// The per-packet functions of Connection. For Data and feedback they do not allocate.
+
+#include <algorithm>
+
+#include "base/prefetch.h"
+#include "core/connection/connection.h"
+#include "core/connection/control_receiver.h"
+#include "core/connection/subflow_handshake.h"
+
+namespace mpdgram::connection {
+
+using wire::PacketType;
+
+void Connection::prefetch_state(std::uint16_t subflow_id) const {
+  if (const Path* path = state_.paths.get_path(subflow_id % kMaxSubflows)) {
+    prefetch_object(path->receive_key);
+    prefetch_object(path->identity);
+    prefetch_object(path->routes);
+    prefetch_object(path->machine);
+    prefetch_object(path->is_in_service);
+  }
+  state_.transfer.prefetch_state();
+}
+
+TimePoint Connection::get_liveness_deadline() const {
+  return std::min(last_receive_time_ + kConnectionTimeout,
+                  last_transfer_receive_time_ + kTransferTimeout);
+}
+
+bool Connection::check_liveness(TimePoint now) {
+  if (now >= get_liveness_deadline() && !state_.reset_reason) [[unlikely]] {
+    abort(now, ResetReason::timeout);
+  }
+  return !state_.reset_reason;
+}
+
+std::optional<DropReason> Connection::handle_packet(TimePoint now, const ReceivedPacket& packet,
+                                                    const wire::PacketView& view) {
+  check_liveness(now);
+  const auto drop_reason = authenticate_packet(now, packet, view);
+  if (drop_reason) {
+    ++drop_counts_[static_cast<std::size_t>(*drop_reason)];
+  }
+  return drop_reason;
+}
+
+std::optional<DropReason> Connection::authenticate_packet(TimePoint now,
+                                                          const ReceivedPacket& received,
+                                                          const wire::PacketView& view) {
+  const bool is_robot = state_.is_robot();
+  Path* path =
+      state_.paths.find_path(is_robot ? view.header.destination_port : view.header.source_port);
+  if (path == nullptr) [[unlikely]] {
+    if (view.header.type != PacketType::request) {
+      return DropReason::unknown_connection;
+    }
+    const auto drop_reason = accept_join(now, state_, received, view);
+    if (!drop_reason) {
+      last_receive_time_ = now;
+      run_control_plane(now);
+    }
+    return drop_reason;
+  }
+
+  const subflow::SequenceState& sequence = path->machine.get_sequence();
+  const InboundPacket packet{received.route, view, sequence.unwrap_numbers(view.header)};
+  const PacketNumber number = packet.numbers.number;
+  const bool is_replayed = sequence.is_replayed(number);
+  const bool is_from_other_route = !is_robot && received.route != path->routes.get_route();
+  // A duplicate can still reveal a NAT rebinding, if a copy from a third address has overtaken it.
+  const bool may_change_route = is_from_other_route && path->routes.is_ahead_of_route(number);
+  if (is_replayed && !may_change_route) {
+    return DropReason::replayed;
+  }
+  if (!path->receive_key.open_packet(number, received.bytes, view.header_size)) {
+    return DropReason::unauthenticated;
+  }
+  if (may_change_route) [[unlikely]] {
+    handle_route_change(now, state_, *path, packet);
+    has_control_output_ = true;
+  } else if (view.header.type != PacketType::request) {
+    path->routes.record_packet(number);
+  }
+  if (is_replayed) {
+    return DropReason::replayed;
+  }
+  return process_packet(now, *path, received, packet);
+}
+
+std::optional<DropReason> Connection::process_packet(TimePoint now, Path& path,
+                                                     const ReceivedPacket& received,
+                                                     const InboundPacket& packet) {
+  const auto [type, number, acknowledgement_number] = packet.numbers;
+  if (!path.machine.accept_packet(now, packet.numbers)) [[unlikely]] {
+    has_control_output_ = true;
+    return DropReason::sequence_invalid;
+  }
+  last_receive_time_ = now;
+  path.last_receive_time = now;
+  path.received.count_packet(received.route, received.bytes.size());
+
+  wire::TransferOptions transfer_options;
+  const ScannedOptions scanned = scan_options(packet.view.options, transfer_options);
+  const bool has_datagram = wire::has_datagram(type);
+  const bool is_for_transfer =
+      scanned.has_transfer_options && (has_datagram || type == PacketType::ack);
+  if (!is_for_transfer || scanned.has_other_options || !path.is_in_service) [[unlikely]] {
+    const bool is_valid =
+        handle_control_packet(now, state_, path, packet, scanned.multipath_sequence);
+    // Path management may destroy `path`, so it runs when the outputs are polled.
+    control_deadline_ = now;
+    report_path_table();
+    if (!is_valid) {
+      return DropReason::malformed;
+    }
+  }
+  if (has_datagram && !(scanned.multipath_sequence && is_for_transfer)) {
+    return DropReason::malformed;
+  }
+  if (is_for_transfer && path.is_in_service) {
+    last_transfer_receive_time_ = now;
+    transfer::IncomingPacket incoming{path.identity.get_slot(), received.arrival_time, number};
+    if (wire::has_acknowledgement(type)) {
+      incoming.acknowledgement_number = acknowledgement_number;
+    }
+    if (has_datagram) {
+      incoming.datagram_sequence = scanned.multipath_sequence;
+      incoming.payload = received.bytes.first(received.bytes.size() - crypto::kTagSize)
+                             .subspan(packet.view.header_size);
+    }
+    state_.transfer.handle_packet(now, incoming, transfer_options);
+  }
+  return std::nullopt;
+}
+
+std::optional<Transmit> Connection::poll_transmit(TimePoint now, std::span<std::byte> buffer) {
+  check_liveness(now);
+  if (has_control_output_ || now >= control_deadline_) [[unlikely]] {
+    if (auto transmit = poll_control_plane(now, buffer)) {
+      return transmit;
+    }
+  }
+  return poll_transfer(now, buffer);
+}
+
+std::optional<Transmit> Connection::poll_transfer(TimePoint now, std::span<std::byte> buffer) {
+  transfer::OutgoingPacket packet;
+  if (state_.reset_reason || !state_.transfer.poll_packet(now, packet)) {
+    return std::nullopt;
+  }
+  Path& path = *state_.paths.get_path(packet.slot);
+  prefetch_object(path.send_key);
+  subflow::PacketBuilder builder{
+      path, {packet.datagram_sequence ? PacketType::data : PacketType::ack}, buffer};
+  if (packet.datagram_sequence) {
+    wire::encode_option(wire::MpSeq{*packet.datagram_sequence}, builder.get_writer());
+  }
+  wire::encode_transfer_options(packet.options, builder.get_writer());
+  const Transmit transmit = builder.finish_packet(path.routes.get_route(), packet.payload);
+  state_.transfer.handle_packet_sent(now, builder.get_number(), transmit.size);
+  return transmit;
+}
+
+void Connection::handle_timeout(TimePoint now) {
+  if (check_liveness(now)) {
+    state_.transfer.handle_timeout(now);
+  }
+  if (now >= control_deadline_) {
+    run_control_plane(now);
+  }
+}
+
+TimePoint Connection::get_next_timeout() const {
+  if (state_.reset_reason) [[unlikely]] {
+    return is_closed() ? kNever : control_deadline_;
+  }
+  return std::min({control_deadline_, get_liveness_deadline(), state_.transfer.get_next_timeout()});
+}
+
+std::optional<RefusalReason> Connection::send_batch(TimePoint now, SendId first_send_id,
+                                                    Batch batch, const SendOptions& options) {
+  if (!check_liveness(now)) {
+    return RefusalReason::not_connected;
+  }
+  return state_.transfer.send_batch(now, first_send_id, batch, options);
+}
+
+std::optional<Datagram> Connection::receive(TimePoint now) {
+  if (!check_liveness(now)) {
+    return std::nullopt;
+  }
+  return state_.transfer.receive(now);
+}
+
+}  // namespace mpdgram::connection

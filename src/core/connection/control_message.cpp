@@ -1,0 +1,28 @@
+#include "core/connection/control_message.h"
+
+#include "base/path_slot.h"
+
+namespace mpdgram::connection {
+namespace {
+
+struct SubjectVisitor {
+  Subject operator()(const wire::MpAddAddress& message) const {
+    return {Subject::Kind::address, message.address_id};
+  }
+  Subject operator()(const wire::MpRemoveAddress& message) const {
+    return {Subject::Kind::address, message.address_id};
+  }
+  Subject operator()(const PriorityUpdate& message) const {
+    return {Subject::Kind::priority, static_cast<PathSlot>(message.subflow_number % kMaxSubflows)};
+  }
+  Subject operator()(const wire::Setting& message) const {
+    return {Subject::Kind::setting, static_cast<std::uint8_t>(message.kind)};
+  }
+  Subject operator()(const wire::DrainNotice& /*message*/) const { return {Subject::Kind::drain}; }
+};
+
+}  // namespace
+
+Subject get_subject(const ControlMessage& message) { return std::visit(SubjectVisitor{}, message); }
+
+}  // namespace mpdgram::connection

@@ -1,0 +1,107 @@
+#include "core/connection/path_set.h"
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+
+namespace mpdgram::connection {
+namespace {
+
+/// Lets the smoothed RTT converge before the first MP_RTT.
+constexpr Duration kFirstRttReportDelay = std::chrono::seconds{1};
+
+}  // namespace
+
+PathSet::List PathSet::list_paths() const {
+  List paths;
+  for (const auto& path : slots_) {
+    if (path) {
+      paths.push_back(path.get());
+    }
+  }
+  return paths;
+}
+
+bool PathSet::is_unused_number(std::uint64_t subflow_number) const {
+  return subflow_number > latest_numbers_[subflow_number % kMaxSubflows];
+}
+
+Path& PathSet::add_path(TimePoint now, std::unique_ptr<Path> path) {
+  const PathSlot slot = path->identity.get_slot();
+  remove_path(now, slot);
+  latest_numbers_[slot] = path->identity.number;
+  path->last_receive_time = now;
+  slots_[slot] = std::move(path);
+  return *slots_[slot];
+}
+
+void PathSet::remove_path(TimePoint now, PathSlot slot) {
+  if (slots_[slot] && slots_[slot]->is_in_service) {
+    transfer_.close_path(now, slot);
+  }
+  slots_[slot].reset();
+}
+
+void PathSet::update_path(TimePoint now, Path& path) {
+  const PathSlot slot = path.identity.get_slot();
+  const bool is_open = path.machine.get_state() == subflow::State::open;
+  const bool was_in_service = std::exchange(path.is_in_service, is_open);
+  const transfer::PathProperties properties{.remote_address = path.routes.get_route().remote,
+                                            .priority = path.priority,
+                                            .is_metered = path.is_metered,
+                                            .max_packet_size = path.mtu.get_limit(),
+                                            .validated_packet_size = path.mtu.get_validated_size()};
+  if (is_open && was_in_service) {
+    transfer_.update_path(now, slot, properties);
+  } else if (is_open) {
+    has_opened_ = true;
+    path.init_cookie = {};
+    path.next_rtt_report_time = now + kFirstRttReportDelay;
+    transfer_.open_path(now, slot, path.machine.get_sequence().get_history(),
+                        path.machine.get_handshake_rtt(), properties);
+  } else if (was_in_service) {
+    transfer_.close_path(now, slot);
+  }
+}
+
+void PathSet::detach_transfer() {
+  for (const auto& path : slots_) {
+    if (path) {
+      path->is_in_service = false;
+    }
+  }
+}
+
+Duration PathSet::get_rtt(const Path& path) const {
+  return path.is_in_service ? transfer_.get_smoothed_rtt(path.identity.get_slot())
+                            : path.machine.get_handshake_rtt();
+}
+
+bool PathSet::is_responsive(TimePoint now, const Path& path) const {
+  return path.is_in_service && transfer_.is_path_responsive(now, path.identity.get_slot());
+}
+
+Path* PathSet::select_control_path(TimePoint now, std::uint64_t attempt) const {
+  List responsive_paths;
+  List other_paths;
+  for (Path* path : list_paths()) {
+    if (path->is_in_service) {
+      (is_responsive(now, *path) ? responsive_paths : other_paths).push_back(path);
+    }
+  }
+  const bool is_third_attempt = attempt % 3 == 2;
+  const bool needs_other_path =
+      responsive_paths.empty() || (is_third_attempt && !other_paths.empty());
+  List& candidates = needs_other_path ? other_paths : responsive_paths;
+  if (candidates.empty()) {
+    return nullptr;
+  }
+  const std::uint64_t index = is_third_attempt ? attempt / 3 : attempt - attempt / 3;
+  const auto selected = candidates.nth(index % candidates.size());
+  std::ranges::nth_element(candidates, selected, {}, [&](const Path* path) {
+    return std::tuple{-path->priority, get_rtt(*path), path->identity.number};
+  });
+  return *selected;
+}
+
+}  // namespace mpdgram::connection

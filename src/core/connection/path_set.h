@@ -1,0 +1,79 @@
+#pragma once
+
+#include <array>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include <boost/container/static_vector.hpp>
+
+#include "core/connection/transfer.h"
+#include "core/subflow/subflow.h"
+
+namespace mpdgram::connection {
+
+/// The nonces of a join's two MP_JOIN options.
+struct JoinNonces {
+  std::uint32_t local = 0;
+  std::uint32_t peer = 0;
+};
+
+/// A subflow with its multipath state.
+struct Path : subflow::Subflow {
+  using Subflow::Subflow;
+
+  TimePoint last_receive_time;
+  /// Whether the Transfer uses the subflow and the PathTable lists it.
+  bool is_in_service = false;
+  bool is_metered = false;
+  std::uint8_t priority = kDefaultPathPriority;
+  std::uint8_t address_id = 0;  ///< The robot's Address ID.
+  std::string name;
+  std::optional<JoinNonces> nonces;    ///< Absent on the first subflow.
+  std::vector<std::byte> init_cookie;  ///< The robot echoes it until the subflow opens.
+  TimePoint next_rtt_report_time = kNever;
+};
+
+/// Owns the subflows of a connection, and keeps the Transfer's view of them up to date.
+class PathSet {
+ public:
+  using List = boost::container::static_vector<Path*, kMaxSubflows>;
+
+  explicit PathSet(transfer::Transfer& transfer) : transfer_(transfer) {}
+
+  /// Returns the subflow whose identifier is `subflow_id`, or null.
+  [[nodiscard]] Path* find_path(std::uint16_t subflow_id) const {
+    Path* path = get_path(subflow_id % kMaxSubflows);
+    return path != nullptr && path->identity.get_id() == subflow_id ? path : nullptr;
+  }
+  [[nodiscard]] Path* get_path(PathSlot slot) const { return slots_[slot].get(); }
+  [[nodiscard]] List list_paths() const;
+  /// Returns true if `subflow_number` exceeds that of every subflow that has used its slot.
+  [[nodiscard]] bool is_unused_number(std::uint64_t subflow_number) const;
+  /// Returns true once any subflow has opened.
+  [[nodiscard]] bool has_opened() const { return has_opened_; }
+
+  /// Stores `path`, which replaces the subflow in its slot.
+  Path& add_path(TimePoint now, std::unique_ptr<Path> path);
+  void remove_path(TimePoint now, PathSlot slot);
+  /// Call after a change to the state, route, priority or MTU of `path`.
+  void update_path(TimePoint now, Path& path);
+  /// Takes every subflow out of service, without a further call to the Transfer.
+  void detach_transfer();
+
+  [[nodiscard]] Duration get_rtt(const Path& path) const;
+  [[nodiscard]] bool is_responsive(TimePoint now, const Path& path) const;
+  /// Returns the subflow for transmission number `attempt` of a control message, or null. Attempts
+  /// cycle through the responsive subflows, best first. Every third one tries an unresponsive
+  /// subflow instead, which may still work in the sending direction.
+  [[nodiscard]] Path* select_control_path(TimePoint now, std::uint64_t attempt) const;
+
+ private:
+  transfer::Transfer& transfer_;
+  std::array<std::unique_ptr<Path>, kMaxSubflows> slots_;
+  std::array<std::uint64_t, kMaxSubflows> latest_numbers_{};
+  bool has_opened_ = false;
+};
+
+}  // namespace mpdgram::connection

@@ -1,0 +1,197 @@
+#include "core/connection/transfer.h"
+
+#include "base/prefetch.h"
+#include "core/wire/truncated_number.h"
+
+namespace mpdgram::transfer {
+namespace {
+
+/// Keeps one connection, overloaded or with false timestamps, from signaling a surge by itself.
+constexpr Duration kMinSurgeSampleInterval = 2ms;
+
+}  // namespace
+
+Transfer::Transfer(TimePoint now, const TransferConfig& config, EndpointContext& context)
+    : context_(config, context), transmit_time_(now) {}
+
+void Transfer::open_path(TimePoint now, PathSlot slot, const subflow::ReceiveHistory& history,
+                         Duration handshake_rtt, const PathProperties& properties) {
+  paths_.push_back(std::make_unique<Path>(slot, history, properties,
+                                          context_.config.policy.congestion, handshake_rtt));
+  context_.endpoint.outgoing_queues.add_signature(paths_.back()->sender.get_queue_signature());
+  context_.endpoint.incoming_queues.add_signature(paths_.back()->arrivals.get_queue_signature());
+  transmit_time_ = now;
+}
+
+void Transfer::update_path(TimePoint now, PathSlot slot, const PathProperties& properties) {
+  find_path(paths_, slot)->properties = properties;
+  transmit_time_ = now;
+}
+
+void Transfer::close_path(TimePoint now, PathSlot slot) {
+  paths_.erase(std::ranges::find(paths_, slot, &Path::slot));
+  prober_.handle_path_closed(now);
+}
+
+void Transfer::prefetch_state() const {
+  for (const auto& path : paths_) {
+    prefetch_object(*path);
+  }
+  receiver_.prefetch_state();
+  ledger_.prefetch_state();
+}
+
+void Transfer::handle_packet(TimePoint now, const IncomingPacket& packet,
+                             const wire::TransferOptions& options) {
+  const bool is_data =
+      options.datagram && packet.datagram_sequence && packet.payload.size() <= kMaxPayloadSize;
+  const bool is_feedback = options.arrival && packet.acknowledgement_number;
+  prober_.handle_packet_received(now, is_data);
+  if (!is_data && !is_feedback) {
+    return;
+  }
+  Path& path = *find_path(paths_, packet.slot);
+  const PeerTime send_time =
+      context_.peer_clock.expand_peer_timestamp(now, options.timing.send_time);
+  const auto rise =
+      path.arrivals.handle_arrival({.time = packet.arrival_time,
+                                    .send_time = send_time,
+                                    .number = packet.number,
+                                    .size = is_data ? path.get_wire_size(packet.payload.size()) : 0,
+                                    .is_ack_eliciting = is_data || options.timing.is_probe,
+                                    .heartbeat_interval = options.timing.heartbeat_interval});
+  if (rise && !context_.config.is_robot && packet.arrival_time >= next_surge_sample_time_) {
+    next_surge_sample_time_ = packet.arrival_time + kMinSurgeSampleInterval;
+    context_.endpoint.surge_detector.add_sample(packet.arrival_time, *rise);
+  }
+  if (is_data) {
+    path.feedback_timer.handle_data(now, options.datagram->feedback_request);
+    receiver_.handle_datagram(now, packet, *options.datagram,
+                              path.arrivals.get_reorder_tolerance(now));
+  } else {
+    feedback_.handle_feedback(now, path, *packet.acknowledgement_number, send_time, options);
+  }
+  if ((is_data || options.timing.is_probe) && !path.sender.is_responsive(now)) {
+    // Feedback on this path may not arrive, and the other paths' feedback covers it too.
+    const Duration delay = is_data ? options.datagram->feedback_request.interval : Duration{};
+    for (const auto& other : paths_) {
+      other->feedback_timer.request_acknowledgement(now + delay);
+    }
+  }
+}
+
+void Transfer::handle_timeout(TimePoint now) {
+  receiver_.handle_timeout(now);
+  outcomes_.handle_timeout(now);
+}
+
+TimePoint Transfer::get_next_timeout() const {
+  return std::min({transmit_time_, receiver_.get_next_timeout(), outcomes_.get_next_timeout()});
+}
+
+bool Transfer::poll_packet(TimePoint now, OutgoingPacket& packet) {
+  if (const auto transmission = sender_.poll_datagram(now)) {
+    packet.options = {.datagram = transmission->option};
+    packet.datagram_sequence = transmission->sequence;
+    packet.payload = transmission->payload;
+    polled_ = {find_path(paths_, transmission->slot), true, transmission->priority,
+               transmission->option.feedback_request.interval, transmission->deadline};
+    fill_timing(now, *polled_.path, packet);
+    return true;
+  }
+  transmit_time_ = sender_.get_next_timeout();
+  for (const auto& path : paths_) {
+    const TimePoint probe_time = prober_.get_probe_time(now, *path, sender_.is_active(now));
+    const TimePoint due_time = std::min(probe_time, path->feedback_timer.get_due_time());
+    if (due_time <= now) {
+      packet.options = {.timing = {.is_probe = probe_time <= now}};
+      packet.datagram_sequence.reset();
+      packet.payload = {};
+      feedback_.fill_feedback(now, *path, packet.options);
+      fill_timing(now, *path, packet);
+      polled_ = {path.get(), packet.options.timing.is_probe};
+      return true;
+    }
+    transmit_time_ = std::min(transmit_time_, due_time);
+  }
+  return false;
+}
+
+void Transfer::fill_timing(TimePoint now, Path& path, OutgoingPacket& packet) {
+  packet.slot = path.slot;
+  packet.options.timing.send_time = make_timestamp(now);
+  packet.options.timing.heartbeat_interval =
+      path.feedback_timer.handle_packet_sent(now, packet.datagram_sequence.has_value());
+}
+
+void Transfer::handle_packet_sent(TimePoint now, PacketNumber number, std::size_t size) {
+  Path& path = *polled_.path;
+  path.greatest_sent = number;
+  if (!polled_.is_ack_eliciting) {
+    return;
+  }
+  estimation::SentPacket packet{.number = number, .send_time = now, .deadline = polled_.deadline};
+  if (polled_.priority) {
+    packet.size = size + get_ip_udp_header_size(path.properties.remote_address);
+    packet.priority = *polled_.priority;
+  }
+  path.sender.handle_packet_sent(packet, polled_.feedback_interval);
+  prober_.handle_ack_eliciting_sent(now, path);
+}
+
+void Transfer::collect_log_records(LogBatch& batch) {
+  outcomes_.collect_log_records(batch);
+  ledger_.collect_log_records(context_.config.connection_id, batch);
+}
+
+void Transfer::handle_log_commit(std::uint64_t batch_id, bool is_durable) {
+  ledger_.handle_log_commit(batch_id, is_durable);
+}
+
+bool Transfer::poll_mtu_black_hole(PathSlot slot) {
+  return find_path(paths_, slot)->sender.poll_mtu_black_hole();
+}
+
+Duration Transfer::get_smoothed_rtt(PathSlot slot) const {
+  return find_path(paths_, slot)->sender.get_smoothed_rtt();
+}
+
+bool Transfer::is_path_responsive(TimePoint now, PathSlot slot) const {
+  return find_path(paths_, slot)->sender.is_responsive(now);
+}
+
+bool Transfer::has_pending_outcomes() const {
+  return sender_.has_queued_datagrams() || ledger_.has_unacknowledged_ranges() ||
+         outcomes_.get_first_unresolved() < outcomes_.get_next_sequence();
+}
+
+SequenceNumber Transfer::finish() {
+  stop_receiving();
+  outcomes_.abandon_pending();
+  sender_.refuse_queued(RefusalReason::not_connected);
+  transmit_time_ = kNever;
+  return ledger_.get_end();
+}
+
+void Transfer::fill_statistics(TimePoint now, ConnectionStatistics& statistics) const {
+  statistics.datagrams = context_.counters;
+  statistics.send_rate = get_send_rate(now);
+  statistics.max_payload_size = paths_.empty() ? 0 : kMaxPayloadSize;
+  for (const auto& path : paths_) {
+    statistics.max_payload_size =
+        std::min(statistics.max_payload_size, path->get_max_payload_size());
+  }
+}
+
+void Transfer::fill_path_statistics(TimePoint now, PathSlot slot,
+                                    PathStatistics& statistics) const {
+  Path& path = *find_path(paths_, slot);
+  path.sender.fill_statistics(statistics);
+  statistics.has_shared_bottleneck =
+      context_.endpoint.outgoing_queues.is_shared(now, path.sender.get_queue_signature()) ||
+      context_.endpoint.incoming_queues.is_shared(now, path.arrivals.get_queue_signature());
+  statistics.status = sender_.get_path_status(now, path);
+  statistics.max_payload_size = path.get_max_payload_size();
+}
+
+}  // namespace mpdgram::transfer

@@ -1,0 +1,117 @@
+#pragma once
+
+#include <optional>
+
+#include "core/feedback/feedback_exchange.h"
+#include "core/feedback/prober.h"
+#include "core/receive/receiver.h"
+#include "core/send/sender.h"
+
+namespace mpdgram::transfer {
+
+/// The data plane of one connection: both directions of datagrams over the open subflows, with
+/// their feedback, probes and delivery reports. It emits the Gap, OutcomeReport and Writable
+/// events.
+///
+/// It knows nothing of handshakes, keys or addresses. After any input, call poll_packet until it
+/// returns false, and then arm a timer for get_next_timeout.
+class Transfer {
+ public:
+  Transfer(TimePoint now, const TransferConfig& config, EndpointContext& context);
+  Transfer(const Transfer&) = delete;
+  Transfer& operator=(const Transfer&) = delete;
+
+  /// Starts to use the subflow in `slot`. `history` must stay valid until close_path, and
+  /// `handshake_rtt` is the first estimate of the round-trip time.
+  void open_path(TimePoint now, PathSlot slot, const subflow::ReceiveHistory& history,
+                 Duration handshake_rtt, const PathProperties& properties);
+  void update_path(TimePoint now, PathSlot slot, const PathProperties& properties);
+  void close_path(TimePoint now, PathSlot slot);
+  void set_profile(Profile profile) { context_.config.policy.profile = profile; }
+  void set_weight(std::uint8_t weight) { context_.config.policy.weight = weight; }
+
+  /// Admits `batch`, which has passed validate_batch, or returns why not. The caller assigns send
+  /// identifiers, and counts and logs the refusals that this function returns.
+  [[nodiscard]] std::optional<RefusalReason> send_batch(TimePoint now, SendId first_send_id,
+                                                        Batch batch, const SendOptions& options) {
+    return sender_.send_batch(now, first_send_id, batch, options);
+  }
+  /// The payload stays valid until the next receive on any Transfer with the same context.
+  [[nodiscard]] std::optional<Datagram> receive(TimePoint now) { return receiver_.receive(now); }
+  /// Returns true if receive has work. Only handle_packet and handle_timeout make it true.
+  [[nodiscard]] bool is_readable() const { return receiver_.is_readable(); }
+
+  /// Prefetches the state outside this object that every packet needs.
+  void prefetch_state() const;
+  /// `packet` must already be in its subflow's history.
+  void handle_packet(TimePoint now, const IncomingPacket& packet,
+                     const wire::TransferOptions& options);
+  void handle_timeout(TimePoint now);
+  [[nodiscard]] TimePoint get_next_timeout() const;
+
+  /// Overwrites `packet` with the next one to send, if any. Call handle_packet_sent next.
+  [[nodiscard]] bool poll_packet(TimePoint now, OutgoingPacket& packet);
+  /// Reports the sequence number and UDP payload size of the packet from poll_packet. The packets
+  /// of path management carry no transfer options and are not reported.
+  void handle_packet_sent(TimePoint now, PacketNumber number, std::size_t size);
+
+  /// Appends the range records since the previous call to `batch`, whose batch_id is set.
+  void collect_log_records(LogBatch& batch);
+  void handle_log_commit(std::uint64_t batch_id, bool is_durable);
+
+  /// Returns true once the peer's clock was sampled, one round trip after the first open_path at
+  /// the latest. Until then no deadline can be expressed, and send_batch refuses.
+  [[nodiscard]] bool is_ready() const { return context_.peer_clock.has_sample(); }
+  /// Returns when the first packet that demands an answer was sent since the peer was last heard on
+  /// any path, or kNever. While it is set, every path is probed repeatedly.
+  [[nodiscard]] TimePoint get_unanswered_since() const { return prober_.get_unanswered_since(); }
+  /// Probes every open path at once, whatever its state.
+  void request_probes(TimePoint now) { prober_.request_probes(now); }
+  /// Returns true, once, after large packets were lost on `slot` while small ones arrived.
+  [[nodiscard]] bool poll_mtu_black_hole(PathSlot slot);
+  [[nodiscard]] Duration get_smoothed_rtt(PathSlot slot) const;
+  /// Returns true if `slot` is believed to work in both directions.
+  [[nodiscard]] bool is_path_responsive(TimePoint now, PathSlot slot) const;
+
+  /// Returns true while either end still waits for an outcome that an orderly close should allow.
+  [[nodiscard]] bool has_pending_outcomes() const;
+  /// Delivers nothing from now on: buffered and later datagrams become gaps.
+  void stop_receiving() { receiver_.stop_receiving(); }
+  /// Ends the transfer: queued datagrams become refused, and unconfirmed ones unknown. Returns the
+  /// first undelivered sequence number. Only collect_log_records and the getters may follow.
+  SequenceNumber finish();
+
+  [[nodiscard]] SendRate get_send_rate(TimePoint now) const { return sender_.get_send_rate(now); }
+  /// Sets `max_payload_size`, `send_rate` and `datagrams`.
+  void fill_statistics(TimePoint now, ConnectionStatistics& statistics) const;
+  /// Sets `status`, the estimates, the window, `max_payload_size`, `has_shared_bottleneck`,
+  /// `datagrams_sent` and `packets_lost`.
+  void fill_path_statistics(TimePoint now, PathSlot slot, PathStatistics& statistics) const;
+
+ private:
+  /// What handle_packet_sent needs to know about the packet from poll_packet.
+  struct PolledPacket {
+    Path* path = nullptr;
+    bool is_ack_eliciting = false;
+    std::optional<Priority> priority;  ///< Set for a Data packet.
+    Duration feedback_interval{};
+    PeerTime deadline = kNever;
+  };
+
+  static void fill_timing(TimePoint now, Path& path, OutgoingPacket& packet);
+
+  ConnectionContext context_;
+  Paths paths_;
+  /// When poll_packet next has output, as of its latest call.
+  TimePoint transmit_time_;
+  TimePoint next_surge_sample_time_ = kDistantPast;
+  PolledPacket polled_;
+  Prober prober_{context_, paths_};
+  OutcomeTracker outcomes_{context_};
+  DeliveryLedger ledger_;
+  Receiver receiver_{context_, ledger_};
+  Sender sender_{context_, paths_, outcomes_};
+  FeedbackExchange feedback_{context_, paths_, outcomes_, ledger_, receiver_, sender_};
+};
+
+}  // namespace mpdgram::transfer

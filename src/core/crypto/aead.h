@@ -1,0 +1,34 @@
+#pragma once
+
+#include "core/crypto/cipher.h"
+
+#ifdef MPDGRAM_USE_IPSEC_MB
+#include "core/crypto/ipsec_mb_gcm.h"
+#endif
+
+namespace mpdgram::crypto {
+
+/// One key of a cipher, with the nonce encoding of Noise (revision 34, sections 12.3 and 12.4).
+/// No operation allocates.
+class Aead {
+ public:
+  Aead(Cipher cipher, const Secret& key);
+
+  /// Encrypts `message` in place, except its last kTagSize bytes, which receive the tag. A
+  /// `counter` must never be used twice with one key.
+  void seal(std::uint64_t counter, ByteView associated_data, std::span<std::byte> message) const;
+  /// Reverses seal. If it returns false, the content of `message` is unspecified.
+  [[nodiscard]] bool open(std::uint64_t counter, ByteView associated_data,
+                          std::span<std::byte> message) const;
+
+  [[nodiscard]] Cipher get_cipher() const { return cipher_; }
+
+ private:
+  Cipher cipher_;
+  Secret key_;
+#ifdef MPDGRAM_USE_IPSEC_MB
+  IpsecMbGcm gcm_;
+#endif
+};
+
+}  // namespace mpdgram::crypto

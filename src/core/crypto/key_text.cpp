@@ -1,0 +1,60 @@
+#include "core/crypto/key_text.h"
+
+#include <algorithm>
+
+#include <openssl/evp.h>
+
+#include "base/error.h"
+#include "core/crypto/hash.h"
+#include "core/crypto/key_pair.h"
+#include "core/crypto/openssl_support.h"
+
+namespace mpdgram {
+namespace crypto {
+
+void wipe_text(std::string& text) { wipe_bytes(std::as_writable_bytes(std::span{text})); }
+
+std::string encode_key(const KeyBytes& key) {
+  std::string text(kKeyTextSize + 1, '\0');
+  EVP_EncodeBlock(reinterpret_cast<unsigned char*>(text.data()), to_input_pointer(key), kKeySize);
+  text.pop_back();
+  return text;
+}
+
+bool decode_key(std::string_view text, KeyBytes& key) {
+  std::array<std::byte, kKeySize + 1> padded_key{};
+  if (text.size() != kKeyTextSize ||
+      EVP_DecodeBlock(to_output_pointer(padded_key), to_input_pointer(to_bytes(text)),
+                      kKeyTextSize) < 0) {
+    return false;
+  }
+  std::copy_n(padded_key.begin(), kKeySize, key.begin());
+  wipe_bytes(padded_key);
+  std::string canonical_text = encode_key(key);
+  const bool is_canonical = canonical_text == text;
+  wipe_text(canonical_text);
+  return is_canonical;
+}
+
+}  // namespace crypto
+
+PublicKey derive_public_key(const PrivateKey& key) { return crypto::KeyPair{key}.get_public_key(); }
+
+std::string to_string(const PublicKey& key) { return crypto::encode_key(key.bytes); }
+
+Result<PublicKey> parse_public_key(std::string_view text) {
+  if (text.starts_with(crypto::kPrivateKeyPrefix)) {
+    return make_error(
+        "expected a public key, but found a private key; 'mpdgram keygen --public FILE' prints the "
+        "public one");
+  }
+  PublicKey key;
+  if (!crypto::decode_key(text, key.bytes)) {
+    return make_error(
+        "invalid public key of {} characters: expected {} characters of base64 ending in '='",
+        text.size(), crypto::kKeyTextSize);
+  }
+  return key;
+}
+
+}  // namespace mpdgram

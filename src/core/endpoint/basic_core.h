@@ -1,0 +1,164 @@
+#pragma once
+
+#include "base/error.h"
+#include "core/endpoint/endpoint_core.h"
+#include "core/endpoint/session_table.h"
+
+namespace mpdgram::endpoint {
+
+/// The state of sending to one peer that outlives connections. A robot has one for all gateways.
+struct Destination {
+  /// The connection that takes new datagrams. It may have ended.
+  ConnectionId connection_id{};
+  SendId next_send_id = 0;
+  LogBatcher::RefusalCursor refusal_cursor;
+};
+
+[[nodiscard]] inline Result<void> validate_weight(unsigned weight) {
+  if (weight == 0 || weight > kMaxWeight) {
+    return make_error("invalid weight {}: expected 1 to {}", weight, kMaxWeight);
+  }
+  return {};
+}
+
+/// A default-constructed key would work, and anybody could impersonate its owner.
+[[nodiscard]] inline Result<void> validate_private_key(const PrivateKey& key) {
+  if (key.bytes == PrivateKey{}.bytes) {
+    return make_error("the private key is not set: all of its bytes are zero");
+  }
+  return {};
+}
+
+/// What a robot and a gateway do alike. `Interface` is RobotCore or GatewayCore.
+template <typename Interface>
+class BasicCore : public Interface {
+ public:
+  void handle_log_commit(TimePoint now, std::uint64_t batch_id, bool is_durable) final {
+    sessions_.modify_sessions(now, [&](Session& session) {
+      session.get_connection().get_transfer().handle_log_commit(batch_id, is_durable);
+    });
+  }
+
+  void set_wall_clock_offset(Duration offset) final {
+    context_.endpoint.wall_clock_offset = offset;
+  }
+
+  std::optional<Event> poll_event() final {
+    auto& events = context_.endpoint.events;
+    return events.empty() ? std::nullopt : std::optional{events.pop_front()};
+  }
+
+  bool poll_log_batch(TimePoint now, LogBatch& batch) final {
+    LogBatcher& log = context_.log;
+    const bool has_live_sessions = sessions_.get_live_count() > 0;
+    const bool is_last_batch = is_closing_ && !has_live_sessions;
+    if (now < log.get_commit_time() && !is_last_batch) {
+      return false;
+    }
+    sessions_.collect_log_records(log.get_pending_batch(now));
+    const bool has_batch = log.take_batch(batch);
+    if (has_live_sessions) {
+      log.schedule_commit(now + LogBatcher::kCommitInterval);
+    }
+    return has_batch;
+  }
+
+  std::optional<Datagram> receive(TimePoint now) final { return sessions_.receive(now); }
+
+  [[nodiscard]] bool has_application_output() const final {
+    return sessions_.is_readable() || !context_.endpoint.events.empty();
+  }
+
+  [[nodiscard]] TimePoint get_next_timeout() const override {
+    return std::min(sessions_.get_next_timeout(), context_.log.get_commit_time());
+  }
+
+  [[nodiscard]] Statistics get_statistics(TimePoint now) const override {
+    Statistics statistics = context_.totals;
+    sessions_.collect_statistics(now, statistics);
+    return statistics;
+  }
+
+  [[nodiscard]] bool is_closed() const final { return is_closing_ && sessions_.empty(); }
+
+ protected:
+  explicit BasicCore(RandomSource& random) : sessions_(context_, random) {}
+
+  [[nodiscard]] SessionTable& get_sessions() { return sessions_; }
+  [[nodiscard]] const SessionTable& get_sessions() const { return sessions_; }
+  [[nodiscard]] RingQueue<Event>& get_events() { return context_.endpoint.events; }
+  [[nodiscard]] DatagramCounters& get_counters() { return context_.totals.datagrams; }
+  [[nodiscard]] bool is_closing() const { return is_closing_; }
+  void begin_closing() { is_closing_ = true; }
+
+  void count_drop(std::optional<DropReason> reason) {
+    if (reason) {
+      ++context_.totals.datagrams.dropped[static_cast<std::size_t>(*reason)];
+    }
+  }
+
+  void abort_session(TimePoint now, ConnectionId id, ResetReason reason) {
+    sessions_.modify_session(
+        now, id, [&](Session& session) { session.get_connection().abort(now, reason); });
+  }
+
+  void abort_sessions(TimePoint now) {
+    sessions_.modify_sessions(
+        now, [&](Session& session) { session.get_connection().abort(now, ResetReason::closed); });
+  }
+
+  /// Numbers `batch` and passes it to the connection of `destination`, or logs its refusal.
+  SendResult send_to(TimePoint now, Destination& destination, Batch batch,
+                     const SendOptions& options) {
+    const SendId first_send_id = destination.next_send_id;
+    destination.next_send_id += batch.size();
+    auto reason = transfer::validate_batch(now, batch, options);
+    const bool has_session =
+        sessions_.modify_session(now, destination.connection_id, [&](Session& session) {
+          if (!reason) {
+            reason = session.get_state() == SessionState::connected
+                         ? session.get_connection().send_batch(now, first_send_id, batch, options)
+                         : RefusalReason::not_connected;
+          }
+          if (reason) {
+            session.count_refusals(*reason, batch.size());
+          }
+        });
+    if (!has_session) {
+      reason = reason.value_or(RefusalReason::not_connected);
+      count_refusals(*reason, batch.size());
+    }
+    if (!reason) {
+      return first_send_id;
+    }
+    if (!batch.empty()) {
+      const RangeRecord record{
+          .connection_id = has_session ? destination.connection_id : ConnectionId{},
+          .kind = RangeKind::refused,
+          .refusal_reason = *reason,
+          .first_send_id = first_send_id,
+          .count = batch.size()};
+      context_.log.add_refusal(now, record, destination.refusal_cursor);
+    }
+    return tl::unexpected{Refusal{*reason, first_send_id}};
+  }
+
+  void count_refusals(RefusalReason reason, std::size_t count) {
+    context_.totals.datagrams.refused[static_cast<std::size_t>(reason)] += count;
+  }
+
+  [[nodiscard]] SendRate get_rate_to(TimePoint now, const Destination& destination) const {
+    const Session* session = sessions_.find_session(destination.connection_id);
+    if (session == nullptr || session->get_state() != SessionState::connected) {
+      return {};
+    }
+    return session->get_connection().get_transfer().get_send_rate(now);
+  }
+
+ private:
+  SessionContext context_;
+  SessionTable sessions_;
+  bool is_closing_ = false;
+};
+
+}  // namespace mpdgram::endpoint

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "base/log_record.h"
+#include "base/packet_io.h"
+#include "mpdgram/datagram.h"
+#include "mpdgram/events.h"
+#include "mpdgram/statistics.h"
+
+namespace mpdgram::endpoint {
+
+/// The top of the sans-I/O core: what a socket runtime or the simulator drives.
+///
+/// Not thread-safe. `now` must not decrease between calls. After any number of inputs (handle_*,
+/// send_batch, receive, set_*, close), call poll_transmit, poll_event and poll_log_batch until each
+/// has no output, and then arm a timer for get_next_timeout.
+class EndpointCore {
+ public:
+  virtual ~EndpointCore() = default;
+
+  /// `now` must have been read after `packet` was taken from the socket.
+  virtual void handle_packet(TimePoint now, const ReceivedPacket& packet) = 0;
+  /// An optional hint that `packet` goes to handle_packet after two other packets.
+  virtual void prefetch_state(const ReceivedPacket& /*packet*/) {}
+  /// Runs the timers that have expired at `now`. Pass the waiting packets to handle_packet first.
+  virtual void handle_timeout(TimePoint now) = 0;
+  /// Reports the result of committing a batch from poll_log_batch: once per batch, in order.
+  virtual void handle_log_commit(TimePoint now, std::uint64_t batch_id, bool is_durable) = 0;
+  /// Sets the wall clock (since 1970) less the core's clock. With a stated clock error, call this
+  /// before each group of inputs.
+  virtual void set_wall_clock_offset(Duration offset) = 0;
+
+  /// Writes the next packet to `buffer`, which has at least kMaxPacketSize bytes.
+  [[nodiscard]] virtual std::optional<Transmit> poll_transmit(TimePoint now,
+                                                              std::span<std::byte> buffer) = 0;
+  [[nodiscard]] virtual std::optional<Event> poll_event() = 0;
+  /// Replaces the content of `batch` and returns true if a group commit is due. The core schedules
+  /// a few commits per second through get_next_timeout, and a last one when it is closed.
+  [[nodiscard]] virtual bool poll_log_batch(TimePoint now, LogBatch& batch) = 0;
+  /// Hands a datagram to the application. `now` must be a fresh clock reading.
+  [[nodiscard]] virtual std::optional<Datagram> receive(TimePoint now) = 0;
+  /// Returns false only if receive and poll_event would both return nothing.
+  [[nodiscard]] virtual bool has_application_output() const = 0;
+  [[nodiscard]] virtual TimePoint get_next_timeout() const = 0;
+
+  [[nodiscard]] virtual const Peer* get_peer(PeerId peer) const = 0;
+  /// The runtime fills in the socket and log members.
+  [[nodiscard]] virtual Statistics get_statistics(TimePoint now) const = 0;
+
+  /// Starts the orderly shutdown of Endpoint::close, which ends in bounded time.
+  virtual void close(TimePoint now) = 0;
+  /// Resets every connection at once. The outputs must still be polled.
+  virtual void abort(TimePoint now) = 0;
+  [[nodiscard]] virtual bool is_closed() const = 0;
+};
+
+}  // namespace mpdgram::endpoint

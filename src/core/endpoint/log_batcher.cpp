@@ -1,0 +1,46 @@
+#include "core/endpoint/log_batcher.h"
+
+#include <utility>
+
+namespace mpdgram::endpoint {
+
+LogBatch& LogBatcher::get_pending_batch(TimePoint now) {
+  schedule_commit(now + kCommitInterval);
+  return pending_batch_;
+}
+
+void LogBatcher::add_refusal(TimePoint now, const RangeRecord& record, RefusalCursor& cursor) {
+  LogBatch& batch = get_pending_batch(now);
+  if (cursor.batch_id == batch.batch_id) {
+    RangeRecord& previous = batch.ranges[cursor.range_index];
+    if (previous.connection_id == record.connection_id &&
+        previous.refusal_reason == record.refusal_reason &&
+        previous.first_send_id + previous.count == record.first_send_id) {
+      previous.count += record.count;
+      return;
+    }
+  }
+  cursor = {batch.batch_id, batch.ranges.size()};
+  batch.ranges.push_back(record);
+}
+
+bool LogBatcher::has_records() const {
+  return !pending_batch_.opened.empty() || !pending_batch_.ranges.empty() ||
+         !pending_batch_.closed.empty();
+}
+
+bool LogBatcher::take_batch(LogBatch& batch) {
+  commit_time_ = kNever;
+  if (!has_records()) {
+    return false;
+  }
+  // Swapping reuses the capacity of the caller's previous batch.
+  std::swap(batch, pending_batch_);
+  pending_batch_.batch_id = batch.batch_id + 1;
+  pending_batch_.opened.clear();
+  pending_batch_.ranges.clear();
+  pending_batch_.closed.clear();
+  return true;
+}
+
+}  // namespace mpdgram::endpoint

@@ -1,0 +1,173 @@
+#include "core/endpoint/session.h"
+
+#include <algorithm>
+#include <functional>
+#include <utility>
+
+namespace mpdgram::endpoint {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// No join is possible before the first subflow is open, so if its path dies during the handshake,
+/// only a new handshake can use the other paths.
+constexpr Duration kConnectTimeout = 1s;
+constexpr int kConnectRoundTripCount = 4;
+/// Covers a datagram's default lifetime, the peer's group commit and its delivery report.
+constexpr Duration kOutcomeTimeout = 1s;
+
+}  // namespace
+
+void add_counters(const DatagramCounters& counters, DatagramCounters& total) {
+  total.sent += counters.sent;
+  total.acknowledged += counters.acknowledged;
+  total.unknown += counters.unknown;
+  total.delivered += counters.delivered;
+  total.missed += counters.missed;
+  std::ranges::transform(total.refused, counters.refused, total.refused.begin(), std::plus{});
+  std::ranges::transform(total.dropped, counters.dropped, total.dropped.begin(), std::plus{});
+}
+
+Session::Session(TimePoint now, const SessionSetup& setup, SessionContext& context,
+                 RandomSource& random)
+    : context_(context),
+      id_(setup.config.transfer.connection_id),
+      peer_(setup.config.transfer.peer),
+      epoch_(setup.config.transfer.epoch),
+      state_deadline_(now + kConnectTimeout +
+                      kConnectRoundTripCount * (now - setup.first_subflow.send_time)),
+      connection_(now, setup.config, setup.secret, setup.first_subflow, context.endpoint, random),
+      reset_token_(setup.reset_token) {}
+
+bool Session::is_readable() const {
+  return (state_ == SessionState::connected || state_ == SessionState::closing) &&
+         connection_.get_transfer().is_readable();
+}
+
+bool Session::is_stateless_reset(const wire::PacketView& view) const {
+  if (view.header.type != wire::PacketType::reset || !reset_token_) {
+    return false;
+  }
+  const auto token = wire::find_option(view.options, wire::OptionType::reset_token);
+  return token && crypto::is_equal_in_constant_time(*token, *reset_token_);
+}
+
+void Session::update_state(TimePoint now) {
+  if (state_ == SessionState::finished) {
+    return;
+  }
+  if (!connection_.get_reset_reason()) {
+    const transfer::Transfer& transfer = connection_.get_transfer();
+    if (state_ == SessionState::connected) {
+      update_reachability(now);
+      return;
+    }
+    if (state_ == SessionState::closing) {
+      if (now >= state_deadline_ || !transfer.has_pending_outcomes()) {
+        connection_.close(now, close_reason_);
+      }
+    } else if (transfer.is_ready()) {
+      state_ = SessionState::connected;
+      ++context_.totals.connections_established;
+      push_event(Connected{});
+      connection_.enable_path_events();
+    } else if (now >= state_deadline_) {
+      connection_.abort(now, ResetReason::timeout);
+    }
+  }
+  if (const auto reason = connection_.get_reset_reason()) {
+    finish(now, *reason);
+  }
+}
+
+TimePoint Session::get_next_timeout() const {
+  const TimePoint timeout = connection_.get_next_timeout();
+  if (state_ == SessionState::connected) {
+    return is_reachable_ ? std::min(timeout, get_silence_deadline()) : timeout;
+  }
+  return state_ == SessionState::finished ? timeout : std::min(timeout, state_deadline_);
+}
+
+void Session::probe_peer(TimePoint now) {
+  if (probe_time_ <= connection_.get_last_receive_time()) {
+    probe_time_ = now;
+  }
+  connection_.get_transfer().request_probes(now);
+}
+
+void Session::close(TimePoint now, ResetReason reason) {
+  if (state_ == SessionState::connecting) {
+    connection_.abort(now, reason);
+  } else if (state_ == SessionState::connected) {
+    state_ = SessionState::closing;
+    state_deadline_ = now + kOutcomeTimeout;
+    close_reason_ = reason;
+    connection_.get_transfer().stop_receiving();
+  }
+}
+
+void Session::count_refusals(RefusalReason reason, std::uint64_t count) {
+  refusals_.refused[static_cast<std::size_t>(reason)] += count;
+}
+
+ConnectionStatistics Session::get_statistics(TimePoint now) const {
+  ConnectionStatistics statistics = connection_.get_statistics(now);
+  statistics.is_reachable = is_reachable_;
+  add_counters(refusals_, statistics.datagrams);
+  return statistics;
+}
+
+TimePoint Session::get_silence_start() const {
+  // The data plane does not see the packets of path management.
+  const TimePoint receive_time = connection_.get_last_receive_time();
+  const TimePoint start = std::max(connection_.get_transfer().get_unanswered_since(), receive_time);
+  return probe_time_ > receive_time ? std::min(start, probe_time_) : start;
+}
+
+TimePoint Session::get_silence_deadline() const {
+  const TimePoint start = get_silence_start();
+  if (start == kNever) {
+    return kNever;
+  }
+  const bool is_answer_timeout_current = answer_timeout_update_time_ > start;
+  return start + std::max(kSilenceTimeout, is_answer_timeout_current ? answer_timeout_ : 0s);
+}
+
+void Session::update_reachability(TimePoint now) {
+  bool is_reachable = now < get_silence_deadline();
+  if (is_reachable_ && !is_reachable) {
+    // Statistics allocate, so the round-trip time is read only once kSilenceTimeout has expired.
+    Duration fastest_rtt = Duration::max();
+    for (const PathStatistics& path : connection_.get_statistics(now).paths) {
+      if (path.smoothed_rtt > 0s) {
+        fastest_rtt = std::min(fastest_rtt, path.smoothed_rtt);
+      }
+    }
+    answer_timeout_ = fastest_rtt == Duration::max() ? 0s : 2 * fastest_rtt;
+    answer_timeout_update_time_ = now;
+    is_reachable = now < get_silence_deadline();
+  }
+  if (is_reachable != is_reachable_) {
+    is_reachable_ = is_reachable;
+    push_event(Reachability{is_reachable});
+  }
+}
+
+void Session::finish(TimePoint now, ResetReason reason) {
+  transfer::Transfer& transfer = connection_.get_transfer();
+  const SequenceNumber first_undelivered_sequence = transfer.finish();
+  LogBatch& batch = context_.log.get_pending_batch(now);
+  transfer.collect_log_records(batch);
+  batch.closed.push_back({id_, reason, first_undelivered_sequence});
+  add_counters(get_statistics(now).datagrams, context_.totals.datagrams);
+  if (std::exchange(state_, SessionState::finished) != SessionState::connecting) {
+    ++context_.totals.resets[static_cast<std::size_t>(reason)];
+    push_event(Reset{reason});
+  }
+}
+
+void Session::push_event(EventDetail detail) {
+  context_.endpoint.events.push_back({peer_, epoch_, std::move(detail)});
+}
+
+}  // namespace mpdgram::endpoint

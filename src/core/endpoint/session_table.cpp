@@ -1,0 +1,169 @@
+#include "core/endpoint/session_table.h"
+
+#include "base/prefetch.h"
+
+namespace mpdgram::endpoint {
+namespace {
+
+/// What one peer may send to an endpoint that has other sessions: 240 Mbit/s of 1,200-byte
+/// datagrams. Further packets are dropped before decryption, and so cause no feedback.
+constexpr RateLimit kPacketLimit{.events_per_second = 25'000, .burst_size = 4096};
+
+}  // namespace
+
+Session& SessionTable::create_session(TimePoint now, const SessionSetup& setup) {
+  auto& entry = entries_[setup.config.transfer.connection_id];
+  entry = std::make_unique<Entry>(now, setup, context_, random_);
+  return entry->session;
+}
+
+void SessionTable::commit_session(TimePoint now, const SessionSetup& setup) {
+  const transfer::TransferConfig& config = setup.config.transfer;
+  context_.log.get_pending_batch(now).opened.push_back(
+      {config.connection_id, config.epoch, setup.robot_key, setup.gateway_key, setup.peer_name});
+  Entry& entry = *entries_.at(config.connection_id);
+  entry.timer = timers_.push({kNever, &entry});
+  live_entries_.push_back(entry);
+  schedule_entry(now, entry);
+}
+
+void SessionTable::discard_session(ConnectionId id) { entries_.erase(id); }
+
+const Session* SessionTable::find_session(ConnectionId id) const {
+  const Entry* entry = find_live_entry(id);
+  return entry != nullptr ? &entry->session : nullptr;
+}
+
+bool SessionTable::handle_packet(TimePoint now, const ReceivedPacket& packet,
+                                 const wire::PacketView& view) {
+  const auto iterator = entries_.find(view.header.connection_id);
+  if (iterator == entries_.end()) {
+    return false;
+  }
+  Entry& entry = *iterator->second;
+  connection::Connection& connection = entry.session.get_connection();
+  if (live_entries_.size() > 1 && !entry.packet_limiter.has_token(now, kPacketLimit)) {
+    ++context_.totals.datagrams.dropped[static_cast<std::size_t>(DropReason::rate_limited)];
+    return true;
+  }
+  if (entry.session.is_stateless_reset(view)) {
+    connection.abort(now, ResetReason::peer_restarted);
+  } else if (!connection.handle_packet(now, packet, view)) {
+    // Forged and replayed packets are not charged, or anybody could use up a peer's rate.
+    entry.packet_limiter.take_token(now, kPacketLimit);
+  }
+  schedule_entry(now, entry);
+  return true;
+}
+
+void SessionTable::prefetch_state(ConnectionId id, std::uint16_t subflow_id) {
+  if (const auto next = entries_.find(id); next != entries_.end()) {
+    prefetch_object(*next->second);
+  }
+  if (const Entry* entry = find_live_entry(prefetched_id_)) {
+    prefetch_object(*entry->timer);
+    entry->session.get_connection().prefetch_state(prefetched_subflow_id_);
+  }
+  prefetched_id_ = id;
+  prefetched_subflow_id_ = subflow_id;
+}
+
+void SessionTable::handle_timeout(TimePoint now) {
+  while (!timers_.empty() && timers_.top().expiry_time <= now) {
+    Entry& entry = *timers_.top().entry;
+    prefetch_object(entry);
+    set_timer(entry, kNever);
+    entry.session.get_connection().get_transfer().prefetch_state();
+    entry.session.get_connection().handle_timeout(now);
+    schedule_entry(now, entry);
+  }
+}
+
+std::optional<Transmit> SessionTable::poll_transmit(TimePoint now, std::span<std::byte> buffer) {
+  while (!transmit_queue_.empty()) {
+    Entry& entry = transmit_queue_.front();
+    transmit_queue_.pop_front();
+    connection::Connection& connection = entry.session.get_connection();
+    if (auto transmit = connection.poll_transmit(now, buffer)) {
+      transmit_queue_.push_back(entry);
+      return transmit;
+    }
+    const bool is_live = entry.live_hook.is_linked();
+    if (is_live && connection.get_reset_reason()) {
+      schedule_entry(now, entry);
+    } else if (!is_live && connection.is_closed()) {
+      timers_.erase(entry.timer);
+      entries_.erase(entry.session.get_id());
+    } else {
+      set_timer(entry, entry.session.get_next_timeout());
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<Datagram> SessionTable::receive(TimePoint now) {
+  for (std::size_t turn_count = receive_queue_.size(); turn_count > 0; --turn_count) {
+    Entry& entry = receive_queue_.front();
+    receive_queue_.pop_front();
+    auto datagram = entry.session.get_connection().receive(now);
+    schedule_entry(now, entry);
+    if (datagram) {
+      return datagram;
+    }
+  }
+  return std::nullopt;
+}
+
+TimePoint SessionTable::get_next_timeout() const {
+  if (!transmit_queue_.empty()) {
+    return latest_input_time_;
+  }
+  return timers_.empty() ? kNever : timers_.top().expiry_time;
+}
+
+void SessionTable::collect_log_records(LogBatch& batch) {
+  for (Entry& entry : live_entries_) {
+    entry.session.get_connection().get_transfer().collect_log_records(batch);
+  }
+}
+
+void SessionTable::collect_statistics(TimePoint now, Statistics& statistics) const {
+  for (const Entry& entry : live_entries_) {
+    ConnectionStatistics connection = entry.session.get_statistics(now);
+    add_counters(connection.datagrams, statistics.datagrams);
+    if (entry.session.get_state() != SessionState::connecting) {
+      statistics.connections.push_back(std::move(connection));
+    }
+  }
+}
+
+SessionTable::Entry* SessionTable::find_live_entry(ConnectionId id) const {
+  const auto iterator = entries_.find(id);
+  const bool is_live = iterator != entries_.end() && iterator->second->live_hook.is_linked();
+  return is_live ? iterator->second.get() : nullptr;
+}
+
+void SessionTable::schedule_entry(TimePoint now, Entry& entry) {
+  latest_input_time_ = now;
+  entry.session.update_state(now);
+  if (!entry.transmit_hook.is_linked()) {
+    transmit_queue_.push_back(entry);
+  }
+  const bool is_readable = entry.session.is_readable();
+  if (is_readable && !entry.receive_hook.is_linked()) {
+    receive_queue_.push_back(entry);
+  } else if (!is_readable && entry.receive_hook.is_linked()) {
+    receive_queue_.erase(receive_queue_.iterator_to(entry));
+  }
+  if (entry.session.get_state() == SessionState::finished && entry.live_hook.is_linked()) {
+    live_entries_.erase(live_entries_.iterator_to(entry));
+  }
+}
+
+void SessionTable::set_timer(Entry& entry, TimePoint expiry_time) {
+  if ((*entry.timer).expiry_time != expiry_time) {
+    timers_.update(entry.timer, {expiry_time, &entry});
+  }
+}
+
+}  // namespace mpdgram::endpoint

@@ -1,0 +1,1 @@
+mpdgram_add_module(feedback DEPENDS mpdgram_receive mpdgram_send)

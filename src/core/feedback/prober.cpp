@@ -1,0 +1,108 @@
+#include "core/feedback/prober.h"
+
+#include <tuple>
+
+namespace mpdgram::transfer {
+namespace {
+
+/// Probe intervals of a working path: while this end sends, while only the peer does or the profile
+/// is `economy`, and while the connection is idle.
+constexpr Duration kWarmInterval = 50ms;
+constexpr Duration kSparseInterval = 1s;
+constexpr Duration kIdleInterval = 5s;
+/// An idle robot probes one of its paths this often, to notice a gateway's failure in time.
+constexpr Duration kKeepaliveInterval = 300ms;
+
+/// An unanswered probe is repeated after a quarter of the silence so far, within these limits.
+constexpr Duration kMinRetryInterval = 40ms;
+constexpr Duration kMaxRetryInterval = 2s;
+constexpr int kMaxBackoffFactor = 5;
+/// All paths are probed once the peer's answer is this much later than a round trip.
+constexpr Duration kSilenceMargin = 70ms;
+/// Those probes back off once the silence outlasts a gateway failover, because they would keep an
+/// overloaded peer overloaded. The limit bounds how late the end of a coverage gap is noticed.
+constexpr Duration kFullAlarmDuration = 400ms;
+constexpr Duration kMaxAlarmInterval = 250ms;
+
+}  // namespace
+
+void Prober::handle_packet_received(TimePoint now, bool is_data) {
+  unanswered_since_ = kNever;
+  if (is_data) {
+    latest_data_arrival_ = now;
+  }
+}
+
+void Prober::handle_ack_eliciting_sent(TimePoint now, const Path& path) {
+  if (path.sender.has_failed(now)) {
+    backoff_jitter_ = 1 - 0.25 * context_.draw_fraction();
+    // Silence on a failed path says nothing about the peer while another path works.
+    if (!select_keepalive_path(now).sender.has_failed(now)) {
+      return;
+    }
+  }
+  latest_send_time_ = now;
+  unanswered_since_ = std::min(unanswered_since_, now);
+}
+
+void Prober::handle_path_closed(TimePoint now) {
+  if (paths_.empty()) {
+    unanswered_since_ = std::min(unanswered_since_, now);
+  }
+}
+
+TimePoint Prober::get_probe_time(TimePoint now, const Path& path, bool is_sending) const {
+  const TimePoint send_time = path.sender.get_latest_send_time();
+  if (send_time < request_time_) {
+    return now;
+  }
+  const Duration regular_interval = get_regular_interval(now, path, is_sending);
+  TimePoint probe_time = send_time + regular_interval;
+  if (const TimePoint deadline = path.sender.get_acknowledgement_deadline(); deadline != kNever) {
+    const Duration retry_interval =
+        std::clamp((send_time - deadline) / 4, kMinRetryInterval,
+                   std::min(kMaxBackoffFactor * regular_interval, kMaxRetryInterval));
+    const TimePoint retry_time = send_time + scale_duration(retry_interval, backoff_jitter_);
+    probe_time =
+        send_time >= deadline ? retry_time : std::min(probe_time, std::max(deadline, retry_time));
+  }
+  if (unanswered_since_ != kNever) {
+    const TimePoint alarm_time =
+        unanswered_since_ + path.sender.get_smoothed_rtt() + kSilenceMargin;
+    const Duration interval =
+        context_.config.is_robot || is_sending
+            ? std::clamp((send_time - unanswered_since_ - kFullAlarmDuration) / 3,
+                         kMinRetryInterval, kMaxAlarmInterval)
+            : kMaxAlarmInterval;
+    probe_time = std::min(probe_time, std::max(alarm_time, send_time + interval));
+  }
+  if (const TimePoint keepalive_time = latest_send_time_ + kKeepaliveInterval;
+      context_.config.is_robot && keepalive_time < probe_time &&
+      &select_keepalive_path(now) == &path) {
+    return keepalive_time;
+  }
+  return probe_time;
+}
+
+Duration Prober::get_regular_interval(TimePoint now, const Path& path, bool is_sending) const {
+  if (path.is_disabled() || (path.properties.is_metered && !is_sending)) {
+    return kIdleInterval;
+  }
+  if (!is_sending) {
+    return now - latest_data_arrival_ < kIdleInterval ? kSparseInterval : kIdleInterval;
+  }
+  const bool is_sparse = context_.config.policy.profile == Profile::economy ||
+                         path.properties.is_metered ||
+                         path.properties.priority == scheduler::kStandbyPriority;
+  return is_sparse ? kSparseInterval : kWarmInterval;
+}
+
+const Path& Prober::select_keepalive_path(TimePoint now) const {
+  return **std::ranges::min_element(paths_, {}, [now](const auto& path) {
+    return std::tuple{path->sender.has_failed(now),
+                      path->properties.is_metered || path->is_disabled(),
+                      path->sender.get_latest_send_time()};
+  });
+}
+
+}  // namespace mpdgram::transfer

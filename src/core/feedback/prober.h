@@ -1,0 +1,40 @@
+#pragma once
+
+#include "core/path/connection_context.h"
+#include "core/path/path.h"
+#include "core/send/scheduler/scheduler.h"
+
+namespace mpdgram::transfer {
+
+/// Decides when a path that carries no data is probed. Probes keep its estimates and NAT mappings
+/// fresh, find out when a failed path returns, and tell a dead path from a silent peer.
+class Prober {
+ public:
+  Prober(ConnectionContext& context, const Paths& paths) : context_(context), paths_(paths) {}
+
+  void handle_packet_received(TimePoint now, bool is_data);
+  /// Notes a Data packet or probe on `path`.
+  void handle_ack_eliciting_sent(TimePoint now, const Path& path);
+  void handle_path_closed(TimePoint now);
+  void request_probes(TimePoint now) { request_time_ = now; }
+
+  /// Returns when `path` is next probed. `is_sending` is Sender::is_active.
+  [[nodiscard]] TimePoint get_probe_time(TimePoint now, const Path& path, bool is_sending) const;
+  [[nodiscard]] TimePoint get_unanswered_since() const { return unanswered_since_; }
+
+ private:
+  [[nodiscard]] Duration get_regular_interval(TimePoint now, const Path& path,
+                                              bool is_sending) const;
+  /// Returns the path whose turn it is to carry a robot's keepalive.
+  [[nodiscard]] const Path& select_keepalive_path(TimePoint now) const;
+
+  ConnectionContext& context_;
+  const Paths& paths_;
+  TimePoint unanswered_since_ = kNever;
+  TimePoint latest_send_time_ = kDistantPast;
+  TimePoint latest_data_arrival_ = kDistantPast;
+  TimePoint request_time_ = kDistantPast;
+  double backoff_jitter_ = 1;
+};
+
+}  // namespace mpdgram::transfer

@@ -1,0 +1,1 @@
+mpdgram_add_module(gateway DEPENDS mpdgram_endpoint mpdgram_handshake)

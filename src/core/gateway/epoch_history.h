@@ -1,0 +1,19 @@
+#pragma once
+
+#include "mpdgram/datagram.h"
+#include "mpdgram/keys.h"
+
+namespace mpdgram::endpoint {
+
+/// The greatest epoch that a gateway has accepted from each robot, on any worker and before any
+/// restart. Its functions never wait for a disk.
+class EpochHistory {
+ public:
+  virtual ~EpochHistory() = default;
+
+  /// Returns 0 for a robot that has never connected.
+  [[nodiscard]] virtual Epoch get_highest_epoch(const PublicKey& robot_key) const = 0;
+  virtual void record_epoch(const PublicKey& robot_key, Epoch epoch) = 0;
+};
+
+}  // namespace mpdgram::endpoint

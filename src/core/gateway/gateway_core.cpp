@@ -1,0 +1,160 @@
+#include "core/gateway/gateway_core.h"
+
+#include "core/endpoint/basic_core.h"
+#include "core/gateway/listener.h"
+
+namespace mpdgram::endpoint {
+namespace {
+
+/// How long robots have to move elsewhere before a closing gateway ends their connections.
+constexpr Duration kDrainTimeout = std::chrono::seconds{4};
+
+class GatewayCoreImpl final : public BasicCore<GatewayCore> {
+ public:
+  GatewayCoreImpl(const GatewayCoreConfig& config, RandomSource& random)
+      : BasicCore(random), listener_(config, robots_, get_sessions(), random) {}
+
+  void handle_packet(TimePoint now, const ReceivedPacket& packet) override {
+    listener_.sample_socket_delay(now, packet.arrival_time);
+    const auto view = wire::parse_packet(packet.bytes);
+    if (!view) {
+      count_drop(DropReason::malformed);
+    } else if (!get_sessions().handle_packet(now, packet, *view)) {
+      count_drop(listener_.handle_packet(now, packet, *view));
+    }
+  }
+
+  void prefetch_state(const ReceivedPacket& packet) override {
+    if (const auto view = wire::parse_packet(packet.bytes)) {
+      get_sessions().prefetch_state(view->header.connection_id, view->header.source_port);
+    }
+  }
+
+  void handle_timeout(TimePoint now) override {
+    get_sessions().handle_timeout(now);
+    listener_.handle_timeout(now, get_counters());
+    if (now >= drain_deadline_) {
+      drain_deadline_ = kNever;
+      get_sessions().modify_sessions(
+          now, [&](Session& session) { session.close(now, ResetReason::drained); });
+    }
+  }
+
+  std::optional<Transmit> poll_transmit(TimePoint now, std::span<std::byte> buffer) override {
+    auto transmit = get_sessions().poll_transmit(now, buffer);
+    return transmit ? transmit : listener_.poll_transmit(buffer);
+  }
+
+  [[nodiscard]] TimePoint get_next_timeout() const override {
+    return std::min({BasicCore::get_next_timeout(), listener_.get_next_timeout(), drain_deadline_});
+  }
+
+  SendResult send_batch(TimePoint now, PeerId robot, Batch batch,
+                        const SendOptions& options) override {
+    if (!robots_.contains(robot)) {
+      count_refusals(RefusalReason::invalid_argument, batch.size());
+      return tl::unexpected{Refusal{RefusalReason::invalid_argument}};
+    }
+    return send_to(now, robots_[robot].destination, batch, options);
+  }
+
+  [[nodiscard]] SendRate get_send_rate(TimePoint now, PeerId robot) const override {
+    return robots_.contains(robot) ? get_rate_to(now, robots_[robot].destination) : SendRate{};
+  }
+
+  [[nodiscard]] std::optional<PeerId> find_robot(std::string_view name) const override {
+    return robots_.find_by_name(name);
+  }
+
+  [[nodiscard]] const Peer* get_peer(PeerId peer) const override {
+    return robots_.contains(peer) ? &robots_[peer].identity : nullptr;
+  }
+
+  Result<void> set_profile(TimePoint now, PeerId robot, Profile profile) override {
+    return modify_robot_session(
+        now, robot, [&](Session& session) { session.get_connection().set_profile(now, profile); });
+  }
+
+  Result<void> set_weight(TimePoint now, PeerId robot, unsigned weight) override {
+    return validate_weight(weight).and_then([&] {
+      return modify_robot_session(now, robot, [&](Session& session) {
+        session.get_connection().set_weight(now, static_cast<std::uint8_t>(weight));
+      });
+    });
+  }
+
+  Result<void> set_robots(TimePoint now, const std::vector<Peer>& robots) override {
+    return robots_.set_robots(robots).map([&](const std::vector<PeerId>& revoked_robots) {
+      for (const PeerId robot : revoked_robots) {
+        listener_.cancel_handshake(robot);
+        abort_session(now, robots_[robot].destination.connection_id, ResetReason::revoked);
+      }
+    });
+  }
+
+  void close(TimePoint now) override {
+    if (is_closing()) {
+      return;
+    }
+    begin_closing();
+    listener_.stop_accepting();
+    drain_deadline_ = now + kDrainTimeout;
+    get_sessions().modify_sessions(
+        now, [&](Session& session) { session.get_connection().announce_drain(now); });
+  }
+
+  void abort(TimePoint now) override {
+    begin_closing();
+    listener_.stop_accepting();
+    abort_sessions(now);
+  }
+
+ private:
+  template <typename Operation>
+  Result<void> modify_robot_session(TimePoint now, PeerId robot, Operation operation) {
+    if (!robots_.contains(robot)) {
+      return make_error("no robot has the PeerId {}", static_cast<std::uint32_t>(robot));
+    }
+    if (!get_sessions().modify_session(now, robots_[robot].destination.connection_id, operation)) {
+      return make_error("the robot '{}' is not connected", robots_[robot].identity.name);
+    }
+    return {};
+  }
+
+  RobotRegistry robots_;
+  Listener listener_;
+  TimePoint drain_deadline_ = kNever;
+};
+
+Result<void> validate_config(const GatewayCoreConfig& config) {
+  if (config.private_keys.empty()) {
+    return make_error("a gateway needs a private key");
+  }
+  if (config.max_connections == 0) {
+    return make_error("max_connections must be at least 1");
+  }
+  if (config.worker_index >= config.worker_count || config.worker_count > kMaxWorkerCount) {
+    return make_error("invalid worker {} of {}: a gateway has 1 to {} workers", config.worker_index,
+                      config.worker_count, kMaxWorkerCount);
+  }
+  for (const PrivateKey& key : config.private_keys) {
+    if (auto result = validate_private_key(key); !result) {
+      return result;
+    }
+  }
+  return validate_weight(config.policy.weight);
+}
+
+}  // namespace
+
+Result<std::unique_ptr<GatewayCore>> make_gateway_core(TimePoint now,
+                                                       const GatewayCoreConfig& config,
+                                                       RandomSource& random) {
+  if (auto result = validate_config(config); !result) {
+    return tl::unexpected{result.error()};
+  }
+  std::unique_ptr<GatewayCore> core = std::make_unique<GatewayCoreImpl>(config, random);
+  return core->set_robots(now, config.robots).map([&] { return std::move(core); });
+}
+
+}  // namespace mpdgram::endpoint

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "base/random_source.h"
+#include "core/endpoint/endpoint_core.h"
+#include "core/gateway/epoch_history.h"
+#include "mpdgram/gateway.h"
+
+namespace mpdgram::endpoint {
+
+/// The number of values of the steering byte, which selects a worker.
+inline constexpr std::size_t kMaxWorkerCount = 256;
+
+struct GatewayCoreConfig {
+  /// The current key, followed by previous keys that are still accepted.
+  std::vector<PrivateKey> private_keys;
+  std::vector<Peer> robots;
+  std::vector<SocketAddress> advertised_addresses;
+  std::size_t max_connections = kDefaultMaxConnections;
+  TransportPolicy policy;
+  /// This core serves the packets whose steering byte modulo `worker_count` is `worker_index`.
+  std::size_t worker_index = 0;
+  std::size_t worker_count = 1;
+  /// Must outlive the core. If null, the core knows only the epochs that it has accepted itself.
+  EpochHistory* epoch_history = nullptr;
+};
+
+/// The core of mpdgram::Gateway, which documents the operations.
+class GatewayCore : public EndpointCore {
+ public:
+  [[nodiscard]] virtual SendResult send_batch(TimePoint now, PeerId robot, Batch batch,
+                                              const SendOptions& options) = 0;
+  [[nodiscard]] virtual SendRate get_send_rate(TimePoint now, PeerId robot) const = 0;
+  [[nodiscard]] virtual std::optional<PeerId> find_robot(std::string_view name) const = 0;
+
+  [[nodiscard]] virtual Result<void> set_profile(TimePoint now, PeerId robot, Profile profile) = 0;
+  [[nodiscard]] virtual Result<void> set_weight(TimePoint now, PeerId robot, unsigned weight) = 0;
+  [[nodiscard]] virtual Result<void> set_robots(TimePoint now, const std::vector<Peer>& robots) = 0;
+};
+
+/// `random` must outlive the core.
+[[nodiscard]] Result<std::unique_ptr<GatewayCore>> make_gateway_core(
+    TimePoint now, const GatewayCoreConfig& config, RandomSource& random);
+
+}  // namespace mpdgram::endpoint

@@ -1,0 +1,304 @@
+#include "core/gateway/listener.h"
+
+#include "core/subflow/sequence_state.h"
+
+namespace mpdgram::endpoint {
+namespace {
+
+using wire::PacketType;
+using wire::ResetCode;
+
+/// Stateless resets and unauthenticated rejections together.
+constexpr RateLimit kUnauthenticatedReplyLimit{.events_per_second = 20'000, .burst_size = 512};
+/// Enough for the rounds of FailoverEvidence on every path.
+constexpr RateLimit kHalfOpenPacketLimit{.events_per_second = 500, .burst_size = 32};
+constexpr RateLimit kRobotHandshakeLimit{.events_per_second = 10, .burst_size = 10};
+
+/// A Request ends with the MAC under the header key, and then the one under the gateway's MAC key.
+bool has_authentic_header(const crypto::Secret& header_key, crypto::ByteView request) {
+  return has_valid_mac(header_key, request.first(request.size() - crypto::kTagSize));
+}
+
+}  // namespace
+
+Listener::Listener(const GatewayCoreConfig& config, RobotRegistry& robots, SessionTable& sessions,
+                   RandomSource& random)
+    : robots_(robots),
+      sessions_(sessions),
+      random_(random),
+      epoch_history_(config.epoch_history),
+      keys_(config.private_keys.begin(), config.private_keys.end()),
+      advertised_addresses_(config.advertised_addresses),
+      policy_(config.policy),
+      max_connections_(config.max_connections),
+      worker_index_(config.worker_index),
+      worker_count_(config.worker_count),
+      cookies_(random),
+      budget_(random) {}
+
+std::optional<DropReason> Listener::handle_packet(TimePoint now, const ReceivedPacket& packet,
+                                                  const wire::PacketView& view) {
+  const wire::PacketHeader& header = view.header;
+  // Another worker may have this connection, whose reset token must stay secret.
+  if (get_steering_byte(header.connection_id) % worker_count_ != worker_index_) {
+    return DropReason::unknown_connection;
+  }
+  half_open_.remove_expired_handshakes(now);
+  const Input input{now, packet, view};
+  if (HalfOpenHandshake* handshake = half_open_.find_by_connection_id(header.connection_id)) {
+    return handle_confirmation(input, *handshake);
+  }
+  if (header.type == PacketType::request && header.source_port == wire::kFirstSubflowId) {
+    return handle_request(input);
+  }
+  if (header.type != PacketType::reset) {
+    send_stateless_reset(input);
+  }
+  return DropReason::unknown_connection;
+}
+
+void Listener::handle_timeout(TimePoint now, DatagramCounters& counters) {
+  half_open_.remove_expired_handshakes(now);
+  while (auto request = pacer_.poll_request(now)) {
+    const ReceivedPacket packet{request->route, now, request->bytes};
+    if (const auto reason =
+            handle_request({now, packet, *wire::parse_packet(packet.bytes), true})) {
+      ++counters.dropped[static_cast<std::size_t>(*reason)];
+    }
+  }
+}
+
+TimePoint Listener::get_next_timeout() const {
+  return std::min(half_open_.get_next_expiry_time(), pacer_.get_next_timeout());
+}
+
+void Listener::stop_accepting() {
+  is_accepting_ = false;
+  half_open_.remove_expired_handshakes(kNever);
+}
+
+std::optional<DropReason> Listener::handle_request(const Input& input) {
+  HalfOpenHandshake* handshake = half_open_.find_by_request_id(input.view.header.connection_id);
+  return handshake != nullptr ? handle_repeated_request(input, *handshake)
+                              : handle_new_request(input);
+}
+
+std::optional<DropReason> Listener::handle_new_request(const Input& input) {
+  const wire::PacketHeader& header = input.view.header;
+  if (!input.is_deferred && pacer_.is_lagging(input.now)) {
+    return DropReason::rate_limited;  // Even a cookie would take time from the sessions.
+  }
+  // Versions come first, because another version may authenticate differently.
+  subflow::FeatureNegotiation features{false, policy_.congestion};
+  const auto cause = header.service_code == wire::kServiceCode
+                         ? features.handle_options(PacketType::request, input.view.options)
+                         : wire::ResetCause{ResetCode::bad_service_code};
+  if (cause) {
+    send_unauthenticated_reply(input, encode_reset(header, *cause));
+    return subflow::is_version_mismatch(*cause) ? DropReason::unsupported_version
+                                                : DropReason::malformed;
+  }
+  const auto content = decode_request(input.view);
+  if (!content) {
+    return DropReason::malformed;
+  }
+  const auto key = std::ranges::find_if(keys_, [&](const GatewayKey& candidate) {
+    return has_valid_mac(candidate.mac_key, input.packet.bytes);
+  });
+  if (key == keys_.end()) {
+    send_unauthenticated_reply(input, encode_rejection(header, {RejectionCode::unauthorized}));
+    return DropReason::unauthenticated;
+  }
+  if (!input.is_deferred && !charge_budget(input)) {
+    return DropReason::rate_limited;
+  }
+  if (!input.is_deferred && pacer_.is_busy(input.now)) {
+    return pacer_.defer_request(input.packet) ? std::nullopt
+                                              : std::optional{DropReason::rate_limited};
+  }
+  pacer_.charge_handshake(input.now);
+  crypto::NoiseResponder noise{content->cipher, make_prologue(header.connection_id), key->key_pair};
+  const auto opened = open_request(noise, content->message);
+  if (!opened || !has_authentic_header(opened->payload.header_key, input.packet.bytes)) {
+    return DropReason::unauthenticated;
+  }
+  if (get_steering_byte(header.connection_id) !=
+      derive_steering_byte(opened->robot_key, key->key_pair.get_public_key())) {
+    return DropReason::malformed;
+  }
+  return admit_robot(input, {*key, features, noise, *opened});
+}
+
+std::optional<DropReason> Listener::handle_repeated_request(const Input& input,
+                                                            HalfOpenHandshake& handshake) {
+  if (!has_authentic_header(handshake.header_key, input.packet.bytes)) {
+    return DropReason::unauthenticated;
+  }
+  if (handshake.is_confirmed) {
+    return std::nullopt;  // Normally the copy on a slower path.
+  }
+  if (!handshake.packet_limiter.take_token(input.now, kHalfOpenPacketLimit)) {
+    return DropReason::rate_limited;
+  }
+  connection::FirstSubflow& subflow = handshake.setup.first_subflow;
+  subflow.received = std::max(subflow.received, input.view.header.sequence_number);
+  ++subflow.greatest_sent;
+  send_response(input, handshake);
+  return std::nullopt;
+}
+
+bool Listener::charge_budget(const Input& input) {
+  const SocketAddress& source = input.packet.route.remote;
+  const bool has_valid_cookie = cookies_.verify_cookie(input.now, source, input.view).has_value();
+  const auto decision = budget_.admit_request(input.now, source, has_valid_cookie);
+  if (decision == HandshakeBudget::Decision::demand_cookie) {
+    // Not rate-limited, or a flood from forged addresses would deny robots their cookies.
+    const Cookie cookie = cookies_.make_cookie(input.now, source, input.view.header.connection_id);
+    replies_.push_reply(input.packet,
+                        encode_reset(input.view.header, {ResetCode::bad_init_cookie},
+                                     {.type = wire::OptionType::init_cookie, .body = cookie}));
+  }
+  return decision == HandshakeBudget::Decision::process;
+}
+
+std::optional<DropReason> Listener::admit_robot(const Input& input,
+                                                const AuthenticatedRequest& request) {
+  const RequestPayload& payload = request.content.payload;
+  const auto send_rejection = [&](const Rejection& rejection) {
+    HandshakePacket reply = encode_rejection(input.view.header, rejection);
+    append_mac(payload.header_key, reply);
+    replies_.push_reply(input.packet, reply);
+  };
+  const auto robot = robots_.find_by_key(request.content.robot_key);
+  if (!robot) {
+    send_rejection({RejectionCode::unauthorized});
+    return DropReason::unauthorized_key;
+  }
+  if (!is_accepting_ || !has_capacity(*robot)) {
+    send_rejection({is_accepting_ ? RejectionCode::full : RejectionCode::draining});
+    return DropReason::gateway_full;
+  }
+  RobotRecord& record = robots_[*robot];
+  if (epoch_history_ != nullptr) {
+    record.highest_epoch = epoch_history_->get_highest_epoch(record.identity.public_key);
+  }
+  if (payload.epoch <= record.highest_epoch) {
+    send_rejection({RejectionCode::stale_epoch, record.highest_epoch});
+    return DropReason::stale_epoch;
+  }
+  if (!record.handshake_limiter.take_token(input.now, kRobotHandshakeLimit)) {
+    return DropReason::rate_limited;
+  }
+  record.highest_epoch = payload.epoch;
+  if (epoch_history_ != nullptr) {
+    epoch_history_->record_epoch(record.identity.public_key, payload.epoch);
+  }
+  accept_request(input, request, *robot);
+  return std::nullopt;
+}
+
+/// An unconfirmed handshake reserves a connection, so that its confirmation cannot be refused.
+bool Listener::has_capacity(PeerId robot) const {
+  return sessions_.get_live_count() + half_open_.get_unconfirmed_count() < max_connections_ ||
+         half_open_.has_unconfirmed_handshake(robot) ||
+         sessions_.find_session(robots_[robot].destination.connection_id) != nullptr;
+}
+
+void Listener::accept_request(const Input& input, const AuthenticatedRequest& request,
+                              PeerId robot) {
+  const wire::PacketHeader& header = input.view.header;
+  const RequestPayload& payload = request.content.payload;
+  // The robot must not choose it: anybody can obtain the reset token of an unused identifier.
+  ConnectionId id{};
+  do {
+    id = draw_connection_id(get_steering_byte(header.connection_id), random_);
+  } while (sessions_.contains(id) || half_open_.find_by_connection_id(id) != nullptr);
+
+  NoiseResponse response{};
+  const auto secret =
+      seal_response(request.noise, {id, request.key.compute_reset_token(id)}, response, random_);
+  connection::ConnectionConfig config{
+      .transfer = {.peer = robot,
+                   .epoch = payload.epoch,
+                   .connection_id = id,
+                   .policy = policy_,
+                   .random_seed = random_.draw_integer()},
+      .local_key = make_multipath_key(get_multipath_identifier(id), response),
+      .peer_key = *wire::find_multipath_option<wire::MpKey>(input.view.options)};
+  config.transfer.policy.profile = payload.profile;
+  config.transfer.policy.weight = payload.weight;
+  const PacketNumber number = subflow::draw_initial_sequence_number(random_);
+  const connection::FirstSubflow subflow{.initial_sent = number,
+                                         .greatest_sent = number,
+                                         .received = header.sequence_number,
+                                         .features = request.features};
+  const Peer& identity = robots_[robot].identity;
+  const SessionSetup setup{
+      config,       secret, subflow, identity.public_key, request.key.key_pair.get_public_key(),
+      identity.name};
+  send_response(input, half_open_.add_handshake(
+                           input.now, {header.connection_id, setup, payload.header_key, response}));
+}
+
+void Listener::send_response(const Input& input, const HalfOpenHandshake& handshake) {
+  const ConnectionId id = handshake.setup.config.transfer.connection_id;
+  const connection::FirstSubflow& subflow = handshake.setup.first_subflow;
+  const Cookie cookie = cookies_.make_cookie(input.now, input.packet.route.remote, id);
+  auto reply = encode_response(input.view.header, subflow.greatest_sent, subflow.features,
+                               {get_multipath_identifier(id), handshake.response, cookie});
+  append_mac(handshake.header_key, reply);
+  replies_.push_reply(input.packet, reply);
+}
+
+std::optional<DropReason> Listener::handle_confirmation(const Input& input,
+                                                        HalfOpenHandshake& handshake) {
+  const TimePoint now = input.now;
+  const auto response_time = cookies_.verify_cookie(now, input.packet.route.remote, input.view);
+  if (!response_time) {
+    return DropReason::unauthenticated;
+  }
+  if (!handshake.packet_limiter.take_token(now, kHalfOpenPacketLimit)) {
+    return DropReason::rate_limited;
+  }
+  SessionSetup& setup = handshake.setup;
+  setup.first_subflow.route = input.packet.route;
+  setup.first_subflow.send_time = *response_time;
+  const ConnectionId id = setup.config.transfer.connection_id;
+  connection::Connection& connection = sessions_.create_session(now, setup).get_connection();
+  const auto drop_reason = connection.handle_packet(now, input.packet, input.view);
+  if (!connection.is_established()) {
+    // The connection has sent nothing, so a later one with the same keys repeats no nonce.
+    sessions_.discard_session(id);
+    return drop_reason;
+  }
+  // The robot has the new keys, so its Request was no replay.
+  Destination& destination = robots_[setup.config.transfer.peer].destination;
+  sessions_.modify_session(
+      now, std::exchange(destination.connection_id, id),
+      [&](Session& session) { session.get_connection().abort(now, ResetReason::superseded); });
+  connection.advertise_addresses(now, advertised_addresses_);
+  sessions_.commit_session(now, setup);
+  half_open_.confirm_handshake(handshake);
+  return std::nullopt;
+}
+
+void Listener::send_stateless_reset(const Input& input) {
+  if (!reply_limiter_.has_token(input.now, kUnauthenticatedReplyLimit)) {
+    return;
+  }
+  // The connection may have used any key. One token keeps the Reset smaller than the packet that it
+  // answers, and the robot's next packets try the other keys.
+  const GatewayKey& key = keys_[random_.draw_integer() % keys_.size()];
+  const crypto::Tag token = key.compute_reset_token(input.view.header.connection_id);
+  send_unauthenticated_reply(input,
+                             encode_reset(input.view.header, {ResetCode::no_connection},
+                                          {.type = wire::OptionType::reset_token, .body = token}));
+}
+
+void Listener::send_unauthenticated_reply(const Input& input, const HandshakePacket& reply) {
+  if (reply_limiter_.take_token(input.now, kUnauthenticatedReplyLimit)) {
+    replies_.push_reply(input.packet, reply);
+  }
+}
+
+}  // namespace mpdgram::endpoint

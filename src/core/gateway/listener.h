@@ -1,0 +1,91 @@
+#pragma once
+
+#include "core/gateway/gateway_core.h"
+#include "core/gateway/half_open_table.h"
+#include "core/gateway/handshake_budget.h"
+#include "core/gateway/request_pacer.h"
+#include "core/gateway/robot_registry.h"
+#include "core/handshake/cookie_issuer.h"
+#include "core/handshake/gateway_key.h"
+#include "core/handshake/reply_queue.h"
+
+namespace mpdgram::endpoint {
+
+/// Handles a gateway's packets that belong to no session: it answers Requests, opens a session when
+/// a robot confirms its keys, and resets unknown connections. Checks run from cheapest to most
+/// expensive, and only an authorized robot's Request creates state.
+class Listener {
+ public:
+  /// `robots`, `sessions` and `random` must outlive the listener.
+  Listener(const GatewayCoreConfig& config, RobotRegistry& robots, SessionTable& sessions,
+           RandomSource& random);
+
+  [[nodiscard]] std::optional<DropReason> handle_packet(TimePoint now, const ReceivedPacket& packet,
+                                                        const wire::PacketView& view);
+  /// Counts the deferred Requests that it drops in `counters`.
+  void handle_timeout(TimePoint now, DatagramCounters& counters);
+  [[nodiscard]] TimePoint get_next_timeout() const;
+  [[nodiscard]] std::optional<Transmit> poll_transmit(std::span<std::byte> buffer) {
+    return replies_.poll_transmit(buffer);
+  }
+
+  /// Call it for every packet, so that handshakes yield to the sessions of a saturated worker.
+  /// Those of a failover are too few to overload the budget, and never yield.
+  void sample_socket_delay(TimePoint now, TimePoint arrival_time) {
+    if (budget_.is_overloaded(now)) {
+      pacer_.sample_socket_delay(now, arrival_time);
+    }
+  }
+  void cancel_handshake(PeerId robot) { half_open_.remove_handshake(robot); }
+  /// Cancels all handshakes, and rejects later ones as `draining`.
+  void stop_accepting();
+
+ private:
+  /// The packet being handled.
+  struct Input {
+    TimePoint now;
+    const ReceivedPacket& packet;
+    const wire::PacketView& view;
+    bool is_deferred = false;  ///< If true, it is a Request whose turn has come.
+  };
+  /// A Request whose Noise message and header are authentic.
+  struct AuthenticatedRequest {
+    const GatewayKey& key;
+    const subflow::FeatureNegotiation& features;
+    crypto::NoiseResponder& noise;
+    const OpenedRequest& content;
+  };
+
+  std::optional<DropReason> handle_request(const Input& input);
+  std::optional<DropReason> handle_new_request(const Input& input);
+  std::optional<DropReason> handle_repeated_request(const Input& input,
+                                                    HalfOpenHandshake& handshake);
+  [[nodiscard]] bool charge_budget(const Input& input);
+  std::optional<DropReason> admit_robot(const Input& input, const AuthenticatedRequest& request);
+  [[nodiscard]] bool has_capacity(PeerId robot) const;
+  void accept_request(const Input& input, const AuthenticatedRequest& request, PeerId robot);
+  void send_response(const Input& input, const HalfOpenHandshake& handshake);
+  std::optional<DropReason> handle_confirmation(const Input& input, HalfOpenHandshake& handshake);
+  void send_stateless_reset(const Input& input);
+  void send_unauthenticated_reply(const Input& input, const HandshakePacket& reply);
+
+  RobotRegistry& robots_;
+  SessionTable& sessions_;
+  RandomSource& random_;
+  EpochHistory* epoch_history_;
+  std::vector<GatewayKey> keys_;
+  std::vector<SocketAddress> advertised_addresses_;
+  TransportPolicy policy_;
+  std::size_t max_connections_;
+  std::size_t worker_index_;
+  std::size_t worker_count_;
+  bool is_accepting_ = true;
+  CookieIssuer cookies_;
+  HandshakeBudget budget_;
+  RequestPacer pacer_;
+  HalfOpenTable half_open_;
+  RateLimiter reply_limiter_;
+  ReplyQueue replies_;
+};
+
+}  // namespace mpdgram::endpoint

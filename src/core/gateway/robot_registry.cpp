@@ -1,0 +1,77 @@
+#include "core/gateway/robot_registry.h"
+
+#include <set>
+#include <utility>
+
+namespace mpdgram::endpoint {
+namespace {
+
+Result<void> validate_robots(const std::vector<Peer>& robots) {
+  std::set<std::string_view> names;
+  std::map<PublicKey, std::string_view> names_by_key;
+  for (const auto& [name, key] : robots) {
+    if (name.empty()) {
+      return make_error("the robot with the public key {} has no name", to_string(key));
+    }
+    if (!names.insert(name).second) {
+      return make_error("the robot name '{}' is repeated", name);
+    }
+    if (const auto [entry, is_new] = names_by_key.emplace(key, name); !is_new) {
+      return make_error("the robots '{}' and '{}' have the same public key", entry->second, name);
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<std::vector<PeerId>> RobotRegistry::set_robots(const std::vector<Peer>& robots) {
+  if (auto result = validate_robots(robots); !result) {
+    return tl::unexpected{result.error()};
+  }
+  const auto previous_ids = std::exchange(authorized_ids_by_name_, {});
+  for (const auto& [name, id] : previous_ids) {
+    (*this)[id].is_authorized = false;
+  }
+  for (const Peer& robot : robots) {
+    authorized_ids_by_name_.emplace(robot.name, authorize_robot(robot));
+  }
+  std::vector<PeerId> revoked_ids;
+  for (const auto& [name, id] : previous_ids) {
+    if (!(*this)[id].is_authorized) {
+      revoked_ids.push_back(id);
+    }
+  }
+  return revoked_ids;
+}
+
+std::optional<PeerId> RobotRegistry::find_by_key(const PublicKey& key) const {
+  const auto entry = ids_by_key_.find(key);
+  if (entry == ids_by_key_.end() || !(*this)[entry->second].is_authorized) {
+    return std::nullopt;
+  }
+  return entry->second;
+}
+
+std::optional<PeerId> RobotRegistry::find_by_name(std::string_view name) const {
+  const auto entry = authorized_ids_by_name_.find(name);
+  return entry != authorized_ids_by_name_.end() ? std::optional{entry->second} : std::nullopt;
+}
+
+PeerId RobotRegistry::authorize_robot(const Peer& robot) {
+  Epoch highest_epoch = 0;
+  if (const auto entry = ids_by_key_.find(robot.public_key); entry != ids_by_key_.end()) {
+    RobotRecord& record = (*this)[entry->second];
+    if (record.identity == robot) {
+      record.is_authorized = true;
+      return entry->second;
+    }
+    highest_epoch = record.highest_epoch;
+  }
+  const auto id = static_cast<PeerId>(records_.size());
+  records_.push_back({.identity = robot, .highest_epoch = highest_epoch});
+  ids_by_key_[robot.public_key] = id;
+  return id;
+}
+
+}  // namespace mpdgram::endpoint

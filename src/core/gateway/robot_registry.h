@@ -1,0 +1,51 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "core/endpoint/basic_core.h"
+
+namespace mpdgram::endpoint {
+
+/// What a gateway keeps about a robot, whether or not it is connected.
+struct RobotRecord {
+  Peer identity;
+  bool is_authorized = true;
+  /// The greatest epoch of an accepted Request. A Request that does not exceed it is a replay, or
+  /// comes from a robot that has lost its counter.
+  Epoch highest_epoch = 0;
+  RateLimiter handshake_limiter;
+  Destination destination;
+};
+
+/// Every robot that a gateway has ever authorized. A PeerId stands for one name and key: a robot
+/// keeps it across a revocation, and gets a new one if either changes.
+class RobotRegistry {
+ public:
+  /// Authorizes exactly `robots`, and returns those that are no longer authorized. A list with an
+  /// empty or repeated name or a repeated key is an error and changes nothing.
+  [[nodiscard]] Result<std::vector<PeerId>> set_robots(const std::vector<Peer>& robots);
+
+  /// These two find only authorized robots.
+  [[nodiscard]] std::optional<PeerId> find_by_key(const PublicKey& key) const;
+  [[nodiscard]] std::optional<PeerId> find_by_name(std::string_view name) const;
+
+  [[nodiscard]] bool contains(PeerId robot) const {
+    return static_cast<std::size_t>(robot) < records_.size();
+  }
+  /// References stay valid for the life of the registry.
+  RobotRecord& operator[](PeerId robot) { return records_[static_cast<std::size_t>(robot)]; }
+  const RobotRecord& operator[](PeerId robot) const {
+    return records_[static_cast<std::size_t>(robot)];
+  }
+
+ private:
+  PeerId authorize_robot(const Peer& robot);
+
+  std::deque<RobotRecord> records_;
+  /// The latest record of each key, authorized or not.
+  std::map<PublicKey, PeerId> ids_by_key_;
+  std::map<std::string, PeerId, std::less<>> authorized_ids_by_name_;
+};
+
+}  // namespace mpdgram::endpoint

@@ -1,0 +1,181 @@
+#include "core/handshake/handshake_packets.h"
+
+#include <algorithm>
+
+namespace mpdgram::endpoint {
+namespace {
+
+using wire::OptionType;
+using wire::PacketType;
+
+constexpr std::size_t kRejectionSize = 9;
+
+template <typename WriteOptions>
+HandshakePacket encode_packet(const wire::PacketHeader& header, WriteOptions write_options) {
+  HandshakePacket packet(kMaxHandshakePacketSize);
+  const std::span buffer{packet.data(), packet.size()};
+  wire::ByteWriter writer{buffer};
+  wire::begin_header(header, writer);
+  write_options(writer);
+  packet.resize(wire::finish_header(buffer, writer));
+  return packet;
+}
+
+wire::PacketHeader make_reply_header(const wire::PacketHeader& received, PacketType type,
+                                     PacketNumber number) {
+  return {.type = type,
+          .source_port = received.destination_port,
+          .destination_port = received.source_port,
+          .connection_id = received.connection_id,
+          .sequence_number = number,
+          .acknowledgement_number = received.sequence_number};
+}
+
+/// MP_KEY takes the start of `message`. The handshake option takes `prefix` and the remainder.
+void write_noise_message(std::uint32_t multipath_identifier, crypto::ByteView prefix,
+                         crypto::ByteView message, wire::ByteWriter& writer) {
+  wire::encode_option(make_multipath_key(multipath_identifier, message), writer);
+  const auto remainder = message.subspan(wire::kExperimentalKeySize);
+  wire::begin_option(OptionType::handshake, prefix.size() + remainder.size(), writer);
+  writer.write_bytes(prefix);
+  writer.write_bytes(remainder);
+}
+
+/// Reverses write_noise_message, and returns the multipath identifier.
+std::optional<std::uint32_t> read_noise_message(const wire::PacketView& view,
+                                                std::span<std::byte> prefix,
+                                                std::span<std::byte> message) {
+  const auto key = wire::find_multipath_option<wire::MpKey>(view.options);
+  const auto body = wire::find_option(view.options, OptionType::handshake);
+  const auto remainder = message.subspan(wire::kExperimentalKeySize);
+  if (!key || key->key_type != wire::KeyType::experimental || !body ||
+      body->size() != prefix.size() + remainder.size()) {
+    return std::nullopt;
+  }
+  std::ranges::copy(key->key_data, message.begin());
+  std::ranges::copy(body->first(prefix.size()), prefix.begin());
+  std::ranges::copy(body->last(remainder.size()), remainder.begin());
+  return key->connection_identifier;
+}
+
+}  // namespace
+
+wire::MpKey make_multipath_key(std::uint32_t multipath_identifier, crypto::ByteView noise_message) {
+  const auto key_data = noise_message.first(wire::kExperimentalKeySize);
+  return {multipath_identifier, wire::KeyType::experimental, {key_data.begin(), key_data.end()}};
+}
+
+std::uint32_t get_multipath_identifier(ConnectionId connection_id) {
+  return static_cast<std::uint32_t>(connection_id);
+}
+
+HandshakePacket encode_request(ConnectionId request_id, PacketNumber number,
+                               const subflow::FeatureNegotiation& features,
+                               const RequestContent& content) {
+  const wire::PacketHeader header{.type = PacketType::request,
+                                  .source_port = wire::kFirstSubflowId,
+                                  .destination_port = wire::kGatewayPort,
+                                  .connection_id = request_id,
+                                  .sequence_number = number};
+  return encode_packet(header, [&](wire::ByteWriter& writer) {
+    features.write_options(writer);
+    write_noise_message(get_multipath_identifier(request_id),
+                        std::array{static_cast<std::byte>(content.cipher)}, content.message,
+                        writer);
+    if (content.cookie) {
+      wire::encode_option(wire::Option{.type = OptionType::init_cookie, .body = *content.cookie},
+                          writer);
+    }
+  });
+}
+
+HandshakePacket encode_response(const wire::PacketHeader& request, PacketNumber number,
+                                const subflow::FeatureNegotiation& features,
+                                const ResponseContent& content) {
+  const auto header = make_reply_header(request, PacketType::response, number);
+  return encode_packet(header, [&](wire::ByteWriter& writer) {
+    features.write_options(writer);
+    write_noise_message(content.multipath_identifier, {}, content.message, writer);
+    wire::encode_option(wire::Option{.type = OptionType::init_cookie, .body = content.cookie},
+                        writer);
+  });
+}
+
+HandshakePacket encode_reset(const wire::PacketHeader& received, const wire::ResetCause& cause,
+                             const wire::Option& option) {
+  const PacketNumber number =
+      wire::has_acknowledgement(received.type) ? received.acknowledgement_number + 1 : 0;
+  auto header = make_reply_header(received, PacketType::reset, number);
+  header.reset = cause;
+  return encode_packet(header,
+                       [&](wire::ByteWriter& writer) { wire::encode_option(option, writer); });
+}
+
+HandshakePacket encode_rejection(const wire::PacketHeader& request, const Rejection& rejection) {
+  std::array<std::byte, kRejectionSize> body{};
+  wire::ByteWriter writer{body};
+  writer.write_integer<1>(static_cast<std::uint8_t>(rejection.code));
+  writer.write_integer<8>(rejection.highest_epoch);
+  const auto code = rejection.code == RejectionCode::full ? wire::ResetCode::too_busy
+                                                          : wire::ResetCode::connection_refused;
+  return encode_reset(request, {code}, {.type = OptionType::handshake, .body = body});
+}
+
+std::optional<RequestContent> decode_request(const wire::PacketView& view) {
+  RequestContent content{.cookie = find_cookie(view)};
+  std::array<std::byte, 1> prefix{};
+  const auto multipath_identifier = read_noise_message(view, prefix, content.message);
+  content.cipher = static_cast<crypto::Cipher>(prefix[0]);
+  if (multipath_identifier != get_multipath_identifier(view.header.connection_id) ||
+      content.cipher > crypto::Cipher::chacha20_poly1305) {
+    return std::nullopt;
+  }
+  return content;
+}
+
+std::optional<ResponseContent> decode_response(const wire::PacketView& view) {
+  NoiseResponse message{};
+  const auto multipath_identifier = read_noise_message(view, {}, message);
+  const auto cookie = find_cookie(view);
+  if (!multipath_identifier || !cookie) {
+    return std::nullopt;
+  }
+  return ResponseContent{*multipath_identifier, message, *cookie};
+}
+
+std::optional<Rejection> decode_rejection(const wire::PacketView& view) {
+  const auto body = wire::find_option(view.options, OptionType::handshake);
+  if (!body || body->size() != kRejectionSize) {
+    return std::nullopt;
+  }
+  wire::ByteReader reader{*body};
+  const Rejection rejection{reader.read_integer<RejectionCode>(), reader.read_integer<Epoch>()};
+  if (rejection.code > RejectionCode::stale_epoch || rejection.highest_epoch > kMaxEpoch / 2) {
+    return std::nullopt;
+  }
+  return rejection;
+}
+
+std::optional<Cookie> find_cookie(const wire::PacketView& view) {
+  const auto body = wire::find_option(view.options, OptionType::init_cookie);
+  if (!body || body->size() != kCookieSize) {
+    return std::nullopt;
+  }
+  Cookie cookie{};
+  std::ranges::copy(*body, cookie.begin());
+  return cookie;
+}
+
+void append_mac(const crypto::Secret& key, HandshakePacket& packet) {
+  const auto mac = crypto::compute_mac(key, {crypto::ByteView{packet.data(), packet.size()}});
+  std::ranges::copy(mac, std::back_inserter(packet));
+}
+
+bool has_valid_mac(const crypto::Secret& key, crypto::ByteView packet) {
+  return packet.size() >= crypto::kTagSize &&
+         crypto::is_equal_in_constant_time(
+             crypto::compute_mac(key, {packet.first(packet.size() - crypto::kTagSize)}),
+             packet.last(crypto::kTagSize));
+}
+
+}  // namespace mpdgram::endpoint

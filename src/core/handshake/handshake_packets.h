@@ -1,0 +1,70 @@
+#pragma once
+
+// The packets that no connection key protects. docs/security.md gives their layout.
+
+#include <boost/container/static_vector.hpp>
+
+#include "base/path_slot.h"
+#include "core/handshake/handshake_payloads.h"
+#include "core/subflow/feature_negotiation.h"
+#include "core/wire/multipath_options.h"
+
+namespace mpdgram::endpoint {
+
+inline constexpr std::size_t kMaxHandshakePacketSize = 384;
+inline constexpr std::size_t kCookieSize = 8 + crypto::kTagSize;
+using HandshakePacket = boost::container::static_vector<std::byte, kMaxHandshakePacketSize>;
+/// The body of an Init Cookie option. Only the gateway interprets it.
+using Cookie = std::array<std::byte, kCookieSize>;
+
+struct RequestContent {
+  crypto::Cipher cipher = crypto::Cipher::aes_256_gcm;
+  NoiseRequest message{};
+  std::optional<Cookie> cookie;
+};
+
+struct ResponseContent {
+  std::uint32_t multipath_identifier = 0;
+  NoiseResponse message{};
+  Cookie cookie{};
+};
+
+/// The values are on the wire.
+enum class RejectionCode : std::uint8_t { unauthorized, full, draining, stale_epoch };
+
+struct Rejection {
+  RejectionCode code = RejectionCode::unauthorized;
+  Epoch highest_epoch = 0;  ///< For `stale_epoch`: the robot must exceed it.
+};
+
+/// Returns the MP_KEY option whose key data is the start of `noise_message`.
+[[nodiscard]] wire::MpKey make_multipath_key(std::uint32_t multipath_identifier,
+                                             crypto::ByteView noise_message);
+/// Returns the Connection Identifier of MP_KEY and MP_JOIN for the end that chose `connection_id`.
+[[nodiscard]] std::uint32_t get_multipath_identifier(ConnectionId connection_id);
+
+[[nodiscard]] HandshakePacket encode_request(ConnectionId request_id, PacketNumber number,
+                                             const subflow::FeatureNegotiation& features,
+                                             const RequestContent& content);
+[[nodiscard]] HandshakePacket encode_response(const wire::PacketHeader& request,
+                                              PacketNumber number,
+                                              const subflow::FeatureNegotiation& features,
+                                              const ResponseContent& content);
+/// Returns a Reset that answers `received` without state (RFC 4340 section 8.3.1).
+[[nodiscard]] HandshakePacket encode_reset(const wire::PacketHeader& received,
+                                           const wire::ResetCause& cause,
+                                           const wire::Option& option = {});
+[[nodiscard]] HandshakePacket encode_rejection(const wire::PacketHeader& request,
+                                               const Rejection& rejection);
+
+[[nodiscard]] std::optional<RequestContent> decode_request(const wire::PacketView& view);
+[[nodiscard]] std::optional<ResponseContent> decode_response(const wire::PacketView& view);
+[[nodiscard]] std::optional<Rejection> decode_rejection(const wire::PacketView& view);
+[[nodiscard]] std::optional<Cookie> find_cookie(const wire::PacketView& view);
+
+/// Appends a MAC of all of `packet`.
+void append_mac(const crypto::Secret& key, HandshakePacket& packet);
+/// Returns true if `packet` ends with the MAC of its other bytes.
+[[nodiscard]] bool has_valid_mac(const crypto::Secret& key, crypto::ByteView packet);
+
+}  // namespace mpdgram::endpoint

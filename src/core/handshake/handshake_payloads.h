@@ -1,0 +1,73 @@
+#pragma once
+
+// What the two Noise messages carry, and the values that both ends derive from public keys.
+
+#include <optional>
+
+#include "base/log_record.h"
+#include "core/crypto/noise.h"
+#include "mpdgram/policy.h"
+
+namespace mpdgram::endpoint {
+
+/// Greater epochs are invalid, so that no peer can make the counter wrap.
+inline constexpr Epoch kMaxEpoch = Epoch{1} << 62U;
+
+struct RequestPayload {
+  static constexpr std::size_t kSize = 10 + crypto::kSecretSize;
+  Epoch epoch = 0;
+  Profile profile = Profile::resilient;
+  std::uint8_t weight = 1;
+  /// Authenticates the headers of this handshake's packets. They change with each retransmission,
+  /// while the Noise messages do not.
+  crypto::Secret header_key;
+};
+
+struct ResponsePayload {
+  static constexpr std::size_t kSize = 8 + crypto::kTagSize;
+  /// Replaces the identifier that the robot chose for its Request.
+  ConnectionId connection_id{};
+  crypto::Tag reset_token{};
+};
+
+using NoiseRequest = std::array<std::byte, crypto::kNoiseRequestOverhead + RequestPayload::kSize>;
+using NoiseResponse =
+    std::array<std::byte, crypto::kNoiseResponseOverhead + ResponsePayload::kSize>;
+
+/// Returns the Noise prologue, which binds a handshake to this protocol and to `request_id`.
+[[nodiscard]] std::array<std::byte, 16> make_prologue(ConnectionId request_id);
+
+/// The gateway's key must be valid.
+[[nodiscard]] NoiseRequest seal_request(crypto::NoiseInitiator& noise,
+                                        const RequestPayload& payload);
+
+struct OpenedRequest {
+  PublicKey robot_key;
+  RequestPayload payload;
+};
+/// Returns nothing if `message` is not authentic or has an invalid field.
+[[nodiscard]] std::optional<OpenedRequest> open_request(crypto::NoiseResponder& noise,
+                                                        const NoiseRequest& message);
+
+[[nodiscard]] crypto::ConnectionSecret seal_response(crypto::NoiseResponder& noise,
+                                                     const ResponsePayload& payload,
+                                                     NoiseResponse& message, RandomSource& random);
+
+struct OpenedResponse {
+  crypto::ConnectionSecret secret;
+  ResponsePayload payload;
+};
+[[nodiscard]] std::optional<OpenedResponse> open_response(const crypto::NoiseInitiator& noise,
+                                                          const NoiseResponse& message);
+
+/// Returns the key of the MAC by which a Request shows that its sender knows `gateway_key`.
+[[nodiscard]] crypto::Secret derive_gateway_mac_key(const PublicKey& gateway_key);
+
+/// Returns the first byte of every connection identifier between the two keys. It selects the
+/// gateway's worker, which therefore sees all epochs of a robot.
+[[nodiscard]] std::uint8_t derive_steering_byte(const PublicKey& robot_key,
+                                                const PublicKey& gateway_key);
+[[nodiscard]] std::uint8_t get_steering_byte(ConnectionId connection_id);
+[[nodiscard]] ConnectionId draw_connection_id(std::uint8_t steering_byte, RandomSource& random);
+
+}  // namespace mpdgram::endpoint

@@ -1,0 +1,1 @@
+mpdgram_add_module(path DEPENDS mpdgram_congestion mpdgram_subflow)

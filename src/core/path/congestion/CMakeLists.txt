@@ -1,0 +1,1 @@
+mpdgram_add_module(congestion DEPENDS mpdgram_estimation)

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <limits>
+
+#include "core/path/congestion/controller.h"
+
+namespace mpdgram::congestion {
+
+/// TCP-like congestion control (RFC 4341), the reference MP-DCCP behaviour. It counts packets.
+///
+/// It is not the default because it fills queues and treats random loss as congestion. Select it to
+/// compare with standard MP-DCCP; see journal/congestion-control.md.
+class Ccid2 final : public Controller {
+ public:
+  void handle_data_sent(TimePoint now, std::size_t size, const estimation::Flight& flight) override;
+  void handle_feedback(const Feedback& feedback) override;
+  [[nodiscard]] double get_admissible_bytes(TimePoint now, const estimation::Flight& flight,
+                                            Priority priority) const override;
+  [[nodiscard]] bool may_transmit(TimePoint now, const estimation::Flight& flight) const override;
+  [[nodiscard]] double get_window_bytes() const override { return window_ * kSegmentSize; }
+
+ private:
+  static constexpr double kInitialWindow = 3;
+
+  [[nodiscard]] bool has_timed_out(TimePoint now) const { return now - timer_start_ >= timeout_; }
+
+  double window_ = kInitialWindow;
+  double slow_start_threshold_ = std::numeric_limits<double>::infinity();
+  Duration timeout_ = 1s;
+  TimePoint timer_start_ = kDistantPast;
+  TimePoint reduction_time_ = kDistantPast;
+  TimePoint window_limited_time_ = kDistantPast;
+};
+
+}  // namespace mpdgram::congestion

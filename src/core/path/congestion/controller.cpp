@@ -1,0 +1,15 @@
+#include "core/path/congestion/controller.h"
+
+#include "core/path/congestion/ccid2.h"
+#include "core/path/congestion/delay_target.h"
+
+namespace mpdgram::congestion {
+
+std::unique_ptr<Controller> make_controller(CongestionKind kind) {
+  if (kind == CongestionKind::ccid2) {
+    return std::make_unique<Ccid2>();
+  }
+  return std::make_unique<DelayTarget>();
+}
+
+}  // namespace mpdgram::congestion

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <optional>
+
+#include "base/payload_pool.h"
+#include "base/ring_queue.h"
+#include "core/path/estimation/queue_correlator.h"
+#include "core/path/estimation/surge_detector.h"
+#include "mpdgram/events.h"
+
+namespace mpdgram::transfer {
+
+/// What the connections of one endpoint share. The endpoint owns it, and it outlives them.
+struct EndpointContext {
+  /// The events that the application has not polled yet.
+  RingQueue<Event> events;
+  PayloadPool payload_pool;
+  /// Holds the payload of the datagram that the application received last.
+  PayloadPool::Handle delivered_payload;
+  estimation::SurgeDetector surge_detector;
+  estimation::QueueCorrelator outgoing_queues;
+  estimation::QueueCorrelator incoming_queues;
+  /// The wall clock (since 1970) less the endpoint's clock. Used only with a stated clock error.
+  std::optional<Duration> wall_clock_offset;
+};
+
+}  // namespace mpdgram::transfer

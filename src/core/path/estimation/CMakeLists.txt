@@ -1,0 +1,1 @@
+mpdgram_add_module(estimation DEPENDS mpdgram_wire)

@@ -1,0 +1,94 @@
+#include "core/path/estimation/queue_correlator.h"
+
+#include <algorithm>
+#include <cmath>
+#include <span>
+#include <utility>
+
+namespace mpdgram::estimation {
+namespace {
+
+constexpr Duration kInterval = 100ms;
+constexpr Duration kChangeUnit = 100us;
+/// Limits the weight of a single event, such as a route change that hits many subflows at once.
+constexpr Duration kMaxChange = 4ms;
+constexpr Duration kMinQueueDelay = 8ms;
+constexpr double kMaxUtilization = 0.5;
+constexpr int kInverseGain = 4;
+/// A signature is stale after this many intervals without a sample.
+constexpr std::int64_t kMaxAge = 5;
+constexpr double kMinCorrelation = 0.75;
+/// The sum of products that three full changes in common give.
+constexpr int kMinProductSum = 3 * (kMaxChange / kChangeUnit) * (kMaxChange / kChangeUnit);
+/// Bounds the time that statistics take from the packet thread.
+constexpr int kMaxComparisons = 512;
+
+}  // namespace
+
+void QueueSignature::add_sample(TimePoint time, Duration queue_delay, Duration own_busy_time) {
+  const std::int64_t number = time.time_since_epoch() / kInterval;
+  if (sample_count_ == 0 || number - interval_number_ > std::int64_t{kIntervalCount}) {
+    interval_number_ = number - std::int64_t{kIntervalCount};
+  }
+  for (; interval_number_ < number; ++interval_number_) {
+    finish_interval();
+  }
+  delay_sum_ += queue_delay;
+  busy_time_ += own_busy_time;
+  ++sample_count_;
+}
+
+void QueueSignature::finish_interval() {
+  const Duration delay = sample_count_ > 0 ? delay_sum_ / sample_count_ : previous_delay_;
+  const Duration change = delay - std::exchange(previous_delay_, delay);
+  std::shift_right(changes_.begin(), changes_.end(), 1);
+  changes_.front() =
+      static_cast<std::int8_t>(std::clamp(change, -kMaxChange, kMaxChange) / kChangeUnit);
+  mean_delay_ += (delay - mean_delay_) / kInverseGain;
+  utilization_ += (divide_durations(busy_time_, kInterval) - utilization_) / kInverseGain;
+  delay_sum_ = busy_time_ = Duration::zero();
+  sample_count_ = 0;
+}
+
+bool QueueSignature::has_foreign_queue(TimePoint now) const {
+  return mean_delay_ > kMinQueueDelay && utilization_ < kMaxUtilization &&
+         now.time_since_epoch() / kInterval - interval_number_ <= kMaxAge;
+}
+
+bool QueueSignature::is_correlated(const QueueSignature& other) const {
+  const std::int64_t lead =
+      std::clamp(interval_number_ - other.interval_number_, -kMaxAge, kMaxAge);
+  const auto ours = std::span{changes_}.subspan(std::max<std::int64_t>(lead, 0));
+  const auto theirs = std::span{other.changes_}.subspan(std::max<std::int64_t>(-lead, 0));
+  int product_sum = 0;
+  int our_square_sum = 0;
+  int their_square_sum = 0;
+  for (std::size_t index = 0; index < std::min(ours.size(), theirs.size()); ++index) {
+    product_sum += ours[index] * theirs[index];
+    our_square_sum += ours[index] * ours[index];
+    their_square_sum += theirs[index] * theirs[index];
+  }
+  return product_sum >= kMinProductSum &&
+         product_sum >= kMinCorrelation * std::sqrt(1.0 * our_square_sum * their_square_sum);
+}
+
+bool QueueCorrelator::is_shared(TimePoint now, const QueueSignature& signature) const {
+  if (!signature.has_foreign_queue(now)) {
+    return false;
+  }
+  auto other = signatures_.iterator_to(signature);
+  for (int count = 0; count < kMaxComparisons; ++count) {
+    if (++other == signatures_.end()) {
+      other = signatures_.begin();
+    }
+    if (&*other == &signature) {
+      break;
+    }
+    if (other->has_foreign_queue(now) && other->is_correlated(signature)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace mpdgram::estimation

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <memory>
+
+#include "core/path/feedback_timer.h"
+#include "core/path/packets.h"
+#include "core/path/path_sender.h"
+#include "core/subflow/receive_history.h"
+
+namespace mpdgram::transfer {
+
+/// The data-plane state of one open subflow.
+struct Path {
+  Path(PathSlot path_slot, const subflow::ReceiveHistory& receive_history,
+       const PathProperties& initial_properties, CongestionKind congestion, Duration handshake_rtt)
+      : slot(path_slot),
+        history(receive_history),
+        properties(initial_properties),
+        sender(arrivals, congestion, handshake_rtt) {}
+  Path(const Path&) = delete;
+  Path& operator=(const Path&) = delete;
+
+  /// Returns true if MP_PRIO excludes the subflow from carrying datagrams.
+  [[nodiscard]] bool is_disabled() const { return properties.priority == 0; }
+  /// Returns the IP size of the Data packet that carries `payload_size` bytes.
+  [[nodiscard]] std::size_t get_wire_size(std::size_t payload_size) const {
+    return payload_size + wire::kDataPacketOverhead +
+           get_ip_udp_header_size(properties.remote_address);
+  }
+  [[nodiscard]] std::size_t get_max_payload_size() const {
+    return std::min(properties.max_packet_size - wire::kDataPacketOverhead, kMaxPayloadSize);
+  }
+
+  PathSlot slot;
+  const subflow::ReceiveHistory& history;
+  PathProperties properties;
+  PacketNumber greatest_sent = 0;
+  FeedbackTimer feedback_timer;
+  estimation::ArrivalMeter arrivals;
+  PathSender sender;
+};
+
+/// The open subflows, in the order in which they were opened.
+using Paths = boost::container::static_vector<std::unique_ptr<Path>, kMaxSubflows>;
+
+/// Returns null if `slot` is not open.
+[[nodiscard]] inline Path* find_path(const Paths& paths, PathSlot slot) {
+  const auto match = std::ranges::find(paths, slot, &Path::slot);
+  return match == paths.end() ? nullptr : match->get();
+}
+
+}  // namespace mpdgram::transfer

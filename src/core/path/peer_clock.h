@@ -1,0 +1,59 @@
+#pragma once
+
+#include <optional>
+
+#include "core/path/estimation/peer_time.h"
+#include "core/wire/transfer_options.h"
+
+namespace mpdgram::transfer {
+
+using estimation::PeerTime;
+
+/// Rounds `time` down.
+[[nodiscard]] wire::Timestamp make_timestamp(TimePoint time);
+/// Returns the time nearest to `reference` that has `timestamp`.
+[[nodiscard]] TimePoint expand_timestamp(wire::Timestamp timestamp, TimePoint reference);
+
+/// A provable lower bound on the peer's clock, from which the age bound follows.
+///
+/// When a packet with the peer's timestamp T has arrived, the peer's clock reads at least T. The
+/// sender of a datagram converts its deadline with that bound, and the receiver compares the result
+/// with its own clock. A deadline is thus early by the smallest reverse delay, and never late.
+class PeerClock {
+ public:
+  /// The largest difference between the two clocks' rates for which the bound holds.
+  static constexpr double kMaxDrift = 500e-6;
+
+  /// Unwraps a timestamp that the peer took shortly before `now`.
+  [[nodiscard]] PeerTime expand_peer_timestamp(TimePoint now, wire::Timestamp timestamp);
+  /// Records that the peer's clock reads at least `time` at `now`.
+  void add_sample(TimePoint now, PeerTime time);
+  /// Records that, by the two wall clocks and their stated errors, the packet sent at `send_time`
+  /// took at least `transit_time`. `stated_error` is this host's, and `rtt` is the packet's path's.
+  ///
+  /// That is no proof, so only the latest sample counts, and only if `rtt` allows it. After a step
+  /// that exceeds the stated errors and would extend deadlines, all later samples are ignored.
+  void add_wall_clock_sample(TimePoint now, PeerTime send_time, Duration transit_time,
+                             Duration stated_error, Duration rtt);
+  [[nodiscard]] bool has_sample() const { return sample_time_ != kDistantPast; }
+  /// Returns the least that the peer's clock reads at `local_time`, which may be in the future.
+  [[nodiscard]] PeerTime get_lower_bound(TimePoint local_time) const;
+
+ private:
+  struct Sample {
+    TimePoint time;
+    Duration offset{};
+    [[nodiscard]] Duration get_max_drift(TimePoint local_time) const;
+    [[nodiscard]] PeerTime get_lower_bound(TimePoint local_time) const {
+      return local_time + offset - get_max_drift(local_time);
+    }
+  };
+
+  TimePoint sample_time_ = kDistantPast;
+  /// The peer's clock less the local one. Until the first sample, only good enough for unwrapping.
+  std::optional<Duration> offset_;
+  std::optional<Sample> wall_clock_sample_;
+  bool has_wall_clock_stepped_ = false;
+};
+
+}  // namespace mpdgram::transfer

@@ -1,0 +1,1 @@
+mpdgram_add_module(receive DEPENDS mpdgram_path mpdgram_reorder)

@@ -1,0 +1,96 @@
+#include "core/receive/delivery_ledger.h"
+
+#include <limits>
+
+namespace mpdgram::transfer {
+namespace {
+
+/// An unacknowledged report is repeated this often, and at once when more runs become durable.
+constexpr Duration kRepeatInterval = 100ms;
+/// Bounds the memory that a stalled disk or sender costs. Older runs become unknown outcomes.
+constexpr std::size_t kMaxCollectedRuns = 4096;
+constexpr std::uint64_t kMaxRunLength = std::numeric_limits<std::uint16_t>::max();
+
+/// Appends `count` datagrams to `report`. Returns false if not all of them fit.
+bool append_to_report(wire::DeliveryReport& report, std::uint64_t count, bool is_delivered) {
+  auto& lengths = report.run_lengths;
+  while (count > 0) {
+    const bool is_last_delivered = lengths.size() % 2 == 1;
+    if (!lengths.empty() && is_last_delivered == is_delivered && lengths.back() < kMaxRunLength) {
+      const std::uint64_t added_count = std::min(count, kMaxRunLength - lengths.back());
+      lengths.back() += added_count;
+      count -= added_count;
+    } else if (lengths.size() < wire::kMaxDeliveryRuns) {
+      lengths.push_back(0);
+    } else {
+      return false;
+    }
+  }
+  return true;
+}
+
+}  // namespace
+
+void DeliveryLedger::append_range(std::uint64_t count, bool is_delivered) {
+  if (runs_.size() == collected_count_ || runs_.back().is_delivered != is_delivered) {
+    runs_.push_back({.first_sequence = end_, .is_delivered = is_delivered});
+  }
+  runs_.back().count += count;
+  end_ += count;
+}
+
+void DeliveryLedger::collect_log_records(ConnectionId connection_id, LogBatch& batch) {
+  for (; collected_count_ < runs_.size(); ++collected_count_) {
+    Run& run = runs_[collected_count_];
+    run.batch_id = batch.batch_id;
+    batch.ranges.push_back({.connection_id = connection_id,
+                            .kind = run.is_delivered ? RangeKind::delivered : RangeKind::gap,
+                            .first_sequence = run.first_sequence,
+                            .count = run.count});
+  }
+  while (collected_count_ > kMaxCollectedRuns) {
+    remove_oldest();
+  }
+}
+
+void DeliveryLedger::handle_log_commit(std::uint64_t batch_id, bool is_durable) {
+  for (; durable_count_ < collected_count_ && runs_[durable_count_].batch_id <= batch_id;
+       ++durable_count_) {
+    // A delivery that the log may have lost is never confirmed.
+    Run& run = runs_[durable_count_];
+    run.is_delivered = run.is_delivered && is_durable && run.batch_id == batch_id;
+    next_report_time_ = kDistantPast;
+  }
+}
+
+void DeliveryLedger::fill_report(TimePoint now, wire::DeliveryReport& report) {
+  if (durable_count_ == 0 || now < next_report_time_) {
+    return;
+  }
+  next_report_time_ = now + kRepeatInterval;
+  report.first_sequence = static_cast<std::uint32_t>(runs_.front().first_sequence);
+  for (std::size_t index = 0; index < durable_count_; ++index) {
+    if (!append_to_report(report, runs_[index].count, runs_[index].is_delivered)) {
+      break;
+    }
+  }
+}
+
+void DeliveryLedger::handle_acknowledgement(SequenceNumber end) {
+  while (collected_count_ > 0 && runs_.front().first_sequence + runs_.front().count <= end) {
+    remove_oldest();
+  }
+  // The rest of a run that exceeds one report must move to the start of the next report.
+  if (collected_count_ > 0 && runs_.front().first_sequence < end) {
+    runs_.front().count -= end - runs_.front().first_sequence;
+    runs_.front().first_sequence = end;
+  }
+}
+
+void DeliveryLedger::remove_oldest() {
+  runs_.pop_front();
+  --collected_count_;
+  durable_count_ -= durable_count_ > 0 ? 1 : 0;
+}
+
+}  // namespace mpdgram::transfer

@@ -1,0 +1,96 @@
+#include "core/receive/receiver.h"
+
+#include "core/wire/truncated_number.h"
+
+namespace mpdgram::transfer {
+namespace {
+
+/// Like expand_number, but never before 0, where the sequence starts.
+template <unsigned Bits>
+SequenceNumber expand_sequence(std::uint64_t truncated, SequenceNumber reference) {
+  return std::max<std::int64_t>(
+      static_cast<std::int64_t>(wire::expand_number<Bits>(truncated, reference)), 0);
+}
+
+}  // namespace
+
+Receiver::Receiver(ConnectionContext& context, DeliveryLedger& ledger)
+    : context_(context),
+      ledger_(ledger),
+      buffer_(reorder::get_policy(context.config.policy.reorder)) {}
+
+void Receiver::handle_datagram(TimePoint now, const IncomingPacket& packet,
+                               const wire::DatagramOption& option, Duration reorder_tolerance) {
+  // A false deadline or lifetime cannot keep a datagram buffered for longer than kMaxLifetime.
+  const Duration lifetime = std::min(option.lifetime, kMaxLifetime);
+  const auto drop_reason = buffer_.insert_datagram(
+      now, expand_sequence<48>(*packet.datagram_sequence, buffer_.get_next_sequence()),
+      {.payload = context_.endpoint.payload_pool.copy_payload(packet.payload),
+       .deadline = std::min(expand_timestamp(option.deadline, now), now + lifetime),
+       .lifetime = lifetime,
+       .channel = option.channel},
+      {packet.slot, reorder_tolerance, option.predecessor_slots});
+  if (drop_reason) {
+    count_drops(*drop_reason, 1);
+  }
+  discard_if_stopped();
+}
+
+void Receiver::handle_progress(TimePoint now, const wire::SenderProgress& progress) {
+  const SequenceNumber reference = buffer_.get_next_sequence();
+  ledger_.handle_acknowledgement(
+      expand_sequence<32>(progress.first_unresolved_sequence, reference));
+  buffer_.expect_datagrams(
+      now, expand_sequence<32>(progress.next_sequence, reference),
+      std::min(expand_timestamp(progress.latest_deadline, now), now + kMaxLifetime));
+  discard_if_stopped();
+}
+
+std::optional<Datagram> Receiver::receive(TimePoint now) {
+  const std::uint64_t previous_expired_count = buffer_.get_expired_count();
+  auto datagram = buffer_.pop_datagram(now);
+  count_drops(DropReason::expired, buffer_.get_expired_count() - previous_expired_count);
+  if (!datagram) {
+    report_gap_until(buffer_.get_next_sequence());
+    return std::nullopt;
+  }
+  const SequenceNumber sequence = buffer_.get_next_sequence() - 1;
+  report_gap_until(sequence);
+  ledger_.append_range(1, true);
+  ++context_.counters.delivered;
+  context_.endpoint.delivered_payload = std::move(datagram->payload);
+  const Duration remaining_lifetime = datagram->deadline - now;
+  return Datagram{.peer = context_.config.peer,
+                  .epoch = context_.config.epoch,
+                  .sequence = sequence,
+                  .channel = datagram->channel,
+                  .age_bound = datagram->lifetime - remaining_lifetime,
+                  .remaining_lifetime = remaining_lifetime,
+                  .payload = context_.endpoint.delivered_payload->get_payload()};
+}
+
+void Receiver::stop_receiving() {
+  is_stopped_ = true;
+  discard_if_stopped();
+}
+
+void Receiver::discard_if_stopped() {
+  if (is_stopped_) {
+    buffer_.discard_all();
+    report_gap_until(buffer_.get_next_sequence());
+  }
+}
+
+void Receiver::report_gap_until(SequenceNumber end) {
+  if (const Gap gap{ledger_.get_end(), end - ledger_.get_end()}; gap.count > 0) {
+    ledger_.append_range(gap.count, false);
+    context_.counters.missed += gap.count;
+    context_.emit_event(gap);
+  }
+}
+
+void Receiver::count_drops(DropReason reason, std::uint64_t count) {
+  context_.counters.dropped[static_cast<std::size_t>(reason)] += count;
+}
+
+}  // namespace mpdgram::transfer

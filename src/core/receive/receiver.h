@@ -1,0 +1,42 @@
+#pragma once
+
+#include "core/path/connection_context.h"
+#include "core/path/packets.h"
+#include "core/receive/delivery_ledger.h"
+#include "core/receive/reorder/reorder_buffer.h"
+
+namespace mpdgram::transfer {
+
+/// Hands a connection's incoming datagrams to the application, in order and on time, and accounts
+/// for every sequence number as a delivery or a gap.
+class Receiver {
+ public:
+  Receiver(ConnectionContext& context, DeliveryLedger& ledger);
+
+  /// `packet` has a datagram sequence number.
+  void handle_datagram(TimePoint now, const IncomingPacket& packet,
+                       const wire::DatagramOption& option, Duration reorder_tolerance);
+  void handle_progress(TimePoint now, const wire::SenderProgress& progress);
+  void handle_timeout(TimePoint now) { buffer_.handle_timeout(now); }
+  [[nodiscard]] std::optional<Datagram> receive(TimePoint now);
+  /// Turns the buffered datagrams and all later ones into gaps.
+  void stop_receiving();
+
+  [[nodiscard]] bool is_readable() const { return buffer_.is_readable(); }
+  [[nodiscard]] TimePoint get_next_timeout() const { return buffer_.get_next_timeout(); }
+
+  void prefetch_state() const { buffer_.prefetch_state(); }
+
+ private:
+  /// Reports the sequence numbers before `end` that the ledger lacks as a gap.
+  void report_gap_until(SequenceNumber end);
+  void discard_if_stopped();
+  void count_drops(DropReason reason, std::uint64_t count);
+
+  ConnectionContext& context_;
+  DeliveryLedger& ledger_;
+  bool is_stopped_ = false;
+  reorder::ReorderBuffer buffer_;
+};
+
+}  // namespace mpdgram::transfer

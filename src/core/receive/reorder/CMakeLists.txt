@@ -1,0 +1,1 @@
+mpdgram_add_module(reorder DEPENDS mpdgram_base)

@@ -1,0 +1,38 @@
+#include "core/receive/reorder/policy.h"
+
+#include <algorithm>
+
+#include "base/duration_math.h"
+#include "mpdgram/datagram.h"
+
+namespace mpdgram::reorder {
+namespace {
+
+/// Covers a late timer and the application's wake-up.
+constexpr Duration kTimerMargin = 8ms;
+/// The longest wait for a missing datagram under ReorderKind::fixed_timeout.
+constexpr Duration kFixedTimeout = 50ms;
+
+}  // namespace
+
+TimePoint Policy::get_release_time(TimePoint arrival_time, TimePoint deadline) const {
+  return std::min(arrival_time + max_wait, deadline - kTimerMargin);
+}
+
+Policy get_policy(ReorderKind kind) {
+  switch (kind) {
+    case ReorderKind::fixed_timeout:
+      // The reference MP-DCCP policy. It is not the default because it waits for datagrams that
+      // are provably lost. Select it for comparisons; see journal/scheduling.md.
+      return {.max_wait = kFixedTimeout};
+    case ReorderKind::none:
+      // Saves every wait, but drops each datagram that another one overtakes. For applications that
+      // need only the latest value; see journal/scheduling.md.
+      return {};
+    case ReorderKind::deadline:
+      break;
+  }
+  return {.max_wait = kMaxLifetime, .uses_path_hints = true};
+}
+
+}  // namespace mpdgram::reorder

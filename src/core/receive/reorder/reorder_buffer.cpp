@@ -1,0 +1,108 @@
+#include "core/receive/reorder/reorder_buffer.h"
+
+#include <algorithm>
+
+namespace mpdgram::reorder {
+
+std::optional<DropReason> ReorderBuffer::insert_datagram(TimePoint now, SequenceNumber sequence,
+                                                         BufferedDatagram datagram,
+                                                         const PathHints& hints) {
+  const bool is_expired = now > datagram.deadline;
+  if (sequence < next_sequence_) {
+    return is_expired ? DropReason::expired : DropReason::after_gap;
+  }
+  // An expired datagram does not shorten the wait for predecessors with longer lifetimes.
+  const TimePoint deadline = is_expired ? now + kDefaultLifetime : datagram.deadline;
+  std::optional<DropReason> drop_reason;
+  if (!limit_wait(now, sequence + 1, policy_.get_release_time(now, deadline))) {
+    drop_reason = DropReason::buffer_full;
+  } else if (Entry& entry = entries_[sequence - next_sequence_]; entry.has_arrived) {
+    drop_reason = DropReason::replayed;
+  } else {
+    entry.has_arrived = true;
+    record_hints(sequence, hints);
+    if (is_expired) {
+      drop_reason = DropReason::expired;
+    } else {
+      entry.datagram = std::move(datagram);
+    }
+  }
+  update_head(now);
+  return drop_reason;
+}
+
+void ReorderBuffer::expect_datagrams(TimePoint now, SequenceNumber end, TimePoint latest_deadline) {
+  if (end > next_sequence_) {
+    limit_wait(now, end, latest_deadline);
+    update_head(now);
+  }
+}
+
+std::optional<BufferedDatagram> ReorderBuffer::pop_datagram(TimePoint now) {
+  while (is_readable_) {
+    BufferedDatagram datagram;
+    if (entries_.empty()) {
+      next_sequence_ = overflow_end_;
+    } else {
+      datagram = entries_.pop_front().datagram;
+      ++next_sequence_;
+    }
+    update_head(now);
+    if (datagram.payload) {
+      if (now <= datagram.deadline) {
+        return datagram;
+      }
+      ++expired_count_;
+    }
+  }
+  return std::nullopt;
+}
+
+void ReorderBuffer::discard_all() {
+  next_sequence_ = std::max(next_sequence_ + entries_.size(), overflow_end_);
+  entries_ = {};
+  is_readable_ = false;
+}
+
+bool ReorderBuffer::limit_wait(TimePoint now, SequenceNumber end, TimePoint release_time) {
+  std::size_t count = end - next_sequence_;
+  const bool fits = count <= kCapacity;
+  if (!fits) {
+    overflow_end_ = std::max(overflow_end_, end);
+    count = entries_.size();
+    release_time = now;
+  }
+  while (entries_.size() < count) {
+    entries_.push_back({});
+  }
+  for (; count > 0 && entries_[count - 1].release_time > release_time; --count) {
+    entries_[count - 1].release_time = release_time;
+  }
+  return fits;
+}
+
+void ReorderBuffer::record_hints(SequenceNumber sequence, const PathHints& hints) {
+  if (!policy_.uses_path_hints) {
+    return;
+  }
+  PathProgress& path = paths_[hints.slot];
+  path = {std::max(path.greatest_sequence, sequence), hints.reorder_tolerance};
+  const std::size_t index = sequence - next_sequence_;
+  for (std::size_t step = 0; step < std::min(index, hints.predecessor_slots.size()); ++step) {
+    entries_[index - step - 1].slot = hints.predecessor_slots[step];
+  }
+}
+
+void ReorderBuffer::update_head(TimePoint now) {
+  if (entries_.empty()) {
+    is_readable_ = next_sequence_ < overflow_end_;
+    return;
+  }
+  Entry& head = entries_.front();
+  if (head.slot && paths_[*head.slot].greatest_sequence > next_sequence_) {
+    head.release_time = std::min(head.release_time, now + paths_[*head.slot].reorder_tolerance);
+  }
+  is_readable_ = head.has_arrived || head.release_time <= now;
+}
+
+}  // namespace mpdgram::reorder

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <span>
+
+#include "base/path_slot.h"
+#include "base/payload_pool.h"
+#include "base/ring_queue.h"
+#include "core/receive/reorder/policy.h"
+#include "mpdgram/statistics.h"
+
+namespace mpdgram::reorder {
+
+struct BufferedDatagram {
+  PayloadPool::Handle payload;
+  TimePoint deadline;
+  Duration lifetime{};
+  ChannelId channel = 0;
+};
+
+/// The paths that a datagram and its predecessors took.
+struct PathHints {
+  PathSlot slot = 0;
+  /// How long after this datagram an earlier one may still arrive on `slot`.
+  Duration reorder_tolerance{};
+  std::span<const PathSlot> predecessor_slots;  ///< Latest first.
+};
+
+/// Restores the order of one connection's datagrams, and decides when a missing one becomes a gap.
+class ReorderBuffer {
+ public:
+  /// The most sequence numbers that the buffer spans, which bounds its memory.
+  static constexpr std::size_t kCapacity = 8192;
+
+  explicit ReorderBuffer(Policy policy) : policy_(policy) {}
+
+  /// Stores `datagram`, or returns why it was dropped.
+  std::optional<DropReason> insert_datagram(TimePoint now, SequenceNumber sequence,
+                                            BufferedDatagram datagram, const PathHints& hints);
+  /// Notes that every datagram before `end` was sent, with no deadline after `latest_deadline`.
+  void expect_datagrams(TimePoint now, SequenceNumber end, TimePoint latest_deadline);
+  void prefetch_state() const { entries_.prefetch_front(); }
+  void handle_timeout(TimePoint now) { update_head(now); }
+
+  /// Returns the next datagram that is on time at `now`. Its sequence number is
+  /// get_next_sequence() - 1, and the other numbers that this call passed are gaps.
+  std::optional<BufferedDatagram> pop_datagram(TimePoint now);
+  /// Passes every known sequence number.
+  void discard_all();
+
+  [[nodiscard]] SequenceNumber get_next_sequence() const { return next_sequence_; }
+  /// Returns true if pop_datagram would pass a sequence number.
+  [[nodiscard]] bool is_readable() const { return is_readable_; }
+  [[nodiscard]] TimePoint get_next_timeout() const {
+    return is_readable_ || entries_.empty() ? kNever : entries_.front().release_time;
+  }
+  /// Returns how many datagrams were stored on time and had expired when they were popped.
+  [[nodiscard]] std::uint64_t get_expired_count() const { return expired_count_; }
+
+ private:
+  struct Entry {
+    BufferedDatagram datagram;  ///< Has no payload while the datagram is missing.
+    /// When the wait for this entry ends. Never earlier than that of the entry before it.
+    TimePoint release_time = kNever;
+    std::optional<PathSlot> slot;
+    bool has_arrived = false;
+  };
+
+  struct PathProgress {
+    SequenceNumber greatest_sequence = 0;
+    Duration reorder_tolerance{};
+  };
+
+  /// Ends the wait for every datagram before `end` by `release_time`. Returns false, after giving
+  /// up on all of them, if they exceed the capacity.
+  bool limit_wait(TimePoint now, SequenceNumber end, TimePoint release_time);
+  void record_hints(SequenceNumber sequence, const PathHints& hints);
+  void update_head(TimePoint now);
+
+  Policy policy_;
+  SequenceNumber next_sequence_ = 0;
+  /// After an overflow, the sequence number to continue from once `entries_` is empty.
+  SequenceNumber overflow_end_ = 0;
+  RingQueue<Entry> entries_;  ///< Starts at `next_sequence_`.
+  bool is_readable_ = false;
+  std::uint64_t expired_count_ = 0;
+  std::array<PathProgress, kMaxSubflows> paths_{};
+};
+
+}  // namespace mpdgram::reorder

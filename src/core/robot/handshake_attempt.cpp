@@ -1,0 +1,130 @@
+#include "core/robot/handshake_attempt.h"
+
+#include <algorithm>
+
+#include "core/subflow/sequence_state.h"
+
+namespace mpdgram::endpoint {
+
+HandshakeAttempt::HandshakeAttempt(const crypto::KeyPair& robot_key, const Peer& gateway,
+                                   crypto::Cipher cipher, const transfer::TransferConfig& config,
+                                   RandomSource& random)
+    : config_(config),
+      robot_key_(robot_key.get_public_key()),
+      gateway_(gateway),
+      request_id_(draw_connection_id(derive_steering_byte(robot_key_, gateway.public_key), random)),
+      initial_number_(subflow::draw_initial_sequence_number(random)),
+      noise_(cipher, make_prologue(request_id_), robot_key, gateway.public_key, random),
+      features_(true, config.policy.congestion),
+      gateway_mac_key_(derive_gateway_mac_key(gateway.public_key)) {
+  random.fill_bytes(header_key_.bytes);
+  content_.cipher = cipher;
+  content_.message = seal_request(
+      noise_, {config.epoch, config.policy.profile, config.policy.weight, header_key_});
+}
+
+void HandshakeAttempt::start_round(const LocalPaths& paths) {
+  ++round_count_;
+  for (const auto& [path_id, path] : paths) {
+    if (const auto address = find_gateway_address(path, config_.peer)) {
+      requests_.push_back({.route = {.path = path_id, .remote = *address}, .round = round_count_});
+    }
+  }
+}
+
+std::optional<Transmit> HandshakeAttempt::poll_transmit(TimePoint now,
+                                                        std::span<std::byte> buffer) {
+  if (sent_count_ == requests_.size()) {
+    return std::nullopt;
+  }
+  Request& request = requests_[sent_count_];
+  request.send_time = now;
+  const auto cookie = cookies_.find(request.route.path);
+  content_.cookie = cookie != cookies_.end() ? std::optional{cookie->second} : std::nullopt;
+  auto packet = encode_request(request_id_, initial_number_ + sent_count_, features_, content_);
+  append_mac(header_key_, packet);
+  append_mac(gateway_mac_key_, packet);
+  std::ranges::copy(packet, buffer.begin());
+  ++sent_count_;
+  return Transmit{request.route, packet.size()};
+}
+
+HandshakeAttempt::Reply HandshakeAttempt::handle_packet(const ReceivedPacket& packet,
+                                                        const wire::PacketView& view) {
+  const bool is_response = view.header.type == wire::PacketType::response;
+  if (!is_response && view.header.type != wire::PacketType::reset) {
+    return DropReason::malformed;
+  }
+  const std::uint64_t index = view.header.acknowledgement_number - initial_number_;
+  if (index >= sent_count_ || requests_[index].route.path != packet.route.path) {
+    return DropReason::sequence_invalid;
+  }
+  if (!has_valid_mac(header_key_, packet.bytes)) {
+    return is_response ? DropReason::unauthenticated
+                       : handle_unauthenticated_reset(requests_[index], view);
+  }
+  if (is_response) {
+    return handle_response(requests_[index], view);
+  }
+  if (const auto rejection = decode_rejection(view)) {
+    return *rejection;
+  }
+  return DropReason::malformed;
+}
+
+HandshakeAttempt::Reply HandshakeAttempt::handle_response(const Request& request,
+                                                          const wire::PacketView& view) {
+  const auto content = decode_response(view);
+  if (!content) {
+    return DropReason::malformed;
+  }
+  subflow::FeatureNegotiation features = features_;
+  if (features.handle_options(wire::PacketType::response, view.options)) {
+    return RejectionHint{RejectionReason::unsupported_version};
+  }
+  if (!response_) {
+    response_ = open_response(noise_, content->message);
+  }
+  if (!response_) {
+    return DropReason::unauthenticated;
+  }
+  config_.connection_id = response_->payload.connection_id;
+  const connection::ConnectionConfig config{
+      .transfer = config_,
+      .local_key = make_multipath_key(get_multipath_identifier(request_id_), content_.message),
+      .peer_key = make_multipath_key(content->multipath_identifier, content->message)};
+  const connection::FirstSubflow first_subflow{
+      .route = request.route,
+      .initial_sent = initial_number_,
+      .greatest_sent = initial_number_ + sent_count_ - 1,
+      .received = view.header.sequence_number,
+      .send_time = request.send_time,
+      .features = features,
+      .init_cookie = {content->cookie.begin(), content->cookie.end()}};
+  return Acceptance{{config, response_->secret, first_subflow, robot_key_, gateway_.public_key,
+                     gateway_.name, response_->payload.reset_token},
+                    request.round};
+}
+
+HandshakeAttempt::Reply HandshakeAttempt::handle_unauthenticated_reset(
+    Request request, const wire::PacketView& view) {
+  if (const auto cookie = find_cookie(view)) {
+    // Only a path's first cookie causes an extra Request, so that forged ones cause no flood.
+    if (cookies_.insert_or_assign(request.route.path, *cookie).second) {
+      requests_.push_back(request);
+    }
+    return CookieReceived{};
+  }
+  switch (view.header.reset.code) {
+    case wire::ResetCode::option_error:
+    case wire::ResetCode::mandatory_error:
+    case wire::ResetCode::bad_service_code:
+      return RejectionHint{RejectionReason::unsupported_version};
+    case wire::ResetCode::connection_refused:
+      return RejectionHint{RejectionReason::unauthorized};
+    default:
+      return DropReason::unauthenticated;
+  }
+}
+
+}  // namespace mpdgram::endpoint

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <map>
+#include <variant>
+#include <vector>
+
+#include "core/endpoint/session.h"
+#include "core/handshake/handshake_packets.h"
+#include "core/robot/local_paths.h"
+
+namespace mpdgram::endpoint {
+
+/// A robot's handshake with one gateway: one Noise message and one epoch, sent in rounds of one
+/// Request per path. The caller schedules the rounds.
+class HandshakeAttempt {
+ public:
+  /// The gateway would accept the connection. It opens none until the robot uses `setup`.
+  struct Acceptance {
+    SessionSetup setup;
+    unsigned round = 0;  ///< The round of the answered Request, from 1.
+  };
+  /// An unauthenticated rejection, which anybody on the path could have sent.
+  struct RejectionHint {
+    RejectionReason reason{};
+  };
+  /// The gateway is under load. Later Requests on the path carry its cookie.
+  struct CookieReceived {};
+  using Reply = std::variant<DropReason, Acceptance, Rejection, RejectionHint, CookieReceived>;
+
+  /// `config.peer` is the index of `gateway`. The Response supplies `config.connection_id`.
+  HandshakeAttempt(const crypto::KeyPair& robot_key, const Peer& gateway, crypto::Cipher cipher,
+                   const transfer::TransferConfig& config, RandomSource& random);
+
+  [[nodiscard]] ConnectionId get_request_id() const { return request_id_; }
+  [[nodiscard]] PeerId get_gateway() const { return config_.peer; }
+  [[nodiscard]] Epoch get_epoch() const { return config_.epoch; }
+  [[nodiscard]] unsigned get_round_count() const { return round_count_; }
+
+  /// Queues a Request for each of `paths` that can reach the gateway.
+  void start_round(const LocalPaths& paths);
+  [[nodiscard]] std::optional<Transmit> poll_transmit(TimePoint now, std::span<std::byte> buffer);
+  [[nodiscard]] Reply handle_packet(const ReceivedPacket& packet, const wire::PacketView& view);
+
+ private:
+  struct Request {
+    Route route;
+    unsigned round = 0;
+    TimePoint send_time;
+  };
+
+  [[nodiscard]] Reply handle_response(const Request& request, const wire::PacketView& view);
+  [[nodiscard]] Reply handle_unauthenticated_reset(Request request, const wire::PacketView& view);
+
+  transfer::TransferConfig config_;
+  PublicKey robot_key_;
+  Peer gateway_;
+  ConnectionId request_id_;
+  PacketNumber initial_number_;
+  crypto::NoiseInitiator noise_;
+  subflow::FeatureNegotiation features_;
+  RequestContent content_;
+  crypto::Secret header_key_;
+  crypto::Secret gateway_mac_key_;
+  /// Indexed by the sequence number less `initial_number_`. The first `sent_count_` have been sent.
+  std::vector<Request> requests_;
+  std::size_t sent_count_ = 0;
+  unsigned round_count_ = 0;
+  std::map<PathId, Cookie> cookies_;
+  /// Repeated Responses have the same Noise message, which is decrypted once.
+  std::optional<OpenedResponse> response_;
+};
+
+}  // namespace mpdgram::endpoint

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/random_source.h"
+#include "core/endpoint/endpoint_core.h"
+#include "mpdgram/policy.h"
+
+namespace mpdgram::endpoint {
+
+struct RobotCoreConfig {
+  PrivateKey private_key;
+  std::vector<Peer> gateways;
+  /// Greater than every epoch that this robot is known to have used.
+  Epoch first_epoch = 1;
+  TransportPolicy policy;
+  /// Selects AES-256-GCM if true, and ChaCha20-Poly1305 otherwise.
+  bool has_aes_instructions = true;
+};
+
+enum class LinkState : std::uint8_t { up, down, no_route };
+
+/// One local link of a robot.
+struct LocalPath {
+  std::string name;
+  /// Where to send for each of RobotCoreConfig::gateways. Unspecified: unreachable on this path.
+  std::vector<SocketAddress> gateway_addresses;
+  LinkState link_state = LinkState::up;
+  std::uint8_t priority = kDefaultPathPriority;
+  bool is_metered = false;
+  /// If true, `gateway_addresses` are relays, and addresses from MP_ADDADDR are not tried.
+  bool is_relayed = false;
+  friend bool operator==(const LocalPath&, const LocalPath&) = default;
+};
+
+/// The core of mpdgram::Robot. It starts to connect when it has a path.
+class RobotCore : public EndpointCore {
+ public:
+  [[nodiscard]] virtual SendResult send_batch(TimePoint now, Batch batch,
+                                              const SendOptions& options) = 0;
+  [[nodiscard]] virtual SendRate get_send_rate(TimePoint now) const = 0;
+
+  /// Adds the path `path_id` or updates it.
+  virtual void set_path(TimePoint now, PathId path_id, const LocalPath& path) = 0;
+  virtual void remove_path(TimePoint now, PathId path_id) = 0;
+  virtual void set_profile(TimePoint now, Profile profile) = 0;
+  [[nodiscard]] virtual Result<void> set_weight(TimePoint now, unsigned weight) = 0;
+
+  /// Returns the greatest epoch used so far, from which the runtime derives what it stores.
+  [[nodiscard]] virtual Epoch get_latest_epoch() const = 0;
+};
+
+/// `random` must outlive the core.
+[[nodiscard]] Result<std::unique_ptr<RobotCore>> make_robot_core(TimePoint now,
+                                                                 const RobotCoreConfig& config,
+                                                                 RandomSource& random);
+
+}  // namespace mpdgram::endpoint

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <vector>
+
+#include "core/path/connection_context.h"
+
+namespace mpdgram::transfer {
+
+/// Numbers transmitted datagrams, and gives each accepted datagram exactly one outcome.
+class OutcomeTracker {
+ public:
+  /// The outcome of a datagram is unknown if no report has covered it after this time.
+  static constexpr Duration kReportTimeout = 4s;
+
+  explicit OutcomeTracker(ConnectionContext& context, SequenceNumber first_sequence = 0)
+      : context_(context),
+        first_unresolved_(first_sequence),
+        next_sequence_(first_sequence),
+        reported_end_(first_sequence) {}
+
+  /// Returns the sequence number of the datagram `send_id`, which is transmitted at `now`.
+  SequenceNumber record_transmission(TimePoint now, SendId send_id);
+  /// Refuses an accepted datagram that was never transmitted.
+  void record_refusal(SendId send_id, RefusalReason reason);
+  void handle_report(const wire::DeliveryReport& report);
+  void handle_timeout(TimePoint now);
+  /// Makes every pending outcome unknown.
+  void abandon_pending() { resolve_until(next_sequence_, Outcome::unknown); }
+  void collect_log_records(LogBatch& batch);
+
+  [[nodiscard]] TimePoint get_next_timeout() const {
+    return pending_.empty() ? kNever : pending_.front().send_time + kReportTimeout;
+  }
+  [[nodiscard]] SequenceNumber get_next_sequence() const { return next_sequence_; }
+  [[nodiscard]] SequenceNumber get_first_unresolved() const { return first_unresolved_; }
+  /// Returns true if the receiver has accounted for every transmitted datagram.
+  [[nodiscard]] bool is_fully_reported() const { return reported_end_ == next_sequence_; }
+
+ private:
+  /// Datagrams with consecutive sequence numbers and send identifiers, sent at about one time.
+  struct PendingRun {
+    SendId first_send_id = 0;
+    std::uint64_t count = 0;
+    TimePoint send_time;
+  };
+
+  void resolve_until(SequenceNumber end, Outcome outcome);
+  void append_log_record(RangeRecord record);
+
+  ConnectionContext& context_;
+  RingQueue<PendingRun> pending_;  ///< Starts at `first_unresolved_`.
+  SequenceNumber first_unresolved_;
+  SequenceNumber next_sequence_;
+  SequenceNumber reported_end_;
+  std::vector<RangeRecord> log_records_;
+};
+
+}  // namespace mpdgram::transfer

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <memory>
+
+#include <boost/container/static_vector.hpp>
+
+#include "base/duration_math.h"
+#include "base/path_slot.h"
+#include "core/path/candidate.h"
+#include "mpdgram/datagram.h"
+#include "mpdgram/policy.h"
+
+namespace mpdgram::scheduler {
+
+/// The MP_PRIO values below the primary ones (RFC 9897 section 3.2.10).
+inline constexpr std::uint8_t kStandbyPriority = 1;
+inline constexpr std::uint8_t kSecondaryPriority = 2;
+
+/// The datagram that needs a path.
+struct Demand {
+  Priority priority = Priority::normal;
+  std::size_t payload_size = 0;
+  Duration remaining_lifetime = kDefaultLifetime;
+  /// Whether equally safe paths share the traffic, instead of the fastest one taking it all.
+  bool should_split = true;
+};
+
+using Candidates = boost::container::static_vector<Candidate, kMaxSubflows>;
+
+/// Chooses the path of each datagram of one connection. `candidates` is never empty.
+class Scheduler {
+ public:
+  virtual ~Scheduler() = default;
+
+  /// Removes the paths that should stay unused even if the others are full, and keeps at least one.
+  /// By default, those are the standby paths while another path exists.
+  virtual void remove_unusable(Candidates& candidates, const Demand& demand) const;
+  [[nodiscard]] virtual PathSlot select_path(const Candidates& candidates,
+                                             const Demand& demand) = 0;
+};
+
+[[nodiscard]] std::unique_ptr<Scheduler> make_scheduler(SchedulerKind kind);
+
+/// Removes the candidates that satisfy `predicate`, unless all of them do.
+template <typename Predicate>
+void remove_unless_all(Candidates& candidates, Predicate predicate) {
+  const auto end = std::remove_if(candidates.begin(), candidates.end(), predicate);
+  if (end != candidates.begin()) {
+    candidates.erase(end, candidates.end());
+  }
+}
+
+}  // namespace mpdgram::scheduler

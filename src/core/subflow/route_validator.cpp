@@ -1,0 +1,70 @@
+#include "core/subflow/route_validator.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace mpdgram::subflow {
+namespace {
+
+constexpr std::size_t kMaxCandidateCount = 4;
+/// Shorter than a round trip, so that a lost challenge costs little time.
+constexpr Duration kChallengeInterval = std::chrono::milliseconds{20};
+
+}  // namespace
+
+bool RouteValidator::handle_candidate(TimePoint now, const Route& route, PacketNumber number,
+                                      std::optional<std::uint64_t> token, RandomSource& random) {
+  Candidate& candidate = find_or_add_candidate(now, route, random);
+  if (token == candidate.challenge.token) {
+    return select_route(*token, number);
+  }
+  if (number <= candidate.greatest_number) {
+    return false;
+  }
+  candidate.greatest_number = number;
+  if (now >= candidate.next_challenge_time) {
+    candidate.is_challenge_due = true;
+    candidate.next_challenge_time = now + kChallengeInterval;
+  }
+  return false;
+}
+
+bool RouteValidator::select_route(std::uint64_t token, PacketNumber number) {
+  for (const Candidate& candidate : candidates_) {
+    if (candidate.challenge.token == token) {
+      current_ = candidate.challenge;
+    }
+  }
+  if (current_.token != token) {
+    return false;
+  }
+  greatest_number_ = number;
+  std::erase_if(candidates_,
+                [&](const Candidate& entry) { return entry.challenge.token == token; });
+  return true;
+}
+
+RouteValidator::Candidate& RouteValidator::find_or_add_candidate(TimePoint now, const Route& route,
+                                                                 RandomSource& random) {
+  for (Candidate& candidate : candidates_) {
+    if (candidate.challenge.route == route) {
+      return candidate;
+    }
+  }
+  if (candidates_.size() == kMaxCandidateCount) {
+    candidates_.erase(std::ranges::min_element(candidates_, {}, &Candidate::greatest_number));
+  }
+  candidates_.push_back({.challenge = {route, random.draw_integer()}, .next_challenge_time = now});
+  return candidates_.back();
+}
+
+std::optional<RouteValidator::Challenge> RouteValidator::poll_challenge() {
+  for (Candidate& candidate : candidates_) {
+    if (std::exchange(candidate.is_challenge_due, false)) {
+      return candidate.challenge;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace mpdgram::subflow

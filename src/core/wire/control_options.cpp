@@ -1,0 +1,78 @@
+#include "core/wire/control_options.h"
+
+#include "core/wire/suboption_codec.h"
+
+namespace mpdgram::wire {
+namespace {
+
+constexpr unsigned kMeteredFlag = 0x10;
+
+void write_fields(const SubflowNumber& option, ByteWriter& writer) {
+  writer.write_integer<6>(option.number);
+}
+bool read_fields(SubflowNumber& option, ByteReader& reader) {
+  option.number = reader.read_integer<std::uint64_t, 6>();
+  return true;
+}
+
+void write_fields(const PathInfo& option, ByteWriter& writer) {
+  writer.write_integer<1>((option.is_metered ? kMeteredFlag : 0U) | option.priority);
+  writer.write_bytes(std::as_bytes(std::span{option.name.data(), option.name.size()}));
+}
+bool read_fields(PathInfo& option, ByteReader& reader) {
+  const auto flags = reader.read_integer<unsigned, 1>();
+  option.priority = flags & kMaxPathPriority;
+  option.is_metered = (flags & kMeteredFlag) != 0;
+  while (reader.get_remaining_size() > 0 && option.name.size() < kMaxPathNameSize) {
+    option.name.push_back(reader.read_integer<char>());
+  }
+  return true;
+}
+
+void write_fields(const AddressChallenge& option, ByteWriter& writer) {
+  writer.write_integer<8>(option.token);
+}
+bool read_fields(AddressChallenge& option, ByteReader& reader) {
+  option.token = reader.read_integer<std::uint64_t>();
+  return true;
+}
+
+void write_fields(const Setting& option, ByteWriter& writer) {
+  writer.write_integer<1>(static_cast<std::uint8_t>(option.kind));
+  writer.write_integer<4>(option.version);
+  writer.write_integer<1>(option.value);
+}
+bool read_fields(Setting& option, ByteReader& reader) {
+  option = {reader.read_integer<SettingKind>(), reader.read_integer<std::uint32_t>(),
+            reader.read_integer<std::uint8_t>()};
+  if (option.kind == SettingKind::profile) {
+    return Profile{option.value} <= Profile::economy;
+  }
+  return option.kind == SettingKind::weight && option.value >= 1 && option.value <= kMaxWeight;
+}
+
+void write_fields(const DrainNotice& /*option*/, ByteWriter& /*writer*/) {}
+bool read_fields(DrainNotice& /*option*/, ByteReader& /*reader*/) { return true; }
+
+void write_fields(const CloseReason& option, ByteWriter& writer) {
+  writer.write_integer<1>(static_cast<std::uint8_t>(option.reason));
+}
+bool read_fields(CloseReason& option, ByteReader& reader) {
+  option.reason = reader.read_integer<ResetReason>();
+  return static_cast<std::size_t>(option.reason) < kResetReasonCount;
+}
+
+}  // namespace
+
+void encode_option(const ControlOption& option, ByteWriter& writer) {
+  encode_suboption(OptionType::control, option, writer,
+                   [](const auto& fields, ByteWriter& output) { write_fields(fields, output); });
+}
+
+std::optional<ControlOption> decode_control_option(const Option& option) {
+  return decode_suboption<ControlOption>(
+      OptionType::control, option,
+      [](auto& fields, ByteReader& reader) { return read_fields(fields, reader); });
+}
+
+}  // namespace mpdgram::wire

@@ -1,0 +1,70 @@
+#pragma once
+
+// The suboptions of option 125: the path management that RFC 9897 has no option for.
+
+#include <cstdint>
+#include <optional>
+#include <variant>
+
+#include <boost/container/static_vector.hpp>
+
+#include "core/wire/options.h"
+#include "mpdgram/events.h"
+#include "mpdgram/policy.h"
+
+namespace mpdgram::wire {
+
+/// On a join Request, the number that selects the subflow's keys. Before an MP_PRIO, the subflow
+/// that the priority applies to instead of the carrying one.
+struct SubflowNumber {
+  std::uint64_t number = 0;  ///< 48 bits. The low 16 are the subflow identifier.
+  friend bool operator==(const SubflowNumber&, const SubflowNumber&) = default;
+};
+
+inline constexpr std::size_t kMaxPathNameSize = 64;
+
+/// The robot's description of a subflow's path, on the Ack of the subflow's handshake.
+struct PathInfo {
+  std::uint8_t priority = kDefaultPathPriority;
+  bool is_metered = false;
+  boost::container::static_vector<char, kMaxPathNameSize> name;
+  friend bool operator==(const PathInfo&, const PathInfo&) = default;
+};
+
+/// Sent in a Sync to a new address of the robot, and echoed in the SyncAck.
+struct AddressChallenge {
+  std::uint64_t token = 0;
+  friend bool operator==(const AddressChallenge&, const AddressChallenge&) = default;
+};
+
+enum class SettingKind : std::uint8_t { profile, weight };
+inline constexpr std::size_t kSettingKindCount = 2;
+
+/// A value that either end may set for both. The greatest `version` wins.
+struct Setting {
+  SettingKind kind = SettingKind::profile;
+  std::uint32_t version = 0;
+  std::uint8_t value = 0;
+  friend bool operator==(const Setting&, const Setting&) = default;
+};
+
+/// The gateway is shutting down, and asks the robot to connect to another one.
+struct DrainNotice {
+  friend bool operator==(const DrainNotice&, const DrainNotice&) = default;
+};
+
+/// Accompanies MP_CLOSE and MP_FAST_CLOSE.
+struct CloseReason {
+  ResetReason reason = ResetReason::closed;  ///< As the sender reports it to its application.
+  friend bool operator==(const CloseReason&, const CloseReason&) = default;
+};
+
+/// The index of each alternative is its subtype.
+using ControlOption =
+    std::variant<SubflowNumber, PathInfo, AddressChallenge, Setting, DrainNotice, CloseReason>;
+
+void encode_option(const ControlOption& option, ByteWriter& writer);
+/// Returns nothing if `option` has another type, an unknown subtype or an invalid value.
+[[nodiscard]] std::optional<ControlOption> decode_control_option(const Option& option);
+
+}  // namespace mpdgram::wire

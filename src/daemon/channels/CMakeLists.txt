@@ -1,0 +1,1 @@
+mpdgram_add_module(daemon_channels DEPENDS mpdgram_daemon_config)

@@ -1,0 +1,75 @@
+#include "daemon/common/logging.h"
+
+#include <algorithm>
+#include <array>
+#include <map>
+#include <utility>
+
+#include <spdlog/async.h>
+#include <spdlog/sinks/stdout_sinks.h>
+
+#include "runtime/io/clock.h"
+
+namespace mpdgram::daemon {
+namespace {
+
+constexpr std::size_t kLogQueueSize = 256;
+
+struct AsyncLog {
+  std::shared_ptr<spdlog::async_logger> logger;
+  /// Declared last, because its destructor writes the queued messages through `logger`.
+  std::shared_ptr<spdlog::details::thread_pool> pool;
+};
+
+spdlog::logger& get_logger() {
+  static const AsyncLog async_log = [] {
+    const auto pool = std::make_shared<spdlog::details::thread_pool>(kLogQueueSize, 1);
+    const auto logger = std::make_shared<spdlog::async_logger>(
+        "", std::make_shared<spdlog::sinks::stderr_sink_st>(), pool,
+        spdlog::async_overflow_policy::overrun_oldest);
+    logger->set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %l: %v", spdlog::pattern_time_type::utc);
+    return AsyncLog{logger, pool};
+  }();
+  return *async_log.logger;
+}
+
+}  // namespace
+
+std::optional<std::uint64_t> LogRateLimiter::admit_message(TimePoint now) {
+  const TimePoint refill_time = std::max(refill_time_, now) + kInterval;
+  if (refill_time > now + kBurstSize * kInterval) {
+    ++suppressed_count_;
+    return std::nullopt;
+  }
+  refill_time_ = refill_time;
+  return std::exchange(suppressed_count_, 0);
+}
+
+std::string escape_text(std::string_view text) {
+  // The debug format also adds quotation marks, and escapes those and backslashes. Undo both.
+  const std::string quoted = fmt::format("{:?}", text);
+  std::string result;
+  for (std::size_t index = 1; index + 1 < quoted.size(); ++index) {
+    if (quoted[index] == '\\' && (quoted[index + 1] == '"' || quoted[index + 1] == '\\')) {
+      ++index;
+    }
+    result += quoted[index];
+  }
+  return result;
+}
+
+void write_log(LogLevel level, fmt::string_view format, fmt::format_args arguments) {
+  thread_local std::map<const char*, LogRateLimiter> limiters;
+  const auto suppressed_count = limiters[format.data()].admit_message(io::read_host_time());
+  if (!suppressed_count) {
+    return;
+  }
+  std::string line = escape_text(fmt::vformat(format, arguments));
+  if (*suppressed_count > 0) {
+    line += fmt::format(" ({} similar messages suppressed)", *suppressed_count);
+  }
+  constexpr std::array kLevels{spdlog::level::info, spdlog::level::warn, spdlog::level::err};
+  get_logger().log(kLevels[static_cast<std::size_t>(level)], line);
+}
+
+}  // namespace mpdgram::daemon

@@ -1,0 +1,178 @@
+#include "daemon/config/config.h"
+
+#include <algorithm>
+#include <cstdlib>
+
+#include "base/error.h"
+#include "daemon/config/peer_file.h"
+#include "daemon/config/setting_parsers.h"
+#include "runtime/io/resolver.h"
+#include "runtime/paths/path_discovery.h"
+
+namespace mpdgram::daemon {
+namespace {
+
+using std::chrono::days;
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+using enum Occurrence;
+
+constexpr std::size_t kKeyPrefixSize = 8;
+constexpr std::uint64_t kMaxWorkerCount = 64;
+constexpr std::uint64_t kMaxConnectionLimit = 1'000'000;
+
+SettingSpecs concatenate_specs(SettingSpecs first, const SettingSpecs& second) {
+  first.insert(first.end(), second.begin(), second.end());
+  return first;
+}
+
+/// Surrounds `role_specs` with the settings of every role.
+template <typename EndpointConfig>
+SettingSpecs add_common_settings(ServiceConfig& service, EndpointConfig& endpoint,
+                                 Occurrence state_occurrence, const SettingSpecs& role_specs) {
+  TransportPolicy& policy = endpoint.policy;
+  const SettingSpecs identity_specs{
+      {"key", required, store_value(endpoint.private_key, load_key_setting), "FILE",
+       "The private key, from `mpdgram keygen`"},
+      {"state_dir", state_occurrence, store_value(endpoint.state_directory, parse_file_path), "DIR",
+       "Holds the delivery and outcome logs and the status socket; created if missing"}};
+  const SettingSpecs tuning_specs{
+      {"metrics", optional, store_value(service.metrics_address, io::resolve_address), "HOST:PORT",
+       "Serve Prometheus metrics at /metrics on this TCP address"},
+      {"log_retention_days", optional,
+       store_duration<days, seconds>(endpoint.log_retention, 0.001, 36500), "DAYS",
+       "Delete older delivery and outcome logs (default: keep all)"},
+      {"capture", optional, store_value(endpoint.capture_file, parse_capture_path), "FILE",
+       "Write every packet, with its payload encrypted, to this pcap file"},
+      {"clock_error_ms", optional, store_duration<milliseconds>(policy.stated_clock_error, 0, 1000),
+       "MS", "The largest error of this host's wall clock, if GNSS or NTP guarantees one"},
+      {"scheduler", optional, store_value(policy.scheduler, parse_scheduler), "NAME",
+       "deadline (default), lowest-rtt or round-robin"},
+      {"congestion", optional, store_value(policy.congestion, parse_congestion), "NAME",
+       "delay-target (default) or ccid2"},
+      {"reorder", optional, store_value(policy.reorder, parse_reorder), "NAME",
+       "deadline (default), fixed-timeout or none"}};
+  return concatenate_specs(concatenate_specs(identity_specs, role_specs), tuning_specs);
+}
+
+/// Returns the settings that a robot and an operator share.
+SettingSpecs list_client_settings(ServiceConfig& service, RobotConfig& endpoint,
+                                  Occurrence path_occurrence) {
+  return {
+      {"gateway", at_least_one, store_value(endpoint.gateways, parse_gateway_address),
+       "PUBLIC_KEY@HOST:PORT", "A gateway of the fleet"},
+      {"path", path_occurrence, store_path(endpoint.paths), "name=NAME,...",
+       "A local link: [,device=wwan0][,bind=ADDRESS][,via=HOST:PORT][,priority=3][,metered=true]"},
+      {"channel", any_number, store_client_channel(service.channels), "id=ID,listen=HOST:PORT,...",
+       "A UDP application: [,forward=HOST:PORT][,priority=normal][,lifetime_ms=150]"
+       "[,header=true][,batch=false]"}};
+}
+
+/// Finds the faults that would fail open_robot, so that --check reports them too.
+Result<void> check_client_config(const RobotConfig& config) {
+  const PublicKey own_key = derive_public_key(config.private_key);
+  for (const GatewayAddress& gateway : config.gateways) {
+    if (gateway.public_key == own_key) {
+      return make_error("gateway {}: expected the gateway's public key, but found this host's own",
+                        gateway.address);
+    }
+    if (std::ranges::count(config.gateways, gateway.public_key, &GatewayAddress::public_key) > 1) {
+      return make_error("gateway {}: its public key is listed twice", gateway.address);
+    }
+  }
+  return runtime::make_path_selectors(config).map([](const auto& /*selectors*/) {});
+}
+
+/// Returns the directory of the XDG Base Directory Specification for a user's state files.
+Result<std::filesystem::path> get_state_home() {
+  if (const char* const path = secure_getenv("XDG_STATE_HOME"); path != nullptr && *path == '/') {
+    return path;
+  }
+  if (const char* const home = secure_getenv("HOME")) {
+    return std::filesystem::path{home} / ".local/state";
+  }
+  return make_error("--state-dir DIR is required, because HOME is not set");
+}
+
+}  // namespace
+
+SettingSpecs list_settings(GatewayServiceConfig& config) {
+  GatewayConfig& endpoint = config.endpoint;
+  return add_common_settings(
+      config, endpoint, required,
+      {{"listen", required, store_value(endpoint.listen, validate_host_port), "HOST:PORT",
+        "The UDP address that robots and operators connect to"},
+       {"robots", required, store_value(config.robots_path, parse_file_path), "FILE",
+        "The authorized robots, one \"NAME PUBLIC_KEY\" per line; reloaded when it changes"},
+       {"operators", optional, store_value(config.operators_path, parse_file_path), "FILE",
+        "The operators who may take over any robot, in the same format"},
+       {"channel", any_number, store_gateway_channel(config.channels),
+        "id=ID,forward=HOST:PORT,...",
+        "A UDP application: [,priority=normal][,lifetime_ms=150][,header=true][,batch=false]"},
+       {"workers", optional, store_integer(config.worker_count, 1, kMaxWorkerCount), "N",
+        "The number of packet threads (default: 1)"},
+       {"max_connections", optional,
+        store_integer(endpoint.max_connections, 1, kMaxConnectionLimit), "N",
+        "Per worker; further peers are rejected as \"full\" (default: 4096)"},
+       {"advertise", any_number, store_value(endpoint.advertised_addresses, validate_ip_address),
+        "ADDRESS", "A further IP address of this gateway, announced to robots"},
+       {"previous_key", any_number, store_value(endpoint.previous_private_keys, load_key_setting),
+        "FILE", "A replaced private key that robots may still know this gateway by"}});
+}
+
+SettingSpecs list_settings(RobotServiceConfig& config) {
+  TransportPolicy& policy = config.endpoint.policy;
+  return add_common_settings(
+      config, config.endpoint, required,
+      concatenate_specs(
+          list_client_settings(config, config.endpoint, at_least_one),
+          {{"profile", optional, store_value(policy.profile, parse_profile), "NAME",
+            "resilient (default), low-latency or economy, while no operator holds the robot"},
+           {"weight", optional, store_integer(policy.weight, 1, kMaxWeight), "N",
+            "The robot's relative share of a congested bottleneck (default: 1)"},
+           {"lease_weight", optional, store_integer(config.lease_weight, 1, kMaxWeight), "N",
+            "The weight while an operator holds the robot (default: 8)"},
+           {"lease_ms", optional, store_duration<milliseconds>(config.lease_duration, 1000, 60000),
+            "MS", "How long the lease of a silent operator lasts (default: 3000)"}}));
+}
+
+SettingSpecs list_settings(OperatorServiceConfig& config) {
+  return add_common_settings(
+      config, config.endpoint, optional,
+      concatenate_specs(
+          list_client_settings(config, config.endpoint, any_number),
+          {{"timeout_s", optional, store_duration<seconds>(config.acquire_timeout, 0.1, 86400),
+            "SECONDS", "How long to wait for the robot's lease (default: 5)"}}));
+}
+
+Result<void> complete_config(GatewayServiceConfig& config) {
+  return load_peers(config.robots_path, config.operators_path).map([&](std::vector<Peer> peers) {
+    config.endpoint.robots = std::move(peers);
+  });
+}
+
+Result<void> complete_config(RobotServiceConfig& config) {
+  return check_client_config(config.endpoint);
+}
+
+Result<void> complete_config(OperatorServiceConfig& config) {
+  RobotConfig& endpoint = config.endpoint;
+  if (endpoint.paths.empty()) {
+    endpoint.paths.push_back({.name = "default"});
+  }
+  if (endpoint.state_directory.empty()) {
+    const auto state_home = get_state_home();
+    if (!state_home) {
+      return tl::unexpected{state_home.error()};
+    }
+    const PublicKey key = derive_public_key(endpoint.private_key);
+    endpoint.state_directory =
+        *state_home / fmt::format("mpdgram/operator-{:02x}",
+                                  fmt::join(std::span{key.bytes}.first(kKeyPrefixSize), ""));
+  }
+  return parse_peer_name(config.robot_name).and_then([&](const auto&) {
+    return check_client_config(endpoint);
+  });
+}
+
+}  // namespace mpdgram::daemon

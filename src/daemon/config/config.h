@@ -1,0 +1,68 @@
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "daemon/config/settings.h"
+#include "mpdgram/gateway.h"
+#include "mpdgram/robot.h"
+
+namespace mpdgram::daemon {
+
+/// A mapping between a channel of the connection and a local UDP application.
+struct ChannelConfig {
+  /// The channel, and the priority and lifetime of the datagrams that this end sends on it.
+  SendOptions send_options;
+  /// Where the application sends. If absent, only replies from `forward` are accepted.
+  std::optional<SocketAddress> listen;
+  /// Where the application receives. If absent, the source of its latest datagram.
+  std::optional<SocketAddress> forward;
+  /// Whether datagrams to the application start with a channel header, which reports the age bound,
+  /// gaps and resets. Off by default, because an unmodified application cannot parse it. Turn it on
+  /// for an application that reacts to those; see journal/udp-channels.md.
+  bool has_header = false;
+  /// Whether datagrams that arrive back to back are admitted together or not at all.
+  bool batches_bursts = true;
+};
+
+struct ServiceConfig {
+  std::vector<ChannelConfig> channels;
+  std::optional<SocketAddress> metrics_address;
+};
+
+struct GatewayServiceConfig : ServiceConfig {
+  GatewayConfig endpoint;  ///< `robots` includes the operators.
+  std::filesystem::path robots_path;
+  std::filesystem::path operators_path;
+  std::size_t worker_count = 1;
+};
+
+struct RobotServiceConfig : ServiceConfig {
+  RobotConfig endpoint;
+  /// How long an operator's lease lasts after the latest request.
+  Duration lease_duration = std::chrono::seconds{3};
+  std::uint8_t lease_weight = 8;
+};
+
+struct OperatorServiceConfig : ServiceConfig {
+  RobotConfig endpoint;  ///< The template of one endpoint per gateway.
+  std::string robot_name;
+  /// Exceeds the default lease duration, so that the lease of a crashed operator expires first.
+  Duration acquire_timeout = std::chrono::seconds{5};
+};
+
+// The handlers of the returned settings write to `config`, which must outlive them.
+[[nodiscard]] SettingSpecs list_settings(GatewayServiceConfig& config);
+[[nodiscard]] SettingSpecs list_settings(RobotServiceConfig& config);
+[[nodiscard]] SettingSpecs list_settings(OperatorServiceConfig& config);
+
+/// Loads the robots and operators files, after the settings have been applied.
+[[nodiscard]] Result<void> complete_config(GatewayServiceConfig& config);
+/// Checks the robot's name, and supplies the default path and state directory.
+[[nodiscard]] Result<void> complete_config(OperatorServiceConfig& config);
+[[nodiscard]] Result<void> complete_config(RobotServiceConfig& config);
+
+}  // namespace mpdgram::daemon

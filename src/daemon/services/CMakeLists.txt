@@ -1,0 +1,1 @@
+mpdgram_add_module(daemon_services DEPENDS mpdgram_daemon_status mpdgram_daemon_takeover)

@@ -1,0 +1,111 @@
+// Assembles a gateway process from its workers.
+
+#include <sys/resource.h>
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "daemon/common/logging.h"
+#include "daemon/config/peer_file.h"
+#include "daemon/config/peer_reloader.h"
+#include "daemon/services/gateway_service.h"
+#include "daemon/services/services.h"
+#include "daemon/services/supervisor.h"
+
+namespace mpdgram::daemon {
+namespace {
+
+/// 50 ms of the traffic of 40 driven robots at 2,000 datagrams/s.
+constexpr std::size_t kRelayMailboxCapacity = 4096;
+/// For everything but the channels' sockets.
+constexpr std::size_t kReservedDescriptorCount = 32;
+constexpr std::size_t kReservedDescriptorsPerWorker = 16;
+
+Result<void> check_descriptor_limit(const GatewayServiceConfig& config,
+                                    const std::vector<Peer>& peers) {
+  const std::size_t robot_count =
+      std::min(count_robots(peers), config.endpoint.max_connections * config.worker_count);
+  const std::size_t required_count = robot_count * config.channels.size() +
+                                     config.worker_count * kReservedDescriptorsPerWorker +
+                                     kReservedDescriptorCount;
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) == 0 && limit.rlim_cur < required_count) {
+    return make_error(
+        "{} robots with {} channels need {} file descriptors, but the limit is {}; raise it "
+        "(ulimit -n, or LimitNOFILE in systemd) or lower --max-connections",
+        robot_count, config.channels.size(), required_count, limit.rlim_cur);
+  }
+  return {};
+}
+
+class GatewayDaemon {
+ public:
+  GatewayDaemon(const GatewayServiceConfig& config, Supervisor supervisor)
+      : context_{config, PortRegistry{config.endpoint.state_directory}},
+        reloader_(config.robots_path, config.operators_path, config.endpoint.robots,
+                  [&config](const auto& peers) { return check_descriptor_limit(config, peers); }),
+        supervisor_(std::move(supervisor)) {}
+
+  Result<void> run_workers(std::vector<std::unique_ptr<Gateway>> gateways) {
+    const GatewayServiceConfig& config = context_.config;
+    const SocketAddress listen_address = gateways.front()->get_listen_address();
+    auto result = context_.ports.load_ports();
+    context_.ports.assign_ports(config.endpoint.robots, config.channels);
+    for (auto& gateway : gateways) {
+      result = result.and_then([&] { return add_service(std::move(gateway)); });
+    }
+    if (!result) {
+      return result;
+    }
+    log_message(LogLevel::info, "listening on {} for {} robots", to_string(listen_address),
+                count_robots(config.endpoint.robots));
+    SupervisorOptions options = make_supervisor_options(DaemonRole::gateway, config);
+    options.identity.listen_address = listen_address;
+    options.maintain_files = [this](bool is_requested) { return maintain_files(is_requested); };
+    return supervisor_.run_workers(options);
+  }
+
+ private:
+  Result<void> add_service(std::unique_ptr<Gateway> gateway) {
+    return Mailbox<RelayMessage>::open(kRelayMailboxCapacity).and_then([&](auto mailbox) {
+      context_.mailboxes.push_back(std::move(mailbox));
+      Worker& worker = supervisor_.get_worker(services_.size());
+      auto service = std::make_unique<GatewayService>(context_, services_.size(),
+                                                      std::move(gateway), worker.get_poller());
+      services_.push_back(service.get());
+      worker.set_service(std::move(service));
+      return services_.back()->add_descriptors();
+    });
+  }
+
+  FileErrors maintain_files(bool is_reload_requested) {
+    if (auto peers = reloader_.poll_peers(is_reload_requested)) {
+      context_.ports.assign_ports(*peers, context_.config.channels);
+      const auto shared_peers = std::make_shared<const std::vector<Peer>>(std::move(*peers));
+      for (std::size_t index = 0; index < services_.size(); ++index) {
+        supervisor_.get_worker(index).post_task(
+            [service = services_[index], shared_peers] { service->set_peers(*shared_peers); });
+      }
+    }
+    return {.reload = reloader_.get_error(), .saved_ports = context_.ports.get_save_error()};
+  }
+
+  GatewayContext context_;
+  PeerReloader reloader_;
+  Supervisor supervisor_;
+  std::vector<GatewayService*> services_;  ///< Owned by the supervisor's workers.
+};
+
+}  // namespace
+
+Result<void> run_gateway(const GatewayServiceConfig& config) {
+  return Supervisor::open(config.worker_count).and_then([&](Supervisor supervisor) {
+    return check_descriptor_limit(config, config.endpoint.robots)
+        .and_then([&] { return open_gateway_workers(config.endpoint, config.worker_count); })
+        .and_then([&](auto gateways) {
+          return GatewayDaemon{config, std::move(supervisor)}.run_workers(std::move(gateways));
+        });
+  });
+}
+
+}  // namespace mpdgram::daemon

@@ -1,0 +1,162 @@
+#include <algorithm>
+
+#include "base/error.h"
+#include "daemon/channels/channel_set.h"
+#include "daemon/common/logging.h"
+#include "daemon/services/services.h"
+#include "daemon/services/supervisor.h"
+#include "daemon/status/path_logger.h"
+#include "daemon/takeover/lease.h"
+
+namespace mpdgram::daemon {
+namespace {
+
+constexpr std::uint64_t kRobotToken = kChannelTokenCount;
+constexpr Duration kPathLogInterval = std::chrono::seconds{1};
+
+/// Connects a robot's UDP applications to its gateway, and enforces the operator lease.
+class RobotService final : public Service {
+ public:
+  RobotService(const RobotServiceConfig& config, std::unique_ptr<Robot> robot, ChannelSet channels)
+      : config_(config),
+        robot_(std::move(robot)),
+        channels_(std::move(channels)),
+        state_{.change_time = robot_->get_time()},
+        lease_(config.lease_duration) {}
+
+  void handle_readable(std::uint64_t token) override {
+    if (token == kRobotToken) {
+      process_endpoint(
+          *robot_, [this](const Delivery& delivery) { handle_delivery(delivery); },
+          [this](const Event& event) { handle_event(event); });
+      return;
+    }
+    channels_.read_datagrams(token, ingress_batch_,
+                             [this](Batch batch, const SendOptions& options) {
+                               return robot_->send_batch(batch, options);
+                             });
+  }
+
+  void handle_tick(TimePoint now) override {
+    apply_lease_policy(now);
+    if (now >= path_log_time_) {
+      path_logger_.log_changes(get_snapshot(now).peers.front().connection.paths);
+      path_log_time_ = now + kPathLogInterval;
+    }
+  }
+
+  [[nodiscard]] Snapshot get_snapshot(TimePoint now) const override {
+    Snapshot snapshot{now, robot_->get_statistics(), channels_.get_counters()};
+    PeerSnapshot& peer = snapshot.peers.emplace_back(
+        extract_gateway_snapshot(snapshot.totals, gateway_name_, state_));
+    peer.channels = channels_.get_counters();
+    peer.operator_name = lease_.get_status(now).operator_name;
+    return snapshot;
+  }
+
+  void close() override {
+    path_log_time_ = TimePoint::max();
+    robot_->close();
+    handle_readable(kRobotToken);
+  }
+  [[nodiscard]] bool is_closed() const override { return robot_->is_closed(); }
+
+ private:
+  void handle_event(const Event& event) {
+    const std::string& gateway_name = robot_->get_peer(event.peer)->name;
+    state_.handle_event(event, gateway_name);
+    channels_.write_notice(event, gateway_name);
+    if (std::holds_alternative<Connected>(event.detail)) {
+      gateway_name_ = gateway_name;
+      if (const TimePoint now = robot_->get_time(); lease_.is_held(now)) {
+        send_lease_status(now);
+      }
+    }
+  }
+
+  void handle_delivery(const Delivery& delivery) {
+    const TimePoint now = robot_->get_time();
+    if (delivery.channel != kControlChannel) {
+      write_command(!lease_.is_held(now), delivery, gateway_name_);
+    } else if (const auto command = decode_message_as<Command>(delivery.payload)) {
+      Delivery unwrapped = delivery;
+      unwrapped.channel = command->channel;
+      unwrapped.payload = command->payload;
+      write_command(lease_.is_held_by(now, command->session), unwrapped,
+                    lease_.get_status(now).operator_name);
+    } else if (const auto request = decode_message_as<LeaseRequest>(delivery.payload)) {
+      lease_.handle_request(now, delivery.capture_time, *request);
+      apply_lease_policy(now);
+      send_lease_status(now);
+    } else if (decode_message_as<RelayedGap>(delivery.payload)) {
+      channels_.write_notice({delivery.peer, delivery.epoch, Gap{delivery.sequence, 1}},
+                             gateway_name_);
+    }
+  }
+
+  void write_command(bool is_permitted, const Delivery& delivery, std::string_view sender_name) {
+    if (is_permitted) {
+      channels_.write_datagram(delivery, sender_name);
+    } else {
+      channels_.reject_without_lease({&delivery.payload, 1});
+    }
+  }
+
+  void send_lease_status(TimePoint now) {
+    ControlBuffer buffer;
+    // A refused status is replaced by the answer to the operator's next request.
+    (void)robot_->send(encode_control_message(lease_.get_status(now), buffer), kControlSendOptions);
+  }
+
+  /// Sets the profile and the weight that belong to the lease's current holder.
+  void apply_lease_policy(TimePoint now) {
+    const std::string_view holder = lease_.get_status(now).operator_name;
+    if (holder == policy_holder_) {
+      return;
+    }
+    if (!policy_holder_.empty()) {
+      log_message(LogLevel::info, "the lease of operator {} ended", policy_holder_);
+    }
+    policy_holder_ = holder;
+    TransportPolicy policy = config_.endpoint.policy;
+    if (!holder.empty()) {
+      log_message(LogLevel::info, "operator {} acquired the lease", holder);
+      policy.profile = Profile::resilient;
+      policy.weight = std::max(policy.weight, config_.lease_weight);
+    }
+    robot_->set_profile(policy.profile);
+    (void)robot_->set_weight(policy.weight);  // The settings limit both weights to valid values.
+  }
+
+  const RobotServiceConfig& config_;
+  std::unique_ptr<Robot> robot_;
+  ChannelSet channels_;
+  io::ReceiveBatch ingress_batch_ = make_ingress_batch();
+  ConnectionState state_;
+  std::string gateway_name_ = "-";  ///< Of the latest connection.
+  Lease lease_;
+  std::string policy_holder_;  ///< The holder that apply_lease_policy last saw.
+  PathLogger path_logger_;
+  TimePoint path_log_time_ = robot_->get_time() + kPathLogInterval;
+};
+
+}  // namespace
+
+Result<void> run_robot(const RobotServiceConfig& config) {
+  auto supervisor = Supervisor::open(1);
+  auto robot = open_robot(config.endpoint);
+  ChannelSet channels;
+  return check_all(supervisor, robot)
+      .and_then([&] {
+        io::Poller& poller = supervisor->get_worker(0).get_poller();
+        return check_all(channels.open_channels(config.channels, poller),
+                         poller.add_descriptor((*robot)->get_descriptor(), kRobotToken));
+      })
+      .and_then([&] {
+        supervisor->get_worker(0).set_service(
+            std::make_unique<RobotService>(config, std::move(*robot), std::move(channels)));
+        return supervisor->run_workers(make_supervisor_options(DaemonRole::robot, config));
+      });
+}
+
+}  // namespace mpdgram::daemon

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <cstdint>
+
+#include "daemon/status/snapshot.h"
+
+namespace mpdgram::daemon {
+
+/// What one Worker runs: a robot, an operator, or one worker's share of a gateway. A service adds
+/// its descriptors to the worker's poller, with tokens below 2^63.
+class Service {
+ public:
+  static constexpr Duration kTickInterval = std::chrono::milliseconds{100};
+
+  virtual ~Service() = default;
+
+  virtual void handle_readable(std::uint64_t token) = 0;
+  /// Called every kTickInterval. No handle_readable call is pending, so it may close descriptors.
+  virtual void handle_tick(TimePoint now) = 0;
+  [[nodiscard]] virtual Snapshot get_snapshot(TimePoint now) const = 0;
+
+  /// Starts an orderly shutdown, which ends in bounded time.
+  virtual void close() = 0;
+  [[nodiscard]] virtual bool is_closed() const = 0;
+};
+
+}  // namespace mpdgram::daemon

@@ -1,0 +1,146 @@
+#include "daemon/services/supervisor.h"
+
+#include <atomic>
+#include <csignal>
+#include <thread>
+
+#include "base/error.h"
+#include "daemon/common/logging.h"
+#include "daemon/status/metrics.h"
+#include "daemon/status/status_json.h"
+#include "daemon/status/status_socket.h"
+#include "runtime/io/clock.h"
+
+namespace mpdgram::daemon {
+namespace {
+
+constexpr Duration kMaintenanceInterval = std::chrono::milliseconds{500};
+constexpr Duration kSnapshotTimeout = std::chrono::seconds{1};
+/// Scrapes are unauthenticated, so their rate must not determine the workers' load.
+constexpr Duration kMaxMetricsAge = std::chrono::milliseconds{500};
+
+/// Builds status reports for the main thread and the metrics thread.
+class Reporter {
+ public:
+  Reporter(const DaemonIdentity& identity, std::span<const std::unique_ptr<Worker>> workers)
+      : identity_(identity), workers_(workers) {}
+
+  void set_file_errors(FileErrors errors) {
+    const std::scoped_lock lock{mutex_};
+    file_errors_ = std::move(errors);
+  }
+
+  /// Asks each worker whose snapshot is older than `max_age` for a new one.
+  [[nodiscard]] StatusReport get_report(Duration max_age) const {
+    const TimePoint min_time = io::read_host_time() - max_age;
+    for (const auto& worker : workers_) {
+      worker->request_snapshot(min_time);
+    }
+    const auto deadline = std::chrono::steady_clock::now() + kSnapshotTimeout;
+    std::vector<SnapshotWindow> windows;
+    for (const auto& worker : workers_) {
+      windows.push_back(worker->wait_for_snapshot(min_time, deadline));
+    }
+    const std::scoped_lock lock{mutex_};
+    const TimePoint now = io::read_host_time();
+    StatusReport report = build_status_report(now, identity_, windows, file_errors_);
+    report.uptime = now - start_time_;
+    return report;
+  }
+
+ private:
+  DaemonIdentity identity_;
+  std::span<const std::unique_ptr<Worker>> workers_;
+  TimePoint start_time_ = io::read_host_time();
+  mutable std::mutex mutex_;
+  FileErrors file_errors_;
+};
+
+}  // namespace
+
+Result<Supervisor> Supervisor::open(std::size_t worker_count) {
+  // A closed standard error or a file size limit must fail the write, and not end the daemon.
+  (void)std::signal(SIGPIPE, SIG_IGN);
+  (void)std::signal(SIGXFSZ, SIG_IGN);
+  io::raise_descriptor_limit();
+  auto signals = io::SignalReader::open({SIGTERM, SIGINT, SIGHUP});
+  auto poller = io::Poller::open();
+  auto notifier = io::Notifier::open();
+  if (auto result = check_all(signals, poller, notifier); !result) {
+    return tl::unexpected{result.error()};
+  }
+  Supervisor supervisor{std::move(*signals), std::move(*poller), std::move(*notifier)};
+  while (supervisor.workers_.size() < worker_count) {
+    auto worker = Worker::open();
+    if (!worker) {
+      return tl::unexpected{worker.error()};
+    }
+    supervisor.workers_.push_back(std::move(*worker));
+  }
+  return supervisor;
+}
+
+Result<void> Supervisor::run_workers(const SupervisorOptions& options) {
+  Reporter reporter{options.identity, workers_};
+  const auto metrics =
+      options.metrics_address
+          ? open_metrics_server(*options.metrics_address,
+                                [&] { return reporter.get_report(kMaxMetricsAge); })
+          : nullptr;
+  auto status_server = StatusServer::open(options.state_directory);
+  auto result = check_all(metrics, status_server).and_then([&] {
+    return check_all(poller_.add_descriptor(signals_.get_descriptor(), 0),
+                     poller_.add_descriptor(exit_notifier_.get_descriptor(), 0),
+                     poller_.add_descriptor(status_server->get_descriptor(), 0));
+  });
+  if (!result) {
+    return result;
+  }
+  log_message(LogLevel::info, "{} started with public key {}", to_string(options.identity.role),
+              to_string(options.identity.public_key));
+
+  std::atomic<std::size_t> running_count = workers_.size();
+  std::vector<std::jthread> threads;
+  threads.reserve(workers_.size());
+  for (const auto& worker : workers_) {
+    threads.emplace_back([&](const std::stop_token& stop_token) {
+      worker->run_loop(stop_token, [&] {
+        if (--running_count == 0) {
+          exit_notifier_.notify();
+        }
+      });
+    });
+  }
+
+  TimePoint maintenance_time = io::read_host_time();
+  for (Requests requests; running_count > 0 && requests.stop_count < 2;) {
+    (void)poller_.wait_for_events(options.maintain_files
+                                      ? io::get_timeout(io::read_host_time(), maintenance_time)
+                                      : io::kNoTimeout);
+    read_signals(options.identity.role, requests);
+    const TimePoint now = io::read_host_time();
+    if (options.maintain_files && (requests.has_reload || now >= maintenance_time)) {
+      reporter.set_file_errors(options.maintain_files(std::exchange(requests.has_reload, false)));
+      maintenance_time = now + kMaintenanceInterval;
+    }
+    status_server->serve_client(
+        [&] { return format_status_json(reporter.get_report(Duration::zero())); });
+  }
+  return {};
+}
+
+void Supervisor::read_signals(DaemonRole role, Requests& requests) {
+  while (const auto signal_number = signals_.poll_signal()) {
+    // An operator whose terminal has closed must not keep the lease.
+    if (*signal_number == SIGHUP && role != DaemonRole::operator_station) {
+      requests.has_reload = true;
+    } else if (++requests.stop_count == 1) {
+      log_message(LogLevel::info, "shutting down; a second signal exits at once");
+      for (const auto& worker : workers_) {
+        worker->request_close();
+      }
+    }
+  }
+}
+
+}  // namespace mpdgram::daemon

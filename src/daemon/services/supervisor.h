@@ -1,0 +1,63 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "daemon/services/worker.h"
+#include "daemon/status/status_report.h"
+
+namespace mpdgram::daemon {
+
+struct SupervisorOptions {
+  DaemonIdentity identity;
+  /// Gets the status socket. The process must hold the directory's lock.
+  std::filesystem::path state_directory;
+  std::optional<SocketAddress> metrics_address;
+  /// If set, runs on the main thread about twice a second, and with `true` after SIGHUP. It
+  /// must not write to a disk, whose stall would then delay revocations and status requests.
+  std::function<FileErrors(bool is_reload_requested)> maintain_files;
+};
+
+template <typename Config>
+[[nodiscard]] SupervisorOptions make_supervisor_options(DaemonRole role, const Config& config) {
+  return {.identity = {role, derive_public_key(config.endpoint.private_key)},
+          .state_directory = config.endpoint.state_directory,
+          .metrics_address = config.metrics_address};
+}
+
+/// The main thread of a daemon. It starts the workers and does everything that may block: signals,
+/// files and status requests.
+class Supervisor {
+ public:
+  /// Blocks the handled signals, so it must precede every other thread, such as an endpoint's.
+  [[nodiscard]] static Result<Supervisor> open(std::size_t worker_count);
+
+  [[nodiscard]] Worker& get_worker(std::size_t index) { return *workers_[index]; }
+
+  /// Runs every worker on its own thread until all services are closed. The first SIGTERM or SIGINT
+  /// closes the services, and a second one returns at once.
+  [[nodiscard]] Result<void> run_workers(const SupervisorOptions& options);
+
+ private:
+  struct Requests {
+    int stop_count = 0;
+    bool has_reload = false;
+  };
+
+  Supervisor(io::SignalReader signals, io::Poller poller, io::Notifier exit_notifier)
+      : signals_(std::move(signals)),
+        poller_(std::move(poller)),
+        exit_notifier_(std::move(exit_notifier)) {}
+
+  void read_signals(DaemonRole role, Requests& requests);
+
+  io::SignalReader signals_;
+  io::Poller poller_;
+  io::Notifier exit_notifier_;  ///< Readable once the last service is closed.
+  std::vector<std::unique_ptr<Worker>> workers_;
+};
+
+}  // namespace mpdgram::daemon

@@ -1,0 +1,142 @@
+#include "daemon/status/snapshot.h"
+
+#include <algorithm>
+#include <functional>
+
+#include <absl/container/flat_hash_map.h>
+
+#include "daemon/common/logging.h"
+#include "runtime/io/clock.h"
+
+namespace mpdgram::daemon {
+namespace {
+
+template <typename Array, typename Operation>
+void combine_arrays(Array& target, const Array& source, Operation operation) {
+  std::ranges::transform(target, source, target.begin(), operation);
+}
+
+template <typename Operation>
+void combine_counters(DatagramCounters& target, const DatagramCounters& source,
+                      Operation operation) {
+  for (const auto member :
+       {&DatagramCounters::sent, &DatagramCounters::acknowledged, &DatagramCounters::unknown,
+        &DatagramCounters::delivered, &DatagramCounters::missed}) {
+    target.*member = operation(target.*member, source.*member);
+  }
+  combine_arrays(target.refused, source.refused, operation);
+  combine_arrays(target.dropped, source.dropped, operation);
+}
+
+template <typename Operation>
+void combine_counters(ChannelCounters& target, const ChannelCounters& source, Operation operation) {
+  target.received = operation(target.received, source.received);
+  target.forwarded = operation(target.forwarded, source.forwarded);
+  combine_arrays(target.dropped, source.dropped, operation);
+}
+
+std::uint64_t subtract_saturating(std::uint64_t later, std::uint64_t earlier) {
+  return later - std::min(later, earlier);
+}
+
+std::vector<std::string> list_removed_paths(const PeerSnapshot& previous,
+                                            const std::vector<PathStatistics>& paths) {
+  std::vector<std::string> names;
+  const auto add_if_absent = [&](const std::string& name) {
+    if (names.size() + paths.size() <
+            previous.connection.paths.size() + previous.removed_paths.size() &&
+        std::ranges::count(paths, name, &PathStatistics::name) == 0) {
+      names.push_back(name);
+    }
+  };
+  std::ranges::for_each(previous.connection.paths, add_if_absent, &PathStatistics::name);
+  std::ranges::for_each(previous.removed_paths, add_if_absent);
+  return names;
+}
+
+}  // namespace
+
+void track_removed_paths(const Snapshot& previous, Snapshot& latest) {
+  absl::flat_hash_map<std::pair<std::string_view, Epoch>, const PeerSnapshot*> connections;
+  connections.reserve(previous.peers.size());
+  for (const PeerSnapshot& peer : previous.peers) {
+    connections[{peer.name, peer.state.epoch}] = &peer;
+  }
+  for (PeerSnapshot& peer : latest.peers) {
+    if (const auto entry = connections.find({peer.name, peer.state.epoch});
+        entry != connections.end() && peer.state.is_connected) {
+      peer.removed_paths = list_removed_paths(*entry->second, peer.connection.paths);
+    }
+  }
+}
+
+std::string_view describe_rejection(RejectionReason reason) {
+  return reason == RejectionReason::unauthorized
+             ? "unauthorized: the gateway does not list this key, or its own public key differs"
+             : to_string(reason);
+}
+
+void ConnectionState::handle_event(const Event& event, std::string_view peer_name) {
+  if (std::holds_alternative<Connected>(event.detail)) {
+    log_message(LogLevel::info, "{}: connected, epoch {}", peer_name, event.epoch);
+    epoch = event.epoch;
+    is_connected = true;
+    change_time = io::read_host_time();
+    rejection_reason.reset();
+  } else if (const auto* reset = std::get_if<Reset>(&event.detail)) {
+    log_message(LogLevel::info, "{}: connection reset ({}), epoch {}", peer_name,
+                to_string(reset->reason), event.epoch);
+    reset_reason = reset->reason;
+    if (event.epoch == epoch) {
+      is_connected = false;
+      change_time = io::read_host_time();
+    }
+  } else if (const auto* rejected = std::get_if<Rejected>(&event.detail)) {
+    log_message(LogLevel::warning, "{}: handshake rejected ({})", peer_name,
+                describe_rejection(rejected->reason));
+    rejection_reason = rejected->reason;
+  } else if (const auto* reachability = std::get_if<Reachability>(&event.detail)) {
+    log_message(reachability->is_reachable ? LogLevel::info : LogLevel::warning, "{}: {}",
+                peer_name, reachability->is_reachable ? "reachable again" : "silent on every path");
+  }
+}
+
+PeerSnapshot extract_gateway_snapshot(Statistics& statistics, std::string name,
+                                      const ConnectionState& state) {
+  PeerSnapshot snapshot{.name = std::move(name), .state = state};
+  for (ConnectionStatistics& connection : std::exchange(statistics.connections, {})) {
+    if (connection.epoch == state.epoch) {
+      snapshot.connection = std::move(connection);
+    }
+  }
+  std::ranges::move(std::exchange(statistics.unconnected_paths, {}),
+                    std::back_inserter(snapshot.connection.paths));
+  return snapshot;
+}
+
+void add_totals(Statistics& sum, const Statistics& part) {
+  combine_counters(sum.datagrams, part.datagrams, std::plus{});
+  combine_arrays(sum.resets, part.resets, std::plus{});
+  sum.connections_established += part.connections_established;
+  sum.socket_receive_drops += part.socket_receive_drops;
+  sum.socket_send_errors += part.socket_send_errors;
+  sum.log_failed_commits += part.log_failed_commits;
+  sum.log_delay = std::max(sum.log_delay, part.log_delay);
+  if (sum.log_error.empty()) {
+    sum.log_error = part.log_error;
+  }
+}
+
+void add_counters(ChannelCounters& sum, const ChannelCounters& part) {
+  combine_counters(sum, part, std::plus{});
+}
+
+void subtract_counters(ChannelCounters& later, const ChannelCounters& earlier) {
+  combine_counters(later, earlier, subtract_saturating);
+}
+
+void subtract_counters(DatagramCounters& later, const DatagramCounters& earlier) {
+  combine_counters(later, earlier, subtract_saturating);
+}
+
+}  // namespace mpdgram::daemon

@@ -1,0 +1,68 @@
+#pragma once
+
+// What a worker publishes for `mpdgram status` and the metrics.
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "daemon/channels/channel_counters.h"
+#include "mpdgram/statistics.h"
+
+namespace mpdgram::daemon {
+
+/// Follows one peer's connections through their events.
+struct ConnectionState {
+  Epoch epoch = 0;  ///< Of the latest connection.
+  bool is_connected = false;
+  TimePoint change_time;                            ///< When `is_connected` last changed.
+  std::optional<ResetReason> reset_reason;          ///< Of the latest connection that ended.
+  std::optional<RejectionReason> rejection_reason;  ///< Of the latest handshake since then.
+
+  /// Updates the state, and logs `event` if it concerns the connection as a whole.
+  void handle_event(const Event& event, std::string_view peer_name);
+};
+
+struct PeerSnapshot {
+  std::string name;
+  ConnectionState state;
+  ConnectionStatistics connection;  ///< Without a connection, only `paths` has meaning.
+  ChannelCounters channels;
+  std::string operator_name;  ///< The holder of the robot's lease, if any.
+  /// The names of the paths that the connection had earlier, such as that of an unplugged modem.
+  std::vector<std::string> removed_paths;
+};
+
+struct Snapshot {
+  TimePoint time;
+  Statistics totals;  ///< The connections and paths are in `peers` instead.
+  ChannelCounters channel_totals;
+  std::vector<PeerSnapshot> peers;
+};
+
+/// A worker's latest snapshot, and an earlier one from which to compute recent rates.
+struct SnapshotWindow {
+  std::shared_ptr<const Snapshot> baseline;
+  std::shared_ptr<const Snapshot> latest;
+};
+
+/// Returns the snapshot of a robot's or an operator's endpoint, and moves its connection and paths
+/// out of `statistics`.
+[[nodiscard]] PeerSnapshot extract_gateway_snapshot(Statistics& statistics, std::string name,
+                                                    const ConnectionState& state);
+
+/// Sets `removed_paths` of each peer in `latest` from the snapshot before it. A new path replaces a
+/// removed one, because a modem may return under another name.
+void track_removed_paths(const Snapshot& previous, Snapshot& latest);
+
+/// Adds the totals in `part` to `sum`, which also takes the worse state of the two logs.
+void add_totals(Statistics& sum, const Statistics& part);
+void add_counters(ChannelCounters& sum, const ChannelCounters& part);
+void subtract_counters(ChannelCounters& later, const ChannelCounters& earlier);
+void subtract_counters(DatagramCounters& later, const DatagramCounters& earlier);
+
+/// Returns the name of `reason`, followed by its causes if it has several.
+[[nodiscard]] std::string_view describe_rejection(RejectionReason reason);
+
+}  // namespace mpdgram::daemon

@@ -1,0 +1,129 @@
+#include "daemon/status/status_json.h"
+
+#include <nlohmann/json.hpp>
+
+#include "base/duration_math.h"
+
+namespace mpdgram::daemon {
+namespace {
+
+using namespace std::chrono_literals;
+using Json = nlohmann::ordered_json;
+
+/// Returns `duration` in milliseconds, with three decimals.
+double describe_milliseconds(Duration duration) {
+  return to_milliseconds(duration - duration % 1us);
+}
+
+/// Returns the non-zero `counts` by the name of their reason.
+template <typename Reason, typename Counts>
+Json convert_reasons(const Counts& counts) {
+  Json result = Json::object();
+  for (std::size_t index = 0; index < counts.size(); ++index) {
+    if (counts[index] > 0) {
+      result[std::string{to_string(static_cast<Reason>(index))}] = counts[index];
+    }
+  }
+  return result;
+}
+
+Json convert_counters(const DatagramCounters& counters) {
+  return {{"sent", counters.sent},
+          {"acknowledged", counters.acknowledged},
+          {"unknown", counters.unknown},
+          {"delivered", counters.delivered},
+          {"missed", counters.missed},
+          {"refused", convert_reasons<RefusalReason>(counters.refused)},
+          {"dropped", convert_reasons<DropReason>(counters.dropped)}};
+}
+
+Json convert_counters(const ChannelCounters& counters) {
+  return {{"received", counters.received},
+          {"forwarded", counters.forwarded},
+          {"dropped", convert_reasons<ChannelDropReason>(counters.dropped)}};
+}
+
+Json convert_path(const PathStatistics& path) {
+  return {{"name", path.name},
+          {"status", to_string(get_two_way_status(path))},
+          {"is_faulty", is_faulty(path)},
+          {"remote_address", to_string(path.remote_address)},
+          {"priority", path.priority},
+          {"rtt_ms", describe_milliseconds(path.smoothed_rtt)},
+          {"min_rtt_ms", describe_milliseconds(path.min_rtt)},
+          {"queue_delay_ms", describe_milliseconds(path.queue_delay)},
+          {"receive_silence_ms", describe_milliseconds(path.receive_silence)},
+          {"loss_ratio", path.loss_ratio},
+          {"has_shared_bottleneck", path.has_shared_bottleneck},
+          {"congestion_window_bytes", path.congestion_window_bytes},
+          {"max_payload_size", path.max_payload_size},
+          {"datagrams_sent", path.datagrams_sent},
+          {"packets_sent", path.packets_sent},
+          {"packets_received", path.packets_received},
+          {"packets_lost", path.packets_lost},
+          {"bytes_sent", path.bytes_sent},
+          {"bytes_received", path.bytes_received}};
+}
+
+Json convert_connection(const ConnectionStatistics& connection) {
+  return {{"epoch", connection.epoch},
+          {"profile", to_string(connection.profile)},
+          {"weight", connection.weight},
+          {"max_payload_size", connection.max_payload_size},
+          {"send_rate_bits_per_second", connection.send_rate.bits_per_second},
+          {"is_application_limited", connection.send_rate.is_application_limited},
+          {"datagrams", convert_counters(connection.datagrams)}};
+}
+
+Json convert_peer(const PeerReport& peer) {
+  const PeerSnapshot& snapshot = *peer.snapshot;
+  Json paths = Json::array();
+  for (const PathStatistics& path : snapshot.connection.paths) {
+    paths.push_back(convert_path(path));
+  }
+  return {{"name", snapshot.name},
+          {"health", to_string(peer.health)},
+          {"causes", peer.causes},
+          {"operator", snapshot.operator_name.empty() ? Json{} : Json(snapshot.operator_name)},
+          {"connection",
+           snapshot.state.is_connected ? convert_connection(snapshot.connection) : Json{}},
+          {"channels", convert_counters(snapshot.channels)},
+          {"recent",
+           {{"duration_ms", peer.recent_duration / 1ms},
+            {"miss_ratio", get_miss_ratio(peer.recent_datagrams)},
+            {"datagrams", convert_counters(peer.recent_datagrams)}}},
+          {"paths", std::move(paths)},
+          {"removed_paths", snapshot.removed_paths}};
+}
+
+}  // namespace
+
+std::string format_status_json(const StatusReport& report) {
+  Json peers = Json::array();
+  for (const PeerReport& peer : report.peers) {
+    peers.push_back(convert_peer(peer));
+  }
+  const Statistics& totals = report.totals;
+  const auto& listen_address = report.identity.listen_address;
+  const Json document{{"role", to_string(report.identity.role)},
+                      {"public_key", to_string(report.identity.public_key)},
+                      {"listen", listen_address ? Json(to_string(*listen_address)) : Json{}},
+                      {"uptime_s", report.uptime / 1s},
+                      {"workers", report.worker_count},
+                      {"problems", report.problems},
+                      {"log",
+                       {{"delay_ms", describe_milliseconds(totals.log_delay)},
+                        {"failed_commits", totals.log_failed_commits},
+                        {"error", totals.log_error}}},
+                      {"connections_established", totals.connections_established},
+                      {"resets", convert_reasons<ResetReason>(totals.resets)},
+                      {"socket_receive_drops", totals.socket_receive_drops},
+                      {"socket_send_errors", totals.socket_send_errors},
+                      {"datagrams", convert_counters(totals.datagrams)},
+                      {"channels", convert_counters(report.channel_totals)},
+                      {"peers", std::move(peers)}};
+  // A path name comes from the robot, and may be invalid UTF-8.
+  return document.dump(-1, ' ', true, Json::error_handler_t::replace);
+}
+
+}  // namespace mpdgram::daemon

@@ -1,0 +1,253 @@
+#include "daemon/status/status_report.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include <absl/container/flat_hash_map.h>
+#include <fmt/format.h>
+
+namespace mpdgram::daemon {
+namespace {
+
+using namespace std::chrono_literals;
+using Messages = std::vector<std::string>;
+
+/// The share of datagrams that a healthy connection may miss.
+constexpr double kMaxHealthyMissRatio = 0.01;
+/// Each end probes every path at least every 5 s.
+constexpr Duration kMaxHealthySilence = 6s;
+constexpr Duration kMaxHealthyLogDelay = 1s;
+constexpr Duration kMaxHealthySnapshotAge = 1s;
+
+template <typename Counts>
+std::uint64_t sum_counts(const Counts& counts) {
+  return std::accumulate(counts.begin(), counts.end(), std::uint64_t{0});
+}
+
+double get_ratio(std::uint64_t count, std::uint64_t other_count) {
+  return count == 0 ? 0 : static_cast<double>(count) / static_cast<double>(count + other_count);
+}
+
+/// Returns the non-zero `counts`, as in " (would_block 12, expired 3)", or an empty string.
+template <typename Reason, typename Counts>
+std::string format_reasons(const Counts& counts) {
+  Messages parts;
+  for (std::size_t index = 0; index < counts.size(); ++index) {
+    if (counts[index] > 0) {
+      parts.push_back(fmt::format("{} {}", to_string(static_cast<Reason>(index)), counts[index]));
+    }
+  }
+  return parts.empty() ? "" : fmt::format(" ({})", fmt::join(parts, ", "));
+}
+
+void diagnose_paths(std::span<const PathStatistics> paths, Messages& causes) {
+  for (const PathStatistics& path : paths) {
+    if (path.receive_silence > kMaxHealthySilence) {
+      causes.push_back(fmt::format("path {} failed (nothing received for {} s)", path.name,
+                                   path.receive_silence / 1s));
+    } else if (path.status == PathStatus::lossy) {
+      causes.push_back(fmt::format("path {} lossy ({:.1f}%)", path.name, 100 * path.loss_ratio));
+    } else if (path.status == PathStatus::slow) {
+      causes.push_back(fmt::format("path {} slow (RTT {} ms)", path.name, path.smoothed_rtt / 1ms));
+    } else if (const auto outage = describe_outage(path.status); !outage.empty()) {
+      causes.push_back(fmt::format("path {} {}", path.name, outage));
+    }
+    if (path.has_shared_bottleneck) {
+      causes.push_back(fmt::format("path {} shares a congested bottleneck (queue {} ms)", path.name,
+                                   path.queue_delay / 1ms));
+    }
+  }
+}
+
+void diagnose_datagrams(const DatagramCounters& recent, Messages& causes) {
+  const auto report_ratio = [&](double ratio, std::string_view text, const std::string& reasons) {
+    if (ratio > kMaxHealthyMissRatio) {
+      causes.push_back(fmt::format("{:.1f}% {}{}", 100 * ratio, text, reasons));
+    }
+  };
+  report_ratio(get_ratio(recent.missed, recent.delivered), "of incoming datagrams missed",
+               format_reasons<DropReason>(recent.dropped));
+  report_ratio(get_ratio(sum_counts(recent.refused), recent.sent), "of outgoing datagrams refused",
+               format_reasons<RefusalReason>(recent.refused));
+  report_ratio(get_ratio(recent.unknown, recent.acknowledged), "of outgoing datagrams unconfirmed",
+               "");
+}
+
+/// `is_relayed`: an operator receives the datagrams, so no local application needs to.
+void diagnose_channels(ChannelCounters channels, bool is_relayed, Messages& causes) {
+  if (is_relayed) {
+    channels.dropped[static_cast<std::size_t>(ChannelDropReason::port_unreachable)] = 0;
+  }
+  // Excluding other senders is the purpose of a lease, and no fault.
+  channels.dropped[static_cast<std::size_t>(ChannelDropReason::not_lease_holder)] = 0;
+  if (sum_counts(channels.dropped) > 0) {
+    causes.push_back("UDP channels dropped datagrams" +
+                     format_reasons<ChannelDropReason>(channels.dropped));
+  }
+}
+
+std::string describe_disconnection(TimePoint now, const PeerSnapshot& peer) {
+  const ConnectionState& state = peer.state;
+  std::string text = fmt::format("not connected for {} s", (now - state.change_time) / 1s);
+  if (state.rejection_reason) {
+    return text +
+           fmt::format(" (handshake rejected: {})", describe_rejection(*state.rejection_reason));
+  }
+  if (state.reset_reason) {
+    return text + fmt::format(" (reset: {})", to_string(*state.reset_reason));
+  }
+  const bool can_send =
+      std::ranges::count(peer.connection.paths, PathStatus::joining, &PathStatistics::status) > 0;
+  return can_send ? text + " (no answer; check the gateway's address and firewall)" : text;
+}
+
+void diagnose_peer(TimePoint now, DaemonRole role, PeerReport& peer) {
+  const PeerSnapshot& snapshot = *peer.snapshot;
+  if (!snapshot.state.is_connected) {
+    const bool is_orderly = role == DaemonRole::gateway &&
+                            snapshot.state.reset_reason != ResetReason::timeout &&
+                            snapshot.state.reset_reason != ResetReason::protocol_error;
+    peer.health = is_orderly ? Health::closed : Health::down;
+    peer.causes.push_back(describe_disconnection(now, snapshot));
+  } else if (!snapshot.connection.is_reachable) {
+    peer.health = Health::down;
+    peer.causes.emplace_back("silent on every path");
+  }
+  diagnose_paths(snapshot.connection.paths, peer.causes);
+  for (const std::string& name : snapshot.removed_paths) {
+    peer.causes.push_back(
+        fmt::format("path {} removed (its interface is down, or it cannot rejoin)", name));
+  }
+  diagnose_datagrams(peer.recent_datagrams, peer.causes);
+  diagnose_channels(peer.recent_channels,
+                    role == DaemonRole::gateway && !snapshot.operator_name.empty(), peer.causes);
+  if (peer.health == Health::ok && !peer.causes.empty()) {
+    peer.health = Health::degraded;
+  }
+}
+
+void append_peers(TimePoint now, const SnapshotWindow& window, StatusReport& report) {
+  absl::flat_hash_map<std::string_view, const PeerSnapshot*> baselines;
+  // A robot's only peer is renamed when the robot moves to another gateway.
+  const auto get_key = [&](const PeerSnapshot& peer) {
+    return report.identity.role == DaemonRole::robot ? std::string_view{} : peer.name;
+  };
+  for (const PeerSnapshot& baseline : window.baseline->peers) {
+    baselines[get_key(baseline)] = &baseline;
+  }
+  for (const PeerSnapshot& snapshot : window.latest->peers) {
+    PeerReport peer{.snapshot = {window.latest, &snapshot},
+                    .recent_duration = window.latest->time -
+                                       std::max(window.baseline->time, snapshot.state.change_time),
+                    .recent_datagrams = snapshot.connection.datagrams,
+                    .recent_channels = snapshot.channels};
+    if (const PeerSnapshot* const baseline = baselines[get_key(snapshot)]) {
+      subtract_counters(peer.recent_channels, baseline->channels);
+      if (baseline->state.epoch == snapshot.state.epoch) {
+        subtract_counters(peer.recent_datagrams, baseline->connection.datagrams);
+      }
+    }
+    diagnose_peer(now, report.identity.role, peer);
+    report.peers.push_back(std::move(peer));
+  }
+}
+
+void diagnose_daemon(const Statistics& baseline, StatusReport& report) {
+  const auto report_if = [&]<typename Value>(bool condition, std::string_view format,
+                                             const Value& value) {
+    if (condition) {
+      report.problems.push_back(fmt::format(fmt::runtime(format), value));
+    }
+  };
+  const Statistics& totals = report.totals;
+  report_if(!totals.log_error.empty(), "disk: cannot write the log, so outcomes are unknown: {}",
+            totals.log_error);
+  report_if(totals.log_delay > kMaxHealthyLogDelay,
+            "disk: the log is {} s behind, which delays outcomes", totals.log_delay / 1s);
+  report_if(!report.file_errors.saved_ports.empty(), "disk: cannot save the channel ports: {}",
+            report.file_errors.saved_ports);
+  report_if(!report.file_errors.reload.empty(), "reload failed, so the previous keys apply: {}",
+            report.file_errors.reload);
+  report_if(report.snapshot_age > kMaxHealthySnapshotAge,
+            "a worker is stalled, and its statistics are {} s old", report.snapshot_age / 1s);
+
+  const auto overflow_count = totals.socket_receive_drops - baseline.socket_receive_drops;
+  report_if(totals.socket_receive_drops > baseline.socket_receive_drops,
+            "overload: the kernel dropped {} packets at a full receive buffer", overflow_count);
+  DatagramCounters recent = totals.datagrams;
+  subtract_counters(recent, baseline.datagrams);
+  decltype(recent.dropped) rejections{};
+  for (const DropReason reason :
+       {DropReason::unauthorized_key, DropReason::unsupported_version, DropReason::gateway_full}) {
+    rejections[static_cast<std::size_t>(reason)] = recent.dropped[static_cast<std::size_t>(reason)];
+  }
+  report_if(sum_counts(rejections) > 0, "handshakes rejected{}",
+            format_reasons<DropReason>(rejections));
+}
+
+}  // namespace
+
+StatusReport build_status_report(TimePoint now, const DaemonIdentity& identity,
+                                 std::span<const SnapshotWindow> windows,
+                                 const FileErrors& file_errors) {
+  StatusReport report{
+      .identity = identity, .worker_count = windows.size(), .file_errors = file_errors};
+  Statistics baseline_totals;
+  for (const SnapshotWindow& window : windows) {
+    report.snapshot_age = std::max(report.snapshot_age, now - window.latest->time);
+    add_totals(report.totals, window.latest->totals);
+    add_totals(baseline_totals, window.baseline->totals);
+    add_counters(report.channel_totals, window.latest->channel_totals);
+    append_peers(now, window, report);
+  }
+  std::ranges::sort(report.peers, {}, [](const PeerReport& peer) {
+    const double miss_ratio =
+        peer.health == Health::degraded ? get_miss_ratio(peer.recent_datagrams) : 0;
+    return std::tuple{peer.health, -miss_ratio, std::string_view{peer.snapshot->name}};
+  });
+  diagnose_daemon(baseline_totals, report);
+  return report;
+}
+
+double get_miss_ratio(const DatagramCounters& counters) {
+  return get_ratio(sum_counts(counters.refused) + counters.unknown + counters.missed,
+                   counters.acknowledged + counters.delivered);
+}
+
+PathStatus get_two_way_status(const PathStatistics& path) {
+  return path.receive_silence > kMaxHealthySilence ? PathStatus::failed : path.status;
+}
+
+bool is_faulty(const PathStatistics& path) {
+  const PathStatus status = get_two_way_status(path);
+  // `suspect` lasts a few round trips at most, and is usually a false alarm.
+  return status != PathStatus::active && status != PathStatus::standby &&
+         status != PathStatus::disabled && status != PathStatus::suspect;
+}
+
+std::string_view describe_outage(PathStatus status) {
+  switch (status) {
+    case PathStatus::link_down:
+      return "link_down (no interface, carrier or address)";
+    case PathStatus::no_route:
+      return "no_route (or the gateway's name is unresolved)";
+    case PathStatus::joining:
+      return "joining (the handshake is incomplete)";
+    case PathStatus::failed:
+      return "failed";
+    default:
+      return {};
+  }
+}
+
+std::string_view to_string(DaemonRole role) {
+  constexpr std::array<std::string_view, 3> kNames{"gateway", "robot", "operator"};
+  return kNames[static_cast<std::size_t>(role)];
+}
+
+std::string_view to_string(Health health) {
+  constexpr std::array<std::string_view, kHealthCount> kNames{"down", "degraded", "ok", "closed"};
+  return kNames[static_cast<std::size_t>(health)];
+}
+
+}  // namespace mpdgram::daemon

@@ -1,0 +1,74 @@
+#pragma once
+
+// Turns the workers' snapshots into a diagnosis, for `mpdgram status` and the metrics.
+
+#include <array>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "daemon/status/snapshot.h"
+
+namespace mpdgram::daemon {
+
+enum class DaemonRole : std::uint8_t { gateway, robot, operator_station };
+
+struct DaemonIdentity {
+  DaemonRole role = DaemonRole::gateway;
+  PublicKey public_key;
+  std::optional<SocketAddress> listen_address;
+};
+
+/// The current failures of the main thread's file operations. An empty string means success.
+struct FileErrors {
+  std::string reload;
+  std::string saved_ports;
+};
+
+/// In the order in which an operator needs to see them.
+enum class Health : std::uint8_t {
+  down,      ///< Silent, or without a connection that it should have.
+  degraded,  ///< Connected, but with a faulty path or more than 1% of datagrams missing.
+  ok,
+  closed,  ///< Left this gateway in an orderly way.
+};
+inline constexpr std::size_t kHealthCount = 4;
+
+struct PeerReport {
+  std::shared_ptr<const PeerSnapshot> snapshot;
+  Duration recent_duration{};  ///< The interval that the two `recent` members count.
+  DatagramCounters recent_datagrams;
+  ChannelCounters recent_channels;
+  Health health = Health::ok;
+  std::vector<std::string> causes;  ///< Why `health` is not `ok`.
+};
+
+struct StatusReport {
+  DaemonIdentity identity;
+  Duration uptime{};
+  std::size_t worker_count = 0;
+  Duration snapshot_age{};  ///< Of the worker that published least recently.
+  FileErrors file_errors;
+  Statistics totals;
+  ChannelCounters channel_totals;
+  std::vector<std::string> problems;  ///< Faults of the daemon or its host.
+  std::vector<PeerReport> peers;      ///< By health, then by miss ratio, then by name.
+};
+
+[[nodiscard]] StatusReport build_status_report(TimePoint now, const DaemonIdentity& identity,
+                                               std::span<const SnapshotWindow> windows,
+                                               const FileErrors& file_errors);
+
+/// Returns the share of the datagrams of both directions that were refused, unconfirmed or missed.
+[[nodiscard]] double get_miss_ratio(const DatagramCounters& counters);
+/// Returns `path.status`, or `failed` if the path works in the sending direction only.
+[[nodiscard]] PathStatus get_two_way_status(const PathStatistics& path);
+/// Returns true if `path` cannot carry its share of the traffic in both directions.
+[[nodiscard]] bool is_faulty(const PathStatistics& path);
+/// Returns the name and the cause of a `status` in which nothing arrives, or else an empty string.
+[[nodiscard]] std::string_view describe_outage(PathStatus status);
+
+[[nodiscard]] std::string_view to_string(DaemonRole role);
+[[nodiscard]] std::string_view to_string(Health health);
+
+}  // namespace mpdgram::daemon

@@ -1,7 +1,0 @@
-add_subdirectory(html)
-add_subdirectory(scenario)
-add_subdirectory(history)
-add_subdirectory(application)
-add_subdirectory(checker)
-add_subdirectory(simulator)
-add_subdirectory(runner)

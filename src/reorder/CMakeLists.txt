@@ -1,3 +1,0 @@
-mpdgram_add_module(reorder
-  SOURCES policy.cpp reorder_buffer.cpp
-  DEPENDS mpdgram_base)

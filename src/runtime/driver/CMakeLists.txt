@@ -1,0 +1,1 @@
+mpdgram_add_module(driver DEPENDS mpdgram_gateway mpdgram_log mpdgram_paths)

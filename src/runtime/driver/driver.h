@@ -1,0 +1,27 @@
+#pragma once
+
+#include "mpdgram/statistics.h"
+
+namespace mpdgram::runtime {
+
+/// Connects one endpoint::EndpointCore to a clock, a network and a disk, real or simulated.
+class Driver {
+ public:
+  virtual ~Driver() = default;
+
+  /// Returns a fresh reading of the endpoint's clock. Readings never decrease.
+  [[nodiscard]] virtual TimePoint get_time() const = 0;
+  /// Implements Endpoint::get_descriptor.
+  [[nodiscard]] virtual int get_descriptor() const = 0;
+  /// Returns when process is due for work other than the core's timers.
+  [[nodiscard]] virtual TimePoint get_next_timeout() const { return kNever; }
+
+  /// Passes waiting packets, log commits and expired timers to the core, and then flushes.
+  virtual void process() = 0;
+  /// Takes the core's packets and log batches, and arms the timer. Called after application input.
+  virtual void flush() = 0;
+  /// Fills in the socket and log members of `statistics`.
+  virtual void complete_statistics(Statistics& /*statistics*/) const {}
+};
+
+}  // namespace mpdgram::runtime

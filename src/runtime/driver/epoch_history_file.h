@@ -1,0 +1,37 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <string>
+
+#include "core/gateway/epoch_history.h"
+#include "runtime/log/background_file_writer.h"
+
+namespace mpdgram::runtime {
+
+/// An EpochHistory in a gateway's state directory. Every change starts a write. Thread-safe.
+class EpochHistoryFile final : public endpoint::EpochHistory {
+ public:
+  using Epochs = std::map<PublicKey, Epoch>;
+
+  /// Reads the saved epochs, if any. The caller must hold the StateLock of `state_directory`.
+  [[nodiscard]] static Result<std::shared_ptr<EpochHistoryFile>> open(
+      const std::filesystem::path& state_directory);
+  EpochHistoryFile(std::filesystem::path path, Epochs epochs);
+
+  [[nodiscard]] Epoch get_highest_epoch(const PublicKey& robot_key) const override;
+  void record_epoch(const PublicKey& robot_key, Epoch epoch) override;
+  /// Returns why the latest write failed, or an empty string.
+  [[nodiscard]] std::string get_error() const { return writer_.get_error(); }
+
+ private:
+  [[nodiscard]] std::string format_epochs() const;
+
+  mutable std::mutex mutex_;
+  Epochs epochs_;
+  log::BackgroundFileWriter writer_;  ///< Last, because its thread reads the other members.
+};
+
+}  // namespace mpdgram::runtime

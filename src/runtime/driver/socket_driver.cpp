@@ -1,0 +1,130 @@
+#include "runtime/driver/socket_driver.h"
+
+#include "base/error.h"
+
+namespace mpdgram::runtime {
+namespace {
+
+// The smaller tokens are PathId values.
+constexpr std::uint64_t kTimerToken = std::uint64_t{1} << 32U;
+constexpr std::uint64_t kWorkToken = kTimerToken + 1;
+constexpr std::uint64_t kLogToken = kTimerToken + 2;
+constexpr std::uint64_t kExtraToken = kTimerToken + 3;
+
+}  // namespace
+
+Result<SharedFiles> open_shared_files(const std::filesystem::path& state_directory,
+                                      const std::filesystem::path& capture_file) {
+  return log::lock_state_directory(state_directory).and_then([&](auto lock) -> Result<SharedFiles> {
+    if (capture_file.empty()) {
+      return SharedFiles{lock, nullptr};
+    }
+    return io::PacketCapture::open(capture_file).map([&](auto capture) {
+      return SharedFiles{lock, std::move(capture)};
+    });
+  });
+}
+
+Result<DriverResources> open_driver_resources(const SharedFiles& files,
+                                              const log::LogConfig& log_config) {
+  auto poller = io::Poller::open();
+  auto timer = io::Timer::open();
+  auto notifier = io::Notifier::open();
+  auto log_writer = log::open_log_writer(log_config);
+  return check_all(poller, timer, notifier, log_writer)
+      .and_then([&] {
+        return check_all(poller->add_descriptor(timer->get_descriptor(), kTimerToken),
+                         poller->add_descriptor(notifier->get_descriptor(), kWorkToken),
+                         poller->add_descriptor((*log_writer)->get_descriptor(), kLogToken));
+      })
+      .map([&] {
+        return DriverResources{files, std::move(*poller), std::move(*timer), std::move(*notifier),
+                               std::move(*log_writer)};
+      });
+}
+
+SocketDriver::SocketDriver(std::unique_ptr<RandomSource> random,
+                           std::unique_ptr<endpoint::EndpointCore> core, DriverResources resources,
+                           const DriverOptions& options)
+    : options_(options),
+      resources_(std::move(resources)),
+      random_(std::move(random)),
+      core_(std::move(core)),
+      sockets_(resources_.poller, options.clock, options.batch_capacity, resources_.files.capture),
+      tick_policy_(options.clock.get_time()) {}
+
+Result<void> SocketDriver::add_extra_descriptor(int descriptor) {
+  return resources_.poller.add_descriptor(descriptor, kExtraToken);
+}
+
+void SocketDriver::process() {
+  bool has_log_commits = false;
+  bool has_extra_input = false;
+  for (const std::uint64_t token : resources_.poller.wait_for_events(Duration::zero())) {
+    has_timer_expired_ |= token == kTimerToken;
+    has_log_commits |= token == kLogToken;
+    has_extra_input |= token == kExtraToken;
+    if (token < kTimerToken) {
+      sockets_.mark_readable(static_cast<PathId>(token));
+    }
+  }
+
+  const TimePoint start_time = get_time();
+  if (options_.needs_wall_clock) {
+    core_->set_wall_clock_offset(io::measure_wall_clock_offset(options_.clock));
+  }
+  tick_policy_.handle_read(start_time, sockets_.receive_packets(*core_));
+  sockets_.set_wakeups_enabled(!tick_policy_.is_ticking());
+
+  const TimePoint now = get_time();
+  if (has_log_commits) {
+    while (const auto commit = resources_.log_writer->poll_commit()) {
+      core_->handle_log_commit(now, commit->batch_id, commit->is_durable);
+    }
+  }
+  process_extra_inputs(now, has_extra_input);
+  if (core_->get_next_timeout() <= now) {
+    core_->handle_timeout(now);
+  }
+  flush();
+}
+
+void SocketDriver::flush() {
+  const TimePoint now = get_time();
+  sockets_.transmit_packets(*core_, now);
+  while (core_->poll_log_batch(get_time(), log_batch_)) {
+    resources_.log_writer->submit_batch(log_batch_);
+  }
+  update_descriptor();
+}
+
+void SocketDriver::update_descriptor() {
+  const bool has_work = core_->has_application_output() || sockets_.has_backlog();
+  if (has_work && !is_work_notified_) {
+    resources_.work_notifier.notify();
+  } else if (!has_work && is_work_notified_) {
+    resources_.work_notifier.clear();
+  }
+  is_work_notified_ = has_work;
+  if (sockets_.has_backlog()) {
+    return;  // The next process is due at once, and arms the timer.
+  }
+
+  // Under load the core's timers wait for the tick too.
+  const TimePoint expiry =
+      tick_policy_.is_ticking() ? tick_policy_.get_next_tick() : core_->get_next_timeout();
+  if (std::exchange(has_timer_expired_, false) || expiry != timer_expiry_) {
+    resources_.timer.set_expiry(get_time(), expiry);
+    timer_expiry_ = expiry;
+  }
+}
+
+void SocketDriver::complete_statistics(Statistics& statistics) const {
+  resources_.log_writer->fill_statistics(statistics);
+  if (statistics.log_error.empty() && resources_.files.epoch_history) {
+    statistics.log_error = resources_.files.epoch_history->get_error();
+  }
+  sockets_.fill_statistics(statistics);
+}
+
+}  // namespace mpdgram::runtime

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <memory>
+
+#include "base/random_source.h"
+#include "runtime/driver/driver.h"
+#include "runtime/driver/epoch_history_file.h"
+#include "runtime/driver/socket_table.h"
+#include "runtime/driver/tick_policy.h"
+#include "runtime/io/event_sources.h"
+#include "runtime/log/log_writer.h"
+#include "runtime/log/state_lock.h"
+
+namespace mpdgram::runtime {
+
+/// The files that the workers of one endpoint share.
+struct SharedFiles {
+  std::shared_ptr<const log::StateLock> state_lock;
+  std::shared_ptr<io::PacketCapture> capture;  ///< Null without a capture file.
+  /// Duplicates that keep every worker's socket open until the last worker ends. Closing one
+  /// earlier would change the indices by which the kernel steers packets to the others.
+  std::shared_ptr<const std::vector<io::FileDescriptor>> worker_sockets;
+  std::shared_ptr<EpochHistoryFile> epoch_history;  ///< Null on a robot.
+};
+
+[[nodiscard]] Result<SharedFiles> open_shared_files(const std::filesystem::path& state_directory,
+                                                    const std::filesystem::path& capture_file);
+
+/// The operating system resources of one SocketDriver.
+struct DriverResources {
+  SharedFiles files;
+  io::Poller poller;
+  io::Timer timer;
+  io::Notifier work_notifier;
+  std::unique_ptr<log::LogWriter> log_writer;
+};
+
+[[nodiscard]] Result<DriverResources> open_driver_resources(const SharedFiles& files,
+                                                            const log::LogConfig& log_config);
+
+struct DriverOptions {
+  io::Clock clock;
+  /// The most packets per system call.
+  std::size_t batch_capacity = io::kDefaultBatchCapacity;
+  bool needs_wall_clock = false;
+};
+
+/// Drives a core over UDP sockets, the host's clock and a log on disk.
+///
+/// The endpoint's descriptor is an epoll instance over the sockets, a timer for the next timeout,
+/// the log writer's results, and a notifier that is set while work remains.
+class SocketDriver : public Driver {
+ public:
+  /// `core` uses `random`.
+  SocketDriver(std::unique_ptr<RandomSource> random, std::unique_ptr<endpoint::EndpointCore> core,
+               DriverResources resources, const DriverOptions& options);
+
+  [[nodiscard]] SocketTable& get_sockets() { return sockets_; }
+
+  [[nodiscard]] TimePoint get_time() const final { return options_.clock.get_time(); }
+  [[nodiscard]] int get_descriptor() const final { return resources_.poller.get_descriptor(); }
+  [[nodiscard]] TimePoint get_next_timeout() const final { return tick_policy_.get_next_tick(); }
+  void process() final;
+  void flush() final;
+  void complete_statistics(Statistics& statistics) const override;
+
+ protected:
+  /// Adds the one descriptor of a derived class to the endpoint's descriptor.
+  [[nodiscard]] Result<void> add_extra_descriptor(int descriptor);
+  /// Runs in each process, before the core's timers. `is_readable` refers to the extra descriptor.
+  virtual void process_extra_inputs(TimePoint /*now*/, bool /*is_readable*/) {}
+
+ private:
+  void update_descriptor();
+
+  DriverOptions options_;
+  DriverResources resources_;
+  std::unique_ptr<RandomSource> random_;
+  std::unique_ptr<endpoint::EndpointCore> core_;
+  SocketTable sockets_;
+  TickPolicy tick_policy_;
+  LogBatch log_batch_;
+  TimePoint timer_expiry_ = kNever;
+  bool has_timer_expired_ = false;
+  bool is_work_notified_ = false;
+};
+
+}  // namespace mpdgram::runtime

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "base/random_source.h"
+
+namespace mpdgram::runtime {
+
+/// OpenSSL's cryptographically secure generator, which the operating system seeds. Thread-safe.
+class SystemRandomSource final : public RandomSource {
+ public:
+  void fill_bytes(std::span<std::byte> output) override;
+};
+
+}  // namespace mpdgram::runtime

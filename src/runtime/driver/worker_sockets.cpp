@@ -1,0 +1,82 @@
+#include "runtime/driver/worker_sockets.h"
+
+#include <linux/filter.h>
+
+#include "base/error.h"
+#include "core/gateway/gateway_core.h"
+#include "core/wire/packet.h"
+
+namespace mpdgram::runtime {
+namespace {
+
+/// Holds about 70 ms of the packets of a fully loaded worker.
+constexpr int kWorkerReceiveBufferSize = 8 << 20;
+constexpr int kWorkerSendBufferSize = 4 << 20;
+
+/// Returns a classic BPF program, in which offset 0 is the first byte of the UDP payload. A load
+/// past the end of the packet selects socket 0.
+std::vector<sock_filter> make_steering_program(std::size_t worker_count) {
+  std::vector<sock_filter> program;
+  const auto append = [&program](unsigned code, std::size_t operand, std::uint8_t false_skip = 0) {
+    program.push_back({.code = static_cast<std::uint16_t>(code),
+                       .jf = false_skip,
+                       .k = static_cast<std::uint32_t>(operand)});
+  };
+  append(BPF_LD | BPF_B | BPF_ABS, wire::kPacketTypeOffset);
+  append(BPF_ALU | BPF_RSH | BPF_K, 1);
+  append(BPF_ALU | BPF_AND | BPF_K, 0x0F);
+  for (unsigned type = 0; type <= static_cast<unsigned>(wire::PacketType::sync_ack); ++type) {
+    append(BPF_JMP | BPF_JEQ | BPF_K, type, 1);
+    append(BPF_LDX | BPF_IMM, wire::get_steering_byte_offset(static_cast<wire::PacketType>(type)));
+  }
+  append(BPF_LD | BPF_B | BPF_IND, 0);
+  append(BPF_ALU | BPF_MOD | BPF_K, worker_count);
+  append(BPF_RET | BPF_A, 0);
+  return program;
+}
+
+template <typename Value>
+Result<void> set_group_option(const io::UdpSocket& socket, int name, const Value& value) {
+  if (setsockopt(socket.get_descriptor(), SOL_SOCKET, name, &value, sizeof(value)) != 0) {
+    return io::make_system_error("cannot share the UDP port between workers");
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<std::vector<io::UdpSocket>> open_worker_sockets(const SocketAddress& address,
+                                                       std::size_t worker_count) {
+  if (worker_count == 0 || worker_count > endpoint::kMaxWorkerCount) {
+    return make_error("worker count {} is not between 1 and {}", worker_count,
+                      endpoint::kMaxWorkerCount);
+  }
+  io::UdpSocketOptions options{.local_address = address,
+                               .receive_buffer_size = kWorkerReceiveBufferSize,
+                               .send_buffer_size = kWorkerSendBufferSize,
+                               .reports_destination = true};
+  std::vector<io::UdpSocket> sockets;
+  const auto open_socket = [&] {
+    return io::UdpSocket::open(options).map(
+        [&sockets](io::UdpSocket socket) { sockets.push_back(std::move(socket)); });
+  };
+  // The first socket is bound without SO_REUSEPORT, so that it cannot join another gateway's group.
+  Result<void> result = open_socket();
+  if (result && worker_count > 1) {
+    options.local_address = sockets.front().get_local_address();
+    options.reuses_port = true;
+    result = set_group_option(sockets.front(), SO_REUSEPORT, 1);
+    while (result && sockets.size() < worker_count) {
+      result = open_socket();
+    }
+    result = result.and_then([&] {
+      std::vector<sock_filter> program = make_steering_program(worker_count);
+      return set_group_option(
+          sockets.front(), SO_ATTACH_REUSEPORT_CBPF,
+          sock_fprog{static_cast<std::uint16_t>(program.size()), program.data()});
+    });
+  }
+  return result.map([&sockets] { return std::move(sockets); });
+}
+
+}  // namespace mpdgram::runtime

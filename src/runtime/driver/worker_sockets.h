@@ -1,0 +1,15 @@
+#pragma once
+
+#include <vector>
+
+#include "runtime/io/udp_socket.h"
+
+namespace mpdgram::runtime {
+
+/// Opens `worker_count` sockets on `address`. The kernel queues each packet on the socket whose
+/// index is the packet's steering byte modulo `worker_count`, for as long as all of them are open.
+/// Fails if the address is in use, also by another group of workers.
+[[nodiscard]] Result<std::vector<io::UdpSocket>> open_worker_sockets(const SocketAddress& address,
+                                                                     std::size_t worker_count);
+
+}  // namespace mpdgram::runtime

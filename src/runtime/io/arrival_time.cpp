@@ -1,0 +1,37 @@
+#include "runtime/io/arrival_time.h"
+
+#include <algorithm>
+
+#include "runtime/io/clock.h"
+
+namespace mpdgram::io {
+namespace {
+
+/// adjtimex can slow a clock to 89.95% of its rate, which hides less than 1/8 of what it shows.
+constexpr int kSlewLossDivisor = 8;
+/// Covers the time between the readings of one ClockSample.
+constexpr Duration kSampleTolerance = std::chrono::milliseconds{1};
+
+}  // namespace
+
+ClockSample read_clock_sample() {
+  return {read_host_time(), read_system_clock(CLOCK_BOOTTIME), read_system_clock(CLOCK_REALTIME)};
+}
+
+TimePoint convert_timestamp(Duration timestamp, const ClockSample& empty,
+                            const ClockSample& current) {
+  const Duration host_interval = current.host_time - empty.host_time;
+  const Duration boot_interval = current.boot_time - empty.boot_time;
+  const Duration step = current.wall_time - empty.wall_time - boot_interval;
+
+  // The packet arrived either after the step or before it.
+  const Duration apparent_age = current.wall_time - timestamp;
+  const auto [smaller_age, greater_age] = std::minmax({apparent_age, apparent_age - step});
+  const Duration age = greater_age <= boot_interval + kSampleTolerance ? greater_age : smaller_age;
+
+  const Duration slew_loss =
+      std::max(Duration::zero(), std::min(host_interval - boot_interval, age / kSlewLossDivisor));
+  return current.host_time - std::clamp(age + slew_loss, Duration::zero(), host_interval);
+}
+
+}  // namespace mpdgram::io

@@ -1,0 +1,37 @@
+#include "runtime/io/file_descriptor.h"
+
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <system_error>
+
+#include "base/error.h"
+
+namespace mpdgram::io {
+
+FileDescriptor::~FileDescriptor() {
+  if (is_open()) {
+    ::close(descriptor_);
+  }
+}
+
+tl::unexpected<Error> make_system_error(std::string_view operation, int error_number) {
+  return make_error("{}: {}", operation, std::generic_category().message(error_number));
+}
+
+Result<FileDescriptor> adopt_descriptor(int descriptor, std::string_view operation) {
+  if (descriptor < 0) {
+    return make_system_error(operation);
+  }
+  return FileDescriptor{descriptor};
+}
+
+void raise_descriptor_limit() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) == 0) {
+    limit.rlim_cur = limit.rlim_max;
+    setrlimit(RLIMIT_NOFILE, &limit);
+  }
+}
+
+}  // namespace mpdgram::io

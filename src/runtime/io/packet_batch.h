@@ -1,0 +1,100 @@
+#pragma once
+
+// Preallocated buffers for recvmmsg and sendmmsg. One batch can serve many sockets in turn.
+
+#include <array>
+#include <cstring>
+#include <span>
+#include <vector>
+
+#include "base/packet_io.h"
+#include "runtime/io/native_address.h"
+
+namespace mpdgram::io {
+
+inline constexpr std::size_t kDefaultBatchCapacity = 64;
+
+/// Makes `value` the only control message of `header`, whose msg_control must be large enough.
+template <typename Value>
+void set_control_message(msghdr& header, int level, int type, const Value& value) {
+  header.msg_controllen = CMSG_SPACE(sizeof(value));
+  auto* const control = static_cast<cmsghdr*>(header.msg_control);
+  control->cmsg_len = CMSG_LEN(sizeof(value));
+  control->cmsg_level = level;
+  control->cmsg_type = type;
+  std::memcpy(CMSG_DATA(control), &value, sizeof(value));
+}
+
+/// `capacity` message headers, each with an address, control data and `packet_size` bytes.
+class MessageArray {
+ public:
+  static constexpr std::size_t kControlSize =
+      CMSG_SPACE(sizeof(timespec)) + CMSG_SPACE(sizeof(in6_pktinfo));
+
+  MessageArray(std::size_t capacity, std::size_t packet_size);
+  MessageArray(MessageArray&&) = default;
+  MessageArray& operator=(MessageArray&&) = default;
+
+  [[nodiscard]] std::span<mmsghdr> get_headers() { return headers_; }
+  [[nodiscard]] std::size_t get_capacity() const { return headers_.size(); }
+  [[nodiscard]] std::span<std::byte> get_buffer(std::size_t index) {
+    return std::span{buffers_}.subspan(index * packet_size_, packet_size_);
+  }
+  [[nodiscard]] NativeAddress& get_address(std::size_t index) { return slots_[index].address; }
+
+ private:
+  struct Slot {
+    iovec segment;
+    NativeAddress address;
+    alignas(cmsghdr) std::array<std::byte, kControlSize> control;
+  };
+
+  std::size_t packet_size_;
+  std::vector<std::byte> buffers_;
+  std::vector<Slot> slots_;
+  std::vector<mmsghdr> headers_;
+};
+
+/// The storage of UdpSocket::receive. A longer packet is truncated to `packet_size` bytes, so a
+/// caller that must detect oversized packets passes its limit plus one.
+class ReceiveBatch {
+ public:
+  explicit ReceiveBatch(std::size_t capacity = kDefaultBatchCapacity,
+                        std::size_t packet_size = kMaxPacketSize)
+      : messages_(capacity, packet_size), packets_(capacity) {}
+
+  [[nodiscard]] std::size_t get_capacity() const { return packets_.size(); }
+
+ private:
+  friend class UdpSocket;
+
+  MessageArray messages_;
+  std::vector<ReceivedPacket> packets_;
+};
+
+/// Packets that wait for UdpSocket::send.
+class SendBatch {
+ public:
+  explicit SendBatch(std::size_t capacity = kDefaultBatchCapacity,
+                     std::size_t packet_size = kMaxPacketSize)
+      : messages_(capacity, packet_size) {}
+
+  [[nodiscard]] bool is_empty() const { return packet_count_ == 0; }
+  [[nodiscard]] bool is_full() const { return packet_count_ == messages_.get_capacity(); }
+
+  /// Returns the buffer of the next packet. The batch must not be full.
+  [[nodiscard]] std::span<std::byte> get_buffer() { return messages_.get_buffer(packet_count_); }
+  /// Appends the first `size` bytes of get_buffer(). `route.local`, if specified, is the source IP
+  /// address.
+  void commit_packet(const Route& route, std::size_t size);
+  /// Appends a copy of `bytes`, which must fit in get_buffer().
+  void append_packet(const Route& route, std::span<const std::byte> bytes);
+
+ private:
+  friend class UdpSocket;
+
+  MessageArray messages_;
+  std::size_t packet_count_ = 0;
+};
+
+}  // namespace mpdgram::io

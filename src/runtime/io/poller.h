@@ -1,0 +1,50 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <span>
+
+#include "mpdgram/clock.h"
+#include "runtime/io/file_descriptor.h"
+
+namespace mpdgram::io {
+
+/// The timeout of a wait without a time limit.
+inline constexpr Duration kNoTimeout = Duration::max();
+
+/// Returns the timeout of a wait from `now` until `expiry`, which may be past or kNever.
+[[nodiscard]] constexpr Duration get_timeout(TimePoint now, TimePoint expiry) {
+  if (expiry == kNever) {
+    return kNoTimeout;
+  }
+  return expiry > now ? expiry - now : Duration::zero();
+}
+
+/// Returns true if `descriptor` becomes readable within `timeout`.
+bool wait_until_readable(int descriptor, Duration timeout);
+
+/// A level-triggered epoll instance that reports readable descriptors.
+class Poller {
+ public:
+  [[nodiscard]] static Result<Poller> open();
+
+  /// The descriptor is readable while any added descriptor is.
+  [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
+
+  [[nodiscard]] Result<void> add_descriptor(int descriptor, std::uint64_t token);
+  void remove_descriptor(int descriptor);
+
+  /// Returns the tokens of readable descriptors, valid until the next call. The result is empty
+  /// after `timeout` or a signal.
+  [[nodiscard]] std::span<const std::uint64_t> wait_for_events(Duration timeout);
+
+ private:
+  static constexpr std::size_t kMaxEventCount = 64;
+
+  explicit Poller(FileDescriptor descriptor) : descriptor_(std::move(descriptor)) {}
+
+  FileDescriptor descriptor_;
+  std::array<std::uint64_t, kMaxEventCount> tokens_{};
+};
+
+}  // namespace mpdgram::io

@@ -1,0 +1,39 @@
+#include "runtime/io/resolver.h"
+
+#include <netdb.h>
+
+#include <cstring>
+#include <memory>
+
+#include "base/error.h"
+#include "runtime/io/native_address.h"
+
+namespace mpdgram::io {
+
+Result<std::vector<SocketAddress>> resolve_addresses(std::string_view host_port) {
+  const auto parts = split_host_port(host_port);
+  if (!parts) {
+    return tl::unexpected{parts.error()};
+  }
+  const addrinfo hints{.ai_family = AF_UNSPEC, .ai_socktype = SOCK_DGRAM};
+  addrinfo* list = nullptr;
+  if (const int status = getaddrinfo(parts->host.c_str(), nullptr, &hints, &list); status != 0) {
+    return make_error("cannot resolve {:?}: {}", parts->host, gai_strerror(status));
+  }
+  const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> owner{list, freeaddrinfo};
+  std::vector<SocketAddress> addresses;
+  for (const addrinfo* entry = list; entry != nullptr; entry = entry->ai_next) {
+    NativeAddress native{};
+    std::memcpy(&native, entry->ai_addr, entry->ai_addrlen);
+    addresses.push_back(from_native_address(native));
+    addresses.back().port = parts->port;
+  }
+  return addresses;
+}
+
+Result<SocketAddress> resolve_address(std::string_view host_port) {
+  return resolve_addresses(host_port).map(
+      [](const std::vector<SocketAddress>& addresses) { return addresses.front(); });
+}
+
+}  // namespace mpdgram::io

@@ -1,0 +1,89 @@
+#include "runtime/io/text_file.h"
+
+#include <algorithm>
+#include <array>
+#include <cerrno>
+#include <fstream>
+#include <system_error>
+
+#include "base/error.h"
+
+namespace mpdgram {
+namespace {
+
+constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+constexpr std::string_view kWhiteSpace = " \t\r";
+
+}  // namespace
+
+Result<std::string> read_text_file(const std::filesystem::path& path, std::size_t max_size) {
+  std::ifstream stream{path, std::ios::binary};
+  std::string text;
+  std::array<char, 16384> block{};
+  while (stream && text.size() <= max_size) {
+    stream.read(block.data(), block.size());
+    text.append(block.data(), static_cast<std::size_t>(stream.gcount()));
+  }
+  if (text.size() > max_size) {
+    return make_error("{}: the file exceeds the limit of {} bytes", path.string(), max_size);
+  }
+  if (!stream.eof()) {
+    return make_error("{}: cannot read the file: {}", path.string(),
+                      std::generic_category().message(errno));
+  }
+  if (text.find('\0') != std::string::npos) {
+    return make_error("{}: the file contains NUL bytes; save it as UTF-8 text", path.string());
+  }
+  if (text.starts_with(kByteOrderMark)) {
+    text.erase(0, kByteOrderMark.size());
+  }
+  for (auto index = text.find('\r'); index != std::string::npos;
+       index = text.find('\r', index + 1)) {
+    if (text[index + 1] != '\n') {
+      text[index] = '\n';
+    }
+  }
+  return text;
+}
+
+Result<std::string> read_optional_text_file(const std::filesystem::path& path,
+                                            std::size_t max_size) {
+  if (std::error_code error; !std::filesystem::exists(path, error) && !error) {
+    return "";
+  }
+  return read_text_file(path, max_size);
+}
+
+Result<void> check_toml_key_depth(std::string_view text, const std::filesystem::path& path) {
+  constexpr std::size_t kOrdinaryDotsPerLine = 16;
+  constexpr std::size_t kMaxExcessDotCount = 2000;
+  std::size_t line_number = 1;
+  std::size_t line_dot_count = 0;
+  std::size_t excess_dot_count = 0;
+  for (const char character : text) {
+    if (character == '\n') {
+      ++line_number;
+      line_dot_count = 0;
+    } else if (character == '.' && ++line_dot_count > kOrdinaryDotsPerLine &&
+               ++excess_dot_count > kMaxExcessDotCount) {
+      return make_error("{}:{}: too many dots; shorten the key or split the line", path.string(),
+                        line_number);
+    }
+  }
+  return {};
+}
+
+std::vector<TextLine> split_content_lines(std::string_view text) {
+  std::vector<TextLine> lines;
+  for (std::size_t number = 1; !text.empty(); ++number) {
+    std::string_view line = text.substr(0, text.find('\n'));
+    text.remove_prefix(std::min(line.size() + 1, text.size()));
+    line = line.substr(0, line.find('#'));
+    if (const auto first = line.find_first_not_of(kWhiteSpace); first != std::string_view::npos) {
+      lines.push_back({number, line.substr(first, line.find_last_not_of(kWhiteSpace) - first + 1)});
+    }
+  }
+  return lines;
+}
+
+}  // namespace mpdgram

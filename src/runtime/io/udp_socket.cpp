@@ -1,0 +1,195 @@
+#include "runtime/io/udp_socket.h"
+
+#include <linux/sock_diag.h>
+#include <netinet/udp.h>
+
+#include <cassert>
+#include <cstring>
+#include <vector>
+
+#include <fmt/format.h>
+
+namespace mpdgram::io {
+namespace {
+
+struct SocketOption {
+  int level;
+  int name;
+  int value;
+};
+
+bool set_option(int descriptor, const SocketOption& option) {
+  return setsockopt(descriptor, option.level, option.name, &option.value, sizeof(option.value)) ==
+         0;
+}
+
+std::vector<SocketOption> list_options(const UdpSocketOptions& options) {
+  const bool is_ipv6 = options.local_address.family == AddressFamily::ipv6;
+  const int reports_destination =
+      static_cast<int>(options.reports_destination && is_wildcard(options.local_address));
+  // The IPPROTO_IP options also apply to the IPv4 packets of a dual-stack socket.
+  std::vector<SocketOption> list{
+      {SOL_SOCKET, SO_REUSEPORT, static_cast<int>(options.reuses_port)},
+      {SOL_SOCKET, SO_TIMESTAMPNS, static_cast<int>(options.has_timestamps)},
+      {IPPROTO_IP, IP_MTU_DISCOVER,
+       options.allows_fragmentation ? IP_PMTUDISC_WANT : IP_PMTUDISC_PROBE}};
+  if (is_ipv6) {
+    list.push_back({IPPROTO_IPV6, IPV6_V6ONLY, 0});
+    list.push_back({IPPROTO_IPV6, IPV6_RECVPKTINFO, reports_destination});
+    list.push_back({IPPROTO_IPV6, IPV6_MTU_DISCOVER,
+                    options.allows_fragmentation ? IPV6_PMTUDISC_WANT : IPV6_PMTUDISC_PROBE});
+  } else {
+    list.push_back({IPPROTO_IP, IP_PKTINFO, reports_destination});
+  }
+  return list;
+}
+
+void set_buffer_size(int descriptor, int privileged_name, int name, int size) {
+  if (size > 0 && !set_option(descriptor, {SOL_SOCKET, privileged_name, size})) {
+    set_option(descriptor, {SOL_SOCKET, name, size});
+  }
+}
+
+Result<void> configure_socket(int descriptor, const UdpSocketOptions& options) {
+  for (const SocketOption& option : list_options(options)) {
+    if (!set_option(descriptor, option)) {
+      return make_system_error(
+          fmt::format("cannot set socket option {} of level {}", option.name, option.level));
+    }
+  }
+  set_buffer_size(descriptor, SO_RCVBUFFORCE, SO_RCVBUF, options.receive_buffer_size);
+  set_buffer_size(descriptor, SO_SNDBUFFORCE, SO_SNDBUF, options.send_buffer_size);
+  if (!options.device.empty() && setsockopt(descriptor, SOL_SOCKET, SO_BINDTODEVICE,
+                                            options.device.data(), options.device.size()) != 0) {
+    return make_system_error(fmt::format("cannot bind to device {:?}", options.device));
+  }
+  return {};
+}
+
+template <typename Value>
+Value read_control_value(const cmsghdr& control) {
+  Value value;
+  std::memcpy(&value, CMSG_DATA(&control), sizeof(value));
+  return value;
+}
+
+/// `control` is an IP_PKTINFO or IPV6_PKTINFO message.
+SocketAddress read_destination(const cmsghdr& control, std::uint16_t port) {
+  NativeAddress native{};
+  if (control.cmsg_level == IPPROTO_IP) {
+    native.ipv4 = {AF_INET, htons(port), read_control_value<in_pktinfo>(control).ipi_addr};
+  } else {
+    native.ipv6 = {AF_INET6, htons(port), 0, read_control_value<in6_pktinfo>(control).ipi6_addr};
+  }
+  return from_native_address(native);
+}
+
+}  // namespace
+
+UdpSocket::UdpSocket(FileDescriptor descriptor, const SocketAddress& local_address)
+    : descriptor_(std::move(descriptor)), local_address_(local_address) {}
+
+Result<UdpSocket> UdpSocket::open(const UdpSocketOptions& options) {
+  auto descriptor = adopt_descriptor(::socket(to_native_family(options.local_address.family),
+                                              SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
+                                     "cannot create a UDP socket");
+  if (!descriptor) {
+    return tl::unexpected{descriptor.error()};
+  }
+  if (const auto configured = configure_socket(descriptor->get(), options); !configured) {
+    return tl::unexpected{configured.error()};
+  }
+  const ClockSample empty_sample = read_clock_sample();
+  NativeAddress local = to_native_address(options.local_address);
+  socklen_t local_size = local.get_size();
+  if (bind(descriptor->get(), &local.generic, local_size) != 0 ||
+      getsockname(descriptor->get(), &local.generic, &local_size) != 0) {
+    return make_system_error(fmt::format("cannot bind to {}", to_string(options.local_address)));
+  }
+  UdpSocket socket{std::move(*descriptor), from_native_address(local)};
+  socket.empty_sample_ = empty_sample;
+  return socket;
+}
+
+std::uint64_t UdpSocket::get_receive_drop_count() const {
+  std::array<std::uint32_t, SK_MEMINFO_VARS> counters{};
+  socklen_t size = sizeof(counters);
+  getsockopt(descriptor_.get(), SOL_SOCKET, SO_MEMINFO, counters.data(), &size);
+  return counters[SK_MEMINFO_DROPS];
+}
+
+Result<void> UdpSocket::connect(const SocketAddress& remote) {
+  const NativeAddress native = to_native_address(remote);
+  if (::connect(descriptor_.get(), &native.generic, native.get_size()) != 0) {
+    return make_system_error(fmt::format("cannot connect to {}", to_string(remote)));
+  }
+  return {};
+}
+
+std::span<ReceivedPacket> UdpSocket::receive(ReceiveBatch& batch, const Clock& clock) {
+  const ClockSample sample = read_clock_sample();
+  const std::span<mmsghdr> headers = batch.messages_.get_headers();
+  const int result = recvmmsg(descriptor_.get(), headers.data(), headers.size(), 0, nullptr);
+  const auto packet_count = static_cast<std::size_t>(std::max(result, 0));
+  const bool is_empty = result < 0 ? errno == EAGAIN : packet_count < headers.size();
+
+  for (std::size_t index = 0; index < packet_count; ++index) {
+    msghdr& header = headers[index].msg_hdr;
+    ReceivedPacket& packet = batch.packets_[index];
+    packet.route = {.remote = from_native_address(batch.messages_.get_address(index))};
+    packet.bytes = batch.messages_.get_buffer(index).first(headers[index].msg_len);
+    TimePoint host_time = sample.host_time;
+    for (cmsghdr* control = CMSG_FIRSTHDR(&header); control != nullptr;
+         control = CMSG_NXTHDR(&header, control)) {
+      if (control->cmsg_level == SOL_SOCKET) {
+        host_time = convert_timestamp(to_duration(read_control_value<timespec>(*control)),
+                                      empty_sample_, sample);
+      } else {
+        packet.route.local = read_destination(*control, local_address_.port);
+      }
+    }
+    packet.arrival_time = clock.from_host_time(host_time);
+    header.msg_namelen = sizeof(NativeAddress);
+    header.msg_controllen = MessageArray::kControlSize;
+  }
+  if (is_empty) {
+    empty_sample_ = sample;
+  }
+  return std::span{batch.packets_}.first(packet_count);
+}
+
+SendFailures UdpSocket::send(SendBatch& batch) {
+  SendFailures failures;
+  auto pending = batch.messages_.get_headers().first(std::exchange(batch.packet_count_, 0));
+  while (!pending.empty()) {
+    const int sent_count = sendmmsg(descriptor_.get(), pending.data(), pending.size(), 0);
+    if (sent_count <= 0) {
+      failures = {failures.packet_count + 1, errno};
+    }
+    pending = pending.subspan(static_cast<std::size_t>(std::max(sent_count, 1)));
+  }
+  return failures;
+}
+
+int UdpSocket::send_to(const SocketAddress& remote, std::span<const std::byte> bytes) {
+  const NativeAddress native = to_native_address(remote);
+  const auto result =
+      sendto(descriptor_.get(), bytes.data(), bytes.size(), 0, &native.generic, native.get_size());
+  return result < 0 ? errno : 0;
+}
+
+int UdpSocket::send_segments(std::span<const std::span<const std::byte>> segments) {
+  assert(!segments.empty() && segments.size() <= kMaxSegmentCount);
+  std::array<iovec, kMaxSegmentCount> vectors{};
+  for (std::size_t index = 0; index < segments.size(); ++index) {
+    vectors[index] = {const_cast<std::byte*>(segments[index].data()), segments[index].size()};
+  }
+  alignas(cmsghdr) std::array<std::byte, CMSG_SPACE(sizeof(std::uint16_t))> control{};
+  msghdr header{
+      .msg_iov = vectors.data(), .msg_iovlen = segments.size(), .msg_control = control.data()};
+  set_control_message(header, SOL_UDP, UDP_SEGMENT,
+                      static_cast<std::uint16_t>(segments.front().size()));
+  return sendmsg(descriptor_.get(), &header, 0) < 0 ? errno : 0;
+}
+
+}  // namespace mpdgram::io

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+
+#include "runtime/io/arrival_time.h"
+#include "runtime/io/clock.h"
+#include "runtime/io/file_descriptor.h"
+#include "runtime/io/packet_batch.h"
+
+namespace mpdgram::io {
+
+/// The limit of UdpSocket::send_segments. More segments would save little further CPU time.
+inline constexpr std::size_t kMaxSegmentCount = 16;
+
+struct UdpSocketOptions {
+  /// Port 0 selects a free port. [::] carries IPv4 too. Unspecified means 0.0.0.0.
+  SocketAddress local_address;
+  /// The only interface that the socket uses. Empty: the routing table decides.
+  std::string device;
+  /// In bytes; 0 keeps the system's default. Without CAP_NET_ADMIN, the kernel limits the sizes to
+  /// net.core.rmem_max and net.core.wmem_max.
+  int receive_buffer_size = 0;
+  int send_buffer_size = 0;
+  bool reuses_port = false;
+  /// If false, packets have the DF bit, and ICMP messages, which are unauthenticated, cannot lower
+  /// the size limit.
+  bool allows_fragmentation = false;
+  /// If true and `local_address` is a wildcard, Route::local is each received packet's destination.
+  bool reports_destination = false;
+  /// If false, ReceivedPacket::arrival_time is the time of the receive call.
+  bool has_timestamps = true;
+};
+
+struct SendFailures {
+  std::size_t packet_count = 0;
+  int error_number = 0;  ///< The errno value of the last failure.
+};
+
+/// A bound UDP socket that never blocks.
+class UdpSocket {
+ public:
+  [[nodiscard]] static Result<UdpSocket> open(const UdpSocketOptions& options);
+
+  [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
+  [[nodiscard]] const SocketAddress& get_local_address() const { return local_address_; }
+  /// Returns how many packets the kernel has dropped because the receive buffer was full.
+  [[nodiscard]] std::uint64_t get_receive_drop_count() const;
+
+  /// Accepts packets from `remote` only. Fails if there is no route to `remote`.
+  [[nodiscard]] Result<void> connect(const SocketAddress& remote);
+
+  /// Returns the waiting packets, with arrival times on `clock`. They are valid until `batch` is
+  /// used again. More packets may be waiting only if the result fills `batch`.
+  [[nodiscard]] std::span<ReceivedPacket> receive(ReceiveBatch& batch, const Clock& clock = {});
+
+  /// Transmits and empties `batch`. A packet that the kernel refuses is dropped, and does not
+  /// affect the others.
+  SendFailures send(SendBatch& batch);
+  /// Transmits one packet. Returns 0 or the errno value.
+  int send_to(const SocketAddress& remote, std::span<const std::byte> bytes);
+  /// Transmits each of `segments` as a packet to the connected address, with one pass through the
+  /// kernel's network stack (UDP_SEGMENT). They have one size, except that the last may be shorter,
+  /// and none is empty. Returns 0, or the errno value if nothing was sent, as on a route whose MTU
+  /// requires fragmentation.
+  int send_segments(std::span<const std::span<const std::byte>> segments);
+
+ private:
+  UdpSocket(FileDescriptor descriptor, const SocketAddress& local_address);
+
+  FileDescriptor descriptor_;
+  SocketAddress local_address_;
+  /// Every waiting packet arrived after this sample.
+  ClockSample empty_sample_{};
+};
+
+}  // namespace mpdgram::io

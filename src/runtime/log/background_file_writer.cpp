@@ -1,0 +1,47 @@
+#include "runtime/log/background_file_writer.h"
+
+#include "runtime/io/background_thread.h"
+#include "runtime/log/durable_file.h"
+
+namespace mpdgram::log {
+namespace {
+
+constexpr std::chrono::seconds kWriteRetryInterval{1};
+
+}  // namespace
+
+BackgroundFileWriter::BackgroundFileWriter(std::filesystem::path path,
+                                           std::function<std::string()> format_content)
+    : path_(std::move(path)),
+      format_content_(std::move(format_content)),
+      thread_(io::start_background_thread(
+          [this](const std::stop_token& stop_token) { serve_requests(stop_token); })) {}
+
+void BackgroundFileWriter::request_write() {
+  const std::scoped_lock lock{mutex_};
+  is_write_requested_ = true;
+  request_condition_.notify_one();
+}
+
+std::string BackgroundFileWriter::get_error() const {
+  const std::scoped_lock lock{mutex_};
+  return error_;
+}
+
+void BackgroundFileWriter::serve_requests(const std::stop_token& stop_token) {
+  std::unique_lock lock{mutex_};
+  while (request_condition_.wait(lock, stop_token, [this] { return is_write_requested_; })) {
+    is_write_requested_ = false;
+    lock.unlock();
+    const std::string content = format_content_();
+    const auto result = log::replace_file_durably(path_, std::as_bytes(std::span{content}));
+    lock.lock();
+    error_ = result ? "" : result.error().message;
+    if (!result && !stop_token.stop_requested()) {
+      is_write_requested_ = true;
+      request_condition_.wait_for(lock, stop_token, kWriteRetryInterval, [] { return false; });
+    }
+  }
+}
+
+}  // namespace mpdgram::log

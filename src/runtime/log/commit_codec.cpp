@@ -1,0 +1,218 @@
+#include "runtime/log/commit_codec.h"
+
+#include <algorithm>
+
+#include "runtime/log/varint.h"
+
+namespace mpdgram::log {
+namespace {
+
+// The first byte of a record: its type, and flags for the fields that the Context implies.
+// The types from 0 to 4 are the values of RangeKind.
+constexpr unsigned kTypeMask = 0x07;
+constexpr unsigned kOpenedType = 5;
+constexpr unsigned kClosedType = 6;
+constexpr unsigned kImpliesConnection = 0x08;
+constexpr unsigned kImpliesSequence = 0x10;
+constexpr unsigned kImpliesSendId = 0x20;
+
+/// What the preceding records of the same commit imply.
+struct Context {
+  std::uint64_t connection_number = 0;
+  SequenceNumber next_sequence = 0;
+  SendId next_send_id = 0;
+};
+
+bool has_sequence(RangeKind kind) { return kind != RangeKind::refused; }
+bool has_send_id(RangeKind kind) { return kind == RangeKind::sent || kind == RangeKind::refused; }
+
+class RecordWriter {
+ public:
+  explicit RecordWriter(std::vector<std::byte>& output) : output_(output) {}
+
+  void write_opened(std::uint64_t connection_number, const ConnectionOpenedRecord& record) {
+    start_record(kOpenedType, connection_number);
+    append_varint(output_, static_cast<std::uint64_t>(record.connection_id));
+    append_varint(output_, record.epoch);
+    write_bytes(record.robot_key.bytes);
+    write_bytes(record.gateway_key.bytes);
+    append_varint(output_, record.peer_name.size());
+    write_bytes(std::as_bytes(std::span{record.peer_name}));
+  }
+
+  void write_range(std::uint64_t connection_number, const RangeRecord& record) {
+    start_record(static_cast<unsigned>(record.kind), connection_number);
+    append_varint(output_, record.count);
+    if (has_sequence(record.kind)) {
+      write_field(kImpliesSequence, record.first_sequence, context_.next_sequence);
+      context_.next_sequence = record.first_sequence + record.count;
+    } else {
+      append_varint(output_, static_cast<std::uint64_t>(record.refusal_reason));
+    }
+    if (has_send_id(record.kind)) {
+      write_field(kImpliesSendId, record.first_send_id, context_.next_send_id);
+      context_.next_send_id = record.first_send_id + record.count;
+    }
+  }
+
+  void write_closed(std::uint64_t connection_number, const ConnectionClosedRecord& record) {
+    start_record(kClosedType, connection_number);
+    append_varint(output_, static_cast<std::uint64_t>(record.reason));
+    append_varint(output_, record.first_undelivered_sequence);
+  }
+
+ private:
+  void start_record(unsigned type, std::uint64_t connection_number) {
+    tag_index_ = output_.size();
+    output_.push_back(static_cast<std::byte>(type));
+    write_field(kImpliesConnection, connection_number, context_.connection_number);
+    context_.connection_number = connection_number;
+  }
+
+  void write_field(unsigned flag, std::uint64_t value, std::uint64_t implied_value) {
+    if (value == implied_value) {
+      output_[tag_index_] |= static_cast<std::byte>(flag);
+    } else {
+      append_varint(output_, value);
+    }
+  }
+
+  void write_bytes(std::span<const std::byte> bytes) {
+    output_.insert(output_.end(), bytes.begin(), bytes.end());
+  }
+
+  std::vector<std::byte>& output_;
+  std::size_t tag_index_ = 0;
+  Context context_;
+};
+
+class RecordReader {
+ public:
+  explicit RecordReader(wire::ByteReader& input) : input_(input) {}
+
+  [[nodiscard]] bool is_valid() const { return is_valid_ && !input_.has_failed(); }
+  [[nodiscard]] std::uint64_t get_connection_number() const { return context_.connection_number; }
+
+  /// Reads the fields that every record has, and returns the record's type.
+  unsigned start_record() {
+    tag_ = input_.read_integer<std::uint8_t>();
+    context_.connection_number = read_field(kImpliesConnection, context_.connection_number);
+    return tag_ & kTypeMask;
+  }
+
+  ConnectionOpenedRecord read_opened() {
+    ConnectionOpenedRecord record{.connection_id = ConnectionId{read_varint(input_)},
+                                  .epoch = read_varint(input_)};
+    std::ranges::copy(input_.read_bytes(kKeySize), record.robot_key.bytes.begin());
+    std::ranges::copy(input_.read_bytes(kKeySize), record.gateway_key.bytes.begin());
+    for (const std::byte byte : input_.read_bytes(read_varint(input_))) {
+      record.peer_name.push_back(static_cast<char>(byte));
+    }
+    return record;
+  }
+
+  RangeRecord read_range(ConnectionId connection_id, RangeKind kind) {
+    RangeRecord record{.connection_id = connection_id, .kind = kind, .count = read_varint(input_)};
+    if (has_sequence(kind)) {
+      record.first_sequence = read_first(kImpliesSequence, context_.next_sequence, record.count);
+    } else {
+      record.refusal_reason = static_cast<RefusalReason>(read_less_than(kRefusalReasonCount));
+    }
+    if (has_send_id(kind)) {
+      record.first_send_id = read_first(kImpliesSendId, context_.next_send_id, record.count);
+    }
+    return record;
+  }
+
+  ConnectionClosedRecord read_closed(ConnectionId connection_id) {
+    return {.connection_id = connection_id,
+            .reason = static_cast<ResetReason>(read_less_than(kResetReasonCount)),
+            .first_undelivered_sequence = read_varint(input_)};
+  }
+
+ private:
+  std::uint64_t read_field(unsigned flag, std::uint64_t implied_value) {
+    return (tag_ & flag) != 0 ? implied_value : read_varint(input_);
+  }
+
+  /// Reads the first of `count` consecutive numbers, and advances `next` past the last one.
+  std::uint64_t read_first(unsigned flag, std::uint64_t& next, std::uint64_t count) {
+    const std::uint64_t first = read_field(flag, next);
+    is_valid_ &= count > 0 && first < kSequenceLimit && count <= kSequenceLimit - first;
+    next = first + count;
+    return first;
+  }
+
+  std::uint64_t read_less_than(std::uint64_t limit) {
+    const std::uint64_t value = read_varint(input_);
+    is_valid_ &= value < limit;
+    return value;
+  }
+
+  wire::ByteReader& input_;
+  unsigned tag_ = 0;
+  Context context_;
+  bool is_valid_ = true;
+};
+
+}  // namespace
+
+std::size_t count_records(const LogBatch& batch) {
+  return batch.opened.size() + batch.ranges.size() + batch.closed.size();
+}
+
+void clear_records(LogBatch& batch) {
+  batch.opened.clear();
+  batch.ranges.clear();
+  batch.closed.clear();
+}
+
+std::span<const std::byte> CommitEncoder::encode_commit(WallTime time, const LogBatch& batch) {
+  payload_.clear();
+  append_varint(payload_, static_cast<std::uint32_t>(time.time_since_epoch().count()));
+  RecordWriter writer{payload_};
+  for (const auto& record : batch.opened) {
+    connection_numbers_[record.connection_id] = ++opened_count_;
+    writer.write_opened(opened_count_, record);
+  }
+  for (const auto& record : batch.ranges) {
+    if (record.count > 0) {
+      writer.write_range(get_connection_number(record.connection_id), record);
+    }
+  }
+  for (const auto& record : batch.closed) {
+    writer.write_closed(get_connection_number(record.connection_id), record);
+  }
+  return payload_;
+}
+
+std::uint64_t CommitEncoder::get_connection_number(ConnectionId connection_id) const {
+  const auto entry = connection_numbers_.find(connection_id);
+  return entry == connection_numbers_.end() ? 0 : entry->second;
+}
+
+bool CommitDecoder::decode_commit(std::span<const std::byte> payload, Commit& commit) {
+  wire::ByteReader input{payload};
+  commit.time = WallTime{std::chrono::seconds{static_cast<std::uint32_t>(read_varint(input))}};
+  LogBatch& batch = commit.batch;
+  clear_records(batch);
+  RecordReader reader{input};
+  while (reader.is_valid() && input.get_remaining_size() > 0) {
+    const unsigned type = reader.start_record();
+    const auto entry = connection_ids_.find(reader.get_connection_number());
+    const auto connection_id = entry == connection_ids_.end() ? ConnectionId{} : entry->second;
+    if (type < kOpenedType) {
+      batch.ranges.push_back(reader.read_range(connection_id, static_cast<RangeKind>(type)));
+    } else if (type == kOpenedType) {
+      batch.opened.push_back(reader.read_opened());
+      connection_ids_[reader.get_connection_number()] = batch.opened.back().connection_id;
+    } else if (type == kClosedType) {
+      batch.closed.push_back(reader.read_closed(connection_id));
+    } else {
+      return false;
+    }
+  }
+  return reader.is_valid();
+}
+
+}  // namespace mpdgram::log

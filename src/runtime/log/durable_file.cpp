@@ -1,0 +1,85 @@
+#include "runtime/log/durable_file.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cstdio>
+
+#include <fmt/core.h>
+
+namespace mpdgram::log {
+namespace {
+
+tl::unexpected<Error> make_file_error(std::string_view verb, const std::filesystem::path& path,
+                                      int error_number = errno) {
+  return io::make_system_error(fmt::format("cannot {} {}", verb, path.string()), error_number);
+}
+
+}  // namespace
+
+Result<io::FileDescriptor> open_file(const std::filesystem::path& path, int flags) {
+  io::FileDescriptor file{::open(path.c_str(), flags | O_CLOEXEC, 0666)};
+  if (!file.is_open()) {
+    return make_file_error("open", path);
+  }
+  return file;
+}
+
+Result<void> write_durably(const io::FileDescriptor& file, const std::filesystem::path& path,
+                           std::span<const std::byte> bytes) {
+  while (!bytes.empty()) {
+    const ssize_t written_size = ::write(file.get(), bytes.data(), bytes.size());
+    if (written_size >= 0) {
+      bytes = bytes.subspan(written_size);
+    } else if (errno != EINTR) {
+      return make_file_error("write", path);
+    }
+  }
+  if (::fdatasync(file.get()) != 0) {
+    return make_file_error("sync", path);
+  }
+  return {};
+}
+
+Result<void> sync_directory(const std::filesystem::path& directory) {
+  return open_file(directory, O_RDONLY | O_DIRECTORY)
+      .and_then([&](const io::FileDescriptor& file) -> Result<void> {
+        if (::fsync(file.get()) != 0) {
+          return make_file_error("sync", directory);
+        }
+        return {};
+      });
+}
+
+Result<void> create_directories_durably(const std::filesystem::path& directory) {
+  std::filesystem::path prefix;
+  for (const auto& component : directory) {
+    prefix /= component;
+    if (std::error_code error; std::filesystem::is_directory(prefix, error)) {
+      continue;
+    }
+    if (::mkdir(prefix.c_str(), 0777) != 0 && errno != EEXIST) {
+      return make_file_error("create", prefix);
+    }
+    if (auto synced = sync_directory(prefix / ".."); !synced) {
+      return synced;
+    }
+  }
+  return {};
+}
+
+Result<void> replace_file_durably(const std::filesystem::path& path,
+                                  std::span<const std::byte> bytes) {
+  const std::filesystem::path temporary_path = path.string() + ".new";
+  return open_file(temporary_path, O_WRONLY | O_CREAT | O_TRUNC)
+      .and_then([&](const auto& file) { return write_durably(file, temporary_path, bytes); })
+      .and_then([&]() -> Result<void> {
+        if (std::rename(temporary_path.c_str(), path.c_str()) != 0) {
+          return make_file_error("replace", path);
+        }
+        return sync_directory(path.parent_path() / ".");
+      });
+}
+
+}  // namespace mpdgram::log

@@ -1,0 +1,69 @@
+#include "runtime/log/epoch_store.h"
+
+#include <algorithm>
+#include <fstream>
+
+#include <fmt/core.h>
+
+#include "runtime/io/background_thread.h"
+#include "runtime/log/durable_file.h"
+
+namespace mpdgram::log {
+namespace {
+
+constexpr std::chrono::seconds kRetryInterval{10};
+/// A greater stored value is damage: it is millions of years ahead of any wall clock.
+constexpr Epoch kMaxReservation = Epoch{1} << 56U;
+
+Epoch read_reservation(const std::filesystem::path& path) {
+  Epoch reservation = 0;
+  std::ifstream{path} >> reservation;
+  return reservation <= kMaxReservation ? reservation : 0;
+}
+
+Result<Epoch> write_reservation(const std::filesystem::path& path, Epoch reservation) {
+  const std::string text = fmt::format("{}\n", reservation);
+  return replace_file_durably(path, std::as_bytes(std::span{text})).map([&] {
+    return reservation;
+  });
+}
+
+Epoch to_epoch(std::chrono::system_clock::time_point wall_time) {
+  const auto elapsed = std::chrono::floor<std::chrono::milliseconds>(wall_time.time_since_epoch());
+  return std::max<std::int64_t>(elapsed.count(), 1);
+}
+
+}  // namespace
+
+EpochStore::EpochStore(const std::filesystem::path& state_directory,
+                       std::chrono::system_clock::time_point wall_time)
+    : path_(state_directory / "epoch"),
+      first_epoch_(std::max(read_reservation(path_), to_epoch(wall_time))) {
+  handle_write_result(write_reservation(path_, first_epoch_ + kBlockSize));
+}
+
+void EpochStore::update_latest_epoch(Epoch latest_epoch) {
+  if (pending_write_.valid()) {
+    if (pending_write_.wait_for(Duration::zero()) == std::future_status::ready) {
+      handle_write_result(pending_write_.get());
+    }
+    return;
+  }
+  const Epoch epoch = std::max(latest_epoch, first_epoch_);
+  if (epoch + kBlockSize / 2 >= reservation_ && std::chrono::steady_clock::now() >= retry_time_) {
+    const io::SignalBlocker signal_blocker;
+    pending_write_ = std::async(std::launch::async, write_reservation, path_, epoch + kBlockSize);
+  }
+}
+
+void EpochStore::handle_write_result(const Result<Epoch>& written_reservation) {
+  if (written_reservation) {
+    reservation_ = *written_reservation;
+    error_.reset();
+  } else {
+    error_ = written_reservation.error();
+    retry_time_ = std::chrono::steady_clock::now() + kRetryInterval;
+  }
+}
+
+}  // namespace mpdgram::log

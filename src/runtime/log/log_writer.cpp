@@ -1,0 +1,171 @@
+// The packet thread appends each batch to a backlog. The commit thread takes the whole backlog and
+// commits it with one write and one sync, so a slower disk gets fewer, larger commits. The mutex
+// is taken a few times per second, and never held during disk I/O.
+
+#include "runtime/log/log_writer.h"
+
+#include <atomic>
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <set>
+#include <thread>
+
+#include "base/error.h"
+#include "runtime/io/background_thread.h"
+#include "runtime/io/event_sources.h"
+#include "runtime/log/segment_writer.h"
+
+namespace mpdgram::log {
+namespace {
+
+using SteadyClock = std::chrono::steady_clock;
+
+void move_records(LogBatch& source, LogBatch& target) {
+  target.batch_id = source.batch_id;
+  std::ranges::move(source.opened, std::back_inserter(target.opened));
+  target.ranges.insert(target.ranges.end(), source.ranges.begin(), source.ranges.end());
+  target.closed.insert(target.closed.end(), source.closed.begin(), source.closed.end());
+  clear_records(source);
+}
+
+/// Reduces `backlog` to its net change of the set of open connections, which has a bounded size.
+void discard_records(LogBatch& backlog) {
+  backlog.ranges.clear();
+  std::set<ConnectionId> closed_ids;
+  for (const auto& record : backlog.closed) {
+    closed_ids.insert(record.connection_id);
+  }
+  std::erase_if(backlog.opened,
+                [&](const auto& record) { return closed_ids.erase(record.connection_id) > 0; });
+  std::erase_if(backlog.closed,
+                [&](const auto& record) { return !closed_ids.contains(record.connection_id); });
+}
+
+class ThreadedLogWriter final : public LogWriter {
+ public:
+  ThreadedLogWriter(const LogConfig& config, CommitFunction commit, io::Notifier notifier)
+      : commit_timeout_(config.commit_timeout),
+        max_backlog_records_(config.max_backlog_records),
+        commit_(std::move(commit)),
+        notifier_(std::move(notifier)),
+        thread_([this](const std::stop_token& stop_token) { run_commits(stop_token); }) {}
+
+  void submit_batch(LogBatch& batch) override {
+    const auto now = SteadyClock::now();
+    std::unique_lock lock{mutex_};
+    pending_batches_.push_back({batch.batch_id, now});
+    move_records(batch, backlog_);
+    has_backlog_ = true;
+    if (count_records(backlog_) > max_backlog_records_) {
+      discard_records(backlog_);
+      complete_batches(backlog_.batch_id,
+                       make_error("the disk is too slow: over {} log records were discarded",
+                                  max_backlog_records_));
+    } else if (now - pending_batches_.front().submit_time > commit_timeout_) {
+      complete_batches(backlog_.batch_id,
+                       make_error("the disk is too slow: a log commit took over {} ms",
+                                  commit_timeout_.count()));
+    }
+    lock.unlock();
+    backlog_changed_.notify_one();
+  }
+
+  std::optional<CommitResult> poll_commit() override {
+    if (!has_results_) {
+      return std::nullopt;
+    }
+    const std::lock_guard lock{mutex_};
+    const CommitResult result = results_.front();
+    results_.pop_front();
+    if (results_.empty()) {
+      has_results_ = false;
+      notifier_.clear();
+    }
+    return result;
+  }
+
+  int get_descriptor() const override { return notifier_.get_descriptor(); }
+
+  void fill_statistics(Statistics& statistics) const override {
+    const std::lock_guard lock{mutex_};
+    const auto now = SteadyClock::now();
+    const auto submit_time = pending_batches_.empty() ? now : pending_batches_.front().submit_time;
+    statistics.log_delay = now - std::min(submit_time, commit_start_time_.value_or(now));
+    statistics.log_failed_commits = failed_count_;
+    statistics.log_error = error_message_;
+  }
+
+ private:
+  struct PendingBatch {
+    std::uint64_t batch_id = 0;
+    SteadyClock::time_point submit_time;
+  };
+
+  void run_commits(const std::stop_token& stop_token) {
+    LogBatch batch;
+    std::unique_lock lock{mutex_};
+    while (backlog_changed_.wait(lock, stop_token, [this] { return has_backlog_; })) {
+      std::swap(batch, backlog_);
+      has_backlog_ = false;
+      commit_start_time_ = SteadyClock::now();
+      lock.unlock();
+      const Result<void> result = commit_(batch);
+      clear_records(batch);
+      lock.lock();
+      commit_start_time_.reset();
+      complete_batches(batch.batch_id, result);
+    }
+  }
+
+  /// Reports `result` for the pending batches up to `last_batch_id`. Requires `mutex_`.
+  void complete_batches(std::uint64_t last_batch_id, const Result<void>& result) {
+    error_message_ = result ? "" : result.error().message;
+    while (!pending_batches_.empty() && pending_batches_.front().batch_id <= last_batch_id) {
+      results_.push_back({pending_batches_.front().batch_id, result.has_value()});
+      pending_batches_.pop_front();
+      failed_count_ += result ? 0 : 1;
+    }
+    if (!results_.empty() && !has_results_.exchange(true)) {
+      notifier_.notify();
+    }
+  }
+
+  const std::chrono::milliseconds commit_timeout_;
+  const std::size_t max_backlog_records_;
+  CommitFunction commit_;
+  io::Notifier notifier_;
+  std::atomic<bool> has_results_ = false;
+  std::condition_variable_any backlog_changed_;
+
+  mutable std::mutex mutex_;  // Guards the members of this group.
+  LogBatch backlog_;
+  bool has_backlog_ = false;
+  std::deque<PendingBatch> pending_batches_;
+  std::deque<CommitResult> results_;
+  std::optional<SteadyClock::time_point> commit_start_time_;
+  std::uint64_t failed_count_ = 0;
+  std::string error_message_;
+
+  std::jthread thread_;  // Last, so that it is joined before the other members are destroyed.
+};
+
+}  // namespace
+
+Result<std::unique_ptr<LogWriter>> open_log_writer(const LogConfig& config) {
+  return start_log_writer(
+      config, [writer = std::make_shared<SegmentWriter>(config)](const LogBatch& batch) {
+        const auto now = std::chrono::system_clock::now();
+        return writer->commit_batch(std::chrono::floor<std::chrono::seconds>(now), batch);
+      });
+}
+
+Result<std::unique_ptr<LogWriter>> start_log_writer(const LogConfig& config,
+                                                    CommitFunction commit) {
+  return io::Notifier::open().map([&](io::Notifier notifier) -> std::unique_ptr<LogWriter> {
+    const io::SignalBlocker signal_blocker;
+    return std::make_unique<ThreadedLogWriter>(config, std::move(commit), std::move(notifier));
+  });
+}
+
+}  // namespace mpdgram::log

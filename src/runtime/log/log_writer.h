@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "base/log_record.h"
+#include "mpdgram/statistics.h"
+#include "runtime/log/log_config.h"
+
+namespace mpdgram::log {
+
+/// The arguments of EndpointCore::handle_log_commit.
+struct CommitResult {
+  std::uint64_t batch_id = 0;
+  bool is_durable = false;
+  friend bool operator==(const CommitResult&, const CommitResult&) = default;
+};
+
+/// Makes the batches of one endpoint durable on a thread of its own. No member function waits for
+/// the disk, and one thread at a time may call them.
+class LogWriter {
+ public:
+  /// Waits until the submitted batches are committed or have failed.
+  virtual ~LogWriter() = default;
+
+  /// Takes the content of `batch` and leaves it empty, with its capacity.
+  virtual void submit_batch(LogBatch& batch) = 0;
+  /// Returns the next result: one per batch, in the order of submission. Cheap if there is none.
+  [[nodiscard]] virtual std::optional<CommitResult> poll_commit() = 0;
+  /// Returns a descriptor that becomes readable when poll_commit has a result, and stays so until
+  /// poll_commit returns nothing.
+  [[nodiscard]] virtual int get_descriptor() const = 0;
+  /// Sets `log_delay`, `log_failed_commits` and `log_error` of `statistics`.
+  virtual void fill_statistics(Statistics& statistics) const = 0;
+};
+
+/// The caller must hold the StateLock. A full disk is not an error here; it fails commits.
+[[nodiscard]] Result<std::unique_ptr<LogWriter>> open_log_writer(const LogConfig& config);
+
+/// Makes the records of a batch durable, however long that takes.
+using CommitFunction = std::function<Result<void>(const LogBatch&)>;
+
+/// Returns a writer with the limits of `config` that calls `commit` instead of writing segments.
+[[nodiscard]] Result<std::unique_ptr<LogWriter>> start_log_writer(const LogConfig& config,
+                                                                  CommitFunction commit);
+
+}  // namespace mpdgram::log

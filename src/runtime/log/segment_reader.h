@@ -1,0 +1,54 @@
+#pragma once
+
+#include <cstddef>
+#include <filesystem>
+#include <functional>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "runtime/log/commit_codec.h"
+#include "runtime/log/frame.h"
+
+namespace mpdgram::log {
+
+struct ByteRange {
+  std::size_t offset = 0;
+  std::size_t size = 0;
+  friend bool operator==(const ByteRange&, const ByteRange&) = default;
+};
+
+/// The parts of a segment that could not be read.
+struct SegmentDamage {
+  /// Damage that a crash cannot explain. Committed records are lost.
+  std::vector<ByteRange> corrupt_ranges;
+  /// The size of an incomplete last commit, as a crash or a full disk leaves it.
+  std::size_t torn_size = 0;
+};
+
+/// The argument is valid during the call.
+using CommitVisitor = std::function<void(const Commit&)>;
+
+/// Calls `visitor` for each intact commit of `segment`, in order. Fails for an unsupported version.
+[[nodiscard]] Result<SegmentDamage> parse_segment(std::span<const std::byte> segment,
+                                                  const CommitVisitor& visitor);
+
+/// The state of a segment's file at one time.
+struct SegmentFile {
+  std::filesystem::path path;
+  std::size_t size = 0;
+  std::optional<SegmentHeader> header;  ///< Nothing if it is torn or corrupt.
+  bool has_writer = false;              ///< Whether a running endpoint was appending to the file.
+};
+
+[[nodiscard]] Result<SegmentFile> inspect_segment(const std::filesystem::path& path);
+
+/// Parses the first `file.size` bytes, so that every reading of a growing file has the same result.
+[[nodiscard]] Result<SegmentDamage> read_segment(const SegmentFile& file,
+                                                 const CommitVisitor& visitor);
+
+/// Reads every segment below `state_directory` in order. Fails if one is corrupt.
+[[nodiscard]] Result<void> read_log(const std::filesystem::path& state_directory,
+                                    const CommitVisitor& visitor);
+
+}  // namespace mpdgram::log

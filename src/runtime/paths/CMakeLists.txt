@@ -1,0 +1,1 @@
+mpdgram_add_module(paths DEPENDS mpdgram_io mpdgram_robot)

@@ -1,0 +1,173 @@
+#include "runtime/paths/path_discovery.h"
+
+#include <fnmatch.h>
+#include <net/if.h>
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "base/path_slot.h"
+#include "core/wire/control_options.h"
+#include "runtime/paths/path_registry.h"
+
+namespace mpdgram::runtime {
+namespace {
+
+/// Leaves room for "/INTERFACE".
+constexpr std::size_t kMaxConfiguredNameSize = wire::kMaxPathNameSize - IFNAMSIZ;
+
+bool is_pattern(const std::string& device) {
+  return device.find_first_of("*?[") != std::string::npos;
+}
+
+Result<void> validate_destination(const std::string& destination) {
+  const auto parts = split_host_port(destination);
+  if (!parts) {
+    return tl::unexpected{parts.error()};
+  }
+  if (parts->port == 0) {
+    return make_error("{:?}: the port must not be 0", destination);
+  }
+  return {};
+}
+
+Result<PathSelector> make_path_selector(const PathConfig& path,
+                                        const std::vector<GatewayAddress>& gateways) {
+  if (path.name.empty() || path.name.find(PathRegistry::kGroupSeparator) != std::string::npos) {
+    return make_error("the name must not be empty or contain {:?}", PathRegistry::kGroupSeparator);
+  }
+  if (path.name.size() > kMaxConfiguredNameSize) {
+    return make_error("the name is longer than {} bytes", kMaxConfiguredNameSize);
+  }
+  if (path.priority > kMaxPathPriority) {
+    return make_error("priority {} is not between 0 and {}", path.priority, kMaxPathPriority);
+  }
+  if (!is_pattern(path.device) && path.device.size() >= IFNAMSIZ) {
+    return make_error("device {:?} is longer than {} characters", path.device, IFNAMSIZ - 1);
+  }
+  if (path.via.size() > 1 && path.via.size() != gateways.size()) {
+    return make_error("via has {} relays for {} gateways; give one for all, or one for each",
+                      path.via.size(), gateways.size());
+  }
+  PathSelector selector{.config = path};
+  if (!path.bind.empty()) {
+    const auto address = parse_ip_address(path.bind).or_else(
+        [&](const Error& /*error*/) { return parse_socket_address(path.bind); });
+    if (!address) {
+      return make_error("bind {:?} is not an IP address with an optional port", path.bind);
+    }
+    selector.bind_address = *address;
+  }
+  for (std::size_t index = 0; index < gateways.size(); ++index) {
+    selector.destinations.push_back(path.via.empty() ? gateways[index].address
+                                                     : path.via[index % path.via.size()]);
+    if (const auto valid = validate_destination(selector.destinations.back()); !valid) {
+      return tl::unexpected{valid.error()};
+    }
+  }
+  return selector;
+}
+
+/// Stands for whichever interface the routing table selects.
+const io::Interface kAnyInterface{
+    .is_running = true, .has_ipv4_address = true, .has_ipv6_address = true};
+
+bool can_send_to(const SocketAddress& destination, const SocketAddress& bind_address,
+                 const io::Interface& interface) {
+  return (bind_address.family == AddressFamily::unspecified ||
+          bind_address.family == destination.family) &&
+         (destination.family == AddressFamily::ipv6 ? interface.has_ipv6_address
+                                                    : interface.has_ipv4_address);
+}
+
+DiscoveredPath examine_path(const PathSelector& selector, const std::string& name,
+                            const io::Interface& interface, const NetworkView& network) {
+  DiscoveredPath path{.properties = {.name = name,
+                                     .link_state = endpoint::LinkState::down,
+                                     .priority = selector.config.priority,
+                                     .is_metered = selector.config.is_metered,
+                                     .is_relayed = !selector.config.via.empty()}};
+  path.candidates.resize(selector.destinations.size());
+  const SocketAddress& source = selector.bind_address;
+  if (!interface.is_running || !(interface.has_ipv4_address || interface.has_ipv6_address) ||
+      (source.family != AddressFamily::unspecified && !network.is_local_address(source))) {
+    return path;
+  }
+  path.properties.link_state = endpoint::LinkState::no_route;
+  for (std::size_t index = 0; index < selector.destinations.size(); ++index) {
+    for (const SocketAddress& destination : network.addresses.at(selector.destinations[index])) {
+      if (can_send_to(destination, source, interface) &&
+          network.has_route({destination, source, interface.index})) {
+        path.candidates[index].push_back(destination);
+        path.properties.link_state = endpoint::LinkState::up;
+      }
+    }
+  }
+  return path;
+}
+
+std::vector<io::Interface> match_interfaces(const std::string& device,
+                                            const std::vector<PathSelector>& selectors,
+                                            std::vector<io::Interface> interfaces) {
+  if (device.empty()) {
+    return {kAnyInterface};
+  }
+  std::erase_if(interfaces, [&](const io::Interface& interface) {
+    const auto names_interface = [&](const PathSelector& other) {
+      return other.config.device == interface.name;
+    };
+    return fnmatch(device.c_str(), interface.name.c_str(), 0) != 0 ||
+           (is_pattern(device) && std::ranges::any_of(selectors, names_interface));
+  });
+  return interfaces;
+}
+
+}  // namespace
+
+Result<std::vector<PathSelector>> make_path_selectors(const RobotConfig& config) {
+  if (config.paths.empty() || config.paths.size() > kMaxSubflows) {
+    return make_error("a robot needs 1 to {} paths, and has {}", kMaxSubflows, config.paths.size());
+  }
+  for (const GatewayAddress& gateway : config.gateways) {
+    if (const auto valid = validate_destination(gateway.address); !valid) {
+      return make_error("gateway address {}", valid.error().message);
+    }
+  }
+  std::vector<PathSelector> selectors;
+  for (const PathConfig& path : config.paths) {
+    if (std::ranges::count(config.paths, path.name, &PathConfig::name) > 1) {
+      return make_error("more than one path is named {:?}", path.name);
+    }
+    auto selector = make_path_selector(path, config.gateways);
+    if (!selector) {
+      return make_error("path {:?}: {}", path.name, selector.error().message);
+    }
+    selectors.push_back(std::move(*selector));
+  }
+  return selectors;
+}
+
+DiscoveredPaths discover_paths(const std::vector<PathSelector>& selectors,
+                               const NetworkView& network) {
+  DiscoveredPaths paths;
+  for (const PathSelector& selector : selectors) {
+    const PathConfig& config = selector.config;
+    const auto add_path = [&](const std::string& name, const io::Interface& interface) {
+      paths.emplace(PathBinding{name, interface.name, interface.index, selector.bind_address},
+                    examine_path(selector, name, interface, network));
+    };
+    const auto interfaces = match_interfaces(config.device, selectors, network.interfaces);
+    for (const io::Interface& interface : interfaces) {
+      add_path(is_pattern(config.device)
+                   ? config.name + PathRegistry::kGroupSeparator + interface.name
+                   : config.name,
+               interface);
+    }
+    if (interfaces.empty()) {
+      add_path(config.name, io::Interface{});
+    }
+  }
+  return paths;
+}
+
+}  // namespace mpdgram::runtime

@@ -1,0 +1,59 @@
+#pragma once
+
+// Maps a robot's configured paths to the interfaces and routes that exist.
+
+#include <functional>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "core/robot/robot_core.h"
+#include "mpdgram/robot.h"
+#include "runtime/io/network_state.h"
+
+namespace mpdgram::runtime {
+
+/// A validated PathConfig.
+struct PathSelector {
+  PathConfig config;
+  SocketAddress bind_address;  ///< Unspecified: any.
+  /// For each gateway, the "HOST:PORT" to send to.
+  std::vector<std::string> destinations;
+};
+
+/// Validates the paths and the gateway addresses of `config`.
+[[nodiscard]] Result<std::vector<PathSelector>> make_path_selectors(const RobotConfig& config);
+
+/// The state of the host's network.
+struct NetworkView {
+  std::vector<io::Interface> interfaces;
+  /// The addresses of each of PathSelector::destinations.
+  std::map<std::string, std::vector<SocketAddress>> addresses;
+  std::function<bool(const SocketAddress&)> is_local_address = io::is_local_address;
+  std::function<bool(const io::RouteQuery&)> has_route = io::has_route;
+};
+
+/// What a path's socket is bound to. Two modems may have the same address, and a modem may return
+/// with the same name and a new index, so only the whole value identifies a path.
+struct PathBinding {
+  std::string path_name;
+  std::string device;
+  unsigned interface_index = 0;
+  SocketAddress address;
+  friend auto operator<=>(const PathBinding&, const PathBinding&) = default;
+};
+
+struct DiscoveredPath {
+  endpoint::LocalPath properties;  ///< Without `gateway_addresses`.
+  /// For each gateway, its addresses that have a route on this path, in order of preference.
+  std::vector<std::vector<SocketAddress>> candidates;
+};
+
+using DiscoveredPaths = std::map<PathBinding, DiscoveredPath>;
+
+/// Returns at least one path for each of `selectors`. A pattern skips the interfaces that another
+/// selector names literally.
+[[nodiscard]] DiscoveredPaths discover_paths(const std::vector<PathSelector>& selectors,
+                                             const NetworkView& network);
+
+}  // namespace mpdgram::runtime

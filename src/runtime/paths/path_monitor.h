@@ -1,0 +1,53 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <thread>
+
+#include "runtime/io/event_sources.h"
+#include "runtime/io/poller.h"
+#include "runtime/io/tracked_host.h"
+#include "runtime/paths/path_discovery.h"
+
+namespace mpdgram::runtime {
+
+/// Returns the paths of `selectors` if they can never change, and so need no PathMonitor: none has
+/// a device, and every address is a loopback address.
+[[nodiscard]] std::optional<DiscoveredPaths> find_static_paths(
+    const std::vector<PathSelector>& selectors);
+
+/// Repeats discover_paths on a thread of its own: after each change of the network or of a host
+/// name's addresses, and periodically. The packet thread thereby never waits for DNS or netlink.
+class PathMonitor {
+ public:
+  /// The first result is ready for poll_paths on return, without the addresses of host names.
+  [[nodiscard]] static Result<std::unique_ptr<PathMonitor>> start(
+      std::vector<PathSelector> selectors);
+
+  /// The descriptor is readable while poll_paths has a result.
+  [[nodiscard]] int get_descriptor() const { return result_notifier_.get_descriptor(); }
+  [[nodiscard]] std::optional<DiscoveredPaths> poll_paths();
+
+ private:
+  PathMonitor(std::vector<PathSelector> selectors, io::NetworkChangeListener listener,
+              io::Poller poller, io::Notifier wake_notifier, io::Notifier result_notifier);
+
+  void monitor_network(const std::stop_token& stop_token);
+  /// Returns when the next refresh is due.
+  TimePoint refresh_paths();
+
+  std::vector<PathSelector> selectors_;
+  io::NetworkChangeListener listener_;
+  io::Poller poller_;
+  std::shared_ptr<io::Notifier> wake_notifier_;
+  std::map<std::string, io::TrackedHost> hosts_;
+
+  io::Notifier result_notifier_;
+  std::mutex result_mutex_;
+  std::optional<DiscoveredPaths> result_;
+  std::jthread thread_;
+};
+
+}  // namespace mpdgram::runtime

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "core/robot/robot_core.h"
+
+namespace mpdgram::runtime {
+
+/// Passes a driver's paths to a robot core, with the application's settings applied. Settings
+/// belong to names, so they survive the removal and return of a device.
+///
+/// A path named "GROUP/DEVICE" is one match of a device pattern. A setting for "GROUP" applies to
+/// all its matches, present and future.
+class PathRegistry {
+ public:
+  static constexpr char kGroupSeparator = '/';
+
+  explicit PathRegistry(endpoint::RobotCore& core) : core_(core) {}
+
+  /// The driver calls these two instead of the core's functions of the same names.
+  void set_path(TimePoint now, PathId path_id, const endpoint::LocalPath& path);
+  void remove_path(TimePoint now, PathId path_id);
+
+  [[nodiscard]] Result<void> set_priority(TimePoint now, std::string_view name, unsigned priority);
+  [[nodiscard]] Result<void> set_available(TimePoint now, std::string_view name, bool is_available);
+
+ private:
+  struct Settings {
+    std::optional<std::uint8_t> priority;
+    bool is_available = true;
+    friend bool operator==(const Settings&, const Settings&) = default;
+  };
+
+  template <typename Update>
+  Result<void> update_settings(TimePoint now, std::string_view name, Update update);
+  void publish_path(TimePoint now, PathId path_id, endpoint::LocalPath path);
+
+  endpoint::RobotCore& core_;
+  std::map<PathId, endpoint::LocalPath> paths_;
+  std::map<std::string, Settings, std::less<>> settings_;
+};
+
+}  // namespace mpdgram::runtime

@@ -1,0 +1,1 @@
+mpdgram_add_module(reconcile DEPENDS mpdgram_crypto mpdgram_log nlohmann_json::nlohmann_json)

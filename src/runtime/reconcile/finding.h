@@ -1,0 +1,93 @@
+#pragma once
+
+#include <array>
+#include <compare>
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "runtime/log/commit_codec.h"
+#include "runtime/log/role.h"
+
+namespace mpdgram::reconcile {
+
+using log::Role;
+
+inline constexpr std::array kRoles{Role::robot, Role::gateway};
+/// The kinds of range that have sequence numbers come first in RangeKind.
+inline constexpr auto kSequencedKindCount = static_cast<std::size_t>(RangeKind::refused);
+
+[[nodiscard]] constexpr Role get_peer_role(Role role) {
+  return role == Role::robot ? Role::gateway : Role::robot;
+}
+
+/// Returns the end that sent the datagrams of a record of `kind` in the log of `writer`.
+[[nodiscard]] constexpr Role get_sender(Role writer, RangeKind kind) {
+  return kind == RangeKind::delivered || kind == RangeKind::gap ? get_peer_role(writer) : writer;
+}
+
+template <typename Value>
+struct PerRole {
+  Value robot{};
+  Value gateway{};
+  Value& operator[](Role role) { return role == Role::robot ? robot : gateway; }
+  const Value& operator[](Role role) const { return role == Role::robot ? robot : gateway; }
+};
+
+/// Equal in the logs of both ends. The order keeps the connections of one gateway together.
+struct ConnectionKey {
+  PublicKey gateway_key;
+  PublicKey robot_key;
+  Epoch epoch = 0;
+  ConnectionId connection_id{};
+  friend auto operator<=>(const ConnectionKey&, const ConnectionKey&) = default;
+
+  [[nodiscard]] const PublicKey& get_key(Role role) const {
+    return role == Role::robot ? robot_key : gateway_key;
+  }
+};
+
+[[nodiscard]] inline ConnectionKey make_connection_key(const ConnectionOpenedRecord& record) {
+  return {record.gateway_key, record.robot_key, record.epoch, record.connection_id};
+}
+
+/// What the logs of both ends say about a transmitted datagram.
+enum class Resolution : std::uint8_t {
+  // The sender's outcome is unknown.
+  delivered,      ///< The receiver logged the delivery.
+  not_delivered,  ///< The receiver logged a gap.
+  indeterminate,  ///< The receiver logged nothing.
+  // The sender was told `delivered`.
+  confirmed,   ///< The receiver logged the delivery.
+  unverified,  ///< That part of the receiver's log is not among the inputs.
+  // The sender's log is not among the inputs.
+  received,  ///< The receiver logged the delivery.
+  // Contradictions.
+  acknowledged_but_missing,
+  acknowledged_but_in_gap,
+  delivered_twice,
+  delivered_and_in_gap,
+};
+inline constexpr std::size_t kResolutionCount = 10;
+inline constexpr Resolution kFirstContradiction = Resolution::acknowledged_but_missing;
+
+/// The resolution of `count` consecutive datagrams.
+struct ResolvedRange {
+  Resolution resolution = Resolution::indeterminate;
+  SequenceNumber first_sequence = 0;
+  std::uint64_t count = 0;
+  /// Nothing if the sender's log has no record of the transmission.
+  std::optional<SendId> first_send_id;
+  /// When the sender logged the first datagram, by its own wall clock.
+  std::optional<log::WallTime> log_time;
+};
+
+struct Finding {
+  ConnectionKey connection;
+  /// The name that each end has in the other's log, or else its public key.
+  PerRole<std::string> names;
+  Role sender = Role::robot;
+  ResolvedRange range;
+};
+
+}  // namespace mpdgram::reconcile

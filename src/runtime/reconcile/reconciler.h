@@ -1,0 +1,30 @@
+#pragma once
+
+#include <array>
+#include <functional>
+
+#include "runtime/reconcile/survey.h"
+
+namespace mpdgram::reconcile {
+
+struct ReconcileOptions {
+  /// Whether the logs are copies from running endpoints, which end at different times.
+  bool is_snapshot = false;
+  /// Bounds memory: a pass over the logs holds about this many intervals of 32 bytes.
+  std::uint64_t max_interval_count = std::uint64_t{1} << 22U;
+};
+
+/// Numbers of datagrams, indexed by the value of a Resolution.
+using ResolutionCounts = std::array<std::uint64_t, kResolutionCount>;
+
+[[nodiscard]] std::uint64_t count_contradictions(const ResolutionCounts& counts);
+
+using FindingVisitor = std::function<void(const Finding&)>;
+
+/// Joins the logs of `survey`. Calls `visitor` for every range that is not `confirmed`, in order of
+/// connection, sender and sequence number.
+[[nodiscard]] Result<ResolutionCounts> reconcile_logs(const Survey& survey,
+                                                      const ReconcileOptions& options,
+                                                      const FindingVisitor& visitor);
+
+}  // namespace mpdgram::reconcile

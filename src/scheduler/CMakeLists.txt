@@ -1,3 +1,0 @@
-mpdgram_add_module(scheduler
-  SOURCES deadline.cpp scheduler.cpp
-  DEPENDS mpdgram_base)

@@ -1,0 +1,8 @@
+add_library(endpoint_test_support STATIC hostile_peer.cpp test_fleet.cpp)
+target_include_directories(endpoint_test_support PUBLIC ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(endpoint_test_support PUBLIC mpdgram_gateway mpdgram_robot)
+
+mpdgram_add_test(endpoint
+  SOURCES admission_test.cpp drain_test.cpp failover_test.cpp forgery_test.cpp isolation_test.cpp
+          lifecycle_test.cpp
+  DEPENDS endpoint_test_support)

@@ -1,0 +1,286 @@
+// When a robot moves to another gateway, and when it must not.
+
+#include <gmock/gmock.h>
+
+#include "core/robot/gateway_ranking.h"
+#include "endpoint/test_fleet.h"
+
+namespace mpdgram::endpoint {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+/// Returns when a gateway first delivered a datagram of the latest connection of the robot.
+TimePoint find_resumption_time(const TestFleet& fleet, std::size_t robot_index) {
+  const TestRobot& robot = fleet.robots[robot_index];
+  const Epoch epoch = robot.find_events<Connected>().back().epoch;
+  for (const auto& delivery : fleet.gateways[robot.get_gateway_index()].deliveries) {
+    if (delivery.peer == static_cast<PeerId>(robot_index) && delivery.epoch == epoch) {
+      return delivery.time;
+    }
+  }
+  return kNever;
+}
+
+void expect_no_reset(const TestFleet& fleet) {
+  for (const TestRobot& robot : fleet.robots) {
+    EXPECT_THAT(robot.find_events<Connected>(), SizeIs(1));
+    EXPECT_THAT(robot.get_reset_reasons(), IsEmpty());
+  }
+  for (const TestGateway& gateway : fleet.gateways) {
+    EXPECT_THAT(gateway.get_reset_reasons(), IsEmpty());
+  }
+}
+
+enum class GatewayFault { kill, pause, partition };
+class GatewayFaultTest : public testing::TestWithParam<GatewayFault> {};
+
+TEST_P(GatewayFaultTest, RobotsAreResetAndDeliverElsewhereWithinOneSecond) {
+  TestFleet fleet{{.robot_count = 240, .gateway_count = 3, .loss_ratio = 0.02}};
+  fleet.start_all();
+  fleet.start_traffic(20ms);
+  fleet.run_for(300ms);
+  const TimePoint fault_time = fleet.get_time();
+  if (GetParam() == GatewayFault::kill) {
+    fleet.gateways[0].core.reset();
+  } else if (GetParam() == GatewayFault::pause) {
+    fleet.gateways[0].is_paused = true;
+  } else {
+    fleet.filter = [](const TestPacket& packet) { return packet.get_gateway_index() != 0; };
+  }
+  fleet.run_for(1s);
+
+  for (std::size_t index = 0; index < fleet.robots.size(); ++index) {
+    const TestRobot& robot = fleet.robots[index];
+    if (robot.find_events<Connected>().at(0).peer != PeerId{0}) {
+      EXPECT_THAT(robot.get_reset_reasons(), IsEmpty());
+      continue;
+    }
+    ASSERT_THAT(robot.get_reset_reasons(), ElementsAre(ResetReason::gateway_failed));
+    EXPECT_NE(robot.get_gateway_index(), 0U);
+    EXPECT_LE((find_resumption_time(fleet, index) - fault_time) / 1ms, 1000);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Faults, GatewayFaultTest,
+                         testing::Values(GatewayFault::kill, GatewayFault::pause,
+                                         GatewayFault::partition));
+
+TEST(FailoverTest, RobotsOfOtherGatewaysLoseNothing) {
+  TestFleet fleet{{.robot_count = 60, .gateway_count = 2}};
+  fleet.start_all();
+  fleet.start_traffic(20ms);
+  fleet.run_for(200ms);
+  fleet.gateways[0].core.reset();
+  fleet.run_for(1500ms);
+  EXPECT_THAT(fleet.gateways[1].find_events<Connected>(), SizeIs(60));
+  EXPECT_THAT(fleet.gateways[1].find_events<Gap>(), IsEmpty());
+  for (const TestRobot& robot : fleet.robots) {
+    if (robot.find_events<Connected>().size() == 1) {
+      const auto counters = robot.core->get_statistics(fleet.get_time()).datagrams;
+      EXPECT_EQ(counters.sent, robot.offered_count);
+      EXPECT_EQ(counters.missed, 0U);
+    }
+  }
+}
+
+TEST(FailoverTest, RobotsOfOneGatewaySpreadEvenly) {
+  SeededRandomSource random{1};
+  std::vector<Peer> gateways(12);
+  for (Peer& gateway : gateways) {
+    random.fill_bytes(gateway.public_key.bytes);
+  }
+  std::map<PeerId, int> second_choice_counts;
+  for (int robot_index = 0; robot_index < 12 * 11 * 100; ++robot_index) {
+    PublicKey robot_key;
+    random.fill_bytes(robot_key.bytes);
+    if (const auto ranking = rank_gateways(robot_key, gateways); ranking[0] == PeerId{0}) {
+      ++second_choice_counts[ranking[1]];
+    }
+  }
+  ASSERT_THAT(second_choice_counts, SizeIs(11));
+  for (const auto& [gateway, count] : second_choice_counts) {
+    EXPECT_NEAR(count, 100, 40);  // Four standard deviations.
+  }
+}
+
+TEST(FailoverTest, FindsOnlyRunningGateway) {
+  TestFleet fleet{{.robot_count = 24, .gateway_count = 12}};
+  fleet.filter = [](const TestPacket& packet) { return packet.get_gateway_index() == 7; };
+  fleet.start_all(4s);
+  EXPECT_THAT(fleet.gateways[7].find_events<Connected>(), SizeIs(24));
+}
+
+TEST(FailoverTest, ResumedGatewayDeliversNothingStaleAndCannotCommandRobot) {
+  TestFleet fleet{{.gateway_count = 2}};
+  fleet.start_all();
+  fleet.start_traffic(10ms);
+  fleet.run_for(500ms);
+  const TestRobot& robot = fleet.robots[0];
+  const std::size_t old_index = robot.get_gateway_index();
+  TestGateway& old_gateway = fleet.gateways[old_index];
+  old_gateway.is_paused = true;
+  // Without the robot's Reset, the old gateway keeps sending commands when it resumes.
+  fleet.filter = [](const TestPacket& packet) { return !packet.has_type(wire::PacketType::reset); };
+  fleet.run_for(1500ms);
+  const std::size_t delivery_count = old_gateway.deliveries.size();
+  const std::size_t command_count = robot.count_deliveries(static_cast<PeerId>(old_index));
+
+  fleet.resume_node(old_gateway);
+  fleet.run_for(6s);
+  EXPECT_THAT(old_gateway.deliveries, SizeIs(delivery_count));
+  EXPECT_THAT(old_gateway.get_reset_reasons(), ElementsAre(ResetReason::timeout));
+  EXPECT_EQ(robot.count_deliveries(static_cast<PeerId>(old_index)), command_count);
+  EXPECT_NE(robot.get_gateway_index(), old_index);
+}
+
+TEST(FailoverTest, GatewayRestartedWithoutStateResetsOldConnection) {
+  TestFleet fleet;
+  fleet.start_traffic(10ms);
+  fleet.start_all(3s);
+  const TimePoint restart_time = fleet.get_time();
+  fleet.start_gateway(0);
+  fleet.run_for(1s);
+  EXPECT_THAT(fleet.robots[0].get_reset_reasons(), ElementsAre(ResetReason::peer_restarted));
+  ASSERT_THAT(fleet.robots[0].find_events<Connected>(), SizeIs(2));
+  EXPECT_LE((find_resumption_time(fleet, 0) - restart_time) / 1ms, 250);
+}
+
+TEST(FailoverTest, RobotRestartedWithoutStateCatchesUpAndSupersedesItself) {
+  TestFleet fleet;
+  TestRobot& robot = fleet.robots[0];
+  robot.config.first_epoch = 1000;
+  fleet.start_traffic(10ms);
+  fleet.start_all();
+  robot.config.first_epoch = 1;
+  fleet.start_robot(0);
+  fleet.run_for(300ms);
+  EXPECT_EQ(robot.get_core().get_latest_epoch(), 1001U);
+  EXPECT_EQ(fleet.gateways[0].deliveries.back().epoch, 1001U);
+  EXPECT_THAT(fleet.gateways[0].get_reset_reasons(), ElementsAre(ResetReason::superseded));
+}
+
+TEST(FailoverTest, SuspendedRobotIsResetAndDeliversNoStaleCommand) {
+  TestFleet fleet;
+  TestRobot& robot = fleet.robots[0];
+  fleet.start_traffic(10ms);
+  fleet.start_all();
+  robot.is_paused = true;
+  fleet.run_for(10s);
+  const std::size_t command_count = robot.deliveries.size();
+  fleet.resume_node(robot);
+  fleet.run_for(500ms);
+  EXPECT_THAT(robot.get_reset_reasons(), SizeIs(1));
+  EXPECT_GT(robot.deliveries.at(command_count).epoch, robot.deliveries.front().epoch);
+}
+
+TEST(FailoverTest, TotalOutageIsReportedAtOnceAndResetsBothEndsLater) {
+  TestFleet fleet{{.gateway_count = 2}};
+  const TestRobot& robot = fleet.robots[0];
+  fleet.start_traffic(10ms);
+  fleet.start_all();
+  const TestGateway& gateway = fleet.gateways[robot.get_gateway_index()];
+  fleet.options.loss_ratio = 1;
+  fleet.run_for(350ms);
+  EXPECT_FALSE(robot.find_events<Reachability>().at(0).value.is_reachable);
+  EXPECT_FALSE(gateway.find_events<Reachability>().at(0).value.is_reachable);
+  fleet.run_for(5s);
+  EXPECT_THAT(robot.get_reset_reasons(), ElementsAre(ResetReason::timeout));
+  EXPECT_THAT(gateway.get_reset_reasons(), ElementsAre(ResetReason::timeout));
+
+  fleet.run_for(60s);
+  fleet.options.loss_ratio = 0;
+  fleet.run_for(1200ms);
+  EXPECT_THAT(robot.find_events<Connected>(), SizeIs(2));
+}
+
+TEST(FailoverTest, IdleRobotsOnOneLossyLinkNeverMove) {
+  TestFleet fleet{{.robot_count = 30, .gateway_count = 3, .path_delays = {25ms}}};
+  fleet.start_all();
+  fleet.options.loss_ratio = 0.3;
+  fleet.run_for(60s);
+  expect_no_reset(fleet);
+}
+
+/// The parameters are the robots' profile, and whether they send datagrams.
+class CoverageTest : public testing::TestWithParam<std::tuple<Profile, bool>> {
+ public:
+  void SetUp() override {
+    for (TestRobot& robot : fleet.robots) {
+      robot.config.policy.profile = std::get<Profile>(GetParam());
+    }
+    fleet.start_all();
+    if (std::get<bool>(GetParam())) {
+      fleet.start_traffic(40ms);
+    }
+  }
+
+  void set_link_state(LinkState state) {
+    for (TestRobot& robot : fleet.robots) {
+      for (std::size_t index = 0; index < robot.paths.size(); ++index) {
+        robot.paths[index].link_state = state;
+        robot.get_core().set_path(fleet.get_time(), static_cast<PathId>(index), robot.paths[index]);
+      }
+      fleet.flush_node(robot);
+    }
+  }
+
+  void run_with_loss(double loss_ratio, Duration duration) {
+    fleet.options.loss_ratio = loss_ratio;
+    fleet.run_for(duration);
+    fleet.options.loss_ratio = 0;
+  }
+
+  TestFleet fleet{{.robot_count = 12, .gateway_count = 3}};
+};
+
+TEST_P(CoverageTest, SilentGapUnderThreeSecondsCausesNoReset) {
+  for (const Duration gap : {300ms, 700ms, 1600ms, 2990ms}) {
+    run_with_loss(1, gap);
+    run_with_loss(0.05, 2s);
+  }
+  expect_no_reset(fleet);
+  EXPECT_TRUE(fleet.robots[0].find_events<Reachability>().at(1).value.is_reachable);
+}
+
+TEST_P(CoverageTest, AnnouncedGapUnderThreeSecondsCausesNoReset) {
+  for (const Duration gap : {300ms, 2990ms}) {
+    fleet.options.loss_ratio = 1;
+    set_link_state(LinkState::down);
+    run_with_loss(1, gap);
+    set_link_state(LinkState::up);
+    run_with_loss(0.05, 2s);
+  }
+  expect_no_reset(fleet);
+}
+
+TEST_P(CoverageTest, IntermittentCoverageCausesNoReset) {
+  for (int cycle = 0; cycle < 4; ++cycle) {
+    for (int window_index = 0; window_index < 8; ++window_index) {
+      run_with_loss(1, 300ms);
+      run_with_loss(0, 25ms);
+    }
+    run_with_loss(0, 1s);
+  }
+  expect_no_reset(fleet);
+}
+
+TEST_P(CoverageTest, ThirtyPercentLossCausesNoReset) {
+  run_with_loss(0.3, 60s);
+  expect_no_reset(fleet);
+}
+
+TEST_P(CoverageTest, DelayJumpOnEveryPathCausesNoReset) {
+  fleet.options.path_delays = {400ms, 600ms};
+  fleet.run_for(5s);
+  expect_no_reset(fleet);
+}
+
+INSTANTIATE_TEST_SUITE_P(Traffic, CoverageTest,
+                         testing::Combine(testing::Values(Profile::resilient, Profile::economy),
+                                          testing::Bool()));
+
+}  // namespace
+}  // namespace mpdgram::endpoint

@@ -1,0 +1,156 @@
+#pragma once
+
+// Robot and gateway cores on a network in virtual time, whose every packet a test can see, change,
+// drop or forge.
+
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "core/crypto/connection_secret.h"
+#include "core/gateway/gateway_core.h"
+#include "core/robot/robot_core.h"
+#include "core/wire/packet.h"
+
+namespace mpdgram::endpoint {
+
+using namespace std::chrono_literals;
+
+struct TestPacket {
+  SocketAddress source;
+  SocketAddress destination;
+  std::vector<std::byte> bytes;
+
+  [[nodiscard]] wire::PacketView parse() const { return wire::parse_packet(bytes).value(); }
+  [[nodiscard]] bool is_uplink() const;
+  /// The index of the robot's path, and that of the gateway, in either direction.
+  [[nodiscard]] std::size_t get_path_index() const;
+  [[nodiscard]] std::size_t get_gateway_index() const;
+  [[nodiscard]] std::uint16_t get_subflow_id() const;
+  [[nodiscard]] bool has_type(wire::PacketType type) const { return parse().header.type == type; }
+};
+
+[[nodiscard]] SocketAddress get_gateway_address(std::size_t gateway_index);
+[[nodiscard]] SocketAddress get_robot_address(std::size_t robot_index, std::size_t path_index);
+/// Packets to this address are collected in TestFleet::third_party_packets.
+[[nodiscard]] SocketAddress get_third_party_address(std::size_t host_index = 0);
+
+template <typename Value>
+struct Observation {
+  TimePoint time;
+  PeerId peer{};
+  Epoch epoch = 0;
+  Value value;
+};
+
+/// A process and what its application saw, across restarts.
+struct TestNode {
+  std::unique_ptr<EndpointCore> core;  ///< Null while the process is not running.
+  std::vector<Observation<EventDetail>> events;
+  std::vector<Observation<SequenceNumber>> deliveries;
+  std::vector<LogBatch> log_batches;
+  std::size_t offered_count = 0;
+  bool is_reading = true;
+  bool is_paused = false;
+  std::vector<TestPacket> socket_buffer;  ///< What arrived during a pause.
+  Duration socket_delay{};                ///< How long each packet appears to have waited.
+  TimePoint timer = kNever;
+
+  template <typename Detail>
+  [[nodiscard]] std::vector<Observation<Detail>> find_events() const {
+    std::vector<Observation<Detail>> matches;
+    for (const auto& [time, peer, epoch, value] : events) {
+      if (const auto* detail = std::get_if<Detail>(&value)) {
+        matches.push_back({time, peer, epoch, *detail});
+      }
+    }
+    return matches;
+  }
+  [[nodiscard]] std::vector<ResetReason> get_reset_reasons() const;
+  [[nodiscard]] std::size_t count_deliveries(PeerId peer) const;
+};
+
+struct TestRobot : TestNode {
+  RobotCoreConfig config;
+  std::vector<LocalPath> paths;
+  [[nodiscard]] RobotCore& get_core() const { return static_cast<RobotCore&>(*core); }
+  /// Returns the gateway of the latest Connected event.
+  [[nodiscard]] std::size_t get_gateway_index() const;
+};
+
+struct TestGateway : TestNode {
+  GatewayCoreConfig config;
+  [[nodiscard]] GatewayCore& get_core() const { return static_cast<GatewayCore&>(*core); }
+};
+
+struct FleetOptions {
+  std::size_t robot_count = 1;
+  std::size_t gateway_count = 1;
+  std::vector<Duration> path_delays{15ms, 35ms};
+  double loss_ratio = 0;
+  std::uint64_t seed = 1;
+};
+
+/// Remembers the latest draw with the size of a key, which reveals a gateway's ephemeral key.
+class RecordingRandomSource final : public RandomSource {
+ public:
+  explicit RecordingRandomSource(std::uint64_t seed) : source_(seed) {}
+  void fill_bytes(std::span<std::byte> output) override;
+  /// Returns a source whose first draw repeats the latest key.
+  [[nodiscard]] SeededRandomSource get_state_before_latest_key() const { return saved_source_; }
+
+ private:
+  SeededRandomSource source_;
+  SeededRandomSource saved_source_{0};
+};
+
+/// Throws std::logic_error if a core delivers out of order or never lets time advance.
+class TestFleet {
+ public:
+  /// Creates the configurations, which a test may change before it starts the nodes.
+  explicit TestFleet(FleetOptions fleet_options = {});
+
+  /// Starts every node that is not running, and then runs for `duration`.
+  void start_all(Duration duration = 1s);
+  /// Starts the node with no state. If it is running, it is killed first.
+  void start_robot(std::size_t index);
+  void start_gateway(std::size_t index);
+  void resume_node(TestNode& node);
+  /// From now on, each robot sends one datagram per `interval`, and so does each gateway to each of
+  /// its robots.
+  void start_traffic(Duration interval);
+
+  void run_for(Duration duration);
+  void schedule_action(TimePoint time, std::function<void()> action);
+  /// Hands `packet` to its destination now, bypassing `filter` and loss.
+  void deliver_packet(TestPacket packet);
+  /// Collects the outputs of `node`. Needed after a test has called its core.
+  void flush_node(TestNode& node);
+
+  [[nodiscard]] TimePoint get_time() const { return now_; }
+  [[nodiscard]] std::uint64_t count_drops(const TestNode& node, DropReason reason) const;
+  /// Returns the secret of the handshake that a gateway has answered last, which `request` began.
+  [[nodiscard]] crypto::ConnectionSecret recover_secret(const TestPacket& request) const;
+
+  FleetOptions options;
+  RecordingRandomSource random;
+  std::vector<TestRobot> robots;
+  std::vector<TestGateway> gateways;
+  /// Sees each packet as it is sent. The packet is lost if it returns false.
+  std::function<bool(TestPacket&)> filter;
+  std::vector<TestPacket> third_party_packets;
+
+ private:
+  void send_packet(TestPacket packet);
+  void send_traffic(std::size_t robot_index, Duration interval);
+  void read_application_output(TestNode& node);
+  void arm_timer(TestNode& node);
+  [[nodiscard]] bool is_robot(const TestNode& node) const;
+
+  TimePoint now_{1000s};
+  std::multimap<TimePoint, std::function<void()>> actions_;
+  /// Per receiver and robot: the epoch and sequence number of the latest delivery.
+  std::map<std::pair<const TestNode*, PeerId>, std::pair<Epoch, SequenceNumber>> latest_deliveries_;
+};
+
+}  // namespace mpdgram::endpoint
