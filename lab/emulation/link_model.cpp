@@ -2,11 +2,19 @@
 
 #include <utility>
 
+#include "core/wire/multipath_options.h"
+#include "core/wire/packet.h"
+
 namespace mpdgram::emulation {
 namespace {
 
 /// Far longer than a trace, so that the offset modulo the trace's length is uniform.
 constexpr Duration kMaxTraceOffset = std::chrono::days{3650};
+
+bool has_datagram(const Packet& packet) {
+  const std::optional<wire::PacketView> view = wire::parse_packet(packet.bytes);
+  return view && wire::find_datagram_sequence(*view);
+}
 
 }  // namespace
 
@@ -37,6 +45,7 @@ bool LinkModel::enter_link(Packet& packet, NetworkStatistics& statistics) {
   if (period_.is_measured(packet.send_time)) {
     usage.wire_bytes[flow.direction] += packet.get_wire_size();
     ++usage.packet_count[flow.direction];
+    usage.datagram_count[flow.direction] += has_datagram(packet) ? 1 : 0;
   }
   if (const auto interval = period_.find_interval(packet.send_time)) {
     usage.wire_bytes_timeline[*interval] += packet.get_wire_size();

@@ -15,8 +15,8 @@ namespace mpdgram::emulation {
 using DirectionCounts = PerDirection<std::uint64_t>;
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DirectionCounts, up, down)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(QueueTimeline, packet_counts, delay_sums_us)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PathUsage, name, wire_bytes, packet_count, wire_bytes_timeline,
-                                   queue)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PathUsage, name, wire_bytes, packet_count, datagram_count,
+                                   wire_bytes_timeline, queue)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BottleneckUsage, name, capacity_bytes, carried_bytes,
                                    arrived_packet_count, dropped_packet_count,
                                    queue_delay_histogram, queue)
@@ -95,6 +95,7 @@ void merge_statistics(NetworkStatistics& total, const NetworkStatistics& part) {
     sum->name = path.name;
     add_counts(sum->wire_bytes, path.wire_bytes);
     add_counts(sum->packet_count, path.packet_count);
+    add_counts(sum->datagram_count, path.datagram_count);
     add_counts(sum->wire_bytes_timeline, path.wire_bytes_timeline);
     add_counts(sum->queue, path.queue);
     ++sum;
@@ -123,8 +124,10 @@ PerDirection<std::uint64_t> get_wire_bytes(const NetworkStatistics& statistics) 
 nlohmann::ordered_json make_network_report(const NetworkStatistics& statistics) {
   auto paths = nlohmann::ordered_json::object();
   DirectionCounts packets;
+  DirectionCounts datagrams;
   for (const PathUsage& path : statistics.paths) {
     add_counts(packets, path.packet_count);
+    add_counts(datagrams, path.datagram_count);
     paths[path.name] = {{"wire_bytes", path.wire_bytes.up + path.wire_bytes.down},
                         {"packets", path.packet_count.up + path.packet_count.down},
                         {"wire_bytes_timeline", path.wire_bytes_timeline},
@@ -139,8 +142,12 @@ nlohmann::ordered_json make_network_report(const NetworkStatistics& statistics) 
         {"queue_delay_ms_timeline", get_mean_delays_ms(usage.queue)}};
   }
   const DirectionCounts wire_bytes = get_wire_bytes(statistics);
+  const DirectionCounts feedback{packets.up - datagrams.up, packets.down - datagrams.down};
   return {{"wire_bytes", {{"up", wire_bytes.up}, {"down", wire_bytes.down}}},
           {"packets", {{"up", packets.up}, {"down", packets.down}}},
+          {"feedback_packets", {{"up", feedback.up}, {"down", feedback.down}}},
+          {"feedback_packets_per_datagram",
+           divide_or_zero(feedback.up + feedback.down, datagrams.up + datagrams.down)},
           {"paths", paths},
           {"bottlenecks", bottlenecks}};
 }

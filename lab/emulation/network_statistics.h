@@ -29,6 +29,7 @@ struct PathUsage {
   std::string name;
   PerDirection<std::uint64_t> wire_bytes;
   PerDirection<std::uint64_t> packet_count;
+  PerDirection<std::uint64_t> datagram_count;      ///< The packets that carry a datagram.
   std::vector<std::uint64_t> wire_bytes_timeline;  ///< Both directions.
   QueueTimeline queue;                             ///< The uplink access queues.
 };
@@ -61,7 +62,7 @@ void merge_statistics(NetworkStatistics& total, const NetworkStatistics& part);
 
 [[nodiscard]] PerDirection<std::uint64_t> get_wire_bytes(const NetworkStatistics& statistics);
 
-/// Returns an object with the report's keys `wire_bytes`, `packets`, `paths` and `bottlenecks`.
+/// Returns an object with the report's keys about bytes, packets, paths and bottlenecks.
 [[nodiscard]] nlohmann::ordered_json make_network_report(const NetworkStatistics& statistics);
 
 /// A lossless form, to carry statistics between processes.

@@ -93,6 +93,7 @@ Group read_group(TableReader& table, const LoadContext& context) {
   return {.robots = context.read_robots(table),
           .profile = table.read_parsed("profile", parse_profile),
           .weight = table.read_count("weight", 1, kMaxWeight),
+          .is_driven = table.read_boolean("driven"),
           .start = table.read_duration("start_s", kTimeLimitsSeconds)};
 }
 

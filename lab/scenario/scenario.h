@@ -47,6 +47,7 @@ struct Group {
   RobotRange robots;
   std::optional<Profile> profile;
   std::optional<std::uint8_t> weight;
+  std::optional<bool> is_driven;  ///< Applies the policy of an operator's default lease.
   std::optional<Duration> start;
 };
 

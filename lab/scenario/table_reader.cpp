@@ -103,6 +103,17 @@ std::optional<RobotRange> TableReader::read_robot_range(std::string_view key,
   return RobotRange{static_cast<std::uint32_t>(begin), static_cast<std::uint32_t>(end)};
 }
 
+std::optional<bool> TableReader::read_boolean(std::string_view key) {
+  const toml::node* node = find_node(key);
+  if (node == nullptr) {
+    return std::nullopt;
+  }
+  if (!node->is_boolean()) {
+    reject_key(key, describe_mismatch("true or false", *node));
+  }
+  return node->value<bool>();
+}
+
 std::optional<std::string> TableReader::read_string(std::string_view key) {
   const toml::node* node = find_node(key);
   if (node == nullptr) {

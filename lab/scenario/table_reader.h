@@ -45,6 +45,7 @@ class TableReader {
   std::optional<Interval<double>> read_interval(std::string_view key, Limits limits);
   /// Reads `[from, to]`, with `to` at most `robot_count`.
   std::optional<RobotRange> read_robot_range(std::string_view key, std::uint32_t robot_count);
+  std::optional<bool> read_boolean(std::string_view key);
   std::optional<std::string> read_string(std::string_view key);
   std::vector<std::string> read_strings(std::string_view key);
   std::optional<TableReader> read_table(std::string_view key);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "daemon/common/lease_policy.h"
 #include "lab/emulation/random_stream.h"
 #include "lab/scenario/event_schedule.h"
 
@@ -31,13 +32,19 @@ RobotSettings::PathSettings compute_path_settings(const Scenario& scenario, std:
 
 RobotSettings compute_robot_settings(const Scenario& scenario, std::uint32_t robot,
                                      ActiveEvents events) {
-  RobotSettings settings{.profile = scenario.profile};
+  TransportPolicy policy{.profile = scenario.profile};
+  bool is_driven = false;
   for (const Group& group : scenario.groups) {
     if (group.robots.contains(robot)) {
-      settings.profile = group.profile.value_or(settings.profile);
-      settings.weight = group.weight.value_or(settings.weight);
+      policy.profile = group.profile.value_or(policy.profile);
+      policy.weight = group.weight.value_or(policy.weight);
+      is_driven = group.is_driven.value_or(is_driven);
     }
   }
+  if (is_driven) {
+    policy = daemon::make_lease_policy(policy);
+  }
+  RobotSettings settings{.profile = policy.profile, .weight = policy.weight};
   for (const Event* event : events) {
     if (event->kind == EventKind::set_profile) {
       settings.profile = event->profile;

@@ -4,6 +4,7 @@
 
 #include <gmock/gmock.h>
 
+#include "daemon/common/lease_policy.h"
 #include "lab/scenario/loader.h"
 #include "lab/scenario/network_builder.h"
 
@@ -46,6 +47,17 @@ TEST(TimelineTest, EventAffectsOnlyRobotsWithThePathOrTheBottleneck) {
     EXPECT_TRUE(is_robot_affected(scenario, event, 9));
     EXPECT_FALSE(is_robot_affected(scenario, event, 10));
   }
+}
+
+TEST(TimelineTest, DrivenRobotsHaveThePolicyOfTheDefaultLease) {
+  const Scenario scenario = make_scenario(R"(
+    profile = 'economy'
+    group = [{robots = [0, 3], driven = true}, {robots = [1, 2], weight = 64},
+             {robots = [2, 3], driven = false}])");
+  EXPECT_EQ(make_robot_schedule(scenario, 0).initial.profile, Profile::resilient);
+  EXPECT_EQ(make_robot_schedule(scenario, 0).initial.weight, daemon::kDefaultLeaseWeight);
+  EXPECT_EQ(make_robot_schedule(scenario, 1).initial.weight, 64);
+  EXPECT_EQ(make_robot_schedule(scenario, 2).initial.profile, Profile::economy);
 }
 
 TEST(TimelineTest, RobotSettingsFollowGroupsAndEvents) {

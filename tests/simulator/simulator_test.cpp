@@ -55,6 +55,17 @@ TEST(SimulatorTest, DeliversBothDirectionsWithPathDelay) {
   EXPECT_LE(report["latency_ms"]["p50"], 35);
 }
 
+TEST(SimulatorTest, CountsPacketsWithoutDatagramAsFeedback) {
+  Json report = simulate_text("");
+  const double sent_count = report["offered"].get<double>() - report["refused"].get<double>();
+  const double up_count = report["feedback_packets"]["up"];
+  const double down_count = report["feedback_packets"]["down"];
+  // A datagram that is offered at the end of the run may be transmitted after it.
+  EXPECT_NEAR(report["packets"]["up"], up_count + sent_count, 30);
+  EXPECT_EQ(report["packets"]["down"], down_count);
+  EXPECT_NEAR(report["feedback_packets_per_datagram"], (up_count + down_count) / sent_count, 0.05);
+}
+
 TEST(SimulatorTest, ReportDependsOnSeedButNotOnThreadCount) {
   const std::string faults =
       make_fault("gateway = 0", "kill") + make_fault("robots = [0, 2]", "kill");

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "daemon/common/lease_policy.h"
 #include "daemon/config/settings.h"
 #include "mpdgram/gateway.h"
 #include "mpdgram/robot.h"
@@ -44,7 +45,7 @@ struct RobotServiceConfig : ServiceConfig {
   RobotConfig endpoint;
   /// How long an operator's lease lasts after the latest request.
   Duration lease_duration = std::chrono::seconds{3};
-  std::uint8_t lease_weight = 8;
+  std::uint8_t lease_weight = kDefaultLeaseWeight;
 };
 
 struct OperatorServiceConfig : ServiceConfig {

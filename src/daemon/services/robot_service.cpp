@@ -121,8 +121,7 @@ class RobotService final : public Service {
     TransportPolicy policy = config_.endpoint.policy;
     if (!holder.empty()) {
       log_message(LogLevel::info, "operator {} acquired the lease", holder);
-      policy.profile = Profile::resilient;
-      policy.weight = std::max(policy.weight, config_.lease_weight);
+      policy = make_lease_policy(policy, config_.lease_weight);
     }
     robot_->set_profile(policy.profile);
     (void)robot_->set_weight(policy.weight);  // The settings limit both weights to valid values.
