@@ -7,18 +7,19 @@
 #include <string_view>
 
 #include "mpdgram/clock.h"
+#include "mpdgram/ordinal.h"
 #include "mpdgram/peer.h"
 #include "mpdgram/result.h"
 
 namespace mpdgram {
 
 /// Numbers a robot's connections in increasing order, across restarts and gateways.
-using Epoch = std::uint64_t;
+using Epoch = Ordinal<struct EpochTag>;
 /// Numbers the transmitted datagrams of one direction of a connection, consecutively from 0.
-using SequenceNumber = std::uint64_t;
+using SequenceNumber = Ordinal<struct SequenceNumberTag>;
 /// Numbers the datagrams passed to send, refused ones too, consecutively from 0. A robot has one
 /// counter, and a gateway has one per robot. Counters continue across reconnects.
-using SendId = std::uint64_t;
+using SendId = Ordinal<struct SendIdTag>;
 /// An application-defined label. All channels of a connection share one sequence.
 using ChannelId = std::uint8_t;
 

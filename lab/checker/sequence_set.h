@@ -16,7 +16,9 @@ class SequenceSet {
   /// Returns how many added numbers were already in the set.
   [[nodiscard]] std::uint64_t get_repeat_count() const { return repeat_count_; }
   /// Returns 1 more than the greatest number, or 0 if the set is empty.
-  [[nodiscard]] SequenceNumber get_end() const { return ranges_.empty() ? 0 : ranges_.back().end; }
+  [[nodiscard]] SequenceNumber get_end() const {
+    return ranges_.empty() ? SequenceNumber{} : ranges_.back().end;
+  }
 
   /// Returns how many numbers of the set are in [`first`, `end`).
   [[nodiscard]] std::uint64_t count_between(SequenceNumber first, SequenceNumber end) const;

@@ -52,7 +52,7 @@ auto tie_members(DelayedPacketRecord& record) {
 /// Calls `visitor` for each integer, boolean and enumeration in `value`. It may assign to them.
 template <typename Value, typename Visitor>
 void visit_scalars(Value& value, Visitor& visitor) {
-  if constexpr (std::is_scalar_v<Value>) {
+  if constexpr (std::is_scalar_v<Value> || std::is_convertible_v<Value, std::uint64_t>) {
     visitor(value);
   } else if constexpr (std::is_same_v<Value, Duration>) {
     auto count = value.count();

@@ -44,7 +44,7 @@ SimulatedProcess::SimulatedProcess(ProcessId id, const ProcessEnvironment& envir
 
 Epoch SimulatedProcess::get_latest_epoch() const {
   const auto* robot_core = dynamic_cast<const endpoint::RobotCore*>(core_.get());
-  return robot_core == nullptr ? 0 : robot_core->get_latest_epoch();
+  return robot_core == nullptr ? Epoch{} : robot_core->get_latest_epoch();
 }
 
 void SimulatedProcess::open_robot(ProcessId id, const ProcessEnvironment& environment,

@@ -59,7 +59,9 @@ class HistoryFixture : public testing::Test {
 
   // In these steps, a datagram's sequence number equals its `index`.
   void transmit_datagram(std::uint32_t index) {
-    add_record({}, 0s, TransmissionRecord{sender.role, ConnectionId{connection.epoch}, index, 1});
+    add_record(
+        {}, 0s,
+        TransmissionRecord{sender.role, ConnectionId{std::uint64_t{connection.epoch}}, index, 1});
   }
   void receive_datagram(std::uint32_t index, TrueTime time) {
     add_record(receiver, time, DeliveryRecord{connection, index, 0s, true, {sender, 0, index}});

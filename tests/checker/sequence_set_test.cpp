@@ -34,7 +34,8 @@ RC_GTEST_PROP(SequenceSetTest, MatchesStandardSet,
       left.model, [&](SequenceNumber number) { return right.model.contains(number); });
   RC_ASSERT(left.actual.get_size() == left.model.size());
   RC_ASSERT(left.actual.get_repeat_count() == left.repeat_count);
-  RC_ASSERT(left.actual.get_end() == (left.model.empty() ? 0 : *left.model.rbegin() + 1));
+  RC_ASSERT(left.actual.get_end() ==
+            (left.model.empty() ? SequenceNumber{} : *left.model.rbegin() + 1));
   RC_ASSERT(left.actual.count_common(right.actual) == common_count);
 }
 

@@ -50,7 +50,7 @@ class SyntheticFlow {
     return {.connection_id = connection_id_,
             .kind = kind,
             .first_sequence = next_sequence_,
-            .first_send_id = kind == RangeKind::sent ? next_sequence_ : 0,
+            .first_send_id = kind == RangeKind::sent ? std::uint64_t{next_sequence_} : 0,
             .count = end - next_sequence_};
   }
 

@@ -23,7 +23,7 @@ const ConnectionOpenedRecord kOpened = log::make_opened_record(1);
 
 RangeRecord make_range(RangeKind kind, SequenceNumber first, SequenceNumber end,
                        std::uint64_t send_id_offset = 0) {
-  return {kOpened.connection_id, kind, {}, first, first + send_id_offset, end - first};
+  return {kOpened.connection_id, kind, {}, first, std::uint64_t{first} + send_id_offset, end - first};
 }
 
 class ReconcilerTest : public testing::Test {

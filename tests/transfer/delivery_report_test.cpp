@@ -14,7 +14,7 @@ using testing::ElementsAre;
 struct ReportExchange {
   void transmit_datagrams(std::uint64_t count) {
     for (; count > 0; --count) {
-      tracker.record_transmission(now, tracker.get_next_sequence());
+      tracker.record_transmission(now, std::uint64_t{tracker.get_next_sequence()});
     }
   }
 

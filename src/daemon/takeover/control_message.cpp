@@ -33,7 +33,7 @@ template <typename Field>
 void write_field(wire::ByteWriter& writer, const Field& field) {
   if constexpr (std::is_same_v<Field, milliseconds>) {
     writer.write_integer<4>(static_cast<std::uint64_t>(field.count()));
-  } else if constexpr (std::is_scalar_v<Field>) {
+  } else if constexpr (std::is_scalar_v<Field> || std::is_convertible_v<Field, std::uint64_t>) {
     writer.write_integer<sizeof(Field)>(static_cast<std::uint64_t>(field));
   } else {
     writer.write_bytes(std::as_bytes(std::span{field}));
@@ -44,7 +44,7 @@ template <typename Field>
 void read_field(wire::ByteReader& reader, Field& field) {
   if constexpr (std::is_same_v<Field, milliseconds>) {
     field = milliseconds{reader.read_integer<std::uint32_t>()};
-  } else if constexpr (std::is_scalar_v<Field>) {
+  } else if constexpr (std::is_scalar_v<Field> || std::is_convertible_v<Field, std::uint64_t>) {
     field = reader.read_integer<Field>();
   } else {
     const Payload rest = reader.read_bytes(reader.get_remaining_size());

@@ -42,7 +42,7 @@ EpochHistoryFile::EpochHistoryFile(std::filesystem::path path, Epochs epochs)
 Epoch EpochHistoryFile::get_highest_epoch(const PublicKey& robot_key) const {
   const std::scoped_lock lock{mutex_};
   const auto entry = epochs_.find(robot_key);
-  return entry == epochs_.end() ? 0 : entry->second;
+  return entry == epochs_.end() ? Epoch{} : entry->second;
 }
 
 void EpochHistoryFile::record_epoch(const PublicKey& robot_key, Epoch epoch) {

@@ -136,7 +136,7 @@ class RecordReader {
   }
 
   /// Reads the first of `count` consecutive numbers, and advances `next` past the last one.
-  std::uint64_t read_first(unsigned flag, std::uint64_t& next, std::uint64_t count) {
+  std::uint64_t read_first(unsigned flag, auto& next, std::uint64_t count) {
     const std::uint64_t first = read_field(flag, next);
     is_valid_ &= count > 0 && first < kSequenceLimit && count <= kSequenceLimit - first;
     next = first + count;

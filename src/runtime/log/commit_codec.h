@@ -16,7 +16,7 @@ namespace mpdgram::log {
 using WallTime = std::chrono::sys_seconds;
 
 /// Every sequence number and send identifier of a valid record is less than this.
-inline constexpr std::uint64_t kSequenceLimit = std::uint64_t{1} << 62U;
+inline constexpr SequenceNumber kSequenceLimit = std::uint64_t{1} << 62U;
 
 /// The records that one write made durable. A log does not store `batch.batch_id`.
 struct Commit {

@@ -18,7 +18,7 @@ constexpr Epoch kMaxReservation = Epoch{1} << 56U;
 Epoch read_reservation(const std::filesystem::path& path) {
   Epoch reservation = 0;
   std::ifstream{path} >> reservation;
-  return reservation <= kMaxReservation ? reservation : 0;
+  return reservation <= kMaxReservation ? reservation : Epoch{};
 }
 
 Result<Epoch> write_reservation(const std::filesystem::path& path, Epoch reservation) {

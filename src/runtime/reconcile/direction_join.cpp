@@ -102,7 +102,7 @@ void DirectionJoin::add_record(log::WallTime time, const RangeRecord& record) {
     return;
   }
   if (record.kind == RangeKind::sent) {
-    statement.send_id_offset = record.first_send_id - record.first_sequence;
+    statement.send_id_offset = record.first_send_id - std::uint64_t{record.first_sequence};
     statement.log_time = time;
   }
   auto& statements = statements_by_kind_[static_cast<std::size_t>(record.kind)];
@@ -133,7 +133,7 @@ void DirectionJoin::resolve_ranges(const RangeVisitor& visitor) const {
     }
     ResolvedRange range{*resolution, first, end - first};
     if (evidence.sent.is_stated()) {
-      range.first_send_id = first + evidence.sent.get_statement().send_id_offset;
+      range.first_send_id = std::uint64_t{first} + evidence.sent.get_statement().send_id_offset;
       range.log_time = evidence.sent.get_statement().log_time;
     }
     if (!ranges.empty() && is_continuation(ranges.back(), range)) {

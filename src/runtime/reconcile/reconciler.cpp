@@ -53,7 +53,7 @@ SequenceInterval get_covered_sequences(const Survey& survey, const ReconcileOpti
   const DirectionSurvey& direction = survey.connections.at(*window.key).sent_by[window.sender];
   const bool may_grow =
       (endpoint.has_writer || options.is_snapshot) && !direction.first_undelivered;
-  return {endpoint.lacks_oldest_segments ? direction.first_received : 0,
+  return {endpoint.lacks_oldest_segments ? direction.first_received : SequenceNumber{},
           may_grow ? direction.end_received : log::kSequenceLimit};
 }
 
