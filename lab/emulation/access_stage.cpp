@@ -1,24 +1,47 @@
 #include "lab/emulation/access_stage.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace mpdgram::emulation {
 
-std::optional<Duration> AccessStage::admit_packet(Packet& packet) {
+std::optional<Duration> AccessStage::admit_packet(Packet& packet, Modem& modem) {
+  const Direction direction = packet.flow.direction;
+  const bool is_retry = std::exchange(packet.is_deferred, false);
+  if (is_retry) {
+    --deferred_count_;
+  } else {
+    packet.serial = next_serial_++;
+  }
   const TimePoint now = packet.time;
   const auto sample = conditions_.get_sample(now);
   const LinkParameters& parameters = sample.parameters;
   const bool has_failed = parameters.state != LinkState::up &&
-                          parameters.failure_location != get_destination(packet.flow.direction);
-  if (has_failed || packet.get_wire_size() > parameters.mtu_bytes ||
-      draw_loss(sample.loss_ratio, parameters.mean_loss_burst) ||
+                          parameters.failure_location != get_destination(direction);
+  if (has_failed || packet.get_wire_size() > parameters.mtu_bytes) {
+    return std::nullopt;
+  }
+  if (direction == Direction::down) {
+    // In real time, a new packet can enter before the retries that are due.
+    const auto retry_time = modem.defer_downlink(now, parameters.modem);
+    if (retry_time || (!is_retry && deferred_count_ > 0)) {
+      ++deferred_count_;
+      packet.time = retry_time.value_or(now);
+      packet.is_deferred = true;
+      return std::nullopt;
+    }
+  }
+  if (draw_loss(sample.loss_ratio, parameters.mean_loss_burst) ||
       !consume_tokens(packet, parameters)) {
     return std::nullopt;
   }
 
-  const Duration queue_delay = queue_.get_delay(now);
+  // Packets that wait for the radio join the queue together, and then compete for its capacity.
+  TimePoint ready_time = modem.request_transmission(direction, now, parameters.modem);
+  ready_time = std::max(ready_time, conditions_.get_sample(ready_time).handover_end);
+  const Duration queue_delay = ready_time - now + queue_.get_delay(ready_time);
   const auto departure = queue_.enqueue_packet(
-      now, packet.get_wire_size(), parameters.queue_bytes,
+      ready_time, packet.get_wire_size(), parameters.queue_bytes,
       [this](TimePoint time) { return conditions_.get_sample(time).bits_per_second; });
   if (!departure) {
     return std::nullopt;
@@ -27,8 +50,7 @@ std::optional<Duration> AccessStage::admit_packet(Packet& packet) {
     queue_.discard_from(*failure_time);
     return std::nullopt;
   }
-  packet.time = *departure;
-  packet.serial = next_serial_++;
+  packet.time = modem.complete_transmission(direction, *departure, parameters.modem);
   return queue_delay;
 }
 

@@ -1,13 +1,12 @@
 #include "lab/emulation/delay_stage.h"
 
 #include <algorithm>
+#include <span>
 
 #include "lab/emulation/tampering.h"
 
 namespace mpdgram::emulation {
 namespace {
-
-constexpr Duration kMaxReplayDelay = std::chrono::seconds{2};
 
 Packet copy_packet(const Packet& packet, PacketOrigin origin, TimePoint arrival, BufferPool& pool) {
   Packet copy = pool.make_packet(packet.send_time, packet.flow, packet.bytes);
@@ -33,10 +32,15 @@ bool DelayStage::propagate_packet(Packet& packet, BufferPool& pool, std::vector<
   if (!is_reordered) {
     latest_arrival_ = packet.time;
   }
+  const std::size_t first_copy_index = injected.size();
   inject_copies(packet, parameters, pool, injected);
   if (random_.draw_bernoulli(parameters.corrupt_ratio)) {
     corrupt_packet(packet.bytes, random_);
     packet.origin = PacketOrigin::corrupted;
+  } else {
+    for (Packet& copy : std::span{injected}.subspan(first_copy_index)) {
+      copy.is_redundant = true;
+    }
   }
   return true;
 }
@@ -52,7 +56,7 @@ void DelayStage::inject_copies(const Packet& packet, const LinkParameters& param
     injected.push_back(copy_packet(packet, PacketOrigin::duplicated, packet.time, pool));
   }
   if (random_.draw_bernoulli(parameters.replay_ratio)) {
-    const TimePoint arrival = packet.time + random_.draw_duration(kMaxReplayDelay);
+    const TimePoint arrival = packet.time + random_.draw_duration(parameters.max_replay_delay);
     if (can_arrive(packet.flow.direction, arrival, arrival)) {
       injected.push_back(copy_packet(packet, PacketOrigin::replayed, arrival, pool));
     }

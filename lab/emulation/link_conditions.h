@@ -9,7 +9,7 @@
 namespace mpdgram::emulation {
 
 /// The conditions on one direction of a link as a function of time: its schedule combined with its
-/// trace. Immutable, so the stages of a link can share it across threads.
+/// trace and its handovers. Immutable, so the stages of a link can share it across threads.
 class LinkConditions {
  public:
   struct Sample {
@@ -18,12 +18,16 @@ class LinkConditions {
     Segment<double> bits_per_second;
     Duration delay;
     double loss_ratio;
+    TimePoint handover_end = TimePoint::min();  ///< Of the latest handover that has started.
   };
 
   /// `schedule` and `period` must outlive this object. Traces have position 0 at `trace_origin`.
   LinkConditions(const Schedule<LinkParameters>& schedule, const TrafficPeriod& period,
-                 TimePoint trace_origin)
-      : schedule_(&schedule), period_(&period), trace_origin_(trace_origin) {}
+                 TimePoint trace_origin, std::uint64_t handover_seed)
+      : schedule_(&schedule),
+        period_(&period),
+        trace_origin_(trace_origin),
+        handover_seed_(handover_seed) {}
 
   [[nodiscard]] Sample get_sample(TimePoint time) const {
     const auto [parameters, end] = period_->find_segment(*schedule_, time);
@@ -36,6 +40,9 @@ class LinkConditions {
       }
       sample.delay = values.delay.value_or(sample.delay);
       sample.loss_ratio = values.loss_ratio.value_or(sample.loss_ratio);
+    }
+    if (parameters.modem.handover_interval > Duration{}) {
+      apply_handovers(time, sample);
     }
     return sample;
   }
@@ -54,9 +61,12 @@ class LinkConditions {
   }
 
  private:
+  void apply_handovers(TimePoint time, Sample& sample) const;
+
   const Schedule<LinkParameters>* schedule_;
   const TrafficPeriod* period_;
   TimePoint trace_origin_;
+  std::uint64_t handover_seed_;
 };
 
 }  // namespace mpdgram::emulation

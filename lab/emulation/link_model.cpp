@@ -38,8 +38,14 @@ bool LinkModel::has_link(std::uint32_t robot, std::size_t path) const {
 
 bool LinkModel::enter_link(Packet& packet, NetworkStatistics& statistics) {
   const Flow& flow = packet.flow;
-  const auto queue_delay = get_link(flow).access_stages[flow.direction].admit_packet(packet);
+  Link& link = get_link(flow);
+  const bool is_counted = packet.is_deferred;
+  const auto queue_delay = link.access_stages[flow.direction].admit_packet(packet, link.modem);
+  const bool is_admitted = queue_delay || packet.is_deferred;
   packet.remaining_bottleneck_count = config_.paths[flow.path].bottlenecks.size();
+  if (is_counted) {
+    return is_admitted;
+  }
 
   PathUsage& usage = statistics.paths[flow.path];
   if (period_.is_measured(packet.send_time)) {
@@ -53,7 +59,7 @@ bool LinkModel::enter_link(Packet& packet, NetworkStatistics& statistics) {
       usage.queue.add_packet(*interval, *queue_delay);
     }
   }
-  return queue_delay.has_value();
+  return is_admitted;
 }
 
 bool LinkModel::cross_bottleneck(Packet& packet, NetworkStatistics& statistics) {
@@ -107,14 +113,16 @@ void LinkModel::add_utilization(TimePoint now, NetworkStatistics& statistics) {
 void LinkModel::add_link(const LinkConfig& link, TimePoint origin) {
   RandomStream offset_random{config_.seed, RandomPurpose::trace_offset, {link.robot}};
   const TimePoint trace_origin = origin - offset_random.draw_duration(kMaxTraceOffset);
-  const LinkConditions up{link.parameters.up, period_, trace_origin};
-  const LinkConditions down{link.parameters.down, period_, trace_origin};
   const auto make_random = [&](RandomPurpose purpose, Direction direction) {
     return RandomStream{
         config_.seed, purpose, {link.robot, link.path, static_cast<std::uint64_t>(direction)}};
   };
+  const std::uint64_t handover_seed = make_random(RandomPurpose::handover, {}).draw_integer();
+  const LinkConditions up{link.parameters.up, period_, trace_origin, handover_seed};
+  const LinkConditions down{link.parameters.down, period_, trace_origin, handover_seed};
   links_[link.robot * config_.paths.size() + link.path] = std::make_unique<Link>(Link{
       .nat = {link, period_},
+      .modem = Modem{make_random(RandomPurpose::modem, {})},
       .access_stages = {{up, make_random(RandomPurpose::loss, Direction::up)},
                         {down, make_random(RandomPurpose::loss, Direction::down)}},
       .delay_stages = {{up, make_random(RandomPurpose::propagation, Direction::up)},

@@ -18,7 +18,7 @@ namespace mpdgram::emulation {
 ///     uplink NAT, enter_link, cross_bottleneck for each one, leave_link, downlink NAT
 ///
 /// Each stage advances `Packet::time`, or returns false to drop the packet. One stage of one link
-/// direction must be used by one thread at a time; everything else may run concurrently.
+/// must be used by one thread at a time; everything else may run concurrently.
 class LinkModel {
  public:
   /// No packet may be sent before `origin`.
@@ -31,7 +31,8 @@ class LinkModel {
   [[nodiscard]] bool has_link(std::uint32_t robot, std::size_t path) const;
   [[nodiscard]] Nat& get_nat(const Flow& flow) { return get_link(flow).nat; }
 
-  /// `statistics`, from make_empty_statistics, belongs to the calling thread.
+  /// Call it in order of `packet.time` over both directions of a link, and again if it sets
+  /// `packet.is_deferred`. `statistics`, from make_empty_statistics, belongs to the calling thread.
   [[nodiscard]] bool enter_link(Packet& packet, NetworkStatistics& statistics);
   /// Call it in order of `packet.time`, while `packet.remaining_bottleneck_count` is positive.
   [[nodiscard]] bool cross_bottleneck(Packet& packet, NetworkStatistics& statistics);
@@ -46,6 +47,7 @@ class LinkModel {
  private:
   struct Link {
     Nat nat;
+    Modem modem;
     PerDirection<AccessStage> access_stages;
     PerDirection<DelayStage> delay_stages;
   };

@@ -3,6 +3,7 @@
 // The complete description of an emulated network. Every per-robot draw and timed event is already
 // expanded, so the model can look up a link's parameters at any time, including future ones.
 
+#include <algorithm>
 #include <array>
 #include <cstddef>
 #include <cstdint>
@@ -56,6 +57,25 @@ enum class FailureLocation : std::uint8_t { path, robot, gateway };
   return direction == Direction::up ? FailureLocation::gateway : FailureLocation::robot;
 }
 
+inline constexpr int kMaxHarqRetransmissions = 3;
+
+/// One direction of a cellular radio. Each mechanism is off while its members are 0.
+struct ModemParameters {
+  Duration grant_interval{};  ///< The three grant members apply only to the uplink.
+  Duration grant_request_delay{};
+  Duration grant_timeout{};
+  double harq_ratio = 0;  ///< The probability that one transmission of a transport block fails.
+  Duration harq_delay{};
+  Duration drx_cycle{};  ///< The three DRX members apply only to the downlink.
+  Duration drx_on_duration{};
+  Duration drx_inactivity_timeout{};
+  Duration idle_timeout{};
+  Duration promotion_delay{};
+  Duration handover_interval{};
+  Duration handover_duration{};
+  Duration max_cell_delay{};  ///< Each cell adds a uniform draw up to this to the link's delay.
+};
+
 /// One direction of an access link. Ratios are probabilities per packet.
 struct LinkParameters {
   Duration delay{};
@@ -71,9 +91,11 @@ struct LinkParameters {
   double duplicate_ratio = 0;
   double corrupt_ratio = 0;
   double replay_ratio = 0;
+  Duration max_replay_delay{};
   double forge_ratio = 0;
   Duration nat_timeout{};  ///< 0: never. Only the uplink value is used.
   std::uint32_t mtu_bytes = 1500;
+  ModemParameters modem;
   LinkState state = LinkState::up;
   FailureLocation failure_location = FailureLocation::path;
   /// If set, its columns replace `bits_per_second`, `delay` and `loss_ratio`.
@@ -89,6 +111,11 @@ struct Schedule {
   };
   Value initial{};
   std::vector<Change> changes;  ///< In increasing order of time.
+
+  [[nodiscard]] const Value& get_value(Duration time) const {
+    const auto next = std::ranges::upper_bound(changes, time, {}, &Change::time);
+    return next == changes.begin() ? initial : std::prev(next)->value;
+  }
 };
 
 /// The access link of one robot on one path.

@@ -44,6 +44,8 @@ struct Packet {
   std::uint16_t pool_index = 0;  ///< The BufferPool that `bytes` came from.
   std::uint8_t remaining_bottleneck_count = 0;
   PacketOrigin origin = PacketOrigin::sent;
+  bool is_deferred = false;      ///< The packet must enter its link again at `time`.
+  bool is_redundant = false;     ///< An injected copy of a packet that arrives intact.
   std::vector<std::byte> bytes;  ///< The UDP payload.
 
   [[nodiscard]] std::size_t get_wire_size() const { return bytes.size() + kIpUdpHeaderSize; }

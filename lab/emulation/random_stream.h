@@ -16,6 +16,8 @@ enum class RandomPurpose : std::uint8_t {
   cross_traffic,
   link_parameter,
   event_spread,
+  modem,
+  handover,
 };
 
 /// A SplitMix64 generator. Its state is one word, so each link stage has its own stream, and the

@@ -97,7 +97,7 @@ class alignas(kCacheLineSize) Shard final : public NetworkShard {
       foreign_buffers_[shard].swap(get_outbox(shard).released_buffers);
     }
     shared_.barrier.arrive_and_wait();
-    run_access_stages();
+    run_access_stages(window_end);
     shared_.barrier.arrive_and_wait();
     if (!model_.get_config().bottlenecks.empty()) {
       run_bottlenecks(window_end);
@@ -122,34 +122,42 @@ class alignas(kCacheLineSize) Shard final : public NetworkShard {
     }
   }
 
-  void run_access_stages() {
-    downlink_packets_.clear();
+  void run_access_stages(TimePoint window_end) {
+    sent_packets_.clear();
     for (Mailbox& inbox : get_inboxes()) {
       for (BufferPool::Buffer& buffer : inbox.released_buffers) {
         pool_.release_buffer(std::move(buffer));
       }
       inbox.released_buffers.clear();
       for (Packet& packet : inbox.sent) {
-        if (packet.flow.direction == Direction::up) {
-          enter_link(packet);
-        } else {
-          downlink_packets_.emplace_back(packet.time, packet.flow.gateway, &packet);
-        }
+        const int sender = packet.flow.direction == Direction::up ? -1 : packet.flow.gateway;
+        sent_packets_.emplace_back(packet.time, sender, &packet);
       }
     }
-    // Several gateways may send on one link. One gateway's packets are in one vector, in order.
-    std::sort(downlink_packets_.begin(), downlink_packets_.end());
-    for (const auto& [time, gateway, packet] : downlink_packets_) {
+    // A robot and several gateways share a link. One sender's packets are in one vector, in order.
+    std::sort(sent_packets_.begin(), sent_packets_.end());
+    for (const auto& [time, sender, packet] : sent_packets_) {
+      retry_deferred_packets(time);
       enter_link(*packet);
     }
+    retry_deferred_packets(window_end - Duration{1});
     for (Mailbox& inbox : get_inboxes()) {
       inbox.sent.clear();
+    }
+  }
+
+  void retry_deferred_packets(TimePoint now) {
+    while (deferred_packets_.get_next_time() <= now) {
+      Packet packet = deferred_packets_.pop_packet();
+      enter_link(packet);
     }
   }
 
   void enter_link(Packet& packet) {
     if (!model_.enter_link(packet, statistics_)) {
       release_packet(packet);
+    } else if (packet.is_deferred) {
+      deferred_packets_.push_packet(std::move(packet));
     } else if (packet.remaining_bottleneck_count == 0) {
       leave_link(packet);
     } else {
@@ -204,10 +212,11 @@ class alignas(kCacheLineSize) Shard final : public NetworkShard {
   BufferPool pool_;
   std::vector<std::vector<BufferPool::Buffer>> foreign_buffers_;  ///< By pool index.
   NetworkStatistics statistics_;
+  PacketQueue deferred_packets_;
   PacketQueue bottleneck_entries_;
   PacketQueue arrivals_;
   std::optional<Packet> polled_packet_;
-  std::vector<std::tuple<TimePoint, std::uint16_t, Packet*>> downlink_packets_;
+  std::vector<std::tuple<TimePoint, int, Packet*>> sent_packets_;
   std::vector<Packet> injected_packets_;
 };
 

@@ -32,7 +32,7 @@ struct EmulatorConfig {
   RelayLayout layout;
   std::vector<SocketAddress> gateways;
   PacketObserver observer;           ///< Optional.
-  ForwardObserver forward_observer;  ///< Optional.
+  ForwardObserver forward_observer;  ///< Optional. Not called for redundant copies.
 };
 
 /// How faithfully the emulator kept real time between the start of traffic and its end.

@@ -191,7 +191,7 @@ void EmulatorWorker::enter_link(const Flow& flow, const ReceivedPacket& received
 
 void EmulatorWorker::schedule_next_stage(Packet packet, bool is_admitted) {
   injected_packets_.clear();
-  if (!is_admitted || (packet.remaining_bottleneck_count == 0 &&
+  if (!is_admitted || (!packet.is_deferred && packet.remaining_bottleneck_count == 0 &&
                        !model_.leave_link(packet, pool_, injected_packets_))) {
     pool_.release_buffer(std::move(packet.bytes));
     return;
@@ -206,7 +206,10 @@ void EmulatorWorker::process_due_packets() {
   const TimePoint now = io::read_host_time();
   while (queue_.get_next_time() <= now) {
     Packet packet = queue_.pop_packet();
-    if (packet.remaining_bottleneck_count > 0) {
+    if (packet.is_deferred) {
+      const bool is_admitted = model_.enter_link(packet, result_.network);
+      schedule_next_stage(std::move(packet), is_admitted);
+    } else if (packet.remaining_bottleneck_count > 0) {
       const bool is_admitted = model_.cross_bottleneck(packet, result_.network);
       schedule_next_stage(std::move(packet), is_admitted);
     } else {
@@ -232,7 +235,7 @@ void EmulatorWorker::forward_packet(const Packet& packet) {
     return;
   }
   const TimePoint now = io::read_host_time();
-  if (config_.forward_observer) {
+  if (config_.forward_observer && !packet.is_redundant) {
     config_.forward_observer(index_, flow, now - packet.send_time);
   }
   if (model_.get_period().find_interval(packet.time)) {

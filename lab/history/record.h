@@ -161,7 +161,7 @@ struct SkippedOfferRecord {
 
 inline constexpr Duration kDelayedPacketThreshold = std::chrono::milliseconds{500};
 
-/// A packet left the network after more than kDelayedPacketThreshold.
+/// The first intact copy of a packet left the network after more than kDelayedPacketThreshold.
 struct DelayedPacketRecord {
   ProcessRole receiver_role = ProcessRole::robot;
   std::uint32_t gateway = 0;

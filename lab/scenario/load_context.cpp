@@ -32,6 +32,20 @@ constexpr auto kLinkKeys = std::to_array<LinkKeySyntax>({
     {LinkKey::forge_percent, "forge_percent", kPercentLimits},
     {LinkKey::nat_timeout_s, "nat_timeout_s", kTimeLimitsSeconds},
     {LinkKey::mtu_bytes, "mtu_bytes", {68, 65'535, true}},
+    {LinkKey::replay_ms, "replay_ms", kDelayLimitsMs},
+    {LinkKey::grant_interval_ms, "grant_interval_ms", kDelayLimitsMs},
+    {LinkKey::grant_request_ms, "grant_request_ms", kDelayLimitsMs},
+    {LinkKey::grant_timeout_ms, "grant_timeout_ms", kDelayLimitsMs},
+    {LinkKey::harq_percent, "harq_percent", kPercentLimits},
+    {LinkKey::harq_delay_ms, "harq_delay_ms", kDelayLimitsMs},
+    {LinkKey::drx_cycle_ms, "drx_cycle_ms", {0, 10'240}},
+    {LinkKey::drx_on_ms, "drx_on_ms", kDelayLimitsMs},
+    {LinkKey::drx_inactivity_ms, "drx_inactivity_ms", kDelayLimitsMs},
+    {LinkKey::idle_timeout_s, "idle_timeout_s", kTimeLimitsSeconds},
+    {LinkKey::promotion_ms, "promotion_ms", kDelayLimitsMs},
+    {LinkKey::handovers_per_minute, "handovers_per_minute", {0, 600}},
+    {LinkKey::handover_ms, "handover_ms", kDelayLimitsMs},
+    {LinkKey::cell_delay_ms, "cell_delay_ms", kDelayLimitsMs},
 });
 
 }  // namespace

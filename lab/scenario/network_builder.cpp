@@ -20,6 +20,15 @@ constexpr double kBitsPerMegabit = 1e6;
 constexpr double kDefaultQueueMs = 200;
 constexpr double kDefaultReorderMs = 10;
 constexpr double kDefaultPolicerBurstBytes = 15'000;
+constexpr double kDefaultReplayMs = 2000;
+constexpr double kDefaultGrantTimeoutMs = 100;
+constexpr double kDefaultHarqDelayMs = 8;
+constexpr double kDefaultDrxOnMs = 10;
+constexpr double kDefaultDrxInactivityMs = 100;
+constexpr double kDefaultPromotionMs = 100;
+constexpr double kDefaultHandoverMs = 50;
+/// A lower rate means no handovers, since its interval could overflow a Duration.
+constexpr double kMinHandoversPerMinute = 1e-6;
 
 double compute_queue_bytes(double bits_per_second, double queue_ms) {
   return bits_per_second / emulation::kBitsPerByte * queue_ms / 1000;
@@ -34,8 +43,8 @@ class LinkResolver {
 
   [[nodiscard]] LinkParameters make_parameters() const {
     LinkParameters parameters{
-        .delay = from_milliseconds(draw_number(LinkKey::delay_ms)),
-        .jitter = from_milliseconds(draw_number(LinkKey::jitter_ms)),
+        .delay = draw_milliseconds(LinkKey::delay_ms),
+        .jitter = draw_milliseconds(LinkKey::jitter_ms),
         .loss_ratio = draw_number(LinkKey::loss_percent) / 100,
         .mean_loss_burst = draw_number(LinkKey::loss_burst, 1),
         .bits_per_second = draw_rate(LinkKey::rate_mbps),
@@ -43,12 +52,14 @@ class LinkResolver {
         .policer_bits_per_second = draw_rate(LinkKey::policer_mbps),
         .policer_burst_bytes = draw_number(LinkKey::policer_burst_bytes, kDefaultPolicerBurstBytes),
         .reorder_ratio = draw_number(LinkKey::reorder_percent) / 100,
-        .reorder_delay = from_milliseconds(draw_number(LinkKey::reorder_ms, kDefaultReorderMs)),
+        .reorder_delay = draw_milliseconds(LinkKey::reorder_ms, kDefaultReorderMs),
         .duplicate_ratio = draw_number(LinkKey::duplicate_percent) / 100,
         .corrupt_ratio = draw_number(LinkKey::corrupt_percent) / 100,
         .replay_ratio = draw_number(LinkKey::replay_percent) / 100,
+        .max_replay_delay = draw_milliseconds(LinkKey::replay_ms, kDefaultReplayMs),
         .forge_ratio = draw_number(LinkKey::forge_percent) / 100,
         .nat_timeout = from_seconds(draw_number(LinkKey::nat_timeout_s)),
+        .modem = make_modem_parameters(),
         .state = find_setting(&LinkSettings::state).value_or(emulation::LinkState::up),
         .failure_location = find_setting(&LinkSettings::failure_location)
                                 .value_or(emulation::FailureLocation::path),
@@ -59,6 +70,27 @@ class LinkResolver {
   }
 
  private:
+  [[nodiscard]] emulation::ModemParameters make_modem_parameters() const {
+    using enum LinkKey;
+    const double handover_rate = draw_number(handovers_per_minute);
+    return {
+        .grant_interval = draw_milliseconds(grant_interval_ms),
+        .grant_request_delay = draw_milliseconds(grant_request_ms),
+        .grant_timeout = draw_milliseconds(grant_timeout_ms, kDefaultGrantTimeoutMs),
+        .harq_ratio = draw_number(harq_percent) / 100,
+        .harq_delay = draw_milliseconds(harq_delay_ms, kDefaultHarqDelayMs),
+        .drx_cycle = draw_milliseconds(drx_cycle_ms),
+        .drx_on_duration = draw_milliseconds(drx_on_ms, kDefaultDrxOnMs),
+        .drx_inactivity_timeout = draw_milliseconds(drx_inactivity_ms, kDefaultDrxInactivityMs),
+        .idle_timeout = from_seconds(draw_number(idle_timeout_s)),
+        .promotion_delay = draw_milliseconds(promotion_ms, kDefaultPromotionMs),
+        .handover_interval =
+            from_seconds(handover_rate < kMinHandoversPerMinute ? 0 : 60 / handover_rate),
+        .handover_duration = draw_milliseconds(handover_ms, kDefaultHandoverMs),
+        .max_cell_delay = draw_milliseconds(cell_delay_ms),
+    };
+  }
+
   /// Returns the last non-empty result of `get_setting(LinkSettings)`, or an empty one.
   template <typename Function>
   [[nodiscard]] std::decay_t<std::invoke_result_t<Function, const LinkSettings&>> find_setting(
@@ -84,6 +116,10 @@ class LinkResolver {
                                    emulation::RandomPurpose::link_parameter,
                                    {link_.robot, link_.path, static_cast<std::uint64_t>(key)}};
     return std::lerp(interval->min, interval->max, random.draw_fraction());
+  }
+
+  [[nodiscard]] Duration draw_milliseconds(LinkKey key, double default_value = 0) const {
+    return from_milliseconds(draw_number(key, default_value));
   }
 
   [[nodiscard]] double draw_rate(LinkKey key) const {

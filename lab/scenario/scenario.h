@@ -69,6 +69,20 @@ enum class LinkKey : std::uint8_t {
   forge_percent,
   nat_timeout_s,
   mtu_bytes,
+  replay_ms,
+  grant_interval_ms,
+  grant_request_ms,
+  grant_timeout_ms,
+  harq_percent,
+  harq_delay_ms,
+  drx_cycle_ms,
+  drx_on_ms,
+  drx_inactivity_ms,
+  idle_timeout_s,
+  promotion_ms,
+  handovers_per_minute,
+  handover_ms,
+  cell_delay_ms,
 };
 
 /// The link keys that one table sets.

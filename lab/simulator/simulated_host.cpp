@@ -82,7 +82,7 @@ void SimulatedHost::handle_arrival(emulation::Packet& packet) {
     return;
   }
   if (const Duration transit_time = packet.time - packet.send_time;
-      transit_time > kDelayedPacketThreshold) {
+      transit_time > kDelayedPacketThreshold && !packet.is_redundant) {
     recorders_[id_.incarnation]->append_record(
         {shard_.now, packet.flow.robot,
          DelayedPacketRecord{id_.role, packet.flow.gateway, transit_time}});

@@ -62,6 +62,19 @@ TEST_F(EmulatorTest, RelaysBothDirectionsWithTheDelayAndNotifiesTheObserver) {
               testing::ElementsAre(Flow{3, 1, 1}, Flow{3, 1, 1, 0, Direction::down}));
 }
 
+TEST_F(EmulatorTest, RelaysPacketsThatWaitedForSleepingModemInOrder) {
+  start_relay("drx_cycle_ms = 100\ndrx_on_ms = 0\ndrx_inactivity_ms = 0");
+  io::UdpSocket robot = send_from_robot(0);
+  const SocketAddress mapping = wait_for_packet(gateways[0]).route.remote;
+  for (std::size_t size = 1; size <= 20; ++size) {
+    gateways[0].send_to(mapping, std::span{payload}.first(size));
+  }
+  for (std::size_t size = 1; size <= 20; ++size) {
+    EXPECT_EQ(wait_for_packet(robot).bytes.size(), size);
+  }
+  EXPECT_EQ(emulator->stop().network.paths[0].packet_count.down, 20);
+}
+
 TEST_F(EmulatorTest, WorkersShareOneBottleneckQueue) {
   start_relay("via = ['b']\n[[bottleneck]]\nname = 'b'\nrate_mbps = 0.2\nqueue_ms = 1000");
   const TimePoint start = io::read_host_time();

@@ -10,6 +10,8 @@ namespace {
 auto run_random_network(std::uint64_t seed, std::size_t shard_count) {
   NetworkConfig config = make_test_config(
       "delay_ms = [20, 40]\njitter_ms = 5\nloss_percent = 5\nrate_mbps = 6\nreorder_percent = 5\n"
+      "grant_interval_ms = 5\nharq_percent = 10\ndrx_cycle_ms = 20\ndrx_inactivity_ms = 0\n"
+      "drx_on_ms = 1\nhandovers_per_minute = 200\n"
       "duplicate_percent = 5\ncorrupt_percent = 5\nreplay_percent = 5\nvia = ['b']\n"
       "[[bottleneck]]\nname = 'b'\nrate_mbps = 12\ncross_traffic_mbps = 2\nbulk_flows = 1");
   config.seed = seed;
