@@ -18,8 +18,11 @@ struct AnalysisInput {
   const scenario::Scenario& scenario;
   const StreamIndex& streams;
   const Lifecycle& lifecycle;
+  const emulation::NetworkConfig& network;
   std::vector<std::vector<const emulation::LinkConfig*>> links_by_robot;
   Duration max_age{};
+  bool is_simulated =
+      false;  ///< Real processes also stall at times that the scenario does not list.
 };
 
 Result<RobotAnalysis> analyze_robots(const AnalysisInput& input, scenario::RobotRange robots) {
@@ -32,11 +35,14 @@ Result<RobotAnalysis> analyze_robots(const AnalysisInput& input, scenario::Robot
       return tl::unexpected{history.error()};
     }
     const std::vector<TimeSpan> outages = find_outages(input.links_by_robot[robot], traffic_start);
-    analysis.violations.merge_with(
-        find_violations(*history, input.lifecycle, outages, input.max_age));
+    const PromiseWindows promise{input.scenario, input.network, robot, input.links_by_robot[robot],
+                                 traffic_start};
+    analysis.violations.merge_with(find_violations(*history, input.lifecycle, outages,
+                                                   input.is_simulated ? &promise : nullptr,
+                                                   input.max_age));
     analysis.connections.merge_with(measure_connections(*history, input.lifecycle, outages));
     analysis.robots.push_back(
-        measure_traffic(input.scenario, *history, traffic_start, analysis.totals));
+        measure_traffic(input.scenario, *history, promise, traffic_start, analysis.totals));
   }
   return analysis;
 }
@@ -101,7 +107,13 @@ Result<Analysis> analyze_history(const scenario::Scenario& scenario, const Histo
     return make_error("the history has no record of the start of traffic");
   }
   const emulation::NetworkConfig network = scenario::make_network_config(scenario);
-  AnalysisInput input{scenario, *streams, lifecycle, {}, scenario.deadline + options.clock_error};
+  AnalysisInput input{scenario,
+                      *streams,
+                      lifecycle,
+                      network,
+                      {},
+                      scenario.deadline + options.clock_error,
+                      options.mode == "sim"};
   input.links_by_robot.resize(scenario.robot_count);
   for (const emulation::LinkConfig& link : network.links) {
     input.links_by_robot[link.robot].push_back(&link);

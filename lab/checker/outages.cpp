@@ -1,7 +1,6 @@
 #include "lab/checker/outages.h"
 
 #include <algorithm>
-#include <set>
 
 namespace mpdgram::lab {
 namespace {
@@ -10,49 +9,54 @@ using emulation::Direction;
 using emulation::LinkConfig;
 using emulation::LinkParameters;
 using emulation::LinkState;
-using Links = std::span<const LinkConfig* const>;
 
-const LinkParameters& get_parameters(const LinkConfig& link, Direction direction, Duration time) {
-  const auto& schedule = link.parameters[direction];
-  const auto next = std::ranges::partition_point(
-      schedule.changes, [&](const auto& change) { return change.time <= time; });
-  return next == schedule.changes.begin() ? schedule.initial : std::prev(next)->value;
-}
-
-bool has_working_path(Links links, Direction direction, Duration time) {
+bool has_working_path(RobotLinks links, Direction direction, Duration time) {
   return std::ranges::any_of(links, [&](const LinkConfig* link) {
-    const LinkParameters& parameters = get_parameters(*link, direction, time);
+    const LinkParameters& parameters = link->parameters[direction].get_value(time);
     const Direction reverse = direction == Direction::up ? Direction::down : Direction::up;
     // A robot that was told that a link is down uses neither direction.
     return parameters.state == LinkState::up && parameters.loss_ratio < 1 &&
            parameters.bits_per_second > 0 &&
-           get_parameters(*link, reverse, time).state != LinkState::down;
+           link->parameters[reverse].get_value(time).state != LinkState::down;
   });
 }
 
 }  // namespace
 
-std::vector<TimeSpan> find_outages(Links links, TrueTime traffic_start) {
-  std::set<Duration> change_times{Duration::min()};
+ChangeTimes collect_change_times(RobotLinks links) {
+  ChangeTimes times;
   for (const LinkConfig* link : links) {
-    for (const Direction direction : emulation::kDirections) {
-      for (const auto& change : link->parameters[direction].changes) {
-        change_times.insert(change.time);
-      }
-    }
+    add_change_times(link->parameters.up, times);
+    add_change_times(link->parameters.down, times);
   }
-  std::vector<TimeSpan> outages;
+  return times;
+}
+
+std::vector<TimeSpan> find_spans(const ChangeTimes& change_times, TrueTime traffic_start,
+                                 const std::function<bool(Duration)>& is_included) {
+  std::vector<TimeSpan> spans;
+  if (is_included(Duration::min())) {
+    spans.push_back({TrueTime::min(), kEndOfTime});
+  }
   for (const Duration time : change_times) {
-    const TrueTime true_time = time == Duration::min() ? time : traffic_start + time;
-    if (!outages.empty()) {
-      outages.back().end = std::min(outages.back().end, true_time);
+    const bool is_open = !spans.empty() && spans.back().end == kEndOfTime;
+    if (is_included(time) == is_open) {
+      continue;
     }
-    if (!has_working_path(links, Direction::up, time) ||
-        !has_working_path(links, Direction::down, time)) {
-      outages.push_back({true_time, kEndOfTime});
+    if (is_open) {
+      spans.back().end = traffic_start + time;
+    } else {
+      spans.push_back({traffic_start + time, kEndOfTime});
     }
   }
-  return outages;
+  return spans;
+}
+
+std::vector<TimeSpan> find_outages(RobotLinks links, TrueTime traffic_start) {
+  return find_spans(collect_change_times(links), traffic_start, [&](Duration time) {
+    return !has_working_path(links, Direction::up, time) ||
+           !has_working_path(links, Direction::down, time);
+  });
 }
 
 }  // namespace mpdgram::lab

@@ -86,6 +86,18 @@ void add_violations(Json& report, const Analysis& analysis) {
   }
 }
 
+Json describe_promise(std::map<PromisePhase, Tally> tallies) {
+  Json promise;
+  for (const auto& [name, phase] :
+       {std::pair{"steady", PromisePhase::steady}, std::pair{"failover", PromisePhase::failover}}) {
+    const Tally& tally = tallies[phase];
+    promise[name] = {{"offered", tally.offered},
+                     {"delivered", tally.delivered},
+                     {"on_time_ratio", compute_on_time_ratio(tally)}};
+  }
+  return promise;
+}
+
 void add_traffic(Json& report, const scenario::Scenario& scenario, const Analysis& analysis) {
   const TrafficTotals& totals = analysis.fleet.totals;
   const std::vector<Tally> flows = sum_flows(analysis.fleet.robots, scenario.traffic.size());
@@ -110,6 +122,7 @@ void add_traffic(Json& report, const scenario::Scenario& scenario, const Analysi
        {"on_time_ratio", compute_on_time_ratio(total)},
        {"sent_on_time_ratio", compute_ratio(total.delivered, total.offered - total.refused)},
        {"unknown_ratio", compute_ratio(total.unknown, total.offered - total.refused)},
+       {"promise", describe_promise(totals.promise_phases)},
        {"late_return_count", totals.late_return_count},
        {"skipped_offers", totals.skipped_offer_count},
        {"refusals", count_by_reason(totals.refusals, kRefusalReasonCount)},

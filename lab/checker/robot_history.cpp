@@ -61,7 +61,7 @@ class StreamReader {
     for (auto call = std::ranges::upper_bound(send_calls_, report.first_send_id, {},
                                               &SendCall::end_send_id);
          call != send_calls_.end() && matched_count < report.count; ++call) {
-      matched_count += apply_outcome(report, *call);
+      matched_count += apply_outcome(report, *call, record.connection);
     }
     history_.senders[process_].unmatched_outcome_count +=
         report.count - std::min(report.count, matched_count);
@@ -74,7 +74,8 @@ class StreamReader {
   }
 
   /// Returns how many datagrams of `call` are in `report`.
-  std::uint64_t apply_outcome(const OutcomeReport& report, const SendCall& call) {
+  std::uint64_t apply_outcome(const OutcomeReport& report, const SendCall& call,
+                              const ConnectionKey& connection = {}) {
     SenderHistory& sender = history_.senders[process_];
     const SendId call_start = call.end_send_id - call.batch.count;
     const SendId first = std::max(call_start, report.first_send_id);
@@ -86,6 +87,9 @@ class StreamReader {
       datagram.outcome = report.outcome;
       datagram.refusal_reason = report.refusal_reason;
       datagram.outcome_sequence = report.first_sequence + (id - report.first_send_id);
+      if (report.outcome == Outcome::unknown) {
+        get_end(connection).unknown_offer_times[datagram.outcome_sequence] = datagram.offer_time;
+      }
     }
     return end - std::min(first, end);
   }
@@ -97,8 +101,9 @@ class StreamReader {
     end.accounted.add_range(record.sequence, 1);
   }
 
-  void read_detail(TrueTime /*time*/, const GapRecord& record) {
+  void read_detail(TrueTime time, const GapRecord& record) {
     ConnectionEnd& end = get_end(record.connection);
+    end.gap_events.push_back({time, record.gap});
     end.gaps.add_range(record.gap.first_sequence, record.gap.count);
     end.accounted.add_range(record.gap.first_sequence, record.gap.count);
   }
@@ -125,6 +130,10 @@ class StreamReader {
       end.logged_received.add_range(record.first_sequence, record.count);
     } else if (record.kind == RangeKind::gap) {
       end.logged_gaps.add_range(record.first_sequence, record.count);
+      if (const SequenceNumber gap_end = record.first_sequence + record.count;
+          gap_end != ~std::uint64_t{0}) {
+        end.logged_gap_end = std::max(end.logged_gap_end, gap_end);
+      }
     } else if (record.kind == RangeKind::acknowledged) {
       end.acknowledged.add_range(record.first_sequence, record.count);
     }

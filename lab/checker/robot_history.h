@@ -71,6 +71,11 @@ struct PathTableChange {
   std::uint64_t digest = 0;
 };
 
+struct GapEvent {
+  TrueTime time{};
+  Gap gap;
+};
+
 /// What one end was told about a connection, and what it made durable.
 struct ConnectionEnd {
   std::optional<ProcessId> process;  ///< Set by the Connected event.
@@ -81,12 +86,16 @@ struct ConnectionEnd {
 
   SequenceSet received;
   SequenceSet gaps;
+  std::vector<GapEvent> gap_events;
   SequenceSet accounted;  ///< Received or in a gap.
   SequenceSet logged_received;
-  SequenceSet logged_gaps;
+  SequenceSet logged_gaps;            ///< Includes all sequence numbers after a logged close.
+  SequenceNumber logged_gap_end = 0;  ///< The end of the last gap that has a log record of its own.
 
   SequenceSet sent;          ///< With the outcome `delivered` or `unknown`.
   SequenceSet acknowledged;  ///< With the outcome `delivered`, in an event or in the log.
+  /// When each datagram with the outcome `unknown` was offered.
+  std::map<SequenceNumber, TrueTime> unknown_offer_times;
 };
 
 using ConnectionHistory = PerRole<ConnectionEnd>;

@@ -58,6 +58,12 @@ std::string format_totals(const Json& report) {
       fmt::format("on time       {} of {} offered; {} of those sent\n",
                   format_percent(report.at("on_time_ratio"), 3), format_count(report.at("offered")),
                   format_percent(report.at("sent_on_time_ratio"), 3));
+  const Json& promise = report.at("promise");
+  text += fmt::format("guaranteed    {} of {} offered; in failovers {} of {}\n",
+                      format_percent(promise.at("steady").at("on_time_ratio"), 3),
+                      format_count(promise.at("steady").at("offered")),
+                      format_percent(promise.at("failover").at("on_time_ratio"), 3),
+                      format_count(promise.at("failover").at("offered")));
   text += fmt::format("refused       {}\n", format_reasons(report.at("refusals")));
   text += fmt::format("unconfirmed   {} of those sent; {} dropped as late\n",
                       format_percent(report.at("unknown_ratio"), 3),

@@ -50,8 +50,12 @@ std::optional<Duration> find_longest_gap(const RobotHistory& history, TrueTime w
 class TrafficMeter {
  public:
   TrafficMeter(const scenario::Scenario& scenario, const RobotHistory& history,
-               TrueTime traffic_start, TrafficTotals& totals)
-      : scenario_(scenario), history_(history), traffic_start_(traffic_start), totals_(totals) {
+               const PromiseWindows& promise, TrueTime traffic_start, TrafficTotals& totals)
+      : scenario_(scenario),
+        history_(history),
+        promise_(promise),
+        traffic_start_(traffic_start),
+        totals_(totals) {
     traffic_.flows.resize(scenario.traffic.size());
     traffic_.longest_gap = find_longest_gap(history, traffic_start + scenario.warmup);
     for (std::size_t index = 0; index < scenario.events.size(); ++index) {
@@ -75,6 +79,7 @@ class TrafficMeter {
     if (time < scenario_.warmup) {
       return;
     }
+    totals_.promise_phases[promise_.get_phase(offer.time)] += tally;
     traffic_.flows[offer.batch.flow] += tally;
     DatagramId id{process, history_.robot, offer.batch.first_offer_index};
     for (const DatagramHistory& datagram : datagrams) {
@@ -130,6 +135,7 @@ class TrafficMeter {
 
   const scenario::Scenario& scenario_;
   const RobotHistory& history_;
+  const PromiseWindows& promise_;
   TrueTime traffic_start_;
   TrafficTotals& totals_;
   RobotTraffic traffic_;
@@ -159,6 +165,9 @@ void TrafficTotals::merge_with(const TrafficTotals& other) {
   for (std::size_t index = 0; index < timeline.size(); ++index) {
     timeline[index] += other.timeline[index];
   }
+  for (const auto& [phase, tally] : other.promise_phases) {
+    promise_phases[phase] += tally;
+  }
   for (const auto& [reason, count] : other.refusals) {
     refusals[reason] += count;
   }
@@ -170,8 +179,9 @@ void TrafficTotals::merge_with(const TrafficTotals& other) {
 }
 
 RobotTraffic measure_traffic(const scenario::Scenario& scenario, const RobotHistory& history,
-                             TrueTime traffic_start, TrafficTotals& totals) {
-  TrafficMeter meter{scenario, history, traffic_start, totals};
+                             const PromiseWindows& promise, TrueTime traffic_start,
+                             TrafficTotals& totals) {
+  TrafficMeter meter{scenario, history, promise, traffic_start, totals};
   for (const auto& [process, sender] : history.senders) {
     for (const Offer& offer : sender.offers) {
       if (process.role == ProcessRole::robot || !is_superseded(history, process, offer.time)) {

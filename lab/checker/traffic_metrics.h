@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "lab/checker/latency_histogram.h"
+#include "lab/checker/promise_windows.h"
 #include "lab/checker/robot_history.h"
 #include "lab/scenario/scenario.h"
 
@@ -46,6 +47,7 @@ struct TrafficTotals {
 
   std::vector<LatencyHistogram> flow_latencies;
   std::vector<Tally> timeline;
+  std::map<PromisePhase, Tally> promise_phases;
   std::map<RefusalReason, std::uint64_t> refusals;
   PerRole<std::uint64_t> payload_bytes;  ///< By the role of the sender.
   std::uint64_t late_return_count = 0;
@@ -54,7 +56,8 @@ struct TrafficTotals {
 
 /// Measures the datagrams in `history`, and adds to `totals`.
 [[nodiscard]] RobotTraffic measure_traffic(const scenario::Scenario& scenario,
-                                           const RobotHistory& history, TrueTime traffic_start,
+                                           const RobotHistory& history,
+                                           const PromiseWindows& promise, TrueTime traffic_start,
                                            TrafficTotals& totals);
 
 }  // namespace mpdgram::lab

@@ -109,8 +109,26 @@ class RobotChecker {
       report_gap(sender.sent.get_size() - sender.sent.count_between(0, owed_end),
                  "at the tail were lost without a gap");
     }
+    if (has_all_events(receiver)) {
+      report_gap(
+          receiver.logged_gaps.count_absent_from(receiver.accounted, receiver.logged_gap_end),
+          "were logged as a gap without an event");
+    }
     if (has_all_events(sender)) {
       report_gap(receiver.gaps.count_absent_from(sender.sent), "are in a gap but were not sent");
+    }
+  }
+
+  void check_gap_times(const ConnectionKey& key, const ConnectionHistory& connection,
+                       ProcessRole role, const PromiseWindows& promise, Duration max_age) {
+    const auto& offer_times = connection[get_peer_role(role)].unknown_offer_times;
+    for (const auto& [time, gap] : connection[role].gap_events) {
+      const auto offer = offer_times.find(gap.first_sequence);
+      if (offer != offer_times.end() &&
+          promise.measure_healthy_time({offer->second + max_age, time}) > kMaxGapDelay) {
+        report_sequences(Violation::unreported_gap, gap.count, describe_end(key, role),
+                         fmt::format("had no gap until {:.6f} s", to_scenario_seconds(time)));
+      }
     }
   }
 
@@ -278,7 +296,8 @@ void Violations::merge_with(const Violations& other) {
 }
 
 Violations find_violations(const RobotHistory& history, const Lifecycle& lifecycle,
-                           std::span<const TimeSpan> outages, Duration max_age) {
+                           std::span<const TimeSpan> outages, const PromiseWindows* promise,
+                           Duration max_age) {
   Violations violations;
   RobotChecker checker{history, lifecycle, outages, violations};
   checker.check_deliveries(max_age);
@@ -288,6 +307,9 @@ Violations find_violations(const RobotHistory& history, const Lifecycle& lifecyc
   for (const ProcessRole role : kEndpointRoles) {
     for (const auto& [key, connection] : history.connections) {
       checker.check_gaps(key, connection, role);
+      if (promise != nullptr) {
+        checker.check_gap_times(key, connection, role, *promise, max_age);
+      }
       checker.check_log(key, connection, role);
       checker.check_reset(key, connection, role);
     }

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "lab/checker/lifecycle.h"
+#include "lab/checker/promise_windows.h"
 #include "lab/checker/robot_history.h"
 
 namespace mpdgram::lab {
@@ -33,6 +34,8 @@ inline constexpr auto kViolationNames = std::to_array<std::string_view>(
 
 /// How long a running application may stay unaware that the other end has ended a connection.
 inline constexpr Duration kMaxResetDelay = std::chrono::seconds{5};
+/// How long after its deadline a lost datagram may stay unreported while a good path exists.
+inline constexpr Duration kMaxGapDelay = std::chrono::seconds{2};
 
 struct Violations {
   struct Entry {
@@ -46,8 +49,10 @@ struct Violations {
 };
 
 /// Returns the broken guarantees in `history`. A delivery is late if its age exceeds `max_age`.
-/// `outages` is the result of find_outages for the robot.
+/// `outages` is the result of find_outages for the robot. Without `promise`, gaps have no time
+/// limit.
 [[nodiscard]] Violations find_violations(const RobotHistory& history, const Lifecycle& lifecycle,
-                                         std::span<const TimeSpan> outages, Duration max_age);
+                                         std::span<const TimeSpan> outages,
+                                         const PromiseWindows* promise, Duration max_age);
 
 }  // namespace mpdgram::lab

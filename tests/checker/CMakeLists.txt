@@ -1,3 +1,3 @@
 mpdgram_add_test(checker
-  SOURCES report_test.cpp sequence_set_test.cpp violations_test.cpp
+  SOURCES promise_windows_test.cpp report_test.cpp sequence_set_test.cpp violations_test.cpp
   DEPENDS mpdgram_checker rapidcheck)

@@ -69,8 +69,9 @@ class HistoryFixture : public testing::Test {
   void log_datagram(std::uint32_t index, RangeKind kind) {
     add_record(receiver, 0s, LogRangeRecord{connection, kind, index, 1});
   }
-  void report_gap(std::uint32_t index) {
-    add_record(receiver, 10s, GapRecord{connection, {index, 1}});
+  /// By default the gap is reported as early as possible.
+  void report_gap(std::uint32_t index, TrueTime time = {}) {
+    add_record(receiver, time, GapRecord{connection, {index, 1}});
   }
   void report_outcome(std::uint32_t index, Outcome outcome) {
     add_record(sender, 10s, OutcomeRecord{connection, {index, 1, outcome, index}});

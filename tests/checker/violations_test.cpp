@@ -126,6 +126,25 @@ TEST_P(ViolationTest, AcceptsTailLossBeforeReset) {
   expect_violations({});
 }
 
+TEST_P(ViolationTest, CountsGapThatWasLoggedButNotReportedBeforeReset) {
+  report_outcome(offer_batch(1s), Outcome::unknown);
+  log_datagram(0, RangeKind::gap);
+  add_record(sender, 4s, ResetRecord{connection});
+  add_record(receiver, 4s, ResetRecord{connection});
+  expect_violations({{"unreported_gap", 1}});
+}
+
+TEST_P(ViolationTest, CountsGapThatIsReportedLate) {
+  for (const Duration delay : {2150ms, 2151ms}) {
+    const std::uint32_t index = offer_batch(1s);
+    report_outcome(index, Outcome::unknown);
+    report_gap(index, 1s + delay);
+  }
+  expect_violations({{"unreported_gap", 1}});
+  scenario.paths[0].link.down.numbers[scenario::LinkKey::loss_percent] = {90, 90};
+  expect_violations({});
+}
+
 TEST_P(ViolationTest, AcceptsTailLossWhileResetIsStillPending) {
   report_outcome(offer_batch(9s), Outcome::unknown);
   add_record(sender, 13s, ResetRecord{connection});

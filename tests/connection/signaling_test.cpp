@@ -70,10 +70,9 @@ TEST_F(SignalingTest, MessageIsConfirmedWhenEachPathWorksInOneDirection) {
   open_paths(2);
   links[0].uplink_loss_ratio = 1;
   links[1].downlink_loss_ratio = 1;
-  advance_time(2s);
   set_path(0, 5);
-  EXPECT_TRUE(wait_for_agreement(2));
-  advance_time(5s);
+  EXPECT_TRUE(wait_for_agreement(2, 500ms));
+  advance_time(1s);
   record_packets(has_option<wire::MpPriority>());
   advance_time(2s);
   EXPECT_TRUE(recorded_packets.empty());

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "lab/checker/outages.h"
+#include "lab/scenario/timeline.h"
+
+namespace mpdgram::lab {
+
+/// Which part of the on-time guarantee covers a datagram.
+enum class PromisePhase : std::uint8_t {
+  none,
+  steady,
+  failover,  ///< The first 500 ms after another path died.
+};
+
+/// When one robot meets the conditions of the on-time guarantee, which docs/testing.md lists. It
+/// follows from the scenario alone, so nothing that the transport does can exempt a miss.
+class PromiseWindows {
+ public:
+  PromiseWindows(const scenario::Scenario& scenario, const emulation::NetworkConfig& network,
+                 std::uint32_t robot, RobotLinks links, TrueTime traffic_start);
+
+  [[nodiscard]] PromisePhase get_phase(TrueTime offer_time) const;
+  /// Returns the longest part of `span` for which one path met the conditions while all processes
+  /// ran. `span` must be finite.
+  [[nodiscard]] Duration measure_healthy_time(TimeSpan span) const;
+
+ private:
+  void add_link_changes(const emulation::LinkConfig& link, std::span<const TimeSpan> good_spans);
+  void add_process_faults(const scenario::Scenario& scenario, std::uint32_t robot);
+  /// Exempts the datagrams in flight at `time`, and those offered for `duration` after it.
+  void add_transient(Duration time, Duration duration);
+
+  TrueTime traffic_start_;
+  Duration deadline_;
+  bool is_traffic_covered_;
+  emulation::Schedule<scenario::RobotSettings> settings_;
+  std::vector<TimeSpan> good_paths_;
+  std::vector<TimeSpan> process_faults_;
+  std::vector<TimeSpan> transients_;
+  std::vector<TimeSpan> failovers_;
+};
+
+}  // namespace mpdgram::lab

@@ -1,0 +1,12 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+namespace mpdgram::lab {
+
+/// Returns a random scenario for the default policy, in which one cellular path stays within the
+/// conditions of the on-time guarantee while the others misbehave and fail.
+[[nodiscard]] std::string generate_promise_scenario(std::uint64_t seed);
+
+}  // namespace mpdgram::lab
