@@ -55,8 +55,9 @@ enum class RefusalReason : std::uint8_t {
   expired,           ///< The lifetime ended before transmission.
   too_large,         ///< A payload exceeds the current payload limit.
   invalid_argument,  ///< The batch size, lifetime, priority, capture time or peer is invalid.
+  not_lease_holder,  ///< For a Client: the robot's lease does not let this daemon command it.
 };
-inline constexpr std::size_t kRefusalReasonCount = 7;
+inline constexpr std::size_t kRefusalReasonCount = 8;
 
 /// The outcome of a send call that was refused at once. No OutcomeReport follows.
 struct Refusal {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 #include <string_view>
 #include <variant>
 #include <vector>
@@ -94,8 +95,14 @@ struct PathTable {
   friend bool operator==(const PathTable&, const PathTable&) = default;
 };
 
-using EventDetail =
-    std::variant<Connected, Reset, Rejected, Reachability, Gap, OutcomeReport, Writable, PathTable>;
+/// The holder of a robot's lease has changed. Only a Client gets this event.
+struct LeaseChange {
+  std::string operator_name;  ///< Empty if nobody holds the lease.
+  friend bool operator==(const LeaseChange&, const LeaseChange&) = default;
+};
+
+using EventDetail = std::variant<Connected, Reset, Rejected, Reachability, Gap, OutcomeReport,
+                                 Writable, PathTable, LeaseChange>;
 
 /// A notification about the connection with `epoch` to `peer`.
 struct Event {

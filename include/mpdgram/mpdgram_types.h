@@ -53,6 +53,7 @@ enum {
   MPDGRAM_REFUSAL_EXPIRED,
   MPDGRAM_REFUSAL_TOO_LARGE,
   MPDGRAM_REFUSAL_INVALID_ARGUMENT,
+  MPDGRAM_REFUSAL_NOT_LEASE_HOLDER,
 };
 
 typedef uint32_t mpdgram_reset_reason;
@@ -117,6 +118,7 @@ enum {
   MPDGRAM_EVENT_OUTCOME,       ///< The one outcome of accepted datagrams.
   MPDGRAM_EVENT_WRITABLE,      ///< The windows have room again after a would-block refusal.
   MPDGRAM_EVENT_PATH_TABLE,    ///< The path state that both ends agree on has changed.
+  MPDGRAM_EVENT_LEASE_CHANGE,  ///< For a client: the holder of a robot's lease has changed.
 };
 
 /// On a robot, the index into `gateways`. On a gateway, initially the index into `robots`.
@@ -289,9 +291,11 @@ typedef struct mpdgram_event {
   bool is_reachable;                          ///< REACHABILITY.
   /// PATH_TABLE. Valid until the next mpdgram_poll_event on the endpoint.
   const mpdgram_path_table* path_table;
+  /// LEASE_CHANGE. Empty if nobody holds the lease. Valid as long as `path_table`.
+  const char* operator_name;
 } mpdgram_event;
 #define MPDGRAM_EVENT_INIT \
-  { sizeof(mpdgram_event), 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, false, NULL }
+  { sizeof(mpdgram_event), 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, false, NULL, NULL }
 
 // Statistics, which the library allocates. mpdgram/statistics.h describes the members.
 

@@ -14,8 +14,8 @@ using Names = std::array<std::string_view, Count>;
 
 constexpr Names<kPriorityCount> kPriorityNames{"high", "normal", "low"};
 constexpr Names<kRefusalReasonCount> kRefusalReasonNames{
-    "would_block", "not_connected", "no_usable_path",  "paths_too_slow",
-    "expired",     "too_large",     "invalid_argument"};
+    "would_block", "not_connected", "no_usable_path",   "paths_too_slow",
+    "expired",     "too_large",     "invalid_argument", "not_lease_holder"};
 constexpr Names<kResetReasonCount> kResetReasonNames{
     "closed",     "closed_by_peer", "timeout", "gateway_failed", "peer_restarted",
     "superseded", "drained",        "revoked", "protocol_error"};

@@ -76,6 +76,10 @@ struct EventDetailWriter {
     output.type = MPDGRAM_EVENT_PATH_TABLE;
     output.path_table = convert_path_table(arena, table);
   }
+  void operator()(const LeaseChange& change) const {
+    output.type = MPDGRAM_EVENT_LEASE_CHANGE;
+    output.operator_name = store_string(arena, change.operator_name);
+  }
 };
 
 const mpdgram_datagram_counters* convert_counters(Arena& arena, const DatagramCounters& counters) {

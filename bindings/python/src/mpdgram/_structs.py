@@ -194,6 +194,7 @@ class mpdgram_event(Structure):
         ("rejection_reason", c_uint32),
         ("is_reachable", c_bool),
         ("path_table", POINTER(mpdgram_path_table)),
+        ("operator_name", c_char_p),
     ]
 
 

@@ -75,6 +75,7 @@ class RefusalReason(_OpenEnum):
     EXPIRED = 4
     TOO_LARGE = 5
     INVALID_ARGUMENT = 6
+    NOT_LEASE_HOLDER = 7
 
 
 class ResetReason(_OpenEnum):

@@ -84,6 +84,13 @@ class PathTable(Event):
     gateway_addresses: dict[int, str]
 
 
+@dataclass(slots=True)
+class LeaseChange(Event):
+    """For a Client: who holds a robot's lease now. `operator_name` is empty if nobody does."""
+
+    operator_name: str
+
+
 def _decode_outcome_report(event: mpdgram_event) -> tuple[object, ...]:
     is_refused = event.outcome == Outcome.REFUSED
     return (
@@ -115,6 +122,7 @@ _EVENT_DECODERS: list[tuple[Callable[..., Event], Callable[[mpdgram_event], tupl
     (OutcomeReport, _decode_outcome_report),
     (Writable, lambda event: ()),
     (PathTable, _decode_path_table),
+    (LeaseChange, lambda event: (decode_text(event.operator_name),)),
 ]
 
 
