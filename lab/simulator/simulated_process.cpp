@@ -60,7 +60,7 @@ void SimulatedProcess::open_robot(ProcessId id, const ProcessEnvironment& enviro
 
   endpoint::LocalPath path;
   for (std::uint32_t gateway = 0; gateway < scenario.gateway_count; ++gateway) {
-    path.gateway_addresses.push_back(emulation::get_gateway_address(gateway));
+    path.gateway_addresses.push_back({emulation::get_gateway_address(gateway)});
   }
   paths_.emplace(core);
   const auto schedule = scenario::make_robot_schedule(scenario, id.index);

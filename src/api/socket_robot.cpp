@@ -58,7 +58,6 @@ class RobotDriver final : public runtime::SocketDriver {
       // Statistics show a path without a socket as down, and the monitor's next result retries it.
       apply_monitored_paths(now);
     }
-    binder_.rotate_silent_addresses(now);
     epoch_store_.update_latest_epoch(core_.get_latest_epoch());
   }
 

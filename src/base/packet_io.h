@@ -11,7 +11,9 @@
 
 namespace mpdgram {
 
-/// The largest UDP payload that the core sends or accepts: a 1,500-byte MTU over IPv4.
+/// A larger MTU is not used.
+inline constexpr std::size_t kMaxMtu = 1500;
+/// The largest UDP payload that the core sends or accepts: kMaxMtu over IPv4.
 inline constexpr std::size_t kMaxPacketSize = 1472;
 
 /// Returns the size of the IP and UDP headers of a packet to `address`.
@@ -44,6 +46,15 @@ struct ReceivedPacket {
 struct Transmit {
   Route route;
   std::size_t size = 0;
+};
+
+/// A report that a packet from poll_transmit exceeded an MTU.
+struct PacketTooBig {
+  /// The start of the UDP payload.
+  std::span<const std::byte> bytes;
+  std::size_t mtu = 0;
+  /// True if this host refused the packet (EMSGSIZE). False for ICMP, which is unauthenticated.
+  bool is_local = false;
 };
 
 }  // namespace mpdgram

@@ -65,7 +65,7 @@ ConnectionPair::ConnectionPair(const PairConfig& config) : random(config.seed) {
 }
 
 PathDescription ConnectionPair::describe_path(std::size_t link_index) {
-  return {static_cast<PathId>(link_index), fmt::format("link-{}", link_index), kGatewayAddress};
+  return {static_cast<PathId>(link_index), fmt::format("link-{}", link_index), {kGatewayAddress}};
 }
 
 void ConnectionPair::set_path(std::size_t link_index, std::uint8_t priority) const {

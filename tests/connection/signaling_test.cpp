@@ -102,7 +102,7 @@ TEST_F(SignalingTest, AddressIdIsReusedOnlyAfterItsRemovalIsConfirmed) {
 }
 
 TEST_F(SignalingTest, PathTriesAdvertisedAddressesAndLeavesRemovedOne) {
-  links[1].unreachable_address = describe_path(1).gateway_address;
+  links[1].unreachable_address = describe_path(1).gateway_addresses.front();
   advertise_addresses({"203.0.113.1", "203.0.113.2"});
   open_paths(2);
   EXPECT_EQ(to_string(get_path_statistics(robot, 1).remote_address), "203.0.113.1:7000");
@@ -115,7 +115,7 @@ TEST_F(SignalingTest, PathTriesAdvertisedAddressesAndLeavesRemovedOne) {
 TEST_F(SignalingTest, RelayedPathIgnoresAdvertisedAddresses) {
   PathDescription description = describe_path(1);
   description.is_relayed = true;
-  links[1].unreachable_address = description.gateway_address;
+  links[1].unreachable_address = description.gateway_addresses.front();
   advertise_addresses({"203.0.113.1"});
   robot.connection->set_path(now, description);
   EXPECT_FALSE(wait_for_agreement(2, 10s));

@@ -84,12 +84,12 @@ TestFleet::TestFleet(FleetOptions fleet_options)
       robots(options.robot_count),
       gateways(options.gateway_count) {
   std::vector<Peer> gateway_peers;
-  std::vector<SocketAddress> addresses;
+  std::vector<std::vector<SocketAddress>> addresses;
   for (TestGateway& gateway : gateways) {
     gateway.config.private_keys = {crypto::draw_private_key(random)};
     gateway_peers.push_back({fmt::format("gateway-{}", addresses.size()),
                              derive_public_key(gateway.config.private_keys[0])});
-    addresses.push_back(get_gateway_address(addresses.size()));
+    addresses.push_back({get_gateway_address(addresses.size())});
   }
   std::vector<Peer> robot_peers;
   for (TestRobot& robot : robots) {

@@ -33,4 +33,9 @@ bool AddressTable::has_address_id(std::uint8_t address_id) const {
   return std::ranges::count(entries_, address_id, &PathTable::Address::address_id) != 0;
 }
 
+bool AddressTable::has_ip_address(const SocketAddress& address) const {
+  return std::ranges::any_of(entries_,
+                             [&](const auto& entry) { return entry.address.ip == address.ip; });
+}
+
 }  // namespace mpdgram::connection

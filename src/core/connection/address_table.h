@@ -16,6 +16,8 @@ class AddressTable {
   /// Returns the entries, sorted by Address ID.
   [[nodiscard]] const std::vector<PathTable::Address>& get_entries() const { return entries_; }
   [[nodiscard]] bool has_address_id(std::uint8_t address_id) const;
+  /// Ignores the port of `address`.
+  [[nodiscard]] bool has_ip_address(const SocketAddress& address) const;
 
  private:
   std::vector<PathTable::Address> entries_;

@@ -63,7 +63,9 @@ void Connection::run_control_plane(TimePoint now) {
     if (path->is_in_service && state_.transfer.poll_mtu_black_hole(path->identity.get_slot())) {
       path->mtu.restart_search(now);
     }
+    path->mtu.record_demand(now, max_offered_size_ + wire::kDataPacketOverhead);
   }
+  max_offered_size_ = 0;
   report_path_table();
   has_control_output_ = true;
   control_deadline_ = now + kMaintenanceInterval;
@@ -80,6 +82,34 @@ std::optional<Transmit> Connection::poll_control_plane(TimePoint now, std::span<
         {control_deadline_, state_.close_deadline, get_control_packet_timeout(now, state_)});
   }
   return transmit;
+}
+
+void Connection::handle_packet_too_big(TimePoint now, const PacketTooBig& report,
+                                       const wire::PacketHeader& header) {
+  Path* path =
+      state_.paths.find_path(state_.is_robot() ? header.source_port : header.destination_port);
+  if (path == nullptr || !path->is_in_service) {
+    return;
+  }
+  const std::size_t size = subflow::to_packet_size(report.mtu, path->routes.get_route().remote);
+  if (report.is_local) {
+    path->mtu.lower_limit(now, size);
+    state_.paths.update_path(now, *path);
+  } else {
+    path->mtu.handle_reported_limit(now, size);
+  }
+  has_control_output_ = true;
+}
+
+std::optional<SocketAddress> Connection::find_responsive_address(TimePoint now,
+                                                                 PathId path_id) const {
+  for (const Path* path : state_.paths.list_paths()) {
+    const Route& route = path->routes.get_route();
+    if (route.path == path_id && state_.paths.is_responsive(now, *path)) {
+      return route.remote;
+    }
+  }
+  return std::nullopt;
 }
 
 void Connection::set_path(TimePoint now, const PathDescription& description) {
@@ -197,6 +227,9 @@ ConnectionStatistics Connection::get_statistics(TimePoint now) const {
   for (const Path* path : state_.paths.list_paths()) {
     if (path->machine.get_state() == subflow::State::respond) {
       continue;  // The gateway does not know the path's name yet.
+    }
+    if (path_manager_ && path_manager_->is_replacement(*path)) {
+      continue;
     }
     statistics.paths.push_back({.name = path->name,
                                 .subflow_id = path->identity.get_id(),

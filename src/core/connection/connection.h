@@ -35,6 +35,9 @@ class Connection {
   /// connection's statistics count that.
   std::optional<DropReason> handle_packet(TimePoint now, const ReceivedPacket& packet,
                                           const wire::PacketView& view);
+  /// Handles `report`, whose packet has `header`.
+  void handle_packet_too_big(TimePoint now, const PacketTooBig& report,
+                             const wire::PacketHeader& header);
   void handle_timeout(TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const;
   /// Writes the next packet to `buffer`, which has at least kMaxPacketSize bytes.
@@ -72,6 +75,9 @@ class Connection {
   [[nodiscard]] bool is_established() const { return state_.paths.has_opened(); }
   [[nodiscard]] bool is_peer_draining() const { return state_.is_peer_draining; }
   [[nodiscard]] TimePoint get_last_receive_time() const { return last_receive_time_; }
+  /// Returns the peer's address on `path_id`, if a subflow there works in both directions.
+  [[nodiscard]] std::optional<SocketAddress> find_responsive_address(TimePoint now,
+                                                                     PathId path_id) const;
   /// Returns why the connection has ended, if it has. The caller then finishes the Transfer.
   [[nodiscard]] std::optional<ResetReason> get_reset_reason() const { return state_.reset_reason; }
   /// Returns true if the connection has ended and has nothing more to send.
@@ -102,6 +108,8 @@ class Connection {
   /// The per-packet functions do control-plane work only if one of these two says so.
   TimePoint control_deadline_;
   bool has_control_output_ = true;
+  /// The largest payload that was offered since the latest run_control_plane.
+  std::size_t max_offered_size_ = 0;
   ConnectionState state_;
   std::optional<PathManager> path_manager_;
   transfer::EndpointContext& context_;

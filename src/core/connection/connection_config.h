@@ -17,11 +17,13 @@ namespace mpdgram::connection {
 struct PathDescription {
   PathId path_id{};
   std::string name;
-  SocketAddress gateway_address;
+  /// At least one, in order of preference. The gateway need not be at all of them.
+  std::vector<SocketAddress> gateway_addresses;
   std::uint8_t priority = kDefaultPathPriority;
   bool is_metered = false;
-  /// If true, `gateway_address` is a relay, and addresses from MP_ADDADDR are not tried.
+  /// If true, `gateway_addresses` are relays, and addresses from MP_ADDADDR are not tried.
   bool is_relayed = false;
+  std::size_t mtu = kMaxMtu;  ///< The MTU of the interface.
 };
 
 /// The first subflow after its Request and Response. The sequence numbers must be authenticated.

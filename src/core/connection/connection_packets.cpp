@@ -182,6 +182,9 @@ std::optional<RefusalReason> Connection::send_batch(TimePoint now, SendId first_
   if (!check_liveness(now)) {
     return RefusalReason::not_connected;
   }
+  for (const Payload& payload : batch) {
+    max_offered_size_ = std::max(max_offered_size_, payload.size());
+  }
   return state_.transfer.send_batch(now, first_send_id, batch, options);
 }
 

@@ -71,6 +71,10 @@ void advance_subflow(TimePoint now, ConnectionState& state, Path& path, const In
   if (options.has_feature_options || type == PacketType::response) {
     path.machine.handle_features(packet.numbers, packet.view.options);
   }
+  if (type == PacketType::response && path.machine.get_state() == subflow::State::request &&
+      std::ranges::count(path.join_addresses, packet.route.remote) != 0) {
+    path.routes.set_remote_address(packet.route.remote);
+  }
   handle_handshake_options(state, path, packet.view, options);
   handle_termination_options(now, state, packet.view.header, options);
   path.machine.advance_state(now, packet.numbers, options.challenge_token);

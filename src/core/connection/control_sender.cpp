@@ -49,7 +49,11 @@ Transmit build_subflow_packet(const ConnectionState& state, Path& path, const Co
 std::optional<Transmit> poll_subflow_packet(TimePoint now, const ConnectionState& state, Path& path,
                                             std::span<std::byte> buffer) {
   if (const auto packet = path.machine.poll_packet(now)) {
-    return build_subflow_packet(state, path, *packet, path.routes.get_route(), buffer);
+    Route route = path.routes.get_route();
+    if (packet->type == PacketType::request) {
+      route.remote = path.join_addresses[path.sent.packet_count % path.join_addresses.size()];
+    }
+    return build_subflow_packet(state, path, *packet, route, buffer);
   }
   if (const auto challenge = path.routes.poll_challenge()) {
     const bool is_joining = path.machine.get_state() == subflow::State::respond;

@@ -1,6 +1,7 @@
 #include "core/connection/path_manager.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "core/connection/path_name.h"
 #include "core/connection/subflow_handshake.h"
@@ -20,6 +21,10 @@ constexpr Duration kInitialRequestInterval = 100ms;
 constexpr Duration kPartOpenTimeout = 400ms;
 constexpr Duration kMinRejoinDelay = 50ms;
 constexpr Duration kRejoinJitter = 100ms;
+/// How long a subflow is unresponsive before the gateway's other addresses are tried.
+constexpr Duration kReplacementDelay = 1s;
+/// Bounds the traffic on a dead path. Successive joins take the advertised addresses in rotation.
+constexpr std::size_t kAdvertisedAddressesPerJoin = 3;
 
 void describe_subflow(const PathDescription& description, Path& subflow) {
   subflow.name = sanitize_path_name(description.name);
@@ -27,11 +32,15 @@ void describe_subflow(const PathDescription& description, Path& subflow) {
   subflow.is_metered = description.is_metered;
 }
 
+bool has_listed_address(const PathDescription& description, const Path& subflow) {
+  return std::ranges::count(description.gateway_addresses, subflow.routes.get_route().remote) != 0;
+}
+
 }  // namespace
 
 void PathManager::adopt_path(TimePoint now, Path& path) {
   const Route& route = path.routes.get_route();
-  local_paths_.push_back({{.path_id = route.path, .gateway_address = route.remote}, &path, now});
+  local_paths_.push_back({{.path_id = route.path, .gateway_addresses{route.remote}}, &path, now});
 }
 
 void PathManager::set_path(TimePoint now, const PathDescription& description) {
@@ -41,104 +50,142 @@ void PathManager::set_path(TimePoint now, const PathDescription& description) {
     return;
   }
   const PathDescription& previous = local->description;
-  if (local->subflow != nullptr && local->subflow->sent.packet_count == 0) {
-    describe_subflow(description, *local->subflow);
-  } else if (description.gateway_address != previous.gateway_address ||
-             description.name != previous.name || description.is_metered != previous.is_metered) {
+  if (local->subflow == nullptr && local->join != nullptr && local->join->sent.packet_count == 0) {
+    describe_subflow(description, *local->join);
+  } else if (description.name != previous.name || description.is_metered != previous.is_metered) {
     // Only a handshake conveys these properties.
-    release_subflow(now, *local);
+    release_subflow(now, local->join);
+    release_subflow(now, local->subflow);
     *local = {};
+  } else if (description.gateway_addresses != previous.gateway_addresses) {
+    if (!local->response_time) {
+      release_subflow(now, local->join);
+    }
+    local->next_join_time = now;
   }
   local->description = description;
 }
 
 void PathManager::remove_path(TimePoint now, PathId path_id) {
   if (const auto local = find_local_path(path_id); local != local_paths_.end()) {
-    release_subflow(now, *local);
+    release_subflow(now, local->join);
+    release_subflow(now, local->subflow);
     local_paths_.erase(local);
   }
 }
 
 void PathManager::update_subflows(TimePoint now) {
   for (LocalPath& local : local_paths_) {
+    if (local.join != nullptr) {
+      update_join(now, local);
+    }
     if (local.subflow != nullptr) {
       update_subflow(now, local);
-    } else if (state_.paths.has_opened() && now >= local.next_join_time) {
+    }
+    if (!needs_join(now, local)) {
+      release_subflow(now, local.join);
+      local.failed_join_count = 0;
+    } else if (local.join == nullptr && state_.paths.has_opened() && now >= local.next_join_time) {
       join_path(now, local);
     }
   }
 }
 
-void PathManager::update_subflow(TimePoint now, LocalPath& local) {
-  Path& subflow = *local.subflow;
-  if (!local.response_time && subflow.machine.get_state() != State::request) {
+void PathManager::update_join(TimePoint now, LocalPath& local) {
+  if (!local.response_time && local.join->machine.get_state() != State::request) {
     local.response_time = now;
   }
-  if (has_failed(now, local) || has_withdrawn_address(local)) {
-    release_subflow(now, local);
-    local.failed_join_count = std::min(local.failed_join_count + 1, kMaxRequestDoublingCount);
-    ++local.address_index;
-    local.next_join_time = now + kMinRejoinDelay * (1U << local.failed_join_count) +
-                           state_.random.draw_duration(kRejoinJitter);
-  } else if (subflow.is_in_service) {
-    local.failed_join_count = 0;
-    if (subflow.priority != local.description.priority) {
-      subflow.priority = local.description.priority;
-      state_.paths.update_path(now, subflow);
-      state_.outbox.queue_message(PriorityUpdate{subflow.identity.number, subflow.priority});
-    }
+  if (local.join->is_in_service) {
+    release_subflow(now, local.subflow);
+    local.subflow = std::exchange(local.join, nullptr);
+    local.latest_responsive_time = now;
+    local.has_advertised_address =
+        local.subflow->nonces && !has_listed_address(local.description, *local.subflow) &&
+        state_.gateway_addresses.has_ip_address(local.subflow->routes.get_route().remote);
+  } else if (has_join_failed(now, local)) {
+    release_subflow(now, local.join);
+    defer_join(now, local);
   }
 }
 
-bool PathManager::has_failed(TimePoint now, const LocalPath& local) const {
-  const Path& subflow = *local.subflow;
-  switch (subflow.machine.get_state()) {
+void PathManager::update_subflow(TimePoint now, LocalPath& local) {
+  if (has_subflow_ended(now, local)) {
+    release_subflow(now, local.subflow);
+    defer_join(now, local);
+    return;
+  }
+  Path& subflow = *local.subflow;
+  if (state_.paths.is_responsive(now, subflow)) {
+    local.latest_responsive_time = now;
+  }
+  const SocketAddress& remote = subflow.routes.get_route().remote;
+  if (subflow.mtu.set_max_size(now, subflow::to_packet_size(local.description.mtu, remote))) {
+    state_.paths.update_path(now, subflow);
+  }
+  if (subflow.is_in_service && subflow.priority != local.description.priority) {
+    subflow.priority = local.description.priority;
+    state_.paths.update_path(now, subflow);
+    state_.outbox.queue_message(PriorityUpdate{subflow.identity.number, subflow.priority});
+  }
+}
+
+bool PathManager::has_join_failed(TimePoint now, const LocalPath& local) const {
+  const Path& join = *local.join;
+  switch (join.machine.get_state()) {
     case State::request:
-      return now - subflow.last_receive_time >= kRequestTimeout;
+      return now - join.last_receive_time >= kRequestTimeout;
     case State::part_open:
       // Nothing can replace the first subflow, so only the connection timeout ends its handshake.
       return state_.paths.has_opened() &&
-             now - *local.response_time >=
-                 kPartOpenTimeout + 2 * subflow.machine.get_handshake_rtt();
+             now - *local.response_time >= kPartOpenTimeout + 2 * join.machine.get_handshake_rtt();
     default:
-      return subflow.machine.is_finished() ||
-             now - subflow.last_receive_time >= kSilentSubflowTimeout;
+      return join.machine.is_finished() || now - join.last_receive_time >= kRequestTimeout;
   }
 }
 
-bool PathManager::has_withdrawn_address(const LocalPath& local) const {
-  const SocketAddress& remote = local.subflow->routes.get_route().remote;
-  return local.subflow->nonces && remote != local.description.gateway_address &&
-         std::ranges::none_of(state_.gateway_addresses.get_entries(),
-                              [&](const auto& entry) { return entry.address.ip == remote.ip; });
+bool PathManager::has_subflow_ended(TimePoint now, const LocalPath& local) const {
+  const Path& subflow = *local.subflow;
+  const bool is_withdrawn =
+      local.has_advertised_address &&
+      !state_.gateway_addresses.has_ip_address(subflow.routes.get_route().remote);
+  return is_withdrawn || subflow.machine.is_finished() ||
+         now - subflow.last_receive_time >= kSilentSubflowTimeout;
+}
+
+bool PathManager::needs_join(TimePoint now, const LocalPath& local) {
+  return local.subflow == nullptr || now - local.latest_responsive_time >= kReplacementDelay ||
+         !(local.has_advertised_address || has_listed_address(local.description, *local.subflow));
 }
 
 void PathManager::join_path(TimePoint now, LocalPath& local) {
   const auto address_id = state_.find_free_address_id();
-  if (!address_id || state_.paths.list_paths().size() == kMaxSubflows) {
+  const std::vector<SocketAddress> addresses = list_join_addresses(local);
+  if (!address_id || addresses.empty() || state_.paths.list_paths().size() == kMaxSubflows) {
     return;
   }
-  const std::vector<SocketAddress> addresses = list_gateway_addresses(local);
-  const Route route{.path = local.description.path_id,
-                    .remote = addresses[local.address_index % addresses.size()]};
-  const Duration interval = kInitialRequestInterval * (1U << local.failed_join_count);
-  local.subflow = &start_join(now, state_, allocate_subflow_number(), route,
-                              interval + state_.random.draw_duration(interval / 4));
-  local.subflow->address_id = *address_id;
-  describe_subflow(local.description, *local.subflow);
+  const Duration interval =
+      kInitialRequestInterval * (1U << std::min(local.failed_join_count, kMaxRequestDoublingCount));
+  local.join = &start_join(now, state_, allocate_subflow_number(), local.description.path_id,
+                           addresses, interval + state_.random.draw_duration(interval / 4));
+  local.join->address_id = *address_id;
+  local.response_time.reset();
+  describe_subflow(local.description, *local.join);
 }
 
-void PathManager::release_subflow(TimePoint now, LocalPath& local) {
-  if (local.subflow == nullptr) {
+void PathManager::defer_join(TimePoint now, LocalPath& local) {
+  const unsigned doubling_count = std::min(++local.failed_join_count, kMaxRequestDoublingCount);
+  local.next_join_time =
+      now + kMinRejoinDelay * (1U << doubling_count) + state_.random.draw_duration(kRejoinJitter);
+}
+
+void PathManager::release_subflow(TimePoint now, Path*& subflow) {
+  if (subflow == nullptr) {
     return;
   }
-  if (local.subflow->machine.get_state() != State::request) {
-    state_.outbox.queue_message(
-        wire::MpRemoveAddress{local.subflow->address_id, state_.draw_nonce()});
+  if (subflow->machine.get_state() != State::request) {
+    state_.outbox.queue_message(wire::MpRemoveAddress{subflow->address_id, state_.draw_nonce()});
   }
-  state_.paths.remove_path(now, local.subflow->identity.get_slot());
-  local.subflow = nullptr;
-  local.response_time.reset();
+  state_.paths.remove_path(now, std::exchange(subflow, nullptr)->identity.get_slot());
 }
 
 std::uint64_t PathManager::allocate_subflow_number() {
@@ -151,16 +198,28 @@ std::uint64_t PathManager::allocate_subflow_number() {
   return latest_subflow_number_;
 }
 
-std::vector<SocketAddress> PathManager::list_gateway_addresses(const LocalPath& local) const {
-  std::vector<SocketAddress> addresses{local.description.gateway_address};
-  if (!local.description.is_relayed) {
-    for (const PathTable::Address& entry : state_.gateway_addresses.get_entries()) {
+std::vector<SocketAddress> PathManager::list_join_addresses(const LocalPath& local) const {
+  std::vector<SocketAddress> addresses = local.description.gateway_addresses;
+  if (!local.description.is_relayed && (local.failed_join_count > 0 || local.subflow != nullptr)) {
+    const auto& entries = state_.gateway_addresses.get_entries();
+    const std::size_t first_index =
+        (std::max(local.failed_join_count, 1U) - 1) * kAdvertisedAddressesPerJoin;
+    const std::size_t count = std::min(entries.size(), kAdvertisedAddressesPerJoin);
+    for (std::size_t offset = 0; offset < count; ++offset) {
+      addresses.push_back(entries[(first_index + offset) % entries.size()].address);
       // MP_ADDADDR has no UDP port. A gateway listens on the same one at every address.
-      addresses.push_back(entry.address);
-      addresses.back().port = local.description.gateway_address.port;
+      addresses.back().port = addresses.front().port;
     }
   }
+  if (local.subflow != nullptr) {
+    std::erase(addresses, local.subflow->routes.get_route().remote);
+  }
   return addresses;
+}
+
+bool PathManager::is_replacement(const Path& path) const {
+  const auto local = std::ranges::find(local_paths_, &path, &LocalPath::join);
+  return local != local_paths_.end() && local->subflow != nullptr;
 }
 
 std::vector<PathManager::LocalPath>::iterator PathManager::find_local_path(PathId path_id) {
@@ -170,9 +229,9 @@ std::vector<PathManager::LocalPath>::iterator PathManager::find_local_path(PathI
 
 void PathManager::append_statistics(std::vector<PathStatistics>& statistics) const {
   for (const LocalPath& local : local_paths_) {
-    if (local.subflow == nullptr) {
+    if (local.subflow == nullptr && local.join == nullptr) {
       statistics.push_back({.name = local.description.name,
-                            .remote_address = local.description.gateway_address,
+                            .remote_address = local.description.gateway_addresses.front(),
                             .priority = local.description.priority});
     }
   }

@@ -7,13 +7,14 @@
 
 namespace mpdgram::connection {
 
-/// A subflow that has received nothing for this long is replaced. Until then it is probed.
+/// A subflow that has received nothing for this long is removed. Until then it is probed.
 inline constexpr Duration kSilentSubflowTimeout = std::chrono::seconds{20};
 
 /// A robot's path manager: keeps one subflow on each local path, with the path's priority.
 ///
-/// The robot alone decides which subflows exist, and the gateway follows. A failed join is repeated
-/// without limit, each time to the gateway's next address.
+/// The robot alone decides which subflows exist, and the gateway follows. A join races the
+/// gateway's addresses, and is repeated without limit. While a subflow is unresponsive, joins try
+/// the other addresses. Only a join that has opened, and so is authenticated, replaces the subflow.
 class PathManager {
  public:
   explicit PathManager(ConnectionState& state) : state_(state) {}
@@ -25,28 +26,36 @@ class PathManager {
 
   /// Removes failed subflows, starts the joins that are due and announces changed priorities.
   void update_subflows(TimePoint now);
+  /// Returns true if `path` is a join that is to replace an open subflow.
+  [[nodiscard]] bool is_replacement(const Path& path) const;
   /// Appends an entry for each local path that has no subflow.
   void append_statistics(std::vector<PathStatistics>& statistics) const;
 
  private:
   struct LocalPath {
     PathDescription description;
-    Path* subflow = nullptr;
-    /// When the subflow's Response arrived. From then on the gateway may regard it as open.
+    Path* join = nullptr;  ///< The subflow whose handshake is in progress.
+    /// When the Response of `join` arrived. From then on the gateway may regard it as open.
     std::optional<TimePoint> response_time;
     TimePoint next_join_time = TimePoint::min();
     unsigned failed_join_count = 0;
-    /// The index of the next join's destination in list_gateway_addresses, modulo their count.
-    std::size_t address_index = 0;
+    Path* subflow = nullptr;  ///< The subflow that has opened.
+    TimePoint latest_responsive_time;
+    /// Whether the remote address of `subflow` came from MP_ADDADDR.
+    bool has_advertised_address = false;
   };
 
   std::vector<LocalPath>::iterator find_local_path(PathId path_id);
-  [[nodiscard]] std::vector<SocketAddress> list_gateway_addresses(const LocalPath& local) const;
-  [[nodiscard]] bool has_withdrawn_address(const LocalPath& local) const;
-  [[nodiscard]] bool has_failed(TimePoint now, const LocalPath& local) const;
+  [[nodiscard]] std::vector<SocketAddress> list_join_addresses(const LocalPath& local) const;
+  [[nodiscard]] bool has_join_failed(TimePoint now, const LocalPath& local) const;
+  [[nodiscard]] bool has_subflow_ended(TimePoint now, const LocalPath& local) const;
+  [[nodiscard]] static bool needs_join(TimePoint now, const LocalPath& local);
+  void update_join(TimePoint now, LocalPath& local);
   void update_subflow(TimePoint now, LocalPath& local);
   void join_path(TimePoint now, LocalPath& local);
-  void release_subflow(TimePoint now, LocalPath& local);
+  void defer_join(TimePoint now, LocalPath& local);
+  /// Removes `subflow`, if it is not null, and sets it to null.
+  void release_subflow(TimePoint now, Path*& subflow);
   [[nodiscard]] std::uint64_t allocate_subflow_number();
 
   ConnectionState& state_;

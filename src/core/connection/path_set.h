@@ -32,6 +32,8 @@ struct Path : subflow::Subflow {
   std::string name;
   std::optional<JoinNonces> nonces;    ///< Absent on the first subflow.
   std::vector<std::byte> init_cookie;  ///< The robot echoes it until the subflow opens.
+  /// The Requests of a robot's join go to these in rotation. The first Response selects one.
+  std::vector<SocketAddress> join_addresses;
   TimePoint next_rtt_report_time = kNever;
 };
 

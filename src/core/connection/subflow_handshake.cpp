@@ -88,12 +88,14 @@ Path& adopt_first_subflow(TimePoint now, ConnectionState& state, const FirstSubf
 }
 
 Path& start_join(TimePoint now, ConnectionState& state, std::uint64_t subflow_number,
-                 const Route& route, Duration request_interval) {
+                 PathId path_id, const std::vector<SocketAddress>& addresses,
+                 Duration request_interval) {
   Path& path = state.create_path(
       now, subflow_number,
       StateMachine::start_request(subflow::draw_initial_sequence_number(state.random),
-                                  make_features(state), request_interval),
-      route);
+                                  make_features(state), request_interval / std::ssize(addresses)),
+      {.path = path_id, .remote = addresses.front()});
+  path.join_addresses = addresses;
   path.nonces = JoinNonces{state.draw_nonce()};
   return path;
 }

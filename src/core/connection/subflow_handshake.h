@@ -19,9 +19,11 @@ namespace mpdgram::connection {
 /// Creates the first subflow, in PARTOPEN (robot) or RESPOND (gateway).
 Path& adopt_first_subflow(TimePoint now, ConnectionState& state, const FirstSubflow& first);
 
-/// Creates a robot's subflow in REQUEST, which sends a Request every `request_interval`.
+/// Creates a robot's subflow in REQUEST, which sends a Request to each of `addresses` per
+/// `request_interval`.
 Path& start_join(TimePoint now, ConnectionState& state, std::uint64_t subflow_number,
-                 const Route& route, Duration request_interval);
+                 PathId path_id, const std::vector<SocketAddress>& addresses,
+                 Duration request_interval);
 
 /// Handles a Request for a subflow that the gateway does not have. Changes no state unless the
 /// packet is authentic and its subflow number is new.

@@ -39,6 +39,14 @@ class BasicCore : public Interface {
     });
   }
 
+  void handle_packet_too_big(TimePoint now, const PacketTooBig& report) final {
+    if (const auto view = wire::parse_packet(report.bytes)) {
+      sessions_.modify_session(now, view->header.connection_id, [&](Session& session) {
+        session.get_connection().handle_packet_too_big(now, report, view->header);
+      });
+    }
+  }
+
   void set_wall_clock_offset(Duration offset) final {
     context_.endpoint.wall_clock_offset = offset;
   }

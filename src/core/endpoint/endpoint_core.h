@@ -24,6 +24,8 @@ class EndpointCore {
   virtual void handle_packet(TimePoint now, const ReceivedPacket& packet) = 0;
   /// An optional hint that `packet` goes to handle_packet after two other packets.
   virtual void prefetch_state(const ReceivedPacket& /*packet*/) {}
+  /// Ignores `report` unless it quotes the identifiers of an open connection and subflow.
+  virtual void handle_packet_too_big(TimePoint now, const PacketTooBig& report) = 0;
   /// Runs the timers that have expired at `now`. Pass the waiting packets to handle_packet first.
   virtual void handle_timeout(TimePoint now) = 0;
   /// Reports the result of committing a batch from poll_log_batch: once per batch, in order.

@@ -26,8 +26,8 @@ HandshakeAttempt::HandshakeAttempt(const crypto::KeyPair& robot_key, const Peer&
 void HandshakeAttempt::start_round(const LocalPaths& paths) {
   ++round_count_;
   for (const auto& [path_id, path] : paths) {
-    if (const auto address = find_gateway_address(path, config_.peer)) {
-      requests_.push_back({.route = {.path = path_id, .remote = *address}, .round = round_count_});
+    for (const SocketAddress& address : get_gateway_addresses(path, config_.peer)) {
+      requests_.push_back({.route = {.path = path_id, .remote = address}, .round = round_count_});
     }
   }
 }
@@ -39,7 +39,7 @@ std::optional<Transmit> HandshakeAttempt::poll_transmit(TimePoint now,
   }
   Request& request = requests_[sent_count_];
   request.send_time = now;
-  const auto cookie = cookies_.find(request.route.path);
+  const auto cookie = cookies_.find({request.route.path, request.route.remote});
   content_.cookie = cookie != cookies_.end() ? std::optional{cookie->second} : std::nullopt;
   auto packet = encode_request(request_id_, initial_number_ + sent_count_, features_, content_);
   append_mac(header_key_, packet);
@@ -110,7 +110,7 @@ HandshakeAttempt::Reply HandshakeAttempt::handle_unauthenticated_reset(
     Request request, const wire::PacketView& view) {
   if (const auto cookie = find_cookie(view)) {
     // Only a path's first cookie causes an extra Request, so that forged ones cause no flood.
-    if (cookies_.insert_or_assign(request.route.path, *cookie).second) {
+    if (cookies_.insert_or_assign({request.route.path, request.route.remote}, *cookie).second) {
       requests_.push_back(request);
     }
     return CookieReceived{};

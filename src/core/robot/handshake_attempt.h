@@ -36,7 +36,7 @@ class HandshakeAttempt {
   [[nodiscard]] Epoch get_epoch() const { return config_.epoch; }
   [[nodiscard]] unsigned get_round_count() const { return round_count_; }
 
-  /// Queues a Request for each of `paths` that can reach the gateway.
+  /// Queues a Request for each of `paths` and each address of the gateway on it.
   void start_round(const LocalPaths& paths);
   [[nodiscard]] std::optional<Transmit> poll_transmit(TimePoint now, std::span<std::byte> buffer);
   [[nodiscard]] Reply handle_packet(const ReceivedPacket& packet, const wire::PacketView& view);
@@ -65,7 +65,8 @@ class HandshakeAttempt {
   std::vector<Request> requests_;
   std::size_t sent_count_ = 0;
   unsigned round_count_ = 0;
-  std::map<PathId, Cookie> cookies_;
+  /// A cookie is bound to the source address, which depends on the path and the destination.
+  std::map<std::pair<PathId, SocketAddress>, Cookie> cookies_;
   /// Repeated Responses have the same Noise message, which is decrypted once.
   std::optional<OpenedResponse> response_;
 };

@@ -8,15 +8,21 @@ namespace mpdgram::endpoint {
 
 using LocalPaths = std::map<PathId, LocalPath>;
 
-/// Returns where `path` sends to reach `gateway`, or nothing if it cannot reach it now.
-[[nodiscard]] inline std::optional<SocketAddress> find_gateway_address(const LocalPath& path,
-                                                                       PeerId gateway) {
+/// Returns where `path` sends to reach `gateway`. The result is empty if it cannot reach it now.
+[[nodiscard]] inline std::span<const SocketAddress> get_gateway_addresses(const LocalPath& path,
+                                                                          PeerId gateway) {
   const auto index = static_cast<std::size_t>(gateway);
-  if (path.link_state != LinkState::up || index >= path.gateway_addresses.size() ||
-      path.gateway_addresses[index].family == AddressFamily::unspecified) {
-    return std::nullopt;
+  if (path.link_state != LinkState::up || index >= path.gateway_addresses.size()) {
+    return {};
   }
   return path.gateway_addresses[index];
+}
+
+/// Returns the first result of get_gateway_addresses, if there is one.
+[[nodiscard]] inline std::optional<SocketAddress> find_gateway_address(const LocalPath& path,
+                                                                       PeerId gateway) {
+  const auto addresses = get_gateway_addresses(path, gateway);
+  return addresses.empty() ? std::nullopt : std::optional{addresses.front()};
 }
 
 }  // namespace mpdgram::endpoint

@@ -27,9 +27,14 @@ constexpr Duration kFailedGatewayDelay = 200ms;
 enum class SearchCause : std::uint8_t { none, disconnected, gateway_silent, gateway_draining };
 
 void apply_path(TimePoint now, Session& session, PathId path_id, const LocalPath& path) {
-  if (const auto address = find_gateway_address(path, session.get_peer())) {
-    session.get_connection().set_path(
-        now, {path_id, path.name, *address, path.priority, path.is_metered, path.is_relayed});
+  if (const auto addresses = get_gateway_addresses(path, session.get_peer()); !addresses.empty()) {
+    session.get_connection().set_path(now, {path_id,
+                                            path.name,
+                                            {addresses.begin(), addresses.end()},
+                                            path.priority,
+                                            path.is_metered,
+                                            path.is_relayed,
+                                            path.mtu});
   } else {
     session.probe_peer(now);
     session.get_connection().remove_path(now, path_id);
@@ -106,6 +111,14 @@ class RobotCoreImpl final : public BasicCore<RobotCore> {
   void remove_path(TimePoint now, PathId path_id) override {
     set_path(now, path_id, {.link_state = LinkState::down});
     paths_.erase(path_id);
+  }
+
+  [[nodiscard]] PathLiveness get_path_liveness(TimePoint now, PathId path_id) const override {
+    const Session* current = find_current_session();
+    if (current == nullptr || !current->is_reachable()) {
+      return {};
+    }
+    return {current->get_peer(), current->get_connection().find_responsive_address(now, path_id)};
   }
 
   void set_profile(TimePoint now, Profile profile) override {

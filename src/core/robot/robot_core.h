@@ -25,14 +25,23 @@ enum class LinkState : std::uint8_t { up, down, no_route };
 /// One local link of a robot.
 struct LocalPath {
   std::string name;
-  /// Where to send for each of RobotCoreConfig::gateways. Unspecified: unreachable on this path.
-  std::vector<SocketAddress> gateway_addresses;
+  /// For each of RobotCoreConfig::gateways, the addresses at which it may be, in order of
+  /// preference. Handshakes race them. Empty: the gateway is unreachable on this path.
+  std::vector<std::vector<SocketAddress>> gateway_addresses;
   LinkState link_state = LinkState::up;
   std::uint8_t priority = kDefaultPathPriority;
   bool is_metered = false;
   /// If true, `gateway_addresses` are relays, and addresses from MP_ADDADDR are not tried.
   bool is_relayed = false;
+  std::size_t mtu = kMaxMtu;  ///< The MTU of the interface.
   friend bool operator==(const LocalPath&, const LocalPath&) = default;
+};
+
+struct PathLiveness {
+  /// The gateway of the current connection, unless it is silent on every path.
+  std::optional<PeerId> gateway;
+  /// The address at which that gateway answers on the path, if it does.
+  std::optional<SocketAddress> responsive_address;
 };
 
 /// The core of mpdgram::Robot. It starts to connect when it has a path.
@@ -45,6 +54,7 @@ class RobotCore : public EndpointCore {
   /// Adds the path `path_id` or updates it.
   virtual void set_path(TimePoint now, PathId path_id, const LocalPath& path) = 0;
   virtual void remove_path(TimePoint now, PathId path_id) = 0;
+  [[nodiscard]] virtual PathLiveness get_path_liveness(TimePoint now, PathId path_id) const = 0;
   virtual void set_profile(TimePoint now, Profile profile) = 0;
   [[nodiscard]] virtual Result<void> set_weight(TimePoint now, unsigned weight) = 0;
 

@@ -17,6 +17,8 @@ constexpr unsigned kMaxUnansweredRoundCount = 8;
 constexpr Duration kMinRestartInterval = 1s;
 constexpr Duration kMinRaiseInterval = 30s;
 constexpr Duration kMaxRaiseInterval = 480s;
+constexpr Duration kDemandedRaiseInterval = 3s;
+constexpr Duration kDemandLifetime = 10s;
 constexpr Duration kRoundTimeoutMargin = 100ms;
 constexpr Duration kReorderMargin = 5ms;
 
@@ -34,6 +36,52 @@ void MtuProber::restart_search(TimePoint now) {
     end_round();
     enter_phase(Phase::verify);
     next_time_ = std::max(now, finish_time_ + kMinRestartInterval);
+  }
+}
+
+bool MtuProber::set_max_size(TimePoint now, std::size_t max_size) {
+  const std::size_t previous_size = std::exchange(max_size_, max_size);
+  if (max_size == previous_size) {
+    return false;
+  }
+  // A limit that only the interface has imposed follows the interface upward too.
+  verify_limit(now, limit_ == previous_size ? max_size : std::min(limit_, max_size));
+  return true;
+}
+
+void MtuProber::lower_limit(TimePoint now, std::size_t size) {
+  if (size < limit_) {
+    verify_limit(now, size);
+  }
+}
+
+void MtuProber::verify_limit(TimePoint now, std::size_t limit) {
+  if (phase_ == Phase::raise || trial_) {
+    next_time_ = now;
+  }
+  end_round();
+  previous_trial_.reset();
+  limit_ = limit;
+  upper_bound_ = limit;
+  validated_size_ = std::min(validated_size_, limit);
+  enter_phase(Phase::verify);
+}
+
+void MtuProber::handle_reported_limit(TimePoint now, std::size_t size) {
+  if (size < limit_) {
+    reported_limit_ = size;
+    restart_search(now);
+  }
+}
+
+void MtuProber::record_demand(TimePoint now, std::size_t size) {
+  if (size <= limit_) {
+    return;
+  }
+  demanded_size_ = size;
+  demand_expiry_time_ = now + kDemandLifetime;
+  if (phase_ == Phase::raise && !trial_ && size <= max_size_) {
+    next_time_ = std::min(next_time_, finish_time_ + kDemandedRaiseInterval);
   }
 }
 
@@ -81,7 +129,7 @@ void MtuProber::handle_success(TimePoint now, std::size_t size) {
   lower_bound_ = size;
   validated_size_ = size;
   limit_ = std::max(limit_, size);
-  if (size == max_size_ || (phase_ == Phase::verify && size == limit_)) {
+  if (size == max_size_ || size == reported_limit_ || (phase_ == Phase::verify && size == limit_)) {
     finish_search(now);
     return;
   }
@@ -107,6 +155,7 @@ void MtuProber::handle_failure(TimePoint now) {
 
 void MtuProber::finish_search(TimePoint now) {
   finish_time_ = now;
+  reported_limit_ = 0;
   limit_ = lower_bound_;
   upper_bound_ = lower_bound_;
   enter_phase(Phase::raise);
@@ -135,7 +184,12 @@ std::size_t MtuProber::get_trial_size() const {
   if (phase_ == Phase::verify) {
     return limit_;
   }
-  return phase_ == Phase::search ? (lower_bound_ + upper_bound_ + 1) / 2 : lower_bound_ + 1;
+  if (phase_ != Phase::search) {
+    return lower_bound_ + 1;
+  }
+  const bool is_report_plausible =
+      lower_bound_ < reported_limit_ && reported_limit_ <= upper_bound_;
+  return is_report_plausible ? reported_limit_ : (lower_bound_ + upper_bound_ + 1) / 2;
 }
 
 }  // namespace mpdgram::subflow

@@ -18,7 +18,7 @@ namespace mpdgram::subflow {
 ///     verify   Try the current limit. Usually the first round succeeds and ends the probing.
 ///     search   Binary search for the largest size that passes.
 ///     confirm  Lower the limit once that size has passed and the next one failed, many times.
-///     raise    Much later, try the size above a lowered limit again.
+///     raise    Try the size above a lowered limit again: rarely, unless datagrams need it.
 ///
 /// Every success above the presumed maximum resumes the search, which undoes random losses.
 class MtuProber {
@@ -33,6 +33,20 @@ class MtuProber {
   /// Verifies the limit again, unless that is in progress. Congestion also causes restarts, so they
   /// take effect at most once per second.
   void restart_search(TimePoint now);
+  /// Sets what the interface's MTU allows. Returns true if that is a change.
+  bool set_max_size(TimePoint now, std::size_t max_size);
+  /// Lowers the limit at once, because this host refuses packets above `size`.
+  void lower_limit(TimePoint now, std::size_t size);
+  /// Handles an ICMP report of the limit. It only shortens the search: `size` becomes the limit if
+  /// the current limit fails and `size` passes (RFC 8899 section 4.6.2).
+  void handle_reported_limit(TimePoint now, std::size_t size);
+  /// Records that the application has offered a datagram whose packet has `size` bytes.
+  void record_demand(TimePoint now, std::size_t size);
+  /// Returns true if the limit excludes a recently offered datagram.
+  [[nodiscard]] bool is_below_demand(TimePoint now) const {
+    return demanded_size_ > limit_ && now < demand_expiry_time_;
+  }
+
   /// Returns the size of the probe to send now as packet `number`. `rtt` is the path's.
   [[nodiscard]] std::optional<std::size_t> poll_probe(TimePoint now, Duration rtt,
                                                       PacketNumber number);
@@ -55,6 +69,7 @@ class MtuProber {
     std::size_t size = 0;
   };
 
+  void verify_limit(TimePoint now, std::size_t limit);
   void enter_phase(Phase phase);
   void end_round();
   void finish_search(TimePoint now);
@@ -68,6 +83,9 @@ class MtuProber {
   /// The bounds of the search: `lower_bound_` has passed, and `upper_bound_ + 1` has failed.
   std::size_t lower_bound_ = kMinLimit;
   std::size_t upper_bound_;
+  std::size_t reported_limit_ = 0;  ///< From ICMP, for the current search.
+  std::size_t demanded_size_ = 0;
+  TimePoint demand_expiry_time_;
   Phase phase_ = Phase::verify;
   unsigned failure_count_ = 0;
   unsigned unanswered_round_count_ = 0;

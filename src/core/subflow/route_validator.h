@@ -27,6 +27,8 @@ class RouteValidator {
 
   [[nodiscard]] const Route& get_route() const { return current_.route; }
   [[nodiscard]] std::uint64_t get_token() const { return current_.token; }
+  /// Robot only: selects the gateway address that has answered a join.
+  void set_remote_address(const SocketAddress& address) { current_.route.remote = address; }
 
   /// Returns true if the current route has delivered neither packet `number` nor a later one.
   [[nodiscard]] bool is_ahead_of_route(PacketNumber number) const {

@@ -5,11 +5,6 @@
 #include <utility>
 
 namespace mpdgram::subflow {
-namespace {
-
-constexpr std::size_t kMaxMtu = 1500;
-
-}  // namespace
 
 Subflow::Subflow(const SubflowIdentity& subflow_identity, const crypto::ConnectionSecret& secret,
                  StateMachine state_machine, const Route& route, TimePoint mtu_probe_time)
@@ -18,7 +13,7 @@ Subflow::Subflow(const SubflowIdentity& subflow_identity, const crypto::Connecti
       identity(subflow_identity),
       routes({.route = route}),
       machine(std::move(state_machine)),
-      mtu(mtu_probe_time, kMaxMtu - get_ip_udp_header_size(route.remote)) {}
+      mtu(mtu_probe_time, to_packet_size(kMaxMtu, route.remote)) {}
 
 PacketBuilder::PacketBuilder(Subflow& subflow, const ControlPacket& packet,
                              std::span<std::byte> buffer)

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <span>
 
@@ -12,6 +13,12 @@ namespace mpdgram::subflow {
 
 [[nodiscard]] constexpr crypto::Role to_role(bool is_robot) {
   return is_robot ? crypto::Role::robot : crypto::Role::gateway;
+}
+
+/// Returns the largest UDP payload to `remote` that `mtu` allows, within the range of MtuProber.
+[[nodiscard]] constexpr std::size_t to_packet_size(std::size_t mtu, const SocketAddress& remote) {
+  const std::size_t header_size = get_ip_udp_header_size(remote);
+  return std::clamp(mtu, MtuProber::kMinLimit + header_size, kMaxMtu) - header_size;
 }
 
 struct SubflowIdentity {

@@ -10,19 +10,6 @@ namespace {
 /// About 80 full-size packets, which bounds what a stalled modem holds.
 constexpr int kSendBufferSize = 96 << 10;
 constexpr int kReceiveBufferSize = 1 << 20;
-constexpr Duration kJoinCheckInterval = std::chrono::seconds{1};
-constexpr unsigned kJoinChecksPerAddress = 3;
-
-bool is_joining(const Statistics& statistics, const std::string& path_name) {
-  const auto has_joining_path = [&](const std::vector<PathStatistics>& paths) {
-    return std::ranges::any_of(paths, [&](const PathStatistics& path) {
-      return path.name == path_name && path.status == PathStatus::joining;
-    });
-  };
-  return has_joining_path(statistics.unconnected_paths) ||
-         std::ranges::any_of(statistics.connections, has_joining_path,
-                             &ConnectionStatistics::paths);
-}
 
 /// Returns [::], which carries both families, or 0.0.0.0 if the kernel has no IPv6.
 SocketAddress get_wildcard_address() {
@@ -74,32 +61,12 @@ Result<void> PathBinder::open_socket(const PathBinding& binding, BoundPath& path
       .map([&path] { path.has_socket = true; });
 }
 
-void PathBinder::rotate_silent_addresses(TimePoint now) {
-  if (now < next_check_time_) {
-    return;
-  }
-  next_check_time_ = now + kJoinCheckInterval;
-  for (auto& [binding, path] : paths_) {
-    const bool has_alternative = std::ranges::any_of(
-        path.discovered.candidates, [](const auto& addresses) { return addresses.size() > 1; });
-    if (!has_alternative || !is_joining(core_.get_statistics(now), binding.path_name)) {
-      path.joining_check_count = 0;
-    } else if (++path.joining_check_count % kJoinChecksPerAddress == 0) {
-      ++path.rotation_count;
-      publish_path(now, path);
-    }
-  }
-}
-
 void PathBinder::publish_path(TimePoint now, const BoundPath& path) {
   endpoint::LocalPath local_path = path.discovered.properties;
   if (!path.has_socket) {
     local_path.link_state = endpoint::LinkState::down;
   }
-  for (const std::vector<SocketAddress>& candidates : path.discovered.candidates) {
-    local_path.gateway_addresses.push_back(
-        candidates.empty() ? SocketAddress{} : candidates[path.rotation_count % candidates.size()]);
-  }
+  local_path.gateway_addresses = path.discovered.candidates;
   registry_.set_path(now, path.path_id, local_path);
 }
 

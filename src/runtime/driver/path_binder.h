@@ -18,17 +18,11 @@ class PathBinder {
   /// later call opens it, and the result is that failure.
   Result<void> update_paths(TimePoint now, const DiscoveredPaths& discovered);
 
-  /// Moves each path that cannot join to the next address of each gateway's host name. A route
-  /// does not prove that an address works: IPv6 is often routed and then filtered.
-  void rotate_silent_addresses(TimePoint now);
-
  private:
   struct BoundPath {
     PathId path_id{};
     DiscoveredPath discovered;
     bool has_socket = false;
-    std::size_t rotation_count = 0;
-    unsigned joining_check_count = 0;  ///< Consecutive checks that found the path joining.
   };
 
   Result<void> open_socket(const PathBinding& binding, BoundPath& path);

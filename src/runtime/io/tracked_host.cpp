@@ -36,6 +36,12 @@ void TrackedHost::update_addresses(TimePoint now) {
   }
 }
 
+void TrackedHost::request_lookup(TimePoint now) {
+  if (next_lookup_time_ != kNever) {
+    next_lookup_time_ = std::min(next_lookup_time_, std::max(now, finish_time_ + kRetryInterval));
+  }
+}
+
 void TrackedHost::handle_network_change(TimePoint now) {
   if (has_failed_ && !lookup_.valid()) {
     next_lookup_time_ = now;
@@ -56,6 +62,7 @@ void TrackedHost::start_lookup() {
 }
 
 void TrackedHost::finish_lookup(TimePoint now, const LookupResult& result) {
+  finish_time_ = now;
   has_failed_ = !result;
   next_lookup_time_ = now + (has_failed_ ? kRetryInterval : kRefreshInterval);
   if (has_failed_) {

@@ -24,6 +24,9 @@ class TrackedHost {
 
   /// Takes the result of a finished lookup, and starts a lookup if one is due.
   void update_addresses(TimePoint now);
+  /// Makes a lookup due 2 s after the previous one, instead of 60 s. Call it while the addresses
+  /// do not work.
+  void request_lookup(TimePoint now);
   /// Makes a failed lookup due again at once, since a name server may have become reachable.
   void handle_network_change(TimePoint now);
 
@@ -38,6 +41,7 @@ class TrackedHost {
   std::vector<SocketAddress> addresses_;
   std::future<LookupResult> lookup_;
   TimePoint next_lookup_time_ = TimePoint::min();
+  TimePoint finish_time_;  ///< When the latest lookup ended.
   bool has_failed_ = false;
 };
 
