@@ -5,6 +5,7 @@ find_package(OpenSSL 3 REQUIRED COMPONENTS Crypto)
 find_package(Threads REQUIRED)
 find_package(tl-expected REQUIRED)
 find_package(PkgConfig REQUIRED)
+pkg_check_modules(cares REQUIRED IMPORTED_TARGET libcares>=1.16)
 pkg_check_modules(mnl REQUIRED IMPORTED_TARGET libmnl)
 
 if(MPDGRAM_BUILD_PROGRAM)

@@ -58,7 +58,11 @@ Result<std::unique_ptr<Gateway>> open_worker(const GatewayConfig& config,
         .clock = clock, .needs_wall_clock = config.policy.stated_clock_error.has_value()};
     auto driver = std::make_unique<runtime::SocketDriver>(std::move(random), std::move(*core_owner),
                                                           std::move(*resources), options);
-    return driver->get_sockets().add_socket(PathId{}, std::move(socket)).map([&] {
+    const auto open_send_socket = [worker_count =
+                                       core_config.worker_count](const io::UdpSocket& member) {
+      return runtime::open_group_socket(member, worker_count);
+    };
+    return driver->get_sockets().add_socket(PathId{}, std::move(socket), open_send_socket).map([&] {
       driver->process();
       return make_gateway_adapter(core, listen_address, std::move(driver));
     });

@@ -28,11 +28,17 @@ class RobotDriver final : public runtime::SocketDriver {
 
   [[nodiscard]] runtime::PathRegistry& get_registry() { return registry_; }
 
-  [[nodiscard]] Result<void> start_paths(std::vector<runtime::PathSelector> selectors) {
+  /// Sets the paths and their destinations. Working subflows are not affected by a later call.
+  [[nodiscard]] Result<void> set_selectors(std::vector<runtime::PathSelector> selectors,
+                                           const std::filesystem::path& state_directory) {
+    if (monitor_) {
+      monitor_->set_selectors(std::move(selectors));
+      return {};
+    }
     if (const auto paths = runtime::find_static_paths(selectors)) {
       return binder_.update_paths(get_time(), *paths);
     }
-    return runtime::PathMonitor::start(std::move(selectors))
+    return runtime::PathMonitor::start(std::move(selectors), state_directory)
         .and_then([this](std::unique_ptr<runtime::PathMonitor> monitor) {
           monitor_ = std::move(monitor);
           return add_extra_descriptor(monitor_->get_descriptor());
@@ -57,6 +63,9 @@ class RobotDriver final : public runtime::SocketDriver {
     if (is_readable) {
       // Statistics show a path without a socket as down, and the monitor's next result retries it.
       apply_monitored_paths(now);
+    }
+    if (auto reports = binder_.check_liveness(now); reports && monitor_) {
+      monitor_->set_reports(std::move(*reports));
     }
     epoch_store_.update_latest_epoch(core_.get_latest_epoch());
   }
@@ -123,7 +132,7 @@ Result<std::unique_ptr<Robot>> open_socket_robot(const RobotConfig& config,
   auto driver =
       std::make_unique<RobotDriver>(std::move(random), core, std::move(*core_owner),
                                     std::move(*resources), options, std::move(epoch_store));
-  return driver->start_paths(std::move(*selectors)).map([&] {
+  return driver->set_selectors(std::move(*selectors), config.state_directory).map([&] {
     driver->process();
     runtime::PathRegistry& registry = driver->get_registry();
     return make_robot_adapter(core, registry, std::move(driver));

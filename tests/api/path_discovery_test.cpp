@@ -11,13 +11,14 @@ using testing::Pair;
 
 const SocketAddress kIpv4Gateway = parse_socket_address("192.0.2.1:7000").value();
 const SocketAddress kIpv6Gateway = parse_socket_address("[2001:db8::1]:7000").value();
+const SocketAddress kIpv4Source = parse_ip_address("192.168.8.100").value();
 
 class PathDiscoveryTest : public testing::Test {
  protected:
   io::Interface& add_interface(const std::string& name) {
     const auto index = static_cast<unsigned>(network.interfaces.size() + 1);
-    return network.interfaces.emplace_back(
-        io::Interface{.name = name, .index = index, .is_running = true, .has_ipv4_address = true});
+    return network.interfaces.emplace_back(io::Interface{
+        .name = name, .index = index, .is_running = true, .addresses = {kIpv4Source}});
   }
 
   [[nodiscard]] runtime::DiscoveredPaths discover_configured_paths(
@@ -58,7 +59,7 @@ TEST_F(PathDiscoveryTest, PatternSkipsInterfaceThatAnotherPathNames) {
 
 TEST_F(PathDiscoveryTest, PathIsDownWithoutInterfaceCarrierOrAddress) {
   add_interface("wlan0").is_running = false;
-  add_interface("wlan1").has_ipv4_address = false;
+  add_interface("wlan1").addresses.clear();
   EXPECT_THAT(discover_states({{"lte", "wwan*"}, {"wifi", "wlan*"}}),
               ElementsAre(Pair("lte", LinkState::down), Pair("wifi/wlan0", LinkState::down),
                           Pair("wifi/wlan1", LinkState::down)));
@@ -83,11 +84,24 @@ TEST_F(PathDiscoveryTest, ChecksRoutePerInterface) {
 
 TEST_F(PathDiscoveryTest, CandidatesHaveAddressFamiliesOfInterface) {
   io::Interface& interface = add_interface("wwan0");
-  EXPECT_THAT(discover_configured_paths({{"lte", "wwan0"}}).begin()->second.candidates,
-              ElementsAre(ElementsAre(kIpv4Gateway)));
-  interface.has_ipv6_address = true;
-  EXPECT_THAT(discover_configured_paths({{"lte", "wwan0"}}).begin()->second.candidates,
-              ElementsAre(ElementsAre(kIpv6Gateway, kIpv4Gateway)));
+  EXPECT_THAT(
+      discover_configured_paths({{"lte", "wwan0"}}).begin()->second.properties.gateway_addresses,
+      ElementsAre(ElementsAre(kIpv4Gateway)));
+  interface.addresses.push_back(parse_ip_address("fd00::2").value());
+  EXPECT_THAT(
+      discover_configured_paths({{"lte", "wwan0"}}).begin()->second.properties.gateway_addresses,
+      ElementsAre(ElementsAre(kIpv6Gateway, kIpv4Gateway)));
+}
+
+TEST_F(PathDiscoveryTest, FindsRouteThatOnlyOneSourceAddressSelects) {
+  const SocketAddress routed_source = parse_ip_address("10.0.0.2").value();
+  add_interface("wwan0").addresses.push_back(routed_source);
+  network.has_route = [=](const io::RouteQuery& query) { return query.source == routed_source; };
+  const auto path = discover_configured_paths({{"lte", "wwan0"}}).begin()->second;
+  EXPECT_EQ(path.properties.link_state, LinkState::up);
+  EXPECT_THAT(path.source_addresses, ElementsAre(Pair(kIpv4Gateway, routed_source)));
+  EXPECT_THAT(discover_states({{"lte", "wwan0", "192.168.8.100"}}),
+              ElementsAre(Pair("lte", LinkState::no_route)));
 }
 
 }  // namespace

@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from daemons import Fleet
+from deployment import Deployment
 from namespaces import Network, find_missing_support
 
 
@@ -43,3 +44,8 @@ def network():
         pytest.skip(f"network namespaces with veth and NAT are unavailable: {reason}")
     with contextlib.closing(Network()) as instance:
         yield instance
+
+
+@pytest.fixture
+def deployment(network, fleet):
+    return Deployment(fleet, network)

@@ -50,6 +50,11 @@ class Host:
         """Returns the output of the shell commands, each of which must succeed."""
         return subprocess.check_output([*self.prefix, "sh", "-ec", "\n".join(commands)], text=True)
 
+    def set_name_servers(self, path, *addresses):
+        """Replaces the host's /etc/resolv.conf with a new file at `path`."""
+        path.write_text("".join(f"nameserver {address}\n" for address in addresses))
+        self.run_script(f"mount --bind {path} /etc/resolv.conf")
+
     @contextlib.contextmanager
     def enter_network(self):
         """Makes the sockets that are created in this context belong to the host."""

@@ -9,12 +9,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-TEST(TrackedHostTest, KnowsIpAddressWithoutLookup) {
-  const TrackedHost host{"[::1]:7000", nullptr};
-  EXPECT_THAT(host.get_addresses(), testing::ElementsAre(*parse_socket_address("[::1]:7000")));
-  EXPECT_EQ(host.get_next_timeout(), kNever);
-}
-
 TEST(TrackedHostTest, ResolvesNameInBackgroundAndSchedulesRefresh) {
   const auto notifier = std::make_shared<Notifier>(Notifier::open().value());
   TrackedHost host{"localhost:7000", notifier};
@@ -24,6 +18,8 @@ TEST(TrackedHostTest, ResolvesNameInBackgroundAndSchedulesRefresh) {
   host.update_addresses(TimePoint{});
   EXPECT_THAT(host.get_addresses(), testing::Contains(*parse_socket_address("127.0.0.1:7000")));
   EXPECT_EQ(host.get_next_timeout(), TimePoint{60s});
+  host.request_lookup(TimePoint{1s});
+  EXPECT_EQ(host.get_next_timeout(), TimePoint{2s});
 }
 
 }  // namespace

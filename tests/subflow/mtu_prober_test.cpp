@@ -65,6 +65,47 @@ TEST(MtuProberTest, FindsEveryLimitExactly) {
   }
 }
 
+TEST(MtuProberTest, LocalLimitAppliesAtOnce) {
+  ProbedPath path{.max_size = 1252};
+  path.prober.lower_limit(path.now, 1252);
+  EXPECT_EQ(path.prober.get_limit(), 1252U);
+  path.advance_time(1s);
+  EXPECT_EQ(path.prober.get_validated_size(), 1252U);
+  EXPECT_EQ(path.sent_byte_count, 1252 + MtuProber::kReferenceSize);
+}
+
+TEST(MtuProberTest, TrueIcmpReportShortensSearch) {
+  ProbedPath path{.max_size = 1252};
+  path.prober.handle_reported_limit(path.now, 1252);
+  path.advance_time(8 * kRtt);
+  EXPECT_EQ(path.prober.get_limit(), 1252U);
+}
+
+TEST(MtuProberTest, FalseIcmpReportDoesNotLowerLimit) {
+  ProbedPath path;
+  for (int count = 0; count < 100; ++count) {
+    path.prober.handle_reported_limit(path.now, 600);
+    path.advance_time(100ms);
+  }
+  EXPECT_EQ(path.lowest_limit, kMaxPacketSize);
+}
+
+TEST(MtuProberTest, FindsIncreaseWithinFiveSecondsWhileDatagramsNeedIt) {
+  ProbedPath path{.max_size = 1000};
+  const auto offer_datagrams = [&](int second_count) {
+    for (int count = 0; count < second_count; ++count) {
+      path.prober.record_demand(path.now, 1300);
+      path.advance_time(1s);
+    }
+  };
+  offer_datagrams(600);
+  EXPECT_TRUE(path.prober.is_below_demand(path.now));
+  path.max_size = kMaxPacketSize;
+  offer_datagrams(5);
+  EXPECT_EQ(path.prober.get_limit(), kMaxPacketSize);
+  EXPECT_FALSE(path.prober.is_below_demand(path.now));
+}
+
 TEST(MtuProberTest, RandomLossDoesNotLowerLimit) {
   for (const std::size_t size : {std::size_t{1252}, kMaxPacketSize}) {
     for (unsigned seed = 0; seed < 500; ++seed) {

@@ -57,7 +57,8 @@ void PathManager::set_path(TimePoint now, const PathDescription& description) {
     release_subflow(now, local->join);
     release_subflow(now, local->subflow);
     *local = {};
-  } else if (description.gateway_addresses != previous.gateway_addresses) {
+  } else if (!std::ranges::is_permutation(description.gateway_addresses,
+                                          previous.gateway_addresses)) {
     if (!local->response_time) {
       release_subflow(now, local->join);
     }

@@ -42,6 +42,7 @@ struct PathLiveness {
   std::optional<PeerId> gateway;
   /// The address at which that gateway answers on the path, if it does.
   std::optional<SocketAddress> responsive_address;
+  friend bool operator==(const PathLiveness&, const PathLiveness&) = default;
 };
 
 /// The core of mpdgram::Robot. It starts to connect when it has a path.

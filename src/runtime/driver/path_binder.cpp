@@ -10,6 +10,13 @@ namespace {
 /// About 80 full-size packets, which bounds what a stalled modem holds.
 constexpr int kSendBufferSize = 96 << 10;
 constexpr int kReceiveBufferSize = 1 << 20;
+constexpr Duration kLivenessCheckInterval = std::chrono::milliseconds{100};
+/// How long a path is unresponsive before it is reported as such, which starts DNS queries.
+constexpr Duration kSilenceReportDelay = std::chrono::milliseconds{700};
+/// How long one source port is tried. Longer than a handover, and than a join on a slow path.
+constexpr Duration kSourcePortTimeout = std::chrono::seconds{2};
+/// A path that has been responsive for this long no longer receives on its previous ports.
+constexpr Duration kPreviousPortTimeout = std::chrono::seconds{3};
 
 /// Returns [::], which carries both families, or 0.0.0.0 if the kernel has no IPv6.
 SocketAddress get_wildcard_address() {
@@ -25,7 +32,7 @@ Result<void> PathBinder::update_paths(TimePoint now, const DiscoveredPaths& disc
     const bool is_gone = !discovered.contains(entry.first);
     if (is_gone) {
       registry_.remove_path(now, entry.second.path_id);
-      sockets_.remove_socket(entry.second.path_id);
+      sockets_.remove_sockets(entry.second.path_id);
     }
     return is_gone;
   });
@@ -37,37 +44,74 @@ Result<void> PathBinder::update_paths(TimePoint now, const DiscoveredPaths& disc
       path.path_id = static_cast<PathId>(next_path_id_++);
     }
     path.discovered = discovered_path;
-    if (const auto opened = open_socket(binding, path); !opened) {
-      result = make_error("path {:?}: {}", binding.path_name, opened.error().message);
+    endpoint::LocalPath properties = discovered_path.properties;
+    if (!path.has_socket && properties.link_state != endpoint::LinkState::down) {
+      if (const auto opened = open_socket(now, binding, path); !opened) {
+        result = make_error("path {:?}: {}", binding.path_name, opened.error().message);
+        properties.link_state = endpoint::LinkState::down;
+      }
     }
-    publish_path(now, path);
+    sockets_.set_source_addresses(path.path_id, discovered_path.source_addresses);
+    registry_.set_path(now, path.path_id, properties);
   }
   return result;
 }
 
-Result<void> PathBinder::open_socket(const PathBinding& binding, BoundPath& path) {
-  if (path.has_socket || path.discovered.properties.link_state == endpoint::LinkState::down) {
-    return {};
-  }
+Result<void> PathBinder::open_socket(TimePoint now, const PathBinding& binding, BoundPath& path) {
+  path.socket_open_time = now;
   const bool has_address = binding.address.family != AddressFamily::unspecified;
   return io::UdpSocket::open(
              {.local_address = has_address ? binding.address : get_wildcard_address(),
               .device = binding.device,
               .receive_buffer_size = kReceiveBufferSize,
-              .send_buffer_size = kSendBufferSize})
+              .send_buffer_size = kSendBufferSize,
+              .queues_errors = true})
       .and_then([&](io::UdpSocket socket) {
         return sockets_.add_socket(path.path_id, std::move(socket));
       })
       .map([&path] { path.has_socket = true; });
 }
 
-void PathBinder::publish_path(TimePoint now, const BoundPath& path) {
-  endpoint::LocalPath local_path = path.discovered.properties;
-  if (!path.has_socket) {
-    local_path.link_state = endpoint::LinkState::down;
+std::optional<PathReports> PathBinder::check_liveness(TimePoint now) {
+  if (now < next_check_time_) {
+    return std::nullopt;
   }
-  local_path.gateway_addresses = path.discovered.candidates;
-  registry_.set_path(now, path.path_id, local_path);
+  next_check_time_ = now + kLivenessCheckInterval;
+  bool has_changed = false;
+  for (auto& [binding, path] : paths_) {
+    has_changed |= check_path(now, binding, path);
+  }
+  if (!has_changed) {
+    return std::nullopt;
+  }
+  PathReports reports;
+  for (const auto& [binding, path] : paths_) {
+    reports.emplace(binding, path.report);
+  }
+  return reports;
+}
+
+bool PathBinder::check_path(TimePoint now, const PathBinding& binding, BoundPath& path) {
+  const PathReport report{core_.get_path_liveness(now, path.path_id),
+                          registry_.is_available(path.path_id)};
+  const bool is_silent = !report.liveness.responsive_address && report.is_available &&
+                         path.has_socket &&
+                         path.discovered.properties.link_state == endpoint::LinkState::up;
+  if (std::exchange(path.is_silent, is_silent) != is_silent) {
+    path.transition_time = now;
+  }
+  if (!is_silent && now - path.transition_time >= kPreviousPortTimeout) {
+    sockets_.remove_previous_sockets(path.path_id);
+  }
+  if (is_silent && binding.address.port == 0 &&
+      now - std::max(path.transition_time, path.socket_open_time) >= kSourcePortTimeout) {
+    // After a failure, the current socket stays in use.
+    static_cast<void>(open_socket(now, binding, path));
+  }
+  if (is_silent && now - path.transition_time < kSilenceReportDelay) {
+    return false;
+  }
+  return std::exchange(path.report, report) != report;
 }
 
 }  // namespace mpdgram::runtime

@@ -1,32 +1,45 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "runtime/driver/socket_table.h"
-#include "runtime/paths/path_discovery.h"
+#include "runtime/paths/gateway_resolver.h"
 #include "runtime/paths/path_registry.h"
 
 namespace mpdgram::runtime {
 
-/// Gives each discovered path of a robot a PathId, a socket and one address per gateway.
+/// Gives each discovered path of a robot a PathId and a socket, and a silent path a new socket.
+///
+/// A NAT, firewall or load balancer creates a flow's entry on its first packet, and each retry
+/// refreshes that entry, even a wrong one. A new source port gets a new one (RFC 6773 section 3.8).
 class PathBinder {
  public:
   PathBinder(const endpoint::RobotCore& core, SocketTable& sockets, PathRegistry& registry)
       : core_(core), sockets_(sockets), registry_(registry) {}
 
-  /// Replaces the paths with `discovered`. A path whose socket cannot be opened is down until a
+  /// Replaces the paths with `discovered`. A path whose socket cannot be opened is unusable until a
   /// later call opens it, and the result is that failure.
   Result<void> update_paths(TimePoint now, const DiscoveredPaths& discovered);
+
+  /// Changes the source port of each path that has been silent for too long. Returns the paths'
+  /// reports if one has changed.
+  [[nodiscard]] std::optional<PathReports> check_liveness(TimePoint now);
 
  private:
   struct BoundPath {
     PathId path_id{};
     DiscoveredPath discovered;
     bool has_socket = false;
+    TimePoint socket_open_time;
+    bool is_silent = false;     ///< Whether the path can send, and its gateway does not answer.
+    TimePoint transition_time;  ///< When `is_silent` last changed.
+    PathReport report;
   };
 
-  Result<void> open_socket(const PathBinding& binding, BoundPath& path);
-  void publish_path(TimePoint now, const BoundPath& path);
+  Result<void> open_socket(TimePoint now, const PathBinding& binding, BoundPath& path);
+  /// Returns true if `path.report` has changed.
+  bool check_path(TimePoint now, const PathBinding& binding, BoundPath& path);
 
   const endpoint::RobotCore& core_;
   SocketTable& sockets_;

@@ -1,7 +1,6 @@
 #include "runtime/driver/socket_table.h"
 
 #include <algorithm>
-#include <cstring>
 
 namespace mpdgram::runtime {
 namespace {
@@ -22,19 +21,52 @@ SocketTable::SocketTable(io::Poller& poller, const io::Clock& clock, std::size_t
     : poller_(poller),
       clock_(clock),
       capture_(std::move(capture)),
-      receive_batch_(batch_capacity),
-      send_batch_(batch_capacity) {}
+      receive_batch_(batch_capacity) {}
 
-Result<void> SocketTable::add_socket(PathId path_id, io::UdpSocket socket) {
-  Entry entry{path_id, std::move(socket)};
-  return update_polling(entry, has_wakeups_).map([&] { entries_.push_back(std::move(entry)); });
+Result<void> SocketTable::add_socket(PathId path_id, io::UdpSocket socket,
+                                     SendSocketOpener open_send_socket) {
+  Entry entry{
+      path_id, std::move(socket), {receive_batch_.get_capacity(), std::move(open_send_socket)}};
+  return update_polling(entry, has_wakeups_).map([&] {
+    close_sockets(path_id, 1, 1);
+    entries_.push_back(std::move(entry));
+  });
 }
 
-void SocketTable::remove_socket(PathId path_id) {
-  if (Entry* const entry = find_entry(path_id)) {
+void SocketTable::remove_sockets(PathId path_id) {
+  close_sockets(path_id, 0, 0);
+  set_source_addresses(path_id, {});
+}
+
+void SocketTable::close_sockets(PathId path_id, std::ptrdiff_t oldest_count,
+                                std::ptrdiff_t newest_count) {
+  const auto end_index = std::ranges::count(entries_, path_id, &Entry::path_id) - newest_count;
+  auto entry = entries_.begin();
+  for (std::ptrdiff_t index = 0; index < end_index; ++index) {
+    entry = std::ranges::find(entry, entries_.end(), path_id, &Entry::path_id);
+    if (index < oldest_count) {
+      ++entry;
+      continue;
+    }
     other_drop_count_ += entry->socket.get_receive_drop_count();
     update_polling(*entry, false);
-    entries_.erase(entries_.begin() + (entry - entries_.data()));
+    entry = entries_.erase(entry);
+  }
+}
+
+void SocketTable::set_source_addresses(PathId path_id,
+                                       const std::map<SocketAddress, SocketAddress>& addresses) {
+  std::erase_if(source_routes_, [&](const Route& route) { return route.path == path_id; });
+  for (const auto& [destination, source] : addresses) {
+    source_routes_.push_back({path_id, source, destination});
+  }
+}
+
+void SocketTable::apply_source_address(Route& route) const {
+  for (const Route& source_route : source_routes_) {
+    if (source_route.path == route.path && source_route.remote == route.remote) {
+      route.local = source_route.local;
+    }
   }
 }
 
@@ -59,13 +91,14 @@ Result<void> SocketTable::update_polling(Entry& entry, bool is_polled) {
 }
 
 SocketTable::Entry* SocketTable::find_entry(PathId path_id) {
-  const auto entry = std::ranges::find(entries_, path_id, &Entry::path_id);
-  return entry == entries_.end() ? nullptr : &*entry;
+  const auto entry =
+      std::ranges::find(entries_.rbegin(), entries_.rend(), path_id, &Entry::path_id);
+  return entry == entries_.rend() ? nullptr : &*entry;
 }
 
 void SocketTable::mark_readable(PathId path_id) {
-  if (Entry* const entry = find_entry(path_id)) {
-    entry->is_readable = true;
+  for (Entry& entry : entries_) {
+    entry.is_readable |= entry.path_id == path_id;
   }
 }
 
@@ -89,6 +122,12 @@ std::size_t SocketTable::receive_batch(endpoint::EndpointCore& core, Entry& entr
   const std::size_t packet_count = packets.size();
   entry.is_readable = packet_count == receive_batch_.get_capacity();
   const TimePoint now = clock_.get_time();
+  // A queued error also makes a socket readable.
+  if (packets.empty() && entry.socket.queues_errors()) {
+    if (const auto report = entry.socket.poll_packet_too_big(scratch_buffer_)) {
+      core.handle_packet_too_big(now, *report);
+    }
+  }
   entry.overload_policy.handle_read(now, entry.is_readable);
   while (!packets.empty() &&
          packets.front().arrival_time < entry.overload_policy.get_drop_threshold(now)) {
@@ -113,39 +152,40 @@ std::size_t SocketTable::receive_batch(endpoint::EndpointCore& core, Entry& entr
 }
 
 void SocketTable::transmit_packets(endpoint::EndpointCore& core, TimePoint now) {
-  Entry* batch_entry = nullptr;
-  while (true) {
-    const std::span<std::byte> buffer = send_batch_.get_buffer();
-    const std::optional<Transmit> transmit = core.poll_transmit(now, buffer);
-    if (!transmit) {
-      break;
-    }
-    Entry* const entry = find_entry(transmit->route.path);
+  // The core names the path after it has written the packet. It writes to the batch of the previous
+  // packet's socket, so only a change of path costs a copy.
+  std::span<std::byte> buffer =
+      entries_.empty() ? scratch_buffer_ : entries_.back().sender.get_batch().get_buffer();
+  while (std::optional<Transmit> transmit = core.poll_transmit(now, buffer)) {
+    Route& route = transmit->route;
+    Entry* const entry = find_entry(route.path);
     if (entry == nullptr) {
       continue;
     }
-    if (entry != batch_entry && !send_batch_.is_empty()) {
-      send_batch(batch_entry);
-      std::memcpy(send_batch_.get_buffer().data(), buffer.data(), transmit->size);
-    }
-    batch_entry = entry;
+    const auto packet = buffer.first(transmit->size);
     if (capture_) {
-      capture_->record_packet(io::Direction::sent,
-                              get_local_address(transmit->route, entry->socket),
-                              transmit->route.remote, buffer.first(transmit->size));
+      capture_->record_packet(io::Direction::sent, get_local_address(route, entry->socket),
+                              route.remote, packet);
     }
-    send_batch_.commit_packet(transmit->route, transmit->size);
-    if (send_batch_.is_full()) {
-      send_batch(entry);
+    apply_source_address(route);
+    io::SendBatch& batch = entry->sender.get_batch();
+    if (packet.data() == batch.get_buffer().data()) {
+      batch.commit_packet(route, packet.size());
+    } else {
+      batch.append_packet(route, packet);
+    }
+    if (batch.is_full()) {
+      send_batches(core, now);
       now = clock_.get_time();
     }
+    buffer = batch.get_buffer();
   }
-  send_batch(batch_entry);
+  send_batches(core, now);
 }
 
-void SocketTable::send_batch(Entry* entry) {
-  if (entry != nullptr) {
-    send_error_count_ += entry->socket.send(send_batch_).packet_count;
+void SocketTable::send_batches(endpoint::EndpointCore& core, TimePoint now) {
+  for (Entry& entry : entries_) {
+    send_error_count_ += entry.sender.send_batch(entry.socket, core, now);
   }
 }
 

@@ -1,30 +1,40 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <vector>
 
 #include "core/endpoint/endpoint_core.h"
 #include "runtime/driver/overload_policy.h"
+#include "runtime/driver/packet_sender.h"
 #include "runtime/io/packet_capture.h"
 #include "runtime/io/poller.h"
 #include "runtime/io/udp_socket.h"
 
 namespace mpdgram::runtime {
 
-/// An endpoint's UDP sockets, one per PathId. Moves packets between them and the core.
+/// An endpoint's UDP sockets. Moves packets between them and the core.
 class SocketTable {
  public:
   /// Sockets are added to `poller` with their PathId as the token. `capture` may be null.
   SocketTable(io::Poller& poller, const io::Clock& clock, std::size_t batch_capacity,
               std::shared_ptr<io::PacketCapture> capture);
 
-  [[nodiscard]] Result<void> add_socket(PathId path_id, io::UdpSocket socket);
-  void remove_socket(PathId path_id);
+  /// Makes `path_id` send from `socket`. Two of its previous sockets keep receiving: the oldest, to
+  /// which the peer may still send, and the newest, to which an answer may be on its way.
+  /// `open_send_socket` is for the PacketSender.
+  [[nodiscard]] Result<void> add_socket(PathId path_id, io::UdpSocket socket,
+                                        SendSocketOpener open_send_socket = {});
+  void remove_previous_sockets(PathId path_id) { close_sockets(path_id, 0, 1); }
+  void remove_sockets(PathId path_id);
+  /// Sets the source IP address of the packets of `path_id`, by destination.
+  void set_source_addresses(PathId path_id,
+                            const std::map<SocketAddress, SocketAddress>& addresses);
   /// While `is_enabled` is false, arriving packets do not make the poller readable, and
   /// receive_packets reads every socket.
   void set_wakeups_enabled(bool is_enabled);
 
-  /// Notes that the poller reported the socket of `path_id`.
+  /// Notes that the poller reported a socket of `path_id`.
   void mark_readable(PathId path_id);
   /// Passes a bounded number of waiting packets to `core`, and returns that number.
   std::size_t receive_packets(endpoint::EndpointCore& core);
@@ -39,22 +49,28 @@ class SocketTable {
   struct Entry {
     PathId path_id;
     io::UdpSocket socket;
+    PacketSender sender;
     bool is_polled = false;
     bool is_readable = false;
     OverloadPolicy overload_policy;
   };
 
+  /// Returns the newest socket of `path_id`, or null.
   [[nodiscard]] Entry* find_entry(PathId path_id);
+  /// Closes the sockets of `path_id`, except its `oldest_count` oldest and `newest_count` newest.
+  void close_sockets(PathId path_id, std::ptrdiff_t oldest_count, std::ptrdiff_t newest_count);
+  void apply_source_address(Route& route) const;
   Result<void> update_polling(Entry& entry, bool is_polled);
   std::size_t receive_batch(endpoint::EndpointCore& core, Entry& entry);
-  void send_batch(Entry* entry);
+  void send_batches(endpoint::EndpointCore& core, TimePoint now);
 
   io::Poller& poller_;
   io::Clock clock_;
   std::shared_ptr<io::PacketCapture> capture_;
-  std::vector<Entry> entries_;
+  std::vector<Entry> entries_;  ///< Oldest first.
+  std::vector<Route> source_routes_;
   io::ReceiveBatch receive_batch_;
-  io::SendBatch send_batch_;
+  std::array<std::byte, kMaxPacketSize> scratch_buffer_{};
   bool has_wakeups_ = true;
   std::uint64_t send_error_count_ = 0;
   /// Packets dropped under overload, or by sockets that have since been removed.

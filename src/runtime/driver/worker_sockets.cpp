@@ -43,6 +43,14 @@ Result<void> set_group_option(const io::UdpSocket& socket, int name, const Value
   return {};
 }
 
+Result<io::UdpSocket> open_gateway_socket(const SocketAddress& address, bool reuses_port) {
+  return io::UdpSocket::open({.local_address = address,
+                              .receive_buffer_size = kWorkerReceiveBufferSize,
+                              .send_buffer_size = kWorkerSendBufferSize,
+                              .reuses_port = reuses_port,
+                              .reports_destination = true});
+}
+
 }  // namespace
 
 Result<std::vector<io::UdpSocket>> open_worker_sockets(const SocketAddress& address,
@@ -51,32 +59,29 @@ Result<std::vector<io::UdpSocket>> open_worker_sockets(const SocketAddress& addr
     return make_error("worker count {} is not between 1 and {}", worker_count,
                       endpoint::kMaxWorkerCount);
   }
-  io::UdpSocketOptions options{.local_address = address,
-                               .receive_buffer_size = kWorkerReceiveBufferSize,
-                               .send_buffer_size = kWorkerSendBufferSize,
-                               .reports_destination = true};
   std::vector<io::UdpSocket> sockets;
-  const auto open_socket = [&] {
-    return io::UdpSocket::open(options).map(
-        [&sockets](io::UdpSocket socket) { sockets.push_back(std::move(socket)); });
-  };
-  // The first socket is bound without SO_REUSEPORT, so that it cannot join another gateway's group.
-  Result<void> result = open_socket();
-  if (result && worker_count > 1) {
-    options.local_address = sockets.front().get_local_address();
-    options.reuses_port = true;
-    result = set_group_option(sockets.front(), SO_REUSEPORT, 1);
-    while (result && sockets.size() < worker_count) {
-      result = open_socket();
+  while (sockets.size() < worker_count) {
+    // The first socket is bound without SO_REUSEPORT, so it cannot join another gateway's group.
+    auto socket = sockets.empty() ? open_gateway_socket(address, false)
+                                  : open_group_socket(sockets.front(), worker_count);
+    if (!socket) {
+      return tl::unexpected{socket.error()};
     }
-    result = result.and_then([&] {
-      std::vector<sock_filter> program = make_steering_program(worker_count);
-      return set_group_option(
-          sockets.front(), SO_ATTACH_REUSEPORT_CBPF,
-          sock_fprog{static_cast<std::uint16_t>(program.size()), program.data()});
-    });
+    sockets.push_back(std::move(*socket));
   }
-  return result.map([&sockets] { return std::move(sockets); });
+  return sockets;
+}
+
+Result<io::UdpSocket> open_group_socket(const io::UdpSocket& member, std::size_t worker_count) {
+  return set_group_option(member, SO_REUSEPORT, 1)
+      .and_then([&] { return open_gateway_socket(member.get_local_address(), true); })
+      .and_then([&](io::UdpSocket socket) {
+        std::vector<sock_filter> program = make_steering_program(worker_count);
+        const sock_fprog filter{static_cast<std::uint16_t>(program.size()), program.data()};
+        return set_group_option(member, SO_ATTACH_REUSEPORT_CBPF, filter).map([&socket] {
+          return std::move(socket);
+        });
+      });
 }
 
 }  // namespace mpdgram::runtime

@@ -12,4 +12,9 @@ namespace mpdgram::runtime {
 [[nodiscard]] Result<std::vector<io::UdpSocket>> open_worker_sockets(const SocketAddress& address,
                                                                      std::size_t worker_count);
 
+/// Adds a socket to the group of `member`. No packet is steered to the sockets after the first
+/// `worker_count`, so those can be closed at any time.
+[[nodiscard]] Result<io::UdpSocket> open_group_socket(const io::UdpSocket& member,
+                                                      std::size_t worker_count);
+
 }  // namespace mpdgram::runtime

@@ -1,1 +1,1 @@
-mpdgram_add_module(io DEPENDS mpdgram_base PkgConfig::mnl Threads::Threads)
+mpdgram_add_module(io DEPENDS mpdgram_base PkgConfig::cares PkgConfig::mnl Threads::Threads)

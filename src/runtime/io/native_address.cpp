@@ -29,6 +29,12 @@ SocketAddress from_native_address(const NativeAddress& native) {
   return address;
 }
 
+SocketAddress read_socket_address(const sockaddr& address) {
+  NativeAddress native{.generic = address};
+  std::memcpy(&native, &address, native.get_size());
+  return from_native_address(native);
+}
+
 bool is_loopback(const SocketAddress& address) {
   const NativeAddress native = to_native_address(address);
   return address.family == AddressFamily::ipv6 ? IN6_IS_ADDR_LOOPBACK(&native.ipv6.sin6_addr)

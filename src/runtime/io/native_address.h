@@ -25,6 +25,8 @@ union NativeAddress {
 [[nodiscard]] NativeAddress to_native_address(const SocketAddress& address);
 /// Converts an IPv4-mapped IPv6 address to IPv4.
 [[nodiscard]] SocketAddress from_native_address(const NativeAddress& native);
+/// `address` is the start of a sockaddr_in or a sockaddr_in6.
+[[nodiscard]] SocketAddress read_socket_address(const sockaddr& address);
 
 /// Returns true for 0.0.0.0, :: and an unspecified address.
 [[nodiscard]] constexpr bool is_wildcard(const SocketAddress& address) {

@@ -4,8 +4,8 @@
 #include <libmnl/libmnl.h>
 #include <linux/rtnetlink.h>
 #include <net/if.h>
+#include <sys/ioctl.h>
 
-#include <cstring>
 #include <map>
 
 #include "runtime/io/udp_socket.h"
@@ -24,14 +24,25 @@ Result<NetlinkSocket> open_netlink_socket(int flags) {
   return socket;
 }
 
-void add_address(Interface& interface, const sockaddr& address) {
-  if (address.sa_family == AF_INET) {
-    interface.has_ipv4_address = true;
-  } else if (address.sa_family == AF_INET6) {
-    sockaddr_in6 ipv6{};
-    std::memcpy(&ipv6, &address, sizeof(ipv6));
-    interface.has_ipv6_address |= !IN6_IS_ADDR_LINKLOCAL(&ipv6.sin6_addr);
+void add_address(Interface& interface, const sockaddr& native) {
+  if (native.sa_family != AF_INET && native.sa_family != AF_INET6) {
+    return;
   }
+  const SocketAddress address = read_socket_address(native);
+  const in6_addr ipv6 = to_native_address(address).ipv6.sin6_addr;
+  if (address.family == AddressFamily::ipv4 || !IN6_IS_ADDR_LINKLOCAL(&ipv6)) {
+    interface.addresses.push_back(address);
+  }
+}
+
+/// Returns true if the route in `reply` leaves through another interface than `interface_index`.
+bool has_other_interface(const nlmsghdr& reply, unsigned interface_index) {
+  const auto check_attribute = [](const nlattr* attribute, void* expected_index) {
+    const bool is_other = mnl_attr_get_type(attribute) == RTA_OIF &&
+                          mnl_attr_get_u32(attribute) != *static_cast<unsigned*>(expected_index);
+    return is_other ? MNL_CB_STOP : MNL_CB_OK;
+  };
+  return mnl_attr_parse(&reply, sizeof(rtmsg), check_attribute, &interface_index) == MNL_CB_STOP;
 }
 
 void write_route_request(nlmsghdr& request, const RouteQuery& query) {
@@ -53,7 +64,8 @@ void write_route_request(nlmsghdr& request, const RouteQuery& query) {
 
 Result<std::vector<Interface>> list_interfaces() {
   ifaddrs* list = nullptr;
-  if (getifaddrs(&list) != 0) {
+  const FileDescriptor query_socket{socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0)};
+  if (!query_socket.is_open() || getifaddrs(&list) != 0) {
     return make_system_error("cannot list the network interfaces");
   }
   const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> owner{list, freeifaddrs};
@@ -70,7 +82,10 @@ Result<std::vector<Interface>> list_interfaces() {
   for (auto& [name, interface] : interfaces_by_name) {
     interface.name = name;
     interface.index = if_nametoindex(name.c_str());
-    if (interface.index != 0) {
+    ifreq request{};
+    name.copy(request.ifr_name, IFNAMSIZ - 1);
+    if (interface.index != 0 && ioctl(query_socket.get(), SIOCGIFMTU, &request) == 0) {
+      interface.mtu = static_cast<std::size_t>(request.ifr_mtu);
       interfaces.push_back(std::move(interface));
     }
   }
@@ -91,7 +106,13 @@ bool has_route(const RouteQuery& query) {
                           mnl_socket_sendto(socket->get(), message, message->nlmsg_len) > 0 &&
                           mnl_socket_recvfrom(socket->get(), buffer.data(), sizeof(buffer)) > 0;
   // A query that fails, for example at the descriptor limit, must not disable a working path.
-  return !has_answer || message->nlmsg_type == RTM_NEWROUTE;
+  if (!has_answer || message->nlmsg_type != RTM_NEWROUTE) {
+    return !has_answer;
+  }
+  // With a source address, an IPv6 query only prefers the interface, which a socket requires.
+  const bool is_loose = query.source.family == AddressFamily::ipv6 && !is_wildcard(query.source) &&
+                        query.interface_index != 0;
+  return !is_loose || !has_other_interface(*message, query.interface_index);
 }
 
 Result<NetworkChangeListener> NetworkChangeListener::open() {

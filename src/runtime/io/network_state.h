@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "mpdgram/address.h"
+#include "base/packet_io.h"
 
 struct mnl_socket;
 
@@ -17,8 +17,8 @@ struct Interface {
   std::string name;
   unsigned index = 0;
   bool is_running = false;  ///< Administratively up, and with a carrier.
-  bool has_ipv4_address = false;
-  bool has_ipv6_address = false;  ///< Other than a link-local one.
+  std::size_t mtu = kMaxMtu;
+  std::vector<SocketAddress> addresses;  ///< Except link-local IPv6 addresses.
 };
 
 /// Returns the interfaces, sorted by name.

@@ -57,4 +57,17 @@ void SendBatch::append_packet(const Route& route, std::span<const std::byte> byt
   commit_packet(route, bytes.size());
 }
 
+std::span<const std::byte> SendBatch::get_first_packet() {
+  return messages_.get_buffer(first_index_)
+      .first(get_pending_headers().front().msg_hdr.msg_iov->iov_len);
+}
+
+void SendBatch::remove_packets(std::size_t count) {
+  first_index_ += count;
+  if (first_index_ == packet_count_) {
+    first_index_ = 0;
+    packet_count_ = 0;
+  }
+}
+
 }  // namespace mpdgram::io

@@ -90,10 +90,20 @@ class SendBatch {
   /// Appends a copy of `bytes`, which must fit in get_buffer().
   void append_packet(const Route& route, std::span<const std::byte> bytes);
 
+  /// These two refer to the oldest packet that has not been sent. The batch must not be empty.
+  [[nodiscard]] std::span<const std::byte> get_first_packet();
+  void drop_first_packet() { remove_packets(1); }
+
  private:
   friend class UdpSocket;
 
+  [[nodiscard]] std::span<mmsghdr> get_pending_headers() {
+    return messages_.get_headers().first(packet_count_).subspan(first_index_);
+  }
+  void remove_packets(std::size_t count);
+
   MessageArray messages_;
+  std::size_t first_index_ = 0;
   std::size_t packet_count_ = 0;
 };
 

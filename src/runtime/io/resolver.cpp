@@ -2,7 +2,6 @@
 
 #include <netdb.h>
 
-#include <cstring>
 #include <memory>
 
 #include "base/error.h"
@@ -23,9 +22,7 @@ Result<std::vector<SocketAddress>> resolve_addresses(std::string_view host_port)
   const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> owner{list, freeaddrinfo};
   std::vector<SocketAddress> addresses;
   for (const addrinfo* entry = list; entry != nullptr; entry = entry->ai_next) {
-    NativeAddress native{};
-    std::memcpy(&native, entry->ai_addr, entry->ai_addrlen);
-    addresses.push_back(from_native_address(native));
+    addresses.push_back(read_socket_address(*entry->ai_addr));
     addresses.back().port = parts->port;
   }
   return addresses;

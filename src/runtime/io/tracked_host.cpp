@@ -16,12 +16,7 @@ constexpr Duration kRetryInterval = std::chrono::seconds{2};
 }  // namespace
 
 TrackedHost::TrackedHost(std::string host_port, std::shared_ptr<Notifier> notifier)
-    : host_port_(std::move(host_port)), notifier_(std::move(notifier)) {
-  if (const auto literal = parse_socket_address(host_port_)) {
-    addresses_ = {*literal};
-    next_lookup_time_ = kNever;
-  }
-}
+    : host_port_(std::move(host_port)), notifier_(std::move(notifier)) {}
 
 void TrackedHost::update_addresses(TimePoint now) {
   if (lookup_.valid() && lookup_.wait_for(Duration::zero()) == std::future_status::ready) {

@@ -10,15 +10,15 @@
 
 namespace mpdgram::io {
 
-/// Keeps the addresses of one "HOST:PORT" current without blocking, in the destructor too. After a
-/// failed lookup, the previous addresses stay in use.
+/// Keeps the addresses of one "HOST:PORT" current with the system's resolver, without blocking, in
+/// the destructor too. After a failed lookup, the previous addresses stay in use.
 class TrackedHost {
  public:
   /// `notifier` is notified when a lookup ends.
   TrackedHost(std::string host_port, std::shared_ptr<Notifier> notifier);
 
-  /// Empty until a lookup succeeds. Addresses keep their order for as long as they are listed, so
-  /// that round-robin DNS does not move a connection.
+  /// Empty until a lookup succeeds. Addresses keep their order for as long as they are listed,
+  /// despite round-robin DNS.
   [[nodiscard]] const std::vector<SocketAddress>& get_addresses() const { return addresses_; }
   [[nodiscard]] TimePoint get_next_timeout() const { return next_lookup_time_; }
 

@@ -1,5 +1,6 @@
 #include "runtime/io/udp_socket.h"
 
+#include <linux/errqueue.h>
 #include <linux/sock_diag.h>
 #include <netinet/udp.h>
 
@@ -9,8 +10,17 @@
 
 #include <fmt/format.h>
 
+#include "runtime/io/poller.h"
+
 namespace mpdgram::io {
 namespace {
+
+/// Bounds one call of poll_packet_too_big, so that an ICMP flood cannot starve the caller.
+constexpr int kMaxErrorsPerPoll = 64;
+/// Holds an error with its sender's address, a timestamp and the packet's destination.
+constexpr std::size_t kErrorControlSize = 256;
+/// The DSCP is the upper six bits of the TOS or Traffic Class field.
+constexpr unsigned kDscpShift = 2;
 
 struct SocketOption {
   int level;
@@ -31,10 +41,12 @@ std::vector<SocketOption> list_options(const UdpSocketOptions& options) {
   std::vector<SocketOption> list{
       {SOL_SOCKET, SO_REUSEPORT, static_cast<int>(options.reuses_port)},
       {SOL_SOCKET, SO_TIMESTAMPNS, static_cast<int>(options.has_timestamps)},
+      {IPPROTO_IP, IP_TOS, options.dscp << kDscpShift},
       {IPPROTO_IP, IP_MTU_DISCOVER,
        options.allows_fragmentation ? IP_PMTUDISC_WANT : IP_PMTUDISC_PROBE}};
   if (is_ipv6) {
     list.push_back({IPPROTO_IPV6, IPV6_V6ONLY, 0});
+    list.push_back({IPPROTO_IPV6, IPV6_TCLASS, options.dscp << kDscpShift});
     list.push_back({IPPROTO_IPV6, IPV6_RECVPKTINFO, reports_destination});
     list.push_back({IPPROTO_IPV6, IPV6_MTU_DISCOVER,
                     options.allows_fragmentation ? IPV6_PMTUDISC_WANT : IPV6_PMTUDISC_PROBE});
@@ -50,6 +62,12 @@ void set_buffer_size(int descriptor, int privileged_name, int name, int size) {
   }
 }
 
+/// Disabling the queue also empties it. An IPv4 socket rejects the second option.
+void set_error_queue(int descriptor, bool is_enabled) {
+  set_option(descriptor, {IPPROTO_IP, IP_RECVERR, static_cast<int>(is_enabled)});
+  set_option(descriptor, {IPPROTO_IPV6, IPV6_RECVERR, static_cast<int>(is_enabled)});
+}
+
 Result<void> configure_socket(int descriptor, const UdpSocketOptions& options) {
   for (const SocketOption& option : list_options(options)) {
     if (!set_option(descriptor, option)) {
@@ -57,11 +75,18 @@ Result<void> configure_socket(int descriptor, const UdpSocketOptions& options) {
           fmt::format("cannot set socket option {} of level {}", option.name, option.level));
     }
   }
+  if (options.queues_errors) {
+    set_error_queue(descriptor, true);
+  }
   set_buffer_size(descriptor, SO_RCVBUFFORCE, SO_RCVBUF, options.receive_buffer_size);
   set_buffer_size(descriptor, SO_SNDBUFFORCE, SO_SNDBUF, options.send_buffer_size);
   if (!options.device.empty() && setsockopt(descriptor, SOL_SOCKET, SO_BINDTODEVICE,
                                             options.device.data(), options.device.size()) != 0) {
-    return make_system_error(fmt::format("cannot bind to device {:?}", options.device));
+    const int error_number = errno;
+    const char* const hint =
+        error_number == EPERM ? ", which needs CAP_NET_RAW before Linux 5.7" : "";
+    return make_system_error(fmt::format("cannot bind to device {:?}{}", options.device, hint),
+                             error_number);
   }
   return {};
 }
@@ -82,6 +107,37 @@ SocketAddress read_destination(const cmsghdr& control, std::uint16_t port) {
     native.ipv6 = {AF_INET6, htons(port), 0, read_control_value<in6_pktinfo>(control).ipi6_addr};
   }
   return from_native_address(native);
+}
+
+int send_segmented(int descriptor, std::span<const std::span<const std::byte>> segments) {
+  std::array<iovec, kMaxSegmentCount> vectors{};
+  for (std::size_t index = 0; index < segments.size(); ++index) {
+    vectors[index] = {const_cast<std::byte*>(segments[index].data()), segments[index].size()};
+  }
+  alignas(cmsghdr) std::array<std::byte, CMSG_SPACE(sizeof(std::uint16_t))> control{};
+  msghdr header{
+      .msg_iov = vectors.data(), .msg_iovlen = segments.size(), .msg_control = control.data()};
+  set_control_message(header, SOL_UDP, UDP_SEGMENT,
+                      static_cast<std::uint16_t>(segments.front().size()));
+  return sendmsg(descriptor, &header, 0) < 0 ? errno : 0;
+}
+
+/// Returns true if two segments that a loopback socket sends to itself arrive separately. Kernels
+/// before Linux 4.18 ignore UDP_SEGMENT without an error, and send one concatenated packet.
+bool probe_segmentation() {
+  constexpr Duration kTimeout = std::chrono::milliseconds{20};
+  const auto socket = UdpSocket::open({*parse_ip_address("127.0.0.1")});
+  if (!socket) {
+    return false;
+  }
+  const int descriptor = socket->get_descriptor();
+  const NativeAddress address = to_native_address(socket->get_local_address());
+  std::array<std::byte, 2> buffer{};
+  const auto segment = std::span<const std::byte>{buffer}.first(1);
+  return connect(descriptor, &address.generic, address.get_size()) == 0 &&
+         send_segmented(descriptor, std::array{segment, segment}) == 0 &&
+         wait_until_readable(descriptor, kTimeout) &&
+         recv(descriptor, buffer.data(), buffer.size(), 0) == 1;
 }
 
 }  // namespace
@@ -108,6 +164,7 @@ Result<UdpSocket> UdpSocket::open(const UdpSocketOptions& options) {
   }
   UdpSocket socket{std::move(*descriptor), from_native_address(local)};
   socket.empty_sample_ = empty_sample;
+  socket.queues_errors_ = options.queues_errors;
   return socket;
 }
 
@@ -123,6 +180,8 @@ Result<void> UdpSocket::connect(const SocketAddress& remote) {
   if (::connect(descriptor_.get(), &native.generic, native.get_size()) != 0) {
     return make_system_error(fmt::format("cannot connect to {}", to_string(remote)));
   }
+  static const bool has_segmentation = probe_segmentation();
+  can_send_segments_ = has_segmentation;
   return {};
 }
 
@@ -160,15 +219,62 @@ std::span<ReceivedPacket> UdpSocket::receive(ReceiveBatch& batch, const Clock& c
 
 SendFailures UdpSocket::send(SendBatch& batch) {
   SendFailures failures;
-  auto pending = batch.messages_.get_headers().first(std::exchange(batch.packet_count_, 0));
-  while (!pending.empty()) {
-    const int sent_count = sendmmsg(descriptor_.get(), pending.data(), pending.size(), 0);
-    if (sent_count <= 0) {
-      failures = {failures.packet_count + 1, errno};
-    }
-    pending = pending.subspan(static_cast<std::size_t>(std::max(sent_count, 1)));
+  while (const int error_number = send_until_error(batch)) {
+    failures = {failures.packet_count + 1, error_number};
+    batch.drop_first_packet();
   }
   return failures;
+}
+
+int UdpSocket::send_until_error(SendBatch& batch) {
+  while (!batch.is_empty()) {
+    const std::span<mmsghdr> pending = batch.get_pending_headers();
+    const int sent_count = sendmmsg(descriptor_.get(), pending.data(), pending.size(), 0);
+    if (sent_count < 0) {
+      return errno;
+    }
+    batch.remove_packets(static_cast<std::size_t>(sent_count));
+  }
+  return 0;
+}
+
+std::optional<std::size_t> UdpSocket::query_interface_mtu(SendBatch& batch) {
+  // Only the error queue reveals the MTU without the reductions that ICMP has caused, so the
+  // failure is repeated with an empty queue.
+  set_error_queue(descriptor_.get(), false);
+  set_error_queue(descriptor_.get(), true);
+  sendmsg(descriptor_.get(), &batch.get_pending_headers().front().msg_hdr, 0);
+  const auto report = poll_packet_too_big({});
+  set_error_queue(descriptor_.get(), queues_errors_);
+  return report && report->is_local ? std::optional{report->mtu} : std::nullopt;
+}
+
+std::optional<PacketTooBig> UdpSocket::poll_packet_too_big(std::span<std::byte> buffer) {
+  for (int count = 0; count < kMaxErrorsPerPoll; ++count) {
+    alignas(cmsghdr) std::array<std::byte, kErrorControlSize> controls{};
+    iovec vector{buffer.data(), buffer.size()};
+    msghdr header{.msg_iov = &vector,
+                  .msg_iovlen = 1,
+                  .msg_control = controls.data(),
+                  .msg_controllen = controls.size()};
+    const ssize_t size = recvmsg(descriptor_.get(), &header, MSG_ERRQUEUE);
+    if (size < 0) {
+      break;
+    }
+    for (cmsghdr* control = CMSG_FIRSTHDR(&header); control != nullptr;
+         control = CMSG_NXTHDR(&header, control)) {
+      const std::pair<int, int> kind{control->cmsg_level, control->cmsg_type};
+      if (kind != std::pair{SOL_IP, IP_RECVERR} && kind != std::pair{SOL_IPV6, IPV6_RECVERR}) {
+        continue;
+      }
+      if (const auto error = read_control_value<sock_extended_err>(*control);
+          error.ee_errno == EMSGSIZE) {
+        return PacketTooBig{buffer.first(static_cast<std::size_t>(size)), error.ee_info,
+                            error.ee_origin == SO_EE_ORIGIN_LOCAL};
+      }
+    }
+  }
+  return std::nullopt;
 }
 
 int UdpSocket::send_to(const SocketAddress& remote, std::span<const std::byte> bytes) {
@@ -180,16 +286,7 @@ int UdpSocket::send_to(const SocketAddress& remote, std::span<const std::byte> b
 
 int UdpSocket::send_segments(std::span<const std::span<const std::byte>> segments) {
   assert(!segments.empty() && segments.size() <= kMaxSegmentCount);
-  std::array<iovec, kMaxSegmentCount> vectors{};
-  for (std::size_t index = 0; index < segments.size(); ++index) {
-    vectors[index] = {const_cast<std::byte*>(segments[index].data()), segments[index].size()};
-  }
-  alignas(cmsghdr) std::array<std::byte, CMSG_SPACE(sizeof(std::uint16_t))> control{};
-  msghdr header{
-      .msg_iov = vectors.data(), .msg_iovlen = segments.size(), .msg_control = control.data()};
-  set_control_message(header, SOL_UDP, UDP_SEGMENT,
-                      static_cast<std::uint16_t>(segments.front().size()));
-  return sendmsg(descriptor_.get(), &header, 0) < 0 ? errno : 0;
+  return can_send_segments_ ? send_segmented(descriptor_.get(), segments) : EOPNOTSUPP;
 }
 
 }  // namespace mpdgram::io

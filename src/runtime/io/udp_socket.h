@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 
@@ -31,6 +32,11 @@ struct UdpSocketOptions {
   bool reports_destination = false;
   /// If false, ReceivedPacket::arrival_time is the time of the receive call.
   bool has_timestamps = true;
+  /// If true, an ICMP error makes the socket readable until poll_packet_too_big has taken it, and
+  /// the next send may fail with its errno value.
+  bool queues_errors = false;
+  /// The Differentiated Services code point of every packet.
+  std::uint8_t dscp = 0;
 };
 
 struct SendFailures {
@@ -45,6 +51,7 @@ class UdpSocket {
 
   [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
   [[nodiscard]] const SocketAddress& get_local_address() const { return local_address_; }
+  [[nodiscard]] bool queues_errors() const { return queues_errors_; }
   /// Returns how many packets the kernel has dropped because the receive buffer was full.
   [[nodiscard]] std::uint64_t get_receive_drop_count() const;
 
@@ -58,12 +65,20 @@ class UdpSocket {
   /// Transmits and empties `batch`. A packet that the kernel refuses is dropped, and does not
   /// affect the others.
   SendFailures send(SendBatch& batch);
+  /// Transmits `batch` up to the first packet that the kernel refuses, which stays in it with its
+  /// successors. Returns 0 or the errno value.
+  int send_until_error(SendBatch& batch);
+  /// Returns the MTU that made send_until_error fail on `batch` with EMSGSIZE.
+  [[nodiscard]] std::optional<std::size_t> query_interface_mtu(SendBatch& batch);
+  /// Takes queued errors up to the first one about a packet's size, and returns that one. Its bytes
+  /// are in `buffer`, and are empty unless it came by ICMP.
+  [[nodiscard]] std::optional<PacketTooBig> poll_packet_too_big(std::span<std::byte> buffer);
   /// Transmits one packet. Returns 0 or the errno value.
   int send_to(const SocketAddress& remote, std::span<const std::byte> bytes);
   /// Transmits each of `segments` as a packet to the connected address, with one pass through the
   /// kernel's network stack (UDP_SEGMENT). They have one size, except that the last may be shorter,
   /// and none is empty. Returns 0, or the errno value if nothing was sent, as on a route whose MTU
-  /// requires fragmentation.
+  /// requires fragmentation, or on a kernel without UDP_SEGMENT.
   int send_segments(std::span<const std::span<const std::byte>> segments);
 
  private:
@@ -71,6 +86,8 @@ class UdpSocket {
 
   FileDescriptor descriptor_;
   SocketAddress local_address_;
+  bool queues_errors_ = false;
+  bool can_send_segments_ = false;
   /// Every waiting packet arrived after this sample.
   ClockSample empty_sample_{};
 };

@@ -1,1 +1,1 @@
-mpdgram_add_module(paths DEPENDS mpdgram_io mpdgram_robot)
+mpdgram_add_module(paths DEPENDS mpdgram_log mpdgram_robot)

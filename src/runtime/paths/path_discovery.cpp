@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "base/path_slot.h"
 #include "core/wire/control_options.h"
+#include "runtime/io/native_address.h"
 #include "runtime/paths/path_registry.h"
 
 namespace mpdgram::runtime {
@@ -68,38 +69,30 @@ Result<PathSelector> make_path_selector(const PathConfig& path,
   return selector;
 }
 
-/// Stands for whichever interface the routing table selects.
-const io::Interface kAnyInterface{
-    .is_running = true, .has_ipv4_address = true, .has_ipv6_address = true};
-
-bool can_send_to(const SocketAddress& destination, const SocketAddress& bind_address,
-                 const io::Interface& interface) {
-  return (bind_address.family == AddressFamily::unspecified ||
-          bind_address.family == destination.family) &&
-         (destination.family == AddressFamily::ipv6 ? interface.has_ipv6_address
-                                                    : interface.has_ipv4_address);
-}
-
-DiscoveredPath examine_path(const PathSelector& selector, const std::string& name,
+DiscoveredPath examine_path(const PathSelector& selector, const PathBinding& binding,
                             const io::Interface& interface, const NetworkView& network) {
-  DiscoveredPath path{.properties = {.name = name,
+  DiscoveredPath path{.properties = {.name = binding.path_name,
                                      .link_state = endpoint::LinkState::down,
                                      .priority = selector.config.priority,
                                      .is_metered = selector.config.is_metered,
-                                     .is_relayed = !selector.config.via.empty()}};
-  path.candidates.resize(selector.destinations.size());
-  const SocketAddress& source = selector.bind_address;
-  if (!interface.is_running || !(interface.has_ipv4_address || interface.has_ipv6_address) ||
-      (source.family != AddressFamily::unspecified && !network.is_local_address(source))) {
+                                     .is_relayed = !selector.config.via.empty(),
+                                     .mtu = interface.mtu},
+                      .destinations = selector.destinations};
+  path.properties.gateway_addresses.resize(selector.destinations.size());
+  if (!interface.is_running || interface.addresses.empty() ||
+      (binding.address.family != AddressFamily::unspecified &&
+       !network.is_local_address(binding.address))) {
     return path;
   }
   path.properties.link_state = endpoint::LinkState::no_route;
   for (std::size_t index = 0; index < selector.destinations.size(); ++index) {
     for (const SocketAddress& destination : network.addresses.at(selector.destinations[index])) {
-      if (can_send_to(destination, source, interface) &&
-          network.has_route({destination, source, interface.index})) {
-        path.candidates[index].push_back(destination);
+      if (const auto source = find_source_address(binding, destination, network)) {
+        path.properties.gateway_addresses[index].push_back(destination);
         path.properties.link_state = endpoint::LinkState::up;
+        if (*source != binding.address) {
+          path.source_addresses[destination] = *source;
+        }
       }
     }
   }
@@ -110,7 +103,8 @@ std::vector<io::Interface> match_interfaces(const std::string& device,
                                             const std::vector<PathSelector>& selectors,
                                             std::vector<io::Interface> interfaces) {
   if (device.empty()) {
-    return {kAnyInterface};
+    // Stands for whichever interface and source address the routing table selects.
+    return {{.is_running = true, .addresses = {SocketAddress{}}}};
   }
   std::erase_if(interfaces, [&](const io::Interface& interface) {
     const auto names_interface = [&](const PathSelector& other) {
@@ -147,14 +141,45 @@ Result<std::vector<PathSelector>> make_path_selectors(const RobotConfig& config)
   return selectors;
 }
 
+std::optional<SocketAddress> find_source_address(const PathBinding& binding,
+                                                 const SocketAddress& destination,
+                                                 const NetworkView& network) {
+  if (binding.address.family != AddressFamily::unspecified &&
+      binding.address.family != destination.family) {
+    return std::nullopt;
+  }
+  std::vector<SocketAddress> sources;
+  const auto interface =
+      std::ranges::find(network.interfaces, binding.interface_index, &io::Interface::index);
+  if (interface != network.interfaces.end()) {
+    std::ranges::copy_if(
+        interface->addresses, std::back_inserter(sources),
+        [&](const SocketAddress& source) { return source.family == destination.family; });
+    if (sources.empty()) {
+      return std::nullopt;
+    }
+  }
+  const auto has_route = [&](const SocketAddress& source) {
+    return network.has_route({destination, source, binding.interface_index});
+  };
+  if (has_route(binding.address)) {
+    return binding.address;
+  }
+  const auto source = std::ranges::find_if(sources, [&](const SocketAddress& address) {
+    return io::is_wildcard(binding.address) && has_route(address) &&
+           network.is_local_address(address);
+  });
+  return source == sources.end() ? std::nullopt : std::optional{*source};
+}
+
 DiscoveredPaths discover_paths(const std::vector<PathSelector>& selectors,
                                const NetworkView& network) {
   DiscoveredPaths paths;
   for (const PathSelector& selector : selectors) {
     const PathConfig& config = selector.config;
     const auto add_path = [&](const std::string& name, const io::Interface& interface) {
-      paths.emplace(PathBinding{name, interface.name, interface.index, selector.bind_address},
-                    examine_path(selector, name, interface, network));
+      const PathBinding binding{name, interface.name, interface.index, selector.bind_address};
+      paths.emplace(binding, examine_path(selector, binding, interface, network));
     };
     const auto interfaces = match_interfaces(config.device, selectors, network.interfaces);
     for (const io::Interface& interface : interfaces) {

@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -17,18 +18,20 @@ namespace mpdgram::runtime {
 struct PathSelector {
   PathConfig config;
   SocketAddress bind_address;  ///< Unspecified: any.
-  /// For each gateway, the "HOST:PORT" to send to.
+  /// For each gateway, the "HOST:PORT" to send to. Empty: the path does not reach it.
   std::vector<std::string> destinations;
 };
 
 /// Validates the paths and the gateway addresses of `config`.
 [[nodiscard]] Result<std::vector<PathSelector>> make_path_selectors(const RobotConfig& config);
 
+/// The addresses of each of PathSelector::destinations.
+using DestinationAddresses = std::map<std::string, std::vector<SocketAddress>>;
+
 /// The state of the host's network.
 struct NetworkView {
   std::vector<io::Interface> interfaces;
-  /// The addresses of each of PathSelector::destinations.
-  std::map<std::string, std::vector<SocketAddress>> addresses;
+  DestinationAddresses addresses;
   std::function<bool(const SocketAddress&)> is_local_address = io::is_local_address;
   std::function<bool(const io::RouteQuery&)> has_route = io::has_route;
 };
@@ -44,12 +47,19 @@ struct PathBinding {
 };
 
 struct DiscoveredPath {
-  endpoint::LocalPath properties;  ///< Without `gateway_addresses`.
-  /// For each gateway, its addresses that have a route on this path, in order of preference.
-  std::vector<std::vector<SocketAddress>> candidates;
+  endpoint::LocalPath properties;
+  std::vector<std::string> destinations;  ///< As in PathSelector.
+  /// The source address for each gateway address that has no route without one.
+  std::map<SocketAddress, SocketAddress> source_addresses;
 };
 
 using DiscoveredPaths = std::map<PathBinding, DiscoveredPath>;
+
+/// Returns the source address with which `binding` has a route to `destination`: `binding.address`,
+/// or an address of its interface if only a routing rule for that source leads to a route.
+[[nodiscard]] std::optional<SocketAddress> find_source_address(const PathBinding& binding,
+                                                               const SocketAddress& destination,
+                                                               const NetworkView& network);
 
 /// Returns at least one path for each of `selectors`. A pattern skips the interfaces that another
 /// selector names literally.

@@ -23,32 +23,33 @@ std::optional<DiscoveredPaths> find_static_paths(const std::vector<PathSelector>
       return std::nullopt;
     }
     for (const std::string& destination : selector.destinations) {
+      std::vector<SocketAddress>& addresses = network.addresses[destination];
+      if (destination.empty()) {
+        continue;
+      }
       const auto address = parse_socket_address(destination);
       if (!address || !io::is_loopback(*address)) {
         return std::nullopt;
       }
-      network.addresses[destination] = {*address};
+      addresses = {*address};
     }
   }
   return discover_paths(selectors, network);
 }
 
-PathMonitor::PathMonitor(std::vector<PathSelector> selectors, io::NetworkChangeListener listener,
-                         io::Poller poller, io::Notifier wake_notifier,
-                         io::Notifier result_notifier)
-    : selectors_(std::move(selectors)),
-      listener_(std::move(listener)),
+PathMonitor::PathMonitor(std::vector<PathSelector> selectors,
+                         const std::filesystem::path& state_directory,
+                         io::NetworkChangeListener listener, io::Poller poller,
+                         io::Notifier wake_notifier, io::Notifier result_notifier)
+    : listener_(std::move(listener)),
       poller_(std::move(poller)),
       wake_notifier_(std::make_shared<io::Notifier>(std::move(wake_notifier))),
-      result_notifier_(std::move(result_notifier)) {
-  for (const PathSelector& selector : selectors_) {
-    for (const std::string& destination : selector.destinations) {
-      hosts_.try_emplace(destination, destination, wake_notifier_);
-    }
-  }
-}
+      resolver_(state_directory, poller_, wake_notifier_),
+      result_notifier_(std::move(result_notifier)),
+      selectors_(std::move(selectors)) {}
 
-Result<std::unique_ptr<PathMonitor>> PathMonitor::start(std::vector<PathSelector> selectors) {
+Result<std::unique_ptr<PathMonitor>> PathMonitor::start(
+    std::vector<PathSelector> selectors, const std::filesystem::path& state_directory) {
   auto listener = io::NetworkChangeListener::open();
   auto poller = io::Poller::open();
   auto wake_notifier = io::Notifier::open();
@@ -57,9 +58,9 @@ Result<std::unique_ptr<PathMonitor>> PathMonitor::start(std::vector<PathSelector
       .and_then([&] { return poller->add_descriptor(listener->get_descriptor(), 0); })
       .and_then([&] { return poller->add_descriptor(wake_notifier->get_descriptor(), 0); })
       .map([&] {
-        std::unique_ptr<PathMonitor> monitor{
-            new PathMonitor{std::move(selectors), std::move(*listener), std::move(*poller),
-                            std::move(*wake_notifier), std::move(*result_notifier)}};
+        std::unique_ptr<PathMonitor> monitor{new PathMonitor{
+            std::move(selectors), state_directory, std::move(*listener), std::move(*poller),
+            std::move(*wake_notifier), std::move(*result_notifier)}};
         monitor->refresh_paths();
         monitor->thread_ = io::start_background_thread(
             [self = monitor.get()](const std::stop_token& token) { self->monitor_network(token); });
@@ -69,8 +70,20 @@ Result<std::unique_ptr<PathMonitor>> PathMonitor::start(std::vector<PathSelector
 
 std::optional<DiscoveredPaths> PathMonitor::poll_paths() {
   result_notifier_.clear();
-  const std::scoped_lock lock{result_mutex_};
+  const std::scoped_lock lock{mutex_};
   return std::exchange(result_, std::nullopt);
+}
+
+void PathMonitor::set_selectors(std::vector<PathSelector> selectors) {
+  const std::scoped_lock lock{mutex_};
+  selectors_ = std::move(selectors);
+  wake_notifier_->notify();
+}
+
+void PathMonitor::set_reports(PathReports reports) {
+  const std::scoped_lock lock{mutex_};
+  reports_ = std::move(reports);
+  wake_notifier_->notify();
 }
 
 void PathMonitor::monitor_network(const std::stop_token& stop_token) {
@@ -90,26 +103,26 @@ void PathMonitor::monitor_network(const std::stop_token& stop_token) {
 
 TimePoint PathMonitor::refresh_paths() {
   const TimePoint now = io::read_host_time();
-  const bool has_network_changed = listener_.poll_change();
-  TimePoint next_refresh_time = now + kRefreshInterval;
-  NetworkView network;
-  for (auto& [destination, host] : hosts_) {
-    if (has_network_changed) {
-      host.handle_network_change(now);
-    }
-    host.update_addresses(now);
-    network.addresses[destination] = host.get_addresses();
-    next_refresh_time = std::min(next_refresh_time, host.get_next_timeout());
+  std::unique_lock lock{mutex_};
+  const std::vector<PathSelector> selectors = selectors_;
+  const PathReports reports = reports_;
+  lock.unlock();
+  resolver_.set_destinations(selectors);
+  if (listener_.poll_change()) {
+    resolver_.handle_network_change(now);
   }
-  // If the interfaces cannot be listed, the previous paths stay in use.
-  if (auto interfaces = io::list_interfaces()) {
-    network.interfaces = std::move(*interfaces);
-    DiscoveredPaths paths = discover_paths(selectors_, network);
-    const std::scoped_lock lock{result_mutex_};
-    result_ = std::move(paths);
-    result_notifier_.notify();
+  NetworkView network{.addresses = resolver_.collect_addresses(now)};
+  auto interfaces = io::list_interfaces();
+  if (!interfaces) {
+    return now + kRefreshInterval;  // The previous paths stay in use.
   }
-  return next_refresh_time;
+  network.interfaces = std::move(*interfaces);
+  DiscoveredPaths paths = discover_paths(selectors, network);
+  resolver_.update_lookups(now, paths, reports, network);
+  lock.lock();
+  result_ = std::move(paths);
+  result_notifier_.notify();
+  return std::min(now + kRefreshInterval, resolver_.get_next_timeout());
 }
 
 }  // namespace mpdgram::runtime

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -8,8 +7,7 @@
 
 #include "runtime/io/event_sources.h"
 #include "runtime/io/poller.h"
-#include "runtime/io/tracked_host.h"
-#include "runtime/paths/path_discovery.h"
+#include "runtime/paths/gateway_resolver.h"
 
 namespace mpdgram::runtime {
 
@@ -24,28 +22,34 @@ class PathMonitor {
  public:
   /// The first result is ready for poll_paths on return, without the addresses of host names.
   [[nodiscard]] static Result<std::unique_ptr<PathMonitor>> start(
-      std::vector<PathSelector> selectors);
+      std::vector<PathSelector> selectors, const std::filesystem::path& state_directory);
 
   /// The descriptor is readable while poll_paths has a result.
   [[nodiscard]] int get_descriptor() const { return result_notifier_.get_descriptor(); }
   [[nodiscard]] std::optional<DiscoveredPaths> poll_paths();
+  /// Replaces the selectors. A later result has their paths.
+  void set_selectors(std::vector<PathSelector> selectors);
+  /// Replaces the reports, which decide the lookups of host names.
+  void set_reports(PathReports reports);
 
  private:
-  PathMonitor(std::vector<PathSelector> selectors, io::NetworkChangeListener listener,
-              io::Poller poller, io::Notifier wake_notifier, io::Notifier result_notifier);
+  PathMonitor(std::vector<PathSelector> selectors, const std::filesystem::path& state_directory,
+              io::NetworkChangeListener listener, io::Poller poller, io::Notifier wake_notifier,
+              io::Notifier result_notifier);
 
   void monitor_network(const std::stop_token& stop_token);
   /// Returns when the next refresh is due.
   TimePoint refresh_paths();
 
-  std::vector<PathSelector> selectors_;
   io::NetworkChangeListener listener_;
   io::Poller poller_;
   std::shared_ptr<io::Notifier> wake_notifier_;
-  std::map<std::string, io::TrackedHost> hosts_;
+  GatewayResolver resolver_;
 
   io::Notifier result_notifier_;
-  std::mutex result_mutex_;
+  std::mutex mutex_;  ///< Guards the next three members.
+  std::vector<PathSelector> selectors_;
+  PathReports reports_;
   std::optional<DiscoveredPaths> result_;
   std::jthread thread_;
 };

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "core/endpoint/endpoint_core.h"
+#include "runtime/io/udp_socket.h"
+
+namespace mpdgram::runtime {
+
+/// Opens a socket that sends from the address of its argument, and receives nothing.
+using SendSocketOpener = std::function<Result<io::UdpSocket>(const io::UdpSocket&)>;
+
+/// Sends the packets of one socket in batches, and handles the errors.
+///
+/// A packet occupies its socket's send buffer until it leaves the host, which takes seconds if its
+/// next hop does not answer ARP. A robot's socket has one next hop, so a full buffer drops packets.
+/// A gateway's is shared by all robots, so sending continues on a new socket with an empty buffer.
+/// The kernel's limits per neighbor and per device bound what the old ones hold.
+class PacketSender {
+ public:
+  /// `open_send_socket` is null on a robot.
+  PacketSender(std::size_t batch_capacity, SendSocketOpener open_send_socket)
+      : batch_(batch_capacity), open_send_socket_(std::move(open_send_socket)) {}
+
+  [[nodiscard]] io::SendBatch& get_batch() { return batch_; }
+  /// Transmits and empties the batch, and reports oversized packets to `core`. Returns how many
+  /// packets the kernel refused.
+  std::size_t send_batch(io::UdpSocket& socket, endpoint::EndpointCore& core, TimePoint now);
+
+ private:
+  io::SendBatch batch_;
+  SendSocketOpener open_send_socket_;
+  std::optional<io::UdpSocket> send_socket_;
+};
+
+}  // namespace mpdgram::runtime

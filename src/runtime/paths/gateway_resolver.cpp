@@ -1,0 +1,150 @@
+#include "runtime/paths/gateway_resolver.h"
+
+#include <algorithm>
+
+namespace mpdgram::runtime {
+namespace {
+
+constexpr Duration kPathLookupInterval = std::chrono::seconds{2};
+/// Bounds the Requests that one false answer can cause.
+constexpr std::size_t kMaxAddressesPerSource = 8;
+
+template <typename Addresses>
+void append_new_addresses(const Addresses& source, std::vector<SocketAddress>& addresses) {
+  std::for_each_n(source.begin(), std::min(source.size(), kMaxAddressesPerSource),
+                  [&](const SocketAddress& address) {
+                    if (std::ranges::count(addresses, address) == 0) {
+                      addresses.push_back(address);
+                    }
+                  });
+}
+
+}  // namespace
+
+void GatewayResolver::set_destinations(const std::vector<PathSelector>& selectors) {
+  auto previous_hosts = std::exchange(hosts_, {});
+  literal_addresses_.clear();
+  for (const PathSelector& selector : selectors) {
+    for (const std::string& destination : selector.destinations) {
+      if (const auto literal = parse_socket_address(destination)) {
+        literal_addresses_[destination] = {*literal};
+      } else if (!split_host_port(destination)) {
+        literal_addresses_[destination] = {};
+      } else {
+        hosts_.insert(previous_hosts.extract(destination));
+        hosts_.try_emplace(destination, destination, notifier_);
+      }
+    }
+  }
+}
+
+DestinationAddresses GatewayResolver::collect_addresses(TimePoint now) {
+  DestinationAddresses addresses = literal_addresses_;
+  for (auto& [destination, host] : hosts_) {
+    host.update_addresses(now);
+    append_new_addresses(verified_addresses_.get_addresses(destination), addresses[destination]);
+    append_new_addresses(host.get_addresses(), addresses[destination]);
+  }
+  for (auto& [binding, lookups] : path_lookups_) {
+    std::ranges::for_each(lookups.resolvers, &io::LinkResolver::receive_answers);
+    for (const auto& [query, answer] : lookups.answers) {
+      append_new_addresses(answer, addresses[std::get<std::string>(query)]);
+    }
+  }
+  return addresses;
+}
+
+void GatewayResolver::update_lookups(TimePoint now, const DiscoveredPaths& paths,
+                                     const PathReports& reports, const NetworkView& network) {
+  std::erase_if(path_lookups_, [&](const auto& entry) { return !paths.contains(entry.first); });
+  std::map<std::string, std::set<SocketAddress>> responsive_addresses;
+  for (const auto& [binding, path] : paths) {
+    const PathReport report = reports.contains(binding) ? reports.at(binding) : PathReport{};
+    if (const auto [gateway, address] = report.liveness; gateway && address) {
+      const std::string& destination = path.destinations[static_cast<std::size_t>(*gateway)];
+      // An address from MP_ADDADDR is valid for its connection only.
+      if (hosts_.contains(destination) &&
+          std::ranges::count(network.addresses.at(destination), *address) != 0) {
+        responsive_addresses[destination].insert(*address);
+      }
+    }
+    PathLookups& lookups = path_lookups_[binding];
+    if (now >= lookups.expiry_time) {
+      lookups.resolvers.clear();
+    }
+    const std::set<std::string> destinations = list_unanswered_names(path, report);
+    for (const std::string& destination : destinations) {
+      hosts_.at(destination).request_lookup(now);
+    }
+    if (!destinations.empty() && lookups.resolvers.empty()) {
+      lookups.expiry_time = now + kPathLookupInterval;
+      start_lookups(binding, destinations, network, lookups);
+    }
+  }
+  for (const auto& [destination, addresses] : responsive_addresses) {
+    verified_addresses_.update_addresses(destination, addresses);
+  }
+}
+
+std::set<std::string> GatewayResolver::list_unanswered_names(const DiscoveredPath& path,
+                                                             const PathReport& report) const {
+  std::set<std::string> names;
+  if (report.liveness.responsive_address || !report.is_available ||
+      path.properties.link_state == endpoint::LinkState::down) {
+    return names;
+  }
+  for (std::size_t index = 0; index < path.destinations.size(); ++index) {
+    const auto gateway = static_cast<PeerId>(index);
+    if (hosts_.contains(path.destinations[index]) &&
+        report.liveness.gateway.value_or(gateway) == gateway) {
+      names.insert(path.destinations[index]);
+    }
+  }
+  return names;
+}
+
+void GatewayResolver::start_lookups(const PathBinding& binding,
+                                    const std::set<std::string>& destinations,
+                                    const NetworkView& network, PathLookups& lookups) {
+  const std::set<SocketAddress> name_servers = io::list_name_servers();
+  std::erase_if(lookups.answers, [&](const auto& entry) {
+    return !name_servers.contains(std::get<SocketAddress>(entry.first));
+  });
+  for (const SocketAddress& name_server : name_servers) {
+    const auto source = find_source_address(binding, name_server, network);
+    if (!source) {
+      continue;
+    }
+    auto resolver = io::LinkResolver::open({name_server, binding.device, *source}, poller_);
+    if (!resolver) {
+      continue;  // The next call tries again.
+    }
+    for (const std::string& destination : destinations) {
+      for (const AddressFamily family : {AddressFamily::ipv4, AddressFamily::ipv6}) {
+        auto& answer = lookups.answers[{name_server, destination, family}];
+        (*resolver)->start_lookup(*split_host_port(destination), family,
+                                  [&answer](auto addresses) { answer = std::move(addresses); });
+      }
+    }
+    lookups.resolvers.push_back(std::move(*resolver));
+  }
+}
+
+void GatewayResolver::handle_network_change(TimePoint now) {
+  for (auto& [destination, host] : hosts_) {
+    host.handle_network_change(now);
+  }
+}
+
+TimePoint GatewayResolver::get_next_timeout() const {
+  TimePoint timeout = kNever;
+  for (const auto& [destination, host] : hosts_) {
+    timeout = std::min(timeout, host.get_next_timeout());
+  }
+  for (const auto& [binding, lookups] : path_lookups_) {
+    timeout = std::min(timeout, lookups.resolvers.empty() ? kNever : lookups.expiry_time);
+  }
+  return timeout;
+}
+
+}  // namespace mpdgram::runtime

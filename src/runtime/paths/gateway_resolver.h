@@ -1,0 +1,76 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "runtime/io/link_resolver.h"
+#include "runtime/io/tracked_host.h"
+#include "runtime/paths/path_discovery.h"
+#include "runtime/paths/verified_addresses.h"
+
+namespace mpdgram::runtime {
+
+/// What the packet thread has observed on one path.
+struct PathReport {
+  endpoint::PathLiveness liveness;
+  /// False if the application has turned the path off, so that it must carry no DNS query either.
+  bool is_available = true;
+  friend bool operator==(const PathReport&, const PathReport&) = default;
+};
+
+/// A path without an entry has not been answered yet.
+using PathReports = std::map<PathBinding, PathReport>;
+
+/// Finds the addresses at which a robot's gateways may be. Never blocks.
+///
+/// No answer is trusted, and none displaces that of another source. The sources are the addresses
+/// that have authenticated, the system's resolver, and each name server as seen over each path. The
+/// handshake finds the true address among them. Only a path that gets no answer from its gateway
+/// sends queries.
+class GatewayResolver {
+ public:
+  /// `poller` becomes readable, or `notifier` is notified, when an answer arrives.
+  GatewayResolver(const std::filesystem::path& state_directory, io::Poller& poller,
+                  std::shared_ptr<io::Notifier> notifier)
+      : poller_(poller), notifier_(std::move(notifier)), verified_addresses_(state_directory) {}
+
+  /// Resolves the destinations of `selectors` from now on. Unchanged ones keep their addresses.
+  void set_destinations(const std::vector<PathSelector>& selectors);
+  /// Takes the answers that have arrived, and returns the value of NetworkView::addresses.
+  [[nodiscard]] DestinationAddresses collect_addresses(TimePoint now);
+  /// Records the addresses that `reports` verify, and starts the lookups that are due.
+  void update_lookups(TimePoint now, const DiscoveredPaths& paths, const PathReports& reports,
+                      const NetworkView& network);
+  /// Makes failed lookups due again at once, since a name server may have become reachable.
+  void handle_network_change(TimePoint now);
+  [[nodiscard]] TimePoint get_next_timeout() const;
+
+ private:
+  /// The lookups over one path.
+  struct PathLookups {
+    /// The latest answers, by name server, destination and address family.
+    std::map<std::tuple<SocketAddress, std::string, AddressFamily>, std::vector<SocketAddress>>
+        answers;
+    std::vector<std::unique_ptr<io::LinkResolver>> resolvers;
+    TimePoint expiry_time;  ///< When `resolvers` are closed, and further lookups may start.
+  };
+
+  void start_lookups(const PathBinding& binding, const std::set<std::string>& destinations,
+                     const NetworkView& network, PathLookups& lookups);
+  /// Returns the host names of `path` that `report` shows to need a lookup.
+  [[nodiscard]] std::set<std::string> list_unanswered_names(const DiscoveredPath& path,
+                                                            const PathReport& report) const;
+
+  io::Poller& poller_;
+  std::shared_ptr<io::Notifier> notifier_;
+  VerifiedAddresses verified_addresses_;
+  DestinationAddresses literal_addresses_;
+  std::map<std::string, io::TrackedHost> hosts_;
+  std::map<PathBinding, PathLookups> path_lookups_;
+};
+
+}  // namespace mpdgram::runtime

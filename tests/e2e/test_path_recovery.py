@@ -1,0 +1,217 @@
+"""Paths recover from stale middlebox state, false or missing DNS answers and changed MTUs."""
+
+import contextlib
+import time
+
+import pytest
+
+from daemons import wait_until
+from deployment import ALL_MODEMS, PRIMARY, get_paths, wait_for_path
+from name_server import NameServer
+from namespaces import GATEWAY_IPV4, GATEWAY_IPV6, GATEWAY_SECOND_IPV4
+
+GATEWAY_NAME = "gateway.test"
+NAME_SERVER = "192.0.2.53"
+PORTAL = "192.168.8.1"
+# The IPv4 and UDP headers, and the overhead of a Data packet.
+HEADER_SIZE = 28 + 68
+
+
+@pytest.fixture
+def start_name_server():
+    with contextlib.ExitStack() as stack:
+
+        def start(host, listen_address, *addresses):
+            with host.enter_network():
+                server = NameServer(listen_address, addresses)
+            return stack.enter_context(contextlib.closing(server))
+
+        yield start
+
+
+@pytest.fixture
+def name_server(network, start_name_server, tmp_path):
+    """The robot's only name server, which both modems reach."""
+    network.gateway.run_script(f"ip address add {NAME_SERVER} dev lo")
+    network.robot.set_name_servers(tmp_path / "resolv.conf", NAME_SERVER)
+    return start_name_server(network.gateway, NAME_SERVER, GATEWAY_IPV4)
+
+
+def get_source_port(deployment, path_name):
+    return get_paths(deployment.gateway)[path_name]["remote_address"].split(":")[1]
+
+
+@pytest.mark.parametrize("direction", ["iifname lan", "iifname wan"])
+def test_only_path_leaves_broken_flow_without_reset(network, deployment, direction):
+    network.modems[0].attach_device()
+    deployment.start_daemons(PRIMARY)
+    deployment.wait_for_working_paths("primary")
+    port = get_source_port(deployment, "primary")
+    network.modems[0].drop_packets(f"{direction} meta l4proto udp ct reply proto-dst {port}")
+    deployment.exchange_datagrams()
+    assert deployment.robot.get_status()["connections_established"] == 1
+
+
+def test_robot_connects_despite_stale_dnat_entry(network, deployment):
+    def translate_to(address):
+        network.gateway.run_script(
+            "nft 'flush ruleset; add table ip front; add chain ip front translation { type nat "
+            f"hook prerouting priority -100; udp dport 7000 dnat to {address}; }}'"
+        )
+
+    translate_to(f"{GATEWAY_SECOND_IPV4}:7001")
+    network.attach_modems()
+    deployment.start_daemons(ALL_MODEMS)
+    time.sleep(0.5)
+    translate_to(f"{GATEWAY_SECOND_IPV4}:7000")
+    deployment.wait_for_working_paths("lte/wwan0", "lte/wwan1")
+
+
+def test_dead_path_does_not_change_port_of_working_path(network, deployment, name_server):
+    network.attach_modems()
+    deployment.start_daemons(ALL_MODEMS, host=GATEWAY_NAME)
+    deployment.wait_for_working_paths("lte/wwan0", "lte/wwan1")
+    port = get_source_port(deployment, "lte/wwan1")
+    network.modems[0].drop_packets("")
+    deployment.send_stream(1300)
+    assert get_source_port(deployment, "lte/wwan1") == port
+    assert len(network.robot.run_script("ss -Hlun dev wwan0").splitlines()) <= 3
+
+
+def test_first_start_resolves_name_despite_dead_default_route(network, deployment, name_server):
+    network.attach_modems()
+    network.modems[0].drop_packets("")
+    deployment.start_daemons(ALL_MODEMS, host=GATEWAY_NAME)
+    deployment.exchange_datagrams()
+
+
+def test_name_resolves_behind_silent_local_stub(network, deployment, name_server, tmp_path):
+    network.attach_modems()
+    network.robot.set_name_servers(tmp_path / "stub.conf", "127.0.0.53")
+    network.robot.run_script(
+        "mount -t tmpfs tmpfs /run",
+        "mkdir -p /run/systemd/resolve",
+        f"echo nameserver {NAME_SERVER} > /run/systemd/resolve/resolv.conf",
+    )
+    deployment.start_daemons(ALL_MODEMS, host=GATEWAY_NAME)
+    deployment.exchange_datagrams()
+
+
+def test_first_start_ignores_portal_on_default_route(
+    network, deployment, name_server, start_name_server
+):
+    network.attach_modems()
+    network.modems[0].drop_packets("")
+    network.modems[0].run_script(f"ip address add {NAME_SERVER} dev lo")
+    portal = start_name_server(network.modems[0], NAME_SERVER, PORTAL)
+    deployment.start_daemons(ALL_MODEMS, host=GATEWAY_NAME)
+    deployment.exchange_datagrams()
+    assert portal.clients
+
+
+def test_false_answer_disturbs_no_path_and_no_restart(network, deployment, name_server):
+    network.attach_modems()
+    deployment.start_daemons(ALL_MODEMS, host=GATEWAY_NAME)
+    deployment.wait_for_working_paths("lte/wwan0", "lte/wwan1")
+    name_server.addresses = [PORTAL]
+    name_server.clients.clear()
+    network.modems[1].drop_packets("")
+    deployment.stream_until(lambda: len(name_server.clients) > 2, "the robot has a false answer")
+    deployment.wait_for_lossless_stream()
+    status = deployment.robot.get_status()
+    assert status["connections_established"] == 1
+    # The counters of a replaced subflow would have started again.
+    sent_count = sum(path["datagrams_sent"] for path in status["peers"][0]["paths"])
+    assert sent_count == status["datagrams"]["sent"]
+
+    deployment.robot.stop()
+    deployment.robot.start()
+    deployment.exchange_datagrams()
+
+
+def test_damaged_address_cache_is_replaced(network, deployment, name_server, tmp_path):
+    cache_path = tmp_path / "robot.state" / "gateway-addresses"
+    cache_path.parent.mkdir()
+    cache_path.write_bytes(bytes(4096))
+    network.attach_modems()
+    deployment.start_daemons(ALL_MODEMS, host=GATEWAY_NAME)
+    wait_until(lambda: GATEWAY_IPV4 in cache_path.read_text(), "the cache has the address")
+
+
+def test_robot_follows_moved_gateway_despite_dead_default_route(network, deployment, name_server):
+    network.attach_modems()
+    deployment.start_daemons(ALL_MODEMS, host=GATEWAY_NAME)
+    deployment.wait_for_working_paths("lte/wwan0", "lte/wwan1")
+    network.modems[0].drop_packets("")
+    name_server.addresses = [GATEWAY_SECOND_IPV4]
+    network.gateway.run_script(f"ip address delete {GATEWAY_IPV4}/32 dev lo")
+    deployment.exchange_datagrams()
+    assert deployment.robot.get_status()["connections_established"] == 1
+
+
+@pytest.mark.parametrize(
+    "family, source, host",
+    [("-4", "192.168.8.50/24", GATEWAY_NAME), ("-6", "fd00:8::50/64", f"[{GATEWAY_IPV6}]")],
+)
+def test_path_uses_route_in_source_selected_table(
+    network, deployment, name_server, family, source, host
+):
+    modem = network.modems[0]
+    modem.attach_device(address=source, has_route=False)
+    network.robot.run_script(
+        f"ip {family} route add default via {modem.router} dev wwan0 table 7",
+        f"ip {family} rule add from {source} table 7",
+    )
+    deployment.start_daemons(ALL_MODEMS, host=host, listen="[::]")
+    deployment.exchange_datagrams()
+
+
+def test_ipv6_route_of_another_device_is_no_route(network, deployment):
+    network.modems[0].attach_device(address="fd00:8::50/64")
+    network.modems[1].attach_device(address="fd00:8::51/64", has_route=False)
+    deployment.start_daemons(ALL_MODEMS, host=f"[{GATEWAY_IPV6}]", listen="[::]")
+    deployment.wait_for_working_paths("lte/wwan0")
+    assert get_paths(deployment.robot)["lte/wwan1"]["status"] == "no_route"
+
+
+def test_payload_limit_follows_interface_mtu(network, deployment):
+    def wait_for_mtu(mtu):
+        wait_until(
+            lambda: deployment.get_payload_limit("primary") == mtu - HEADER_SIZE,
+            f"the payload limit is that of MTU {mtu}",
+        )
+
+    network.modems[0].attach_device()
+    network.robot.run_script("ip link set wwan0 mtu 1400")
+    deployment.start_daemons(PRIMARY)
+    deployment.wait_for_working_paths("primary")
+    wait_for_mtu(1400)
+    assert deployment.robot.get_status()["socket_send_errors"] == 0
+    for mtu in (1280, 1450):
+        network.robot.run_script(f"ip link set wwan0 mtu {mtu}")
+        wait_for_mtu(mtu)
+
+
+@pytest.mark.parametrize(
+    "address, host, expected_limit",
+    [
+        ("192.168.8.100/24", GATEWAY_IPV4, 1400 - HEADER_SIZE),
+        ("fd00:8::100/64", f"[{GATEWAY_IPV6}]", 1380 - HEADER_SIZE),
+    ],
+)
+def test_icmp_and_emsgsize_shorten_mtu_search(network, deployment, address, host, expected_limit):
+    modem = network.modems[0]
+    modem.attach_device(address=address)
+    modem.run_script("ip link set wan mtu 1400")
+    network.gateway.run_script("ip link set carrier0 mtu 1400")
+    deployment.start_daemons(PRIMARY, host=host, listen="[::]")
+    deployment.wait_for_working_paths("primary")
+    for daemon in (deployment.robot, deployment.gateway):
+        wait_until(
+            lambda: get_paths(daemon)["primary"]["max_payload_size"] == expected_limit,
+            f"the payload limit is {expected_limit}",
+        )
+    # A search needs more than 20 oversized probes.
+    counters = modem.run_script("nstat -asz IpFragFails Icmp6OutPktTooBigs").splitlines()[1:]
+    assert sum(int(line.split()[1]) for line in counters) < 10
+    assert deployment.gateway.get_status()["socket_send_errors"] == 1
