@@ -21,6 +21,8 @@ struct ConnectionOpenedRecord {
   PublicKey robot_key;
   PublicKey gateway_key;
   std::string peer_name;
+  /// Set by the log if an earlier segment may have records of the connection.
+  bool is_repeated = false;
   friend bool operator==(const ConnectionOpenedRecord&, const ConnectionOpenedRecord&) = default;
 };
 

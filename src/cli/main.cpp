@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 
 #include "cli/commands.h"
+#include "daemon/common/logging.h"
 #include "runtime/io/file_descriptor.h"
 
 namespace mpdgram::cli {
@@ -28,6 +29,7 @@ std::string format_parse_error(const CLI::App* app, const CLI::Error& error) {
 }
 
 int run_command(int argument_count, char** arguments) {
+  log::set_diagnostic_handler(daemon::log_diagnostic);
   CLI::App app{"Deadline-aware multipath datagram transport", "mpdgram"};
   app.set_version_flag("--version", "mpdgram " MPDGRAM_VERSION);
   app.require_subcommand(1);

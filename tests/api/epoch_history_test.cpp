@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "api/loopback_fixture.h"
+#include "log/diagnostic_recorder.h"
 #include "runtime/driver/epoch_history_file.h"
 
 namespace mpdgram::api {
@@ -38,11 +39,16 @@ TEST_F(EpochHistoryTest, ReportsAndRetriesFailedWrite) {
       runtime::EpochHistoryFile::open(missing_directory).value()->get_highest_epoch(robot_key), 7U);
 }
 
-TEST_F(EpochHistoryTest, NamesDamagedLine) {
-  std::ofstream{directory.get_path() / "robot-epochs"} << "# comment\nnot-a-key 7\n";
+TEST_F(EpochHistoryTest, NamesDamagedLineAndKeepsTheOthers) {
+  const log::DiagnosticRecorder diagnostics;
+  const PublicKey robot_key = derive_public_key(generate_private_key());
+  std::ofstream{directory.get_path() / "robot-epochs"} << "# comment\nnot-a-key 7\n"
+                                                       << std::string(4096, '\0') << '\n'
+                                                       << to_string(robot_key) << " 9\n";
   const auto history = runtime::EpochHistoryFile::open(directory.get_path());
-  ASSERT_FALSE(history);
-  EXPECT_THAT(history.error().message, testing::HasSubstr("robot-epochs:2: expected"));
+  EXPECT_EQ(history.value()->get_highest_epoch(robot_key), 9U);
+  EXPECT_THAT(diagnostics.messages,
+              testing::ElementsAre(testing::HasSubstr("robot-epochs:2: expected")));
 }
 
 }  // namespace

@@ -66,6 +66,7 @@ def test_failing_disk_is_reported_and_does_not_stop_delivery(link):
 
     limit_file_size(resource.RLIM_INFINITY)
     wait_until(lambda: not is_failure_reported(), "the problem disappears")
+    link.gateway.wait_for_log("the delivery log is being saved again")
 
 
 def test_full_standard_error_does_not_change_exit_status(fleet):
@@ -106,6 +107,7 @@ def test_gateway_starts_and_delivers_on_full_disk(fleet):
 
     send_until_received(client, address, server, b"first")
     gateway.wait_for_status(lambda status: "No space" in status["log"]["error"], "disk is full")
+    gateway.wait_for_log("No space left on device")
     send_until_received(client, address, server, b"second")
     status = robot.wait_for_status(lambda status: status["datagrams"]["unknown"], "an outcome")
     assert status["datagrams"]["acknowledged"] == 0

@@ -18,7 +18,8 @@ void check_round_trip(const Commit& commit) {
   };
   CommitEncoder encoder;
   Commit decoded;
-  if (!CommitDecoder{}.decode_commit(encoder.encode_commit(commit.time, commit.batch), decoded) ||
+  if (!CommitDecoder{kFormatVersion}.decode_commit(encoder.encode_commit(commit.time, commit.batch),
+                                                   decoded) ||
       decoded.time != commit.time || decoded.batch.opened != commit.batch.opened ||
       decoded.batch.closed.size() != commit.batch.closed.size() ||
       !std::ranges::equal(decoded.batch.ranges, commit.batch.ranges, {}, remove_connection,

@@ -34,18 +34,34 @@ constexpr std::string_view kGoldenHex =
     "0000000ab33a7ad00552"  // frame header
     "82a4a7da06"            // time
     "060102ca01";           // closed
-constexpr SegmentHeader kGoldenHeader{Role::gateway, 2, 3, 0x1122334455667788};
+// The same commits in version 2.
+constexpr std::string_view kGoldenVersion2Hex =
+    "4d5044474c4f470a0002010002"            // magic, version, role, worker
+    "00000000000000031122334455667788"      // index, identifier
+    "00000000000000998d5cf27f"              // file identity, checksum
+    "00000060c8be93ddca6780a0f1c2b134"      // frame header, time
+    "4501878080808080c0e6ab0180a0f1c2b134"  // opened, repeated
+    "0700000000000000000000000000000000000000000000000000000000000000"  // robot key
+    "0001000000000000000000000000000000000000000000000000000000000000"  // gateway key
+    "02723718c8011902"                                                  // name, delivered, gap
+    "00000010decde50df846e8a7f1c2b134"                                  // frame header, time
+    "2c040122010a050b0905"              // refused, sent, acknowledged
+    "0000000bee06d7ce18aed0aff1c2b134"  // frame header, time
+    "060102ca01"                        // closed
+    "112233445566778801";               // trailer
+constexpr SegmentHeader kGoldenHeader{Role::gateway, 2, 3, 0x1122334455667788, 0, 1};
 constexpr std::size_t kSecondFrameOffset = 138;
 constexpr std::size_t kLastFrameOffset = 163;
 
-std::vector<std::byte> get_golden_segment() {
-  const std::string text = boost::algorithm::unhex(std::string{kGoldenHex});
+std::vector<std::byte> get_golden_segment(std::string_view hex = kGoldenHex) {
+  const std::string text = boost::algorithm::unhex(std::string{hex});
   const auto bytes = std::as_bytes(std::span{text});
   return {bytes.begin(), bytes.end()};
 }
 
 std::vector<Commit> get_golden_commits() {
-  const auto opened = make_opened_record(7, "r7");
+  auto opened = make_opened_record(7, "r7");
+  opened.is_repeated = true;
   const ConnectionId id = opened.connection_id;
   return {{WallTime{1'800'000'000s},
            {.opened = {opened},
@@ -70,19 +86,21 @@ ParsedSegment collect_commits(std::span<const std::byte> segment) {
   return parsed;
 }
 
-TEST(LogFormatTest, WritesGoldenSegmentOfVersion1) {
+TEST(LogFormatTest, WritesGoldenSegmentOfVersion2) {
+  constexpr SegmentHeader kHeader{Role::gateway, 2, 3, 0x1122334455667788, 0x99};
   std::vector<std::byte> segment;
-  append_segment_header(segment, kGoldenHeader);
+  append_segment_header(segment, kHeader);
   CommitEncoder encoder;
   for (const Commit& commit : get_golden_commits()) {
     append_frame(segment, encoder.encode_commit(commit.time, commit.batch));
   }
-  EXPECT_EQ(segment, get_golden_segment());
+  std::ranges::copy(make_segment_trailer(kHeader, SegmentEnd::finished),
+                    std::back_inserter(segment));
+  EXPECT_EQ(segment, get_golden_segment(kGoldenVersion2Hex));
 }
 
-TEST(LogFormatTest, ReadsGoldenSegmentOfVersion1) {
-  EXPECT_EQ(parse_segment_header(get_golden_segment()).value(), kGoldenHeader);
-  const auto [commits, damage] = collect_commits(get_golden_segment());
+void expect_golden_commits(std::span<const std::byte> segment) {
+  const auto [commits, damage] = collect_commits(segment);
   const auto expected_commits = get_golden_commits();
   ASSERT_EQ(commits.size(), expected_commits.size());
   for (std::size_t index = 0; index < commits.size(); ++index) {
@@ -92,6 +110,21 @@ TEST(LogFormatTest, ReadsGoldenSegmentOfVersion1) {
     EXPECT_EQ(commits[index].batch.closed, expected_commits[index].batch.closed);
   }
   EXPECT_EQ(damage.torn_size, 0);
+}
+
+TEST(LogFormatTest, ReadsGoldenSegmentOfVersion1) {
+  EXPECT_EQ(parse_segment_header(get_golden_segment()).value(), kGoldenHeader);
+  expect_golden_commits(get_golden_segment());
+}
+
+TEST(LogFormatTest, ReadsGoldenSegmentOfVersion2WithOrWithoutPadding) {
+  auto segment = get_golden_segment(kGoldenVersion2Hex);
+  const SegmentTail tail = parse_segment_tail(**parse_segment_header(segment), segment);
+  EXPECT_EQ(tail.end, SegmentEnd::finished);
+  segment.resize(tail.content_size);
+  expect_golden_commits(segment);
+  segment.resize(4096);
+  expect_golden_commits(segment);
 }
 
 TEST(LogFormatTest, TreatsTruncationAtAnyOffsetAsTornTail) {
@@ -135,8 +168,8 @@ TEST(LogFormatTest, ReportsCorruptHeader) {
 
 TEST(LogFormatTest, RejectsLaterVersion) {
   auto segment = get_golden_segment();
-  segment[9] = std::byte{2};
-  EXPECT_THAT(parse_segment(segment, {}).error().message, HasSubstr("version is 2"));
+  segment[9] = std::byte{3};
+  EXPECT_THAT(parse_segment(segment, {}).error().message, HasSubstr("version is 3"));
 }
 
 }  // namespace

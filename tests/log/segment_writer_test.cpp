@@ -1,5 +1,7 @@
 #include "runtime/log/segment_writer.h"
 
+#include <set>
+
 #include <gmock/gmock.h>
 
 #include "log/file_size_limit.h"
@@ -46,14 +48,14 @@ class SegmentWriterTest : public testing::Test {
   }
 
   /// Commits three deliveries to a segment each, and backdates the first two by two days.
-  void write_old_segments() {
-    config.max_segment_age = 0s;
-    SegmentWriter writer{config};
+  void write_old_segments() const {
     for (const SequenceNumber sequence : {0, 1, 2}) {
       for (const auto& path : list_segments()) {
         last_write_time(path, std::filesystem::file_time_type::clock::now() - 48h);
       }
-      ASSERT_TRUE(writer.commit_batch({}, make_delivery_batch(sequence)));
+      LogBatch batch = make_delivery_batch(sequence);
+      batch.opened = {make_opened_record(1)};
+      ASSERT_TRUE(SegmentWriter{config}.commit_batch({}, batch));
     }
   }
 
@@ -68,6 +70,14 @@ TEST_F(SegmentWriterTest, RotatesBySizeIntoSegmentsThatAreReadableAlone) {
   ASSERT_TRUE(writer.commit_batch({}, make_delivery_batch(1)));
   remove(list_segments().front());
   EXPECT_THAT(read_deliveries(), ElementsAre(1));
+}
+
+TEST_F(SegmentWriterTest, RotatesByAge) {
+  config.max_segment_age = 0s;
+  SegmentWriter writer{config};
+  ASSERT_TRUE(writer.commit_batch({}, make_delivery_batch(0)));
+  ASSERT_TRUE(writer.commit_batch({}, make_delivery_batch(1)));
+  EXPECT_THAT(list_segments(), SizeIs(2));
 }
 
 TEST_F(SegmentWriterTest, ContinuesEachWorkersNumberingAfterRestart) {
@@ -95,7 +105,8 @@ TEST_F(SegmentWriterTest, RecoversFromFullDiskThatLostTheOpenedRecord) {
 TEST_F(SegmentWriterTest, NeverAppendsAfterPartialWrite) {
   SegmentWriter writer{config};
   ASSERT_TRUE(writer.commit_batch({}, make_delivery_batch(0)));
-  std::optional<FileSizeLimit> limit{std::in_place, file_size(list_segments().front()) + 5};
+  std::optional<FileSizeLimit> limit{std::in_place,
+                                     inspect_segment(list_segments().front())->size + 5};
   const auto result = writer.commit_batch({}, make_delivery_batch(1));
   limit.reset();
   EXPECT_FALSE(result);
@@ -109,6 +120,35 @@ TEST_F(SegmentWriterTest, StartsNewSegmentWhenLogDirectoryWasDeleted) {
   remove_all(directory.get_path() / kLogDirectoryName);
   ASSERT_TRUE(writer.commit_batch({}, make_delivery_batch(1)));
   EXPECT_THAT(read_deliveries(), ElementsAre(1));
+}
+
+TEST_F(SegmentWriterTest, NeverReusesNameOfArchivedSegment) {
+  ASSERT_TRUE(SegmentWriter{config}.commit_batch({}, make_delivery_batch(0)));
+  remove_all(directory.get_path() / kLogDirectoryName);
+  ASSERT_TRUE(SegmentWriter{config}.commit_batch({}, make_delivery_batch(0)));
+  EXPECT_EQ(list_segments().front().filename(), "000-0000000001.mlog");
+}
+
+// Each change of the size costs a transaction of the file system's journal.
+TEST_F(SegmentWriterTest, ChangesFileSizeOncePerBlockAndStaysReadable) {
+  constexpr std::size_t kCommitCount = 300;
+  SegmentWriter writer{config};
+  std::set<std::uintmax_t> file_sizes;
+  for (std::size_t index = 0; index < kCommitCount; ++index) {
+    ASSERT_TRUE(writer.commit_batch({}, make_delivery_batch(index)));
+    file_sizes.insert(file_size(list_segments().front()));
+    ASSERT_THAT(read_deliveries(), SizeIs(index + 1));
+  }
+  EXPECT_THAT(file_sizes, ElementsAre(4096, 8192));
+}
+
+TEST_F(SegmentWriterTest, ReadsLastFrameThatEndsInZeros) {
+  const LogBatch batch{.opened = {{.connection_id = ConnectionId{1}}}};
+  ASSERT_TRUE(SegmentWriter{config}.commit_batch({}, batch));
+  std::vector<ConnectionOpenedRecord> opened;
+  ASSERT_TRUE(
+      read_log(directory.get_path(), [&](const Commit& commit) { opened = commit.batch.opened; }));
+  EXPECT_EQ(opened, batch.opened);
 }
 
 TEST_F(SegmentWriterTest, DeletesNothingWithoutRetention) {
@@ -141,7 +181,7 @@ TEST_F(SegmentWriterTest, RobotLogCostsUnderOneBytePerDatagram) {
     ASSERT_TRUE(writer.commit_batch(WallTime{1'800'000'000s}, batch));
     clear_records(batch);
   }
-  EXPECT_LT(file_size(list_segments().front()), kCommitCount * kDatagramsPerCommit);
+  EXPECT_LT(inspect_segment(list_segments().front())->size, kCommitCount * kDatagramsPerCommit);
 }
 
 }  // namespace

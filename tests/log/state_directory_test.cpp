@@ -1,10 +1,15 @@
+#include <atomic>
 #include <fstream>
 
 #include <gmock/gmock.h>
 
+#include "log/diagnostic_recorder.h"
 #include "log/file_size_limit.h"
 #include "runtime/io/temporary_directory.h"
+#include "runtime/log/background_file_writer.h"
+#include "runtime/log/counter_file.h"
 #include "runtime/log/epoch_store.h"
+#include "runtime/log/free_space.h"
 #include "runtime/log/state_lock.h"
 
 namespace mpdgram::log {
@@ -43,6 +48,16 @@ TEST(EpochStoreTest, IncreasesAfterRestartWithEarlierWallTime) {
             previous_epoch + EpochStore::kBlockSize);
 }
 
+TEST(EpochStoreTest, IncreasesAfterQuickRestartsAndLossOfDirectory) {
+  const TemporaryDirectory directory;
+  Epoch previous_epoch = 0;
+  for (int restart_index = 0; restart_index < 3; ++restart_index) {
+    previous_epoch = EpochStore{directory.get_path()}.get_first_epoch();
+  }
+  std::this_thread::sleep_for(2ms);
+  EXPECT_GT(EpochStore{TemporaryDirectory{}.get_path()}.get_first_epoch(), previous_epoch);
+}
+
 TEST(EpochStoreTest, ExtendsReservationBeyondLatestEpoch) {
   const TemporaryDirectory directory;
   EpochStore(directory.get_path(), kWallTime).update_latest_epoch(1'000'000);
@@ -66,6 +81,39 @@ TEST(EpochStoreTest, StartsOnFullDiskAndKeepsReservation) {
   EXPECT_EQ(store.get_first_epoch(), 9000);
   EXPECT_TRUE(store.get_error());
   EXPECT_EQ(EpochStore(directory.get_path(), kWallTime).get_first_epoch(), 9000);
+}
+
+TEST(BackgroundFileWriterTest, WritesAtMostOncePerSecondAndSavesTheLastContent) {
+  const TemporaryDirectory directory;
+  std::atomic<int> value = 0;
+  int write_count = 0;
+  const auto start_time = std::chrono::steady_clock::now();
+  {
+    BackgroundFileWriter writer{directory.get_path() / "file", [&] {
+                                  ++write_count;
+                                  return std::to_string(value);
+                                }};
+    while (++value < 100) {
+      writer.request_write();
+      std::this_thread::sleep_for(2ms);
+    }
+    writer.request_write();
+  }
+  EXPECT_LE(write_count, 2 + (std::chrono::steady_clock::now() - start_time) / 1s);
+  EXPECT_EQ(read_counter_file(directory.get_path() / "file"), 100);
+}
+
+TEST(FreeSpaceMonitorTest, WarnsOnceAndThenStopsTheLogBeforeTheDiskIsFull) {
+  const DiagnosticRecorder diagnostics;
+  FreeSpaceMonitor monitor{"/state/log"};
+  const auto check_space = [&](std::uintmax_t available_mib) {
+    return monitor.check_space(
+        {.capacity = std::uintmax_t{20'000} << 20U, .available = available_mib << 20U});
+  };
+  EXPECT_TRUE(check_space(2001) && check_space(1999) && check_space(257));
+  EXPECT_THAT(diagnostics.messages, testing::ElementsAre(HasSubstr("only 1999 MiB are free")));
+  EXPECT_THAT(check_space(255).error().message, HasSubstr("No space left"));
+  EXPECT_TRUE(check_space(257));
 }
 
 }  // namespace

@@ -1,4 +1,6 @@
-mpdgram_add_test(reconcile SOURCES output_test.cpp reconciler_test.cpp DEPENDS mpdgram_reconcile)
+mpdgram_add_test(reconcile
+  SOURCES coverage_test.cpp output_test.cpp reconciler_test.cpp
+  DEPENDS mpdgram_reconcile)
 
 add_executable(generate_fleet_logs generate_fleet_logs.cpp)
 target_include_directories(generate_fleet_logs PRIVATE ${PROJECT_SOURCE_DIR}/tests)

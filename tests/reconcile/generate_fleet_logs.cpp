@@ -14,7 +14,7 @@ constexpr std::uint8_t kRobotCount = 250;
 constexpr int kCommitsPerSecond = 4;
 
 struct SyntheticRobot {
-  SegmentWriter writer;
+  std::unique_ptr<SegmentWriter> writer;
   LogBatch batch;
   SyntheticFlow uplink;
   SyntheticFlow downlink;
@@ -32,7 +32,7 @@ void generate_logs(const std::filesystem::path& directory, double loss_ratio) {
   for (std::uint8_t number = 1; number <= kRobotCount; ++number) {
     const auto opened = make_opened_record(number, fmt::format("robot-{}", number));
     gateway_batch.opened.push_back(opened);
-    robots.push_back({SegmentWriter{{.state_directory = directory / opened.peer_name}},
+    robots.push_back({std::make_unique<SegmentWriter>(LogConfig{directory / opened.peer_name}),
                       {.opened = {make_opened_record(number, "gateway")}},
                       {opened.connection_id, loss_ratio, number},
                       {opened.connection_id, loss_ratio, number + 1000U}});
@@ -42,7 +42,7 @@ void generate_logs(const std::filesystem::path& directory, double loss_ratio) {
     for (SyntheticRobot& robot : robots) {
       robot.uplink.add_datagrams(200 / kCommitsPerSecond, robot.batch, gateway_batch);
       robot.downlink.add_datagrams(20 / kCommitsPerSecond, gateway_batch, robot.batch);
-      commit_and_clear(robot.writer, time, robot.batch);
+      commit_and_clear(*robot.writer, time, robot.batch);
     }
     commit_and_clear(gateway_writer, time, gateway_batch);
   }

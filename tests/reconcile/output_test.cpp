@@ -12,7 +12,7 @@ const Finding kFinding{
     .connection = {.epoch = 7, .connection_id = ConnectionId{255}},
     .names = {"=SUM(\"a\",1)", "north"},
     .sender = Role::gateway,
-    .range = {Resolution::not_delivered, 10, 2, 12, log::WallTime{std::chrono::days{1}}}};
+    .range = {Resolution::not_delivered, 10, 2, 12, LogTime{std::chrono::days{1}}}};
 
 TEST(ReconcileOutputTest, CsvKeepsNamesAsText) {
   std::ostringstream stream;

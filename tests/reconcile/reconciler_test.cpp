@@ -1,15 +1,7 @@
-#include "runtime/reconcile/reconciler.h"
-
 #include <fstream>
 
-#include <fmt/core.h>
-#include <gmock/gmock.h>
-
-#include "log/synthetic_traffic.h"
-#include "runtime/io/temporary_directory.h"
-#include "runtime/log/segment_directory.h"
-#include "runtime/log/segment_writer.h"
-#include "runtime/reconcile/output.h"
+#include "reconcile/reconciler_fixture.h"
+#include "runtime/reconcile/pass_plan.h"
 
 namespace mpdgram::reconcile {
 namespace {
@@ -18,54 +10,6 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
 using enum RangeKind;
-
-const ConnectionOpenedRecord kOpened = log::make_opened_record(1);
-
-RangeRecord make_range(RangeKind kind, SequenceNumber first, SequenceNumber end,
-                       std::uint64_t send_id_offset = 0) {
-  return {kOpened.connection_id, kind, {}, first, std::uint64_t{first} + send_id_offset, end - first};
-}
-
-class ReconcilerTest : public testing::Test {
- public:
-  [[nodiscard]] log::LogConfig make_config(Role role) const {
-    return {.state_directory = directory.get_path() / (role == Role::robot ? "robot" : "gateway"),
-            .role = role};
-  }
-
-  /// Adds a segment with one commit per range to the log of `role`, and returns its path.
-  std::filesystem::path write_segment(
-      Role role, const std::vector<RangeRecord>& ranges,
-      const std::vector<ConnectionClosedRecord>& closed = {}) const {
-    log::SegmentWriter writer{make_config(role)};
-    EXPECT_TRUE(writer.commit_batch({}, {.opened = {opened}}));
-    for (const RangeRecord& range : ranges) {
-      EXPECT_TRUE(writer.commit_batch({}, {.ranges = {range}}));
-    }
-    EXPECT_TRUE(writer.commit_batch({}, {.closed = closed}));
-    return log::find_segments(make_config(role).state_directory)->back();
-  }
-
-  /// Returns each finding as "FIRST-END RESOLUTION".
-  std::vector<std::string> resolve_ranges(const ReconcileOptions& options = {}) {
-    survey = survey_logs({&directory.get_path(), 1}).value();
-    std::vector<std::string> descriptions;
-    const auto add_finding = [&](const Finding& finding) {
-      const ResolvedRange& range = findings.emplace_back(finding).range;
-      descriptions.push_back(fmt::format("{}-{} {}", range.first_sequence,
-                                         range.first_sequence + range.count,
-                                         to_string(range.resolution)));
-    };
-    counts = reconcile_logs(survey, options, add_finding).value();
-    return descriptions;
-  }
-
-  TemporaryDirectory directory;
-  ConnectionOpenedRecord opened = kOpened;
-  Survey survey;
-  std::vector<Finding> findings;
-  ResolutionCounts counts{};
-};
 
 TEST_F(ReconcilerTest, ResolvesEachUnknownOutcome) {
   write_segment(Role::robot, {make_range(sent, 0, 40), make_range(acknowledged, 0, 10)});
@@ -129,15 +73,6 @@ TEST_F(ReconcilerTest, LeavesAcknowledgementUnverifiedWithoutReceiverLog) {
   EXPECT_THAT(resolve_ranges(), ElementsAre("0-5 unverified", "5-10 indeterminate"));
 }
 
-TEST_F(ReconcilerTest, LeavesAcknowledgementUnverifiedAfterRetention) {
-  write_segment(Role::robot, {make_range(acknowledged, 0, 20)});
-  const auto oldest_segment = write_segment(Role::gateway, {make_range(delivered, 0, 10)});
-  write_segment(Role::gateway, {make_range(delivered, 10, 20)});
-  EXPECT_THAT(resolve_ranges(), IsEmpty());
-  remove(oldest_segment);
-  EXPECT_THAT(resolve_ranges(), ElementsAre("0-10 unverified"));
-}
-
 TEST_F(ReconcilerTest, DoesNotMistakeEmptyFirstSegmentForRetention) {
   write_segment(Role::robot, {make_range(acknowledged, 0, 20)});
   const auto oldest_segment = write_segment(Role::gateway, {make_range(delivered, 0, 10)});
@@ -153,7 +88,9 @@ TEST_F(ReconcilerTest, LeavesAcknowledgementUnverifiedWhileReceiverLogMayGrow) {
     ASSERT_TRUE(
         writer.commit_batch({}, {.opened = {kOpened}, .ranges = {make_range(delivered, 0, 10)}}));
     EXPECT_THAT(resolve_ranges(), ElementsAre("10-20 unverified"));
+    copy(directory.get_path() / "gateway/log", directory.get_path() / "copy");
   }
+  remove_all(directory.get_path() / "gateway");
   EXPECT_THAT(resolve_ranges({.is_snapshot = true}), ElementsAre("10-20 unverified"));
   EXPECT_THAT(resolve_ranges(), ElementsAre("10-20 acknowledged_but_missing"));
 }
@@ -162,7 +99,7 @@ TEST_F(ReconcilerTest, ToleratesTornTail) {
   write_segment(Role::robot, {make_range(sent, 0, 20)});
   const auto segment =
       write_segment(Role::gateway, {make_range(delivered, 0, 10), make_range(delivered, 10, 20)});
-  resize_file(segment, file_size(segment) - 1);
+  resize_file(segment, file_size(segment) - log::kSegmentTrailerSize - 1);
   EXPECT_THAT(resolve_ranges(), ElementsAre("0-10 delivered", "10-20 indeterminate"));
   EXPECT_EQ(survey.input.torn_tail_count, 1);
   EXPECT_THAT(survey.input.corrupt_ranges, IsEmpty());
@@ -173,7 +110,7 @@ TEST_F(ReconcilerTest, ReadsOnlyTheLongestCopyOfASegment) {
       write_segment(Role::gateway, {make_range(delivered, 0, 10), make_range(delivered, 10, 20)});
   const auto shorter_copy = directory.get_path() / "copy.mlog";
   copy_file(segment, shorter_copy);
-  resize_file(shorter_copy, file_size(segment) - 1);
+  resize_file(shorter_copy, file_size(segment) - log::kSegmentTrailerSize - 1);
   EXPECT_THAT(resolve_ranges(), ElementsAre("0-20 received"));
 }
 
@@ -181,7 +118,7 @@ TEST_F(ReconcilerTest, ReportsCorruptSegment) {
   const auto segment = write_segment(Role::gateway, {make_range(delivered, 0, 10)});
   std::fstream{segment}.seekp(log::kSegmentHeaderSize).put('x');
   EXPECT_THAT(resolve_ranges(), IsEmpty());
-  EXPECT_THAT(format_summary(survey.input, counts), HasSubstr("corrupt bytes at offset 33"));
+  EXPECT_THAT(format_summary(survey.input, counts), HasSubstr("corrupt bytes at offset 41"));
 }
 
 TEST_F(ReconcilerTest, CountsDoNotDependOnMemoryLimit) {
@@ -203,6 +140,47 @@ TEST_F(ReconcilerTest, CountsDoNotDependOnMemoryLimit) {
     resolve_ranges({.max_interval_count = max_interval_count});
     EXPECT_EQ(counts, (ResolutionCounts{0, lost_count, 0, 8000 - lost_count}));
   }
+}
+
+TEST_F(ReconcilerTest, ReadsEachSegmentOfALongLogAtMostThreeTimes) {
+  constexpr std::uint8_t kConnectionCount = 20;
+  constexpr std::size_t kCommitCount = 30;
+  std::vector<log::SyntheticFlow> flows;
+  PerRole<LogBatch> batches;
+  for (std::uint8_t number = 1; number <= kConnectionCount; ++number) {
+    flows.emplace_back(
+        batches.robot.opened.emplace_back(log::make_opened_record(number)).connection_id, 0.1,
+        number);
+  }
+  batches.gateway = batches.robot;
+  PerRole<log::SegmentWriter> writers{log::SegmentWriter{make_rotating_config(Role::robot)},
+                                      log::SegmentWriter{make_rotating_config(Role::gateway)}};
+  for (std::size_t index = 0; index < kCommitCount; ++index) {
+    for (log::SyntheticFlow& flow : flows) {
+      flow.add_datagrams(100, batches.robot, batches.gateway);
+    }
+    for (const Role role : kRoles) {
+      ASSERT_TRUE(writers[role].commit_batch({}, std::exchange(batches[role], {})));
+    }
+  }
+  const ReconcileOptions options{.max_interval_count = 1500};
+  resolve_ranges(options);
+  std::uint64_t lost_count = 0;
+  for (const log::SyntheticFlow& flow : flows) {
+    lost_count += flow.get_lost_count();
+  }
+  EXPECT_EQ(counts, (ResolutionCounts{0, lost_count, 0,
+                                      kCommitCount * kConnectionCount * 100 - lost_count}));
+
+  std::vector<int> read_counts(2 * kCommitCount);
+  const auto plans = plan_passes(survey, options.max_interval_count);
+  for (const PassPlan& plan : plans) {
+    for (const std::size_t segment_index : plan.segment_indexes) {
+      ++read_counts.at(segment_index);
+    }
+  }
+  EXPECT_GE(plans.size(), 10);
+  EXPECT_THAT(read_counts, testing::Each(testing::Le(3)));
 }
 
 TEST_F(ReconcilerTest, RejectsInputWithoutSegments) {

@@ -35,7 +35,7 @@ class Injector:
     def run_plan(self) -> None:
         self._wait_until(self._plan.fault_start_time)
         shutil.copytree(self._state_directory, self._backup_directory,
-                        ignore=shutil.ignore_patterns("*.sock", "*.tmp"))
+                        ignore=shutil.ignore_patterns("*.sock", "*.tmp", "*.new"))
         for fault in self._plan.faults[self._node.name]:
             self._wait_until(fault.start_time)
             start_time = time.time()
@@ -62,10 +62,11 @@ class Injector:
             self._wait_until(fault.end_time)
             self._endpoint.send_signal(Signals.SIGCONT)
         elif fault.kind == FaultKind.FULL_DISK:
-            # A limit just above the newest segment's size also causes a partial write.
+            # A limit just above the newest segment's content also causes a partial write.
             segments = sorted(self._state_directory.rglob("*.mlog"))
             is_partial = segments and self._generator.random() < 0.3
-            self._limit_file_size(segments[-1].stat().st_size + 15 if is_partial else 0)
+            self._limit_file_size(
+                len(segments[-1].read_bytes().rstrip(b"\0")) + 15 if is_partial else 0)
             self._wait_until(fault.end_time)
             self._limit_file_size(resource.RLIM_INFINITY)
         else:

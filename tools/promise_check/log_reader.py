@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple
 
-SEGMENT_HEADER = struct.Struct(">8sHBHQQI")
+SEGMENT_HEADER = struct.Struct(">8sHBHQQQI")
 FRAME_HEADER = struct.Struct(">IIH")
 DELIVERED, GAP, SENT, ACKNOWLEDGED, REFUSED, OPENED, CLOSED = range(7)
 IMPLIED_CONNECTION, IMPLIED_SEQUENCE, IMPLIED_SEND_ID = 0x08, 0x10, 0x20
@@ -41,7 +41,7 @@ def read_frames(content: bytes) -> Iterator[bytes]:
         size, checksum, _ = FRAME_HEADER.unpack_from(content, offset)
         offset += FRAME_HEADER.size + size
         payload = content[offset - size:offset]
-        if zlib.crc32(payload) != checksum:
+        if not payload or zlib.crc32(payload) != checksum:
             return
         yield payload
 

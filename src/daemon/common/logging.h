@@ -10,10 +10,11 @@
 #include <fmt/core.h>
 
 #include "mpdgram/clock.h"
+#include "runtime/log/diagnostics.h"
 
 namespace mpdgram::daemon {
 
-enum class LogLevel : std::uint8_t { info, warning, error };
+using LogLevel = log::Severity;
 
 /// Admits a burst of kBurstSize messages, and then one per kInterval.
 class LogRateLimiter {
@@ -40,6 +41,11 @@ template <typename... Arguments>
 void log_message(LogLevel level, fmt::format_string<const Arguments&...> format,
                  const Arguments&... arguments) {
   write_log(level, format, fmt::make_format_args(arguments...));
+}
+
+/// A log::DiagnosticHandler.
+inline void log_diagnostic(LogLevel level, std::string_view message) {
+  log_message(level, "disk: {}", message);
 }
 
 }  // namespace mpdgram::daemon

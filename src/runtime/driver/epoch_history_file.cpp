@@ -4,8 +4,10 @@
 #include <sstream>
 #include <vector>
 
-#include "base/error.h"
+#include <fmt/core.h>
+
 #include "runtime/io/text_file.h"
+#include "runtime/log/diagnostics.h"
 
 namespace mpdgram::runtime {
 namespace {
@@ -22,16 +24,24 @@ Result<std::shared_ptr<EpochHistoryFile>> EpochHistoryFile::open(
     return tl::unexpected{text.error()};
   }
   Epochs epochs;
+  std::vector<std::size_t> damaged_line_numbers;
   for (const TextLine& line : split_content_lines(*text)) {
     std::istringstream fields{std::string{line.text}};
     std::string key_text;
     Epoch epoch = 0;
     fields >> key_text >> epoch;
-    const auto robot_key = parse_public_key(key_text);
-    if (!fields || !robot_key) {
-      return make_error("{}:{}: expected PUBLIC_KEY EPOCH", path.string(), line.number);
+    if (const auto robot_key = parse_public_key(key_text); fields && robot_key) {
+      epochs[*robot_key] = epoch;
+    } else {
+      damaged_line_numbers.push_back(line.number);
     }
-    epochs[*robot_key] = epoch;
+  }
+  if (!damaged_line_numbers.empty()) {
+    log::report_diagnostic(
+        log::Severity::warning,
+        fmt::format("{}:{}: expected PUBLIC_KEY EPOCH; the file is damaged, and {} of its lines "
+                    "are ignored",
+                    path.string(), damaged_line_numbers.front(), damaged_line_numbers.size()));
   }
   return std::make_shared<EpochHistoryFile>(path, std::move(epochs));
 }

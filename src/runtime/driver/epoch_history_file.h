@@ -11,12 +11,14 @@
 
 namespace mpdgram::runtime {
 
-/// An EpochHistory in a gateway's state directory. Every change starts a write. Thread-safe.
+/// An EpochHistory in a gateway's state directory. A change is written within a second.
+/// Thread-safe.
 class EpochHistoryFile final : public endpoint::EpochHistory {
  public:
   using Epochs = std::map<PublicKey, Epoch>;
 
-  /// Reads the saved epochs, if any. The caller must hold the StateLock of `state_directory`.
+  /// Reads the saved epochs, if any. Damaged lines are reported and skipped, because the robots
+  /// know their epochs too. The caller must hold the StateLock of `state_directory`.
   [[nodiscard]] static Result<std::shared_ptr<EpochHistoryFile>> open(
       const std::filesystem::path& state_directory);
   EpochHistoryFile(std::filesystem::path path, Epochs epochs);

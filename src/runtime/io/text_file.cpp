@@ -14,9 +14,7 @@ namespace {
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 constexpr std::string_view kWhiteSpace = " \t\r";
 
-}  // namespace
-
-Result<std::string> read_text_file(const std::filesystem::path& path, std::size_t max_size) {
+Result<std::string> read_normalized_text(const std::filesystem::path& path, std::size_t max_size) {
   std::ifstream stream{path, std::ios::binary};
   std::string text;
   std::array<char, 16384> block{};
@@ -31,9 +29,6 @@ Result<std::string> read_text_file(const std::filesystem::path& path, std::size_
     return make_error("{}: cannot read the file: {}", path.string(),
                       std::generic_category().message(errno));
   }
-  if (text.find('\0') != std::string::npos) {
-    return make_error("{}: the file contains NUL bytes; save it as UTF-8 text", path.string());
-  }
   if (text.starts_with(kByteOrderMark)) {
     text.erase(0, kByteOrderMark.size());
   }
@@ -46,12 +41,22 @@ Result<std::string> read_text_file(const std::filesystem::path& path, std::size_
   return text;
 }
 
+}  // namespace
+
+Result<std::string> read_text_file(const std::filesystem::path& path, std::size_t max_size) {
+  auto text = read_normalized_text(path, max_size);
+  if (text && text->find('\0') != std::string::npos) {
+    return make_error("{}: the file contains NUL bytes; save it as UTF-8 text", path.string());
+  }
+  return text;
+}
+
 Result<std::string> read_optional_text_file(const std::filesystem::path& path,
                                             std::size_t max_size) {
   if (std::error_code error; !std::filesystem::exists(path, error) && !error) {
     return "";
   }
-  return read_text_file(path, max_size);
+  return read_normalized_text(path, max_size);
 }
 
 Result<void> check_toml_key_depth(std::string_view text, const std::filesystem::path& path) {

@@ -1,12 +1,14 @@
 #include "runtime/log/background_file_writer.h"
 
 #include "runtime/io/background_thread.h"
+#include "runtime/log/diagnostics.h"
 #include "runtime/log/durable_file.h"
 
 namespace mpdgram::log {
 namespace {
 
-constexpr std::chrono::seconds kWriteRetryInterval{1};
+/// Merges the requests of a burst, as when a whole fleet reconnects.
+constexpr std::chrono::seconds kMinWriteInterval{1};
 
 }  // namespace
 
@@ -29,18 +31,18 @@ std::string BackgroundFileWriter::get_error() const {
 }
 
 void BackgroundFileWriter::serve_requests(const std::stop_token& stop_token) {
+  FailureReporter failure_reporter{path_.string()};
   std::unique_lock lock{mutex_};
   while (request_condition_.wait(lock, stop_token, [this] { return is_write_requested_; })) {
     is_write_requested_ = false;
     lock.unlock();
     const std::string content = format_content_();
     const auto result = log::replace_file_durably(path_, std::as_bytes(std::span{content}));
+    failure_reporter.handle_result(result);
     lock.lock();
     error_ = result ? "" : result.error().message;
-    if (!result && !stop_token.stop_requested()) {
-      is_write_requested_ = true;
-      request_condition_.wait_for(lock, stop_token, kWriteRetryInterval, [] { return false; });
-    }
+    is_write_requested_ |= !result && !stop_token.stop_requested();
+    request_condition_.wait_for(lock, stop_token, kMinWriteInterval, [] { return false; });
   }
 }
 

@@ -9,8 +9,8 @@
 
 namespace mpdgram::log {
 
-/// Replaces a small file durably on its own thread, and repeats a failed write. Only the destructor
-/// waits for the disk. Thread-safe.
+/// Replaces a small file durably on its own thread, at most once per second, and repeats a failed
+/// write. Only the destructor waits for the disk. Thread-safe.
 class BackgroundFileWriter {
  public:
   /// `format_content` runs on the writer's thread before each write.

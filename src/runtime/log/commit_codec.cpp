@@ -15,6 +15,10 @@ constexpr unsigned kClosedType = 6;
 constexpr unsigned kImpliesConnection = 0x08;
 constexpr unsigned kImpliesSequence = 0x10;
 constexpr unsigned kImpliesSendId = 0x20;
+constexpr unsigned kIsRepeated = 0x40;
+
+/// A time in milliseconds has 42 bits, which last until the year 2109.
+constexpr std::uint64_t kTimeMask = (std::uint64_t{1} << 42U) - 1;
 
 /// What the preceding records of the same commit imply.
 struct Context {
@@ -31,7 +35,7 @@ class RecordWriter {
   explicit RecordWriter(std::vector<std::byte>& output) : output_(output) {}
 
   void write_opened(std::uint64_t connection_number, const ConnectionOpenedRecord& record) {
-    start_record(kOpenedType, connection_number);
+    start_record(kOpenedType | (record.is_repeated ? kIsRepeated : 0), connection_number);
     append_varint(output_, static_cast<std::uint64_t>(record.connection_id));
     append_varint(output_, record.epoch);
     write_bytes(record.robot_key.bytes);
@@ -102,7 +106,8 @@ class RecordReader {
 
   ConnectionOpenedRecord read_opened() {
     ConnectionOpenedRecord record{.connection_id = ConnectionId{read_varint(input_)},
-                                  .epoch = read_varint(input_)};
+                                  .epoch = read_varint(input_),
+                                  .is_repeated = (tag_ & kIsRepeated) != 0};
     std::ranges::copy(input_.read_bytes(kKeySize), record.robot_key.bytes.begin());
     std::ranges::copy(input_.read_bytes(kKeySize), record.gateway_key.bytes.begin());
     for (const std::byte byte : input_.read_bytes(read_varint(input_))) {
@@ -169,7 +174,7 @@ void clear_records(LogBatch& batch) {
 
 std::span<const std::byte> CommitEncoder::encode_commit(WallTime time, const LogBatch& batch) {
   payload_.clear();
-  append_varint(payload_, static_cast<std::uint32_t>(time.time_since_epoch().count()));
+  append_varint(payload_, static_cast<std::uint64_t>(time.time_since_epoch().count()) & kTimeMask);
   RecordWriter writer{payload_};
   for (const auto& record : batch.opened) {
     connection_numbers_[record.connection_id] = ++opened_count_;
@@ -193,9 +198,13 @@ std::uint64_t CommitEncoder::get_connection_number(ConnectionId connection_id) c
 
 bool CommitDecoder::decode_commit(std::span<const std::byte> payload, Commit& commit) {
   wire::ByteReader input{payload};
-  commit.time = WallTime{std::chrono::seconds{static_cast<std::uint32_t>(read_varint(input))}};
+  const std::uint64_t time_unit_ms = format_version_ == 1 ? 1000 : 1;
+  commit.time =
+      WallTime{std::chrono::milliseconds{(read_varint(input) * time_unit_ms) & kTimeMask}};
   LogBatch& batch = commit.batch;
   clear_records(batch);
+  // Version 1 does not mark the repeated records of its first commit.
+  const bool may_repeat = format_version_ == 1 && connection_ids_.empty();
   RecordReader reader{input};
   while (reader.is_valid() && input.get_remaining_size() > 0) {
     const unsigned type = reader.start_record();
@@ -205,6 +214,7 @@ bool CommitDecoder::decode_commit(std::span<const std::byte> payload, Commit& co
       batch.ranges.push_back(reader.read_range(connection_id, static_cast<RangeKind>(type)));
     } else if (type == kOpenedType) {
       batch.opened.push_back(reader.read_opened());
+      batch.opened.back().is_repeated |= may_repeat;
       connection_ids_[reader.get_connection_number()] = batch.opened.back().connection_id;
     } else if (type == kClosedType) {
       batch.closed.push_back(reader.read_closed(connection_id));

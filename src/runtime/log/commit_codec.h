@@ -13,7 +13,7 @@
 
 namespace mpdgram::log {
 
-using WallTime = std::chrono::sys_seconds;
+using WallTime = std::chrono::sys_time<std::chrono::milliseconds>;
 
 /// Every sequence number and send identifier of a valid record is less than this.
 inline constexpr SequenceNumber kSequenceLimit = std::uint64_t{1} << 62U;
@@ -47,10 +47,13 @@ class CommitEncoder {
 /// opened are affected: their later records have the connection identifier 0.
 class CommitDecoder {
  public:
+  explicit CommitDecoder(std::uint16_t format_version) : format_version_(format_version) {}
+
   /// Replaces the content of `commit`. Returns false if `payload` is malformed.
   [[nodiscard]] bool decode_commit(std::span<const std::byte> payload, Commit& commit);
 
  private:
+  std::uint16_t format_version_;
   std::unordered_map<std::uint64_t, ConnectionId> connection_ids_;
 };
 

@@ -26,20 +26,31 @@ Result<io::FileDescriptor> open_file(const std::filesystem::path& path, int flag
   return file;
 }
 
-Result<void> write_durably(const io::FileDescriptor& file, const std::filesystem::path& path,
-                           std::span<const std::byte> bytes) {
+Result<void> write_at_offset(const io::FileDescriptor& file, const std::filesystem::path& path,
+                             std::span<const std::byte> bytes, std::uint64_t offset) {
   while (!bytes.empty()) {
-    const ssize_t written_size = ::write(file.get(), bytes.data(), bytes.size());
+    const ssize_t written_size =
+        ::pwrite(file.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset));
     if (written_size >= 0) {
       bytes = bytes.subspan(written_size);
+      offset += written_size;
     } else if (errno != EINTR) {
       return make_file_error("write", path);
     }
   }
+  return {};
+}
+
+Result<void> sync_file(const io::FileDescriptor& file, const std::filesystem::path& path) {
   if (::fdatasync(file.get()) != 0) {
     return make_file_error("sync", path);
   }
   return {};
+}
+
+Result<void> write_durably(const io::FileDescriptor& file, const std::filesystem::path& path,
+                           std::span<const std::byte> bytes, std::uint64_t offset) {
+  return write_at_offset(file, path, bytes, offset).and_then([&] { return sync_file(file, path); });
 }
 
 Result<void> sync_directory(const std::filesystem::path& directory) {
@@ -69,17 +80,20 @@ Result<void> create_directories_durably(const std::filesystem::path& directory) 
   return {};
 }
 
+Result<void> rename_durably(const std::filesystem::path& old_path,
+                            const std::filesystem::path& new_path) {
+  if (std::rename(old_path.c_str(), new_path.c_str()) != 0) {
+    return make_file_error("replace", new_path);
+  }
+  return sync_directory(new_path.parent_path() / ".");
+}
+
 Result<void> replace_file_durably(const std::filesystem::path& path,
                                   std::span<const std::byte> bytes) {
   const std::filesystem::path temporary_path = path.string() + ".new";
   return open_file(temporary_path, O_WRONLY | O_CREAT | O_TRUNC)
-      .and_then([&](const auto& file) { return write_durably(file, temporary_path, bytes); })
-      .and_then([&]() -> Result<void> {
-        if (std::rename(temporary_path.c_str(), path.c_str()) != 0) {
-          return make_file_error("replace", path);
-        }
-        return sync_directory(path.parent_path() / ".");
-      });
+      .and_then([&](const auto& file) { return write_durably(file, temporary_path, bytes, 0); })
+      .and_then([&] { return rename_durably(temporary_path, path); });
 }
 
 }  // namespace mpdgram::log

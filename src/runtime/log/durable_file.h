@@ -3,6 +3,7 @@
 // File operations whose effect survives a power loss once they have returned.
 
 #include <cstddef>
+#include <cstdint>
 #include <filesystem>
 #include <span>
 
@@ -13,16 +14,28 @@ namespace mpdgram::log {
 /// Calls open(2) with `flags` and O_CLOEXEC.
 [[nodiscard]] Result<io::FileDescriptor> open_file(const std::filesystem::path& path, int flags);
 
-/// Writes all of `bytes` to `file` and waits for the disk. Errors name `path`.
+// In the next three functions, `path` only names `file` in errors.
+
+/// Writes all of `bytes`, which are not durable before sync_file.
+[[nodiscard]] Result<void> write_at_offset(const io::FileDescriptor& file,
+                                           const std::filesystem::path& path,
+                                           std::span<const std::byte> bytes, std::uint64_t offset);
+[[nodiscard]] Result<void> sync_file(const io::FileDescriptor& file,
+                                     const std::filesystem::path& path);
+/// Calls write_at_offset and sync_file.
 [[nodiscard]] Result<void> write_durably(const io::FileDescriptor& file,
                                          const std::filesystem::path& path,
-                                         std::span<const std::byte> bytes);
+                                         std::span<const std::byte> bytes, std::uint64_t offset);
 
 /// Makes the creation, renaming and removal of the entries of `directory` durable.
 [[nodiscard]] Result<void> sync_directory(const std::filesystem::path& directory);
 
 /// Creates `directory` and its missing ancestors.
 [[nodiscard]] Result<void> create_directories_durably(const std::filesystem::path& directory);
+
+/// Both paths must be in one directory. Replaces a file at `new_path`.
+[[nodiscard]] Result<void> rename_durably(const std::filesystem::path& old_path,
+                                          const std::filesystem::path& new_path);
 
 /// Afterwards, or after a crash, `path` has either its old content or all of `bytes`.
 [[nodiscard]] Result<void> replace_file_durably(const std::filesystem::path& path,

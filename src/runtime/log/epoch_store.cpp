@@ -1,31 +1,18 @@
 #include "runtime/log/epoch_store.h"
 
 #include <algorithm>
-#include <fstream>
-
-#include <fmt/core.h>
+#include <thread>
 
 #include "runtime/io/background_thread.h"
-#include "runtime/log/durable_file.h"
+#include "runtime/log/counter_file.h"
 
 namespace mpdgram::log {
 namespace {
 
 constexpr std::chrono::seconds kRetryInterval{10};
-/// A greater stored value is damage: it is millions of years ahead of any wall clock.
-constexpr Epoch kMaxReservation = Epoch{1} << 56U;
-
-Epoch read_reservation(const std::filesystem::path& path) {
-  Epoch reservation = 0;
-  std::ifstream{path} >> reservation;
-  return reservation <= kMaxReservation ? reservation : Epoch{};
-}
 
 Result<Epoch> write_reservation(const std::filesystem::path& path, Epoch reservation) {
-  const std::string text = fmt::format("{}\n", reservation);
-  return replace_file_durably(path, std::as_bytes(std::span{text})).map([&] {
-    return reservation;
-  });
+  return write_counter_file(path, reservation).map([&] { return reservation; });
 }
 
 Epoch to_epoch(std::chrono::system_clock::time_point wall_time) {
@@ -38,7 +25,11 @@ Epoch to_epoch(std::chrono::system_clock::time_point wall_time) {
 EpochStore::EpochStore(const std::filesystem::path& state_directory,
                        std::chrono::system_clock::time_point wall_time)
     : path_(state_directory / "epoch"),
-      first_epoch_(std::max(read_reservation(path_), to_epoch(wall_time))) {
+      first_epoch_(std::max<Epoch>(read_counter_file(path_), to_epoch(wall_time))) {
+  // A greater lead means that the clock is wrong, or was.
+  if (const std::uint64_t lead_ms = first_epoch_ - to_epoch(wall_time); lead_ms <= 2 * kBlockSize) {
+    std::this_thread::sleep_for(std::chrono::milliseconds{lead_ms});
+  }
   handle_write_result(write_reservation(path_, first_epoch_ + kBlockSize));
 }
 
@@ -57,6 +48,7 @@ void EpochStore::update_latest_epoch(Epoch latest_epoch) {
 }
 
 void EpochStore::handle_write_result(const Result<Epoch>& written_reservation) {
+  failure_reporter_.handle_result(written_reservation.map([](Epoch /*reservation*/) {}));
   if (written_reservation) {
     reservation_ = *written_reservation;
     error_.reset();

@@ -7,19 +7,23 @@
 
 #include "mpdgram/datagram.h"
 #include "mpdgram/result.h"
+#include "runtime/log/diagnostics.h"
 
 namespace mpdgram::log {
 
 /// Keeps a robot's epochs increasing across restarts. The state directory stores a reservation: a
 /// value above every epoch in use. The wall clock and the gateways' highest known epoch stand in
 /// when the reservation is lost or cannot be written, so no failure here stops the robot.
+///
+/// The wall clock can stand in only while no epoch is ahead of it. Handshakes are much rarer than
+/// milliseconds, and a restart within the previous reservation waits for the clock to reach it.
 class EpochStore {
  public:
-  /// How many epochs one write reserves.
-  static constexpr Epoch kBlockSize = 4096;
+  /// How many epochs one write reserves, and so the longest wait of a restart in milliseconds.
+  static constexpr Epoch kBlockSize = 256;
 
-  /// Reads the reservation and writes the next one, waiting for the disk. The caller must hold the
-  /// StateLock of `state_directory`.
+  /// Reads the reservation and writes the next one, waiting for the disk and the clock. The caller
+  /// must hold the StateLock of `state_directory`.
   explicit EpochStore(
       const std::filesystem::path& state_directory,
       std::chrono::system_clock::time_point wall_time = std::chrono::system_clock::now());
@@ -41,6 +45,7 @@ class EpochStore {
   Epoch first_epoch_;
   Epoch reservation_ = 0;
   std::optional<Error> error_;
+  FailureReporter failure_reporter_{"the epoch reservation"};
   std::chrono::steady_clock::time_point retry_time_;
   std::future<Result<Epoch>> pending_write_;
 };

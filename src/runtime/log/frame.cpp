@@ -1,5 +1,7 @@
 #include "runtime/log/frame.h"
 
+#include <algorithm>
+
 #include "base/checksum.h"
 #include "base/error.h"
 #include "core/wire/byte_io.h"
@@ -14,6 +16,13 @@ std::span<std::byte> extend_buffer(std::vector<std::byte>& buffer, std::size_t s
   return std::span{buffer}.last(size);
 }
 
+std::span<const std::byte> remove_trailing_zeros(std::span<const std::byte> bytes) {
+  while (!bytes.empty() && bytes.back() == std::byte{0}) {
+    bytes = bytes.first(bytes.size() - 1);
+  }
+  return bytes;
+}
+
 }  // namespace
 
 void append_segment_header(std::vector<std::byte>& output, const SegmentHeader& header) {
@@ -25,28 +34,57 @@ void append_segment_header(std::vector<std::byte>& output, const SegmentHeader& 
   writer.write_integer<2>(header.worker_index);
   writer.write_integer<8>(header.segment_index);
   writer.write_integer<8>(header.segment_id);
+  writer.write_integer<8>(header.file_identity);
   writer.write_integer<4>(compute_checksum(bytes.first(writer.get_size())));
 }
 
 Result<std::optional<SegmentHeader>> parse_segment_header(std::span<const std::byte> segment) {
   wire::ByteReader reader{segment};
-  if (segment.size() < kSegmentHeaderSize || reader.read_integer<std::uint64_t>() != kMagic) {
+  const auto magic = reader.read_integer<std::uint64_t>();
+  const auto version = reader.read_integer<std::uint16_t>();
+  if (reader.has_failed() || magic != kMagic) {
     return std::nullopt;
   }
-  if (const auto version = reader.read_integer<std::uint16_t>(); version != kFormatVersion) {
-    return make_error("the log format version is {}, and this program reads version {}", version,
-                      kFormatVersion);
+  if (version > kFormatVersion) {
+    return make_error("the log format version is {}, and this program reads up to version {}",
+                      version, kFormatVersion);
   }
   const SegmentHeader header{
       .role = reader.read_integer<std::uint8_t>() == 0 ? Role::robot : Role::gateway,
       .worker_index = reader.read_integer<std::uint16_t>(),
       .segment_index = reader.read_integer<std::uint64_t>(),
-      .segment_id = reader.read_integer<std::uint64_t>()};
+      .segment_id = reader.read_integer<std::uint64_t>(),
+      .file_identity = version < kTrailerVersion ? 0 : reader.read_integer<std::uint64_t>(),
+      .version = version};
   const auto checksum = reader.read_integer<std::uint32_t>();
-  if (checksum != compute_checksum(segment.first(kSegmentHeaderSize - sizeof(checksum)))) {
+  if (reader.has_failed() ||
+      checksum != compute_checksum(segment.first(header.get_size() - sizeof(checksum)))) {
     return std::nullopt;
   }
   return header;
+}
+
+std::array<std::byte, kSegmentTrailerSize> make_segment_trailer(const SegmentHeader& header,
+                                                                SegmentEnd end) {
+  std::array<std::byte, kSegmentTrailerSize> trailer{};
+  wire::ByteWriter writer{trailer};
+  writer.write_integer<8>(header.segment_id);
+  writer.write_integer<1>(static_cast<std::uint8_t>(end));
+  return trailer;
+}
+
+SegmentTail parse_segment_tail(const SegmentHeader& header, std::span<const std::byte> bytes) {
+  if (header.version < kTrailerVersion) {
+    return {bytes.size()};
+  }
+  bytes = remove_trailing_zeros(bytes);
+  const auto trailer = bytes.last(std::min(bytes.size(), kSegmentTrailerSize));
+  for (const auto end : {SegmentEnd::finished, SegmentEnd::interrupted, SegmentEnd::restored}) {
+    if (std::ranges::equal(trailer, make_segment_trailer(header, end))) {
+      return {remove_trailing_zeros(bytes.first(bytes.size() - trailer.size())).size(), end};
+    }
+  }
+  return {bytes.size()};
 }
 
 // The frame header has a checksum of its own, so that a search for the next frame after damage

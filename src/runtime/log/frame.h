@@ -2,6 +2,7 @@
 
 // The framing of a segment. docs/logs.md specifies the format.
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <optional>
@@ -13,8 +14,12 @@
 
 namespace mpdgram::log {
 
-inline constexpr std::uint16_t kFormatVersion = 1;
-inline constexpr std::size_t kSegmentHeaderSize = 33;
+/// The version that is written. All earlier ones are read.
+inline constexpr std::uint16_t kFormatVersion = 2;
+/// The first version whose segments have a file identity, padding and a trailer.
+inline constexpr std::uint16_t kTrailerVersion = 2;
+inline constexpr std::size_t kSegmentHeaderSize = 41;
+inline constexpr std::size_t kSegmentTrailerSize = 9;
 inline constexpr std::size_t kFrameHeaderSize = 10;
 
 struct SegmentHeader {
@@ -24,14 +29,41 @@ struct SegmentHeader {
   std::uint64_t segment_index = 0;
   /// Random, so that copies of one segment can be recognized.
   std::uint64_t segment_id = 0;
+  /// The result of read_file_identity for the file that the writer created.
+  std::uint64_t file_identity = 0;
+  std::uint16_t version = kFormatVersion;
   friend bool operator==(const SegmentHeader&, const SegmentHeader&) = default;
+
+  [[nodiscard]] std::size_t get_size() const {
+    return kSegmentHeaderSize - (version < kTrailerVersion ? sizeof(file_identity) : 0);
+  }
+};
+
+/// What the trailer states about the end of a segment.
+enum class SegmentEnd : std::uint8_t {
+  finished = 1,  ///< The writer ended the segment. It holds all that was committed to it.
+  interrupted,   ///< The writer crashed. Only a faulty disk can have lost a commit.
+  restored,      ///< The file is a copy from the time of writing, and may lack later commits.
 };
 
 void append_segment_header(std::vector<std::byte>& output, const SegmentHeader& header);
 
-/// Returns nothing if `segment` has no intact header, and fails if it has another format version.
+/// Returns nothing if `segment` has no intact header, and fails if it has an unknown version.
 [[nodiscard]] Result<std::optional<SegmentHeader>> parse_segment_header(
     std::span<const std::byte> segment);
+
+[[nodiscard]] std::array<std::byte, kSegmentTrailerSize> make_segment_trailer(
+    const SegmentHeader& header, SegmentEnd end);
+
+struct SegmentTail {
+  /// The size without the trailer and the zeros around it. The last frame may end in such zeros.
+  std::size_t content_size = 0;
+  std::optional<SegmentEnd> end;
+};
+
+/// `bytes` are the last bytes of the segment with `header`.
+[[nodiscard]] SegmentTail parse_segment_tail(const SegmentHeader& header,
+                                             std::span<const std::byte> bytes);
 
 /// `payload` must not be empty.
 void append_frame(std::vector<std::byte>& output, std::span<const std::byte> payload);

@@ -14,6 +14,8 @@
 #include "base/error.h"
 #include "runtime/io/background_thread.h"
 #include "runtime/io/event_sources.h"
+#include "runtime/log/diagnostics.h"
+#include "runtime/log/segment_recovery.h"
 #include "runtime/log/segment_writer.h"
 
 namespace mpdgram::log {
@@ -120,6 +122,7 @@ class ThreadedLogWriter final : public LogWriter {
 
   /// Reports `result` for the pending batches up to `last_batch_id`. Requires `mutex_`.
   void complete_batches(std::uint64_t last_batch_id, const Result<void>& result) {
+    failure_reporter_.handle_result(result);
     error_message_ = result ? "" : result.error().message;
     while (!pending_batches_.empty() && pending_batches_.front().batch_id <= last_batch_id) {
       results_.push_back({pending_batches_.front().batch_id, result.has_value()});
@@ -146,6 +149,7 @@ class ThreadedLogWriter final : public LogWriter {
   std::optional<SteadyClock::time_point> commit_start_time_;
   std::uint64_t failed_count_ = 0;
   std::string error_message_;
+  FailureReporter failure_reporter_{"the delivery log"};
 
   std::jthread thread_;  // Last, so that it is joined before the other members are destroyed.
 };
@@ -153,10 +157,13 @@ class ThreadedLogWriter final : public LogWriter {
 }  // namespace
 
 Result<std::unique_ptr<LogWriter>> open_log_writer(const LogConfig& config) {
+  if (config.worker_index == 0) {
+    recover_segments(config.state_directory / kLogDirectoryName);
+  }
   return start_log_writer(
       config, [writer = std::make_shared<SegmentWriter>(config)](const LogBatch& batch) {
         const auto now = std::chrono::system_clock::now();
-        return writer->commit_batch(std::chrono::floor<std::chrono::seconds>(now), batch);
+        return writer->commit_batch(std::chrono::floor<WallTime::duration>(now), batch);
       });
 }
 

@@ -36,7 +36,8 @@ class LogWriter {
   virtual void fill_statistics(Statistics& statistics) const = 0;
 };
 
-/// The caller must hold the StateLock. A full disk is not an error here; it fails commits.
+/// The caller must hold the StateLock. For worker 0, first recovers the segments of all workers. A
+/// full disk is not an error here; it fails commits.
 [[nodiscard]] Result<std::unique_ptr<LogWriter>> open_log_writer(const LogConfig& config);
 
 /// Makes the records of a batch durable, however long that takes.

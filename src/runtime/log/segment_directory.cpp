@@ -2,62 +2,39 @@
 
 #include <cinttypes>
 #include <cstdio>
-#include <map>
-#include <set>
 
-#include <fmt/core.h>
-
+#include "base/error.h"
 #include "runtime/log/file_search.h"
 
 namespace mpdgram::log {
-namespace {
 
 namespace fs = std::filesystem;
 
-using SegmentIndexesByWorker = std::map<std::size_t, std::set<std::uint64_t>>;
-
-Result<SegmentIndexesByWorker> list_segment_indexes(const fs::path& log_directory) {
-  return find_segments(log_directory).map([](const std::vector<fs::path>& paths) {
-    SegmentIndexesByWorker indexes;
-    for (const auto& path : paths) {
-      std::size_t worker_index = 0;
-      std::uint64_t segment_index = 0;
-      if (std::sscanf(path.stem().c_str(), "%5zu-%18" SCNu64, &worker_index, &segment_index) == 2) {
-        indexes[worker_index].insert(segment_index);
-      }
-    }
-    return indexes;
-  });
+std::string format_segment_name(const SegmentName& name) {
+  return fmt::format("{:03}-{:010}{}", name.worker_index, name.segment_index, kSegmentExtension);
 }
 
-}  // namespace
-
-std::string make_segment_name(std::size_t worker_index, std::uint64_t segment_index) {
-  return fmt::format("{:03}-{:010}{}", worker_index, segment_index, kSegmentExtension);
+std::optional<SegmentName> parse_segment_name(const fs::path& path) {
+  SegmentName name;
+  const int field_count =
+      std::sscanf(path.stem().c_str(), "%5zu-%18" SCNu64, &name.worker_index, &name.segment_index);
+  return field_count == 2 && path.extension() == kSegmentExtension ? std::optional{name}
+                                                                   : std::nullopt;
 }
 
-Result<std::uint64_t> find_next_segment_index(const fs::path& log_directory,
-                                              std::size_t worker_index) {
-  return list_segment_indexes(log_directory).map([&](const SegmentIndexesByWorker& indexes) {
-    const auto entry = indexes.find(worker_index);
-    return entry == indexes.end() ? 0 : *entry->second.rbegin() + 1;
-  });
-}
-
-void delete_expired_segments(const fs::path& log_directory, std::chrono::seconds retention) {
-  auto indexes = list_segment_indexes(log_directory).value_or(SegmentIndexesByWorker{});
-  const auto now = fs::file_time_type::clock::now();
-  for (auto& [worker_index, segment_indexes] : indexes) {
-    segment_indexes.erase(std::prev(segment_indexes.end()));
-    for (const std::uint64_t segment_index : segment_indexes) {
-      const fs::path path = log_directory / make_segment_name(worker_index, segment_index);
-      std::error_code error;
-      const auto write_time = fs::last_write_time(path, error);
-      if (!error && std::chrono::floor<std::chrono::seconds>(now - write_time) > retention) {
-        fs::remove(path, error);
-      }
+Result<std::map<SegmentName, fs::path>> list_log_directory(const fs::path& log_directory) {
+  std::map<SegmentName, fs::path> segments;
+  std::error_code error;
+  for (fs::directory_iterator entry{log_directory, error};
+       !error && entry != fs::directory_iterator{}; entry.increment(error)) {
+    if (const auto name = parse_segment_name(entry->path())) {
+      segments.emplace(*name, entry->path());
     }
   }
+  if (error) {
+    return make_error("cannot list {}: {}", log_directory.string(), error.message());
+  }
+  return segments;
 }
 
 Result<std::vector<fs::path>> find_segments(const fs::path& path) {

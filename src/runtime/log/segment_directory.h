@@ -1,8 +1,10 @@
 #pragma once
 
-#include <chrono>
+#include <compare>
 #include <cstdint>
 #include <filesystem>
+#include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -12,17 +14,20 @@ namespace mpdgram::log {
 
 inline constexpr const char* kSegmentExtension = ".mlog";
 
-/// Returns the file name of a segment. Names sort by `worker_index`, then by `segment_index`.
-[[nodiscard]] std::string make_segment_name(std::size_t worker_index, std::uint64_t segment_index);
+/// What the file name of a segment states.
+struct SegmentName {
+  std::size_t worker_index = 0;
+  std::uint64_t segment_index = 0;
+  friend auto operator<=>(const SegmentName&, const SegmentName&) = default;
+};
 
-/// Returns the index that follows the segments of `worker_index` in `log_directory`.
-[[nodiscard]] Result<std::uint64_t> find_next_segment_index(
-    const std::filesystem::path& log_directory, std::size_t worker_index);
+/// The results sort like the arguments.
+[[nodiscard]] std::string format_segment_name(const SegmentName& name);
+[[nodiscard]] std::optional<SegmentName> parse_segment_name(const std::filesystem::path& path);
 
-/// Deletes the segments that were last written more than `retention` ago, except each worker's
-/// newest one, from which the numbering continues. A failure leaves the file for the next call.
-void delete_expired_segments(const std::filesystem::path& log_directory,
-                             std::chrono::seconds retention);
+/// Returns the segments of `log_directory`, without those of its subdirectories.
+[[nodiscard]] Result<std::map<SegmentName, std::filesystem::path>> list_log_directory(
+    const std::filesystem::path& log_directory);
 
 /// Returns the segments at any depth below the directory `path`, sorted, or the file `path` itself.
 [[nodiscard]] Result<std::vector<std::filesystem::path>> find_segments(

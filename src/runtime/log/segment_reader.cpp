@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "base/error.h"
+#include "runtime/log/append_file.h"
 #include "runtime/log/durable_file.h"
 #include "runtime/log/segment_directory.h"
 
@@ -16,12 +17,37 @@ namespace {
 /// Far above the size at which a writer rotates. It bounds the memory of a reader.
 constexpr std::size_t kMaxFileSize = std::size_t{256} << 20U;
 
-Result<std::vector<std::byte>> read_prefix(const std::filesystem::path& path, std::size_t size) {
-  std::vector<std::byte> bytes(size);
-  if (!std::ifstream{path, std::ios::binary}.read(reinterpret_cast<char*>(bytes.data()), size)) {
-    return make_error("cannot read {} bytes", size);
+/// Holds the trailer, the padding and the end of the last frame.
+constexpr std::size_t kTailSize = 2 * AppendFile::kBlockSize;
+
+/// Bytes past the end of the file are zeros, because a writer may have just removed its padding.
+Result<void> read_at_offset(const std::filesystem::path& path, std::span<std::byte> bytes,
+                            std::size_t offset) {
+  std::ifstream stream{path, std::ios::binary};
+  stream.seekg(static_cast<std::streamoff>(offset));
+  if (!stream.read(reinterpret_cast<char*>(bytes.data()), std::ssize(bytes)) && !stream.eof()) {
+    return make_error("cannot read {} bytes", bytes.size());
   }
-  return bytes;
+  return {};
+}
+
+/// Sets the header and the end of `file`, and reduces its size to that of the content.
+Result<void> read_header_and_tail(SegmentFile& file) {
+  std::vector<std::byte> bytes(std::min(file.size, kTailSize));
+  const std::size_t tail_offset = file.size - bytes.size();
+  return read_at_offset(file.path, bytes, 0)
+      .and_then([&] { return parse_segment_header(bytes); })
+      .and_then([&](const std::optional<SegmentHeader>& header) {
+        file.header = header;
+        return read_at_offset(file.path, bytes, tail_offset);
+      })
+      .map([&] {
+        if (file.header) {
+          const SegmentTail tail = parse_segment_tail(*file.header, bytes);
+          file.size = tail_offset + tail.content_size;
+          file.end = tail.end;
+        }
+      });
 }
 
 auto make_error_prefixer(const std::filesystem::path& path) {
@@ -55,16 +81,17 @@ Result<SegmentDamage> parse_segment(std::span<const std::byte> segment,
                                    : SegmentDamage{.corrupt_ranges = {{0, segment.size()}}};
   }
   SegmentDamage damage;
-  CommitDecoder decoder;
+  CommitDecoder decoder{(*header)->version};
+  const std::size_t content_size = parse_segment_tail(**header, segment).content_size;
   Commit commit;
-  for (std::size_t offset = kSegmentHeaderSize; offset < segment.size();) {
+  for (std::size_t offset = (*header)->get_size(); offset < content_size;) {
     const auto payload = parse_frame(segment.subspan(offset));
     const std::size_t end_offset =
         payload ? offset + kFrameHeaderSize + payload->size() : find_frame(segment, offset + 1);
     if (payload && decoder.decode_commit(*payload, commit)) {
       visitor(commit);
     } else if (!payload && end_offset == segment.size()) {
-      damage.torn_size = end_offset - offset;
+      damage.torn_size = content_size - offset;
     } else {
       damage.corrupt_ranges.push_back({offset, end_offset - offset});
     }
@@ -85,17 +112,18 @@ Result<SegmentFile> inspect_segment(const std::filesystem::path& path) {
     return make_error("{}: a segment is a regular file of at most {} bytes", path.string(),
                       kMaxFileSize);
   }
-  return read_prefix(path, std::min(size, kSegmentHeaderSize))
-      .and_then(parse_segment_header)
-      .map([&](const auto& header) {
-        return SegmentFile{path, size, header, has_writer};
-      })
+  SegmentFile segment{.path = path, .size = size, .has_writer = has_writer};
+  return read_header_and_tail(segment)
+      .map([&] { return segment; })
       .map_error(make_error_prefixer(path));
 }
 
 Result<SegmentDamage> read_segment(const SegmentFile& file, const CommitVisitor& visitor) {
-  return read_prefix(file.path, file.size)
-      .and_then([&](const auto& segment) { return parse_segment(segment, visitor); })
+  // The zeros at the end of the last frame are not part of `file.size`.
+  const bool is_padded = file.header && file.header->version >= kTrailerVersion;
+  std::vector<std::byte> segment(file.size + (is_padded ? AppendFile::kBlockSize : 0));
+  return read_at_offset(file.path, std::span{segment}.first(file.size), 0)
+      .and_then([&] { return parse_segment(segment, visitor); })
       .map_error(make_error_prefixer(file.path));
 }
 

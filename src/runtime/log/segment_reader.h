@@ -30,15 +30,17 @@ struct SegmentDamage {
 using CommitVisitor = std::function<void(const Commit&)>;
 
 /// Calls `visitor` for each intact commit of `segment`, in order. Fails for an unsupported version.
+/// `segment` must not include the trailer.
 [[nodiscard]] Result<SegmentDamage> parse_segment(std::span<const std::byte> segment,
                                                   const CommitVisitor& visitor);
 
 /// The state of a segment's file at one time.
 struct SegmentFile {
   std::filesystem::path path;
-  std::size_t size = 0;
+  std::size_t size = 0;                 ///< Without the padding and the trailer.
   std::optional<SegmentHeader> header;  ///< Nothing if it is torn or corrupt.
   bool has_writer = false;              ///< Whether a running endpoint was appending to the file.
+  std::optional<SegmentEnd> end;        ///< Nothing without a trailer.
 };
 
 [[nodiscard]] Result<SegmentFile> inspect_segment(const std::filesystem::path& path);

@@ -6,20 +6,42 @@
 
 #include <random>
 
+#include <fmt/core.h>
+
+#include "runtime/io/clock.h"
+#include "runtime/log/counter_file.h"
 #include "runtime/log/durable_file.h"
-#include "runtime/log/frame.h"
 #include "runtime/log/segment_directory.h"
+#include "runtime/log/segment_recovery.h"
 
 namespace mpdgram::log {
+
+SegmentWriter::SegmentWriter(LogConfig config)
+    : config_(std::move(config)),
+      log_directory_(config_.state_directory / kLogDirectoryName),
+      index_path_(config_.state_directory /
+                  fmt::format("next-segment-{:03}", config_.worker_index)),
+      free_space_(log_directory_) {
+  if (config_.retention) {
+    retention_.emplace(log_directory_, *config_.retention);
+  }
+}
+
+SegmentWriter::~SegmentWriter() { finish_segment(); }
 
 Result<void> SegmentWriter::commit_batch(WallTime time, const LogBatch& batch) {
   if (count_records(batch) == 0) {
     return {};
   }
-  auto result = needs_new_segment() ? commit_to_new_segment(time, batch) : write_frame(time, batch);
+  if (!segment_ || needs_rotation()) {
+    finish_segment();
+    apply_retention();
+  }
+  auto result = check_free_space().and_then(
+      [&] { return segment_ ? write_frame(time, batch) : commit_to_new_segment(time, batch); });
   if (!result) {
     // After a failed fdatasync the kernel may have dropped the pages, and a retry would succeed.
-    segment_.reset();
+    finish_segment();
   }
   for (const auto& record : batch.opened) {
     open_connections_[record.connection_id] = record;
@@ -30,63 +52,97 @@ Result<void> SegmentWriter::commit_batch(WallTime time, const LogBatch& batch) {
   return result;
 }
 
-bool SegmentWriter::needs_new_segment() const {
-  return !segment_ || segment_->size >= config_.max_segment_size ||
+Result<void> SegmentWriter::check_free_space() {
+  std::error_code error;
+  const auto space = std::filesystem::space(log_directory_, error);
+  return error ? Result<void>{} : free_space_.check_space(space);  // It may not exist yet.
+}
+
+bool SegmentWriter::needs_rotation() const {
+  // Writes to a deleted file are not durable.
+  return segment_->file.get_content_size() >= config_.max_segment_size ||
          std::chrono::steady_clock::now() >= segment_->rotation_time ||
-         ::access(segment_->path.c_str(), F_OK) != 0;  // Writes to a deleted file are not durable.
+         ::access(segment_->file.get_path().c_str(), F_OK) != 0;
+}
+
+void SegmentWriter::finish_segment() {
+  if (!segment_) {
+    return;
+  }
+  // After a failure, recover_segments adds a trailer at the next start.
+  (void)segment_->file.finish_file(make_segment_trailer(segment_->header, SegmentEnd::finished));
+  if (retention_) {
+    retention_->add_written_segment(io::read_host_time(), segment_->file.get_path());
+  }
+  segment_.reset();
+}
+
+void SegmentWriter::apply_retention() {
+  if (retention_) {
+    retention_->delete_expired_segments(io::read_host_time(), std::chrono::system_clock::now());
+  }
 }
 
 Result<void> SegmentWriter::commit_to_new_segment(WallTime time, const LogBatch& batch) {
-  segment_.reset();
-  const auto directory = get_log_directory();
-  if (config_.retention) {
-    delete_expired_segments(directory, *config_.retention);
-  }
   LogBatch first_batch = batch;
   for (const auto& [connection_id, record] : open_connections_) {
-    first_batch.opened.push_back(record);
+    first_batch.opened.emplace_back(record).is_repeated = true;
   }
-  // Another worker, or a process that crashed, may have created the directory without syncing it.
+  // The file gets its name once its first frame is durable, so an empty segment proves data loss.
+  const auto temporary_path = log_directory_ / fmt::format(".{:03}.tmp", config_.worker_index);
+  // Storing the index also syncs the state directory, and with it the log directory's entry.
   auto result =
-      create_directories_durably(directory)
-          .and_then([&] { return sync_directory(config_.state_directory); })
-          .and_then([&] { return find_next_segment_index(directory, config_.worker_index); })
-          .and_then([&](std::uint64_t segment_index) { return create_segment(segment_index); })
+      create_directories_durably(log_directory_)
+          .and_then([&] { return update_next_segment_index(); })
+          .and_then([&] { return create_segment(temporary_path); })
           .and_then([&] { return write_frame(time, first_batch); })
-          .and_then([&] { return sync_directory(directory); });
-  if (!result && segment_) {
+          .and_then([&] { return rename_durably(temporary_path, segment_->file.get_path()); })
+          .and_then([&] { return write_counter_file(index_path_, next_segment_index_ + 1); });
+  if (result) {
+    ++next_segment_index_;
+  } else if (segment_) {
     // The file holds nothing that was confirmed, and a full disk must not fill with such files.
-    ::unlink(segment_->path.c_str());
+    ::unlink(temporary_path.c_str());
+    ::unlink(segment_->file.get_path().c_str());
+    segment_.reset();
   }
   return result;
 }
 
-Result<void> SegmentWriter::create_segment(std::uint64_t segment_index) {
-  const auto path = get_log_directory() / make_segment_name(config_.worker_index, segment_index);
-  return open_file(path, O_WRONLY | O_CREAT | O_EXCL).map([&](io::FileDescriptor file) {
-    ::flock(file.get(), LOCK_EX);  // Tells readers that the segment may still grow.
-    segment_ = Segment{.path = path,
-                       .file = std::move(file),
-                       .rotation_time = std::chrono::steady_clock::now() + config_.max_segment_age};
+Result<void> SegmentWriter::update_next_segment_index() {
+  next_segment_index_ = std::max(next_segment_index_, read_counter_file(index_path_));
+  return list_log_directory(log_directory_).map([this](const auto& segments) {
+    for (const auto& [name, path] : segments) {
+      if (name.worker_index == config_.worker_index) {
+        next_segment_index_ = std::max(next_segment_index_, name.segment_index + 1);
+      }
+    }
+  });
+}
+
+Result<void> SegmentWriter::create_segment(const std::filesystem::path& temporary_path) {
+  auto file = open_file(temporary_path, O_WRONLY | O_CREAT | O_TRUNC);
+  return file.and_then(read_file_identity).map([&](std::uint64_t file_identity) {
+    ::flock(file->get(), LOCK_EX);  // Tells readers that the segment may still grow.
     std::random_device random;
-    append_segment_header(unwritten_bytes_,
-                          {.role = config_.role,
-                           .worker_index = static_cast<std::uint16_t>(config_.worker_index),
-                           .segment_index = segment_index,
-                           .segment_id = std::uniform_int_distribution<std::uint64_t>{}(random)});
+    const SegmentHeader header{.role = config_.role,
+                               .worker_index = static_cast<std::uint16_t>(config_.worker_index),
+                               .segment_index = next_segment_index_,
+                               .segment_id = std::uniform_int_distribution<std::uint64_t>{}(random),
+                               .file_identity = file_identity};
+    const std::string name = format_segment_name({config_.worker_index, next_segment_index_});
+    segment_ = Segment{.header = header,
+                       .file = {std::move(*file), log_directory_ / name},
+                       .rotation_time = std::chrono::steady_clock::now() + config_.max_segment_age};
+    append_segment_header(unwritten_bytes_, header);
   });
 }
 
 Result<void> SegmentWriter::write_frame(WallTime time, const LogBatch& batch) {
   append_frame(unwritten_bytes_, segment_->encoder.encode_commit(time, batch));
-  auto result = write_durably(segment_->file, segment_->path, unwritten_bytes_);
-  segment_->size += unwritten_bytes_.size();
+  auto result = segment_->file.append_durably(unwritten_bytes_);
   unwritten_bytes_.clear();
   return result;
-}
-
-std::filesystem::path SegmentWriter::get_log_directory() const {
-  return config_.state_directory / kLogDirectoryName;
 }
 
 }  // namespace mpdgram::log

@@ -5,40 +5,54 @@
 #include <optional>
 #include <vector>
 
-#include "runtime/io/file_descriptor.h"
+#include "runtime/log/append_file.h"
 #include "runtime/log/commit_codec.h"
+#include "runtime/log/frame.h"
+#include "runtime/log/free_space.h"
 #include "runtime/log/log_config.h"
+#include "runtime/log/retention.h"
 
 namespace mpdgram::log {
 
 /// Appends commits to the segments of one worker, and waits for the disk.
 ///
 /// Each segment starts by repeating the ConnectionOpenedRecord of every open connection, so it can
-/// be read by itself, whatever was lost or deleted before it. A segment is never written again
-/// after a failure or a restart, so only its last frame can be torn.
+/// be read by itself, whatever was lost or deleted before it. A segment gets no further frame after
+/// a failure or a restart, so only its last frame can be torn.
 class SegmentWriter {
  public:
-  explicit SegmentWriter(LogConfig config) : config_(std::move(config)) {}
+  explicit SegmentWriter(LogConfig config);
+  SegmentWriter(const SegmentWriter&) = delete;
+  SegmentWriter& operator=(const SegmentWriter&) = delete;
+  ~SegmentWriter();
 
   /// Succeeds once the records of `batch` are durable.
   [[nodiscard]] Result<void> commit_batch(WallTime time, const LogBatch& batch);
 
  private:
   struct Segment {
-    std::filesystem::path path;
-    io::FileDescriptor file;
+    SegmentHeader header;
+    AppendFile file;
     std::chrono::steady_clock::time_point rotation_time;
-    std::uint64_t size = 0;
     CommitEncoder encoder;
   };
 
-  [[nodiscard]] bool needs_new_segment() const;
+  [[nodiscard]] Result<void> check_free_space();
+  [[nodiscard]] bool needs_rotation() const;
+  void finish_segment();
+  void apply_retention();
   [[nodiscard]] Result<void> commit_to_new_segment(WallTime time, const LogBatch& batch);
-  [[nodiscard]] Result<void> create_segment(std::uint64_t segment_index);
+  [[nodiscard]] Result<void> update_next_segment_index();
+  [[nodiscard]] Result<void> create_segment(const std::filesystem::path& temporary_path);
   [[nodiscard]] Result<void> write_frame(WallTime time, const LogBatch& batch);
-  [[nodiscard]] std::filesystem::path get_log_directory() const;
 
   LogConfig config_;
+  std::filesystem::path log_directory_;
+  /// Stores `next_segment_index_`, so that no name is reused after the segments were archived.
+  std::filesystem::path index_path_;
+  std::uint64_t next_segment_index_ = 0;
+  FreeSpaceMonitor free_space_;
+  std::optional<Retention> retention_;
   std::map<ConnectionId, ConnectionOpenedRecord> open_connections_;
   std::optional<Segment> segment_;
   std::vector<std::byte> unwritten_bytes_;

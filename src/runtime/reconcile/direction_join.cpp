@@ -95,7 +95,16 @@ bool is_continuation(const ResolvedRange& range, const ResolvedRange& next) {
 
 }  // namespace
 
-void DirectionJoin::add_record(log::WallTime time, const RangeRecord& record) {
+DirectionJoin::DirectionJoin(SequenceInterval window, std::span<const SequenceInterval> covered)
+    : window_(window) {
+  for (const SequenceInterval& sequences : covered) {
+    if (!sequences.empty()) {
+      covered_.push_back({sequences});
+    }
+  }
+}
+
+void DirectionJoin::add_record(LogTime time, const RangeRecord& record) {
   Statement statement{{std::max(record.first_sequence, window_.first),
                        std::min(record.first_sequence + record.count, window_.end)}};
   if (record.kind == RangeKind::refused || statement.sequences.first >= statement.sequences.end) {
@@ -123,7 +132,7 @@ void DirectionJoin::resolve_ranges(const RangeVisitor& visitor) const {
                     .acknowledged = make_cursor(RangeKind::acknowledged),
                     .delivered = make_cursor(RangeKind::delivered),
                     .gap = make_cursor(RangeKind::gap),
-                    .covered = StatementCursor{{Statement{covered_}}}};
+                    .covered = StatementCursor{covered_}};
   std::vector<ResolvedRange> ranges;
   for (SequenceNumber first = 0, end = 0; first < log::kSequenceLimit; first = end) {
     end = evidence.advance_to(first);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <compare>
 #include <cstdint>
@@ -33,6 +34,25 @@ struct PerRole {
   Value& operator[](Role role) { return role == Role::robot ? robot : gateway; }
   const Value& operator[](Role role) const { return role == Role::robot ? robot : gateway; }
 };
+
+/// The sequence numbers from `first` up to, and not including, `end`. Empty by default.
+struct SequenceInterval {
+  SequenceNumber first = log::kSequenceLimit;
+  SequenceNumber end = 0;
+
+  [[nodiscard]] bool empty() const { return first >= end; }
+  void extend_to(const SequenceInterval& other) {
+    first = std::min(first, other.first);
+    end = std::max(end, other.end);
+  }
+};
+
+/// The time of a commit, in the resolution of the output.
+using LogTime = std::chrono::sys_seconds;
+
+[[nodiscard]] inline LogTime get_log_time(const log::Commit& commit) {
+  return std::chrono::floor<LogTime::duration>(commit.time);
+}
 
 /// Equal in the logs of both ends. The order keeps the connections of one gateway together.
 struct ConnectionKey {
@@ -79,7 +99,7 @@ struct ResolvedRange {
   /// Nothing if the sender's log has no record of the transmission.
   std::optional<SendId> first_send_id;
   /// When the sender logged the first datagram, by its own wall clock.
-  std::optional<log::WallTime> log_time;
+  std::optional<LogTime> log_time;
 };
 
 struct Finding {

@@ -21,8 +21,8 @@ using ResolutionCounts = std::array<std::uint64_t, kResolutionCount>;
 
 using FindingVisitor = std::function<void(const Finding&)>;
 
-/// Joins the logs of `survey`. Calls `visitor` for every range that is not `confirmed`, in order of
-/// connection, sender and sequence number.
+/// Joins the logs of `survey`. Calls `visitor` for every range that is not `confirmed`, within each
+/// pass in order of connection, sender and sequence number.
 [[nodiscard]] Result<ResolutionCounts> reconcile_logs(const Survey& survey,
                                                       const ReconcileOptions& options,
                                                       const FindingVisitor& visitor);

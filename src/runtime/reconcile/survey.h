@@ -4,37 +4,35 @@
 
 #include <filesystem>
 #include <map>
+#include <set>
 #include <span>
 #include <vector>
 
-#include "runtime/log/segment_reader.h"
 #include "runtime/reconcile/finding.h"
+#include "runtime/reconcile/input_segments.h"
 
 namespace mpdgram::reconcile {
 
-/// One direction of one connection.
+/// The range records of one segment about one direction of one connection.
 struct DirectionSurvey {
-  /// The bounds of the receiver's range records.
-  SequenceNumber first_received = log::kSequenceLimit;
-  SequenceNumber end_received = 0;
-  /// The bound of the range records of both ends.
-  SequenceNumber end_sequence = 0;
-  /// From the receiver's ConnectionClosedRecord.
-  std::optional<SequenceNumber> first_undelivered;
+  SequenceInterval sequences;
   /// An estimate of the intervals that a DirectionJoin holds once adjacent records are merged.
   std::uint64_t interval_count = 0;
 };
 
-struct ConnectionSurvey {
-  PerRole<std::string> names;
+/// What one segment holds about one connection.
+struct Appearance {
+  std::size_t segment_index = 0;  ///< Into Survey::segments.
+  bool is_repeated = false;       ///< Of the ConnectionOpenedRecord.
+  SequenceInterval delivered;     ///< From the first delivery to the last.
   PerRole<DirectionSurvey> sent_by;
-  std::vector<std::size_t> segment_indexes;  ///< Into Survey::segments.
 };
 
-/// The log of one robot or gateway.
-struct EndpointSurvey {
-  bool lacks_oldest_segments = false;  ///< As retention leaves it.
-  bool has_writer = false;
+struct ConnectionSurvey {
+  PerRole<std::string> names;
+  PerRole<std::vector<Appearance>> appearances;  ///< In each end's log, oldest first.
+  /// From each end's ConnectionClosedRecord.
+  PerRole<std::optional<SequenceNumber>> first_undelivered;
 };
 
 struct CorruptRange {
@@ -52,14 +50,13 @@ struct InputSummary {
 };
 
 struct Survey {
-  std::vector<log::SegmentFile> segments;
+  std::vector<InputSegment> segments;
   std::map<ConnectionKey, ConnectionSurvey> connections;
-  PerRole<std::map<PublicKey, EndpointSurvey>> endpoints;
+  PerRole<std::set<PublicKey>> writer_keys;  ///< The endpoints that have a log among the inputs.
   InputSummary input;
 };
 
-/// Reads the segments that are, or are below, `paths`. Of several copies of one segment, it reads
-/// the longest. Fails if there is no segment at all.
+/// Reads the segments that find_input_segments returns for `paths`.
 [[nodiscard]] Result<Survey> survey_logs(std::span<const std::filesystem::path> paths);
 
 }  // namespace mpdgram::reconcile

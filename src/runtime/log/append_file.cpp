@@ -1,0 +1,54 @@
+#include "runtime/log/append_file.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <boost/align/align_down.hpp>
+#include <boost/align/align_up.hpp>
+
+#include "runtime/log/durable_file.h"
+
+namespace mpdgram::log {
+
+using boost::alignment::align_down;
+using boost::alignment::align_up;
+
+AppendFile::AppendFile(io::FileDescriptor file, std::filesystem::path path)
+    : file_(std::move(file)), path_(std::move(path)) {
+  set_direct_io(true);
+}
+
+Result<void> AppendFile::append_durably(std::span<const std::byte> bytes) {
+  const std::uint64_t start_offset = align_down(content_size_, kSectorSize);
+  const std::uint64_t end_offset = content_size_ + bytes.size();
+  const bool extends_file = end_offset > align_up(content_size_, kBlockSize);
+  sectors_.insert(sectors_.end(), bytes.begin(), bytes.end());
+  sectors_.resize(align_up(end_offset, extends_file ? kBlockSize : kSectorSize) - start_offset);
+  auto result = write_at_offset(file_, path_, sectors_, start_offset);
+  if (!result) {
+    // A device with larger sectors rejects the direct write. Any other error occurs again.
+    set_direct_io(false);
+    result = write_at_offset(file_, path_, sectors_, start_offset);
+  }
+  return result.and_then([&] { return sync_file(file_, path_); }).map([&] {
+    content_size_ = end_offset;
+    sectors_.resize(end_offset - start_offset);
+    sectors_.erase(sectors_.begin(),
+                   sectors_.end() - static_cast<std::ptrdiff_t>(end_offset % kSectorSize));
+  });
+}
+
+Result<void> AppendFile::finish_file(std::span<const std::byte> trailer) {
+  set_direct_io(false);
+  if (::ftruncate(file_.get(), static_cast<off_t>(content_size_)) != 0) {
+    return io::make_system_error("cannot truncate " + path_.string());
+  }
+  return write_durably(file_, path_, trailer, content_size_);
+}
+
+void AppendFile::set_direct_io(bool is_enabled) {
+  // A file system without O_DIRECT rejects the flag. The same writes then use the page cache.
+  ::fcntl(file_.get(), F_SETFL, is_enabled ? O_DIRECT : 0);
+}
+
+}  // namespace mpdgram::log

@@ -1,0 +1,77 @@
+#include "runtime/log/retention.h"
+
+#include <utility>
+#include <vector>
+
+#include <fmt/core.h>
+
+#include "runtime/log/diagnostics.h"
+#include "runtime/log/segment_directory.h"
+
+namespace mpdgram::log {
+namespace {
+
+/// No log is older than its format, so an earlier time is that of a clock that was not set.
+constexpr Retention::SystemTime kMinValidTime =
+    std::chrono::sys_days{std::chrono::year{2025} / 1 / 1};
+
+void set_write_times(std::span<const std::filesystem::path> paths, Retention::SystemTime time) {
+  for (const auto& path : paths) {
+    std::error_code error;
+    std::filesystem::last_write_time(path, std::chrono::file_clock::from_sys(time), error);
+  }
+}
+
+}  // namespace
+
+void Retention::delete_expired_segments(TimePoint now, SystemTime wall_time) {
+  std::erase_if(write_times_,
+                [&](const auto& entry) { return exceeds_period(now - entry.second); });
+  std::map<std::size_t, std::vector<std::filesystem::path>> paths_by_worker;
+  list_log_directory(log_directory_).map([&](const auto& segments) {
+    for (const auto& [name, path] : segments) {
+      paths_by_worker[name.worker_index].push_back(path);
+    }
+  });
+  std::size_t deleted_count = 0;
+  for (const auto& [worker_index, paths] : paths_by_worker) {
+    deleted_count += delete_from_series(paths, wall_time);
+  }
+  if (deleted_count > 0) {
+    report_diagnostic(Severity::info, fmt::format("log retention: deleted {} of the segments in {}",
+                                                  deleted_count, log_directory_.string()));
+  }
+}
+
+std::size_t Retention::delete_from_series(std::span<const std::filesystem::path> paths,
+                                          SystemTime wall_time) const {
+  std::size_t deleted_count = 0;
+  SystemTime min_time = kMinValidTime;  // A segment is not older than its predecessors.
+  std::vector<std::filesystem::path> misdated_paths;
+  for (const auto& path : paths) {
+    std::error_code error;
+    const SystemTime write_time =
+        std::chrono::file_clock::to_sys(std::filesystem::last_write_time(path, error));
+    if (error || write_time > wall_time) {
+      continue;
+    }
+    const bool is_expired = exceeds_period(wall_time - write_time);
+    if (write_time < min_time || (is_expired && write_times_.contains(path))) {
+      misdated_paths.push_back(path);
+      continue;
+    }
+    min_time = write_time;
+    set_write_times(std::exchange(misdated_paths, {}), write_time);
+    if (is_expired && path != paths.back() && std::filesystem::remove(path, error)) {
+      ++deleted_count;
+    }
+  }
+  set_write_times(misdated_paths, wall_time);
+  return deleted_count;
+}
+
+bool Retention::exceeds_period(Duration age) const {
+  return std::chrono::floor<std::chrono::seconds>(age) > period_;
+}
+
+}  // namespace mpdgram::log

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <map>
+#include <span>
+
+#include "mpdgram/clock.h"
+
+namespace mpdgram::log {
+
+/// Deletes the segments of a log directory that are provably older than a retention period.
+///
+/// A segment's age follows from its modification time, unless the clock was evidently not set when
+/// it was written. Such a segment is given the next valid time: an upper bound on its true one.
+class Retention {
+ public:
+  using SystemTime = std::chrono::system_clock::time_point;
+
+  Retention(std::filesystem::path log_directory, std::chrono::seconds period)
+      : log_directory_(std::move(log_directory)), period_(period) {}
+
+  /// Notes that this process last wrote the segment `path` at `now`, on the monotonic clock.
+  void add_written_segment(TimePoint now, const std::filesystem::path& path) {
+    write_times_[path] = now;
+  }
+
+  /// Keeps each worker's newest segment, which may be in use. A failure leaves the file for the
+  /// next call. `now` and `wall_time` are the same instant.
+  void delete_expired_segments(TimePoint now, SystemTime wall_time);
+
+ private:
+  /// Handles the `paths` of one worker, oldest first, and returns how many it deleted.
+  [[nodiscard]] std::size_t delete_from_series(std::span<const std::filesystem::path> paths,
+                                               SystemTime wall_time) const;
+  [[nodiscard]] bool exceeds_period(Duration age) const;
+
+  std::filesystem::path log_directory_;
+  std::chrono::seconds period_;
+  /// The segments that this process wrote within `period_`. No step of the wall clock expires them.
+  std::map<std::filesystem::path, TimePoint> write_times_;
+};
+
+}  // namespace mpdgram::log

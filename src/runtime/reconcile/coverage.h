@@ -1,0 +1,58 @@
+#pragma once
+
+// An acknowledged datagram without a delivery record is a contradiction only if the inputs include
+// the part of the receiver's log that must hold the record. This file decides that, without clocks.
+
+#include <map>
+#include <set>
+#include <tuple>
+#include <vector>
+
+#include "runtime/reconcile/survey.h"
+
+namespace mpdgram::reconcile {
+
+class Coverage {
+ public:
+  /// `is_snapshot` is as in ReconcileOptions. `survey` must outlive the object.
+  Coverage(const Survey& survey, bool is_snapshot);
+
+  /// Returns the sequence numbers for which the inputs hold every delivery that `receiver` logged
+  /// on the connection `key`, unless its disk has lost synced writes.
+  [[nodiscard]] std::vector<SequenceInterval> get_covered_sequences(const ConnectionKey& key,
+                                                                    Role receiver) const;
+
+ private:
+  enum class Tail : std::uint8_t {
+    finished,  ///< Nothing is missing, and open connections continue in the next segment.
+    crashed,   ///< Nothing that was confirmed may be missing, and open connections end here.
+    partial,   ///< The original has, or will have, further commits.
+  };
+  struct SegmentState {
+    Tail tail = Tail::finished;
+    /// The earliest segment from which the inputs are uninterrupted up to this one.
+    std::size_t chain_start = 0;
+    std::size_t earlier_crash_count = 0;  ///< Since `chain_start`.
+  };
+  /// A role, and the key of the endpoint in that role.
+  using EndpointKey = std::pair<Role, PublicKey>;
+  /// The writer of a log, the robot and the epoch.
+  using EpochKey = std::tuple<EndpointKey, PublicKey, Epoch>;
+
+  [[nodiscard]] Tail classify_tail(std::size_t segment_index, bool is_snapshot) const;
+  void add_connection(const EpochKey& key, const std::vector<Appearance>& appearances);
+  [[nodiscard]] bool is_empty(std::size_t segment_index) const;
+  [[nodiscard]] bool is_opening(const Appearance& appearance) const;
+  [[nodiscard]] bool is_successor(std::size_t earlier_index, std::size_t later_index) const;
+  /// For a connection that the receiver's segments do not mention at all.
+  [[nodiscard]] bool is_lost_in_crash(const EpochKey& key) const;
+
+  const Survey& survey_;
+  std::vector<SegmentState> states_;             ///< Parallel to Survey::segments.
+  std::set<std::size_t> chains_with_empty_end_;  ///< Their `chain_start`.
+  std::map<EpochKey, const std::vector<Appearance>*> appearances_;
+  std::set<EndpointKey> logs_with_empty_start_;
+  std::set<EndpointKey> logs_with_empty_end_;
+};
+
+}  // namespace mpdgram::reconcile

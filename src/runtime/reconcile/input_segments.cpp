@@ -1,0 +1,68 @@
+#include "runtime/reconcile/input_segments.h"
+
+#include <algorithm>
+#include <map>
+#include <tuple>
+
+#include "base/error.h"
+#include "runtime/log/file_search.h"
+
+namespace mpdgram::reconcile {
+namespace {
+
+log::SegmentName get_segment_name(const log::SegmentFile& file) {
+  return file.header ? log::SegmentName{file.header->worker_index, file.header->segment_index}
+                     : log::parse_segment_name(file.path).value_or(log::SegmentName{});
+}
+
+std::vector<InputSegment> merge_copies(std::vector<InputSegment> copies) {
+  // Of equally long copies, one that the writer finished tells most.
+  std::ranges::stable_sort(copies, {}, [](const InputSegment& copy) {
+    return std::tuple{copy.name, ~copy.file.size, !copy.file.has_writer, !copy.file.end,
+                      copy.file.end};
+  });
+  std::vector<InputSegment> segments;
+  std::map<std::uint64_t, std::size_t> indexes_by_id;
+  std::map<std::pair<log::SegmentName, std::filesystem::path>, std::size_t> indexes_by_location;
+  for (const InputSegment& copy : copies) {
+    std::size_t index = segments.size();
+    if (copy.file.header) {
+      index = indexes_by_id.try_emplace(copy.file.header->segment_id, index).first->second;
+    }
+    if (index == segments.size()) {
+      segments.push_back(copy);
+    }
+    const std::filesystem::path directory = copy.file.path.parent_path();
+    indexes_by_location.try_emplace({copy.name, directory}, index);
+    const auto predecessor = indexes_by_location.find(
+        {{copy.name.worker_index, copy.name.segment_index - 1}, directory});
+    if (predecessor != indexes_by_location.end() && predecessor->second < index) {
+      segments[index].predecessor = predecessor->second;
+    }
+  }
+  return segments;
+}
+
+}  // namespace
+
+Result<std::vector<InputSegment>> find_input_segments(
+    std::span<const std::filesystem::path> paths) {
+  const auto segment_paths = log::find_files(paths, log::kSegmentExtension);
+  if (!segment_paths) {
+    return tl::unexpected{segment_paths.error()};
+  }
+  std::vector<InputSegment> copies;
+  for (const auto& path : *segment_paths) {
+    const auto file = log::inspect_segment(path);
+    if (!file) {
+      return tl::unexpected{file.error()};
+    }
+    copies.push_back({*file, get_segment_name(*file)});
+  }
+  if (copies.empty()) {
+    return make_error("found no log segments (*{}) in the given paths", log::kSegmentExtension);
+  }
+  return merge_copies(std::move(copies));
+}
+
+}  // namespace mpdgram::reconcile

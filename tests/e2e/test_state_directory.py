@@ -1,0 +1,118 @@
+"""State directories across upgrades, backups and damage."""
+
+import json
+import shutil
+import signal
+from pathlib import Path
+
+import pytest
+
+from daemons import wait_for_record, wait_until
+
+
+@pytest.fixture
+def release_files(tmp_path):
+    """Keys, configuration and state of a robot and a gateway of release 0.1.0.
+
+    Its program ran twice, ending with SIGTERM and then SIGKILL, and wrote reconcile.json.
+    """
+    source = Path(__file__).parent / "fixtures" / "release-0.1.0"
+    directory = shutil.copytree(source, tmp_path / "release")
+    for path in directory.glob("*.key"):
+        path.chmod(0o600)
+    return directory
+
+
+def run_reconcile(fleet, *paths, expected_status=0):
+    result = fleet.run_command("reconcile", *paths)
+    assert result.returncode == expected_status, result.stderr
+    return json.loads(result.stdout)
+
+
+def send_until_acknowledged(link):
+    """Returns once a datagram that was sent during the call has the outcome `delivered`."""
+    sent_count = link.robot.get_status()["datagrams"]["sent"]
+
+    def is_acknowledged():
+        link.send_uplink(b"logged")
+        return link.robot.get_status()["datagrams"]["acknowledged"] > sent_count
+
+    wait_until(is_acknowledged, "a new datagram is acknowledged")
+
+
+def test_logs_of_first_release_reconcile_as_they_did(fleet, release_files):
+    expected_report = json.loads((release_files / "reconcile.json").read_text())
+
+    assert run_reconcile(fleet, release_files) == expected_report
+
+
+def test_daemons_continue_from_files_of_first_release(fleet, release_files):
+    client, server = fleet.open_application(), fleet.open_application()
+    addresses = {7000: fleet.allocate_address(), 6000: server.address,
+                 5000: fleet.allocate_address()}
+    old_segments = {path: path.read_bytes() for path in release_files.rglob("*.mlog")}
+    old_summary = run_reconcile(fleet, release_files)["summary"]
+    reserved_epoch = int((release_files / "robot-state" / "epoch").read_text())
+    daemons = []
+    for role in ("gateway", "robot"):
+        config = release_files / f"{role}.toml"
+        for port, address in addresses.items():
+            config.write_text(config.read_text().replace(f'127.0.0.1:{port}"', f'{address}"'))
+        daemons.append(fleet.start_process(role, fleet.binary, role, "--config", config))
+        daemons[-1].wait_for_log("started with public key")
+
+    record = wait_for_record(
+        server, "datagram", lambda: client.send_datagram(b"upgraded", addresses[5000])
+    )
+
+    assert (record.name, record.payload) == ("r1", b"upgraded")
+    assert record.epoch >= reserved_epoch
+    for daemon in reversed(daemons):
+        assert daemon.stop() == 0
+        assert "damaged" not in daemon.read_log()
+    assert {path: path.read_bytes() for path in old_segments} == old_segments
+    summary = run_reconcile(fleet, release_files)["summary"]
+    assert summary["segments"] == old_summary["segments"] + 2
+    assert summary["connections"] > old_summary["connections"]
+    assert summary["acknowledged"]["unverified"] == 0
+
+
+@pytest.mark.parametrize("is_restored", [True, False], ids=["restored_backup", "lost_writes"])
+def test_reconcile_tells_restored_backup_from_lost_writes(fleet, link, is_restored):
+    gateway = link.gateway
+    send_until_acknowledged(link)
+    (segment,) = gateway.state_directory.rglob("*.mlog")
+    backup = Path(shutil.copy(segment, fleet.directory / "backup"))
+    send_until_acknowledged(link)
+    gateway.stop(signal.SIGKILL)
+
+    if is_restored:
+        backup.replace(segment)
+    else:
+        segment.write_bytes(backup.read_bytes())  # As a power loss without fdatasync leaves it.
+    gateway.start()
+    send_until_acknowledged(link)
+    assert link.robot.stop() == gateway.stop() == 0
+
+    report = run_reconcile(fleet, fleet.directory, expected_status=0 if is_restored else 1)
+    unverified_count = report["summary"]["acknowledged"]["unverified"]
+    missing_count = report["summary"]["contradictions"]["acknowledged_but_missing"]
+    assert (unverified_count > 0, missing_count > 0) == (is_restored, not is_restored)
+
+
+def test_daemons_start_with_zeroed_state_files(link):
+    gateway = link.gateway
+    send_until_acknowledged(link)
+    for daemon in (link.robot, gateway):
+        assert daemon.stop() == 0
+        for pattern in ("*epoch*", "next-segment-*", "log/*"):
+            for path in daemon.state_directory.glob(pattern):
+                path.write_bytes(bytes(path.stat().st_size))
+
+    gateway.start()
+    link.robot.start()
+
+    gateway.wait_for_log("robot-epochs:1: expected PUBLIC_KEY EPOCH; the file is damaged")
+    link.send_downlink(link.send_uplink(b"request"), b"reply")
+    send_until_acknowledged(link)
+    assert link.robot.stop() == gateway.stop() == 0

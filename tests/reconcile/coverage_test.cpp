@@ -1,0 +1,148 @@
+// Maintenance removes delivery records, and so does a disk that loses synced writes. Only the
+// second is a contradiction.
+
+#include "reconcile/reconciler_fixture.h"
+#include "runtime/log/segment_recovery.h"
+
+namespace mpdgram::reconcile {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class CoverageTest : public ReconcilerTest {
+ public:
+  /// Adds the next connection, with 30 acknowledged datagrams, to the robot's log.
+  void start_connection() {
+    ++opened.epoch;
+    write_segment(Role::robot, {make_range(RangeKind::acknowledged, 0, 30)});
+  }
+
+  /// Logs a connection in three segments of the gateway, and returns all of the gateway's.
+  std::vector<std::filesystem::path> write_rotated_run() {
+    start_connection();
+    log::SegmentWriter writer{make_rotating_config(Role::gateway)};
+    LogBatch batch{.opened = {opened}};
+    for (const SequenceNumber first : {0, 10, 20}) {
+      batch.ranges = {make_range(RangeKind::delivered, first, first + 10)};
+      EXPECT_TRUE(writer.commit_batch({}, std::exchange(batch, {})));
+    }
+    return log::find_segments(gateway_log).value();
+  }
+
+  /// Logs a connection in one segment of the gateway, and returns that.
+  std::filesystem::path write_complete_run() {
+    start_connection();
+    return write_segment(Role::gateway, {make_range(RangeKind::delivered, 0, 30)},
+                         {{opened.connection_id, ResetReason::closed, 30}});
+  }
+
+  /// Like write_complete_run, but the segment ends after 10 deliveries, without a trailer.
+  std::filesystem::path write_truncated_run() {
+    start_connection();
+    return remove_trailer(write_segment(Role::gateway, {make_range(RangeKind::delivered, 0, 10)}));
+  }
+
+  static std::filesystem::path remove_trailer(std::filesystem::path segment) {
+    resize_file(segment, file_size(segment) - log::kSegmentTrailerSize);
+    resize_file(segment, log::AppendFile::kBlockSize);
+    return segment;
+  }
+
+  void replace_with_copy(const std::filesystem::path& segment) const {
+    copy_file(segment, directory.get_path() / "copy");
+    rename(directory.get_path() / "copy", segment);
+  }
+
+  std::filesystem::path gateway_log =
+      make_config(Role::gateway).state_directory / log::kLogDirectoryName;
+};
+
+TEST_F(CoverageTest, LeavesExactlyTheDeliveriesOfAMissingSegmentUnverified) {
+  const auto segments = write_rotated_run();
+  for (std::size_t index = 0; index < segments.size(); ++index) {
+    rename(segments[index], directory.get_path() / "hidden");
+    EXPECT_THAT(resolve_ranges(),
+                ElementsAre(fmt::format("{}-{} unverified", 10 * index, 10 * index + 10)));
+    rename(directory.get_path() / "hidden", segments[index]);
+  }
+  EXPECT_THAT(resolve_ranges(), IsEmpty());
+}
+
+TEST_F(CoverageTest, FindsTheDeliveriesOfAnEmptiedSegmentMissing) {
+  const auto segments = write_rotated_run();
+  for (std::size_t index = 0; index < segments.size(); ++index) {
+    copy_file(segments[index], directory.get_path() / "hidden");
+    resize_file(segments[index], 0);
+    EXPECT_THAT(resolve_ranges(), ElementsAre(fmt::format("{}-{} acknowledged_but_missing",
+                                                          10 * index, 10 * index + 10)));
+    rename(directory.get_path() / "hidden", segments[index]);
+  }
+}
+
+TEST_F(CoverageTest, LeavesConnectionOfReplacedDiskUnverifiedAlsoAfterLaterCrash) {
+  write_complete_run();
+  remove_all(gateway_log.parent_path());
+  remove_trailer(write_complete_run());
+  write_complete_run();
+  EXPECT_THAT(resolve_ranges(), ElementsAre("0-30 unverified"));
+}
+
+TEST_F(CoverageTest, LeavesConnectionOfMissingSegmentAfterCrashUnverified) {
+  remove_trailer(write_complete_run());
+  remove(write_complete_run());
+  EXPECT_THAT(resolve_ranges(), ElementsAre("0-30 unverified"));
+  write_complete_run();
+  EXPECT_THAT(resolve_ranges(), ElementsAre("0-30 unverified"));
+}
+
+TEST_F(CoverageTest, LeavesEndOfRestoredBackupUnverified) {
+  replace_with_copy(write_truncated_run());
+  start_connection();
+  log::recover_segments(gateway_log);
+  write_complete_run();
+  EXPECT_THAT(resolve_ranges(), ElementsAre("10-30 unverified", "0-30 unverified"));
+}
+
+TEST_F(CoverageTest, PrefersOriginalSegmentToRestoredCopyInLargerFile) {
+  start_connection();
+  const auto backup = directory.get_path() / "backup";
+  {
+    log::SegmentWriter writer{make_config(Role::gateway)};
+    ASSERT_TRUE(writer.commit_batch({}, {.opened = {opened}}));
+    copy(gateway_log, backup);
+    ASSERT_TRUE(writer.commit_batch({}, {.ranges = {make_range(RangeKind::delivered, 0, 30)}}));
+  }
+  log::recover_segments(backup);
+  EXPECT_THAT(resolve_ranges(), IsEmpty());
+}
+
+TEST_F(CoverageTest, FindsCommitsLostInPowerLossAlsoAfterTheLogWasCopied) {
+  const auto segment = write_truncated_run();
+  EXPECT_THAT(resolve_ranges(), ElementsAre("10-30 acknowledged_but_missing"));
+  log::recover_segments(gateway_log);
+  write_complete_run();
+  replace_with_copy(segment);
+  log::recover_segments(gateway_log);
+  EXPECT_THAT(resolve_ranges(), ElementsAre("10-30 acknowledged_but_missing"));
+  EXPECT_THAT(resolve_ranges({.is_snapshot = true}), ElementsAre("10-30 unverified"));
+}
+
+TEST_F(CoverageTest, FindsWholeConnectionLostInPowerLoss) {
+  remove_trailer(write_complete_run());
+  start_connection();
+  log::recover_segments(gateway_log);
+  write_complete_run();
+  EXPECT_THAT(resolve_ranges(), ElementsAre("0-30 acknowledged_but_missing"));
+}
+
+TEST_F(CoverageTest, FindsWholeConnectionsOfEmptiedFirstAndLastSegments) {
+  resize_file(write_complete_run(), 0);
+  write_complete_run();
+  resize_file(write_complete_run(), 0);
+  EXPECT_THAT(resolve_ranges(),
+              ElementsAre("0-30 acknowledged_but_missing", "0-30 acknowledged_but_missing"));
+}
+
+}  // namespace
+}  // namespace mpdgram::reconcile

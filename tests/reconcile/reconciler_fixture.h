@@ -1,0 +1,70 @@
+#pragma once
+
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include "log/synthetic_traffic.h"
+#include "runtime/io/temporary_directory.h"
+#include "runtime/log/segment_directory.h"
+#include "runtime/log/segment_writer.h"
+#include "runtime/reconcile/output.h"
+
+namespace mpdgram::reconcile {
+
+inline const ConnectionOpenedRecord kOpened = log::make_opened_record(1);
+
+inline RangeRecord make_range(RangeKind kind, SequenceNumber first, SequenceNumber end,
+                              std::uint64_t send_id_offset = 0) {
+  return {
+      kOpened.connection_id, kind, {}, first, std::uint64_t{first} + send_id_offset, end - first};
+}
+
+class ReconcilerTest : public testing::Test {
+ public:
+  [[nodiscard]] log::LogConfig make_config(Role role) const {
+    return {.state_directory = directory.get_path() / (role == Role::robot ? "robot" : "gateway"),
+            .role = role};
+  }
+
+  /// Returns a configuration with one commit per segment.
+  [[nodiscard]] log::LogConfig make_rotating_config(Role role) const {
+    log::LogConfig config = make_config(role);
+    config.max_segment_size = 1;
+    return config;
+  }
+
+  /// Adds a segment with one commit per range to the log of `role`, and returns its path.
+  std::filesystem::path write_segment(
+      Role role, const std::vector<RangeRecord>& ranges,
+      const std::vector<ConnectionClosedRecord>& closed = {}) const {
+    log::SegmentWriter writer{make_config(role)};
+    EXPECT_TRUE(writer.commit_batch({}, {.opened = {opened}}));
+    for (const RangeRecord& range : ranges) {
+      EXPECT_TRUE(writer.commit_batch({}, {.ranges = {range}}));
+    }
+    EXPECT_TRUE(writer.commit_batch({}, {.closed = closed}));
+    return log::find_segments(make_config(role).state_directory)->back();
+  }
+
+  /// Returns each finding as "FIRST-END RESOLUTION".
+  std::vector<std::string> resolve_ranges(const ReconcileOptions& options = {}) {
+    survey = survey_logs({&directory.get_path(), 1}).value();
+    std::vector<std::string> descriptions;
+    const auto add_finding = [&](const Finding& finding) {
+      const ResolvedRange& range = findings.emplace_back(finding).range;
+      descriptions.push_back(fmt::format("{}-{} {}", range.first_sequence,
+                                         range.first_sequence + range.count,
+                                         to_string(range.resolution)));
+    };
+    counts = reconcile_logs(survey, options, add_finding).value();
+    return descriptions;
+  }
+
+  TemporaryDirectory directory;
+  ConnectionOpenedRecord opened = kOpened;
+  Survey survey;
+  std::vector<Finding> findings;
+  ResolutionCounts counts{};
+};
+
+}  // namespace mpdgram::reconcile
