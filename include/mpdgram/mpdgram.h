@@ -22,7 +22,7 @@ enum {
   MPDGRAM_OK = 0,
   MPDGRAM_EMPTY = 1,          ///< No datagram or event is waiting.
   MPDGRAM_REFUSED = 2,        ///< No byte was transmitted, and no outcome event follows.
-  MPDGRAM_ERROR_FAILED = -1,  ///< An invalid setting, or a failure of a file or socket operation.
+  MPDGRAM_ERROR_FAILED = -1,  ///< The operation failed. mpdgram_get_last_error_code says why.
   /// A null pointer, an invalid `struct_size` or enumeration value, or the wrong kind of endpoint.
   MPDGRAM_ERROR_INVALID_ARGUMENT = -2,
   MPDGRAM_ERROR_NOT_FOUND = -3,  ///< No peer has the given name or identifier.
@@ -36,6 +36,8 @@ typedef struct mpdgram_endpoint mpdgram_endpoint;
 const char* mpdgram_get_version(void);
 /// Returns the message of the calling thread's latest error. Valid until its next error.
 const char* mpdgram_get_last_error(void);
+/// Returns the cause of the calling thread's latest error.
+mpdgram_error_code mpdgram_get_last_error_code(void);
 
 // Keys.
 
@@ -129,8 +131,24 @@ mpdgram_status mpdgram_gateway_set_weight(mpdgram_endpoint* gateway, mpdgram_pee
 mpdgram_status mpdgram_gateway_set_robots(mpdgram_endpoint* gateway, const mpdgram_peer* robots,
                                           size_t robot_count);
 
+// mpdgram_send_rate can grow, so these macros pass the caller's size of it. The functions with the
+// macros' names fill in only its first two members.
+
+mpdgram_status mpdgram_robot_get_send_rate_sized(const mpdgram_endpoint* robot,
+                                                 mpdgram_send_rate* rate, size_t rate_size);
+mpdgram_status mpdgram_gateway_get_send_rate_sized(const mpdgram_endpoint* gateway,
+                                                   mpdgram_peer_id robot, mpdgram_send_rate* rate,
+                                                   size_t rate_size);
+// NOLINTBEGIN(readability-identifier-naming)
+#define mpdgram_robot_get_send_rate(robot, rate) \
+  mpdgram_robot_get_send_rate_sized(robot, rate, sizeof(mpdgram_send_rate))
+#define mpdgram_gateway_get_send_rate(gateway, robot, rate) \
+  mpdgram_gateway_get_send_rate_sized(gateway, robot, rate, sizeof(mpdgram_send_rate))
+// NOLINTEND(readability-identifier-naming)
+
 // The names of enumeration values, as static strings. An unknown value has the name "invalid".
 
+const char* mpdgram_get_error_code_name(mpdgram_error_code value);
 const char* mpdgram_get_priority_name(mpdgram_priority value);
 const char* mpdgram_get_profile_name(mpdgram_profile value);
 const char* mpdgram_get_scheduler_name(mpdgram_scheduler_kind value);

@@ -1,8 +1,9 @@
 // The constants and structures of the C API. Include mpdgram/mpdgram.h instead of this file.
 //
 // A structure that starts with `struct_size` must be initialized with its MPDGRAM_*_INIT macro.
-// Later versions append members to such structures and to those that the library allocates, and
-// append values to the enumerations. All other layouts and values are final.
+// Later versions append members to such structures, to those that the library allocates, and to
+// mpdgram_gateway_address and mpdgram_send_rate. They also append values to the enumerations. All
+// other layouts and values are final.
 
 #pragma once
 
@@ -25,6 +26,22 @@
 #define MPDGRAM_UNSET INT64_MIN
 
 // Each enumeration has the values and meanings of the C++ enumeration with the same name.
+
+typedef uint32_t mpdgram_error_code;
+enum {
+  MPDGRAM_CODE_INVALID_ARGUMENT,
+  MPDGRAM_CODE_INVALID_KEY,
+  MPDGRAM_CODE_NOT_FOUND,
+  MPDGRAM_CODE_ALREADY_EXISTS,
+  MPDGRAM_CODE_PERMISSION_DENIED,
+  MPDGRAM_CODE_ADDRESS_IN_USE,
+  MPDGRAM_CODE_ADDRESS_UNAVAILABLE,
+  MPDGRAM_CODE_UNRESOLVED_HOST,
+  MPDGRAM_CODE_STATE_DIRECTORY_IN_USE,
+  MPDGRAM_CODE_NOT_CONNECTED,
+  MPDGRAM_CODE_RESOURCE_EXHAUSTED,
+  MPDGRAM_CODE_SYSTEM,
+};
 
 typedef uint32_t mpdgram_priority;
 enum { MPDGRAM_PRIORITY_HIGH, MPDGRAM_PRIORITY_NORMAL, MPDGRAM_PRIORITY_LOW };
@@ -154,6 +171,7 @@ typedef struct mpdgram_policy {
         MPDGRAM_CONGESTION_DELAY_TARGET, MPDGRAM_REORDER_DEADLINE, MPDGRAM_UNSET      \
   }
 
+/// Use an initializer: the default of each future member is zero.
 typedef struct mpdgram_gateway_address {
   mpdgram_public_key public_key;
   const char* address;  ///< "HOST:PORT".
@@ -184,9 +202,13 @@ typedef struct mpdgram_robot_config {
   const mpdgram_policy* policy;  ///< Null: the defaults.
   const char* capture_file;      ///< A pcap file for every packet. Null: no capture.
   int64_t log_retention_s;       ///< Optional: the age at which log segments are deleted.
+  size_t gateway_size;           ///< The size of an element of `gateways`.
 } mpdgram_robot_config;
-#define MPDGRAM_ROBOT_CONFIG_INIT \
-  { sizeof(mpdgram_robot_config), NULL, NULL, NULL, 0, NULL, 0, NULL, NULL, MPDGRAM_UNSET }
+#define MPDGRAM_ROBOT_CONFIG_INIT                                                          \
+  {                                                                                        \
+    sizeof(mpdgram_robot_config), NULL, NULL, NULL, 0, NULL, 0, NULL, NULL, MPDGRAM_UNSET, \
+        sizeof(mpdgram_gateway_address)                                                    \
+  }
 
 typedef struct mpdgram_gateway_config {
   size_t struct_size;
@@ -341,10 +363,15 @@ typedef struct mpdgram_connection_statistics {
   uint8_t weight;
   bool is_reachable;
   size_t max_payload_size;
-  mpdgram_send_rate send_rate;
+  /// The first members of `*rate`.
+  struct {
+    uint64_t bits_per_second;
+    bool is_application_limited;
+  } send_rate;
   const mpdgram_datagram_counters* datagrams;
   const mpdgram_path_statistics* const* paths;
   size_t path_count;
+  const mpdgram_send_rate* rate;
 } mpdgram_connection_statistics;
 
 typedef struct mpdgram_statistics {

@@ -4,13 +4,13 @@
 #include <unistd.h>
 
 #include <cerrno>
-#include <system_error>
 
 #include "base/error.h"
 #include "core/crypto/key_pair.h"
 #include "core/crypto/key_text.h"
 #include "mpdgram/keys.h"
 #include "runtime/driver/system_random_source.h"
+#include "runtime/io/file_descriptor.h"
 #include "runtime/io/text_file.h"
 
 namespace mpdgram {
@@ -21,21 +21,25 @@ constexpr std::size_t kMaxKeyFileSize = 4096;
 Result<PrivateKey> parse_private_key_file(const std::string& file_name, std::string_view text) {
   const auto lines = split_content_lines(text);
   if (lines.empty()) {
-    return make_error("{}:1: no private key; create one with 'mpdgram keygen'", file_name);
+    return make_error(ErrorCode::invalid_key,
+                      "{}:1: no private key; create one with 'mpdgram keygen'", file_name);
   }
   const auto [line_number, line] = lines[0];
   PrivateKey key;
   if (crypto::decode_key(line, key.bytes)) {
-    return make_error("{}:{}: expected a private key, but found a public key", file_name,
+    return make_error(ErrorCode::invalid_key,
+                      "{}:{}: expected a private key, but found a public key", file_name,
                       line_number);
   }
   if (!line.starts_with(crypto::kPrivateKeyPrefix) ||
       !crypto::decode_key(line.substr(crypto::kPrivateKeyPrefix.size()), key.bytes)) {
-    return make_error("{}:{}: invalid private key: expected '{}' and {} characters of base64",
+    return make_error(ErrorCode::invalid_key,
+                      "{}:{}: invalid private key: expected '{}' and {} characters of base64",
                       file_name, line_number, crypto::kPrivateKeyPrefix, crypto::kKeyTextSize);
   }
   if (lines.size() > 1) {
-    return make_error("{}:{}: unexpected text after the private key", file_name, lines[1].number);
+    return make_error(ErrorCode::invalid_key, "{}:{}: unexpected text after the private key",
+                      file_name, lines[1].number);
   }
   return key;
 }
@@ -61,7 +65,9 @@ PrivateKey generate_private_key() {
 Result<PrivateKey> load_private_key(const std::filesystem::path& path) {
   auto text = read_text_file(path, kMaxKeyFileSize);
   if (!text) {
-    return tl::unexpected{text.error()};
+    const auto& [message, code] = text.error();
+    return make_error(code == ErrorCode::invalid_argument ? ErrorCode::invalid_key : code, "{}",
+                      message);
   }
   auto key = parse_private_key_file(path.string(), *text);
   crypto::wipe_text(*text);
@@ -72,8 +78,7 @@ Result<void> save_private_key(const std::filesystem::path& path, const PrivateKe
   const int descriptor =
       ::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR);
   if (descriptor < 0) {
-    const std::string cause = std::generic_category().message(errno);
-    return make_error("{}: cannot create the key file: {}", path.string(), cause);
+    return io::make_system_error(path.string() + ": cannot create the key file");
   }
   std::string encoded_key = crypto::encode_key(key.bytes);
   std::string text;
@@ -84,8 +89,7 @@ Result<void> save_private_key(const std::filesystem::path& path, const PrivateKe
   crypto::wipe_text(text);
   if (error != 0) {
     ::unlink(path.c_str());
-    return make_error("{}: cannot write the key file: {}", path.string(),
-                      std::generic_category().message(error));
+    return io::make_system_error(path.string() + ": cannot write the key file", error);
   }
   return {};
 }

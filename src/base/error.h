@@ -12,10 +12,21 @@ namespace mpdgram {
 
 /// Returns a failure with a formatted message, convertible to any Result.
 template <typename... Arguments>
+[[nodiscard]] tl::unexpected<Error> make_error(ErrorCode code,
+                                               fmt::format_string<Arguments...> format,
+                                               Arguments&&... arguments) {
+  return tl::unexpected{Error{fmt::format(format, std::forward<Arguments>(arguments)...), code}};
+}
+
+/// Returns the failure of a check of input.
+template <typename... Arguments>
 [[nodiscard]] tl::unexpected<Error> make_error(fmt::format_string<Arguments...> format,
                                                Arguments&&... arguments) {
-  return tl::unexpected{Error{fmt::format(format, std::forward<Arguments>(arguments)...)}};
+  return make_error(ErrorCode::invalid_argument, format, std::forward<Arguments>(arguments)...);
 }
+
+/// Classifies the errno value `error_number`.
+[[nodiscard]] ErrorCode to_error_code(int error_number);
 
 /// Returns the first failure among `results`, or success.
 template <typename... Values>

@@ -12,6 +12,10 @@ namespace {
 template <std::size_t Count>
 using Names = std::array<std::string_view, Count>;
 
+constexpr Names<12> kErrorCodeNames{
+    "invalid_argument",       "invalid_key",    "not_found",           "already_exists",
+    "permission_denied",      "address_in_use", "address_unavailable", "unresolved_host",
+    "state_directory_in_use", "not_connected",  "resource_exhausted",  "system"};
 constexpr Names<kPriorityCount> kPriorityNames{"high", "normal", "low"};
 constexpr Names<kRefusalReasonCount> kRefusalReasonNames{
     "would_block", "not_connected", "no_usable_path",   "paths_too_slow",
@@ -61,6 +65,7 @@ Result<Enum> parse_name(const Names<Count>& names, std::string_view setting,
 
 }  // namespace
 
+std::string_view to_string(ErrorCode code) { return get_name(kErrorCodeNames, code); }
 std::string_view to_string(Priority priority) { return get_name(kPriorityNames, priority); }
 std::string_view to_string(RefusalReason reason) { return get_name(kRefusalReasonNames, reason); }
 std::string_view to_string(ResetReason reason) { return get_name(kResetReasonNames, reason); }

@@ -87,6 +87,19 @@ class CEndpointTest : public testing::Test {
   mpdgram_endpoint* gateway_ = nullptr;
 };
 
+TEST_F(CEndpointTest, WritesOnlyTheCallersVersionOfSendRate) {
+  mpdgram_send_rate rate{.bits_per_second = 1, .is_application_limited = false};
+  ASSERT_EQ(mpdgram_robot_get_send_rate_sized(robot_, &rate, sizeof(rate.bits_per_second)),
+            MPDGRAM_OK);
+  EXPECT_EQ(rate.bits_per_second, 0U);
+  EXPECT_FALSE(rate.is_application_limited);
+  ASSERT_EQ((mpdgram_robot_get_send_rate)(robot_, &rate), MPDGRAM_OK);
+  EXPECT_TRUE(rate.is_application_limited);
+  EXPECT_EQ(mpdgram_robot_get_send_rate_sized(robot_, &rate, 2 * sizeof(rate)),
+            MPDGRAM_ERROR_INVALID_ARGUMENT);
+  EXPECT_EQ(mpdgram_get_last_error_code(), MPDGRAM_CODE_INVALID_ARGUMENT);
+}
+
 TEST_F(CEndpointTest, DeliversAndCountsDatagram) {
   mpdgram_datagram datagram = MPDGRAM_DATAGRAM_INIT;
   transfer_payload(datagram);

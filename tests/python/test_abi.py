@@ -14,6 +14,7 @@ from mpdgram.datagram import encode_send_options
 
 # Each enumeration, the prefix of its C constants, and the noun in its mpdgram_get_*_name function.
 ENUMERATIONS = [
+    (mpdgram.ErrorCode, "CODE", "error_code"),
     (mpdgram.Priority, "PRIORITY", "priority"),
     (mpdgram.Profile, "PROFILE", "profile"),
     (mpdgram.SchedulerKind, "SCHEDULER", "scheduler"),
@@ -87,5 +88,5 @@ def test_library_exports_exactly_the_functions_of_the_public_headers(include_dir
 
 
 def test_package_metadata_has_the_version_of_the_library(include_directory):
-    metadata = (include_directory.parent / "python" / "pyproject.toml").read_text()
+    metadata = (include_directory.parent / "bindings" / "python" / "pyproject.toml").read_text()
     assert f'version = "{mpdgram.__version__}"' in metadata

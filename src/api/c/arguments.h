@@ -30,10 +30,9 @@ template <typename Element>
   return {count == 0 ? elements : require_pointer(elements, name), count};
 }
 
-/// Returns the size of the caller's version of a structure, which may lack the newest members.
+/// Returns `size`, that of the caller's version of `Struct`, which may lack the newest members.
 template <typename Struct>
-[[nodiscard]] std::size_t require_struct_size(const Struct* value, const char* name) {
-  const std::size_t size = require_pointer(value, name)->struct_size;
+[[nodiscard]] std::size_t require_size(std::size_t size, const char* name) {
   if (size < sizeof(size) || size > sizeof(Struct) || size % alignof(Struct) != 0) {
     reject_argument(
         name, fmt::format("has struct_size {}, and this library's is {}: it was not initialized "
@@ -41,6 +40,11 @@ template <typename Struct>
                           size, sizeof(Struct)));
   }
   return size;
+}
+
+template <typename Struct>
+[[nodiscard]] std::size_t require_struct_size(const Struct* value, const char* name) {
+  return require_size<Struct>(require_pointer(value, name)->struct_size, name);
 }
 
 /// Returns `*value`, with the members that the caller's version lacks taken from `defaults`.

@@ -53,8 +53,23 @@ std::vector<PathConfig> read_paths(const mpdgram_path_config* element, std::size
   return paths;
 }
 
-GatewayAddress read_gateway_address(const mpdgram_gateway_address& gateway) {
-  return {std::bit_cast<PublicKey>(gateway.public_key), read_string(gateway.address)};
+std::vector<GatewayAddress> read_gateways(const mpdgram_gateway_address* elements,
+                                          std::size_t gateway_count, std::size_t gateway_size) {
+  // A caller that states no size has the first version of the structure.
+  constexpr std::size_t kFirstSize =
+      offsetof(mpdgram_gateway_address, address) + sizeof(const char*);
+  const std::size_t stride = require_size<mpdgram_gateway_address>(
+      gateway_size == 0 ? kFirstSize : gateway_size, "gateways");
+  const auto* bytes =
+      reinterpret_cast<const std::byte*>(require_array(elements, gateway_count, "gateways").data());
+  std::vector<GatewayAddress> gateways;
+  for (std::size_t index = 0; index < gateway_count; ++index) {
+    mpdgram_gateway_address gateway{};
+    std::memcpy(&gateway, bytes + index * stride, stride);
+    gateways.push_back(
+        {std::bit_cast<PublicKey>(gateway.public_key), read_string(gateway.address)});
+  }
+  return gateways;
 }
 
 /// Copies the members that the configurations of robot and gateway have in common.
@@ -72,10 +87,11 @@ Config read_common_config(const CallerConfig& config) {
 }  // namespace
 
 RobotConfig read_robot_config(const mpdgram_robot_config* caller_config) {
-  const auto input = read_versioned(caller_config, MPDGRAM_ROBOT_CONFIG_INIT, "config");
+  mpdgram_robot_config defaults = MPDGRAM_ROBOT_CONFIG_INIT;
+  defaults.gateway_size = 0;
+  const auto input = read_versioned(caller_config, defaults, "config");
   auto config = read_common_config<RobotConfig>(input);
-  config.gateways =
-      read_array(input.gateways, input.gateway_count, "gateways", read_gateway_address);
+  config.gateways = read_gateways(input.gateways, input.gateway_count, input.gateway_size);
   config.paths = read_paths(input.paths, input.path_count);
   return config;
 }

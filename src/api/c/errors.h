@@ -15,12 +15,14 @@ namespace mpdgram::api::c {
 
 class CallError : public std::runtime_error {
  public:
-  CallError(mpdgram_status status, const std::string& message)
-      : std::runtime_error(message), status_(status) {}
+  CallError(mpdgram_status status, const Error& error)
+      : std::runtime_error(error.message), status_(status), code_(error.code) {}
   [[nodiscard]] mpdgram_status get_status() const { return status_; }
+  [[nodiscard]] ErrorCode get_code() const { return code_; }
 
  private:
   mpdgram_status status_;
+  ErrorCode code_;
 };
 
 /// Throws MPDGRAM_ERROR_INVALID_ARGUMENT with the message "`parameter_name` `problem`".
@@ -48,7 +50,7 @@ template <typename Body>
 template <typename Value>
 Value unwrap_result(Result<Value> result) {
   if (!result) {
-    throw CallError(MPDGRAM_ERROR_FAILED, result.error().message);
+    throw CallError(MPDGRAM_ERROR_FAILED, result.error());
   }
   if constexpr (!std::is_void_v<Value>) {
     return *std::move(result);

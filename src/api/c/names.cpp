@@ -23,6 +23,9 @@ mpdgram_status parse_name(Result<Enum> (*parse)(std::string_view), const char* n
 
 extern "C" {
 
+const char* mpdgram_get_error_code_name(mpdgram_error_code value) {
+  return get_name<ErrorCode>(value);
+}
 const char* mpdgram_get_priority_name(mpdgram_priority value) { return get_name<Priority>(value); }
 const char* mpdgram_get_profile_name(mpdgram_profile value) { return get_name<Profile>(value); }
 const char* mpdgram_get_scheduler_name(mpdgram_scheduler_kind value) {

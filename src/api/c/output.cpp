@@ -137,10 +137,12 @@ const mpdgram_connection_statistics* convert_connection(Arena& arena,
       .weight = connection.weight,
       .is_reachable = connection.is_reachable,
       .max_payload_size = connection.max_payload_size,
-      .send_rate = convert_send_rate(connection.send_rate),
+      .send_rate = {connection.send_rate.bits_per_second,
+                    connection.send_rate.is_application_limited},
       .datagrams = convert_counters(arena, connection.datagrams),
       .paths = convert_paths(arena, connection.paths),
       .path_count = connection.paths.size(),
+      .rate = store_struct(arena, convert_send_rate(connection.send_rate)),
   };
   return store_struct(arena, output);
 }

@@ -45,6 +45,15 @@ mpdgram_status write_send_result(const SendResult& result, mpdgram_send_result* 
   return result ? MPDGRAM_OK : MPDGRAM_REFUSED;
 }
 
+/// The size of mpdgram_send_rate for a caller that states none.
+constexpr std::size_t kFirstSendRateSize = sizeof(mpdgram_connection_statistics::send_rate);
+
+void write_send_rate(const SendRate& rate, mpdgram_send_rate* output, std::size_t output_size) {
+  const mpdgram_send_rate value = convert_send_rate(rate);
+  std::memcpy(require_pointer(output, "rate"), &value,
+              require_size<mpdgram_send_rate>(output_size, "rate"));
+}
+
 }  // namespace
 
 extern "C" {
@@ -66,10 +75,15 @@ mpdgram_status mpdgram_robot_send_batch(mpdgram_endpoint* robot, const mpdgram_p
   });
 }
 
-mpdgram_status mpdgram_robot_get_send_rate(const mpdgram_endpoint* robot, mpdgram_send_rate* rate) {
-  return guard_call([&] {
-    *require_pointer(rate, "rate") = convert_send_rate(require_robot(robot).get_send_rate());
-  });
+mpdgram_status mpdgram_robot_get_send_rate_sized(const mpdgram_endpoint* robot,
+                                                 mpdgram_send_rate* rate, size_t rate_size) {
+  return guard_call(
+      [&] { write_send_rate(require_robot(robot).get_send_rate(), rate, rate_size); });
+}
+
+mpdgram_status(mpdgram_robot_get_send_rate)(const mpdgram_endpoint* robot,
+                                            mpdgram_send_rate* rate) {
+  return mpdgram_robot_get_send_rate_sized(robot, rate, kFirstSendRateSize);
 }
 
 mpdgram_status mpdgram_gateway_send(mpdgram_endpoint* gateway, mpdgram_peer_id robot,
@@ -92,12 +106,17 @@ mpdgram_status mpdgram_gateway_send_batch(mpdgram_endpoint* gateway, mpdgram_pee
   });
 }
 
-mpdgram_status mpdgram_gateway_get_send_rate(const mpdgram_endpoint* gateway, mpdgram_peer_id robot,
-                                             mpdgram_send_rate* rate) {
+mpdgram_status mpdgram_gateway_get_send_rate_sized(const mpdgram_endpoint* gateway,
+                                                   mpdgram_peer_id robot, mpdgram_send_rate* rate,
+                                                   size_t rate_size) {
   return guard_call([&] {
-    *require_pointer(rate, "rate") =
-        convert_send_rate(require_gateway(gateway).get_send_rate(PeerId{robot}));
+    write_send_rate(require_gateway(gateway).get_send_rate(PeerId{robot}), rate, rate_size);
   });
+}
+
+mpdgram_status(mpdgram_gateway_get_send_rate)(const mpdgram_endpoint* gateway,
+                                              mpdgram_peer_id robot, mpdgram_send_rate* rate) {
+  return mpdgram_gateway_get_send_rate_sized(gateway, robot, rate, kFirstSendRateSize);
 }
 
 }  // extern "C"

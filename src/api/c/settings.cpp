@@ -37,8 +37,9 @@ mpdgram_status mpdgram_gateway_find_robot(const mpdgram_endpoint* gateway, const
     const std::string_view robot_name = require_pointer(name, "name");
     const auto match = require_gateway(gateway).find_robot(robot_name);
     if (!match) {
-      throw CallError(MPDGRAM_ERROR_NOT_FOUND,
-                      fmt::format("no robot has the name {:?}", robot_name));
+      throw CallError(
+          MPDGRAM_ERROR_NOT_FOUND,
+          {fmt::format("no robot has the name {:?}", robot_name), ErrorCode::not_found});
     }
     *require_pointer(robot, "robot") = static_cast<mpdgram_peer_id>(*match);
   });

@@ -45,12 +45,14 @@ std::string to_string(const PublicKey& key) { return crypto::encode_key(key.byte
 Result<PublicKey> parse_public_key(std::string_view text) {
   if (text.starts_with(crypto::kPrivateKeyPrefix)) {
     return make_error(
+        ErrorCode::invalid_key,
         "expected a public key, but found a private key; 'mpdgram keygen --public FILE' prints the "
         "public one");
   }
   PublicKey key;
   if (!crypto::decode_key(text, key.bytes)) {
     return make_error(
+        ErrorCode::invalid_key,
         "invalid public key of {} characters: expected {} characters of base64 ending in '='",
         text.size(), crypto::kKeyTextSize);
   }

@@ -16,7 +16,8 @@ FileDescriptor::~FileDescriptor() {
 }
 
 tl::unexpected<Error> make_system_error(std::string_view operation, int error_number) {
-  return make_error("{}: {}", operation, std::generic_category().message(error_number));
+  return make_error(to_error_code(error_number), "{}: {}", operation,
+                    std::generic_category().message(error_number));
 }
 
 Result<FileDescriptor> adopt_descriptor(int descriptor, std::string_view operation) {

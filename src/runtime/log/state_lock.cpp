@@ -30,7 +30,8 @@ Result<std::shared_ptr<const StateLock>> lock_state_directory(
   }
   if (::flock(directory->get(), LOCK_EX | LOCK_NB) != 0) {
     if (errno == EWOULDBLOCK) {
-      return make_error("the state directory {} is in use by another robot or gateway",
+      return make_error(ErrorCode::state_directory_in_use,
+                        "the state directory {} is in use by another robot or gateway",
                         state_directory.string());
     }
     return io::make_system_error("cannot lock " + state_directory.string());

@@ -9,6 +9,7 @@ from .endpoint import Endpoint
 from .enums import (
     CongestionKind,
     DropReason,
+    ErrorCode,
     Outcome,
     PathStatus,
     Priority,
@@ -59,6 +60,7 @@ __all__ = [
     "DropReason",
     "Endpoint",
     "Error",
+    "ErrorCode",
     "Event",
     "Gap",
     "Gateway",

@@ -83,6 +83,7 @@ def encode_robot_config(config: RobotConfig) -> structs.mpdgram_robot_config:
         struct_size=sizeof(structs.mpdgram_robot_config),
         gateways=make_array(structs.mpdgram_gateway_address, gateways),
         gateway_count=len(gateways),
+        gateway_size=sizeof(structs.mpdgram_gateway_address),
         paths=make_array(structs.mpdgram_path_config, map(_encode_path, config.paths)),
         path_count=len(config.paths),
         **_encode_common_members(config),

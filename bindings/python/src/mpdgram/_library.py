@@ -7,17 +7,18 @@ from ctypes import c_bool, c_char_p, c_int, c_int32, c_int64, c_size_t, c_uint32
 from typing import Any
 
 from ._structs import UNSET
+from .enums import ErrorCode
 from .errors import Error, InvalidArgumentError, NotFoundError
 
 FilePath = str | os.PathLike[str]
 
 NANOSECONDS_PER_SECOND = 1e9
 STATUS_OK = 0
+_STATUS_OUT_OF_MEMORY = -4
 
-_EXCEPTION_TYPES: dict[int, type[Exception]] = {
+_EXCEPTION_TYPES: dict[int, type[Error]] = {
     -2: InvalidArgumentError,
     -3: NotFoundError,
-    -4: MemoryError,
 }
 
 _STATUS = c_int32
@@ -39,6 +40,7 @@ _BLOCKING_PROTOTYPES: _Prototypes = {
 _NONBLOCKING_PROTOTYPES: _Prototypes = {
     "mpdgram_get_version": (c_char_p,),
     "mpdgram_get_last_error": (c_char_p,),
+    "mpdgram_get_last_error_code": (c_uint32,),
     "mpdgram_generate_private_key": (_STATUS, _POINTER),
     "mpdgram_derive_public_key": (_STATUS, _POINTER, _POINTER),
     "mpdgram_parse_public_key": (_STATUS, c_char_p, _POINTER),
@@ -55,14 +57,14 @@ _NONBLOCKING_PROTOTYPES: _Prototypes = {
     "mpdgram_get_statistics": (_STATUS, _POINTER, _POINTER),
     "mpdgram_robot_send": (_STATUS, _POINTER, *_SEND_PARAMETERS),
     "mpdgram_robot_send_batch": (_STATUS, _POINTER, *_SEND_PARAMETERS),
-    "mpdgram_robot_get_send_rate": (_STATUS, _POINTER, _POINTER),
+    "mpdgram_robot_get_send_rate_sized": (_STATUS, _POINTER, _POINTER, c_size_t),
     "mpdgram_robot_set_profile": (_STATUS, _POINTER, c_uint32),
     "mpdgram_robot_set_weight": (_STATUS, _POINTER, c_uint32),
     "mpdgram_robot_set_path_priority": (_STATUS, _POINTER, c_char_p, c_uint32),
     "mpdgram_robot_set_path_available": (_STATUS, _POINTER, c_char_p, c_bool),
     "mpdgram_gateway_send": (_STATUS, _POINTER, c_uint32, *_SEND_PARAMETERS),
     "mpdgram_gateway_send_batch": (_STATUS, _POINTER, c_uint32, *_SEND_PARAMETERS),
-    "mpdgram_gateway_get_send_rate": (_STATUS, _POINTER, c_uint32, _POINTER),
+    "mpdgram_gateway_get_send_rate_sized": (_STATUS, _POINTER, c_uint32, _POINTER, c_size_t),
     "mpdgram_gateway_find_robot": (_STATUS, _POINTER, c_char_p, _POINTER),
     "mpdgram_gateway_get_listen_address": (_STATUS, _POINTER, _POINTER),
     "mpdgram_gateway_set_profile": (_STATUS, _POINTER, c_uint32, c_uint32),
@@ -91,10 +93,19 @@ library = _load_library(ctypes.PyDLL, _NONBLOCKING_PROTOTYPES)
 blocking_library = _load_library(ctypes.CDLL, _BLOCKING_PROTOTYPES)
 
 
+def _make_error(status: int, message: str) -> Error:
+    error = _EXCEPTION_TYPES.get(status, Error)(message)
+    error.code = ErrorCode(library.mpdgram_get_last_error_code())
+    return error
+
+
 def check_status(status: int) -> None:
     """Raise the exception for `status` if it is an error."""
     if status < 0:
-        raise _EXCEPTION_TYPES.get(status, Error)(decode_text(library.mpdgram_get_last_error()))
+        message = decode_text(library.mpdgram_get_last_error())
+        if status == _STATUS_OUT_OF_MEMORY:
+            raise MemoryError(message)
+        raise _make_error(status, message)
 
 
 def check_uint32(value: int, name: str) -> int:

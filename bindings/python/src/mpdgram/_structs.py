@@ -89,6 +89,7 @@ class mpdgram_robot_config(Structure):
         ("policy", POINTER(mpdgram_policy)),
         ("capture_file", c_char_p),
         ("log_retention_s", c_int64),
+        ("gateway_size", c_size_t),
     ]
 
 
@@ -249,6 +250,7 @@ class mpdgram_connection_statistics(Structure):
         ("datagrams", POINTER(mpdgram_datagram_counters)),
         ("paths", POINTER(POINTER(mpdgram_path_statistics))),
         ("path_count", c_size_t),
+        ("rate", POINTER(mpdgram_send_rate)),
     ]
 
 

@@ -198,5 +198,5 @@ class Endpoint:
 
     def _query_send_rate(self, function: Callable[..., int], *arguments: object) -> SendRate:
         rate = structs.mpdgram_send_rate()
-        self._call(function, *arguments, byref(rate))
+        self._call(function, *arguments, byref(rate), sizeof(rate))
         return decode_send_rate(rate)

@@ -18,6 +18,23 @@ class _OpenEnum(enum.IntEnum):
         return member
 
 
+class ErrorCode(_OpenEnum):
+    """The cause of an Error."""
+
+    INVALID_ARGUMENT = 0
+    INVALID_KEY = 1
+    NOT_FOUND = 2
+    ALREADY_EXISTS = 3
+    PERMISSION_DENIED = 4
+    ADDRESS_IN_USE = 5
+    ADDRESS_UNAVAILABLE = 6
+    UNRESOLVED_HOST = 7
+    STATE_DIRECTORY_IN_USE = 8
+    NOT_CONNECTED = 9
+    RESOURCE_EXHAUSTED = 10
+    SYSTEM = 11
+
+
 class Priority(_OpenEnum):
     """The order in which a congested connection admits and transmits datagrams."""
 

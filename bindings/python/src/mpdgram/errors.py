@@ -1,10 +1,15 @@
 """The exceptions of the package."""
 
-from .enums import RefusalReason
+from .enums import ErrorCode, RefusalReason
 
 
 class Error(Exception):
-    """A failed call, such as one with an invalid setting or an address that is in use."""
+    """A failed call, such as one with an invalid setting or an address that is in use.
+
+    `code` is None only in ClosedError and RefusedError.
+    """
+
+    code: ErrorCode | None = None
 
 
 class ClosedError(Error):
@@ -13,6 +18,8 @@ class ClosedError(Error):
 
 class InvalidArgumentError(Error, ValueError):
     """An argument is outside the range of its type in the C API."""
+
+    code = ErrorCode.INVALID_ARGUMENT
 
 
 class NotFoundError(Error, LookupError):

@@ -50,7 +50,7 @@ class Gateway(Endpoint):
 
     def get_send_rate(self, robot: int) -> SendRate:
         check_uint32(robot, "robot")
-        return self._query_send_rate(library.mpdgram_gateway_get_send_rate, robot)
+        return self._query_send_rate(library.mpdgram_gateway_get_send_rate_sized, robot)
 
     def find_robot(self, name: str) -> int:
         """Return the peer identifier of the robot with `name`, or raise NotFoundError."""

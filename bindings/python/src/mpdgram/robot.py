@@ -46,7 +46,7 @@ class Robot(Endpoint):
         return self._call_send(library.mpdgram_robot_send_batch, *encode_batch(payloads), options)
 
     def get_send_rate(self) -> SendRate:
-        return self._query_send_rate(library.mpdgram_robot_get_send_rate)
+        return self._query_send_rate(library.mpdgram_robot_get_send_rate_sized)
 
     def set_profile(self, profile: Profile) -> None:
         self._call(library.mpdgram_robot_set_profile, check_uint32(profile, "profile"))

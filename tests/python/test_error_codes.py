@@ -1,0 +1,42 @@
+import pytest
+
+import mpdgram
+from mpdgram import ErrorCode, PrivateKey
+
+
+def get_error_code(function, *arguments, **settings):
+    with pytest.raises(mpdgram.Error) as failure:
+        function(*arguments, **settings)
+    return failure.value.code
+
+
+@pytest.mark.parametrize(
+    "settings, expected_code",
+    [
+        ({"max_connections": 0}, ErrorCode.INVALID_ARGUMENT),
+        ({"listen": "192.0.2.1:0"}, ErrorCode.ADDRESS_UNAVAILABLE),
+    ],
+)
+def test_invalid_gateway_setting(unopened_pair, settings, expected_code):
+    assert get_error_code(unopened_pair.open_gateway, **settings) == expected_code
+
+
+def test_resource_of_another_endpoint(pair, tmp_path):
+    address = pair.gateway.get_listen_address()
+    assert get_error_code(pair.open_gateway) == ErrorCode.STATE_DIRECTORY_IN_USE
+    assert get_error_code(pair.open_robot) == ErrorCode.STATE_DIRECTORY_IN_USE
+    code = get_error_code(pair.open_gateway, listen=address, state_directory=tmp_path / "other")
+    assert code == ErrorCode.ADDRESS_IN_USE
+
+
+def test_key_failures(tmp_path):
+    path = tmp_path / "key"
+    for content in ("", "text", "\0"):
+        path.write_text(content)
+        assert get_error_code(PrivateKey.load, path) == ErrorCode.INVALID_KEY
+    assert get_error_code(PrivateKey.generate().save, path) == ErrorCode.ALREADY_EXISTS
+    assert get_error_code(mpdgram.PublicKey.parse, "text") == ErrorCode.INVALID_KEY
+
+
+def test_unknown_name(pair):
+    assert get_error_code(pair.gateway.find_robot, "robot-2") == ErrorCode.NOT_FOUND
