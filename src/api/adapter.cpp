@@ -2,12 +2,14 @@
 
 #include <utility>
 
+#include "api/forwarding_receiver.h"
+
 namespace mpdgram::api {
 namespace {
 
 /// Implements the Endpoint part of `Interface`, which is Robot or Gateway.
 template <typename Interface, typename Core>
-class EndpointAdapter : public Interface {
+class EndpointAdapter : public Interface, public ForwardingReceiver {
  public:
   EndpointAdapter(Core& core, std::unique_ptr<runtime::Driver> driver)
       : core_(core), driver_(std::move(driver)) {}
@@ -27,6 +29,14 @@ class EndpointAdapter : public Interface {
 
   std::optional<Datagram> receive() final {
     return poll_output([this] { return core_.receive(get_time()); });
+  }
+  std::optional<TakenDatagram> take_datagram() final {
+    return poll_output([this] { return core_.take_datagram(get_time()); });
+  }
+  void settle_datagram(const DeliveryId& id, Disposition disposition) final {
+    if (core_.settle_datagram(id, disposition)) {
+      flush();
+    }
   }
   std::optional<Event> poll_event() final {
     return poll_output([this] { return core_.poll_event(); });

@@ -38,6 +38,7 @@ class Transfer {
   }
   /// The payload stays valid until the next receive on any Transfer with the same context.
   [[nodiscard]] std::optional<Datagram> receive(TimePoint now) { return receiver_.receive(now); }
+  [[nodiscard]] Receiver& get_receiver() { return receiver_; }
   /// Returns true if receive has work. Only handle_packet and handle_timeout make it true.
   [[nodiscard]] bool is_readable() const { return receiver_.is_readable(); }
 

@@ -72,6 +72,12 @@ class BasicCore : public Interface {
   }
 
   std::optional<Datagram> receive(TimePoint now) final { return sessions_.receive(now); }
+  std::optional<TakenDatagram> take_datagram(TimePoint now) final {
+    return sessions_.take_datagram(now);
+  }
+  bool settle_datagram(const DeliveryId& id, Disposition disposition) final {
+    return sessions_.settle_datagram(id, disposition);
+  }
 
   [[nodiscard]] bool has_application_output() const final {
     return sessions_.is_readable() || !context_.endpoint.events.empty();

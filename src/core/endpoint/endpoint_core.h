@@ -3,6 +3,7 @@
 #include <optional>
 #include <span>
 
+#include "base/disposition.h"
 #include "base/log_record.h"
 #include "base/packet_io.h"
 #include "mpdgram/datagram.h"
@@ -43,6 +44,10 @@ class EndpointCore {
   [[nodiscard]] virtual bool poll_log_batch(TimePoint now, LogBatch& batch) = 0;
   /// Hands a datagram to the application. `now` must be a fresh clock reading.
   [[nodiscard]] virtual std::optional<Datagram> receive(TimePoint now) = 0;
+  /// Like receive, but leaves the datagram's log record and outcome to settle_datagram.
+  [[nodiscard]] virtual std::optional<TakenDatagram> take_datagram(TimePoint now) = 0;
+  /// Returns true if the outputs must be polled, which is only after the connection has ended.
+  [[nodiscard]] virtual bool settle_datagram(const DeliveryId& id, Disposition disposition) = 0;
   /// Returns false only if receive and poll_event would both return nothing.
   [[nodiscard]] virtual bool has_application_output() const = 0;
   [[nodiscard]] virtual TimePoint get_next_timeout() const = 0;

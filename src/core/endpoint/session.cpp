@@ -52,8 +52,28 @@ bool Session::is_stateless_reset(const wire::PacketView& view) const {
   return token && crypto::is_equal_in_constant_time(*token, *reset_token_);
 }
 
+std::optional<TakenDatagram> Session::take_datagram(TimePoint now) {
+  if (const auto datagram = connection_.get_transfer().get_receiver().take_datagram(now)) {
+    return TakenDatagram{*datagram, {id_, datagram->sequence}};
+  }
+  return std::nullopt;
+}
+
+void Session::settle_datagram(SequenceNumber sequence, Disposition disposition) {
+  connection_.get_transfer().get_receiver().settle_datagram(sequence, disposition);
+  if (state_ == SessionState::finished) {  // Its counters are already in the totals.
+    DatagramCounters& totals = context_.totals.datagrams;
+    ++(disposition == Disposition::delivered ? totals.delivered : totals.missed);
+  }
+}
+
+bool Session::has_unsettled_datagrams() {
+  return connection_.get_transfer().get_receiver().has_unsettled_datagrams();
+}
+
 void Session::update_state(TimePoint now) {
   if (state_ == SessionState::finished) {
+    write_last_records(now);
     return;
   }
   if (!connection_.get_reset_reason()) {
@@ -154,15 +174,20 @@ void Session::update_reachability(TimePoint now) {
 }
 
 void Session::finish(TimePoint now, ResetReason reason) {
-  transfer::Transfer& transfer = connection_.get_transfer();
-  const SequenceNumber first_undelivered_sequence = transfer.finish();
-  LogBatch& batch = context_.log.get_pending_batch(now);
-  transfer.collect_log_records(batch);
-  batch.closed.push_back({id_, reason, first_undelivered_sequence});
+  closed_record_ = {id_, reason, connection_.get_transfer().finish()};
+  write_last_records(now);
   add_counters(get_statistics(now).datagrams, context_.totals.datagrams);
   if (std::exchange(state_, SessionState::finished) != SessionState::connecting) {
     ++context_.totals.resets[static_cast<std::size_t>(reason)];
     push_event(Reset{reason});
+  }
+}
+
+void Session::write_last_records(TimePoint now) {
+  if (closed_record_ && !has_unsettled_datagrams()) {
+    LogBatch& batch = context_.log.get_pending_batch(now);
+    connection_.get_transfer().collect_log_records(batch);
+    batch.closed.push_back(*std::exchange(closed_record_, std::nullopt));
   }
 }
 

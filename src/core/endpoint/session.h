@@ -55,6 +55,11 @@ class Session {
   [[nodiscard]] Duration get_answer_timeout() const { return answer_timeout_; }
   [[nodiscard]] bool is_stateless_reset(const wire::PacketView& view) const;
 
+  [[nodiscard]] std::optional<TakenDatagram> take_datagram(TimePoint now);
+  /// Also possible in the state `finished`, whose last log records wait for it.
+  void settle_datagram(SequenceNumber sequence, Disposition disposition);
+  [[nodiscard]] bool has_unsettled_datagrams();
+
   /// Reports what has changed. Call it after every input to the connection, and at its timeouts.
   void update_state(TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const;
@@ -72,6 +77,7 @@ class Session {
   [[nodiscard]] TimePoint get_silence_deadline() const;
   void update_reachability(TimePoint now);
   void finish(TimePoint now, ResetReason reason);
+  void write_last_records(TimePoint now);
   void push_event(EventDetail detail);
 
   SessionContext& context_;
@@ -89,6 +95,8 @@ class Session {
   connection::Connection connection_;
   std::optional<crypto::Tag> reset_token_;
   DatagramCounters refusals_;
+  /// Set from finish until the last datagram is settled.
+  std::optional<ConnectionClosedRecord> closed_record_;
 };
 
 void add_counters(const DatagramCounters& counters, DatagramCounters& total);

@@ -91,7 +91,7 @@ std::optional<Transmit> SessionTable::poll_transmit(TimePoint now, std::span<std
     const bool is_live = entry.live_hook.is_linked();
     if (is_live && connection.get_reset_reason()) {
       schedule_entry(now, entry);
-    } else if (!is_live && connection.is_closed()) {
+    } else if (!is_live && connection.is_closed() && !entry.session.has_unsettled_datagrams()) {
       timers_.erase(entry.timer);
       entries_.erase(entry.session.get_id());
     } else {
@@ -101,17 +101,37 @@ std::optional<Transmit> SessionTable::poll_transmit(TimePoint now, std::span<std
   return std::nullopt;
 }
 
-std::optional<Datagram> SessionTable::receive(TimePoint now) {
+template <typename Read>
+std::invoke_result_t<Read, Session&> SessionTable::read_next_session(TimePoint now, Read read) {
   for (std::size_t turn_count = receive_queue_.size(); turn_count > 0; --turn_count) {
     Entry& entry = receive_queue_.front();
     receive_queue_.pop_front();
-    auto datagram = entry.session.get_connection().receive(now);
+    auto datagram = read(entry.session);
     schedule_entry(now, entry);
     if (datagram) {
       return datagram;
     }
   }
   return std::nullopt;
+}
+
+std::optional<Datagram> SessionTable::receive(TimePoint now) {
+  return read_next_session(now,
+                           [&](Session& session) { return session.get_connection().receive(now); });
+}
+
+std::optional<TakenDatagram> SessionTable::take_datagram(TimePoint now) {
+  return read_next_session(now, [&](Session& session) { return session.take_datagram(now); });
+}
+
+bool SessionTable::settle_datagram(const DeliveryId& id, Disposition disposition) {
+  Entry& entry = *entries_.at(id.connection_id);
+  entry.session.settle_datagram(id.sequence, disposition);
+  const bool is_complete = !entry.live_hook.is_linked() && !entry.session.has_unsettled_datagrams();
+  if (is_complete) {
+    schedule_entry(latest_input_time_, entry);
+  }
+  return is_complete;
 }
 
 TimePoint SessionTable::get_next_timeout() const {

@@ -62,6 +62,9 @@ class SessionTable {
   void handle_timeout(TimePoint now);
   [[nodiscard]] std::optional<Transmit> poll_transmit(TimePoint now, std::span<std::byte> buffer);
   [[nodiscard]] std::optional<Datagram> receive(TimePoint now);
+  [[nodiscard]] std::optional<TakenDatagram> take_datagram(TimePoint now);
+  /// Returns true if this completed the log records of a finished session.
+  [[nodiscard]] bool settle_datagram(const DeliveryId& id, Disposition disposition);
   [[nodiscard]] bool is_readable() const { return !receive_queue_.empty(); }
   [[nodiscard]] TimePoint get_next_timeout() const;
 
@@ -95,6 +98,9 @@ class SessionTable {
       boost::intrusive::list<Entry, boost::intrusive::member_hook<Entry, Hook, Member>>;
 
   [[nodiscard]] Entry* find_live_entry(ConnectionId id) const;
+  /// Returns the first datagram that `read` gets from the readable sessions, in their turns.
+  template <typename Read>
+  std::invoke_result_t<Read, Session&> read_next_session(TimePoint now, Read read);
   /// Queues `entry` for the outputs that an input may have caused. Its timer is set only when it
   /// leaves the transmit queue, which is once for a whole group of inputs.
   void schedule_entry(TimePoint now, Entry& entry);

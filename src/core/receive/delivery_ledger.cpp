@@ -1,6 +1,10 @@
 #include "core/receive/delivery_ledger.h"
 
+#include <algorithm>
+#include <cassert>
 #include <limits>
+
+#include <boost/range/irange.hpp>
 
 namespace mpdgram::transfer {
 namespace {
@@ -32,21 +36,51 @@ bool append_to_report(wire::DeliveryReport& report, std::uint64_t count, bool is
 }  // namespace
 
 void DeliveryLedger::append_range(std::uint64_t count, bool is_delivered) {
-  if (runs_.size() == collected_count_ || runs_.back().is_delivered != is_delivered) {
-    runs_.push_back({.first_sequence = end_, .is_delivered = is_delivered});
+  const WaitingRange range{end_, count,
+                           is_delivered ? Disposition::delivered : Disposition::dropped};
+  if (waiting_.empty()) {
+    append_run(range);
+  } else {
+    waiting_.push_back(range);
   }
-  runs_.back().count += count;
   end_ += count;
+}
+
+void DeliveryLedger::append_unsettled(std::uint64_t count) {
+  waiting_.push_back({end_, count});
+  end_ += count;
+}
+
+void DeliveryLedger::settle_range(SequenceNumber sequence, Disposition disposition) {
+  const auto indices = boost::irange(waiting_.size());
+  const std::size_t next_index = *std::partition_point(
+      indices.begin(), indices.end(),
+      [&](std::size_t index) { return waiting_[index].first_sequence <= sequence; });
+  assert(next_index > 0 && sequence < end_ && !waiting_[next_index - 1].disposition);
+  waiting_[next_index - 1].disposition = disposition;
+  while (!waiting_.empty() && waiting_.front().disposition) {
+    append_run(waiting_.pop_front());
+  }
+}
+
+void DeliveryLedger::append_run(const WaitingRange& range) {
+  if (runs_.size() == collected_count_ || runs_.back().disposition != range.disposition) {
+    runs_.push_back({.first_sequence = range.first_sequence, .disposition = *range.disposition});
+  }
+  runs_.back().count += range.count;
 }
 
 void DeliveryLedger::collect_log_records(ConnectionId connection_id, LogBatch& batch) {
   for (; collected_count_ < runs_.size(); ++collected_count_) {
     Run& run = runs_[collected_count_];
     run.batch_id = batch.batch_id;
-    batch.ranges.push_back({.connection_id = connection_id,
-                            .kind = run.is_delivered ? RangeKind::delivered : RangeKind::gap,
-                            .first_sequence = run.first_sequence,
-                            .count = run.count});
+    if (run.disposition != Disposition::unknown) {
+      const bool is_delivered = run.disposition == Disposition::delivered;
+      batch.ranges.push_back({.connection_id = connection_id,
+                              .kind = is_delivered ? RangeKind::delivered : RangeKind::gap,
+                              .first_sequence = run.first_sequence,
+                              .count = run.count});
+    }
   }
   while (collected_count_ > kMaxCollectedRuns) {
     remove_oldest();
@@ -58,7 +92,9 @@ void DeliveryLedger::handle_log_commit(std::uint64_t batch_id, bool is_durable) 
        ++durable_count_) {
     // A delivery that the log may have lost is never confirmed.
     Run& run = runs_[durable_count_];
-    run.is_delivered = run.is_delivered && is_durable && run.batch_id == batch_id;
+    if (!is_durable || run.batch_id != batch_id) {
+      run.disposition = Disposition::unknown;
+    }
     next_report_time_ = kDistantPast;
   }
 }
@@ -70,7 +106,8 @@ void DeliveryLedger::fill_report(TimePoint now, wire::DeliveryReport& report) {
   next_report_time_ = now + kRepeatInterval;
   report.first_sequence = static_cast<std::uint32_t>(runs_.front().first_sequence);
   for (std::size_t index = 0; index < durable_count_; ++index) {
-    if (!append_to_report(report, runs_[index].count, runs_[index].is_delivered)) {
+    const Run& run = runs_[index];
+    if (!append_to_report(report, run.count, run.disposition == Disposition::delivered)) {
       break;
     }
   }

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <optional>
+
+#include "base/disposition.h"
 #include "base/duration_math.h"
 #include "base/log_record.h"
 #include "base/ring_queue.h"
@@ -13,6 +16,10 @@ class DeliveryLedger {
  public:
   /// Records the next `count` sequence numbers.
   void append_range(std::uint64_t count, bool is_delivered);
+  /// Reserves the next `count` sequence numbers. Later ranges reach the log after settle_range.
+  void append_unsettled(std::uint64_t count);
+  /// Records the range from append_unsettled that contains `sequence`.
+  void settle_range(SequenceNumber sequence, Disposition disposition);
   void collect_log_records(ConnectionId connection_id, LogBatch& batch);
   void handle_log_commit(std::uint64_t batch_id, bool is_durable);
   /// Leaves `report` empty unless one is due.
@@ -21,7 +28,10 @@ class DeliveryLedger {
   void handle_acknowledgement(SequenceNumber end);
 
   [[nodiscard]] SequenceNumber get_end() const { return end_; }
-  [[nodiscard]] bool has_unacknowledged_ranges() const { return !runs_.empty(); }
+  [[nodiscard]] bool has_unsettled_ranges() const { return !waiting_.empty(); }
+  [[nodiscard]] bool has_unacknowledged_ranges() const {
+    return !runs_.empty() || has_unsettled_ranges();
+  }
 
   void prefetch_state() const { runs_.prefetch_front(); }
 
@@ -30,13 +40,21 @@ class DeliveryLedger {
     SequenceNumber first_sequence = 0;
     std::uint64_t count = 0;
     std::uint64_t batch_id = 0;
-    bool is_delivered = false;
+    Disposition disposition = Disposition::dropped;
+  };
+  struct WaitingRange {
+    SequenceNumber first_sequence = 0;
+    std::uint64_t count = 0;
+    std::optional<Disposition> disposition;
   };
 
+  void append_run(const WaitingRange& range);
   void remove_oldest();
 
   /// In order: durable runs, runs that are being committed, and runs that the log has not seen.
   RingQueue<Run> runs_;
+  /// The ranges after `runs_`. The first one is unsettled.
+  RingQueue<WaitingRange> waiting_;
   std::size_t durable_count_ = 0;
   std::size_t collected_count_ = 0;
   SequenceNumber end_ = 0;

@@ -47,6 +47,20 @@ void Receiver::handle_progress(TimePoint now, const wire::SenderProgress& progre
 }
 
 std::optional<Datagram> Receiver::receive(TimePoint now) {
+  auto datagram = take_datagram(now);
+  if (datagram) {
+    settle_datagram(datagram->sequence, Disposition::delivered);
+  }
+  return datagram;
+}
+
+void Receiver::settle_datagram(SequenceNumber sequence, Disposition disposition) {
+  ledger_.settle_range(sequence, disposition);
+  DatagramCounters& counters = context_.counters;
+  ++(disposition == Disposition::delivered ? counters.delivered : counters.missed);
+}
+
+std::optional<Datagram> Receiver::take_datagram(TimePoint now) {
   const std::uint64_t previous_expired_count = buffer_.get_expired_count();
   auto datagram = buffer_.pop_datagram(now);
   count_drops(DropReason::expired, buffer_.get_expired_count() - previous_expired_count);
@@ -56,8 +70,7 @@ std::optional<Datagram> Receiver::receive(TimePoint now) {
   }
   const SequenceNumber sequence = buffer_.get_next_sequence() - 1;
   report_gap_until(sequence);
-  ledger_.append_range(1, true);
-  ++context_.counters.delivered;
+  ledger_.append_unsettled(1);
   context_.endpoint.delivered_payload = std::move(datagram->payload);
   const Duration remaining_lifetime = datagram->deadline - now;
   return Datagram{.peer = context_.config.peer,

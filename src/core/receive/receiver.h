@@ -19,6 +19,10 @@ class Receiver {
   void handle_progress(TimePoint now, const wire::SenderProgress& progress);
   void handle_timeout(TimePoint now) { buffer_.handle_timeout(now); }
   [[nodiscard]] std::optional<Datagram> receive(TimePoint now);
+  /// Like receive, but the datagram is neither a delivery nor a gap until settle_datagram.
+  [[nodiscard]] std::optional<Datagram> take_datagram(TimePoint now);
+  void settle_datagram(SequenceNumber sequence, Disposition disposition);
+  [[nodiscard]] bool has_unsettled_datagrams() const { return ledger_.has_unsettled_ranges(); }
   /// Turns the buffered datagrams and all later ones into gaps.
   void stop_receiving();
 

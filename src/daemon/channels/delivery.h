@@ -1,5 +1,6 @@
 #pragma once
 
+#include "daemon/channels/receipt.h"
 #include "mpdgram/endpoint.h"
 
 namespace mpdgram::daemon {
@@ -13,6 +14,7 @@ struct Delivery {
   TimePoint capture_time;  ///< At or before the true capture time.
   TimePoint deadline;      ///< At or before the true deadline.
   Payload payload;
+  Receipt receipt;
 
   /// Returns the options that preserve the age and the deadline over a further connection.
   [[nodiscard]] SendOptions get_relay_options(ChannelId relay_channel, Priority priority) const {
@@ -21,7 +23,7 @@ struct Delivery {
 };
 
 /// Runs `endpoint` once, and passes its output to the handlers. A connection's Connected event
-/// precedes its deliveries.
+/// precedes its deliveries. A delivery becomes a gap unless its receipt is confirmed.
 template <typename DeliveryHandler, typename EventHandler>
 void process_endpoint(Endpoint& endpoint, DeliveryHandler handle_delivery,
                       EventHandler handle_event) {
@@ -30,18 +32,20 @@ void process_endpoint(Endpoint& endpoint, DeliveryHandler handle_delivery,
       handle_event(*event);
     }
   };
+  api::ForwardingReceiver& receiver = api::get_forwarding_receiver(endpoint);
   endpoint.process();
   poll_events();
   while (true) {
     // The clock is read first, so that a pause between the two calls cannot extend the deadline.
     const TimePoint now = endpoint.get_time();
-    const auto datagram = endpoint.receive();
-    if (!datagram) {
+    const auto taken = receiver.take_datagram();
+    if (!taken) {
       break;
     }
-    handle_delivery(Delivery{datagram->peer, datagram->epoch, datagram->sequence, datagram->channel,
-                             now - datagram->age_bound, now + datagram->remaining_lifetime,
-                             datagram->payload});
+    const Datagram& datagram = taken->datagram;
+    handle_delivery(Delivery{datagram.peer, datagram.epoch, datagram.sequence, datagram.channel,
+                             now - datagram.age_bound, now + datagram.remaining_lifetime,
+                             datagram.payload, Receipt{receiver, taken->id}});
   }
   poll_events();
 }

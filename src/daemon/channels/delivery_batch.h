@@ -39,7 +39,11 @@ class DeliveryBatch {
     deliveries_[delivery_count_++].payload = buffer;
   }
 
-  void clear() { delivery_count_ = 0; }
+  void clear() {
+    while (delivery_count_ > 0) {
+      deliveries_[--delivery_count_].receipt = {};
+    }
+  }
 
   [[nodiscard]] bool is_empty() const { return delivery_count_ == 0; }
   [[nodiscard]] std::span<const Delivery> get_deliveries() const {

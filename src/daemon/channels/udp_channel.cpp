@@ -129,6 +129,7 @@ void UdpChannel::write_datagram(const Delivery& delivery, std::string_view peer_
   }
   if (error_number == 0) {
     ++counters.forwarded;
+    delivery.receipt.confirm();
     return;
   }
   counters.count_drops(ChannelDropReason::socket_error);
@@ -139,8 +140,10 @@ void UdpChannel::write_datagram(const Delivery& delivery, std::string_view peer_
 void UdpChannel::write_batch(const DeliveryBatch& batch, std::string_view peer_name,
                              ChannelCounters& counters) {
   const std::span<const Delivery> deliveries = batch.get_deliveries();
-  if (deliveries.size() > 1 && try_send_segments(deliveries, peer_name, counters)) {
+  if (deliveries.size() > 1 && !config_->listen &&
+      try_send_segments(deliveries, peer_name, counters)) {
     counters.forwarded += deliveries.size();
+    std::ranges::for_each(deliveries, &Receipt::confirm, &Delivery::receipt);
     return;
   }
   for (const Delivery& delivery : deliveries) {

@@ -6,8 +6,7 @@
 
 #include <absl/container/node_hash_map.h>
 
-#include "daemon/channels/channel_set.h"
-#include "daemon/channels/port_registry.h"
+#include "daemon/channels/udp_port.h"
 #include "daemon/services/service.h"
 #include "daemon/takeover/operator_relay.h"
 
@@ -21,13 +20,13 @@ struct GatewayContext {
   RelayMailboxes mailboxes;
 };
 
-/// Connects the robots of one gateway worker to the UDP applications and to operators.
-class GatewayService final : public Service {
+/// Connects the robots of one gateway worker to the applications and to operators.
+class GatewayService final : public Service, public PeerSender {
  public:
   GatewayService(GatewayContext& context, std::size_t worker_index,
                  std::unique_ptr<Gateway> gateway, io::Poller& poller);
 
-  /// Adds the endpoint and the mailbox to the poller.
+  /// Adds the endpoint, the mailbox and the application ports to the poller.
   [[nodiscard]] Result<void> add_descriptors();
   /// Replaces the authorized robots and operators with the result of load_peers.
   void set_peers(const std::vector<Peer>& peers);
@@ -38,27 +37,25 @@ class GatewayService final : public Service {
   void close() override;
   [[nodiscard]] bool is_closed() const override { return gateway_->is_closed(); }
 
+  SendResult send_batch(PeerId robot, Batch batch, const SendOptions& options) override;
+  [[nodiscard]] SendRate get_send_rate(PeerId robot) const override {
+    return gateway_->get_send_rate(robot);
+  }
+  [[nodiscard]] std::size_t get_max_payload_size(PeerId robot) const override {
+    return find_max_payload_size(*gateway_, robot);
+  }
+
  private:
   /// A peer that is connected, or was a short time ago.
   struct Session {
     Peer identity;
     bool is_operator = false;
     ConnectionState state;
-    ChannelSet channels;                    ///< Empty for an operator.
-    DeliveryBatch* egress_batch = nullptr;  ///< Null or not empty.
-
-    void flush_egress_batch();
   };
-
-  static constexpr std::size_t kEgressBatchCount = 128;
 
   void handle_delivery(const Delivery& delivery);
   void handle_event(const Event& event);
-  void append_to_egress_batch(Session& session, const Delivery& delivery);
-  void flush_egress_batches();
-  void read_replies(PeerId robot, std::size_t channel_index);
   Session& find_or_create_session(PeerId peer);
-  void open_channels(PeerId robot, Session& session);
   void remove_sessions(absl::FunctionRef<bool(PeerId, const Session&)> predicate);
 
   GatewayContext& context_;
@@ -69,12 +66,7 @@ class GatewayService final : public Service {
   /// The counts of removed sessions and of the relay.
   ChannelCounters other_counters_;
   OperatorRelay relay_;
-  io::ReceiveBatch ingress_batch_ = make_ingress_batch();
-  /// The gateway delivers round-robin, so the frames of several robots are collected at once.
-  std::vector<DeliveryBatch> egress_batches_{kEgressBatchCount};
-  /// The owners of the first `egress_batches_`. Empty outside handle_readable, so no datagram waits
-  /// for a later packet.
-  std::vector<Session*> egress_sessions_;
+  PortSet ports_{*this, poller_, PortSet::Peers::many};
   TimePoint sweep_time_{};
 };
 

@@ -1,7 +1,7 @@
 #include <algorithm>
 
 #include "base/error.h"
-#include "daemon/channels/channel_set.h"
+#include "daemon/channels/udp_port.h"
 #include "daemon/services/services.h"
 #include "daemon/services/supervisor.h"
 #include "daemon/takeover/lease_client.h"
@@ -13,7 +13,7 @@ namespace mpdgram::daemon {
 namespace {
 
 /// The token of an endpoint is this plus the index of its gateway.
-constexpr std::uint64_t kFirstEndpointToken = kChannelTokenCount;
+constexpr std::uint64_t kFirstEndpointToken = kPortTokenCount;
 
 /// An operator's connection to one gateway.
 struct GatewayLink {
@@ -25,34 +25,49 @@ struct GatewayLink {
 
 /// Connects an operator's UDP applications to one robot. It keeps a connection to every gateway,
 /// and uses the one through which the robot last answered.
-class OperatorService final : public Service {
+class OperatorService final : public Service, public PeerSender {
  public:
   OperatorService(const OperatorServiceConfig& config, std::vector<GatewayLink> links,
-                  ChannelSet channels)
+                  io::Poller& poller)
       : robot_name_(config.robot_name),
         links_(std::move(links)),
-        channels_(std::move(channels)),
+        ports_(*this, poller, PortSet::Peers::single),
         lease_(SessionId{runtime::SystemRandomSource{}.draw_integer()}, robot_name_,
                io::read_host_time() + config.acquire_timeout) {}
 
+  [[nodiscard]] Result<void> open_ports(const OperatorServiceConfig& config) {
+    return add_udp_port(ports_, config.channels);
+  }
+
   void handle_readable(std::uint64_t token) override {
     if (token < kFirstEndpointToken) {
-      channels_.read_datagrams(token, ingress_batch_,
-                               [this](Batch batch, const SendOptions& options) {
-                                 return send_commands(batch, options);
-                               });
+      ports_.handle_readable(token);
       return;
     }
     GatewayLink& link = links_[token - kFirstEndpointToken];
     process_endpoint(
         *link.endpoint, [&](const Delivery& delivery) { handle_delivery(link, delivery); },
         [&](const Event& event) { handle_event(link, event); });
+    ports_.flush();
+  }
+
+  SendResult send_batch(PeerId /*peer*/, Batch batch, const SendOptions& options) override {
+    return send_commands(batch, options);
+  }
+  [[nodiscard]] SendRate get_send_rate(PeerId /*peer*/) const override {
+    return robot_link_ != nullptr ? robot_link_->endpoint->get_send_rate() : SendRate{};
+  }
+  [[nodiscard]] std::size_t get_max_payload_size(PeerId /*peer*/) const override {
+    ControlBuffer buffer;
+    const GatewayLink& link = robot_link_ != nullptr ? *robot_link_ : links_.front();
+    return find_max_payload_size(*link.endpoint) - encode_control_message(Command{}, buffer).size();
   }
 
   void handle_tick(TimePoint now) override {
     lease_.handle_tick(now, get_silence_cause());
     if (now > silence_time_ && std::exchange(is_robot_reachable_, false)) {
       write_reachability();
+      ports_.flush();
     }
     const bool must_close = lease_.is_finished() && !std::exchange(is_closing_, true);
     for (GatewayLink& link : links_) {
@@ -64,13 +79,13 @@ class OperatorService final : public Service {
   }
 
   [[nodiscard]] Snapshot get_snapshot(TimePoint now) const override {
-    Snapshot snapshot{.time = now, .channel_totals = channels_.get_counters()};
+    Snapshot snapshot{.time = now, .channel_totals = ports_.copy_counters(kOnlyPeer)};
     for (const GatewayLink& link : links_) {
       Statistics statistics = link.endpoint->get_statistics();
       PeerSnapshot& peer =
           snapshot.peers.emplace_back(extract_gateway_snapshot(statistics, link.name, link.state));
       if (&link == robot_link_) {
-        peer.channels = channels_.get_counters();
+        peer.channels = snapshot.channel_totals;
         peer.operator_name = lease_.get_holder_name();
       }
       add_totals(snapshot.totals, statistics);
@@ -112,9 +127,14 @@ class OperatorService final : public Service {
         robot_link_ = &link;
         handle_robot_delivery({delivery.peer, receiver_.get_stream_epoch(), datagram->sequence,
                                datagram->channel, delivery.capture_time, delivery.deadline,
-                               *payload});
+                               *payload, delivery.receipt});
+      } else if (datagram->fragment == Fragment::first) {
+        delivery.receipt.confirm();
       }
-    } else if (const auto reset = decode_message_as<RelayedReset>(delivery.payload)) {
+      return;
+    }
+    delivery.receipt.confirm();
+    if (const auto reset = decode_message_as<RelayedReset>(delivery.payload)) {
       receiver_.handle_reset(*reset);
       write_events();
     } else if (decode_message_as<UnknownRobot>(delivery.payload)) {
@@ -131,10 +151,12 @@ class OperatorService final : public Service {
     }
     if (delivery.channel == kControlChannel) {
       if (const auto status = decode_message_as<LeaseStatus>(delivery.payload)) {
+        delivery.receipt.confirm();
         lease_.handle_status(delivery.capture_time, *status);
       }
-    } else if (channels_.has_channel(delivery.channel)) {  // An operator may need only some.
-      channels_.write_datagram(delivery, robot_name_);
+    } else if (ports_.has_channel(kOnlyPeer,
+                                  delivery.channel)) {  // An operator may need only some.
+      ports_.write_delivery(delivery, robot_name_);
     }
   }
 
@@ -142,14 +164,14 @@ class OperatorService final : public Service {
     for (const Event& event : receiver_.take_events()) {
       // Without the lease only statuses are relayed, so the other sequence numbers are no losses.
       if (lease_.is_holder() || !std::holds_alternative<Gap>(event.detail)) {
-        channels_.write_notice(event, robot_name_);
+        ports_.handle_event(event, robot_name_);
       }
     }
   }
 
   void write_reachability() {
-    channels_.write_notice({.epoch = robot_epoch_, .detail = Reachability{is_robot_reachable_}},
-                           robot_name_);
+    ports_.handle_event({.epoch = robot_epoch_, .detail = Reachability{is_robot_reachable_}},
+                        robot_name_);
   }
 
   void send_request(GatewayLink& link) const {
@@ -162,7 +184,7 @@ class OperatorService final : public Service {
 
   SendResult send_commands(Batch batch, SendOptions options) {
     if (!lease_.is_holder()) {
-      return channels_.reject_without_lease(batch);
+      return ports_.reject_without_lease(kOnlyPeer, batch);
     }
     const ChannelId channel = std::exchange(options.channel, kControlChannel);
     std::array<Payload, kIngressBatchSize> commands;
@@ -194,8 +216,7 @@ class OperatorService final : public Service {
   std::string robot_name_;
   std::vector<GatewayLink> links_;
   GatewayLink* robot_link_ = nullptr;  ///< Not null once the robot has answered.
-  ChannelSet channels_;
-  io::ReceiveBatch ingress_batch_ = make_ingress_batch();
+  PortSet ports_;
   std::array<ControlBuffer, kIngressBatchSize> command_buffers_{};
   LeaseClient lease_;
   RelayReceiver receiver_;
@@ -244,16 +265,17 @@ Result<void> run_operator(const OperatorServiceConfig& config) {
   auto supervisor = Supervisor::open(1);
   return check_all(lock, supervisor).and_then([&] {
     Worker& worker = supervisor->get_worker(0);
-    ChannelSet channels;
-    return channels.open_channels(config.channels, worker.get_poller())
-        .and_then([&] { return open_links(config.endpoint, worker.get_poller()); })
+    return open_links(config.endpoint, worker.get_poller())
         .and_then([&](std::vector<GatewayLink> links) {
           auto service =
-              std::make_unique<OperatorService>(config, std::move(links), std::move(channels));
-          const OperatorService& running_service = *service;
+              std::make_unique<OperatorService>(config, std::move(links), worker.get_poller());
+          OperatorService& running_service = *service;
           worker.set_service(std::move(service));
-          return supervisor
-              ->run_workers(make_supervisor_options(DaemonRole::operator_station, config))
+          return running_service.open_ports(config)
+              .and_then([&] {
+                return supervisor->run_workers(
+                    make_supervisor_options(DaemonRole::operator_station, config));
+              })
               .and_then([&] { return running_service.get_result(); });
         });
   });

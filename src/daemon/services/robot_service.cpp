@@ -1,7 +1,7 @@
 #include <algorithm>
 
 #include "base/error.h"
-#include "daemon/channels/channel_set.h"
+#include "daemon/channels/udp_port.h"
 #include "daemon/common/logging.h"
 #include "daemon/services/services.h"
 #include "daemon/services/supervisor.h"
@@ -11,30 +11,40 @@
 namespace mpdgram::daemon {
 namespace {
 
-constexpr std::uint64_t kRobotToken = kChannelTokenCount;
+constexpr std::uint64_t kRobotToken = kPortTokenCount;
 constexpr Duration kPathLogInterval = std::chrono::seconds{1};
 
 /// Connects a robot's UDP applications to its gateway, and enforces the operator lease.
-class RobotService final : public Service {
+class RobotService final : public Service, public PeerSender {
  public:
-  RobotService(const RobotServiceConfig& config, std::unique_ptr<Robot> robot, ChannelSet channels)
+  RobotService(const RobotServiceConfig& config, std::unique_ptr<Robot> robot, io::Poller& poller)
       : config_(config),
         robot_(std::move(robot)),
-        channels_(std::move(channels)),
+        ports_(*this, poller, PortSet::Peers::single),
         state_{.change_time = robot_->get_time()},
         lease_(config.lease_duration) {}
+
+  [[nodiscard]] Result<void> open_ports() { return add_udp_port(ports_, config_.channels); }
 
   void handle_readable(std::uint64_t token) override {
     if (token == kRobotToken) {
       process_endpoint(
           *robot_, [this](const Delivery& delivery) { handle_delivery(delivery); },
           [this](const Event& event) { handle_event(event); });
-      return;
+      ports_.flush();
+    } else {
+      ports_.handle_readable(token);
     }
-    channels_.read_datagrams(token, ingress_batch_,
-                             [this](Batch batch, const SendOptions& options) {
-                               return robot_->send_batch(batch, options);
-                             });
+  }
+
+  SendResult send_batch(PeerId /*peer*/, Batch batch, const SendOptions& options) override {
+    return robot_->send_batch(batch, options);
+  }
+  [[nodiscard]] SendRate get_send_rate(PeerId /*peer*/) const override {
+    return robot_->get_send_rate();
+  }
+  [[nodiscard]] std::size_t get_max_payload_size(PeerId /*peer*/) const override {
+    return find_max_payload_size(*robot_);
   }
 
   void handle_tick(TimePoint now) override {
@@ -46,10 +56,10 @@ class RobotService final : public Service {
   }
 
   [[nodiscard]] Snapshot get_snapshot(TimePoint now) const override {
-    Snapshot snapshot{now, robot_->get_statistics(), channels_.get_counters()};
+    Snapshot snapshot{now, robot_->get_statistics(), ports_.copy_counters(kOnlyPeer)};
     PeerSnapshot& peer = snapshot.peers.emplace_back(
         extract_gateway_snapshot(snapshot.totals, gateway_name_, state_));
-    peer.channels = channels_.get_counters();
+    peer.channels = snapshot.channel_totals;
     peer.operator_name = lease_.get_status(now).operator_name;
     return snapshot;
   }
@@ -65,7 +75,7 @@ class RobotService final : public Service {
   void handle_event(const Event& event) {
     const std::string& gateway_name = robot_->get_peer(event.peer)->name;
     state_.handle_event(event, gateway_name);
-    channels_.write_notice(event, gateway_name);
+    ports_.handle_event(event, gateway_name);
     if (std::holds_alternative<Connected>(event.detail)) {
       gateway_name_ = gateway_name;
       if (const TimePoint now = robot_->get_time(); lease_.is_held(now)) {
@@ -85,20 +95,22 @@ class RobotService final : public Service {
       write_command(lease_.is_held_by(now, command->session), unwrapped,
                     lease_.get_status(now).operator_name);
     } else if (const auto request = decode_message_as<LeaseRequest>(delivery.payload)) {
+      delivery.receipt.confirm();
       lease_.handle_request(now, delivery.capture_time, *request);
       apply_lease_policy(now);
       send_lease_status(now);
     } else if (decode_message_as<RelayedGap>(delivery.payload)) {
-      channels_.write_notice({delivery.peer, delivery.epoch, Gap{delivery.sequence, 1}},
-                             gateway_name_);
+      delivery.receipt.confirm();
+      ports_.handle_event({delivery.peer, delivery.epoch, Gap{delivery.sequence, 1}},
+                          gateway_name_);
     }
   }
 
   void write_command(bool is_permitted, const Delivery& delivery, std::string_view sender_name) {
     if (is_permitted) {
-      channels_.write_datagram(delivery, sender_name);
+      ports_.write_delivery(delivery, sender_name);
     } else {
-      channels_.reject_without_lease({&delivery.payload, 1});
+      ports_.reject_without_lease(kOnlyPeer, {&delivery.payload, 1});
     }
   }
 
@@ -129,8 +141,7 @@ class RobotService final : public Service {
 
   const RobotServiceConfig& config_;
   std::unique_ptr<Robot> robot_;
-  ChannelSet channels_;
-  io::ReceiveBatch ingress_batch_ = make_ingress_batch();
+  PortSet ports_;
   ConnectionState state_;
   std::string gateway_name_ = "-";  ///< Of the latest connection.
   Lease lease_;
@@ -144,16 +155,17 @@ class RobotService final : public Service {
 Result<void> run_robot(const RobotServiceConfig& config) {
   auto supervisor = Supervisor::open(1);
   auto robot = open_robot(config.endpoint);
-  ChannelSet channels;
   return check_all(supervisor, robot)
       .and_then([&] {
-        io::Poller& poller = supervisor->get_worker(0).get_poller();
-        return check_all(channels.open_channels(config.channels, poller),
-                         poller.add_descriptor((*robot)->get_descriptor(), kRobotToken));
+        Worker& worker = supervisor->get_worker(0);
+        const int descriptor = (*robot)->get_descriptor();
+        auto service =
+            std::make_unique<RobotService>(config, std::move(*robot), worker.get_poller());
+        return check_all(service->open_ports(),
+                         worker.get_poller().add_descriptor(descriptor, kRobotToken))
+            .map([&] { worker.set_service(std::move(service)); });
       })
       .and_then([&] {
-        supervisor->get_worker(0).set_service(
-            std::make_unique<RobotService>(config, std::move(*robot), std::move(channels)));
         return supervisor->run_workers(make_supervisor_options(DaemonRole::robot, config));
       });
 }

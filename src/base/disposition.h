@@ -1,0 +1,28 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/log_record.h"
+
+namespace mpdgram {
+
+/// What became of a datagram that a forwarding receiver took.
+enum class Disposition : std::uint8_t {
+  delivered,  ///< An application got it.
+  dropped,    ///< No application got it. The log records a gap.
+  unknown,    ///< Neither can be proved. The log records nothing, and it counts as missed.
+};
+
+/// Identifies a taken datagram, also after its connection has ended.
+struct DeliveryId {
+  ConnectionId connection_id{};
+  SequenceNumber sequence = 0;
+};
+
+/// A received datagram that has neither a log record nor an outcome until it is settled.
+struct TakenDatagram {
+  Datagram datagram;
+  DeliveryId id;
+};
+
+}  // namespace mpdgram

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <string_view>
+
+#include "daemon/channels/delivery.h"
+
+namespace mpdgram::daemon {
+
+/// One way for applications to attach to a worker, such as UDP channels, for all of its peers.
+/// A port sends through its PortSet. A robot and an operator have one peer, which is kOnlyPeer.
+class ApplicationPort {
+ public:
+  virtual ~ApplicationPort() = default;
+
+  /// The descriptor is readable while handle_readable has work.
+  [[nodiscard]] virtual int get_descriptor() const = 0;
+  virtual void handle_readable() = 0;
+
+  [[nodiscard]] virtual bool has_channel(PeerId peer, ChannelId channel) const = 0;
+  /// Called if has_channel. The payload is valid during the call only. The port confirms the
+  /// receipt once an application has the datagram, and reports its own drops to its applications.
+  virtual void write_delivery(const Delivery& delivery, std::string_view peer_name) = 0;
+  /// Receives every event of a peer.
+  virtual void handle_event(const Event& event, std::string_view peer_name) = 0;
+  /// Ends a run of write_delivery and handle_event calls.
+  virtual void flush() = 0;
+  /// Releases the resources of a peer that is no longer connected. It may connect again.
+  virtual void remove_peer(PeerId peer) = 0;
+};
+
+inline constexpr PeerId kOnlyPeer{};
+
+/// How a service sends the datagrams of applications. It applies the service's lease rules.
+class PeerSender {
+ public:
+  virtual ~PeerSender() = default;
+
+  [[nodiscard]] virtual SendResult send_batch(PeerId peer, Batch batch,
+                                              const SendOptions& options) = 0;
+  [[nodiscard]] virtual SendRate get_send_rate(PeerId peer) const = 0;
+  /// Returns the largest payload that send_batch accepts. May be slow.
+  [[nodiscard]] virtual std::size_t get_max_payload_size(PeerId peer) const = 0;
+};
+
+}  // namespace mpdgram::daemon

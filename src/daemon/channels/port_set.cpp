@@ -1,0 +1,93 @@
+#include "daemon/channels/port_set.h"
+
+#include <algorithm>
+
+#include "daemon/common/logging.h"
+
+namespace mpdgram::daemon {
+
+Result<void> PortSet::add_port(std::unique_ptr<ApplicationPort> port) {
+  return poller_.add_descriptor(port->get_descriptor(), ports_.size()).map([&] {
+    ports_.push_back(std::move(port));
+  });
+}
+
+bool PortSet::has_channel(PeerId peer, ChannelId channel) const {
+  return std::ranges::any_of(
+      ports_, [&](const auto& port) { return port->has_channel(to_port_peer(peer), channel); });
+}
+
+void PortSet::write_delivery(Delivery delivery, std::string_view peer_name) {
+  delivery.peer = to_port_peer(delivery.peer);
+  bool has_port = false;
+  for (const auto& port : ports_) {
+    if (port->has_channel(delivery.peer, delivery.channel)) {
+      port->write_delivery(delivery, peer_name);
+      has_port = true;
+    }
+  }
+  if (!has_port) {
+    get_counters(delivery.peer).count_drops(ChannelDropReason::unconfigured_channel);
+    log_message(LogLevel::warning, "{}: dropped a datagram, because channel {} is not configured",
+                peer_name, delivery.channel);
+  }
+}
+
+void PortSet::handle_event(Event event, std::string_view peer_name) {
+  event.peer = to_port_peer(event.peer);
+  for (const auto& port : ports_) {
+    port->handle_event(event, peer_name);
+  }
+}
+
+void PortSet::flush() {
+  for (const auto& port : ports_) {
+    port->flush();
+  }
+}
+
+ChannelCounters PortSet::remove_peer(PeerId peer) {
+  for (const auto& port : ports_) {
+    port->remove_peer(peer);
+  }
+  const ChannelCounters counters = copy_counters(peer);
+  peers_.erase(peer);
+  return counters;
+}
+
+SendResult PortSet::reject_without_lease(PeerId peer, Batch batch) {
+  get_counters(to_port_peer(peer)).count_drops(ChannelDropReason::not_lease_holder, batch.size());
+  return tl::unexpected{Refusal{.reason = RefusalReason::not_connected}};
+}
+
+ChannelCounters PortSet::copy_counters(PeerId peer) const {
+  const auto entry = peers_.find(peer);
+  return entry == peers_.end() ? ChannelCounters{} : entry->second.counters;
+}
+
+SendResult PortSet::send_batch(PeerId peer, Batch batch, const SendOptions& options) {
+  SendResult result = sender_.send_batch(peer, batch, options);
+  if (result) {
+    PeerTotals& totals = peers_[peer];
+    for (const Payload& payload : batch) {
+      totals.sent_byte_count += payload.size();
+    }
+  }
+  return result;
+}
+
+std::uint64_t PortSet::get_sent_byte_count(PeerId peer) const {
+  const auto entry = peers_.find(peer);
+  return entry == peers_.end() ? 0 : entry->second.sent_byte_count;
+}
+
+std::size_t find_max_payload_size(const Endpoint& endpoint, std::optional<PeerId> peer) {
+  for (const ConnectionStatistics& connection : endpoint.get_statistics().connections) {
+    if (connection.peer == peer.value_or(connection.peer) && connection.max_payload_size > 0) {
+      return connection.max_payload_size;
+    }
+  }
+  return kMaxPayloadSize;
+}
+
+}  // namespace mpdgram::daemon
