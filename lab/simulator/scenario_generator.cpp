@@ -120,7 +120,7 @@ class FaultScenarioWriter : ScenarioWriter {
     if (is_recovery_expected_) {
       write_number("jitter_ms", draw_count(0, 5));
       write_number("rate_mbps", 20);
-      if (draw_chance(0.2)) {  // These replays outlast the timeout of a connection whose peer died.
+      if (draw_chance(0.5)) {  // These replays outlast the timeout of a connection whose peer died.
         write_number("replay_percent", draw_magnitude(5, 50));
         write_number("replay_ms", 20'000);
       }

@@ -1,5 +1,6 @@
 """Keys, configuration files, and the errors of a daemon that cannot start."""
 
+import os
 import stat
 
 import pytest
@@ -95,5 +96,13 @@ def test_gateway_raises_soft_descriptor_limit_and_reports_low_hard_limit(fleet):
     assert limited.wait_for_exit() == 1
     assert "file descriptors, but the limit is 64" in limited.read_log()
 
-    fleet.start_robot(key, [fleet.start_gateway(*channels, prefix=["prlimit", "--nofile=64:256"])])
+    gateway = fleet.start_gateway("--workers=1", *channels, prefix=["prlimit", "--nofile=64:256"])
+    fleet.start_robot(key, [gateway])
     assert len({server.receive_datagram(30)[1] for _ in channels}) == len(channels)
+
+
+@pytest.mark.parametrize("max_core_count", [1, 2])
+def test_default_worker_count_follows_the_usable_cores(fleet, max_core_count):
+    cores = [str(core) for core in os.sched_getaffinity(0)][:max_core_count]
+    gateway = fleet.start_gateway(prefix=["taskset", "--cpu-list", ",".join(cores)])
+    assert gateway.get_status()["workers"] == len(cores)

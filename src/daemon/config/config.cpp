@@ -110,7 +110,7 @@ SettingSpecs list_settings(GatewayServiceConfig& config) {
         "id=ID,forward=HOST:PORT,...",
         "A UDP application: [,priority=normal][,lifetime_ms=150][,header=true][,batch=false]"},
        {"workers", optional, store_integer(config.worker_count, 1, kMaxWorkerCount), "N",
-        "The number of packet threads (default: 1)"},
+        "The number of packet threads (default: one per core, at most 8)"},
        {"max_connections", optional,
         store_integer(endpoint.max_connections, 1, kMaxConnectionLimit), "N",
         "Per worker; further peers are rejected as \"full\" (default: 4096)"},

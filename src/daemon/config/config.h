@@ -10,6 +10,7 @@
 #include "daemon/config/settings.h"
 #include "mpdgram/gateway.h"
 #include "mpdgram/robot.h"
+#include "runtime/io/parallel.h"
 
 namespace mpdgram::daemon {
 
@@ -38,7 +39,8 @@ struct GatewayServiceConfig : ServiceConfig {
   GatewayConfig endpoint;  ///< `robots` includes the operators.
   std::filesystem::path robots_path;
   std::filesystem::path operators_path;
-  std::size_t worker_count = 1;
+  /// Eight workers carry 3,000 robots. More would only get smaller batches, which cost more.
+  std::size_t worker_count = std::min<std::size_t>(count_usable_processors(), 8);
 };
 
 struct RobotServiceConfig : ServiceConfig {

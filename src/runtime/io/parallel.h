@@ -1,21 +1,30 @@
 #pragma once
 
+#include <sched.h>
+
 #include <algorithm>
 #include <atomic>
 #include <functional>
 #include <future>
-#include <thread>
 #include <vector>
 
 namespace mpdgram {
+
+/// Returns the number of processors on which the calling thread may run.
+[[nodiscard]] inline std::size_t count_usable_processors() {
+  cpu_set_t processors{};
+  // The call fails only on a machine with more processors than the set can hold.
+  return sched_getaffinity(0, sizeof(processors), &processors) == 0 ? CPU_COUNT(&processors)
+                                                                    : CPU_SETSIZE;
+}
 
 /// Calls `task` with each index below `task_count`, on `thread_count` threads (0: one per
 /// processor). Rethrows an exception.
 inline void run_in_parallel(std::size_t task_count, const std::function<void(std::size_t)>& task,
                             std::size_t thread_count = 0) {
   std::atomic<std::size_t> next_index = 0;
-  std::vector<std::future<void>> workers(
-      thread_count > 0 ? thread_count : std::max(std::thread::hardware_concurrency(), 1U));
+  std::vector<std::future<void>> workers(thread_count > 0 ? thread_count
+                                                          : count_usable_processors());
   for (auto& worker : workers) {
     worker = std::async(std::launch::async, [&] {
       for (std::size_t index = next_index++; index < task_count; index = next_index++) {
