@@ -31,3 +31,42 @@ update state to lose or reorder. Each generation derives directly from the subfl
 chain would have given forward secrecy within a connection, but lets a forged number demand up to 2^26
 steps, and the connection's secret has to stay in memory for later joins anyway. A forged generation
 costs 701 ns (694-767) and changes no state.
+
+## Other releases of ipsec-mb
+
+0.1.0 linked ipsec-mb and reserved the 1,024 bytes of 1.3's `gcm_key_data`. From 1.4 the structure has
+1,280 bytes under the same soname, so an upgrade of the package overran the stack, and no other release's
+header compiled.
+
+| Option | Why not |
+| --- | --- |
+| Accept only the version of the build | The loader fails first if a release drops a symbol, and other versions lose the speed |
+| Link the static archive | The build still depends on one header, and security fixes need a rebuild |
+| `IMB_MGR` | Its layout also varies, and it adds 3 MiB to the resident set |
+
+The library is now opened with `dlopen`. The three functions of an instruction set are used if they seal and
+open a packet as OpenSSL does, without writing past 1,280 bytes of key or 512 of context into a 32 KiB guard.
+Sealing costs the same: 45 to 47 ns against 44 to 47, with 1,000 keys. Only 1.3 was available; the tests stand in for other
+releases with libraries that fill larger structures.
+
+## Contexts belong to keys
+
+The shared OpenSSL contexts were `thread_local`. They were destroyed before a static endpoint sealed its
+last Reset, and they kept the latest key. Never freeing them would have leaked one per thread and kept the
+key. OpenSSL's own exit handler also precedes the destructor of a static object that is older than the first use of OpenSSL,
+which may be the application's; so the library opts out of it when it is loaded.
+
+Each key now owns its context, and an HMAC copies a context with a placeholder key. CPU ns, range of 3
+alternating runs on a loaded machine:
+
+| OpenSSL | Shared context | Context per key |
+| --- | --- | --- |
+| AES-GCM, 0 B, 1 key | 391-549 | 194-295 |
+| 0 B, 1,000 keys | 374-532 | 321-332 |
+| 0 B, 12,000 keys | 409-639 | 876-1,441 |
+| 1,200 B, 1,000 keys | 679-1,012 | 530-914 |
+| 1,200 B, 12,000 keys | 860-1,156 | 1,316-1,923 |
+| A forged generation (one HMAC) | 751-951 | 979-1,676 |
+
+Robots and gateways with 250 robots lose nothing. One worker with 3,000 robots and no ipsec-mb pays about
+twice as much, and an HMAC costs about 0.5 µs more.

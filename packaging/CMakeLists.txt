@@ -29,6 +29,10 @@ set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION net)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS
     "libexpected-dev, systemd | systemd-sysusers, systemd | systemd-tmpfiles")
+if(MPDGRAM_USE_IPSEC_MB)
+  # It is loaded at run time, so dpkg-shlibdeps does not see it.
+  set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "libipsec-mb1 | libipsec-mb2")
+endif()
 set(CPACK_DEBIAN_PACKAGE_SUGGESTS "python3 (>= 3.10)")
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_GENERATE_SHLIBS ON)

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "api/forwarding_receiver.h"
+#include "core/crypto/aead.h"
 
 namespace mpdgram::api {
 namespace {
@@ -12,7 +13,9 @@ template <typename Interface, typename Core>
 class EndpointAdapter : public Interface, public ForwardingReceiver {
  public:
   EndpointAdapter(Core& core, std::unique_ptr<runtime::Driver> driver)
-      : core_(core), driver_(std::move(driver)) {}
+      : core_(core), driver_(std::move(driver)) {
+    crypto::preload_ciphers();
+  }
 
   ~EndpointAdapter() override {
     core_.abort(driver_->get_time());

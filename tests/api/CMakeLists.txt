@@ -5,3 +5,13 @@ mpdgram_add_test(api
 
 mpdgram_add_test(steady_state SOURCES steady_state_test.cpp DEPENDS mpdgram_api OpenSSL::Crypto)
 target_link_options(steady_state_test PRIVATE LINKER:--wrap=_Znwm,--wrap=pthread_mutex_lock)
+
+add_executable(exit_order exit_order.cpp)
+target_include_directories(exit_order PRIVATE ${PROJECT_SOURCE_DIR}/src)
+target_link_libraries(exit_order PRIVATE mpdgram::mpdgram OpenSSL::Crypto)
+add_test(NAME ExitOrder.WithInstalledCiphers COMMAND exit_order)
+add_test(NAME ExitOrder.WithIncompatibleIpsecMb COMMAND exit_order)
+set_tests_properties(ExitOrder.WithInstalledCiphers ExitOrder.WithIncompatibleIpsecMb
+                     PROPERTIES LABELS api TIMEOUT 60)
+set_tests_properties(ExitOrder.WithIncompatibleIpsecMb PROPERTIES
+                     ENVIRONMENT LD_LIBRARY_PATH=${PROJECT_BINARY_DIR}/tests/crypto)

@@ -18,14 +18,18 @@ void* allocate_counted(void* previous, std::size_t size) {
   return std::realloc(previous, size);
 }
 
-/// OpenSSL accepts these functions only before its first allocation.
-const bool kCountsOpenSsl =
-    CRYPTO_set_mem_functions(
-        [](std::size_t size, const char*, int) { return allocate_counted(nullptr, size); },
-        [](void* pointer, std::size_t size, const char*, int) {
-          return allocate_counted(pointer, size);
-        },
-        [](void* pointer, const char*, int) { std::free(pointer); }) == 1;
+bool is_counting_openssl = false;
+
+/// OpenSSL accepts these functions only before its first allocation, which the library causes.
+[[gnu::constructor(101)]] void install_openssl_allocator() {
+  is_counting_openssl =
+      CRYPTO_set_mem_functions(
+          [](std::size_t size, const char*, int) { return allocate_counted(nullptr, size); },
+          [](void* pointer, std::size_t size, const char*, int) {
+            return allocate_counted(pointer, size);
+          },
+          [](void* pointer, const char*, int) { std::free(pointer); }) == 1;
+}
 
 }  // namespace
 
@@ -53,7 +57,7 @@ namespace {
 using SteadyStateTest = LoopbackFixture;
 
 TEST_F(SteadyStateTest, CounterDetectsAllocationsAndLocks) {
-  ASSERT_TRUE(kCountsOpenSsl);
+  ASSERT_TRUE(is_counting_openssl);
   std::mutex mutex;
   operation_count = 0;
   applications.emplace_back();

@@ -15,7 +15,10 @@ constexpr std::size_t kHeaderSize = 52;
 constexpr std::size_t kKeyStride = 1237;
 
 void seal_packets(benchmark::State& state, Cipher cipher) {
-  std::vector<PacketKey> keys(state.range(1), PacketKey{{cipher}, 0, Role::robot});
+  std::vector<PacketKey> keys;
+  while (std::ssize(keys) < state.range(1)) {
+    keys.emplace_back(ConnectionSecret{cipher}, 0, Role::robot);
+  }
   Bytes packet(kHeaderSize + state.range(0) + kTagSize);
   PacketNumber number = 0;
   while (state.KeepRunning()) {
@@ -25,13 +28,15 @@ void seal_packets(benchmark::State& state, Cipher cipher) {
 }
 
 void seal_packets_with_openssl(benchmark::State& state) {
-  const std::vector<Secret> keys(state.range(1));
+  std::vector<OpenSslAead> keys;
+  while (std::ssize(keys) < state.range(1)) {
+    keys.emplace_back(Cipher::aes_256_gcm, Secret{});
+  }
   const Bytes header(kHeaderSize);
   Bytes message(state.range(0) + kTagSize);
   PacketNumber number = 0;
   while (state.KeepRunning()) {
-    const Secret& key = keys[++number * kKeyStride % keys.size()];
-    seal_with_openssl(Cipher::aes_256_gcm, key, {}, header, message);
+    keys[++number * kKeyStride % keys.size()].seal({}, header, message);
   }
 }
 
@@ -40,6 +45,13 @@ void reject_forged_generation(benchmark::State& state) {
   Bytes packet(kHeaderSize + kTagSize);
   while (state.KeepRunning()) {
     benchmark::DoNotOptimize(key.open_packet(~PacketNumber{0}, packet, kHeaderSize));
+  }
+}
+
+void compute_macs(benchmark::State& state) {
+  const Bytes message(kHeaderSize);
+  while (state.KeepRunning()) {
+    benchmark::DoNotOptimize(compute_mac({}, {message}));
   }
 }
 
@@ -63,6 +75,7 @@ BENCHMARK_CAPTURE(seal_packets, aes, Cipher::aes_256_gcm)
 BENCHMARK(seal_packets_with_openssl)->ArgsProduct({{0, 1200}, {1, 1000, 12000}});
 BENCHMARK_CAPTURE(seal_packets, chacha, Cipher::chacha20_poly1305)->ArgsProduct({{0, 1200}, {1}});
 BENCHMARK(reject_forged_generation);
+BENCHMARK(compute_macs);
 BENCHMARK(answer_handshakes);
 
 }  // namespace

@@ -61,14 +61,15 @@ TEST_P(AeadTest, EqualsOpenSslForEveryPayloadSize) {
     const Bytes header = draw_bytes(random, random.draw_integer() % 1021);
     const Bytes plaintext = draw_bytes(random, payload_size + kTagSize);
     Bytes expected_message = plaintext;
-    seal_with_openssl(GetParam(), key, nonce, header, expected_message);
+    const OpenSslAead reference{GetParam(), key};
+    reference.seal(nonce, header, expected_message);
 
     const Aead aead{GetParam(), key};
     Bytes message = plaintext;
     aead.seal(kCounter, header, message);
     ASSERT_EQ(message, expected_message) << "payload_size " << payload_size;
     ASSERT_TRUE(aead.open(kCounter, header, message));
-    ASSERT_TRUE(open_with_openssl(GetParam(), key, nonce, header, expected_message));
+    ASSERT_TRUE(reference.open(nonce, header, expected_message));
     ASSERT_EQ(message, expected_message);
     ASSERT_TRUE(std::equal(plaintext.begin(), plaintext.end() - kTagSize, message.begin()));
   }

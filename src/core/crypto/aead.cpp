@@ -4,7 +4,6 @@
 
 #include <boost/endian/conversion.hpp>
 
-#include "core/crypto/openssl_aead.h"
 #include "core/crypto/openssl_support.h"
 
 namespace mpdgram::crypto {
@@ -23,25 +22,24 @@ Nonce make_nonce(Cipher cipher, std::uint64_t counter) {
 
 }  // namespace
 
-Aead::Aead(Cipher cipher, const Secret& key) : cipher_(cipher), key_(key) {
+Aead::Implementation Aead::make_implementation(Cipher cipher, const Secret& key) {
 #ifdef MPDGRAM_USE_IPSEC_MB
-  if (cipher == Cipher::aes_256_gcm) {
-    gcm_.set_key(key);
+  if (const auto* functions = get_installed_gcm_functions();
+      functions != nullptr && cipher == Cipher::aes_256_gcm) {
+    return Implementation{std::in_place_type<IpsecMbGcm>, *functions, key};
   }
 #endif
+  return OpenSslAead{cipher, key};
 }
+
+Aead::Aead(Cipher cipher, const Secret& key)
+    : cipher_(cipher), implementation_(make_implementation(cipher, key)) {}
 
 void Aead::seal(std::uint64_t counter, ByteView associated_data,
                 std::span<std::byte> message) const {
   assert(message.size() >= kTagSize);
   const Nonce nonce = make_nonce(cipher_, counter);
-#ifdef MPDGRAM_USE_IPSEC_MB
-  if (gcm_.has_key()) {
-    gcm_.seal(nonce, associated_data, message);
-    return;
-  }
-#endif
-  seal_with_openssl(cipher_, key_, nonce, associated_data, message);
+  std::visit([&](const auto& key) { key.seal(nonce, associated_data, message); }, implementation_);
 }
 
 bool Aead::open(std::uint64_t counter, ByteView associated_data,
@@ -50,12 +48,10 @@ bool Aead::open(std::uint64_t counter, ByteView associated_data,
     return false;
   }
   const Nonce nonce = make_nonce(cipher_, counter);
-#ifdef MPDGRAM_USE_IPSEC_MB
-  if (gcm_.has_key()) {
-    return gcm_.open(nonce, associated_data, message);
-  }
-#endif
-  return open_with_openssl(cipher_, key_, nonce, associated_data, message);
+  return std::visit([&](const auto& key) { return key.open(nonce, associated_data, message); },
+                    implementation_);
 }
+
+void preload_ciphers() { const Aead aead{Cipher::aes_256_gcm, Secret{}}; }
 
 }  // namespace mpdgram::crypto

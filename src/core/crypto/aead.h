@@ -1,6 +1,8 @@
 #pragma once
 
-#include "core/crypto/cipher.h"
+#include <variant>
+
+#include "core/crypto/openssl_aead.h"
 
 #ifdef MPDGRAM_USE_IPSEC_MB
 #include "core/crypto/ipsec_mb_gcm.h"
@@ -9,7 +11,7 @@
 namespace mpdgram::crypto {
 
 /// One key of a cipher, with the nonce encoding of Noise (revision 34, sections 12.3 and 12.4).
-/// No operation allocates.
+/// One thread at a time may use it. Sealing and opening do not allocate.
 class Aead {
  public:
   Aead(Cipher cipher, const Secret& key);
@@ -24,11 +26,18 @@ class Aead {
   [[nodiscard]] Cipher get_cipher() const { return cipher_; }
 
  private:
-  Cipher cipher_;
-  Secret key_;
 #ifdef MPDGRAM_USE_IPSEC_MB
-  IpsecMbGcm gcm_;
+  using Implementation = std::variant<IpsecMbGcm, OpenSslAead>;
+#else
+  using Implementation = std::variant<OpenSslAead>;
 #endif
+  [[nodiscard]] static Implementation make_implementation(Cipher cipher, const Secret& key);
+
+  Cipher cipher_;
+  Implementation implementation_;
 };
+
+/// Loads what the ciphers need from disk, which the first Aead would otherwise do.
+void preload_ciphers();
 
 }  // namespace mpdgram::crypto

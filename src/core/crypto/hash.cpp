@@ -1,3 +1,6 @@
+// The static objects here are never freed, because an endpoint may be destroyed at any point of
+// exit.
+
 #include "core/crypto/hash.h"
 
 #include <algorithm>
@@ -14,6 +17,7 @@ namespace {
 
 using MacContext = OwnedPointer<EVP_MAC_CTX, EVP_MAC_CTX_free>;
 
+/// The context has a placeholder key, because OpenSSL copies only a context with a key.
 MacContext make_hmac_context() {
   const OwnedPointer<EVP_MAC, EVP_MAC_free> algorithm{EVP_MAC_fetch(nullptr, "HMAC", nullptr)};
   require_success(algorithm != nullptr, "fetch HMAC");
@@ -22,7 +26,8 @@ MacContext make_hmac_context() {
   const std::array parameters{
       OSSL_PARAM_construct_utf8_string(OSSL_MAC_PARAM_DIGEST, digest_name.data(), 0),
       OSSL_PARAM_construct_end()};
-  require_success(context && EVP_MAC_CTX_set_params(context.get(), parameters.data()) == 1,
+  require_success(context && EVP_MAC_init(context.get(), to_input_pointer(Digest{}), sizeof(Digest),
+                                          parameters.data()) == 1,
                   "create an HMAC context");
   return context;
 }
@@ -30,10 +35,9 @@ MacContext make_hmac_context() {
 }  // namespace
 
 Digest compute_sha256(MessageParts message) {
-  static const OwnedPointer<EVP_MD, EVP_MD_free> algorithm{
-      EVP_MD_fetch(nullptr, "SHA256", nullptr)};
+  static const EVP_MD* const algorithm = EVP_MD_fetch(nullptr, "SHA256", nullptr);
   const OwnedPointer<EVP_MD_CTX, EVP_MD_CTX_free> context{EVP_MD_CTX_new()};
-  require_success(context && EVP_DigestInit_ex2(context.get(), algorithm.get(), nullptr) == 1,
+  require_success(context && EVP_DigestInit_ex2(context.get(), algorithm, nullptr) == 1,
                   "start SHA-256");
   for (const ByteView part : message) {
     require_success(EVP_DigestUpdate(context.get(), part.data(), part.size()) == 1,
@@ -46,10 +50,12 @@ Digest compute_sha256(MessageParts message) {
 }
 
 Secret compute_hmac(ByteView key, MessageParts message) {
-  // Creating a context costs several times as much as a short HMAC.
-  thread_local const MacContext context = make_hmac_context();
-  require_success(EVP_MAC_init(context.get(), to_input_pointer(key), key.size(), nullptr) == 1,
-                  "start HMAC");
+  // Copying a context is cheaper than creating one, and reusing one would keep `key` in memory.
+  static const EVP_MAC_CTX* const prototype = make_hmac_context().release();
+  const MacContext context{EVP_MAC_CTX_dup(prototype)};
+  require_success(
+      context && EVP_MAC_init(context.get(), to_input_pointer(key), key.size(), nullptr) == 1,
+      "start HMAC");
   for (const ByteView part : message) {
     require_success(EVP_MAC_update(context.get(), to_input_pointer(part), part.size()) == 1,
                     "update HMAC");

@@ -1,15 +1,25 @@
 #pragma once
 
-// The portable implementation behind Aead. `message` is the text followed by the tag.
+#include <memory>
+
+#include <openssl/types.h>
 
 #include "core/crypto/cipher.h"
 
 namespace mpdgram::crypto {
 
-void seal_with_openssl(Cipher cipher, const Secret& key, const Nonce& nonce,
-                       ByteView associated_data, std::span<std::byte> message);
+/// The portable implementation behind Aead. `message` is the text followed by the tag.
+class OpenSslAead {
+ public:
+  OpenSslAead(Cipher cipher, const Secret& key);
 
-[[nodiscard]] bool open_with_openssl(Cipher cipher, const Secret& key, const Nonce& nonce,
-                                     ByteView associated_data, std::span<std::byte> message);
+  void seal(const Nonce& nonce, ByteView associated_data, std::span<std::byte> message) const;
+  [[nodiscard]] bool open(const Nonce& nonce, ByteView associated_data,
+                          std::span<std::byte> message) const;
+
+ private:
+  /// Holds the only copy of the key, and wipes it when it is freed.
+  std::unique_ptr<EVP_CIPHER_CTX, void (*)(EVP_CIPHER_CTX*)> context_;
+};
 
 }  // namespace mpdgram::crypto

@@ -1,5 +1,7 @@
 #include "core/crypto/packet_key.h"
 
+#include <utility>
+
 #include "core/crypto/hash.h"
 
 namespace mpdgram::crypto {
@@ -37,12 +39,12 @@ bool PacketKey::open_packet(PacketNumber number, std::span<std::byte> packet,
   if (generation == generation_) [[likely]] {
     return open_with(aead_);
   }
-  const Aead other_aead = derive_aead(aead_.get_cipher(), subflow_secret_, generation);
+  Aead other_aead = derive_aead(aead_.get_cipher(), subflow_secret_, generation);
   if (!open_with(other_aead)) {
     return false;
   }
   if (generation > generation_) {
-    aead_ = other_aead;
+    aead_ = std::move(other_aead);
     generation_ = generation;
   }
   return true;
