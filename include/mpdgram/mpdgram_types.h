@@ -106,6 +106,8 @@ enum {
   MPDGRAM_PATH_FAILED,
   MPDGRAM_PATH_LOSSY,
   MPDGRAM_PATH_SLOW,
+  MPDGRAM_PATH_MTU_TOO_SMALL,
+  MPDGRAM_PATH_SOCKET_ERROR,
 };
 
 typedef uint32_t mpdgram_drop_reason;
@@ -164,11 +166,12 @@ typedef struct mpdgram_policy {
   mpdgram_congestion_kind congestion;
   mpdgram_reorder_kind reorder;
   int64_t stated_clock_error_ns;  ///< Optional: the guaranteed accuracy of the wall clock.
+  uint32_t dscp;  ///< The Differentiated Services code point of all packets, up to 63.
 } mpdgram_policy;
 #define MPDGRAM_POLICY_INIT                                                           \
   {                                                                                   \
     sizeof(mpdgram_policy), MPDGRAM_PROFILE_RESILIENT, 1, MPDGRAM_SCHEDULER_DEADLINE, \
-        MPDGRAM_CONGESTION_DELAY_TARGET, MPDGRAM_REORDER_DEADLINE, MPDGRAM_UNSET      \
+        MPDGRAM_CONGESTION_DELAY_TARGET, MPDGRAM_REORDER_DEADLINE, MPDGRAM_UNSET, 0   \
   }
 
 /// Use an initializer: the default of each future member is zero.
@@ -354,6 +357,7 @@ typedef struct mpdgram_path_statistics {
   uint64_t bytes_sent;
   uint64_t bytes_received;
   int64_t receive_silence_ns;
+  const char* socket_error;  ///< The cause of MPDGRAM_PATH_SOCKET_ERROR, or empty.
 } mpdgram_path_statistics;
 
 typedef struct mpdgram_connection_statistics {

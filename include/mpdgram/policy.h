@@ -29,6 +29,7 @@ enum class ReorderKind : std::uint8_t { deadline, fixed_timeout, none };
 /// The MP_PRIO value of a path: 0 unused, 1 standby, 2 secondary, 3 to 15 primary.
 inline constexpr std::uint8_t kDefaultPathPriority = 3;
 inline constexpr std::uint8_t kMaxPathPriority = 15;
+inline constexpr std::uint8_t kMaxDscp = 63;
 inline constexpr std::uint8_t kMaxWeight = 64;
 
 struct TransportPolicy {
@@ -44,6 +45,10 @@ struct TransportPolicy {
   /// wrong value can cause late deliveries. Set it on hosts with monitored clocks whose round-trip
   /// times approach the lifetime; see journal/age-bound.md.
   std::optional<Duration> stated_clock_error;
+  /// The Differentiated Services code point of all packets that this end sends, up to kMaxDscp.
+  /// 0 (best effort) by default, because networks may police other classes. Set it where Wi-Fi or
+  /// modem queues honor it, to pass the host's bulk traffic; see journal/path-recovery.md.
+  std::uint8_t dscp = 0;
 };
 
 /// Names use hyphens, as in "low-latency". An error lists the valid names.

@@ -58,9 +58,9 @@ Result<std::unique_ptr<Gateway>> open_worker(const GatewayConfig& config,
         .clock = clock, .needs_wall_clock = config.policy.stated_clock_error.has_value()};
     auto driver = std::make_unique<runtime::SocketDriver>(std::move(random), std::move(*core_owner),
                                                           std::move(*resources), options);
-    const auto open_send_socket = [worker_count =
-                                       core_config.worker_count](const io::UdpSocket& member) {
-      return runtime::open_group_socket(member, worker_count);
+    const auto open_send_socket = [worker_count = core_config.worker_count,
+                                   dscp = config.policy.dscp](const io::UdpSocket& member) {
+      return runtime::open_group_socket(member, worker_count, dscp);
     };
     return driver->get_sockets().add_socket(PathId{}, std::move(socket), open_send_socket).map([&] {
       driver->process();
@@ -75,7 +75,7 @@ Result<std::vector<std::unique_ptr<Gateway>>> open_socket_gateways(const Gateway
                                                                    std::size_t worker_count,
                                                                    const io::Clock& clock) {
   auto sockets = io::resolve_address(config.listen).and_then([&](const SocketAddress& address) {
-    return runtime::open_worker_sockets(address, worker_count);
+    return runtime::open_worker_sockets(address, worker_count, config.policy.dscp);
   });
   if (!sockets) {
     return tl::unexpected{sockets.error()};

@@ -24,7 +24,7 @@ class RobotDriver final : public runtime::SocketDriver {
         core_(core),
         epoch_store_(std::move(epoch_store)),
         registry_(core),
-        binder_(core, get_sockets(), registry_) {}
+        binder_(core, get_sockets(), registry_, options.dscp) {}
 
   [[nodiscard]] runtime::PathRegistry& get_registry() { return registry_; }
 
@@ -48,6 +48,7 @@ class RobotDriver final : public runtime::SocketDriver {
 
   void complete_statistics(Statistics& statistics) const override {
     runtime::SocketDriver::complete_statistics(statistics);
+    binder_.complete_statistics(statistics);
     if (statistics.log_error.empty() && epoch_store_.get_error()) {
       statistics.log_error = epoch_store_.get_error()->message;
     }
@@ -127,8 +128,8 @@ Result<std::unique_ptr<Robot>> open_socket_robot(const RobotConfig& config,
     return tl::unexpected{core_owner.error()};
   }
   endpoint::RobotCore& core = **core_owner;
-  const runtime::DriverOptions options{clock, kBatchCapacity,
-                                       config.policy.stated_clock_error.has_value()};
+  const runtime::DriverOptions options{
+      clock, kBatchCapacity, config.policy.stated_clock_error.has_value(), config.policy.dscp};
   auto driver =
       std::make_unique<RobotDriver>(std::move(random), core, std::move(*core_owner),
                                     std::move(*resources), options, std::move(epoch_store));

@@ -29,9 +29,9 @@ constexpr Names<3> kProfileNames{"resilient", "low-latency", "economy"};
 constexpr Names<3> kSchedulerKindNames{"deadline", "lowest-rtt", "round-robin"};
 constexpr Names<2> kCongestionKindNames{"delay-target", "ccid2"};
 constexpr Names<3> kReorderKindNames{"deadline", "fixed-timeout", "none"};
-constexpr Names<kPathStatusCount> kPathStatusNames{"active",   "link_down", "no_route", "joining",
-                                                   "disabled", "standby",   "suspect",  "failed",
-                                                   "lossy",    "slow"};
+constexpr Names<kPathStatusCount> kPathStatusNames{
+    "active",  "link_down", "no_route", "joining", "disabled",      "standby",
+    "suspect", "failed",    "lossy",    "slow",    "mtu_too_small", "socket_error"};
 constexpr Names<kDropReasonCount> kDropReasonNames{"malformed",
                                                    "unknown_connection",
                                                    "unauthenticated",

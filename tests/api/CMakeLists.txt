@@ -15,3 +15,6 @@ set_tests_properties(ExitOrder.WithInstalledCiphers ExitOrder.WithIncompatibleIp
                      PROPERTIES LABELS api TIMEOUT 60)
 set_tests_properties(ExitOrder.WithIncompatibleIpsecMb PROPERTIES
                      ENVIRONMENT LD_LIBRARY_PATH=${PROJECT_BINARY_DIR}/tests/crypto)
+
+mpdgram_add_test(send_batching SOURCES send_batching_test.cpp DEPENDS mpdgram_api)
+target_link_options(send_batching_test PRIVATE LINKER:--wrap=sendmmsg)

@@ -47,6 +47,11 @@ TEST_F(OpenTest, RejectsListenAddressInUse) {
   EXPECT_THAT(get_error_message(open_gateway(gateway_config)), HasSubstr("Address already in use"));
 }
 
+TEST_F(OpenTest, RejectsDscpAboveSixBits) {
+  robot_config.policy.dscp = 64;
+  EXPECT_THAT(get_error_message(open_robot(robot_config)), HasSubstr("invalid dscp 64"));
+}
+
 TEST_F(OpenTest, RejectsCaptureFileInMissingDirectory) {
   robot_config.capture_file = directory.get_path() / "missing" / "robot.pcap";
   EXPECT_THAT(get_error_message(open_robot(robot_config)), HasSubstr("cannot create capture file"));

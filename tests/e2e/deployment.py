@@ -36,7 +36,9 @@ class Deployment:
         with network.gateway.enter_network():
             self.receiver = fleet.open_application()
 
-    def start_daemons(self, *paths, host=GATEWAY_IPV4, listen="0.0.0.0", gateway_arguments=()):
+    def start_daemons(
+        self, *paths, host=GATEWAY_IPV4, listen="0.0.0.0", gateway_arguments=(), robot_arguments=()
+    ):
         key = self.fleet.authorize_robot("robot")
         self.gateway = self.fleet.start_gateway(
             "--channel", f"id=1,forward={self.receiver.address}", *gateway_arguments,
@@ -45,7 +47,7 @@ class Deployment:
         self.gateway.contact = f"{self.gateway.key.public_key}@{host}:7000"
         self.robot = self.fleet.start_robot(
             key, [self.gateway], "--channel", f"id=1,listen={CHANNEL_ADDRESS},lifetime_ms=1000",
-            *(argument for path in paths for argument in ("--path", path)),
+            *(argument for path in paths for argument in ("--path", path)), *robot_arguments,
             is_connection_expected=False, prefix=self.network.robot.prefix,
         )
 

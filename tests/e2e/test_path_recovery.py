@@ -52,6 +52,17 @@ def test_only_path_leaves_broken_flow_without_reset(network, deployment, directi
     assert deployment.robot.get_status()["connections_established"] == 1
 
 
+@pytest.mark.parametrize("direction", ["iifname lan", "iifname wan"])
+def test_path_leaves_broken_flow_while_another_path_works(network, deployment, direction):
+    deployment.start_on_both_modems()
+    port = get_source_port(deployment, "lte/wwan0")
+    network.modems[0].drop_packets(f"{direction} meta l4proto udp ct reply proto-dst {port}")
+    deployment.stream_until(
+        lambda: get_source_port(deployment, "lte/wwan0") != port, "the gateway uses a new flow"
+    )
+    deployment.wait_for_working_paths("lte/wwan0")
+
+
 def test_robot_connects_despite_stale_dnat_entry(network, deployment):
     def translate_to(address):
         network.gateway.run_script(
@@ -215,3 +226,17 @@ def test_icmp_and_emsgsize_shorten_mtu_search(network, deployment, address, host
     counters = modem.run_script("nstat -asz IpFragFails Icmp6OutPktTooBigs").splitlines()[1:]
     assert sum(int(line.split()[1]) for line in counters) < 10
     assert deployment.gateway.get_status()["socket_send_errors"] == 1
+
+
+def test_path_is_reported_while_its_mtu_excludes_the_datagrams(network, deployment):
+    def get_causes():
+        return "; ".join(deployment.robot.get_status()["peers"][0]["causes"])
+
+    deployment.start_on_both_modems()
+    network.modems[0].drop_packets("ip length > 1200")
+    expected_cause = f"lte/wwan0 mtu_too_small (carries payloads of up to {1200 - HEADER_SIZE} "
+    deployment.stream_until(lambda: expected_cause in get_causes(), "the status has the limit")
+    network.modems[0].run_script("nft flush chain inet modem faults")
+    network.modems[1].detach_device()
+    deployment.exchange_datagrams()
+    wait_for_path(deployment.robot, "lte/wwan0", "active")

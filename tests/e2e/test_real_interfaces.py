@@ -125,6 +125,20 @@ def test_1200_bytes_fit_cellular_mtu_over_ipv6(network, deployment):
     assert network.robot.run_script("grep Ip6FragCreates /proc/net/snmp6").split()[1] == "0"
 
 
+@pytest.mark.parametrize(
+    "family, address, host",
+    [("ip", "192.168.8.100/24", GATEWAY_IPV4), ("ip6", "fd00:8::100/64", f"[{GATEWAY_IPV6}]")],
+)
+def test_packets_of_both_ends_have_the_configured_dscp(network, deployment, family, address, host):
+    network.modems[0].attach_device(address=address)
+    network.modems[0].drop_packets(f"{family} dscp != 34")
+    deployment.start_daemons(
+        PRIMARY, host=host, listen="[::]",
+        gateway_arguments=["--dscp=34", "--workers=4"], robot_arguments=["--dscp=34"],
+    )
+    deployment.exchange_datagrams()
+
+
 def test_stalled_modem_affects_only_its_own_path(network, deployment):
     deployment.start_on_both_modems()
     network.robot.run_script("tc qdisc add dev wwan0 root tbf rate 8bit burst 1600 limit 100mb")

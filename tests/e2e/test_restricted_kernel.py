@@ -35,6 +35,15 @@ def test_datagrams_stay_separate_without_udp_segment(network, deployment, restri
     assert {len(payload) for payload in deployment.receiver.history} == {1200}
 
 
+def test_status_names_failure_to_bind_to_late_device(network, deployment, restrict_kernel):
+    restrict_kernel(network.robot, "NO_DEVICE_BINDING")
+    deployment.start_daemons(PRIMARY)
+    network.modems[0].attach_device()
+    wait_for_path(deployment.robot, "primary", "socket_error")
+    assert "CAP_NET_RAW" in deployment.robot.run_status()
+    deployment.robot.wait_for_log("CAP_NET_RAW")
+
+
 @pytest.mark.parametrize("worker_count", [1, 2])
 def test_robots_that_do_not_answer_arp_block_no_other_robot(
     network, deployment, fleet, restrict_kernel, worker_count

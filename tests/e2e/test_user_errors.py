@@ -49,6 +49,16 @@ def test_failed_write_to_standard_output_fails_the_command(fleet):
     assert "cannot write to standard output" in result.stderr
 
 
+def test_ipv6_metrics_address_is_refused_with_the_cause(fleet):
+    result = fleet.run_command(
+        "gateway", "--check", "--key", fleet.create_key("gateway").path, "--listen=127.0.0.1:7000",
+        "--robots", fleet.robots_path, "--state-dir", fleet.directory, "--metrics=[::1]:9100",
+    )
+
+    assert result.returncode == 2
+    assert "metrics are not served over IPv6" in result.stderr
+
+
 def test_robot_without_interface_blames_the_path_in_log_and_status(fleet):
     key = fleet.authorize_robot("r1")
     robot = fleet.start_robot(

@@ -31,6 +31,7 @@ TransportPolicy read_policy(const mpdgram_policy* caller_policy) {
       .congestion = require_enumerator<CongestionKind>(policy.congestion, "congestion"),
       .reorder = require_enumerator<ReorderKind>(policy.reorder, "reorder"),
       .stated_clock_error = read_optional_duration<Duration>(policy.stated_clock_error_ns),
+      .dscp = narrow_to_byte<std::uint8_t>(policy.dscp),
   };
 }
 

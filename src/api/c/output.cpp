@@ -119,6 +119,7 @@ const mpdgram_path_statistics* convert_path(Arena& arena, const PathStatistics& 
       .bytes_sent = path.bytes_sent,
       .bytes_received = path.bytes_received,
       .receive_silence_ns = path.receive_silence.count(),
+      .socket_error = store_string(arena, path.socket_error),
   };
   return store_struct(arena, output);
 }

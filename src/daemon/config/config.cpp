@@ -26,6 +26,17 @@ SettingSpecs concatenate_specs(SettingSpecs first, const SettingSpecs& second) {
   return first;
 }
 
+/// The HTTP server of Debian's prometheus-cpp is built without IPv6.
+Result<SocketAddress> resolve_metrics_address(std::string_view text) {
+  return io::resolve_addresses(text).and_then([&](const auto& addresses) -> Result<SocketAddress> {
+    const auto address = std::ranges::find(addresses, AddressFamily::ipv4, &SocketAddress::family);
+    if (address == addresses.end()) {
+      return make_error("{:?} has no IPv4 address, and metrics are not served over IPv6", text);
+    }
+    return *address;
+  });
+}
+
 /// Surrounds `role_specs` with the settings of every role.
 template <typename EndpointConfig>
 SettingSpecs add_common_settings(ServiceConfig& service, EndpointConfig& endpoint,
@@ -37,8 +48,8 @@ SettingSpecs add_common_settings(ServiceConfig& service, EndpointConfig& endpoin
       {"state_dir", state_occurrence, store_value(endpoint.state_directory, parse_file_path), "DIR",
        "Holds the delivery and outcome logs and the status socket; created if missing"}};
   const SettingSpecs tuning_specs{
-      {"metrics", optional, store_value(service.metrics_address, io::resolve_address), "HOST:PORT",
-       "Serve Prometheus metrics at /metrics on this TCP address"},
+      {"metrics", optional, store_value(service.metrics_address, resolve_metrics_address),
+       "HOST:PORT", "Serve Prometheus metrics at /metrics on this TCP address"},
       {"log_retention_days", optional,
        store_duration<days, seconds>(endpoint.log_retention, 0.001, 36500), "DAYS",
        "Delete older delivery and outcome logs (default: keep all)"},
@@ -46,6 +57,8 @@ SettingSpecs add_common_settings(ServiceConfig& service, EndpointConfig& endpoin
        "Write every packet, with its payload encrypted, to this pcap file"},
       {"clock_error_ms", optional, store_duration<milliseconds>(policy.stated_clock_error, 0, 1000),
        "MS", "The largest error of this host's wall clock, if GNSS or NTP guarantees one"},
+      {"dscp", optional, store_integer(policy.dscp, 0, kMaxDscp), "N",
+       "The Differentiated Services code point of every packet (default: 0)"},
       {"scheduler", optional, store_value(policy.scheduler, parse_scheduler), "NAME",
        "deadline (default), lowest-rtt or round-robin"},
       {"congestion", optional, store_value(policy.congestion, parse_congestion), "NAME",

@@ -10,7 +10,7 @@ namespace mpdgram::daemon {
 void PathLogger::log_changes(std::span<const PathStatistics> paths) {
   auto previous_outages = std::exchange(outages_, {});
   for (const PathStatistics& path : paths) {
-    outages_.emplace(path.name, describe_outage(get_two_way_status(path)));
+    outages_.emplace(path.name, describe_outage(path));
   }
   for (const auto& [name, outage] : outages_) {
     const auto previous = previous_outages.extract(name);

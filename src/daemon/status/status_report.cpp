@@ -49,7 +49,7 @@ void diagnose_paths(std::span<const PathStatistics> paths, Messages& causes) {
       causes.push_back(fmt::format("path {} lossy ({:.1f}%)", path.name, 100 * path.loss_ratio));
     } else if (path.status == PathStatus::slow) {
       causes.push_back(fmt::format("path {} slow (RTT {} ms)", path.name, path.smoothed_rtt / 1ms));
-    } else if (const auto outage = describe_outage(path.status); !outage.empty()) {
+    } else if (const auto outage = describe_outage(path); !outage.empty()) {
       causes.push_back(fmt::format("path {} {}", path.name, outage));
     }
     if (path.has_shared_bottleneck) {
@@ -225,8 +225,8 @@ bool is_faulty(const PathStatistics& path) {
          status != PathStatus::disabled && status != PathStatus::suspect;
 }
 
-std::string_view describe_outage(PathStatus status) {
-  switch (status) {
+std::string describe_outage(const PathStatistics& path) {
+  switch (get_two_way_status(path)) {
     case PathStatus::link_down:
       return "link_down (no interface, carrier or address)";
     case PathStatus::no_route:
@@ -235,6 +235,11 @@ std::string_view describe_outage(PathStatus status) {
       return "joining (the handshake is incomplete)";
     case PathStatus::failed:
       return "failed";
+    case PathStatus::mtu_too_small:
+      return fmt::format("mtu_too_small (carries payloads of up to {} bytes)",
+                         path.max_payload_size);
+    case PathStatus::socket_error:
+      return fmt::format("socket_error ({})", path.socket_error);
     default:
       return {};
   }

@@ -65,8 +65,8 @@ struct StatusReport {
 [[nodiscard]] PathStatus get_two_way_status(const PathStatistics& path);
 /// Returns true if `path` cannot carry its share of the traffic in both directions.
 [[nodiscard]] bool is_faulty(const PathStatistics& path);
-/// Returns the name and the cause of a `status` in which nothing arrives, or else an empty string.
-[[nodiscard]] std::string_view describe_outage(PathStatus status);
+/// Returns the status and its cause if `path` cannot carry the datagrams, or else an empty string.
+[[nodiscard]] std::string describe_outage(const PathStatistics& path);
 
 [[nodiscard]] std::string_view to_string(DaemonRole role);
 [[nodiscard]] std::string_view to_string(Health health);

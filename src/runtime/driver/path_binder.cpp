@@ -45,8 +45,10 @@ Result<void> PathBinder::update_paths(TimePoint now, const DiscoveredPaths& disc
     }
     path.discovered = discovered_path;
     endpoint::LocalPath properties = discovered_path.properties;
+    path.socket_error.clear();
     if (!path.has_socket && properties.link_state != endpoint::LinkState::down) {
       if (const auto opened = open_socket(now, binding, path); !opened) {
+        path.socket_error = opened.error().message;
         result = make_error("path {:?}: {}", binding.path_name, opened.error().message);
         properties.link_state = endpoint::LinkState::down;
       }
@@ -65,7 +67,8 @@ Result<void> PathBinder::open_socket(TimePoint now, const PathBinding& binding, 
               .device = binding.device,
               .receive_buffer_size = kReceiveBufferSize,
               .send_buffer_size = kSendBufferSize,
-              .queues_errors = true})
+              .queues_errors = true,
+              .dscp = dscp_})
       .and_then([&](io::UdpSocket socket) {
         return sockets_.add_socket(path.path_id, std::move(socket));
       })
@@ -112,6 +115,17 @@ bool PathBinder::check_path(TimePoint now, const PathBinding& binding, BoundPath
     return false;
   }
   return std::exchange(path.report, report) != report;
+}
+
+void PathBinder::complete_statistics(Statistics& statistics) const {
+  for (const auto& [binding, path] : paths_) {
+    const auto entry =
+        std::ranges::find(statistics.unconnected_paths, binding.path_name, &PathStatistics::name);
+    if (!path.socket_error.empty() && entry != statistics.unconnected_paths.end()) {
+      entry->status = PathStatus::socket_error;
+      entry->socket_error = path.socket_error;
+    }
+  }
 }
 
 }  // namespace mpdgram::runtime

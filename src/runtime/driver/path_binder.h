@@ -15,8 +15,9 @@ namespace mpdgram::runtime {
 /// refreshes that entry, even a wrong one. A new source port gets a new one (RFC 6773 section 3.8).
 class PathBinder {
  public:
-  PathBinder(const endpoint::RobotCore& core, SocketTable& sockets, PathRegistry& registry)
-      : core_(core), sockets_(sockets), registry_(registry) {}
+  PathBinder(const endpoint::RobotCore& core, SocketTable& sockets, PathRegistry& registry,
+             std::uint8_t dscp)
+      : core_(core), sockets_(sockets), registry_(registry), dscp_(dscp) {}
 
   /// Replaces the paths with `discovered`. A path whose socket cannot be opened is unusable until a
   /// later call opens it, and the result is that failure.
@@ -25,12 +26,15 @@ class PathBinder {
   /// Changes the source port of each path that has been silent for too long. Returns the paths'
   /// reports if one has changed.
   [[nodiscard]] std::optional<PathReports> check_liveness(TimePoint now);
+  /// Sets the status and the cause of each path whose socket cannot be opened.
+  void complete_statistics(Statistics& statistics) const;
 
  private:
   struct BoundPath {
     PathId path_id{};
     DiscoveredPath discovered;
     bool has_socket = false;
+    std::string socket_error;
     TimePoint socket_open_time;
     bool is_silent = false;     ///< Whether the path can send, and its gateway does not answer.
     TimePoint transition_time;  ///< When `is_silent` last changed.
@@ -44,6 +48,7 @@ class PathBinder {
   const endpoint::RobotCore& core_;
   SocketTable& sockets_;
   PathRegistry& registry_;
+  std::uint8_t dscp_;
   std::map<PathBinding, BoundPath> paths_;
   std::uint32_t next_path_id_ = 0;
   TimePoint next_check_time_ = TimePoint::min();

@@ -43,6 +43,7 @@ struct DriverOptions {
   /// The most packets per system call.
   std::size_t batch_capacity = io::kDefaultBatchCapacity;
   bool needs_wall_clock = false;
+  std::uint8_t dscp = 0;  ///< For the sockets that the driver opens.
 };
 
 /// Drives a core over UDP sockets, the host's clock and a log on disk.

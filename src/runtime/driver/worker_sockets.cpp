@@ -43,18 +43,21 @@ Result<void> set_group_option(const io::UdpSocket& socket, int name, const Value
   return {};
 }
 
-Result<io::UdpSocket> open_gateway_socket(const SocketAddress& address, bool reuses_port) {
+Result<io::UdpSocket> open_gateway_socket(const SocketAddress& address, std::uint8_t dscp,
+                                          bool reuses_port) {
   return io::UdpSocket::open({.local_address = address,
                               .receive_buffer_size = kWorkerReceiveBufferSize,
                               .send_buffer_size = kWorkerSendBufferSize,
                               .reuses_port = reuses_port,
-                              .reports_destination = true});
+                              .reports_destination = true,
+                              .dscp = dscp});
 }
 
 }  // namespace
 
 Result<std::vector<io::UdpSocket>> open_worker_sockets(const SocketAddress& address,
-                                                       std::size_t worker_count) {
+                                                       std::size_t worker_count,
+                                                       std::uint8_t dscp) {
   if (worker_count == 0 || worker_count > endpoint::kMaxWorkerCount) {
     return make_error("worker count {} is not between 1 and {}", worker_count,
                       endpoint::kMaxWorkerCount);
@@ -62,8 +65,8 @@ Result<std::vector<io::UdpSocket>> open_worker_sockets(const SocketAddress& addr
   std::vector<io::UdpSocket> sockets;
   while (sockets.size() < worker_count) {
     // The first socket is bound without SO_REUSEPORT, so it cannot join another gateway's group.
-    auto socket = sockets.empty() ? open_gateway_socket(address, false)
-                                  : open_group_socket(sockets.front(), worker_count);
+    auto socket = sockets.empty() ? open_gateway_socket(address, dscp, false)
+                                  : open_group_socket(sockets.front(), worker_count, dscp);
     if (!socket) {
       return tl::unexpected{socket.error()};
     }
@@ -72,9 +75,10 @@ Result<std::vector<io::UdpSocket>> open_worker_sockets(const SocketAddress& addr
   return sockets;
 }
 
-Result<io::UdpSocket> open_group_socket(const io::UdpSocket& member, std::size_t worker_count) {
+Result<io::UdpSocket> open_group_socket(const io::UdpSocket& member, std::size_t worker_count,
+                                        std::uint8_t dscp) {
   return set_group_option(member, SO_REUSEPORT, 1)
-      .and_then([&] { return open_gateway_socket(member.get_local_address(), true); })
+      .and_then([&] { return open_gateway_socket(member.get_local_address(), dscp, true); })
       .and_then([&](io::UdpSocket socket) {
         std::vector<sock_filter> program = make_steering_program(worker_count);
         const sock_fprog filter{static_cast<std::uint16_t>(program.size()), program.data()};

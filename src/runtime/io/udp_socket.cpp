@@ -10,6 +10,8 @@
 
 #include <fmt/format.h>
 
+#include "base/error.h"
+#include "mpdgram/policy.h"
 #include "runtime/io/poller.h"
 
 namespace mpdgram::io {
@@ -69,6 +71,9 @@ void set_error_queue(int descriptor, bool is_enabled) {
 }
 
 Result<void> configure_socket(int descriptor, const UdpSocketOptions& options) {
+  if (options.dscp > kMaxDscp) {
+    return make_error("invalid dscp {}: expected 0 to {}", options.dscp, kMaxDscp);
+  }
   for (const SocketOption& option : list_options(options)) {
     if (!set_option(descriptor, option)) {
       return make_system_error(

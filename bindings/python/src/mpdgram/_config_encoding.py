@@ -41,6 +41,7 @@ def _encode_policy(policy: TransportPolicy) -> structs.mpdgram_policy:
         stated_clock_error_ns=encode_duration(
             policy.stated_clock_error, NANOSECONDS_PER_SECOND, "stated_clock_error"
         ),
+        dscp=check_uint32(policy.dscp, "dscp"),
     )
 
 

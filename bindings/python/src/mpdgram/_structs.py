@@ -54,6 +54,7 @@ class mpdgram_policy(Structure):
         ("congestion", c_uint32),
         ("reorder", c_uint32),
         ("stated_clock_error_ns", c_int64),
+        ("dscp", c_uint32),
     ]
 
 
@@ -235,6 +236,7 @@ class mpdgram_path_statistics(Structure):
         ("bytes_sent", c_uint64),
         ("bytes_received", c_uint64),
         ("receive_silence_ns", c_int64),
+        ("socket_error", c_char_p),
     ]
 
 

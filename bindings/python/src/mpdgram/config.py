@@ -15,6 +15,7 @@ class TransportPolicy:
     """`weight` is the relative share of a congested bottleneck, from 1 to 64.
 
     `stated_clock_error` is the accuracy of the wall clock, if GNSS or NTP guarantees one.
+    `dscp` is the Differentiated Services code point of all packets, from 0 to 63.
     """
 
     profile: Profile = Profile.RESILIENT
@@ -23,6 +24,7 @@ class TransportPolicy:
     congestion: CongestionKind = CongestionKind.DELAY_TARGET
     reorder: ReorderKind = ReorderKind.DEADLINE
     stated_clock_error: float | None = None
+    dscp: int = 0
 
 
 @dataclass(frozen=True)

@@ -54,6 +54,7 @@ class PathStatistics:
     bytes_sent: int
     bytes_received: int
     receive_silence: float
+    socket_error: str
 
 
 @dataclass(frozen=True)
@@ -115,6 +116,7 @@ def _decode_path(path: Any) -> PathStatistics:
         min_rtt=path.min_rtt_ns / NANOSECONDS_PER_SECOND,
         queue_delay=path.queue_delay_ns / NANOSECONDS_PER_SECOND,
         receive_silence=path.receive_silence_ns / NANOSECONDS_PER_SECOND,
+        socket_error=decode_text(path.socket_error),
     )
 
 
