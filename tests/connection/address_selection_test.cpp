@@ -57,6 +57,20 @@ TEST_F(AddressSelectionTest, SubflowLeavesUnlistedAddressOnceAnotherAnswers) {
   EXPECT_EQ(get_path_statistics(robot, 0).remote_address, second_address);
 }
 
+TEST_F(AddressSelectionTest, WorkingPathsStayResponsiveWhenIdleOrSlow) {
+  links[1].delay = 300ms;
+  open_paths(3);
+  const auto has_unresponsive_path = [&] {
+    return std::ranges::any_of(std::array{PathId{0}, PathId{1}, PathId{2}}, [&](PathId path_id) {
+      return !robot.connection->find_responsive_address(now, path_id);
+    });
+  };
+  for (int round = 0; round < 3; ++round) {
+    count_missed_datagrams(50);
+    EXPECT_FALSE(wait_until(has_unresponsive_path, 40s));
+  }
+}
+
 TEST_F(AddressSelectionTest, SubflowOutlastsOutageOfAllAddresses) {
   open_paths(2);
   set_addresses(1, {first_address, second_address});
@@ -93,6 +107,17 @@ TEST_P(FailedDirectionTest, OnlyPathMovesToOtherAddressWithoutReset) {
   advance_time(1s);
   EXPECT_TRUE(wait_for_agreement(1));
   EXPECT_EQ(count_missed_datagrams(50), 0U);
+}
+
+TEST_P(FailedDirectionTest, PathMovesToOtherAddressWhileAnotherPathCarriesItsFeedback) {
+  open_paths(2);
+  set_addresses(0, {first_address, second_address});
+  filter = [&](const LinkPacket& packet) {
+    return packet.link_index != 0 || packet.route.local != first_address ||
+           packet.is_uplink != GetParam();
+  };
+  count_missed_datagrams(150);
+  EXPECT_TRUE(wait_for_address(0, second_address, 0s));
 }
 
 INSTANTIATE_TEST_SUITE_P(IsUplink, FailedDirectionTest, testing::Bool());

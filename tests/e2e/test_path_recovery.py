@@ -6,7 +6,7 @@ import time
 import pytest
 
 from daemons import wait_until
-from deployment import ALL_MODEMS, PRIMARY, get_paths, wait_for_path
+from deployment import ALL_MODEMS, PRIMARY, get_paths
 from name_server import NameServer
 from namespaces import GATEWAY_IPV4, GATEWAY_IPV6, GATEWAY_SECOND_IPV4
 
@@ -239,4 +239,4 @@ def test_path_is_reported_while_its_mtu_excludes_the_datagrams(network, deployme
     network.modems[0].run_script("nft flush chain inet modem faults")
     network.modems[1].detach_device()
     deployment.exchange_datagrams()
-    wait_for_path(deployment.robot, "lte/wwan0", "active")
+    deployment.stream_until(lambda: "mtu_too_small" not in get_causes(), "the cause is gone")

@@ -103,13 +103,7 @@ void Connection::handle_packet_too_big(TimePoint now, const PacketTooBig& report
 
 std::optional<SocketAddress> Connection::find_responsive_address(TimePoint now,
                                                                  PathId path_id) const {
-  for (const Path* path : state_.paths.list_paths()) {
-    const Route& route = path->routes.get_route();
-    if (route.path == path_id && state_.paths.is_responsive(now, *path)) {
-      return route.remote;
-    }
-  }
-  return std::nullopt;
+  return path_manager_ ? path_manager_->find_responsive_address(now, path_id) : std::nullopt;
 }
 
 void Connection::set_path(TimePoint now, const PathDescription& description) {

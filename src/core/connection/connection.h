@@ -75,7 +75,8 @@ class Connection {
   [[nodiscard]] bool is_established() const { return state_.paths.has_opened(); }
   [[nodiscard]] bool is_peer_draining() const { return state_.is_peer_draining; }
   [[nodiscard]] TimePoint get_last_receive_time() const { return last_receive_time_; }
-  /// Returns the peer's address on `path_id`, if a subflow there works in both directions.
+  /// Robot only: returns the gateway's address on `path_id`, if the subflow works in both
+  /// directions.
   [[nodiscard]] std::optional<SocketAddress> find_responsive_address(TimePoint now,
                                                                      PathId path_id) const;
   /// Returns why the connection has ended, if it has. The caller then finishes the Transfer.

@@ -116,7 +116,10 @@ void PathManager::update_subflow(TimePoint now, LocalPath& local) {
     return;
   }
   Path& subflow = *local.subflow;
-  if (state_.paths.is_responsive(now, subflow)) {
+  if (local.answers.check_subflow(now, subflow, state_.paths.get_rtt(subflow))) {
+    subflow.machine.request_answer();
+  }
+  if (is_responsive(now, local)) {
     local.latest_responsive_time = now;
   }
   const SocketAddress& remote = subflow.routes.get_route().remote;
@@ -151,6 +154,21 @@ bool PathManager::has_subflow_ended(TimePoint now, const LocalPath& local) const
       !state_.gateway_addresses.has_ip_address(subflow.routes.get_route().remote);
   return is_withdrawn || subflow.machine.is_finished() ||
          now - subflow.last_receive_time >= kSilentSubflowTimeout;
+}
+
+bool PathManager::is_responsive(TimePoint now, const LocalPath& local) const {
+  return local.subflow != nullptr && state_.paths.is_responsive(now, *local.subflow) &&
+         !local.answers.is_overdue();
+}
+
+std::optional<SocketAddress> PathManager::find_responsive_address(TimePoint now,
+                                                                  PathId path_id) const {
+  for (const LocalPath& local : local_paths_) {
+    if (local.description.path_id == path_id && is_responsive(now, local)) {
+      return local.subflow->routes.get_route().remote;
+    }
+  }
+  return std::nullopt;
 }
 
 bool PathManager::needs_join(TimePoint now, const LocalPath& local) {

@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "core/connection/answer_monitor.h"
 #include "core/connection/connection_state.h"
 
 namespace mpdgram::connection {
@@ -26,6 +27,9 @@ class PathManager {
 
   /// Removes failed subflows, starts the joins that are due and announces changed priorities.
   void update_subflows(TimePoint now);
+  /// Implements Connection::find_responsive_address.
+  [[nodiscard]] std::optional<SocketAddress> find_responsive_address(TimePoint now,
+                                                                     PathId path_id) const;
   /// Returns true if `path` is a join that is to replace an open subflow.
   [[nodiscard]] bool is_replacement(const Path& path) const;
   /// Appends an entry for each local path that has no subflow.
@@ -40,6 +44,7 @@ class PathManager {
     TimePoint next_join_time = TimePoint::min();
     unsigned failed_join_count = 0;
     Path* subflow = nullptr;  ///< The subflow that has opened.
+    AnswerMonitor answers;
     TimePoint latest_responsive_time;
     /// Whether the remote address of `subflow` came from MP_ADDADDR.
     bool has_advertised_address = false;
@@ -49,6 +54,7 @@ class PathManager {
   [[nodiscard]] std::vector<SocketAddress> list_join_addresses(const LocalPath& local) const;
   [[nodiscard]] bool has_join_failed(TimePoint now, const LocalPath& local) const;
   [[nodiscard]] bool has_subflow_ended(TimePoint now, const LocalPath& local) const;
+  [[nodiscard]] bool is_responsive(TimePoint now, const LocalPath& local) const;
   [[nodiscard]] static bool needs_join(TimePoint now, const LocalPath& local);
   void update_join(TimePoint now, LocalPath& local);
   void update_subflow(TimePoint now, LocalPath& local);

@@ -63,6 +63,8 @@ class StateMachine {
 
   /// Queues an Ack, such as the fourth packet of the handshake.
   void queue_ack() { queue_packet({wire::PacketType::ack}); }
+  /// Queues a Sync, which the peer answers on this subflow.
+  void request_answer() { queue_packet({wire::PacketType::sync}); }
   /// Starts the close handshake, or ends the subflow at once if it is not yet in PARTOPEN.
   void close();
   /// Enters CLOSED and queues a Reset.
