@@ -29,8 +29,8 @@ set(MPDGRAM_PROGRAM_LAYERS
   src/daemon/common
   src/daemon/config
   src/daemon/channels
-  src/daemon/takeover
   src/daemon/status
+  src/daemon/takeover
   src/daemon/services
   lab/emulation
   lab/emulator

@@ -10,27 +10,47 @@ using namespace std::string_view_literals;
 
 TEST(ControlMessageTest, HasDocumentedEncoding) {
   const std::vector<std::pair<ControlMessage, std::string_view>> cases{
-      {LeaseRequest{SessionId{7}, true, "r"}, "\0\0\0\0\0\0\0\0\7\1r"sv},
-      {LeaseStatus{SessionId{7}, 258ms, "o"}, "\1\0\0\0\0\0\0\0\7\0\0\1\2o"sv},
-      {Command{SessionId{7}, 3, Priority::low, to_payload("p")}, "\2\0\0\0\0\0\0\0\7\3\2p"sv},
+      {Unsupported{.first_byte = 0x21}, "\x10\1\x21"sv},
+      {LeaseRequest{SessionId{7},
+                    LeaseAction::release,
+                    InstanceId{5},
+                    true,
+                    6,
+                    {{4, MissCause::too_slow}, {3, MissCause::robot_link_full}, 258ms, true},
+                    "r"},
+       "\x11\0\0\0\0\0\0\0\7\2\0\0\0\0\0\0\0\5\1\0\0\0\0\0\0\0\6\4\1\3\2\0\0\1\2\1r"sv},
+      {LeaseStatus{
+           {InstanceId{5}, InstallationId{4}}, true, SessionId{7}, 258ms, false, 6, 3ms, "o"},
+       "\x12\0\0\0\0\0\0\0\5\0\0\0\0\0\0\0\4\1\0\0\0\0\0\0\0\7\0\0\1\2\0"
+       "\0\0\0\0\0\0\0\6\0\0\0\3o"sv},
+      {Command{SessionId{7}, 3, Priority::low, to_payload("p")}, "\x13\0\0\0\0\0\0\0\7\3\2p"sv},
       {RelayedDatagram{5, 6, 3, Fragment::first, to_payload("p")},
-       "\3\0\0\0\0\0\0\0\5\0\0\0\0\0\0\0\6\3\1p"sv},
-      {RelayedReset{5, ResetReason::timeout}, "\4\0\0\0\0\0\0\0\5\2"sv},
-      {UnknownRobot{}, "\5"sv},
-      {RelayedGap{}, "\6"sv}};
+       "\x14\0\0\0\0\0\0\0\5\0\0\0\0\0\0\0\6\3\1p"sv},
+      {RelayedReset{5, ResetReason::timeout}, "\x15\0\0\0\0\0\0\0\5\2"sv},
+      {GatewayAnswer{RequestProgress::forwarded, true}, "\x16\3\1"sv},
+      {RelayedGap{}, "\x17"sv},
+      {DropReport{Direction::uplink, MissCause::too_large, 5}, "\x18\1\4\0\0\0\5"sv}};
   for (const auto& [message, expected_bytes] : cases) {
-    ControlBuffer buffer;
-    EXPECT_EQ(to_text(encode_control_message(message, buffer)), expected_bytes);
+    EXPECT_EQ(to_text(encode_control_message(message)), expected_bytes);
     const ControlMessage decoded = decode_control_message(to_payload(expected_bytes)).value();
-    EXPECT_EQ(to_text(encode_control_message(decoded, buffer)), expected_bytes);
+    EXPECT_EQ(to_text(encode_control_message(decoded)), expected_bytes);
   }
+  EXPECT_EQ(encode_control_message(Command{}).size(), Command::kHeaderSize);
 }
 
-TEST(ControlMessageTest, RejectsTruncationUnknownTypeAndInvalidFields) {
-  for (const std::string_view bytes : {""sv, "\2\0\0"sv, "\7"sv, "\0\0\0\0\0\0\0\0\7\0r\n"sv,
-                                       "\2\0\0\0\0\0\0\0\7\3\3"sv, "\4\0\0\0\0\0\0\0\5\77"sv}) {
-    EXPECT_FALSE(decode_control_message(to_payload(bytes))) << testing::PrintToString(bytes);
+TEST(ControlMessageTest, AnswersTruncationOtherVersionUnknownTypeAndInvalidFields) {
+  for (const std::string_view bytes : {"\x13\0\0"sv, "\x27"sv, "\x1f"sv,
+                                       "\x13\0\0\0\0\0\0\0\7\3\3"sv, "\x15\0\0\0\0\0\0\0\5\77"sv}) {
+    const auto message = decode_control_message(to_payload(bytes));
+    ASSERT_FALSE(message) << testing::PrintToString(bytes);
+    EXPECT_EQ(message.error().first_byte, bytes.front());
   }
+  EXPECT_FALSE(decode_control_message({}));
+  EXPECT_FALSE(decode_control_message(encode_control_message(LeaseRequest{.name = "r\n"})));
+}
+
+TEST(ControlMessageTest, DecodesUnsupportedOfAnyVersion) {
+  EXPECT_EQ(decode_message_as<Unsupported>(to_payload("\x20\2\x11"sv)).value().version, 2);
 }
 
 TEST(RelayReceiverTest, ReportsGapAndDropsOlderSequenceNumber) {
@@ -62,9 +82,10 @@ TEST(RelayReceiverTest, DropsPreviousGatewayAfterNewerEpoch) {
 
 TEST(RelayReceiverTest, ContinuesWithGreaterEpochAfterRobotLostItsEpoch) {
   RelayReceiver receiver;
-  EXPECT_TRUE(receiver.handle_datagram({.epoch = 100}, {kStart, kStart}));
-  EXPECT_TRUE(receiver.handle_datagram({.epoch = 5}, {kStart + 1s, kStart + 1s}));
-  EXPECT_TRUE(receiver.handle_datagram({.epoch = 6}, {kStart + 1100ms, kStart + 1100ms}));
+  EXPECT_TRUE(receiver.handle_datagram({.epoch = 100}, kStart));
+  receiver.handle_robot_restart(kStart + 1s);
+  EXPECT_TRUE(receiver.handle_datagram({.epoch = 5}, kStart + 1s));
+  EXPECT_TRUE(receiver.handle_datagram({.epoch = 6}, kStart + 1100ms));
   const Reset reset{ResetReason::superseded};
   EXPECT_THAT(
       receiver.take_events(),
@@ -75,15 +96,16 @@ TEST(RelayReceiverTest, ContinuesWithGreaterEpochAfterRobotLostItsEpoch) {
 
 TEST(RelayReceiverTest, DropsDelayedOlderEpochAfterSilence) {
   RelayReceiver receiver;
-  EXPECT_TRUE(receiver.handle_datagram({.epoch = 100}, {kStart, kStart}));
-  EXPECT_FALSE(receiver.handle_datagram({.epoch = 99}, {kStart, kStart + 2s}));
+  EXPECT_TRUE(receiver.handle_datagram({.epoch = 100}, kStart));
+  EXPECT_FALSE(receiver.handle_datagram({.epoch = 99}, kStart + 2s));
 }
 
 TEST(RelayReceiverTest, DropsDelayedDatagramFromBeforeRobotLostItsEpoch) {
   RelayReceiver receiver;
-  EXPECT_TRUE(receiver.handle_datagram({.epoch = 100}, {kStart, kStart}));
-  EXPECT_TRUE(receiver.handle_datagram({.epoch = 5}, {kStart + 1s, kStart + 1s}));
-  EXPECT_FALSE(receiver.handle_datagram({.epoch = 100, .sequence = 1}, {kStart, kStart + 2s}));
+  EXPECT_TRUE(receiver.handle_datagram({.epoch = 100}, kStart));
+  receiver.handle_robot_restart(kStart + 1s);
+  EXPECT_TRUE(receiver.handle_datagram({.epoch = 5}, kStart + 1s));
+  EXPECT_FALSE(receiver.handle_datagram({.epoch = 100, .sequence = 1}, kStart));
 }
 
 TEST(RelayReceiverTest, ContinuesWithGreaterEpochAfterResetOfOperatorLeg) {

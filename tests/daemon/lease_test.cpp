@@ -6,9 +6,20 @@
 namespace mpdgram::daemon {
 namespace {
 
-constexpr LeaseRequest kAliceRequest{SessionId{1}, false, "alice"};
-constexpr LeaseRequest kAliceRelease{SessionId{1}, true, "alice"};
-constexpr LeaseRequest kBobRequest{SessionId{2}, false, "bob"};
+constexpr RobotIdentity kIdentity{InstanceId{11}, InstallationId{21}};
+
+constexpr LeaseRequest make_request(std::uint64_t session, std::string_view name,
+                                    LeaseAction action = LeaseAction::acquire) {
+  return {.session = SessionId{session},
+          .action = action,
+          .instance = kIdentity.instance,
+          .is_supervisor = name.starts_with("supervisor"),
+          .name = name};
+}
+
+constexpr LeaseRequest kAliceRequest = make_request(1, "alice");
+constexpr LeaseRequest kAliceRelease = make_request(1, "alice", LeaseAction::release);
+constexpr LeaseRequest kBobRequest = make_request(2, "bob");
 
 class LeaseTest : public testing::Test {
  protected:
@@ -18,7 +29,7 @@ class LeaseTest : public testing::Test {
     return std::string{lease.get_status(kStart + time).operator_name};
   }
 
-  Lease lease{3s};
+  Lease lease{kIdentity, 3s};
 };
 
 TEST_F(LeaseTest, ExcludesSecondOperatorUntilExpiry) {
@@ -26,19 +37,19 @@ TEST_F(LeaseTest, ExcludesSecondOperatorUntilExpiry) {
   EXPECT_EQ(apply_request(2s, kAliceRequest), "alice");
   EXPECT_EQ(apply_request(5s - 1ns, kBobRequest), "alice");
   EXPECT_EQ(apply_request(5s, kBobRequest), "bob");
-  EXPECT_FALSE(lease.is_held_by(kStart + 5s, kAliceRequest.session));
+  EXPECT_FALSE(lease.admit_command(kStart + 5s, kAliceRequest.session));
 }
 
 TEST_F(LeaseTest, ExcludesSecondSessionOfSameOperator) {
   apply_request(0s, kAliceRequest);
-  apply_request(1s, {SessionId{9}, false, "alice"});
-  EXPECT_TRUE(lease.is_held_by(kStart + 1s, kAliceRequest.session));
+  apply_request(1s, make_request(9, "alice"));
+  EXPECT_TRUE(lease.admit_command(kStart + 1s, kAliceRequest.session));
   EXPECT_FALSE(lease.is_held(kStart + 3s));
 }
 
 TEST_F(LeaseTest, OnlyHolderCanRelease) {
   apply_request(0s, kAliceRequest);
-  EXPECT_EQ(apply_request(1s, {kAliceRequest.session, true, "bob"}), "alice");
+  EXPECT_EQ(apply_request(1s, make_request(1, "bob", LeaseAction::release)), "alice");
   EXPECT_EQ(apply_request(1s, kAliceRelease), "");
 }
 
@@ -53,20 +64,62 @@ TEST_F(LeaseTest, RunsFromSendTimeOfRequest) {
   EXPECT_EQ(lease.get_status(kStart + 400ms).remaining_time, 2600ms);
 }
 
-constexpr LeaseStatus kHeldByAlice{kAliceRequest.session, 3s, "alice"};
-constexpr LeaseStatus kHeldByBob{kBobRequest.session, 3s, "bob"};
+TEST_F(LeaseTest, GrantsNeitherQueryNorRequestForAnotherInstance) {
+  EXPECT_EQ(apply_request(0s, make_request(1, "alice", LeaseAction::query)), "");
+  LeaseRequest request = kAliceRequest;
+  request.instance = InstanceId{12};
+  EXPECT_EQ(apply_request(0s, request), "");
+}
+
+TEST_F(LeaseTest, SupervisorPreemptsOperatorButNoSupervisor) {
+  apply_request(0s, kAliceRequest);
+  EXPECT_EQ(apply_request(1s, make_request(3, "supervisor-1", LeaseAction::query)), "alice");
+  EXPECT_EQ(apply_request(1s, make_request(3, "supervisor-1")), "supervisor-1");
+  EXPECT_FALSE(lease.admit_command(kStart + 1s, kAliceRequest.session));
+  EXPECT_EQ(apply_request(1s, kAliceRequest), "supervisor-1");
+  EXPECT_EQ(apply_request(1s, make_request(4, "supervisor-2")), "supervisor-1");
+}
+
+TEST_F(LeaseTest, CountsMissedCommandsFromGrant) {
+  LeaseRequest request = kAliceRequest;
+  request.command_count = 100;
+  apply_request(0s, request);
+  EXPECT_TRUE(lease.admit_command(kStart, request.session));
+  request.command_count = 104;
+  apply_request(1s, request);
+  EXPECT_EQ(lease.get_status(kStart + 1s).missed_command_count, 3);
+}
+
+constexpr LeaseStatus kHeldByAlice{
+    .session = kAliceRequest.session, .remaining_time = 3s, .operator_name = "alice"};
+constexpr LeaseStatus kHeldByBob{
+    .session = kBobRequest.session, .remaining_time = 3s, .operator_name = "bob"};
+
+TEST(LeaseViewTest, ReportsEachChangeOfSessionOnce) {
+  std::vector<std::string> holders;
+  LeaseView view{"r1", [&](const LeaseChange& change) { holders.push_back(change.operator_name); }};
+  LeaseStatus second_session = kHeldByAlice;
+  second_session.session = SessionId{9};
+  for (const LeaseStatus& status :
+       {LeaseStatus{}, kHeldByAlice, kHeldByAlice, second_session, kHeldByBob}) {
+    view.apply_status(kStart, status);
+  }
+  EXPECT_FALSE(view.expire_lease(kStart + 2s));
+  EXPECT_TRUE(view.expire_lease(kStart + 3s));
+  EXPECT_THAT(holders, ElementsAre("alice", "alice", "bob", ""));
+}
 
 class LeaseClientTest : public testing::Test {
  protected:
-  LeaseClient client{kAliceRequest.session, "r1", kStart + 5s};
+  LeaseClient client{kAliceRequest.session, {"r1", [](const LeaseChange&) {}}, kStart + 5s};
 };
 
-TEST_F(LeaseClientTest, FailsWithNameOfHolderAtAcquireDeadline) {
+TEST_F(LeaseClientTest, FailsWithObstacleAtAcquireDeadline) {
   client.handle_status(kStart, kHeldByBob);
-  client.handle_tick(kStart + 4s, "silent");
+  client.handle_tick(kStart + 4s, "held");
   EXPECT_FALSE(client.is_finished());
-  client.handle_tick(kStart + 5s, "silent");
-  EXPECT_EQ(get_error(client.get_result()), "cannot take over r1: operator bob holds its lease");
+  client.handle_tick(kStart + 5s, "held");
+  EXPECT_EQ(get_error(client.get_result()), "cannot take over r1: held");
   EXPECT_FALSE(client.get_request());
 }
 
@@ -91,7 +144,7 @@ TEST_F(LeaseClientTest, RepeatsReleaseUntilRobotConfirms) {
   client.release_lease(kStart);
   client.handle_status(kStart, kHeldByAlice);
   EXPECT_FALSE(client.is_holder());
-  EXPECT_TRUE(client.get_request().value().is_release);
+  EXPECT_EQ(client.get_request().value().action, LeaseAction::release);
   client.handle_status(kStart, {});
   EXPECT_TRUE(client.is_finished());
   EXPECT_TRUE(client.get_result());

@@ -9,7 +9,24 @@ constexpr PeerId kRobot{0};
 constexpr PeerId kOtherRobot{1};
 constexpr PeerId kAlice{2};
 constexpr PeerId kBob{3};
+constexpr PeerId kSupervisor{4};
 constexpr SessionId kSession{7};
+constexpr LeaseStatus kGrantToAlice{
+    .session = kSession, .remaining_time = 3s, .operator_name = "alice"};
+
+constexpr LeaseRequest make_acquisition(SessionId session = kSession) {
+  return {.session = session, .action = LeaseAction::acquire, .name = "r1"};
+}
+
+class FakeReceiver final : public api::ForwardingReceiver {
+ public:
+  std::optional<TakenDatagram> take_datagram() override { return std::nullopt; }
+  void settle_datagram(const DeliveryId& /*id*/, Disposition disposition) override {
+    dispositions.push_back(disposition);
+  }
+
+  std::vector<Disposition> dispositions;
+};
 
 struct SentDatagram {
   PeerId peer{};
@@ -31,16 +48,18 @@ class FakeGateway final : public Gateway {
     for (const Payload payload : batch) {
       sent.push_back({peer, to_text(payload), options});
     }
-    return 0;
+    return std::exchange(next_send_id, next_send_id + batch.size());
   }
   [[nodiscard]] std::optional<PeerId> find_robot(std::string_view name) const override {
-    return name == robot_.name ? std::optional{kRobot} : std::nullopt;
+    return name == "r1" ? std::optional{kRobot} : std::nullopt;
   }
-  [[nodiscard]] const Peer* get_peer(PeerId /*peer*/) const override { return &robot_; }
+  [[nodiscard]] const Peer* get_peer(PeerId peer) const override {
+    return &peers_.at(static_cast<std::size_t>(peer));
+  }
+  [[nodiscard]] TimePoint get_time() const override { return kStart; }
 
   MOCK_METHOD(int, get_descriptor, (), (const, override));
   MOCK_METHOD(TimePoint, get_next_timeout, (), (const, override));
-  MOCK_METHOD(TimePoint, get_time, (), (const, override));
   MOCK_METHOD(void, process, (), (override));
   MOCK_METHOD(std::optional<Datagram>, receive, (), (override));
   MOCK_METHOD(std::optional<Event>, poll_event, (), (override));
@@ -55,9 +74,11 @@ class FakeGateway final : public Gateway {
 
   std::vector<SentDatagram> sent;
   bool is_refusing = false;
+  SendId next_send_id = 0;
 
  private:
-  Peer robot_{.name = "r1"};
+  std::vector<Peer> peers_{
+      {"r1"}, {"r2"}, {"operator/alice"}, {"operator/bob"}, {"supervisor/sue"}};
 };
 
 /// The operators are on worker 0, and the robots on worker 1.
@@ -71,24 +92,27 @@ class OperatorRelayTest : public testing::Test {
     robot_relay.handle_robot_event({kRobot, 1, Connected{}});
   }
 
-  static Delivery make_delivery(PeerId peer, ChannelId channel, Payload payload) {
-    return {peer, 1, 42, channel, kStart, kStart + 150ms, payload};
+  Delivery make_delivery(PeerId peer, ChannelId channel, Payload payload) {
+    return {peer, 1, 42, channel, kStart, kStart + 150ms, payload, Receipt{receiver, {}}};
   }
 
-  /// Afterwards the two `sent` lists hold the result of the waiting messages only.
-  void run_workers() {
+  void clear_records() {
     operator_side.sent.clear();
     robot_side.sent.clear();
+    receiver.dispositions.clear();
+  }
+
+  void run_workers() {
     robot_relay.handle_messages();
     operator_relay.handle_messages();
   }
 
   void receive_message(PeerId peer, const ControlMessage& message) {
-    ControlBuffer buffer;
-    const Delivery delivery =
-        make_delivery(peer, kControlChannel, encode_control_message(message, buffer));
-    if (peer == kAlice || peer == kBob) {
-      operator_relay.handle_operator_delivery(delivery, peer == kAlice ? "alice" : "bob");
+    clear_records();
+    const EncodedMessage bytes = encode_control_message(message);
+    const Delivery delivery = make_delivery(peer, kControlChannel, bytes);
+    if (peer >= kAlice) {
+      operator_relay.handle_operator_delivery(delivery);
     } else {
       robot_relay.handle_robot_delivery(delivery);
     }
@@ -96,28 +120,33 @@ class OperatorRelayTest : public testing::Test {
   }
 
   void receive_uplink(PeerId robot, const std::string& text) {
+    clear_records();
     robot_relay.handle_robot_delivery(make_delivery(robot, 2, to_payload(text)));
     run_workers();
   }
 
   void grant_lease_to_alice() {
-    receive_message(kAlice, LeaseRequest{kSession, false, "r1"});
-    receive_message(kRobot, LeaseStatus{kSession, 3s, "alice"});
+    receive_message(kAlice, make_acquisition());
+    receive_message(kRobot, kGrantToAlice);
   }
 
+  FakeReceiver receiver;
+  std::vector<Event> lease_events;
   RelayMailboxes mailboxes;
   ChannelCounters counters;
   FakeGateway operator_side;
   FakeGateway robot_side;
-  OperatorRelay operator_relay{operator_side, mailboxes, 0, counters};
-  OperatorRelay robot_relay{robot_side, mailboxes, 1, counters};
+  OperatorRelay operator_relay{operator_side, mailboxes, 0, counters, nullptr};
+  OperatorRelay robot_relay{robot_side, mailboxes, 1, counters,
+                            [this](const Event& event) { lease_events.push_back(event); }};
 };
 
 TEST_F(OperatorRelayTest, ForwardsRequestWithAuthenticatedOperatorName) {
-  receive_message(kAlice, LeaseRequest{kSession, false, "r1"});
+  receive_message(kAlice, make_acquisition());
   EXPECT_EQ(robot_side.sent.at(0).peer, kRobot);
   EXPECT_EQ(robot_side.sent.at(0).decode_message<LeaseRequest>().name, "alice");
-  EXPECT_THAT(operator_side.sent, IsEmpty());
+  EXPECT_EQ(operator_side.sent.at(0).decode_message<GatewayAnswer>().progress,
+            RequestProgress::forwarded);
 }
 
 TEST_F(OperatorRelayTest, CommandKeepsItsDeadlineAndPriority) {
@@ -131,17 +160,18 @@ TEST_F(OperatorRelayTest, CommandKeepsItsDeadlineAndPriority) {
 }
 
 TEST_F(OperatorRelayTest, DropsCommandWithSessionOfAnotherOperator) {
-  receive_message(kBob, LeaseRequest{kSession, false, "r1"});
+  receive_message(kBob, make_acquisition());
   grant_lease_to_alice();
   receive_message(kBob, Command{kSession, 1, Priority::high, to_payload("go")});
   EXPECT_THAT(robot_side.sent, IsEmpty());
 }
 
 TEST_F(OperatorRelayTest, ForwardsGapOfHolderOnly) {
-  receive_message(kBob, LeaseRequest{SessionId{8}, false, "r1"});
+  receive_message(kBob, make_acquisition(SessionId{8}));
   grant_lease_to_alice();
-  operator_relay.handle_operator_event({kBob, 1, Gap{5, 2}}, "bob");
-  operator_relay.handle_operator_event({kAlice, 1, Gap{5, 2}}, "alice");
+  clear_records();
+  operator_relay.handle_operator_event({kBob, 1, Gap{5, 2}});
+  operator_relay.handle_operator_event({kAlice, 1, Gap{5, 2}});
   run_workers();
   ASSERT_EQ(robot_side.sent.size(), 1);
   EXPECT_TRUE(decode_message_as<RelayedGap>(to_payload(robot_side.sent[0].bytes)));
@@ -158,7 +188,7 @@ TEST_F(OperatorRelayTest, ReportsRefusedCommandAsGapBeforeNextCommand) {
 }
 
 TEST_F(OperatorRelayTest, RelaysUplinkToHolderOnly) {
-  receive_message(kBob, LeaseRequest{SessionId{8}, false, "r1"});
+  receive_message(kBob, make_acquisition(SessionId{8}));
   grant_lease_to_alice();
   receive_uplink(kRobot, "frame");
   ASSERT_EQ(operator_side.sent.size(), 1);
@@ -168,22 +198,24 @@ TEST_F(OperatorRelayTest, RelaysUplinkToHolderOnly) {
 
 TEST_F(OperatorRelayTest, IgnoresOperatorMessagesFromRobot) {
   grant_lease_to_alice();
-  receive_message(kOtherRobot, LeaseRequest{kSession, true, "r1"});
-  EXPECT_THAT(robot_side.sent, IsEmpty());
+  receive_message(kOtherRobot, make_acquisition());
+  ASSERT_THAT(robot_side.sent, ElementsAre(testing::Field(&SentDatagram::peer, kOtherRobot)));
+  EXPECT_EQ(robot_side.sent[0].decode_message<GatewayAnswer>().progress,
+            RequestProgress::not_operator);
   receive_message(kOtherRobot, Command{kSession, 1, Priority::high, to_payload("go")});
   EXPECT_THAT(robot_side.sent, IsEmpty());
 }
 
 TEST_F(OperatorRelayTest, RobotCannotReachOperatorOfAnotherRobot) {
   grant_lease_to_alice();
-  receive_message(kOtherRobot, LeaseStatus{kSession, 3s, "alice"});
+  receive_message(kOtherRobot, kGrantToAlice);
   receive_uplink(kOtherRobot, "frame");
   EXPECT_THAT(operator_side.sent, IsEmpty());
 }
 
 TEST_F(OperatorRelayTest, RequestDoesNotApplyToNextConnectionOfOperator) {
   grant_lease_to_alice();
-  operator_relay.handle_operator_event({kAlice, 2, Connected{}}, "alice");
+  operator_relay.handle_operator_event({kAlice, 2, Connected{}});
   receive_uplink(kRobot, "frame");
   EXPECT_THAT(operator_side.sent, IsEmpty());
 }
@@ -194,6 +226,78 @@ TEST_F(OperatorRelayTest, StopsRelayingWhenLeaseExpires) {
   receive_uplink(kRobot, "frame");
   EXPECT_THAT(operator_side.sent, IsEmpty());
   EXPECT_THAT(robot_relay.get_lease_holder(kRobot), IsEmpty());
+}
+
+TEST_F(OperatorRelayTest, RelaysNothingOnNextConnectionWithSameKeyBeforeItsStatus) {
+  grant_lease_to_alice();
+  robot_relay.handle_robot_event({kRobot, 2, Connected{}});
+  receive_uplink(kRobot, "frame");
+  EXPECT_THAT(operator_side.sent, IsEmpty());
+  receive_message(kAlice, Command{kSession});
+  EXPECT_THAT(robot_side.sent, IsEmpty());
+  EXPECT_THAT(lease_events,
+              ElementsAre(Event{kRobot, 1, LeaseChange{"alice"}}, Event{kRobot, 1, LeaseChange{}}));
+}
+
+TEST_F(OperatorRelayTest, RoleOfKeyDecidesSupervisorFlag) {
+  LeaseRequest request = make_acquisition();
+  request.is_supervisor = true;
+  receive_message(kAlice, request);
+  EXPECT_FALSE(robot_side.sent.at(0).decode_message<LeaseRequest>().is_supervisor);
+  receive_message(kSupervisor, make_acquisition());
+  EXPECT_TRUE(robot_side.sent.at(0).decode_message<LeaseRequest>().is_supervisor);
+}
+
+TEST_F(OperatorRelayTest, ForwardsCommandOfSupervisorBeforeGrant) {
+  grant_lease_to_alice();
+  receive_message(kSupervisor, make_acquisition(SessionId{8}));
+  receive_message(kSupervisor, Command{SessionId{8}});
+  EXPECT_EQ(robot_side.sent.at(0).decode_message<Command>().session, SessionId{8});
+}
+
+TEST_F(OperatorRelayTest, SettlesCommandWithOutcomeOfSecondLeg) {
+  grant_lease_to_alice();
+  for (const auto& [outcome, expected_disposition] :
+       {std::pair{Outcome::delivered, Disposition::delivered},
+        {Outcome::unknown, Disposition::unknown},
+        {Outcome::refused, Disposition::dropped}}) {
+    receive_message(kAlice, Command{kSession});
+    EXPECT_THAT(receiver.dispositions, IsEmpty());
+    robot_relay.handle_robot_event(
+        {kRobot, 1, OutcomeReport{robot_side.next_send_id - 1, 1, outcome}});
+    run_workers();
+    EXPECT_THAT(receiver.dispositions, ElementsAre(expected_disposition));
+  }
+}
+
+TEST_F(OperatorRelayTest, CommandWithoutOutcomeOfSecondLegBecomesUnknown) {
+  grant_lease_to_alice();
+  receive_message(kAlice, Command{kSession});
+  operator_relay.remove_expired_state(kStart + 3s);
+  EXPECT_THAT(receiver.dispositions, ElementsAre(Disposition::unknown));
+}
+
+TEST_F(OperatorRelayTest, ReportsRefusalsOfBothLegsToOperator) {
+  grant_lease_to_alice();
+  robot_side.is_refusing = operator_side.is_refusing = true;
+  receive_message(kAlice, Command{kSession});
+  receive_uplink(kRobot, "frame");
+  receive_message(kAlice, make_acquisition());
+  operator_side.is_refusing = false;
+  receive_message(kAlice, make_acquisition());
+  ASSERT_EQ(operator_side.sent.size(), 2);
+  EXPECT_THAT(operator_side.sent[0].decode_message<DropReport>(),
+              testing::FieldsAre(Direction::commands, MissCause::robot_link_full, 1));
+  EXPECT_THAT(operator_side.sent[1].decode_message<DropReport>(),
+              testing::FieldsAre(Direction::uplink, MissCause::operator_link_full, 1));
+}
+
+TEST_F(OperatorRelayTest, AnswersUnknownMessageButNotTheAnswer) {
+  operator_relay.handle_operator_delivery(
+      make_delivery(kAlice, kControlChannel, to_payload("\x21")));
+  EXPECT_EQ(operator_side.sent.at(0).decode_message<Unsupported>().first_byte, 0x21);
+  receive_message(kAlice, Unsupported{});
+  EXPECT_THAT(operator_side.sent, IsEmpty());
 }
 
 TEST_F(OperatorRelayTest, CountsOverflowOfMailbox) {

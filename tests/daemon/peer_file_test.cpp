@@ -24,6 +24,21 @@ TEST_F(PeerFileTest, SeparatesRobotAndOperatorWithOneName) {
   EXPECT_EQ(get_operator_name(peers.value().at(1)), "x");
 }
 
+TEST_F(PeerFileTest, ReadsSupervisorFieldOfOperatorsOnly) {
+  const auto load_operators = [&](const std::string& text) {
+    return load_peers(write_file("robots", ""), write_file("operators", text));
+  };
+  const std::string line = "x " + make_public_key() + " \tsupervisor\r\n";
+  const auto peers = load_operators(line + make_line("supervisor")).value();
+  EXPECT_EQ(get_operator_name(peers.at(0)), "x");
+  EXPECT_TRUE(is_supervisor(peers.at(0)));
+  EXPECT_FALSE(is_supervisor(peers.at(1)));
+  EXPECT_THAT(get_error(load_operators(line + make_line("x"))), HasSubstr("already listed"));
+  EXPECT_THAT(get_error(load_operators("x " + make_public_key() + " admin")),
+              HasSubstr("operators:1: expected NAME PUBLIC_KEY, or NAME PUBLIC_KEY supervisor"));
+  EXPECT_THAT(get_error(load_peers(write_file("robots", line), {})), HasSubstr("two fields"));
+}
+
 TEST_F(PeerFileTest, RejectsKeyWithBothRoles) {
   const std::string line = make_line("x");
   EXPECT_THAT(get_error(load_peers(write_file("robots", line), write_file("operators", line))),

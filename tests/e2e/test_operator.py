@@ -8,38 +8,22 @@ import time
 import pytest
 
 from daemons import parse_record, send_until_received, wait_for_record
+from takeover import Takeover, send_command
 
 
 @pytest.fixture
-def operator_keys(fleet):
-    return {name: fleet.authorize_operator(name) for name in ("alice", "bob")}
+def takeover(fleet):
+    return Takeover(fleet, 2, ["--workers=3"], ["--profile=economy", "--lease-ms=2000"])
 
 
 @pytest.fixture
-def link(fleet, operator_keys):
-    return fleet.start_link(2, ["--workers=3"], ["--profile=economy", "--lease-ms=2000"])
+def link(takeover):
+    return takeover.link
 
 
 @pytest.fixture
-def start_operator(fleet, link, operator_keys):
-    """Starts an operator with the application `console`, which sends to `command_address`."""
-
-    def start(name, *arguments, robot_name="r1", fields=""):
-        console, address = fleet.open_application(), fleet.allocate_address()
-        channel = f"--channel=id=1,listen={address},forward={console.address}{fields}"
-        operator = fleet.start_operator(
-            operator_keys[name], robot_name, link.gateways, channel,
-            *(arguments or ["--timeout-s=30"])
-        )
-        operator.console, operator.command_address = console, address
-        return operator
-
-    link.send_uplink(b"tells the robot where its application is")
-    return start
-
-
-def send_command(operator, link, payload):
-    send_until_received(operator.console, operator.command_address, link.client, payload)
+def start_operator(takeover):
+    return takeover.start_operator
 
 
 def wait_for_lease(link, operator_name, profile, weight):
@@ -164,10 +148,10 @@ def test_command_expires_during_pause_of_any_daemon(link, start_operator):
     ],
 )
 def test_failed_takeover_names_cause(
-    fleet, link, operator_keys, start_operator, key_name, robot_name, expected_error
+    fleet, link, takeover, start_operator, key_name, robot_name, expected_error
 ):
-    operator_keys["other-robot"] = fleet.authorize_robot("other-robot")
-    operator_keys["unlisted"] = fleet.create_key("unlisted")
+    takeover.keys["other-robot"] = fleet.authorize_robot("other-robot")
+    takeover.keys["unlisted"] = fleet.create_key("unlisted")
     for gateway in link.gateways:
         gateway.send_signal(signal.SIGHUP)
         gateway.wait_for_log("reloaded the keys of 2 robots")

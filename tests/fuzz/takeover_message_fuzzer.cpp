@@ -17,8 +17,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     if (!message) {
       continue;
     }
-    daemon::ControlBuffer buffer;
-    const Payload encoded = daemon::encode_control_message(*message, buffer);
+    const daemon::EncodedMessage encoded = daemon::encode_control_message(*message);
     if (encoded.size() > bytes.size() || !daemon::decode_control_message(encoded)) {
       std::abort();
     }

@@ -16,11 +16,13 @@ enum class ChannelDropReason : std::uint8_t {
   receive_overflow,      ///< The receive buffer of the ingress socket was full.
   not_lease_holder,      ///< The sender may not command the robot under its current lease.
   relay_overflow,        ///< The queue to another worker was full.
+  relay_refused,         ///< At an operator: the gateway or the robot has reported the drop.
 };
 
-inline constexpr std::array<std::string_view, 8> kChannelDropReasonNames{
-    "expired",      "unconfigured_channel", "no_destination",   "port_unreachable",
-    "socket_error", "receive_overflow",     "not_lease_holder", "relay_overflow"};
+inline constexpr std::array<std::string_view, 9> kChannelDropReasonNames{
+    "expired",          "unconfigured_channel", "no_destination",
+    "port_unreachable", "socket_error",         "receive_overflow",
+    "not_lease_holder", "relay_overflow",       "relay_refused"};
 
 [[nodiscard]] constexpr std::string_view to_string(ChannelDropReason reason) {
   return kChannelDropReasonNames[static_cast<std::size_t>(reason)];

@@ -24,7 +24,10 @@ GatewayService::GatewayService(GatewayContext& context, std::size_t worker_index
       worker_index_(worker_index),
       gateway_(std::move(gateway)),
       poller_(poller),
-      relay_(*gateway_, context.mailboxes, worker_index, other_counters_) {}
+      relay_(*gateway_, context.mailboxes, worker_index, other_counters_,
+             [this](const Event& event) {
+               ports_.handle_event(event, gateway_->get_peer(event.peer)->name);
+             }) {}
 
 Result<void> GatewayService::add_descriptors() {
   return check_all(
@@ -59,6 +62,7 @@ void GatewayService::handle_readable(std::uint64_t token) {
 
 void GatewayService::handle_tick(TimePoint now) {
   relay_.remove_expired_state(now);
+  ports_.flush();
   if (now < sweep_time_) {
     return;
   }
@@ -82,6 +86,7 @@ Snapshot GatewayService::get_snapshot(TimePoint now) const {
         {session.identity.name, session.state,
          entry != connection_index.end() ? std::move(*entry->second) : ConnectionStatistics{},
          ports_.copy_counters(peer), std::string{relay_.get_lease_holder(peer)}});
+    snapshot.peers.back().takeover = relay_.get_diagnosis(now, peer);
     add_counters(snapshot.channel_totals, snapshot.peers.back().channels);
   }
   return snapshot;
@@ -95,15 +100,11 @@ void GatewayService::close() {
 void GatewayService::handle_delivery(const Delivery& delivery) {
   Session& session = find_or_create_session(delivery.peer);
   if (session.is_operator) {
-    delivery.receipt.confirm();
-    relay_.handle_operator_delivery(delivery, *get_operator_name(session.identity));
+    relay_.handle_operator_delivery(delivery);
     return;
   }
   relay_.handle_robot_delivery(delivery);
   const bool is_leased = !relay_.get_lease_holder(delivery.peer).empty();
-  if (is_leased || delivery.channel == kControlChannel) {
-    delivery.receipt.confirm();
-  }
   // A channel may be meant for the lease holder only.
   if (delivery.channel != kControlChannel &&
       (!is_leased || ports_.has_channel(delivery.peer, delivery.channel))) {
@@ -115,7 +116,7 @@ void GatewayService::handle_event(const Event& event) {
   Session& session = find_or_create_session(event.peer);
   session.state.handle_event(event, session.identity.name);
   if (session.is_operator) {
-    relay_.handle_operator_event(event, *get_operator_name(session.identity));
+    relay_.handle_operator_event(event);
   } else {
     relay_.handle_robot_event(event);
     ports_.handle_event(event, session.identity.name);

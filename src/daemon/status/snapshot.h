@@ -24,6 +24,12 @@ struct ConnectionState {
   void handle_event(const Event& event, std::string_view peer_name);
 };
 
+/// What a takeover adds to a peer's health.
+struct TakeoverDiagnosis {
+  std::vector<std::string> causes;
+  bool is_down = false;
+};
+
 struct PeerSnapshot {
   std::string name;
   ConnectionState state;
@@ -32,6 +38,7 @@ struct PeerSnapshot {
   std::string operator_name;  ///< The holder of the robot's lease, if any.
   /// The names of the paths that the connection had earlier, such as that of an unplugged modem.
   std::vector<std::string> removed_paths;
+  TakeoverDiagnosis takeover;
 };
 
 struct Snapshot {

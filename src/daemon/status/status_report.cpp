@@ -80,6 +80,8 @@ void diagnose_channels(ChannelCounters channels, bool is_relayed, Messages& caus
   }
   // Excluding other senders is the purpose of a lease, and no fault.
   channels.dropped[static_cast<std::size_t>(ChannelDropReason::not_lease_holder)] = 0;
+  // PeerSnapshot::takeover has the causes of these drops.
+  channels.dropped[static_cast<std::size_t>(ChannelDropReason::relay_refused)] = 0;
   if (sum_counts(channels.dropped) > 0) {
     causes.push_back("UDP channels dropped datagrams" +
                      format_reasons<ChannelDropReason>(channels.dropped));
@@ -113,6 +115,10 @@ void diagnose_peer(TimePoint now, DaemonRole role, PeerReport& peer) {
     peer.health = Health::down;
     peer.causes.emplace_back("silent on every path");
   }
+  if (snapshot.takeover.is_down) {
+    peer.health = Health::down;
+  }
+  std::ranges::copy(snapshot.takeover.causes, std::back_inserter(peer.causes));
   diagnose_paths(snapshot.connection.paths, peer.causes);
   for (const std::string& name : snapshot.removed_paths) {
     peer.causes.push_back(

@@ -1,1 +1,1 @@
-mpdgram_add_module(daemon_takeover DEPENDS mpdgram_daemon_channels)
+mpdgram_add_module(daemon_takeover DEPENDS mpdgram_daemon_status)

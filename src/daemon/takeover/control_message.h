@@ -3,17 +3,21 @@
 // The messages of an operator's takeover. They are ordinary datagrams on kControlChannel, so the
 // transport authenticates them, and any of them may be lost. docs/operators.md has the exchange.
 
-#include <array>
 #include <cstdint>
 #include <optional>
 #include <string_view>
 #include <variant>
+#include <vector>
 
 #include "daemon/common/channel_ids.h"
-#include "mpdgram/datagram.h"
+#include "daemon/takeover/robot_identity.h"
+#include "daemon/takeover/takeover_health.h"
 #include "mpdgram/events.h"
 
 namespace mpdgram::daemon {
+
+/// The high four bits of each message's first byte. The low four bits are the message's type.
+inline constexpr std::uint8_t kControlVersion = 1;
 
 /// For the messages that carry no application datagram.
 inline constexpr SendOptions kControlSendOptions{.channel = kControlChannel,
@@ -23,23 +27,46 @@ inline constexpr SendOptions kControlSendOptions{.channel = kControlChannel,
 /// A random identifier of one run of `mpdgram operator`.
 enum class SessionId : std::uint64_t {};
 
-/// Acquires, renews or releases a robot's lease. Idempotent, and repeated by the operator.
+/// The answer to a message that the receiver cannot decode. Every version has this encoding.
+struct Unsupported {
+  std::uint8_t version = kControlVersion;  ///< Of the sender of this answer.
+  std::uint8_t first_byte = 0;             ///< Of the message that was not decoded.
+};
+
+enum class LeaseAction : std::uint8_t { query, acquire, release };
+
+/// Idempotent, and repeated by the operator. `acquire` also renews the lease.
 struct LeaseRequest {
   SessionId session{};
-  bool is_release = false;
+  LeaseAction action = LeaseAction::query;
+  /// Any other instance treats the request as a query.
+  InstanceId instance{};
+  bool is_supervisor = false;       ///< Set by the gateway.
+  std::uint64_t command_count = 0;  ///< The commands that the session has sent.
+  TakeoverHealth health;
   /// To a gateway, the robot's name. To a robot, the operator's, as authenticated by the gateway.
   std::string_view name;
 };
 
 /// A robot's answer to every LeaseRequest. It also starts each connection of a leased robot.
 struct LeaseStatus {
+  RobotIdentity identity;
+  /// A robot with the same key has just displaced this one from a gateway.
+  bool has_duplicate = false;
   SessionId session{};
   std::chrono::milliseconds remaining_time{};
+  bool is_supervisor = false;
+  /// How many commands have not arrived of those that the holder has sent during the lease.
+  std::uint64_t missed_command_count = 0;
+  /// The shortest lifetime of the robot's channels.
+  std::chrono::milliseconds uplink_lifetime{};
   std::string_view operator_name;  ///< Empty if nobody holds the lease.
 };
 
 /// An application datagram from an operator, through a gateway, to a robot.
 struct Command {
+  static constexpr std::size_t kHeaderSize = 11;
+
   SessionId session{};
   ChannelId channel = 0;
   Priority priority = Priority::normal;
@@ -64,27 +91,37 @@ struct RelayedReset {
   ResetReason reason = ResetReason::closed;
 };
 
-/// A gateway's answer to a LeaseRequest with a name that is not in its robots file.
-struct UnknownRobot {};
+/// What a gateway did with a LeaseRequest, in the order of the request's progress.
+enum class RequestProgress : std::uint8_t { not_operator, unknown_robot, robot_silent, forwarded };
+
+/// A gateway's answer to a LeaseRequest. It sends none for a known robot that is not connected.
+struct GatewayAnswer {
+  RequestProgress progress = RequestProgress::forwarded;
+  bool is_supervisor = false;  ///< The role of the request's sender.
+};
 
 /// Tells a robot that its gateway did not receive or could not forward datagrams of the lease's
 /// holder. It stands for them in the sequence numbers, so its own loss is a gap too.
 struct RelayedGap {};
 
-/// The index of the alternative is the first byte of the encoding: append new types at the end.
-using ControlMessage = std::variant<LeaseRequest, LeaseStatus, Command, RelayedDatagram,
-                                    RelayedReset, UnknownRobot, RelayedGap>;
+/// Tells an operator of datagrams that a gateway or the robot has refused or discarded.
+struct DropReport {
+  Direction direction = Direction::commands;
+  MissCause cause = MissCause::lost;
+  std::uint32_t count = 0;
+};
 
-/// Holds any message, even around an oversized payload, which the transport then refuses.
-using ControlBuffer = std::array<std::byte, kMaxPayloadSize + 32>;
+/// The index of the alternative is the message's type: append new types at the end.
+using ControlMessage =
+    std::variant<Unsupported, LeaseRequest, LeaseStatus, Command, RelayedDatagram, RelayedReset,
+                 GatewayAnswer, RelayedGap, DropReport>;
 
-/// Returns the part of `buffer` that holds `message`.
-[[nodiscard]] Payload encode_control_message(const ControlMessage& message, ControlBuffer& buffer);
-/// Returns the two fragments of `datagram`, which is whole, in `buffers`.
-[[nodiscard]] std::array<Payload, 2> encode_fragments(const RelayedDatagram& datagram,
-                                                      std::array<ControlBuffer, 2>& buffers);
-/// The result refers to `bytes`. Returns nothing for a malformed message or an unknown type.
-[[nodiscard]] std::optional<ControlMessage> decode_control_message(Payload bytes);
+using EncodedMessage = std::vector<std::byte>;
+
+[[nodiscard]] EncodedMessage encode_control_message(const ControlMessage& message);
+/// The result refers to `bytes`. For a malformed message, another version or an unknown type,
+/// returns the answer to send.
+[[nodiscard]] Result<ControlMessage, Unsupported> decode_control_message(Payload bytes);
 
 /// Returns the decoded `bytes` if they are a `Message`.
 template <typename Message>
@@ -93,5 +130,9 @@ template <typename Message>
   const Message* const match = message ? std::get_if<Message>(&*message) : nullptr;
   return match != nullptr ? std::optional{*match} : std::nullopt;
 }
+
+/// Returns the cause and the remedy of an `answer` from the peer `peer_name`.
+[[nodiscard]] std::string describe_unsupported(const Unsupported& answer,
+                                               std::string_view peer_name);
 
 }  // namespace mpdgram::daemon

@@ -5,26 +5,48 @@
 namespace mpdgram::daemon {
 
 void Lease::handle_request(TimePoint now, TimePoint send_time, const LeaseRequest& request) {
-  const bool is_holder = is_held_by(now, request.session) && request.name == operator_name_;
-  if (request.is_release) {
-    if (is_holder) {
-      released_session_ = session_;
-      expiry_ = TimePoint::min();
-    }
-  } else if (is_holder) {
-    expiry_ = std::max(expiry_, send_time + duration_);
-  } else if (!is_held(now) && request.session != released_session_ && !request.name.empty()) {
-    session_ = request.session;
-    operator_name_ = request.name;
-    expiry_ = send_time + duration_;
+  if (request.action == LeaseAction::query || request.instance != identity_.instance ||
+      request.session == released_session_ || request.name.empty()) {
+    return;
   }
+  if (request.action == LeaseAction::release) {
+    if (is_held_by(now, request)) {
+      released_session_ = grant_.session;
+      grant_ = {};
+    }
+    return;
+  }
+  if (!is_held_by(now, request)) {
+    const bool may_preempt = request.is_supervisor && !grant_.is_supervisor;
+    if (is_held(now) && !may_preempt) {
+      return;
+    }
+    grant_ = {.session = request.session,
+              .operator_name = std::string{request.name},
+              .command_count = request.command_count};
+  }
+  grant_.is_supervisor = request.is_supervisor;
+  grant_.expiry = std::max(grant_.expiry, send_time + duration_);
+  grant_.missed_command_count =
+      request.command_count - std::min(request.command_count, grant_.command_count);
+}
+
+bool Lease::admit_command(TimePoint now, SessionId session) {
+  const bool is_admitted = is_held(now) && session == grant_.session;
+  grant_.command_count += is_admitted ? 1 : 0;
+  return is_admitted;
 }
 
 LeaseStatus Lease::get_status(TimePoint now) const {
   if (!is_held(now)) {
-    return {};
+    return {.identity = identity_};
   }
-  return {session_, std::chrono::ceil<std::chrono::milliseconds>(expiry_ - now), operator_name_};
+  return {.identity = identity_,
+          .session = grant_.session,
+          .remaining_time = std::chrono::ceil<std::chrono::milliseconds>(grant_.expiry - now),
+          .is_supervisor = grant_.is_supervisor,
+          .missed_command_count = grant_.missed_command_count,
+          .operator_name = grant_.operator_name};
 }
 
 }  // namespace mpdgram::daemon

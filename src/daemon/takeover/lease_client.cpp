@@ -11,6 +11,14 @@ constexpr Duration kReleaseTimeout = std::chrono::seconds{1};
 
 }  // namespace
 
+bool LeaseClient::start_acquiring() {
+  const bool is_querying = phase_ == Phase::querying;
+  if (is_querying) {
+    phase_ = Phase::acquiring;
+  }
+  return is_querying;
+}
+
 void LeaseClient::handle_status(TimePoint send_time, const LeaseStatus& status) {
   const bool is_held = !status.operator_name.empty();
   const bool is_own = is_held && status.session == session_;
@@ -20,22 +28,24 @@ void LeaseClient::handle_status(TimePoint send_time, const LeaseStatus& status) 
     }
   } else if (is_own) {
     if (std::exchange(phase_, Phase::holding) != Phase::holding) {
-      log_message(LogLevel::info, "holding the lease of {} as {}", robot_name_,
+      log_message(LogLevel::info, "holding the lease of {} as {}", view_.get_robot_name(),
                   status.operator_name);
     }
     timeout_ = send_time + status.remaining_time;
-  } else if (is_held && phase_ != Phase::acquiring) {
-    phase_ = Phase::finished;
-    result_ = make_error("the lease of {} expired and passed to operator {}", robot_name_,
-                         status.operator_name);
-  } else if (is_held && status.operator_name != holder_name_) {
-    log_message(LogLevel::warning, "waiting: operator {} holds the lease of {}",
-                status.operator_name, robot_name_);
+  } else if (is_held && !is_waiting()) {
+    fail_takeover(fmt::format(
+        "the lease of {} {} {}", view_.get_robot_name(),
+        status.is_supervisor ? "was taken by supervisor" : "expired and passed to operator",
+        status.operator_name));
+  } else if (phase_ == Phase::holding) {
+    phase_ = Phase::expired;
+    timeout_ = kNever;
   }
-  holder_name_ = status.operator_name;
+  view_.apply_status(send_time, status);
 }
 
-void LeaseClient::handle_tick(TimePoint now, std::string_view silence_cause) {
+void LeaseClient::handle_tick(TimePoint now, std::string_view obstacle) {
+  view_.expire_lease(now);
   if (now < timeout_) {
     return;
   }
@@ -43,22 +53,24 @@ void LeaseClient::handle_tick(TimePoint now, std::string_view silence_cause) {
   if (phase_ == Phase::holding) {
     phase_ = Phase::expired;
     log_message(LogLevel::warning, "{} is silent and the lease has expired; requesting it again",
-                robot_name_);
-    return;
+                view_.get_robot_name());
+  } else if (is_waiting()) {
+    fail_takeover(fmt::format("cannot take over {}: {}", view_.get_robot_name(), obstacle));
+  } else {
+    phase_ = Phase::finished;
   }
-  if (phase_ == Phase::acquiring) {
-    result_ =
-        make_error("cannot take over {}: {}", robot_name_,
-                   holder_name_.empty() ? std::string{silence_cause}
-                                        : fmt::format("operator {} holds its lease", holder_name_));
-  }
-  phase_ = Phase::finished;
 }
 
 void LeaseClient::release_lease(TimePoint now) {
   if (phase_ != Phase::finished) {
-    phase_ = Phase::releasing;
+    phase_ = phase_ == Phase::querying ? Phase::finished : Phase::releasing;
     timeout_ = now + kReleaseTimeout;
+  }
+}
+
+void LeaseClient::fail_takeover(std::string_view message) {
+  if (std::exchange(phase_, Phase::finished) != Phase::finished) {
+    result_ = make_error("{}", message);
   }
 }
 
@@ -66,7 +78,11 @@ std::optional<LeaseRequest> LeaseClient::get_request() const {
   if (phase_ == Phase::finished) {
     return std::nullopt;
   }
-  return LeaseRequest{session_, phase_ == Phase::releasing, robot_name_};
+  LeaseRequest request{.session = session_, .name = view_.get_robot_name()};
+  if (phase_ != Phase::querying) {
+    request.action = phase_ == Phase::releasing ? LeaseAction::release : LeaseAction::acquire;
+  }
+  return request;
 }
 
 }  // namespace mpdgram::daemon

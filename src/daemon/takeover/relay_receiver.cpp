@@ -3,39 +3,30 @@
 #include <utility>
 
 namespace mpdgram::daemon {
-namespace {
-
-/// A robot answers its operator every 100 ms, so a second robot that runs with the same name
-/// cannot take over the stream.
-constexpr Duration kMinRestartSilence = std::chrono::milliseconds{500};
-
-}  // namespace
 
 std::optional<Payload> RelayReceiver::handle_datagram(const RelayedDatagram& datagram,
-                                                      const RelayTimes& times) {
+                                                      TimePoint capture_time) {
   const bool is_in_order =
       Position{datagram.epoch, datagram.sequence} > Position{epoch_, last_sequence_};
-  const bool is_stale = datagram.epoch != epoch_ && times.capture_time < restart_time_;
-  // A delayed datagram was captured before the latest delivered one arrived.
-  const bool is_restart =
-      !is_in_order && times.capture_time > last_arrival_time_ + kMinRestartSilence;
   const auto payload =
-      (is_in_order && !is_stale) || is_restart ? reassemble_payload(datagram) : std::nullopt;
+      is_in_order && capture_time >= restart_time_ ? reassemble_payload(datagram) : std::nullopt;
   if (!payload) {
     return std::nullopt;
   }
-  if (is_restart) {
-    restart_time_ = times.arrival_time;
-  }
-  if (!is_connected_ || is_restart || datagram.epoch != epoch_) {
+  if (!is_connected_ || datagram.epoch != epoch_) {
     start_connection(datagram.epoch);
   } else if (const SequenceNumber expected = last_sequence_ + 1; datagram.sequence > expected) {
     events_.push_back(
         {.epoch = stream_epoch_, .detail = Gap{expected, datagram.sequence - expected}});
   }
   last_sequence_ = datagram.sequence;
-  last_arrival_time_ = times.arrival_time;
   return payload;
+}
+
+void RelayReceiver::handle_robot_restart(TimePoint now) {
+  if (std::exchange(epoch_, 0) != 0) {
+    restart_time_ = now;
+  }
 }
 
 void RelayReceiver::start_connection(Epoch epoch) {

@@ -7,23 +7,18 @@
 
 namespace mpdgram::daemon {
 
-struct RelayTimes {
-  TimePoint capture_time;  ///< At or before the true capture time.
-  TimePoint arrival_time;  ///< At or after the true arrival at the operator.
-};
-
 /// Restores one robot's stream at an operator, from what any number of gateways relay: increasing
 /// (epoch, sequence number) order, with the gaps and resets of both legs.
-///
-/// A robot that has lost its disk and its clock can return with a lower epoch through a gateway
-/// that does not know it. Capture times tell its datagrams from delayed ones, and the stream
-/// continues with a greater epoch than the robot's own.
 class RelayReceiver {
  public:
   /// Returns the payload to deliver, which is valid until the next call. Returns nothing if
   /// `datagram` is out of order or only a part of one.
   [[nodiscard]] std::optional<Payload> handle_datagram(const RelayedDatagram& datagram,
-                                                       const RelayTimes& times);
+                                                       TimePoint capture_time);
+  /// Accepts any epoch again, but no datagram from before `now`. A restarted robot that has lost
+  /// its disk and its clock can have a lower epoch, and the stream then continues with a greater
+  /// one.
+  void handle_robot_restart(TimePoint now);
   void handle_reset(const RelayedReset& reset);
   /// For a reset of the operator's leg. If the robot's connection outlives it, the stream continues
   /// with a greater epoch.
@@ -44,8 +39,7 @@ class RelayReceiver {
   Epoch stream_epoch_ = 0;
   bool is_connected_ = false;
   SequenceNumber last_sequence_ = 0;
-  TimePoint last_arrival_time_{};
-  /// A datagram with an earlier capture time may be from before the robot lost its epoch.
+  /// A datagram with an earlier capture time may be from the robot's previous process.
   TimePoint restart_time_ = TimePoint::min();
   std::optional<Position> fragment_position_;
   std::vector<std::byte> fragment_bytes_;

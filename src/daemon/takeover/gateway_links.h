@@ -1,0 +1,54 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "daemon/status/snapshot.h"
+#include "daemon/takeover/control_message.h"
+#include "daemon/takeover/send_map.h"
+#include "mpdgram/robot.h"
+#include "runtime/io/poller.h"
+
+namespace mpdgram::daemon {
+
+/// An operator's connection to one gateway.
+struct GatewayLink {
+  std::unique_ptr<Robot> endpoint;
+  std::string name;
+  ConnectionState state;
+  /// The latest answer on the current connection.
+  std::optional<GatewayAnswer> answer;
+  /// For each command, the SendId that the applications know it by.
+  SendMap<SendId> command_ids;
+
+  /// A refusal is ignored, because the operator repeats its messages.
+  void send_message(const ControlMessage& message) const;
+};
+
+/// An operator's connections to all gateways, by poller token. Their addresses are stable.
+class GatewayLinks {
+ public:
+  GatewayLinks(io::Poller& poller, std::uint64_t first_token)
+      : poller_(poller), next_token_(first_token) {}
+
+  /// Adds one link for each gateway of `config`.
+  [[nodiscard]] Result<void> open_links(const RobotConfig& config);
+  /// `config` must have one gateway, and a state directory of its own.
+  [[nodiscard]] Result<void> add_link(const RobotConfig& config);
+
+  [[nodiscard]] GatewayLink& get_link(std::uint64_t token) { return links_.at(token); }
+  [[nodiscard]] auto begin() const { return links_.begin(); }
+  [[nodiscard]] auto end() const { return links_.end(); }
+
+  /// Returns why no robot answers, judged by the gateway at which requests progress furthest.
+  [[nodiscard]] std::string describe_silence() const;
+
+ private:
+  io::Poller& poller_;
+  std::uint64_t next_token_;
+  std::map<std::uint64_t, GatewayLink> links_;
+};
+
+}  // namespace mpdgram::daemon

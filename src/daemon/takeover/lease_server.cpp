@@ -1,0 +1,149 @@
+#include "daemon/takeover/lease_server.h"
+
+#include <algorithm>
+#include <numeric>
+
+namespace mpdgram::daemon {
+namespace {
+
+/// Covers the reconnect that follows a displacement.
+constexpr Duration kDisplacementReportDuration = std::chrono::seconds{3};
+
+std::chrono::milliseconds find_min_lifetime(std::span<const ChannelConfig> channels) {
+  Duration lifetime = channels.empty() ? kDefaultLifetime : kMaxLifetime;
+  for (const ChannelConfig& channel : channels) {
+    lifetime = std::min(lifetime, channel.send_options.lifetime);
+  }
+  return std::chrono::floor<std::chrono::milliseconds>(lifetime);
+}
+
+}  // namespace
+
+LeaseServer::LeaseServer(const RobotServiceConfig& config, const RobotIdentity& identity,
+                         Robot& robot, PortSet& ports)
+    : config_(config),
+      robot_(robot),
+      ports_(ports),
+      lease_(identity, config.lease_duration),
+      view_("robot", [this](const LeaseChange& change) {
+        ports_.handle_event({kOnlyPeer, epoch_, change}, change.operator_name);
+      }) {}
+
+void LeaseServer::handle_delivery(const Delivery& delivery) {
+  const TimePoint now = robot_.get_time();
+  const std::string& gateway_name = robot_.get_peer(delivery.peer)->name;
+  apply_lease_change(now);
+  if (delivery.channel != kControlChannel) {
+    write_command(!lease_.is_held(now), delivery, gateway_name);
+    return;
+  }
+  const auto message = decode_control_message(delivery.payload);
+  if (!message) {
+    send_message(message.error());
+    return;
+  }
+  if (const auto* command = std::get_if<Command>(&*message)) {
+    Delivery unwrapped = delivery;
+    unwrapped.channel = command->channel;
+    unwrapped.payload = command->payload;
+    write_command(lease_.admit_command(now, command->session), unwrapped, get_holder_name(now));
+    return;
+  }
+  delivery.receipt.confirm();
+  if (const auto* request = std::get_if<LeaseRequest>(&*message)) {
+    handle_request(now, delivery.capture_time, *request);
+  } else if (std::holds_alternative<RelayedGap>(*message)) {
+    ports_.handle_event({delivery.peer, delivery.epoch, Gap{delivery.sequence, 1}}, gateway_name);
+  }
+}
+
+void LeaseServer::handle_event(const Event& event) {
+  if (const auto* report = std::get_if<OutcomeReport>(&event.detail)) {
+    if (report->outcome == Outcome::refused) {
+      count_refusal(report->refusal_reason, report->count);
+    }
+    return;
+  }
+  const TimePoint now = robot_.get_time();
+  if (std::holds_alternative<Connected>(event.detail)) {
+    epoch_ = event.epoch;
+    if (lease_.is_held(now) || now < displacement_expiry_) {
+      send_status(now);
+    }
+  } else if (event.detail == EventDetail{Reset{ResetReason::superseded}} && event.epoch == epoch_) {
+    // This robot has no newer connection, so another one has authenticated with its key.
+    displacement_expiry_ = now + kDisplacementReportDuration;
+    health_.record_duplicate(now);
+  }
+}
+
+SendResult LeaseServer::send_batch(Batch batch, const SendOptions& options) {
+  SendResult result = robot_.send_batch(batch, options);
+  if (!result) {
+    count_refusal(result.error().reason, batch.size());
+  }
+  return result;
+}
+
+void LeaseServer::handle_request(TimePoint now, TimePoint send_time, const LeaseRequest& request) {
+  lease_.handle_request(now, send_time, request);
+  apply_lease_change(now);
+  send_status(now);
+  if (lease_.is_held_by(now, request)) {
+    health_.update_health(now, request.health);
+    drops_.count_drops(Direction::commands, MissCause::not_consumed, take_unconsumed_count());
+    drops_.flush_reports([this](const DropReport& report) { return send_message(report); });
+  } else if (request.health.has_duplicate) {
+    health_.record_duplicate(now);
+  }
+}
+
+void LeaseServer::write_command(bool is_permitted, const Delivery& delivery,
+                                std::string_view sender_name) {
+  if (is_permitted) {
+    ports_.write_delivery(delivery, sender_name);
+  } else {
+    ports_.reject_without_lease(kOnlyPeer, {&delivery.payload, 1});
+  }
+}
+
+void LeaseServer::apply_lease_change(TimePoint now) {
+  if (!view_.apply_status(now, lease_.get_status(now))) {
+    return;
+  }
+  health_.clear_health();
+  drops_ = {};
+  (void)take_unconsumed_count();
+  TransportPolicy policy = config_.endpoint.policy;
+  if (lease_.is_held(now)) {
+    policy = make_lease_policy(policy, config_.lease_weight);
+  }
+  robot_.set_profile(policy.profile);
+  (void)robot_.set_weight(policy.weight);  // The settings limit both weights to valid values.
+}
+
+void LeaseServer::count_refusal(RefusalReason reason, std::uint64_t count) {
+  drops_.count_drops(Direction::uplink, to_miss_cause(reason, MissCause::robot_link_full), count);
+}
+
+/// Returns how many datagrams the ports have failed to pass to applications since the last call.
+std::uint64_t LeaseServer::take_unconsumed_count() {
+  auto dropped = ports_.copy_counters(kOnlyPeer).dropped;
+  dropped[static_cast<std::size_t>(ChannelDropReason::receive_overflow)] = 0;
+  dropped[static_cast<std::size_t>(ChannelDropReason::not_lease_holder)] = 0;
+  const auto count = std::accumulate(dropped.begin(), dropped.end(), std::uint64_t{0});
+  return count - std::exchange(unconsumed_count_, count);
+}
+
+void LeaseServer::send_status(TimePoint now) {
+  LeaseStatus status = lease_.get_status(now);
+  status.has_duplicate = now < displacement_expiry_;
+  status.uplink_lifetime = find_min_lifetime(config_.channels);
+  send_message(status);  // The answer to the operator's next request replaces a refused status.
+}
+
+bool LeaseServer::send_message(const ControlMessage& message) {
+  return robot_.send(encode_control_message(message), kControlSendOptions).has_value();
+}
+
+}  // namespace mpdgram::daemon

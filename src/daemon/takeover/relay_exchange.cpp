@@ -1,0 +1,82 @@
+#include "daemon/takeover/relay_exchange.h"
+
+namespace mpdgram::daemon {
+namespace {
+
+/// The later reports of a connection wait for a held receipt, and their sender waits for 4 s.
+constexpr Duration kReceiptTimeout = std::chrono::milliseconds{2500};
+
+}  // namespace
+
+bool RelayExchange::post_message(std::size_t worker_index, const RelayMessage& message) {
+  const bool is_posted = mailboxes_[worker_index]->post_message(message);
+  if (!is_posted) {
+    counters_.count_drops(ChannelDropReason::relay_overflow);
+  }
+  return is_posted;
+}
+
+ReceiptId RelayExchange::hold_receipt(const Delivery& delivery) {
+  held_receipts_.emplace(next_receipt_number_,
+                         HeldReceipt{delivery.receipt, gateway_.get_time() + kReceiptTimeout});
+  return {worker_index_, next_receipt_number_++};
+}
+
+void RelayExchange::settle_receipt(const Settlement& settlement) {
+  const auto entry = held_receipts_.extract(settlement.receipt_number);
+  if (entry && settlement.outcome == Outcome::delivered) {
+    entry.mapped().receipt.confirm();
+  } else if (entry && settlement.outcome == Outcome::unknown) {
+    entry.mapped().receipt.mark_unknown();
+  }
+}
+
+void RelayExchange::expire_receipts(TimePoint now) {
+  while (!held_receipts_.empty() && held_receipts_.begin()->second.expiry <= now) {
+    settle_receipt({held_receipts_.begin()->first, Outcome::unknown});
+  }
+}
+
+std::optional<RefusalReason> RelayExchange::send_batch(PeerId peer, const RelayBatch& batch) {
+  const std::vector<Payload> payloads{batch.messages.begin(), batch.messages.end()};
+  const SendResult result = gateway_.send_batch(peer, payloads, batch.options);
+  if (!result) {
+    return result.error().reason;
+  }
+  for (std::size_t index = 0; batch.first_receipt && index < payloads.size(); ++index) {
+    const auto [worker_index, number] = *batch.first_receipt;
+    sent_datagrams_.add_datagram(peer, *result + index, {worker_index, number + index});
+  }
+  return std::nullopt;
+}
+
+bool RelayExchange::send_message(PeerId peer, const ControlMessage& message,
+                                 const SendOptions& options) {
+  return gateway_.send(peer, encode_control_message(message), options).has_value();
+}
+
+void RelayExchange::discard_batch(const RelayBatch& batch) {
+  for (std::size_t index = 0; batch.first_receipt && index < batch.messages.size(); ++index) {
+    const auto [worker_index, number] = *batch.first_receipt;
+    report_outcome({worker_index, number + index}, Outcome::refused);
+  }
+}
+
+std::uint32_t RelayExchange::handle_outcome(PeerId peer, const OutcomeReport& report) {
+  std::uint32_t count = 0;
+  sent_datagrams_.remove_datagrams(peer, report, [&](auto /*index*/, const ReceiptId& id) {
+    report_outcome(id, report.outcome);
+    ++count;
+  });
+  return count;
+}
+
+void RelayExchange::report_outcome(const ReceiptId& id, Outcome outcome) {
+  if (id.worker_index == worker_index_) {
+    settle_receipt({id.number, outcome});
+  } else {
+    post_message(id.worker_index, Settlement{id.number, outcome});
+  }
+}
+
+}  // namespace mpdgram::daemon

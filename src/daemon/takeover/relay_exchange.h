@@ -1,0 +1,120 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include <absl/container/btree_map.h>
+
+#include "daemon/channels/channel_counters.h"
+#include "daemon/channels/delivery.h"
+#include "daemon/common/mailbox.h"
+#include "daemon/takeover/control_message.h"
+#include "daemon/takeover/send_map.h"
+#include "mpdgram/gateway.h"
+
+namespace mpdgram::daemon {
+
+/// Refers to a Receipt from another thread.
+struct ReceiptId {
+  std::size_t worker_index = 0;
+  std::uint64_t number = 0;
+};
+
+/// Control messages that a leg sends together or not at all.
+struct RelayBatch {
+  std::vector<EncodedMessage> messages;
+  SendOptions options = kControlSendOptions;
+  /// If the messages carry application datagrams, the first of their consecutive receipts.
+  std::optional<ReceiptId> first_receipt;
+};
+
+/// One connection of an operator.
+struct OperatorRoute {
+  std::size_t worker_index = 0;
+  PeerId peer{};
+  Epoch epoch = 0;
+};
+
+struct ToRobotLeg {
+  OperatorRoute route;
+  std::string operator_name;
+  RelayBatch batch;
+};
+
+struct ToOperatorLeg {
+  OperatorRoute route;
+  std::size_t robot_worker_index = 0;
+  RelayBatch batch;
+};
+
+/// The second leg's outcome of a relayed datagram.
+struct Settlement {
+  std::uint64_t receipt_number = 0;
+  Outcome outcome = Outcome::unknown;
+};
+
+using RelayMessage = std::variant<ToRobotLeg, ToOperatorLeg, Settlement>;
+/// One mailbox per worker.
+using RelayMailboxes = std::vector<std::unique_ptr<Mailbox<RelayMessage>>>;
+
+/// Passes datagrams from the worker that received them to the one that sends them on, and their
+/// outcomes back. A relayed datagram is thus delivered on its first leg only once it is delivered
+/// on its second.
+class RelayExchange {
+ public:
+  RelayExchange(Gateway& gateway, const RelayMailboxes& mailboxes, std::size_t worker_index,
+                ChannelCounters& counters)
+      : gateway_(gateway),
+        mailboxes_(mailboxes),
+        worker_index_(worker_index),
+        counters_(counters) {}
+  RelayExchange(const RelayExchange&) = delete;
+  RelayExchange& operator=(const RelayExchange&) = delete;
+  ~RelayExchange() { expire_receipts(kNever); }
+
+  /// Returns false if the worker's mailbox is full.
+  bool post_message(std::size_t worker_index, const RelayMessage& message);
+  [[nodiscard]] std::span<const RelayMessage> take_messages() {
+    return mailboxes_[worker_index_]->take_messages();
+  }
+
+  /// Keeps the receipt of `delivery` until its Settlement. Numbers are consecutive.
+  ReceiptId hold_receipt(const Delivery& delivery);
+  void settle_receipt(const Settlement& settlement);
+  void expire_receipts(TimePoint now);
+
+  /// Returns the reason if `batch` is refused, which leaves its receipts unsettled.
+  std::optional<RefusalReason> send_batch(PeerId peer, const RelayBatch& batch);
+  /// Returns true if `message` is accepted.
+  bool send_message(PeerId peer, const ControlMessage& message,
+                    const SendOptions& options = kControlSendOptions);
+  /// Makes the datagrams of `batch` a gap of their first leg.
+  void discard_batch(const RelayBatch& batch);
+  /// Returns how many of the datagrams in `report` were relayed.
+  std::uint32_t handle_outcome(PeerId peer, const OutcomeReport& report);
+
+  [[nodiscard]] const Gateway& get_gateway() const { return gateway_; }
+  [[nodiscard]] std::size_t get_worker_index() const { return worker_index_; }
+  [[nodiscard]] std::size_t get_worker_count() const { return mailboxes_.size(); }
+  [[nodiscard]] ChannelCounters& get_counters() { return counters_; }
+
+ private:
+  struct HeldReceipt {
+    Receipt receipt;
+    TimePoint expiry;
+  };
+
+  void report_outcome(const ReceiptId& id, Outcome outcome);
+
+  Gateway& gateway_;
+  const RelayMailboxes& mailboxes_;
+  std::size_t worker_index_;
+  ChannelCounters& counters_;
+  absl::btree_map<std::uint64_t, HeldReceipt> held_receipts_;
+  std::uint64_t next_receipt_number_ = 0;
+  SendMap<ReceiptId> sent_datagrams_;
+};
+
+}  // namespace mpdgram::daemon

@@ -1,0 +1,120 @@
+#include "daemon/takeover/takeover_health.h"
+
+#include <utility>
+
+#include "daemon/common/logging.h"
+
+namespace mpdgram::daemon {
+namespace {
+
+/// Longer than the usual interval between two scrapes of the metrics.
+constexpr Duration kDuplicateReportDuration = std::chrono::seconds{60};
+constexpr std::uint8_t kMinDownMissPercent = 90;
+constexpr std::string_view kDuplicateText =
+    "two running robots use this robot's key or name; give each robot its own key, and every "
+    "gateway the same robots file";
+
+std::string_view get_traffic_name(Direction direction) {
+  return direction == Direction::commands ? "commands" : "datagrams to the operator";
+}
+
+std::string describe_miss_cause(MissCause cause, std::chrono::milliseconds base_age) {
+  switch (cause) {
+    case MissCause::lost:
+      break;
+    case MissCause::too_slow:
+      return describe_distance(base_age);
+    case MissCause::robot_link_full:
+      return "the robot's link lacks the capacity; lower the bit rate";
+    case MissCause::operator_link_full:
+      return "the operator's link lacks the capacity; lower the bit rate or use a faster link";
+    case MissCause::too_large:
+      return "they exceed the payload limit; send smaller datagrams";
+    case MissCause::disconnected:
+      return "a leg has no usable path; check the paths in the gateway's status";
+    case MissCause::not_lease_holder:
+      return "the robot had not confirmed the lease; wait for it";
+    case MissCause::not_consumed:
+      return "no application on the robot reads them; check the robot's channels and applications";
+    case MissCause::gateway_overloaded:
+      return "the gateway is overloaded; add workers or gateways";
+  }
+  return "they are lost or delayed in the network; check the paths in the gateway's status";
+}
+
+std::string describe_direction(Direction direction, const TakeoverHealth& health) {
+  const DirectionHealth& state = health.get_direction(direction);
+  return fmt::format("{}% of the {} do not arrive: {}", state.miss_percent,
+                     get_traffic_name(direction),
+                     describe_miss_cause(state.cause, health.base_age));
+}
+
+}  // namespace
+
+MissCause to_miss_cause(RefusalReason reason, MissCause congestion_cause) {
+  switch (reason) {
+    case RefusalReason::would_block:
+      return congestion_cause;
+    case RefusalReason::paths_too_slow:
+    case RefusalReason::expired:
+      return MissCause::too_slow;
+    case RefusalReason::too_large:
+    case RefusalReason::invalid_argument:
+      return MissCause::too_large;
+    default:
+      return MissCause::disconnected;
+  }
+}
+
+std::string describe_distance(std::chrono::milliseconds base_age) {
+  return fmt::format(
+      "the paths are too slow, because the round trips of both legs take {} ms of the lifetime; "
+      "set clock_error_ms on the robot, the gateways and the operator if their clocks are "
+      "synchronized, raise lifetime_ms, or connect from nearer the gateway",
+      base_age.count());
+}
+
+std::string describe_drops(Direction direction, MissCause cause, std::uint32_t count,
+                           std::chrono::milliseconds base_age) {
+  return fmt::format("{} {}: {}", count, get_traffic_name(direction),
+                     describe_miss_cause(cause, base_age));
+}
+
+void HealthReporter::update_health(TimePoint now, const TakeoverHealth& health) {
+  for (const Direction direction : kDirections) {
+    const DirectionHealth& previous = health_.get_direction(direction);
+    const DirectionHealth& latest = health.get_direction(direction);
+    if (latest.miss_percent > 0 && (previous.miss_percent == 0 || previous.cause != latest.cause)) {
+      log_message(LogLevel::warning, "{}: {}", robot_name_, describe_direction(direction, health));
+    } else if (latest.miss_percent == 0 && previous.miss_percent > 0) {
+      log_message(LogLevel::info, "{}: the {} arrive again", robot_name_,
+                  get_traffic_name(direction));
+    }
+  }
+  health_ = health;
+  if (health.has_duplicate) {
+    record_duplicate(now);
+  }
+}
+
+void HealthReporter::record_duplicate(TimePoint now) {
+  if (now >= std::exchange(duplicate_expiry_, now + kDuplicateReportDuration)) {
+    log_message(LogLevel::error, "{}: {}", robot_name_, kDuplicateText);
+  }
+}
+
+TakeoverDiagnosis HealthReporter::get_diagnosis(TimePoint now) const {
+  TakeoverDiagnosis diagnosis;
+  if (now < duplicate_expiry_) {
+    diagnosis.causes.emplace_back(kDuplicateText);
+  }
+  for (const Direction direction : kDirections) {
+    if (const auto miss_percent = health_.get_direction(direction).miss_percent; miss_percent > 0) {
+      diagnosis.causes.push_back(describe_direction(direction, health_));
+      diagnosis.is_down = diagnosis.is_down || miss_percent >= kMinDownMissPercent;
+    }
+  }
+  return diagnosis;
+}
+
+}  // namespace mpdgram::daemon

@@ -1,0 +1,104 @@
+"""A takeover stays with one robot, and a robot with one operator."""
+
+import itertools
+import signal
+
+import pytest
+
+from daemons import wait_until
+from takeover import Takeover, has_cause, send_command, send_until
+
+DUPLICATE_CAUSE = "two running robots use"
+
+
+def start_clone(takeover, gateway):
+    return takeover.start_other_robot(takeover.link.robot.key._replace(name="clone"), [gateway])
+
+
+def find_other_gateway(link):
+    """Returns the robot's own gateway if there is no other."""
+    return next((item for item in link.gateways if item is not link.gateway), link.gateway)
+
+
+def check_isolation_until(is_done, description, link, operator, other_robot):
+    send_until(
+        is_done, description,
+        (operator.console, operator.command_address, b"drive"),
+        (link.client, link.robot_address, b"video"),
+        (other_robot.application, other_robot.uplink_address, b"other video"),
+    )
+    other_robot.application.receive_payloads(0.2)
+    assert other_robot.application.history == []
+    assert b"other video" not in operator.console.history
+    assert "acquired the lease" not in other_robot.read_log()
+
+
+@pytest.mark.parametrize("gateway_count", [1, 2])
+def test_clone_gets_no_command_and_is_reported_everywhere(fleet, gateway_count):
+    takeover = Takeover(fleet, gateway_count)
+    link, alice = takeover.link, takeover.start_operator("alice")
+    send_command(alice, link, b"before")
+
+    clone = start_clone(takeover, find_other_gateway(link))
+
+    daemons = [alice, link.robot, clone, *link.gateways]
+    check_isolation_until(
+        lambda: b"drive" in link.client.history
+        and all(DUPLICATE_CAUSE in daemon.read_log() for daemon in daemons),
+        "every daemon logs the duplicate", link, alice, clone,
+    )
+    assert all(has_cause(daemon, DUPLICATE_CAUSE) for daemon in daemons)
+
+
+def test_robots_that_displace_each_other_are_reported_without_operator(fleet):
+    takeover = Takeover(fleet, 1)
+    clone = start_clone(takeover, takeover.link.gateway)
+    for daemon in [takeover.link.robot, clone, takeover.link.gateway]:
+        daemon.wait_for_log(DUPLICATE_CAUSE)
+
+
+def test_clone_does_not_inherit_takeover_of_crashed_robot(fleet):
+    takeover = Takeover(fleet, 1)
+    link, alice = takeover.link, takeover.start_operator("alice")
+    send_command(alice, link, b"before")
+
+    link.robot.stop(signal.SIGKILL)
+    clone = start_clone(takeover, link.gateway)
+
+    check_isolation_until(alice.popen.poll, "the operator fails", link, alice, clone)
+    assert "another robot answers as r1" in alice.read_log()
+
+
+def test_swapped_keys_do_not_redirect_takeover(fleet):
+    other_key = fleet.authorize_robot("r2")
+    takeover = Takeover(fleet, 1)
+    link, alice = takeover.link, takeover.start_operator("alice")
+    other_robot = takeover.start_other_robot(other_key, link.gateways)
+    send_command(alice, link, b"before")
+
+    fleet.robots_path.write_text(f"r1 {other_key.public_key}\nr2 {link.robot.key.public_key}\n")
+
+    check_isolation_until(alice.popen.poll, "the operator fails", link, alice, other_robot)
+    assert "reassigned in the robots file" in alice.read_log()
+
+
+def test_supervisor_preempts_operator_without_overlap_but_no_supervisor(fleet):
+    takeover = Takeover(fleet, 2, ["--workers=3"], ["--lease-ms=60000"])
+    link, alice = takeover.link, takeover.start_operator("alice")
+    send_command(alice, link, b"alice")
+
+    sue = takeover.start_operator("sue")
+    send_until(
+        lambda: alice.popen.poll() and b"sue" in link.client.history, "the supervisor drives",
+        (alice.console, alice.command_address, b"alice"),
+        (sue.console, sue.command_address, b"sue"),
+        (link.client, link.robot_address, b"video"),
+    )
+
+    assert [sender for sender, _ in itertools.groupby(link.client.history)] == [b"alice", b"sue"]
+    assert "the lease of r1 was taken by supervisor sue" in alice.read_log()
+    assert "operator alice lost the lease to a supervisor" in link.robot.read_log()
+    sam = takeover.start_operator("sam")
+    wait_until(lambda: has_cause(sam, "sue holds its lease"), "the second supervisor waits")
+    sam.wait_for_log("waiting: operator sue")
+    assert "sam" not in link.robot.read_log().split()
