@@ -22,6 +22,7 @@ ssize_t sendmsg(int descriptor, const struct msghdr* message, int flags) {
 
 #else
 
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name): glibc uses reserved names.
 int setsockopt(int descriptor, int level, int name, const void* value, socklen_t size) {
 #if defined(DEFAULT_SEND_BUFFER)
   static const int max_buffer_size = 212992;
