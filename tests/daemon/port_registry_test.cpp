@@ -24,7 +24,7 @@ class PortRegistryTest : public FileTest {
  protected:
   /// Opens and closes the channel of `robot_name`.
   SocketAddress get_source(PortRegistry& registry, const std::string& robot_name) const {
-    return registry.open_channel(robot_name, config).value().get_socket().get_local_address();
+    return registry.open_socket(robot_name, config).value().socket.get_local_address();
   }
 
   /// Returns the lines that a registry without saved state saves for `robots`.
@@ -47,7 +47,7 @@ TEST_F(PortRegistryTest, NeverGivesPortOfRevokedRobotToAnotherAcrossRestarts) {
   std::set<std::uint16_t> ports;
   for (const std::string prefix : {"first-", "second-", "third-"}) {
     PortRegistry registry{get_directory()};
-    ASSERT_TRUE(registry.load_ports());
+    registry.load_ports();
     for (const Peer& robot : make_robots(prefix)) {
       ports.insert(get_source(registry, robot.name).port);
     }
@@ -94,8 +94,8 @@ TEST_F(PortRegistryTest, FirstRobotToConnectCannotTakeAssignedPort) {
 
 TEST_F(PortRegistryTest, ReplacesPortThatAnotherSocketHolds) {
   PortRegistry registry{get_directory()};
-  const UdpChannel holder = registry.open_channel("r1", config).value();
-  EXPECT_NE(get_source(registry, "r1").port, holder.get_socket().get_local_address().port);
+  const ChannelSocket holder = registry.open_socket("r1", config).value();
+  EXPECT_NE(get_source(registry, "r1").port, holder.socket.get_local_address().port);
 }
 
 TEST_F(PortRegistryTest, EqualNameInAnotherFleetDoesNotDisplaceRobot) {
@@ -103,14 +103,33 @@ TEST_F(PortRegistryTest, EqualNameInAnotherFleetDoesNotDisplaceRobot) {
   const SocketAddress expected = get_source(registry, "r1");
   ChannelConfig other_config = config;
   ++other_config.forward->port;
-  const auto other_channel = PortRegistry{get_directory()}.open_channel("r1", other_config).value();
+  const auto other_channel = PortRegistry{get_directory()}.open_socket("r1", other_config).value();
   EXPECT_EQ(get_source(registry, "r1"), expected);
 }
 
-TEST_F(PortRegistryTest, RejectsSavedPortWithTwoOwners) {
-  write_file("channel-ports", "r1 0 40000\nr2 0 40000\n");
-  EXPECT_THAT(get_error(PortRegistry{get_directory()}.load_ports()),
-              HasSubstr("channel-ports:2: port 40000 is repeated"));
+TEST_F(PortRegistryTest, KeepsIntactLinesOfDamagedFile) {
+  PortRegistry first_registry{get_directory() / "other"};
+  const std::uint16_t port = get_source(first_registry, "r1").port;
+  write_file("channel-ports",
+             fmt::format("{1}\nr2 0 {0}\nr1 0 {0}\nr3 0", port, std::string(99, 0)));
+  PortRegistry registry{get_directory()};
+  registry.load_ports();
+  EXPECT_NE(get_source(registry, "r1").port, port);
+}
+
+TEST_F(PortRegistryTest, ReusesPortsOfRemovedRobotsWhenFewAreLeft) {
+  {
+    PortRegistry registry{get_directory()};
+    for (int generation = 0; generation < 40; ++generation) {
+      registry.assign_ports(make_robots(fmt::format("g{}-", generation)), {&config, 1});
+    }
+  }
+  std::ifstream file{get_directory() / "channel-ports"};
+  std::size_t count = 0;
+  for (std::string line; std::getline(file, line);) {
+    count += line.starts_with("g39-") ? 1 : 0;
+  }
+  EXPECT_EQ(count, kRobotCount);
 }
 
 }  // namespace

@@ -1,200 +1,303 @@
-#include "daemon/channels/udp_channel.h"
+// UDP channels between real application sockets and a mock of the transport.
 
-#include "daemon/channels/channel_header.h"
+#include <map>
+#include <thread>
+
+#include "daemon/channels/forward_host.h"
+#include "daemon/channels/udp_port.h"
 #include "daemon/support.h"
-#include "runtime/io/poller.h"
 
 namespace mpdgram::daemon {
 namespace {
 
-io::UdpSocket open_application() {
-  return io::UdpSocket::open({.local_address = parse_ip_address("127.0.0.1").value()}).value();
+using testing::Each;
+
+io::UdpSocket open_application(io::UdpSocketOptions options = {}) {
+  if (options.local_address.family == AddressFamily::unspecified) {
+    options.local_address = parse_ip_address("127.0.0.1").value();
+  }
+  return io::UdpSocket::open(options).value();
 }
 
-class UdpChannelTest : public FileTest {
+class UdpChannelTest : public testing::Test, public PeerSender, public api::ForwardingReceiver {
+ public:
+  SendResult send_batch(PeerId /*peer*/, Batch batch, const SendOptions& /*options*/) override {
+    if (refusal_reason || std::ranges::max(batch, {}, &Payload::size).size() > kMaxPayloadSize) {
+      return tl::unexpected{Refusal{refusal_reason.value_or(RefusalReason::too_large)}};
+    }
+    std::ranges::transform(batch, std::back_inserter(sent_texts), to_text);
+    return SendId{sent_texts.size() - batch.size()};
+  }
+  [[nodiscard]] SendRate get_send_rate(PeerId /*peer*/) const override { return {}; }
+  [[nodiscard]] std::size_t get_max_payload_size(PeerId /*peer*/) const override { return 0; }
+  std::optional<TakenDatagram> take_datagram() override { return std::nullopt; }
+  void settle_datagram(const DeliveryId& id, Disposition disposition) override {
+    EXPECT_TRUE(dispositions.try_emplace(id.sequence, disposition).second);
+  }
+
  protected:
-  void send_to_channel(io::UdpSocket& sender, const std::string& text) const {
-    SocketAddress address = *config.forward;
-    address.port = channel.get_socket().get_local_address().port;
-    ASSERT_EQ(sender.send_to(address, to_payload(text)), 0);
+  /// Opens a channel with `config`, and returns its address.
+  SocketAddress open_channel() {
+    config.forward = config.forward.value_or(application.get_local_address());
+    EXPECT_EQ(get_error(add_udp_port(ports, {&config, 1})), "");
+    write_channel("first");
+    list_dispositions();
+    const SocketAddress address = application.receive(storage).front().route.remote;
+    dispositions.clear();
+    next_sequence = 0;
+    return address;
   }
 
-  /// Returns the payloads that a transport with the limit kMaxPayloadSize accepts.
-  std::vector<std::string> read_channel() {
-    EXPECT_TRUE(io::wait_until_readable(channel.get_socket().get_descriptor(), 10s));
-    std::vector<std::string> texts;
-    const auto send_batch = [&](Batch batch, const SendOptions& /*options*/) -> SendResult {
-      if (std::ranges::max(batch, {}, &Payload::size).size() > kMaxPayloadSize) {
-        return tl::unexpected{Refusal{RefusalReason::too_large}};
+  void write_channel(std::string_view text, Duration remaining_lifetime = 1h) {
+    const TimePoint deadline = io::read_host_time() + remaining_lifetime;
+    const SequenceNumber sequence = next_sequence++;
+    ports.write_delivery({.sequence = sequence,
+                          .capture_time = deadline - lifetime,
+                          .deadline = deadline,
+                          .payload = to_payload(text),
+                          .receipt = {*this, {.sequence = sequence}}},
+                         "r1");
+  }
+
+  void run_until(const std::function<bool()>& condition) {
+    ports.flush();
+    const TimePoint deadline = io::read_host_time() + 20s;
+    while (!condition()) {
+      ASSERT_LT(io::read_host_time(), deadline);
+      for (const std::uint64_t token : poller.wait_for_events(5ms)) {
+        ports.handle_readable(token);
       }
-      std::ranges::transform(batch, std::back_inserter(texts), to_text);
-      return 0;
-    };
-    channel.read_datagrams(storage, send_batch, counters);
-    return texts;
+    }
   }
 
-  void write_channel(std::string_view text, Duration remaining_lifetime) {
-    channel.write_datagram(
-        {.deadline = io::read_host_time() + remaining_lifetime, .payload = to_payload(text)}, "r1",
-        counters);
+  /// Waits until every written datagram is settled.
+  std::vector<Disposition> list_dispositions() {
+    run_until([&] { return dispositions.size() == next_sequence; });
+    std::vector<Disposition> values;
+    std::ranges::transform(dispositions, std::back_inserter(values),
+                           [](const auto& entry) { return entry.second; });
+    return values;
   }
 
-  void append_to_batch(std::string_view text, Duration remaining_lifetime = 1h) {
-    egress_batch.append_delivery(
-        {.deadline = io::read_host_time() + remaining_lifetime, .payload = to_payload(text)});
-  }
-
-  std::vector<std::string> read_application(std::size_t datagram_count) {
+  std::vector<std::string> read_application(std::size_t min_count) {
     std::vector<std::string> texts;
-    while (texts.size() < datagram_count &&
-           io::wait_until_readable(application.get_descriptor(), 10s)) {
+    run_until([&] {
       for (const ReceivedPacket& packet : application.receive(storage)) {
         texts.emplace_back(to_text(packet.bytes));
       }
-    }
+      return texts.size() >= min_count;
+    });
     return texts;
   }
 
   [[nodiscard]] std::uint64_t get_drop_count(ChannelDropReason reason) const {
-    return counters.dropped[static_cast<std::size_t>(reason)];
+    return ports.copy_counters(kOnlyPeer).dropped[static_cast<std::size_t>(reason)];
+  }
+
+  static std::string encode_notice(const HeaderRecord& record) {
+    return to_text(HeaderEncoder{}.encode_record(record, 0, "r1"));
   }
 
   io::UdpSocket application = open_application();
-  ChannelConfig config{.forward = application.get_local_address()};
-  UdpChannel channel = UdpChannel::open(config).value();
-  io::ReceiveBatch storage = make_ingress_batch();
-  DeliveryBatch egress_batch;
-  ChannelCounters counters;
+  ChannelConfig config;
+  Duration lifetime = 1h;
+  std::optional<RefusalReason> refusal_reason;
+  std::vector<std::string> sent_texts;
+  std::uint64_t next_sequence = 0;
+  std::map<std::uint64_t, Disposition> dispositions;
+  io::ReceiveBatch storage{256};
+  io::Poller poller = io::Poller::open().value();
+  PortSet ports{*this, poller, PortSet::Peers::single};
 };
 
-TEST_F(UdpChannelTest, RechecksDeadlineAtHandOver) {
-  write_channel("late", -1ns);
-  write_channel("fresh", 1h);
-  ASSERT_TRUE(io::wait_until_readable(application.get_descriptor(), 10s));
-  EXPECT_EQ(to_text(application.receive(storage).front().bytes), "fresh");
+TEST_F(UdpChannelTest, DatagramThatExpiresBeforeHandOverIsGap) {
+  open_channel();
+  write_channel("a");
+  write_channel("b", -1ns);
+  write_channel("c");
+  EXPECT_THAT(list_dispositions(),
+              ElementsAre(Disposition::delivered, Disposition::dropped, Disposition::delivered));
+  EXPECT_THAT(read_application(2), ElementsAre("a", "c"));
   EXPECT_EQ(get_drop_count(ChannelDropReason::expired), 1);
 }
 
 TEST_F(UdpChannelTest, ReportsExpiryAtHandOverAsGap) {
   config.has_header = true;
+  open_channel();
   write_channel("late", -1ns);
-  ASSERT_TRUE(io::wait_until_readable(application.get_descriptor(), 10s));
-  HeaderBuffer buffer;
-  EXPECT_EQ(to_text(application.receive(storage).front().bytes),
-            to_text(encode_notice({.detail = Gap{0, 1}}, 0, "r1", buffer).value()));
+  EXPECT_THAT(read_application(1), ElementsAre(encode_notice({RecordType::gap, 1})));
 }
 
-TEST_F(UdpChannelTest, AcceptsRepliesFromForwardAddressOnly) {
-  io::UdpSocket other_application = open_application();
-  send_to_channel(other_application, "other");
-  send_to_channel(application, "reply");
-  EXPECT_THAT(read_channel(), ElementsAre("reply"));
-}
-
-TEST_F(UdpChannelTest, RefusesOversizedDatagramWithoutAffectingItsBurst) {
-  for (const std::string& text : {std::string{"a"}, std::string(5000, 'x'), std::string{}}) {
-    send_to_channel(application, text);
+TEST_F(UdpChannelTest, ExactlyTheDatagramsThatFitReceiveBufferAreDelivered) {
+  application = open_application({.receive_buffer_size = 16'000});
+  open_channel();
+  for (int index = 0; index < 100; ++index) {
+    write_channel(std::string(1200, 'x'));
   }
-  std::vector<std::string> texts;
-  while (counters.received < 3 && !HasFailure()) {
-    std::ranges::move(read_channel(), std::back_inserter(texts));
-  }
-  EXPECT_THAT(texts, ElementsAre("a", ""));
+  const auto delivered_count = std::ranges::count(list_dispositions(), Disposition::delivered);
+  EXPECT_GE(delivered_count, 10);
+  EXPECT_EQ(read_application(0).size(), delivered_count);
+  EXPECT_EQ(get_drop_count(ChannelDropReason::application_overflow), 100 - delivered_count);
+  EXPECT_EQ(application.get_receive_drop_count(), 0);
 }
 
-TEST_F(UdpChannelTest, CountsClosedForwardPort) {
+TEST_F(UdpChannelTest, DatagramIsUnknownIfAnotherSenderOverflowsSocket) {
+  application = open_application({.receive_buffer_size = 16'000});
+  open_channel();
+  write_channel("a");
+  ports.flush();
+  while (application.get_receive_drop_count() == 0) {
+    application.send_to(application.get_local_address(), to_payload("other"));
+  }
+  EXPECT_THAT(list_dispositions(), ElementsAre(Disposition::unknown));
+}
+
+TEST_F(UdpChannelTest, StopsDuringStallAndReportsGapAfterwards) {
+  config.has_header = true;
+  lifetime = kDefaultLifetime;
+  open_channel();
+  write_channel("unread");
+  ports.flush();
+  std::this_thread::sleep_for(100ms);
+  write_channel("a");
+  write_channel("b");
+  EXPECT_THAT(list_dispositions(),
+              ElementsAre(Disposition::delivered, Disposition::dropped, Disposition::dropped));
+  EXPECT_EQ(get_drop_count(ChannelDropReason::application_stalled), 2);
+
+  EXPECT_EQ(read_application(2).at(1),
+            encode_notice({.type = RecordType::gap, .count = 2, .sequence = 1}));
+  write_channel("resumed");
+  EXPECT_EQ(list_dispositions().back(), Disposition::delivered);
+}
+
+class ClosedPortTest : public UdpChannelTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(ClosedPortTest, DatagramsAreGapsUntilApplicationReturns) {
+  if (GetParam()) {
+    config.listen = parse_ip_address("127.0.0.1").value();
+  }
+  // No other test binds to this address while the port is closed.
+  application = open_application(
+      {.local_address = parse_ip_address(GetParam() ? "127.0.7.1" : "127.0.7.2").value()});
+  open_channel();
   application = open_application();
-  write_channel("unread", 1h);
-  EXPECT_THAT(read_channel(), IsEmpty());
-  EXPECT_EQ(get_drop_count(ChannelDropReason::port_unreachable), 1);
+  std::this_thread::sleep_for(5ms);
+  for (int index = 0; index < 3; ++index) {
+    write_channel("lost");
+    ports.flush();
+  }
+  EXPECT_THAT(list_dispositions(), Each(Disposition::dropped));
+  EXPECT_EQ(get_drop_count(ChannelDropReason::port_unreachable), 3);
+
+  application = open_application({.local_address = *config.forward});
+  write_channel("resumed");
+  EXPECT_EQ(list_dispositions().back(), Disposition::delivered);
 }
+
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutListen, ClosedPortTest, testing::Bool());
 
 TEST_F(UdpChannelTest, BatchArrivesAsSeparateDatagramsInOrder) {
-  for (const char* text : {"aa", "bb", "c"}) {
-    append_to_batch(text);
+  open_channel();
+  std::vector<std::string> texts{"aa", "bb", "c", "d", "eee", "", "f"};
+  texts.insert(texts.end(), io::kMaxSegmentCount + 1, std::string(kMaxPayloadSize, 'x'));
+  for (const std::string& text : texts) {
+    write_channel(text);
   }
-  channel.write_batch(egress_batch, "r1", counters);
-  EXPECT_THAT(read_application(3), ElementsAre("aa", "bb", "c"));
-  EXPECT_EQ(counters.forwarded, 3);
+  EXPECT_THAT(list_dispositions(), Each(Disposition::delivered));
+  EXPECT_EQ(read_application(texts.size()), texts);
 }
 
 TEST_F(UdpChannelTest, EachDatagramOfBatchHasHeader) {
   config.has_header = true;
-  append_to_batch("aa");
-  append_to_batch("b");
-  channel.write_batch(egress_batch, "r1", counters);
+  open_channel();
+  write_channel("aa");
+  write_channel("b");
   const std::vector<std::string> texts = read_application(2);
-  ASSERT_EQ(texts.size(), 2);
-  EXPECT_EQ(texts[0].substr(kFixedHeaderSize), "r1aa");
-  EXPECT_EQ(texts[1].substr(kFixedHeaderSize), "r1b");
-}
-
-TEST_F(UdpChannelTest, RechecksEachDeadlineOfBatch) {
-  append_to_batch("a");
-  append_to_batch("b", -1ns);
-  append_to_batch("c");
-  channel.write_batch(egress_batch, "r1", counters);
-  EXPECT_THAT(read_application(2), ElementsAre("a", "c"));
-  EXPECT_EQ(get_drop_count(ChannelDropReason::expired), 1);
+  EXPECT_EQ(texts.at(0).substr(kFixedHeaderSize), "r1aa");
+  EXPECT_EQ(texts.at(1).substr(kFixedHeaderSize), "r1b");
 }
 
 TEST_F(UdpChannelTest, SendsBatchIfKernelRefusesSegmentation) {
+  config.forward = application.get_local_address();
+  EgressTracker tracker{SocketInspector::open().value()};
+  HeaderEncoder encoder;
+  ChannelContext context{kOnlyPeer, "r1", ports, ports.get_counters(kOnlyPeer), tracker, encoder};
+  UdpChannel channel{context, config, open_channel_socket(config).value()};
   // Segmentation requires UDP checksums.
   const int is_enabled = 1;
   ASSERT_EQ(setsockopt(channel.get_socket().get_descriptor(), SOL_SOCKET, SO_NO_CHECK, &is_enabled,
                        sizeof(is_enabled)),
             0);
-  append_to_batch("a");
-  append_to_batch("b");
-  channel.write_batch(egress_batch, "r1", counters);
+  const TimePoint deadline = io::read_host_time() + 1h;
+  channel.get_egress().write_deliveries(
+      std::array<Delivery, 2>{{{.deadline = deadline, .payload = to_payload("a")},
+                               {.deadline = deadline, .payload = to_payload("b")}}});
   EXPECT_THAT(read_application(2), ElementsAre("a", "b"));
-  EXPECT_EQ(counters.forwarded, 2);
 }
 
-TEST_F(UdpChannelTest, BatchHasOnePeerAndChannel) {
-  append_to_batch("a");
-  EXPECT_TRUE(egress_batch.can_append({.payload = to_payload("b")}));
-  EXPECT_FALSE(egress_batch.can_append({.peer = PeerId{1}, .payload = to_payload("b")}));
-  EXPECT_FALSE(egress_batch.can_append({.channel = 1, .payload = to_payload("b")}));
+TEST_F(UdpChannelTest, AcceptsRepliesFromForwardAddressOnly) {
+  const SocketAddress address = open_channel();
+  open_application().send_to(address, to_payload("other"));
+  application.send_to(address, to_payload("reply"));
+  run_until([&] { return !sent_texts.empty(); });
+  EXPECT_THAT(sent_texts, ElementsAre("reply"));
 }
 
-TEST_F(UdpChannelTest, BatchRejectsSizesThatSegmentationWouldChange) {
-  append_to_batch("aa");
-  EXPECT_FALSE(egress_batch.can_append({.payload = to_payload("bbb")}));
-  EXPECT_FALSE(egress_batch.can_append({}));
-  append_to_batch("b");
-  EXPECT_FALSE(egress_batch.can_append({.payload = to_payload("c")}));
-}
-
-TEST_F(UdpChannelTest, BatchEndsAtMaxSegmentCount) {
-  const std::string text(kMaxPayloadSize, 'x');
-  while (egress_batch.can_append({.payload = to_payload(text)})) {
-    append_to_batch(text);
+TEST_F(UdpChannelTest, RefusesOversizedDatagramWithoutAffectingItsBurst) {
+  const SocketAddress address = open_channel();
+  for (const std::string& text : {std::string{"a"}, std::string(5000, 'x'), std::string{}}) {
+    application.send_to(address, to_payload(text));
   }
-  channel.write_batch(egress_batch, "r1", counters);
-  EXPECT_EQ(read_application(io::kMaxSegmentCount), std::vector(io::kMaxSegmentCount, text));
+  run_until([&] { return sent_texts.size() >= 2; });
+  EXPECT_THAT(sent_texts, ElementsAre("a", ""));
 }
 
-std::size_t get_length(const std::vector<Duration>& arrival_times) {
-  std::vector<ReceivedPacket> packets;
-  std::ranges::transform(arrival_times, std::back_inserter(packets), [](Duration time) {
-    return ReceivedPacket{.arrival_time = kStart + time};
-  });
-  return get_burst_length(packets);
+TEST_F(UdpChannelTest, ReportsImmediateAndLaterRefusals) {
+  config.has_header = true;
+  const SocketAddress address = open_channel();
+  application.send_to(address, to_payload("accepted"));
+  run_until([&] { return !sent_texts.empty(); });
+  refusal_reason = RefusalReason::would_block;
+  application.send_to(address, to_payload("refused"));
+  HeaderRecord expected{
+      .type = RecordType::refused, .count = 1, .payload = to_payload("would_block")};
+  EXPECT_THAT(read_application(1), ElementsAre(encode_notice(expected)));
+
+  ports.handle_event({.detail = OutcomeReport{.count = 5, .outcome = Outcome::refused}}, "r1");
+  expected.payload = to_payload("expired");
+  EXPECT_THAT(read_application(1), ElementsAre(encode_notice(expected)));
 }
 
-TEST(BurstTest, EndsAtGapBetweenArrivals) {
-  EXPECT_EQ(get_length({0us}), 1);
-  EXPECT_EQ(get_length({0us, 20us, 40us}), 3);
-  EXPECT_EQ(get_length({0us, 20us, 1000us, 1020us}), 2);
+/// Returns the sizes of the bursts that a daemon offers if it reads each datagram as it arrives.
+std::vector<std::size_t> list_burst_sizes(const std::vector<Duration>& arrival_times) {
+  BurstAssembler assembler{true};
+  std::vector<std::size_t> sizes;
+  const auto pop_bursts = [&](TimePoint now) {
+    while (!assembler.is_empty() && assembler.get_completion_time() <= now) {
+      sizes.push_back(assembler.pop_burst().batch.size());
+    }
+  };
+  for (const Duration time : arrival_times) {
+    pop_bursts(kStart + time);
+    assembler.append_datagram(kStart + time, {}, {});
+  }
+  pop_bursts(kNever);
+  return sizes;
 }
 
-TEST(BurstTest, IsolatesOversizedPacket) {
-  std::vector<std::byte> oversized(kMaxPayloadSize + 1);
-  const std::array<ReceivedPacket, 4> packets{{{}, {}, {.bytes = oversized}, {}}};
-  EXPECT_EQ(get_burst_length(packets), 2);
-  EXPECT_EQ(get_burst_length(std::span{packets}.subspan(2)), 1);
+TEST(BurstTest, WaitsForRestOfFrameOnceApplicationHasWrittenBurst) {
+  EXPECT_THAT(list_burst_sizes({0us, 20us, 40us, 33'000us, 33'020us, 33'040us, 66'000us}),
+              ElementsAre(1, 2, 3, 1));
+}
+
+TEST(BurstTest, NeverDelaysEvenlySpacedDatagrams) {
+  BurstAssembler assembler{true};
+  for (TimePoint now = kStart; now < kStart + 100ms; now += 1ms) {
+    assembler.append_datagram(now, {}, to_payload("a"));
+    EXPECT_LE(assembler.get_completion_time(), now);
+    EXPECT_EQ(to_text(assembler.pop_burst().batch.front()), "a");
+  }
 }
 
 TEST(BurstTest, SplitsContinuousStream) {
@@ -202,7 +305,45 @@ TEST(BurstTest, SplitsContinuousStream) {
   for (Duration time{}; time < 10ms; time += 200us) {
     arrival_times.push_back(time);
   }
-  EXPECT_EQ(get_length(arrival_times), 11);
+  EXPECT_THAT(list_burst_sizes(arrival_times), ElementsAre(1, 20, 20, 9));
+}
+
+TEST(BurstTest, RefusalCoversRestOfFrameOnly) {
+  BurstAssembler assembler{true};
+  for (const Duration time : {0us, 20us, 2000us, 4000us, 33'000us}) {
+    assembler.append_datagram(kStart + time, {}, {});
+  }
+  EXPECT_FALSE(assembler.pop_burst().follows_refusal);
+  assembler.handle_refusal();
+  EXPECT_TRUE(assembler.pop_burst().follows_refusal);
+  EXPECT_TRUE(assembler.pop_burst().follows_refusal);
+  EXPECT_FALSE(assembler.pop_burst().follows_refusal);
+}
+
+TEST(ConsumerQueueTest, MeasuresDelayOfSlowReaderButNotOfBusyOne) {
+  ConsumerQueue slow{kStart, {}};
+  ConsumerQueue busy{kStart, {}};
+  for (std::size_t step = 1; step <= 100; ++step) {
+    slow.handle_send({2, 1000});
+    slow.handle_sample(kStart + step * 10ms, {.queue_size = step * 1280});
+    busy.handle_send({2, 1000});
+    busy.handle_sample(kStart + step * 10ms, {.queue_size = 1280});
+  }
+  EXPECT_GE(slow.get_delay(), 500ms);
+  EXPECT_LE(busy.get_delay(), 10ms);
+}
+
+TEST(ForwardHostTest, LeavesOnlyAddressThatFailsOrIsNoLongerListed) {
+  const std::array<SocketAddress, 2> addresses{{{.port = 1}, {.port = 2}}};
+  const auto moved = std::span{addresses}.last(1);
+  const ForwardState silent{addresses[0], kDistantPast, kDistantPast};
+  EXPECT_EQ(select_forward_address(kStart, silent, addresses), std::nullopt);
+  EXPECT_EQ(select_forward_address(kStart, silent, {}), std::nullopt);
+  EXPECT_EQ(select_forward_address(kStart, silent, moved), addresses[1]);
+  EXPECT_EQ(select_forward_address(kStart, {addresses[0], kStart, kDistantPast}, moved),
+            std::nullopt);
+  EXPECT_EQ(select_forward_address(kStart, {addresses[1], kDistantPast, kStart}, addresses),
+            addresses[0]);
 }
 
 }  // namespace

@@ -18,7 +18,7 @@ Key = namedtuple("Key", "name path public_key")
 Record = namedtuple("Record", "type channel count epoch sequence age_us remaining_us name payload")
 
 HEADER = struct.Struct(">BBBBIQQII")
-RECORD_TYPES = ["datagram", "gap", "connected", "reset", "unreachable", "reachable"]
+RECORD_TYPES = ["datagram", "gap", "connected", "reset", "unreachable", "reachable", "refused"]
 
 
 def wait_until(get_value, description, timeout_s=TIMEOUT_S):

@@ -84,7 +84,7 @@ def test_robot_forwards_commands_to_application_that_never_sends(fleet):
 def test_oversized_datagram_is_refused_and_not_truncated(link):
     link.client.send_datagram(bytes(3000), link.robot_address)
 
-    link.robot.wait_for_log("refused a datagram of at least 1401 bytes")
+    link.robot.wait_for_log("as too_large: one had 3000 bytes")
     link.robot.wait_for_status(
         lambda status: status["datagrams"]["refused"] == {"too_large": 1}, "refusal is counted"
     )

@@ -17,12 +17,18 @@ enum class ChannelDropReason : std::uint8_t {
   not_lease_holder,      ///< The sender may not command the robot under its current lease.
   relay_overflow,        ///< The queue to another worker was full.
   relay_refused,         ///< At an operator: the gateway or the robot has reported the drop.
+  application_stalled,   ///< The application had not read its earlier datagrams in time.
+  application_overflow,  ///< The application's receive buffer was full.
+  unconfirmed,           ///< Sent to the application, which may not have got it.
+  frame_refused,         ///< The start of the datagram's frame was refused.
+  unidentified_robot,    ///< Neither the address nor the header of a reply identifies the robot.
 };
 
-inline constexpr std::array<std::string_view, 9> kChannelDropReasonNames{
-    "expired",          "unconfigured_channel", "no_destination",
-    "port_unreachable", "socket_error",         "receive_overflow",
-    "not_lease_holder", "relay_overflow",       "relay_refused"};
+inline constexpr auto kChannelDropReasonNames = std::to_array<std::string_view>(
+    {"expired", "unconfigured_channel", "no_destination", "port_unreachable", "socket_error",
+     "receive_overflow", "not_lease_holder", "relay_overflow", "relay_refused",
+     "application_stalled", "application_overflow", "unconfirmed", "frame_refused",
+     "unidentified_robot"});
 
 [[nodiscard]] constexpr std::string_view to_string(ChannelDropReason reason) {
   return kChannelDropReasonNames[static_cast<std::size_t>(reason)];

@@ -11,55 +11,26 @@ namespace {
 using std::chrono::microseconds;
 
 constexpr std::uint8_t kHeaderVersion = 1;
+constexpr std::size_t kMaxHeaderNameSize = 255;
 
-enum class RecordType : std::uint8_t { datagram, gap, connected, reset, unreachable, reachable };
-
-struct Record {
-  RecordType type = RecordType::datagram;
-  ChannelId channel = 0;
-  std::uint64_t count = 0;
-  Epoch epoch = 0;
-  SequenceNumber sequence = 0;
-  Duration age_bound{};
-  Duration remaining_lifetime{};
-  Payload payload;
-};
-
-Payload encode_record(const Record& record, std::string_view peer_name, HeaderBuffer& buffer) {
-  const std::string_view name = peer_name.substr(0, kMaxHeaderNameSize);
-  wire::ByteWriter writer{buffer};
-  writer.write_integer<1>(kHeaderVersion);
-  writer.write_integer<1>(static_cast<std::uint8_t>(record.type));
-  writer.write_integer<1>(record.channel);
-  writer.write_integer<1>(name.size());
-  writer.write_integer<4>(
-      std::min<std::uint64_t>(record.count, std::numeric_limits<std::uint32_t>::max()));
-  writer.write_integer<8>(record.epoch);
-  writer.write_integer<8>(record.sequence);
-  writer.write_integer<4>(std::chrono::ceil<microseconds>(record.age_bound).count());
-  writer.write_integer<4>(std::chrono::floor<microseconds>(record.remaining_lifetime).count());
-  writer.write_bytes(std::as_bytes(std::span{name}));
-  writer.write_bytes(record.payload);
-  return std::span{buffer}.first(writer.get_size());
+std::array<std::byte, 4> encode_prefix(RecordType type, ChannelId channel, std::string_view name) {
+  return {std::byte{kHeaderVersion}, static_cast<std::byte>(type), std::byte{channel},
+          static_cast<std::byte>(name.size())};
 }
 
 }  // namespace
 
-Payload encode_delivery(const Delivery& delivery, std::string_view peer_name, TimePoint now,
-                        HeaderBuffer& buffer) {
-  return encode_record({.channel = delivery.channel,
-                        .count = 1,
-                        .epoch = delivery.epoch,
-                        .sequence = delivery.sequence,
-                        .age_bound = now - delivery.capture_time,
-                        .remaining_lifetime = delivery.deadline - now,
-                        .payload = delivery.payload},
-                       peer_name, buffer);
+HeaderRecord make_header_record(const Delivery& delivery, TimePoint now) {
+  return {.count = 1,
+          .epoch = delivery.epoch,
+          .sequence = delivery.sequence,
+          .age_bound = now - delivery.capture_time,
+          .remaining_lifetime = delivery.deadline - now,
+          .payload = delivery.payload};
 }
 
-std::optional<Payload> encode_notice(const Event& event, ChannelId channel,
-                                     std::string_view peer_name, HeaderBuffer& buffer) {
-  Record record{.channel = channel, .epoch = event.epoch};
+std::optional<HeaderRecord> make_header_record(const Event& event) {
+  HeaderRecord record{.epoch = event.epoch};
   if (const auto* gap = std::get_if<Gap>(&event.detail)) {
     record.type = RecordType::gap;
     record.sequence = gap->first_sequence;
@@ -74,7 +45,36 @@ std::optional<Payload> encode_notice(const Event& event, ChannelId channel,
   } else {
     return std::nullopt;
   }
-  return encode_record(record, peer_name, buffer);
+  return record;
+}
+
+std::optional<Payload> strip_header(Payload datagram, ChannelId channel, std::string_view name) {
+  const auto prefix = encode_prefix(RecordType::datagram, channel, name);
+  const std::size_t header_size = kFixedHeaderSize + name.size();
+  if (datagram.size() < header_size || !std::ranges::equal(datagram.first(prefix.size()), prefix) ||
+      !std::ranges::equal(datagram.subspan(kFixedHeaderSize, name.size()),
+                          std::as_bytes(std::span{name}))) {
+    return std::nullopt;
+  }
+  return datagram.subspan(header_size);
+}
+
+Payload HeaderEncoder::encode_record(const HeaderRecord& record, ChannelId channel,
+                                     std::string_view peer_name) {
+  const std::string_view name = peer_name.substr(0, kMaxHeaderNameSize);
+  std::vector<std::byte>& buffer = buffers_[record_count_++ % buffers_.size()];
+  buffer.resize(kFixedHeaderSize + name.size() + record.payload.size());
+  wire::ByteWriter writer{buffer};
+  writer.write_bytes(encode_prefix(record.type, channel, name));
+  writer.write_integer<4>(
+      std::min<std::uint64_t>(record.count, std::numeric_limits<std::uint32_t>::max()));
+  writer.write_integer<8>(record.epoch);
+  writer.write_integer<8>(record.sequence);
+  writer.write_integer<4>(std::chrono::ceil<microseconds>(record.age_bound).count());
+  writer.write_integer<4>(std::chrono::floor<microseconds>(record.remaining_lifetime).count());
+  writer.write_bytes(std::as_bytes(std::span{name}));
+  writer.write_bytes(record.payload);
+  return buffer;
 }
 
 }  // namespace mpdgram::daemon

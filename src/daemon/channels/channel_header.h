@@ -1,26 +1,57 @@
 #pragma once
 
-// The optional header of the UDP datagrams to an application. docs/configuration.md has the layout.
+// The optional header of the UDP datagrams to an application. docs/channels.md has the layout.
 
 #include <array>
 #include <optional>
 #include <string_view>
+#include <vector>
 
 #include "daemon/channels/delivery.h"
+#include "runtime/io/udp_socket.h"
 
 namespace mpdgram::daemon {
 
 inline constexpr std::size_t kFixedHeaderSize = 32;
-inline constexpr std::size_t kMaxHeaderNameSize = 255;
 
-using HeaderBuffer = std::array<std::byte, kFixedHeaderSize + kMaxHeaderNameSize + kMaxPayloadSize>;
+enum class RecordType : std::uint8_t {
+  datagram,
+  gap,
+  connected,
+  reset,
+  unreachable,
+  reachable,
+  refused
+};
 
-/// Returns the header and the payload of `delivery` in `buffer`, with the age at `now`.
-[[nodiscard]] Payload encode_delivery(const Delivery& delivery, std::string_view peer_name,
-                                      TimePoint now, HeaderBuffer& buffer);
-/// Returns the notice of `event` in `buffer`, or nothing if its type has no notice.
-[[nodiscard]] std::optional<Payload> encode_notice(const Event& event, ChannelId channel,
-                                                   std::string_view peer_name,
-                                                   HeaderBuffer& buffer);
+struct HeaderRecord {
+  RecordType type = RecordType::datagram;
+  std::uint64_t count = 0;
+  Epoch epoch = 0;
+  SequenceNumber sequence = 0;
+  Duration age_bound{};
+  Duration remaining_lifetime{};
+  Payload payload;
+};
+
+/// Returns the record of `delivery`, with the age at `now`.
+[[nodiscard]] HeaderRecord make_header_record(const Delivery& delivery, TimePoint now);
+/// Returns nothing if the type of `event` has no notice.
+[[nodiscard]] std::optional<HeaderRecord> make_header_record(const Event& event);
+
+/// Returns the payload of `datagram` if it has the header of a datagram with `channel` and `name`.
+[[nodiscard]] std::optional<Payload> strip_header(Payload datagram, ChannelId channel,
+                                                  std::string_view name);
+
+class HeaderEncoder {
+ public:
+  /// Returns the header and the payload. The latest io::kMaxSegmentCount results are valid.
+  [[nodiscard]] Payload encode_record(const HeaderRecord& record, ChannelId channel,
+                                      std::string_view peer_name);
+
+ private:
+  std::array<std::vector<std::byte>, io::kMaxSegmentCount> buffers_;
+  std::size_t record_count_ = 0;
+};
 
 }  // namespace mpdgram::daemon

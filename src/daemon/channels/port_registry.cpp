@@ -1,11 +1,13 @@
 #include "daemon/channels/port_registry.h"
 
+#include <set>
 #include <sstream>
 #include <vector>
 
 #include "base/error.h"
 #include "core/crypto/hash.h"
 #include "core/wire/byte_io.h"
+#include "daemon/common/logging.h"
 #include "daemon/config/peer_file.h"
 #include "runtime/io/text_file.h"
 
@@ -33,18 +35,28 @@ std::uint16_t derive_port(std::string_view robot_name, ChannelId channel,
   return static_cast<std::uint16_t>(kFirstPort + hash % kPortCount);
 }
 
-/// Returns an address from 127.1.0.0 to 127.254.255.255 if `forward` is on IPv4 loopback, where the
-/// host owns all of them, and otherwise the wildcard address. It depends on all of `forward`,
-/// so that two fleets with equal robot names can share a host.
-SocketAddress derive_ip_address(std::string_view robot_name, const SocketAddress& forward) {
+/// Returns an address of `config.source_network`, or one from 127.1.0.0 to 127.254.255.255 if
+/// `forward` is on IPv4 loopback, and otherwise the wildcard address. A loopback address depends on
+/// all of `forward`, so that two fleets with equal robot names can share a host.
+SocketAddress derive_ip_address(std::string_view robot_name, const ChannelConfig& config) {
+  const SocketAddress& forward = *config.forward;
   SocketAddress address{.family = forward.family};
-  if (forward.family == AddressFamily::ipv4 && forward.ip[0] == kLoopbackNetwork) {
+  if (forward.family != AddressFamily::ipv4) {
+    return address;
+  }
+  if (forward.ip[0] == kLoopbackNetwork) {
     const crypto::Digest digest =
         crypto::compute_sha256({std::as_bytes(std::span{forward.ip}),
                                 crypto::to_big_endian(forward.port), crypto::to_bytes(robot_name)});
     address.ip = {
         kLoopbackNetwork, static_cast<std::uint8_t>(1 + std::to_integer<int>(digest[0]) % 254),
         std::to_integer<std::uint8_t>(digest[1]), std::to_integer<std::uint8_t>(digest[2])};
+  } else if (const auto& network = config.source_network) {
+    const crypto::Digest digest = crypto::compute_sha256({crypto::to_bytes(robot_name)});
+    const std::uint32_t host_number =
+        1 + wire::ByteReader{digest}.read_integer<std::uint32_t>() % (network->host_mask - 1);
+    wire::ByteWriter{std::as_writable_bytes(std::span{address.ip})}.write_integer<4>(
+        (network->address & ~network->host_mask) | host_number);
   }
   return address;
 }
@@ -54,10 +66,11 @@ SocketAddress derive_ip_address(std::string_view robot_name, const SocketAddress
 PortRegistry::PortRegistry(const std::filesystem::path& state_directory)
     : writer_(state_directory / "channel-ports", [this] { return format_ports(); }) {}
 
-Result<void> PortRegistry::load_ports() {
+void PortRegistry::load_ports() {
   const auto text = read_optional_text_file(writer_.get_path(), kMaxFileSize);
   if (!text) {
-    return tl::unexpected{text.error()};
+    log_message(LogLevel::warning, "ignoring the saved ports: {}", text.error().message);
+    return;
   }
   const std::scoped_lock lock{mutex_};
   for (const TextLine& line : split_content_lines(*text)) {
@@ -65,33 +78,43 @@ Result<void> PortRegistry::load_ports() {
     std::string name;
     std::uint16_t channel = 0;
     std::uint16_t port = 0;
-    if (!(fields >> name >> channel >> port)) {
-      return make_error("{}:{}: expected NAME CHANNEL PORT", writer_.get_path().string(),
-                        line.number);
-    }
-    if (!owners_.try_emplace(port, name, static_cast<ChannelId>(channel)).second) {
-      return make_error("{}:{}: port {} is repeated", writer_.get_path().string(), line.number,
-                        port);
+    if (!(fields >> name >> channel >> port) || port < kFirstPort ||
+        !owners_.try_emplace(port, name, static_cast<ChannelId>(channel)).second) {
+      log_message(LogLevel::warning, "{}:{}: ignoring a damaged line", writer_.get_path().string(),
+                  line.number);
+      writer_.request_write();
     }
   }
-  return {};
 }
 
 void PortRegistry::assign_ports(std::span<const Peer> peers,
                                 std::span<const ChannelConfig> channels) {
-  const auto assign_port = [this](const Owner& owner) {
-    for (std::size_t index = 0; index < kCandidateCount; ++index) {
-      if (reserve_port(owner, derive_port(owner.first, owner.second, index))) {
-        return;
-      }
-    }
-  };
+  std::vector<Owner> owners;
   for (const Peer& peer : peers) {
-    if (!get_operator_name(peer) && count_reserved_ports() < kMaxAssignedPortCount) {
-      for (const ChannelConfig& config : channels) {
-        assign_port({peer.name, config.send_options.channel});
+    for (const ChannelConfig& config : channels) {
+      if (!get_operator_name(peer)) {
+        owners.emplace_back(peer.name, config.send_options.channel);
       }
     }
+  }
+  if (count_reserved_ports() + owners.size() > kMaxAssignedPortCount) {
+    release_ports_except(owners);
+  }
+  for (const Owner& owner : owners) {
+    for (std::size_t index = 0; index < kCandidateCount; ++index) {
+      if (count_reserved_ports() >= kMaxAssignedPortCount ||
+          reserve_port(owner, derive_port(owner.first, owner.second, index))) {
+        break;
+      }
+    }
+  }
+}
+
+void PortRegistry::release_ports_except(std::span<const Owner> current_owners) {
+  const std::set<Owner> kept{current_owners.begin(), current_owners.end()};
+  const std::scoped_lock lock{mutex_};
+  if (std::erase_if(owners_, [&](const auto& entry) { return !kept.contains(entry.second); }) > 0) {
+    writer_.request_write();
   }
 }
 
@@ -106,25 +129,25 @@ std::string PortRegistry::format_ports() {
   return text;
 }
 
-Result<UdpChannel> PortRegistry::open_channel(const std::string& robot_name,
-                                              const ChannelConfig& config) {
+Result<ChannelSocket> PortRegistry::open_socket(const std::string& robot_name,
+                                                const ChannelConfig& config) {
   const Owner owner{robot_name, config.send_options.channel};
-  SocketAddress source = derive_ip_address(robot_name, *config.forward);
+  SocketAddress source = derive_ip_address(robot_name, config);
   int failure_count = 0;
   for (std::size_t index = 0; index < kCandidateCount; ++index) {
     source.port = derive_port(robot_name, owner.second, index);
     if (!is_available(owner, source.port)) {
       continue;
     }
-    auto channel = UdpChannel::open(config, source);
-    if (channel ? reserve_port(owner, source.port) : ++failure_count > kMaxOpenFailureCount) {
-      return channel;
+    auto socket = open_channel_socket(config, source).map([&](ChannelSocket opened) {
+      return ChannelSocket{std::move(opened.socket), !io::is_wildcard(source)};
+    });
+    if (socket ? reserve_port(owner, source.port) : ++failure_count > kMaxOpenFailureCount) {
+      return socket;
     }
   }
-  return make_error(
-      "the UDP ports from {} are reserved in {}; stop the gateway and delete the lines of robots "
-      "that no longer exist",
-      kFirstPort, writer_.get_path().string());
+  return make_error("no UDP port from {} is free; list fewer robots or channels on this gateway",
+                    kFirstPort);
 }
 
 bool PortRegistry::is_available(const Owner& owner, std::uint16_t port) {

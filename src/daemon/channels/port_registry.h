@@ -11,28 +11,27 @@
 
 namespace mpdgram::daemon {
 
-/// Gives each robot and channel of a gateway a source address that no other robot gets.
+/// Gives each robot and channel of a gateway a source address of its own.
 ///
-/// A UDP application sends its commands to that address, also after the gateway has restarted, so
-/// the address must not depend on the order of connections or on the disk. The IP address is a hash
-/// of the robot's name where the application is on IPv4 loopback. The port is the first one without
-/// an owner in a sequence of hashes of the name and the channel; the saved owners matter only where
-/// an edit of the robots file would resolve a collision differently. Thread-safe.
+/// A UDP application sends its commands to that address, also after the gateway has restarted with
+/// another robots file and an empty disk. Only an IP address that is a hash of the robot's name
+/// identifies the robot then. The 15 bits of a port cannot, so ports are merely kept stable: each
+/// is the first one without an owner in a sequence of hashes, and owners are saved. Thread-safe.
 class PortRegistry {
  public:
   explicit PortRegistry(const std::filesystem::path& state_directory);
 
-  /// Reads the saved ports, if any. Those of revoked robots stay reserved.
-  [[nodiscard]] Result<void> load_ports();
+  /// Reads the saved ports, if any. Skips what is damaged, with a warning.
+  void load_ports();
   /// Reserves the ports of the robots in `peers`, in their order, so that appending a robot changes
-  /// no other port. Call it before they can connect.
+  /// no other port. Frees the ports of other robots and channels once few are left.
   void assign_ports(std::span<const Peer> peers, std::span<const ChannelConfig> channels);
   /// Returns why the ports could not be saved, or an empty string.
   [[nodiscard]] std::string get_save_error() const { return writer_.get_error(); }
 
-  /// Opens the channel on its port. If another process has that, reserves an additional one.
-  [[nodiscard]] Result<UdpChannel> open_channel(const std::string& robot_name,
-                                                const ChannelConfig& config);
+  /// Opens a socket on the channel's port. If another process has that, reserves an additional one.
+  [[nodiscard]] Result<ChannelSocket> open_socket(const std::string& robot_name,
+                                                  const ChannelConfig& config);
 
  private:
   using Owner = std::pair<std::string, ChannelId>;
@@ -40,12 +39,13 @@ class PortRegistry {
   /// Both return false if `port` has another owner.
   [[nodiscard]] bool is_available(const Owner& owner, std::uint16_t port);
   [[nodiscard]] bool reserve_port(const Owner& owner, std::uint16_t port);
+  void release_ports_except(std::span<const Owner> current_owners);
   [[nodiscard]] std::size_t count_reserved_ports();
   [[nodiscard]] std::string format_ports();
 
   std::mutex mutex_;
-  std::map<std::uint16_t, Owner> owners_;  ///< An entry is never changed or removed.
-  log::BackgroundFileWriter writer_;       ///< Last, because its thread reads the other members.
+  std::map<std::uint16_t, Owner> owners_;
+  log::BackgroundFileWriter writer_;  ///< Last, because its thread reads the other members.
 };
 
 }  // namespace mpdgram::daemon

@@ -57,7 +57,7 @@ ChannelCounters PortSet::remove_peer(PeerId peer) {
 
 SendResult PortSet::reject_without_lease(PeerId peer, Batch batch) {
   get_counters(to_port_peer(peer)).count_drops(ChannelDropReason::not_lease_holder, batch.size());
-  return tl::unexpected{Refusal{.reason = RefusalReason::not_connected}};
+  return tl::unexpected{Refusal{.reason = RefusalReason::not_lease_holder}};
 }
 
 ChannelCounters PortSet::copy_counters(PeerId peer) const {

@@ -3,45 +3,42 @@
 #include <algorithm>
 
 #include "base/error.h"
-#include "daemon/channels/channel_header.h"
 #include "daemon/common/logging.h"
 
 namespace mpdgram::daemon {
 namespace {
 
-using namespace std::chrono_literals;
-
 /// Holds several keyframes.
 constexpr int kListenBufferSize = 1 << 20;
-/// Fewer packets cannot have filled a receive buffer, so the drop counter is not worth reading.
-constexpr std::size_t kOverflowCheckThreshold = 32;
-/// A sender's consecutive system calls are closer than kMaxBurstGap. The datagrams of a batch share
-/// the capture time of the first, so kMaxBurstDuration bounds the lifetime that the last one loses.
-constexpr Duration kMaxBurstGap = 250us;
-constexpr Duration kMaxBurstDuration = 2ms;
+constexpr std::size_t kMaxUdpPayloadSize = 65535;
+constexpr std::size_t kReceiveCallCapacity = 4;
+/// Bounds the time that one flooded channel takes from the others.
+constexpr std::size_t kMaxReadCount = 256;
+/// Less cannot have filled a receive buffer, so the drop counter is not worth reading.
+constexpr SendSize kOverflowCheckThreshold{32, 32'000};
+/// An application whose socket cannot be observed keeps a channel for this long after it sent.
+constexpr Duration kUnobservedApplicationTimeout = 3s;
 
-bool is_too_large(const SendResult& result) {
-  return !result && result.error().reason == RefusalReason::too_large;
+/// Without this, only a connected socket reports ICMP errors, and only those of a closed port.
+Result<void> enable_error_queue(const io::UdpSocket& socket, AddressFamily family) {
+  const auto enable = [&, value = 1](int level, int name) {
+    return setsockopt(socket.get_descriptor(), level, name, &value, sizeof(value)) == 0;
+  };
+  if (!enable(IPPROTO_IP, IP_RECVERR) ||
+      (family == AddressFamily::ipv6 && !enable(IPPROTO_IPV6, IPV6_RECVERR))) {
+    return io::make_system_error("cannot set IP_RECVERR");
+  }
+  return {};
 }
 
 }  // namespace
 
 io::ReceiveBatch make_ingress_batch() {
-  // The extra byte keeps a truncated datagram too large, so that the transport refuses it.
-  return io::ReceiveBatch{kIngressBatchSize, kMaxPayloadSize + 1};
+  return io::ReceiveBatch{kReceiveCallCapacity, kMaxUdpPayloadSize};
 }
 
-std::size_t get_burst_length(std::span<const ReceivedPacket> packets) {
-  const auto last = std::ranges::adjacent_find(packets, [&](const auto& packet, const auto& next) {
-    return std::max(packet.bytes.size(), next.bytes.size()) > kMaxPayloadSize ||
-           next.route.remote != packet.route.remote || next.arrival_time < packet.arrival_time ||
-           next.arrival_time > packet.arrival_time + kMaxBurstGap ||
-           next.arrival_time > packets.front().arrival_time + kMaxBurstDuration;
-  });
-  return std::min(packets.size(), static_cast<std::size_t>(last - packets.begin()) + 1);
-}
-
-Result<UdpChannel> UdpChannel::open(const ChannelConfig& config, const SocketAddress& source) {
+Result<ChannelSocket> open_channel_socket(const ChannelConfig& config,
+                                          const SocketAddress& source) {
   io::UdpSocketOptions options{.allows_fragmentation = true};
   if (config.listen) {
     options.local_address = *config.listen;
@@ -51,144 +48,147 @@ Result<UdpChannel> UdpChannel::open(const ChannelConfig& config, const SocketAdd
   }
   auto socket = io::UdpSocket::open(options);
   const auto result = socket.and_then([&](io::UdpSocket& opened) {
-    return config.listen ? Result<void>{} : opened.connect(*config.forward);
+    return check_all(enable_error_queue(opened, options.local_address.family),
+                     config.listen ? Result<void>{} : opened.connect(*config.forward));
   });
   if (!result) {
-    return make_error("channel {}: {}", config.send_options.channel, result.error().message);
+    return make_error(result.error().code, "channel {}: {}", config.send_options.channel,
+                      result.error().message);
   }
-  return UdpChannel{config, std::move(*socket)};
+  return ChannelSocket{std::move(*socket)};
 }
 
-void UdpChannel::read_datagrams(io::ReceiveBatch& storage, BatchHandler send_batch,
-                                ChannelCounters& counters) {
-  std::span<const ReceivedPacket> packets = socket_.receive(storage);
-  if (packets.empty() && !config_->listen) {
-    // A connected socket is also readable while it holds an ICMP error.
-    counters.count_drops(ChannelDropReason::port_unreachable);
+UdpChannel::UdpChannel(ChannelContext& context, const ChannelConfig& config, ChannelSocket socket)
+    : context_(context),
+      config_(config),
+      socket_(std::move(socket.socket)),
+      identifies_peer_(socket.identifies_peer) {
+  if (config.forward) {
+    egress_.set_destination(*config.forward);
   }
-  if (packets.size() >= kOverflowCheckThreshold) {
+}
+
+TimePoint UdpChannel::get_application_time() {
+  const EgressFlow* const flow = egress_.get_flow();
+  return flow != nullptr && flow->socket ? std::max(receive_time_, flow->lookup_time)
+                                         : receive_time_;
+}
+
+void UdpChannel::read_datagrams(TimePoint now, io::ReceiveBatch& storage) {
+  SendSize total;
+  for (bool has_more = true; has_more && total.datagram_count < kMaxReadCount;) {
+    const std::span<const ReceivedPacket> packets = socket_.receive(storage);
+    for (const ReceivedPacket& packet : packets) {
+      handle_datagram(now, packet);
+      total.byte_count += packet.bytes.size();
+    }
+    total.datagram_count += packets.size();
+    has_more = packets.size() == storage.get_capacity();
+  }
+  if (total.datagram_count == 0) {
+    egress_.read_errors();
+  } else if (total.datagram_count >= kOverflowCheckThreshold.datagram_count ||
+             total.byte_count >= kOverflowCheckThreshold.byte_count) {
     const auto previous = std::exchange(receive_drop_count_, socket_.get_receive_drop_count());
-    counters.count_drops(ChannelDropReason::receive_overflow, receive_drop_count_ - previous);
-  }
-  while (!packets.empty()) {
-    const auto burst = packets.first(config_->batches_bursts ? get_burst_length(packets) : 1);
-    packets = packets.subspan(burst.size());
-    const SocketAddress& source = burst.front().route.remote;
-    if (!config_->forward) {
-      destination_ = source;
-    }
-    // The kernel does not filter the packets that arrived between bind and connect.
-    if (config_->listen || source == destination_) {
-      counters.received += burst.size();
-      offer_burst(burst, send_batch);
+    if (receive_drop_count_ > previous) {
+      drop_datagrams(now, ChannelDropReason::receive_overflow, receive_drop_count_ - previous);
     }
   }
 }
 
-void UdpChannel::offer_burst(std::span<const ReceivedPacket> burst, BatchHandler send_batch) const {
-  std::array<Payload, kIngressBatchSize> payloads;
-  std::ranges::transform(burst, payloads.begin(), &ReceivedPacket::bytes);
-  const Batch batch = std::span{payloads}.first(burst.size());
-  SendOptions options = config_->send_options;
-  options.capture_time = burst.front().arrival_time;
-  if (!is_too_large(send_batch(batch, options))) {
-    return;
+void UdpChannel::handle_datagram(TimePoint now, const ReceivedPacket& packet) {
+  const SocketAddress& source = packet.route.remote;
+  const EgressFlow* const flow = egress_.get_flow();
+  if (flow != nullptr && source == flow->destination) {
+    receive_time_ = now;
+  } else if (!config_.listen) {
+    return;  // The kernel does not filter the packets that arrived between bind and connect.
+  } else if (!config_.forward && may_replace_destination(now, source)) {
+    egress_.set_destination(source);
+    receive_time_ = now;
   }
-  // A burst is only presumed to be one frame, so an oversized datagram must not affect the others.
-  for (const Payload& payload : batch) {
-    if (batch.size() == 1 || is_too_large(send_batch({&payload, 1}, options))) {
-      log_message(LogLevel::warning,
-                  "channel {}: refused a datagram of {}{} bytes as too_large; configure the "
-                  "application to send at most 1200 bytes",
-                  get_id(), payload.size() > kMaxPayloadSize ? "at least " : "", payload.size());
+  ++context_.counters.received;
+  std::optional<Payload> payload;
+  if (identifies_peer_) {
+    payload = packet.bytes;
+  } else if (config_.has_header) {
+    payload = strip_header(packet.bytes, config_.send_options.channel, context_.peer_name);
+  }
+  if (payload) {
+    bursts_.append_datagram(packet.arrival_time, source, *payload);
+  } else {
+    drop_datagrams(now, ChannelDropReason::unidentified_robot, 1);
+  }
+}
+
+bool UdpChannel::may_replace_destination(TimePoint now, const SocketAddress& source) {
+  EgressFlow* const flow = egress_.get_flow();
+  if (flow == nullptr) {
+    return true;
+  }
+  const bool is_silent = now > receive_time_ + kUnobservedApplicationTimeout;
+  const bool is_gone =
+      flow->is_local ? !context_.tracker.look_up_socket(now, *flow)
+                     : flow->error_time > receive_time_ || (is_silent && !io::is_loopback(source));
+  if (!is_gone && std::exchange(logged_source_, source) != source) {
+    log_message(LogLevel::warning,
+                "channel {}: {} sends too, but datagrams still go to {}, which sent first; set "
+                "forward to choose the receiver",
+                config_.send_options.channel, to_string(source), to_string(flow->destination));
+  }
+  return is_gone;
+}
+
+void UdpChannel::offer_burst(TimePoint now) {
+  const BurstAssembler::Burst burst = bursts_.pop_burst();
+  SendOptions options = config_.send_options;
+  options.capture_time = burst.capture_time;
+  if (burst.follows_refusal) {
+    drop_datagrams(now, ChannelDropReason::frame_refused, burst.batch.size());
+  } else if (!send_batch(now, burst.batch, options)) {
+    // A burst is only presumed to be a frame, so an oversized datagram must not affect the others.
+    for (const Payload& payload : burst.batch) {
+      send_batch(now, {&payload, 1}, options);
     }
   }
 }
 
-void UdpChannel::write_datagram(const Delivery& delivery, std::string_view peer_name,
-                                ChannelCounters& counters) {
-  if (!destination_) {
-    counters.count_drops(ChannelDropReason::no_destination);
-    return;
+bool UdpChannel::send_batch(TimePoint now, Batch batch, const SendOptions& options) {
+  const SendResult result = context_.ports.send_batch(context_.peer, batch, options);
+  if (result) {
+    refusals_.add_accepted_batch(now, *result, batch.size());
+    return true;
   }
-  // ECONNREFUSED reports the loss of an earlier datagram and sends nothing, so it is retried once.
-  int error_number = ECONNREFUSED;
-  for (int attempt = 0; attempt < 2 && error_number == ECONNREFUSED; ++attempt) {
-    const TimePoint now = io::read_host_time();
-    if (now > delivery.deadline) {
-      counters.count_drops(ChannelDropReason::expired);
-      write_notice({delivery.peer, delivery.epoch, Gap{delivery.sequence, 1}}, peer_name);
-      return;
-    }
-    HeaderBuffer buffer;
-    error_number = send_bytes(
-        config_->has_header ? encode_delivery(delivery, peer_name, now, buffer) : delivery.payload);
-    if (error_number == ECONNREFUSED) {
-      counters.count_drops(ChannelDropReason::port_unreachable);
-    }
+  const RefusalReason reason = result.error().reason;
+  if (reason == RefusalReason::would_block) {
+    bursts_.handle_refusal();
   }
-  if (error_number == 0) {
-    ++counters.forwarded;
-    delivery.receipt.confirm();
-    return;
+  if (reason != RefusalReason::too_large) {
+    refusals_.add_refusals(now, to_string(reason), batch.size());
+  } else if (batch.size() == 1) {
+    refusals_.add_oversized_datagram(now, batch.front().size());
+  } else {
+    return false;
   }
-  counters.count_drops(ChannelDropReason::socket_error);
-  log_message(LogLevel::warning, "channel {}: cannot send to {}: {}", get_id(),
-              to_string(*destination_), std::generic_category().message(error_number));
+  return true;
 }
 
-void UdpChannel::write_batch(const DeliveryBatch& batch, std::string_view peer_name,
-                             ChannelCounters& counters) {
-  const std::span<const Delivery> deliveries = batch.get_deliveries();
-  if (deliveries.size() > 1 && !config_->listen &&
-      try_send_segments(deliveries, peer_name, counters)) {
-    counters.forwarded += deliveries.size();
-    std::ranges::for_each(deliveries, &Receipt::confirm, &Delivery::receipt);
-    return;
-  }
-  for (const Delivery& delivery : deliveries) {
-    write_datagram(delivery, peer_name, counters);
+void UdpChannel::drop_datagrams(TimePoint now, ChannelDropReason reason, std::uint64_t count) {
+  context_.counters.count_drops(reason, count);
+  refusals_.add_refusals(now, to_string(reason), count);
+}
+
+void UdpChannel::handle_event(const Event& event) {
+  if (const auto* report = std::get_if<OutcomeReport>(&event.detail)) {
+    refusals_.handle_report(io::read_host_time(), *report);
+  } else {
+    egress_.write_event(event);
   }
 }
 
-bool UdpChannel::try_send_segments(std::span<const Delivery> deliveries, std::string_view peer_name,
-                                   ChannelCounters& counters) {
-  std::array<HeaderBuffer, io::kMaxSegmentCount> buffers;
-  std::array<Payload, io::kMaxSegmentCount> segments;
-  const TimePoint now = io::read_host_time();
-  for (std::size_t index = 0; index < deliveries.size(); ++index) {
-    const Delivery& delivery = deliveries[index];
-    if (now > delivery.deadline) {
-      return false;
-    }
-    segments[index] = config_->has_header
-                          ? encode_delivery(delivery, peer_name, now, buffers[index])
-                          : delivery.payload;
-  }
-  const int error_number = socket_.send_segments(std::span{segments}.first(deliveries.size()));
-  if (error_number == ECONNREFUSED) {
-    counters.count_drops(ChannelDropReason::port_unreachable);
-  }
-  return error_number == 0;
-}
-
-void UdpChannel::write_notice(const Event& event, std::string_view peer_name) {
-  if (!config_->has_header || !destination_) {
-    return;
-  }
-  HeaderBuffer buffer;
-  if (const auto notice = encode_notice(event, get_id(), peer_name, buffer)) {
-    send_bytes(*notice);
-  }
-}
-
-int UdpChannel::send_bytes(Payload bytes) {
-  if (config_->listen) {
-    return socket_.send_to(*destination_, bytes);
-  }
-  // Without an address, a connected socket skips the route lookup. sendmmsg gains nothing here,
-  // and would separate the deadline check from the send (journal/udp-channels.md).
-  return send(socket_.get_descriptor(), bytes.data(), bytes.size(), 0) < 0 ? errno : 0;
+void UdpChannel::write_reports(TimePoint now) {
+  refusals_.write_reports(now);
+  egress_.write_pending_gap(now);
 }
 
 }  // namespace mpdgram::daemon

@@ -1,70 +1,63 @@
 #pragma once
 
-#include <optional>
-#include <string_view>
-
-#include <absl/functional/function_ref.h>
-
-#include "daemon/channels/channel_counters.h"
-#include "daemon/channels/delivery_batch.h"
-#include "daemon/config/config.h"
-#include "runtime/io/udp_socket.h"
+#include "daemon/channels/burst_assembler.h"
+#include "daemon/channels/refusal_reporter.h"
 
 namespace mpdgram::daemon {
-
-/// The most datagrams that are read, and thereby offered, together: a keyframe of 150 kB.
-inline constexpr std::size_t kIngressBatchSize = 128;
-
-/// Receives datagrams from an application, with their capture time in the options.
-using BatchHandler = absl::FunctionRef<SendResult(Batch, const SendOptions&)>;
 
 /// Returns the storage for UdpChannel::read_datagrams, which all channels of a thread share.
 [[nodiscard]] io::ReceiveBatch make_ingress_batch();
 
-/// Returns how many packets at the start of `packets`, which is not empty, arrived back to back.
-/// A packet above kMaxPayloadSize is a burst by itself.
-[[nodiscard]] std::size_t get_burst_length(std::span<const ReceivedPacket> packets);
+struct ChannelSocket {
+  io::UdpSocket socket;
+  /// False if the socket's address may have belonged to another peer.
+  bool identifies_peer = true;
+};
+
+/// Binds to `config.listen`. Without it, binds to `source` (default: any) and accepts datagrams
+/// from `config.forward` only.
+[[nodiscard]] Result<ChannelSocket> open_channel_socket(const ChannelConfig& config,
+                                                        const SocketAddress& source = {});
 
 /// The socket through which one channel of one peer reaches a UDP application.
 class UdpChannel {
  public:
-  /// Binds to `config.listen`. Without it, binds to `source` (default: any) and accepts datagrams
-  /// from `config.forward` only. `config` must outlive the channel.
-  [[nodiscard]] static Result<UdpChannel> open(const ChannelConfig& config,
-                                               const SocketAddress& source = {});
+  /// `config` must outlive the channel.
+  UdpChannel(ChannelContext& context, const ChannelConfig& config, ChannelSocket socket);
 
-  [[nodiscard]] ChannelId get_id() const { return config_->send_options.channel; }
   [[nodiscard]] const io::UdpSocket& get_socket() const { return socket_; }
+  [[nodiscard]] UdpEgress& get_egress() { return egress_; }
+  [[nodiscard]] const BurstAssembler& get_bursts() const { return bursts_; }
+  /// Returns when the application last sent a datagram, or its socket was last found.
+  [[nodiscard]] TimePoint get_application_time();
 
-  /// Passes the application's waiting datagrams to `send_batch`. Their age starts at the kernel's
+  /// Moves the application's waiting datagrams to get_bursts(). Their age starts at the kernel's
   /// receive timestamp.
-  void read_datagrams(io::ReceiveBatch& storage, BatchHandler send_batch,
-                      ChannelCounters& counters);
-  /// Sends `delivery` to the application, or a gap notice if its deadline has passed.
-  void write_datagram(const Delivery& delivery, std::string_view peer_name,
-                      ChannelCounters& counters);
-  /// Has the effect of write_datagram on each delivery of `batch`, with less CPU time.
-  void write_batch(const DeliveryBatch& batch, std::string_view peer_name,
-                   ChannelCounters& counters);
-  /// Tells the application about `event` if the channel has a header.
-  void write_notice(const Event& event, std::string_view peer_name);
+  void read_datagrams(TimePoint now, io::ReceiveBatch& storage);
+  /// Sends the first of get_bursts() to the peer, or reports its refusal.
+  void offer_burst(TimePoint now);
+  void handle_event(const Event& event);
+  /// Writes the notices and messages that were held back.
+  void write_reports(TimePoint now);
 
  private:
-  UdpChannel(const ChannelConfig& config, io::UdpSocket socket)
-      : config_(&config), socket_(std::move(socket)), destination_(config.forward) {}
+  void handle_datagram(TimePoint now, const ReceivedPacket& packet);
+  /// Returns true if `source` may become the destination of a channel without `forward`.
+  [[nodiscard]] bool may_replace_destination(TimePoint now, const SocketAddress& source);
+  /// Returns false, and reports nothing, if a batch of several datagrams is too large.
+  bool send_batch(TimePoint now, Batch batch, const SendOptions& options);
+  void drop_datagrams(TimePoint now, ChannelDropReason reason, std::uint64_t count);
 
-  void offer_burst(std::span<const ReceivedPacket> burst, BatchHandler send_batch) const;
-  /// Sends all of `deliveries` with one system call. Returns false if it has sent none, because a
-  /// deadline has passed or the kernel has refused.
-  bool try_send_segments(std::span<const Delivery> deliveries, std::string_view peer_name,
-                         ChannelCounters& counters);
-  /// Sends to the destination. Returns 0 or the errno value.
-  int send_bytes(Payload bytes);
-
-  const ChannelConfig* config_;
+  ChannelContext& context_;
+  const ChannelConfig& config_;
   io::UdpSocket socket_;
-  std::optional<SocketAddress> destination_;
+  UdpEgress egress_{context_, config_, socket_};
+  bool identifies_peer_;
+  BurstAssembler bursts_{config_.batches_bursts};
+  RefusalReporter refusals_{context_, config_.send_options.channel, egress_};
   std::uint64_t receive_drop_count_ = 0;
+  TimePoint receive_time_ = kDistantPast;  ///< Of the latest datagram from the destination.
+  SocketAddress logged_source_;
 };
 
 }  // namespace mpdgram::daemon

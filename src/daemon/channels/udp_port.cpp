@@ -4,8 +4,10 @@
 #include <functional>
 
 #include "base/error.h"
+#include "daemon/channels/egress_batcher.h"
+#include "daemon/channels/forward_host.h"
 #include "daemon/common/logging.h"
-#include "runtime/io/event_sources.h"
+#include "runtime/io/tracked_host.h"
 
 namespace mpdgram::daemon {
 namespace {
@@ -13,199 +15,287 @@ namespace {
 /// The token of a socket is PeerId * kTokensPerPeer + channel index.
 constexpr std::uint64_t kTokensPerPeer = 256;
 constexpr std::uint64_t kTimerToken = kTokensPerPeer << 32U;
-constexpr Duration kReopenInterval = std::chrono::seconds{1};
-constexpr std::size_t kEgressBatchCount = 128;
+constexpr Duration kMaintenanceInterval = 500ms;
 
-using ChannelOpener =
-    std::function<Result<UdpChannel>(const std::string& peer_name, const ChannelConfig&)>;
+using SocketOpener =
+    std::function<Result<ChannelSocket>(const std::string& peer_name, const ChannelConfig&)>;
+
+struct UdpPortResources {
+  io::Poller poller;
+  io::Timer timer;
+  io::Notifier lookup_notifier;
+  SocketInspector inspector;
+};
 
 /// The UDP channels of all peers of one worker.
 class UdpPort final : public ApplicationPort {
  public:
-  static Result<std::unique_ptr<UdpPort>> open(PortSet& ports,
-                                               std::span<const ChannelConfig> configs,
-                                               ChannelOpener open_channel) {
-    auto poller = io::Poller::open();
-    auto timer = io::Timer::open();
-    return check_all(poller, timer)
-        .and_then([&] { return poller->add_descriptor(timer->get_descriptor(), kTimerToken); })
-        .map([&] {
-          return std::make_unique<UdpPort>(ports, configs, std::move(open_channel),
-                                           std::move(*poller), std::move(*timer));
-        });
-  }
-
-  UdpPort(PortSet& ports, std::span<const ChannelConfig> configs, ChannelOpener open_channel,
-          io::Poller poller, io::Timer timer)
+  UdpPort(PortSet& ports, std::span<const ChannelConfig> configs, SocketOpener open_socket,
+          UdpPortResources resources)
       : ports_(ports),
-        configs_(configs),
-        open_channel_(std::move(open_channel)),
-        poller_(std::move(poller)),
-        timer_(std::move(timer)) {}
-
-  /// Opens all channels of `peer_id` or none.
-  Result<void> open_channels(PeerId peer_id) {
-    PeerChannels& peer = peers_[peer_id];
-    peer.counters = &ports_.get_counters(peer_id);
-    std::vector<UdpChannel> channels;
-    for (const ChannelConfig& config : configs_) {
-      auto result = open_channel_(peer.name, config).and_then([&](UdpChannel channel) {
-        const auto token = static_cast<std::uint64_t>(peer_id) * kTokensPerPeer + channels.size();
-        channels.push_back(std::move(channel));
-        return poller_.add_descriptor(channels.back().get_socket().get_descriptor(), token);
-      });
-      if (!result) {
-        return result;
+        configs_(configs.begin(), configs.end()),
+        open_socket_(std::move(open_socket)),
+        poller_(std::move(resources.poller)),
+        timer_(std::move(resources.timer)),
+        tracker_(std::move(resources.inspector)) {
+    const auto notifier = std::make_shared<io::Notifier>(std::move(resources.lookup_notifier));
+    for (std::size_t index = 0; index < configs_.size(); ++index) {
+      if (const std::string& host = configs_[index].forward_host; !host.empty()) {
+        forward_hosts_.emplace_back(index, io::TrackedHost{host, notifier});
       }
     }
-    peer.channels = std::move(channels);
-    return {};
+    update_timer();
+  }
+
+  /// Opens the channels of `peer` that are not open. Returns the first failure.
+  Result<void> open_channels(PeerId peer_id, std::string_view name) {
+    PeerChannels& peer = peers_.try_emplace(peer_id, *this, peer_id, name).first->second;
+    Result<void> result;
+    for (std::size_t index = 0; index < configs_.size(); ++index) {
+      if (!peer.channels[index]) {
+        result = check_all(result, open_channel(peer, index));
+      }
+    }
+    return result;
   }
 
   [[nodiscard]] int get_descriptor() const override { return poller_.get_descriptor(); }
 
   void handle_readable() override {
+    // Read first, so that everything that has arrived by `now` is handled before the timeouts.
+    const TimePoint now = io::read_host_time();
     for (const std::uint64_t token : poller_.wait_for_events(Duration::zero())) {
       if (token == kTimerToken) {
-        reopen_channels();
+        timer_expiry_ = kNever;
         continue;
       }
-      const auto peer_id = static_cast<PeerId>(token / kTokensPerPeer);
-      PeerChannels& peer = peers_.at(peer_id);
-      peer.channels[token % kTokensPerPeer].read_datagrams(
-          ingress_batch_,
-          [&](Batch batch, const SendOptions& options) {
-            return ports_.send_batch(peer_id, batch, options);
-          },
-          *peer.counters);
+      const PeerChannels& peer = peers_.at(static_cast<PeerId>(token / kTokensPerPeer));
+      UdpChannel& channel = *peer.channels[token % kTokensPerPeer];
+      const bool was_empty = channel.get_bursts().is_empty();
+      channel.read_datagrams(now, ingress_batch_);
+      if (was_empty && !channel.get_bursts().is_empty()) {
+        ingress_channels_.push_back(&channel);
+      }
     }
+    offer_bursts(now);
+    tracker_.handle_timeout(now);
+    if (now >= maintenance_time_) {
+      maintenance_time_ = now + kMaintenanceInterval;
+      maintain_channels(now);
+    }
+    update_timer();
   }
 
   [[nodiscard]] bool has_channel(PeerId /*peer*/, ChannelId channel) const override {
-    return std::ranges::any_of(
-        configs_, [&](const auto& config) { return config.send_options.channel == channel; });
+    return find_channel_index(channel) < configs_.size();
   }
 
   void write_delivery(const Delivery& delivery, std::string_view peer_name) override {
     PeerChannels& peer = find_or_add_peer(delivery.peer, peer_name);
-    if (peer.channels.empty()) {
-      peer.counters->count_drops(ChannelDropReason::socket_error);
-      return;
+    if (const auto& channel = peer.channels[find_channel_index(delivery.channel)]) {
+      batcher_.append_delivery(channel->get_egress(), delivery);
+    } else {
+      peer.context.counters.count_drops(ChannelDropReason::socket_error);
     }
-    if (peer.egress_batch == nullptr) {
-      if (egress_peers_.size() == kEgressBatchCount) {
-        flush();
-      }
-      if (egress_peers_.size() == egress_batches_.size()) {
-        egress_batches_.push_back(std::make_unique<DeliveryBatch>());
-      }
-      peer.egress_batch = egress_batches_[egress_peers_.size()].get();
-      egress_peers_.push_back(&peer);
-    } else if (!peer.egress_batch->can_append(delivery)) {
-      peer.flush_egress_batch();
-    }
-    peer.egress_batch->append_delivery(delivery);
   }
 
   void handle_event(const Event& event, std::string_view peer_name) override {
-    if (std::holds_alternative<OutcomeReport>(event.detail)) {
+    if (const auto* report = std::get_if<OutcomeReport>(&event.detail);
+        report != nullptr && report->outcome != Outcome::refused) {
       return;
     }
-    flush();  // A notice must follow the earlier deliveries.
-    for (UdpChannel& channel : find_or_add_peer(event.peer, peer_name).channels) {
-      channel.write_notice(event, peer_name);
+    batcher_.flush();  // A notice must follow the earlier deliveries.
+    for (const auto& channel : find_or_add_peer(event.peer, peer_name).channels) {
+      if (channel) {
+        channel->handle_event(event);
+      }
     }
   }
 
   void flush() override {
-    for (PeerChannels* peer : egress_peers_) {
-      peer->flush_egress_batch();
-      peer->egress_batch = nullptr;
-    }
-    egress_peers_.clear();
+    batcher_.flush();
+    update_timer();
   }
 
   void remove_peer(PeerId peer) override {
-    flush();
+    batcher_.flush();
+    offer_bursts(io::read_host_time(), kNever);
     peers_.erase(peer);
   }
 
  private:
   struct PeerChannels {
-    std::string name;
-    ChannelCounters* counters = nullptr;
-    std::vector<UdpChannel> channels;       ///< Empty if they could not be opened.
-    DeliveryBatch* egress_batch = nullptr;  ///< Null or not empty.
+    PeerChannels(UdpPort& port, PeerId peer, std::string_view name)
+        : context{peer,          std::string{name}, port.ports_, port.ports_.get_counters(peer),
+                  port.tracker_, port.encoder_},
+          channels(port.configs_.size()) {}
 
-    void flush_egress_batch() {
-      const ChannelId channel = egress_batch->get_deliveries().front().channel;
-      std::ranges::find(channels, channel, &UdpChannel::get_id)
-          ->write_batch(*egress_batch, name, *counters);
-      egress_batch->clear();
-    }
+    ChannelContext context;
+    /// One for each of `configs_`. Null while its socket cannot be opened.
+    std::vector<std::unique_ptr<UdpChannel>> channels;
   };
 
+  [[nodiscard]] std::size_t find_channel_index(ChannelId channel) const {
+    const auto get_id = [](const ChannelConfig& config) { return config.send_options.channel; };
+    return static_cast<std::size_t>(std::ranges::find(configs_, channel, get_id) -
+                                    configs_.begin());
+  }
+
   PeerChannels& find_or_add_peer(PeerId peer_id, std::string_view name) {
-    const auto [entry, is_new] = peers_.try_emplace(peer_id);
-    if (entry->second.name != name) {
-      flush();
-      entry->second.name = name;
+    const auto entry = peers_.find(peer_id);
+    if (entry == peers_.end()) {
+      open_channels_or_log(peer_id, name);
+      return peers_.at(peer_id);
     }
-    if (is_new) {
-      try_open_channels(peer_id);
+    if (entry->second.context.peer_name != name) {
+      batcher_.flush();
+      entry->second.context.peer_name = name;
     }
     return entry->second;
   }
 
-  void try_open_channels(PeerId peer_id) {
-    if (const auto result = open_channels(peer_id); !result) {
-      log_message(LogLevel::error, "{}: cannot open its sockets: {}", peers_[peer_id].name,
-                  result.error().message);
-      const TimePoint now = io::read_host_time();
-      if (!std::exchange(is_reopen_due_, true)) {
-        timer_.set_expiry(now, now + kReopenInterval);
+  Result<void> open_channel(PeerChannels& peer, std::size_t index) {
+    const auto token = static_cast<std::uint64_t>(peer.context.peer) * kTokensPerPeer + index;
+    return open_socket_(peer.context.peer_name, configs_[index])
+        .and_then([&](ChannelSocket opened) {
+          return poller_.add_descriptor(opened.socket.get_descriptor(), token).map([&] {
+            peer.channels[index] =
+                std::make_unique<UdpChannel>(peer.context, configs_[index], std::move(opened));
+          });
+        });
+  }
+
+  void open_channels_or_log(PeerId peer_id, std::string_view name) {
+    if (const auto result = open_channels(peer_id, name); !result) {
+      log_message(LogLevel::error, "{}: cannot open its sockets: {}", name, result.error().message);
+    }
+  }
+
+  /// Offers the bursts that are complete by `now` or `max_completion_time`, oldest first. Out of
+  /// that order, an old datagram's deadline would end the receiver's wait for younger predecessors.
+  void offer_bursts(TimePoint now, TimePoint max_completion_time = kDistantPast) {
+    const auto get_rank = [&](const UdpChannel* channel) {
+      const BurstAssembler& bursts = channel->get_bursts();
+      const bool is_complete = bursts.get_completion_time() <= std::max(now, max_completion_time);
+      return is_complete ? bursts.get_capture_time() : kNever;
+    };
+    while (!ingress_channels_.empty()) {
+      const auto channel = std::ranges::min_element(ingress_channels_, {}, get_rank);
+      if (get_rank(*channel) == kNever) {
+        return;
+      }
+      (*channel)->offer_burst(now);
+      if ((*channel)->get_bursts().is_empty()) {
+        ingress_channels_.erase(channel);
       }
     }
   }
 
-  void reopen_channels() {
-    is_reopen_due_ = false;
-    timer_.set_expiry({}, kNever);
-    for (const auto& [peer_id, peer] : peers_) {
-      if (peer.channels.empty()) {
-        try_open_channels(peer_id);
+  void maintain_channels(TimePoint now) {
+    for (auto& [index, host] : forward_hosts_) {
+      host.request_lookup(now);
+      host.update_addresses(now);
+      follow_forward_host(now, index, host.get_addresses());
+    }
+    for (auto& [peer_id, peer] : peers_) {
+      for (const auto& channel : peer.channels) {
+        if (channel) {
+          channel->write_reports(now);
+        } else {
+          open_channels_or_log(peer_id, peer.context.peer_name);
+        }
       }
+    }
+  }
+
+  void follow_forward_host(TimePoint now, std::size_t index, std::vector<SocketAddress> addresses) {
+    ChannelConfig& config = configs_[index];
+    ForwardState state{*config.forward, kDistantPast, tracker_.get_error_time(*config.forward)};
+    for (const auto& [peer_id, peer] : peers_) {
+      if (const auto& channel = peer.channels[index]) {
+        state.application_time = std::max(state.application_time, channel->get_application_time());
+      }
+    }
+    std::erase_if(addresses, [&](const SocketAddress& address) {
+      return io::is_wildcard(address) || (config.listen && address.family != state.address.family);
+    });
+    const auto address = select_forward_address(now, state, addresses);
+    if (!address) {
+      return;
+    }
+    log_message(LogLevel::info, "channel {}: forwarding to {} at {}", config.send_options.channel,
+                config.forward_host, to_string(*address));
+    config.forward = address;
+    offer_bursts(now, kNever);
+    for (auto& [peer_id, peer] : peers_) {
+      if (config.listen) {
+        peer.channels[index]->get_egress().set_destination(*address);
+      } else {
+        peer.channels[index] = nullptr;  // The source address depends on the destination.
+      }
+    }
+  }
+
+  void update_timer() {
+    TimePoint expiry = std::min(maintenance_time_, tracker_.get_next_timeout());
+    for (const UdpChannel* channel : ingress_channels_) {
+      expiry = std::min(expiry, channel->get_bursts().get_completion_time());
+    }
+    if (expiry < timer_expiry_) {
+      timer_expiry_ = expiry;
+      timer_.set_expiry(io::read_host_time(), expiry);
     }
   }
 
   PortSet& ports_;
-  std::span<const ChannelConfig> configs_;
-  ChannelOpener open_channel_;
+  std::vector<ChannelConfig> configs_;  ///< With the current `forward` addresses.
+  std::vector<std::pair<std::size_t, io::TrackedHost>> forward_hosts_;  ///< By channel index.
+  SocketOpener open_socket_;
   io::Poller poller_;
   io::Timer timer_;
-  bool is_reopen_due_ = false;
+  TimePoint timer_expiry_ = kNever;
+  TimePoint maintenance_time_ = kDistantPast;
+  EgressTracker tracker_;
+  HeaderEncoder encoder_;
   absl::node_hash_map<PeerId, PeerChannels> peers_;
   io::ReceiveBatch ingress_batch_ = make_ingress_batch();
-  /// A gateway delivers round-robin, so the frames of several robots are collected at once.
-  std::vector<std::unique_ptr<DeliveryBatch>> egress_batches_;
-  /// The owners of the first `egress_batches_`. Empty after flush.
-  std::vector<PeerChannels*> egress_peers_;
+  std::vector<UdpChannel*> ingress_channels_;  ///< Those with a burst.
+  EgressBatcher batcher_;
 };
+
+Result<std::unique_ptr<UdpPort>> open_udp_port(PortSet& ports,
+                                               std::span<const ChannelConfig> configs,
+                                               SocketOpener open_socket) {
+  auto poller = io::Poller::open();
+  auto timer = io::Timer::open();
+  auto notifier = io::Notifier::open();
+  auto inspector = SocketInspector::open();
+  return check_all(poller, timer, notifier, inspector)
+      .and_then([&] { return poller->add_descriptor(timer->get_descriptor(), kTimerToken); })
+      .map([&] {
+        return std::make_unique<UdpPort>(
+            ports, configs, std::move(open_socket),
+            UdpPortResources{std::move(*poller), std::move(*timer), std::move(*notifier),
+                             std::move(*inspector)});
+      });
+}
 
 }  // namespace
 
 Result<void> add_udp_port(PortSet& ports, std::span<const ChannelConfig> configs) {
-  const auto open_channel = [](const std::string& /*peer_name*/, const ChannelConfig& config) {
-    return UdpChannel::open(config);
+  const auto open_socket = [](const std::string& /*peer_name*/, const ChannelConfig& config) {
+    return open_channel_socket(config);
   };
-  return UdpPort::open(ports, configs, open_channel).and_then([&](std::unique_ptr<UdpPort> port) {
-    return port->open_channels(kOnlyPeer).and_then([&] { return ports.add_port(std::move(port)); });
+  return open_udp_port(ports, configs, open_socket).and_then([&](std::unique_ptr<UdpPort> port) {
+    return port->open_channels(kOnlyPeer, "-").and_then([&] {
+      return ports.add_port(std::move(port));
+    });
   });
 }
 
 Result<void> add_udp_port(PortSet& ports, std::span<const ChannelConfig> configs,
                           PortRegistry& registry) {
-  return UdpPort::open(ports, configs, std::bind_front(&PortRegistry::open_channel, &registry))
+  return open_udp_port(ports, configs, std::bind_front(&PortRegistry::open_socket, &registry))
       .and_then([&](std::unique_ptr<UdpPort> port) { return ports.add_port(std::move(port)); });
 }
 

@@ -7,7 +7,7 @@
 
 namespace mpdgram::daemon {
 
-/// Adds the UDP channels of a robot or an operator to `ports`. `configs` must outlive `ports`.
+/// Adds the UDP channels of a robot or an operator to `ports`.
 [[nodiscard]] Result<void> add_udp_port(PortSet& ports, std::span<const ChannelConfig> configs);
 
 /// Adds the UDP channels of a gateway worker, which opens a robot's sockets at its first event.

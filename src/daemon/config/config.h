@@ -14,14 +14,23 @@
 
 namespace mpdgram::daemon {
 
+struct Ipv4Network {
+  std::uint32_t address = 0;  ///< In host byte order.
+  std::uint32_t host_mask = 0;
+};
+
 /// A mapping between a channel of the connection and a local UDP application.
 struct ChannelConfig {
   /// The channel, and the priority and lifetime of the datagrams that this end sends on it.
   SendOptions send_options;
   /// Where the application sends. If absent, only replies from `forward` are accepted.
   std::optional<SocketAddress> listen;
-  /// Where the application receives. If absent, the source of its latest datagram.
+  /// Where the application receives. If absent, the first socket to send, for as long as it exists.
   std::optional<SocketAddress> forward;
+  /// The "HOST:PORT" of which `forward` is the first address. Empty if HOST is an IP address.
+  std::string forward_host;
+  /// On a gateway: addresses of this host, from which each robot gets a source address.
+  std::optional<Ipv4Network> source_network;
   /// Whether datagrams to the application start with a channel header, which reports the age bound,
   /// gaps and resets. Off by default, because an unmodified application cannot parse it. Turn it on
   /// for an application that reacts to those; see journal/udp-channels.md.

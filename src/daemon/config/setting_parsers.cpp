@@ -44,6 +44,27 @@ Result<SocketAddress> resolve_forward_address(std::string_view text) {
   return address;
 }
 
+SettingHandler store_forward(ChannelConfig& channel) {
+  return store_value(channel.forward, [&channel](std::string_view text) {
+    channel.forward_host = parse_socket_address(text) ? "" : text;
+    return resolve_forward_address(text);
+  });
+}
+
+Result<Ipv4Network> parse_source_network(std::string_view text) {
+  // With fewer addresses, two robots would too often have the same address and port.
+  for (unsigned prefix_length = 4; prefix_length <= 12; ++prefix_length) {
+    const std::string suffix = fmt::format("/{}", prefix_length);
+    const auto address = parse_ip_address(text.substr(0, text.size() - suffix.size()));
+    if (text.ends_with(suffix) && address && address->family == AddressFamily::ipv4) {
+      return Ipv4Network{ntohl(io::to_native_address(*address).ipv4.sin_addr.s_addr),
+                         ~std::uint32_t{0} >> prefix_length};
+    }
+  }
+  return make_error(
+      "{:?} is not an IPv4 network with a prefix length from 4 to 12, such as 10.64.0.0/10", text);
+}
+
 /// Parses the fields that every channel has, and those in `specs`, which refer to `channel` too.
 Result<void> parse_channel(const Setting& setting, SettingSpecs specs, ChannelConfig& channel,
                            const std::vector<ChannelConfig>& earlier_channels) {
@@ -142,7 +163,8 @@ SettingHandler store_gateway_channel(std::vector<ChannelConfig>& channels) {
   return [&channels](const Setting& setting) {
     ChannelConfig channel;
     const SettingSpecs specs{
-        {"forward", required, store_value(channel.forward, resolve_forward_address)}};
+        {"forward", required, store_forward(channel)},
+        {"source_network", optional, store_value(channel.source_network, parse_source_network)}};
     return parse_channel(setting, specs, channel, channels).map([&] {
       channels.push_back(channel);
     });
@@ -152,9 +174,8 @@ SettingHandler store_gateway_channel(std::vector<ChannelConfig>& channels) {
 SettingHandler store_client_channel(std::vector<ChannelConfig>& channels) {
   return [&channels](const Setting& setting) {
     ChannelConfig channel;
-    const SettingSpecs specs{
-        {"listen", optional, store_value(channel.listen, io::resolve_address)},
-        {"forward", optional, store_value(channel.forward, resolve_forward_address)}};
+    const SettingSpecs specs{{"listen", optional, store_value(channel.listen, io::resolve_address)},
+                             {"forward", optional, store_forward(channel)}};
     return parse_channel(setting, specs, channel, channels).map([&] {
       channels.push_back(channel);
     });

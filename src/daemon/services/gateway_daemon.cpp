@@ -49,7 +49,8 @@ class GatewayDaemon {
   Result<void> run_workers(std::vector<std::unique_ptr<Gateway>> gateways) {
     const GatewayServiceConfig& config = context_.config;
     const SocketAddress listen_address = gateways.front()->get_listen_address();
-    auto result = context_.ports.load_ports();
+    Result<void> result;
+    context_.ports.load_ports();
     context_.ports.assign_ports(config.endpoint.robots, config.channels);
     for (auto& gateway : gateways) {
       result = result.and_then([&] { return add_service(std::move(gateway)); });

@@ -1,0 +1,87 @@
+#pragma once
+
+// Decides whether the datagrams sent to UDP applications have reached them, which the result of a
+// send call does not show.
+//
+// A socket in this network namespace is sampled before and after the sends. Its datagrams are
+// delivered if it still exists and has dropped nothing, and none is sent while it is full or
+// stalled. Any other destination is unobserved: a datagram is delivered unless ICMP errors follow.
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include <absl/container/flat_hash_map.h>
+
+#include "base/duration_math.h"
+#include "daemon/channels/channel_counters.h"
+#include "daemon/channels/consumer_queue.h"
+#include "daemon/channels/delivery.h"
+
+namespace mpdgram::daemon {
+
+struct ObservedSocket;
+
+/// The datagrams from one of the daemon's sockets to one destination.
+struct EgressFlow {
+  SocketAddress source;
+  SocketAddress destination;
+  bool is_local = false;
+  ChannelCounters* counters = nullptr;
+  /// Flows to one address reach different sockets with SO_REUSEPORT or connect(2).
+  std::shared_ptr<ObservedSocket> socket;
+  TimePoint lookup_time = kDistantPast;
+  TimePoint error_time = kDistantPast;
+};
+
+/// `source` is the address to which the daemon's socket is bound.
+[[nodiscard]] EgressFlow make_egress_flow(SocketAddress source, const SocketAddress& destination,
+                                          ChannelCounters& counters);
+
+class EgressTracker {
+ public:
+  struct SentDatagram {
+    Receipt receipt;
+    EgressFlow* flow = nullptr;  ///< Null after remove_flow.
+    TimePoint send_time;
+  };
+
+  explicit EgressTracker(SocketInspector inspector) : inspector_(std::move(inspector)) {}
+
+  /// Returns why datagrams of `size` and `lifetime` must not be sent now.
+  [[nodiscard]] std::optional<ChannelDropReason> check_send(TimePoint now, EgressFlow& flow,
+                                                            const SendSize& size,
+                                                            Duration lifetime);
+  /// Follows a send that check_send has allowed. Settles and counts `deliveries` later.
+  void handle_send(TimePoint send_time, EgressFlow& flow, const SendSize& size,
+                   std::span<const Delivery> deliveries);
+  void handle_icmp_error(TimePoint now, EgressFlow& flow);
+  /// Must precede the destruction of `flow`.
+  void remove_flow(EgressFlow& flow);
+
+  /// Returns true if a socket in this network namespace receives `flow`.
+  [[nodiscard]] bool look_up_socket(TimePoint now, EgressFlow& flow);
+  /// Returns when any flow to `destination` last got an ICMP error, if that was recent.
+  [[nodiscard]] TimePoint get_error_time(const SocketAddress& destination) const;
+
+  /// Pass the waiting ICMP errors to handle_icmp_error first.
+  void handle_timeout(TimePoint now);
+  [[nodiscard]] TimePoint get_next_timeout() const { return next_timeout_; }
+
+ private:
+  [[nodiscard]] bool is_stalled(const ConsumerQueue& queue, Duration lifetime) const;
+  void sample_socket(TimePoint now, ObservedSocket& socket);
+  void settle_unobserved(const SentDatagram& datagram) const;
+
+  SocketInspector inspector_;
+  std::size_t default_queue_size_ = inspector_.get_default_queue_size();
+  absl::flat_hash_map<std::uint64_t, std::weak_ptr<ObservedSocket>> sockets_;  ///< By cookie.
+  /// The sockets with unsettled or unread datagrams.
+  std::vector<std::shared_ptr<ObservedSocket>> active_sockets_;
+  RingQueue<SentDatagram> unobserved_;
+  std::vector<std::pair<SocketAddress, TimePoint>> error_times_;
+  TimePoint next_timeout_ = kNever;
+  TimePoint sweep_time_ = kDistantPast;
+};
+
+}  // namespace mpdgram::daemon

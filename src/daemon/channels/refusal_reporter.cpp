@@ -1,0 +1,79 @@
+#include "daemon/channels/refusal_reporter.h"
+
+#include <algorithm>
+
+#include "daemon/common/logging.h"
+
+namespace mpdgram::daemon {
+namespace {
+
+/// Also keeps an application that answers each notice from looping with the daemon.
+constexpr Duration kNoticeInterval = 10ms;
+constexpr Duration kMessageInterval = 1s;
+
+}  // namespace
+
+void RefusalReporter::add_refusals(TimePoint now, std::string_view reason, std::uint64_t count) {
+  notice_.counts[reason] += count;
+  message_.counts[reason] += count;
+  write_reports(now);
+}
+
+void RefusalReporter::add_oversized_datagram(TimePoint now, std::size_t size) {
+  oversized_size_ = size;
+  add_refusals(now, to_string(RefusalReason::too_large), 1);
+}
+
+void RefusalReporter::add_accepted_batch(TimePoint now, SendId first_send_id, std::size_t count) {
+  while (!accepted_.empty() && accepted_.back().time > accepted_.front().time + kMaxLifetime) {
+    accepted_.pop_front();
+  }
+  accepted_.push_back({first_send_id, count, now});
+}
+
+void RefusalReporter::handle_report(TimePoint now, const OutcomeReport& report) {
+  std::uint64_t count = 0;
+  for (std::size_t index = accepted_.size(); index-- > 0;) {
+    const AcceptedBatch& batch = accepted_[index];
+    const SendId batch_end = batch.first_send_id + batch.count;
+    if (batch_end <= report.first_send_id) {
+      break;
+    }
+    const SendId first = std::max(batch.first_send_id, report.first_send_id);
+    count += std::clamp(report.first_send_id + report.count, first, batch_end) - first;
+  }
+  if (count > 0) {
+    add_refusals(now, to_string(report.refusal_reason), std::min(count, report.count));
+  }
+}
+
+void RefusalReporter::write_reports(TimePoint now) {
+  for (const auto& [reason, count] : notice_.take_counts(now, kNoticeInterval)) {
+    egress_.write_notice(
+        {.type = RecordType::refused, .count = count, .payload = std::as_bytes(std::span{reason})});
+  }
+  for (const auto& [reason, count] : message_.take_counts(now, kMessageInterval)) {
+    std::string remedy;
+    if (reason == to_string(RefusalReason::too_large)) {
+      remedy = fmt::format(": one had {} bytes; configure the application to send at most {} bytes",
+                           oversized_size_, context_.ports.get_max_payload_size(context_.peer));
+    } else if (reason == to_string(ChannelDropReason::unidentified_robot)) {
+      remedy =
+          ": a port alone does not identify a robot; forward to 127.0.0.1, or set source_network, "
+          "or set header=true and start each reply with this robot's header";
+    }
+    log_message(LogLevel::warning, "{}: channel {}: refused {} datagrams as {}{}",
+                context_.peer_name, channel_, count, reason, remedy);
+  }
+}
+
+std::map<std::string_view, std::uint64_t> RefusalReporter::PendingReport::take_counts(
+    TimePoint now, Duration interval) {
+  if (counts.empty() || now < due_time) {
+    return {};
+  }
+  due_time = now + interval;
+  return std::exchange(counts, {});
+}
+
+}  // namespace mpdgram::daemon

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "daemon/channels/channel_header.h"
+#include "daemon/channels/egress_tracker.h"
+#include "daemon/channels/port_set.h"
+#include "daemon/config/config.h"
+#include "runtime/io/udp_socket.h"
+
+namespace mpdgram::daemon {
+
+/// What the channels of one peer share. It outlives them.
+struct ChannelContext {
+  PeerId peer{};
+  std::string peer_name;
+  PortSet& ports;
+  ChannelCounters& counters;
+  EgressTracker& tracker;
+  HeaderEncoder& encoder;
+};
+
+/// The direction of a UDP channel towards the application.
+class UdpEgress {
+ public:
+  UdpEgress(ChannelContext& context, const ChannelConfig& config, io::UdpSocket& socket)
+      : context_(context), config_(config), socket_(socket) {}
+  UdpEgress(const UdpEgress&) = delete;
+  UdpEgress& operator=(const UdpEgress&) = delete;
+  ~UdpEgress() { remove_flow(); }
+
+  /// Without `config.listen`, the socket must be connected to `destination`.
+  void set_destination(const SocketAddress& destination);
+  /// Returns null before set_destination.
+  [[nodiscard]] EgressFlow* get_flow() { return flow_ ? &*flow_ : nullptr; }
+
+  /// Sends those of `deliveries` that are on time and that the application can take. They are one
+  /// delivery, or the content of a DeliveryBatch.
+  void write_deliveries(std::span<const Delivery> deliveries);
+  /// Tells the application about `event` if the channel has a header.
+  void write_event(const Event& event);
+  void write_notice(const HeaderRecord& record);
+  /// Tells the application about the datagrams that this channel dropped, once it reads again.
+  void write_pending_gap(TimePoint now);
+  /// Empties the socket's error queue.
+  void read_errors();
+
+ private:
+  void remove_flow();
+  void flush_pending_gap();
+  [[nodiscard]] std::optional<ChannelDropReason> try_send(std::span<const Delivery> deliveries);
+  /// Returns 0 or the errno value.
+  int send_datagrams(std::span<const Payload> datagrams);
+  void handle_drop(const Delivery& delivery, ChannelDropReason reason);
+
+  ChannelContext& context_;
+  const ChannelConfig& config_;
+  io::UdpSocket& socket_;
+  std::optional<EgressFlow> flow_;
+  int send_error_number_ = 0;
+  std::optional<ChannelDropReason> logged_drop_reason_;  ///< Since the latest successful send.
+  std::optional<HeaderRecord> pending_gap_;
+};
+
+}  // namespace mpdgram::daemon
