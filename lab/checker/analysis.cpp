@@ -43,6 +43,7 @@ Result<RobotAnalysis> analyze_robots(const AnalysisInput& input, scenario::Robot
     analysis.connections.merge_with(measure_connections(*history, input.lifecycle, outages));
     analysis.robots.push_back(
         measure_traffic(input.scenario, *history, promise, traffic_start, analysis.totals));
+    analysis.balance.add_robot(*history, input.lifecycle, traffic_start + input.scenario.duration);
   }
   return analysis;
 }
@@ -66,6 +67,7 @@ Result<RobotAnalysis> analyze_fleet(const AnalysisInput& input, std::size_t max_
     }
     fleet.violations.merge_with(part->violations);
     fleet.totals.merge_with(part->totals);
+    fleet.balance.merge_with(part->balance);
     fleet.connections.merge_with(part->connections);
     std::ranges::move(part->robots, std::back_inserter(fleet.robots));
   }
@@ -121,7 +123,10 @@ Result<Analysis> analyze_history(const scenario::Scenario& scenario, const Histo
   const std::size_t thread_count =
       options.thread_count > 0 ? options.thread_count : std::thread::hardware_concurrency();
   return analyze_fleet(input, thread_count).map([&](RobotAnalysis fleet) {
-    return Analysis{std::move(fleet), sum_statistics(input), lifecycle.get_crashed_processes()};
+    const double imbalance = fleet.balance.compute_imbalance(
+        lifecycle, scenario.gateway_count, *lifecycle.get_traffic_start() + scenario.duration);
+    return Analysis{std::move(fleet), sum_statistics(input), lifecycle.get_crashed_processes(),
+                    imbalance};
   });
 }
 

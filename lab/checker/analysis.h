@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "lab/checker/connection_metrics.h"
+#include "lab/checker/gateway_balance.h"
 #include "lab/checker/report.h"
 #include "lab/checker/traffic_metrics.h"
 #include "lab/checker/violations.h"
@@ -18,6 +19,7 @@ struct RobotAnalysis {
   TrafficTotals totals;
   ConnectionMetrics connections;
   std::vector<RobotTraffic> robots;
+  GatewayBalance balance;  ///< When the traffic ends.
 };
 
 /// The sum of the StatisticsRecords of one role in one kStatisticsInterval.
@@ -35,6 +37,7 @@ struct Analysis {
   RobotAnalysis fleet;
   SampledStatistics statistics;
   std::vector<ProcessId> crashed_processes;
+  double gateway_imbalance = 1;
 };
 
 [[nodiscard]] Result<Analysis> analyze_history(const scenario::Scenario& scenario,

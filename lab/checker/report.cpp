@@ -272,6 +272,7 @@ Result<Json> make_report(const scenario::Scenario& scenario, const History& hist
   report["groups"] = list_groups(scenario, fleet.robots);
   report["events"] = list_events(scenario, fleet.robots);
   add_connections(report, scenario, fleet.connections);
+  report["gateway_imbalance"] = analysis->gateway_imbalance;
   add_network(report, network, fleet.totals.payload_bytes);
   report["shared_bottleneck"] = describe_shared_bottlenecks(analysis->statistics);
   report["timeline"] = list_timeline(fleet.totals.timeline);

@@ -94,6 +94,7 @@ Result<std::vector<std::unique_ptr<Gateway>>> open_socket_gateways(const Gateway
   core_config->epoch_history = epoch_history->get();
   files->worker_sockets = std::make_shared<std::vector<io::FileDescriptor>>(std::move(*duplicates));
   core_config->worker_count = worker_count;
+  core_config->robot_count = std::make_shared<std::atomic<std::uint32_t>>();
   std::vector<std::unique_ptr<Gateway>> workers;
   for (io::UdpSocket& socket : *sockets) {
     core_config->worker_index = workers.size();

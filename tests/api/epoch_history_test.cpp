@@ -51,5 +51,15 @@ TEST_F(EpochHistoryTest, NamesDamagedLineAndKeepsTheOthers) {
               testing::ElementsAre(testing::HasSubstr("robot-epochs:2: expected")));
 }
 
+TEST_F(EpochHistoryTest, ForgetsStoredEpochThatNoRobotCanExceed) {
+  const PublicKey robot_key = derive_public_key(generate_private_key());
+  std::ofstream{directory.get_path() / "robot-epochs"} << to_string(robot_key)
+                                                       << " 4611686018427387904\n";
+  const auto history = runtime::EpochHistoryFile::open(directory.get_path()).value();
+  EXPECT_EQ(history->get_highest_epoch(robot_key), 0U);
+  history->record_epoch(robot_key, 7);
+  EXPECT_EQ(history->get_highest_epoch(robot_key), 7U);
+}
+
 }  // namespace
 }  // namespace mpdgram::api

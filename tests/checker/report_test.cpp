@@ -92,6 +92,17 @@ TEST_F(ReportTest, MeasuresFailoverFromKill) {
   EXPECT_EQ(report["gateway_connections"], (Json{1, 1}));
 }
 
+TEST_F(ReportTest, ImbalanceCountsRunningGatewayWithoutRobots) {
+  scenario.gateway_count = 2;
+  EXPECT_EQ(finish_run()["gateway_imbalance"], 2);
+}
+
+TEST_F(ReportTest, ImbalanceIgnoresKilledGateway) {
+  scenario.gateway_count = 2;
+  add_transition(kSecondGateway, 2s, Transition::killed);
+  EXPECT_EQ(finish_run()["gateway_imbalance"], 1);
+}
+
 TEST_F(ReportTest, IgnoresPauseThatTheConnectionSurvived) {
   add_transition(kGateway, 2s, Transition::paused);
   add_transition(kGateway, 2100ms, Transition::resumed);

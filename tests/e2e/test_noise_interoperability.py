@@ -102,7 +102,8 @@ class Client:
     def send_request(self):
         header_key = os.urandom(32)
         message = bytearray()
-        self.noise.write_message(struct.pack(">QBB", EPOCH, 0, 1) + header_key, message)
+        fields = struct.pack(">QBB32sBIB3B", EPOCH, 0, 1, header_key, 0, 0, 0, 9, 8, 7)
+        self.noise.write_message(fields, message)
         key_prefix = bytes([MP_KEY, 0, *self.request_id[4:], EXPERIMENTAL_KEY_TYPE])
         options = [
             (CONNECTION, self.request_id),
@@ -120,7 +121,7 @@ class Client:
         payload = bytearray()
         states = self.noise.read_message(key_data + self.response.get_option(HANDSHAKE), payload)
         self.robot_secret, self.gateway_secret = (state._key for state in states)
-        self.connection_id, self.reset_token = bytes(payload[:8]), bytes(payload[8:])
+        self.connection_id, self.reset_token = bytes(payload[:8]), bytes(payload[8:24])
 
     def encode_ack(self, number):
         options = [

@@ -145,7 +145,9 @@ OPTION_FIELDS = {
     "7d07 01 13 6c7465": {"path.metered": "1", "path.priority": "3", "path.name": "lte"},
     "7d0b 02 0102030405060708": {"challenge.token": "0102030405060708"},
     "7d09 03 01 00000005 40": {"setting.version": "5", "setting.value": "64"},
-    "7d03 04 7d04 05 06": {"close.reason": "6"},
+    "7d08 04 01 000000fa": {"move.cause": "1", "move.robot_count": "250"},
+    "7d0a 06 02 000000000102": {"phase.phase": "2", "phase.sent_count": "258"},
+    "7d04 05 06": {"close.reason": "6"},
 }
 
 

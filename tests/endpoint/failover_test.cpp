@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "core/robot/gateway_ranking.h"
+#include "core/robot/gateway_table.h"
 #include "endpoint/test_fleet.h"
 
 namespace mpdgram::endpoint {
@@ -24,9 +24,21 @@ TimePoint find_resumption_time(const TestFleet& fleet, std::size_t robot_index) 
   return kNever;
 }
 
+/// Starts the fleet, and discards the events up to the end of its initial rebalancing.
+void start_balanced_fleet(TestFleet& fleet) {
+  fleet.start_all(20s);
+  for (TestRobot& robot : fleet.robots) {
+    ASSERT_THAT(robot.core->get_statistics(fleet.get_time()).connections, SizeIs(1));
+    robot.events.clear();
+  }
+  for (TestGateway& gateway : fleet.gateways) {
+    gateway.events.clear();
+  }
+}
+
 void expect_no_reset(const TestFleet& fleet) {
   for (const TestRobot& robot : fleet.robots) {
-    EXPECT_THAT(robot.find_events<Connected>(), SizeIs(1));
+    EXPECT_THAT(robot.find_events<Connected>(), IsEmpty());
     EXPECT_THAT(robot.get_reset_reasons(), IsEmpty());
   }
   for (const TestGateway& gateway : fleet.gateways) {
@@ -198,7 +210,7 @@ TEST(FailoverTest, TotalOutageIsReportedAtOnceAndResetsBothEndsLater) {
 
 TEST(FailoverTest, IdleRobotsOnOneLossyLinkNeverMove) {
   TestFleet fleet{{.robot_count = 30, .gateway_count = 3, .path_delays = {25ms}}};
-  fleet.start_all();
+  start_balanced_fleet(fleet);
   fleet.options.loss_ratio = 0.3;
   fleet.run_for(60s);
   expect_no_reset(fleet);
@@ -211,7 +223,7 @@ class CoverageTest : public testing::TestWithParam<std::tuple<Profile, bool>> {
     for (TestRobot& robot : fleet.robots) {
       robot.config.policy.profile = std::get<Profile>(GetParam());
     }
-    fleet.start_all();
+    start_balanced_fleet(fleet);
     if (std::get<bool>(GetParam())) {
       fleet.start_traffic(40ms);
     }

@@ -225,7 +225,8 @@ void TestFleet::send_packet(TestPacket packet) {
       static_cast<double>(random.draw_integer() % kResolution) < options.loss_ratio * kResolution) {
     return;
   }
-  const Duration delay = options.path_delays[packet.get_path_index() % options.path_delays.size()];
+  const Duration delay = options.path_delays[packet.get_path_index() % options.path_delays.size()] +
+                         gateways[packet.get_gateway_index() % gateways.size()].extra_delay;
   schedule_action(now_ + delay, [this, packet = std::move(packet)]() mutable {
     deliver_packet(std::move(packet));
   });
@@ -258,6 +259,9 @@ void TestFleet::read_application_output(TestNode& node) {
       throw std::logic_error{"a datagram was delivered out of order"};
     }
     node.deliveries.push_back({now_, datagram->peer, datagram->epoch, datagram->sequence});
+    if (delivery_observer) {
+      delivery_observer(node, *datagram);
+    }
   }
   while (const auto event = node.core->poll_event()) {
     node.events.push_back({now_, event->peer, event->epoch, event->detail});

@@ -80,6 +80,7 @@ struct TestRobot : TestNode {
 
 struct TestGateway : TestNode {
   GatewayCoreConfig config;
+  Duration extra_delay{};  ///< Added to every path, in both directions.
   [[nodiscard]] GatewayCore& get_core() const { return static_cast<GatewayCore&>(*core); }
 };
 
@@ -138,6 +139,7 @@ class TestFleet {
   std::vector<TestGateway> gateways;
   /// Sees each packet as it is sent. The packet is lost if it returns false.
   std::function<bool(TestPacket&)> filter;
+  std::function<void(TestNode&, const Datagram&)> delivery_observer;
   std::vector<TestPacket> third_party_packets;
 
  private:

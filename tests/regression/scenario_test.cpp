@@ -204,9 +204,12 @@ TEST(SharedBottleneckTest, SeparateQueuesAndJitterAreRarelyFlagged) {
 }
 
 TEST(CoverageGapTest, ConnectionsSurviveAndResumeWithinHalfASecond) {
-  const Report report{load_stress("coverage-gap")};
+  Scenario scenario = load_stress("coverage-gap");
+  const Report report{scenario};
+  scenario.events.clear();
+  const double rebalanced_count = Report{scenario}.get_number("/resets/robot/drained");
   for (const auto& [reason, count] : report.get_value("/resets/robot").items()) {
-    EXPECT_EQ(count, 0) << reason;
+    EXPECT_EQ(count, reason == "drained" ? rebalanced_count : 0) << reason;
   }
   // The gap lasts for 2 of the 28 measured seconds.
   EXPECT_GE(report.get_on_time_ratio(), 1 - 2.5 / 28);

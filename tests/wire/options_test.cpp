@@ -97,7 +97,8 @@ TEST(OptionsTest, ControlSuboptionsHaveTheDocumentedLayout) {
       {PathInfo{3, true, {'l', 't', 'e'}}, "7d07 01 13 6c7465"},
       {AddressChallenge{0x0102030405060708}, "7d0b 02 0102030405060708"},
       {Setting{SettingKind::weight, 5, 64}, "7d09 03 01 00000005 40"},
-      {DrainNotice{}, "7d03 04"},
+      {MoveRequest{MoveCause::imbalance, 250}, "7d08 04 01 000000fa"},
+      {PhaseNotice{Phase::leaving, 258}, "7d0a 06 02 000000000102"},
       {CloseReason{ResetReason::drained}, "7d04 05 06"}};
   for (const auto& [option, text] : vectors) {
     EXPECT_EQ(encode_options(option), parse_hex(text)) << text;

@@ -233,11 +233,16 @@ option_parsers[125] = define_suboptions({
     define_integer("setting.kind", "Kind", 1, { [0] = "Profile", "Weight" }),
     define_integer("setting.version", "Version", 4),
     define_integer("setting.value", "Value", 1)),
-  define_option("drain", "Drain Notice"),
+  define_option("move", "Move Request",
+    define_integer("move.cause", "Cause", 1, { [0] = "drain", "imbalance", "overload" }),
+    define_integer("move.robot_count", "Robot count", 4)),
   define_option("close", "Close Reason", define_integer("close.reason", "Reason", 1, {
     [0] = "closed", "closed_by_peer", "timeout", "gateway_failed", "peer_restarted", "superseded",
     "drained", "revoked", "protocol_error",
   })),
+  define_option("phase", "Phase Notice",
+    define_integer("phase.phase", "Phase", 1, { [0] = "standby", "active", "leaving", "flushed" }),
+    define_integer("phase.sent_count", "Datagrams sent", 6)),
 })
 
 option_parsers[126] = define_option("handshake", "Handshake", define_bytes("handshake.data", "Data"))

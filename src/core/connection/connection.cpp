@@ -146,8 +146,8 @@ void Connection::advertise_addresses(TimePoint now, std::span<const SocketAddres
   run_control_plane(now);
 }
 
-void Connection::announce_drain(TimePoint now) {
-  state_.outbox.queue_message(wire::DrainNotice{});
+void Connection::send_message(TimePoint now, const ControlMessage& message) {
+  state_.outbox.queue_message(message);
   run_control_plane(now);
 }
 
@@ -175,6 +175,23 @@ void Connection::close(TimePoint now, ResetReason reason) {
 void Connection::abort(TimePoint now, ResetReason reason) {
   abort_connection(now, state_, reason);
   run_control_plane(now);
+}
+
+RttRange Connection::get_rtt_range() const {
+  RttRange range{.min = Duration::max()};
+  for (const Path* path : state_.paths.list_paths()) {
+    if (path->is_in_service) {
+      const Duration rtt = state_.paths.get_rtt(*path);
+      range = {std::min(range.min, rtt), std::max(range.max, rtt)};
+    }
+  }
+  return {std::min(range.min, range.max), range.max};
+}
+
+std::size_t Connection::count_responsive_paths(TimePoint now) const {
+  return std::ranges::count_if(state_.paths.list_paths(), [&](const Path* path) {
+    return state_.paths.is_responsive(now, *path);
+  });
 }
 
 bool Connection::is_closed() const {

@@ -15,9 +15,14 @@ inline constexpr Duration kConnectionTimeout = std::chrono::milliseconds{4200};
 /// A connection also ends when its Transfer has received no packet for this long, because only
 /// those packets reveal the loss of the peer's last datagrams. The margin over kConnectionTimeout
 /// lets a join that ends an outage complete.
-inline constexpr Duration kTransferTimeout = std::chrono::seconds{6};
+inline constexpr Duration kTransferTimeout = std::chrono::milliseconds{4800};
 
 struct InboundPacket;
+
+struct RttRange {
+  Duration min{};
+  Duration max{};
+};
 
 /// One end of an MP-DCCP connection, from the Response of its first subflow on. It authenticates
 /// and seals packets, manages the subflows, and passes datagrams and feedback to its Transfer.
@@ -57,11 +62,12 @@ class Connection {
   void remove_path(TimePoint now, PathId path_id);
   /// Gateway only: replaces the advertised addresses. Their ports are ignored.
   void advertise_addresses(TimePoint now, std::span<const SocketAddress> addresses);
-  /// Gateway only: makes is_peer_draining true at the robot.
-  void announce_drain(TimePoint now);
+  /// Repeats `message` until the peer confirms it or a message with the same subject follows.
+  void send_message(TimePoint now, const ControlMessage& message);
   /// These settings apply at both ends.
   void set_profile(TimePoint now, Profile profile);
   void set_weight(TimePoint now, std::uint8_t weight);
+  [[nodiscard]] std::uint8_t get_weight() const { return state_.settings.get_weight(); }
   /// Emits the current PathTable, and from now on every change.
   void enable_path_events();
 
@@ -73,7 +79,15 @@ class Connection {
 
   /// Returns true once a subflow has opened, which proves that the peer has the keys.
   [[nodiscard]] bool is_established() const { return state_.paths.has_opened(); }
-  [[nodiscard]] bool is_peer_draining() const { return state_.is_peer_draining; }
+  /// Returns the gateway's latest request since clear_move_request.
+  [[nodiscard]] const std::optional<wire::MoveRequest>& get_move_request() const {
+    return state_.move_request;
+  }
+  void clear_move_request() { state_.move_request.reset(); }
+  [[nodiscard]] const wire::PhaseNotice& get_peer_phase() const { return state_.peer_phase; }
+  /// Returns the range of the open subflows' smoothed round-trip times, or zeros without any.
+  [[nodiscard]] RttRange get_rtt_range() const;
+  [[nodiscard]] std::size_t count_responsive_paths(TimePoint now) const;
   [[nodiscard]] TimePoint get_last_receive_time() const { return last_receive_time_; }
   /// Robot only: returns the gateway's address on `path_id`, if the subflow works in both
   /// directions.

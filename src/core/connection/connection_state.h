@@ -47,7 +47,8 @@ struct ConnectionState {
   ControlInbox inbox;
   AddressTable gateway_addresses;
   SharedSettings settings;
-  bool is_peer_draining = false;
+  std::optional<wire::MoveRequest> move_request;
+  wire::PhaseNotice peer_phase;
 };
 
 }  // namespace mpdgram::connection

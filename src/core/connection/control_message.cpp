@@ -18,7 +18,8 @@ struct SubjectVisitor {
   Subject operator()(const wire::Setting& message) const {
     return {Subject::Kind::setting, static_cast<std::uint8_t>(message.kind)};
   }
-  Subject operator()(const wire::DrainNotice& /*message*/) const { return {Subject::Kind::drain}; }
+  Subject operator()(const wire::MoveRequest& /*message*/) const { return {Subject::Kind::move}; }
+  Subject operator()(const wire::PhaseNotice& /*message*/) const { return {Subject::Kind::phase}; }
 };
 
 }  // namespace

@@ -18,11 +18,11 @@ struct PriorityUpdate {
 };
 
 using ControlMessage = std::variant<wire::MpAddAddress, wire::MpRemoveAddress, PriorityUpdate,
-                                    wire::Setting, wire::DrainNotice>;
+                                    wire::Setting, wire::MoveRequest, wire::PhaseNotice>;
 
 /// What a message is about. It supersedes earlier messages with an equal subject.
 struct Subject {
-  enum class Kind : std::uint8_t { address, priority, setting, drain };
+  enum class Kind : std::uint8_t { address, priority, setting, move, phase };
 
   Kind kind = Kind::address;
   std::uint8_t index = 0;  ///< The Address ID, PathSlot or SettingKind.

@@ -49,7 +49,8 @@ struct MessageHandler {
     state.apply_settings();
   }
 
-  void operator()(const wire::DrainNotice& /*message*/) const { state.is_peer_draining = true; }
+  void operator()(const wire::MoveRequest& message) const { state.move_request = message; }
+  void operator()(const wire::PhaseNotice& message) const { state.peer_phase = message; }
 };
 
 void handle_message(TimePoint now, ConnectionState& state, const ReceivedMessage& received,

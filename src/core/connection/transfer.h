@@ -74,6 +74,18 @@ class Transfer {
   /// Returns true if `slot` is believed to work in both directions.
   [[nodiscard]] bool is_path_responsive(TimePoint now, PathSlot slot) const;
 
+  [[nodiscard]] bool has_queued_datagrams() const { return sender_.has_queued_datagrams(); }
+  [[nodiscard]] SequenceNumber get_next_send_sequence() const {
+    return outcomes_.get_next_sequence();
+  }
+  /// Returns the first sequence number that was neither delivered nor given up.
+  [[nodiscard]] SequenceNumber get_next_receive_sequence() const {
+    return receiver_.get_buffer().get_next_sequence();
+  }
+  /// Returns the earliest deadline of the datagrams that wait for receive, or kNever.
+  [[nodiscard]] TimePoint get_earliest_receive_deadline() const {
+    return receiver_.get_buffer().find_earliest_deadline();
+  }
   /// Returns true while either end still waits for an outcome that an orderly close should allow.
   [[nodiscard]] bool has_pending_outcomes() const;
   /// Delivers nothing from now on: buffered and later datagrams become gaps.

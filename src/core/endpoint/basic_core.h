@@ -1,5 +1,7 @@
 #pragma once
 
+#include <utility>
+
 #include "base/error.h"
 #include "core/endpoint/endpoint_core.h"
 #include "core/endpoint/session_table.h"
@@ -12,6 +14,11 @@ struct Destination {
   ConnectionId connection_id{};
   SendId next_send_id = 0;
   LogBatcher::RefusalCursor refusal_cursor;
+
+  /// Returns the first of `count` new identifiers.
+  [[nodiscard]] SendId allocate_send_ids(std::size_t count) {
+    return std::exchange(next_send_id, next_send_id + count);
+  }
 };
 
 [[nodiscard]] inline Result<void> validate_weight(unsigned weight) {
@@ -96,12 +103,16 @@ class BasicCore : public Interface {
   [[nodiscard]] bool is_closed() const final { return is_closing_ && sessions_.empty(); }
 
  protected:
-  explicit BasicCore(RandomSource& random) : sessions_(context_, random) {}
+  explicit BasicCore(RandomSource& random, std::shared_ptr<ResidentCount> resident_count = nullptr)
+      : context_{.resident_count = resident_count ? std::move(resident_count)
+                                                  : std::make_shared<ResidentCount>()},
+        sessions_(context_, random) {}
 
   [[nodiscard]] SessionTable& get_sessions() { return sessions_; }
   [[nodiscard]] const SessionTable& get_sessions() const { return sessions_; }
   [[nodiscard]] RingQueue<Event>& get_events() { return context_.endpoint.events; }
   [[nodiscard]] DatagramCounters& get_counters() { return context_.totals.datagrams; }
+  [[nodiscard]] const ResidentCount& get_resident_count() const { return *context_.resident_count; }
   [[nodiscard]] bool is_closing() const { return is_closing_; }
   void begin_closing() { is_closing_ = true; }
 
@@ -109,11 +120,6 @@ class BasicCore : public Interface {
     if (reason) {
       ++context_.totals.datagrams.dropped[static_cast<std::size_t>(*reason)];
     }
-  }
-
-  void abort_session(TimePoint now, ConnectionId id, ResetReason reason) {
-    sessions_.modify_session(
-        now, id, [&](Session& session) { session.get_connection().abort(now, reason); });
   }
 
   void abort_sessions(TimePoint now) {
@@ -124,15 +130,22 @@ class BasicCore : public Interface {
   /// Numbers `batch` and passes it to the connection of `destination`, or logs its refusal.
   SendResult send_to(TimePoint now, Destination& destination, Batch batch,
                      const SendOptions& options) {
-    const SendId first_send_id = destination.next_send_id;
-    destination.next_send_id += batch.size();
+    const SendId first_send_id = destination.allocate_send_ids(batch.size());
+    if (const auto reason = offer_batch(now, destination, first_send_id, batch, options)) {
+      return tl::unexpected{Refusal{*reason, first_send_id}};
+    }
+    return first_send_id;
+  }
+
+  /// Like send_to, for a batch that is already numbered.
+  std::optional<RefusalReason> offer_batch(TimePoint now, Destination& destination,
+                                           SendId first_send_id, Batch batch,
+                                           const SendOptions& options) {
     auto reason = transfer::validate_batch(now, batch, options);
     const bool has_session =
         sessions_.modify_session(now, destination.connection_id, [&](Session& session) {
           if (!reason) {
-            reason = session.get_state() == SessionState::connected
-                         ? session.get_connection().send_batch(now, first_send_id, batch, options)
-                         : RefusalReason::not_connected;
+            reason = session.send_batch(now, first_send_id, batch, options);
           }
           if (reason) {
             session.count_refusals(*reason, batch.size());
@@ -142,10 +155,7 @@ class BasicCore : public Interface {
       reason = reason.value_or(RefusalReason::not_connected);
       count_refusals(*reason, batch.size());
     }
-    if (!reason) {
-      return first_send_id;
-    }
-    if (!batch.empty()) {
+    if (reason && !batch.empty()) {
       const RangeRecord record{
           .connection_id = has_session ? destination.connection_id : ConnectionId{},
           .kind = RangeKind::refused,
@@ -154,7 +164,7 @@ class BasicCore : public Interface {
           .count = batch.size()};
       context_.log.add_refusal(now, record, destination.refusal_cursor);
     }
-    return tl::unexpected{Refusal{*reason, first_send_id}};
+    return reason;
   }
 
   void count_refusals(RefusalReason reason, std::size_t count) {

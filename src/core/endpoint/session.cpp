@@ -34,14 +34,23 @@ Session::Session(TimePoint now, const SessionSetup& setup, SessionContext& conte
       id_(setup.config.transfer.connection_id),
       peer_(setup.config.transfer.peer),
       epoch_(setup.config.transfer.epoch),
+      is_robot_(setup.config.transfer.is_robot),
+      peer_version_(setup.peer_version),
       state_deadline_(now + kConnectTimeout +
                       kConnectRoundTripCount * (now - setup.first_subflow.send_time)),
       connection_(now, setup.config, setup.secret, setup.first_subflow, context.endpoint, random),
       reset_token_(setup.reset_token) {}
 
+bool Session::is_activated_by_peer() const {
+  // A datagram implies the notice, which may have been lost.
+  return state_ == SessionState::standby &&
+         (connection_.get_peer_phase().phase != wire::Phase::standby ||
+          connection_.get_transfer().is_readable());
+}
+
 bool Session::is_readable() const {
   return (state_ == SessionState::connected || state_ == SessionState::closing) &&
-         connection_.get_transfer().is_readable();
+         !is_delivery_paused_ && connection_.get_transfer().is_readable();
 }
 
 bool Session::is_stateless_reset(const wire::PacketView& view) const {
@@ -78,6 +87,7 @@ void Session::update_state(TimePoint now) {
   }
   if (!connection_.get_reset_reason()) {
     const transfer::Transfer& transfer = connection_.get_transfer();
+    update_phase(now);
     if (state_ == SessionState::connected) {
       update_reachability(now);
       return;
@@ -87,10 +97,7 @@ void Session::update_state(TimePoint now) {
         connection_.close(now, close_reason_);
       }
     } else if (transfer.is_ready()) {
-      state_ = SessionState::connected;
-      ++context_.totals.connections_established;
-      push_event(Connected{});
-      connection_.enable_path_events();
+      state_ = SessionState::standby;
     } else if (now >= state_deadline_) {
       connection_.abort(now, ResetReason::timeout);
     }
@@ -105,7 +112,30 @@ TimePoint Session::get_next_timeout() const {
   if (state_ == SessionState::connected) {
     return is_reachable_ ? std::min(timeout, get_silence_deadline()) : timeout;
   }
-  return state_ == SessionState::finished ? timeout : std::min(timeout, state_deadline_);
+  const bool has_deadline = state_ == SessionState::connecting || state_ == SessionState::closing;
+  return has_deadline ? std::min(timeout, state_deadline_) : timeout;
+}
+
+void Session::activate(TimePoint now) {
+  state_ = SessionState::connected;
+  is_resident_ = true;
+  ++*context_.resident_count;
+  ++context_.totals.connections_established;
+  push_event(Connected{});
+  connection_.enable_path_events();
+  if (is_robot_) {
+    announce_phase(now, wire::Phase::active);
+  }
+}
+
+std::optional<RefusalReason> Session::send_batch(TimePoint now, SendId first_send_id, Batch batch,
+                                                 const SendOptions& options) {
+  if (state_ != SessionState::connected) {
+    return RefusalReason::not_connected;
+  }
+  latest_send_deadline_ =
+      std::max(latest_send_deadline_, options.capture_time.value_or(now) + options.lifetime);
+  return connection_.send_batch(now, first_send_id, batch, options);
 }
 
 void Session::probe_peer(TimePoint now) {
@@ -116,7 +146,7 @@ void Session::probe_peer(TimePoint now) {
 }
 
 void Session::close(TimePoint now, ResetReason reason) {
-  if (state_ == SessionState::connecting) {
+  if (state_ <= SessionState::standby) {
     connection_.abort(now, reason);
   } else if (state_ == SessionState::connected) {
     state_ = SessionState::closing;
@@ -146,25 +176,13 @@ TimePoint Session::get_silence_start() const {
 
 TimePoint Session::get_silence_deadline() const {
   const TimePoint start = get_silence_start();
-  if (start == kNever) {
-    return kNever;
-  }
-  const bool is_answer_timeout_current = answer_timeout_update_time_ > start;
-  return start + std::max(kSilenceTimeout, is_answer_timeout_current ? answer_timeout_ : 0s);
+  return start == kNever ? kNever : start + silence_timeout_;
 }
 
 void Session::update_reachability(TimePoint now) {
   bool is_reachable = now < get_silence_deadline();
   if (is_reachable_ && !is_reachable) {
-    // Statistics allocate, so the round-trip time is read only once kSilenceTimeout has expired.
-    Duration fastest_rtt = Duration::max();
-    for (const PathStatistics& path : connection_.get_statistics(now).paths) {
-      if (path.smoothed_rtt > 0s) {
-        fastest_rtt = std::min(fastest_rtt, path.smoothed_rtt);
-      }
-    }
-    answer_timeout_ = fastest_rtt == Duration::max() ? 0s : 2 * fastest_rtt;
-    answer_timeout_update_time_ = now;
+    silence_timeout_ = std::max(kSilenceTimeout, 2 * connection_.get_rtt_range().min);
     is_reachable = now < get_silence_deadline();
   }
   if (is_reachable != is_reachable_) {
@@ -173,11 +191,40 @@ void Session::update_reachability(TimePoint now) {
   }
 }
 
+void Session::update_phase(TimePoint now) {
+  const transfer::Transfer& transfer = connection_.get_transfer();
+  if (is_leaving_ && !transfer.has_queued_datagrams()) {
+    announce_phase(now, wire::Phase::leaving);
+  }
+  if (const wire::PhaseNotice& peer = connection_.get_peer_phase();
+      peer.phase == wire::Phase::leaving) {
+    end_residence();
+    if (transfer.get_next_receive_sequence() >= peer.sent_count) {
+      announce_phase(now, wire::Phase::flushed);
+    }
+  }
+}
+
+void Session::announce_phase(TimePoint now, wire::Phase phase) {
+  if (phase > phase_) {
+    phase_ = phase;
+    connection_.send_message(
+        now, wire::PhaseNotice{phase, connection_.get_transfer().get_next_send_sequence()});
+  }
+}
+
+void Session::end_residence() {
+  if (std::exchange(is_resident_, false)) {
+    --*context_.resident_count;
+  }
+}
+
 void Session::finish(TimePoint now, ResetReason reason) {
   closed_record_ = {id_, reason, connection_.get_transfer().finish()};
   write_last_records(now);
+  end_residence();
   add_counters(get_statistics(now).datagrams, context_.totals.datagrams);
-  if (std::exchange(state_, SessionState::finished) != SessionState::connecting) {
+  if (std::exchange(state_, SessionState::finished) > SessionState::standby) {
     ++context_.totals.resets[static_cast<std::size_t>(reason)];
     push_event(Reset{reason});
   }

@@ -1,12 +1,18 @@
 #pragma once
 
+#include <atomic>
+#include <memory>
 #include <optional>
 
+#include "base/software_version.h"
 #include "core/connection/connection.h"
 #include "core/crypto/connection_secret.h"
 #include "core/endpoint/log_batcher.h"
 
 namespace mpdgram::endpoint {
+
+/// The number of sessions for which Session::is_resident is true.
+using ResidentCount = std::atomic<std::uint32_t>;
 
 /// Where the sessions of one endpoint put their output.
 struct SessionContext {
@@ -14,6 +20,7 @@ struct SessionContext {
   LogBatcher log;
   /// Everything except the counters of the sessions that have not finished.
   Statistics totals;
+  std::shared_ptr<ResidentCount> resident_count;
 };
 
 /// The result of a handshake.
@@ -24,12 +31,14 @@ struct SessionSetup {
   PublicKey robot_key;
   PublicKey gateway_key;
   std::string peer_name;
+  SoftwareVersion peer_version{};
   /// On a robot: what a gateway that has lost the connection's state answers with.
   std::optional<crypto::Tag> reset_token;
 };
 
 enum class SessionState : std::uint8_t {
-  connecting,  ///< The application does not know of the connection yet.
+  connecting,  ///< The connection cannot carry datagrams yet.
+  standby,     ///< It can, but the application does not know of it until the robot activates it.
   connected,   ///< Connected was reported. The only state with sends and deliveries.
   closing,     ///< Waits for the outstanding outcomes.
   finished,    ///< Reset was reported. The connection may still have packets to send.
@@ -48,11 +57,23 @@ class Session {
   [[nodiscard]] const connection::Connection& get_connection() const { return connection_; }
   [[nodiscard]] ConnectionId get_id() const { return id_; }
   [[nodiscard]] PeerId get_peer() const { return peer_; }
+  [[nodiscard]] Epoch get_epoch() const { return epoch_; }
   [[nodiscard]] SessionState get_state() const { return state_; }
+  /// Returns true from the activation until the robot leaves or the session ends.
+  [[nodiscard]] bool is_resident() const { return is_resident_; }
+  /// A weight above the default marks a robot that an operator drives.
+  [[nodiscard]] bool is_driven() const { return connection_.get_weight() > 1; }
+  /// Returns true if the session is a standby that the peer has begun to use.
+  [[nodiscard]] bool is_activated_by_peer() const;
+  /// Returns true once the peer has delivered or given up every datagram from before `leave`.
+  [[nodiscard]] bool is_flushed() const {
+    return connection_.get_peer_phase().phase == wire::Phase::flushed;
+  }
+  [[nodiscard]] TimePoint get_latest_send_deadline() const { return latest_send_deadline_; }
   [[nodiscard]] bool is_reachable() const { return is_reachable_; }
   [[nodiscard]] bool is_readable() const;
-  /// Returns twice the round-trip time of the fastest path when the peer last became silent.
-  [[nodiscard]] Duration get_answer_timeout() const { return answer_timeout_; }
+  /// Returns since when this end has waited for any packet from the peer, or kNever.
+  [[nodiscard]] TimePoint get_silence_start() const;
   [[nodiscard]] bool is_stateless_reset(const wire::PacketView& view) const;
 
   [[nodiscard]] std::optional<TakenDatagram> take_datagram(TimePoint now);
@@ -64,6 +85,15 @@ class Session {
   void update_state(TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const;
 
+  /// Reports Connected. The session must be a standby.
+  void activate(TimePoint now);
+  /// Admits `batch`, which has passed validate_batch, or returns why not.
+  [[nodiscard]] std::optional<RefusalReason> send_batch(TimePoint now, SendId first_send_id,
+                                                        Batch batch, const SendOptions& options);
+  /// Robot only: tells the gateway, after the queued datagrams, that no more will follow.
+  void leave() { is_leaving_ = true; }
+  /// While delivery is paused, arriving datagrams stay in the receive buffer.
+  void set_delivery_paused(bool is_paused) { is_delivery_paused_ = is_paused; }
   /// Probes every open path, and counts the peer as silent until it is heard, even with no path.
   void probe_peer(TimePoint now);
   /// Stops sends and deliveries, and closes once the outcomes are known or a timeout has expired.
@@ -73,9 +103,11 @@ class Session {
   [[nodiscard]] ConnectionStatistics get_statistics(TimePoint now) const;
 
  private:
-  [[nodiscard]] TimePoint get_silence_start() const;
   [[nodiscard]] TimePoint get_silence_deadline() const;
   void update_reachability(TimePoint now);
+  void update_phase(TimePoint now);
+  void announce_phase(TimePoint now, wire::Phase phase);
+  void end_residence();
   void finish(TimePoint now, ResetReason reason);
   void write_last_records(TimePoint now);
   void push_event(EventDetail detail);
@@ -85,13 +117,19 @@ class Session {
   PeerId peer_;
   Epoch epoch_;
   SessionState state_ = SessionState::connecting;
+  wire::Phase phase_ = wire::Phase::standby;
+  bool is_robot_;
   bool is_reachable_ = true;
+  bool is_resident_ = false;
+  bool is_leaving_ = false;
+  bool is_delivery_paused_ = false;
+  SoftwareVersion peer_version_;
   ResetReason close_reason_ = ResetReason::closed;
   /// When the state `connecting` or `closing` ends at the latest.
   TimePoint state_deadline_;
   TimePoint probe_time_ = TimePoint::min();
-  Duration answer_timeout_{};
-  TimePoint answer_timeout_update_time_ = TimePoint::min();
+  TimePoint latest_send_deadline_ = TimePoint::min();
+  Duration silence_timeout_ = kSilenceTimeout;
   connection::Connection connection_;
   std::optional<crypto::Tag> reset_token_;
   DatagramCounters refusals_;

@@ -34,17 +34,21 @@ const Session* SessionTable::find_session(ConnectionId id) const {
   return entry != nullptr ? &entry->session : nullptr;
 }
 
-bool SessionTable::handle_packet(TimePoint now, const ReceivedPacket& packet,
-                                 const wire::PacketView& view) {
+void SessionTable::abort_session(TimePoint now, ConnectionId id, ResetReason reason) {
+  modify_session(now, id, [&](Session& session) { session.get_connection().abort(now, reason); });
+}
+
+const Session* SessionTable::handle_packet(TimePoint now, const ReceivedPacket& packet,
+                                           const wire::PacketView& view) {
   const auto iterator = entries_.find(view.header.connection_id);
   if (iterator == entries_.end()) {
-    return false;
+    return nullptr;
   }
   Entry& entry = *iterator->second;
   connection::Connection& connection = entry.session.get_connection();
   if (live_entries_.size() > 1 && !entry.packet_limiter.has_token(now, kPacketLimit)) {
     ++context_.totals.datagrams.dropped[static_cast<std::size_t>(DropReason::rate_limited)];
-    return true;
+    return &entry.session;
   }
   if (entry.session.is_stateless_reset(view)) {
     connection.abort(now, ResetReason::peer_restarted);
@@ -53,7 +57,7 @@ bool SessionTable::handle_packet(TimePoint now, const ReceivedPacket& packet,
     entry.packet_limiter.take_token(now, kPacketLimit);
   }
   schedule_entry(now, entry);
-  return true;
+  return &entry.session;
 }
 
 void SessionTable::prefetch_state(ConnectionId id, std::uint16_t subflow_id) {
@@ -151,7 +155,7 @@ void SessionTable::collect_statistics(TimePoint now, Statistics& statistics) con
   for (const Entry& entry : live_entries_) {
     ConnectionStatistics connection = entry.session.get_statistics(now);
     add_counters(connection.datagrams, statistics.datagrams);
-    if (entry.session.get_state() != SessionState::connecting) {
+    if (entry.session.get_state() > SessionState::standby) {
       statistics.connections.push_back(std::move(connection));
     }
   }

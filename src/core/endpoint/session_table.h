@@ -54,9 +54,11 @@ class SessionTable {
     }
   }
 
-  /// Returns false if no session has the packet's connection identifier.
-  [[nodiscard]] bool handle_packet(TimePoint now, const ReceivedPacket& packet,
-                                   const wire::PacketView& view);
+  void abort_session(TimePoint now, ConnectionId id, ResetReason reason);
+
+  /// Returns the session with the packet's connection identifier, or null if there is none.
+  [[nodiscard]] const Session* handle_packet(TimePoint now, const ReceivedPacket& packet,
+                                             const wire::PacketView& view);
   /// Prefetches the session `id`, and what the session of the previous call points to.
   void prefetch_state(ConnectionId id, std::uint16_t subflow_id);
   void handle_timeout(TimePoint now);

@@ -12,15 +12,20 @@ constexpr Duration kDrainTimeout = std::chrono::seconds{4};
 class GatewayCoreImpl final : public BasicCore<GatewayCore> {
  public:
   GatewayCoreImpl(const GatewayCoreConfig& config, RandomSource& random)
-      : BasicCore(random), listener_(config, robots_, get_sessions(), random) {}
+      : BasicCore(random, config.robot_count),
+        rebalancer_(robots_, get_sessions(), get_resident_count(), config.worker_count),
+        listener_(config, robots_, get_sessions(), rebalancer_, random) {}
 
   void handle_packet(TimePoint now, const ReceivedPacket& packet) override {
     listener_.sample_socket_delay(now, packet.arrival_time);
     const auto view = wire::parse_packet(packet.bytes);
     if (!view) {
       count_drop(DropReason::malformed);
-    } else if (!get_sessions().handle_packet(now, packet, *view)) {
+    } else if (const Session* session = get_sessions().handle_packet(now, packet, *view);
+               session == nullptr) {
       count_drop(listener_.handle_packet(now, packet, *view));
+    } else if (session->is_activated_by_peer()) {
+      activate_standby(now, robots_[session->get_peer()]);
     }
   }
 
@@ -33,7 +38,9 @@ class GatewayCoreImpl final : public BasicCore<GatewayCore> {
   void handle_timeout(TimePoint now) override {
     get_sessions().handle_timeout(now);
     listener_.handle_timeout(now, get_counters());
-    if (now >= drain_deadline_) {
+    if (!is_closing()) {
+      rebalancer_.handle_timeout(now);
+    } else if (now >= drain_deadline_) {
       drain_deadline_ = kNever;
       get_sessions().modify_sessions(
           now, [&](Session& session) { session.close(now, ResetReason::drained); });
@@ -46,7 +53,8 @@ class GatewayCoreImpl final : public BasicCore<GatewayCore> {
   }
 
   [[nodiscard]] TimePoint get_next_timeout() const override {
-    return std::min({BasicCore::get_next_timeout(), listener_.get_next_timeout(), drain_deadline_});
+    return std::min({BasicCore::get_next_timeout(), listener_.get_next_timeout(),
+                     is_closing() ? drain_deadline_ : rebalancer_.get_next_timeout()});
   }
 
   SendResult send_batch(TimePoint now, PeerId robot, Batch batch,
@@ -87,7 +95,10 @@ class GatewayCoreImpl final : public BasicCore<GatewayCore> {
     return robots_.set_robots(robots).map([&](const std::vector<PeerId>& revoked_robots) {
       for (const PeerId robot : revoked_robots) {
         listener_.cancel_handshake(robot);
-        abort_session(now, robots_[robot].destination.connection_id, ResetReason::revoked);
+        for (const ConnectionId id :
+             {robots_[robot].destination.connection_id, robots_[robot].standby_id}) {
+          get_sessions().abort_session(now, id, ResetReason::revoked);
+        }
       }
     });
   }
@@ -99,8 +110,9 @@ class GatewayCoreImpl final : public BasicCore<GatewayCore> {
     begin_closing();
     listener_.stop_accepting();
     drain_deadline_ = now + kDrainTimeout;
-    get_sessions().modify_sessions(
-        now, [&](Session& session) { session.get_connection().announce_drain(now); });
+    get_sessions().modify_sessions(now, [&](Session& session) {
+      session.get_connection().send_message(now, wire::MoveRequest{wire::MoveCause::drain});
+    });
   }
 
   void abort(TimePoint now) override {
@@ -110,6 +122,13 @@ class GatewayCoreImpl final : public BasicCore<GatewayCore> {
   }
 
  private:
+  void activate_standby(TimePoint now, RobotRecord& robot) {
+    const ConnectionId id = std::exchange(robot.standby_id, {});
+    get_sessions().abort_session(now, std::exchange(robot.destination.connection_id, id),
+                                 ResetReason::superseded);
+    get_sessions().modify_session(now, id, [&](Session& session) { session.activate(now); });
+  }
+
   template <typename Operation>
   Result<void> modify_robot_session(TimePoint now, PeerId robot, Operation operation) {
     if (!robots_.contains(robot)) {
@@ -122,6 +141,7 @@ class GatewayCoreImpl final : public BasicCore<GatewayCore> {
   }
 
   RobotRegistry robots_;
+  Rebalancer rebalancer_;
   Listener listener_;
   TimePoint drain_deadline_ = kNever;
 };

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <optional>
 #include <string_view>
@@ -27,6 +28,8 @@ struct GatewayCoreConfig {
   std::size_t worker_count = 1;
   /// Must outlive the core. If null, the core knows only the epochs that it has accepted itself.
   EpochHistory* epoch_history = nullptr;
+  /// Counts the robots of all workers of one gateway. If null, the core counts only its own.
+  std::shared_ptr<std::atomic<std::uint32_t>> robot_count;
 };
 
 /// The core of mpdgram::Gateway, which documents the operations.

@@ -5,11 +5,11 @@
 namespace mpdgram::endpoint {
 
 HalfOpenHandshake& HalfOpenTable::add_handshake(TimePoint now, HalfOpenHandshake handshake) {
-  const PeerId robot = handshake.setup.config.transfer.peer;
-  remove_handshake(robot);
+  const Slot slot{handshake.setup.config.transfer.peer, handshake.freshness};
+  clear_slot(slot);
   const auto entry = handshakes_.insert(handshakes_.end(), std::move(handshake));
   entry->expiry_time = now + kLifetime;
-  by_robot_.emplace(robot, entry);
+  by_slot_.emplace(slot, entry);
   by_request_id_.emplace(entry->request_id, &*entry);
   by_connection_id_.emplace(entry->setup.config.transfer.connection_id, &*entry);
   return *entry;
@@ -19,10 +19,17 @@ void HalfOpenTable::confirm_handshake(HalfOpenHandshake& handshake) {
   by_connection_id_.erase(handshake.setup.config.transfer.connection_id);
   handshake.setup.secret = {};
   handshake.is_confirmed = true;
+  clear_slot({handshake.setup.config.transfer.peer,
+              handshake.freshness == Freshness::fresh ? Freshness::overtaken : Freshness::fresh});
 }
 
-void HalfOpenTable::remove_handshake(PeerId robot) {
-  if (const auto node = by_robot_.extract(robot)) {
+void HalfOpenTable::remove_handshakes(PeerId robot) {
+  clear_slot({robot, Freshness::fresh});
+  clear_slot({robot, Freshness::overtaken});
+}
+
+void HalfOpenTable::clear_slot(Slot slot) {
+  if (const auto node = by_slot_.extract(slot)) {
     by_request_id_.erase(node.mapped()->request_id);
     by_connection_id_.erase(node.mapped()->setup.config.transfer.connection_id);
     handshakes_.erase(node.mapped());
@@ -31,7 +38,7 @@ void HalfOpenTable::remove_handshake(PeerId robot) {
 
 void HalfOpenTable::remove_expired_handshakes(TimePoint now) {
   while (!handshakes_.empty() && handshakes_.front().expiry_time <= now) {
-    remove_handshake(handshakes_.front().setup.config.transfer.peer);
+    clear_slot({handshakes_.front().setup.config.transfer.peer, handshakes_.front().freshness});
   }
 }
 
@@ -44,8 +51,11 @@ HalfOpenHandshake* HalfOpenTable::find_by_connection_id(ConnectionId connection_
 }
 
 bool HalfOpenTable::has_unconfirmed_handshake(PeerId robot) const {
-  const auto entry = by_robot_.find(robot);
-  return entry != by_robot_.end() && !entry->second->is_confirmed;
+  return std::ranges::any_of(std::array{Freshness::fresh, Freshness::overtaken},
+                             [&](Freshness freshness) {
+                               const auto entry = by_slot_.find(Slot{robot, freshness});
+                               return entry != by_slot_.end() && !entry->second->is_confirmed;
+                             });
 }
 
 TimePoint HalfOpenTable::get_next_expiry_time() const {

@@ -10,6 +10,11 @@
 
 namespace mpdgram::endpoint {
 
+/// Whether a Request's epoch exceeds those of all earlier Requests with its key. A replayed Request
+/// is never `fresh`. After a forged Request with a huge epoch, the robot's own ones are not either.
+/// The two kinds have separate state and rate limits, so that neither case locks the robot out.
+enum class Freshness : std::uint8_t { fresh, overtaken };
+
 /// A handshake that the gateway has answered. It answers repeated Requests from this state, without
 /// a public-key operation.
 struct HalfOpenHandshake {
@@ -17,21 +22,25 @@ struct HalfOpenHandshake {
   SessionSetup setup;
   crypto::Secret header_key;
   NoiseResponse response{};
+  Freshness freshness = Freshness::fresh;
   TimePoint expiry_time;
   RateLimiter packet_limiter;
   bool is_confirmed = false;
 };
 
-/// The latest handshake of each robot, for kLifetime. The number of robots bounds its size.
+/// The latest handshake of each robot and Freshness, for kLifetime. The number of robots bounds its
+/// size.
 class HalfOpenTable {
  public:
   static constexpr Duration kLifetime = std::chrono::seconds{5};
 
-  /// Replaces the handshake of the same robot. Both identifiers of `handshake` must be unused.
+  /// Replaces the handshake of the same robot and Freshness. Both identifiers of `handshake` must
+  /// be unused.
   HalfOpenHandshake& add_handshake(TimePoint now, HalfOpenHandshake handshake);
-  /// Wipes the connection's secret. Only find_by_request_id finds `handshake` afterwards.
+  /// Wipes the connection's secret. Only find_by_request_id finds `handshake` afterwards. The
+  /// robot's other handshake is removed.
   void confirm_handshake(HalfOpenHandshake& handshake);
-  void remove_handshake(PeerId robot);
+  void remove_handshakes(PeerId robot);
   void remove_expired_handshakes(TimePoint now);
 
   [[nodiscard]] HalfOpenHandshake* find_by_request_id(ConnectionId request_id) const;
@@ -42,10 +51,13 @@ class HalfOpenTable {
 
  private:
   using Index = absl::flat_hash_map<ConnectionId, HalfOpenHandshake*>;
+  using Slot = std::pair<PeerId, Freshness>;
+
+  void clear_slot(Slot slot);
   static HalfOpenHandshake* find_in_index(const Index& index, ConnectionId id);
 
   std::list<HalfOpenHandshake> handshakes_;  ///< In order of expiry.
-  absl::flat_hash_map<PeerId, std::list<HalfOpenHandshake>::iterator> by_robot_;
+  absl::flat_hash_map<Slot, std::list<HalfOpenHandshake>::iterator> by_slot_;
   Index by_request_id_;
   Index by_connection_id_;
 };

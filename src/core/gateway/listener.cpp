@@ -11,7 +11,7 @@ using wire::ResetCode;
 /// Stateless resets and unauthenticated rejections together.
 constexpr RateLimit kUnauthenticatedReplyLimit{.events_per_second = 20'000, .burst_size = 512};
 /// Enough for the rounds of FailoverEvidence on every path.
-constexpr RateLimit kHalfOpenPacketLimit{.events_per_second = 500, .burst_size = 32};
+constexpr RateLimit kHalfOpenPacketLimit{.events_per_second = 500, .burst_size = 128};
 constexpr RateLimit kRobotHandshakeLimit{.events_per_second = 10, .burst_size = 10};
 
 /// A Request ends with the MAC under the header key, and then the one under the gateway's MAC key.
@@ -22,9 +22,10 @@ bool has_authentic_header(const crypto::Secret& header_key, crypto::ByteView req
 }  // namespace
 
 Listener::Listener(const GatewayCoreConfig& config, RobotRegistry& robots, SessionTable& sessions,
-                   RandomSource& random)
+                   const Rebalancer& rebalancer, RandomSource& random)
     : robots_(robots),
       sessions_(sessions),
+      rebalancer_(rebalancer),
       random_(random),
       epoch_history_(config.epoch_history),
       keys_(config.private_keys.begin(), config.private_keys.end()),
@@ -100,7 +101,10 @@ std::optional<DropReason> Listener::handle_new_request(const Input& input) {
   }
   const auto content = decode_request(input.view);
   if (!content) {
-    return DropReason::malformed;
+    const wire::ResetCause error{ResetCode::option_error,
+                                 {static_cast<std::uint8_t>(wire::OptionType::handshake)}};
+    send_unauthenticated_reply(input, encode_reset(header, error));
+    return DropReason::unsupported_version;
   }
   const auto key = std::ranges::find_if(keys_, [&](const GatewayKey& candidate) {
     return has_valid_mac(candidate.mac_key, input.packet.bytes);
@@ -134,15 +138,11 @@ std::optional<DropReason> Listener::handle_repeated_request(const Input& input,
   if (!has_authentic_header(handshake.header_key, input.packet.bytes)) {
     return DropReason::unauthenticated;
   }
-  if (handshake.is_confirmed) {
-    return std::nullopt;  // Normally the copy on a slower path.
-  }
   if (!handshake.packet_limiter.take_token(input.now, kHalfOpenPacketLimit)) {
     return DropReason::rate_limited;
   }
-  connection::FirstSubflow& subflow = handshake.setup.first_subflow;
-  subflow.received = std::max(subflow.received, input.view.header.sequence_number);
-  ++subflow.greatest_sent;
+  // A robot that collects FailoverEvidence repeats its Request after its Ack too.
+  ++handshake.setup.first_subflow.greatest_sent;
   send_response(input, handshake);
   return std::nullopt;
 }
@@ -174,7 +174,16 @@ std::optional<DropReason> Listener::admit_robot(const Input& input,
     send_rejection({RejectionCode::unauthorized});
     return DropReason::unauthorized_key;
   }
-  if (!is_accepting_ || !has_capacity(*robot)) {
+  if (!payload.is_supported()) {
+    send_rejection({RejectionCode::unsupported});
+    return DropReason::unsupported_version;
+  }
+  const bool can_accept = is_accepting_ && has_capacity(*robot);
+  if (payload.invitation && !(can_accept && rebalancer_.should_accept(*payload.invitation))) {
+    send_rejection({RejectionCode::declined});
+    return std::nullopt;
+  }
+  if (!can_accept) {
     send_rejection({is_accepting_ ? RejectionCode::full : RejectionCode::draining});
     return DropReason::gateway_full;
   }
@@ -186,14 +195,14 @@ std::optional<DropReason> Listener::admit_robot(const Input& input,
     send_rejection({RejectionCode::stale_epoch, record.highest_epoch});
     return DropReason::stale_epoch;
   }
-  if (!record.handshake_limiter.take_token(input.now, kRobotHandshakeLimit)) {
+  const Freshness freshness =
+      payload.epoch > record.highest_requested_epoch ? Freshness::fresh : Freshness::overtaken;
+  RateLimiter& limiter = record.handshake_limiters[static_cast<std::size_t>(freshness)];
+  if (!limiter.take_token(input.now, kRobotHandshakeLimit)) {
     return DropReason::rate_limited;
   }
-  record.highest_epoch = payload.epoch;
-  if (epoch_history_ != nullptr) {
-    epoch_history_->record_epoch(record.identity.public_key, payload.epoch);
-  }
-  accept_request(input, request, *robot);
+  record.highest_requested_epoch = std::max(record.highest_requested_epoch, payload.epoch);
+  accept_request(input, request, *robot, freshness);
   return std::nullopt;
 }
 
@@ -201,11 +210,12 @@ std::optional<DropReason> Listener::admit_robot(const Input& input,
 bool Listener::has_capacity(PeerId robot) const {
   return sessions_.get_live_count() + half_open_.get_unconfirmed_count() < max_connections_ ||
          half_open_.has_unconfirmed_handshake(robot) ||
-         sessions_.find_session(robots_[robot].destination.connection_id) != nullptr;
+         sessions_.find_session(robots_[robot].destination.connection_id) != nullptr ||
+         sessions_.find_session(robots_[robot].standby_id) != nullptr;
 }
 
-void Listener::accept_request(const Input& input, const AuthenticatedRequest& request,
-                              PeerId robot) {
+void Listener::accept_request(const Input& input, const AuthenticatedRequest& request, PeerId robot,
+                              Freshness freshness) {
   const wire::PacketHeader& header = input.view.header;
   const RequestPayload& payload = request.content.payload;
   // The robot must not choose it: anybody can obtain the reset token of an unused identifier.
@@ -233,11 +243,16 @@ void Listener::accept_request(const Input& input, const AuthenticatedRequest& re
                                          .received = header.sequence_number,
                                          .features = request.features};
   const Peer& identity = robots_[robot].identity;
-  const SessionSetup setup{
-      config,       secret, subflow, identity.public_key, request.key.key_pair.get_public_key(),
-      identity.name};
-  send_response(input, half_open_.add_handshake(
-                           input.now, {header.connection_id, setup, payload.header_key, response}));
+  const SessionSetup setup{config,
+                           secret,
+                           subflow,
+                           identity.public_key,
+                           request.key.key_pair.get_public_key(),
+                           identity.name,
+                           payload.software_version};
+  send_response(
+      input, half_open_.add_handshake(input.now, {header.connection_id, setup, payload.header_key,
+                                                  response, freshness}));
 }
 
 void Listener::send_response(const Input& input, const HalfOpenHandshake& handshake) {
@@ -271,15 +286,25 @@ std::optional<DropReason> Listener::handle_confirmation(const Input& input,
     sessions_.discard_session(id);
     return drop_reason;
   }
-  // The robot has the new keys, so its Request was no replay.
-  Destination& destination = robots_[setup.config.transfer.peer].destination;
-  sessions_.modify_session(
-      now, std::exchange(destination.connection_id, id),
-      [&](Session& session) { session.get_connection().abort(now, ResetReason::superseded); });
+  // The robot has the new keys, so its Request was neither replayed nor forged.
+  RobotRecord& robot = robots_[setup.config.transfer.peer];
+  record_epoch(robot, setup.config.transfer.epoch);
+  sessions_.abort_session(now, std::exchange(robot.standby_id, id), ResetReason::superseded);
   connection.advertise_addresses(now, advertised_addresses_);
   sessions_.commit_session(now, setup);
   half_open_.confirm_handshake(handshake);
   return std::nullopt;
+}
+
+void Listener::record_epoch(RobotRecord& robot, Epoch epoch) {
+  robot.highest_requested_epoch = epoch;
+  if (epoch > kMaxRememberedEpoch) {
+    return;
+  }
+  robot.highest_epoch = epoch;
+  if (epoch_history_ != nullptr) {
+    epoch_history_->record_epoch(robot.identity.public_key, epoch);
+  }
 }
 
 void Listener::send_stateless_reset(const Input& input) {

@@ -3,6 +3,7 @@
 #include "core/gateway/gateway_core.h"
 #include "core/gateway/half_open_table.h"
 #include "core/gateway/handshake_budget.h"
+#include "core/gateway/rebalancer.h"
 #include "core/gateway/request_pacer.h"
 #include "core/gateway/robot_registry.h"
 #include "core/handshake/cookie_issuer.h"
@@ -11,14 +12,14 @@
 
 namespace mpdgram::endpoint {
 
-/// Handles a gateway's packets that belong to no session: it answers Requests, opens a session when
-/// a robot confirms its keys, and resets unknown connections. Checks run from cheapest to most
-/// expensive, and only an authorized robot's Request creates state.
+/// Handles a gateway's packets that belong to no session: it answers Requests, opens a standby
+/// session when a robot confirms its keys, and resets unknown connections. Checks run from cheapest
+/// to most expensive, and only an authorized robot's Request creates state.
 class Listener {
  public:
-  /// `robots`, `sessions` and `random` must outlive the listener.
+  /// All but `config` must outlive the listener.
   Listener(const GatewayCoreConfig& config, RobotRegistry& robots, SessionTable& sessions,
-           RandomSource& random);
+           const Rebalancer& rebalancer, RandomSource& random);
 
   [[nodiscard]] std::optional<DropReason> handle_packet(TimePoint now, const ReceivedPacket& packet,
                                                         const wire::PacketView& view);
@@ -36,7 +37,7 @@ class Listener {
       pacer_.sample_socket_delay(now, arrival_time);
     }
   }
-  void cancel_handshake(PeerId robot) { half_open_.remove_handshake(robot); }
+  void cancel_handshake(PeerId robot) { half_open_.remove_handshakes(robot); }
   /// Cancels all handshakes, and rejects later ones as `draining`.
   void stop_accepting();
 
@@ -63,14 +64,17 @@ class Listener {
   [[nodiscard]] bool charge_budget(const Input& input);
   std::optional<DropReason> admit_robot(const Input& input, const AuthenticatedRequest& request);
   [[nodiscard]] bool has_capacity(PeerId robot) const;
-  void accept_request(const Input& input, const AuthenticatedRequest& request, PeerId robot);
+  void accept_request(const Input& input, const AuthenticatedRequest& request, PeerId robot,
+                      Freshness freshness);
   void send_response(const Input& input, const HalfOpenHandshake& handshake);
   std::optional<DropReason> handle_confirmation(const Input& input, HalfOpenHandshake& handshake);
+  void record_epoch(RobotRecord& robot, Epoch epoch);
   void send_stateless_reset(const Input& input);
   void send_unauthenticated_reply(const Input& input, const HandshakePacket& reply);
 
   RobotRegistry& robots_;
   SessionTable& sessions_;
+  const Rebalancer& rebalancer_;
   RandomSource& random_;
   EpochHistory* epoch_history_;
   std::vector<GatewayKey> keys_;

@@ -11,11 +11,16 @@ namespace mpdgram::endpoint {
 struct RobotRecord {
   Peer identity;
   bool is_authorized = true;
-  /// The greatest epoch of an accepted Request. A Request that does not exceed it is a replay, or
+  /// The greatest epoch of a confirmed handshake. A Request that does not exceed it is a replay, or
   /// comes from a robot that has lost its counter.
   Epoch highest_epoch = 0;
-  RateLimiter handshake_limiter;
+  /// The greatest epoch of an answered Request since the latest confirmation. It proves nothing,
+  /// and only decides a Request's Freshness.
+  Epoch highest_requested_epoch = 0;
+  std::array<RateLimiter, 2> handshake_limiters;  ///< Indexed by Freshness.
   Destination destination;
+  /// The connection that replaces that of `destination` if the robot activates it.
+  ConnectionId standby_id{};
 };
 
 /// Every robot that a gateway has ever authorized. A PeerId stands for one name and key: a robot
@@ -30,6 +35,7 @@ class RobotRegistry {
   [[nodiscard]] std::optional<PeerId> find_by_key(const PublicKey& key) const;
   [[nodiscard]] std::optional<PeerId> find_by_name(std::string_view name) const;
 
+  [[nodiscard]] std::size_t size() const { return records_.size(); }
   [[nodiscard]] bool contains(PeerId robot) const {
     return static_cast<std::size_t>(robot) < records_.size();
   }

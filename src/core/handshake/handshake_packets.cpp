@@ -150,7 +150,7 @@ std::optional<Rejection> decode_rejection(const wire::PacketView& view) {
   }
   wire::ByteReader reader{*body};
   const Rejection rejection{reader.read_integer<RejectionCode>(), reader.read_integer<Epoch>()};
-  if (rejection.code > RejectionCode::stale_epoch || rejection.highest_epoch > kMaxEpoch / 2) {
+  if (rejection.code > RejectionCode::declined || rejection.highest_epoch > kMaxRememberedEpoch) {
     return std::nullopt;
   }
   return rejection;

@@ -30,7 +30,14 @@ struct ResponseContent {
 };
 
 /// The values are on the wire.
-enum class RejectionCode : std::uint8_t { unauthorized, full, draining, stale_epoch };
+enum class RejectionCode : std::uint8_t {
+  unauthorized,
+  full,
+  draining,
+  stale_epoch,
+  unsupported,  ///< The Request's payload has a value that the gateway does not know.
+  declined,     ///< The robot follows an invitation, and this gateway is no better.
+};
 
 struct Rejection {
   RejectionCode code = RejectionCode::unauthorized;
@@ -57,6 +64,7 @@ struct Rejection {
 [[nodiscard]] HandshakePacket encode_rejection(const wire::PacketHeader& request,
                                                const Rejection& rejection);
 
+/// Returns nothing for an unknown cipher or message size too.
 [[nodiscard]] std::optional<RequestContent> decode_request(const wire::PacketView& view);
 [[nodiscard]] std::optional<ResponseContent> decode_response(const wire::PacketView& view);
 [[nodiscard]] std::optional<Rejection> decode_rejection(const wire::PacketView& view);

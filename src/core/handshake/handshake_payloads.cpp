@@ -10,7 +10,18 @@ namespace {
 
 constexpr unsigned kSteeringByteShift = 56;
 
+SoftwareVersion read_software_version(wire::ByteReader& reader) {
+  SoftwareVersion version{};
+  std::ranges::generate(version, [&] { return reader.read_integer<std::uint8_t>(); });
+  return version;
+}
+
 }  // namespace
+
+bool RequestPayload::is_supported() const {
+  return epoch <= kMaxEpoch && profile <= Profile::economy && weight >= 1 && weight <= kMaxWeight &&
+         (!invitation || invitation->cause <= wire::MoveCause::overload);
+}
 
 std::array<std::byte, 16> make_prologue(ConnectionId request_id) {
   std::array<std::byte, 16> prologue{};
@@ -27,6 +38,11 @@ NoiseRequest seal_request(crypto::NoiseInitiator& noise, const RequestPayload& p
   writer.write_integer<1>(static_cast<std::uint8_t>(payload.profile));
   writer.write_integer<1>(payload.weight);
   writer.write_bytes(payload.header_key.bytes);
+  const Invitation move = payload.invitation.value_or(Invitation{});
+  writer.write_integer<1>(static_cast<std::uint8_t>(move.cause));
+  writer.write_integer<4>(move.robot_count);
+  writer.write_integer<1>(move.gateway_count);
+  writer.write_bytes(std::as_bytes(std::span{payload.software_version}));
   NoiseRequest message{};
   [[maybe_unused]] const bool is_key_valid = noise.write_request(plaintext, message);
   assert(is_key_valid);
@@ -43,9 +59,14 @@ std::optional<OpenedRequest> open_request(crypto::NoiseResponder& noise,
                          .profile = reader.read_integer<Profile>(),
                          .weight = reader.read_integer<std::uint8_t>()};
   std::ranges::copy(reader.read_bytes(crypto::kSecretSize), payload.header_key.bytes.begin());
+  const Invitation move{reader.read_integer<wire::MoveCause>(),
+                        reader.read_integer<std::uint32_t>(), reader.read_integer<std::uint8_t>()};
+  if (move.cause != wire::MoveCause::drain) {
+    payload.invitation = move;
+  }
+  payload.software_version = read_software_version(reader);
   crypto::wipe_bytes(plaintext);
-  if (!robot_key || payload.epoch > kMaxEpoch || payload.profile > Profile::economy ||
-      payload.weight == 0 || payload.weight > kMaxWeight) {
+  if (!robot_key) {
     return std::nullopt;
   }
   return OpenedRequest{*robot_key, payload};
@@ -58,6 +79,7 @@ crypto::ConnectionSecret seal_response(crypto::NoiseResponder& noise,
   wire::ByteWriter writer{plaintext};
   writer.write_integer<8>(static_cast<std::uint64_t>(payload.connection_id));
   writer.write_bytes(payload.reset_token);
+  writer.write_bytes(std::as_bytes(std::span{payload.software_version}));
   return noise.write_response(plaintext, message, random);
 }
 
@@ -68,6 +90,7 @@ std::optional<OpenedResponse> open_response(const crypto::NoiseInitiator& noise,
   wire::ByteReader reader{plaintext};
   ResponsePayload payload{.connection_id = reader.read_integer<ConnectionId>()};
   std::ranges::copy(reader.read_bytes(crypto::kTagSize), payload.reset_token.begin());
+  payload.software_version = read_software_version(reader);
   if (!secret || payload.connection_id == ConnectionId{}) {
     return std::nullopt;
   }

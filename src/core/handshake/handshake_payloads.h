@@ -5,29 +5,48 @@
 #include <optional>
 
 #include "base/log_record.h"
+#include "base/software_version.h"
 #include "core/crypto/noise.h"
+#include "core/wire/control_options.h"
 #include "mpdgram/policy.h"
 
 namespace mpdgram::endpoint {
 
 /// Greater epochs are invalid, so that no peer can make the counter wrap.
 inline constexpr Epoch kMaxEpoch = Epoch{1} << 62U;
+/// No gateway can raise a robot's epoch beyond this, so that the robot never runs out of epochs. A
+/// gateway therefore remembers no greater one: it could not tell the robot to exceed it.
+inline constexpr Epoch kMaxRememberedEpoch = kMaxEpoch / 2;
+
+/// A MoveRequest that the robot need not follow, as it passes it on to another gateway.
+struct Invitation {
+  wire::MoveCause cause = wire::MoveCause::drain;
+  std::uint32_t robot_count = 0;   ///< How many robots the inviting gateway has.
+  std::uint8_t gateway_count = 0;  ///< How many gateways the robot knows, both of these included.
+};
 
 struct RequestPayload {
-  static constexpr std::size_t kSize = 10 + crypto::kSecretSize;
+  static constexpr std::size_t kSize = 19 + crypto::kSecretSize;
   Epoch epoch = 0;
   Profile profile = Profile::resilient;
   std::uint8_t weight = 1;
   /// Authenticates the headers of this handshake's packets. They change with each retransmission,
   /// while the Noise messages do not.
   crypto::Secret header_key;
+  /// Set if the robot has a working gateway, and moves only because that has invited it to.
+  std::optional<Invitation> invitation;
+  SoftwareVersion software_version = get_software_version();
+
+  /// Returns false if a field has a value that this version does not define.
+  [[nodiscard]] bool is_supported() const;
 };
 
 struct ResponsePayload {
-  static constexpr std::size_t kSize = 8 + crypto::kTagSize;
+  static constexpr std::size_t kSize = 11 + crypto::kTagSize;
   /// Replaces the identifier that the robot chose for its Request.
   ConnectionId connection_id{};
   crypto::Tag reset_token{};
+  SoftwareVersion software_version = get_software_version();
 };
 
 using NoiseRequest = std::array<std::byte, crypto::kNoiseRequestOverhead + RequestPayload::kSize>;
@@ -45,7 +64,7 @@ struct OpenedRequest {
   PublicKey robot_key;
   RequestPayload payload;
 };
-/// Returns nothing if `message` is not authentic or has an invalid field.
+/// Returns nothing if `message` is not authentic.
 [[nodiscard]] std::optional<OpenedRequest> open_request(crypto::NoiseResponder& noise,
                                                         const NoiseRequest& message);
 

@@ -29,6 +29,7 @@ class Receiver {
   [[nodiscard]] bool is_readable() const { return buffer_.is_readable(); }
   [[nodiscard]] TimePoint get_next_timeout() const { return buffer_.get_next_timeout(); }
 
+  [[nodiscard]] const reorder::ReorderBuffer& get_buffer() const { return buffer_; }
   void prefetch_state() const { buffer_.prefetch_state(); }
 
  private:

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "core/robot/gateway_ranking.h"
-
 namespace mpdgram::endpoint {
 namespace {
 
@@ -14,6 +12,12 @@ constexpr std::size_t kMaxCandidateCount = 4;
 /// How long a gateway may be silent, or busy, before the next one is contacted too.
 constexpr Duration kSilentCandidateDelay = 200ms;
 constexpr Duration kBusyCandidateDelay = 1s;
+/// A failover has no time to wait for a lost Request or a candidate that is down too. After this
+/// time it repeats its first Request and contacts a second gateway.
+constexpr Duration kFailoverHedgeDelay = 20ms;
+/// The robot count in an invitation is soon outdated, and too many robots would then follow theirs.
+/// It is therefore sent to each gateway once, and to none after this time.
+constexpr Duration kMaxInvitationAge = 500ms;
 /// The lifetimes of a handshake. Both are shorter than the gateway's half-open state.
 constexpr Duration kSilentAttemptTimeout = 1500ms;
 constexpr Duration kAnsweredAttemptTimeout = 3s;
@@ -44,12 +48,12 @@ GatewaySearch::GatewaySearch(const RobotCoreConfig& config, const LocalPaths& pa
       events_(events),
       random_(random),
       key_pair_(config.private_key),
-      ranking_(rank_gateways(key_pair_.get_public_key(), config.gateways)),
-      retry_times_(config.gateways.size(), TimePoint::min()),
+      gateways_(key_pair_.get_public_key(), config.gateways),
       next_epoch_(config.first_epoch) {}
 
-void GatewaySearch::start(TimePoint start_time, std::optional<PeerId> excluded_gateway) {
-  excluded_gateway_ = excluded_gateway;
+void GatewaySearch::start(TimePoint start_time, const SearchGoal& goal) {
+  goal_ = goal;
+  update_order();
   start_time_ = std::min(start_time_, start_time);
   next_candidate_time_ = std::min(next_candidate_time_, start_time);
 }
@@ -62,7 +66,7 @@ void GatewaySearch::stop() {
 }
 
 void GatewaySearch::defer_gateway(TimePoint now, PeerId gateway, Duration delay) {
-  retry_times_[static_cast<std::size_t>(gateway)] = now + delay + random_.draw_duration(delay);
+  retry_times_[gateway] = now + delay + random_.draw_duration(delay);
 }
 
 void GatewaySearch::handle_path_change(TimePoint now) {
@@ -79,12 +83,21 @@ void GatewaySearch::handle_path_change(TimePoint now) {
   }
 }
 
-Result<std::optional<GatewaySearch::Offer>, DropReason> GatewaySearch::handle_packet(
+void GatewaySearch::set_gateways(std::span<const KnownGateway> gateways) {
+  gateways_.set_gateways(gateways);
+  update_order();
+}
+
+Result<std::optional<SessionSetup>, DropReason> GatewaySearch::handle_packet(
     TimePoint now, const ReceivedPacket& packet, const wire::PacketView& view) {
   const auto candidate = std::ranges::find_if(candidates_, [&](const Candidate& element) {
     return element.attempt.get_request_id() == view.header.connection_id;
   });
   if (candidate == candidates_.end() || now >= candidate->get_expiry_time()) {
+    // The replies on the slower paths normally arrive after their handshake has ended.
+    if (wire::find_option(view.options, wire::OptionType::handshake)) {
+      return std::nullopt;
+    }
     return tl::unexpected{DropReason::unknown_connection};
   }
   // A reply may have waited in the socket while its link went down.
@@ -93,25 +106,19 @@ Result<std::optional<GatewaySearch::Offer>, DropReason> GatewaySearch::handle_pa
       !find_gateway_address(path->second, candidate->attempt.get_gateway())) {
     return std::nullopt;
   }
-  auto reply = candidate->attempt.handle_packet(packet, view);
+  const auto reply = candidate->attempt.handle_packet(packet, view);
   if (const auto* reason = std::get_if<DropReason>(&reply)) {
     return tl::unexpected{*reason};
   }
-  if (auto* acceptance = std::get_if<HandshakeAttempt::Acceptance>(&reply)) {
-    record_reply(now, *candidate);
-    if (!candidate->evidence.has_answer()) {
-      candidate->round_time = now;
-    }
-    candidate->evidence.add_answer(now, acceptance->round,
-                                   acceptance->setup.first_subflow.send_time);
-    return Offer{std::move(acceptance->setup), candidate->evidence};
+  if (const auto* acceptance = std::get_if<HandshakeAttempt::Acceptance>(&reply)) {
+    return handle_acceptance(now, candidate, *acceptance);
   }
   if (const auto* rejection = std::get_if<Rejection>(&reply)) {
     handle_rejection(now, candidate, *rejection);
   } else if (const auto* hint = std::get_if<HandshakeAttempt::RejectionHint>(&reply)) {
     candidate->hinted_reason = hint->reason;
-  } else {
-    record_reply(now, *candidate);
+  } else if (!std::exchange(candidate->has_reply, true)) {
+    next_candidate_time_ = now + kBusyCandidateDelay;
   }
   return std::nullopt;
 }
@@ -125,8 +132,9 @@ bool GatewaySearch::handle_timeout(TimePoint now) {
   for (Candidate& candidate : candidates_) {
     if (now >= candidate.round_time) {
       candidate.attempt.start_round(paths_);
-      candidate.round_time = now + draw_round_interval(now, candidate);
-      has_begun_evidence_round |= candidate.evidence.has_answer();
+      has_begun_evidence_round = candidate.evidence.has_answer();
+      candidate.round_time = now + (has_begun_evidence_round ? candidate.evidence.start_round()
+                                                             : draw_round_interval(now, candidate));
     }
   }
   return has_begun_evidence_round;
@@ -149,6 +157,11 @@ TimePoint GatewaySearch::get_next_timeout() const {
   return timeout;
 }
 
+void GatewaySearch::update_order() {
+  order_ = goal_.invitation ? gateways_.list_members(goal_.current_gateway)
+                            : gateways_.list_all(goal_.current_gateway);
+}
+
 bool GatewaySearch::is_eligible(TimePoint now, PeerId gateway) const {
   const auto is_contacted = [&](const Candidate& candidate) {
     return candidate.attempt.get_gateway() == gateway;
@@ -156,19 +169,33 @@ bool GatewaySearch::is_eligible(TimePoint now, PeerId gateway) const {
   const auto has_address = [&](const LocalPaths::value_type& entry) {
     return find_gateway_address(entry.second, gateway).has_value();
   };
-  return gateway != excluded_gateway_ && now >= retry_times_[static_cast<std::size_t>(gateway)] &&
+  const auto retry_time = retry_times_.find(gateway);
+  return (retry_time == retry_times_.end() || now >= retry_time->second) &&
          std::ranges::none_of(candidates_, is_contacted) &&
          std::ranges::any_of(paths_, has_address);
 }
 
+std::optional<Invitation> GatewaySearch::make_invitation() const {
+  if (!goal_.invitation) {
+    return std::nullopt;
+  }
+  return Invitation{goal_.invitation->cause, goal_.invitation->robot_count,
+                    static_cast<std::uint8_t>(std::min<std::size_t>(order_.size() + 1, UINT8_MAX))};
+}
+
 void GatewaySearch::add_candidate(TimePoint now) {
-  next_candidate_time_ = now + kSilentCandidateDelay;
+  if (goal_.invitation && now - start_time_ > kMaxInvitationAge) {
+    next_candidate_time_ = kNever;
+    return;
+  }
+  const bool is_hedging = goal_.cause == SearchCause::silence && next_rank_ == 0;
+  next_candidate_time_ = now + (is_hedging ? kFailoverHedgeDelay : kSilentCandidateDelay);
   if (candidates_.size() == kMaxCandidateCount) {
     return;
   }
-  for (std::size_t step = 0; step < ranking_.size(); ++step) {
-    const PeerId gateway = ranking_[next_rank_];
-    next_rank_ = (next_rank_ + 1) % ranking_.size();
+  std::size_t& rank = goal_.invitation ? next_invitation_rank_ : next_rank_;
+  for (std::size_t step = 0; step < order_.size(); ++step) {
+    const PeerId gateway = order_[rank++ % order_.size()];
     if (!is_eligible(now, gateway)) {
       continue;
     }
@@ -179,10 +206,11 @@ void GatewaySearch::add_candidate(TimePoint now) {
                                           .random_seed = random_.draw_integer()};
     const auto cipher = config_.has_aes_instructions ? crypto::Cipher::aes_256_gcm
                                                      : crypto::Cipher::chacha20_poly1305;
-    const Peer& identity = config_.gateways[static_cast<std::size_t>(gateway)];
-    candidates_.push_back({.attempt{key_pair_, identity, cipher, config, random_},
-                           .start_time = now,
-                           .round_time = now});
+    const Peer& identity = *gateways_.find_identity(gateway);
+    candidates_.push_back(
+        {.attempt{key_pair_, identity, cipher, config, random_, make_invitation()},
+         .start_time = now,
+         .round_time = now});
     return;
   }
 }
@@ -206,7 +234,9 @@ void GatewaySearch::remove_expired_candidates(TimePoint now) {
 void GatewaySearch::reject_candidate(TimePoint now, CandidateIterator candidate,
                                      RejectionReason reason) {
   const PeerId gateway = candidate->attempt.get_gateway();
-  events_.push_back({gateway, candidate->attempt.get_epoch(), Rejected{reason}});
+  if (!goal_.invitation) {
+    events_.push_back({gateway, candidate->attempt.get_epoch(), Rejected{reason}});
+  }
   defer_gateway(now, gateway, get_retry_delay(reason));
   candidates_.erase(candidate);
   next_candidate_time_ = now;
@@ -224,25 +254,46 @@ void GatewaySearch::handle_rejection(TimePoint now, CandidateIterator candidate,
     case RejectionCode::draining:
       reject_candidate(now, candidate, RejectionReason::draining);
       break;
+    case RejectionCode::unsupported:
+      reject_candidate(now, candidate, RejectionReason::unsupported_version);
+      break;
+    case RejectionCode::declined:
+      if (goal_.invitation) {
+        stop();
+      } else {
+        reject_candidate(now, candidate, RejectionReason::full);
+      }
+      break;
     case RejectionCode::stale_epoch:
       // The robot has lost its counter, so the epochs of all its handshakes are suspect.
       next_epoch_ = std::max(next_epoch_, rejection.highest_epoch + 1);
-      next_rank_ = std::ranges::find(ranking_, candidate->attempt.get_gateway()) - ranking_.begin();
+      next_rank_ = std::ranges::find(order_, candidate->attempt.get_gateway()) - order_.begin();
       candidates_.clear();
       next_candidate_time_ = now;
       break;
   }
 }
 
-void GatewaySearch::record_reply(TimePoint now, Candidate& candidate) {
-  if (!std::exchange(candidate.has_reply, true)) {
-    next_candidate_time_ = now + kBusyCandidateDelay;
+std::optional<SessionSetup> GatewaySearch::handle_acceptance(
+    TimePoint now, CandidateIterator candidate, const HandshakeAttempt::Acceptance& acceptance) {
+  const bool is_first_answer = !candidate->evidence.has_answer();
+  candidate->evidence.add_answer(now, acceptance.round, acceptance.setup.first_subflow.send_time);
+  if (!is_first_answer) {
+    return std::nullopt;
   }
+  candidate->has_reply = true;
+  candidate->round_time = now;
+  candidates_.remove_if([&](const Candidate& other) { return &other != &*candidate; });
+  next_candidate_time_ = kNever;
+  return acceptance.setup;
 }
 
 Duration GatewaySearch::draw_round_interval(TimePoint now, const Candidate& candidate) {
-  if (candidate.evidence.has_answer()) {
-    return FailoverEvidence::kRoundInterval;
+  if (goal_.invitation) {
+    return kAnsweredAttemptTimeout;
+  }
+  if (goal_.cause == SearchCause::silence && now - start_time_ < kFailoverHedgeDelay) {
+    return kFailoverHedgeDelay;
   }
   const Duration interval =
       now - start_time_ >= kLongOutage

@@ -7,23 +7,33 @@
 
 namespace mpdgram::endpoint {
 
-/// Finds a gateway that accepts the robot. It contacts the gateways in rendezvous order, each a
-/// little after the previous one unless that has answered, and repeats the order indefinitely.
-/// Every handshake has a new, greater epoch.
+enum class SearchCause : std::uint8_t {
+  none,
+  disconnected,
+  silence,     ///< The gateway's answer is overdue.
+  drain,       ///< The gateway requires the robot to leave.
+  invitation,  ///< The gateway would like the robot to leave, if another one has room.
+};
+
+struct SearchGoal {
+  SearchCause cause = SearchCause::none;
+  std::optional<PeerId> current_gateway;
+  std::optional<wire::MoveRequest> invitation;
+};
+
+/// Finds a gateway that accepts the robot. It contacts the gateways in the order of the
+/// GatewayTable, each a little after the previous one unless that has answered, and repeats the
+/// order indefinitely. An invitation is passed on only until one gateway has answered it. Every
+/// handshake has a new, greater epoch.
 class GatewaySearch {
  public:
-  struct Offer {
-    SessionSetup setup;
-    FailoverEvidence evidence;
-  };
-
   /// The references must outlive the search, which sees later changes to `config` and `paths`.
   /// Rejected events go to `events`.
   GatewaySearch(const RobotCoreConfig& config, const LocalPaths& paths, RingQueue<Event>& events,
                 RandomSource& random);
 
   /// Starts at the first gateway at `start_time`, or only advances the start of an active search.
-  void start(TimePoint start_time, std::optional<PeerId> excluded_gateway);
+  void start(TimePoint start_time, const SearchGoal& goal);
   /// Abandons all handshakes, so that no epoch below a later one can become a connection.
   void stop();
   [[nodiscard]] bool is_active() const { return start_time_ != kNever; }
@@ -31,15 +41,22 @@ class GatewaySearch {
   void defer_gateway(TimePoint now, PeerId gateway, Duration delay);
   /// Retransmits at once, and restarts the backoff.
   void handle_path_change(TimePoint now);
+  void set_gateways(std::span<const KnownGateway> gateways);
+  [[nodiscard]] const GatewayTable& get_gateways() const { return gateways_; }
 
   /// Returns a gateway's acceptance, nothing for another valid reply, or why `packet` was dropped.
-  [[nodiscard]] Result<std::optional<Offer>, DropReason> handle_packet(
+  /// A handshake is returned once, because two sessions with its keys would repeat nonces. It then
+  /// replaces the other handshakes, and its rounds collect evidence until `stop`.
+  [[nodiscard]] Result<std::optional<SessionSetup>, DropReason> handle_packet(
       TimePoint now, const ReceivedPacket& packet, const wire::PacketView& view);
   /// Returns true if it began a round of FailoverEvidence.
   bool handle_timeout(TimePoint now);
   [[nodiscard]] std::optional<Transmit> poll_transmit(TimePoint now, std::span<std::byte> buffer);
   [[nodiscard]] TimePoint get_next_timeout() const;
   [[nodiscard]] Epoch get_latest_epoch() const { return next_epoch_ - 1; }
+  [[nodiscard]] FailoverEvidence get_evidence() const {
+    return candidates_.empty() ? FailoverEvidence{} : candidates_.front().evidence;
+  }
 
  private:
   struct Candidate {
@@ -54,12 +71,15 @@ class GatewaySearch {
   };
   using CandidateIterator = std::list<Candidate>::iterator;
 
+  void update_order();
   [[nodiscard]] bool is_eligible(TimePoint now, PeerId gateway) const;
+  [[nodiscard]] std::optional<Invitation> make_invitation() const;
   void add_candidate(TimePoint now);
   void remove_expired_candidates(TimePoint now);
   void reject_candidate(TimePoint now, CandidateIterator candidate, RejectionReason reason);
   void handle_rejection(TimePoint now, CandidateIterator candidate, const Rejection& rejection);
-  void record_reply(TimePoint now, Candidate& candidate);
+  [[nodiscard]] std::optional<SessionSetup> handle_acceptance(
+      TimePoint now, CandidateIterator candidate, const HandshakeAttempt::Acceptance& acceptance);
   [[nodiscard]] Duration draw_round_interval(TimePoint now, const Candidate& candidate);
 
   TimePoint start_time_ = kNever;
@@ -70,10 +90,13 @@ class GatewaySearch {
   RingQueue<Event>& events_;
   RandomSource& random_;
   crypto::KeyPair key_pair_;
-  std::vector<PeerId> ranking_;
+  GatewayTable gateways_;
+  SearchGoal goal_;
+  std::vector<PeerId> order_;
+  /// Positions in `order_`. Each invitation continues where the previous one ended.
   std::size_t next_rank_ = 0;
-  std::optional<PeerId> excluded_gateway_;
-  std::vector<TimePoint> retry_times_;  ///< Indexed by PeerId.
+  std::size_t next_invitation_rank_ = 0;
+  std::map<PeerId, TimePoint> retry_times_;
   Epoch next_epoch_;
 };
 

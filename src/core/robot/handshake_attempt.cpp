@@ -8,7 +8,7 @@ namespace mpdgram::endpoint {
 
 HandshakeAttempt::HandshakeAttempt(const crypto::KeyPair& robot_key, const Peer& gateway,
                                    crypto::Cipher cipher, const transfer::TransferConfig& config,
-                                   RandomSource& random)
+                                   RandomSource& random, std::optional<Invitation> invitation)
     : config_(config),
       robot_key_(robot_key.get_public_key()),
       gateway_(gateway),
@@ -20,7 +20,7 @@ HandshakeAttempt::HandshakeAttempt(const crypto::KeyPair& robot_key, const Peer&
   random.fill_bytes(header_key_.bytes);
   content_.cipher = cipher;
   content_.message = seal_request(
-      noise_, {config.epoch, config.policy.profile, config.policy.weight, header_key_});
+      noise_, {config.epoch, config.policy.profile, config.policy.weight, header_key_, invitation});
 }
 
 void HandshakeAttempt::start_round(const LocalPaths& paths) {
@@ -101,9 +101,10 @@ HandshakeAttempt::Reply HandshakeAttempt::handle_response(const Request& request
       .send_time = request.send_time,
       .features = features,
       .init_cookie = {content->cookie.begin(), content->cookie.end()}};
-  return Acceptance{{config, response_->secret, first_subflow, robot_key_, gateway_.public_key,
-                     gateway_.name, response_->payload.reset_token},
-                    request.round};
+  return Acceptance{
+      {config, response_->secret, first_subflow, robot_key_, gateway_.public_key, gateway_.name,
+       response_->payload.software_version, response_->payload.reset_token},
+      request.round};
 }
 
 HandshakeAttempt::Reply HandshakeAttempt::handle_unauthenticated_reset(

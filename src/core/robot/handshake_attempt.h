@@ -29,7 +29,8 @@ class HandshakeAttempt {
 
   /// `config.peer` is the index of `gateway`. The Response supplies `config.connection_id`.
   HandshakeAttempt(const crypto::KeyPair& robot_key, const Peer& gateway, crypto::Cipher cipher,
-                   const transfer::TransferConfig& config, RandomSource& random);
+                   const transfer::TransferConfig& config, RandomSource& random,
+                   std::optional<Invitation> invitation = std::nullopt);
 
   [[nodiscard]] ConnectionId get_request_id() const { return request_id_; }
   [[nodiscard]] PeerId get_gateway() const { return config_.peer; }

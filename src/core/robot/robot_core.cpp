@@ -1,94 +1,64 @@
-// A robot has at most one session that takes datagrams (the current one) and one that is completing
-// its handshake (the pending one). It searches for a gateway while there is no pending session and
-// the current one is missing, silent or draining. docs/failover.md describes the rules.
-
 #include "core/robot/robot_core.h"
 
 #include <set>
 
 #include "core/endpoint/basic_core.h"
-#include "core/robot/gateway_search.h"
+#include "core/robot/connector.h"
+#include "core/robot/hold_queue.h"
 
 namespace mpdgram::endpoint {
 namespace {
 
-using namespace std::chrono_literals;
-
-/// The robots of one gateway all start to search at once. Jitter spreads their handshakes.
-constexpr Duration kReconnectJitter = 40ms;
-constexpr Duration kDrainJitter = 500ms;
-/// A robot with no other gateway leaves a draining one after this time, by when the others have
-/// moved. It may be an operator's endpoint, whose robot is among them.
-constexpr Duration kSoleGatewayDrainTime = kDrainJitter + 500ms;
-/// A connection that ends sooner than this defers its gateway, so that reconnects cannot spin.
-constexpr Duration kMinConnectionDuration = 2s;
-constexpr Duration kFailedGatewayDelay = 200ms;
-
-enum class SearchCause : std::uint8_t { none, disconnected, gateway_silent, gateway_draining };
-
-void apply_path(TimePoint now, Session& session, PathId path_id, const LocalPath& path) {
-  if (const auto addresses = get_gateway_addresses(path, session.get_peer()); !addresses.empty()) {
-    session.get_connection().set_path(now, {path_id,
-                                            path.name,
-                                            {addresses.begin(), addresses.end()},
-                                            path.priority,
-                                            path.is_metered,
-                                            path.is_relayed,
-                                            path.mtu});
-  } else {
-    session.probe_peer(now);
-    session.get_connection().remove_path(now, path_id);
-  }
-}
+/// A held batch is released when its remaining lifetime is a round trip plus this margin.
+constexpr Duration kReleaseMargin = std::chrono::milliseconds{25};
 
 class RobotCoreImpl final : public BasicCore<RobotCore> {
  public:
   RobotCoreImpl(TimePoint now, RobotCoreConfig config, RandomSource& random)
       : BasicCore(random),
         config_(std::move(config)),
-        random_(random),
-        search_(config_, paths_, get_events(), random) {
-    search_.start(now, std::nullopt);
-  }
+        connector_(now, config_, paths_, get_sessions(), get_events(), random) {}
 
   void handle_packet(TimePoint now, const ReceivedPacket& packet) override {
     const auto view = wire::parse_packet(packet.bytes);
     if (!view) {
       count_drop(DropReason::malformed);
-    } else if (!get_sessions().handle_packet(now, packet, *view)) {
-      handle_handshake_packet(now, packet, *view);
+    } else if (get_sessions().handle_packet(now, packet, *view) == nullptr) {
+      count_drop(connector_.handle_packet(now, packet, *view));
     }
-    update_search(now);
+    update_state(now);
   }
 
   void handle_timeout(TimePoint now) override {
     get_sessions().handle_timeout(now);
-    update_search(now);
-    if (now >= departure_time_) {
-      departure_time_ = kNever;
-      close_drained_session(now);
-    }
-    if (search_.is_active() && search_.handle_timeout(now)) {
-      get_sessions().modify_session(now, destination_.connection_id,
-                                    [&](Session& session) { session.probe_peer(now); });
-    }
+    connector_.handle_timeout(now);
+    release_batches(now);
   }
 
   std::optional<Transmit> poll_transmit(TimePoint now, std::span<std::byte> buffer) override {
-    if (auto transmit = get_sessions().poll_transmit(now, buffer)) {
-      return transmit;
+    auto transmit = get_sessions().poll_transmit(now, buffer);
+    if (!transmit) {
+      // Any call may have changed a session, and this one follows all of them.
+      update_state(now);
+      transmit = get_sessions().poll_transmit(now, buffer);
     }
-    // Any call may have ended a session, and this one follows all of them.
-    update_search(now);
-    return search_.poll_transmit(now, buffer);
+    return transmit ? transmit : connector_.poll_transmit(now, buffer);
   }
 
   [[nodiscard]] TimePoint get_next_timeout() const override {
-    return std::min({BasicCore::get_next_timeout(), search_.get_next_timeout(), departure_time_});
+    return std::min({BasicCore::get_next_timeout(), connector_.get_next_timeout(),
+                     held_.empty() ? kNever : held_.get_earliest_deadline() - get_transit_time()});
   }
 
   SendResult send_batch(TimePoint now, Batch batch, const SendOptions& options) override {
-    return send_to(now, destination_, batch, options);
+    release_batches(now);
+    if (!connector_.is_moving(now) || transfer::validate_batch(now, batch, options)) {
+      return send_to(now, destination_, batch, options);
+    }
+    const SendId first_send_id = destination_.allocate_send_ids(batch.size());
+    held_.push_batch(now, first_send_id, batch, options);
+    release_batches(now);
+    return first_send_id;
   }
 
   [[nodiscard]] SendRate get_send_rate(TimePoint now) const override {
@@ -101,11 +71,7 @@ class RobotCoreImpl final : public BasicCore<RobotCore> {
       return;
     }
     entry->second = path;
-    get_sessions().modify_sessions(
-        now, [&](Session& session) { apply_path(now, session, path_id, path); });
-    if (path.link_state == LinkState::up) {
-      search_.handle_path_change(now);
-    }
+    connector_.handle_path_change(now, path_id);
   }
 
   void remove_path(TimePoint now, PathId path_id) override {
@@ -119,6 +85,10 @@ class RobotCoreImpl final : public BasicCore<RobotCore> {
       return {};
     }
     return {current->get_peer(), current->get_connection().find_responsive_address(now, path_id)};
+  }
+
+  void set_gateways(TimePoint /*now*/, const std::vector<KnownGateway>& gateways) override {
+    connector_.set_gateways(gateways);
   }
 
   void set_profile(TimePoint now, Profile profile) override {
@@ -136,11 +106,10 @@ class RobotCoreImpl final : public BasicCore<RobotCore> {
     });
   }
 
-  [[nodiscard]] Epoch get_latest_epoch() const override { return search_.get_latest_epoch(); }
+  [[nodiscard]] Epoch get_latest_epoch() const override { return connector_.get_latest_epoch(); }
 
   [[nodiscard]] const Peer* get_peer(PeerId peer) const override {
-    const auto index = static_cast<std::size_t>(peer);
-    return index < config_.gateways.size() ? &config_.gateways[index] : nullptr;
+    return connector_.get_gateways().find_identity(peer);
   }
 
   [[nodiscard]] Statistics get_statistics(TimePoint now) const override {
@@ -163,16 +132,14 @@ class RobotCoreImpl final : public BasicCore<RobotCore> {
   }
 
   void close(TimePoint now) override {
-    begin_closing();
+    stop_connecting(now);
     get_sessions().modify_sessions(
         now, [&](Session& session) { session.close(now, ResetReason::closed); });
-    update_search(now);
   }
 
   void abort(TimePoint now) override {
-    begin_closing();
+    stop_connecting(now);
     abort_sessions(now);
-    update_search(now);
   }
 
  private:
@@ -180,121 +147,49 @@ class RobotCoreImpl final : public BasicCore<RobotCore> {
     return get_sessions().find_session(destination_.connection_id);
   }
 
-  void handle_handshake_packet(TimePoint now, const ReceivedPacket& packet,
-                               const wire::PacketView& view) {
-    const auto result = search_.handle_packet(now, packet, view);
-    if (!result) {
-      // The Responses on the slower paths normally arrive after the search has ended.
-      if (search_.is_active() || view.header.type != wire::PacketType::response) {
-        count_drop(result.error());
-      }
+  [[nodiscard]] Duration get_transit_time() const {
+    return connector_.get_expected_rtt() + kReleaseMargin;
+  }
+
+  void update_state(TimePoint now) {
+    connector_.update_state(now);
+    release_batches(now);
+  }
+
+  void stop_connecting(TimePoint now) {
+    begin_closing();
+    connector_.stop(now);
+    release_batches(now);
+  }
+
+  /// Offers the held batches to the current session: all of them, or during a move those that can
+  /// wait no longer.
+  void release_batches(TimePoint now) {
+    destination_.connection_id = connector_.get_current_id();
+    if (held_.empty()) {
       return;
     }
-    const auto& offer = *result;
-    if (!offer || get_sessions().contains(offer->setup.config.transfer.connection_id)) {
-      return;
-    }
-    const Session* current = find_current_session();
-    if (current != nullptr && !current->get_connection().is_peer_draining()) {
-      if (!offer->evidence.is_sufficient(current->get_answer_timeout())) {
-        return;
+    const TimePoint horizon = connector_.is_moving(now) ? now + get_transit_time() : kNever;
+    while (const auto held = held_.pop_due_batch(horizon)) {
+      const std::vector<Payload> batch{held->payloads.begin(), held->payloads.end()};
+      const auto reason = offer_batch(now, destination_, held->first_send_id, batch, held->options);
+      if (reason) {
+        const Session* session = find_current_session();
+        get_events().push_back({session != nullptr ? session->get_peer() : PeerId{},
+                                session != nullptr ? session->get_epoch() : Epoch{},
+                                OutcomeReport{.first_send_id = held->first_send_id,
+                                              .count = batch.size(),
+                                              .outcome = Outcome::refused,
+                                              .refusal_reason = *reason}});
       }
-      abort_session(now, current->get_id(), ResetReason::gateway_failed);
-    }
-    open_pending_session(now, offer->setup);
-  }
-
-  void open_pending_session(TimePoint now, const SessionSetup& setup) {
-    // A second session from this handshake would repeat nonces, even if this one ends at once.
-    search_.stop();
-    search_cause_ = SearchCause::none;
-    Session& session = get_sessions().create_session(now, setup);
-    for (const auto& [path_id, path] : paths_) {
-      apply_path(now, session, path_id, path);
-    }
-    // The application may have changed these since the Request was made.
-    if (setup.config.transfer.policy.profile != config_.policy.profile) {
-      session.get_connection().set_profile(now, config_.policy.profile);
-    }
-    if (setup.config.transfer.policy.weight != config_.policy.weight) {
-      session.get_connection().set_weight(now, config_.policy.weight);
-    }
-    pending_id_ = session.get_id();
-    latest_gateway_ = session.get_peer();
-    latest_open_time_ = now;
-    get_sessions().commit_session(now, setup);
-  }
-
-  /// Makes the pending session the current one once it is connected. The previous session stops
-  /// delivering at that moment, before the new one can deliver.
-  void resolve_pending_session(TimePoint now) {
-    const Session* pending = get_sessions().find_session(*pending_id_);
-    if (pending == nullptr) {
-      search_.defer_gateway(now, latest_gateway_, kFailedGatewayDelay);
-      pending_id_.reset();
-    } else if (pending->get_state() == SessionState::connected) {
-      close_drained_session(now);
-      destination_.connection_id = *pending_id_;
-      pending_id_.reset();
-    }
-  }
-
-  void close_drained_session(TimePoint now) {
-    get_sessions().modify_session(now, destination_.connection_id, [&](Session& session) {
-      session.close(now, ResetReason::drained);
-    });
-  }
-
-  [[nodiscard]] SearchCause get_search_cause() const {
-    if (is_closing() || pending_id_) {
-      return SearchCause::none;
-    }
-    const Session* current = find_current_session();
-    if (current == nullptr) {
-      return SearchCause::disconnected;
-    }
-    if (!current->is_reachable()) {
-      return SearchCause::gateway_silent;
-    }
-    return current->get_connection().is_peer_draining() ? SearchCause::gateway_draining
-                                                        : SearchCause::none;
-  }
-
-  void update_search(TimePoint now) {
-    if (pending_id_) {
-      resolve_pending_session(now);
-    }
-    const SearchCause cause = get_search_cause();
-    if (cause == std::exchange(search_cause_, cause)) {
-      return;
-    }
-    departure_time_ = kNever;
-    if (cause == SearchCause::none) {
-      search_.stop();
-    } else if (cause == SearchCause::disconnected) {
-      if (now - latest_open_time_ < kMinConnectionDuration) {
-        search_.defer_gateway(now, latest_gateway_, kFailedGatewayDelay);
-      }
-      search_.start(now + random_.draw_duration(kReconnectJitter), std::nullopt);
-    } else if (config_.gateways.size() > 1) {
-      const auto jitter = cause == SearchCause::gateway_draining ? kDrainJitter : kReconnectJitter;
-      search_.start(now + random_.draw_duration(jitter), find_current_session()->get_peer());
-    } else if (cause == SearchCause::gateway_draining) {
-      departure_time_ = now + kSoleGatewayDrainTime;
     }
   }
 
   Destination destination_;
-  std::optional<ConnectionId> pending_id_;
-  SearchCause search_cause_ = SearchCause::disconnected;
-  TimePoint departure_time_ = kNever;  ///< When to leave the only gateway, which is draining.
   RobotCoreConfig config_;
-  RandomSource& random_;
   LocalPaths paths_;
-  GatewaySearch search_;
-  /// The gateway and the creation time of the latest session.
-  PeerId latest_gateway_{};
-  TimePoint latest_open_time_;
+  Connector connector_;
+  HoldQueue held_;
 };
 
 Result<void> validate_config(const RobotCoreConfig& config) {

@@ -6,6 +6,7 @@
 
 #include "base/random_source.h"
 #include "core/endpoint/endpoint_core.h"
+#include "core/robot/gateway_table.h"
 #include "mpdgram/policy.h"
 
 namespace mpdgram::endpoint {
@@ -56,6 +57,10 @@ class RobotCore : public EndpointCore {
   virtual void set_path(TimePoint now, PathId path_id, const LocalPath& path) = 0;
   virtual void remove_path(TimePoint now, PathId path_id) = 0;
   [[nodiscard]] virtual PathLiveness get_path_liveness(TimePoint now, PathId path_id) const = 0;
+  /// Replaces the gateway table, whose index is the PeerId. `gateways` must start with the
+  /// identities that the robot already knows. The current connection continues, whatever its
+  /// gateway's standing.
+  virtual void set_gateways(TimePoint now, const std::vector<KnownGateway>& gateways) = 0;
   virtual void set_profile(TimePoint now, Profile profile) = 0;
   [[nodiscard]] virtual Result<void> set_weight(TimePoint now, unsigned weight) = 0;
 

@@ -51,8 +51,23 @@ bool read_fields(Setting& option, ByteReader& reader) {
   return option.kind == SettingKind::weight && option.value >= 1 && option.value <= kMaxWeight;
 }
 
-void write_fields(const DrainNotice& /*option*/, ByteWriter& /*writer*/) {}
-bool read_fields(DrainNotice& /*option*/, ByteReader& /*reader*/) { return true; }
+void write_fields(const MoveRequest& option, ByteWriter& writer) {
+  writer.write_integer<1>(static_cast<std::uint8_t>(option.cause));
+  writer.write_integer<4>(option.robot_count);
+}
+bool read_fields(MoveRequest& option, ByteReader& reader) {
+  option = {reader.read_integer<MoveCause>(), reader.read_integer<std::uint32_t>()};
+  return option.cause <= MoveCause::overload;
+}
+
+void write_fields(const PhaseNotice& option, ByteWriter& writer) {
+  writer.write_integer<1>(static_cast<std::uint8_t>(option.phase));
+  writer.write_integer<6>(option.sent_count);
+}
+bool read_fields(PhaseNotice& option, ByteReader& reader) {
+  option = {reader.read_integer<Phase>(), reader.read_integer<std::uint64_t, 6>()};
+  return option.phase <= Phase::flushed;
+}
 
 void write_fields(const CloseReason& option, ByteWriter& writer) {
   writer.write_integer<1>(static_cast<std::uint8_t>(option.reason));

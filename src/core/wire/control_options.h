@@ -48,9 +48,28 @@ struct Setting {
   friend bool operator==(const Setting&, const Setting&) = default;
 };
 
-/// The gateway is shutting down, and asks the robot to connect to another one.
-struct DrainNotice {
-  friend bool operator==(const DrainNotice&, const DrainNotice&) = default;
+/// A robot must follow a `drain`. The other causes are invitations.
+enum class MoveCause : std::uint8_t { drain, imbalance, overload };
+
+/// The gateway asks the robot to connect to another one.
+struct MoveRequest {
+  MoveCause cause = MoveCause::drain;
+  std::uint32_t robot_count = 0;  ///< How many robots the gateway has.
+  friend bool operator==(const MoveRequest&, const MoveRequest&) = default;
+};
+
+/// How far one end of a connection has come. It never goes back.
+enum class Phase : std::uint8_t {
+  standby,  ///< The robot does not use the connection yet.
+  active,   ///< The robot uses it.
+  leaving,  ///< The robot has transmitted its last datagram on it.
+  flushed,  ///< The gateway has delivered or given up each of those datagrams.
+};
+
+struct PhaseNotice {
+  Phase phase = Phase::standby;
+  std::uint64_t sent_count = 0;  ///< 48 bits: how many datagrams the sender has transmitted.
+  friend bool operator==(const PhaseNotice&, const PhaseNotice&) = default;
 };
 
 /// Accompanies MP_CLOSE and MP_FAST_CLOSE.
@@ -60,8 +79,8 @@ struct CloseReason {
 };
 
 /// The index of each alternative is its subtype.
-using ControlOption =
-    std::variant<SubflowNumber, PathInfo, AddressChallenge, Setting, DrainNotice, CloseReason>;
+using ControlOption = std::variant<SubflowNumber, PathInfo, AddressChallenge, Setting, MoveRequest,
+                                   CloseReason, PhaseNotice>;
 
 void encode_option(const ControlOption& option, ByteWriter& writer);
 /// Returns nothing if `option` has another type, an unknown subtype or an invalid value.

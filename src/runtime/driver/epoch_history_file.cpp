@@ -6,6 +6,7 @@
 
 #include <fmt/core.h>
 
+#include "core/handshake/handshake_payloads.h"
 #include "runtime/io/text_file.h"
 #include "runtime/log/diagnostics.h"
 
@@ -31,7 +32,11 @@ Result<std::shared_ptr<EpochHistoryFile>> EpochHistoryFile::open(
     Epoch epoch = 0;
     fields >> key_text >> epoch;
     if (const auto robot_key = parse_public_key(key_text); fields && robot_key) {
-      epochs[*robot_key] = epoch;
+      // Release 0.1.0 stored the epochs of unconfirmed Requests, even those that no robot can
+      // exceed.
+      if (epoch <= endpoint::kMaxRememberedEpoch) {
+        epochs[*robot_key] = epoch;
+      }
     } else {
       damaged_line_numbers.push_back(line.number);
     }

@@ -58,6 +58,16 @@ std::optional<BufferedDatagram> ReorderBuffer::pop_datagram(TimePoint now) {
   return std::nullopt;
 }
 
+TimePoint ReorderBuffer::find_earliest_deadline() const {
+  TimePoint deadline = kNever;
+  for (std::size_t index = 0; index < entries_.size(); ++index) {
+    if (const BufferedDatagram& datagram = entries_[index].datagram; datagram.payload) {
+      deadline = std::min(deadline, datagram.deadline);
+    }
+  }
+  return deadline;
+}
+
 void ReorderBuffer::discard_all() {
   next_sequence_ = std::max(next_sequence_ + entries_.size(), overflow_end_);
   entries_ = {};

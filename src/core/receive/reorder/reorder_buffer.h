@@ -55,6 +55,8 @@ class ReorderBuffer {
   [[nodiscard]] TimePoint get_next_timeout() const {
     return is_readable_ || entries_.empty() ? kNever : entries_.front().release_time;
   }
+  /// Returns the earliest deadline of a stored datagram, or kNever. Takes linear time.
+  [[nodiscard]] TimePoint find_earliest_deadline() const;
   /// Returns how many datagrams were stored on time and had expired when they were popped.
   [[nodiscard]] std::uint64_t get_expired_count() const { return expired_count_; }
 

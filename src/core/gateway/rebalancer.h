@@ -1,0 +1,44 @@
+#pragma once
+
+#include "core/gateway/robot_registry.h"
+#include "core/handshake/handshake_payloads.h"
+
+namespace mpdgram::endpoint {
+
+/// Spreads robots evenly over gateways that know nothing of each other. A gateway invites its
+/// robots in turn to move, and tells each its robot count. The robot passes that count to another
+/// gateway, which accepts it only if it has clearly fewer (journal/gateway-balance.md).
+class Rebalancer {
+ public:
+  /// The references must outlive the rebalancer. `robot_count` covers all `worker_count` workers.
+  Rebalancer(const RobotRegistry& robots, SessionTable& sessions, const ResidentCount& robot_count,
+             std::size_t worker_count)
+      : robots_(robots),
+        sessions_(sessions),
+        robot_count_(robot_count),
+        worker_count_(worker_count) {}
+
+  /// Returns true if this gateway should take a robot that another one has sent `invitation`.
+  [[nodiscard]] bool should_accept(const Invitation& invitation) const;
+
+  void handle_timeout(TimePoint now);
+  [[nodiscard]] TimePoint get_next_timeout() const {
+    return sessions_.get_live_count() == 0 ? kNever : turn_time_;
+  }
+
+ private:
+  /// Sends an invitation with `cause` to the next robot that is connected and not driven.
+  void invite_next_robot(TimePoint now, wire::MoveCause cause);
+
+  const RobotRegistry& robots_;
+  SessionTable& sessions_;
+  const ResidentCount& robot_count_;
+  std::size_t worker_count_;
+  std::size_t next_robot_index_ = 0;
+  std::uint32_t previous_robot_count_ = 0;
+  TimePoint turn_time_;
+  TimePoint change_time_;
+  TimePoint invitation_time_;
+};
+
+}  // namespace mpdgram::endpoint

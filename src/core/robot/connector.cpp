@@ -1,0 +1,237 @@
+#include "core/robot/connector.h"
+
+#include <utility>
+
+namespace mpdgram::endpoint {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// The robots of one gateway all start to search at once. Jitter spreads their handshakes.
+constexpr Duration kReconnectJitter = 40ms;
+constexpr Duration kDrainJitter = 500ms;
+/// A robot with no other gateway leaves a draining one after this time, by when the others have
+/// moved. It may be an operator's endpoint, whose robot is among them.
+constexpr Duration kSoleGatewayDrainTime = kDrainJitter + 500ms;
+/// A connection that ends sooner than this defers its gateway, so that reconnects cannot spin.
+constexpr Duration kMinConnectionDuration = 2s;
+constexpr Duration kFailedGatewayDelay = 200ms;
+/// How long a planned move waits for the standby's other paths to join.
+constexpr Duration kStandbyJoinTimeout = 300ms;
+/// A robot that has not reconnected by this time after a reset is in an outage, not in a move.
+constexpr Duration kMaxReconnectTime = 500ms;
+
+void apply_path(TimePoint now, Session& session, PathId path_id, const LocalPath& path) {
+  if (const auto addresses = get_gateway_addresses(path, session.get_peer()); !addresses.empty()) {
+    session.get_connection().set_path(now, {path_id,
+                                            path.name,
+                                            {addresses.begin(), addresses.end()},
+                                            path.priority,
+                                            path.is_metered,
+                                            path.is_relayed,
+                                            path.mtu});
+  } else {
+    session.probe_peer(now);
+    session.get_connection().remove_path(now, path_id);
+  }
+}
+
+}  // namespace
+
+Connector::Connector(TimePoint now, const RobotCoreConfig& config, const LocalPaths& paths,
+                     SessionTable& sessions, RingQueue<Event>& events, RandomSource& random)
+    : config_(config),
+      paths_(paths),
+      sessions_(sessions),
+      random_(random),
+      cause_time_(now - kMaxReconnectTime),
+      policy_(now),
+      handover_(sessions),
+      search_(config, paths, events, random) {
+  search_.start(now, {cause_});
+}
+
+std::optional<DropReason> Connector::handle_packet(TimePoint now, const ReceivedPacket& packet,
+                                                   const wire::PacketView& view) {
+  const auto setup = search_.handle_packet(now, packet, view);
+  if (!setup) {
+    return setup.error();
+  }
+  if (*setup && !sessions_.contains((*setup)->config.transfer.connection_id)) {
+    open_standby(now, **setup);
+  }
+  return std::nullopt;
+}
+
+void Connector::handle_path_change(TimePoint now, PathId path_id) {
+  const LocalPath& path = paths_.at(path_id);
+  sessions_.modify_sessions(now,
+                            [&](Session& session) { apply_path(now, session, path_id, path); });
+  policy_.handle_path_change(now);
+  if (path.link_state == LinkState::up) {
+    search_.handle_path_change(now);
+  }
+}
+
+void Connector::handle_timeout(TimePoint now) {
+  if (now >= departure_time_) {
+    departure_time_ = kNever;
+    sessions_.modify_session(now, current_id_,
+                             [&](Session& session) { session.close(now, ResetReason::drained); });
+  }
+  update_state(now);
+  if (search_.is_active() && search_.handle_timeout(now)) {
+    sessions_.modify_session(now, current_id_, [&](Session& session) { session.probe_peer(now); });
+  }
+}
+
+void Connector::update_state(TimePoint now) {
+  if (is_stopped_) {
+    return;
+  }
+  handover_.update_state(now);
+  if (const SearchCause cause = determine_cause(now); cause != cause_) {
+    change_cause(now, cause);
+  }
+  if (!standby_id_) {
+    return;
+  }
+  const Session* standby = sessions_.find_session(*standby_id_);
+  if (standby == nullptr) {
+    abort_standby(now);
+    search_.stop();
+    search_.defer_gateway(now, latest_gateway_, kFailedGatewayDelay);
+    start_search(now);
+  } else if (standby->get_state() == SessionState::standby) {
+    expected_rtt_ = standby->get_connection().get_rtt_range().min;
+    activation_time_ = get_activation_time(now, *standby);
+    if (now >= activation_time_) {
+      activate_standby(now);
+    }
+  }
+}
+
+void Connector::stop(TimePoint now) {
+  is_stopped_ = true;
+  change_cause(now, SearchCause::none);
+  handover_.finish(now);
+}
+
+TimePoint Connector::get_next_timeout() const {
+  const bool has_session = !is_stopped_ && cause_ != SearchCause::disconnected;
+  return std::min({search_.get_next_timeout(), handover_.get_next_timeout(), activation_time_,
+                   departure_time_, has_session ? policy_.get_next_timeout() : kNever});
+}
+
+bool Connector::is_moving(TimePoint now) const {
+  return handover_.is_holding_uplink() || (cause_ == SearchCause::silence && standby_id_) ||
+         (cause_ == SearchCause::disconnected && now - cause_time_ < kMaxReconnectTime);
+}
+
+SearchCause Connector::determine_cause(TimePoint now) {
+  const Session* current = sessions_.find_session(current_id_);
+  if (current == nullptr) {
+    return SearchCause::disconnected;
+  }
+  if (const auto& request = current->get_connection().get_move_request()) {
+    policy_.handle_move_request(now, *request);
+    sessions_.modify_session(
+        now, current_id_, [](Session& session) { session.get_connection().clear_move_request(); });
+  }
+  return policy_.update_cause(now, *current, handover_.is_active());
+}
+
+void Connector::change_cause(TimePoint now, SearchCause cause) {
+  // A move that is certain continues with the handshakes and the standby that exist.
+  const bool is_certain =
+      cause == SearchCause::disconnected || (cause != SearchCause::none && policy_.is_draining());
+  if (!is_certain) {
+    abort_standby(now);
+  }
+  if (!is_certain || cause_ == SearchCause::invitation) {
+    search_.stop();
+  }
+  cause_ = cause;
+  cause_time_ = now;
+  if (cause == SearchCause::disconnected) {
+    departure_time_ = kNever;
+    if (!standby_id_ && now - policy_.get_connect_time() < kMinConnectionDuration) {
+      search_.defer_gateway(now, latest_gateway_, kFailedGatewayDelay);
+    }
+  }
+  if (cause != SearchCause::none && !standby_id_) {
+    start_search(now);
+  }
+}
+
+void Connector::start_search(TimePoint now) {
+  const Session* current = sessions_.find_session(current_id_);
+  if (current == nullptr) {
+    search_.start(now + random_.draw_duration(kReconnectJitter), {cause_});
+  } else if (!get_gateways().list_all(current->get_peer()).empty()) {
+    const Duration delay = cause_ == SearchCause::drain ? random_.draw_duration(kDrainJitter) : 0s;
+    search_.start(now + delay, {cause_, current->get_peer(), policy_.get_invitation()});
+  } else if (cause_ == SearchCause::drain) {
+    departure_time_ = std::min(departure_time_, now + kSoleGatewayDrainTime);
+  }
+}
+
+void Connector::open_standby(TimePoint now, const SessionSetup& setup) {
+  abort_standby(now);
+  if (cause_ != SearchCause::silence) {
+    search_.stop();
+  }
+  Session& session = sessions_.create_session(now, setup);
+  for (const auto& [path_id, path] : paths_) {
+    apply_path(now, session, path_id, path);
+  }
+  // The application may have changed these since the Request was made.
+  if (setup.config.transfer.policy.profile != config_.policy.profile) {
+    session.get_connection().set_profile(now, config_.policy.profile);
+  }
+  if (setup.config.transfer.policy.weight != config_.policy.weight) {
+    session.get_connection().set_weight(now, config_.policy.weight);
+  }
+  standby_id_ = session.get_id();
+  latest_gateway_ = session.get_peer();
+  latest_open_time_ = now;
+  expected_rtt_ = now - setup.first_subflow.send_time;
+  sessions_.commit_session(now, setup);
+}
+
+void Connector::abort_standby(TimePoint now) {
+  activation_time_ = kNever;
+  if (const auto id = std::exchange(standby_id_, std::nullopt)) {
+    sessions_.abort_session(now, *id, ResetReason::closed);
+  }
+}
+
+TimePoint Connector::get_activation_time(TimePoint now, const Session& standby) const {
+  const Session* current = sessions_.find_session(current_id_);
+  if (current == nullptr) {
+    return now;
+  }
+  if (cause_ == SearchCause::silence && !policy_.is_draining()) {
+    return policy_.get_failure_time(*current, search_.get_evidence(), cause_time_);
+  }
+  const bool has_all_paths = standby.get_connection().count_responsive_paths(now) >=
+                             current->get_connection().count_responsive_paths(now);
+  return has_all_paths ? now : latest_open_time_ + kStandbyJoinTimeout;
+}
+
+void Connector::activate_standby(TimePoint now) {
+  handover_.finish(now);
+  const ConnectionId old_id = std::exchange(current_id_, *standby_id_);
+  standby_id_.reset();
+  if (cause_ == SearchCause::silence && !policy_.is_draining()) {
+    sessions_.abort_session(now, old_id, ResetReason::gateway_failed);
+  }
+  sessions_.modify_session(now, current_id_, [&](Session& session) { session.activate(now); });
+  if (sessions_.find_session(old_id) != nullptr) {
+    handover_.start(now, old_id, current_id_);
+  }
+  policy_ = MovePolicy{now};
+  change_cause(now, SearchCause::none);
+}
+
+}  // namespace mpdgram::endpoint

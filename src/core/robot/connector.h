@@ -1,0 +1,72 @@
+#pragma once
+
+#include "core/robot/handover.h"
+#include "core/robot/move_policy.h"
+
+namespace mpdgram::endpoint {
+
+/// Keeps a robot connected. The robot has at most one session that takes datagrams (the current
+/// one), and one that is prepared to replace it (the standby), which no application knows of.
+/// MovePolicy says when a standby is needed, GatewaySearch finds it, and Handover switches to it.
+class Connector {
+ public:
+  /// The references must outlive the connector, which sees later changes to `config` and `paths`.
+  Connector(TimePoint now, const RobotCoreConfig& config, const LocalPaths& paths,
+            SessionTable& sessions, RingQueue<Event>& events, RandomSource& random);
+
+  /// Handles a packet that belongs to no session. Returns why it was dropped, if it was.
+  [[nodiscard]] std::optional<DropReason> handle_packet(TimePoint now, const ReceivedPacket& packet,
+                                                        const wire::PacketView& view);
+  /// Passes the changed entry `path_id` of the paths to every session.
+  void handle_path_change(TimePoint now, PathId path_id);
+  void set_gateways(std::span<const KnownGateway> gateways) { search_.set_gateways(gateways); }
+  void handle_timeout(TimePoint now);
+  /// Call it after every input to a session.
+  void update_state(TimePoint now);
+  /// Opens no further session.
+  void stop(TimePoint now);
+
+  [[nodiscard]] std::optional<Transmit> poll_transmit(TimePoint now, std::span<std::byte> buffer) {
+    return search_.poll_transmit(now, buffer);
+  }
+  [[nodiscard]] TimePoint get_next_timeout() const;
+
+  /// Returns the connection that takes new datagrams. It may have ended.
+  [[nodiscard]] ConnectionId get_current_id() const { return current_id_; }
+  /// Returns true if datagrams should wait, as far as their lifetime allows, for a move to end.
+  [[nodiscard]] bool is_moving(TimePoint now) const;
+  /// Returns the shortest round-trip time of the newest session.
+  [[nodiscard]] Duration get_expected_rtt() const { return expected_rtt_; }
+  [[nodiscard]] const GatewayTable& get_gateways() const { return search_.get_gateways(); }
+  [[nodiscard]] Epoch get_latest_epoch() const { return search_.get_latest_epoch(); }
+
+ private:
+  [[nodiscard]] SearchCause determine_cause(TimePoint now);
+  void change_cause(TimePoint now, SearchCause cause);
+  void start_search(TimePoint now);
+  void open_standby(TimePoint now, const SessionSetup& setup);
+  void abort_standby(TimePoint now);
+  [[nodiscard]] TimePoint get_activation_time(TimePoint now, const Session& standby) const;
+  void activate_standby(TimePoint now);
+
+  const RobotCoreConfig& config_;
+  const LocalPaths& paths_;
+  SessionTable& sessions_;
+  RandomSource& random_;
+  ConnectionId current_id_{};
+  std::optional<ConnectionId> standby_id_;
+  SearchCause cause_ = SearchCause::disconnected;
+  TimePoint cause_time_;  ///< When `cause_` last changed.
+  bool is_stopped_ = false;
+  TimePoint activation_time_ = kNever;
+  TimePoint departure_time_ = kNever;  ///< When to leave the only gateway, which is draining.
+  /// The gateway, creation time and round-trip time of the newest session.
+  PeerId latest_gateway_{};
+  TimePoint latest_open_time_;
+  Duration expected_rtt_{};
+  MovePolicy policy_;
+  Handover handover_;
+  GatewaySearch search_;
+};
+
+}  // namespace mpdgram::endpoint

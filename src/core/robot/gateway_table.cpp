@@ -1,0 +1,69 @@
+#include "core/robot/gateway_table.h"
+
+#include <algorithm>
+
+#include "core/crypto/hash.h"
+
+namespace mpdgram::endpoint {
+
+std::vector<PeerId> rank_gateways(const PublicKey& robot_key, std::span<const Peer> gateways) {
+  std::vector<crypto::Digest> scores;
+  std::vector<PeerId> ranking;
+  for (const Peer& gateway : gateways) {
+    ranking.push_back(static_cast<PeerId>(scores.size()));
+    scores.push_back(crypto::compute_sha256(
+        {crypto::to_bytes("mpdgram rendezvous"), robot_key.bytes, gateway.public_key.bytes}));
+  }
+  std::ranges::stable_sort(ranking, std::greater{}, [&](PeerId gateway) {
+    return scores[static_cast<std::size_t>(gateway)];
+  });
+  return ranking;
+}
+
+GatewayTable::GatewayTable(const PublicKey& robot_key, std::span<const Peer> members)
+    : robot_key_(robot_key),
+      identities_(members.begin(), members.end()),
+      members_(rank_gateways(robot_key, members)) {}
+
+void GatewayTable::set_gateways(std::span<const KnownGateway> gateways) {
+  for (const KnownGateway& gateway : gateways.subspan(identities_.size())) {
+    identities_.push_back(gateway.identity);
+  }
+  members_.clear();
+  fallbacks_.clear();
+  const std::vector<Peer> identities{identities_.begin(), identities_.end()};
+  for (const PeerId gateway : rank_gateways(robot_key_, identities)) {
+    const GatewayStanding standing = gateways[static_cast<std::size_t>(gateway)].standing;
+    if (standing != GatewayStanding::retired) {
+      (standing == GatewayStanding::member ? members_ : fallbacks_).push_back(gateway);
+    }
+  }
+}
+
+const Peer* GatewayTable::find_identity(PeerId gateway) const {
+  const auto index = static_cast<std::size_t>(gateway);
+  return index < identities_.size() ? &identities_[index] : nullptr;
+}
+
+std::vector<PeerId> GatewayTable::list_members(std::optional<PeerId> current_gateway) const {
+  std::vector<PeerId> members = members_;
+  if (const auto current = std::ranges::find(members, current_gateway); current != members.end()) {
+    std::ranges::rotate(members, std::next(current));
+    members.pop_back();
+  }
+  return members;
+}
+
+std::vector<PeerId> GatewayTable::list_all(std::optional<PeerId> current_gateway) const {
+  std::vector<PeerId> gateways = list_members(current_gateway);
+  std::ptrdiff_t index = 0;
+  for (const PeerId fallback : fallbacks_) {
+    if (fallback != current_gateway) {
+      index = std::min(index + 2, std::ssize(gateways));
+      gateways.insert(gateways.begin() + index, fallback);
+    }
+  }
+  return gateways;
+}
+
+}  // namespace mpdgram::endpoint

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "mpdgram/peer.h"
+
+namespace mpdgram::endpoint {
+
+enum class GatewayStanding : std::uint8_t {
+  member,
+  fallback,  ///< Contacted after members, and only by a robot that must move.
+  retired,   ///< Never contacted.
+};
+
+struct KnownGateway {
+  Peer identity;
+  GatewayStanding standing = GatewayStanding::member;
+};
+
+/// Returns the indexes of `gateways` in the robot's order of preference, by rendezvous hashing: the
+/// robots of any one gateway spread evenly over the others, and adding or removing a gateway does
+/// not reorder the rest.
+[[nodiscard]] std::vector<PeerId> rank_gateways(const PublicKey& robot_key,
+                                                std::span<const Peer> gateways);
+
+/// The gateways that a robot knows, indexed by PeerId, and the order in which it contacts them.
+class GatewayTable {
+ public:
+  GatewayTable(const PublicKey& robot_key, std::span<const Peer> members);
+
+  /// `gateways` must start with the identities that the table already has.
+  void set_gateways(std::span<const KnownGateway> gateways);
+
+  [[nodiscard]] std::size_t size() const { return identities_.size(); }
+  /// The result stays valid for the life of the table.
+  [[nodiscard]] const Peer* find_identity(PeerId gateway) const;
+  /// Returns the members in rendezvous order, but starting after `current_gateway` and without it.
+  [[nodiscard]] std::vector<PeerId> list_members(std::optional<PeerId> current_gateway) const;
+  /// Like list_members, but from the third on, every other entry is a fallback. A list of silent
+  /// members therefore does not delay the fallbacks by much.
+  [[nodiscard]] std::vector<PeerId> list_all(std::optional<PeerId> current_gateway) const;
+
+ private:
+  PublicKey robot_key_;
+  std::deque<Peer> identities_;
+  std::vector<PeerId> members_;
+  std::vector<PeerId> fallbacks_;
+};
+
+}  // namespace mpdgram::endpoint

@@ -1,0 +1,67 @@
+#include "core/robot/handover.h"
+
+namespace mpdgram::endpoint {
+namespace {
+
+/// How long an application may go on sending through the old gateway.
+constexpr Duration kDownlinkOverlap = std::chrono::seconds{1};
+/// A waiting datagram is released this long before its deadline, so that it can be read in time.
+constexpr Duration kReadMargin = std::chrono::milliseconds{15};
+
+}  // namespace
+
+void Handover::start(TimePoint now, ConnectionId old_id, ConnectionId new_id) {
+  old_id_ = old_id;
+  new_id_ = new_id;
+  downlink_end_time_ = now + kDownlinkOverlap;
+  sessions_.modify_session(now, old_id, [&](Session& session) {
+    // Without the gateway's report, the expiry of all earlier datagrams ends the wait.
+    uplink_end_time_ = session.get_latest_send_deadline();
+    session.leave();
+  });
+  sessions_.modify_session(now, new_id,
+                           [](Session& session) { session.set_delivery_paused(true); });
+  update_state(now);
+}
+
+void Handover::update_state(TimePoint now) {
+  if (!is_active()) {
+    return;
+  }
+  const Session* old_session = sessions_.find_session(old_id_);
+  const Session* new_session = sessions_.find_session(new_id_);
+  if (old_session == nullptr || new_session == nullptr) {
+    finish(now);
+    return;
+  }
+  if (now >= uplink_end_time_ || old_session->is_flushed()) {
+    uplink_end_time_ = kNever;
+  }
+  const TimePoint deadline =
+      new_session->get_connection().get_transfer().get_earliest_receive_deadline();
+  if (downlink_end_time_ != kNever && deadline != kNever) {
+    // What the old gateway sent before this datagram arrives within a round trip.
+    const Duration rtt = old_session->get_connection().get_rtt_range().max;
+    downlink_end_time_ = std::min({downlink_end_time_, now + rtt, deadline - kReadMargin});
+  }
+  if (now >= downlink_end_time_) {
+    switch_downlink(now);
+  }
+}
+
+void Handover::finish(TimePoint now) {
+  uplink_end_time_ = kNever;
+  if (downlink_end_time_ != kNever) {
+    switch_downlink(now);
+  }
+}
+
+void Handover::switch_downlink(TimePoint now) {
+  downlink_end_time_ = kNever;
+  sessions_.modify_session(now, old_id_,
+                           [&](Session& session) { session.close(now, ResetReason::drained); });
+  sessions_.modify_session(now, new_id_,
+                           [](Session& session) { session.set_delivery_paused(false); });
+}
+
+}  // namespace mpdgram::endpoint

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "core/endpoint/session_table.h"
+
+namespace mpdgram::endpoint {
+
+/// Keeps the order of both directions across a planned move, for an application that both gateways
+/// serve, whatever their distances.
+///
+/// Uplink: new datagrams wait until the old gateway reports that it has handed over the earlier
+/// ones. Downlink: the old session keeps delivering until the application has evidently switched
+/// to the new gateway, and the new session's datagrams wait for those still in flight.
+class Handover {
+ public:
+  explicit Handover(SessionTable& sessions) : sessions_(sessions) {}
+
+  /// Starts the move from `old_id` to `new_id`, which must be live sessions.
+  void start(TimePoint now, ConnectionId old_id, ConnectionId new_id);
+  /// Call it after every input to either session.
+  void update_state(TimePoint now);
+  /// Closes the old session, and holds nothing any longer.
+  void finish(TimePoint now);
+
+  [[nodiscard]] bool is_holding_uplink() const { return uplink_end_time_ != kNever; }
+  [[nodiscard]] bool is_active() const { return get_next_timeout() != kNever; }
+  [[nodiscard]] TimePoint get_next_timeout() const {
+    return std::min(uplink_end_time_, downlink_end_time_);
+  }
+
+ private:
+  void switch_downlink(TimePoint now);
+
+  SessionTable& sessions_;
+  ConnectionId old_id_{};
+  ConnectionId new_id_{};
+  TimePoint uplink_end_time_ = kNever;
+  TimePoint downlink_end_time_ = kNever;
+};
+
+}  // namespace mpdgram::endpoint

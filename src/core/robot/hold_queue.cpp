@@ -1,0 +1,37 @@
+#include "core/robot/hold_queue.h"
+
+#include <algorithm>
+
+namespace mpdgram::endpoint {
+
+void HoldQueue::push_batch(TimePoint now, SendId first_send_id, Batch batch, SendOptions options) {
+  options.capture_time = options.capture_time.value_or(now);
+  HeldBatch held{first_send_id, options};
+  for (const Payload payload : batch) {
+    held.payloads.emplace_back(payload.begin(), payload.end());
+  }
+  datagram_count_ += batch.size();
+  batches_.push_back(std::move(held));
+}
+
+std::optional<HeldBatch> HoldQueue::pop_due_batch(TimePoint horizon) {
+  const auto due = std::ranges::find_if(batches_, [&](const HeldBatch& batch) {
+    return datagram_count_ > kCapacity || batch.get_deadline() <= horizon;
+  });
+  if (due == batches_.end()) {
+    return std::nullopt;
+  }
+  const auto first = std::ranges::find_if(batches_, [&](const HeldBatch& batch) {
+    return batch.options.channel == due->options.channel;
+  });
+  HeldBatch batch = std::move(*first);
+  batches_.erase(first);
+  datagram_count_ -= batch.payloads.size();
+  return batch;
+}
+
+TimePoint HoldQueue::get_earliest_deadline() const {
+  return std::ranges::min_element(batches_, {}, &HeldBatch::get_deadline)->get_deadline();
+}
+
+}  // namespace mpdgram::endpoint

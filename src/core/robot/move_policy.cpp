@@ -1,0 +1,63 @@
+#include "core/robot/move_policy.h"
+
+namespace mpdgram::endpoint {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// A robot declines invitations for this long after it has connected, while counts settle.
+constexpr Duration kMinDwellTime = 3s;
+constexpr Duration kInvitationLifetime = 3s;
+/// A gateway that stalls for less than this keeps its robots, which then lose next to nothing.
+constexpr Duration kMaxToleratedStall = 130ms;
+/// After a coverage gap or a change of paths, the subflows may have to join again before the
+/// gateway can answer. This covers several attempts.
+constexpr Duration kRejoinTime = 400ms;
+
+}  // namespace
+
+void MovePolicy::handle_move_request(TimePoint now, const wire::MoveRequest& request) {
+  if (request.cause == wire::MoveCause::drain) {
+    is_draining_ = true;
+  } else if (now - connect_time_ >= kMinDwellTime && !invitation_) {
+    invitation_ = request;
+    invitation_expiry_time_ = now + kInvitationLifetime;
+  }
+}
+
+SearchCause MovePolicy::update_cause(TimePoint now, const Session& session, bool is_busy) {
+  silence_.observe_session(session);
+  is_silent_ = now >= silence_.get_overdue_time();
+  if (is_silent_ || is_draining_ || is_busy || now >= invitation_expiry_time_ ||
+      session.is_driven()) {
+    invitation_.reset();
+  }
+  if (is_silent_) {
+    return SearchCause::silence;
+  }
+  if (is_draining_ && !is_busy) {
+    return SearchCause::drain;
+  }
+  return invitation_ ? SearchCause::invitation : SearchCause::none;
+}
+
+TimePoint MovePolicy::get_failure_time(const Session& session, const FailoverEvidence& evidence,
+                                       TimePoint search_time) const {
+  if (evidence.get_decisive_send_time() == kNever) {
+    return kNever;
+  }
+  const Duration rtt = session.get_connection().get_rtt_range().min;
+  // The longer the candidate took to answer, the more likely the network was down.
+  const TimePoint answer_time = evidence.get_first_answer_time();
+  return std::max({evidence.get_decisive_send_time() + rtt,
+                   silence_.get_silence_start() + kMaxToleratedStall + rtt,
+                   answer_time + std::min(answer_time - search_time, kRejoinTime),
+                   path_change_time_ + kRejoinTime});
+}
+
+TimePoint MovePolicy::get_next_timeout() const {
+  return std::min(is_silent_ ? kNever : silence_.get_overdue_time(),
+                  invitation_ ? invitation_expiry_time_ : kNever);
+}
+
+}  // namespace mpdgram::endpoint

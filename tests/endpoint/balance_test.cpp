@@ -1,0 +1,91 @@
+// How robots spread over gateways.
+
+#include <gmock/gmock.h>
+
+#include "endpoint/test_fleet.h"
+
+namespace mpdgram::endpoint {
+namespace {
+
+double compute_imbalance(const TestFleet& fleet, std::size_t running_gateway_count) {
+  std::vector<double> counts(fleet.gateways.size());
+  for (const TestRobot& robot : fleet.robots) {
+    ++counts[robot.get_gateway_index()];
+  }
+  return std::ranges::max(counts) * running_gateway_count / fleet.robots.size();
+}
+
+std::size_t count_moves(const TestFleet& fleet) {
+  std::size_t count = 0;
+  for (const TestRobot& robot : fleet.robots) {
+    count += robot.find_events<Connected>().size() - 1;
+  }
+  return count;
+}
+
+void connect_all_robots_to_first_gateway(TestFleet& fleet) {
+  fleet.start_gateway(0);
+  for (std::size_t index = 0; index < fleet.robots.size(); ++index) {
+    fleet.start_robot(index);
+  }
+  fleet.run_for(12s);
+}
+
+TEST(BalanceTest, RobotsSpreadWithinThirtySecondsAndThenStay) {
+  for (const std::size_t robot_count : {4, 20, 100}) {
+    SCOPED_TRACE(robot_count);
+    TestFleet fleet{{.robot_count = robot_count, .gateway_count = 4}};
+    connect_all_robots_to_first_gateway(fleet);
+    fleet.start_all(30s);
+    EXPECT_LE(compute_imbalance(fleet, 4), 1.3);
+    const std::size_t move_count = count_moves(fleet);
+    EXPECT_LE(move_count, robot_count);
+    fleet.run_for(20s);
+    EXPECT_EQ(count_moves(fleet), move_count);
+    for (const TestRobot& robot : fleet.robots) {
+      EXPECT_THAT(robot.find_events<Rejected>(), testing::IsEmpty());
+    }
+  }
+}
+
+TEST(BalanceTest, FindsOneReturningGatewayAmongManyThatAreDown) {
+  TestFleet fleet{{.robot_count = 10, .gateway_count = 12}};
+  connect_all_robots_to_first_gateway(fleet);
+  fleet.start_gateway(7);
+  fleet.run_for(30s);
+  EXPECT_LE(compute_imbalance(fleet, 2), 1.3);
+}
+
+TEST(BalanceTest, DrivenRobotsStayAndOthersMakeRoom) {
+  constexpr std::size_t kDrivenCount = 10;
+  TestFleet fleet{{.robot_count = 40, .gateway_count = 4}};
+  for (std::size_t index = 0; index < kDrivenCount; ++index) {
+    fleet.robots[index].config.policy.weight = 8;
+  }
+  connect_all_robots_to_first_gateway(fleet);
+  fleet.start_all(30s);
+  EXPECT_LE(compute_imbalance(fleet, 4), 1.3);
+  for (std::size_t index = 0; index < kDrivenCount; ++index) {
+    EXPECT_THAT(fleet.robots[index].find_events<Connected>(), testing::SizeIs(1));
+  }
+}
+
+TEST(BalanceTest, FullGatewayTakesNoMoreRobots) {
+  TestFleet fleet{{.robot_count = 20, .gateway_count = 2}};
+  fleet.gateways[1].config.max_connections = 3;
+  connect_all_robots_to_first_gateway(fleet);
+  fleet.start_all(30s);
+  EXPECT_EQ(count_moves(fleet), 3U);
+}
+
+TEST(BalanceTest, GatewayCountsRobotsOfItsOtherWorkers) {
+  TestFleet fleet{{.robot_count = 10, .gateway_count = 2}};
+  fleet.gateways[1].config.robot_count = std::make_shared<std::atomic<std::uint32_t>>(4);
+  connect_all_robots_to_first_gateway(fleet);
+  fleet.start_all(30s);
+  EXPECT_EQ(count_moves(fleet), 2U);  // 8 and 6, where the first gateway had 10 of 14.
+  EXPECT_EQ(fleet.gateways[1].config.robot_count->load(), 6U);
+}
+
+}  // namespace
+}  // namespace mpdgram::endpoint

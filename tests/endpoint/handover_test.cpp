@@ -1,0 +1,92 @@
+// A planned move, as seen by one application that both gateways serve.
+
+#include <bit>
+#include <numeric>
+
+#include <gmock/gmock.h>
+
+#include "endpoint/test_fleet.h"
+
+namespace mpdgram::endpoint {
+namespace {
+
+using IndexBytes = std::array<std::byte, sizeof(int)>;
+constexpr int kDatagramCount = 600;
+
+struct Distances {
+  Duration old_gateway;
+  Duration new_gateway;
+};
+
+/// The application sends each command through the gateway of the latest uplink datagram, as one
+/// does that replies on a UDP channel.
+class HandoverTest : public testing::TestWithParam<Distances> {
+ public:
+  void SetUp() override {
+    fleet.gateways[0].extra_delay = GetParam().old_gateway;
+    fleet.gateways[1].extra_delay = GetParam().new_gateway;
+    fleet.start_gateway(0);
+    fleet.start_robot(0);
+    fleet.run_for(2s);
+    fleet.start_gateway(1);
+    fleet.delivery_observer = [this](TestNode& node, const Datagram& datagram) {
+      IndexBytes bytes{};
+      std::ranges::copy(datagram.payload, bytes.begin());
+      if (&node == fleet.robots.data()) {
+        downlink.push_back(std::bit_cast<int>(bytes));
+      } else {
+        uplink.push_back(std::bit_cast<int>(bytes));
+        reply_gateway = &static_cast<TestGateway&>(node);
+      }
+    };
+  }
+
+  void exchange_datagrams_across_drain() {
+    for (int index = 0; index < kDatagramCount; ++index) {
+      if (index == 100) {
+        fleet.gateways[0].core->close(fleet.get_time());
+      }
+      const auto bytes = std::bit_cast<IndexBytes>(index);
+      const std::array<Payload, 1> batch{bytes};
+      EXPECT_TRUE(fleet.robots[0].get_core().send_batch(fleet.get_time(), batch, {}));
+      EXPECT_TRUE(reply_gateway->get_core().send_batch(fleet.get_time(), PeerId{0}, batch, {}));
+      fleet.flush_node(fleet.robots[0]);
+      fleet.flush_node(*reply_gateway);
+      fleet.run_for(5ms);
+    }
+    fleet.run_for(1s);
+    EXPECT_THAT(fleet.robots[0].get_reset_reasons(), testing::ElementsAre(ResetReason::drained));
+    EXPECT_EQ(reply_gateway, &fleet.gateways[1]);
+  }
+
+  TestFleet fleet{{.gateway_count = 2, .path_delays = {5ms, 20ms}}};
+  TestGateway* reply_gateway = fleet.gateways.data();
+  std::vector<int> uplink;
+  std::vector<int> downlink;
+};
+
+TEST_P(HandoverTest, LosesAndReordersNothingInEitherDirection) {
+  exchange_datagrams_across_drain();
+  std::vector<int> expected_indexes(kDatagramCount);
+  std::iota(expected_indexes.begin(), expected_indexes.end(), 0);
+  EXPECT_THAT(uplink, testing::ElementsAreArray(expected_indexes));
+  EXPECT_THAT(downlink, testing::ElementsAreArray(expected_indexes));
+}
+
+TEST_P(HandoverTest, KeepsOrderWhileOldGatewayWaitsForLostDatagrams) {
+  fleet.filter = [count = 0](const TestPacket& packet) mutable {
+    return packet.get_gateway_index() == 1 || !packet.has_type(wire::PacketType::data) ||
+           ++count % 7 != 0;
+  };
+  exchange_datagrams_across_drain();
+  EXPECT_TRUE(std::ranges::is_sorted(uplink));
+  EXPECT_TRUE(std::ranges::is_sorted(downlink));
+}
+
+INSTANTIATE_TEST_SUITE_P(Distances, HandoverTest,
+                         testing::Values(Distances{0ms, 0ms}, Distances{55ms, 0ms},
+                                         Distances{0ms, 55ms}, Distances{45ms, 45ms},
+                                         Distances{55ms, 30ms}));
+
+}  // namespace
+}  // namespace mpdgram::endpoint
