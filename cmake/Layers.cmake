@@ -18,10 +18,12 @@ set(MPDGRAM_LIBRARY_LAYERS
   src/core/gateway
   src/core/robot
   src/runtime/io
+  src/runtime/ipc
   src/runtime/log
   src/runtime/paths
   src/runtime/driver
   src/api
+  src/api/client
   src/api/c)
 
 set(MPDGRAM_PROGRAM_LAYERS
@@ -29,6 +31,7 @@ set(MPDGRAM_PROGRAM_LAYERS
   src/daemon/common
   src/daemon/config
   src/daemon/channels
+  src/daemon/clients
   src/daemon/status
   src/daemon/takeover
   src/daemon/services

@@ -7,7 +7,7 @@ set(exports_file ${PROJECT_BINARY_DIR}/exports.map)
 # some of those functions.
 add_library(mpdgram_shared SHARED
   $<TARGET_OBJECTS:mpdgram_api> $<TARGET_OBJECTS:mpdgram_base>
-  $<TARGET_OBJECTS:mpdgram_c_api> $<TARGET_OBJECTS:mpdgram_crypto>)
+  $<TARGET_OBJECTS:mpdgram_c_api> $<TARGET_OBJECTS:mpdgram_client> $<TARGET_OBJECTS:mpdgram_crypto>)
 add_library(mpdgram::mpdgram ALIAS mpdgram_shared)
 
 file(GLOB public_headers CONFIGURE_DEPENDS include/mpdgram/*.h)

@@ -6,7 +6,8 @@ if(NOT TARGET mpdgram::mpdgram)
   find_package(mpdgram REQUIRED)
 endif()
 
-foreach(source IN ITEMS c/safe_stop.c cpp/adaptive_encoder.cpp cpp/command_gateway.cpp)
+foreach(source IN ITEMS c/client_echo.c c/safe_stop.c cpp/adaptive_encoder.cpp
+                        cpp/command_gateway.cpp)
   cmake_path(GET source STEM name)
   add_executable(${name} ${source})
   target_link_libraries(${name} PRIVATE mpdgram::mpdgram)

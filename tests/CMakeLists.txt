@@ -1,6 +1,7 @@
 add_subdirectory(api)
 add_subdirectory(base)
 add_subdirectory(c_api)
+add_subdirectory(clients)
 add_subdirectory(emulation)
 add_subdirectory(scenario)
 add_subdirectory(daemon)

@@ -29,7 +29,7 @@ enum {
   MPDGRAM_ERROR_OUT_OF_MEMORY = -4,
 };
 
-/// A robot or a gateway. The mpdgram_robot_* and mpdgram_gateway_* functions take one kind only.
+/// A robot, a gateway or a client. A function with one of those in its prefix takes that kind only.
 typedef struct mpdgram_endpoint mpdgram_endpoint;
 
 /// Returns the version of the loaded library, such as "0.1.0".
@@ -60,13 +60,15 @@ mpdgram_status mpdgram_open_gateway(const mpdgram_gateway_config* config,
 /// Fills the array `workers` with `worker_count` gateways on one UDP port, for one thread each.
 mpdgram_status mpdgram_open_gateway_workers(const mpdgram_gateway_config* config,
                                             size_t worker_count, mpdgram_endpoint** workers);
+/// Attaches to a running daemon. mpdgram/client.h describes the behaviour of a client.
+mpdgram_status mpdgram_open_client(const mpdgram_client_config* config, mpdgram_endpoint** client);
 /// Starts an orderly shutdown. Keep driving `endpoint` until mpdgram_is_closed.
 mpdgram_status mpdgram_close(mpdgram_endpoint* endpoint);
 bool mpdgram_is_closed(const mpdgram_endpoint* endpoint);
 /// Resets the remaining connections, commits the log and frees `endpoint`, which may be null.
 void mpdgram_destroy(mpdgram_endpoint* endpoint);
 
-// Both kinds of endpoint.
+// Every kind of endpoint.
 
 /// Returns a descriptor that is readable while the endpoint has work. Do not read or close it.
 int mpdgram_get_descriptor(const mpdgram_endpoint* endpoint);
@@ -131,6 +133,26 @@ mpdgram_status mpdgram_gateway_set_weight(mpdgram_endpoint* gateway, mpdgram_pee
 mpdgram_status mpdgram_gateway_set_robots(mpdgram_endpoint* gateway, const mpdgram_peer* robots,
                                           size_t robot_count);
 
+// Clients. Sends behave as on a robot. `peer` is MPDGRAM_DEFAULT_PEER unless the daemon is a
+// gateway.
+
+mpdgram_status mpdgram_client_send(mpdgram_endpoint* client, mpdgram_peer_id peer, const void* data,
+                                   size_t size, const mpdgram_send_options* options,
+                                   mpdgram_send_result* result);
+mpdgram_status mpdgram_client_send_batch(mpdgram_endpoint* client, mpdgram_peer_id peer,
+                                         const mpdgram_payload* payloads, size_t payload_count,
+                                         const mpdgram_send_options* options,
+                                         mpdgram_send_result* result);
+/// Gets this client's share of the rate, or the whole rate if `max_bits_per_second` is 0. Call it
+/// through mpdgram_client_request_rate_share or mpdgram_client_get_send_rate.
+mpdgram_status mpdgram_client_request_rate_share_sized(mpdgram_endpoint* client,
+                                                       mpdgram_peer_id peer,
+                                                       uint64_t max_bits_per_second,
+                                                       mpdgram_send_rate* rate, size_t rate_size);
+mpdgram_status mpdgram_client_find_peer(const mpdgram_endpoint* client, const char* name,
+                                        mpdgram_peer_id* peer);
+mpdgram_status mpdgram_client_is_gateway_client(const mpdgram_endpoint* client, bool* result);
+
 // mpdgram_send_rate can grow, so these macros pass the caller's size of it. The functions with the
 // macros' names fill in only its first two members.
 
@@ -144,6 +166,11 @@ mpdgram_status mpdgram_gateway_get_send_rate_sized(const mpdgram_endpoint* gatew
   mpdgram_robot_get_send_rate_sized(robot, rate, sizeof(mpdgram_send_rate))
 #define mpdgram_gateway_get_send_rate(gateway, robot, rate) \
   mpdgram_gateway_get_send_rate_sized(gateway, robot, rate, sizeof(mpdgram_send_rate))
+#define mpdgram_client_request_rate_share(client, peer, max_bits_per_second, rate) \
+  mpdgram_client_request_rate_share_sized(client, peer, max_bits_per_second, rate, \
+                                          sizeof(mpdgram_send_rate))
+#define mpdgram_client_get_send_rate(client, peer, rate) \
+  mpdgram_client_request_rate_share(client, peer, 0, rate)
 // NOLINTEND(readability-identifier-naming)
 
 // The names of enumeration values, as static strings. An unknown value has the name "invalid".

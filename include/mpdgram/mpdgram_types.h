@@ -20,6 +20,9 @@
 #define MPDGRAM_DEFAULT_LIFETIME_NS INT64_C(150000000)
 #define MPDGRAM_DEFAULT_PATH_PRIORITY 3
 #define MPDGRAM_DEFAULT_MAX_CONNECTIONS 4096
+#define MPDGRAM_DEFAULT_REPLY_TIMEOUT_NS INT64_C(20000000)
+/// For a client, the one peer of a robot or operator daemon.
+#define MPDGRAM_DEFAULT_PEER UINT32_MAX
 /// The expiry time of a timer that is not armed.
 #define MPDGRAM_NEVER INT64_MAX
 /// The value of an optional time or duration that is absent.
@@ -235,6 +238,18 @@ typedef struct mpdgram_gateway_config {
     sizeof(mpdgram_gateway_config), NULL, NULL, 0, NULL, NULL, NULL, 0, NULL, 0, \
         MPDGRAM_DEFAULT_MAX_CONNECTIONS, NULL, NULL, MPDGRAM_UNSET               \
   }
+
+typedef struct mpdgram_client_config {
+  size_t struct_size;
+  const char* socket_path;  ///< The daemon's client socket, or its directory.
+  const uint8_t* channels;  ///< The channels to receive.
+  size_t channel_count;
+  const char* const* robots;  ///< For a gateway daemon, the only robots to see. None: all.
+  size_t robot_count;
+  int64_t reply_timeout_ns;  ///< How long a send or a rate query waits for the daemon's reply.
+} mpdgram_client_config;
+#define MPDGRAM_CLIENT_CONFIG_INIT \
+  { sizeof(mpdgram_client_config), NULL, NULL, 0, NULL, 0, MPDGRAM_DEFAULT_REPLY_TIMEOUT_NS }
 
 // Datagrams and events. Times are in nanoseconds on the clock of mpdgram_get_time.
 

@@ -121,7 +121,7 @@ Report measure_robot_daemon(LoadConfig config) {
 Report measure_interfaces(LoadConfig config) {
   config.robot_count = 1;
   Report report;
-  for (const char* name : {"cpp", "c", "udp-channel"}) {
+  for (const char* name : {"cpp", "c", "local-client", "udp-channel"}) {
     for (const std::size_t payload_size : {64, 1200}) {
       config.payload_size = payload_size;
       report[name][std::to_string(payload_size)] =

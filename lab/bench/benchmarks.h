@@ -17,7 +17,9 @@ using Report = nlohmann::ordered_json;
 inline const std::map<std::string, TransportFactory> kInterfaces{
     {"c", make_c_transport},
     {"cpp", make_cpp_transport},
+    {"gateway-client", make_gateway_client_transport},
     {"gateway-daemon", make_gateway_daemon_transport},
+    {"local-client", make_local_client_transport},
     {"udp-channel", make_channel_transport}};
 
 /// Measures the gateway of `factory` under the load of `config`.
@@ -33,7 +35,7 @@ inline const std::map<std::string, TransportFactory> kInterfaces{
 /// Measures the CPU and memory use of one `mpdgram robot` daemon.
 [[nodiscard]] Report measure_robot_daemon(LoadConfig config);
 
-/// Measures one connection through the C++ API, the C API and a UDP channel, at 64 and 1,200 bytes.
+/// Measures one connection through each interface, at 64 and 1,200 bytes.
 [[nodiscard]] Report measure_interfaces(LoadConfig config);
 
 }  // namespace mpdgram::bench

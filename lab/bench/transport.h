@@ -99,6 +99,9 @@ using TransportFactory = std::unique_ptr<Transport> (*)(const LoadConfig& config
 [[nodiscard]] std::unique_ptr<Transport> make_channel_transport(const LoadConfig& config);
 /// The C++ API on the robots, so that one process holds many, and the `gateway` subcommand.
 [[nodiscard]] std::unique_ptr<Transport> make_gateway_daemon_transport(const LoadConfig& config);
+/// As the two above, with local clients in place of UDP channels.
+[[nodiscard]] std::unique_ptr<Transport> make_local_client_transport(const LoadConfig& config);
+[[nodiscard]] std::unique_ptr<Transport> make_gateway_client_transport(const LoadConfig& config);
 /// The floor of a gateway's cost: batched receive, AEAD and batched send, with no protocol logic.
 [[nodiscard]] std::unique_ptr<Transport> make_bare_transport(const LoadConfig& config);
 

@@ -27,8 +27,10 @@ def test_latency_includes_emulated_delay(fleet):
     assert report["latency_p50_ms"] >= 9
 
 
-def test_gateway_daemon_cpu_is_reported_apart_from_application(fleet):
-    report = run_benchmark(fleet, "load", "--robots", "8", "--interface", "gateway-daemon")
+@pytest.mark.parametrize("interface", ["gateway-daemon", "gateway-client", "local-client"])
+def test_gateway_daemon_cpu_is_reported_apart_from_application(fleet, interface):
+    report = run_benchmark(fleet, "load", "--robots", "8", "--interface", interface)
+    assert report["on_time_ratio"] > 0
     assert 0 < report["gateway_daemon_cores"] < report["gateway_cores"]
     assert 0 < report["application_cores"] < report["gateway_cores"]
 

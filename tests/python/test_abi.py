@@ -67,7 +67,8 @@ def test_enumeration_has_exactly_the_values_of_the_library(enumeration, noun):
     assert names == [member.name.lower() for member in enumeration] + ["invalid"]
 
 
-@pytest.mark.parametrize("header_name", ["gateway.h", "policy.h", "robot.h", "statistics.h"])
+@pytest.mark.parametrize(
+    "header_name", ["client.h", "gateway.h", "policy.h", "robot.h", "statistics.h"])
 def test_classes_have_the_members_of_the_cpp_structures(include_directory, header_name):
     header = re.sub("//.*", "", (include_directory / "mpdgram" / header_name).read_text())
     structures = re.findall(r"^struct (\w+) \{(.*?)^\};", header, re.M | re.S)

@@ -8,6 +8,7 @@ namespace mpdgram::api::c {
 namespace {
 
 static_assert(MPDGRAM_DEFAULT_PATH_PRIORITY == kDefaultPathPriority);
+static_assert(MPDGRAM_DEFAULT_REPLY_TIMEOUT_NS == kDefaultReplyTimeout.count());
 static_assert(MPDGRAM_DEFAULT_MAX_CONNECTIONS == kDefaultMaxConnections);
 
 std::string read_string(const char* text) { return text == nullptr ? "" : text; }
@@ -110,6 +111,17 @@ GatewayConfig read_gateway_config(const mpdgram_gateway_config* caller_config) {
   config.robots = read_robots(input.robots, input.robot_count);
   config.max_connections = input.max_connections;
   return config;
+}
+
+ClientConfig read_client_config(const mpdgram_client_config* caller_config) {
+  const auto input = read_versioned(caller_config, MPDGRAM_CLIENT_CONFIG_INIT, "config");
+  const auto channels = require_array(input.channels, input.channel_count, "channels");
+  return {
+      .socket_path = read_string(input.socket_path),
+      .channels = {channels.begin(), channels.end()},
+      .robots = read_array(input.robots, input.robot_count, "robots", read_string),
+      .reply_timeout = Duration{input.reply_timeout_ns},
+  };
 }
 
 std::vector<Peer> read_robots(const mpdgram_peer* robots, std::size_t robot_count) {

@@ -23,6 +23,13 @@ std::unique_ptr<mpdgram_endpoint> make_handle(std::unique_ptr<Gateway> gateway) 
   return handle;
 }
 
+std::unique_ptr<mpdgram_endpoint> make_handle(std::unique_ptr<Client> client) {
+  auto handle = std::make_unique<mpdgram_endpoint>();
+  handle->client = client.get();
+  handle->endpoint = std::move(client);
+  return handle;
+}
+
 /// Writes the members of `value` that fit the caller's version, of `struct_size` bytes, to
 /// `output`.
 template <typename Struct>
@@ -62,6 +69,13 @@ mpdgram_status mpdgram_open_gateway_workers(const mpdgram_gateway_config* config
     std::ranges::transform(gateways, handles.begin(),
                            [](auto& gateway) { return make_handle(std::move(gateway)); });
     std::ranges::transform(handles, workers, [](auto& handle) { return handle.release(); });
+  });
+}
+
+mpdgram_status mpdgram_open_client(const mpdgram_client_config* config, mpdgram_endpoint** client) {
+  return guard_call([&] {
+    *require_pointer(client, "client") = nullptr;
+    *client = make_handle(unwrap_result(open_client(read_client_config(config)))).release();
   });
 }
 

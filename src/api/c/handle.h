@@ -5,6 +5,7 @@
 
 #include "api/c/arguments.h"
 #include "api/c/output.h"
+#include "mpdgram/client.h"
 #include "mpdgram/gateway.h"
 #include "mpdgram/robot.h"
 
@@ -13,6 +14,7 @@ struct mpdgram_endpoint {
   std::unique_ptr<mpdgram::Endpoint> endpoint;
   mpdgram::Robot* robot = nullptr;      ///< `endpoint`, if it is a robot.
   mpdgram::Gateway* gateway = nullptr;  ///< `endpoint`, if it is a gateway.
+  mpdgram::Client* client = nullptr;    ///< `endpoint`, if it is a client.
   std::string listen_address;
   std::string peer_name;
   mpdgram::api::c::Arena event_arena;
@@ -25,18 +27,32 @@ namespace mpdgram::api::c {
   return *require_pointer(handle, "endpoint")->endpoint;
 }
 
+[[nodiscard]] inline std::string_view describe_handle(const mpdgram_endpoint& handle) {
+  if (handle.client != nullptr) {
+    return "is the handle of a client";
+  }
+  return handle.robot != nullptr ? "is the handle of a robot" : "is the handle of a gateway";
+}
+
 [[nodiscard]] inline Robot& require_robot(const mpdgram_endpoint* handle) {
   if (require_pointer(handle, "robot")->robot == nullptr) {
-    reject_argument("robot", "is the handle of a gateway");
+    reject_argument("robot", describe_handle(*handle));
   }
   return *handle->robot;
 }
 
 [[nodiscard]] inline Gateway& require_gateway(const mpdgram_endpoint* handle) {
   if (require_pointer(handle, "gateway")->gateway == nullptr) {
-    reject_argument("gateway", "is the handle of a robot");
+    reject_argument("gateway", describe_handle(*handle));
   }
   return *handle->gateway;
+}
+
+[[nodiscard]] inline Client& require_client(const mpdgram_endpoint* handle) {
+  if (require_pointer(handle, "client")->client == nullptr) {
+    reject_argument("client", describe_handle(*handle));
+  }
+  return *handle->client;
 }
 
 }  // namespace mpdgram::api::c

@@ -8,6 +8,7 @@ namespace mpdgram::api::c {
 namespace {
 
 static_assert(MPDGRAM_MAX_PAYLOAD_SIZE == kMaxPayloadSize);
+static_assert(PeerId{MPDGRAM_DEFAULT_PEER} == kDefaultPeer);
 static_assert(MPDGRAM_MAX_BATCH_SIZE == kMaxBatchSize);
 static_assert(MPDGRAM_DEFAULT_LIFETIME_NS == kDefaultLifetime.count());
 
@@ -117,6 +118,34 @@ mpdgram_status mpdgram_gateway_get_send_rate_sized(const mpdgram_endpoint* gatew
 mpdgram_status(mpdgram_gateway_get_send_rate)(const mpdgram_endpoint* gateway,
                                               mpdgram_peer_id robot, mpdgram_send_rate* rate) {
   return mpdgram_gateway_get_send_rate_sized(gateway, robot, rate, kFirstSendRateSize);
+}
+
+mpdgram_status mpdgram_client_send(mpdgram_endpoint* client, mpdgram_peer_id peer, const void* data,
+                                   size_t size, const mpdgram_send_options* options,
+                                   mpdgram_send_result* result) {
+  const mpdgram_payload payload{data, size};
+  return mpdgram_client_send_batch(client, peer, &payload, 1, options, result);
+}
+
+mpdgram_status mpdgram_client_send_batch(mpdgram_endpoint* client, mpdgram_peer_id peer,
+                                         const mpdgram_payload* payloads, size_t payload_count,
+                                         const mpdgram_send_options* options,
+                                         mpdgram_send_result* result) {
+  return guard_call([&] {
+    const auto batch = read_batch(payloads, payload_count);
+    return write_send_result(
+        require_client(client).send_batch(PeerId{peer}, batch, read_send_options(options)), result);
+  });
+}
+
+mpdgram_status mpdgram_client_request_rate_share_sized(mpdgram_endpoint* client,
+                                                       mpdgram_peer_id peer,
+                                                       uint64_t max_bits_per_second,
+                                                       mpdgram_send_rate* rate, size_t rate_size) {
+  return guard_call([&] {
+    write_send_rate(require_client(client).request_rate_share(PeerId{peer}, max_bits_per_second),
+                    rate, rate_size);
+  });
 }
 
 }  // extern "C"

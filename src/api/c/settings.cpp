@@ -4,6 +4,19 @@
 #include "api/c/handle.h"
 
 namespace mpdgram::api::c {
+namespace {
+
+mpdgram_peer_id require_match(std::optional<PeerId> match, const char* noun,
+                              std::string_view name) {
+  if (!match) {
+    throw CallError(MPDGRAM_ERROR_NOT_FOUND,
+                    {fmt::format("no {} has the name {:?}", noun, name), ErrorCode::not_found});
+  }
+  return static_cast<mpdgram_peer_id>(*match);
+}
+
+}  // namespace
+
 extern "C" {
 
 mpdgram_status mpdgram_robot_set_profile(mpdgram_endpoint* robot, mpdgram_profile profile) {
@@ -34,14 +47,8 @@ mpdgram_status mpdgram_robot_set_path_available(mpdgram_endpoint* robot, const c
 mpdgram_status mpdgram_gateway_find_robot(const mpdgram_endpoint* gateway, const char* name,
                                           mpdgram_peer_id* robot) {
   return guard_call([&] {
-    const std::string_view robot_name = require_pointer(name, "name");
-    const auto match = require_gateway(gateway).find_robot(robot_name);
-    if (!match) {
-      throw CallError(
-          MPDGRAM_ERROR_NOT_FOUND,
-          {fmt::format("no robot has the name {:?}", robot_name), ErrorCode::not_found});
-    }
-    *require_pointer(robot, "robot") = static_cast<mpdgram_peer_id>(*match);
+    const auto match = require_gateway(gateway).find_robot(require_pointer(name, "name"));
+    *require_pointer(robot, "robot") = require_match(match, "robot", name);
   });
 }
 
@@ -72,6 +79,19 @@ mpdgram_status mpdgram_gateway_set_robots(mpdgram_endpoint* gateway, const mpdgr
   return guard_call([&] {
     unwrap_result(require_gateway(gateway).set_robots(read_robots(robots, robot_count)));
   });
+}
+
+mpdgram_status mpdgram_client_find_peer(const mpdgram_endpoint* client, const char* name,
+                                        mpdgram_peer_id* peer) {
+  return guard_call([&] {
+    const auto match = require_client(client).find_peer(require_pointer(name, "name"));
+    *require_pointer(peer, "peer") = require_match(match, "peer", name);
+  });
+}
+
+mpdgram_status mpdgram_client_is_gateway_client(const mpdgram_endpoint* client, bool* result) {
+  return guard_call(
+      [&] { *require_pointer(result, "result") = require_client(client).is_gateway_client(); });
 }
 
 }  // extern "C"

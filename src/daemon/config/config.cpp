@@ -48,6 +48,8 @@ SettingSpecs add_common_settings(ServiceConfig& service, EndpointConfig& endpoin
       {"state_dir", state_occurrence, store_value(endpoint.state_directory, parse_file_path), "DIR",
        "Holds the delivery and outcome logs and the status socket; created if missing"}};
   const SettingSpecs tuning_specs{
+      {"client_socket", optional, store_value(service.client_socket_path, parse_file_path), "FILE",
+       "The Unix socket for local clients (default: client.sock in the state directory)"},
       {"metrics", optional, store_value(service.metrics_address, resolve_metrics_address),
        "HOST:PORT", "Serve Prometheus metrics at /metrics on this TCP address"},
       {"log_retention_days", optional,

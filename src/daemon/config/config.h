@@ -42,6 +42,7 @@ struct ChannelConfig {
 struct ServiceConfig {
   std::vector<ChannelConfig> channels;
   std::optional<SocketAddress> metrics_address;
+  std::filesystem::path client_socket_path;  ///< Empty: in the state directory.
 };
 
 struct GatewayServiceConfig : ServiceConfig {

@@ -52,6 +52,7 @@ class GatewayDaemon {
     Result<void> result;
     context_.ports.load_ports();
     context_.ports.assign_ports(config.endpoint.robots, config.channels);
+    result = result.and_then([this] { return open_client_listener(); });
     for (auto& gateway : gateways) {
       result = result.and_then([&] { return add_service(std::move(gateway)); });
     }
@@ -67,6 +68,12 @@ class GatewayDaemon {
   }
 
  private:
+  Result<void> open_client_listener() {
+    const GatewayServiceConfig& config = context_.config;
+    return ClientListener::open(get_client_socket_path(config), config.worker_count, false)
+        .map([this](auto listener) { context_.clients = std::move(listener); });
+  }
+
   Result<void> add_service(std::unique_ptr<Gateway> gateway) {
     return Mailbox<RelayMessage>::open(kRelayMailboxCapacity).and_then([&](auto mailbox) {
       context_.mailboxes.push_back(std::move(mailbox));

@@ -7,6 +7,7 @@
 #include <absl/container/node_hash_map.h>
 
 #include "daemon/channels/udp_port.h"
+#include "daemon/clients/client_port.h"
 #include "daemon/services/service.h"
 #include "daemon/takeover/operator_relay.h"
 
@@ -18,6 +19,7 @@ struct GatewayContext {
   const GatewayServiceConfig& config;
   PortRegistry ports;
   RelayMailboxes mailboxes;
+  std::shared_ptr<ClientListener> clients;
 };
 
 /// Connects the robots of one gateway worker to the applications and to operators.

@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "daemon/channels/udp_port.h"
+#include "daemon/clients/client_port.h"
 #include "daemon/services/services.h"
 #include "daemon/services/supervisor.h"
 #include "daemon/takeover/takeover_client.h"
@@ -21,9 +22,9 @@ class OperatorService final : public Service, public PeerSender {
                   SessionId{runtime::SystemRandomSource{}.draw_integer()}, links_, ports_) {}
 
   [[nodiscard]] Result<void> open_sockets(const OperatorServiceConfig& config) {
-    return add_udp_port(ports_, config.channels).and_then([&] {
-      return links_.open_links(config.endpoint);
-    });
+    return check_all(add_udp_port(ports_, config.channels),
+                     add_client_port(ports_, get_client_socket_path(config)))
+        .and_then([&] { return links_.open_links(config.endpoint); });
   }
 
   void handle_readable(std::uint64_t token) override {

@@ -1,5 +1,6 @@
 #include "base/error.h"
 #include "daemon/channels/udp_port.h"
+#include "daemon/clients/client_port.h"
 #include "daemon/services/services.h"
 #include "daemon/services/supervisor.h"
 #include "daemon/status/path_logger.h"
@@ -22,7 +23,10 @@ class RobotService final : public Service, public PeerSender {
         state_{.change_time = robot_->get_time()},
         lease_(config, identity, *robot_, ports_) {}
 
-  [[nodiscard]] Result<void> open_ports() { return add_udp_port(ports_, config_.channels); }
+  [[nodiscard]] Result<void> open_ports() {
+    return check_all(add_udp_port(ports_, config_.channels),
+                     add_client_port(ports_, get_client_socket_path(config_)));
+  }
 
   void handle_readable(std::uint64_t token) override {
     if (token == kRobotToken) {

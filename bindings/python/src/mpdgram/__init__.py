@@ -3,6 +3,7 @@
 from ._library import library as _library_functions
 from ._structs import MAX_BATCH_SIZE, MAX_PAYLOAD_SIZE
 from .async_driver import AsyncDriver
+from .client import Client, ClientConfig, open_client
 from .config import GatewayAddress, GatewayConfig, PathConfig, RobotConfig, TransportPolicy
 from .datagram import DEFAULT_LIFETIME, Datagram, Payload
 from .endpoint import Endpoint
@@ -50,6 +51,8 @@ __version__: str = _library_functions.mpdgram_get_version().decode()
 
 __all__ = [
     "AsyncDriver",
+    "Client",
+    "ClientConfig",
     "ClosedError",
     "CongestionKind",
     "Connected",
@@ -100,6 +103,7 @@ __all__ = [
     "TransportPolicy",
     "WouldBlockError",
     "Writable",
+    "open_client",
     "open_gateway",
     "open_gateway_workers",
     "open_robot",

@@ -24,7 +24,7 @@ def _encode_private_keys(keys: Sequence[PrivateKey]) -> Any:
     return make_array(key_type, (key_type.from_buffer_copy(key.data) for key in keys))
 
 
-def _encode_strings(strings: Sequence[str], name: str) -> Any:
+def encode_strings(strings: Sequence[str], name: str) -> Any:
     if isinstance(strings, str):
         raise TypeError(f"{name} must be a sequence of strings, not one string")
     return make_array(c_char_p, map(encode_text, strings))
@@ -53,7 +53,7 @@ def _encode_path(path: PathConfig) -> structs.mpdgram_path_config:
         bind=encode_text(path.bind),
         priority=check_uint32(path.priority, "priority"),
         is_metered=path.is_metered,
-        via=_encode_strings(path.via, "via"),
+        via=encode_strings(path.via, "via"),
         via_count=len(path.via),
     )
 
@@ -97,7 +97,7 @@ def encode_gateway_config(config: GatewayConfig) -> structs.mpdgram_gateway_conf
         previous_private_keys=_encode_private_keys(config.previous_private_keys),
         previous_private_key_count=len(config.previous_private_keys),
         listen=encode_text(config.listen),
-        advertised_addresses=_encode_strings(config.advertised_addresses, "advertised_addresses"),
+        advertised_addresses=encode_strings(config.advertised_addresses, "advertised_addresses"),
         advertised_address_count=len(config.advertised_addresses),
         robots=encode_robots(config.robots),
         robot_count=len(config.robots),

@@ -34,6 +34,7 @@ _BLOCKING_PROTOTYPES: _Prototypes = {
     "mpdgram_open_robot": (_STATUS, _POINTER, _POINTER),
     "mpdgram_open_gateway": (_STATUS, _POINTER, _POINTER),
     "mpdgram_open_gateway_workers": (_STATUS, _POINTER, c_size_t, _POINTER),
+    "mpdgram_open_client": (_STATUS, _POINTER, _POINTER),
     "mpdgram_destroy": (None, _POINTER),
 }
 
@@ -62,6 +63,12 @@ _NONBLOCKING_PROTOTYPES: _Prototypes = {
     "mpdgram_robot_set_weight": (_STATUS, _POINTER, c_uint32),
     "mpdgram_robot_set_path_priority": (_STATUS, _POINTER, c_char_p, c_uint32),
     "mpdgram_robot_set_path_available": (_STATUS, _POINTER, c_char_p, c_bool),
+    "mpdgram_client_send": (_STATUS, _POINTER, c_uint32, *_SEND_PARAMETERS),
+    "mpdgram_client_send_batch": (_STATUS, _POINTER, c_uint32, *_SEND_PARAMETERS),
+    "mpdgram_client_request_rate_share_sized":
+        (_STATUS, _POINTER, c_uint32, ctypes.c_uint64, _POINTER, c_size_t),
+    "mpdgram_client_find_peer": (_STATUS, _POINTER, c_char_p, _POINTER),
+    "mpdgram_client_is_gateway_client": (_STATUS, _POINTER, _POINTER),
     "mpdgram_gateway_send": (_STATUS, _POINTER, c_uint32, *_SEND_PARAMETERS),
     "mpdgram_gateway_send_batch": (_STATUS, _POINTER, c_uint32, *_SEND_PARAMETERS),
     "mpdgram_gateway_get_send_rate_sized": (_STATUS, _POINTER, c_uint32, _POINTER, c_size_t),

@@ -22,6 +22,8 @@ MAX_BATCH_SIZE = 1024
 DEFAULT_LIFETIME_NS = 150_000_000
 DEFAULT_PATH_PRIORITY = 3
 DEFAULT_MAX_CONNECTIONS = 4096
+DEFAULT_REPLY_TIMEOUT_NS = 20_000_000
+DEFAULT_PEER = 2**32 - 1
 NEVER = 2**63 - 1
 UNSET = -(2**63)
 
@@ -110,6 +112,18 @@ class mpdgram_gateway_config(Structure):
         ("policy", POINTER(mpdgram_policy)),
         ("capture_file", c_char_p),
         ("log_retention_s", c_int64),
+    ]
+
+
+class mpdgram_client_config(Structure):
+    _fields_ = [
+        ("struct_size", c_size_t),
+        ("socket_path", c_char_p),
+        ("channels", c_char_p),
+        ("channel_count", c_size_t),
+        ("robots", POINTER(c_char_p)),
+        ("robot_count", c_size_t),
+        ("reply_timeout_ns", c_int64),
     ]
 
 

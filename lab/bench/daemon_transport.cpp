@@ -8,9 +8,11 @@
 
 #include <fmt/format.h>
 
+#include "lab/bench/endpoint_applications.h"
 #include "lab/bench/fleet_keys.h"
 #include "lab/bench/forked_process.h"
 #include "lab/bench/transport.h"
+#include "mpdgram/client.h"
 #include "runtime/driver/tick_policy.h"
 #include "runtime/io/poller.h"
 #include "runtime/io/udp_socket.h"
@@ -73,10 +75,26 @@ class ChannelReceiver final : public Receiver {
   bool has_backlog_ = false;
 };
 
-class ChannelTransport final : public Transport {
+/// Retries while the daemon is starting.
+std::unique_ptr<Client> attach_client(const ClientConfig& config) {
+  const TimePoint deadline = io::read_host_time() + std::chrono::seconds{30};
+  auto client = open_client(config);
+  while (!client && io::read_host_time() < deadline) {
+    std::this_thread::sleep_for(kReceiveTimeout);
+    client = open_client(config);
+  }
+  return get_or_throw(std::move(client));
+}
+
+struct Topology {
+  bool has_robot_daemons = false;
+  bool has_local_clients = false;  ///< Otherwise the applications use UDP channels.
+};
+
+class DaemonTransport final : public Transport {
  public:
-  ChannelTransport(const LoadConfig& config, bool has_robot_daemons)
-      : config_(config), keys_(config.robot_count), has_robot_daemons_(has_robot_daemons) {}
+  DaemonTransport(const LoadConfig& config, Topology topology)
+      : config_(config), keys_(config.robot_count), topology_(topology) {}
 
   Receivers open_receivers(const std::filesystem::path& state_directory) override {
     const std::filesystem::path robots_path = state_directory / "robots";
@@ -85,10 +103,15 @@ class ChannelTransport final : public Transport {
     }
     const SocketAddress gateway_address = find_free_address();
     const SocketAddress forward_address = find_free_address();
-    start_daemon(state_directory, keys_.gateway_key,
-                 {"gateway", "--listen", to_string(gateway_address), "--robots", robots_path,
-                  "--workers", std::to_string(config_.worker_count), "--channel",
-                  "id=0,forward=" + to_string(forward_address)});
+    std::vector<std::string> arguments{
+        "gateway",   "--listen",  to_string(gateway_address),          "--robots",
+        robots_path, "--workers", std::to_string(config_.worker_count)};
+    add_channel(arguments, "forward", forward_address);
+    start_daemon(state_directory, keys_.gateway_key, arguments);
+    if (topology_.has_local_clients) {
+      return make_receivers<EndpointReceiver>(attach_gateway_clients(state_directory),
+                                              gateway_address);
+    }
     Receivers receivers;
     while (receivers.size() < config_.worker_count) {
       receivers.push_back(std::make_unique<ChannelReceiver>(gateway_address, forward_address));
@@ -97,18 +120,15 @@ class ChannelTransport final : public Transport {
   }
 
   std::unique_ptr<Sender> open_sender(const SenderConfig& sender) override {
-    if (!has_robot_daemons_) {
+    if (!topology_.has_robot_daemons) {
       return open_cpp_sender(config_, keys_, sender);
     }
     const SocketAddress channel_address = find_free_address();
     std::vector<std::string> arguments{
-        "robot",
-        "--gateway",
-        to_string(keys_.gateway_public_key) + "@" + to_string(sender.gateway_address),
-        "--profile",
-        std::string{to_string(config_.get_profile(sender.robot_index))},
-        "--channel",
-        "id=0,listen=" + to_string(channel_address)};
+        "robot", "--gateway",
+        to_string(keys_.gateway_public_key) + "@" + to_string(sender.gateway_address), "--profile",
+        std::string{to_string(config_.get_profile(sender.robot_index))}};
+    add_channel(arguments, "listen", channel_address);
     for (const PathConfig& path : sender.paths) {
       // With a device, the daemon monitors the network as it does on a real robot.
       arguments.push_back(fmt::format("--path=name={},device=lo", path.name));
@@ -117,6 +137,9 @@ class ChannelTransport final : public Transport {
       }
     }
     start_daemon(sender.state_directory, keys_.robot_keys[sender.robot_index], arguments);
+    if (topology_.has_local_clients) {
+      return std::make_unique<EndpointSender<Client>>(attach_client({sender.state_directory}));
+    }
     return std::make_unique<ChannelSender>(channel_address);
   }
 
@@ -127,6 +150,26 @@ class ChannelTransport final : public Transport {
   }
 
  private:
+  void add_channel(std::vector<std::string>& arguments, std::string_view field,
+                   const SocketAddress& address) const {
+    if (!topology_.has_local_clients) {
+      arguments.push_back(fmt::format("--channel=id=0,{}={}", field, to_string(address)));
+    }
+  }
+
+  /// Returns as many clients as the gateway has workers, each for an equal part of the robots.
+  [[nodiscard]] std::vector<std::unique_ptr<Client>> attach_gateway_clients(
+      const std::filesystem::path& state_directory) const {
+    std::vector<ClientConfig> configs(std::min(config_.worker_count, config_.robot_count),
+                                      {state_directory, {0}});
+    for (std::size_t index = 0; const Peer& robot : keys_.robots) {
+      configs[index++ % configs.size()].robots.push_back(robot.name);
+    }
+    std::vector<std::unique_ptr<Client>> clients(configs.size());
+    std::ranges::transform(configs, clients.begin(), attach_client);
+    return clients;
+  }
+
   void start_daemon(const std::filesystem::path& directory, const PrivateKey& key,
                     std::vector<std::string> arguments) {
     std::filesystem::create_directories(directory);
@@ -144,18 +187,27 @@ class ChannelTransport final : public Transport {
 
   LoadConfig config_;
   FleetKeys keys_;
-  bool has_robot_daemons_;
+  Topology topology_;
   std::list<ForkedProcess> daemons_;
 };
 
 }  // namespace
 
 std::unique_ptr<Transport> make_channel_transport(const LoadConfig& config) {
-  return std::make_unique<ChannelTransport>(config, true);
+  return std::make_unique<DaemonTransport>(config, Topology{.has_robot_daemons = true});
 }
 
 std::unique_ptr<Transport> make_gateway_daemon_transport(const LoadConfig& config) {
-  return std::make_unique<ChannelTransport>(config, false);
+  return std::make_unique<DaemonTransport>(config, Topology{});
+}
+
+std::unique_ptr<Transport> make_local_client_transport(const LoadConfig& config) {
+  return std::make_unique<DaemonTransport>(
+      config, Topology{.has_robot_daemons = true, .has_local_clients = true});
+}
+
+std::unique_ptr<Transport> make_gateway_client_transport(const LoadConfig& config) {
+  return std::make_unique<DaemonTransport>(config, Topology{.has_local_clients = true});
 }
 
 }  // namespace mpdgram::bench

@@ -1,0 +1,121 @@
+"""A local client of a running daemon."""
+
+from collections.abc import Iterable, Sequence
+from ctypes import byref, c_bool, c_uint32, c_void_p, sizeof
+from dataclasses import dataclass
+
+from ._config_encoding import encode_strings
+from ._library import (
+    NANOSECONDS_PER_SECOND,
+    FilePath,
+    blocking_library,
+    check_status,
+    check_uint32,
+    encode_duration,
+    encode_text,
+    library,
+)
+from ._structs import DEFAULT_PEER, DEFAULT_REPLY_TIMEOUT_NS, mpdgram_client_config
+from .datagram import DEFAULT_LIFETIME, Payload, encode_batch, encode_payload, encode_send_options
+from .endpoint import Endpoint
+from .enums import Priority
+from .errors import InvalidArgumentError
+from .statistics import SendRate
+
+
+@dataclass(frozen=True, kw_only=True)
+class ClientConfig:
+    """The argument of `open_client`. `socket_path` is a daemon's client socket or its directory.
+
+    The client receives `channels`. On a gateway it sees only the names in `robots`, if any.
+    A send or a rate query waits up to `reply_timeout` seconds for the daemon's reply.
+    """
+
+    socket_path: FilePath
+    channels: Sequence[int] = ()
+    robots: Sequence[str] = ()
+    reply_timeout: float = DEFAULT_REPLY_TIMEOUT_NS / NANOSECONDS_PER_SECOND
+
+
+class Client(Endpoint):
+    """Uses the connections of a robot, gateway or operator daemon on the same host.
+
+    Only the client of a gateway needs the `peer` arguments. If the daemon ends, each connection
+    has a Reset, and the client attaches again when the daemon returns.
+    """
+
+    def send(
+        self,
+        payload: Payload,
+        *,
+        peer: int = DEFAULT_PEER,
+        channel: int = 0,
+        priority: Priority = Priority.NORMAL,
+        lifetime: float = DEFAULT_LIFETIME,
+        capture_time: float | None = None,
+    ) -> int:
+        """Send to `peer`, as in Robot.send."""
+        check_uint32(peer, "peer")
+        data = encode_payload(payload)
+        options = encode_send_options(channel, priority, lifetime, capture_time)
+        return self._call_send(library.mpdgram_client_send, peer, data, len(data), options)
+
+    def send_batch(
+        self,
+        payloads: Iterable[Payload],
+        *,
+        peer: int = DEFAULT_PEER,
+        channel: int = 0,
+        priority: Priority = Priority.NORMAL,
+        lifetime: float = DEFAULT_LIFETIME,
+        capture_time: float | None = None,
+    ) -> int:
+        """Send to `peer`, as in Robot.send_batch."""
+        check_uint32(peer, "peer")
+        batch, count = encode_batch(payloads)
+        options = encode_send_options(channel, priority, lifetime, capture_time)
+        return self._call_send(library.mpdgram_client_send_batch, peer, batch, count, options)
+
+    def get_send_rate(self, *, peer: int = DEFAULT_PEER) -> SendRate:
+        """Return the rate for all applications of the connection together."""
+        return self.request_rate_share(0, peer=peer)
+
+    def request_rate_share(self, max_bits_per_second: int, *, peer: int = DEFAULT_PEER) -> SendRate:
+        """Return this client's max-min fair share of the rate. The request lasts for a second."""
+        if not 0 <= max_bits_per_second < 2**64:
+            raise InvalidArgumentError(f"{max_bits_per_second=} is out of range")
+        function = library.mpdgram_client_request_rate_share_sized
+        return self._query_send_rate(function, check_uint32(peer, "peer"), max_bits_per_second)
+
+    @property
+    def is_gateway_client(self) -> bool:
+        """Whether the daemon is a gateway, which has no default peer."""
+        result = c_bool()
+        self._call(library.mpdgram_client_is_gateway_client, byref(result))
+        return result.value
+
+    def find_peer(self, name: str) -> int:
+        """Return the identifier of the peer with `name`, or raise NotFoundError."""
+        peer = c_uint32()
+        self._call(library.mpdgram_client_find_peer, encode_text(name), byref(peer))
+        return peer.value
+
+
+def open_client(config: ClientConfig) -> Client:
+    """Attach to a running daemon. The first events describe the existing connections."""
+    if not all(0 <= channel < 256 for channel in config.channels):
+        raise InvalidArgumentError(f"a channel is out of range: {config.channels}")
+    encoded_config = mpdgram_client_config(
+        struct_size=sizeof(mpdgram_client_config),
+        socket_path=encode_text(config.socket_path),
+        channels=bytes(config.channels),
+        channel_count=len(config.channels),
+        robots=encode_strings(config.robots, "robots"),
+        robot_count=len(config.robots),
+        reply_timeout_ns=encode_duration(
+            config.reply_timeout, NANOSECONDS_PER_SECOND, "reply_timeout"
+        ),
+    )
+    handle = c_void_p()
+    check_status(blocking_library.mpdgram_open_client(byref(encoded_config), byref(handle)))
+    return Client(handle)

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <limits>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "mpdgram/endpoint.h"
+
+namespace mpdgram {
+
+/// The one peer of a robot or operator daemon: the current gateway, or the leased robot.
+inline constexpr PeerId kDefaultPeer{std::numeric_limits<std::uint32_t>::max()};
+inline constexpr Duration kDefaultReplyTimeout = std::chrono::milliseconds{20};
+inline constexpr Duration kMaxReplyTimeout = std::chrono::minutes{1};
+
+struct ClientConfig {
+  /// The daemon's client socket, or the directory that has it as client.sock.
+  std::filesystem::path socket_path;
+  /// The channels to receive. A client may send on any channel.
+  std::vector<ChannelId> channels;
+  /// For a gateway daemon, the names of the only robots that this client sees. Empty: all.
+  std::vector<std::string> robots;
+  /// How long a send or a rate query waits for the daemon's reply. A send without a reply counts as
+  /// accepted, and its refusal becomes an OutcomeReport. A rate query returns the previous reply.
+  Duration reply_timeout = kDefaultReplyTimeout;
+};
+
+/// Uses the connections of a robot, gateway or operator daemon on the same host.
+///
+/// If the daemon ends, the outstanding outcomes are `unknown` and each connection has a Reset. The
+/// client attaches again when the daemon returns. Its PeerId and SendId values are its own, with
+/// one SendId counter for all peers, and stay valid throughout. Closing it ends no connection.
+class Client : public Endpoint {
+ public:
+  [[nodiscard]] virtual SendResult send_batch(PeerId peer, Batch batch,
+                                              const SendOptions& options) = 0;
+  [[nodiscard]] SendResult send_batch(Batch batch, const SendOptions& options) {
+    return send_batch(kDefaultPeer, batch, options);
+  }
+  [[nodiscard]] SendResult send(PeerId peer, Payload payload, const SendOptions& options = {}) {
+    return send_batch(peer, {&payload, 1}, options);
+  }
+  [[nodiscard]] SendResult send(Payload payload, const SendOptions& options = {}) {
+    return send(kDefaultPeer, payload, options);
+  }
+
+  /// Returns the rate for all applications of the connection together.
+  [[nodiscard]] SendRate get_send_rate(PeerId peer = kDefaultPeer) {
+    return request_rate_share(peer, 0);
+  }
+  /// Returns this client's share of the connection's rate, at most `max_bits_per_second`, or the
+  /// whole rate if that is 0. The rate that other applications leave is divided max-min fairly
+  /// among the clients that have requested a share within the last second.
+  [[nodiscard]] virtual SendRate request_rate_share(PeerId peer,
+                                                    std::uint64_t max_bits_per_second) = 0;
+
+  /// Whether the daemon is a gateway, which has no default peer.
+  [[nodiscard]] virtual bool is_gateway_client() const = 0;
+  /// Returns the peer with `name`, if the daemon has told this client about it.
+  [[nodiscard]] virtual std::optional<PeerId> find_peer(std::string_view name) const = 0;
+};
+
+/// Attaches to a running daemon. The client's first events describe the existing connections.
+[[nodiscard]] Result<std::unique_ptr<Client>> open_client(const ClientConfig& config);
+
+}  // namespace mpdgram

@@ -1,0 +1,156 @@
+#include "api/client/client_state.h"
+
+#include <algorithm>
+
+#include "runtime/io/clock.h"
+
+namespace mpdgram::api {
+
+PeerId ClientState::add_peer(const Peer& identity) {
+  const auto [first, last] = peer_ids_.equal_range(identity.name);
+  const auto match = std::find_if(
+      first, last, [&](const auto& entry) { return *get_peer(entry.second) == identity; });
+  const PeerId peer = match == last ? static_cast<PeerId>(peers_.size()) : match->second;
+  if (match == last) {
+    peers_.push_back(identity);
+  } else {
+    peer_ids_.erase(match);
+  }
+  peer_ids_.emplace(identity.name, peer);  // The last entry of a name has its current key.
+  return peer;
+}
+
+PeerId ClientState::set_only_peer(const Peer& identity) {
+  peers_.resize(std::max<std::size_t>(peers_.size(), 1));
+  peers_.front() = identity;
+  peer_ids_ = {{identity.name, PeerId{}}};
+  return PeerId{};
+}
+
+void ClientState::add_datagram(PeerId peer, const ipc::DatagramOffer& offer,
+                               const std::shared_ptr<ipc::ClaimTable>& claims) {
+  QueuedDatagram datagram{.offer = offer, .claims = claims};
+  if (!free_payloads_.empty()) {
+    datagram.payload = std::move(free_payloads_.back());
+    free_payloads_.pop_back();
+  }
+  datagram.payload.assign(offer.payload.begin(), offer.payload.end());
+  datagram.offer.payload = datagram.payload;
+  datagram.offer.source.peer = peer;
+  datagrams_.push_back(std::move(datagram));
+}
+
+void ClientState::add_event(Event event) {
+  update_statistics(event);
+  events_.push_back(std::move(event));
+}
+
+void ClientState::count_refusals(RefusalReason reason, std::uint64_t count) {
+  totals_.datagrams.refused.at(static_cast<std::size_t>(reason)) += count;
+}
+
+void ClientState::update_statistics(const Event& event) {
+  const std::pair key{event.peer, event.epoch};
+  DatagramCounters& counters = totals_.datagrams;
+  if (std::holds_alternative<Connected>(event.detail)) {
+    connections_[key] = {.peer = event.peer, .epoch = event.epoch};
+    ++totals_.connections_established;
+  } else if (const auto* reset = std::get_if<Reset>(&event.detail)) {
+    connections_.erase(key);
+    ++totals_.resets.at(static_cast<std::size_t>(reset->reason));
+  } else if (const auto* reachability = std::get_if<Reachability>(&event.detail)) {
+    if (const auto connection = connections_.find(key); connection != connections_.end()) {
+      connection->second.is_reachable = reachability->is_reachable;
+    }
+  } else if (const auto* gap = std::get_if<Gap>(&event.detail)) {
+    counters.missed += gap->count;
+  } else if (const auto* report = std::get_if<OutcomeReport>(&event.detail)) {
+    if (report->outcome == Outcome::refused) {
+      count_refusals(report->refusal_reason, report->count);
+      return;
+    }
+    counters.sent += report->count;
+    (report->outcome == Outcome::delivered ? counters.acknowledged : counters.unknown) +=
+        report->count;
+  }
+}
+
+void ClientState::discard_expired_datagrams(TimePoint now) {
+  while (!datagrams_.empty() && now > datagrams_.front().offer.deadline) {
+    discard_datagram(datagrams_.pop_front());
+  }
+}
+
+void ClientState::reset_connections() {
+  while (!connections_.empty()) {
+    const auto [peer, epoch] = connections_.begin()->first;
+    add_event({peer, epoch, Reset{ResetReason::closed}});
+  }
+}
+
+std::optional<Datagram> ClientState::receive_datagram() {
+  while (!datagrams_.empty()) {
+    QueuedDatagram datagram = datagrams_.pop_front();
+    const ipc::DatagramOffer& offer = datagram.offer;
+    const TimePoint now = io::read_host_time();
+    if (now <= offer.deadline && datagram.claims && datagram.claims->take_claim(offer.claim)) {
+      free_payloads_.push_back(std::exchange(received_payload_, std::move(datagram.payload)));
+      ++totals_.datagrams.delivered;
+      return Datagram{.peer = offer.source.peer,
+                      .epoch = offer.source.epoch,
+                      .sequence = offer.source.sequence,
+                      .channel = offer.source.channel,
+                      .age_bound = now - offer.capture_time,
+                      .remaining_lifetime = offer.deadline - now,
+                      .payload = received_payload_};
+    }
+    discard_datagram(std::move(datagram));
+  }
+  return std::nullopt;
+}
+
+void ClientState::discard_datagram(QueuedDatagram datagram) {
+  free_payloads_.push_back(std::move(datagram.payload));
+  const ipc::DatagramSource& source = datagram.offer.source;
+  // No event follows a connection's Reset.
+  if (connections_.contains({source.peer, source.epoch})) {
+    ++totals_.datagrams.dropped[static_cast<std::size_t>(DropReason::expired)];
+    add_event({source.peer, source.epoch, Gap{source.sequence, 1}});
+  }
+}
+
+std::optional<Event> ClientState::poll_event() {
+  if (events_.empty()) {
+    return std::nullopt;
+  }
+  Event event = events_.pop_front();
+  if (std::holds_alternative<Reset>(event.detail)) {
+    for (std::size_t index = 0; index < datagrams_.size(); ++index) {
+      const ipc::DatagramSource& source = datagrams_[index].offer.source;
+      if (source.peer == event.peer && source.epoch == event.epoch) {
+        datagrams_[index].claims.reset();
+      }
+    }
+  }
+  return event;
+}
+
+const Peer* ClientState::get_peer(PeerId peer) const {
+  const auto index = static_cast<std::size_t>(peer);
+  return index < peers_.size() ? &peers_[index] : nullptr;
+}
+
+std::optional<PeerId> ClientState::find_peer(std::string_view name) const {
+  const auto [first, last] = peer_ids_.equal_range(name);
+  return first == last ? std::nullopt : std::optional{std::prev(last)->second};
+}
+
+Statistics ClientState::get_statistics() const {
+  Statistics statistics = totals_;
+  for (const auto& [key, connection] : connections_) {
+    statistics.connections.push_back(connection);
+  }
+  return statistics;
+}
+
+}  // namespace mpdgram::api

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "base/ring_queue.h"
+#include "mpdgram/statistics.h"
+#include "runtime/ipc/messages.h"
+
+namespace mpdgram::api {
+
+/// What a local client shows to its application: the peers, the connections, and the waiting
+/// datagrams and events. It outlives the links to a daemon, and every PeerId here is the client's.
+class ClientState {
+ public:
+  /// Returns the PeerId of `identity`, which is the same in every call.
+  PeerId add_peer(const Peer& identity);
+  /// For a daemon with one peer, whose PeerId is 0 whatever its identity.
+  PeerId set_only_peer(const Peer& identity);
+  void add_datagram(PeerId peer, const ipc::DatagramOffer& offer,
+                    const std::shared_ptr<ipc::ClaimTable>& claims);
+  void add_event(Event event);
+  void count_refusals(RefusalReason reason, std::uint64_t count);
+  /// Bounds the memory of an application that does not call receive_datagram.
+  void discard_expired_datagrams(TimePoint now);
+  void reset_connections();
+
+  [[nodiscard]] std::optional<Datagram> receive_datagram();
+  [[nodiscard]] std::optional<Event> poll_event();
+  [[nodiscard]] bool has_output() const { return !datagrams_.empty() || !events_.empty(); }
+
+  [[nodiscard]] const Peer* get_peer(PeerId peer) const;
+  [[nodiscard]] std::optional<PeerId> find_peer(std::string_view name) const;
+  [[nodiscard]] Statistics get_statistics() const;
+
+ private:
+  struct QueuedDatagram {
+    ipc::DatagramOffer offer;
+    std::vector<std::byte> payload;
+    std::shared_ptr<ipc::ClaimTable> claims;  ///< Null once the connection's Reset was polled.
+  };
+
+  /// Reports `datagram` in a Gap.
+  void discard_datagram(QueuedDatagram datagram);
+  void update_statistics(const Event& event);
+
+  std::deque<Peer> peers_;  ///< Indexed by PeerId.
+  std::multimap<std::string, PeerId, std::less<>> peer_ids_;
+  std::map<std::pair<PeerId, Epoch>, ConnectionStatistics> connections_;
+  RingQueue<QueuedDatagram> datagrams_;
+  RingQueue<Event> events_;
+  std::vector<std::byte> received_payload_;
+  std::vector<std::vector<std::byte>> free_payloads_;
+  Statistics totals_;
+};
+
+}  // namespace mpdgram::api

@@ -1,0 +1,296 @@
+// The Client of the public API: attachment to a daemon, and the choice of a worker for each call.
+
+#include <algorithm>
+#include <deque>
+
+#include "api/client/worker_link.h"
+#include "base/error.h"
+#include "runtime/io/clock.h"
+#include "runtime/io/event_sources.h"
+#include "runtime/io/poller.h"
+#include "runtime/io/unix_socket.h"
+#include "runtime/ipc/greeting.h"
+
+namespace mpdgram {
+namespace api {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kAttachTimeout = 5s;
+constexpr Duration kAttachInterval = 100ms;
+/// Longer than a running daemon takes to report an outcome.
+constexpr Duration kClientCloseTimeout = 5s;
+constexpr Duration kBacklogRetryInterval = 1ms;
+
+class LocalClient final : public Client {
+ public:
+  LocalClient(ClientConfig config, io::Poller poller, io::Timer timer, io::Notifier notifier)
+      : config_(std::move(config)),
+        poller_(std::move(poller)),
+        timer_(std::move(timer)),
+        notifier_(std::move(notifier)) {}
+
+  Result<void> wait_until_attached() {
+    const TimePoint deadline = get_time() + kAttachTimeout;
+    auto result = check_all(poller_.add_descriptor(timer_.get_descriptor(), kOtherToken),
+                            poller_.add_descriptor(notifier_.get_descriptor(), kOtherToken),
+                            connect_to_daemon());
+    while (result && (links_.empty() || !std::ranges::all_of(links_, &WorkerLink::is_subscribed))) {
+      if (get_time() >= deadline) {
+        return make_error(ErrorCode::not_connected,
+                          "{}: no reply within {} s; the daemon may be paused",
+                          describe_attachment(), kAttachTimeout / 1s);
+      }
+      result = read_descriptors(io::get_timeout(get_time(), deadline));
+    }
+    update_descriptor();
+    return result;
+  }
+
+  [[nodiscard]] int get_descriptor() const override { return poller_.get_descriptor(); }
+  [[nodiscard]] TimePoint get_next_timeout() const override { return timer_expiry_; }
+  [[nodiscard]] TimePoint get_time() const override { return io::read_host_time(); }
+
+  void process() override {
+    for (WorkerLink& link : links_) {
+      if (link.has_backlog()) {
+        link.exchange_messages();
+      }
+    }
+    if (!read_descriptors(Duration::zero())) {
+      detach_from_daemon();
+    }
+    const TimePoint now = get_time();
+    state_.discard_expired_datagrams(now);
+    if (close_deadline_ == kNever) {
+      if (now >= attach_time_ && !connect_to_daemon()) {
+        detach_from_daemon();
+      }
+    } else if (now >= close_deadline_ ||
+               std::ranges::none_of(links_, &WorkerLink::has_outstanding_outcomes)) {
+      detach_from_daemon();
+    }
+    update_descriptor();
+  }
+
+  std::optional<Datagram> receive() override {
+    auto datagram = state_.receive_datagram();
+    // No system call may come between the deadline check and the return of a datagram.
+    if (!datagram) {
+      update_notifier();
+    }
+    return datagram;
+  }
+
+  std::optional<Event> poll_event() override {
+    auto event = state_.poll_event();
+    update_notifier();
+    return event;
+  }
+
+  SendResult send_batch(PeerId peer, Batch batch, const SendOptions& options) override {
+    const SendId first_send_id = std::exchange(next_send_id_, next_send_id_ + batch.size());
+    const auto refusal_reason = offer_batch(resolve_peer(peer), first_send_id, batch, options);
+    update_descriptor();
+    if (!refusal_reason) {
+      return first_send_id;
+    }
+    state_.count_refusals(*refusal_reason, batch.size());
+    return tl::unexpected{Refusal{*refusal_reason, first_send_id}};
+  }
+
+  SendRate request_rate_share(PeerId peer, std::uint64_t max_bits_per_second) override {
+    peer = resolve_peer(peer);
+    WorkerLink* const link = find_link(peer);
+    const SendRate rate =
+        link != nullptr ? link->request_rate_share(peer, max_bits_per_second) : SendRate{};
+    update_descriptor();
+    return rate;
+  }
+
+  [[nodiscard]] bool is_gateway_client() const override { return is_gateway_client_; }
+  [[nodiscard]] const Peer* get_peer(PeerId peer) const override { return state_.get_peer(peer); }
+  [[nodiscard]] std::optional<PeerId> find_peer(std::string_view name) const override {
+    return state_.find_peer(name);
+  }
+  [[nodiscard]] Statistics get_statistics() const override { return state_.get_statistics(); }
+
+  void close() override {
+    close_deadline_ = std::min(close_deadline_, get_time() + kClientCloseTimeout);
+    process();
+  }
+  [[nodiscard]] bool is_closed() const override {
+    return close_deadline_ != kNever && links_.empty();
+  }
+
+ private:
+  /// The token of a link is its index.
+  static constexpr std::uint64_t kOtherToken = ~std::uint64_t{0};
+  static constexpr std::uint64_t kGreetingToken = kOtherToken - 1;
+
+  [[nodiscard]] std::string describe_attachment() const {
+    return "cannot attach to " + config_.socket_path.string();
+  }
+
+  Result<void> connect_to_daemon() {
+    attach_time_ = kNever;
+    connect_time_ = get_time();
+    return io::connect_to_path(config_.socket_path, describe_attachment())
+        .and_then([this](io::FileDescriptor connection) {
+          connection_ = std::move(connection);
+          return poller_.add_descriptor(connection_.get(), kGreetingToken);
+        });
+  }
+
+  Result<void> read_descriptors(Duration timeout) {
+    Result<void> result;
+    for (const std::uint64_t token : poller_.wait_for_events(timeout)) {
+      if (token == kGreetingToken) {
+        result = ipc::receive_greeting(connection_, connect_time_)
+                     .and_then([this](ipc::Greeting greeting) { return open_links(greeting); });
+        close_connection();
+      } else if (token != kOtherToken) {
+        links_[token].exchange_messages();
+      }
+    }
+    if (std::ranges::any_of(links_, &WorkerLink::is_broken)) {
+      result = make_error(ErrorCode::not_connected, "the daemon closed the connection");
+    }
+    if (!result) {
+      result.error().message.insert(0, describe_attachment() + ": ");
+    }
+    return result;
+  }
+
+  Result<void> open_links(ipc::Greeting& greeting) {
+    if (greeting.has_default_peer && !config_.robots.empty()) {
+      return make_error("only a client of a gateway daemon can select robots");
+    }
+    is_gateway_client_ = !greeting.has_default_peer;
+    Result<void> result;
+    for (ipc::LinkDescriptors& link : greeting.links) {
+      result =
+          result.and_then([&] { return ipc::ClaimTable::map_memory(link.claim_memory); })
+              .and_then([&](ipc::ClaimTable claims) {
+                links_.emplace_back(std::move(link.socket), std::move(claims), config_,
+                                    greeting.has_default_peer, state_);
+                return poller_.add_descriptor(links_.back().get_descriptor(), links_.size() - 1);
+              });
+    }
+    return result;
+  }
+
+  // A descriptor is removed explicitly, because a forked child may keep its socket open.
+  void close_connection() {
+    poller_.remove_descriptor(connection_.get());
+    connection_ = {};
+  }
+
+  void detach_from_daemon() {
+    close_connection();
+    for (WorkerLink& link : links_) {
+      link.exchange_messages();
+      link.abandon_sends();
+      poller_.remove_descriptor(link.get_descriptor());
+    }
+    links_.clear();
+    state_.reset_connections();
+    attach_time_ = get_time() + kAttachInterval;
+  }
+
+  [[nodiscard]] PeerId resolve_peer(PeerId peer) const {
+    return peer == kDefaultPeer && !is_gateway_client_ ? PeerId{} : peer;
+  }
+
+  WorkerLink* find_link(PeerId peer) {
+    const auto link =
+        std::ranges::find_if(links_, [&](const auto& entry) { return entry.has_peer(peer); });
+    return link == links_.end() || link->is_broken() ? nullptr : &*link;
+  }
+
+  std::optional<RefusalReason> offer_batch(PeerId peer, SendId first_send_id, Batch batch,
+                                           const SendOptions& options) {
+    if (get_peer(peer) == nullptr || batch.empty()) {
+      return RefusalReason::invalid_argument;
+    }
+    WorkerLink* const link = find_link(peer);
+    if (link == nullptr || close_deadline_ != kNever) {
+      return RefusalReason::not_connected;
+    }
+    return link->send_batch(peer, first_send_id, batch, options);
+  }
+
+  /// Makes the descriptor readable exactly when the application has work.
+  void update_descriptor() {
+    TimePoint expiry = is_closed() ? kNever : std::min(attach_time_, close_deadline_);
+    if (std::ranges::any_of(links_, &WorkerLink::has_backlog)) {
+      expiry = get_time() + kBacklogRetryInterval;
+    }
+    if (std::exchange(timer_expiry_, expiry) != expiry || expiry != kNever) {
+      timer_.set_expiry(get_time(), expiry);
+    }
+    update_notifier();
+  }
+
+  void update_notifier() {
+    if (std::exchange(is_notified_, state_.has_output()) == state_.has_output()) {
+      return;
+    }
+    if (is_notified_) {
+      notifier_.notify();
+    } else {
+      notifier_.clear();
+    }
+  }
+
+  ClientConfig config_;
+  io::Poller poller_;
+  io::Timer timer_;
+  io::Notifier notifier_;
+  ClientState state_;
+  io::FileDescriptor connection_;  ///< Open until the greeting has arrived.
+  std::deque<WorkerLink> links_;   ///< Empty while the client is not attached.
+  SendId next_send_id_ = 0;
+  TimePoint connect_time_;
+  TimePoint attach_time_ = kNever;  ///< When to try to attach again.
+  TimePoint close_deadline_ = kNever;
+  TimePoint timer_expiry_ = kNever;
+  bool is_gateway_client_ = false;
+  bool is_notified_ = false;
+};
+
+}  // namespace
+}  // namespace api
+
+Result<std::unique_ptr<Client>> open_client(const ClientConfig& config) {
+  if (config.socket_path.empty()) {
+    return make_error("socket_path is empty; expected a daemon's client socket or state directory");
+  }
+  if (config.reply_timeout < Duration::zero() || config.reply_timeout > kMaxReplyTimeout) {
+    return make_error("reply_timeout must be from 0 to {} s",
+                      kMaxReplyTimeout / std::chrono::seconds{1});
+  }
+  if (ipc::get_encoded_size<ipc::ClientMessage>(ipc::Subscription{config.channels, config.robots}) >
+      ipc::kMaxEncodedSize) {
+    return make_error("channels and robots exceed {} bytes", ipc::kMaxEncodedSize);
+  }
+  // An absolute path stays valid if the application changes its working directory.
+  ClientConfig resolved = config;
+  std::error_code ignored_error;
+  resolved.socket_path = std::filesystem::absolute(config.socket_path, ignored_error);
+  if (std::filesystem::is_directory(resolved.socket_path, ignored_error)) {
+    resolved.socket_path /= ipc::kClientSocketName;
+  }
+  auto poller = io::Poller::open();
+  auto timer = io::Timer::open();
+  auto notifier = io::Notifier::open();
+  return check_all(poller, timer, notifier).and_then([&] {
+    auto client = std::make_unique<api::LocalClient>(std::move(resolved), std::move(*poller),
+                                                     std::move(*timer), std::move(*notifier));
+    return client->wait_until_attached().map(
+        [&]() -> std::unique_ptr<Client> { return std::move(client); });
+  });
+}
+
+}  // namespace mpdgram

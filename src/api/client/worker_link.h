@@ -1,0 +1,78 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <set>
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+
+#include "api/client/client_state.h"
+#include "mpdgram/client.h"
+#include "runtime/ipc/message_stream.h"
+
+namespace mpdgram::api {
+
+/// A local client's link to one worker of a daemon. It turns calls into requests, and the worker's
+/// messages into the client's state. Its functions take the client's PeerId values.
+class WorkerLink {
+ public:
+  /// Sends the subscription of `config`. `state` must outlive the link.
+  WorkerLink(io::FileDescriptor socket, ipc::ClaimTable claims, const ClientConfig& config,
+             bool has_default_peer, ClientState& state);
+
+  [[nodiscard]] int get_descriptor() const { return stream_.get_descriptor(); }
+  [[nodiscard]] bool is_subscribed() const { return reply_count_ > 0; }
+  [[nodiscard]] bool is_broken() const { return stream_.is_broken(); }
+  /// Whether exchange_messages is due again soon, although the descriptor may not become readable.
+  [[nodiscard]] bool has_backlog() const { return stream_.get_backlog_size() > 0; }
+  [[nodiscard]] bool has_outstanding_outcomes() const { return !outstanding_sends_.empty(); }
+  [[nodiscard]] bool has_peer(PeerId peer) const { return routes_.contains(peer); }
+
+  void exchange_messages();
+  // These require has_peer.
+  [[nodiscard]] std::optional<RefusalReason> send_batch(PeerId peer, SendId first_send_id,
+                                                        Batch batch, const SendOptions& options);
+  [[nodiscard]] SendRate request_rate_share(PeerId peer, std::uint64_t max_bits_per_second);
+  /// Reports the outstanding outcomes as unknown.
+  void abandon_sends();
+
+ private:
+  struct Route {
+    PeerId worker_peer{};
+    Epoch epoch{};  ///< Of the latest connection.
+  };
+
+  /// Sends the request that was just appended, and handles messages until its reply or the timeout.
+  void wait_for_reply();
+  void add_event(PeerId peer, EventDetail detail);
+  void remove_outstanding_sends(SendId first_send_id, std::uint64_t count);
+
+  void handle_message(const ipc::SubscriptionReply& reply);
+  void handle_message(const ipc::SendReply& reply);
+  void handle_message(const ipc::RateReply& reply);
+  void handle_message(const ipc::PeerIdentity& message);
+  void handle_message(const ipc::DatagramOffer& offer);
+  void handle_message(Event event);
+
+  ipc::MessageStream stream_;
+  std::shared_ptr<ipc::ClaimTable> claims_;
+  Duration reply_timeout_;
+  bool has_default_peer_;
+  ClientState& state_;
+  absl::flat_hash_map<PeerId, Route> routes_;
+  absl::flat_hash_map<PeerId, PeerId> client_peers_;  ///< By the worker's PeerId.
+  absl::btree_map<SendId, PeerId> outstanding_sends_;
+  /// The latest replies, by the worker's PeerId and by whether they are a share.
+  absl::flat_hash_map<std::pair<PeerId, bool>, SendRate> rates_;
+  /// The peers whose sends were refused because of the backlog.
+  std::set<PeerId> blocked_peers_;
+  // The worker answers every request, in order.
+  std::uint64_t request_count_ = 1;
+  std::uint64_t reply_count_ = 0;
+  std::uint64_t awaited_request_ = 0;
+  std::uint64_t timed_out_request_ = 0;
+  std::optional<RefusalReason> awaited_refusal_;
+};
+
+}  // namespace mpdgram::api

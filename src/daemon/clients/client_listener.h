@@ -1,0 +1,50 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "daemon/common/mailbox.h"
+#include "runtime/ipc/greeting.h"
+
+namespace mpdgram::daemon {
+
+inline constexpr std::size_t kMaxClientCount = 128;
+
+/// A worker's end of the link to a new client.
+struct ClientLink {
+  ipc::LinkDescriptors descriptors;
+  /// For messages. The client counts towards kMaxClientCount while any worker has this pointer.
+  std::shared_ptr<const std::string> name;
+};
+
+using ClientMailbox = Mailbox<std::shared_ptr<ClientLink>>;
+
+/// Accepts local clients on a thread of its own, and links each of them to every worker.
+class ClientListener {
+ public:
+  /// `has_default_peer` is true for a robot or an operator.
+  [[nodiscard]] static Result<std::shared_ptr<ClientListener>> open(
+      const std::filesystem::path& socket_path, std::size_t worker_count, bool has_default_peer);
+
+  ClientListener(io::FileDescriptor socket, std::vector<std::unique_ptr<ClientMailbox>> mailboxes,
+                 bool has_default_peer);
+
+  [[nodiscard]] ClientMailbox& get_mailbox(std::size_t worker_index) {
+    return *mailboxes_[worker_index];
+  }
+
+ private:
+  void accept_clients(const std::stop_token& stop_token);
+  Result<void> attach_client(const io::FileDescriptor& connection, const std::string& name);
+
+  io::FileDescriptor socket_;
+  std::vector<std::unique_ptr<ClientMailbox>> mailboxes_;
+  bool has_default_peer_;
+  std::vector<std::weak_ptr<const std::string>> client_names_;
+  std::jthread thread_;
+};
+
+}  // namespace mpdgram::daemon

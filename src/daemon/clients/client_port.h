@@ -1,0 +1,25 @@
+#pragma once
+
+// The ApplicationPort of the local clients.
+
+#include "daemon/channels/port_set.h"
+#include "daemon/clients/client_listener.h"
+
+namespace mpdgram::daemon {
+
+template <typename Config>
+[[nodiscard]] std::filesystem::path get_client_socket_path(const Config& config) {
+  return config.client_socket_path.empty()
+             ? config.endpoint.state_directory / ipc::kClientSocketName
+             : config.client_socket_path;
+}
+
+/// Listens at `socket_path`, and adds the clients to the `ports` of a robot or an operator.
+[[nodiscard]] Result<void> add_client_port(PortSet& ports,
+                                           const std::filesystem::path& socket_path);
+
+/// Adds the clients of `listener` to the `ports` of the worker that runs `gateway`.
+[[nodiscard]] Result<void> add_client_port(PortSet& ports, std::shared_ptr<ClientListener> listener,
+                                           std::size_t worker_index, const Endpoint* gateway);
+
+}  // namespace mpdgram::daemon

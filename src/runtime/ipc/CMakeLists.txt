@@ -1,0 +1,1 @@
+mpdgram_add_module(ipc DEPENDS absl::inlined_vector mpdgram_io)
