@@ -161,12 +161,15 @@ TEST_F(UdpChannelTest, StopsDuringStallAndReportsGapAfterwards) {
   std::this_thread::sleep_for(100ms);
   write_channel("a");
   write_channel("b");
-  EXPECT_THAT(list_dispositions(),
-              ElementsAre(Disposition::delivered, Disposition::dropped, Disposition::dropped));
-  EXPECT_EQ(get_drop_count(ChannelDropReason::application_stalled), 2);
+  dispositions[next_sequence++] = Disposition::delivered;  // On another channel.
+  write_channel("c");
+  EXPECT_EQ(std::ranges::count(list_dispositions(), Disposition::dropped), 3);
+  EXPECT_EQ(get_drop_count(ChannelDropReason::application_stalled), 3);
 
-  EXPECT_EQ(read_application(2).at(1),
-            encode_notice({.type = RecordType::gap, .count = 2, .sequence = 1}));
+  EXPECT_THAT(read_application(3),
+              ElementsAre(HasSubstr("unread"),
+                          encode_notice({.type = RecordType::gap, .count = 2, .sequence = 1}),
+                          encode_notice({.type = RecordType::gap, .count = 1, .sequence = 4})));
   write_channel("resumed");
   EXPECT_EQ(list_dispositions().back(), Disposition::delivered);
 }

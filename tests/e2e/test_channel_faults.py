@@ -1,7 +1,6 @@
 """UDP applications that stall, exit, move or share a channel with another sender."""
 
 import json
-import socket
 import time
 
 import pytest

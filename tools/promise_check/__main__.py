@@ -40,7 +40,7 @@ def parse_arguments() -> argparse.Namespace:
 
 def enter_namespaces(build_directory: Path) -> None:
     """Restart as process 1 of new namespaces, which no packet leaves and no child outlives."""
-    os.environ["PYTHONPATH"] = f"{REPOSITORY_ROOT}:{REPOSITORY_ROOT / 'python' / 'src'}"
+    os.environ["PYTHONPATH"] = f"{REPOSITORY_ROOT}:{REPOSITORY_ROOT / 'bindings/python/src'}"
     os.environ["MPDGRAM_LIBRARY"] = str(build_directory / "libmpdgram.so")
     os.execvp("unshare", ["unshare", "--map-root-user", "--net", "--pid", "--mount-proc",
                           "--kill-child", sys.executable, *sys.orig_argv[1:]])

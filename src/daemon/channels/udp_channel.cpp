@@ -188,7 +188,7 @@ void UdpChannel::handle_event(const Event& event) {
 
 void UdpChannel::write_reports(TimePoint now) {
   refusals_.write_reports(now);
-  egress_.write_pending_gap(now);
+  egress_.write_pending_gaps(now);
 }
 
 }  // namespace mpdgram::daemon

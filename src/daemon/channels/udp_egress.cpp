@@ -5,6 +5,14 @@
 #include "daemon/common/logging.h"
 
 namespace mpdgram::daemon {
+namespace {
+
+/// Beyond this, the last gap grows over the sequence numbers of other channels.
+constexpr std::size_t kMaxPendingGapCount = 512;
+/// Leaves room for datagrams in the buffer of an application that has just resumed.
+constexpr std::size_t kMaxGapBurstSize = 32;
+
+}  // namespace
 
 void UdpEgress::set_destination(const SocketAddress& destination) {
   remove_flow();
@@ -44,7 +52,7 @@ std::optional<ChannelDropReason> UdpEgress::try_send(std::span<const Delivery> d
     size.byte_count += header_size + delivery.payload.size();
   }
   const TimePoint check_time = io::read_host_time();
-  write_pending_gap(check_time);
+  write_pending_gaps(check_time);
   const Duration lifetime = deliveries.front().deadline - deliveries.front().capture_time;
   if (const auto reason = context_.tracker.check_send(check_time, *flow_, size, lifetime)) {
     return reason;
@@ -70,7 +78,6 @@ std::optional<ChannelDropReason> UdpEgress::try_send(std::span<const Delivery> d
   if (flow_->socket || !flow_->is_local) {  // Otherwise this was the probe of a closed port.
     logged_drop_reason_.reset();
   }
-  flush_pending_gap();
   return std::nullopt;
 }
 
@@ -90,36 +97,38 @@ void UdpEgress::handle_drop(const Delivery& delivery, ChannelDropReason reason) 
   if (!config_.has_header) {
     return;
   }
-  if (pending_gap_ &&
-      (pending_gap_->epoch != delivery.epoch || pending_gap_->sequence > delivery.sequence)) {
-    flush_pending_gap();
+  PendingGap* const last = pending_gaps_.empty() ? nullptr : &pending_gaps_.back();
+  if (last != nullptr && last->epoch == delivery.epoch &&
+      (last->end == delivery.sequence ||
+       (last->end < delivery.sequence && pending_gaps_.size() >= kMaxPendingGapCount))) {
+    last->end = delivery.sequence + 1;
+  } else {
+    pending_gaps_.push_back({delivery.epoch, delivery.sequence, delivery.sequence + 1});
   }
-  if (!pending_gap_) {
-    pending_gap_ = {
-        .type = RecordType::gap, .epoch = delivery.epoch, .sequence = delivery.sequence};
-  }
-  pending_gap_->count = delivery.sequence - pending_gap_->sequence + 1;
   if (reason == ChannelDropReason::expired) {
-    flush_pending_gap();
+    write_pending_gaps(io::read_host_time());
   }
 }
 
-void UdpEgress::write_pending_gap(TimePoint now) {
-  if (pending_gap_ && flow_ &&
-      !context_.tracker.check_send(now, *flow_, {1, kFixedHeaderSize}, kDefaultLifetime)) {
-    flush_pending_gap();
+void UdpEgress::write_pending_gaps(TimePoint now) {
+  const SendSize size{1, kFixedHeaderSize + context_.peer_name.size()};
+  for (std::size_t count = std::min(pending_gaps_.size(), kMaxGapBurstSize);
+       count > 0 && !context_.tracker.check_send(now, *flow_, size, kDefaultLifetime); --count) {
+    write_oldest_gap();
+    context_.tracker.handle_send(now, *flow_, size, {});
   }
 }
 
-void UdpEgress::flush_pending_gap() {
-  if (pending_gap_) {
-    write_notice(*std::exchange(pending_gap_, std::nullopt));
-  }
+void UdpEgress::write_oldest_gap() {
+  const PendingGap gap = pending_gaps_.pop_front();
+  write_notice({RecordType::gap, gap.end - gap.first, gap.epoch, gap.first});
 }
 
 void UdpEgress::write_event(const Event& event) {
   if (const auto record = make_header_record(event)) {
-    flush_pending_gap();
+    while (record->type == RecordType::reset && !pending_gaps_.empty()) {
+      write_oldest_gap();
+    }
     write_notice(*record);
   }
 }

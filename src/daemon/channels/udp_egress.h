@@ -42,13 +42,19 @@ class UdpEgress {
   void write_event(const Event& event);
   void write_notice(const HeaderRecord& record);
   /// Tells the application about the datagrams that this channel dropped, once it reads again.
-  void write_pending_gap(TimePoint now);
+  void write_pending_gaps(TimePoint now);
   /// Empties the socket's error queue.
   void read_errors();
 
  private:
+  struct PendingGap {
+    Epoch epoch = 0;
+    SequenceNumber first = 0;
+    SequenceNumber end = 0;
+  };
+
   void remove_flow();
-  void flush_pending_gap();
+  void write_oldest_gap();
   [[nodiscard]] std::optional<ChannelDropReason> try_send(std::span<const Delivery> deliveries);
   /// Returns 0 or the errno value.
   int send_datagrams(std::span<const Payload> datagrams);
@@ -60,7 +66,7 @@ class UdpEgress {
   std::optional<EgressFlow> flow_;
   int send_error_number_ = 0;
   std::optional<ChannelDropReason> logged_drop_reason_;  ///< Since the latest successful send.
-  std::optional<HeaderRecord> pending_gap_;
+  RingQueue<PendingGap> pending_gaps_;                   ///< Empty without `flow_`.
 };
 
 }  // namespace mpdgram::daemon
