@@ -28,6 +28,7 @@ set(MPDGRAM_LIBRARY_LAYERS
 
 set(MPDGRAM_PROGRAM_LAYERS
   src/runtime/reconcile
+  src/runtime/timeline
   src/daemon/common
   src/daemon/config
   src/daemon/channels

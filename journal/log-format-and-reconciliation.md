@@ -43,3 +43,44 @@ whose delivery record was written after the copy. That looks exactly like the da
 reconciliation must detect. A writer therefore holds a lock on its segment, which tells a reader in
 place that the log may grow. For copies the user must say so, because ignoring a missing tail by
 default would hide real violations.
+
+## Maintenance or lost writes
+
+Release 0.1.0 took a log for complete if it had a segment 0. Archiving, an empty disk, a restored
+backup and a deleted middle segment each gave 123 to 397 false contradictions. The burden of proof is
+now reversed: a record is missing only if the inputs hold the part of the log that must contain it.
+
+The hard case is a backup taken during a run. It ends in the middle of a segment, byte for byte like
+the segment of a build without `fdatasync` after a power loss, and a restart follows both.
+
+| Option | Result |
+| --- | --- |
+| Chain segments by identifier | Detects archiving and empty disks. A backup restores the chain too |
+| Compare the times of both logs | Both cases leave the same interval without records, and robots boot without clocks |
+| Record the boot identifier | A restore often comes with a reboot |
+| Store the file's inode number and creation time in its header (chosen) | A restored file differs, and one that lost power does not. The next start appends the verdict, so it survives collection |
+
+The first three were rejected without being built. A rolled-back disk image keeps its inodes, and is
+a disk that lost synced writes by any test, so it still needs `--snapshot`.
+
+A connection that the receiver's log does not mention is a contradiction only if the robot's epochs
+place it after a crash within an unbroken series of segments, or in an emptied segment. A robot's
+first or last connection to a gateway, lost whole, is therefore only `unverified`.
+
+## Linear time
+
+A pass took whole connections, and so read all of their gateway's segments. It now takes all
+connections of a stretch of the gateway's log. Generated logs, one run each on a busy machine:
+
+| Gateways × hours | Before: time, bytes read | After |
+| --- | --- | --- |
+| 1 × 1 | 3.1 s, 0.4 GB | 3.0 s, 0.4 GB |
+| 12 × 1 | 44 s, 5.2 GB | 45 s, 5.6 GB |
+| 1 × 10 | 71 s, 9.4 GB | 33 s, 5.1 GB |
+| 1 × 24 | 297 s, 41 GB | 87 s, 12.3 GB |
+
+## Default retention
+
+A gateway logs up to 1.7 GB per day. A default age or size limit would bound that, but an upgrade
+would then delete confirmed records, which nothing can recreate. So the default still deletes nothing.
+The log warns at 10% of free space and stops at 2%, after which outcomes are `unknown`, visibly.

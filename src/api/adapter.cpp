@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "api/event_log.h"
 #include "api/forwarding_receiver.h"
 #include "core/crypto/aead.h"
 
@@ -10,7 +11,7 @@ namespace {
 
 /// Implements the Endpoint part of `Interface`, which is Robot or Gateway.
 template <typename Interface, typename Core>
-class EndpointAdapter : public Interface, public ForwardingReceiver {
+class EndpointAdapter : public Interface, public ForwardingReceiver, public EventLog {
  public:
   EndpointAdapter(Core& core, std::unique_ptr<runtime::Driver> driver)
       : core_(core), driver_(std::move(driver)) {
@@ -42,7 +43,17 @@ class EndpointAdapter : public Interface, public ForwardingReceiver {
     }
   }
   std::optional<Event> poll_event() final {
-    return poll_output([this] { return core_.poll_event(); });
+    auto event = poll_output([this] { return core_.poll_event(); });
+    if (const auto* rejected = event ? std::get_if<Rejected>(&event->detail) : nullptr) {
+      record_event(event->peer, {.kind = EventKind::rejection,
+                                 .subject = get_peer(event->peer)->name,
+                                 .detail = std::string{to_string(rejected->reason)}});
+    }
+    return event;
+  }
+  void record_event(std::optional<PeerId> peer, const EventRecord& record) final {
+    driver_->record_event(peer, record);
+    flush();
   }
 
   [[nodiscard]] const Peer* get_peer(PeerId peer) const final { return core_.get_peer(peer); }

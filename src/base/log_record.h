@@ -2,6 +2,7 @@
 
 // What the core asks its runtime to make durable. src/runtime/log/ defines the file format.
 
+#include <chrono>
 #include <cstdint>
 #include <string>
 #include <vector>
@@ -54,12 +55,37 @@ struct ConnectionClosedRecord {
   friend bool operator==(const ConnectionClosedRecord&, const ConnectionClosedRecord&) = default;
 };
 
+using WallTime = std::chrono::sys_time<std::chrono::milliseconds>;
+
+/// The comments give the meaning of an EventRecord's `subject`, `detail` and `count`.
+enum class EventKind : std::uint8_t {
+  path,          ///< A path, its status, and the number of changes that led to it.
+  loss,          ///< A path, nothing, and the number of this end's packets that it lost.
+  drop,          ///< A DropReason, nothing, and the number of packets.
+  reachability,  ///< Nothing, and whether the peer is reachable.
+  rejection,     ///< A gateway, and its RejectionReason.
+  lease,         ///< An operator, and what happened to the lease.
+};
+inline constexpr std::size_t kEventKindCount = 6;
+
+/// Evidence for the analysis of an incident. No outcome depends on it.
+struct EventRecord {
+  ConnectionId connection_id{};  ///< 0 if the event concerns the whole endpoint.
+  EventKind kind = EventKind::path;
+  std::string subject;
+  std::string detail;
+  std::uint64_t count = 1;
+  WallTime time;
+  friend bool operator==(const EventRecord&, const EventRecord&) = default;
+};
+
 /// The records of one group commit. They apply in the order of the members.
 struct LogBatch {
-  std::uint64_t batch_id = 0;  ///< Consecutive from 1.
+  std::uint64_t batch_id = 0;  ///< Consecutive from 1, or 0 if nothing waits for the commit.
   std::vector<ConnectionOpenedRecord> opened;
   std::vector<RangeRecord> ranges;
   std::vector<ConnectionClosedRecord> closed;
+  std::vector<EventRecord> events;  ///< Added by the runtime.
 };
 
 }  // namespace mpdgram

@@ -1,6 +1,7 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(mpdgram_cli ${sources})
 target_link_libraries(mpdgram_cli PRIVATE
+  absl::time
   CLI11::CLI11
   mpdgram_bench
   mpdgram_emulator
@@ -11,6 +12,7 @@ target_link_libraries(mpdgram_cli PRIVATE
   mpdgram_runner
   mpdgram_daemon_services
   mpdgram_reconcile
+  mpdgram_timeline
 )
 target_compile_definitions(mpdgram_cli PRIVATE MPDGRAM_VERSION="${PROJECT_VERSION}")
 set_target_properties(mpdgram_cli PROPERTIES OUTPUT_NAME mpdgram

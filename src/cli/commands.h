@@ -24,6 +24,7 @@ void add_report_command(CLI::App& app, int& exit_status);
 void add_status_command(CLI::App& app, int& exit_status);
 void add_sim_command(CLI::App& app, int& exit_status);
 void add_search_command(CLI::App& app, int& exit_status);
+void add_events_command(CLI::App& app, int& exit_status);
 void add_reconcile_command(CLI::App& app, int& exit_status);
 void add_run_command(CLI::App& app, int& exit_status);
 void add_check_command(CLI::App& app, int& exit_status);

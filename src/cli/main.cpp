@@ -45,6 +45,7 @@ int run_command(int argument_count, char** arguments) {
   add_sim_command(app, exit_status);
   add_search_command(app, exit_status);
   add_reconcile_command(app, exit_status);
+  add_events_command(app, exit_status);
   add_run_command(app, exit_status);
   add_check_command(app, exit_status);
   add_bench_command(app, exit_status);

@@ -105,9 +105,8 @@ def test_daemons_start_with_zeroed_state_files(link):
     send_until_acknowledged(link)
     for daemon in (link.robot, gateway):
         assert daemon.stop() == 0
-        for pattern in ("*epoch*", "next-segment-*", "log/*"):
-            for path in daemon.state_directory.glob(pattern):
-                path.write_bytes(bytes(path.stat().st_size))
+        for path in filter(Path.is_file, daemon.state_directory.rglob("*")):
+            path.write_bytes(bytes(path.stat().st_size))
 
     gateway.start()
     link.robot.start()

@@ -22,6 +22,7 @@ void check_round_trip(const Commit& commit) {
                                                    decoded) ||
       decoded.time != commit.time || decoded.batch.opened != commit.batch.opened ||
       decoded.batch.closed.size() != commit.batch.closed.size() ||
+      decoded.batch.events.size() != commit.batch.events.size() ||
       !std::ranges::equal(decoded.batch.ranges, commit.batch.ranges, {}, remove_connection,
                           remove_connection)) {
     std::abort();

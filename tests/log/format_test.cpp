@@ -127,6 +127,15 @@ TEST(LogFormatTest, ReadsGoldenSegmentOfVersion2WithOrWithoutPadding) {
   expect_golden_commits(segment);
 }
 
+TEST(LogFormatTest, StoresEventWithItsAgeAtTheCommit) {
+  const LogBatch batch{.events = {{{}, EventKind::lease, "al", "ended", 1, WallTime{90ms}}}};
+  const auto payload = get_golden_segment("640f0502616c05656e646564010a");
+  EXPECT_TRUE(std::ranges::equal(CommitEncoder{}.encode_commit(WallTime{100ms}, batch), payload));
+  Commit commit;
+  ASSERT_TRUE(CommitDecoder{kFormatVersion}.decode_commit(payload, commit));
+  EXPECT_EQ(commit.batch.events, batch.events);
+}
+
 TEST(LogFormatTest, TreatsTruncationAtAnyOffsetAsTornTail) {
   const auto segment = get_golden_segment();
   for (std::size_t size = 0; size < segment.size(); ++size) {

@@ -136,5 +136,33 @@ TEST_F(LogWriterTest, CommitsSubmittedBatchesOnDestruction) {
   EXPECT_EQ(range_count, 100);
 }
 
+TEST_F(LogWriterTest, MergesBatchesWithinMinimumIntervalAndCommitsThemAtTheEnd) {
+  const auto commit = [this](const LogBatch& batch) -> Result<void> {
+    committed_batches.push_back(batch);
+    return {};
+  };
+  writer = start_log_writer({}, commit, [] { return 1h; }).value();
+  submit_batch({});
+  ASSERT_TRUE(wait_for_result());
+  submit_batch({});
+  EXPECT_FALSE(io::wait_until_readable(writer->get_descriptor(), 20ms));
+  submit_batch({});
+  writer.reset();
+  ASSERT_THAT(committed_batches, SizeIs(2));
+  EXPECT_THAT(committed_batches.back().ranges, SizeIs(2));
+}
+
+TEST_F(LogWriterTest, ReportsBatchThatIsMergedWithEventsWithoutIdentifier) {
+  start_with_stalled_disk({});
+  submit_batch({});
+  LogBatch event_batch{.events = {{}}};
+  writer->submit_batch(event_batch);
+  first_result.set_value({});
+  EXPECT_EQ(wait_for_result(), (CommitResult{1, true}));
+  EXPECT_EQ(wait_for_result(), (CommitResult{2, true}));
+  EXPECT_EQ(writer->poll_commit(), std::nullopt);
+  EXPECT_THAT(committed_batches.back().events, SizeIs(1));
+}
+
 }  // namespace
 }  // namespace mpdgram::log

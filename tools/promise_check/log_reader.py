@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 SEGMENT_HEADER = struct.Struct(">8sHBHQQQI")
 FRAME_HEADER = struct.Struct(">IIH")
-DELIVERED, GAP, SENT, ACKNOWLEDGED, REFUSED, OPENED, CLOSED = range(7)
+DELIVERED, GAP, SENT, ACKNOWLEDGED, REFUSED, OPENED, CLOSED, EVENT = range(8)
 IMPLIED_CONNECTION, IMPLIED_SEQUENCE, IMPLIED_SEND_ID = 0x08, 0x10, 0x20
 KEY_SIZE = 32
 
@@ -33,6 +33,14 @@ def read_integer(stream: io.BytesIO) -> int:
     """Read an unsigned LEB128 integer."""
     byte = stream.read(1)[0]
     return byte if byte < 0x80 else byte & 0x7F | read_integer(stream) << 7
+
+
+def skip_event(stream: io.BytesIO) -> None:
+    read_integer(stream)  # The kind.
+    stream.read(read_integer(stream))  # The subject.
+    stream.read(read_integer(stream))  # The detail.
+    read_integer(stream)  # The count.
+    read_integer(stream)  # The age.
 
 
 def read_frames(content: bytes) -> Iterator[bytes]:
@@ -65,6 +73,9 @@ class SegmentReader:
             number = number if tag & IMPLIED_CONNECTION else read_integer(stream)
             if kind == OPENED:
                 self._connections[number] = self._read_connection(stream)
+                continue
+            if kind == EVENT:
+                skip_event(stream)
                 continue
             count_or_reason = read_integer(stream)
             if kind == CLOSED:

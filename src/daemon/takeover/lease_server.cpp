@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "api/event_log.h"
+
 namespace mpdgram::daemon {
 namespace {
 
@@ -25,9 +27,12 @@ LeaseServer::LeaseServer(const RobotServiceConfig& config, const RobotIdentity& 
       robot_(robot),
       ports_(ports),
       lease_(identity, config.lease_duration),
-      view_("robot", [this](const LeaseChange& change) {
-        ports_.handle_event({kOnlyPeer, epoch_, change}, change.operator_name);
-      }) {}
+      view_(
+          "robot",
+          [this](const LeaseChange& change) {
+            ports_.handle_event({kOnlyPeer, epoch_, change}, change.operator_name);
+          },
+          [this](const EventRecord& record) { api::record_event(robot_, std::nullopt, record); }) {}
 
 void LeaseServer::handle_delivery(const Delivery& delivery) {
   const TimePoint now = robot_.get_time();

@@ -3,18 +3,25 @@
 #include <functional>
 #include <string>
 
+#include "base/log_record.h"
 #include "daemon/takeover/control_message.h"
 
 namespace mpdgram::daemon {
 
 using LeaseHandler = std::function<void(const LeaseChange&)>;
+/// Stores a record in an endpoint's log.
+using RecordHandler = std::function<void(const EventRecord&)>;
 
 /// Follows the holder of one robot's lease through the robot's statuses. It logs each change, and
 /// passes it to a handler.
 class LeaseView {
  public:
-  LeaseView(std::string robot_name, LeaseHandler handle_change)
-      : robot_name_(std::move(robot_name)), handle_change_(std::move(handle_change)) {}
+  LeaseView(
+      std::string robot_name, LeaseHandler handle_change,
+      RecordHandler handle_record = [](const EventRecord& /*record*/) {})
+      : robot_name_(std::move(robot_name)),
+        handle_change_(std::move(handle_change)),
+        handle_record_(std::move(handle_record)) {}
 
   /// Applies `status`, which the robot sent at or after `send_time`. Returns true if the lease has
   /// ended or has passed to another session.
@@ -33,10 +40,12 @@ class LeaseView {
   [[nodiscard]] bool is_held_by_supervisor() const { return is_supervisor_; }
 
  private:
-  void log_holder(std::string_view action) const;
+  /// `detail` is for the stored record, and `action` for the message.
+  void log_holder(std::string detail, std::string_view action) const;
 
   std::string robot_name_;
   LeaseHandler handle_change_;
+  RecordHandler handle_record_;
   std::string holder_name_;
   SessionId session_{};
   bool is_supervisor_ = false;

@@ -95,7 +95,7 @@ class RelayExchange {
   /// Returns how many of the datagrams in `report` were relayed.
   std::uint32_t handle_outcome(PeerId peer, const OutcomeReport& report);
 
-  [[nodiscard]] const Gateway& get_gateway() const { return gateway_; }
+  [[nodiscard]] Gateway& get_gateway() const { return gateway_; }
   [[nodiscard]] std::size_t get_worker_index() const { return worker_index_; }
   [[nodiscard]] std::size_t get_worker_count() const { return mailboxes_.size(); }
   [[nodiscard]] ChannelCounters& get_counters() { return counters_; }

@@ -1,5 +1,7 @@
 #include "daemon/takeover/robot_leg.h"
 
+#include "api/event_log.h"
+
 namespace mpdgram::daemon {
 namespace {
 
@@ -51,8 +53,12 @@ RobotLeg::Takeover& RobotLeg::find_or_create_takeover(PeerId robot) {
     handle_lease_change_(
         {robot, entry != connections_.end() ? entry->second.epoch : Epoch{}, change});
   };
+  const auto handle_record = [this, robot](const EventRecord& record) {
+    api::record_event(exchange_.get_gateway(), robot, record);
+  };
   const std::string& name = exchange_.get_gateway().get_peer(robot)->name;
-  return takeovers_.emplace(robot, Takeover{{name, handle_change}, HealthReporter{name}})
+  return takeovers_
+      .emplace(robot, Takeover{{name, handle_change, handle_record}, HealthReporter{name}})
       .first->second;
 }
 

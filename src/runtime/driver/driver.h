@@ -1,5 +1,8 @@
 #pragma once
 
+#include <optional>
+
+#include "base/log_record.h"
 #include "mpdgram/statistics.h"
 
 namespace mpdgram::runtime {
@@ -22,6 +25,8 @@ class Driver {
   virtual void flush() = 0;
   /// Fills in the socket and log members of `statistics`.
   virtual void complete_statistics(Statistics& /*statistics*/) const {}
+  /// Implements api::EventLog::record_event. A flush must follow.
+  virtual void record_event(std::optional<PeerId> /*peer*/, const EventRecord& /*record*/) {}
 };
 
 }  // namespace mpdgram::runtime

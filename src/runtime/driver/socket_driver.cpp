@@ -92,9 +92,7 @@ void SocketDriver::process() {
 void SocketDriver::flush() {
   const TimePoint now = get_time();
   sockets_.transmit_packets(*core_, now);
-  while (core_->poll_log_batch(get_time(), log_batch_)) {
-    resources_.log_writer->submit_batch(log_batch_);
-  }
+  log_feeder_.submit_batches(get_time());
   update_descriptor();
 }
 

@@ -5,6 +5,7 @@
 #include "base/random_source.h"
 #include "runtime/driver/driver.h"
 #include "runtime/driver/epoch_history_file.h"
+#include "runtime/driver/log_feeder.h"
 #include "runtime/driver/socket_table.h"
 #include "runtime/driver/tick_policy.h"
 #include "runtime/io/event_sources.h"
@@ -63,6 +64,9 @@ class SocketDriver : public Driver {
   [[nodiscard]] TimePoint get_next_timeout() const final { return tick_policy_.get_next_tick(); }
   void process() final;
   void flush() final;
+  void record_event(std::optional<PeerId> peer, const EventRecord& record) final {
+    log_feeder_.record_event(peer, record);
+  }
   void complete_statistics(Statistics& statistics) const override;
 
  protected:
@@ -80,7 +84,7 @@ class SocketDriver : public Driver {
   std::unique_ptr<endpoint::EndpointCore> core_;
   SocketTable sockets_;
   TickPolicy tick_policy_;
-  LogBatch log_batch_;
+  LogFeeder log_feeder_{*core_, *resources_.log_writer};
   TimePoint timer_expiry_ = kNever;
   bool has_timer_expired_ = false;
   bool is_work_notified_ = false;

@@ -48,7 +48,7 @@ Result<void> AppendFile::finish_file(std::span<const std::byte> trailer) {
 
 void AppendFile::set_direct_io(bool is_enabled) {
   // A file system without O_DIRECT rejects the flag. The same writes then use the page cache.
-  ::fcntl(file_.get(), F_SETFL, is_enabled ? O_DIRECT : 0);
+  is_direct_ = ::fcntl(file_.get(), F_SETFL, is_enabled ? O_DIRECT : 0) == 0 && is_enabled;
 }
 
 }  // namespace mpdgram::log

@@ -33,12 +33,15 @@ class AppendFile {
 
   [[nodiscard]] std::uint64_t get_content_size() const { return content_size_; }
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
+  /// Returns false if the device or the file system makes each append write a whole page.
+  [[nodiscard]] bool is_direct() const { return is_direct_; }
 
  private:
   void set_direct_io(bool is_enabled);
 
   io::FileDescriptor file_;
   std::filesystem::path path_;
+  bool is_direct_ = false;
   std::uint64_t content_size_ = 0;
   /// Between appends, the content of the last, partly filled sector.
   std::vector<std::byte, boost::alignment::aligned_allocator<std::byte, kBlockSize>> sectors_;

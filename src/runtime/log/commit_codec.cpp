@@ -12,6 +12,7 @@ namespace {
 constexpr unsigned kTypeMask = 0x07;
 constexpr unsigned kOpenedType = 5;
 constexpr unsigned kClosedType = 6;
+constexpr unsigned kEventType = 7;
 constexpr unsigned kImpliesConnection = 0x08;
 constexpr unsigned kImpliesSequence = 0x10;
 constexpr unsigned kImpliesSendId = 0x20;
@@ -40,8 +41,7 @@ class RecordWriter {
     append_varint(output_, record.epoch);
     write_bytes(record.robot_key.bytes);
     write_bytes(record.gateway_key.bytes);
-    append_varint(output_, record.peer_name.size());
-    write_bytes(std::as_bytes(std::span{record.peer_name}));
+    write_text(record.peer_name);
   }
 
   void write_range(std::uint64_t connection_number, const RangeRecord& record) {
@@ -65,7 +65,22 @@ class RecordWriter {
     append_varint(output_, record.first_undelivered_sequence);
   }
 
+  void write_event(std::uint64_t connection_number, const EventRecord& record,
+                   WallTime commit_time) {
+    start_record(kEventType, connection_number);
+    append_varint(output_, static_cast<std::uint64_t>(record.kind));
+    write_text(record.subject);
+    write_text(record.detail);
+    append_varint(output_, record.count);
+    append_varint(output_, std::max<std::int64_t>((commit_time - record.time).count(), 0));
+  }
+
  private:
+  void write_text(std::string_view text) {
+    append_varint(output_, text.size());
+    write_bytes(std::as_bytes(std::span{text}));
+  }
+
   void start_record(unsigned type, std::uint64_t connection_number) {
     tag_index_ = output_.size();
     output_.push_back(static_cast<std::byte>(type));
@@ -110,9 +125,7 @@ class RecordReader {
                                   .is_repeated = (tag_ & kIsRepeated) != 0};
     std::ranges::copy(input_.read_bytes(kKeySize), record.robot_key.bytes.begin());
     std::ranges::copy(input_.read_bytes(kKeySize), record.gateway_key.bytes.begin());
-    for (const std::byte byte : input_.read_bytes(read_varint(input_))) {
-      record.peer_name.push_back(static_cast<char>(byte));
-    }
+    record.peer_name = read_text();
     return record;
   }
 
@@ -135,7 +148,23 @@ class RecordReader {
             .first_undelivered_sequence = read_varint(input_)};
   }
 
+  EventRecord read_event(ConnectionId connection_id, WallTime commit_time) {
+    return {.connection_id = connection_id,
+            .kind = static_cast<EventKind>(read_less_than(kEventKindCount)),
+            .subject = read_text(),
+            .detail = read_text(),
+            .count = read_varint(input_),
+            .time = commit_time - std::chrono::milliseconds{read_varint(input_) & kTimeMask}};
+  }
+
  private:
+  std::string read_text() {
+    const auto bytes = input_.read_bytes(read_varint(input_));
+    std::string text(bytes.size(), '\0');
+    std::ranges::copy(bytes, std::as_writable_bytes(std::span{text}).begin());
+    return text;
+  }
+
   std::uint64_t read_field(unsigned flag, std::uint64_t implied_value) {
     return (tag_ & flag) != 0 ? implied_value : read_varint(input_);
   }
@@ -163,13 +192,14 @@ class RecordReader {
 }  // namespace
 
 std::size_t count_records(const LogBatch& batch) {
-  return batch.opened.size() + batch.ranges.size() + batch.closed.size();
+  return batch.opened.size() + batch.ranges.size() + batch.closed.size() + batch.events.size();
 }
 
 void clear_records(LogBatch& batch) {
   batch.opened.clear();
   batch.ranges.clear();
   batch.closed.clear();
+  batch.events.clear();
 }
 
 std::span<const std::byte> CommitEncoder::encode_commit(WallTime time, const LogBatch& batch) {
@@ -188,6 +218,9 @@ std::span<const std::byte> CommitEncoder::encode_commit(WallTime time, const Log
   for (const auto& record : batch.closed) {
     writer.write_closed(get_connection_number(record.connection_id), record);
   }
+  for (const auto& record : batch.events) {
+    writer.write_event(get_connection_number(record.connection_id), record, time);
+  }
   return payload_;
 }
 
@@ -196,11 +229,14 @@ std::uint64_t CommitEncoder::get_connection_number(ConnectionId connection_id) c
   return entry == connection_numbers_.end() ? 0 : entry->second;
 }
 
+WallTime read_commit_time(wire::ByteReader& payload, std::uint16_t format_version) {
+  const std::uint64_t unit_ms = format_version == 1 ? 1000 : 1;
+  return WallTime{std::chrono::milliseconds{(read_varint(payload) * unit_ms) & kTimeMask}};
+}
+
 bool CommitDecoder::decode_commit(std::span<const std::byte> payload, Commit& commit) {
   wire::ByteReader input{payload};
-  const std::uint64_t time_unit_ms = format_version_ == 1 ? 1000 : 1;
-  commit.time =
-      WallTime{std::chrono::milliseconds{(read_varint(input) * time_unit_ms) & kTimeMask}};
+  commit.time = read_commit_time(input, format_version_);
   LogBatch& batch = commit.batch;
   clear_records(batch);
   // Version 1 does not mark the repeated records of its first commit.
@@ -219,7 +255,7 @@ bool CommitDecoder::decode_commit(std::span<const std::byte> payload, Commit& co
     } else if (type == kClosedType) {
       batch.closed.push_back(reader.read_closed(connection_id));
     } else {
-      return false;
+      batch.events.push_back(reader.read_event(connection_id, commit.time));
     }
   }
   return reader.is_valid();

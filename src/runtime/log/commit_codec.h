@@ -10,10 +10,9 @@
 #include <vector>
 
 #include "base/log_record.h"
+#include "core/wire/byte_io.h"
 
 namespace mpdgram::log {
-
-using WallTime = std::chrono::sys_time<std::chrono::milliseconds>;
 
 /// Every sequence number and send identifier of a valid record is less than this.
 inline constexpr SequenceNumber kSequenceLimit = std::uint64_t{1} << 62U;
@@ -42,6 +41,9 @@ class CommitEncoder {
   std::uint64_t opened_count_ = 0;
   std::vector<std::byte> payload_;
 };
+
+/// Reads the time at the start of a payload.
+[[nodiscard]] WallTime read_commit_time(wire::ByteReader& payload, std::uint16_t format_version);
 
 /// Decodes the commits of one segment, in order. If one is skipped, only the connections that it
 /// opened are affected: their later records have the connection identifier 0.

@@ -24,16 +24,18 @@ namespace {
 using SteadyClock = std::chrono::steady_clock;
 
 void move_records(LogBatch& source, LogBatch& target) {
-  target.batch_id = source.batch_id;
+  target.batch_id = std::max(target.batch_id, source.batch_id);
   std::ranges::move(source.opened, std::back_inserter(target.opened));
   target.ranges.insert(target.ranges.end(), source.ranges.begin(), source.ranges.end());
   target.closed.insert(target.closed.end(), source.closed.begin(), source.closed.end());
+  std::ranges::move(source.events, std::back_inserter(target.events));
   clear_records(source);
 }
 
 /// Reduces `backlog` to its net change of the set of open connections, which has a bounded size.
 void discard_records(LogBatch& backlog) {
   backlog.ranges.clear();
+  backlog.events.clear();
   std::set<ConnectionId> closed_ids;
   for (const auto& record : backlog.closed) {
     closed_ids.insert(record.connection_id);
@@ -46,17 +48,21 @@ void discard_records(LogBatch& backlog) {
 
 class ThreadedLogWriter final : public LogWriter {
  public:
-  ThreadedLogWriter(const LogConfig& config, CommitFunction commit, io::Notifier notifier)
+  ThreadedLogWriter(const LogConfig& config, CommitFunction commit,
+                    IntervalFunction get_min_interval, io::Notifier notifier)
       : commit_timeout_(config.commit_timeout),
         max_backlog_records_(config.max_backlog_records),
         commit_(std::move(commit)),
+        get_min_interval_(std::move(get_min_interval)),
         notifier_(std::move(notifier)),
         thread_([this](const std::stop_token& stop_token) { run_commits(stop_token); }) {}
 
   void submit_batch(LogBatch& batch) override {
     const auto now = SteadyClock::now();
     std::unique_lock lock{mutex_};
-    pending_batches_.push_back({batch.batch_id, now});
+    if (batch.batch_id != 0) {
+      pending_batches_.push_back({batch.batch_id, now});
+    }
     move_records(batch, backlog_);
     has_backlog_ = true;
     if (count_records(backlog_) > max_backlog_records_) {
@@ -64,7 +70,8 @@ class ThreadedLogWriter final : public LogWriter {
       complete_batches(backlog_.batch_id,
                        make_error("the disk is too slow: over {} log records were discarded",
                                   max_backlog_records_));
-    } else if (now - pending_batches_.front().submit_time > commit_timeout_) {
+    } else if (!pending_batches_.empty() &&
+               now - pending_batches_.front().submit_time > commit_timeout_) {
       complete_batches(backlog_.batch_id,
                        make_error("the disk is too slow: a log commit took over {} ms",
                                   commit_timeout_.count()));
@@ -115,8 +122,10 @@ class ThreadedLogWriter final : public LogWriter {
       const Result<void> result = commit_(batch);
       clear_records(batch);
       lock.lock();
+      const auto next_commit_time = *commit_start_time_ + get_min_interval_();
       commit_start_time_.reset();
       complete_batches(batch.batch_id, result);
+      backlog_changed_.wait_until(lock, stop_token, next_commit_time, [] { return false; });
     }
   }
 
@@ -137,6 +146,7 @@ class ThreadedLogWriter final : public LogWriter {
   const std::chrono::milliseconds commit_timeout_;
   const std::size_t max_backlog_records_;
   CommitFunction commit_;
+  IntervalFunction get_min_interval_;
   io::Notifier notifier_;
   std::atomic<bool> has_results_ = false;
   std::condition_variable_any backlog_changed_;
@@ -156,22 +166,27 @@ class ThreadedLogWriter final : public LogWriter {
 
 }  // namespace
 
+WallTime read_wall_time() {
+  return std::chrono::floor<WallTime::duration>(std::chrono::system_clock::now());
+}
+
 Result<std::unique_ptr<LogWriter>> open_log_writer(const LogConfig& config) {
   if (config.worker_index == 0) {
     recover_segments(config.state_directory / kLogDirectoryName);
   }
+  const auto writer = std::make_shared<SegmentWriter>(config);
   return start_log_writer(
-      config, [writer = std::make_shared<SegmentWriter>(config)](const LogBatch& batch) {
-        const auto now = std::chrono::system_clock::now();
-        return writer->commit_batch(std::chrono::floor<WallTime::duration>(now), batch);
-      });
+      config,
+      [writer](const LogBatch& batch) { return writer->commit_batch(read_wall_time(), batch); },
+      [writer] { return writer->get_min_commit_interval(); });
 }
 
-Result<std::unique_ptr<LogWriter>> start_log_writer(const LogConfig& config,
-                                                    CommitFunction commit) {
+Result<std::unique_ptr<LogWriter>> start_log_writer(const LogConfig& config, CommitFunction commit,
+                                                    IntervalFunction get_min_interval) {
   return io::Notifier::open().map([&](io::Notifier notifier) -> std::unique_ptr<LogWriter> {
     const io::SignalBlocker signal_blocker;
-    return std::make_unique<ThreadedLogWriter>(config, std::move(commit), std::move(notifier));
+    return std::make_unique<ThreadedLogWriter>(config, std::move(commit),
+                                               std::move(get_min_interval), std::move(notifier));
   });
 }
 

@@ -27,7 +27,8 @@ class LogWriter {
 
   /// Takes the content of `batch` and leaves it empty, with its capacity.
   virtual void submit_batch(LogBatch& batch) = 0;
-  /// Returns the next result: one per batch, in the order of submission. Cheap if there is none.
+  /// Returns the next result: one per batch that has an identifier, in the order of submission.
+  /// Cheap if there is none.
   [[nodiscard]] virtual std::optional<CommitResult> poll_commit() = 0;
   /// Returns a descriptor that becomes readable when poll_commit has a result, and stays so until
   /// poll_commit returns nothing.
@@ -36,15 +37,20 @@ class LogWriter {
   virtual void fill_statistics(Statistics& statistics) const = 0;
 };
 
+[[nodiscard]] WallTime read_wall_time();
+
 /// The caller must hold the StateLock. For worker 0, first recovers the segments of all workers. A
 /// full disk is not an error here; it fails commits.
 [[nodiscard]] Result<std::unique_ptr<LogWriter>> open_log_writer(const LogConfig& config);
 
 /// Makes the records of a batch durable, however long that takes.
 using CommitFunction = std::function<Result<void>(const LogBatch&)>;
+/// Returns the least time from the start of the latest commit to the start of the next.
+using IntervalFunction = std::function<Duration()>;
 
 /// Returns a writer with the limits of `config` that calls `commit` instead of writing segments.
-[[nodiscard]] Result<std::unique_ptr<LogWriter>> start_log_writer(const LogConfig& config,
-                                                                  CommitFunction commit);
+[[nodiscard]] Result<std::unique_ptr<LogWriter>> start_log_writer(
+    const LogConfig& config, CommitFunction commit,
+    IntervalFunction get_min_interval = Duration::zero);
 
 }  // namespace mpdgram::log

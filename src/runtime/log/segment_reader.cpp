@@ -31,7 +31,8 @@ Result<void> read_at_offset(const std::filesystem::path& path, std::span<std::by
   return {};
 }
 
-/// Sets the header and the end of `file`, and reduces its size to that of the content.
+/// Sets the header, the start time and the end of `file`, and reduces its size to that of the
+/// content.
 Result<void> read_header_and_tail(SegmentFile& file) {
   std::vector<std::byte> bytes(std::min(file.size, kTailSize));
   const std::size_t tail_offset = file.size - bytes.size();
@@ -39,6 +40,10 @@ Result<void> read_header_and_tail(SegmentFile& file) {
       .and_then([&] { return parse_segment_header(bytes); })
       .and_then([&](const std::optional<SegmentHeader>& header) {
         file.header = header;
+        if (header && bytes.size() > header->get_size() + kFrameHeaderSize) {
+          wire::ByteReader payload{std::span{bytes}.subspan(header->get_size() + kFrameHeaderSize)};
+          file.start_time = read_commit_time(payload, header->version);
+        }
         return read_at_offset(file.path, bytes, tail_offset);
       })
       .map([&] {

@@ -41,6 +41,7 @@ struct SegmentFile {
   std::optional<SegmentHeader> header;  ///< Nothing if it is torn or corrupt.
   bool has_writer = false;              ///< Whether a running endpoint was appending to the file.
   std::optional<SegmentEnd> end;        ///< Nothing without a trailer.
+  std::optional<WallTime> start_time;   ///< Of the first commit, whose checksum is not verified.
 };
 
 [[nodiscard]] Result<SegmentFile> inspect_segment(const std::filesystem::path& path);

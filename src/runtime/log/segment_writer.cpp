@@ -52,6 +52,13 @@ Result<void> SegmentWriter::commit_batch(WallTime time, const LogBatch& batch) {
   return result;
 }
 
+Duration SegmentWriter::get_min_commit_interval() const {
+  // Keeps a robot that must write whole pages under 1 GB per day.
+  constexpr Duration kPageWriteInterval = std::chrono::milliseconds{550};
+  const bool writes_pages = segment_ && !segment_->file.is_direct();
+  return writes_pages && config_.role == Role::robot ? kPageWriteInterval : Duration::zero();
+}
+
 Result<void> SegmentWriter::check_free_space() {
   std::error_code error;
   const auto space = std::filesystem::space(log_directory_, error);

@@ -28,6 +28,8 @@ class SegmentWriter {
 
   /// Succeeds once the records of `batch` are durable.
   [[nodiscard]] Result<void> commit_batch(WallTime time, const LogBatch& batch);
+  /// Returns how long after the start of a commit the next one should start at the earliest.
+  [[nodiscard]] Duration get_min_commit_interval() const;
 
  private:
   struct Segment {

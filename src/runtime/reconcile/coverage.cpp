@@ -4,23 +4,7 @@ namespace mpdgram::reconcile {
 
 Coverage::Coverage(const Survey& survey, bool is_snapshot) : survey_(survey) {
   for (std::size_t index = 0; index < survey.segments.size(); ++index) {
-    SegmentState state{.tail = classify_tail(index, is_snapshot), .chain_start = index};
-    const auto predecessor = survey.segments[index].predecessor;
-    if (predecessor && states_[*predecessor].tail != Tail::partial) {
-      SegmentState& previous = states_[*predecessor];
-      if (is_empty(index) && state.tail == Tail::crashed) {
-        previous.tail = Tail::crashed;
-      }
-      state.chain_start = previous.chain_start;
-      state.earlier_crash_count =
-          previous.earlier_crash_count + (previous.tail == Tail::crashed ? 1 : 0);
-    }
-    if (is_empty(index) && state.tail == Tail::crashed) {
-      chains_with_empty_end_.insert(state.chain_start);
-    } else {
-      chains_with_empty_end_.erase(state.chain_start);
-    }
-    states_.push_back(state);
+    add_segment(index, is_snapshot);
   }
   for (const auto& [key, connection] : survey.connections) {
     for (const Role role : kRoles) {
@@ -30,6 +14,26 @@ Coverage::Coverage(const Survey& survey, bool is_snapshot) : survey_(survey) {
       }
     }
   }
+}
+
+void Coverage::add_segment(std::size_t index, bool is_snapshot) {
+  SegmentState state{.tail = classify_tail(index, is_snapshot), .chain_start = index};
+  const auto predecessor = survey_.segments[index].predecessor;
+  if (predecessor && states_[*predecessor].tail != Tail::partial) {
+    SegmentState& previous = states_[*predecessor];
+    if (is_empty(index) && state.tail == Tail::crashed) {
+      previous.tail = Tail::crashed;
+    }
+    state.chain_start = previous.chain_start;
+    state.earlier_crash_count =
+        previous.earlier_crash_count + (previous.tail == Tail::crashed ? 1 : 0);
+  }
+  if (is_empty(index) && state.tail == Tail::crashed) {
+    chains_with_empty_end_.insert(state.chain_start);
+  } else {
+    chains_with_empty_end_.erase(state.chain_start);
+  }
+  states_.push_back(state);
 }
 
 Coverage::Tail Coverage::classify_tail(std::size_t segment_index, bool is_snapshot) const {

@@ -40,6 +40,7 @@ class Coverage {
   using EpochKey = std::tuple<EndpointKey, PublicKey, Epoch>;
 
   [[nodiscard]] Tail classify_tail(std::size_t segment_index, bool is_snapshot) const;
+  void add_segment(std::size_t index, bool is_snapshot);
   void add_connection(const EpochKey& key, const std::vector<Appearance>& appearances);
   [[nodiscard]] bool is_empty(std::size_t segment_index) const;
   [[nodiscard]] bool is_opening(const Appearance& appearance) const;

@@ -104,11 +104,11 @@ class SegmentSurveyor {
 }  // namespace
 
 Result<Survey> survey_logs(std::span<const std::filesystem::path> paths) {
-  auto segments = find_input_segments(paths);
-  if (!segments) {
-    return tl::unexpected{segments.error()};
-  }
-  Survey survey{.segments = std::move(*segments)};
+  return find_input_segments(paths).and_then(survey_segments);
+}
+
+Result<Survey> survey_segments(std::vector<InputSegment> segments) {
+  Survey survey{.segments = std::move(segments)};
   for (std::size_t index = 0; index < survey.segments.size(); ++index) {
     const log::SegmentFile& file = survey.segments[index].file;
     const auto damage = SegmentSurveyor{survey, index}.read_segment();

@@ -56,6 +56,7 @@ struct Survey {
   InputSummary input;
 };
 
+[[nodiscard]] Result<Survey> survey_segments(std::vector<InputSegment> segments);
 /// Reads the segments that find_input_segments returns for `paths`.
 [[nodiscard]] Result<Survey> survey_logs(std::span<const std::filesystem::path> paths);
 

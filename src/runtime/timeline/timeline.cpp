@@ -1,0 +1,117 @@
+#include "runtime/timeline/timeline.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/error.h"
+#include "runtime/timeline/entry_collector.h"
+
+namespace mpdgram::timeline {
+namespace {
+
+using reconcile::InputSegment;
+using reconcile::Survey;
+
+/// An event may precede its commit by this much on a slow disk.
+constexpr std::chrono::minutes kMaxCommitDelay{1};
+
+/// Drops the segments that lie outside the range, judged by their start and their successor's.
+std::vector<InputSegment> select_segments(const std::vector<InputSegment>& segments,
+                                          const Query& query) {
+  std::vector<WallTime> end_times(segments.size(), WallTime::max());
+  for (const InputSegment& segment : segments) {
+    if (segment.predecessor && segment.file.start_time) {
+      end_times[*segment.predecessor] = *segment.file.start_time;
+    }
+  }
+  std::vector<InputSegment> selected;
+  for (std::size_t index = 0; index < segments.size(); ++index) {
+    const WallTime start_time = segments[index].file.start_time.value_or(WallTime{});
+    const bool has_clock_step = end_times[index] < start_time;
+    if (has_clock_step ||
+        (start_time - kMaxCommitDelay <= query.until && end_times[index] >= query.since)) {
+      selected.push_back({segments[index].file, segments[index].name});
+    }
+  }
+  return selected;
+}
+
+/// Returns the robot's keys with its name. A robot that had no connection has none.
+Result<std::map<PublicKey, std::string>> find_robot(const Survey& survey,
+                                                    const std::string& robot) {
+  const std::set<PublicKey>& keys_with_log = survey.writer_keys.robot;
+  std::map<PublicKey, std::string> names;
+  for (const auto& [key, connection] : survey.connections) {
+    const bool is_match =
+        robot.empty() ? keys_with_log.empty() || keys_with_log.contains(key.robot_key)
+                      : robot == connection.names.robot || robot == to_string(key.robot_key);
+    if (is_match && names[key.robot_key].empty()) {
+      names[key.robot_key] = connection.names.robot;
+    }
+  }
+  for (auto& [key, name] : names) {
+    name = name.empty() ? to_string(key) : name;
+  }
+  if (robot.empty() && names.size() > 1) {
+    return make_error("the logs mention {} robots, such as {:?}; choose one with --robot",
+                      names.size(), names.begin()->second);
+  }
+  if (!robot.empty() && names.empty()) {
+    return make_error(
+        "the logs have no connection of the robot {:?} in this time range; only a gateway's log "
+        "has names, and a robot's own log needs no --robot",
+        robot);
+  }
+  return names;
+}
+
+/// Returns the segments with connections of `robot_names`, and the robot's segments without any.
+std::set<std::size_t> find_robot_segments(const Survey& survey,
+                                          const std::map<PublicKey, std::string>& robot_names,
+                                          bool is_only_robot) {
+  std::set<std::size_t> indexes;
+  std::set<std::size_t> foreign_indexes;
+  std::set<std::filesystem::path> directories;
+  for (const auto& [key, connection] : survey.connections) {
+    for (const log::Role role : reconcile::kRoles) {
+      for (const reconcile::Appearance& appearance : connection.appearances[role]) {
+        (robot_names.contains(key.robot_key) ? indexes : foreign_indexes)
+            .insert(appearance.segment_index);
+      }
+    }
+  }
+  for (const std::size_t index : indexes) {
+    directories.insert(survey.segments[index].file.path.parent_path());
+  }
+  for (std::size_t index = 0; index < survey.segments.size(); ++index) {
+    const log::SegmentFile& file = survey.segments[index].file;
+    if (file.header && file.header->role == log::Role::robot && !foreign_indexes.contains(index) &&
+        (is_only_robot || directories.contains(file.path.parent_path()))) {
+      indexes.insert(index);
+    }
+  }
+  return indexes;
+}
+
+}  // namespace
+
+Result<Timeline> read_timeline(std::span<const std::filesystem::path> paths, const Query& query) {
+  const auto survey = reconcile::find_input_segments(paths).and_then([&](const auto& segments) {
+    return reconcile::survey_segments(select_segments(segments, query));
+  });
+  const auto robot_names =
+      survey.and_then([&](const Survey& each) { return find_robot(each, query.robot); });
+  if (!robot_names) {
+    return tl::unexpected{robot_names.error()};
+  }
+  EntryCollector collector{*survey, *robot_names, query};
+  for (const std::size_t index : find_robot_segments(*survey, *robot_names, query.robot.empty())) {
+    if (const auto result = collector.read_segment(survey->segments[index].file); !result) {
+      return tl::unexpected{result.error()};
+    }
+  }
+  return Timeline{robot_names->empty() ? "" : robot_names->begin()->second,
+                  collector.take_entries(), survey->input.corrupt_ranges};
+}
+
+}  // namespace mpdgram::timeline

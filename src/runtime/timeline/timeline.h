@@ -1,0 +1,46 @@
+#pragma once
+
+// What happened to one robot, from the logs of the robot and of its gateways.
+
+#include <filesystem>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "runtime/reconcile/survey.h"
+
+namespace mpdgram::timeline {
+
+struct Query {
+  /// A name or a public key. If empty, the only robot that has a log, or that the logs mention.
+  std::string robot;
+  WallTime since = WallTime::min();
+  WallTime until = WallTime::max();  ///< Inclusive.
+};
+
+/// One event, or a run of equal ones. Text that does not apply is empty.
+struct Entry {
+  WallTime time;
+  WallTime end_time;                    ///< Of the last event of a run.
+  log::Role source = log::Role::robot;  ///< The end that logged the event, by its own clock.
+  std::string gateway;
+  std::optional<Epoch> epoch;
+  std::string_view kind;
+  std::string subject;
+  std::string detail;
+  std::uint64_t count = 1;
+  std::optional<SequenceNumber> first_sequence;  ///< Of a gap.
+};
+
+struct Timeline {
+  std::string robot;  ///< Its name if a gateway's log has it, or else its public key, if known.
+  std::vector<Entry> entries;  ///< In order of `time`.
+  std::vector<reconcile::CorruptRange> corrupt_ranges;
+};
+
+/// Reads the segments that are, or are below, `paths`, except those outside the query's time range.
+[[nodiscard]] Result<Timeline> read_timeline(std::span<const std::filesystem::path> paths,
+                                             const Query& query);
+
+}  // namespace mpdgram::timeline

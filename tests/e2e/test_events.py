@@ -1,0 +1,139 @@
+"""`mpdgram events` on the logs of running daemons."""
+
+import json
+import signal
+from datetime import datetime, timedelta
+from pathlib import Path
+
+import pytest
+
+from daemons import wait_until
+
+RELEASE_FILES = Path(__file__).parent / "fixtures" / "release-0.1.0"
+
+OUTAGE_SCENARIO = """
+[[path]]
+name = "lte-a"
+delay_ms = 10
+[[path]]
+name = "lte-b"
+delay_ms = 15
+[[event]]
+at_s = 0.5
+until_s = 0.9
+path = "lte-a"
+state = "blackhole"
+"""
+
+
+def list_events(fleet, *arguments):
+    result = fleet.run_command("events", "--json", *arguments)
+    assert result.returncode == 0, result.stderr
+    return json.loads(result.stdout)["events"]
+
+
+def wait_for_event(fleet, daemon, repeat_action=lambda: None, **fields):
+    """Returns the first event with `fields` about r1 in the log of `daemon`."""
+    arguments = [] if daemon.key.name == "r1" else ["--robot=r1"]
+
+    def find_event():
+        repeat_action()
+        result = fleet.run_command("events", "--json", daemon.state_directory, *arguments)
+        events = json.loads(result.stdout)["events"] if result.returncode == 0 else []
+        return next((event for event in events if fields.items() <= event.items()), None)
+
+    return wait_until(find_event, f"{daemon.key.name} has logged {fields}")
+
+
+def test_outage_of_400_ms_is_in_the_logs_of_both_ends(fleet):
+    key, address = fleet.authorize_robot("r1"), fleet.allocate_address()
+    client, server = fleet.open_application(), fleet.open_application()
+    gateway = fleet.start_gateway(f"--channel=id=1,forward={server.address}")
+    emulator, paths = fleet.start_emulator(OUTAGE_SCENARIO, [gateway])
+    robot = fleet.start_robot(key, [gateway], f"--channel=id=1,listen={address}", *paths)
+    for daemon in (robot, gateway):
+        event = wait_for_event(fleet, daemon, subject="lte-a", detail="up")
+    start_time = datetime.fromisoformat(event["time"]) + timedelta(milliseconds=1)
+
+    def is_outage_logged_by_both():
+        client.send_datagram(b"video", address)
+        server.receive_payloads()
+        events = list_events(fleet, fleet.directory, "--since", start_time.isoformat())
+        return {event["logged_by"] for event in events if event["subject"] == "lte-a"
+                and event["detail"] != "up"} == {"robot", "gateway"}
+
+    emulator.send_signal(signal.SIGUSR1)
+
+    wait_until(is_outage_logged_by_both, "both ends have logged the outage of lte-a")
+
+
+def test_gateway_crash_is_listed_with_its_effects(fleet, link):
+    gateway = link.gateway
+    wait_for_event(fleet, gateway, event="connected")
+
+    gateway.stop(signal.SIGKILL)
+    wait_for_event(fleet, link.robot, lambda: link.client.send_datagram(b"x", link.robot_address),
+                   event="refused", subject="not_connected")
+    fleet.robots_path.write_text(f"r2 {fleet.create_key('r2').public_key}\n")
+    gateway.start()
+    wait_for_event(fleet, link.robot, event="rejected", detail="unauthorized")
+
+    events = iter((event["logged_by"], event["event"], event["subject"] or event["detail"])
+                  for event in list_events(fleet, fleet.directory))
+    for expected_event in [("gateway", "connected", None), ("gateway", "crash", None),
+                           ("robot", "peer", "unreachable"), ("robot", "reset", "timeout")]:
+        assert expected_event in events
+
+
+def test_leases_are_listed_with_the_cause_of_their_end(fleet):
+    keys = [fleet.authorize_operator(name) for name in ("alice", "bob")]
+    link = fleet.start_link()
+    causes = [(signal.SIGTERM, "released"), (signal.SIGKILL, "expired")]
+    for key, (signal_number, cause) in zip(keys, causes):
+        channel = f"--channel=id=1,listen={fleet.allocate_address()}"
+        operator = fleet.start_operator(key, "r1", link.gateways, channel)
+        wait_for_event(fleet, link.robot, event="lease", subject=key.name, detail="acquired")
+
+        operator.stop(signal_number)
+
+        for daemon in (link.robot, link.gateway):
+            wait_for_event(fleet, daemon, event="lease", subject=key.name, detail=cause)
+
+
+def test_robot_option_selects_one_of_several(fleet):
+    keys = [fleet.authorize_robot(name) for name in ("r1", "r2")]
+    gateway = fleet.start_gateway()
+    for key in keys:
+        robot = fleet.start_robot(key, [gateway], "--path", f"name=modem-{key.name}")
+        wait_until(lambda: "modem" in fleet.run_command(
+            "events", gateway.state_directory, "--robot", key.name).stdout, "the path is logged")
+        assert robot.stop() == 0
+
+    assert "choose one with --robot" in fleet.run_command("events", fleet.directory).stderr
+    for selector in ("r2", keys[1].public_key):
+        events = list_events(fleet, fleet.directory, f"--robot={selector}")
+        assert {event["subject"] for event in events if event["event"] == "path"} == {"modem-r2"}
+        assert {event["logged_by"] for event in events} == {"robot", "gateway"}
+
+
+def test_time_range_limits_the_events_of_the_first_release(fleet):
+    events = list_events(fleet, RELEASE_FILES)
+    assert sum(event["count"] for event in events if event["event"] == "gap") == 2
+
+    for time in {event["time"] for event in events}:
+        expected_events = [event for event in events if event["time"] == time]
+        assert expected_events != events
+        time_range = ["--since", time, "--until", time]
+        assert list_events(fleet, RELEASE_FILES, *time_range) == expected_events
+
+
+@pytest.mark.parametrize("arguments, expected_error", [
+    (["--since=yesterday"], "expected a time such as"),
+    (["--since=1h", "--until=2h"], "--since is later than --until"),
+    (["--robot=r9"], 'no connection of the robot "r9"'),
+])
+def test_bad_query_names_the_cause(fleet, arguments, expected_error):
+    result = fleet.run_command("events", RELEASE_FILES, *arguments)
+
+    assert result.returncode == 2
+    assert expected_error in result.stderr
