@@ -52,9 +52,9 @@ If a deadline in a batch has passed, or the kernel refuses segmentation, the dat
 ## Frames
 
 The transport admits a batch whole or not at all, but a UDP application does not mark its frames.
-The daemon treats the datagrams that are waiting together and have kernel timestamps under 250 µs
-apart as one batch. It never waits for more, so a frame that the daemon reads while ffmpeg is still
-writing becomes two batches.
+The first version treated the datagrams that are waiting together and have kernel timestamps under 250 µs
+apart as one batch. It never waited for more, so a frame that the daemon read while ffmpeg was still
+writing became two batches.
 
 ffmpeg sent 309 frames at 1.5 Mbit/s into a 1.2 Mbit/s path; six runs each:
 
@@ -63,9 +63,25 @@ ffmpeg sent 309 frames at 1.5 Mbit/s into a 1.2 Mbit/s path; six runs each:
 | `batch=false` | 79 to 95 | 208 to 226 |
 | `batch=true` | 220 to 231 | 13 to 25 |
 
-A busy machine wakes the daemon later, which favours this method; an idle robot may split more
-frames. Waiting for the RTP marker bit would remove the rest, at the price of parsing payloads and
-of a timer. It was not tried.
+A busy machine wakes the daemon later, which flattered that method. A daemon that wakes at once offers a
+frame's first datagram alone, and the window admits it and refuses the rest. Now a burst waits until no
+datagram has followed for 0.5 ms, but only on a channel that has carried a burst in the last 3 s, so evenly
+spaced commands wait for nothing. A refusal also covers what follows within 3 ms. The two changes were not
+measured separately. Parsing the RTP marker bit was not tried: it would not help other formats.
+
+ffmpeg sent 480 frames at 3 Mbit/s through a 6 s drop to 2.5 Mbit/s; two alternating runs each:
+
+| | Partial frames | Absent frames |
+| --- | --- | --- |
+| No wait | 59, 43 | 15, 23 |
+| Wait, and refuse the rest | 5, 7 | 36, 49 |
+
+## Order between channels
+
+After a 100 ms stall of the robot's daemon, 2 to 3% of the datagrams were dropped as `after_gap`. The daemon
+emptied one socket after the other, so a nearly expired control datagram followed fresh video, and its deadline
+ended the receiver's wait for the video on the slower path. Offering the bursts of all sockets in the order of
+their kernel timestamps gave 100% on time over 21 stalls.
 
 ## Channel header
 
@@ -88,3 +104,10 @@ preferred to sorted order, because appending is the usual edit and then moves no
 can still move a port, so the file of assignments stays as a second defence. On IPv4 loopback, the usual
 case, a hashed 127.x.y.z source adds 24 bits and makes safety independent of both files. The price: an
 application must reply to the source address, not to 127.0.0.1 with the source port.
+
+Elsewhere the fault remained: with `forward=[::1]`, a revoked robot and an empty disk, 100 of 100 commands reached
+another robot. No assignment of 15 bits can prevent that, because an empty disk looks like a first start.
+Refusing only the robots whose hashes collide would refuse 9% of 3,000, and still miss a new robot that collides
+with a revoked one. So a port never identifies a robot now: a reply needs a hashed IP address, which
+`source_network` provides off loopback, or the robot's name in a header. The file of ports no longer bears on
+commands, which is why damaged lines can be skipped and the ports of removed robots reused.
