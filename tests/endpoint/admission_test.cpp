@@ -51,6 +51,26 @@ TEST(AdmissionTest, RejectsUnsupportedVersion) {
   expect_rejection(fleet, RejectionReason::unsupported_version, DropReason::unsupported_version);
 }
 
+TEST(AdmissionTest, RejectsUnknownProfile) {
+  TestFleet fleet;
+  fleet.robots[0].config.policy.profile = static_cast<Profile>(9);
+  fleet.start_all(100ms);
+  expect_rejection(fleet, RejectionReason::unsupported_version, DropReason::unsupported_version);
+}
+
+TEST(AdmissionTest, RejectsUnknownCipher) {
+  TestFleet fleet;
+  fleet.filter = [](TestPacket& packet) {
+    if (packet.is_uplink()) {
+      const auto body = wire::find_option(packet.parse().options, wire::OptionType::handshake);
+      packet.bytes[body.value().data() - packet.bytes.data()] = std::byte{9};
+    }
+    return true;
+  };
+  fleet.start_all(2s);
+  expect_rejection(fleet, RejectionReason::unsupported_version, DropReason::unsupported_version);
+}
+
 TEST(AdmissionTest, FullGatewaySaysSoAndRobotMovesOn) {
   TestFleet fleet{{.robot_count = 20, .gateway_count = 2}};
   fleet.gateways[0].config.max_connections = 3;

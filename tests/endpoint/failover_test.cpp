@@ -80,6 +80,62 @@ INSTANTIATE_TEST_SUITE_P(Faults, GatewayFaultTest,
                          testing::Values(GatewayFault::kill, GatewayFault::pause,
                                          GatewayFault::partition));
 
+TEST(FailoverTest, CrashCostsAtMost300MillisecondsAnd45DatagramsEvenIfAnotherGatewayIsDown) {
+  TestFleet fleet{{.robot_count = 60, .gateway_count = 4, .loss_ratio = 0.002}};
+  fleet.start_all();
+  fleet.start_traffic(5ms);
+  fleet.run_for(1500ms);
+  const TimePoint fault_time = fleet.get_time();
+  fleet.gateways[0].core.reset();
+  fleet.gateways[1].core.reset();
+  fleet.run_for(1s);
+  for (std::size_t index = 0; index < fleet.robots.size(); ++index) {
+    const TestRobot& robot = fleet.robots[index];
+    EXPECT_GE(robot.get_gateway_index(), 2U);
+    EXPECT_LE((find_resumption_time(fleet, index) - fault_time) / 1ms, 300);
+    std::size_t delivery_count = 0;
+    for (const TestGateway& gateway : fleet.gateways) {
+      delivery_count += gateway.count_deliveries(static_cast<PeerId>(index));
+    }
+    EXPECT_LE(robot.offered_count - delivery_count, 45U + 7U);  // Seven may be in flight.
+  }
+}
+
+TEST(FailoverTest, GatewayThatStallsFor100MillisecondsKeepsItsRobots) {
+  TestFleet fleet{{.robot_count = 12, .gateway_count = 2}};
+  start_balanced_fleet(fleet);
+  fleet.start_traffic(5ms);
+  for (int stall_index = 0; stall_index < 3; ++stall_index) {
+    fleet.run_for(1s);
+    fleet.gateways[0].is_paused = true;
+    fleet.run_for(100ms);
+    fleet.resume_node(fleet.gateways[0]);
+  }
+  fleet.run_for(1s);
+  expect_no_reset(fleet);
+}
+
+TEST(FailoverTest, ReachesFallbackSoonAndNeverContactsRetiredGateway) {
+  TestFleet fleet{{.gateway_count = 12}};
+  TestRobot& robot = fleet.robots[0];
+  std::vector<KnownGateway> table;
+  for (const Peer& gateway : robot.config.gateways) {
+    table.push_back({gateway});
+  }
+  table[1].standing = GatewayStanding::retired;
+  table[2].standing = GatewayStanding::fallback;
+  robot.config.gateways.resize(1);
+  fleet.start_traffic(5ms);
+  fleet.start_all();
+  robot.get_core().set_gateways(fleet.get_time(), table);
+  fleet.filter = [](const TestPacket& packet) {
+    EXPECT_NE(packet.get_gateway_index(), 1U);
+    return packet.get_gateway_index() == 2;
+  };
+  fleet.run_for(1s);
+  EXPECT_EQ(robot.get_gateway_index(), 2U);
+}
+
 TEST(FailoverTest, RobotsOfOtherGatewaysLoseNothing) {
   TestFleet fleet{{.robot_count = 60, .gateway_count = 2}};
   fleet.start_all();

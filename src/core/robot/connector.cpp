@@ -20,6 +20,9 @@ constexpr Duration kFailedGatewayDelay = 200ms;
 constexpr Duration kStandbyJoinTimeout = 300ms;
 /// A robot that has not reconnected by this time after a reset is in an outage, not in a move.
 constexpr Duration kMaxReconnectTime = 500ms;
+/// Held datagrams wait this long after Connected, so that a high-priority datagram with which the
+/// application starts each connection precedes them.
+constexpr Duration kConnectedReactionTime = 2ms;
 
 void apply_path(TimePoint now, Session& session, PathId path_id, const LocalPath& path) {
   if (const auto addresses = get_gateway_addresses(path, session.get_peer()); !addresses.empty()) {
@@ -44,7 +47,6 @@ Connector::Connector(TimePoint now, const RobotCoreConfig& config, const LocalPa
       paths_(paths),
       sessions_(sessions),
       random_(random),
-      cause_time_(now - kMaxReconnectTime),
       policy_(now),
       handover_(sessions),
       search_(config, paths, events, random) {
@@ -89,6 +91,9 @@ void Connector::update_state(TimePoint now) {
   if (is_stopped_) {
     return;
   }
+  if (now >= hold_end_time_) {
+    hold_end_time_ = kNever;
+  }
   handover_.update_state(now);
   if (const SearchCause cause = determine_cause(now); cause != cause_) {
     change_cause(now, cause);
@@ -113,6 +118,7 @@ void Connector::update_state(TimePoint now) {
 
 void Connector::stop(TimePoint now) {
   is_stopped_ = true;
+  hold_end_time_ = kNever;
   change_cause(now, SearchCause::none);
   handover_.finish(now);
 }
@@ -120,12 +126,13 @@ void Connector::stop(TimePoint now) {
 TimePoint Connector::get_next_timeout() const {
   const bool has_session = !is_stopped_ && cause_ != SearchCause::disconnected;
   return std::min({search_.get_next_timeout(), handover_.get_next_timeout(), activation_time_,
-                   departure_time_, has_session ? policy_.get_next_timeout() : kNever});
+                   departure_time_, hold_end_time_,
+                   has_session ? policy_.get_next_timeout() : kNever});
 }
 
-bool Connector::is_moving(TimePoint now) const {
+bool Connector::is_moving() const {
   return handover_.is_holding_uplink() || (cause_ == SearchCause::silence && standby_id_) ||
-         (cause_ == SearchCause::disconnected && now - cause_time_ < kMaxReconnectTime);
+         hold_end_time_ != kNever;
 }
 
 SearchCause Connector::determine_cause(TimePoint now) {
@@ -155,6 +162,7 @@ void Connector::change_cause(TimePoint now, SearchCause cause) {
   cause_time_ = now;
   if (cause == SearchCause::disconnected) {
     departure_time_ = kNever;
+    hold_end_time_ = now + kMaxReconnectTime;
     if (!standby_id_ && now - policy_.get_connect_time() < kMinConnectionDuration) {
       search_.defer_gateway(now, latest_gateway_, kFailedGatewayDelay);
     }
@@ -220,6 +228,7 @@ TimePoint Connector::get_activation_time(TimePoint now, const Session& standby) 
 }
 
 void Connector::activate_standby(TimePoint now) {
+  hold_end_time_ = is_moving() ? now + kConnectedReactionTime : kNever;
   handover_.finish(now);
   const ConnectionId old_id = std::exchange(current_id_, *standby_id_);
   standby_id_.reset();

@@ -34,7 +34,7 @@ class Connector {
   /// Returns the connection that takes new datagrams. It may have ended.
   [[nodiscard]] ConnectionId get_current_id() const { return current_id_; }
   /// Returns true if datagrams should wait, as far as their lifetime allows, for a move to end.
-  [[nodiscard]] bool is_moving(TimePoint now) const;
+  [[nodiscard]] bool is_moving() const;
   /// Returns the shortest round-trip time of the newest session.
   [[nodiscard]] Duration get_expected_rtt() const { return expected_rtt_; }
   [[nodiscard]] const GatewayTable& get_gateways() const { return search_.get_gateways(); }
@@ -59,6 +59,7 @@ class Connector {
   TimePoint cause_time_;  ///< When `cause_` last changed.
   bool is_stopped_ = false;
   TimePoint activation_time_ = kNever;
+  TimePoint hold_end_time_ = kNever;
   TimePoint departure_time_ = kNever;  ///< When to leave the only gateway, which is draining.
   /// The gateway, creation time and round-trip time of the newest session.
   PeerId latest_gateway_{};

@@ -14,7 +14,7 @@ class FailoverEvidence {
  public:
   static constexpr unsigned kRequiredRoundCount = 12;
   /// The first rounds form a train, which has two more than the required ones in case of loss.
-  static constexpr Duration kTrainInterval = std::chrono::milliseconds{3};
+  static constexpr Duration kTrainInterval = std::chrono::milliseconds{2};
   static constexpr unsigned kTrainLength = kRequiredRoundCount + 2;
   static constexpr Duration kRoundInterval = std::chrono::milliseconds{20};
   /// A longer time without an answer shows that coverage is intermittent, and restarts the count.

@@ -9,7 +9,7 @@ using namespace std::chrono_literals;
 constexpr Duration kMinDwellTime = 3s;
 constexpr Duration kInvitationLifetime = 3s;
 /// A gateway that stalls for less than this keeps its robots, which then lose next to nothing.
-constexpr Duration kMaxToleratedStall = 130ms;
+constexpr Duration kMaxToleratedStall = 115ms;
 /// After a coverage gap or a change of paths, the subflows may have to join again before the
 /// gateway can answer. This covers several attempts.
 constexpr Duration kRejoinTime = 400ms;

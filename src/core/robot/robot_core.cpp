@@ -51,8 +51,7 @@ class RobotCoreImpl final : public BasicCore<RobotCore> {
   }
 
   SendResult send_batch(TimePoint now, Batch batch, const SendOptions& options) override {
-    release_batches(now);
-    if (!connector_.is_moving(now) || transfer::validate_batch(now, batch, options)) {
+    if (!connector_.is_moving() || transfer::validate_batch(now, batch, options)) {
       return send_to(now, destination_, batch, options);
     }
     const SendId first_send_id = destination_.allocate_send_ids(batch.size());
@@ -169,7 +168,7 @@ class RobotCoreImpl final : public BasicCore<RobotCore> {
     if (held_.empty()) {
       return;
     }
-    const TimePoint horizon = connector_.is_moving(now) ? now + get_transit_time() : kNever;
+    const TimePoint horizon = connector_.is_moving() ? now + get_transit_time() : kNever;
     while (const auto held = held_.pop_due_batch(horizon)) {
       const std::vector<Payload> batch{held->payloads.begin(), held->payloads.end()};
       const auto reason = offer_batch(now, destination_, held->first_send_id, batch, held->options);
