@@ -67,6 +67,11 @@ A connection that the receiver's log does not mention is a contradiction only if
 place it after a crash within an unbroken series of segments, or in an emptied segment. A robot's
 first or last connection to a gateway, lost whole, is therefore only `unverified`.
 
+As a control, a gateway ran on ext4 in a loop device with `fdatasync` disabled, and restarted from a
+copy of the image taken when it was killed. With 4 KiB sectors, `reconcile` found 359 missing records.
+With 512-byte sectors the direct writes had reached the image, and nothing was lost. With `fdatasync`,
+both had no contradiction and nothing unverified.
+
 ## Linear time
 
 A pass took whole connections, and so read all of their gateway's segments. It now takes all
