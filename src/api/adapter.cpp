@@ -4,6 +4,7 @@
 
 #include "api/event_log.h"
 #include "api/forwarding_receiver.h"
+#include "api/standby_view.h"
 #include "core/crypto/aead.h"
 
 namespace mpdgram::api {
@@ -133,7 +134,8 @@ class RobotAdapter final : public EndpointAdapter<Robot, endpoint::RobotCore> {
   runtime::PathRegistry& paths_;
 };
 
-class GatewayAdapter final : public EndpointAdapter<Gateway, endpoint::GatewayCore> {
+class GatewayAdapter final : public EndpointAdapter<Gateway, endpoint::GatewayCore>,
+                             public StandbyView {
  public:
   GatewayAdapter(endpoint::GatewayCore& core, const SocketAddress& listen_address,
                  std::unique_ptr<runtime::Driver> driver)
@@ -144,6 +146,9 @@ class GatewayAdapter final : public EndpointAdapter<Gateway, endpoint::GatewayCo
   }
   [[nodiscard]] SendRate get_send_rate(PeerId robot) const override {
     return get_core().get_send_rate(get_time(), robot);
+  }
+  [[nodiscard]] bool has_standby(PeerId robot) const override {
+    return get_core().has_standby(robot);
   }
   [[nodiscard]] std::optional<PeerId> find_robot(std::string_view name) const override {
     return get_core().find_robot(name);

@@ -17,17 +17,19 @@ TEST(ControlMessageTest, HasDocumentedEncoding) {
                     true,
                     6,
                     {{4, MissCause::too_slow}, {3, MissCause::robot_link_full}, 258ms, true},
+                    {259, false},
                     "r"},
-       "\x11\0\0\0\0\0\0\0\7\2\0\0\0\0\0\0\0\5\1\0\0\0\0\0\0\0\6\4\1\3\2\0\0\1\2\1r"sv},
+       "\x11\0\0\0\0\0\0\0\7\2\0\0\0\0\0\0\0\5\1\0\0\0\0\0\0\0\6\4\1\3\2\0\0\1\2\1\0\0\0\0\0\0\1\3\0r"sv},
       {LeaseStatus{
            {InstanceId{5}, InstallationId{4}}, true, SessionId{7}, 258ms, false, 6, 3ms, "o"},
        "\x12\0\0\0\0\0\0\0\5\0\0\0\0\0\0\0\4\1\0\0\0\0\0\0\0\7\0\0\1\2\0"
        "\0\0\0\0\0\0\0\6\0\0\0\3o"sv},
-      {Command{SessionId{7}, 3, Priority::low, to_payload("p")}, "\x13\0\0\0\0\0\0\0\7\3\2p"sv},
+      {Command{SessionId{7}, 6, 3, Priority::low, to_payload("p")},
+       "\x13\0\0\0\0\0\0\0\7\0\0\0\0\0\0\0\6\3\2p"sv},
       {RelayedDatagram{5, 6, 3, Fragment::first, to_payload("p")},
        "\x14\0\0\0\0\0\0\0\5\0\0\0\0\0\0\0\6\3\1p"sv},
       {RelayedReset{5, ResetReason::timeout}, "\x15\0\0\0\0\0\0\0\5\2"sv},
-      {GatewayAnswer{RequestProgress::forwarded, true}, "\x16\3\1"sv},
+      {GatewayAnswer{RequestProgress::forwarded, true}, "\x16\4\1"sv},
       {RelayedGap{}, "\x17"sv},
       {DropReport{Direction::uplink, MissCause::too_large, 5}, "\x18\1\4\0\0\0\5"sv}};
   for (const auto& [message, expected_bytes] : cases) {
@@ -39,8 +41,9 @@ TEST(ControlMessageTest, HasDocumentedEncoding) {
 }
 
 TEST(ControlMessageTest, AnswersTruncationOtherVersionUnknownTypeAndInvalidFields) {
-  for (const std::string_view bytes : {"\x13\0\0"sv, "\x27"sv, "\x1f"sv,
-                                       "\x13\0\0\0\0\0\0\0\7\3\3"sv, "\x15\0\0\0\0\0\0\0\5\77"sv}) {
+  for (const std::string_view bytes :
+       {"\x13\0\0"sv, "\x27"sv, "\x1f"sv, "\x13\0\0\0\0\0\0\0\7\0\0\0\0\0\0\0\6\3\3"sv,
+        "\x15\0\0\0\0\0\0\0\5\77"sv}) {
     const auto message = decode_control_message(to_payload(bytes));
     ASSERT_FALSE(message) << testing::PrintToString(bytes);
     EXPECT_EQ(message.error().first_byte, bytes.front());

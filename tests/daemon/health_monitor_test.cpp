@@ -28,8 +28,10 @@ class HealthMonitorTest : public testing::Test {
 TEST_F(HealthMonitorTest, ReportsOutageWithinFourIntervalsAndThenRecovery) {
   run_intervals(100, 0);
   run_intervals(4, 10);
-  EXPECT_THAT(monitor.get_health().commands, FieldsAre(100, MissCause::lost));
-  EXPECT_THAT(monitor.get_health().uplink, FieldsAre(100, MissCause::lost));
+  EXPECT_THAT(monitor.get_health().commands, FieldsAre(4, MissCause::lost));
+  EXPECT_THAT(monitor.get_health().uplink, FieldsAre(6, MissCause::lost));
+  monitor.record_reset();
+  EXPECT_EQ(monitor.get_health().uplink.cause, MissCause::disconnected);
   run_intervals(51, 0);
   EXPECT_EQ(monitor.get_health().commands.miss_percent, 0);
   EXPECT_EQ(monitor.get_health().uplink.miss_percent, 0);

@@ -39,8 +39,9 @@ struct SentDatagram {
   }
 };
 
-class FakeGateway final : public Gateway {
+class FakeGateway final : public Gateway, public api::StandbyView {
  public:
+  [[nodiscard]] bool has_standby(PeerId robot) const override { return robot == standby_robot; }
   SendResult send_batch(PeerId peer, Batch batch, const SendOptions& options) override {
     if (is_refusing) {
       return tl::unexpected{Refusal{RefusalReason::would_block}};
@@ -74,6 +75,7 @@ class FakeGateway final : public Gateway {
 
   std::vector<SentDatagram> sent;
   bool is_refusing = false;
+  std::optional<PeerId> standby_robot;
   SendId next_send_id = 0;
 
  private:
@@ -151,7 +153,7 @@ TEST_F(OperatorRelayTest, ForwardsRequestWithAuthenticatedOperatorName) {
 
 TEST_F(OperatorRelayTest, CommandKeepsItsDeadlineAndPriority) {
   grant_lease_to_alice();
-  receive_message(kAlice, Command{kSession, 1, Priority::low, to_payload("go")});
+  receive_message(kAlice, Command{kSession, 0, 1, Priority::low, to_payload("go")});
   const SentDatagram& sent = robot_side.sent.at(0);
   EXPECT_EQ(to_text(sent.decode_message<Command>().payload), "go");
   EXPECT_EQ(sent.options.capture_time, kStart);
@@ -162,7 +164,7 @@ TEST_F(OperatorRelayTest, CommandKeepsItsDeadlineAndPriority) {
 TEST_F(OperatorRelayTest, DropsCommandWithSessionOfAnotherOperator) {
   receive_message(kBob, make_acquisition());
   grant_lease_to_alice();
-  receive_message(kBob, Command{kSession, 1, Priority::high, to_payload("go")});
+  receive_message(kBob, Command{kSession, 0, 1, Priority::high, to_payload("go")});
   EXPECT_THAT(robot_side.sent, IsEmpty());
 }
 
@@ -181,7 +183,7 @@ TEST_F(OperatorRelayTest, ReportsRefusedCommandAsGapBeforeNextCommand) {
   grant_lease_to_alice();
   for (const bool is_refusing : {true, false}) {
     robot_side.is_refusing = is_refusing;
-    receive_message(kAlice, Command{kSession, 1, Priority::high, to_payload("go")});
+    receive_message(kAlice, Command{kSession, 0, 1, Priority::high, to_payload("go")});
   }
   ASSERT_EQ(robot_side.sent.size(), 2);
   EXPECT_TRUE(decode_message_as<RelayedGap>(to_payload(robot_side.sent[0].bytes)));
@@ -202,7 +204,7 @@ TEST_F(OperatorRelayTest, IgnoresOperatorMessagesFromRobot) {
   ASSERT_THAT(robot_side.sent, ElementsAre(testing::Field(&SentDatagram::peer, kOtherRobot)));
   EXPECT_EQ(robot_side.sent[0].decode_message<GatewayAnswer>().progress,
             RequestProgress::not_operator);
-  receive_message(kOtherRobot, Command{kSession, 1, Priority::high, to_payload("go")});
+  receive_message(kOtherRobot, Command{kSession, 0, 1, Priority::high, to_payload("go")});
   EXPECT_THAT(robot_side.sent, IsEmpty());
 }
 
@@ -237,6 +239,32 @@ TEST_F(OperatorRelayTest, RelaysNothingOnNextConnectionWithSameKeyBeforeItsStatu
   EXPECT_THAT(robot_side.sent, IsEmpty());
   EXPECT_THAT(lease_events,
               ElementsAre(Event{kRobot, 1, LeaseChange{"alice"}}, Event{kRobot, 1, LeaseChange{}}));
+}
+
+TEST_F(OperatorRelayTest, CommandsWaitForRobotWithStandbyConnection) {
+  robot_relay.handle_robot_event({kRobot, 1, Reset{}});
+  receive_message(kAlice,
+                  LeaseRequest{.session = kSession, .action = LeaseAction::renew, .name = "r1"});
+  robot_side.standby_robot = kRobot;
+  robot_relay.announce_standbys();
+  run_workers();
+  EXPECT_EQ(operator_side.sent.at(0).decode_message<GatewayAnswer>().progress,
+            RequestProgress::standby);
+  receive_message(kAlice, Command{kSession});
+  EXPECT_THAT(robot_side.sent, IsEmpty());
+  robot_relay.handle_robot_event({kRobot, 2, Connected{}});
+  EXPECT_EQ(robot_side.sent.at(0).decode_message<Command>().session, kSession);
+}
+
+TEST_F(OperatorRelayTest, HidesSessionOfHolderFromOtherOperators) {
+  receive_message(kBob, make_acquisition(SessionId{8}));
+  grant_lease_to_alice();
+  ASSERT_EQ(operator_side.sent.size(), 2);
+  for (const SentDatagram& sent : operator_side.sent) {
+    const auto status =
+        decode_message_as<LeaseStatus>(sent.decode_message<RelayedDatagram>().payload);
+    EXPECT_EQ(status.value().session, sent.peer == kAlice ? kSession : SessionId{});
+  }
 }
 
 TEST_F(OperatorRelayTest, RoleOfKeyDecidesSupervisorFlag) {

@@ -30,7 +30,7 @@ def test_takeover_is_refused_unless_lifetime_covers_both_legs(fleet):
 
     bob = takeover.start_operator("bob", "--timeout-s=30", *path, fields=",lifetime_ms=1000")
     send_command(bob, takeover.link, b"drive")
-    wait_for_cause(takeover, bob, "datagrams to the operator do not arrive", "clock_error_ms")
+    wait_for_cause(takeover, bob, "datagrams to the operator did not arrive", "clock_error_ms")
 
 
 def test_distance_that_grows_during_takeover_is_reported(fleet):
@@ -43,7 +43,7 @@ def test_distance_that_grows_during_takeover_is_reported(fleet):
 
     emulator.send_signal(signal.SIGUSR1)
 
-    wait_for_cause(takeover, alice, "commands do not arrive", "raise lifetime_ms")
+    wait_for_cause(takeover, alice, "commands did not arrive", "raise lifetime_ms")
 
 
 def test_commands_without_application_on_robot_are_reported(fleet):
@@ -51,7 +51,7 @@ def test_commands_without_application_on_robot_are_reported(fleet):
     address = fleet.allocate_address()
     alice = takeover.start_operator("alice", "--timeout-s=30", f"--channel=id=2,listen={address}")
     alice.command_address = address
-    wait_for_cause(takeover, alice, "commands do not arrive", "no application on the robot")
+    wait_for_cause(takeover, alice, "commands did not arrive", "no application on the robot")
 
 
 def test_robot_without_lease_support_is_named_as_cause(fleet, mpdgram_binary):

@@ -70,6 +70,11 @@ class GatewayCoreImpl final : public BasicCore<GatewayCore> {
     return robots_.contains(robot) ? get_rate_to(now, robots_[robot].destination) : SendRate{};
   }
 
+  [[nodiscard]] bool has_standby(PeerId robot) const override {
+    return robots_.contains(robot) &&
+           get_sessions().find_session(robots_[robot].standby_id) != nullptr;
+  }
+
   [[nodiscard]] std::optional<PeerId> find_robot(std::string_view name) const override {
     return robots_.find_by_name(name);
   }

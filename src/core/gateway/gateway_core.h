@@ -38,6 +38,8 @@ class GatewayCore : public EndpointCore {
   [[nodiscard]] virtual SendResult send_batch(TimePoint now, PeerId robot, Batch batch,
                                               const SendOptions& options) = 0;
   [[nodiscard]] virtual SendRate get_send_rate(TimePoint now, PeerId robot) const = 0;
+  /// Returns true if `robot` has a connection that it has not activated.
+  [[nodiscard]] virtual bool has_standby(PeerId robot) const = 0;
   [[nodiscard]] virtual std::optional<PeerId> find_robot(std::string_view name) const = 0;
 
   [[nodiscard]] virtual Result<void> set_profile(TimePoint now, PeerId robot, Profile profile) = 0;

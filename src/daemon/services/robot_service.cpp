@@ -43,7 +43,7 @@ class RobotService final : public Service, public PeerSender {
     return lease_.send_batch(batch, options);
   }
   [[nodiscard]] SendRate get_send_rate(PeerId /*peer*/) const override {
-    return robot_->get_send_rate();
+    return lease_.get_send_rate();
   }
   [[nodiscard]] std::size_t get_max_payload_size(PeerId /*peer*/) const override {
     return find_max_payload_size(*robot_);
@@ -64,6 +64,7 @@ class RobotService final : public Service, public PeerSender {
         extract_gateway_snapshot(snapshot.totals, gateway_name_, state_));
     peer.channels = snapshot.channel_totals;
     peer.operator_name = lease_.get_holder_name(now);
+    peer.connection.send_rate = lease_.get_send_rate();
     peer.takeover = lease_.get_diagnosis(now);
     return snapshot;
   }

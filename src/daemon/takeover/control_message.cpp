@@ -24,10 +24,13 @@ auto tie_fields(DirectionHealth& value) { return std::tie(value.miss_percent, va
 auto tie_fields(TakeoverHealth& value) {
   return std::tie(value.commands, value.uplink, value.base_age, value.has_duplicate);
 }
+auto tie_fields(SendRate& value) {
+  return std::tie(value.bits_per_second, value.is_application_limited);
+}
 auto tie_fields(Unsupported& value) { return std::tie(value.version, value.first_byte); }
 auto tie_fields(LeaseRequest& value) {
   return std::tie(value.session, value.action, value.instance, value.is_supervisor,
-                  value.command_count, value.health, value.name);
+                  value.command_count, value.health, value.operator_rate, value.name);
 }
 auto tie_fields(LeaseStatus& value) {
   return std::tie(value.identity, value.has_duplicate, value.session, value.remaining_time,
@@ -35,7 +38,7 @@ auto tie_fields(LeaseStatus& value) {
                   value.operator_name);
 }
 auto tie_fields(Command& value) {
-  return std::tie(value.session, value.channel, value.priority, value.payload);
+  return std::tie(value.session, value.number, value.channel, value.priority, value.payload);
 }
 auto tie_fields(RelayedDatagram& value) {
   return std::tie(value.epoch, value.sequence, value.channel, value.fragment, value.payload);
@@ -93,7 +96,7 @@ bool is_valid_field(const Field& /*field*/) {
 }
 bool is_valid_field(std::string_view name) { return name.empty() || is_peer_name(name); }
 bool is_valid_field(Fragment fragment) { return fragment <= Fragment::second; }
-bool is_valid_field(LeaseAction action) { return action <= LeaseAction::release; }
+bool is_valid_field(LeaseAction action) { return action <= LeaseAction::renew; }
 bool is_valid_field(RequestProgress progress) { return progress <= RequestProgress::forwarded; }
 bool is_valid_field(Direction direction) { return direction <= Direction::uplink; }
 bool is_valid_field(MissCause value) { return static_cast<std::size_t>(value) < kMissCauseCount; }

@@ -33,9 +33,10 @@ struct Unsupported {
   std::uint8_t first_byte = 0;             ///< Of the message that was not decoded.
 };
 
-enum class LeaseAction : std::uint8_t { query, acquire, release };
+/// A robot treats `renew` as `acquire`. It tells gateways that the operator holds the lease.
+enum class LeaseAction : std::uint8_t { query, acquire, release, renew };
 
-/// Idempotent, and repeated by the operator. `acquire` also renews the lease.
+/// Idempotent, and repeated by the operator.
 struct LeaseRequest {
   SessionId session{};
   LeaseAction action = LeaseAction::query;
@@ -44,6 +45,7 @@ struct LeaseRequest {
   bool is_supervisor = false;       ///< Set by the gateway.
   std::uint64_t command_count = 0;  ///< The commands that the session has sent.
   TakeoverHealth health;
+  SendRate operator_rate;  ///< Set by the gateway to its send rate towards the operator.
   /// To a gateway, the robot's name. To a robot, the operator's, as authenticated by the gateway.
   std::string_view name;
 };
@@ -65,9 +67,10 @@ struct LeaseStatus {
 
 /// An application datagram from an operator, through a gateway, to a robot.
 struct Command {
-  static constexpr std::size_t kHeaderSize = 11;
+  static constexpr std::size_t kHeaderSize = 19;
 
   SessionId session{};
+  std::uint64_t number = 0;  ///< Counts the session's commands from 0.
   ChannelId channel = 0;
   Priority priority = Priority::normal;
   Payload payload;
@@ -92,9 +95,16 @@ struct RelayedReset {
 };
 
 /// What a gateway did with a LeaseRequest, in the order of the request's progress.
-enum class RequestProgress : std::uint8_t { not_operator, unknown_robot, robot_silent, forwarded };
+enum class RequestProgress : std::uint8_t {
+  not_operator,
+  unknown_robot,
+  standby,
+  robot_silent,
+  forwarded
+};
 
-/// A gateway's answer to a LeaseRequest. It sends none for a known robot that is not connected.
+/// A gateway's answer to a LeaseRequest. The holder gets only `standby`, and none is sent for a
+/// known robot that is elsewhere.
 struct GatewayAnswer {
   RequestProgress progress = RequestProgress::forwarded;
   bool is_supervisor = false;  ///< The role of the request's sender.

@@ -41,6 +41,10 @@ void HealthMonitor::record_status(const LeaseStatus& status, Duration age_bound,
   count_missed(Direction::commands, confirmed_count - std::min(confirmed_count, previous_count));
 }
 
+void HealthMonitor::record_reset() {
+  commands_.intervals.back().has_reset = uplink_.intervals.back().has_reset = true;
+}
+
 void HealthMonitor::start_interval() {
   commands_.intervals.push_back();
   uplink_.intervals.push_back();
@@ -55,15 +59,14 @@ TakeoverHealth HealthMonitor::get_health() const {
 
 DirectionHealth HealthMonitor::evaluate_meter(const Meter& meter, Duration base_age) {
   Interval sum;
-  std::uint64_t offered_since_first_miss = 0;
   for (std::size_t index = 0; index < kIntervalCount; ++index) {
     const Interval& interval = meter.intervals[index];
     std::ranges::transform(sum.cause_counts, interval.cause_counts, sum.cause_counts.begin(),
                            std::plus{});
+    sum.has_reset = sum.has_reset || interval.has_reset;
     if (index + kUnsettledIntervalCount < kIntervalCount) {
       sum.offered_count += interval.offered_count;
       sum.missed_count += interval.missed_count;
-      offered_since_first_miss += sum.missed_count > 0 ? interval.offered_count : 0;
     }
   }
   if (sum.missed_count < kMinFaultyMissCount || sum.missed_count <= sum.offered_count / 100) {
@@ -71,7 +74,8 @@ DirectionHealth HealthMonitor::evaluate_meter(const Meter& meter, Duration base_
   }
   const std::uint64_t attributed_count =
       std::accumulate(sum.cause_counts.begin(), sum.cause_counts.end(), std::uint64_t{0});
-  sum.cause_counts[static_cast<std::size_t>(MissCause::lost)] +=
+  sum.cause_counts[static_cast<std::size_t>(sum.has_reset ? MissCause::disconnected
+                                                          : MissCause::lost)] +=
       sum.missed_count - std::min(sum.missed_count, attributed_count);
   auto cause =
       static_cast<MissCause>(std::ranges::max_element(sum.cause_counts) - sum.cause_counts.begin());
@@ -81,7 +85,7 @@ DirectionHealth HealthMonitor::evaluate_meter(const Meter& meter, Duration base_
     cause = MissCause::too_slow;
   }
   const std::uint64_t percent =
-      100 * sum.missed_count / std::max(offered_since_first_miss, sum.missed_count);
+      100 * sum.missed_count / std::max(sum.offered_count, sum.missed_count);
   return {static_cast<std::uint8_t>(percent), cause};
 }
 

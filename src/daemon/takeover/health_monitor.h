@@ -23,6 +23,7 @@ class HealthMonitor {
   }
   /// Records a `status` of the selected robot, which arrived with `age_bound`.
   void record_status(const LeaseStatus& status, Duration age_bound, bool is_own_lease);
+  void record_reset();
   /// Must be called once per request interval.
   void start_interval();
 
@@ -34,6 +35,7 @@ class HealthMonitor {
     std::uint64_t offered_count = 0;
     std::uint64_t missed_count = 0;
     std::array<std::uint64_t, kMissCauseCount> cause_counts{};
+    bool has_reset = false;
   };
   static constexpr std::size_t kIntervalCount = 50;
   static constexpr std::size_t kAgeSampleCount = 5;

@@ -1,6 +1,7 @@
 #include "daemon/takeover/lease.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace mpdgram::daemon {
 
@@ -31,10 +32,19 @@ void Lease::handle_request(TimePoint now, TimePoint send_time, const LeaseReques
       request.command_count - std::min(request.command_count, grant_.command_count);
 }
 
-bool Lease::admit_command(TimePoint now, SessionId session) {
-  const bool is_admitted = is_held(now) && session == grant_.session;
-  grant_.command_count += is_admitted ? 1 : 0;
-  return is_admitted;
+bool Lease::admit_command(TimePoint now, Epoch epoch, const Command& command) {
+  if (!is_held(now) || command.session != grant_.session) {
+    return false;
+  }
+  if (std::exchange(grant_.epoch, epoch) != epoch) {
+    grant_.min_command_number = grant_.max_command_number;
+  }
+  if (command.number < grant_.min_command_number) {
+    return false;
+  }
+  grant_.max_command_number = std::max(grant_.max_command_number, command.number);
+  ++grant_.command_count;
+  return true;
 }
 
 LeaseStatus Lease::get_status(TimePoint now) const {

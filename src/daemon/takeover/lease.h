@@ -18,8 +18,9 @@ class Lease {
   /// `send_time`, so a delayed request cannot prolong it. A supervisor preempts any holder that is
   /// not a supervisor.
   void handle_request(TimePoint now, TimePoint send_time, const LeaseRequest& request);
-  /// Returns true, and counts the command, if `session` holds the lease.
-  [[nodiscard]] bool admit_command(TimePoint now, SessionId session);
+  /// Returns true, and counts `command`, if its session holds the lease and no later command has
+  /// arrived on a connection before that with `epoch`.
+  [[nodiscard]] bool admit_command(TimePoint now, Epoch epoch, const Command& command);
 
   /// The name in the result is valid until the next call of handle_request.
   [[nodiscard]] LeaseStatus get_status(TimePoint now) const;
@@ -38,6 +39,9 @@ class Lease {
     /// The session's commands that have arrived, or that preceded this grant.
     std::uint64_t command_count = 0;
     std::uint64_t missed_command_count = 0;
+    Epoch epoch = 0;  ///< Of the latest command.
+    std::uint64_t min_command_number = 0;
+    std::uint64_t max_command_number = 0;
   };
 
   RobotIdentity identity_;

@@ -79,7 +79,9 @@ std::optional<LeaseRequest> LeaseClient::get_request() const {
     return std::nullopt;
   }
   LeaseRequest request{.session = session_, .name = view_.get_robot_name()};
-  if (phase_ != Phase::querying) {
+  if (phase_ == Phase::holding) {
+    request.action = LeaseAction::renew;
+  } else if (phase_ != Phase::querying) {
     request.action = phase_ == Phase::releasing ? LeaseAction::release : LeaseAction::acquire;
   }
   return request;

@@ -1,7 +1,6 @@
 #include "daemon/takeover/lease_server.h"
 
 #include <algorithm>
-#include <numeric>
 
 #include "api/event_log.h"
 
@@ -51,7 +50,8 @@ void LeaseServer::handle_delivery(const Delivery& delivery) {
     Delivery unwrapped = delivery;
     unwrapped.channel = command->channel;
     unwrapped.payload = command->payload;
-    write_command(lease_.admit_command(now, command->session), unwrapped, get_holder_name(now));
+    write_command(lease_.admit_command(now, delivery.epoch, *command), unwrapped,
+                  get_holder_name(now));
     return;
   }
   delivery.receipt.confirm();
@@ -90,12 +90,19 @@ SendResult LeaseServer::send_batch(Batch batch, const SendOptions& options) {
   return result;
 }
 
+SendRate LeaseServer::get_send_rate() const {
+  const SendRate own_rate = robot_.get_send_rate();
+  return std::ranges::min(own_rate, operator_rate_.value_or(own_rate), {},
+                          &SendRate::bits_per_second);
+}
+
 void LeaseServer::handle_request(TimePoint now, TimePoint send_time, const LeaseRequest& request) {
   lease_.handle_request(now, send_time, request);
   apply_lease_change(now);
   send_status(now);
   if (lease_.is_held_by(now, request)) {
     health_.update_health(now, request.health);
+    operator_rate_ = request.operator_rate;
     drops_.count_drops(Direction::commands, MissCause::not_consumed, take_unconsumed_count());
     drops_.flush_reports([this](const DropReport& report) { return send_message(report); });
   } else if (request.health.has_duplicate) {
@@ -117,6 +124,7 @@ void LeaseServer::apply_lease_change(TimePoint now) {
     return;
   }
   health_.clear_health();
+  operator_rate_.reset();
   drops_ = {};
   (void)take_unconsumed_count();
   TransportPolicy policy = config_.endpoint.policy;
@@ -133,10 +141,13 @@ void LeaseServer::count_refusal(RefusalReason reason, std::uint64_t count) {
 
 /// Returns how many datagrams the ports have failed to pass to applications since the last call.
 std::uint64_t LeaseServer::take_unconsumed_count() {
-  auto dropped = ports_.copy_counters(kOnlyPeer).dropped;
-  dropped[static_cast<std::size_t>(ChannelDropReason::receive_overflow)] = 0;
-  dropped[static_cast<std::size_t>(ChannelDropReason::not_lease_holder)] = 0;
-  const auto count = std::accumulate(dropped.begin(), dropped.end(), std::uint64_t{0});
+  using enum ChannelDropReason;
+  const ChannelCounters& counters = ports_.get_counters(kOnlyPeer);
+  std::uint64_t count = 0;
+  for (const auto reason : {expired, unconfigured_channel, no_destination, port_unreachable,
+                            socket_error, application_stalled, application_overflow}) {
+    count += counters.dropped[static_cast<std::size_t>(reason)];
+  }
   return count - std::exchange(unconsumed_count_, count);
 }
 

@@ -21,6 +21,8 @@ class LeaseServer {
   void handle_tick(TimePoint now) { apply_lease_change(now); }
 
   [[nodiscard]] SendResult send_batch(Batch batch, const SendOptions& options);
+  /// Returns the rate of the slower leg while the lease is held.
+  [[nodiscard]] SendRate get_send_rate() const;
   [[nodiscard]] std::string_view get_holder_name(TimePoint now) const {
     return lease_.get_status(now).operator_name;
   }
@@ -43,6 +45,7 @@ class LeaseServer {
   Lease lease_;
   LeaseView view_;
   HealthReporter health_{"robot"};
+  std::optional<SendRate> operator_rate_;
   DropTally drops_;
   std::uint64_t unconsumed_count_ = 0;
   Epoch epoch_ = 0;  ///< Of the latest connection.

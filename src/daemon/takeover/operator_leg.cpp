@@ -76,6 +76,7 @@ void OperatorLeg::handle_request(const Delivery& delivery, LeaseRequest request)
     return;
   }
   request.is_supervisor = is_supervisor(*gateway.get_peer(delivery.peer));
+  request.operator_rate = gateway.get_send_rate(delivery.peer);
   const RelayBatch batch{{encode_control_message(request)},
                          delivery.get_relay_options(kControlChannel, Priority::high)};
   for (std::size_t index = 0; index < exchange_.get_worker_count(); ++index) {

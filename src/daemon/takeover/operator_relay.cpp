@@ -32,8 +32,19 @@ void OperatorRelay::handle_messages() {
 }
 
 void OperatorRelay::remove_expired_state(TimePoint now) {
-  robot_leg_.remove_expired_state(now);
+  table_.remove_expired_state(now);
+  commands_.retry_waiting_commands();
   exchange_.expire_receipts(now);
+}
+
+std::string_view OperatorRelay::get_lease_holder(PeerId robot) const {
+  const TakeoverTable::Takeover* const takeover = table_.find_takeover(robot);
+  return takeover != nullptr ? takeover->lease.get_holder_name() : std::string_view{};
+}
+
+TakeoverDiagnosis OperatorRelay::get_diagnosis(TimePoint now, PeerId robot) const {
+  const TakeoverTable::Takeover* const takeover = table_.find_takeover(robot);
+  return takeover != nullptr ? takeover->health.get_diagnosis(now) : TakeoverDiagnosis{};
 }
 
 std::optional<ControlMessage> OperatorRelay::accept_control_message(const Delivery& delivery) {

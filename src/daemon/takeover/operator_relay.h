@@ -14,23 +14,21 @@ class OperatorRelay {
   OperatorRelay(Gateway& gateway, const RelayMailboxes& mailboxes, std::size_t worker_index,
                 ChannelCounters& counters, RobotEventHandler handle_lease_change)
       : exchange_(gateway, mailboxes, worker_index, counters),
-        robot_leg_(exchange_, std::move(handle_lease_change)) {}
+        table_(gateway, std::move(handle_lease_change)) {}
 
   void handle_operator_delivery(const Delivery& delivery);
   void handle_operator_event(const Event& event) { operator_leg_.handle_event(event); }
   void handle_robot_delivery(const Delivery& delivery);
   void handle_robot_event(const Event& event) { robot_leg_.handle_event(event); }
+  /// Must follow each run of the endpoint.
+  void announce_standbys() { commands_.announce_standbys(); }
   /// Handles the messages in this worker's mailbox.
   void handle_messages();
   void remove_expired_state(TimePoint now);
 
   /// Returns the operator whom `robot` last reported as its lease's holder, or an empty string.
-  [[nodiscard]] std::string_view get_lease_holder(PeerId robot) const {
-    return robot_leg_.get_lease_holder(robot);
-  }
-  [[nodiscard]] TakeoverDiagnosis get_diagnosis(TimePoint now, PeerId robot) const {
-    return robot_leg_.get_diagnosis(now, robot);
-  }
+  [[nodiscard]] std::string_view get_lease_holder(PeerId robot) const;
+  [[nodiscard]] TakeoverDiagnosis get_diagnosis(TimePoint now, PeerId robot) const;
 
  private:
   /// Decodes `delivery`, or else answers it with Unsupported.
@@ -38,7 +36,9 @@ class OperatorRelay {
 
   RelayExchange exchange_;
   OperatorLeg operator_leg_{exchange_};
-  RobotLeg robot_leg_;
+  TakeoverTable table_;
+  CommandForwarder commands_{exchange_, table_};
+  RobotLeg robot_leg_{exchange_, table_, commands_};
 };
 
 }  // namespace mpdgram::daemon

@@ -16,6 +16,12 @@ bool RelayExchange::post_message(std::size_t worker_index, const RelayMessage& m
   return is_posted;
 }
 
+void RelayExchange::post_to_operator(const OperatorRoute& route, const RelayBatch& batch) {
+  if (!post_message(route.worker_index, ToOperatorLeg{route, worker_index_, batch})) {
+    discard_batch(batch);
+  }
+}
+
 ReceiptId RelayExchange::hold_receipt(const Delivery& delivery) {
   held_receipts_.emplace(next_receipt_number_,
                          HeldReceipt{delivery.receipt, gateway_.get_time() + kReceiptTimeout});

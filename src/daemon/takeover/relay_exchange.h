@@ -76,6 +76,11 @@ class RelayExchange {
 
   /// Returns false if the worker's mailbox is full.
   bool post_message(std::size_t worker_index, const RelayMessage& message);
+  /// Discards `batch` if the mailbox is full.
+  void post_to_operator(const OperatorRoute& route, const RelayBatch& batch);
+  void post_to_operator(const OperatorRoute& route, const ControlMessage& message) {
+    post_to_operator(route, RelayBatch{{encode_control_message(message)}});
+  }
   [[nodiscard]] std::span<const RelayMessage> take_messages() {
     return mailboxes_[worker_index_]->take_messages();
   }

@@ -9,6 +9,8 @@ namespace {
 
 /// The robot answers a request on every tick, so this is several consecutive losses.
 constexpr Duration kSilenceTimeout = std::chrono::milliseconds{400};
+/// After this silence of the robot, its standby connection shows that its gateway has failed.
+constexpr Duration kFailoverSilence = std::chrono::milliseconds{130};
 /// An obstacle is logged once it has lasted longer than an ordinary acquisition or failover.
 constexpr Duration kObstacleLogDelay = std::chrono::seconds{1};
 constexpr Duration kObstacleLogInterval = std::chrono::seconds{5};
@@ -45,6 +47,10 @@ void TakeoverClient::handle_delivery(GatewayLink& link, const Delivery& delivery
     write_stream_events();
   } else if (const auto* answer = std::get_if<GatewayAnswer>(&*message)) {
     link.answer = *answer;
+    if (answer->progress == RequestProgress::standby &&
+        link.endpoint->get_time() - kFailoverSilence > last_arrival_time_) {
+      command_link_ = &link;
+    }
   } else if (const auto* report = std::get_if<DropReport>(&*message)) {
     handle_drop_report(*report, link.name);
   } else if (const auto* unsupported = std::get_if<Unsupported>(&*message)) {
@@ -67,8 +73,8 @@ void TakeoverClient::handle_relayed_datagram(GatewayLink& link, Delivery deliver
   if (!payload) {
     return;
   }
-  robot_link_ = &link;
-  silence_time_ = now + kSilenceTimeout;
+  robot_link_ = command_link_ = &link;
+  last_arrival_time_ = now;
   write_stream_events();
   set_reachability(true);
   if (is_control) {
@@ -160,7 +166,7 @@ void TakeoverClient::handle_tick(TimePoint now) {
     log_message(LogLevel::warning, "{}: waiting: {}", config_.robot_name, obstacle);
     obstacle_log_time_ = now + kObstacleLogInterval;
   }
-  if (now > silence_time_) {
+  if (now - kSilenceTimeout > last_arrival_time_) {
     set_reachability(false);
   }
   monitor_.start_interval();
@@ -175,7 +181,7 @@ SendResult TakeoverClient::send_commands(Batch batch, const SendOptions& options
   const bool is_preempting =
       lease_.is_preemption_pending() && robot_link_->answer && robot_link_->answer->is_supervisor;
   if (lease_.is_holder() || is_preempting) {
-    return commands_.send_commands(*robot_link_, batch, options);
+    return commands_.send_commands(*command_link_, batch, options);
   }
   ports_.reject_without_lease(kOnlyPeer, batch);
   return commands_.refuse_commands(batch, RefusalReason::not_lease_holder);
@@ -204,6 +210,8 @@ void TakeoverClient::write_stream_events() {
       }
       monitor_.count_offered(Direction::uplink, gap->count);
       monitor_.count_missed(Direction::uplink, gap->count);
+    } else if (std::holds_alternative<Reset>(event.detail)) {
+      monitor_.record_reset();
     }
     ports_.handle_event(event, config_.robot_name);
   }

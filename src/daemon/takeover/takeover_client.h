@@ -52,6 +52,7 @@ class TakeoverClient {
   const GatewayLinks& links_;
   PortSet& ports_;
   GatewayLink* robot_link_ = nullptr;
+  GatewayLink* command_link_ = nullptr;  ///< Differs from `robot_link_` during a failover.
   RobotSelector selector_;
   LeaseClient lease_;
   RelayReceiver receiver_;
@@ -60,7 +61,7 @@ class TakeoverClient {
   HealthReporter reporter_;
   std::string incompatibility_;  ///< Describes the latest Unsupported message.
   TimePoint obstacle_log_time_;
-  TimePoint silence_time_ = kNever;
+  TimePoint last_arrival_time_ = kNever;  ///< Of the robot's datagrams.
   bool is_robot_reachable_ = true;
 };
 

@@ -14,6 +14,8 @@ constexpr std::string_view kDuplicateText =
     "two running robots use this robot's key or name; give each robot its own key, and every "
     "gateway the same robots file";
 
+bool is_outage(const DirectionHealth& health) { return health.miss_percent >= kMinDownMissPercent; }
+
 std::string_view get_traffic_name(Direction direction) {
   return direction == Direction::commands ? "commands" : "datagrams to the operator";
 }
@@ -31,7 +33,7 @@ std::string describe_miss_cause(MissCause cause, std::chrono::milliseconds base_
     case MissCause::too_large:
       return "they exceed the payload limit; send smaller datagrams";
     case MissCause::disconnected:
-      return "a leg has no usable path; check the paths in the gateway's status";
+      return "a leg was reset or had no usable path; check the paths in the gateway's status";
     case MissCause::not_lease_holder:
       return "the robot had not confirmed the lease; wait for it";
     case MissCause::not_consumed:
@@ -44,7 +46,7 @@ std::string describe_miss_cause(MissCause cause, std::chrono::milliseconds base_
 
 std::string describe_direction(Direction direction, const TakeoverHealth& health) {
   const DirectionHealth& state = health.get_direction(direction);
-  return fmt::format("{}% of the {} do not arrive: {}", state.miss_percent,
+  return fmt::format("{}% of the {} did not arrive in the last 5 s: {}", state.miss_percent,
                      get_traffic_name(direction),
                      describe_miss_cause(state.cause, health.base_age));
 }
@@ -84,7 +86,9 @@ void HealthReporter::update_health(TimePoint now, const TakeoverHealth& health) 
   for (const Direction direction : kDirections) {
     const DirectionHealth& previous = health_.get_direction(direction);
     const DirectionHealth& latest = health.get_direction(direction);
-    if (latest.miss_percent > 0 && (previous.miss_percent == 0 || previous.cause != latest.cause)) {
+    const bool is_new_fault = previous.miss_percent == 0 || previous.cause != latest.cause ||
+                              (is_outage(latest) && !is_outage(previous));
+    if (latest.miss_percent > 0 && is_new_fault) {
       log_message(LogLevel::warning, "{}: {}", robot_name_, describe_direction(direction, health));
     } else if (latest.miss_percent == 0 && previous.miss_percent > 0) {
       log_message(LogLevel::info, "{}: the {} arrive again", robot_name_,
@@ -109,9 +113,9 @@ TakeoverDiagnosis HealthReporter::get_diagnosis(TimePoint now) const {
     diagnosis.causes.emplace_back(kDuplicateText);
   }
   for (const Direction direction : kDirections) {
-    if (const auto miss_percent = health_.get_direction(direction).miss_percent; miss_percent > 0) {
+    if (const DirectionHealth& state = health_.get_direction(direction); state.miss_percent > 0) {
       diagnosis.causes.push_back(describe_direction(direction, health_));
-      diagnosis.is_down = diagnosis.is_down || miss_percent >= kMinDownMissPercent;
+      diagnosis.is_down = diagnosis.is_down || is_outage(state);
     }
   }
   return diagnosis;
