@@ -21,6 +21,7 @@ set(MPDGRAM_LIBRARY_LAYERS
   src/runtime/ipc
   src/runtime/log
   src/runtime/paths
+  src/runtime/membership
   src/runtime/driver
   src/api
   src/api/client

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "mpdgram/endpoint.h"
+#include "mpdgram/gateway_list.h"
 #include "mpdgram/keys.h"
 #include "mpdgram/policy.h"
 
@@ -57,6 +58,9 @@ class Gateway : public Endpoint {
   /// Replaces the authorized robots, and resets the connections of those that are not listed.
   /// A list with a repeated name or key is an error and changes nothing.
   [[nodiscard]] virtual Result<void> set_robots(const std::vector<Peer>& robots) = 0;
+  /// Publishes `list` to the robots. Fails unless it is valid, and newer than or equal to the
+  /// previous one. Each worker needs the call.
+  [[nodiscard]] virtual Result<void> set_gateway_list(const GatewayList& list) = 0;
 };
 
 [[nodiscard]] Result<std::unique_ptr<Gateway>> open_gateway(const GatewayConfig& config);

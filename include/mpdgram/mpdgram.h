@@ -132,6 +132,9 @@ mpdgram_status mpdgram_gateway_set_weight(mpdgram_endpoint* gateway, mpdgram_pee
 /// Replaces the authorized robots, and resets the connections of those that are not listed.
 mpdgram_status mpdgram_gateway_set_robots(mpdgram_endpoint* gateway, const mpdgram_peer* robots,
                                           size_t robot_count);
+/// Publishes `list` to the robots. Each worker needs the call.
+mpdgram_status mpdgram_gateway_set_gateway_list(mpdgram_endpoint* gateway,
+                                                const mpdgram_gateway_list* list);
 
 // Clients. Sends behave as on a robot. `peer` is MPDGRAM_DEFAULT_PEER unless the daemon is a
 // gateway.

@@ -143,7 +143,7 @@ enum {
   MPDGRAM_EVENT_LEASE_CHANGE,  ///< For a client: the holder of a robot's lease has changed.
 };
 
-/// On a robot, the index into `gateways`. On a gateway, initially the index into `robots`.
+/// Initially the index into `gateways` or `robots`. Later peers get the following values.
 typedef uint32_t mpdgram_peer_id;
 
 typedef struct mpdgram_public_key {
@@ -182,6 +182,18 @@ typedef struct mpdgram_gateway_address {
   mpdgram_public_key public_key;
   const char* address;  ///< "HOST:PORT".
 } mpdgram_gateway_address;
+
+typedef struct mpdgram_gateway_list {
+  size_t struct_size;
+  uint64_t version;  ///< Not 0, and greater after each change.
+  const mpdgram_gateway_address* gateways;
+  size_t gateway_count;
+  size_t gateway_size;  ///< The size of an element of `gateways`.
+  const mpdgram_public_key* revoked_keys;
+  size_t revoked_key_count;
+} mpdgram_gateway_list;
+#define MPDGRAM_GATEWAY_LIST_INIT \
+  { sizeof(mpdgram_gateway_list), 0, NULL, 0, sizeof(mpdgram_gateway_address), NULL, 0 }
 
 typedef struct mpdgram_path_config {
   size_t struct_size;
@@ -391,6 +403,8 @@ typedef struct mpdgram_connection_statistics {
   const mpdgram_path_statistics* const* paths;
   size_t path_count;
   const mpdgram_send_rate* rate;
+  uint64_t gateway_list_version;
+  bool uses_previous_key;
 } mpdgram_connection_statistics;
 
 typedef struct mpdgram_statistics {
@@ -407,4 +421,5 @@ typedef struct mpdgram_statistics {
   size_t connection_count;
   const mpdgram_path_statistics* const* unconnected_paths;
   size_t unconnected_path_count;
+  uint64_t gateway_list_version;
 } mpdgram_statistics;

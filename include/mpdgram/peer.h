@@ -7,9 +7,9 @@
 
 namespace mpdgram {
 
-/// A small integer that stands for one Peer during the whole life of an endpoint. On a robot it is
-/// the index into the list of gateways. On a gateway it starts as the index into the list of
-/// robots, and robots that are authorized later get the following values.
+/// A small integer that stands for one Peer during the whole life of an endpoint. It starts as the
+/// index into the configured gateways or robots. Gateways that are learned later, and robots that
+/// are authorized later, get the following values.
 enum class PeerId : std::uint32_t {};
 
 /// The authenticated identity of the other end of a connection.

@@ -9,15 +9,11 @@
 #include <vector>
 
 #include "mpdgram/endpoint.h"
+#include "mpdgram/gateway_list.h"
 #include "mpdgram/keys.h"
 #include "mpdgram/policy.h"
 
 namespace mpdgram {
-
-struct GatewayAddress {
-  PublicKey public_key;
-  std::string address;  ///< "HOST:PORT".
-};
 
 struct PathConfig {
   std::string name;  ///< Unique, of at most 48 bytes, and without "/".
@@ -37,6 +33,7 @@ struct RobotConfig {
   PrivateKey private_key;
   /// Holds the logs and the epoch counter. Created if missing.
   std::filesystem::path state_directory;
+  /// The robot learns further gateways from these, and keeps them in `state_directory`.
   std::vector<GatewayAddress> gateways;
   std::vector<PathConfig> paths;
   TransportPolicy policy;

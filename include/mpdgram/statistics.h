@@ -103,6 +103,9 @@ struct ConnectionStatistics {
   SendRate send_rate;
   DatagramCounters datagrams;
   std::vector<PathStatistics> paths;
+  std::uint64_t gateway_list_version = 0;  ///< Of the robot's list. 0: it has none.
+  /// On a gateway: the robot connected to a previous key, and has not learned the current one.
+  bool uses_previous_key = false;
 };
 
 struct Statistics {
@@ -121,6 +124,8 @@ struct Statistics {
   std::vector<ConnectionStatistics> connections;
   /// A robot's paths that have no subflow, with the reason in `status`.
   std::vector<PathStatistics> unconnected_paths;
+  /// Of the list that a gateway publishes, or that a robot has learned. 0: there is none.
+  std::uint64_t gateway_list_version = 0;
 };
 
 [[nodiscard]] std::string_view to_string(PathStatus status);

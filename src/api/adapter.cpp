@@ -6,6 +6,7 @@
 #include "api/forwarding_receiver.h"
 #include "api/standby_view.h"
 #include "core/crypto/aead.h"
+#include "runtime/membership/gateway_list_text.h"
 
 namespace mpdgram::api {
 namespace {
@@ -161,12 +162,20 @@ class GatewayAdapter final : public EndpointAdapter<Gateway, endpoint::GatewayCo
   Result<void> set_weight(PeerId robot, unsigned weight) override {
     return flush_after(get_core().set_weight(get_time(), robot, weight));
   }
+  Result<void> set_gateway_list(const GatewayList& list) override {
+    return runtime::validate_successor(list, gateway_list_).map([&] {
+      gateway_list_ = list;
+      get_core().publish_gateway_list(get_time(), list, runtime::format_gateway_list(list));
+      flush();
+    });
+  }
   Result<void> set_robots(const std::vector<Peer>& robots) override {
     return flush_after(get_core().set_robots(get_time(), robots));
   }
 
  private:
   SocketAddress listen_address_;
+  GatewayList gateway_list_;
 };
 
 }  // namespace

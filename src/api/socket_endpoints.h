@@ -5,11 +5,13 @@
 #include "mpdgram/gateway.h"
 #include "mpdgram/robot.h"
 #include "runtime/io/clock.h"
+#include "runtime/membership/gateway_learner.h"
 
 namespace mpdgram::api {
 
-[[nodiscard]] Result<std::unique_ptr<Robot>> open_socket_robot(const RobotConfig& config,
-                                                               const io::Clock& clock);
+/// Without `membership.store`, the robot has its own, in its state directory.
+[[nodiscard]] Result<std::unique_ptr<Robot>> open_socket_robot(
+    const RobotConfig& config, const io::Clock& clock, runtime::MembershipOptions membership = {});
 
 [[nodiscard]] Result<std::vector<std::unique_ptr<Gateway>>> open_socket_gateways(
     const GatewayConfig& config, std::size_t worker_count, const io::Clock& clock);

@@ -5,6 +5,7 @@
 #include "runtime/driver/path_binder.h"
 #include "runtime/driver/socket_driver.h"
 #include "runtime/driver/system_random_source.h"
+#include "runtime/log/diagnostics.h"
 #include "runtime/log/epoch_store.h"
 #include "runtime/paths/path_monitor.h"
 
@@ -18,32 +19,23 @@ class RobotDriver final : public runtime::SocketDriver {
   RobotDriver(std::unique_ptr<RandomSource> random, endpoint::RobotCore& core,
               std::unique_ptr<endpoint::EndpointCore> core_owner,
               runtime::DriverResources resources, const runtime::DriverOptions& options,
-              log::EpochStore epoch_store)
+              log::EpochStore epoch_store, runtime::GatewayLearner learner)
       : runtime::SocketDriver(std::move(random), std::move(core_owner), std::move(resources),
                               options),
         core_(core),
         epoch_store_(std::move(epoch_store)),
+        learner_(std::move(learner)),
         registry_(core),
         binder_(core, get_sockets(), registry_, options.dscp) {}
 
   [[nodiscard]] runtime::PathRegistry& get_registry() { return registry_; }
 
-  /// Sets the paths and their destinations. Working subflows are not affected by a later call.
-  [[nodiscard]] Result<void> set_selectors(std::vector<runtime::PathSelector> selectors,
-                                           const std::filesystem::path& state_directory) {
-    if (monitor_) {
-      monitor_->set_selectors(std::move(selectors));
-      return {};
-    }
-    if (const auto paths = runtime::find_static_paths(selectors)) {
-      return binder_.update_paths(get_time(), *paths);
-    }
-    return runtime::PathMonitor::start(std::move(selectors), state_directory)
-        .and_then([this](std::unique_ptr<runtime::PathMonitor> monitor) {
-          monitor_ = std::move(monitor);
-          return add_extra_descriptor(monitor_->get_descriptor());
-        })
-        .and_then([this] { return apply_monitored_paths(get_time()); });
+  [[nodiscard]] Result<void> start_paths(std::vector<runtime::PathSelector> selectors,
+                                         const std::filesystem::path& state_directory) {
+    configured_selectors_ = std::move(selectors);
+    state_directory_ = state_directory;
+    static_cast<void>(learner_.update_gateways(get_time()));
+    return apply_selectors();
   }
 
   void complete_statistics(Statistics& statistics) const override {
@@ -52,15 +44,41 @@ class RobotDriver final : public runtime::SocketDriver {
     if (statistics.log_error.empty() && epoch_store_.get_error()) {
       statistics.log_error = epoch_store_.get_error()->message;
     }
+    if (statistics.log_error.empty()) {
+      statistics.log_error = learner_.get_store().get_error();
+    }
   }
 
  private:
+  /// Passes the destinations of all known gateways to the paths. Working subflows are not affected.
+  [[nodiscard]] Result<void> apply_selectors() {
+    auto selectors = learner_.extend_selectors(configured_selectors_);
+    if (monitor_) {
+      monitor_->set_selectors(std::move(selectors));
+      return {};
+    }
+    if (const auto paths = runtime::find_static_paths(selectors)) {
+      return binder_.update_paths(get_time(), *paths);
+    }
+    return runtime::PathMonitor::start(std::move(selectors), state_directory_)
+        .and_then([this](std::unique_ptr<runtime::PathMonitor> monitor) {
+          monitor_ = std::move(monitor);
+          return add_extra_descriptor(monitor_->get_descriptor());
+        })
+        .and_then([this] { return apply_monitored_paths(get_time()); });
+  }
+
   Result<void> apply_monitored_paths(TimePoint now) {
     const auto paths = monitor_->poll_paths();
     return paths ? binder_.update_paths(now, *paths) : Result<void>{};
   }
 
   void process_extra_inputs(TimePoint now, bool is_readable) override {
+    if (learner_.update_gateways(now)) {
+      if (const auto result = apply_selectors(); !result) {
+        log::report_diagnostic(log::Severity::warning, result.error().message);
+      }
+    }
     if (is_readable) {
       // Statistics show a path without a socket as down, and the monitor's next result retries it.
       apply_monitored_paths(now);
@@ -73,6 +91,9 @@ class RobotDriver final : public runtime::SocketDriver {
 
   endpoint::RobotCore& core_;
   log::EpochStore epoch_store_;
+  runtime::GatewayLearner learner_;
+  std::vector<runtime::PathSelector> configured_selectors_;
+  std::filesystem::path state_directory_;
   runtime::PathRegistry registry_;
   runtime::PathBinder binder_;
   std::unique_ptr<runtime::PathMonitor> monitor_;
@@ -104,8 +125,8 @@ endpoint::RobotCoreConfig make_core_config(const RobotConfig& config, Epoch firs
 
 }  // namespace
 
-Result<std::unique_ptr<Robot>> open_socket_robot(const RobotConfig& config,
-                                                 const io::Clock& clock) {
+Result<std::unique_ptr<Robot>> open_socket_robot(const RobotConfig& config, const io::Clock& clock,
+                                                 runtime::MembershipOptions membership) {
   auto selectors = runtime::make_path_selectors(config);
   if (!selectors) {
     return tl::unexpected{selectors.error()};
@@ -130,10 +151,14 @@ Result<std::unique_ptr<Robot>> open_socket_robot(const RobotConfig& config,
   endpoint::RobotCore& core = **core_owner;
   const runtime::DriverOptions options{
       clock, kBatchCapacity, config.policy.stated_clock_error.has_value(), config.policy.dscp};
-  auto driver =
-      std::make_unique<RobotDriver>(std::move(random), core, std::move(*core_owner),
-                                    std::move(*resources), options, std::move(epoch_store));
-  return driver->set_selectors(std::move(*selectors), config.state_directory).map([&] {
+  if (!membership.store) {
+    membership.store = std::make_shared<runtime::GatewayStore>(config.state_directory);
+  }
+  auto driver = std::make_unique<RobotDriver>(
+      std::move(random), core, std::move(*core_owner), std::move(*resources), options,
+      std::move(epoch_store),
+      runtime::GatewayLearner{core, config.gateways, std::move(membership)});
+  return driver->start_paths(std::move(*selectors), config.state_directory).map([&] {
     driver->process();
     runtime::PathRegistry& registry = driver->get_registry();
     return make_robot_adapter(core, registry, std::move(driver));

@@ -3,6 +3,8 @@ mpdgram_add_test(api
           path_discovery_test.cpp tick_policy_test.cpp worker_sockets_test.cpp
   DEPENDS mpdgram_api)
 
+mpdgram_add_test(gateway_learning SOURCES membership_test.cpp DEPENDS mpdgram_api)
+
 mpdgram_add_test(steady_state SOURCES steady_state_test.cpp DEPENDS mpdgram_api OpenSSL::Crypto)
 target_link_options(steady_state_test PRIVATE LINKER:--wrap=_Znwm,--wrap=pthread_mutex_lock)
 

@@ -14,6 +14,7 @@ using Byte = unsigned char;
 
 }  // namespace
 
+// NOLINTBEGIN(readability-function-size): the parameters are those of ipsec-mb.
 extern "C" {
 
 void aes_gcm_pre_256_sse(const Byte* key, Byte* key_data) {
@@ -49,3 +50,4 @@ void aes_gcm_dec_256_sse(const Byte* key_data, Byte* context, Byte* output, cons
 }
 
 }  // extern "C"
+// NOLINTEND(readability-function-size)

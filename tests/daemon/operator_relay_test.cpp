@@ -71,6 +71,7 @@ class FakeGateway final : public Gateway, public api::StandbyView {
   MOCK_METHOD(SocketAddress, get_listen_address, (), (const, override));
   MOCK_METHOD(Result<void>, set_profile, (PeerId, Profile), (override));
   MOCK_METHOD(Result<void>, set_weight, (PeerId, unsigned), (override));
+  MOCK_METHOD(Result<void>, set_gateway_list, (const GatewayList&), (override));
   MOCK_METHOD(Result<void>, set_robots, (const std::vector<Peer>&), (override));
 
   std::vector<SentDatagram> sent;

@@ -188,3 +188,14 @@ def test_robot_connects_to_exactly_one_worker(unopened_pair):
     unopened_pair.send_until_accepted(unopened_pair.robot.send, b"frame")
     unopened_pair.drive_until(lambda: any(unopened_pair.datagrams.values()))
     assert sorted(len(worker.get_statistics().connections) for worker in workers) == [0, 0, 1]
+
+
+def test_robot_learns_gateway_list(pair):
+    listed_key, revoked_key = (mpdgram.PrivateKey.generate().derive_public_key() for _ in range(2))
+    gateways = [mpdgram.GatewayAddress(listed_key, pair.gateway.get_listen_address())]
+    with pytest.raises(mpdgram.Error, match="is revoked"):
+        pair.gateway.set_gateway_list(mpdgram.GatewayList(1, gateways, [revoked_key, listed_key]))
+    pair.gateway.set_gateway_list(mpdgram.GatewayList(2**40, gateways, [revoked_key]))
+    pair.drive_until(lambda: get_connection(pair.gateway).gateway_list_version == 2**40)
+    assert pair.robot.get_statistics().gateway_list_version == 2**40
+    assert pair.robot.get_peer(1) == mpdgram.Peer(gateways[0].address, listed_key)

@@ -14,6 +14,7 @@ def get_error_code(function, *arguments, **settings):
     "settings, expected_code",
     [
         ({"max_connections": 0}, ErrorCode.INVALID_ARGUMENT),
+        ({"private_key": PrivateKey(bytes(32))}, ErrorCode.INVALID_KEY),
         ({"listen": "192.0.2.1:0"}, ErrorCode.ADDRESS_UNAVAILABLE),
     ],
 )
@@ -27,10 +28,14 @@ def test_resource_of_another_endpoint(pair, tmp_path):
     assert get_error_code(pair.open_robot) == ErrorCode.STATE_DIRECTORY_IN_USE
     code = get_error_code(pair.open_gateway, listen=address, state_directory=tmp_path / "other")
     assert code == ErrorCode.ADDRESS_IN_USE
+    paths = [mpdgram.PathConfig("lte", bind=address)]
+    code = get_error_code(pair.open_robot, paths=paths, state_directory=tmp_path / "other")
+    assert code == ErrorCode.ADDRESS_IN_USE
 
 
 def test_key_failures(tmp_path):
     path = tmp_path / "key"
+    assert get_error_code(PrivateKey.load, path) == ErrorCode.NOT_FOUND
     for content in ("", "text", "\0"):
         path.write_text(content)
         assert get_error_code(PrivateKey.load, path) == ErrorCode.INVALID_KEY
@@ -40,3 +45,9 @@ def test_key_failures(tmp_path):
 
 def test_unknown_name(pair):
     assert get_error_code(pair.gateway.find_robot, "robot-2") == ErrorCode.NOT_FOUND
+    assert get_error_code(pair.robot.set_path_priority, "wifi", 1) == ErrorCode.NOT_FOUND
+
+
+def test_setting_without_connection(unopened_pair):
+    unopened_pair.open_gateway()
+    assert get_error_code(unopened_pair.gateway.set_weight, 0, 2) == ErrorCode.NOT_CONNECTED

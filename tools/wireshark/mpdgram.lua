@@ -243,6 +243,11 @@ option_parsers[125] = define_suboptions({
   define_option("phase", "Phase Notice",
     define_integer("phase.phase", "Phase", 1, { [0] = "standby", "active", "leaving", "flushed" }),
     define_integer("phase.sent_count", "Datagrams sent", 6)),
+  define_option("list_version", "Gateway List Version",
+    define_integer("list_version.version", "Version", 8)),
+  define_option("list_fragment", "Gateway List Fragment",
+    define_integer("list_fragment.last", "Last", 1),
+    define_bytes("list_fragment.data", "Encrypted data")),
 })
 
 option_parsers[126] = define_option("handshake", "Handshake", define_bytes("handshake.data", "Data"))

@@ -124,6 +124,13 @@ ClientConfig read_client_config(const mpdgram_client_config* caller_config) {
   };
 }
 
+GatewayList read_gateway_list(const mpdgram_gateway_list* caller_list) {
+  const auto input = read_versioned(caller_list, MPDGRAM_GATEWAY_LIST_INIT, "list");
+  return {input.version, read_gateways(input.gateways, input.gateway_count, input.gateway_size),
+          read_array(input.revoked_keys, input.revoked_key_count, "revoked_keys",
+                     [](const mpdgram_public_key& key) { return std::bit_cast<PublicKey>(key); })};
+}
+
 std::vector<Peer> read_robots(const mpdgram_peer* robots, std::size_t robot_count) {
   return read_array(robots, robot_count, "robots", [](const mpdgram_peer& robot) {
     return Peer{read_string(robot.name), std::bit_cast<PublicKey>(robot.public_key)};

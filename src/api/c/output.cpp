@@ -144,6 +144,8 @@ const mpdgram_connection_statistics* convert_connection(Arena& arena,
       .paths = convert_paths(arena, connection.paths),
       .path_count = connection.paths.size(),
       .rate = store_struct(arena, convert_send_rate(connection.send_rate)),
+      .gateway_list_version = connection.gateway_list_version,
+      .uses_previous_key = connection.uses_previous_key,
   };
   return store_struct(arena, output);
 }
@@ -188,6 +190,7 @@ const mpdgram_statistics* convert_statistics(Arena& arena, const Statistics& sta
       .connection_count = statistics.connections.size(),
       .unconnected_paths = convert_paths(arena, statistics.unconnected_paths),
       .unconnected_path_count = statistics.unconnected_paths.size(),
+      .gateway_list_version = statistics.gateway_list_version,
   };
   return store_struct(arena, output);
 }

@@ -94,5 +94,11 @@ mpdgram_status mpdgram_client_is_gateway_client(const mpdgram_endpoint* client, 
       [&] { *require_pointer(result, "result") = require_client(client).is_gateway_client(); });
 }
 
+mpdgram_status mpdgram_gateway_set_gateway_list(mpdgram_endpoint* gateway,
+                                                const mpdgram_gateway_list* list) {
+  return guard_call(
+      [&] { unwrap_result(require_gateway(gateway).set_gateway_list(read_gateway_list(list))); });
+}
+
 }  // extern "C"
 }  // namespace mpdgram::api::c

@@ -151,6 +151,16 @@ void Connection::send_message(TimePoint now, const ControlMessage& message) {
   run_control_plane(now);
 }
 
+void Connection::offer_gateway_list(std::shared_ptr<const PublishedGatewayList> list) {
+  // The next maintenance sends it, which spreads a whole fleet's transfers over that interval.
+  state_.gateway_list.offer_list(std::move(list));
+}
+
+void Connection::announce_gateway_list_version(TimePoint now, std::uint64_t version) {
+  state_.gateway_list.announce_version(version);
+  run_control_plane(now);
+}
+
 void Connection::set_profile(TimePoint now, Profile profile) {
   set_setting(now, wire::SettingKind::profile, static_cast<std::uint8_t>(profile));
 }
@@ -231,6 +241,7 @@ ConnectionStatistics Connection::get_statistics(TimePoint now) const {
                                   .epoch = state_.config.transfer.epoch,
                                   .profile = state_.settings.get_profile(),
                                   .weight = state_.settings.get_weight()};
+  statistics.gateway_list_version = state_.gateway_list.get_robot_version().value_or(0);
   state_.transfer.fill_statistics(now, statistics);
   for (std::size_t reason = 0; reason < kDropReasonCount; ++reason) {
     statistics.datagrams.dropped[reason] += drop_counts_[reason];

@@ -64,6 +64,15 @@ class Connection {
   void advertise_addresses(TimePoint now, std::span<const SocketAddress> addresses);
   /// Repeats `message` until the peer confirms it or a message with the same subject follows.
   void send_message(TimePoint now, const ControlMessage& message);
+  /// See GatewayListExchange. A gateway offers its list; the other calls are a robot's.
+  void offer_gateway_list(std::shared_ptr<const PublishedGatewayList> list);
+  void announce_gateway_list_version(TimePoint now, std::uint64_t version);
+  [[nodiscard]] std::optional<std::string> poll_gateway_list() {
+    return state_.gateway_list.poll_list();
+  }
+  [[nodiscard]] const GatewayListExchange& get_gateway_list_exchange() const {
+    return state_.gateway_list;
+  }
   /// These settings apply at both ends.
   void set_profile(TimePoint now, Profile profile);
   void set_weight(TimePoint now, std::uint8_t weight);

@@ -6,6 +6,7 @@
 #include "core/connection/connection_config.h"
 #include "core/connection/control_inbox.h"
 #include "core/connection/control_outbox.h"
+#include "core/connection/gateway_list_exchange.h"
 #include "core/connection/multipath_hmac.h"
 #include "core/connection/path_set.h"
 #include "core/connection/shared_settings.h"
@@ -49,6 +50,7 @@ struct ConnectionState {
   SharedSettings settings;
   std::optional<wire::MoveRequest> move_request;
   wire::PhaseNotice peer_phase;
+  GatewayListExchange gateway_list{secret, outbox};
 };
 
 }  // namespace mpdgram::connection

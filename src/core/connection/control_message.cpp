@@ -20,6 +20,12 @@ struct SubjectVisitor {
   }
   Subject operator()(const wire::MoveRequest& /*message*/) const { return {Subject::Kind::move}; }
   Subject operator()(const wire::PhaseNotice& /*message*/) const { return {Subject::Kind::phase}; }
+  Subject operator()(const wire::GatewayListVersion& /*message*/) const {
+    return {Subject::Kind::gateway_list};
+  }
+  Subject operator()(const wire::GatewayListFragment& /*message*/) const {
+    return {Subject::Kind::gateway_list};
+  }
 };
 
 }  // namespace

@@ -18,11 +18,12 @@ struct PriorityUpdate {
 };
 
 using ControlMessage = std::variant<wire::MpAddAddress, wire::MpRemoveAddress, PriorityUpdate,
-                                    wire::Setting, wire::MoveRequest, wire::PhaseNotice>;
+                                    wire::Setting, wire::MoveRequest, wire::PhaseNotice,
+                                    wire::GatewayListVersion, wire::GatewayListFragment>;
 
 /// What a message is about. It supersedes earlier messages with an equal subject.
 struct Subject {
-  enum class Kind : std::uint8_t { address, priority, setting, move, phase };
+  enum class Kind : std::uint8_t { address, priority, setting, move, phase, gateway_list };
 
   Kind kind = Kind::address;
   std::uint8_t index = 0;  ///< The Address ID, PathSlot or SettingKind.

@@ -51,6 +51,18 @@ struct MessageHandler {
 
   void operator()(const wire::MoveRequest& message) const { state.move_request = message; }
   void operator()(const wire::PhaseNotice& message) const { state.peer_phase = message; }
+
+  void operator()(const wire::GatewayListVersion& message) const {
+    if (!state.is_robot()) {
+      state.gateway_list.handle_version(message.version);
+    }
+  }
+
+  void operator()(const wire::GatewayListFragment& message) const {
+    if (state.is_robot()) {
+      state.gateway_list.handle_fragment(message);
+    }
+  }
 };
 
 void handle_message(TimePoint now, ConnectionState& state, const ReceivedMessage& received,

@@ -128,6 +128,7 @@ struct MessageEncoder {
 
 std::optional<Transmit> poll_message(TimePoint now, ConnectionState& state,
                                      std::span<std::byte> buffer) {
+  state.gateway_list.queue_fragment();
   ControlOutbox::Entry* entry = state.outbox.find_due_entry(now);
   if (entry == nullptr) {
     return std::nullopt;

@@ -31,7 +31,8 @@ struct Destination {
 /// A default-constructed key would work, and anybody could impersonate its owner.
 [[nodiscard]] inline Result<void> validate_private_key(const PrivateKey& key) {
   if (key.bytes == PrivateKey{}.bytes) {
-    return make_error("the private key is not set: all of its bytes are zero");
+    return make_error(ErrorCode::invalid_key,
+                      "the private key is not set: all of its bytes are zero");
   }
   return {};
 }

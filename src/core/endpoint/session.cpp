@@ -35,6 +35,7 @@ Session::Session(TimePoint now, const SessionSetup& setup, SessionContext& conte
       peer_(setup.config.transfer.peer),
       epoch_(setup.config.transfer.epoch),
       is_robot_(setup.config.transfer.is_robot),
+      uses_previous_key_(setup.uses_previous_key),
       peer_version_(setup.peer_version),
       state_deadline_(now + kConnectTimeout +
                       kConnectRoundTripCount * (now - setup.first_subflow.send_time)),
@@ -162,6 +163,7 @@ void Session::count_refusals(RefusalReason reason, std::uint64_t count) {
 
 ConnectionStatistics Session::get_statistics(TimePoint now) const {
   ConnectionStatistics statistics = connection_.get_statistics(now);
+  statistics.uses_previous_key = uses_previous_key_;
   statistics.is_reachable = is_reachable_;
   add_counters(refusals_, statistics.datagrams);
   return statistics;

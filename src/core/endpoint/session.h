@@ -34,6 +34,8 @@ struct SessionSetup {
   SoftwareVersion peer_version{};
   /// On a robot: what a gateway that has lost the connection's state answers with.
   std::optional<crypto::Tag> reset_token;
+  /// On a gateway: whether `gateway_key` is not its current key.
+  bool uses_previous_key = false;
 };
 
 enum class SessionState : std::uint8_t {
@@ -119,6 +121,7 @@ class Session {
   SessionState state_ = SessionState::connecting;
   wire::Phase phase_ = wire::Phase::standby;
   bool is_robot_;
+  bool uses_previous_key_;
   bool is_reachable_ = true;
   bool is_resident_ = false;
   bool is_leaving_ = false;

@@ -1,6 +1,7 @@
 #include "core/gateway/gateway_core.h"
 
 #include "core/endpoint/basic_core.h"
+#include "core/gateway/gateway_list_publisher.h"
 #include "core/gateway/listener.h"
 
 namespace mpdgram::endpoint {
@@ -13,6 +14,7 @@ class GatewayCoreImpl final : public BasicCore<GatewayCore> {
  public:
   GatewayCoreImpl(const GatewayCoreConfig& config, RandomSource& random)
       : BasicCore(random, config.robot_count),
+        publisher_(derive_public_key(config.private_keys.front())),
         rebalancer_(robots_, get_sessions(), get_resident_count(), config.worker_count),
         listener_(config, robots_, get_sessions(), rebalancer_, random) {}
 
@@ -108,6 +110,17 @@ class GatewayCoreImpl final : public BasicCore<GatewayCore> {
     });
   }
 
+  void publish_gateway_list(TimePoint now, const GatewayList& list, std::string text) override {
+    publisher_.set_list(list, std::move(text));
+    get_sessions().modify_sessions(now, [&](Session& session) { publisher_.offer_list(session); });
+  }
+
+  [[nodiscard]] Statistics get_statistics(TimePoint now) const override {
+    Statistics statistics = BasicCore::get_statistics(now);
+    publisher_.complete_statistics(statistics);
+    return statistics;
+  }
+
   void close(TimePoint now) override {
     if (is_closing()) {
       return;
@@ -131,20 +144,26 @@ class GatewayCoreImpl final : public BasicCore<GatewayCore> {
     const ConnectionId id = std::exchange(robot.standby_id, {});
     get_sessions().abort_session(now, std::exchange(robot.destination.connection_id, id),
                                  ResetReason::superseded);
-    get_sessions().modify_session(now, id, [&](Session& session) { session.activate(now); });
+    get_sessions().modify_session(now, id, [&](Session& session) {
+      session.activate(now);
+      publisher_.offer_list(session);
+    });
   }
 
   template <typename Operation>
   Result<void> modify_robot_session(TimePoint now, PeerId robot, Operation operation) {
     if (!robots_.contains(robot)) {
-      return make_error("no robot has the PeerId {}", static_cast<std::uint32_t>(robot));
+      return make_error(ErrorCode::not_found, "no robot has the PeerId {}",
+                        static_cast<std::uint32_t>(robot));
     }
     if (!get_sessions().modify_session(now, robots_[robot].destination.connection_id, operation)) {
-      return make_error("the robot '{}' is not connected", robots_[robot].identity.name);
+      return make_error(ErrorCode::not_connected, "the robot '{}' is not connected",
+                        robots_[robot].identity.name);
     }
     return {};
   }
 
+  GatewayListPublisher publisher_;
   RobotRegistry robots_;
   Rebalancer rebalancer_;
   Listener listener_;

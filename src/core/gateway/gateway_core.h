@@ -45,6 +45,8 @@ class GatewayCore : public EndpointCore {
   [[nodiscard]] virtual Result<void> set_profile(TimePoint now, PeerId robot, Profile profile) = 0;
   [[nodiscard]] virtual Result<void> set_weight(TimePoint now, PeerId robot, unsigned weight) = 0;
   [[nodiscard]] virtual Result<void> set_robots(TimePoint now, const std::vector<Peer>& robots) = 0;
+  /// Sends `text`, the encoding of `list`, to each robot that has or connects with an older list.
+  virtual void publish_gateway_list(TimePoint now, const GatewayList& list, std::string text) = 0;
 };
 
 /// `random` must outlive the core.

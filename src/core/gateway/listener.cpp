@@ -243,13 +243,14 @@ void Listener::accept_request(const Input& input, const AuthenticatedRequest& re
                                          .received = header.sequence_number,
                                          .features = request.features};
   const Peer& identity = robots_[robot].identity;
-  const SessionSetup setup{config,
-                           secret,
-                           subflow,
-                           identity.public_key,
-                           request.key.key_pair.get_public_key(),
-                           identity.name,
-                           payload.software_version};
+  SessionSetup setup{config,
+                     secret,
+                     subflow,
+                     identity.public_key,
+                     request.key.key_pair.get_public_key(),
+                     identity.name,
+                     payload.software_version};
+  setup.uses_previous_key = &request.key != &keys_.front();
   send_response(
       input, half_open_.add_handshake(input.now, {header.connection_id, setup, payload.header_key,
                                                   response, freshness}));

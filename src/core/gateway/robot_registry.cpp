@@ -17,7 +17,8 @@ Result<void> validate_robots(const std::vector<Peer>& robots) {
       return make_error("the robot name '{}' is repeated", name);
     }
     if (const auto [entry, is_new] = names_by_key.emplace(key, name); !is_new) {
-      return make_error("the robots '{}' and '{}' have the same public key", entry->second, name);
+      return make_error(ErrorCode::invalid_key, "the robots '{}' and '{}' have the same public key",
+                        entry->second, name);
     }
   }
   return {};

@@ -90,6 +90,17 @@ class RobotCoreImpl final : public BasicCore<RobotCore> {
     connector_.set_gateways(gateways);
   }
 
+  [[nodiscard]] std::optional<PeerId> get_current_gateway() const override {
+    const Session* current = find_current_session();
+    return current == nullptr ? std::nullopt : std::optional{current->get_peer()};
+  }
+
+  void set_gateway_list_version(std::uint64_t version) override { gateway_list_version_ = version; }
+
+  std::optional<std::string> poll_gateway_list() override {
+    return std::exchange(received_gateway_list_, std::nullopt);
+  }
+
   void set_profile(TimePoint now, Profile profile) override {
     config_.policy.profile = profile;
     get_sessions().modify_sessions(
@@ -113,6 +124,7 @@ class RobotCoreImpl final : public BasicCore<RobotCore> {
 
   [[nodiscard]] Statistics get_statistics(TimePoint now) const override {
     Statistics statistics = BasicCore::get_statistics(now);
+    statistics.gateway_list_version = gateway_list_version_.value_or(0);
     const Session* current = find_current_session();
     for (const auto& [path_id, path] : paths_) {
       if (current != nullptr && find_gateway_address(path, current->get_peer())) {
@@ -153,6 +165,23 @@ class RobotCoreImpl final : public BasicCore<RobotCore> {
   void update_state(TimePoint now) {
     connector_.update_state(now);
     release_batches(now);
+    exchange_gateway_list(now);
+  }
+
+  void exchange_gateway_list(TimePoint now) {
+    const Session* current = gateway_list_version_ ? find_current_session() : nullptr;
+    if (current == nullptr) {
+      return;
+    }
+    const auto& exchange = current->get_connection().get_gateway_list_exchange();
+    if (exchange.has_list() || exchange.get_robot_version() != gateway_list_version_) {
+      get_sessions().modify_session(now, current->get_id(), [&](Session& session) {
+        session.get_connection().announce_gateway_list_version(now, *gateway_list_version_);
+        if (exchange.has_list()) {
+          received_gateway_list_ = session.get_connection().poll_gateway_list();
+        }
+      });
+    }
   }
 
   void stop_connecting(TimePoint now) {
@@ -189,6 +218,8 @@ class RobotCoreImpl final : public BasicCore<RobotCore> {
   LocalPaths paths_;
   Connector connector_;
   HoldQueue held_;
+  std::optional<std::uint64_t> gateway_list_version_;
+  std::optional<std::string> received_gateway_list_;
 };
 
 Result<void> validate_config(const RobotCoreConfig& config) {
@@ -201,11 +232,13 @@ Result<void> validate_config(const RobotCoreConfig& config) {
   std::set<PublicKey> public_keys;
   for (const auto& [name, public_key] : config.gateways) {
     if (crypto::has_small_order(public_key)) {
-      return make_error("gateway {}: {} is not a valid public key", name, to_string(public_key));
+      return make_error(ErrorCode::invalid_key, "gateway {}: {} is not a valid public key", name,
+                        to_string(public_key));
     }
     // Gateways with one key could reset each other's connections.
     if (!public_keys.insert(public_key).second) {
-      return make_error("gateway {}: the public key {} is repeated; each gateway needs its own key",
+      return make_error(ErrorCode::invalid_key,
+                        "gateway {}: the public key {} is repeated; each gateway needs its own key",
                         name, to_string(public_key));
     }
   }

@@ -61,6 +61,11 @@ class RobotCore : public EndpointCore {
   /// identities that the robot already knows. The current connection continues, whatever its
   /// gateway's standing.
   virtual void set_gateways(TimePoint now, const std::vector<KnownGateway>& gateways) = 0;
+  [[nodiscard]] virtual std::optional<PeerId> get_current_gateway() const = 0;
+  /// From now on, asks the current gateway for any list that is newer than `version`.
+  virtual void set_gateway_list_version(std::uint64_t version) = 0;
+  /// Returns the text of a list that the current gateway has sent.
+  [[nodiscard]] virtual std::optional<std::string> poll_gateway_list() = 0;
   virtual void set_profile(TimePoint now, Profile profile) = 0;
   [[nodiscard]] virtual Result<void> set_weight(TimePoint now, unsigned weight) = 0;
 

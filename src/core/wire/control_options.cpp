@@ -77,6 +77,26 @@ bool read_fields(CloseReason& option, ByteReader& reader) {
   return static_cast<std::size_t>(option.reason) < kResetReasonCount;
 }
 
+void write_fields(const GatewayListVersion& option, ByteWriter& writer) {
+  writer.write_integer<8>(option.version);
+}
+bool read_fields(GatewayListVersion& option, ByteReader& reader) {
+  option.version = reader.read_integer<std::uint64_t>();
+  return true;
+}
+
+void write_fields(const GatewayListFragment& option, ByteWriter& writer) {
+  writer.write_integer<1>(option.is_last ? 1 : 0);
+  writer.write_bytes({option.bytes.data(), option.bytes.size()});
+}
+bool read_fields(GatewayListFragment& option, ByteReader& reader) {
+  const auto flag = reader.read_integer<unsigned, 1>();
+  const auto bytes =
+      reader.read_bytes(std::min(reader.get_remaining_size(), GatewayListFragment::kMaxSize));
+  option = {flag == 1, {bytes.begin(), bytes.end()}};
+  return flag <= 1;
+}
+
 }  // namespace
 
 void encode_option(const ControlOption& option, ByteWriter& writer) {

@@ -78,9 +78,26 @@ struct CloseReason {
   friend bool operator==(const CloseReason&, const CloseReason&) = default;
 };
 
+/// The version of the robot's gateway list, or 0 if it has none.
+struct GatewayListVersion {
+  std::uint64_t version = 0;
+  friend bool operator==(const GatewayListVersion&, const GatewayListVersion&) = default;
+};
+
+/// The next bytes of an encrypted gateway list.
+struct GatewayListFragment {
+  /// Leaves room in the MP_CONFIRM that repeats the option.
+  static constexpr std::size_t kMaxSize = 200;
+
+  bool is_last = false;
+  boost::container::static_vector<std::byte, kMaxSize> bytes;
+  friend bool operator==(const GatewayListFragment&, const GatewayListFragment&) = default;
+};
+
 /// The index of each alternative is its subtype.
-using ControlOption = std::variant<SubflowNumber, PathInfo, AddressChallenge, Setting, MoveRequest,
-                                   CloseReason, PhaseNotice>;
+using ControlOption =
+    std::variant<SubflowNumber, PathInfo, AddressChallenge, Setting, MoveRequest, CloseReason,
+                 PhaseNotice, GatewayListVersion, GatewayListFragment>;
 
 void encode_option(const ControlOption& option, ByteWriter& writer);
 /// Returns nothing if `option` has another type, an unknown subtype or an invalid value.

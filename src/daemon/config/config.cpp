@@ -4,6 +4,7 @@
 #include <cstdlib>
 
 #include "base/error.h"
+#include "daemon/config/gateway_list_file.h"
 #include "daemon/config/peer_file.h"
 #include "daemon/config/setting_parsers.h"
 #include "runtime/io/resolver.h"
@@ -121,6 +122,8 @@ SettingSpecs list_settings(GatewayServiceConfig& config) {
         "The authorized robots, one \"NAME PUBLIC_KEY\" per line; reloaded when it changes"},
        {"operators", optional, store_value(config.operators_path, parse_file_path), "FILE",
         "The operators who may take over any robot, in the same format"},
+       {"gateways", optional, store_value(config.gateways_path, parse_file_path), "FILE",
+        "The gateway list for robots to learn: \"version N\", and PUBLIC_KEY@HOST:PORT lines"},
        {"channel", any_number, store_gateway_channel(config.channels),
         "id=ID,forward=HOST:PORT,...",
         "A UDP application: [,priority=normal][,lifetime_ms=150][,header=true][,batch=false]"},
@@ -161,6 +164,13 @@ SettingSpecs list_settings(OperatorServiceConfig& config) {
 }
 
 Result<void> complete_config(GatewayServiceConfig& config) {
+  if (!config.gateways_path.empty()) {
+    auto list = load_gateway_list(config.gateways_path);
+    if (!list) {
+      return tl::unexpected{list.error()};
+    }
+    config.gateway_list = std::move(*list);
+  }
   return load_peers(config.robots_path, config.operators_path).map([&](std::vector<Peer> peers) {
     config.endpoint.robots = std::move(peers);
   });

@@ -49,6 +49,8 @@ struct GatewayServiceConfig : ServiceConfig {
   GatewayConfig endpoint;  ///< `robots` includes the operators.
   std::filesystem::path robots_path;
   std::filesystem::path operators_path;
+  std::filesystem::path gateways_path;
+  GatewayList gateway_list;  ///< The content of `gateways_path` at the start.
   /// Eight workers carry 3,000 robots. More would only get smaller batches, which cost more.
   std::size_t worker_count = std::min<std::size_t>(count_usable_processors(), 8);
 };

@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "daemon/common/logging.h"
+#include "daemon/config/gateway_list_file.h"
 #include "daemon/config/peer_file.h"
 #include "daemon/config/peer_reloader.h"
 #include "daemon/services/gateway_service.h"
@@ -44,6 +45,7 @@ class GatewayDaemon {
       : context_{config, PortRegistry{config.endpoint.state_directory}},
         reloader_(config.robots_path, config.operators_path, config.endpoint.robots,
                   [&config](const auto& peers) { return check_descriptor_limit(config, peers); }),
+        list_reloader_(config.gateways_path, config.gateway_list),
         supervisor_(std::move(supervisor)) {}
 
   Result<void> run_workers(std::vector<std::unique_ptr<Gateway>> gateways) {
@@ -81,6 +83,9 @@ class GatewayDaemon {
       auto service = std::make_unique<GatewayService>(context_, services_.size(),
                                                       std::move(gateway), worker.get_poller());
       services_.push_back(service.get());
+      if (context_.config.gateway_list.version != 0) {
+        service->set_gateway_list(context_.config.gateway_list);
+      }
       worker.set_service(std::move(service));
       return services_.back()->add_descriptors();
     });
@@ -95,11 +100,20 @@ class GatewayDaemon {
             [service = services_[index], shared_peers] { service->set_peers(*shared_peers); });
       }
     }
-    return {.reload = reloader_.get_error(), .saved_ports = context_.ports.get_save_error()};
+    if (const auto list = list_reloader_.poll_list(is_reload_requested)) {
+      for (std::size_t index = 0; index < services_.size(); ++index) {
+        supervisor_.get_worker(index).post_task(
+            [service = services_[index], list] { service->set_gateway_list(*list); });
+      }
+    }
+    return {.reload =
+                reloader_.get_error().empty() ? list_reloader_.get_error() : reloader_.get_error(),
+            .saved_ports = context_.ports.get_save_error()};
   }
 
   GatewayContext context_;
   PeerReloader reloader_;
+  GatewayListReloader list_reloader_;
   Supervisor supervisor_;
   std::vector<GatewayService*> services_;  ///< Owned by the supervisor's workers.
 };

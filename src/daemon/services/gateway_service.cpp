@@ -37,6 +37,12 @@ Result<void> GatewayService::add_descriptors() {
       poller_.add_descriptor(context_.mailboxes[worker_index_]->get_descriptor(), kMailboxToken));
 }
 
+void GatewayService::set_gateway_list(const GatewayList& list) {
+  if (const auto result = gateway_->set_gateway_list(list); !result) {
+    log_message(LogLevel::error, "cannot publish the gateway list: {}", result.error().message);
+  }
+}
+
 void GatewayService::set_peers(const std::vector<Peer>& peers) {
   if (const auto result = gateway_->set_robots(peers); !result) {
     log_message(LogLevel::error, "cannot apply the reloaded keys: {}", result.error().message);

@@ -32,6 +32,7 @@ class GatewayService final : public Service, public PeerSender {
   [[nodiscard]] Result<void> add_descriptors();
   /// Replaces the authorized robots and operators with the result of load_peers.
   void set_peers(const std::vector<Peer>& peers);
+  void set_gateway_list(const GatewayList& list);
 
   void handle_readable(std::uint64_t token) override;
   void handle_tick(TimePoint now) override;

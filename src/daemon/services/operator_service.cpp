@@ -36,7 +36,12 @@ class OperatorService final : public Service, public PeerSender {
     process_endpoint(
         *link.endpoint,
         [&](const Delivery& delivery) { takeover_.handle_delivery(link, delivery); },
-        [&](const Event& event) { takeover_.handle_event(link, event); });
+        [&](const Event& event) {
+          if (std::holds_alternative<Connected>(event.detail)) {
+            link.name = link.endpoint->get_peer(event.peer)->name;  // The gateway may have moved.
+          }
+          takeover_.handle_event(link, event);
+        });
     ports_.flush();
   }
 
@@ -53,6 +58,9 @@ class OperatorService final : public Service, public PeerSender {
   void handle_tick(TimePoint now) override {
     takeover_.handle_tick(now);
     ports_.flush();
+    if (!is_closing_) {
+      links_.update_links(now);
+    }
     if (takeover_.get_lease().is_finished() && !std::exchange(is_closing_, true)) {
       for (const auto& [token, link] : links_) {
         link.endpoint->close();
@@ -70,6 +78,8 @@ class OperatorService final : public Service, public PeerSender {
         peer.channels = snapshot.channel_totals;
         peer.operator_name = takeover_.get_lease().get_holder_name();
         peer.takeover = takeover_.get_diagnosis(now);
+      } else if (!link.is_listed && !link.state.is_connected) {
+        snapshot.peers.pop_back();  // A gateway that was removed from the fleet is no fault.
       }
       add_totals(snapshot.totals, statistics);
     }

@@ -11,6 +11,7 @@
 #include "base/duration_math.h"
 #include "base/error.h"
 #include "daemon/common/logging.h"
+#include "daemon/status/membership_report.h"
 
 namespace mpdgram::daemon {
 namespace {
@@ -96,6 +97,16 @@ void add_peer_families(FamilyList& list, const StatusReport& report) {
       .add_samples<ResetReason>("reason", report.totals.resets);
 }
 
+void add_membership_families(FamilyList& list, const StatusReport& report) {
+  const MembershipReport membership = build_membership_report(report);
+  list.add_family("gateway_list_version", "The version of the published or learned gateway list.")
+      .add_sample(report.totals.gateway_list_version);
+  list.add_family("outdated_gateway_list_peers", "Peers with an older gateway list.")
+      .add_sample(membership.peers_with_older_list.size());
+  list.add_family("previous_key_peers", "Peers that know this gateway only by a previous key.")
+      .add_sample(membership.peers_with_previous_key.size());
+}
+
 void add_host_families(FamilyList& list, const StatusReport& report) {
   const Statistics& totals = report.totals;
   list.add_family("info", "The role of the daemon.")
@@ -108,7 +119,7 @@ void add_host_families(FamilyList& list, const StatusReport& report) {
       .add_sample(to_seconds(totals.log_delay));
   list.add_family("log_failed_commits_total", "Log commits that did not reach the disk.")
       .add_sample(totals.log_failed_commits);
-  list.add_family("reload_failed", "1 if the robots or operators file could not be reloaded.")
+  list.add_family("reload_failed", "1 if the robots, operators or gateways file is not in use.")
       .add_sample(!report.file_errors.reload.empty());
   list.add_family("snapshot_age_seconds", "Time since the slowest worker published statistics.")
       .add_sample(to_seconds(report.snapshot_age));
@@ -145,6 +156,7 @@ class ReportCollectable final : public prometheus::Collectable {
     FamilyList list;
     add_host_families(list, report);
     add_peer_families(list, report);
+    add_membership_families(list, report);
     add_datagram_families(list, report);
     if (report.identity.role == DaemonRole::robot) {
       const ConnectionStatistics& connection = report.peers.front().snapshot->connection;

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/duration_math.h"
+#include "daemon/status/membership_report.h"
 
 namespace mpdgram::daemon {
 namespace {
@@ -69,6 +70,8 @@ Json convert_connection(const ConnectionStatistics& connection) {
   return {{"epoch", connection.epoch},
           {"profile", to_string(connection.profile)},
           {"weight", connection.weight},
+          {"gateway_list_version", connection.gateway_list_version},
+          {"uses_previous_key", connection.uses_previous_key},
           {"max_payload_size", connection.max_payload_size},
           {"send_rate_bits_per_second", connection.send_rate.bits_per_second},
           {"is_application_limited", connection.send_rate.is_application_limited},
@@ -96,6 +99,14 @@ Json convert_peer(const PeerReport& peer) {
           {"removed_paths", snapshot.removed_paths}};
 }
 
+Json convert_membership(const StatusReport& report) {
+  const MembershipReport membership = build_membership_report(report);
+  return {{"version", report.totals.gateway_list_version},
+          {"peers_with_older_list", membership.peers_with_older_list},
+          {"peers_with_newer_list", membership.peers_with_newer_list},
+          {"peers_with_previous_key", membership.peers_with_previous_key}};
+}
+
 }  // namespace
 
 std::string format_status_json(const StatusReport& report) {
@@ -111,6 +122,7 @@ std::string format_status_json(const StatusReport& report) {
                       {"uptime_s", report.uptime / 1s},
                       {"workers", report.worker_count},
                       {"problems", report.problems},
+                      {"gateway_list", convert_membership(report)},
                       {"log",
                        {{"delay_ms", describe_milliseconds(totals.log_delay)},
                         {"failed_commits", totals.log_failed_commits},

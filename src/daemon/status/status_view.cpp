@@ -67,6 +67,26 @@ std::string format_summary(const Json& status) {
   return text;
 }
 
+std::string format_membership(const Json& list, std::size_t max_name_count) {
+  std::string text;
+  if (list.value("version", std::uint64_t{0}) != 0) {
+    text = fmt::format("gateway list: version {}\n", list.at("version").dump());
+  }
+  const auto append_names = [&](const char* key, std::string_view description) {
+    const Row names = list.value(key, Row{});
+    const auto shown_names = std::span{names}.first(std::min(names.size(), max_name_count));
+    if (!names.empty()) {
+      text += fmt::format("peers with {} ({}): {}{}\n", description, names.size(),
+                          escape_text(fmt::format("{}", fmt::join(shown_names, ", "))),
+                          shown_names.size() < names.size() ? ", ..." : "");
+    }
+  };
+  append_names("peers_with_older_list", "an older gateway list");
+  append_names("peers_with_newer_list", "a newer gateway list than this gateway's");
+  append_names("peers_with_previous_key", "a previous key");
+  return text;
+}
+
 /// Many robots with the same fault on the same path point to a carrier instead of a robot.
 std::string format_fleet_summary(const Json& peers) {
   Json health_counts = Json::object();
@@ -150,6 +170,8 @@ std::string format_text(const Json& status, const StatusViewOptions& options) {
   const auto peers = all_peers.first(std::min(all_peers.size(), options.max_peer_count));
 
   std::string text = format_summary(status);
+  // A daemon of release 0.1.0 may still be running after an upgrade.
+  text += format_membership(status.value("gateway_list", Json::object()), options.max_peer_count);
   if (is_fleet_view) {
     text += format_fleet_summary(status.at("peers"));
   }

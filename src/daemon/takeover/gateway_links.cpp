@@ -4,10 +4,15 @@
 
 #include <fmt/core.h>
 
+#include "api/socket_endpoints.h"
+#include "daemon/common/logging.h"
 #include "runtime/io/clock.h"
 
 namespace mpdgram::daemon {
 namespace {
+
+/// Also the time after which a link that failed to open is tried again.
+constexpr Duration kLinkUpdateInterval = std::chrono::seconds{1};
 
 /// Returns the configuration of the endpoint for the gateway at `gateway_index` in `config`.
 RobotConfig select_gateway(RobotConfig config, std::size_t gateway_index) {
@@ -17,10 +22,6 @@ RobotConfig select_gateway(RobotConfig config, std::size_t gateway_index) {
     }
   }
   config.gateways = {config.gateways[gateway_index]};
-  config.state_directory /= fmt::format("gateway-{}", gateway_index);
-  if (!config.capture_file.empty() && gateway_index > 0) {
-    config.capture_file += fmt::format(".{}", gateway_index);
-  }
   return config;
 }
 
@@ -53,21 +54,81 @@ void GatewayLink::send_message(const ControlMessage& message) const {
 }
 
 Result<void> GatewayLinks::open_links(const RobotConfig& config) {
+  config_ = config;
+  store_ = std::make_shared<runtime::GatewayStore>(config.state_directory);
+  groups_ = runtime::GatewayGroups{config.gateways};
   Result<void> result;
   for (std::size_t index = 0; result && index < config.gateways.size(); ++index) {
     result = add_link(select_gateway(config, index));
   }
-  return result;
+  return result.map([this] { update_links(io::read_host_time()); });
 }
 
-Result<void> GatewayLinks::add_link(const RobotConfig& config) {
-  return open_robot(config).and_then([&](std::unique_ptr<Robot> endpoint) {
-    return poller_.add_descriptor(endpoint->get_descriptor(), next_token_).map([&] {
-      links_[next_token_++] = {.endpoint = std::move(endpoint),
-                               .name = config.gateways.front().address,
-                               .state = {.change_time = io::read_host_time()}};
-    });
+void GatewayLinks::update_links(TimePoint now) {
+  if (applied_revision_ == store_->get_revision() && now < next_update_time_) {
+    return;
+  }
+  applied_revision_ = store_->get_revision();
+  next_update_time_ = now + kLinkUpdateInterval;
+  for (const GatewayAddress& gateway : store_->get_directory().list_gateways()) {
+    if (needs_link(groups_.assign_group(gateway))) {
+      add_learned_link(gateway);
+    }
+  }
+  const bool has_reached_listed_gateway = std::ranges::any_of(links_, [](const auto& entry) {
+    return entry.second.is_listed && entry.second.state.epoch != 0;
   });
+  for (auto& [token, link] : links_) {
+    const auto standing = groups_.get_standing(link.group, store_->get_directory());
+    link.is_listed = standing == endpoint::GatewayStanding::member;
+    // A gateway whose key and address have both changed has two links, which supersede each other.
+    const bool is_duplicate = !link.is_listed && has_reached_listed_gateway &&
+                              link.state.reset_reason == ResetReason::superseded;
+    if (is_duplicate || standing == endpoint::GatewayStanding::retired) {
+      link.endpoint->close();
+    }
+  }
+}
+
+bool GatewayLinks::needs_link(std::size_t group) const {
+  return std::ranges::none_of(links_, [&](const auto& entry) {
+    const GatewayLink& link = entry.second;
+    return link.group == group && !(link.is_listed && link.endpoint->is_closed());
+  });
+}
+
+void GatewayLinks::add_learned_link(const GatewayAddress& gateway) {
+  RobotConfig config = config_;
+  config.gateways = {gateway};
+  std::erase_if(config.paths, [](const PathConfig& path) { return path.via.size() > 1; });
+  if (config.paths.empty()) {
+    return;
+  }
+  if (const auto result = add_link(std::move(config)); !result) {
+    log_message(LogLevel::warning, "cannot open a link to the learned gateway {}: {}",
+                gateway.address, result.error().message);
+  }
+}
+
+Result<void> GatewayLinks::add_link(RobotConfig config) {
+  const std::size_t gateway_index = links_.size();
+  config.state_directory /= fmt::format("gateway-{}", gateway_index);
+  if (!config.capture_file.empty() && gateway_index > 0) {
+    config.capture_file += fmt::format(".{}", gateway_index);
+  }
+  const std::size_t group = groups_.assign_group(config.gateways.front());
+  const runtime::MembershipOptions membership{store_, [this, group](const GatewayAddress& gateway) {
+                                                return groups_.assign_group(gateway) == group;
+                                              }};
+  return api::open_socket_robot(config, io::Clock{}, membership)
+      .and_then([&](std::unique_ptr<Robot> endpoint) {
+        return poller_.add_descriptor(endpoint->get_descriptor(), next_token_).map([&] {
+          links_[next_token_++] = {.endpoint = std::move(endpoint),
+                                   .name = config.gateways.front().address,
+                                   .state = {.change_time = io::read_host_time()},
+                                   .group = group};
+        });
+      });
 }
 
 std::string GatewayLinks::describe_silence() const {

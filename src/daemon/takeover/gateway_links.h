@@ -10,6 +10,8 @@
 #include "daemon/takeover/send_map.h"
 #include "mpdgram/robot.h"
 #include "runtime/io/poller.h"
+#include "runtime/membership/gateway_groups.h"
+#include "runtime/membership/gateway_store.h"
 
 namespace mpdgram::daemon {
 
@@ -22,6 +24,8 @@ struct GatewayLink {
   std::optional<GatewayAnswer> answer;
   /// For each command, the SendId that the applications know it by.
   SendMap<SendId> command_ids;
+  std::size_t group = 0;  ///< The gateway's number in GatewayGroups.
+  bool is_listed = true;  ///< False if the gateway list omits the gateway.
 
   /// A refusal is ignored, because the operator repeats its messages.
   void send_message(const ControlMessage& message) const;
@@ -33,10 +37,10 @@ class GatewayLinks {
   GatewayLinks(io::Poller& poller, std::uint64_t first_token)
       : poller_(poller), next_token_(first_token) {}
 
-  /// Adds one link for each gateway of `config`.
+  /// Adds one link for each gateway of `config`, and for each that was learned earlier.
   [[nodiscard]] Result<void> open_links(const RobotConfig& config);
-  /// `config` must have one gateway, and a state directory of its own.
-  [[nodiscard]] Result<void> add_link(const RobotConfig& config);
+  /// Adds links to newly learned gateways, and closes those to revoked ones.
+  void update_links(TimePoint now);
 
   [[nodiscard]] GatewayLink& get_link(std::uint64_t token) { return links_.at(token); }
   [[nodiscard]] auto begin() const { return links_.begin(); }
@@ -46,8 +50,19 @@ class GatewayLinks {
   [[nodiscard]] std::string describe_silence() const;
 
  private:
+  /// `config` has the link's gateway and paths, and the operator's state directory and capture
+  /// file.
+  [[nodiscard]] Result<void> add_link(RobotConfig config);
+  void add_learned_link(const GatewayAddress& gateway);
+  [[nodiscard]] bool needs_link(std::size_t group) const;
+
   io::Poller& poller_;
   std::uint64_t next_token_;
+  RobotConfig config_;
+  std::shared_ptr<runtime::GatewayStore> store_;  ///< Shared by the endpoints of all links.
+  runtime::GatewayGroups groups_;
+  std::uint64_t applied_revision_ = 0;
+  TimePoint next_update_time_ = TimePoint::min();
   std::map<std::uint64_t, GatewayLink> links_;
 };
 

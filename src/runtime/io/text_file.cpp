@@ -7,6 +7,7 @@
 #include <system_error>
 
 #include "base/error.h"
+#include "runtime/io/file_descriptor.h"
 
 namespace mpdgram {
 namespace {
@@ -26,8 +27,7 @@ Result<std::string> read_normalized_text(const std::filesystem::path& path, std:
     return make_error("{}: the file exceeds the limit of {} bytes", path.string(), max_size);
   }
   if (!stream.eof()) {
-    return make_error("{}: cannot read the file: {}", path.string(),
-                      std::generic_category().message(errno));
+    return io::make_system_error(path.string() + ": cannot read the file");
   }
   if (text.starts_with(kByteOrderMark)) {
     text.erase(0, kByteOrderMark.size());

@@ -5,6 +5,14 @@ from ._structs import MAX_BATCH_SIZE, MAX_PAYLOAD_SIZE
 from .async_driver import AsyncDriver
 from .client import Client, ClientConfig, open_client
 from .config import GatewayAddress, GatewayConfig, PathConfig, RobotConfig, TransportPolicy
+from .config import (
+    GatewayAddress,
+    GatewayConfig,
+    GatewayList,
+    PathConfig,
+    RobotConfig,
+    TransportPolicy,
+)
 from .datagram import DEFAULT_LIFETIME, Datagram, Payload
 from .endpoint import Endpoint
 from .enums import (
@@ -69,6 +77,7 @@ __all__ = [
     "Gateway",
     "GatewayAddress",
     "GatewayConfig",
+    "GatewayList",
     "InvalidArgumentError",
     "LeaseChange",
     "MAX_BATCH_SIZE",

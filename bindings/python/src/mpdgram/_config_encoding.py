@@ -6,7 +6,16 @@ from typing import Any
 
 from . import _structs as structs
 from ._library import NANOSECONDS_PER_SECOND, check_uint32, encode_duration, encode_text, make_array
-from .config import EndpointConfig, GatewayConfig, PathConfig, RobotConfig, TransportPolicy
+from .config import (
+    EndpointConfig,
+    GatewayAddress,
+    GatewayConfig,
+    GatewayList,
+    PathConfig,
+    RobotConfig,
+    TransportPolicy,
+)
+from .errors import InvalidArgumentError
 from .keys import Peer, PrivateKey, PublicKey
 
 
@@ -73,16 +82,34 @@ def encode_robots(robots: Iterable[Peer]) -> Any:
     return make_array(structs.mpdgram_peer, (structs.mpdgram_peer(*pair) for pair in members))
 
 
+def _encode_gateways(gateways: Iterable[GatewayAddress]) -> Any:
+    members = (
+        (_encode_public_key(gateway.public_key), encode_text(gateway.address))
+        for gateway in gateways
+    )
+    return make_array(structs.mpdgram_gateway_address, members)
+
+
+def encode_gateway_list(gateway_list: GatewayList) -> structs.mpdgram_gateway_list:
+    if not 0 <= gateway_list.version < 2**64:
+        raise InvalidArgumentError(f"version is out of range: {gateway_list.version}")
+    revoked_keys = map(_encode_public_key, gateway_list.revoked_keys)
+    return structs.mpdgram_gateway_list(
+        struct_size=sizeof(structs.mpdgram_gateway_list),
+        version=gateway_list.version,
+        gateways=_encode_gateways(gateway_list.gateways),
+        gateway_count=len(gateway_list.gateways),
+        gateway_size=sizeof(structs.mpdgram_gateway_address),
+        revoked_keys=make_array(structs.mpdgram_public_key, revoked_keys),
+        revoked_key_count=len(gateway_list.revoked_keys),
+    )
+
+
 def encode_robot_config(config: RobotConfig) -> structs.mpdgram_robot_config:
-    gateways = [
-        structs.mpdgram_gateway_address(
-            _encode_public_key(gateway.public_key), encode_text(gateway.address)
-        )
-        for gateway in config.gateways
-    ]
+    gateways = _encode_gateways(config.gateways)
     return structs.mpdgram_robot_config(
         struct_size=sizeof(structs.mpdgram_robot_config),
-        gateways=make_array(structs.mpdgram_gateway_address, gateways),
+        gateways=gateways,
         gateway_count=len(gateways),
         gateway_size=sizeof(structs.mpdgram_gateway_address),
         paths=make_array(structs.mpdgram_path_config, map(_encode_path, config.paths)),

@@ -67,6 +67,18 @@ class mpdgram_gateway_address(Structure):
     ]
 
 
+class mpdgram_gateway_list(Structure):
+    _fields_ = [
+        ("struct_size", c_size_t),
+        ("version", c_uint64),
+        ("gateways", POINTER(mpdgram_gateway_address)),
+        ("gateway_count", c_size_t),
+        ("gateway_size", c_size_t),
+        ("revoked_keys", POINTER(mpdgram_public_key)),
+        ("revoked_key_count", c_size_t),
+    ]
+
+
 class mpdgram_path_config(Structure):
     _fields_ = [
         ("struct_size", c_size_t),
@@ -267,6 +279,8 @@ class mpdgram_connection_statistics(Structure):
         ("paths", POINTER(POINTER(mpdgram_path_statistics))),
         ("path_count", c_size_t),
         ("rate", POINTER(mpdgram_send_rate)),
+        ("gateway_list_version", c_uint64),
+        ("uses_previous_key", c_bool),
     ]
 
 
@@ -285,4 +299,5 @@ class mpdgram_statistics(Structure):
         ("connection_count", c_size_t),
         ("unconnected_paths", POINTER(POINTER(mpdgram_path_statistics))),
         ("unconnected_path_count", c_size_t),
+        ("gateway_list_version", c_uint64),
     ]

@@ -44,6 +44,18 @@ class GatewayAddress:
 
 
 @dataclass(frozen=True)
+class GatewayList:
+    """The gateways of a fleet. `version` is not 0, and greater after each change.
+
+    Robots keep a gateway that is no longer listed as a fallback, unless its key is revoked.
+    """
+
+    version: int
+    gateways: Sequence[GatewayAddress]
+    revoked_keys: Sequence[PublicKey] = ()
+
+
+@dataclass(frozen=True)
 class PathConfig:
     """One of a robot's paths.
 

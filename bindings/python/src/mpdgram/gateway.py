@@ -3,9 +3,9 @@
 from collections.abc import Iterable
 from ctypes import byref, c_char_p, c_uint32, c_void_p
 
-from ._config_encoding import encode_gateway_config, encode_robots
+from ._config_encoding import encode_gateway_config, encode_gateway_list, encode_robots
 from ._library import blocking_library, check_status, check_uint32, encode_text, library
-from .config import GatewayConfig
+from .config import GatewayConfig, GatewayList
 from .datagram import DEFAULT_LIFETIME, Payload, encode_batch, encode_payload, encode_send_options
 from .endpoint import Endpoint
 from .enums import Priority, Profile
@@ -79,6 +79,11 @@ class Gateway(Endpoint):
         """Replace the authorized robots, and reset the connections of those that are not listed."""
         encoded_robots = encode_robots(robots)
         self._call(library.mpdgram_gateway_set_robots, encoded_robots, len(encoded_robots))
+
+    def set_gateway_list(self, gateway_list: GatewayList) -> None:
+        """Publish `gateway_list` to the robots. Each worker needs the call."""
+        encoded_list = encode_gateway_list(gateway_list)
+        self._call(library.mpdgram_gateway_set_gateway_list, byref(encoded_list))
 
 
 def open_gateway(config: GatewayConfig) -> Gateway:

@@ -68,6 +68,8 @@ class ConnectionStatistics:
     send_rate: SendRate
     datagrams: DatagramCounters
     paths: list[PathStatistics]
+    gateway_list_version: int
+    uses_previous_key: bool
 
 
 @dataclass(frozen=True)
@@ -82,6 +84,7 @@ class Statistics:
     log_error: str
     connections: list[ConnectionStatistics]
     unconnected_paths: list[PathStatistics]
+    gateway_list_version: int
 
 
 def _make_record(record_class: type[_Record], source: Any, **values: object) -> _Record:

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <algorithm>
+
+#include "core/endpoint/session.h"
+#include "mpdgram/gateway_list.h"
+
+namespace mpdgram::endpoint {
+
+/// The gateway list that a gateway offers to its robots.
+class GatewayListPublisher {
+ public:
+  explicit GatewayListPublisher(const PublicKey& current_key) : current_key_(current_key) {}
+
+  void set_list(const GatewayList& list, std::string text) {
+    list_ = std::make_shared<const connection::PublishedGatewayList>(
+        connection::PublishedGatewayList{list.version, std::move(text)});
+    has_current_key_ =
+        std::ranges::count(list.gateways, current_key_, &GatewayAddress::public_key) > 0;
+  }
+
+  void offer_list(Session& session) const { session.get_connection().offer_gateway_list(list_); }
+
+  /// Sets the version, and clears `uses_previous_key` for robots that have learned the current key.
+  void complete_statistics(Statistics& statistics) const {
+    statistics.gateway_list_version = list_ ? list_->version : 0;
+    for (ConnectionStatistics& connection : statistics.connections) {
+      if (has_current_key_ && connection.gateway_list_version == statistics.gateway_list_version) {
+        connection.uses_previous_key = false;
+      }
+    }
+  }
+
+ private:
+  PublicKey current_key_;
+  std::shared_ptr<const connection::PublishedGatewayList> list_;
+  bool has_current_key_ = false;
+};
+
+}  // namespace mpdgram::endpoint

@@ -1,0 +1,27 @@
+#include "daemon/status/membership_report.h"
+
+#include "core/connection/gateway_list_exchange.h"
+
+namespace mpdgram::daemon {
+
+MembershipReport build_membership_report(const StatusReport& report) {
+  MembershipReport membership;
+  for (const PeerReport& peer : report.peers) {
+    const PeerSnapshot& snapshot = *peer.snapshot;
+    if (report.identity.role != DaemonRole::gateway || !snapshot.state.is_connected) {
+      continue;
+    }
+    const std::uint64_t version = snapshot.connection.gateway_list_version;
+    if (connection::is_newer_version(report.totals.gateway_list_version, version)) {
+      membership.peers_with_older_list.push_back(snapshot.name);
+    } else if (version != report.totals.gateway_list_version) {
+      membership.peers_with_newer_list.push_back(snapshot.name);
+    }
+    if (snapshot.connection.uses_previous_key) {
+      membership.peers_with_previous_key.push_back(snapshot.name);
+    }
+  }
+  return membership;
+}
+
+}  // namespace mpdgram::daemon

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "runtime/membership/gateway_directory.h"
+
+namespace mpdgram::runtime {
+
+/// Groups the keys and addresses that one gateway has had, for an operator, who needs exactly one
+/// endpoint per gateway. Groups are numbered from 0, and an entry never changes its group.
+class GatewayGroups {
+ public:
+  /// Each of `configured_gateways` starts the group with its index.
+  explicit GatewayGroups(std::span<const GatewayAddress> configured_gateways = {});
+
+  /// Returns the group of `gateway`: that of an entry with its key or address, or else a new one.
+  std::size_t assign_group(const GatewayAddress& gateway);
+  /// Returns the best standing of an entry of `group`.
+  [[nodiscard]] endpoint::GatewayStanding get_standing(std::size_t group,
+                                                       const GatewayDirectory& directory) const;
+
+ private:
+  std::vector<GatewayAddress> entries_;
+  std::vector<std::size_t> groups_;  ///< Of each entry.
+  std::size_t group_count_ = 0;
+};
+
+}  // namespace mpdgram::runtime

@@ -1,0 +1,127 @@
+#include "api/loopback_fixture.h"
+
+namespace mpdgram::api {
+namespace {
+
+/// A robot whose configuration names only the first of two gateways.
+class MembershipTest : public LoopbackFixture {
+ protected:
+  struct Site {
+    GatewayConfig config;
+    Application* application = nullptr;
+
+    [[nodiscard]] GatewayAddress get_entry() const {
+      return {derive_public_key(config.private_key), config.listen};
+    }
+    [[nodiscard]] Gateway& get_gateway() const { return application->get_gateway(); }
+    void stop_gateway() const { application->endpoint.reset(); }
+  };
+
+  MembershipTest() {
+    second.config.private_key = generate_private_key();
+    second.config.state_directory += "-2";
+    start_site(first);
+    start_site(second);
+    robot_config.gateways = {first.get_entry()};
+    robot = &connect_robot(robot_config);
+  }
+
+  void start_site(Site& site) {
+    site.application = &applications.emplace_back(Application{open_gateway(site.config).value()});
+    site.config.listen = to_string(site.get_gateway().get_listen_address());
+  }
+
+  void restart_robot() {
+    robot->endpoint.reset();
+    robot = &connect_robot(robot_config);
+  }
+
+  /// Waits until `site` has a connection from the robot, with the list of `version`.
+  bool wait_for_robot(const Site& site, std::uint64_t version) {
+    return run_until([&] {
+      return std::ranges::count(site.get_gateway().get_statistics().connections, version,
+                                &ConnectionStatistics::gateway_list_version) > 0;
+    });
+  }
+
+  void publish_list(const Site& site, const GatewayList& list) {
+    ASSERT_TRUE(site.get_gateway().set_gateway_list(list));
+    ASSERT_TRUE(wait_for_robot(site, list.version));
+  }
+
+  RobotConfig& robot_config = add_robot();
+  Site first{gateway_config};
+  Site second{gateway_config};
+  Application* robot = nullptr;
+};
+
+TEST_F(MembershipTest, UsesLearnedGatewayAlsoAfterRestart) {
+  publish_list(first, {3, {first.get_entry(), second.get_entry()}});
+  first.stop_gateway();
+  ASSERT_TRUE(wait_for_robot(second, 3));
+  restart_robot();
+  const Statistics statistics = robot->endpoint->get_statistics();
+  EXPECT_EQ(robot->endpoint->get_peer(statistics.connections.at(0).peer)->name,
+            second.config.listen);
+}
+
+TEST_F(MembershipTest, GatewayWithOldListDoesNotRollItBack) {
+  publish_list(first, {3, {first.get_entry(), second.get_entry()}});
+  EXPECT_FALSE(first.get_gateway().set_gateway_list({3, {first.get_entry()}}));
+  first.stop_gateway();
+  second.stop_gateway();
+  start_site(first);
+  ASSERT_TRUE(first.get_gateway().set_gateway_list(
+      {2, {first.get_entry()}, {second.get_entry().public_key}}));
+  ASSERT_TRUE(wait_for_robot(first, 3));
+  first.stop_gateway();
+  start_site(second);
+  EXPECT_TRUE(wait_for_robot(second, 3));
+}
+
+TEST_F(MembershipTest, BadListsStrandNoRobot) {
+  publish_list(first, {1, {first.get_entry(), second.get_entry()}});
+  for (const std::uint64_t version : {2, 3}) {
+    GatewayList list{version, {}, {first.get_entry().public_key, second.get_entry().public_key}};
+    for (int host = 2; host < 14; ++host) {
+      list.gateways.push_back({derive_public_key(generate_private_key()),
+                               "127.0.0." + std::to_string(host) + ":" +
+                                   std::to_string(first.get_gateway().get_listen_address().port)});
+    }
+    publish_list(first, list);
+  }
+  EXPECT_EQ(robot->endpoint->get_statistics().connections_established, 1U);
+  first.stop_gateway();
+  restart_robot();
+  publish_list(second, {4, {second.get_entry()}});
+}
+
+TEST_F(MembershipTest, FollowsReplacedKeyAndShowsWhoNeedsThePreviousOne) {
+  first.stop_gateway();
+  first.config.previous_private_keys = {
+      std::exchange(first.config.private_key, generate_private_key())};
+  start_site(first);
+  ASSERT_TRUE(wait_for_robot(first, 0));
+  EXPECT_TRUE(first.get_gateway().get_statistics().connections.at(0).uses_previous_key);
+  publish_list(first, {1, {first.get_entry()}});
+  EXPECT_FALSE(first.get_gateway().get_statistics().connections.at(0).uses_previous_key);
+  first.stop_gateway();
+  first.config.previous_private_keys.clear();
+  start_site(first);
+  EXPECT_TRUE(wait_for_robot(first, 1));
+}
+
+TEST_F(MembershipTest, NeverContactsRevokedGateway) {
+  publish_list(first, {1, {second.get_entry()}, {first.get_entry().public_key}});
+  first.stop_gateway();
+  ASSERT_TRUE(wait_for_robot(second, 1));
+  ASSERT_TRUE(second.get_gateway().set_robots({}));
+  start_site(first);
+  ASSERT_TRUE(run_until([&] {
+    return std::ranges::count(robot->events, EventDetail{Rejected{}}, &Event::detail) >= 2;
+  }));
+  EXPECT_EQ(first.get_gateway().get_statistics().connections_established, 0U);
+}
+
+}  // namespace
+}  // namespace mpdgram::api

@@ -1,0 +1,121 @@
+"""Changes of the gateways, while robots and operators keep running."""
+
+import signal
+
+import pytest
+
+from daemons import Link, send_until_received
+
+
+def write_list(fleet, version, *lines):
+    """Replaces the gateways file, with a BOM and CRLF as a Windows editor writes them."""
+    path = fleet.directory / "gateways.new"
+    path.write_text("\r\n".join([f"version {version}", "", *lines]), encoding="utf-8-sig")
+    return path.replace(path.with_suffix(".txt"))
+
+
+def make_unused_entry(fleet, name):
+    return f"{fleet.create_key(name).public_key}@{fleet.open_application().address}"
+
+
+def wait_for_list(daemon, **expected):
+    daemon.wait_for_status(
+        lambda status: expected.items() <= status["gateway_list"].items(), f"list has {expected}"
+    )
+
+
+@pytest.fixture
+def operator_key(fleet):
+    return fleet.authorize_operator("alice")
+
+
+@pytest.fixture
+def link(fleet, operator_key):
+    """Two gateways, of which the robot's configuration names the first, and the list neither."""
+    key, server = fleet.authorize_robot("r1"), fleet.open_application()
+    path = write_list(fleet, 1, make_unused_entry(fleet, "unused"))
+    arguments = [f"--gateways={path}", "--workers=2", f"--channel=id=1,forward={server.address}"]
+    gateways = [fleet.start_gateway(*arguments, name=f"gateway-{index}") for index in range(2)]
+    client, address = fleet.open_application(), fleet.allocate_address()
+    channel = f"--channel=id=1,listen={address},forward={client.address}"
+    robot = fleet.start_robot(key, gateways[:1], channel)
+    wait_for_list(robot, version=1)
+    return Link(client, address, robot, gateways, server)
+
+
+def replace_key(fleet, gateway):
+    """Restarts `gateway` with a new key and its previous one."""
+    assert gateway.stop() == 0
+    key = fleet.create_key("replacement")
+    gateway.command[gateway.command.index("--key") + 1] = str(key.path)
+    gateway.command.append(f"--previous-key={gateway.key.path}")
+    gateway.contact = f"{key.public_key}@{gateway.address}"
+    gateway.start()
+    gateway.wait_for_log("started with public key")
+
+
+def test_robot_keeps_added_gateway_despite_restart_bad_list_and_old_list(fleet, link):
+    first, second = link.gateways
+    write_list(fleet, 2, first.contact, second.contact)
+    wait_for_list(link.robot, version=2)
+    write_list(fleet, 3, make_unused_entry(fleet, "wrong"))
+    wait_for_list(link.robot, version=3)
+    for daemon in (link.robot, first, second):
+        assert daemon.stop() == 0
+
+    write_list(fleet, 1, first.contact)
+    second.start()
+    link.robot.start()
+    link.send_uplink(b"through the learned gateway")
+    wait_for_list(second, version=1, peers_with_newer_list=["r1"])
+    wait_for_list(link.robot, version=3)
+
+
+def test_status_shows_previous_key_until_robot_has_learned_the_new_one(fleet, link):
+    gateway = link.gateways[0]
+    replace_key(fleet, gateway)
+    wait_for_list(gateway, peers_with_previous_key=["r1"])
+    assert "peers with a previous key (1): r1" in gateway.run_status()
+    write_list(fleet, 2, gateway.contact)
+    wait_for_list(link.robot, version=2)
+    wait_for_list(gateway, version=2, peers_with_previous_key=[], peers_with_older_list=[])
+
+    gateway.stop(signal.SIGKILL)
+    gateway.command.pop()
+    gateway.start()
+    link.send_uplink(b"under the new key")
+
+
+def test_invalid_or_unversioned_change_is_reported_and_not_published(fleet, link):
+    gateway = link.gateways[0]
+    for version, line, cause in [(1, gateway.contact, "not newer"), (2, "x", "gateways.txt:3")]:
+        write_list(fleet, version, line)
+        status = gateway.wait_for_status(lambda status: cause in str(status["problems"]), cause)
+        assert status["gateway_list"]["version"] == 1
+    result = fleet.run_command(*gateway.command[1:], "--check")
+    assert result.returncode != 0 and "gateways.txt:3" in result.stderr
+
+
+def test_operator_follows_added_gateway_and_its_new_key(fleet, link, operator_key):
+    first, second = link.gateways
+    console, address = fleet.open_application(), fleet.allocate_address()
+    channel = f"--channel=id=1,listen={address},forward={console.address}"
+    operator = fleet.start_operator(operator_key, "r1", [first], channel, "--timeout-s=30")
+    send_until_received(console, address, link.client, b"through the configured gateway")
+    write_list(fleet, 2, first.contact, second.contact)
+    operator.wait_for_log(f"{second.address}: connected")
+
+    replace_key(fleet, second)
+    write_list(fleet, 3, first.contact, second.contact)
+    for daemon in (operator, link.robot):
+        wait_for_list(daemon, version=3)
+    second.stop(signal.SIGKILL)
+    second.command.pop()
+    second.start()
+    second.wait_for_log("alice: connected")
+    assert first.stop() == 0
+    send_until_received(console, address, link.client, b"through the learned gateway")
+
+    assert operator.stop() == 0
+    operator.start()
+    send_until_received(console, address, link.client, b"after a restart")
