@@ -238,8 +238,8 @@ def test_operator_client_drives_a_robot_and_all_see_the_lease(fleet, clients):
     assert get_refusal_reason(server.client.send, b"go", peer=peer) == Reason.NOT_LEASE_HOLDER
     check_invalid_sends(operator.client)
 
-    assert daemon.stop() == 0
-    wait_for_holder("", [robot, server])
+    daemon.stop(signal.SIGKILL)
+    wait_for_holder("", [robot, server, operator])
 
 
 def test_c_example_echoes_through_a_configured_socket(fleet, clients, tmp_path):

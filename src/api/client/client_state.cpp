@@ -41,7 +41,7 @@ void ClientState::add_datagram(PeerId peer, const ipc::DatagramOffer& offer,
 }
 
 void ClientState::add_event(Event event) {
-  update_statistics(event);
+  apply_event(event);
   events_.push_back(std::move(event));
 }
 
@@ -49,7 +49,7 @@ void ClientState::count_refusals(RefusalReason reason, std::uint64_t count) {
   totals_.datagrams.refused.at(static_cast<std::size_t>(reason)) += count;
 }
 
-void ClientState::update_statistics(const Event& event) {
+void ClientState::apply_event(const Event& event) {
   const std::pair key{event.peer, event.epoch};
   DatagramCounters& counters = totals_.datagrams;
   if (std::holds_alternative<Connected>(event.detail)) {
@@ -61,6 +61,11 @@ void ClientState::update_statistics(const Event& event) {
   } else if (const auto* reachability = std::get_if<Reachability>(&event.detail)) {
     if (const auto connection = connections_.find(key); connection != connections_.end()) {
       connection->second.is_reachable = reachability->is_reachable;
+    }
+  } else if (const auto* change = std::get_if<LeaseChange>(&event.detail)) {
+    leased_peers_.erase(event.peer);
+    if (!change->operator_name.empty()) {
+      leased_peers_.insert(key);
     }
   } else if (const auto* gap = std::get_if<Gap>(&event.detail)) {
     counters.missed += gap->count;
@@ -82,6 +87,9 @@ void ClientState::discard_expired_datagrams(TimePoint now) {
 }
 
 void ClientState::reset_connections() {
+  for (const auto& [peer, epoch] : std::exchange(leased_peers_, {})) {
+    add_event({peer, epoch, LeaseChange{}});
+  }
   while (!connections_.empty()) {
     const auto [peer, epoch] = connections_.begin()->first;
     add_event({peer, epoch, Reset{ResetReason::closed}});

@@ -26,6 +26,7 @@ class ClientState {
   void count_refusals(RefusalReason reason, std::uint64_t count);
   /// Bounds the memory of an application that does not call receive_datagram.
   void discard_expired_datagrams(TimePoint now);
+  /// Reports the end of every lease and connection, for a daemon that has gone.
   void reset_connections();
 
   [[nodiscard]] std::optional<Datagram> receive_datagram();
@@ -45,11 +46,12 @@ class ClientState {
 
   /// Reports `datagram` in a Gap.
   void discard_datagram(QueuedDatagram datagram);
-  void update_statistics(const Event& event);
+  void apply_event(const Event& event);
 
   std::deque<Peer> peers_;  ///< Indexed by PeerId.
   std::multimap<std::string, PeerId, std::less<>> peer_ids_;
   std::map<std::pair<PeerId, Epoch>, ConnectionStatistics> connections_;
+  std::map<PeerId, Epoch> leased_peers_;  ///< With the epoch of the latest LeaseChange.
   RingQueue<QueuedDatagram> datagrams_;
   RingQueue<Event> events_;
   std::vector<std::byte> received_payload_;
