@@ -62,7 +62,7 @@ TEST_F(PacketValidationTest, DataPacketHasMpSeqAndTheBudgetedOverhead) {
   record_packets(has_type(PacketType::data));
   for (std::uint64_t sequence = 0; sequence < 10; ++sequence) {
     send_datagram(robot, 1316);
-    advance_time(20ms);
+    advance_time(50ms);
     EXPECT_EQ(recorded_packets.at(sequence).bytes.size(), 1316 + wire::kDataPacketOverhead);
     EXPECT_EQ(recorded_packets.at(sequence).find_option<wire::MpSeq>(), wire::MpSeq{sequence});
   }

@@ -143,6 +143,8 @@ TEST(FailoverTest, RobotsOfOtherGatewaysLoseNothing) {
   fleet.run_for(200ms);
   fleet.gateways[0].core.reset();
   fleet.run_for(1500ms);
+  fleet.stop_traffic();
+  fleet.run_for(50ms);  // Until the held datagrams are transmitted.
   EXPECT_THAT(fleet.gateways[1].find_events<Connected>(), SizeIs(60));
   EXPECT_THAT(fleet.gateways[1].find_events<Gap>(), IsEmpty());
   for (const TestRobot& robot : fleet.robots) {

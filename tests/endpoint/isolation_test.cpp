@@ -45,8 +45,10 @@ TEST(IsolationTest, PacketFloodIsLimitedToItsOwnConnection) {
     fleet.run_for(10us);
   }
   EXPECT_GT(fleet.count_drops(fleet.gateways[0], DropReason::rate_limited), 15'000U);
-  EXPECT_GE(fleet.gateways[0].count_deliveries(PeerId{1}), fleet.robots[1].offered_count - 4);
-  EXPECT_GE(fleet.robots[1].deliveries.size(), fleet.robots[1].offered_count - 4);
+  fleet.stop_traffic();
+  fleet.run_for(60ms);  // The hold and the transit time.
+  EXPECT_GE(fleet.gateways[0].count_deliveries(PeerId{1}), fleet.robots[1].offered_count);
+  EXPECT_GE(fleet.robots[1].deliveries.size(), fleet.robots[1].offered_count);
 }
 
 TEST(IsolationTest, HandshakeFloodOfOneRobotHoldsOneReservation) {

@@ -233,6 +233,9 @@ void TestFleet::send_packet(TestPacket packet) {
 }
 
 void TestFleet::send_traffic(std::size_t robot_index, Duration interval) {
+  if (is_traffic_stopped_) {
+    return;
+  }
   schedule_action(now_ + interval, [=, this] { send_traffic(robot_index, interval); });
   const std::array<std::byte, 100> bytes{};
   const std::array<Payload, 1> batch{bytes};

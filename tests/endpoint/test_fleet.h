@@ -120,6 +120,7 @@ class TestFleet {
   /// From now on, each robot sends one datagram per `interval`, and so does each gateway to each of
   /// its robots.
   void start_traffic(Duration interval);
+  void stop_traffic() { is_traffic_stopped_ = true; }
 
   void run_for(Duration duration);
   void schedule_action(TimePoint time, std::function<void()> action);
@@ -149,6 +150,7 @@ class TestFleet {
   void arm_timer(TestNode& node);
   [[nodiscard]] bool is_robot(const TestNode& node) const;
 
+  bool is_traffic_stopped_ = false;
   TimePoint now_{1000s};
   std::multimap<TimePoint, std::function<void()>> actions_;
   /// Per receiver and robot: the epoch and sequence number of the latest delivery.

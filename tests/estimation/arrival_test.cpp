@@ -44,56 +44,51 @@ class ArrivalMeterTest : public testing::Test {
   void receive_bursts(int burst_count, int burst_size) {
     for (; burst_count > 0; --burst_count) {
       latest.send_time += 40ms;
-      latest.time = latest.send_time + kClockOffset;
+      latest.time = to_local_time(latest.send_time, kClockOffset);
       for (int index = 0; index < burst_size; ++index) {
         latest.time += 1ms;
         ++latest.number;
-        meter.handle_arrival(latest);
+        rises.push_back(meter.handle_arrival(latest));
       }
     }
   }
 
   static constexpr Duration kClockOffset = 7h;
   ArrivalMeter meter;
-  Arrival latest{.size = 1000, .is_ack_eliciting = true};
+  std::vector<std::optional<Duration>> rises;
+  Arrival latest{.size = 1000};
 };
 
-TEST_F(ArrivalMeterTest, BurstsRevealLinkRate) {
-  receive_bursts(50, 10);
-  EXPECT_NEAR(meter.make_report(latest.time).time_per_byte.count(), 1000, 100);
+TEST(DispersionMeterTest, BurstsRevealLinkRate) {
+  DispersionMeter meter;
+  for (int index = 0; index < 50; ++index) {
+    EXPECT_TRUE(meter.add_pair({}, 0ms, 1ms, 1000));
+  }
+  EXPECT_NEAR(meter.get_time_per_byte({}), 1e-6, 1e-7);
+  EXPECT_LT(meter.get_time_per_byte(TimePoint{10s}), 1e-7);
 }
 
-TEST_F(ArrivalMeterTest, SparsePacketsAreNotMistakenForSlowLink) {
-  receive_bursts(200, 1);
-  EXPECT_LE(meter.make_report(latest.time).time_per_byte, 1000ns);
+TEST(DispersionMeterTest, SparsePacketsAreNotMistakenForSlowLink) {
+  DispersionMeter meter;
+  EXPECT_FALSE(meter.add_pair({}, 40ms, 40ms, 1000));
+  EXPECT_EQ(meter.get_time_per_byte({}), 0);
 }
 
-TEST_F(ArrivalMeterTest, RareBurstsDoNotPreserveEstimateThatTrafficDisproves) {
+TEST(DispersionMeterTest, RareBurstsDoNotPreserveEstimateThatTrafficDisproves) {
   // First a link that takes 25 ms per packet, and then one without any delay.
-  for (int index = 0; index < 100; ++index, ++latest.number, latest.time += 25ms) {
-    meter.handle_arrival(latest);
+  DispersionMeter meter;
+  for (int index = 0; index < 500; ++index) {
+    const Duration spacing = index < 100 || index % 60 == 0 ? 0ms : 6ms;
+    meter.add_pair({}, spacing, index < 100 ? 25ms : spacing, 1000);
   }
-  for (int index = 0; index < 400; ++index, ++latest.number) {
-    latest.send_time = latest.time += index % 60 == 0 ? 0ms : 6ms;
-    meter.handle_arrival(latest);
-  }
-  EXPECT_LE(meter.make_report(latest.time).time_per_byte.count(), 10'000);
+  EXPECT_LE(meter.get_time_per_byte({}), 10e-6);
 }
 
-TEST_F(ArrivalMeterTest, ReportSeparatesOwnBurstAndFeedbackDelayFromPathDelay) {
+TEST_F(ArrivalMeterTest, OwnBurstIsNoPathDelay) {
   receive_bursts(3, 10);
-  const wire::ArrivalReport report = meter.make_report(latest.time + 4ms);
-  EXPECT_EQ(report.elapsed_time, 4ms);
-  EXPECT_EQ(report.excess_delay, 9ms);
-}
-
-TEST_F(ArrivalMeterTest, HeartbeatIsOverdueSoonAfterPromisedInterval) {
-  receive_bursts(1, 1);
-  EXPECT_EQ(meter.get_heartbeat_deadline(), kNever);
-  latest.heartbeat_interval = 40ms;
-  receive_bursts(100, 1);
-  EXPECT_GE(meter.get_heartbeat_deadline(), latest.time + 40ms);
-  EXPECT_LE(meter.get_heartbeat_deadline(), latest.time + 45ms);
+  EXPECT_EQ(std::ranges::count(rises, std::optional<Duration>{0ms}), 3);
+  EXPECT_EQ(std::ranges::count(rises, std::optional<Duration>{}), 27);
+  EXPECT_EQ(meter.get_delay().get_mean(), kClockOffset + 1ms);
 }
 
 TEST_F(ArrivalMeterTest, ReorderToleranceCoversRecentReorderingOnly) {

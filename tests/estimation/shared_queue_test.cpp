@@ -23,8 +23,8 @@ std::optional<double> find_surge(Duration duration, Duration jitter, const Delay
   std::mt19937 random{1};
   for (Duration time{}; time < duration; time += 50us) {
     detector.add_sample(TimePoint{time}, get_delay(time) + draw_jitter(random, jitter));
-    if (const auto share = detector.get_fitting_share(TimePoint{time})) {
-      EXPECT_EQ(detector.get_fitting_share(TimePoint{time + 1s}), std::nullopt);
+    if (const auto share = detector.get_rate_factor(TimePoint{time})) {
+      EXPECT_EQ(detector.get_rate_factor(TimePoint{time + 1s}), std::nullopt);
       return share;
     }
   }

@@ -16,20 +16,22 @@ Candidate make_path(PathSlot slot, Duration delay) {
           .smoothed_rtt = delay,
           .base_delay = delay,
           .predicted_delay = delay,
-          .jitter = 1ms,
-          .admissible_bytes = 100'000};
+          .jitter = 1ms};
 }
 
 class SchedulerTest : public testing::Test {
  protected:
-  /// Returns how many of 100 datagrams each path gets.
+  /// Returns how many of 100 datagrams each path gets, if the paths are confirmed in turn.
   [[nodiscard]] std::vector<int> count_selections(
       SchedulerKind kind = SchedulerKind::deadline) const {
     const auto scheduler = make_scheduler(kind);
     std::vector<int> counts(2);
     for (int index = 0; index < 100; ++index) {
       Candidates candidates{fast, slow};
+      candidates.at(index % 2).confirmation_time = TimePoint{};
       scheduler->remove_unusable(candidates, demand);
+      remove_unless_all(candidates, std::not_fn(&Candidate::has_window));
+      scheduler->keep_preferred(candidates, demand);
       ++counts.at(scheduler->select_path(candidates, demand));
     }
     return counts;
@@ -77,7 +79,7 @@ TEST_F(SchedulerTest, AvoidsPathNotValidatedForPayloadSize) {
 TEST_F(SchedulerTest, FullWindowOverflowsToSecondaryPathButNotToSilentOne) {
   slow.priority = kSecondaryPriority;
   EXPECT_THAT(count_selections(), ElementsAre(100, 0));
-  fast.admissible_bytes = 0;
+  fast.has_window = false;
   EXPECT_THAT(count_selections(), ElementsAre(0, 100));
   slow.overdue_time = 200ms;
   EXPECT_THAT(count_selections(), ElementsAre(100, 0));
@@ -85,7 +87,7 @@ TEST_F(SchedulerTest, FullWindowOverflowsToSecondaryPathButNotToSilentOne) {
 
 TEST_F(SchedulerTest, StandbyPathReplacesSilentPathButNotFullOne) {
   fast.priority = kStandbyPriority;
-  slow.admissible_bytes = 0;
+  slow.has_window = false;
   for (const SchedulerKind kind : kKinds) {
     EXPECT_THAT(count_selections(kind), ElementsAre(0, 100));
   }
@@ -118,7 +120,6 @@ RC_GTEST_PROP(SchedulerProperty, SelectsRemainingCandidateForAnyEstimates, ()) {
       path.predicted_delay += draw_duration();
       path.overdue_time = draw_duration() - draw_duration();
       path.loss_ratio = *rc::gen::inRange(0, 101) / 100.0;
-      path.admissible_bytes = *rc::gen::arbitrary<std::int16_t>();
     }
   }
   const Demand demand{.remaining_lifetime = draw_duration(),
@@ -127,6 +128,7 @@ RC_GTEST_PROP(SchedulerProperty, SelectsRemainingCandidateForAnyEstimates, ()) {
     const auto scheduler = make_scheduler(kind);
     Candidates candidates = paths;
     scheduler->remove_unusable(candidates, demand);
+    scheduler->keep_preferred(candidates, demand);
     RC_ASSERT(!candidates.empty());
     const PathSlot slot = scheduler->select_path(candidates, demand);
     RC_ASSERT(std::ranges::count(candidates, slot, &Candidate::slot) == 1);

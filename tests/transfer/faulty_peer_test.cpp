@@ -22,20 +22,19 @@ void falsify_fields(wire::TransferOptionGenerator& generator, unsigned probabili
   };
   wire::TransferOptions& options = packet.options;
   const wire::TransferOptions arbitrary = generator.draw_feedback();
-  replace_field(options.timing.send_time, arbitrary.timing.send_time);
-  replace_field(options.timing.heartbeat_interval, arbitrary.timing.heartbeat_interval);
-  replace_field(options.timing.is_probe, arbitrary.timing.is_probe);
+  replace_field(options.send_time, arbitrary.send_time);
   replace_field(options.ack_vector, arbitrary.ack_vector);
-  replace_field(options.arrival, arbitrary.arrival);
+  replace_field(options.feedback, arbitrary.feedback);
+  replace_field(options.receive_limit, arbitrary.receive_limit);
   replace_field(options.other_paths, arbitrary.other_paths);
   replace_field(options.progress, arbitrary.progress);
   replace_field(options.delivery_report.first_sequence, arbitrary.delivery_report.first_sequence);
   replace_field(options.delivery_report.run_lengths, arbitrary.delivery_report.run_lengths);
   replace_field(options.latest_wall_time, arbitrary.latest_wall_time);
-  replace_field(options.fitting_percent, arbitrary.fitting_percent);
+  replace_field(options.surge_rate_percent, arbitrary.surge_rate_percent);
   for (wire::OtherPathReport& report : options.other_paths) {
     replace_field(report.ack_vector, generator.draw_ack_vector());
-    replace_field(report.arrival, generator.draw_arrival());
+    replace_field(report.arrival_ages, generator.draw_arrival_ages());
   }
   if (packet.datagram_sequence) {
     replace_field(options.datagram, generator.draw_datagram());
@@ -88,15 +87,16 @@ TEST(FaultyPeerTest, NumbersThatAdvanceByHalfTheirRangeDoNotOverflow) {
     // 2^63 nanoseconds are 430,000 steps of the timestamp, and 2^64 is 131,072 sequence steps.
     for (std::uint32_t step = 1; step < 450'000; ++step) {
       const TimePoint time = pair.read_clock(gateway);
-      const wire::PacketTiming timing{wire::Timestamp{step * timestamp_step}};
+      const wire::Timestamp send_time{step * timestamp_step};
       gateway.transfer->handle_packet(
           time, {0, time, 2 * step, gateway.greatest_sent[0]},
-          {.timing = timing, .arrival = wire::ArrivalReport{}, .ack_vector = {~0ULL, 64}});
+          {.send_time = send_time, .feedback = wire::FeedbackOption{}, .ack_vector = {~0ULL, 64}});
       gateway.transfer->handle_packet(
           time,
           {0, time, 2 * step + 1, std::nullopt, step * ((1ULL << 47U) - 1) % (1ULL << 48U),
            payload},
-          {.timing = timing, .datagram = wire::DatagramOption{make_timestamp(time + 1s), 1s}});
+          {.send_time = send_time,
+           .datagram = wire::DatagramOption{make_timestamp(time + 1s), 1s}});
       ASSERT_EQ(gateway.transfer->receive(time), std::nullopt);
       if (step % 1000 == 0) {
         pair.offer_load(gateway, 5ms);
@@ -136,14 +136,13 @@ TEST(FaultyPeerTest, OneRobotCannotMakeGatewaySignalSurgeToOthers) {
   // A clock at half speed looks like a queue that gets twice its capacity.
   pair.filter = [&, start = pair.now](const Host& sender, OutgoingPacket& packet) {
     if (&sender == &pair.robot) {
-      packet.options.timing.send_time =
-          make_timestamp(pair.read_clock(sender) - (pair.now - start) / 2);
+      packet.options.send_time = make_timestamp(pair.read_clock(sender) - (pair.now - start) / 2);
     }
     return true;
   };
   for (int step = 0; step < 20; ++step) {
     pair.offer_load(pair.robot, 10ms, flood);
-    ASSERT_EQ(pair.gateway.context.surge_detector.get_fitting_share(pair.read_clock(pair.gateway)),
+    ASSERT_EQ(pair.gateway.context.surge_detector.get_rate_factor(pair.read_clock(pair.gateway)),
               std::nullopt);
   }
 }

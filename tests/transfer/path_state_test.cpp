@@ -93,8 +93,8 @@ TEST_P(PathStateTest, RecoveredPathIsSelectedAtLowLoad) {
 TEST_P(PathStateTest, PathsThatWorkInOppositeDirectionsCarryDataAndFeedback) {
   receiver.links[0].loss_ratio = 1;
   sender.links[1].loss_ratio = 1;
-  // The receiver learns from its own probes that its feedback is lost.
-  offer_load(sender, 2s);
+  // The receiver learns from the sender's reports that its feedback is lost.
+  offer_load(sender, 500ms);
   EXPECT_GE(measure_delivery_ratio(sender, 5s), 0.99);
   expect_complete_accounting(sender);
   EXPECT_EQ(sender.count_outcomes(Outcome::delivered), receiver.deliveries.size());

@@ -46,13 +46,15 @@ class TransferOptionGenerator {
 
   bool draw_flag() { return random_() % 2 == 0; }
 
-  PacketTiming draw_timing() { return {draw_bits<Timestamp>(32), draw_interval(), draw_flag()}; }
-
   DatagramOption draw_datagram() {
     DatagramOption datagram{.deadline = draw_bits<Timestamp>(32),
                             .lifetime = draw_bits<std::chrono::microseconds>(16) * 50,
                             .channel = draw_bits<ChannelId>(8),
-                            .feedback_request = {draw_interval(), draw_flag()}};
+                            .acknowledgement_delay = draw_bits<std::chrono::milliseconds>(8),
+                            .priority = static_cast<Priority>(random_() % kPriorityCount),
+                            .starts_batch = draw_flag(),
+                            .ends_batch = draw_flag(),
+                            .is_overloaded = draw_flag()};
     for (PathSlot& slot : datagram.predecessor_slots) {
       slot = draw_bits<PathSlot>(3);
     }
@@ -70,9 +72,10 @@ class TransferOptionGenerator {
     return vector;
   }
 
-  ArrivalReport draw_arrival() {
-    return {draw_bits<TimestampTicks>(16), draw_bits<std::chrono::microseconds>(8) * 500,
-            draw_bits<Duration>(5) * (1 << (random_() % 15))};
+  ArrivalAges draw_arrival_ages() {
+    ArrivalAges ages(std::min(draw_bits<std::size_t>(6), kMaxArrivalAges));
+    std::ranges::generate(ages, [this] { return draw_bits<ArrivalAgeTicks>(16); });
+    return ages;
   }
 
   SenderProgress draw_progress() {
@@ -82,10 +85,12 @@ class TransferOptionGenerator {
   /// Returns the options of a feedback packet.
   TransferOptions draw_feedback() {
     TransferOptions options{
-        .timing = draw_timing(), .arrival = draw_arrival(), .ack_vector = draw_ack_vector()};
+        .send_time = draw_bits<Timestamp>(32),
+        .feedback = FeedbackOption{draw_flag(), draw_flag(), draw_arrival_ages()},
+        .ack_vector = draw_ack_vector()};
     for (auto count = random_() % (kMaxOtherPathReports + 1); count > 0; --count) {
       options.other_paths.push_back({draw_bits<PathSlot>(3), draw_bits<std::uint16_t>(16),
-                                     draw_ack_vector(), draw_arrival()});
+                                     draw_ack_vector(), draw_arrival_ages()});
     }
     for (auto count = std::min(draw_bits<std::size_t>(7), kMaxDeliveryRuns); count > 0; --count) {
       options.delivery_report.first_sequence = draw_bits<std::uint32_t>(32);
@@ -98,14 +103,15 @@ class TransferOptionGenerator {
       options.latest_wall_time = draw_bits<Duration>(64);
     }
     if (draw_flag()) {
-      options.fitting_percent = draw_bits<std::uint8_t>(8);
+      options.receive_limit = draw_bits<std::uint32_t>(32);
+    }
+    if (draw_flag()) {
+      options.surge_rate_percent = draw_bits<std::uint8_t>(8);
     }
     return options;
   }
 
  private:
-  Duration draw_interval() { return draw_bits<std::chrono::milliseconds>(7); }
-
   std::mt19937_64 random_;
 };
 

@@ -15,7 +15,7 @@ TransferOptions reencode_options(const TransferOptions& options) {
 
 RC_GTEST_PROP(TransferOptionProperty, DatagramOptionRoundTrips, (std::uint64_t seed)) {
   TransferOptionGenerator generator{seed};
-  const TransferOptions options{generator.draw_timing(), generator.draw_datagram()};
+  const TransferOptions options{generator.draw_bits<Timestamp>(32), generator.draw_datagram()};
   RC_ASSERT(reencode_options(options) == options);
 }
 
@@ -38,14 +38,6 @@ RC_GTEST_PROP(TransferOptionProperty, RoundingNeverLowersLifetime, ()) {
       reencode_options({.datagram = DatagramOption{.lifetime = lifetime}}).datagram->lifetime -
       lifetime;
   RC_ASSERT(excess >= 0us && excess < 50us);
-}
-
-RC_GTEST_PROP(TransferOptionProperty, TimePerByteKeepsFourSignificantBits, ()) {
-  const Duration time{*rc::gen::inRange(0, 1 << 19)};
-  const Duration error =
-      time -
-      reencode_options({.arrival = ArrivalReport{.time_per_byte = time}}).arrival->time_per_byte;
-  RC_ASSERT(error >= 0ns && error <= time / 16);
 }
 
 RC_GTEST_PROP(TransferOptionProperty, ArbitraryBodyYieldsValidSlotsAndVectors,
@@ -72,9 +64,10 @@ RC_GTEST_PROP(TransferOptionProperty, TruncatedNumberExpandsWithinHalfItsRange,
 
 TEST(TransferOptionTest, DatagramOptionHasDocumentedLayout) {
   const TransferOptions options{
-      {Timestamp{0x01020304}, 6ms},
-      DatagramOption{Timestamp{0x0A0B0C0D}, 150ms, 9, {1, 0, 0, 0, 7}, {6ms, true}}};
-  EXPECT_EQ(encode_to_bytes(options), parse_hex("79 11 01020304 06 0A0B0C0D 0BB8 09 7001 86"));
+      Timestamp{0x01020304},
+      DatagramOption{
+          Timestamp{0x0A0B0C0D}, 150ms, 9, {1, 0, 0, 0, 7}, 6ms, Priority::low, true, false, true}};
+  EXPECT_EQ(encode_to_bytes(options), parse_hex("79 11 01020304 0A0B0C0D 0BB8 09 7001 06 85"));
 }
 
 // The example of RFC 4340 section 11.4.
@@ -83,20 +76,26 @@ TEST(TransferOptionTest, DecodesAckVectorOfRfc) {
             (AckVector{0b1'0'1111'1'111111ULL << 51U, 13}));
 }
 
-TEST(TransferOptionTest, MeasurementsOutsideRangeSaturate) {
-  const ArrivalReport large = *reencode_options({.arrival = ArrivalReport{1h, 1h, 1h}}).arrival;
-  EXPECT_EQ(large, (ArrivalReport{kMaxElapsedTime, 127'500us, Duration{31 << 14}}));
-  EXPECT_EQ(reencode_options({.arrival = ArrivalReport{-1h, -1h, -1h}}).arrival, ArrivalReport{});
+TEST(TransferOptionTest, FeedbackOptionHasDocumentedLayout) {
+  const TransferOptions options{
+      .send_time = Timestamp{0x01020304},
+      .feedback = FeedbackOption{true, false, {ArrivalAgeTicks{5}, kUnknownArrivalAge}},
+      .other_paths = {{1, 0x0A0B, {~0ULL, 64}, {ArrivalAgeTicks{7}}}}};
+  EXPECT_EQ(encode_to_bytes(options),
+            parse_hex("7A 0B 01020304 82 0005 FFFF 7B 0A 05 21 0A0B 01 0007 3F"));
 }
 
 TEST(TransferOptionTest, LargestFeedbackFitsSizeLimit) {
   const AckVector alternating{0xAAAA'AAAA'AAAA'AAAA, 64};
-  TransferOptions options{.arrival = ArrivalReport{},
+  TransferOptions options{.feedback = FeedbackOption{},
                           .ack_vector = alternating,
                           .progress = SenderProgress{},
                           .latest_wall_time = 1s};
-  options.fitting_percent = 50;
-  options.other_paths.resize(kMaxOtherPathReports, {.ack_vector = alternating});
+  options.surge_rate_percent = 50;
+  options.other_paths.resize(kMaxOtherPathReports, {.ack_vector = alternating,
+                                                    .arrival_ages = ArrivalAges(kMaxArrivalAges)});
+  options.feedback->arrival_ages.resize(kMaxArrivalAges);
+  options.receive_limit = 1;
   options.delivery_report.run_lengths.resize(kMaxDeliveryRuns);
   EXPECT_LE(encode_to_bytes(options).size(), kMaxTransferOptionsSize);
   EXPECT_EQ(reencode_options(options).other_paths.size(), kMaxOtherPathReports);
@@ -104,11 +103,12 @@ TEST(TransferOptionTest, LargestFeedbackFitsSizeLimit) {
 
 TEST(TransferOptionTest, TruncatedOptionIsRejectedAndNotStored) {
   for (const TransferOptions& original :
-       {TransferOptions{.datagram = DatagramOption{}}, TransferOptions{.arrival = ArrivalReport{}},
-        TransferOptions{.arrival = ArrivalReport{}, .other_paths = {{.ack_vector = {0, 1}}}},
+       {TransferOptions{.datagram = DatagramOption{}},
+        TransferOptions{.feedback = FeedbackOption{}},
+        TransferOptions{.other_paths = {{.ack_vector = {0, 1}}}},
         TransferOptions{.progress = SenderProgress{}},
         TransferOptions{.delivery_report = {0, {1, 2}}}, TransferOptions{.latest_wall_time = 1s},
-        TransferOptions{.fitting_percent = 50}}) {
+        TransferOptions{.surge_rate_percent = 50}, TransferOptions{.receive_limit = 50}}) {
     const Bytes bytes = encode_to_bytes(original);
     TransferOptions options;
     EXPECT_FALSE(decode_transfer_option(std::to_integer<std::uint8_t>(bytes[0]),

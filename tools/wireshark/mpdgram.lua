@@ -172,11 +172,9 @@ option_parsers[46] = define_suboptions({
 option_parsers[120] = define_option("connection", "Connection",
   define_bytes("connection.id", "Identifier", 8))
 
-local parse_timing = define_sequence(
-  define_integer("send_time", "Send time (10 us)", 4),
-  define_bits(1, { "probe", "Probe", 0x80 }, { "heartbeat", "Heartbeat interval (ms)", 0x7F }))
+local parse_send_time = define_integer("send_time", "Send time (10 us)", 4)
 
-option_parsers[121] = define_option("datagram", "Datagram", parse_timing,
+option_parsers[121] = define_option("datagram", "Datagram", parse_send_time,
   define_integer("datagram.deadline", "Deadline on the receiver's clock (10 us)", 4),
   define_integer("datagram.lifetime", "Lifetime (50 us)", 2),
   define_integer("datagram.channel", "Channel", 1),
@@ -186,25 +184,32 @@ option_parsers[121] = define_option("datagram", "Datagram", parse_timing,
     { "datagram.predecessor3", "Slot of MP_SEQ - 3", 0x01C0 },
     { "datagram.predecessor4", "Slot of MP_SEQ - 4", 0x0E00 },
     { "datagram.predecessor5", "Slot of MP_SEQ - 5", 0x7000 }),
+  define_integer("datagram.ack_delay", "Acknowledgement delay (ms)", 1),
   define_bits(1,
-    { "datagram.needs_heartbeats", "Heartbeats requested", 0x80 },
-    { "datagram.feedback_interval", "Feedback interval (ms)", 0x7F }))
+    { "datagram.priority", "Priority", 0xC0 },
+    { "datagram.overloaded", "Subflow is overloaded", 0x04 },
+    { "datagram.ends_batch", "Last of its batch", 0x02 },
+    { "datagram.starts_batch", "First of its batch", 0x01 }))
 
-local parse_arrival = define_sequence(
-  define_integer("feedback.elapsed_time", "Elapsed time (10 us)", 2),
-  define_integer("feedback.excess_delay", "Excess delay (250 us)", 1),
-  define_integer("feedback.time_per_byte", "Time per byte (8-bit floating point)", 1))
+local parse_age_count = define_bits(1, { "probe", "Probe", 0x80 },
+  { "feedback.shares_overload", "Shares an overloaded queue", 0x40 },
+  { "feedback.age_count", "Arrival ages", 0x3F })
+local parse_age = define_integer("feedback.age", "Arrival age (20 us)", 2)
+local function parse_arrivals(reader, tree)
+  for _ = 1, parse_age_count(reader, tree):bitfield(2, 6) do
+    parse_age(reader, tree)
+  end
+end
 local parse_slot_and_size = define_bits(1,
   { "feedback.slot", "Other slot", 0xE0 }, { "feedback.run_count", "Ack Vector size", 0x1F })
 local parse_acknowledgement = define_integer("feedback.ack", "Acknowledgement (low 16 bits)", 2)
 local ack_vector_field = register_field(ProtoField.bytes, "feedback.ack_vector", "Ack Vector")
 local function parse_other_path(reader, tree)
   local parse_runs = define_range(parse_slot_and_size(reader, tree):bitfield(3, 5), ack_vector_field)
-  define_sequence(parse_acknowledgement, parse_arrival, parse_runs)(reader, tree)
+  define_sequence(parse_acknowledgement, parse_arrivals, parse_runs)(reader, tree)
 end
 
-option_parsers[122] = define_option("feedback", "Feedback", parse_timing, parse_arrival,
-  define_repetition(parse_other_path))
+option_parsers[122] = define_option("feedback", "Feedback", parse_send_time, parse_arrivals)
 
 option_parsers[123] = define_suboptions({
   [0] = define_option("progress", "Sender Progress",
@@ -215,7 +220,10 @@ option_parsers[123] = define_suboptions({
     define_integer("delivery.first", "First sequence number", 4),
     define_repetition(define_integer("delivery.run", "Run (delivered, unconfirmed, ...)", 2))),
   define_option("wall_time", "Wall Time", define_integer("wall_time.ns", "Since 1970 (ns)", 8)),
-  define_option("surge", "Surge", define_integer("surge.percent", "Fitting share (%)", 1)),
+  define_option("surge", "Surge", define_integer("surge.percent", "Share of the load that fits (%)", 1)),
+  define_option("receive_limit", "Receive Limit",
+    define_integer("receive_limit.rate", "Datagrams per second", 4)),
+  define_option("other_path", "Other Subflow", parse_other_path),
 })
 
 -- Handshake and path management

@@ -4,20 +4,13 @@
 #include "core/wire/truncated_number.h"
 
 namespace mpdgram::transfer {
-namespace {
-
-/// Keeps one connection, overloaded or with false timestamps, from signaling a surge by itself.
-constexpr Duration kMinSurgeSampleInterval = 2ms;
-
-}  // namespace
 
 Transfer::Transfer(TimePoint now, const TransferConfig& config, EndpointContext& context)
     : context_(config, context), transmit_time_(now) {}
 
 void Transfer::open_path(TimePoint now, PathSlot slot, const subflow::ReceiveHistory& history,
                          Duration handshake_rtt, const PathProperties& properties) {
-  paths_.push_back(std::make_unique<Path>(slot, history, properties,
-                                          context_.config.policy.congestion, handshake_rtt));
+  paths_.push_back(std::make_unique<Path>(slot, history, properties, context_, handshake_rtt));
   context_.endpoint.outgoing_queues.add_signature(paths_.back()->sender.get_queue_signature());
   context_.endpoint.incoming_queues.add_signature(paths_.back()->arrivals.get_queue_signature());
   transmit_time_ = now;
@@ -45,38 +38,29 @@ void Transfer::handle_packet(TimePoint now, const IncomingPacket& packet,
                              const wire::TransferOptions& options) {
   const bool is_data =
       options.datagram && packet.datagram_sequence && packet.payload.size() <= kMaxPayloadSize;
-  const bool is_feedback = options.arrival && packet.acknowledgement_number;
+  const bool is_feedback = options.feedback && packet.acknowledgement_number;
   prober_.handle_packet_received(now, is_data);
   if (!is_data && !is_feedback) {
     return;
   }
   Path& path = *find_path(paths_, packet.slot);
-  const PeerTime send_time =
-      context_.peer_clock.expand_peer_timestamp(now, options.timing.send_time);
-  const auto rise =
-      path.arrivals.handle_arrival({.time = packet.arrival_time,
-                                    .send_time = send_time,
-                                    .number = packet.number,
-                                    .size = is_data ? path.get_wire_size(packet.payload.size()) : 0,
-                                    .is_ack_eliciting = is_data || options.timing.is_probe,
-                                    .heartbeat_interval = options.timing.heartbeat_interval});
+  const PeerTime send_time = context_.peer_clock.expand_peer_timestamp(now, options.send_time);
+  const auto rise = path.arrivals.handle_arrival(
+      {.time = packet.arrival_time,
+       .send_time = send_time,
+       .number = packet.number,
+       .size = is_data ? path.get_wire_size(packet.payload.size()) : 0});
   if (rise && !context_.config.is_robot && packet.arrival_time >= next_surge_sample_time_) {
-    next_surge_sample_time_ = packet.arrival_time + kMinSurgeSampleInterval;
+    next_surge_sample_time_ = packet.arrival_time + estimation::SurgeDetector::kMinSampleInterval;
     context_.endpoint.surge_detector.add_sample(packet.arrival_time, *rise);
   }
+  path.arrival_log.add_arrival(packet.number, packet.arrival_time);
   if (is_data) {
-    path.feedback_timer.handle_data(now, options.datagram->feedback_request);
+    feedback_.handle_datagram(now, path, *options.datagram, rise.value_or(0s));
     receiver_.handle_datagram(now, packet, *options.datagram,
                               path.arrivals.get_reorder_tolerance(now));
   } else {
     feedback_.handle_feedback(now, path, *packet.acknowledgement_number, send_time, options);
-  }
-  if ((is_data || options.timing.is_probe) && !path.sender.is_responsive(now)) {
-    // Feedback on this path may not arrive, and the other paths' feedback covers it too.
-    const Duration delay = is_data ? options.datagram->feedback_request.interval : Duration{};
-    for (const auto& other : paths_) {
-      other->feedback_timer.request_acknowledgement(now + delay);
-    }
   }
 }
 
@@ -91,52 +75,56 @@ TimePoint Transfer::get_next_timeout() const {
 
 bool Transfer::poll_packet(TimePoint now, OutgoingPacket& packet) {
   if (const auto transmission = sender_.poll_datagram(now)) {
-    packet.options = {.datagram = transmission->option};
+    const wire::DatagramOption& option = transmission->option;
+    polled_ = {find_path(paths_, transmission->slot), option.acknowledgement_delay,
+               option.priority};
+    packet.options = {.datagram = option};
     packet.datagram_sequence = transmission->sequence;
     packet.payload = transmission->payload;
-    polled_ = {find_path(paths_, transmission->slot), true, transmission->priority,
-               transmission->option.feedback_request.interval, transmission->deadline};
-    fill_timing(now, *polled_.path, packet);
-    return true;
+  } else if (const auto feedback = find_due_feedback(now)) {
+    polled_ = *feedback;
+    packet = {};
+    feedback_.fill_feedback(now, *polled_.path, polled_.acknowledgement_delay.has_value(),
+                            packet.options);
+  } else {
+    return false;
   }
-  transmit_time_ = sender_.get_next_timeout();
-  for (const auto& path : paths_) {
-    const TimePoint probe_time = prober_.get_probe_time(now, *path, sender_.is_active(now));
-    const TimePoint due_time = std::min(probe_time, path->feedback_timer.get_due_time());
-    if (due_time <= now) {
-      packet.options = {.timing = {.is_probe = probe_time <= now}};
-      packet.datagram_sequence.reset();
-      packet.payload = {};
-      feedback_.fill_feedback(now, *path, packet.options);
-      fill_timing(now, *path, packet);
-      polled_ = {path.get(), packet.options.timing.is_probe};
-      return true;
-    }
-    transmit_time_ = std::min(transmit_time_, due_time);
-  }
-  return false;
+  packet.slot = polled_.path->slot;
+  packet.options.send_time = make_timestamp(now);
+  return true;
 }
 
-void Transfer::fill_timing(TimePoint now, Path& path, OutgoingPacket& packet) {
-  packet.slot = path.slot;
-  packet.options.timing.send_time = make_timestamp(now);
-  packet.options.timing.heartbeat_interval =
-      path.feedback_timer.handle_packet_sent(now, packet.datagram_sequence.has_value());
+std::optional<Transfer::PolledPacket> Transfer::find_due_feedback(TimePoint now) {
+  if (Path* const path = sender_.poll_confirmation_probe(now)) {
+    return PolledPacket{path, Duration::zero()};
+  }
+  transmit_time_ = sender_.get_next_timeout();
+  const auto idle_interval = sender_.get_idle_probe_interval(now);
+  for (const auto& path : paths_) {
+    const TimePoint probe_time = prober_.get_probe_time(now, *path, idle_interval);
+    if (probe_time <= now) {
+      return PolledPacket{path.get(), Duration::zero()};
+    }
+    if (path->owes_probe_answer || path->arrival_log.get_due_time() <= now) {
+      return PolledPacket{path.get()};
+    }
+    transmit_time_ = std::min({transmit_time_, probe_time, path->arrival_log.get_due_time()});
+  }
+  return std::nullopt;
 }
 
 void Transfer::handle_packet_sent(TimePoint now, PacketNumber number, std::size_t size) {
   Path& path = *polled_.path;
   path.greatest_sent = number;
-  if (!polled_.is_ack_eliciting) {
-    return;
-  }
-  estimation::SentPacket packet{.number = number, .send_time = now, .deadline = polled_.deadline};
+  estimation::SentPacket packet{
+      .number = number, .send_time = now, .acknowledgement_delay = polled_.acknowledgement_delay};
   if (polled_.priority) {
     packet.size = size + get_ip_udp_header_size(path.properties.remote_address);
-    packet.priority = *polled_.priority;
   }
-  path.sender.handle_packet_sent(packet, polled_.feedback_interval);
-  prober_.handle_ack_eliciting_sent(now, path);
+  path.sender.handle_packet_sent(packet, polled_.priority.value_or(Priority::high));
+  if (polled_.acknowledgement_delay) {
+    prober_.handle_ack_eliciting_sent(now, path, *polled_.acknowledgement_delay);
+  }
 }
 
 void Transfer::collect_log_records(LogBatch& batch) {
@@ -153,11 +141,11 @@ bool Transfer::poll_mtu_black_hole(PathSlot slot) {
 }
 
 Duration Transfer::get_smoothed_rtt(PathSlot slot) const {
-  return find_path(paths_, slot)->sender.get_smoothed_rtt();
+  return find_path(paths_, slot)->get_liveness().get_smoothed_rtt();
 }
 
 bool Transfer::is_path_responsive(TimePoint now, PathSlot slot) const {
-  return find_path(paths_, slot)->sender.is_responsive(now);
+  return find_path(paths_, slot)->get_liveness().is_responsive(now);
 }
 
 bool Transfer::has_pending_outcomes() const {
@@ -186,11 +174,11 @@ void Transfer::fill_statistics(TimePoint now, ConnectionStatistics& statistics) 
 void Transfer::fill_path_statistics(TimePoint now, PathSlot slot,
                                     PathStatistics& statistics) const {
   Path& path = *find_path(paths_, slot);
-  path.sender.fill_statistics(statistics);
+  path.sender.fill_statistics(now, statistics);
   statistics.has_shared_bottleneck =
       context_.endpoint.outgoing_queues.is_shared(now, path.sender.get_queue_signature()) ||
       context_.endpoint.incoming_queues.is_shared(now, path.arrivals.get_queue_signature());
-  statistics.status = sender_.get_path_status(now, path);
+  statistics.status = get_path_status(now, path, paths_, sender_.is_active(now));
   statistics.max_payload_size = path.get_max_payload_size();
 }
 

@@ -5,6 +5,7 @@
 #include "core/feedback/feedback_exchange.h"
 #include "core/feedback/prober.h"
 #include "core/receive/receiver.h"
+#include "core/send/send_status.h"
 #include "core/send/sender.h"
 
 namespace mpdgram::transfer {
@@ -29,6 +30,11 @@ class Transfer {
   void close_path(TimePoint now, PathSlot slot);
   void set_profile(Profile profile) { context_.config.policy.profile = profile; }
   void set_weight(std::uint8_t weight) { context_.config.policy.weight = weight; }
+
+  [[nodiscard]] std::uint8_t get_weight() const { return context_.config.policy.weight; }
+  /// Asks the peer, from the next feedback on, to send at most `limit` datagrams per second. It
+  /// refuses `low` and then `normal` traffic to do so, and needs less feedback while it does.
+  void set_receive_limit(std::optional<std::uint32_t> limit) { feedback_.set_receive_limit(limit); }
 
   /// Admits `batch`, which has passed validate_batch, or returns why not. The caller assigns send
   /// identifiers, and counts and logs the refusals that this function returns.
@@ -94,7 +100,9 @@ class Transfer {
   /// first undelivered sequence number. Only collect_log_records and the getters may follow.
   SequenceNumber finish();
 
-  [[nodiscard]] SendRate get_send_rate(TimePoint now) const { return sender_.get_send_rate(now); }
+  [[nodiscard]] SendRate get_send_rate(TimePoint now) const {
+    return compute_send_rate(now, paths_, sender_);
+  }
   /// Sets `max_payload_size`, `send_rate` and `datagrams`.
   void fill_statistics(TimePoint now, ConnectionStatistics& statistics) const;
   /// Sets `status`, the estimates, the window, `max_payload_size`, `has_shared_bottleneck`,
@@ -105,13 +113,12 @@ class Transfer {
   /// What handle_packet_sent needs to know about the packet from poll_packet.
   struct PolledPacket {
     Path* path = nullptr;
-    bool is_ack_eliciting = false;
+    std::optional<Duration> acknowledgement_delay;
     std::optional<Priority> priority;  ///< Set for a Data packet.
-    Duration feedback_interval{};
-    PeerTime deadline = kNever;
   };
 
-  static void fill_timing(TimePoint now, Path& path, OutgoingPacket& packet);
+  /// Returns the path that needs a feedback packet now, if any, and sets `transmit_time_`.
+  [[nodiscard]] std::optional<PolledPacket> find_due_feedback(TimePoint now);
 
   ConnectionContext context_;
   Paths paths_;

@@ -1,23 +1,47 @@
 #include "core/feedback/feedback_exchange.h"
 
+#include <cmath>
+
 #include "core/wire/truncated_number.h"
 
 namespace mpdgram::transfer {
 namespace {
 
-/// Feedback also covers the other subflows on which a Data packet or probe arrived this recently.
-constexpr Duration kOtherPathReportTime = 200ms;
-/// Keeps the window of a little-used subflow growing.
-constexpr double kMinCouplingShare = 0.1;
-/// A subflow takes part in a surge only if its own delay has risen this much. A busy host or
-/// switch delays all of a gateway's packets by 20 ms now and then, without any overload.
-constexpr Duration kMinSurgeRise = 30ms;
+/// A datagram whose delay has risen this much is reported once the rest of its burst has arrived.
+constexpr Duration kUrgentRise = 40ms;
+constexpr Duration kUrgentDelay = 5ms;
+/// How often a subflow's queue is compared with those of the overloaded subflows.
+constexpr Duration kCorrelationInterval = 500ms;
 
 wire::AckVector make_ack_vector(const Path& path) {
   return {.bitmap = path.history.get_latest_bitmap(), .length = 64};
 }
 
+std::span<const wire::ArrivalAgeTicks> to_span(const wire::ArrivalAges& ages) {
+  return {ages.data(), ages.size()};
+}
+
 }  // namespace
+
+void FeedbackExchange::handle_datagram(TimePoint now, Path& path,
+                                       const wire::DatagramOption& option, Duration rise) {
+  context_.receive_rate.add_amount(now, 1);
+  path.arrivals.get_queue_signature().set_overloaded(option.is_overloaded);
+  const bool has_surge = context_.endpoint.surge_detector.get_rate_factor(now).has_value();
+  const bool is_urgent = rise > (has_surge ? kUrgentRise / 4 : kUrgentRise) && !receive_limit_ &&
+                         context_.is_enabled(Mechanism::urgent_feedback);
+  request_report(now, path, is_urgent ? kUrgentDelay : option.acknowledgement_delay);
+}
+
+void FeedbackExchange::request_report(TimePoint now, const Path& path, Duration delay) {
+  // Feedback on an unresponsive path may not arrive, and the other paths' feedback covers it too.
+  const bool needs_all_paths = !path.get_liveness().is_responsive(now);
+  for (const auto& other : paths_) {
+    if (needs_all_paths || other.get() == &path) {
+      other->arrival_log.request_report(now, delay);
+    }
+  }
+}
 
 void FeedbackExchange::handle_feedback(TimePoint now, Path& path,
                                        PacketNumber acknowledgement_number, PeerTime send_time,
@@ -25,6 +49,11 @@ void FeedbackExchange::handle_feedback(TimePoint now, Path& path,
   sample_peer_clock(now, path, send_time, options.latest_wall_time);
   handle_path_reports(now, path, acknowledgement_number, send_time, options);
   handle_connection_reports(now, path, options);
+  if (send_time >= latest_feedback_time_) {
+    latest_feedback_time_ = send_time;
+    sender_.set_peer_limit(options.receive_limit);
+  }
+  sender_.handle_feedback(now, path);
 }
 
 // Only feedback is sampled: its valid acknowledgement number proves that its timestamp is not so
@@ -41,42 +70,65 @@ void FeedbackExchange::sample_peer_clock(TimePoint now, const Path& path, PeerTi
         earliest_wall_time -
         std::clamp(*latest_wall_time, earliest_wall_time - 1h, earliest_wall_time + 1h);
     context_.peer_clock.add_wall_clock_sample(now, send_time, transit_time, *clock_error,
-                                              path.sender.get_smoothed_rtt());
+                                              path.get_liveness().get_smoothed_rtt());
   }
 }
 
-void FeedbackExchange::handle_path_reports(TimePoint now, Path& arrival_path,
-                                           PacketNumber acknowledgement_number, PeerTime send_time,
-                                           const wire::TransferOptions& options) {
-  double total_rate = 1;
-  for (const auto& path : paths_) {
-    total_rate += path->sender.get_send_rate(now);
-  }
-  // The subflows divide the connection's weight, so two of them on one bottleneck earn one share.
-  const auto handle_report = [&](PathSender& sender, const PathReport& report) {
-    const double share = std::max(sender.get_send_rate(now) / total_rate, kMinCouplingShare);
-    sender.handle_report(now, report, context_.config.policy.weight, share);
-  };
-  handle_report(arrival_path.sender,
-                {send_time, acknowledgement_number, options.ack_vector, *options.arrival});
-  for (const wire::OtherPathReport& report : options.other_paths) {
-    if (Path* const path = find_path(paths_, report.slot)) {
-      const PacketNumber greatest =
-          wire::expand_number<16>(report.acknowledgement_number, path->greatest_sent);
-      // A greater number is a control packet, or belongs to an earlier subflow in this slot.
-      if (greatest <= path->greatest_sent) {
-        handle_report(path->sender, {send_time, greatest, report.ack_vector, report.arrival});
-      }
+congestion::PathConditions FeedbackExchange::make_conditions(TimePoint now,
+                                                             const Path& path) const {
+  congestion::PathConditions conditions{
+      .now = now,
+      .rtt = path.get_liveness().get_smoothed_rtt(),
+      .jitter = path.sender.get_jitter(),
+      .send_rate = context_.send_rate.get_rate(),
+      .weight = static_cast<double>(context_.config.policy.weight)};
+  const double rate = path.sender.get_send_rate(now);
+  double total_rate = rate + 1;
+  for (const auto& other : paths_) {
+    // The traffic of a silent path has already moved to the others.
+    if (other.get() != &path && other->get_liveness().is_responsive(now)) {
+      total_rate += other->sender.get_send_rate(now);
+      conditions.limited_path_count += std::isinf(other->sender.get_rate_limit(now)) ? 0 : 1;
     }
   }
-  sender_.update_writability(now);
+  conditions.traffic_share = rate / total_rate;
+  return conditions;
+}
+
+void FeedbackExchange::handle_path_reports(TimePoint now, const Path& arrival_path,
+                                           PacketNumber acknowledgement_number, PeerTime send_time,
+                                           const wire::TransferOptions& options) {
+  for (const auto& path : paths_) {
+    estimation::PathReport report{.time = send_time};
+    const auto other =
+        std::ranges::find(options.other_paths, path->slot, &wire::OtherPathReport::slot);
+    if (path.get() == &arrival_path) {
+      report = {send_time, acknowledgement_number, options.ack_vector,
+                to_span(options.feedback->arrival_ages)};
+    } else if (other != options.other_paths.end()) {
+      report = {send_time,
+                wire::expand_number<16>(other->acknowledgement_number, path->greatest_sent),
+                other->ack_vector, to_span(other->arrival_ages)};
+      if (report.greatest_received > path->greatest_sent + wire::kMaxArrivalAges) {
+        continue;  // Too great for a control packet, so from an earlier subflow in this slot.
+      }
+    } else if (options.other_paths.size() == wire::kMaxOtherPathReports) {
+      continue;  // Otherwise, an omitted subflow has had no new arrival.
+    }
+    const congestion::PathConditions conditions = make_conditions(now, *path);
+    path->sender.handle_report(now, report, conditions);
+    if (options.surge_rate_percent && context_.is_enabled(Mechanism::surge_warning)) {
+      path->sender.get_controller().handle_surge(conditions, *options.surge_rate_percent / 100.0);
+    }
+    if (path.get() == &arrival_path && options.feedback->shares_overload &&
+        context_.is_enabled(Mechanism::shared_overload)) {
+      path->sender.get_controller().handle_shared_overload(conditions);
+    }
+  }
 }
 
 void FeedbackExchange::handle_connection_reports(TimePoint now, Path& path,
                                                  const wire::TransferOptions& options) {
-  if (options.fitting_percent) {
-    path.sender.get_controller().handle_surge(now, *options.fitting_percent / 100.0);
-  }
   if (options.progress) {
     receiver_.handle_progress(now, *options.progress);
   }
@@ -86,31 +138,59 @@ void FeedbackExchange::handle_connection_reports(TimePoint now, Path& path,
     has_unacknowledged_report_ = true;
   }
   // A long delivery report must be acknowledged before it fills up and delays outcomes.
-  if (options.timing.is_probe || run_count > wire::kMaxDeliveryRuns / 4) {
-    path.feedback_timer.request_acknowledgement(now);
+  if (options.feedback->is_probe || run_count > wire::kMaxDeliveryRuns / 4) {
+    path.owes_probe_answer = true;
+    request_report(now, path, 0s);
   }
 }
 
-void FeedbackExchange::fill_feedback(TimePoint now, const Path& path,
-                                     wire::TransferOptions& options) {
-  options.ack_vector = make_ack_vector(path);
-  options.arrival = path.arrivals.make_report(now);
-  for (const auto& other : paths_) {
-    if (other.get() != &path && options.other_paths.size() < wire::kMaxOtherPathReports &&
-        now - other->arrivals.get_latest_ack_eliciting_time() < kOtherPathReportTime) {
-      options.other_paths.push_back({other->slot,
-                                     static_cast<std::uint16_t>(other->history.get_greatest()),
-                                     make_ack_vector(*other), other->arrivals.make_report(now)});
+void FeedbackExchange::fill_path_reports(TimePoint now, Path& path, wire::FeedbackOption& feedback,
+                                         wire::TransferOptions& options) {
+  const bool will_arrive = path.get_liveness().is_responsive(now);
+  for (const auto& reported : paths_) {
+    ArrivalLog& log = reported->arrival_log;
+    const PacketNumber greatest = reported->history.get_greatest();
+    if (reported.get() == &path) {
+      options.ack_vector = make_ack_vector(path);
+      feedback.arrival_ages = log.make_ages(now, greatest);
+    } else if (log.has_unreported() && options.other_paths.size() < wire::kMaxOtherPathReports) {
+      options.other_paths.push_back({reported->slot, static_cast<std::uint16_t>(greatest),
+                                     make_ack_vector(*reported), log.make_ages(now, greatest)});
+    } else {
+      continue;
+    }
+    if (will_arrive) {
+      log.handle_report_sent();
     }
   }
-  if (const auto share = context_.endpoint.surge_detector.get_fitting_share(now);
-      share && path.arrivals.get_rise() > kMinSurgeRise) {
-    options.fitting_percent = static_cast<std::uint8_t>(100 * *share);
+  path.arrival_log.cancel_report();
+  path.owes_probe_answer = false;
+}
+
+void FeedbackExchange::fill_feedback(TimePoint now, Path& path, bool is_probe,
+                                     wire::TransferOptions& options) {
+  options.feedback = wire::FeedbackOption{.is_probe = is_probe};
+  fill_path_reports(now, path, *options.feedback, options);
+  if (const auto factor = context_.endpoint.surge_detector.get_rate_factor(now)) {
+    options.surge_rate_percent = static_cast<std::uint8_t>(100 * *factor);
   }
-  ledger_.fill_report(now, options.delivery_report);
+  if (const auto& signature = path.arrivals.get_queue_signature();
+      now >= path.next_correlation_time && !signature.is_overloaded()) {
+    path.next_correlation_time = now + kCorrelationInterval;
+    options.feedback->shares_overload =
+        context_.endpoint.incoming_queues.is_shared(now, signature, true);
+  }
+  options.receive_limit = receive_limit_;
+  // Delivery reports are sparse, so none is spent on an unresponsive path while another one works.
+  const auto is_responsive = [now](const auto& other) {
+    return other->get_liveness().is_responsive(now);
+  };
+  if (is_responsive(&path) || std::ranges::none_of(paths_, is_responsive)) {
+    ledger_.fill_report(now, options.delivery_report);
+  }
   // Progress on a probe reveals the loss of the last datagrams to the receiver.
   if (std::exchange(has_unacknowledged_report_, false) ||
-      (!outcomes_.is_fully_reported() && (options.timing.is_probe || !sender_.is_active(now)))) {
+      (!outcomes_.is_fully_reported() && (is_probe || !sender_.is_active(now)))) {
     options.progress = {static_cast<std::uint32_t>(outcomes_.get_next_sequence()),
                         make_timestamp(sender_.get_latest_deadline()),
                         static_cast<std::uint32_t>(outcomes_.get_first_unresolved())};

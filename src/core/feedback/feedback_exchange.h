@@ -8,7 +8,7 @@
 namespace mpdgram::transfer {
 
 /// Collects the content of this end's feedback packets from the parts of a Transfer, and
-/// distributes the content of the peer's to them. FeedbackTimer and Prober decide when one is sent.
+/// distributes the content of the peer's to them. Transfer decides when one is sent.
 class FeedbackExchange {
  public:
   /// All arguments must outlive this object.
@@ -21,17 +21,26 @@ class FeedbackExchange {
         receiver_(receiver),
         sender_(sender) {}
 
+  /// Schedules the report of a datagram whose delay exceeds the recent minimum by `rise`.
+  void handle_datagram(TimePoint now, Path& path, const wire::DatagramOption& option,
+                       Duration rise);
   /// Applies a feedback packet that the peer sent on `path` at `send_time`.
   void handle_feedback(TimePoint now, Path& path, PacketNumber acknowledgement_number,
                        PeerTime send_time, const wire::TransferOptions& options);
-  /// Sets all `options` of a feedback packet on `path`, except for `timing`.
-  void fill_feedback(TimePoint now, const Path& path, wire::TransferOptions& options);
+  /// Sets all `options` of a feedback packet on `path`, except for `send_time`.
+  void fill_feedback(TimePoint now, Path& path, bool is_probe, wire::TransferOptions& options);
+  void set_receive_limit(std::optional<std::uint32_t> limit) { receive_limit_ = limit; }
 
  private:
+  void request_report(TimePoint now, const Path& path, Duration delay);
   void sample_peer_clock(TimePoint now, const Path& path, PeerTime send_time,
                          std::optional<Duration> latest_wall_time);
-  void handle_path_reports(TimePoint now, Path& arrival_path, PacketNumber acknowledgement_number,
-                           PeerTime send_time, const wire::TransferOptions& options);
+  [[nodiscard]] congestion::PathConditions make_conditions(TimePoint now, const Path& path) const;
+  void handle_path_reports(TimePoint now, const Path& arrival_path,
+                           PacketNumber acknowledgement_number, PeerTime send_time,
+                           const wire::TransferOptions& options);
+  void fill_path_reports(TimePoint now, Path& path, wire::FeedbackOption& feedback,
+                         wire::TransferOptions& options);
   void handle_connection_reports(TimePoint now, Path& path, const wire::TransferOptions& options);
 
   ConnectionContext& context_;
@@ -40,6 +49,8 @@ class FeedbackExchange {
   DeliveryLedger& ledger_;
   Receiver& receiver_;
   Sender& sender_;
+  std::optional<std::uint32_t> receive_limit_;
+  PeerTime latest_feedback_time_ = estimation::kDistantPeerPast;
   bool has_unacknowledged_report_ = false;
 };
 

@@ -5,9 +5,7 @@
 namespace mpdgram::transfer {
 namespace {
 
-/// Probe intervals of a working path: while this end sends, while only the peer does or the profile
-/// is `economy`, and while the connection is idle.
-constexpr Duration kWarmInterval = 50ms;
+/// The longest probe intervals of a working path: while either end sends, and otherwise.
 constexpr Duration kSparseInterval = 1s;
 constexpr Duration kIdleInterval = 5s;
 /// An idle robot probes one of its paths this often, to notice a gateway's failure in time.
@@ -33,16 +31,16 @@ void Prober::handle_packet_received(TimePoint now, bool is_data) {
   }
 }
 
-void Prober::handle_ack_eliciting_sent(TimePoint now, const Path& path) {
-  if (path.sender.has_failed(now)) {
+void Prober::handle_ack_eliciting_sent(TimePoint now, const Path& path, Duration delay) {
+  if (path.get_liveness().has_failed(now)) {
     backoff_jitter_ = 1 - 0.25 * context_.draw_fraction();
     // Silence on a failed path says nothing about the peer while another path works.
-    if (!select_keepalive_path(now).sender.has_failed(now)) {
+    if (!select_keepalive_path(now).get_liveness().has_failed(now)) {
       return;
     }
   }
   latest_send_time_ = now;
-  unanswered_since_ = std::min(unanswered_since_, now);
+  unanswered_since_ = std::min(unanswered_since_, now + delay);
 }
 
 void Prober::handle_path_closed(TimePoint now) {
@@ -51,26 +49,31 @@ void Prober::handle_path_closed(TimePoint now) {
   }
 }
 
-TimePoint Prober::get_probe_time(TimePoint now, const Path& path, bool is_sending) const {
-  const TimePoint send_time = path.sender.get_latest_send_time();
+TimePoint Prober::get_probe_time(TimePoint now, const Path& path,
+                                 std::optional<Duration> idle_interval) const {
+  const TimePoint send_time = path.sender.get_latest_request_time();
   if (send_time < request_time_) {
     return now;
   }
-  const Duration regular_interval = get_regular_interval(now, path, is_sending);
+  const Duration regular_interval = get_regular_interval(now, path, idle_interval);
   TimePoint probe_time = send_time + regular_interval;
-  if (const TimePoint deadline = path.sender.get_acknowledgement_deadline(); deadline != kNever) {
+  if (const TimePoint deadline = path.get_liveness().get_acknowledgement_deadline();
+      deadline != kNever) {
+    // A path on which the peer is heard may work again in this direction too.
+    const Duration max_interval =
+        path.arrivals.get_latest_time() > send_time ? kMaxAlarmInterval : kMaxRetryInterval;
     const Duration retry_interval =
         std::clamp((send_time - deadline) / 4, kMinRetryInterval,
-                   std::min(kMaxBackoffFactor * regular_interval, kMaxRetryInterval));
+                   std::min(kMaxBackoffFactor * regular_interval, max_interval));
     const TimePoint retry_time = send_time + scale_duration(retry_interval, backoff_jitter_);
     probe_time =
         send_time >= deadline ? retry_time : std::min(probe_time, std::max(deadline, retry_time));
   }
   if (unanswered_since_ != kNever) {
     const TimePoint alarm_time =
-        unanswered_since_ + path.sender.get_smoothed_rtt() + kSilenceMargin;
+        unanswered_since_ + path.get_liveness().get_smoothed_rtt() + kSilenceMargin;
     const Duration interval =
-        context_.config.is_robot || is_sending
+        context_.config.is_robot || idle_interval
             ? std::clamp((send_time - unanswered_since_ - kFullAlarmDuration) / 3,
                          kMinRetryInterval, kMaxAlarmInterval)
             : kMaxAlarmInterval;
@@ -84,24 +87,25 @@ TimePoint Prober::get_probe_time(TimePoint now, const Path& path, bool is_sendin
   return probe_time;
 }
 
-Duration Prober::get_regular_interval(TimePoint now, const Path& path, bool is_sending) const {
-  if (path.is_disabled() || (path.properties.is_metered && !is_sending)) {
+Duration Prober::get_regular_interval(TimePoint now, const Path& path,
+                                      std::optional<Duration> idle_interval) const {
+  if (path.is_disabled() || (path.properties.is_metered && !idle_interval)) {
     return kIdleInterval;
   }
-  if (!is_sending) {
+  if (!idle_interval) {
     return now - latest_data_arrival_ < kIdleInterval ? kSparseInterval : kIdleInterval;
   }
-  const bool is_sparse = context_.config.policy.profile == Profile::economy ||
-                         path.properties.is_metered ||
-                         path.properties.priority == scheduler::kStandbyPriority;
-  return is_sparse ? kSparseInterval : kWarmInterval;
+  const bool is_sparse =
+      path.properties.is_metered || path.properties.priority == scheduler::kStandbyPriority;
+  return std::clamp(*idle_interval, is_sparse ? kSparseInterval : kMinRetryInterval,
+                    kSparseInterval);
 }
 
 const Path& Prober::select_keepalive_path(TimePoint now) const {
   return **std::ranges::min_element(paths_, {}, [now](const auto& path) {
-    return std::tuple{path->sender.has_failed(now),
+    return std::tuple{path->get_liveness().has_failed(now),
                       path->properties.is_metered || path->is_disabled(),
-                      path->sender.get_latest_send_time()};
+                      path->sender.get_latest_request_time()};
   });
 }
 

@@ -13,18 +13,19 @@ class Prober {
   Prober(ConnectionContext& context, const Paths& paths) : context_(context), paths_(paths) {}
 
   void handle_packet_received(TimePoint now, bool is_data);
-  /// Notes a Data packet or probe on `path`.
-  void handle_ack_eliciting_sent(TimePoint now, const Path& path);
+  /// Notes a Data packet or probe on `path`, which the peer may take `delay` to acknowledge.
+  void handle_ack_eliciting_sent(TimePoint now, const Path& path, Duration delay);
   void handle_path_closed(TimePoint now);
   void request_probes(TimePoint now) { request_time_ = now; }
 
-  /// Returns when `path` is next probed. `is_sending` is Sender::is_active.
-  [[nodiscard]] TimePoint get_probe_time(TimePoint now, const Path& path, bool is_sending) const;
+  /// Returns when `path` is next probed. `idle_interval` is set while this end sends.
+  [[nodiscard]] TimePoint get_probe_time(TimePoint now, const Path& path,
+                                         std::optional<Duration> idle_interval) const;
   [[nodiscard]] TimePoint get_unanswered_since() const { return unanswered_since_; }
 
  private:
   [[nodiscard]] Duration get_regular_interval(TimePoint now, const Path& path,
-                                              bool is_sending) const;
+                                              std::optional<Duration> idle_interval) const;
   /// Returns the path whose turn it is to carry a robot's keepalive.
   [[nodiscard]] const Path& select_keepalive_path(TimePoint now) const;
 

@@ -11,7 +11,7 @@ struct TransferConfig {
   ConnectionId connection_id{};
   bool is_robot = false;
   TransportPolicy policy;
-  /// Seeds timer jitter and admission dithering.
+  /// Seeds timer jitter and the phase of pacers.
   std::uint64_t random_seed = 0;
 };
 

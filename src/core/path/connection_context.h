@@ -4,6 +4,7 @@
 
 #include "core/path/config.h"
 #include "core/path/endpoint_context.h"
+#include "core/path/estimation/filters.h"
 #include "core/path/peer_clock.h"
 #include "mpdgram/statistics.h"
 
@@ -18,6 +19,10 @@ struct ConnectionContext {
     endpoint.events.push_back({config.peer, config.epoch, std::move(detail)});
   }
 
+  [[nodiscard]] bool is_enabled(Mechanism mechanism) const {
+    return endpoint.mechanisms.is_enabled(mechanism);
+  }
+
   /// Returns a uniform number in (0, 1].
   [[nodiscard]] double draw_fraction() {
     return static_cast<double>(random()) / std::minstd_rand::max();
@@ -26,6 +31,10 @@ struct ConnectionContext {
   TransferConfig config;
   EndpointContext& endpoint;
   PeerClock peer_clock;
+  /// The bytes per second of Data packets on all subflows.
+  estimation::ActiveRateMeter send_rate{400ms};
+  /// The datagrams per second that arrive from the peer.
+  estimation::RateMeter receive_rate{500ms};
   std::minstd_rand random;
   DatagramCounters counters;
 };

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "base/mechanisms.h"
 #include "base/payload_pool.h"
 #include "base/ring_queue.h"
 #include "core/path/estimation/queue_correlator.h"
@@ -17,6 +18,7 @@ struct EndpointContext {
   PayloadPool payload_pool;
   /// Holds the payload of the datagram that the application received last.
   PayloadPool::Handle delivered_payload;
+  Mechanisms mechanisms;
   estimation::SurgeDetector surge_detector;
   estimation::QueueCorrelator outgoing_queues;
   estimation::QueueCorrelator incoming_queues;

@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "core/path/feedback_timer.h"
+#include "core/path/arrival_log.h"
 #include "core/path/packets.h"
 #include "core/path/path_sender.h"
 #include "core/subflow/receive_history.h"
@@ -12,16 +12,17 @@ namespace mpdgram::transfer {
 /// The data-plane state of one open subflow.
 struct Path {
   Path(PathSlot path_slot, const subflow::ReceiveHistory& receive_history,
-       const PathProperties& initial_properties, CongestionKind congestion, Duration handshake_rtt)
+       const PathProperties& initial_properties, ConnectionContext& context, Duration handshake_rtt)
       : slot(path_slot),
         history(receive_history),
         properties(initial_properties),
-        sender(arrivals, congestion, handshake_rtt) {}
+        sender(context, arrivals, handshake_rtt) {}
   Path(const Path&) = delete;
   Path& operator=(const Path&) = delete;
 
   /// Returns true if MP_PRIO excludes the subflow from carrying datagrams.
   [[nodiscard]] bool is_disabled() const { return properties.priority == 0; }
+  [[nodiscard]] const PathLiveness& get_liveness() const { return sender.get_liveness(); }
   /// Returns the IP size of the Data packet that carries `payload_size` bytes.
   [[nodiscard]] std::size_t get_wire_size(std::size_t payload_size) const {
     return payload_size + wire::kDataPacketOverhead +
@@ -35,7 +36,10 @@ struct Path {
   const subflow::ReceiveHistory& history;
   PathProperties properties;
   PacketNumber greatest_sent = 0;
-  FeedbackTimer feedback_timer;
+  /// A probe has arrived, which only feedback on this subflow answers.
+  bool owes_probe_answer = false;
+  TimePoint next_correlation_time = kDistantPast;
+  ArrivalLog arrival_log;
   estimation::ArrivalMeter arrivals;
   PathSender sender;
 };

@@ -1,198 +1,174 @@
 #include "core/path/path_sender.h"
 
+#include <cmath>
+
 namespace mpdgram::transfer {
 namespace {
 
-using estimation::PacketFate;
 using estimation::SentPacket;
 
-/// An overtaken packet is lost once it has been under way this much longer than later ones.
-constexpr Duration kReorderWindow = 25ms;
-/// A path has failed when an acknowledgement is overdue by this much.
-constexpr Duration kFailureTimeout = 500ms;
-/// An acknowledgement is overdue this long after its estimated latest arrival.
-constexpr Duration kAcknowledgementMargin = 10ms;
 /// Unresolved packets older than this are discarded.
 constexpr Duration kMaxTrackingTime = 3s;
-/// Allows for the granularity of the peer's timers.
-constexpr Duration kTimerSlack = 1ms;
-/// Links deliver bursts faster than they can sustain.
-constexpr double kSustainableShareOfBurstRate = 0.8;
+/// Above this utilization, a queue is the subflow's own. Deadline admission controls that one.
+constexpr double kOwnQueueUtilization = 0.7;
+/// The published rate leaves room to drain the link's backlog in this time.
+constexpr Duration kBacklogDrainTime = 300ms;
 
 }  // namespace
 
-PathSender::PathSender(const estimation::ArrivalMeter& reverse, CongestionKind congestion,
+PathSender::PathSender(ConnectionContext& context, const estimation::ArrivalMeter& reverse,
                        Duration handshake_rtt)
-    : reverse_(reverse),
-      controller_(congestion::make_controller(congestion)),
-      smoothed_rtt_(handshake_rtt),
-      min_rtt_(handshake_rtt),
-      base_feedback_delay_(handshake_rtt + kTimerSlack) {}
+    : context_(context),
+      reverse_(reverse),
+      controller_(congestion::make_controller(
+          context.config.policy.congestion, context.draw_fraction(), context.endpoint.mechanisms)),
+      liveness_(predictor_, reverse, handshake_rtt) {}
 
-void PathSender::handle_packet_sent(SentPacket packet, Duration feedback_interval) {
+void PathSender::handle_packet_sent(SentPacket packet, Priority priority) {
   const TimePoint now = packet.send_time;
-  flight_.discard_before(now - kMaxTrackingTime);
-  if (packet.size > 0 || flight_.get_outstanding_count() == 0) {
-    feedback_interval_ = feedback_interval;
+  packets_.discard_before(now - kMaxTrackingTime);
+  predictor_.predict_next(packet, capacity_.get_capacity(now));
+  packets_.add_packet(packet);
+  liveness_.handle_packet_sent(packet);
+  if (packet.acknowledgement_delay) {
+    latest_request_time_ = now;
   }
-  packet.expected_arrival = predictor_.predict_arrival(now, packet.size, flight_);
-  link_idle_time_ = std::clamp(link_idle_time_, now, now + kDefaultLifetime) +
-                    predictor_.get_time_per_byte() * packet.size;
-  packet.own_queue_delay = link_idle_time_ - now;
-  flight_.add_packet(packet);
-  latest_send_time_ = now;
-  unacknowledged_since_ = std::min(unacknowledged_since_, now);
-  if (packet.size > 0) {
+  if (packet.is_data()) {
     ++datagram_count_;
     send_rate_.add_amount(now, packet.size);
-    controller_->handle_data_sent(now, packet.size, flight_);
+    context_.send_rate.add_amount(now, packet.size);
+    controller_->handle_data_sent(now, packet.size, priority, packets_);
   }
 }
 
-void PathSender::handle_report(TimePoint now, const PathReport& report, double weight,
-                               double traffic_share) {
+void PathSender::handle_report(TimePoint now, const estimation::PathReport& report,
+                               const congestion::PathConditions& conditions) {
   if (report.time < latest_report_time_) {
     return;  // A faster subflow has already delivered a newer report.
   }
   latest_report_time_ = report.time;
-  const std::uint64_t previous_acknowledged_count = acknowledged_count_;
-  const std::uint64_t previous_lost_count = lost_count_;
-  congestion::Feedback feedback{.now = now, .weight = weight, .traffic_share = traffic_share};
-  const auto handle_fate = [&](const SentPacket& packet, PacketFate fate) {
-    count_fate(packet, fate, feedback);
-  };
-
-  if (const auto latest =
-          flight_.handle_ack_vector(report.greatest_received, report.ack_vector, handle_fate)) {
-    feedback.latest_packet = *latest;
-    latest_acknowledged_send_time_ = latest->send_time;
-    unacknowledged_since_ =
-        flight_.get_outstanding_count() > 0 ? flight_.get_outstanding(0).send_time : kNever;
-    predictor_.handle_arrival(*latest, report.time, report.arrival, flight_);
-    update_round_trip_times(now, latest->send_time);
-    queue_signature_.add_sample(
-        latest->send_time, predictor_.get_queue_delay(),
-        predictor_.get_time_per_byte() * static_cast<Duration::rep>(feedback.acknowledged_bytes));
+  bool has_progress = false;
+  packets_.handle_report(report, [&](const SentPacket& packet, std::optional<PeerTime> time) {
+    has_progress = true;
+    acknowledged_send_time_ = packet.send_time;
+    if (time) {
+      handle_arrival(conditions, packet, *time);
+    }
+  });
+  // An overtaken packet is lost once it is later than any packet of a path that reorders.
+  packets_.resolve_packets(
+      estimation::to_local_time(report.time, -predictor_.get_current_delay()) -
+          estimation::DelayStatistics::kMaxError,
+      [&](const SentPacket& packet) { handle_resolution(conditions, packet); });
+  if (predictor_.has_sample()) {
+    predictor_.predict_outstanding(packets_, report.time, capacity_.get_capacity(now));
   }
-  flight_.resolve_overtaken(report.time - predictor_.get_current_delay() - kReorderWindow,
-                            handle_fate);
-  if (acknowledged_count_ == previous_acknowledged_count && lost_count_ == previous_lost_count) {
-    return;
-  }
-  loss_detector_.handle_feedback(now, acknowledged_count_ - previous_acknowledged_count,
-                                 lost_count_ - previous_lost_count);
-  if (report.time - report.arrival.elapsed_time > feedback.latest_packet.deadline) {
-    loss_detector_.handle_outage(now, feedback.acknowledged_count);
-  }
-  feedback.delay = predictor_.get_current_delay();
-  feedback.queue_delay = predictor_.get_queue_delay();
-  feedback.jitter = predictor_.get_error().get_deviation();
-  feedback.reverse_jitter = reverse_.get_delay().get_deviation();
-  feedback.has_foreign_queue = queue_signature_.has_foreign_queue(now);
-  feedback.base_rtt = base_feedback_delay_;
-  controller_->handle_feedback(feedback);
+  liveness_.handle_report(now, report.time, packets_, has_progress);
 }
 
-void PathSender::count_fate(const SentPacket& packet, PacketFate fate,
-                            congestion::Feedback& feedback) {
-  const bool is_data = packet.size > 0;
-  if (fate == PacketFate::acknowledged) {
-    ++acknowledged_count_;
-    black_hole_detector_.handle_acknowledged(packet.size);
-    feedback.acknowledged_bytes += packet.size;
-    feedback.acknowledged_count += is_data ? 1 : 0;
-  } else if (fate == PacketFate::lost) {
+void PathSender::handle_arrival(const congestion::PathConditions& conditions,
+                                const SentPacket& packet, PeerTime arrival_time) {
+  const TimePoint now = conditions.now;
+  const bool has_queued = capacity_.add_sample(packet, arrival_time);
+  predictor_.add_sample(packet, arrival_time, has_queued);
+  queue_signature_.add_sample(packet.send_time, predictor_.get_queue_delay(),
+                              scale_duration(1s, packet.size / capacity_.get_capacity(now)));
+  if (has_queued) {
+    return;
+  }
+  const Duration delay = estimation::subtract_clocks(arrival_time, packet.send_time);
+  liveness_.add_delay_sample(delay);
+  loss_detector_.add_arrival(
+      now, arrival_time > context_.peer_clock.get_lower_bound(packet.send_time + kDefaultLifetime));
+  const bool is_own_queue = capacity_.get_utilization(now) >= kOwnQueueUtilization &&
+                            context_.is_enabled(Mechanism::own_queue_filter);
+  if (!is_own_queue && context_.is_enabled(Mechanism::delay_limit)) {
+    controller_->handle_delay(conditions, packet.send_time, delay);
+  }
+}
+
+void PathSender::handle_resolution(const congestion::PathConditions& conditions,
+                                   const SentPacket& packet) {
+  const bool is_lost = packet.status == estimation::PacketStatus::missing;
+  loss_detector_.add_resolution(packet.send_time, is_lost);
+  if (is_lost) {
     ++lost_count_;
     black_hole_detector_.handle_lost(packet.size);
-    if (is_data) {
-      ++feedback.lost_count;
-      feedback.latest_loss_send_time = packet.send_time;
-    }
+  } else {
+    black_hole_detector_.handle_acknowledged(packet.size);
+  }
+  if (packet.is_data() && context_.is_enabled(Mechanism::loss_limit)) {
+    controller_->handle_resolution(conditions, packet);
   }
 }
 
-void PathSender::update_round_trip_times(TimePoint now, TimePoint send_time) {
-  const Duration feedback_delay =
-      std::max(now - send_time - predictor_.get_queue_delay(), kTimerSlack);
-  base_feedback_delay_ += (feedback_delay - base_feedback_delay_) / 8;
-  if (predictor_.has_sample() && reverse_.has_arrivals()) {
-    // The clock offset cancels in the sum of the two relative delays.
-    const Duration rtt =
-        std::clamp(predictor_.get_current_delay() + reverse_.get_delay().get_mean(),
-                   Duration::zero(), kMaxTrackingTime);
-    smoothed_rtt_ += (rtt - smoothed_rtt_) / std::min<std::int64_t>(acknowledged_count_, 8);
-    min_rtt_ = std::min(min_rtt_, rtt);
-  }
-}
-
-Duration PathSender::get_packet_overdue_time(TimePoint now) const {
-  if (flight_.get_outstanding_count() == 0) {
-    return Duration::zero();
-  }
-  // An arrival before `known_until` would have been reported by now.
-  PeerTime known_until = latest_report_time_;
-  if (reverse_.has_arrivals()) {
-    known_until = std::max(known_until, now - reverse_.get_delay().get_upper_quantile() -
-                                            feedback_interval_ - kTimerSlack);
-  }
-  return known_until - flight_.get_outstanding(0).expected_arrival -
-         predictor_.get_error().get_upper_quantile();
-}
-
-Duration PathSender::get_heartbeat_overdue_time(TimePoint now) const {
-  const TimePoint deadline = reverse_.get_heartbeat_deadline();
-  // If a packet sent since the deadline has arrived, only the reverse direction is broken.
-  return now <= deadline || latest_acknowledged_send_time_ > deadline ? Duration::zero()
-                                                                      : now - deadline;
-}
-
-void PathSender::fill_candidate(TimePoint now, PeerTime peer_now, std::size_t size,
-                                Priority priority, scheduler::Candidate& candidate) const {
-  candidate.may_transmit = controller_->may_transmit(now, flight_);
-  candidate.admissible_bytes = controller_->get_admissible_bytes(now, flight_, priority);
-  candidate.smoothed_rtt = smoothed_rtt_;
+void PathSender::fill_candidate(TimePoint now, std::size_t size, Priority priority,
+                                scheduler::Candidate& candidate) const {
+  candidate.has_window = controller_->has_window(now, packets_);
+  candidate.transmit_time = controller_->get_transmit_time(priority);
+  candidate.admissible_bytes = controller_->get_admissible_bytes(now, priority, packets_);
+  candidate.confirmation_time = reverse_.get_latest_time();
+  candidate.smoothed_rtt = liveness_.get_smoothed_rtt();
   candidate.jitter = predictor_.get_error().get_deviation();
+  candidate.mean_excess_delay = predictor_.get_mean_excess_delay();
+  candidate.overdue_time = liveness_.get_overdue_time(now);
+  candidate.capacity = capacity_.get_capacity(now);
+  candidate.is_saturated =
+      capacity_.get_throughput(now) > kOwnQueueUtilization * candidate.capacity;
+  if (context_.is_enabled(Mechanism::outage_risk)) {
+    candidate.outage_risk =
+        loss_detector_.get_outage_risk(now, std::min(candidate.smoothed_rtt, kDefaultLifetime));
+  }
+  candidate.loss_ratio = loss_detector_.is_lossy() && context_.is_enabled(Mechanism::loss_risk)
+                             ? loss_detector_.get_loss_ratio()
+                             : 0;
   if (!predictor_.has_sample()) {
     // The handshake's RTT may include retransmissions, so it is no reason to refuse a datagram.
-    candidate.base_delay = candidate.predicted_delay =
-        std::min(smoothed_rtt_, kDefaultLifetime / 2);
-    candidate.overdue_time = now - std::min(now, get_acknowledgement_deadline());
+    candidate.base_delay = std::min(candidate.smoothed_rtt, kDefaultLifetime / 2);
+    candidate.earliest_delay = candidate.predicted_delay = candidate.base_delay + get_backlog(now);
     return;
   }
-  candidate.base_delay = now + predictor_.get_base_delay() - peer_now;
-  candidate.predicted_delay = predictor_.predict_arrival(now, size, flight_) - peer_now;
-  candidate.time_per_byte = predictor_.get_time_per_byte();
-  candidate.overdue_time = std::max(get_packet_overdue_time(now), get_heartbeat_overdue_time(now));
-  candidate.outage_risk = loss_detector_.get_outage_risk(now);
-  candidate.loss_ratio = loss_detector_.is_lossy() ? loss_detector_.get_loss_ratio() : 0;
-}
-
-TimePoint PathSender::get_acknowledgement_deadline() const {
-  if (unacknowledged_since_ == kNever) {
-    return kNever;
+  const PeerTime peer_now = context_.peer_clock.get_lower_bound(now);
+  const auto bytes = static_cast<double>(size);
+  candidate.base_delay = estimation::to_peer_time(now, predictor_.get_settled_delay()) - peer_now;
+  candidate.earliest_delay =
+      predictor_.predict_earliest_arrival(now, bytes, candidate.capacity) - peer_now;
+  candidate.predicted_delay = predictor_.predict_arrival(now, bytes, candidate.capacity) - peer_now;
+  if (candidate.overdue_time > kDefaultLifetime / 2) {
+    // If the link has stalled, everything in flight is still ahead.
+    const auto flight_bytes = static_cast<double>(packets_.get_bytes_in_flight());
+    candidate.predicted_delay =
+        std::max(candidate.predicted_delay,
+                 candidate.base_delay + scale_duration(1s, flight_bytes / candidate.capacity));
   }
-  return unacknowledged_since_ + smoothed_rtt_ * 5 / 4 + feedback_interval_ +
-         4 * predictor_.get_error().get_deviation() + kAcknowledgementMargin;
 }
 
-bool PathSender::has_failed(TimePoint now) const {
-  return now - kFailureTimeout > get_acknowledgement_deadline();
+Duration PathSender::get_backlog(TimePoint now) const {
+  return predictor_.predict_earliest_arrival(now, 0, capacity_.get_capacity(now)) -
+         estimation::to_peer_time(now, predictor_.get_settled_delay());
 }
 
-double PathSender::get_sustainable_rate() const {
-  const double window_rate =
-      controller_->get_allowed_rate(base_feedback_delay_ + predictor_.get_queue_delay());
-  const Duration time_per_byte = std::max<Duration>(predictor_.get_time_per_byte(), 1ns);
-  return std::min(window_rate, kSustainableShareOfBurstRate / to_seconds(time_per_byte));
+double PathSender::get_rate_limit(TimePoint now) const {
+  return controller_->get_rate_limit(now, std::max<Duration>(liveness_.get_smoothed_rtt(), 1ms));
 }
 
-void PathSender::fill_statistics(PathStatistics& statistics) const {
-  statistics.smoothed_rtt = smoothed_rtt_;
-  statistics.min_rtt = min_rtt_;
+double PathSender::get_sustainable_rate(TimePoint now) const {
+  const double link_share =
+      divide_durations(kBacklogDrainTime, kBacklogDrainTime + predictor_.get_current_delay() -
+                                              predictor_.get_settled_delay());
+  return std::min(link_share * capacity_.get_sustainable_rate(now), get_rate_limit(now));
+}
+
+void PathSender::fill_statistics(TimePoint now, PathStatistics& statistics) const {
+  statistics.smoothed_rtt = liveness_.get_smoothed_rtt();
+  statistics.min_rtt = liveness_.get_min_rtt();
   statistics.queue_delay = predictor_.get_queue_delay();
   statistics.loss_ratio = loss_detector_.get_loss_ratio();
-  statistics.congestion_window_bytes = static_cast<std::uint64_t>(controller_->get_window_bytes());
-  statistics.bytes_in_flight = flight_.get_bytes();
+  const double limit = get_rate_limit(now);
+  statistics.congestion_window_bytes = static_cast<std::uint64_t>(
+      std::llround((std::isinf(limit) ? capacity_.get_capacity(now) : limit) *
+                   to_seconds(std::max<Duration>(statistics.smoothed_rtt, 1ms))));
+  statistics.bytes_in_flight = packets_.get_bytes_in_flight();
   statistics.datagrams_sent = datagram_count_;
   statistics.packets_lost = lost_count_;
 }

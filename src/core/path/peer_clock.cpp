@@ -1,7 +1,5 @@
 #include "core/path/peer_clock.h"
 
-#include "core/wire/truncated_number.h"
-
 namespace mpdgram::transfer {
 namespace {
 
@@ -10,25 +8,13 @@ constexpr Duration kMaxOffset = Duration::max() / 16;
 /// The error of two samples, in each of which two hosts read a wall clock and a monotonic one.
 constexpr Duration kWallClockReadError = 500us;
 
-std::int64_t count_ticks(TimePoint time) {
-  return std::chrono::floor<wire::TimestampTicks>(time.time_since_epoch()).count();
-}
-
 }  // namespace
 
-wire::Timestamp make_timestamp(TimePoint time) {
-  return wire::Timestamp{static_cast<std::uint32_t>(count_ticks(time))};
-}
-
-TimePoint expand_timestamp(wire::Timestamp timestamp, TimePoint reference) {
-  return TimePoint{wire::TimestampTicks{
-      wire::expand_number<32>(static_cast<std::uint32_t>(timestamp), count_ticks(reference))}};
-}
-
 PeerTime PeerClock::expand_peer_timestamp(TimePoint now, wire::Timestamp timestamp) {
-  const PeerTime time = expand_timestamp(timestamp, now + offset_.value_or(Duration::zero()));
+  const PeerTime time = expand_timestamp(
+      timestamp, estimation::to_peer_time(now, offset_.value_or(Duration::zero())));
   if (!offset_) {
-    offset_ = time - now;
+    offset_ = estimation::subtract_clocks(time, now);
   }
   return time;
 }
@@ -36,13 +22,13 @@ PeerTime PeerClock::expand_peer_timestamp(TimePoint now, wire::Timestamp timesta
 void PeerClock::add_sample(TimePoint now, PeerTime time) {
   if (!has_sample() || time > get_lower_bound(now)) {
     sample_time_ = now;
-    offset_ = std::min(time - now, kMaxOffset);
+    offset_ = std::min(estimation::subtract_clocks(time, now), kMaxOffset);
   }
 }
 
 void PeerClock::add_wall_clock_sample(TimePoint now, PeerTime send_time, Duration transit_time,
                                       Duration stated_error, Duration rtt) {
-  const Sample sample{now, send_time + transit_time - now};
+  const Sample sample{now, estimation::subtract_clocks(send_time + transit_time, now)};
   const Duration tolerance = 2 * stated_error + kWallClockReadError;
   has_wall_clock_stepped_ =
       has_wall_clock_stepped_ ||

@@ -4,15 +4,29 @@
 
 #include "core/path/estimation/peer_time.h"
 #include "core/wire/transfer_options.h"
+#include "core/wire/truncated_number.h"
 
 namespace mpdgram::transfer {
 
 using estimation::PeerTime;
 
-/// Rounds `time` down.
-[[nodiscard]] wire::Timestamp make_timestamp(TimePoint time);
+template <typename Time>
+[[nodiscard]] std::int64_t count_timestamp_ticks(Time time) {
+  return std::chrono::floor<wire::TimestampTicks>(time.time_since_epoch()).count();
+}
+
+/// Rounds `time`, a TimePoint or a PeerTime, down.
+template <typename Time>
+[[nodiscard]] wire::Timestamp make_timestamp(Time time) {
+  return wire::Timestamp{static_cast<std::uint32_t>(count_timestamp_ticks(time))};
+}
+
 /// Returns the time nearest to `reference` that has `timestamp`.
-[[nodiscard]] TimePoint expand_timestamp(wire::Timestamp timestamp, TimePoint reference);
+template <typename Time>
+[[nodiscard]] Time expand_timestamp(wire::Timestamp timestamp, Time reference) {
+  return Time{wire::TimestampTicks{wire::expand_number<32>(static_cast<std::uint32_t>(timestamp),
+                                                           count_timestamp_ticks(reference))}};
+}
 
 /// A provable lower bound on the peer's clock, from which the age bound follows.
 ///
@@ -45,7 +59,7 @@ class PeerClock {
     Duration offset{};
     [[nodiscard]] Duration get_max_drift(TimePoint local_time) const;
     [[nodiscard]] PeerTime get_lower_bound(TimePoint local_time) const {
-      return local_time + offset - get_max_drift(local_time);
+      return estimation::to_peer_time(local_time, offset - get_max_drift(local_time));
     }
   };
 

@@ -3,6 +3,15 @@
 #include <algorithm>
 
 namespace mpdgram::transfer {
+namespace {
+
+/// The capacity of a link that traffic has not saturated may exceed its estimate by this factor, so
+/// that a large keyframe is not refused on an idle link.
+constexpr double kUntestedCapacityFactor = 1.4;
+/// On a saturated link, video leaves this share of the slack to higher priorities.
+constexpr double kReservedSlackShare = 0.4;
+
+}  // namespace
 
 std::optional<RefusalReason> validate_batch(TimePoint now, Batch batch,
                                             const SendOptions& options) {
@@ -21,23 +30,16 @@ std::optional<RefusalReason> validate_batch(TimePoint now, Batch batch,
   return std::nullopt;
 }
 
-scheduler::Candidate make_candidate(TimePoint now, const PeerClock& peer_clock, const Path& path,
+scheduler::Candidate make_candidate(TimePoint now, const Path& path,
                                     const scheduler::Demand& demand) {
   scheduler::Candidate candidate{
       .slot = path.slot,
       .priority = path.properties.priority,
       .is_size_validated =
           demand.payload_size + wire::kDataPacketOverhead <= path.properties.validated_packet_size};
-  path.sender.fill_candidate(now, peer_clock.get_lower_bound(now),
-                             path.get_wire_size(demand.payload_size), demand.priority, candidate);
+  path.sender.fill_candidate(now, path.get_wire_size(demand.payload_size), demand.priority,
+                             candidate);
   return candidate;
-}
-
-RefusalReason get_lateness_reason(TimePoint now, const Paths& paths) {
-  const bool is_any_responsive = std::ranges::any_of(paths, [now](const auto& path) {
-    return !path->is_disabled() && path->sender.is_responsive(now);
-  });
-  return is_any_responsive ? RefusalReason::paths_too_slow : RefusalReason::no_usable_path;
 }
 
 std::optional<RefusalReason> collect_candidates(TimePoint now, const PeerClock& peer_clock,
@@ -51,37 +53,46 @@ std::optional<RefusalReason> collect_candidates(TimePoint now, const PeerClock& 
   }
   auto reason = RefusalReason::no_usable_path;
   for (const auto& path : paths) {
-    if (path->is_disabled() || path->sender.has_failed(now)) {
+    if (path->is_disabled() || path->get_liveness().has_failed(now)) {
       continue;
     }
     if (demand.payload_size > path->get_max_payload_size()) {
       reason = RefusalReason::too_large;
       continue;
     }
-    candidates.push_back(make_candidate(now, peer_clock, *path, demand));
+    candidates.push_back(make_candidate(now, *path, demand));
     if (candidates.back().base_delay > demand.remaining_lifetime) {
-      reason = get_lateness_reason(now, paths);
+      // The delay of a silent path is unknown.
+      reason = path->get_liveness().is_responsive(now) ? RefusalReason::paths_too_slow : reason;
       candidates.pop_back();
     }
   }
   return candidates.empty() ? std::optional{reason} : std::nullopt;
 }
 
-Room measure_room(const scheduler::Candidates& candidates, const scheduler::Demand& demand) {
-  Room room;
+bool has_capacity(const scheduler::Candidates& candidates, const scheduler::Demand& demand,
+                  double queued_bytes, double batch_bytes) {
+  double admissible_bytes = 0;
+  double on_time_bytes = 0;
   for (const scheduler::Candidate& path : candidates) {
-    // A predicted queue may be gone by now, and a high-priority datagram is worth that chance.
-    const Duration delay =
-        demand.priority == Priority::high ? path.base_delay : path.predicted_delay;
-    const Duration slack = demand.remaining_lifetime - delay;
-    if (slack >= Duration::zero()) {
-      room.window_bytes += std::max(path.admissible_bytes, 0.0);
-      // The predicted delay already includes the first packet.
-      room.on_time_bytes +=
-          kMaxPacketSize + divide_durations(slack, std::max<Duration>(path.time_per_byte, 1ns));
+    if (path.admissible_bytes <= 0) {
+      continue;
+    }
+    admissible_bytes += path.admissible_bytes;
+    const Duration reserve = demand.priority == Priority::low && path.is_saturated
+                                 ? scale_duration(path.earliest_delay - path.base_delay,
+                                                  kReservedSlackShare / (1 - kReservedSlackShare))
+                                 : 0s;
+    if (const Duration slack = demand.remaining_lifetime - path.earliest_delay - reserve;
+        slack >= 0s) {
+      // The delay already includes the first packet.
+      on_time_bytes += kMaxPacketSize + to_seconds(slack) * path.capacity *
+                                            (path.is_saturated ? 1 : kUntestedCapacityFactor);
     }
   }
-  return room;
+  // A predicted backlog may be gone by now, and a high-priority datagram is worth that chance.
+  const double max_bytes = on_time_bytes + (demand.priority == Priority::high ? kMaxPacketSize : 0);
+  return queued_bytes < admissible_bytes && queued_bytes + batch_bytes <= max_bytes;
 }
 
 }  // namespace mpdgram::transfer

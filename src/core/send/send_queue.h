@@ -1,60 +1,54 @@
 #pragma once
 
 #include <array>
-#include <numeric>
+#include <bitset>
 
+#include "base/path_slot.h"
 #include "base/payload_pool.h"
 #include "base/ring_queue.h"
-#include "core/wire/transfer_options.h"
 
 namespace mpdgram::transfer {
 
-struct QueuedDatagram {
-  PayloadPool::Handle payload;
-  SendId send_id = 0;
+/// What remains of an admitted batch.
+struct QueuedBatch {
+  [[nodiscard]] bool has_started() const { return paced_slots.any(); }
+
+  SendId next_send_id = 0;
+  std::size_t remaining_count = 0;
+  std::size_t max_payload_size = 0;
   TimePoint deadline;
-  /// When the datagram is refused if it is still queued.
-  TimePoint queue_deadline;
+  /// When the batch is refused if it has not started.
+  TimePoint start_deadline;
   Duration lifetime{};
   ChannelId channel = 0;
   Priority priority = Priority::normal;
+  /// The paths whose pacers let the batch start, and which therefore take all of it.
+  std::bitset<kMaxSubflows> paced_slots;
 };
 
-/// The accepted datagrams that have not been transmitted: by priority, then in order of arrival.
+/// The admitted batches that are not wholly transmitted, in order of arrival for each priority.
 class SendQueue {
  public:
-  void push_datagram(QueuedDatagram datagram) {
-    ++count_;
-    bytes_[static_cast<std::size_t>(datagram.priority)] += get_packet_size(datagram);
-    queues_[static_cast<std::size_t>(datagram.priority)].push_back(std::move(datagram));
-  }
+  void push_batch(const QueuedBatch& description, Batch payloads, PayloadPool& pool);
+  /// Returns the oldest batch of `priority`, or null.
+  [[nodiscard]] QueuedBatch* find_batch(Priority priority);
+  /// Removes the next datagram of that batch, and with its last datagram the batch.
+  PayloadPool::Handle pop_payload(Priority priority);
 
-  QueuedDatagram pop_datagram() {
-    QueuedDatagram datagram = queues_[find_first_level()].pop_front();
-    --count_;
-    bytes_[static_cast<std::size_t>(datagram.priority)] -= get_packet_size(datagram);
-    return datagram;
-  }
-
-  [[nodiscard]] const QueuedDatagram& front() const { return queues_[find_first_level()].front(); }
-  [[nodiscard]] bool empty() const { return count_ == 0; }
+  [[nodiscard]] bool empty() const { return get_bytes(Priority::low) == 0; }
   /// Returns the UDP payload bytes of the queued packets that have `priority` or a higher one.
   [[nodiscard]] std::size_t get_bytes(Priority priority) const {
-    return std::reduce(bytes_.begin(), bytes_.begin() + static_cast<std::size_t>(priority) + 1);
+    return bytes_[static_cast<std::size_t>(priority)];
   }
 
  private:
-  static std::size_t get_packet_size(const QueuedDatagram& datagram) {
-    return datagram.payload->get_payload().size() + wire::kDataPacketOverhead;
-  }
+  struct Level {
+    RingQueue<QueuedBatch> batches;
+    RingQueue<PayloadPool::Handle> payloads;
+  };
 
-  [[nodiscard]] std::size_t find_first_level() const {
-    return std::ranges::find(queues_, false, &RingQueue<QueuedDatagram>::empty) - queues_.begin();
-  }
-
-  std::size_t count_ = 0;
   std::array<std::size_t, kPriorityCount> bytes_{};
-  std::array<RingQueue<QueuedDatagram>, kPriorityCount> queues_;
+  std::array<Level, kPriorityCount> levels_;
 };
 
 }  // namespace mpdgram::transfer

@@ -7,36 +7,14 @@ using scheduler::Candidate;
 using scheduler::Candidates;
 using scheduler::Demand;
 
-/// The longest that a datagram waits for a congestion window.
-constexpr Duration kMaxQueueTime = 50ms;
-/// Datagrams per second from which a connection counts as active, and for how long afterwards.
-constexpr double kActiveRate = 8;
-constexpr Duration kActiveDuration = 500ms;
-/// Datagrams per second below which heartbeats slow down in proportion, which bounds their cost.
-constexpr double kFullHeartbeatRate = 40;
-/// The share of traffic that a dying path takes with it falls with the number of paths, so the
-/// heartbeat interval may grow with it.
-constexpr Duration kHeartbeatIntervalPerPath = 3ms;
-constexpr Duration kSinglePathFeedbackInterval = 10ms;
-constexpr Duration kEconomyFeedbackInterval = 40ms;
-
-/// Writable is emitted once this share of a packet fits, for which the smallest window has room.
-constexpr double kWritablePacketShare = 0.25;
-
-/// A path's status is `slow` if a payload of this size would exceed this delay.
-constexpr std::size_t kTypicalPayloadSize = 1200;
-constexpr Duration kSlowPathDelay = kDefaultLifetime * 9 / 10;
-/// A path's status is `standby` if another path carries this multiple of its rate.
-constexpr double kStandbyRateRatio = 20;
-
-/// For this long after a would-block refusal, the send rate is not application-limited.
+/// The longest that a batch waits for a congestion window.
+constexpr Duration kMaxQueueTime = kDefaultLifetime / 2;
+/// For this long after a would_block refusal, the sender is limited by the network.
 constexpr Duration kNetworkLimitedDuration = 2s;
-/// Leaves room for headers and for the variation of frame sizes.
-constexpr double kPublishedShareOfRate = 0.8;
+/// Pacers and backlogs admit datagrams again without any feedback, so a timer checks for that.
+constexpr Duration kWritabilityCheckInterval = 10ms;
 
-double get_packet_bytes(std::size_t payload_bytes, std::size_t count) {
-  return static_cast<double>(payload_bytes + count * wire::kDataPacketOverhead);
-}
+constexpr std::array kPriorities{Priority::high, Priority::normal, Priority::low};
 
 }  // namespace
 
@@ -44,197 +22,217 @@ Sender::Sender(ConnectionContext& context, const Paths& paths, OutcomeTracker& o
     : context_(context),
       paths_(paths),
       outcomes_(outcomes),
+      gate_(context, paths),
       scheduler_(scheduler::make_scheduler(context.config.policy.scheduler)) {}
 
 std::optional<RefusalReason> Sender::send_batch(TimePoint now, SendId first_send_id, Batch batch,
                                                 const SendOptions& options) {
-  offered_rate_.add_amount(now, static_cast<double>(batch.size()));
-  if (offered_rate_.get_rate(now) >= kActiveRate) {
-    active_until_ = now + kActiveDuration;
-  }
+  gate_.handle_offer(now, batch.size(), options.priority, get_max_datagram_rate(),
+                     is_network_limited(now));
   const TimePoint deadline = options.capture_time.value_or(now) + options.lifetime;
-  Demand demand{.priority = options.priority,
-                .remaining_lifetime = deadline - now,
-                .should_split = should_split()};
-  std::size_t payload_bytes = 0;
+  Demand demand{.priority = options.priority, .remaining_lifetime = deadline - now};
+  std::size_t bytes = 0;
   for (const Payload payload : batch) {
     demand.payload_size = std::max(demand.payload_size, payload.size());
-    payload_bytes += payload.size();
+    bytes += payload.size() + wire::kDataPacketOverhead;
   }
-
-  // A random share of the batch must fit. That makes the mean rate proportional to the window, even
-  // if the window is smaller than one batch.
-  if (const auto refusal = check_admission(
-          now, demand, get_packet_bytes(payload_bytes, batch.size()), context_.draw_fraction())) {
+  Candidates candidates;
+  if (const auto refusal = check_admission(now, demand, bytes, candidates)) {
     if (refusal == RefusalReason::would_block) {
       blocked_demand_ = demand;
       blocked_time_ = now;
-      for (const auto& path : paths_) {
-        path->sender.get_controller().handle_refusal(now);
-      }
+      writability_check_time_ = std::min(writability_check_time_, now + kWritabilityCheckInterval);
     }
     return refusal;
   }
-  for (const Payload payload : batch) {
-    queue_.push_datagram({.payload = context_.endpoint.payload_pool.copy_payload(payload),
-                          .send_id = first_send_id++,
-                          .deadline = deadline,
-                          .queue_deadline = std::min(deadline, now + kMaxQueueTime),
-                          .lifetime = options.lifetime,
-                          .channel = options.channel,
-                          .priority = options.priority});
-  }
+  gate_.handle_admission(now, candidates, demand);
+  queue_.push_batch({.next_send_id = first_send_id,
+                     .remaining_count = batch.size(),
+                     .max_payload_size = demand.payload_size,
+                     .deadline = deadline,
+                     .start_deadline = std::min(deadline, now + kMaxQueueTime),
+                     .lifetime = options.lifetime,
+                     .channel = options.channel,
+                     .priority = options.priority},
+                    batch, context_.endpoint.payload_pool);
   return std::nullopt;
 }
 
+std::optional<RefusalReason> Sender::find_usable_paths(TimePoint now, const Demand& demand,
+                                                       Candidates& candidates) const {
+  const auto refusal = collect_candidates(now, context_.peer_clock, paths_, demand, candidates);
+  if (!refusal) {
+    scheduler_->remove_unusable(candidates, demand);
+  }
+  return refusal;
+}
+
 std::optional<RefusalReason> Sender::check_admission(TimePoint now, const Demand& demand,
-                                                     double bytes, double window_share) const {
-  Candidates candidates;
-  if (const auto refusal =
-          collect_candidates(now, context_.peer_clock, paths_, demand, candidates)) {
+                                                     std::size_t bytes,
+                                                     Candidates& candidates) const {
+  if (const auto refusal = find_usable_paths(now, demand, candidates)) {
     return refusal;
   }
-  scheduler_->remove_unusable(candidates, demand);
-  const Room room = measure_room(candidates, demand);
-  if (room.on_time_bytes == 0) {
-    return get_lateness_reason(now, paths_);
-  }
   const auto queued_bytes = static_cast<double>(queue_.get_bytes(demand.priority));
-  if (queued_bytes + bytes > room.on_time_bytes ||
-      queued_bytes + bytes * window_share > room.window_bytes) {
+  const bool exceeds_peer_limit =
+      peer_limit_ && demand.priority != Priority::high &&
+      (peer_limit_ == 0 ||
+       queued_bytes / congestion::kSegmentSize >=
+           *peer_limit_ * to_seconds(peer_pacer_.get_admissible_cost(now, demand.priority)));
+  if (exceeds_peer_limit ||
+      !has_capacity(candidates, demand, queued_bytes, static_cast<double>(bytes))) {
     return RefusalReason::would_block;
   }
   return std::nullopt;
 }
 
 std::optional<Transmission> Sender::poll_datagram(TimePoint now) {
-  while (!queue_.empty()) {
-    const QueuedDatagram& datagram = queue_.front();
-    const Demand demand{.priority = datagram.priority,
-                        .payload_size = datagram.payload->get_payload().size(),
-                        .remaining_lifetime = datagram.deadline - now,
-                        .should_split = should_split()};
-    Candidates candidates;
-    const auto refusal = collect_candidates(now, context_.peer_clock, paths_, demand, candidates);
-    if (!refusal) {
-      const std::size_t path_count = candidates.size();
-      scheduler_->remove_unusable(candidates, demand);
-      scheduler::remove_unless_all(candidates, std::not_fn(&Candidate::may_transmit));
-      if (candidates.front().may_transmit) {
-        return transmit_next(now, scheduler_->select_path(candidates, demand), path_count);
+  if (writability_check_time_ <= now) {
+    update_writability(now);
+  }
+  queue_timeout_ = kNever;
+  for (std::size_t level = 0; level < kPriorityCount && !queue_.empty(); ++level) {
+    while (QueuedBatch* const batch = queue_.find_batch(kPriorities[level])) {
+      const bool starts_batch = !batch->has_started();
+      const auto selection = select_path(now, *batch);
+      if (const auto* slot = std::get_if<PathSlot>(&selection)) {
+        return transmit_next(now, *batch, *slot, starts_batch);
       }
-      if (now < datagram.queue_deadline) {
-        return std::nullopt;
+      if (const auto* retry_time = std::get_if<TimePoint>(&selection)) {
+        queue_timeout_ = std::min(queue_timeout_, *retry_time);
+        break;
       }
+      refuse_batch(*batch, std::get<RefusalReason>(selection));
     }
-    outcomes_.record_refusal(queue_.pop_datagram().send_id,
-                             refusal.value_or(RefusalReason::expired));
   }
   return std::nullopt;
 }
 
-Transmission Sender::transmit_next(TimePoint now, PathSlot slot, std::size_t path_count) {
-  QueuedDatagram datagram = queue_.pop_datagram();
-  // The local clock may run slow, so the lifetime may end before `datagram.deadline`.
+std::variant<PathSlot, TimePoint, RefusalReason> Sender::select_path(TimePoint now,
+                                                                     QueuedBatch& batch) {
+  Demand demand{batch.priority, batch.max_payload_size, batch.deadline - now, gate_.should_split()};
+  Candidates candidates;
+  auto refusal = find_usable_paths(now, demand, candidates);
+  if (refusal && batch.has_started()) {
+    // A new prediction is no reason to split a batch.
+    demand.remaining_lifetime = kMaxLifetime;
+    refusal = find_usable_paths(now, demand, candidates);
+  }
+  if (refusal) {
+    return *refusal;
+  }
+  scheduler::remove_unless_all(candidates, std::not_fn(&Candidate::has_window));
+  if (!candidates.front().has_window) {
+    const TimePoint end = batch.has_started() ? batch.deadline : batch.start_deadline;
+    if (now >= end) {
+      return RefusalReason::expired;
+    }
+    return end;
+  }
+  if (!batch.has_started()) {
+    const TimePoint start_time = std::max(
+        gate_.get_hold_end(batch.priority),
+        std::ranges::min_element(candidates, {}, &Candidate::transmit_time)->transmit_time);
+    if (start_time > std::max(now, batch.start_deadline)) {
+      return RefusalReason::expired;
+    }
+    if (start_time > now) {
+      return start_time;
+    }
+    for (const Candidate& path : candidates) {
+      batch.paced_slots[path.slot] = path.transmit_time <= now;
+    }
+  }
+  scheduler::remove_unless_all(
+      candidates, [&](const Candidate& path) { return !batch.paced_slots[path.slot]; });
+  scheduler_->keep_preferred(candidates, demand);
+  gate_.mark_confirmed(candidates);
+  return scheduler_->select_path(candidates, demand);
+}
+
+Transmission Sender::transmit_next(TimePoint now, QueuedBatch batch, PathSlot slot,
+                                   bool starts_batch) {
+  // The local clock may run slow, so the lifetime may end before `batch.deadline`.
   const PeerTime deadline = context_.peer_clock.get_lower_bound(
-      datagram.deadline - scale_duration(datagram.lifetime, PeerClock::kMaxDrift));
+      batch.deadline - scale_duration(batch.lifetime, PeerClock::kMaxDrift));
   latest_deadline_ = std::max(latest_deadline_, deadline);
-  transmitted_payload_ = std::move(datagram.payload);
+  transmitted_payload_ = queue_.pop_payload(batch.priority);
+  if (peer_limit_ && peer_pacer_.get_transmit_time(Priority::low) < now + kMaxLifetime) {
+    peer_pacer_.handle_packet_sent(now, from_seconds(1 / get_max_datagram_rate()), batch.priority);
+  }
+  Path& path = *find_path(paths_, slot);
   const Transmission transmission{
       .slot = slot,
-      .priority = datagram.priority,
-      .sequence = outcomes_.record_transmission(now, datagram.send_id),
-      .deadline = deadline,
+      .sequence = outcomes_.record_transmission(now, batch.next_send_id),
       .option = {.deadline = make_timestamp(deadline),
-                 .lifetime = datagram.lifetime,
-                 .channel = datagram.channel,
+                 .lifetime = batch.lifetime,
+                 .channel = batch.channel,
                  .predecessor_slots = predecessor_slots_,
-                 .feedback_request = make_feedback_request(now, path_count)},
+                 .acknowledgement_delay = gate_.plan_acknowledgement(now, path),
+                 .priority = batch.priority,
+                 .starts_batch = starts_batch,
+                 .ends_batch = batch.remaining_count == 1,
+                 .is_overloaded = path.sender.get_controller().is_overloaded(now)},
       .payload = transmitted_payload_->get_payload()};
   std::shift_right(predecessor_slots_.begin(), predecessor_slots_.end(), 1);
   predecessor_slots_.front() = slot;
   return transmission;
 }
 
-wire::FeedbackRequest Sender::make_feedback_request(TimePoint now, std::size_t path_count) const {
-  if (context_.config.policy.profile == Profile::economy) {
-    return {.interval = kEconomyFeedbackInterval};
+Path* Sender::poll_confirmation_probe(TimePoint now) {
+  while (gate_.needs_probe_plan(now)) {
+    const Demand demand{.should_split = gate_.should_split()};
+    Candidates candidates;
+    if (!find_usable_paths(now, demand, candidates)) {
+      scheduler_->keep_preferred(candidates, demand);
+    }
+    gate_.plan_probe(now, candidates);
   }
-  // Heartbeats are of no use without another path to move to.
-  if (path_count == 1 || !is_active(now)) {
-    return {.interval = kSinglePathFeedbackInterval};
-  }
-  const double sharing_count = should_split() ? static_cast<double>(path_count) : 2;
-  const double rate = std::clamp(offered_rate_.get_rate(now), kActiveRate, kFullHeartbeatRate);
-  return {.interval = std::chrono::floor<std::chrono::milliseconds>(
-              scale_duration(kHeartbeatIntervalPerPath, sharing_count * kFullHeartbeatRate / rate)),
-          .needs_heartbeats = true};
+  return gate_.poll_probe(now);
 }
 
-bool Sender::should_split() const {
-  // Without a reorder buffer, the receiver would drop the slower path's share.
-  const TransportPolicy& policy = context_.config.policy;
-  return policy.profile == Profile::resilient && policy.reorder != ReorderKind::none;
+void Sender::handle_feedback(TimePoint now, const Path& path) {
+  gate_.handle_feedback(now, path);
+  update_writability(now);
 }
 
 void Sender::update_writability(TimePoint now) {
+  writability_check_time_ = kNever;
   if (!blocked_demand_) {
     return;
   }
-  const auto refusal =
-      check_admission(now, *blocked_demand_, get_packet_bytes(blocked_demand_->payload_size, 1),
-                      kWritablePacketShare);
-  if (refusal != RefusalReason::would_block && refusal != RefusalReason::no_usable_path) {
+  Candidates candidates;
+  const auto refusal = check_admission(
+      now, *blocked_demand_, blocked_demand_->payload_size + wire::kDataPacketOverhead, candidates);
+  if (refusal == RefusalReason::would_block) {
+    writability_check_time_ = now + kWritabilityCheckInterval;
+  } else if (refusal != RefusalReason::no_usable_path) {
     blocked_demand_.reset();
     context_.emit_event(Writable{});
   }
 }
 
+void Sender::refuse_batch(QueuedBatch batch, RefusalReason reason) {
+  for (std::size_t index = 0; index < batch.remaining_count; ++index) {
+    queue_.pop_payload(batch.priority);
+    outcomes_.record_refusal(batch.next_send_id + index, reason);
+  }
+}
+
 void Sender::refuse_queued(RefusalReason reason) {
-  while (!queue_.empty()) {
-    outcomes_.record_refusal(queue_.pop_datagram().send_id, reason);
+  for (const Priority priority : kPriorities) {
+    while (const QueuedBatch* const batch = queue_.find_batch(priority)) {
+      refuse_batch(*batch, reason);
+    }
   }
 }
 
-SendRate Sender::get_send_rate(TimePoint now) const {
-  SendRate rate{.is_application_limited = now - blocked_time_ > kNetworkLimitedDuration};
-  Candidates candidates;
-  if (!collect_candidates(now, context_.peer_clock, paths_, {}, candidates)) {
-    scheduler_->remove_unusable(candidates, {});
-  }
-  for (const Candidate& candidate : candidates) {
-    rate.bits_per_second += static_cast<std::uint64_t>(
-        8 * kPublishedShareOfRate *
-        find_path(paths_, candidate.slot)->sender.get_sustainable_rate());
-  }
-  return rate;
+bool Sender::is_network_limited(TimePoint now) const {
+  return now - blocked_time_ < kNetworkLimitedDuration;
 }
 
-PathStatus Sender::get_path_status(TimePoint now, const Path& path) const {
-  if (path.is_disabled()) {
-    return PathStatus::disabled;
-  }
-  if (path.sender.has_failed(now)) {
-    return PathStatus::failed;
-  }
-  if (!path.sender.is_responsive(now)) {
-    return PathStatus::suspect;
-  }
-  const Candidate candidate =
-      make_candidate(now, context_.peer_clock, path, {.payload_size = kTypicalPayloadSize});
-  if (candidate.predicted_delay > kSlowPathDelay) {
-    return PathStatus::slow;
-  }
-  if (candidate.loss_ratio > 0) {
-    return PathStatus::lossy;
-  }
-  const bool is_other_preferred = std::ranges::any_of(paths_, [&](const auto& other) {
-    return is_active(now) ? other->sender.get_send_rate(now) >
-                                kStandbyRateRatio * path.sender.get_send_rate(now)
-                          : other->properties.priority > path.properties.priority &&
-                                !other->sender.has_failed(now);
-  });
-  return is_other_preferred ? PathStatus::standby : PathStatus::active;
+double Sender::get_max_datagram_rate() const {
+  return peer_limit_ ? std::max(*peer_limit_, 1U) : std::numeric_limits<double>::infinity();
 }
 
 }  // namespace mpdgram::transfer

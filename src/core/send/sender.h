@@ -1,7 +1,9 @@
 #pragma once
 
+#include "core/path/congestion/pacer.h"
 #include "core/send/admission.h"
 #include "core/send/outcome_tracker.h"
+#include "core/send/path_gate.h"
 #include "core/send/send_queue.h"
 
 namespace mpdgram::transfer {
@@ -9,15 +11,13 @@ namespace mpdgram::transfer {
 /// A datagram that has left the queue.
 struct Transmission {
   PathSlot slot = 0;
-  Priority priority = Priority::normal;
   SequenceNumber sequence = 0;
-  PeerTime deadline;
   wire::DatagramOption option;
   Payload payload;  ///< Valid until the next transmission.
 };
 
-/// Admits a connection's outgoing datagrams, and assigns each a path and a sequence number at the
-/// moment of its transmission.
+/// Admits a connection's outgoing batches, and assigns each datagram a path and a sequence number
+/// at the moment of its transmission.
 class Sender {
  public:
   Sender(ConnectionContext& context, const Paths& paths, OutcomeTracker& outcomes);
@@ -25,44 +25,63 @@ class Sender {
   [[nodiscard]] std::optional<RefusalReason> send_batch(TimePoint now, SendId first_send_id,
                                                         Batch batch, const SendOptions& options);
   [[nodiscard]] std::optional<Transmission> poll_datagram(TimePoint now);
-  /// Emits Writable if the application waits for it and the windows have room.
-  void update_writability(TimePoint now);
+  /// Returns the path on which a probe must request a confirmation now, or null.
+  [[nodiscard]] Path* poll_confirmation_probe(TimePoint now);
+  /// Notes a feedback packet on `path`, whose reports the paths have already handled.
+  void handle_feedback(TimePoint now, const Path& path);
+  /// Sets the most datagrams per second that the peer takes.
+  void set_peer_limit(std::optional<std::uint32_t> limit) { peer_limit_ = limit; }
   void refuse_queued(RefusalReason reason);
 
+  /// Sets `candidates` to the paths that may carry `demand`, or returns why there is none.
+  [[nodiscard]] std::optional<RefusalReason> find_usable_paths(
+      TimePoint now, const scheduler::Demand& demand, scheduler::Candidates& candidates) const;
+
+  /// Valid after poll_datagram has returned nothing.
   [[nodiscard]] TimePoint get_next_timeout() const {
-    return queue_.empty() ? kNever : queue_.front().queue_deadline;
+    return std::min({queue_timeout_, writability_check_time_, gate_.get_next_timeout()});
   }
   [[nodiscard]] bool has_queued_datagrams() const { return !queue_.empty(); }
-  /// Returns true if the application sends often enough to justify frequent feedback and probes.
-  [[nodiscard]] bool is_active(TimePoint now) const { return now < active_until_; }
+  [[nodiscard]] bool is_active(TimePoint now) const { return gate_.is_active(now); }
+  /// Returns true for a while after a would_block refusal.
+  [[nodiscard]] bool is_network_limited(TimePoint now) const;
+  /// Returns how often a path without traffic needs a probe, while the sender is active.
+  [[nodiscard]] std::optional<Duration> get_idle_probe_interval(TimePoint now) const {
+    return is_active(now) ? std::optional{gate_.get_idle_probe_interval()} : std::nullopt;
+  }
   [[nodiscard]] PeerTime get_latest_deadline() const { return latest_deadline_; }
-  [[nodiscard]] SendRate get_send_rate(TimePoint now) const;
-  [[nodiscard]] PathStatus get_path_status(TimePoint now, const Path& path) const;
+  [[nodiscard]] std::optional<std::uint32_t> get_peer_limit() const { return peer_limit_; }
 
  private:
-  /// Returns why the queue cannot take `bytes` more, of which `window_share` must fit the windows.
-  [[nodiscard]] std::optional<RefusalReason> check_admission(TimePoint now,
-                                                             const scheduler::Demand& demand,
-                                                             double bytes,
-                                                             double window_share) const;
-  [[nodiscard]] bool should_split() const;
-  Transmission transmit_next(TimePoint now, PathSlot slot, std::size_t path_count);
-  [[nodiscard]] wire::FeedbackRequest make_feedback_request(TimePoint now,
-                                                            std::size_t path_count) const;
+  /// Returns why the queue cannot take a batch of `bytes`. Otherwise, sets `candidates`.
+  [[nodiscard]] std::optional<RefusalReason> check_admission(
+      TimePoint now, const scheduler::Demand& demand, std::size_t bytes,
+      scheduler::Candidates& candidates) const;
+  /// Emits Writable if the application waits for it and a datagram would be admitted.
+  void update_writability(TimePoint now);
+  /// Returns the path of the next datagram of `batch`, or when to try again, or why never.
+  [[nodiscard]] std::variant<PathSlot, TimePoint, RefusalReason> select_path(TimePoint now,
+                                                                             QueuedBatch& batch);
+  Transmission transmit_next(TimePoint now, QueuedBatch batch, PathSlot slot, bool starts_batch);
+  void refuse_batch(QueuedBatch batch, RefusalReason reason);
+  [[nodiscard]] double get_max_datagram_rate() const;
 
   ConnectionContext& context_;
   const Paths& paths_;
   OutcomeTracker& outcomes_;
-  std::unique_ptr<scheduler::Scheduler> scheduler_;
-  TimePoint active_until_ = kDistantPast;
-  SendQueue queue_;
-  PayloadPool::Handle transmitted_payload_;
-  std::array<PathSlot, wire::kPredecessorCount> predecessor_slots_{};
-  PeerTime latest_deadline_ = kDistantPast;
-  estimation::RateMeter offered_rate_{500ms};  ///< Datagrams per second.
-  TimePoint blocked_time_ = kDistantPast;
+  TimePoint queue_timeout_ = kNever;
+  TimePoint writability_check_time_ = kNever;
+  std::optional<std::uint32_t> peer_limit_;
   /// The latest demand that got would_block, until Writable is emitted.
   std::optional<scheduler::Demand> blocked_demand_;
+  TimePoint blocked_time_ = kDistantPast;
+  SendQueue queue_;
+  PathGate gate_;
+  congestion::Pacer peer_pacer_;
+  std::unique_ptr<scheduler::Scheduler> scheduler_;
+  PayloadPool::Handle transmitted_payload_;
+  std::array<PathSlot, wire::kPredecessorCount> predecessor_slots_{};
+  PeerTime latest_deadline_ = estimation::kDistantPeerPast;
 };
 
 }  // namespace mpdgram::transfer

@@ -8,7 +8,6 @@ namespace {
 
 using std::chrono::milliseconds;
 using LifetimeTicks = std::chrono::duration<std::int64_t, std::ratio<1, 20'000>>;
-using ExcessDelayTicks = std::chrono::duration<std::int64_t, std::ratio<1, 2'000>>;
 
 constexpr std::uint8_t kAckVectorType = 38;
 constexpr std::uint8_t kAckVectorNonceType = 39;
@@ -20,7 +19,16 @@ constexpr std::uint8_t kProgressSubtype = 0;
 constexpr std::uint8_t kDeliverySubtype = 1;
 constexpr std::uint8_t kWallTimeSubtype = 2;
 constexpr std::uint8_t kSurgeSubtype = 3;
+constexpr std::uint8_t kReceiveLimitSubtype = 4;
+constexpr std::uint8_t kOtherPathSubtype = 5;
 
+constexpr unsigned kStartsBatchBit = 0x01;
+constexpr unsigned kEndsBatchBit = 0x02;
+constexpr unsigned kOverloadedBit = 0x04;
+constexpr unsigned kProbeBit = 0x80;
+constexpr unsigned kSharesOverloadBit = 0x40;
+constexpr unsigned kAgeCountBits = 6;
+constexpr unsigned kPriorityShift = 6;
 constexpr unsigned kFlagBit = 0x80;
 constexpr unsigned kSlotBits = 3;
 constexpr unsigned kRunCountBits = 5;
@@ -28,7 +36,6 @@ constexpr unsigned kBitmapBits = 64;
 constexpr std::size_t kMaxAckVectorRuns = 16;
 constexpr unsigned kRunLengthMask = 0x3F;
 constexpr unsigned kNotReceivedState = 0xC0;
-constexpr unsigned kMantissaBits = 4;
 
 using AckVectorRuns = boost::container::static_vector<std::byte, kMaxAckVectorRuns>;
 
@@ -41,18 +48,6 @@ template <typename Ticks>
 unsigned count_ticks(Duration duration, std::int64_t limit) {
   const auto ticks = std::chrono::duration_cast<Ticks>(duration);
   return static_cast<unsigned>(std::clamp<std::int64_t>(ticks.count(), 0, limit));
-}
-
-/// Encodes nanoseconds as an 8-bit floating-point number: a 4-bit exponent, then a 4-bit mantissa.
-unsigned encode_time_per_byte(Duration time) {
-  const unsigned value = count_ticks<Duration>(time, (1U << 19U) - 1);
-  const unsigned shift = std::bit_width(value >> (kMantissaBits + 1));
-  return (shift << kMantissaBits) + (value >> shift);
-}
-
-Duration decode_time_per_byte(unsigned code) {
-  const unsigned shift = std::max(code >> kMantissaBits, 1U) - 1;
-  return Duration{(code - (shift << kMantissaBits)) << shift};
 }
 
 AckVectorRuns encode_runs(AckVector vector) {
@@ -91,27 +86,6 @@ void write_option(ByteWriter& writer, std::uint8_t type, Function write_body) {
   header.write_integer<1>(writer.get_size() - start);
 }
 
-void write_flagged_interval(ByteWriter& writer, bool flag, Duration interval) {
-  writer.write_integer<1>((flag ? kFlagBit : 0) |
-                          count_ticks<milliseconds>(interval, kFlagBit - 1));
-}
-
-void read_flagged_interval(ByteReader& reader, bool& flag, Duration& interval) {
-  const auto value = reader.read_integer<unsigned, 1>();
-  flag = (value & kFlagBit) != 0;
-  interval = milliseconds{value & ~kFlagBit};
-}
-
-void write_timing(ByteWriter& writer, const PacketTiming& timing) {
-  writer.write_integer<4>(static_cast<std::uint32_t>(timing.send_time));
-  write_flagged_interval(writer, timing.is_probe, timing.heartbeat_interval);
-}
-
-void read_timing(ByteReader& reader, PacketTiming& timing) {
-  timing.send_time = reader.read_integer<Timestamp>();
-  read_flagged_interval(reader, timing.is_probe, timing.heartbeat_interval);
-}
-
 void write_datagram(ByteWriter& writer, const DatagramOption& datagram) {
   writer.write_integer<4>(static_cast<std::uint32_t>(datagram.deadline));
   writer.write_integer<2>(std::chrono::ceil<LifetimeTicks>(datagram.lifetime).count());
@@ -121,13 +95,16 @@ void write_datagram(ByteWriter& writer, const DatagramOption& datagram) {
     slots |= get_low_bits(datagram.predecessor_slots[index], kSlotBits) << (kSlotBits * index);
   }
   writer.write_integer<2>(slots);
-  write_flagged_interval(writer, datagram.feedback_request.needs_heartbeats,
-                         datagram.feedback_request.interval);
+  writer.write_integer<1>(count_ticks<milliseconds>(datagram.acknowledgement_delay, 0xFF));
+  writer.write_integer<1>(static_cast<unsigned>(datagram.priority) << kPriorityShift |
+                          (datagram.starts_batch ? kStartsBatchBit : 0) |
+                          (datagram.ends_batch ? kEndsBatchBit : 0) |
+                          (datagram.is_overloaded ? kOverloadedBit : 0));
 }
 
 bool read_datagram(ByteReader& reader, TransferOptions& options) {
   DatagramOption datagram;
-  read_timing(reader, options.timing);
+  options.send_time = reader.read_integer<Timestamp>();
   datagram.deadline = reader.read_integer<Timestamp>();
   datagram.lifetime = LifetimeTicks{reader.read_integer<std::uint16_t>()};
   datagram.channel = reader.read_integer<ChannelId>();
@@ -135,8 +112,12 @@ bool read_datagram(ByteReader& reader, TransferOptions& options) {
   for (std::size_t index = 0; index < kPredecessorCount; ++index) {
     datagram.predecessor_slots[index] = get_low_bits(slots >> (kSlotBits * index), kSlotBits);
   }
-  read_flagged_interval(reader, datagram.feedback_request.needs_heartbeats,
-                        datagram.feedback_request.interval);
+  datagram.acknowledgement_delay = milliseconds{reader.read_integer<std::uint8_t>()};
+  const auto flags = reader.read_integer<unsigned, 1>();
+  datagram.priority = std::min(static_cast<Priority>(flags >> kPriorityShift), Priority::low);
+  datagram.starts_batch = (flags & kStartsBatchBit) != 0;
+  datagram.is_overloaded = (flags & kOverloadedBit) != 0;
+  datagram.ends_batch = (flags & kEndsBatchBit) != 0;
   if (reader.has_failed()) {
     return false;
   }
@@ -144,46 +125,67 @@ bool read_datagram(ByteReader& reader, TransferOptions& options) {
   return true;
 }
 
-void write_arrival(ByteWriter& writer, const ArrivalReport& arrival) {
-  writer.write_integer<2>(count_ticks<TimestampTicks>(arrival.elapsed_time, 0xFFFF));
-  writer.write_integer<1>(count_ticks<ExcessDelayTicks>(arrival.excess_delay, 0xFF));
-  writer.write_integer<1>(encode_time_per_byte(arrival.time_per_byte));
+/// The count shares its byte with `flags`.
+void write_arrival_ages(ByteWriter& writer, const ArrivalAges& ages, unsigned flags = 0) {
+  writer.write_integer<1>(flags | ages.size());
+  for (const ArrivalAgeTicks age : ages) {
+    writer.write_integer<2>(age.count());
+  }
 }
 
-ArrivalReport read_arrival(ByteReader& reader) {
-  return {.elapsed_time = TimestampTicks{reader.read_integer<std::uint16_t>()},
-          .excess_delay = ExcessDelayTicks{reader.read_integer<std::uint8_t>()},
-          .time_per_byte = decode_time_per_byte(reader.read_integer<std::uint8_t>())};
+/// Returns the byte with the count and the flags. Ages beyond kMaxArrivalAges are skipped.
+unsigned read_arrival_ages(ByteReader& reader, ArrivalAges& ages) {
+  const auto flag_and_count = reader.read_integer<unsigned, 1>();
+  ByteReader age_reader{
+      reader.read_bytes(std::size_t{2} * get_low_bits(flag_and_count, kAgeCountBits))};
+  while (age_reader.get_remaining_size() > 0 && ages.size() < kMaxArrivalAges) {
+    ages.emplace_back(age_reader.read_integer<std::uint16_t>());
+  }
+  return flag_and_count;
 }
 
 void write_other_path(ByteWriter& writer, const OtherPathReport& report) {
   const AckVectorRuns runs = encode_runs(report.ack_vector);
   writer.write_integer<1>(std::size_t{report.slot} << kRunCountBits | runs.size());
   writer.write_integer<2>(report.acknowledgement_number);
-  write_arrival(writer, report.arrival);
+  write_arrival_ages(writer, report.arrival_ages);
   writer.write_bytes({runs.data(), runs.size()});
 }
 
 bool read_feedback(ByteReader& reader, TransferOptions& options) {
-  read_timing(reader, options.timing);
-  const ArrivalReport arrival = read_arrival(reader);
-  while (reader.get_remaining_size() > 0 && options.other_paths.size() < kMaxOtherPathReports) {
-    const auto slot_and_size = reader.read_integer<unsigned, 1>();
-    OtherPathReport& report = options.other_paths.emplace_back();
-    report.slot = slot_and_size >> kRunCountBits;
-    report.acknowledgement_number = reader.read_integer<std::uint16_t>();
-    report.arrival = read_arrival(reader);
-    report.ack_vector = decode_runs(reader.read_bytes(get_low_bits(slot_and_size, kRunCountBits)));
-  }
+  options.send_time = reader.read_integer<Timestamp>();
+  FeedbackOption feedback;
+  const unsigned flags = read_arrival_ages(reader, feedback.arrival_ages);
+  feedback.is_probe = (flags & kProbeBit) != 0;
+  feedback.shares_overload = (flags & kSharesOverloadBit) != 0;
   if (reader.has_failed()) {
-    options.other_paths.clear();
     return false;
   }
-  options.arrival = arrival;
+  options.feedback = feedback;
+  return true;
+}
+
+bool read_other_path(ByteReader& reader, TransferOptions& options) {
+  const auto slot_and_size = reader.read_integer<unsigned, 1>();
+  OtherPathReport report;
+  report.slot = slot_and_size >> kRunCountBits;
+  report.acknowledgement_number = reader.read_integer<std::uint16_t>();
+  read_arrival_ages(reader, report.arrival_ages);
+  report.ack_vector = decode_runs(reader.read_bytes(get_low_bits(slot_and_size, kRunCountBits)));
+  if (reader.has_failed() || options.other_paths.size() == kMaxOtherPathReports) {
+    return false;
+  }
+  options.other_paths.push_back(report);
   return true;
 }
 
 void write_reports(ByteWriter& writer, const TransferOptions& options) {
+  for (const OtherPathReport& report : options.other_paths) {
+    write_option(writer, kReportType, [&] {
+      writer.write_integer<1>(kOtherPathSubtype);
+      write_other_path(writer, report);
+    });
+  }
   if (options.progress) {
     write_option(writer, kReportType, [&, &progress = *options.progress] {
       writer.write_integer<1>(kProgressSubtype);
@@ -201,10 +203,16 @@ void write_reports(ByteWriter& writer, const TransferOptions& options) {
       }
     });
   }
-  if (options.fitting_percent) {
-    write_option(writer, kReportType, [&, percent = *options.fitting_percent] {
+  if (options.surge_rate_percent) {
+    write_option(writer, kReportType, [&, percent = *options.surge_rate_percent] {
       writer.write_integer<1>(kSurgeSubtype);
       writer.write_integer<1>(percent);
+    });
+  }
+  if (options.receive_limit) {
+    write_option(writer, kReportType, [&, limit = *options.receive_limit] {
+      writer.write_integer<1>(kReceiveLimitSubtype);
+      writer.write_integer<4>(limit);
     });
   }
   if (options.latest_wall_time) {
@@ -218,6 +226,9 @@ void write_reports(ByteWriter& writer, const TransferOptions& options) {
 bool read_report(ByteReader& reader, TransferOptions& options) {
   const auto subtype = reader.read_integer<std::uint8_t>();
   const std::size_t size = reader.get_remaining_size();
+  if (subtype == kOtherPathSubtype) {
+    return read_other_path(reader, options);
+  }
   if (subtype == kProgressSubtype && size == 12) {
     options.progress = {.next_sequence = reader.read_integer<std::uint32_t>(),
                         .latest_deadline = reader.read_integer<Timestamp>(),
@@ -234,7 +245,11 @@ bool read_report(ByteReader& reader, TransferOptions& options) {
     return true;
   }
   if (subtype == kSurgeSubtype && size == 1) {
-    options.fitting_percent = reader.read_integer<std::uint8_t>();
+    options.surge_rate_percent = reader.read_integer<std::uint8_t>();
+    return true;
+  }
+  if (subtype == kReceiveLimitSubtype && size == 4) {
+    options.receive_limit = reader.read_integer<std::uint32_t>();
     return true;
   }
   if (subtype == kWallTimeSubtype && size == 8) {
@@ -253,16 +268,15 @@ void encode_transfer_options(const TransferOptions& options, ByteWriter& writer)
   }
   if (options.datagram) {
     write_option(writer, kDatagramType, [&, &datagram = *options.datagram] {
-      write_timing(writer, options.timing);
+      writer.write_integer<4>(static_cast<std::uint32_t>(options.send_time));
       write_datagram(writer, datagram);
     });
-  } else if (options.arrival) {
-    write_option(writer, kFeedbackType, [&, &arrival = *options.arrival] {
-      write_timing(writer, options.timing);
-      write_arrival(writer, arrival);
-      for (const OtherPathReport& report : options.other_paths) {
-        write_other_path(writer, report);
-      }
+  } else if (options.feedback) {
+    write_option(writer, kFeedbackType, [&, &feedback = *options.feedback] {
+      writer.write_integer<4>(static_cast<std::uint32_t>(options.send_time));
+      write_arrival_ages(writer, feedback.arrival_ages,
+                         (feedback.is_probe ? kProbeBit : 0) |
+                             (feedback.shares_overload ? kSharesOverloadBit : 0));
     });
   }
   write_reports(writer, options);

@@ -19,35 +19,18 @@ namespace mpdgram::wire {
 /// option (10), MP_SEQ (9), datagram option (17) and AEAD tag (16).
 inline constexpr std::size_t kDataPacketOverhead = 68;
 /// The most bytes that encode_transfer_options writes.
-inline constexpr std::size_t kMaxTransferOptionsSize = 512;
+inline constexpr std::size_t kMaxTransferOptionsSize = 704;
 
 /// A clock reading in units of 10 microseconds, modulo 2^32 (RFC 4340 section 13.1).
 enum class Timestamp : std::uint32_t {};
 using TimestampTicks = std::chrono::duration<std::int64_t, std::ratio<1, 100'000>>;
+using ArrivalAgeTicks = std::chrono::duration<std::uint16_t, std::ratio<1, 50'000>>;
 
 inline constexpr std::size_t kPredecessorCount = 5;
 inline constexpr std::size_t kMaxOtherPathReports = 4;
 inline constexpr std::size_t kMaxDeliveryRuns = 96;
-inline constexpr Duration kMaxElapsedTime = TimestampTicks{0xFFFF};
-
-/// Opens both the datagram option and the feedback option.
-struct PacketTiming {
-  Timestamp send_time{};
-  /// A promise of another packet on this subflow within this many whole milliseconds. 0: none.
-  Duration heartbeat_interval{};
-  /// The packet is a probe, to be acknowledged at once.
-  bool is_probe = false;
-  friend bool operator==(const PacketTiming&, const PacketTiming&) = default;
-};
-
-/// The feedback that a sender of datagrams asks for on one subflow.
-struct FeedbackRequest {
-  /// The longest delay of an acknowledgement, in whole milliseconds up to 127.
-  Duration interval{};
-  /// Asks for a packet every `interval`, even if there is nothing new to acknowledge.
-  bool needs_heartbeats = false;
-  friend bool operator==(const FeedbackRequest&, const FeedbackRequest&) = default;
-};
+inline constexpr std::size_t kMaxArrivalAges = 32;
+inline constexpr Duration kMaxAcknowledgementDelay = std::chrono::milliseconds{255};
 
 /// Accompanies the payload of a Data packet.
 struct DatagramOption {
@@ -58,7 +41,13 @@ struct DatagramOption {
   ChannelId channel = 0;
   /// The subflows that carried the preceding datagrams, latest first.
   std::array<PathSlot, kPredecessorCount> predecessor_slots{};
-  FeedbackRequest feedback_request;
+  /// When the receiver acknowledges the packet at the latest, in whole milliseconds after arrival.
+  Duration acknowledgement_delay{};
+  Priority priority = Priority::normal;
+  bool starts_batch = true;
+  bool ends_batch = true;
+  /// The sender limits this subflow because of lasting overload.
+  bool is_overloaded = false;
   friend bool operator==(const DatagramOption&, const DatagramOption&) = default;
 };
 
@@ -70,16 +59,20 @@ struct AckVector {
   friend bool operator==(const AckVector&, const AckVector&) = default;
 };
 
-/// What the receiver measured on one subflow. "The packet" is the Data packet or probe with the
-/// greatest sequence number.
-struct ArrivalReport {
-  /// The time since the packet arrived. kMaxElapsedTime stands for any longer time too.
-  Duration elapsed_time{};
-  /// The packet's one-way delay less the smallest delay among the arrivals just before it.
-  Duration excess_delay{};
-  /// The mean spacing of packets that were sent back to back, per byte. 0: not measured.
-  Duration time_per_byte{};
-  friend bool operator==(const ArrivalReport&, const ArrivalReport&) = default;
+/// For the packets up to an acknowledgement number, latest first, how long before the feedback
+/// each one arrived (compare RFC 8888).
+using ArrivalAges = boost::container::static_vector<ArrivalAgeTicks, kMaxArrivalAges>;
+/// The age of a packet that is missing, carried no timestamp or is too old.
+inline constexpr ArrivalAgeTicks kUnknownArrivalAge = ArrivalAgeTicks::max();
+
+/// Makes an Ack packet a feedback packet.
+struct FeedbackOption {
+  /// Asks for an acknowledgement at once, on the same subflow.
+  bool is_probe = false;
+  /// The subflow shares a queue with one that is overloaded.
+  bool shares_overload = false;
+  ArrivalAges arrival_ages;
+  friend bool operator==(const FeedbackOption&, const FeedbackOption&) = default;
 };
 
 /// Feedback about a subflow other than the one that carries it.
@@ -87,7 +80,7 @@ struct OtherPathReport {
   PathSlot slot = 0;
   std::uint16_t acknowledgement_number = 0;  ///< The low 16 bits.
   AckVector ack_vector;
-  ArrivalReport arrival;
+  ArrivalAges arrival_ages;
   friend bool operator==(const OtherPathReport&, const OtherPathReport&) = default;
 };
 
@@ -110,18 +103,20 @@ struct DeliveryReport {
 };
 
 struct TransferOptions {
-  /// Valid if `datagram` or `arrival` is present. A packet has at most one of those two.
-  PacketTiming timing;
+  /// Valid if `datagram` or `feedback` is present. A packet has at most one of those two.
+  Timestamp send_time{};
   std::optional<DatagramOption> datagram;
-  std::optional<ArrivalReport> arrival;
+  std::optional<FeedbackOption> feedback;
   AckVector ack_vector;
   boost::container::static_vector<OtherPathReport, kMaxOtherPathReports> other_paths;
   std::optional<SenderProgress> progress;
   DeliveryReport delivery_report;
-  /// The wall clock (since 1970) at `timing.send_time`, plus its stated error.
+  /// The wall clock (since 1970) at `send_time`, plus its stated error.
   std::optional<Duration> latest_wall_time;
-  /// Announces a surge: only this percentage of the subflow's rate fits a queue that many share.
-  std::optional<std::uint8_t> fitting_percent;
+  /// Announces a surge: only this percentage of the load fits a queue that many subflows share.
+  std::optional<std::uint8_t> surge_rate_percent;
+  /// The most datagrams per second that the sender of this feedback can take. Absent: no limit.
+  std::optional<std::uint32_t> receive_limit;
   friend bool operator==(const TransferOptions&, const TransferOptions&) = default;
 };
 

@@ -7,7 +7,7 @@
 
 namespace mpdgram::daemon {
 
-inline constexpr std::uint8_t kDefaultLeaseWeight = 8;
+inline constexpr std::uint8_t kDefaultLeaseWeight = kMaxWeight;
 
 /// Returns the policy, while an operator holds the lease, of a robot configured with `policy`.
 [[nodiscard]] constexpr TransportPolicy make_lease_policy(

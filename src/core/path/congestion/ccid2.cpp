@@ -13,9 +13,9 @@ constexpr double kQueuePackets = 32;
 
 }  // namespace
 
-void Ccid2::handle_data_sent(TimePoint now, std::size_t /*size*/,
-                             const estimation::Flight& flight) {
-  const auto pipe = static_cast<double>(flight.get_data_packet_count());
+void Ccid2::handle_data_sent(TimePoint now, std::size_t /*size*/, Priority /*priority*/,
+                             const estimation::SentPackets& packets) {
+  const auto pipe = static_cast<double>(packets.get_count_in_flight());
   if (pipe == 1) {
     // RFC 4341 section 5.1: restart slowly after an idle period.
     window_ = has_timed_out(now) ? std::min(window_, kInitialWindow) : window_;
@@ -32,29 +32,28 @@ void Ccid2::handle_data_sent(TimePoint now, std::size_t /*size*/,
   }
 }
 
-void Ccid2::handle_feedback(const Feedback& feedback) {
-  if (feedback.acknowledged_count > 0) {
-    timer_start_ = feedback.now;
-    timeout_ = feedback.base_rtt + feedback.queue_delay + 4 * feedback.jitter + kTimeoutMargin;
-  }
-  if (feedback.latest_loss_send_time > reduction_time_) {
+void Ccid2::handle_resolution(const PathConditions& path, const estimation::SentPacket& packet) {
+  if (packet.status == estimation::PacketStatus::acknowledged) {
+    timer_start_ = path.now;
+    timeout_ = path.rtt + 4 * path.jitter + kTimeoutMargin;
+    if (window_limited_time_ >= packet.send_time) {
+      window_ += 1 / (window_ < slow_start_threshold_ ? 2 : window_);
+    }
+  } else if (packet.send_time > reduction_time_) {
     window_ = std::max(window_ / 2, 1.0);
     slow_start_threshold_ = std::max(window_, 2.0);
-    reduction_time_ = feedback.now;
-  } else if (window_limited_time_ >= feedback.latest_packet.send_time) {
-    const double packets_per_increment = window_ < slow_start_threshold_ ? 2 : window_;
-    window_ += static_cast<double>(feedback.acknowledged_count) / packets_per_increment;
+    reduction_time_ = path.now;
   }
 }
 
-double Ccid2::get_admissible_bytes(TimePoint /*now*/, const estimation::Flight& flight,
-                                   Priority /*priority*/) const {
-  return (window_ + kQueuePackets - static_cast<double>(flight.get_data_packet_count())) *
+double Ccid2::get_admissible_bytes(TimePoint /*now*/, Priority /*priority*/,
+                                   const estimation::SentPackets& packets) const {
+  return (window_ + kQueuePackets - static_cast<double>(packets.get_count_in_flight())) *
          kSegmentSize;
 }
 
-bool Ccid2::may_transmit(TimePoint now, const estimation::Flight& flight) const {
-  return flight.get_data_packet_count() < static_cast<std::size_t>(window_) || has_timed_out(now);
+bool Ccid2::has_window(TimePoint now, const estimation::SentPackets& packets) const {
+  return packets.get_count_in_flight() < static_cast<std::size_t>(window_) || has_timed_out(now);
 }
 
 }  // namespace mpdgram::congestion

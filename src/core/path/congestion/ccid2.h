@@ -12,12 +12,16 @@ namespace mpdgram::congestion {
 /// compare with standard MP-DCCP; see journal/congestion-control.md.
 class Ccid2 final : public Controller {
  public:
-  void handle_data_sent(TimePoint now, std::size_t size, const estimation::Flight& flight) override;
-  void handle_feedback(const Feedback& feedback) override;
-  [[nodiscard]] double get_admissible_bytes(TimePoint now, const estimation::Flight& flight,
-                                            Priority priority) const override;
-  [[nodiscard]] bool may_transmit(TimePoint now, const estimation::Flight& flight) const override;
-  [[nodiscard]] double get_window_bytes() const override { return window_ * kSegmentSize; }
+  void handle_data_sent(TimePoint now, std::size_t size, Priority priority,
+                        const estimation::SentPackets& packets) override;
+  void handle_resolution(const PathConditions& path, const estimation::SentPacket& packet) override;
+  [[nodiscard]] bool has_window(TimePoint now,
+                                const estimation::SentPackets& packets) const override;
+  [[nodiscard]] double get_admissible_bytes(TimePoint now, Priority priority,
+                                            const estimation::SentPackets& packets) const override;
+  [[nodiscard]] double get_rate_limit(TimePoint /*now*/, Duration rtt) const override {
+    return window_ * kSegmentSize / to_seconds(rtt);
+  }
 
  private:
   static constexpr double kInitialWindow = 3;

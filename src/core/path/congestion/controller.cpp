@@ -5,11 +5,12 @@
 
 namespace mpdgram::congestion {
 
-std::unique_ptr<Controller> make_controller(CongestionKind kind) {
+std::unique_ptr<Controller> make_controller(CongestionKind kind, double phase,
+                                            Mechanisms mechanisms) {
   if (kind == CongestionKind::ccid2) {
     return std::make_unique<Ccid2>();
   }
-  return std::make_unique<DelayTarget>();
+  return std::make_unique<DelayTarget>(phase, mechanisms);
 }
 
 }  // namespace mpdgram::congestion

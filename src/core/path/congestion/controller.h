@@ -2,65 +2,68 @@
 
 #include <memory>
 
-#include "core/path/estimation/flight.h"
+#include "base/mechanisms.h"
+#include "core/path/estimation/sent_packets.h"
 #include "mpdgram/policy.h"
 
 namespace mpdgram::congestion {
 
-/// The IP size of a typical Data packet, the unit of window constants.
+/// The IP size of a typical Data packet.
 inline constexpr double kSegmentSize = 1300;
 
-/// What one feedback packet has newly shown about a subflow.
-struct Feedback {
+/// The state of a subflow when feedback arrives.
+struct PathConditions {
   TimePoint now;
-  /// The latest acknowledged packet, which may be a probe. Unset if no later one than before.
-  estimation::SentPacket latest_packet{.send_time = kDistantPast};
-  std::size_t acknowledged_bytes = 0;
-  std::size_t acknowledged_count = 0;  ///< Data packets only, as is `lost_count`.
-  std::size_t lost_count = 0;
-  TimePoint latest_loss_send_time = kDistantPast;
-  /// The relative one-way delay, and the part of it above the base delay.
-  Duration delay{};
-  Duration queue_delay{};
-  /// The mean deviation of the delay, in the sending direction and in the other one.
+  Duration rtt{};
+  /// The mean deviation of the forward delay.
   Duration jitter{};
-  Duration reverse_jitter{};
-  /// Whether there is a queue that the subflow's own traffic does not explain.
-  bool has_foreign_queue = false;
-  /// The time from sending to acknowledgement with an empty forward queue.
-  Duration base_rtt{};
-  /// The connection's weight, and this subflow's share of the connection's traffic.
-  double weight = 1;
+  /// The connection's recent rate of Data packets in bytes per second, and this subflow's share.
+  double send_rate = 0;
   double traffic_share = 1;
+  double weight = 1;
+  /// This subflow, and the other working ones that have a rate limit. They share the weight.
+  int limited_path_count = 1;
 };
 
-/// The congestion controller of one subflow's sending direction.
+/// The congestion controller of one subflow's sending direction. Its inputs are per packet.
 class Controller {
  public:
   virtual ~Controller() = default;
 
-  /// `flight` already holds the Data packet of `size` bytes.
-  virtual void handle_data_sent(TimePoint now, std::size_t size,
-                                const estimation::Flight& flight) = 0;
-  virtual void handle_feedback(const Feedback& feedback) = 0;
-  /// Reports that the windows of all usable subflows together had no room for a batch.
-  virtual void handle_refusal(TimePoint /*now*/) {}
-  /// Reports the gateway's estimate that only `fitting_share` of the current rate fits.
-  virtual void handle_surge(TimePoint /*now*/, double /*fitting_share*/) {}
+  /// `packets` already holds the Data packet of `size` bytes.
+  virtual void handle_data_sent(TimePoint now, std::size_t size, Priority priority,
+                                const estimation::SentPackets& packets) = 0;
+  /// Takes the relative `delay` of a packet that did not wait for the subflow's own link.
+  virtual void handle_delay(const PathConditions& /*path*/, TimePoint /*send_time*/,
+                            Duration /*delay*/) {}
+  /// Takes the gateway's estimate that only `rate_factor` of the load fits a shared queue.
+  virtual void handle_surge(const PathConditions& /*path*/, double /*rate_factor*/) {}
+  /// Takes the peer's finding that the subflow shares a queue with an overloaded one.
+  virtual void handle_shared_overload(const PathConditions& /*path*/) {}
+  /// Takes a Data packet that is acknowledged or lost.
+  virtual void handle_resolution(const PathConditions& path,
+                                 const estimation::SentPacket& packet) = 0;
 
-  /// Returns how many more bytes of `priority` the sender may accept for this subflow.
-  [[nodiscard]] virtual double get_admissible_bytes(TimePoint now, const estimation::Flight& flight,
-                                                    Priority priority) const = 0;
-  /// Returns false if accepted datagrams must wait in the send queue for now.
-  [[nodiscard]] virtual bool may_transmit(TimePoint now,
-                                          const estimation::Flight& flight) const = 0;
-  [[nodiscard]] virtual double get_window_bytes() const = 0;
-  /// Returns the bytes per second that the controller allows when feedback takes `rtt`.
-  [[nodiscard]] virtual double get_allowed_rate(Duration rtt) const {
-    return get_window_bytes() / to_seconds(rtt);
+  /// Returns true during overload that is certain enough to tell other senders.
+  [[nodiscard]] virtual bool is_overloaded(TimePoint /*now*/) const { return false; }
+  /// Returns when a batch of `priority` may start, which may be in the past.
+  [[nodiscard]] virtual TimePoint get_transmit_time(Priority /*priority*/) const {
+    return kDistantPast;
   }
+  /// Returns false if no packet may be sent until feedback arrives, not even within a batch.
+  [[nodiscard]] virtual bool has_window(TimePoint /*now*/,
+                                        const estimation::SentPackets& /*packets*/) const {
+    return true;
+  }
+  /// Returns how many bytes may wait in the send queue ahead of a new batch of `priority`.
+  [[nodiscard]] virtual double get_admissible_bytes(
+      TimePoint now, Priority priority, const estimation::SentPackets& packets) const = 0;
+  /// Returns the allowed bytes per second, which may be infinite.
+  [[nodiscard]] virtual double get_rate_limit(TimePoint now, Duration rtt) const = 0;
 };
 
-[[nodiscard]] std::unique_ptr<Controller> make_controller(CongestionKind kind);
+/// `phase`, from 0 to 1, must differ between senders.
+[[nodiscard]] std::unique_ptr<Controller> make_controller(CongestionKind kind, double phase,
+                                                          Mechanisms mechanisms);
 
 }  // namespace mpdgram::congestion

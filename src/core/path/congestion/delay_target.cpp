@@ -1,171 +1,199 @@
 #include "core/path/congestion/delay_target.h"
 
 #include <cmath>
+#include <limits>
 
 namespace mpdgram::congestion {
 namespace {
 
-constexpr Duration kTargetDelay = 11ms;
-/// Congestion begins only here, because the delay of a radio link wanders by more than the target.
-constexpr Duration kOnsetDelay = 28ms;
-/// Heavy jitter raises the measured delay without any queue, so it raises the thresholds.
-constexpr Duration kOrdinaryJitter = 3ms;
-constexpr Duration kMaxJitterAllowance = 15ms;
-/// The queue behind a keyframe is no congestion if it is gone within this time.
-constexpr Duration kMaxBurstDuration = 300ms;
-/// This far above the target, the window is set in one step instead of being steered.
-constexpr Duration kOverloadExcess = 40ms;
-/// Loss counts as congestion only together with this much queue delay.
-constexpr Duration kMinQueueDelay = 12ms;
+/// A growing queue is overload if it passes kOnsetDelay before a reduction can take effect. In
+/// lasting overload, any queue that passes kTargetDelay is. Below kMinQueueDelay there is no queue.
+constexpr Duration kOnsetDelay = 80ms;
+constexpr Duration kTargetDelay = 22ms;
+constexpr Duration kMinQueueDelay = 8ms;
+/// A reduction sets the limit to this share of the rate that got through.
+constexpr double kReductionFactor = 0.88;
+/// The growth of a connection's limits, in bytes per second per second and unit of weight.
+constexpr double kAdditiveIncrease = 20'000;
+constexpr double kMinLimit = 8 * kSegmentSize;
+/// Without another reduction, a limit has doubled after this time, and ends after 1.5 times that.
+constexpr Duration kRecoveryTime = 3s;
+/// The longest that a trial outlasts its cause. Overload that returns as soon is the same one.
+constexpr Duration kTrialDuration = 400ms;
+/// The confidence from which overload is lasting. It is announced from twice this, and saturates
+/// at three times this.
+constexpr int kLastingConfidence = 3;
+/// A subflow is a cause of a surge if its rate exceeds its usual one by this factor.
+constexpr double kSurgeRateFactor = 1.4;
 
-constexpr double kMinWindow = 0.5 * kSegmentSize;
-/// The share of the queue delay's error that one round trip corrects. Twice as much oscillates.
-constexpr double kDelayGain = 0.3;
-/// See get_fairness_increase.
-constexpr double kFairnessGain = 0.115;
-constexpr double kMaxFairnessSegments = 16;
-constexpr Duration kReferenceRtt = 100ms;
-/// The relative increase per round trip once congestion has ended.
-constexpr double kRecoveryGain = 1;
-/// The multiplicative decrease after a congestive loss, as in CUBIC.
-constexpr double kLossFactor = 0.7;
-/// For how long the gateway may refine its estimate of a surge.
-constexpr Duration kSurgeResponseTime = 100ms;
-
-/// Shorter congestion may be a dip in a radio link's rate; see journal/small-bottlenecks.md.
-constexpr Duration kMinContentionDuration = 2s;
-/// In overload, a window keeps a segment per unit of weight above what fits. Those of contending
-/// senders add up in one queue, so each keeps only this share.
-constexpr double kContendedAllowanceShare = 0.5;
-/// During congestion the window is limited to the recent peak of bytes in flight, times this
-/// headroom while the queue is below the target, plus this many bytes per unit of weight.
-constexpr double kCongestedHeadroom = 1.25;
-constexpr double kAllowancePerWeight = 2 * kSegmentSize;
-/// Lets a fast subflow take over the traffic of a second one at once.
-constexpr double kUncongestedHeadroom = 2.5;
-/// The multiple of the window that the priorities above `low` may use.
-constexpr double kPriorityHeadroom = 1.8;
-
-/// Returns the increase of `window` per round trip that makes rates converge to weighted shares,
-/// whatever the `rtt` and the number of subflows. It shrinks with the window, because a constant
-/// increase would lengthen the queue when hundreds of senders have a few segments each.
-double get_fairness_increase(double window, Duration rtt, const Feedback& feedback) {
-  // Two small windows admit more batches than one of their sum, so the power of `share` exceeds 1.
-  const double share = feedback.traffic_share;
-  const double unit = kSegmentSize * share * std::sqrt(share) *
-                      std::clamp(divide_durations(rtt, kReferenceRtt), 0.5, 2.0);
-  return kFairnessGain * feedback.weight *
-         std::sqrt(std::min(window, kMaxFairnessSegments * unit) * unit);
+double compute_limit(double rate, double excess) {
+  return std::max(kReductionFactor * rate / (1 + std::max(excess, 0.0)), kMinLimit);
 }
 
 }  // namespace
 
-void DelayTarget::handle_data_sent(TimePoint now, std::size_t size,
-                                   const estimation::Flight& flight) {
-  recent_peak_.add_sample(now, static_cast<double>(flight.get_bytes()));
-  sustained_peak_.add_sample(now, static_cast<double>(flight.get_bytes()));
-  drain_.handle_data_sent(now);
-  loss_limiter_.handle_data_sent(now, size);
+void DelayTarget::handle_data_sent(TimePoint now, std::size_t size, Priority priority,
+                                   const estimation::SentPackets& /*packets*/) {
+  const auto bytes = static_cast<double>(size);
+  usual_rate_.add_amount(now, bytes);
+  if (is_limited(now)) {
+    pacer_.handle_packet_sent(now, scale_duration(1s, bytes / get_limit(now)), priority);
+  }
 }
 
-void DelayTarget::handle_feedback(const Feedback& feedback) {
-  const Duration jitter_allowance = get_jitter_allowance(feedback);
-  if (feedback.latest_packet.send_time != kDistantPast) {
-    if (step_detector_.detect_step(feedback, episode_.is_active(feedback.now))) {
-      drain_.raise_floor(feedback.delay);
-      episode_ = {};
-      window_ = get_max_window(feedback);
+void DelayTarget::handle_delay(const PathConditions& path, TimePoint send_time, Duration delay) {
+  queue_trend_.add_sample(send_time, delay);
+  const QueueTrend::Sample sample{send_time, queue_trend_.get_latest().delay};
+  if (is_limited(path.now) && !is_limited_by_loss_) {
+    review_limit(path, sample);
+  }
+  if (sample.delay > kMinQueueDelay && reduction_.has_settled(send_time)) {
+    detect_overload(path, sample);
+  }
+}
+
+void DelayTarget::review_limit(const PathConditions& path, QueueTrend::Sample sample) {
+  using enum Reduction::Verdict;
+  const auto verdict =
+      mechanisms_.is_enabled(Mechanism::verification) ? reduction_.add_sample(sample) : effective;
+  if (verdict == spurious) {
+    remove_limit();
+  } else if (!is_lasting(path.now)) {
+    limit_end_ = sample.delay < kOnsetDelay / 2 ? path.now : path.now + kTrialDuration;
+  } else if (verdict == effective) {
+    confidence_ = std::min(confidence_ + 1, 3 * kLastingConfidence);
+  } else if (verdict == ineffective && sample.delay < kOnsetDelay) {
+    // The delay is a longer route, or the queue of a flow that takes whatever this one releases.
+    confidence_ -= 2;
+    limit_end_ = is_lasting(path.now) ? limit_end_ : kDistantPast;
+  }
+  if (const auto slope = reduction_.measure_slope(sample); slope && sample.delay > kOnsetDelay) {
+    reduced_limit_ = std::min(reduced_limit_, compute_limit(overload_rate_, *slope));
+    drain_queue(path, sample.delay);
+  }
+}
+
+void DelayTarget::detect_overload(const PathConditions& path, QueueTrend::Sample sample) {
+  const double slope = queue_trend_.get_slope(path.jitter);
+  const Duration growth = scale_duration(path.now - sample.send_time, slope);
+  const Duration queue_delay = sample.delay + growth;
+  if (is_lasting(path.now)) {
+    if (queue_trend_.get_standing_delay() + growth > target_delay_) {
+      // Equal reductions keep the shares equal, so the measured slope counts only when it is large.
+      reduce_limit(path, {queue_delay > kOnsetDelay ? slope : 0, queue_delay});
     }
-    queue_delay_ = drain_.measure_queue_delay(feedback) - jitter_allowance;
-    discount_own_burst(feedback);
-    adjust_to_delay(feedback);
-  }
-  if (queue_delay_ > kTargetDelay + kOverloadExcess) {
-    loss_limiter_ = {};  // A queue this deep is the window's to control.
-  }
-  loss_limiter_.handle_feedback(feedback, feedback.queue_delay - jitter_allowance > kMinQueueDelay);
-  if (queue_delay_ > kMinQueueDelay && feedback.latest_loss_send_time > reduction_time_) {
-    reduction_time_ = feedback.now;
-    episode_.handle_congestion(feedback.now);
-    window_ = kLossFactor * std::min(window_, get_max_window(feedback));
-  }
-  window_ = std::max(std::min(window_, get_max_window(feedback)), kMinWindow);
-}
-
-void DelayTarget::handle_surge(TimePoint now, double fitting_share) {
-  // Once the window is steered by delay, a rising queue is part of its normal movement.
-  if (!episode_.is_active(now)) {
-    episode_.handle_congestion(now);
-    surge_time_ = now;
-    surge_peak_ = recent_peak_.get_value();
-  }
-  if (now - surge_time_ < kSurgeResponseTime) {
-    window_ = std::clamp(fitting_share * surge_peak_, kMinWindow, window_);
+  } else if (slope > 0 && queue_delay > kOnsetDelay && sample.delay > kOnsetDelay / 2 &&
+             path.traffic_share > 0.25) {
+    reduce_limit(path,
+                 {slope, queue_delay, sample.send_time - scale_duration(sample.delay, 1 / slope)});
   }
 }
 
-Duration DelayTarget::get_jitter_allowance(const Feedback& feedback) const {
-  // Other senders' bursts look like jitter. Allowing for them would lengthen the queue, so under
-  // contention only the jitter that both directions show counts.
-  const Duration jitter =
-      is_contended(feedback) ? std::min(feedback.jitter, feedback.reverse_jitter) : feedback.jitter;
-  return std::clamp(4 * (jitter - kOrdinaryJitter), Duration::zero(), kMaxJitterAllowance);
-}
-
-void DelayTarget::discount_own_burst(const Feedback& feedback) {
-  if (queue_delay_ < kTargetDelay) {
-    short_queue_time_ = feedback.now;
-  } else if (!episode_.is_active(feedback.now) &&
-             feedback.now - short_queue_time_ < kMaxBurstDuration) {
-    queue_delay_ -= feedback.latest_packet.own_queue_delay;
+void DelayTarget::handle_resolution(const PathConditions& path,
+                                    const estimation::SentPacket& packet) {
+  const bool is_lost = packet.status == estimation::PacketStatus::missing;
+  if (is_lost) {
+    reduction_.count_loss();
+  }
+  if (packet.send_time <= reduction_.get_time()) {
+    return;
+  }
+  const auto round = loss_trend_.add_resolution(is_lost);
+  if (!round) {
+    return;
+  }
+  const Duration queue_delay = queue_trend_.get_standing_delay();
+  const bool has_queue = queue_delay > kMinQueueDelay;
+  const auto verdict = loss_trend_.judge_round(*round, is_limited(path.now), has_queue);
+  if (verdict == LossTrend::Verdict::unresponsive) {
+    remove_limit();
+  } else if (verdict != LossTrend::Verdict::none) {
+    const auto start = verdict == LossTrend::Verdict::overload
+                           ? std::optional{packet.send_time - kTrialDuration}
+                           : std::nullopt;
+    reduce_limit(path, {round->loss_ratio / (1 - round->loss_ratio), path.rtt, start, true});
+    // The queue must stay within a buffer that is shorter than the target.
+    target_delay_ =
+        has_queue ? std::clamp(queue_delay / 2, kMinQueueDelay, kTargetDelay) : target_delay_;
   }
 }
 
-void DelayTarget::adjust_to_delay(const Feedback& feedback) {
-  const Duration rtt = feedback.base_rtt + feedback.queue_delay;
-  const Duration excess = queue_delay_ - kTargetDelay;
-  const double error = divide_durations(-excess, rtt);
-  // Samples count by the time that they cover and not by bytes. Otherwise a sender that refuses
-  // datagrams while the queue is long would hardly notice the queue.
-  const TimePoint send_time = feedback.latest_packet.send_time;
-  const double round_trips =
-      std::min(divide_durations(send_time - std::exchange(sample_time_, send_time), rtt), 1.0);
-  if (queue_delay_ > (episode_.is_active(feedback.now) ? kTargetDelay : kOnsetDelay)) {
-    episode_.handle_congestion(feedback.now);
-  }
-  if (excess > kOverloadExcess && feedback.acknowledged_bytes > 0) {
-    const double allowance =
-        kSegmentSize * feedback.weight * (is_contended(feedback) ? kContendedAllowanceShare : 1);
-    window_ = std::min(window_, feedback.latest_packet.bytes_in_flight * (1 + error) + allowance);
-  } else if (!drain_.is_refilling(send_time)) {
-    const double gain = episode_.is_active(feedback.now) ? kDelayGain * error : kRecoveryGain;
-    window_ += round_trips * (gain * window_ + get_fairness_increase(window_, rtt, feedback));
+void DelayTarget::handle_surge(const PathConditions& path, double rate_factor) {
+  const Duration queue_delay = queue_trend_.get_latest().delay;
+  // Without a rise in the load, the capacity has fallen, which mostly passes.
+  if (!is_lasting(path.now) && queue_delay > kMinQueueDelay &&
+      path.send_rate * path.traffic_share > kSurgeRateFactor * usual_rate_.get_rate(path.now)) {
+    const double excess = 1 / std::clamp(rate_factor, 0.1, 1.0) - 1;
+    reduce_limit(path, {excess, queue_delay + scale_duration(path.rtt, excess)});
   }
 }
 
-bool DelayTarget::is_contended(const Feedback& feedback) const {
-  return feedback.has_foreign_queue &&
-         episode_.get_duration(feedback.now) >= kMinContentionDuration;
-}
-
-double DelayTarget::get_max_window(const Feedback& feedback) const {
-  if (!episode_.is_active(feedback.now)) {
-    return std::max(kOpenWindow, kUncongestedHeadroom * sustained_peak_.get_value());
+void DelayTarget::handle_shared_overload(const PathConditions& path) {
+  if (!is_limited(path.now)) {
+    reduce_limit(path, {});
   }
-  return recent_peak_.get_value() * (queue_delay_ > kTargetDelay ? 1 : kCongestedHeadroom) +
-         kAllowancePerWeight * feedback.weight;
 }
 
-double DelayTarget::get_admissible_bytes(TimePoint now, const estimation::Flight& flight,
-                                         Priority priority) const {
-  double limit = priority == Priority::low ? window_ : kPriorityHeadroom * window_;
-  limit = priority == Priority::high ? limit + kSegmentSize : limit * drain_.get_window_share(now);
-  return std::min(limit - static_cast<double>(flight.get_bytes(priority)),
-                  loss_limiter_.get_admissible_bytes(now, priority));
+void DelayTarget::reduce_limit(const PathConditions& path, const Overload& overload) {
+  const TimePoint now = path.now;
+  const bool is_first = !is_limited(now);
+  if (is_first) {
+    confidence_ = overload.start < limit_end_ + kTrialDuration ? confidence_ + 1 : 1;
+    target_delay_ = kTargetDelay;
+    pacer_ = {};
+  }
+  if (!is_lasting(now) && (!overload.start || !mechanisms_.is_enabled(Mechanism::trials))) {
+    confidence_ = kLastingConfidence + 1;
+  }
+  // A limit far above the rate in use would take many reductions to matter. A greater weight keeps
+  // some of that distance, so that the other senders yield first.
+  const double rate = path.send_rate * path.traffic_share * std::cbrt(path.weight);
+  overload_rate_ = is_first ? rate
+                            : std::clamp(rate / kReductionFactor, kReductionFactor * reduced_limit_,
+                                         get_limit(now));
+  reduced_limit_ = compute_limit(overload_rate_, overload.excess);
+  // Each of two subflows has fewer samples and misses some reductions, so the exponent exceeds 1.
+  increase_ = kAdditiveIncrease * path.weight / std::pow(path.limited_path_count, 1.3);
+  // Where each cycle ends in loss instead of delay, cycles must be rarer.
+  increase_ /= overload.is_loss || target_delay_ < kTargetDelay ? 3 : 1;
+  limit_end_ = now + (confidence_ >= kLastingConfidence ? kRecoveryTime * 3 / 2 : kTrialDuration);
+  is_limited_by_loss_ = overload.is_loss;
+  reduction_ = {now, queue_trend_.get_latest(), is_first ? overload.excess : 0};
+  // Without the offset, senders that start their limits together would send their frames together.
+  drain_queue(path, overload.queue_delay,
+              is_first ? from_seconds(phase_ * kMinLimit / 2 / reduced_limit_) : 0s);
 }
 
-double DelayTarget::get_allowed_rate(Duration rtt) const {
-  return std::min(Controller::get_allowed_rate(rtt), loss_limiter_.get_rate_limit());
+void DelayTarget::drain_queue(const PathConditions& path, Duration queue_delay, Duration offset) {
+  const Duration duration = reduction_.extend_drain(queue_delay);
+  // A connection that needs less than its share has no part in the queue.
+  if (reduced_limit_ < 1.5 * path.send_rate) {
+    pacer_.defer_traffic(path.now, duration + offset);
+  }
+}
+
+bool DelayTarget::is_lasting(TimePoint now) const {
+  return is_limited(now) && confidence_ >= kLastingConfidence;
+}
+
+bool DelayTarget::is_overloaded(TimePoint now) const {
+  return is_limited(now) && confidence_ >= 2 * kLastingConfidence;
+}
+
+double DelayTarget::get_limit(TimePoint now) const {
+  if (!is_limited(now)) {
+    return std::numeric_limits<double>::infinity();
+  }
+  // As in CUBIC, growth is slow near the rate that overloaded the path, and fast long after it.
+  const Duration elapsed = now - std::min(now, reduction_.get_drain_end());
+  const double age = divide_durations(elapsed, kRecoveryTime);
+  return reduced_limit_ * (1 + age * age * age * age) + increase_ * to_seconds(elapsed);
+}
+
+double DelayTarget::get_admissible_bytes(TimePoint now, Priority priority,
+                                         const estimation::SentPackets& /*packets*/) const {
+  return is_limited(now) ? get_limit(now) * to_seconds(pacer_.get_admissible_cost(now, priority))
+                         : get_limit(now);
 }
 
 }  // namespace mpdgram::congestion

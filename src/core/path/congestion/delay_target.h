@@ -1,57 +1,77 @@
 #pragma once
 
-#include "core/path/congestion/congestion_episode.h"
-#include "core/path/congestion/loss_limiter.h"
-#include "core/path/congestion/queue_drain.h"
-#include "core/path/congestion/step_detector.h"
-#include "core/path/estimation/filters.h"
+#include "core/path/congestion/controller.h"
+#include "core/path/congestion/loss_trend.h"
+#include "core/path/congestion/pacer.h"
+#include "core/path/congestion/reduction.h"
 
 namespace mpdgram::congestion {
 
-/// The default controller: a byte window that steers the forward queue delay to a target.
+/// The default controller, which docs/congestion.md derives.
 ///
-/// Without a queue the window is far larger than the traffic needs, so a keyframe or a failover
-/// passes at once. When a queue appears, the window first drops to what is in use. Each priority
-/// counts only its own and higher priorities' bytes, so video never takes the room of control data.
+/// A subflow has no rate limit until it shows overload: a growing queue or heavy loss. Most such
+/// signs on a radio link pass by themselves, so the first limits are trials that end with the
+/// queue. Once the overload has proved to be lasting, the limit rises linearly and is reduced
+/// whenever the queue exceeds the target, for as long as those reductions shorten the queue.
 class DelayTarget final : public Controller {
  public:
-  void handle_data_sent(TimePoint now, std::size_t size, const estimation::Flight& flight) override;
-  void handle_feedback(const Feedback& feedback) override;
-  void handle_refusal(TimePoint now) override { drain_.handle_refusal(now); }
-  void handle_surge(TimePoint now, double fitting_share) override;
-  [[nodiscard]] double get_admissible_bytes(TimePoint now, const estimation::Flight& flight,
-                                            Priority priority) const override;
-  [[nodiscard]] bool may_transmit(TimePoint /*now*/,
-                                  const estimation::Flight& /*flight*/) const override {
-    return true;
+  DelayTarget(double phase, Mechanisms mechanisms) : phase_(phase), mechanisms_(mechanisms) {}
+
+  void handle_data_sent(TimePoint now, std::size_t size, Priority priority,
+                        const estimation::SentPackets& packets) override;
+  void handle_delay(const PathConditions& path, TimePoint send_time, Duration delay) override;
+  void handle_resolution(const PathConditions& path, const estimation::SentPacket& packet) override;
+  void handle_surge(const PathConditions& path, double rate_factor) override;
+  void handle_shared_overload(const PathConditions& path) override;
+
+  [[nodiscard]] bool is_overloaded(TimePoint now) const override;
+  [[nodiscard]] TimePoint get_transmit_time(Priority priority) const override {
+    return std::min(pacer_.get_transmit_time(priority), limit_end_);
   }
-  [[nodiscard]] double get_window_bytes() const override { return window_; }
-  [[nodiscard]] double get_allowed_rate(Duration rtt) const override;
+  [[nodiscard]] double get_admissible_bytes(TimePoint now, Priority priority,
+                                            const estimation::SentPackets& packets) const override;
+  [[nodiscard]] double get_rate_limit(TimePoint now, Duration /*rtt*/) const override {
+    return get_limit(now);
+  }
 
  private:
-  static constexpr double kOpenWindow = 48 * kSegmentSize;
+  struct Overload {
+    /// The load that exceeds the capacity, as a share of the capacity.
+    double excess = 0;
+    /// The queue that builds until the reduction takes effect.
+    Duration queue_delay{};
+    /// When the overload began. Unset if other evidence shows that it is lasting.
+    std::optional<TimePoint> start;
+    bool is_loss = false;
+  };
 
-  /// Returns how much of the measured queue delay is attributed to jitter.
-  [[nodiscard]] Duration get_jitter_allowance(const Feedback& feedback) const;
-  void discount_own_burst(const Feedback& feedback);
-  void adjust_to_delay(const Feedback& feedback);
-  /// Returns true during lasting congestion of a queue that other senders share.
-  [[nodiscard]] bool is_contended(const Feedback& feedback) const;
-  [[nodiscard]] double get_max_window(const Feedback& feedback) const;
+  [[nodiscard]] bool is_limited(TimePoint now) const { return now < limit_end_; }
+  [[nodiscard]] bool is_lasting(TimePoint now) const;
+  [[nodiscard]] double get_limit(TimePoint now) const;
+  /// Corrects, extends or ends the limit by what `sample` shows about the latest reduction.
+  void review_limit(const PathConditions& path, QueueTrend::Sample sample);
+  void detect_overload(const PathConditions& path, QueueTrend::Sample sample);
+  void reduce_limit(const PathConditions& path, const Overload& overload);
+  void drain_queue(const PathConditions& path, Duration queue_delay, Duration offset = {});
+  void remove_limit() { limit_end_ = kDistantPast; }
 
-  double window_ = kOpenWindow;
-  Duration queue_delay_{};  ///< Above the floor that `drain_` has found, less jitter.
-  estimation::WindowedMaximum<double, 2> recent_peak_{60ms};
-  estimation::WindowedMaximum<double, 4> sustained_peak_{1s};
-  TimePoint reduction_time_ = kDistantPast;
-  TimePoint surge_time_ = kDistantPast;
-  double surge_peak_ = 0;  ///< The bytes in flight at `surge_time_`.
-  TimePoint short_queue_time_ = kDistantPast;
-  TimePoint sample_time_ = kDistantPast;
-  CongestionEpisode episode_;
-  StepDetector step_detector_;
-  QueueDrain drain_;
-  LossLimiter loss_limiter_;
+  double phase_;
+  Mechanisms mechanisms_;
+  TimePoint limit_end_ = kDistantPast;
+  /// Counts the evidence that the overload is lasting.
+  int confidence_ = 0;
+  bool is_limited_by_loss_ = false;
+  /// In bytes per second: the rate that the latest reduction found too high, the limit during its
+  /// drain, and the limit's growth per second afterwards.
+  double overload_rate_ = 0;
+  double reduced_limit_ = 0;
+  double increase_ = 0;
+  Duration target_delay_{};
+  estimation::RateMeter usual_rate_{2s};
+  Reduction reduction_;
+  Pacer pacer_;
+  QueueTrend queue_trend_;
+  LossTrend loss_trend_;
 };
 
 }  // namespace mpdgram::congestion

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <functional>
+#include <utility>
 
 #include "base/duration_math.h"
 
@@ -43,8 +44,7 @@ using WindowedMinimum = WindowedExtremum<Value, BucketCount, std::less<>>;
 template <typename Value, std::size_t BucketCount>
 using WindowedMaximum = WindowedExtremum<Value, BucketCount, std::greater<>>;
 
-/// The delay with empty queues. It spans several queue drains, and too little time for clock drift
-/// to matter.
+/// The delay with empty queues. It spans too little time for clock drift to matter.
 struct BaseDelayFilter : WindowedMinimum<Duration, 6> {
   BaseDelayFilter() : WindowedMinimum<Duration, 6>(2s) {}
 };
@@ -52,6 +52,8 @@ struct BaseDelayFilter : WindowedMinimum<Duration, 6> {
 /// The moving mean and mean deviation of a delay, as in RFC 6298, with a gain of 1/16.
 class DelayStatistics {
  public:
+  static constexpr Duration kMaxError = 30ms;
+
   void add_sample(Duration sample) {
     if (sample_count_ == 0) {
       mean_ = sample;
@@ -71,7 +73,6 @@ class DelayStatistics {
 
  private:
   static constexpr int kInverseGain = 16;
-  static constexpr Duration kMaxError = 30ms;
 
   Duration mean_{};
   Duration deviation_ = 2ms;
@@ -85,12 +86,12 @@ class RateMeter {
 
   void add_amount(TimePoint now, double amount) {
     rate_ = get_rate(now) + amount / time_constant_;
-    update_time_ = now;
+    update_time_ = std::max(update_time_, now);
   }
 
   [[nodiscard]] double get_rate(TimePoint now) const {
     // The first terms of the exponential series are enough, and much cheaper.
-    const double age = to_seconds(now - update_time_) / time_constant_;
+    const double age = std::max(to_seconds(now - update_time_), 0.0) / time_constant_;
     return rate_ / (1 + age + 0.5 * age * age);
   }
 
@@ -98,6 +99,31 @@ class RateMeter {
   double time_constant_;
   double rate_ = 0;
   TimePoint update_time_ = kDistantPast;
+};
+
+/// Like RateMeter, but leaves pauses out, so that the rate is right soon after a start.
+class ActiveRateMeter {
+ public:
+  explicit ActiveRateMeter(Duration time_constant) : time_constant_(time_constant) {}
+
+  void add_amount(TimePoint now, double amount) {
+    const double age = divide_durations(now - std::exchange(update_time_, now), time_constant_);
+    amount_ = amount_ / (1 + age) + amount;
+    active_time_ = active_time_ / (1 + age) + std::min(age, kMaxPause);
+  }
+
+  [[nodiscard]] double get_rate() const {
+    return amount_ / active_time_ / to_seconds(time_constant_);
+  }
+
+ private:
+  /// This and `active_time_` are in units of the time constant.
+  static constexpr double kMaxPause = 0.1;
+
+  Duration time_constant_;
+  TimePoint update_time_ = kDistantPast;
+  double amount_ = 0;
+  double active_time_ = 1;
 };
 
 }  // namespace mpdgram::estimation

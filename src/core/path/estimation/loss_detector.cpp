@@ -6,62 +6,68 @@
 namespace mpdgram::estimation {
 namespace {
 
-/// A loss adds 1 to the score, so the score rises while more than 1 packet in 71 is lost.
-constexpr double kScorePerAcknowledgement = 1.0 / 70;
+/// A loss adds 1 to the score, which therefore rises while losses are closer together than this.
+constexpr double kToleratedLossDistance = 70;
+/// The score at which a path becomes lossy. It stays so until the score is 0.
 constexpr double kLossyScore = 3.2;
-/// A healthy path reaches kLossyScore by chance now and then. Unless the score goes on to
-/// kConfirmedScore, the path counts as lossy only until the score is back at kUnconfirmedEndScore.
-constexpr double kConfirmedScore = 4;
-constexpr double kUnconfirmedEndScore = 2.5;
-/// Bounds the number of acknowledgements after which a recovered path is no longer lossy.
-constexpr double kMaxScore = 5;
-/// A longer run of losses is an outage, which has ended by the time that it is reported.
+/// A longer run of losses is an outage. The score never exceeds this either.
 constexpr std::size_t kMaxRunLength = 5;
-/// The scheduler's risk for each datagram per second that recent outages cost, and its limit.
-constexpr double kRiskPerMissRate = 0.0075;
-constexpr double kMaxOutageRisk = 0.004;
+/// So is a run that spans this time, which on an idle path has few packets.
+constexpr Duration kMinOutageDuration = 80ms;
 /// The decay constant of the loss ratio.
 constexpr double kMemoryPackets = 1000;
-/// Loss-free packets assumed in advance, which keep a ratio over few packets low.
-constexpr double kPriorPackets = 100;
 
 }  // namespace
 
-void LossDetector::Counts::add_counts(double packet_count, double loss_count) {
-  const double retention = kMemoryPackets / (kMemoryPackets + packet_count);
-  packets = packets * retention + packet_count;
-  losses = losses * retention + loss_count;
+void LossDetector::Counts::add_packet(bool is_lost) {
+  packets += 1 - packets / kMemoryPackets;
+  losses += (is_lost ? 1 : 0) - losses / kMemoryPackets;
 }
 
-double LossDetector::Counts::get_ratio() const { return losses / (packets + kPriorPackets); }
+// The added loss-free packets keep a ratio over few packets low.
+double LossDetector::Counts::get_ratio() const {
+  return losses / (packets + kToleratedLossDistance);
+}
 
-void LossDetector::handle_feedback(TimePoint now, std::size_t acknowledged_count,
-                                   std::size_t lost_count) {
-  if (lost_count > kMaxRunLength) {
-    handle_outage(now, std::exchange(lost_count, 1));
+void LossDetector::add_resolution(TimePoint send_time, bool is_lost) {
+  if (is_lost) {
+    run_start_ = run_length_++ == 0 ? send_time : run_start_;
+    run_end_ = send_time;
+    return;
   }
-  const auto losses = static_cast<double>(lost_count);
-  const auto acknowledgements = static_cast<double>(acknowledged_count);
-  recent_.add_counts(acknowledgements + losses, losses);
-  score_ =
-      std::clamp(score_ + losses - acknowledgements * kScorePerAcknowledgement, 0.0, kMaxScore);
-  if (score_ == 0) {
-    is_lossy_ = is_confirmed_ = false;
-    excursion_ = {};
+  if (run_length_ > kMaxRunLength ||
+      (run_length_ > 1 && run_end_ - run_start_ > kMinOutageDuration)) {
+    // Such outages repeat less often than stalls.
+    outage_rate_.add_amount(send_time, 0.5);
+    run_length_ = 1;
+  }
+  for (; run_length_ > 0; --run_length_) {
+    update_score(true);
+  }
+  update_score(false);
+}
+
+void LossDetector::update_score(bool is_lost) {
+  recent_.add_packet(is_lost);
+  score_ = std::clamp(score_ + (is_lost ? 1 : -1 / kToleratedLossDistance), 0.0,
+                      static_cast<double>(kMaxRunLength));
+  is_lossy_ = is_lossy_ ? score_ > 0 : score_ >= kLossyScore;
+  if (score_ > 0) {
+    excursion_.add_packet(is_lost);
   } else {
-    is_confirmed_ = is_confirmed_ || score_ >= kConfirmedScore;
-    is_lossy_ = is_confirmed_ || score_ >= (is_lossy_ ? kUnconfirmedEndScore : kLossyScore);
-    excursion_.add_counts(acknowledgements + losses, losses);
+    excursion_ = {};
   }
 }
 
-void LossDetector::handle_outage(TimePoint now, std::size_t missed_count) {
-  // The rest of a long run are probes, which cost nothing.
-  outage_miss_rate_.add_amount(now, static_cast<double>(std::min(missed_count, kMaxRunLength)));
+void LossDetector::add_arrival(TimePoint now, bool is_late) {
+  if (!std::exchange(is_late_, is_late) && is_late) {
+    outage_rate_.add_amount(now, 1);
+  }
 }
 
-double LossDetector::get_outage_risk(TimePoint now) const {
-  return std::min(outage_miss_rate_.get_rate(now) * kRiskPerMissRate, kMaxOutageRisk);
+// Datagrams are sent into an outage for about a round trip before the sender leaves the path.
+double LossDetector::get_outage_risk(TimePoint now, Duration rtt) const {
+  return outage_rate_.get_rate(now) * to_seconds(rtt + 10ms);
 }
 
 }  // namespace mpdgram::estimation

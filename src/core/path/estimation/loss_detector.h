@@ -6,37 +6,43 @@
 
 namespace mpdgram::estimation {
 
-/// Decides whether a path loses more than about 1% of its packets, with a CUSUM test: a score rises
-/// with each loss and falls a little with each acknowledged packet.
+/// Judges a path's reliability for the scheduler.
+///
+/// A CUSUM test decides whether the path loses more than about 1% of its packets: a score rises
+/// with each loss and falls a little with each acknowledged packet. Outages, in which packets are
+/// lost in a long run or stall beyond their deadlines, are counted separately.
 class LossDetector {
  public:
-  /// Counts the packets that one feedback packet resolved.
-  void handle_feedback(TimePoint now, std::size_t acknowledged_count, std::size_t lost_count);
-  /// Counts packets that a stall or an outage made late or dropped.
-  void handle_outage(TimePoint now, std::size_t missed_count);
-
-  /// Returns a small risk that grows with recent outages, enough to prefer a steadier path.
-  [[nodiscard]] double get_outage_risk(TimePoint now) const;
+  /// Both take the packets in sending order.
+  void add_resolution(TimePoint send_time, bool is_lost);
+  void add_arrival(TimePoint now, bool is_late);
 
   [[nodiscard]] bool is_lossy() const { return is_lossy_; }
   /// Returns the recent loss ratio; for a lossy path, the ratio since its losses began.
   [[nodiscard]] double get_loss_ratio() const {
     return (is_lossy_ ? excursion_ : recent_).get_ratio();
   }
+  /// Returns the probability that a datagram meets the start of an outage.
+  [[nodiscard]] double get_outage_risk(TimePoint now, Duration rtt) const;
 
  private:
   /// Counts with exponential forgetting.
   struct Counts {
     double packets = 0;
     double losses = 0;
-    void add_counts(double packet_count, double loss_count);
+    void add_packet(bool is_lost);
     [[nodiscard]] double get_ratio() const;
   };
 
+  void update_score(bool is_lost);
+
   double score_ = 0;
+  std::size_t run_length_ = 0;  ///< Losses since the latest acknowledged packet.
+  TimePoint run_start_;
+  TimePoint run_end_;
   bool is_lossy_ = false;
-  bool is_confirmed_ = false;
-  RateMeter outage_miss_rate_{20s};
+  bool is_late_ = false;
+  RateMeter outage_rate_{20s};
   Counts recent_;
   Counts excursion_;  ///< Since `score_` left zero.
 };

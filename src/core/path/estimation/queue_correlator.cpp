@@ -12,9 +12,9 @@ constexpr Duration kInterval = 100ms;
 constexpr Duration kChangeUnit = 100us;
 /// Limits the weight of a single event, such as a route change that hits many subflows at once.
 constexpr Duration kMaxChange = 4ms;
-constexpr Duration kMinQueueDelay = 8ms;
+constexpr Duration kMinQueueDelay = 5ms;
 constexpr double kMaxUtilization = 0.5;
-constexpr int kInverseGain = 4;
+constexpr int kInverseGain = 8;
 /// A signature is stale after this many intervals without a sample.
 constexpr std::int64_t kMaxAge = 5;
 constexpr double kMinCorrelation = 0.75;
@@ -33,20 +33,20 @@ void QueueSignature::add_sample(TimePoint time, Duration queue_delay, Duration o
   for (; interval_number_ < number; ++interval_number_) {
     finish_interval();
   }
-  delay_sum_ += queue_delay;
+  min_delay_ = sample_count_ > 0 ? std::min(min_delay_, queue_delay) : queue_delay;
   busy_time_ += own_busy_time;
   ++sample_count_;
 }
 
 void QueueSignature::finish_interval() {
-  const Duration delay = sample_count_ > 0 ? delay_sum_ / sample_count_ : previous_delay_;
+  const Duration delay = sample_count_ > 0 ? min_delay_ : previous_delay_;
   const Duration change = delay - std::exchange(previous_delay_, delay);
   std::shift_right(changes_.begin(), changes_.end(), 1);
   changes_.front() =
       static_cast<std::int8_t>(std::clamp(change, -kMaxChange, kMaxChange) / kChangeUnit);
   mean_delay_ += (delay - mean_delay_) / kInverseGain;
   utilization_ += (divide_durations(busy_time_, kInterval) - utilization_) / kInverseGain;
-  delay_sum_ = busy_time_ = Duration::zero();
+  busy_time_ = Duration::zero();
   sample_count_ = 0;
 }
 
@@ -72,10 +72,13 @@ bool QueueSignature::is_correlated(const QueueSignature& other) const {
          product_sum >= kMinCorrelation * std::sqrt(1.0 * our_square_sum * their_square_sum);
 }
 
-bool QueueCorrelator::is_shared(TimePoint now, const QueueSignature& signature) const {
+bool QueueCorrelator::is_shared(TimePoint now, const QueueSignature& signature,
+                                bool needs_overload) const {
   if (!signature.has_foreign_queue(now)) {
     return false;
   }
+  // One subflow that is limited by mistake must not spread its limit.
+  int missing_count = needs_overload ? 3 : 1;
   auto other = signatures_.iterator_to(signature);
   for (int count = 0; count < kMaxComparisons; ++count) {
     if (++other == signatures_.end()) {
@@ -84,7 +87,8 @@ bool QueueCorrelator::is_shared(TimePoint now, const QueueSignature& signature) 
     if (&*other == &signature) {
       break;
     }
-    if (other->has_foreign_queue(now) && other->is_correlated(signature)) {
+    if ((!needs_overload || other->is_overloaded()) && other->has_foreign_queue(now) &&
+        other->is_correlated(signature) && --missing_count == 0) {
       return true;
     }
   }

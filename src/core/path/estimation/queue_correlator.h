@@ -21,15 +21,21 @@ class QueueSignature : public boost::intrusive::list_base_hook<
   [[nodiscard]] bool has_foreign_queue(TimePoint now) const;
   [[nodiscard]] bool is_correlated(const QueueSignature& other) const;
 
+  /// Whether the subflow's sender limits it because of lasting overload.
+  void set_overloaded(bool is_overloaded) { is_overloaded_ = is_overloaded; }
+  [[nodiscard]] bool is_overloaded() const { return is_overloaded_; }
+
  private:
   static constexpr std::size_t kIntervalCount = 32;
 
   void finish_interval();
 
   std::int64_t interval_number_ = 0;
-  Duration delay_sum_{};
+  /// The minimum of an interval excludes jitter and short stalls.
+  Duration min_delay_{};
   Duration busy_time_{};
   int sample_count_ = 0;
+  bool is_overloaded_ = false;
   Duration previous_delay_{};
   Duration mean_delay_{};
   double utilization_ = 0;
@@ -41,7 +47,9 @@ class QueueCorrelator {
  public:
   /// `signature` removes itself when it is destroyed.
   void add_signature(QueueSignature& signature) { signatures_.push_back(signature); }
-  [[nodiscard]] bool is_shared(TimePoint now, const QueueSignature& signature) const;
+  /// With `needs_overload`, only a queue that is shared with an overloaded subflow counts.
+  [[nodiscard]] bool is_shared(TimePoint now, const QueueSignature& signature,
+                               bool needs_overload = false) const;
 
  private:
   boost::intrusive::list<QueueSignature, boost::intrusive::constant_time_size<false>> signatures_;

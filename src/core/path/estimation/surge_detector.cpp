@@ -54,7 +54,7 @@ void SurgeDetector::detect_surge(TimePoint now) {
   const double variance = std::ranges::max(intervals_, {}, &Interval::get_variance).get_variance();
   const double rise = latest.get_mean() - intervals_.front().get_mean();
   if (rise * rise * latest.count > kSignificance * kSignificance * variance) {
-    fitting_share_ = 1 - slope;
+    rate_factor_ = 1 - slope;
     surge_end_ = now + kSurgeDuration;
   }
 }

@@ -15,11 +15,14 @@ namespace mpdgram::estimation {
 /// capacity grows by 0.5 ms per ms.
 class SurgeDetector {
  public:
+  /// For the samples of one connection, so that it cannot signal a surge by itself.
+  static constexpr Duration kMinSampleInterval = 2ms;
+
   /// Counts a packet whose delay exceeds the recent minimum of its subflow by `rise`.
   void add_sample(TimePoint now, Duration rise);
   /// Returns the share of the current load that fits, while a surge lasts.
-  [[nodiscard]] std::optional<double> get_fitting_share(TimePoint now) const {
-    return now < surge_end_ ? std::optional{fitting_share_} : std::nullopt;
+  [[nodiscard]] std::optional<double> get_rate_factor(TimePoint now) const {
+    return now < surge_end_ ? std::optional{rate_factor_} : std::nullopt;
   }
 
  private:
@@ -38,7 +41,7 @@ class SurgeDetector {
 
   TimePoint interval_start_ = kDistantPast;
   TimePoint surge_end_ = kDistantPast;
-  double fitting_share_ = 1;
+  double rate_factor_ = 1;
   std::array<Interval, 4> intervals_{};  ///< Oldest first.
 };
 

@@ -10,13 +10,21 @@ namespace {
 
 /// Covers a late timer and the application's wake-up.
 constexpr Duration kTimerMargin = 8ms;
+/// The delivery gap still leaves this long for a slower path, including the margin.
+constexpr Duration kMinWait = 28ms;
 /// The longest wait for a missing datagram under ReorderKind::fixed_timeout.
 constexpr Duration kFixedTimeout = 50ms;
 
 }  // namespace
 
-TimePoint Policy::get_release_time(TimePoint arrival_time, TimePoint deadline) const {
-  return std::min(arrival_time + max_wait, deadline - kTimerMargin);
+TimePoint Policy::get_release_time(TimePoint arrival_time, TimePoint deadline, Duration lifetime,
+                                   TimePoint delivery_time) const {
+  TimePoint end = deadline;
+  // A wait must not interrupt a continuous stream for longer than one lifetime.
+  if (const TimePoint gap_end = delivery_time + lifetime; arrival_time < gap_end) {
+    end = std::min(end, std::max(gap_end, arrival_time + kMinWait));
+  }
+  return std::min(arrival_time + max_wait, end - kTimerMargin);
 }
 
 Policy get_policy(ReorderKind kind) {

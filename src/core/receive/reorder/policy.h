@@ -12,7 +12,9 @@ struct Policy {
   /// Whether the wait also ends when a later datagram arrives on the missing one's path.
   bool uses_path_hints = false;
 
-  [[nodiscard]] TimePoint get_release_time(TimePoint arrival_time, TimePoint deadline) const;
+  /// `delivery_time` is when the buffer last delivered a datagram.
+  [[nodiscard]] TimePoint get_release_time(TimePoint arrival_time, TimePoint deadline,
+                                           Duration lifetime, TimePoint delivery_time) const;
 };
 
 [[nodiscard]] Policy get_policy(ReorderKind kind);

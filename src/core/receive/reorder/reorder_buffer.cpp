@@ -14,7 +14,9 @@ std::optional<DropReason> ReorderBuffer::insert_datagram(TimePoint now, Sequence
   // An expired datagram does not shorten the wait for predecessors with longer lifetimes.
   const TimePoint deadline = is_expired ? now + kDefaultLifetime : datagram.deadline;
   std::optional<DropReason> drop_reason;
-  if (!limit_wait(now, sequence + 1, policy_.get_release_time(now, deadline))) {
+  if (!limit_wait(now, sequence + 1,
+                  policy_.get_release_time(now, deadline, datagram.lifetime,
+                                           std::exchange(delivery_time_, kDistantPast)))) {
     drop_reason = DropReason::buffer_full;
   } else if (Entry& entry = entries_[sequence - next_sequence_]; entry.has_arrived) {
     drop_reason = DropReason::replayed;
@@ -50,6 +52,7 @@ std::optional<BufferedDatagram> ReorderBuffer::pop_datagram(TimePoint now) {
     update_head(now);
     if (datagram.payload) {
       if (now <= datagram.deadline) {
+        delivery_time_ = now;
         return datagram;
       }
       ++expired_count_;

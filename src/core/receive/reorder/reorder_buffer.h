@@ -4,6 +4,7 @@
 #include <optional>
 #include <span>
 
+#include "base/duration_math.h"
 #include "base/path_slot.h"
 #include "base/payload_pool.h"
 #include "base/ring_queue.h"
@@ -85,6 +86,7 @@ class ReorderBuffer {
   /// After an overflow, the sequence number to continue from once `entries_` is empty.
   SequenceNumber overflow_end_ = 0;
   RingQueue<Entry> entries_;  ///< Starts at `next_sequence_`.
+  TimePoint delivery_time_ = kDistantPast;
   bool is_readable_ = false;
   std::uint64_t expired_count_ = 0;
   std::array<PathProgress, kMaxSubflows> paths_{};

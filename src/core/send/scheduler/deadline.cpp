@@ -1,44 +1,41 @@
 #include "core/send/scheduler/deadline.h"
 
 #include <algorithm>
+#include <array>
+#include <limits>
 
 namespace mpdgram::scheduler {
 namespace {
 
-/// A path with this risk is used only if no path has less.
-constexpr double kUnusableRisk = 0.5;
-/// Risks count as equal within this margin plus the relative error of a measured loss ratio.
+/// A path whose risk of failure exceeds another's by this much is not used, even for overflow.
+constexpr double kUnusableRisk = 0.4;
+/// Risks count as equal within this margin plus half of the lesser one.
 constexpr double kRiskMargin = 0.002;
-constexpr double kLossRatioError = 0.5;
-
 /// The risk of a path as soon as its feedback is overdue. Most such alarms are jitter.
-constexpr double kInitialFailureRisk = 0.005;
+constexpr double kInitialFailureRisk = 0.01;
 /// The risk of a datagram that is larger than any that the path is known to carry.
 constexpr double kUnvalidatedSizeRisk = 0.05;
 /// The prediction error of a path without jitter or a queue.
 constexpr Duration kMinPredictionError = 15ms;
-/// Penalties, in units of risk. A full window outweighs every risk of a usable path.
-constexpr double kFullWindowPenalty = 1;
+/// The risk that a path adds for each path with a higher priority.
 constexpr double kSecondaryPenalty = 0.015;
 constexpr double kLowerPrimaryPenalty = 0.004;
-
 /// A path shares the traffic while it is at most this much slower than the fastest one, and its
 /// queue is at most this much longer.
 constexpr Duration kMaxExtraDelay = 50ms;
-constexpr Duration kMaxExtraQueueDelay = 15ms;
+constexpr Duration kMaxExtraQueue = 15ms;
 
-/// Rises along a sigmoid that reaches kUnusableRisk when feedback is overdue by about six times
-/// the jitter.
+/// Rises along a sigmoid that reaches 0.5 when feedback is overdue by about six times the jitter.
 double estimate_failure_risk(const Candidate& path) {
   if (path.overdue_time <= Duration::zero()) {
     return 0;
   }
   const double ratio = divide_durations(path.overdue_time, 6 * (path.jitter + 1ms));
   const double odds = ratio * ratio * ratio;
-  return kInitialFailureRisk + odds / (1 + odds);
+  return kInitialFailureRisk + 2 * odds / (2 + odds);
 }
 
-/// Rises from 0, at a slack of one prediction error, to kUnusableRisk at no slack.
+/// Rises from 0, at a slack of one prediction error, to 0.5 at no slack.
 double estimate_lateness_risk(const Candidate& path, const Demand& demand) {
   const Duration error =
       kMinPredictionError + 4 * path.jitter + (path.predicted_delay - path.base_delay);
@@ -47,7 +44,8 @@ double estimate_lateness_risk(const Candidate& path, const Demand& demand) {
     return 0;
   }
   const double ratio = 1 - divide_durations(slack, error);
-  return kUnusableRisk * ratio * ratio * ratio;
+  const double odds = ratio * ratio * ratio;
+  return odds / (1 + odds);
 }
 
 double estimate_risk(const Candidate& path, const Demand& demand) {
@@ -58,54 +56,50 @@ double estimate_risk(const Candidate& path, const Demand& demand) {
 double get_penalty(const Candidate& path, const Candidates& candidates) {
   const auto preferred_count = std::ranges::count_if(
       candidates, [&](const Candidate& other) { return other.priority > path.priority; });
-  return (path.admissible_bytes <= 0 ? kFullWindowPenalty : 0) +
-         static_cast<double>(preferred_count) *
-             (path.priority == kSecondaryPriority ? kSecondaryPenalty : kLowerPrimaryPenalty);
+  return static_cast<double>(preferred_count) *
+         (path.priority == kSecondaryPriority ? kSecondaryPenalty : kLowerPrimaryPenalty);
+}
+
+/// Removes the candidates whose cost exceeds `factor` times the least cost by more than `margin`.
+template <typename Function>
+void keep_cheapest(Candidates& candidates, double factor, double margin, Function get_cost) {
+  std::array<double, kMaxSubflows> costs{};
+  double least_cost = std::numeric_limits<double>::infinity();
+  for (const Candidate& path : candidates) {
+    costs[path.slot] = get_cost(path);
+    least_cost = std::min(least_cost, costs[path.slot]);
+  }
+  remove_unless_all(candidates, [&](const Candidate& path) {
+    return costs[path.slot] > factor * least_cost + margin;
+  });
 }
 
 bool may_share(const Candidate& path, const Candidate& fastest) {
   const Duration extra_delay = path.predicted_delay - fastest.predicted_delay;
-  return extra_delay <= kMaxExtraDelay &&
-         extra_delay - (path.base_delay - fastest.base_delay) <= kMaxExtraQueueDelay;
+  return path.overdue_time <= 0s && extra_delay <= kMaxExtraDelay &&
+         extra_delay - (path.base_delay - fastest.base_delay) <= kMaxExtraQueue + 2 * path.jitter;
 }
 
 }  // namespace
 
 void DeadlineScheduler::remove_unusable(Candidates& candidates, const Demand& demand) const {
-  remove_unless_all(candidates, [&](const Candidate& path) {
-    return estimate_risk(path, demand) >= kUnusableRisk;
-  });
+  keep_cheapest(candidates, 1, kUnusableRisk,
+                [&](const Candidate& path) { return estimate_risk(path, demand); });
   Scheduler::remove_unusable(candidates, demand);
 }
 
-PathSlot DeadlineScheduler::select_path(const Candidates& candidates, const Demand& demand) {
-  std::array<double, kMaxSubflows> costs{};
-  std::size_t cheapest = 0;
-  for (std::size_t index = 0; index < candidates.size(); ++index) {
-    costs[index] =
-        estimate_risk(candidates[index], demand) + get_penalty(candidates[index], candidates);
-    cheapest = costs[index] < costs[cheapest] ? index : cheapest;
-  }
-  const double max_cost =
-      costs[cheapest] + kRiskMargin + kLossRatioError * candidates[cheapest].loss_ratio;
-  boost::container::static_vector<const Candidate*, kMaxSubflows> safest;
-  for (std::size_t index = 0; index < candidates.size(); ++index) {
-    if (costs[index] <= max_cost) {
-      safest.push_back(&candidates[index]);
-    }
-  }
+void DeadlineScheduler::keep_preferred(Candidates& candidates, const Demand& demand) const {
+  keep_cheapest(candidates, 1.5, kRiskMargin, [&](const Candidate& path) {
+    return estimate_risk(path, demand) + get_penalty(path, candidates);
+  });
+  const Candidate fastest = std::ranges::min(candidates, {}, &Candidate::predicted_delay);
+  remove_unless_all(candidates, [&](const Candidate& path) {
+    return path.slot != fastest.slot && !(demand.should_split && may_share(path, fastest));
+  });
+}
 
-  const Candidate* const fastest = std::ranges::min(safest, {}, &Candidate::predicted_delay);
-  PathSlot slot = fastest->slot;
-  if (demand.should_split) {
-    for (const Candidate* path : safest) {
-      if (may_share(*path, *fastest) && latest_selection_[path->slot] < latest_selection_[slot]) {
-        slot = path->slot;
-      }
-    }
-  }
-  latest_selection_[slot] = ++selection_count_;
-  return slot;
+PathSlot DeadlineScheduler::select_path(const Candidates& candidates, const Demand& /*demand*/) {
+  return std::ranges::max_element(candidates, {}, &Candidate::confirmation_time)->slot;
 }
 
 }  // namespace mpdgram::scheduler

@@ -35,6 +35,8 @@ class Scheduler {
   /// Removes the paths that should stay unused even if the others are full, and keeps at least one.
   /// By default, those are the standby paths while another path exists.
   virtual void remove_unusable(Candidates& candidates, const Demand& demand) const;
+  /// Keeps the paths that should share the traffic. The sender has the peer confirm them in turn.
+  virtual void keep_preferred(Candidates& /*candidates*/, const Demand& /*demand*/) const {}
   [[nodiscard]] virtual PathSlot select_path(const Candidates& candidates,
                                              const Demand& demand) = 0;
 };

@@ -1,0 +1,43 @@
+#include "core/path/arrival_log.h"
+
+namespace mpdgram::transfer {
+
+using wire::kMaxArrivalAges;
+
+void ArrivalLog::add_arrival(PacketNumber number, TimePoint arrival_time) {
+  if (end_ == 0) {
+    first_unrepeated_ = first_unreported_ = end_ = number;
+  }
+  if (number + kMaxArrivalAges < end_) {
+    return;
+  }
+  for (PacketNumber missing = end_; missing < std::min(number, end_ + kMaxArrivalAges); ++missing) {
+    arrival_times_[missing % kMaxArrivalAges] = kDistantPast;
+  }
+  arrival_times_[number % kMaxArrivalAges] = arrival_time;
+  end_ = std::max(end_, number + 1);
+}
+
+void ArrivalLog::request_report(TimePoint now, Duration delay) {
+  // The log must not overflow before its report.
+  due_time_ = std::min(due_time_, ++request_count_ < kMaxArrivalAges * 3 / 4 ? now + delay : now);
+}
+
+wire::ArrivalAges ArrivalLog::make_ages(TimePoint now, PacketNumber greatest_received) const {
+  wire::ArrivalAges ages;
+  const std::size_t count =
+      has_unreported() ? std::min(greatest_received + 1 - first_unrepeated_, kMaxArrivalAges) : 0;
+  for (PacketNumber number = greatest_received; ages.size() < count; --number) {
+    const TimePoint time = number < end_ ? arrival_times_[number % kMaxArrivalAges] : kDistantPast;
+    ages.push_back(std::chrono::duration_cast<wire::ArrivalAgeTicks>(
+        std::clamp<Duration>(now - time, Duration::zero(), wire::kUnknownArrivalAge)));
+  }
+  return ages;
+}
+
+void ArrivalLog::handle_report_sent() {
+  first_unrepeated_ = std::exchange(first_unreported_, end_);
+  cancel_report();
+}
+
+}  // namespace mpdgram::transfer

@@ -1,0 +1,50 @@
+#include "core/path/congestion/loss_trend.h"
+
+#include <algorithm>
+#include <bit>
+#include <utility>
+
+namespace mpdgram::congestion {
+namespace {
+
+constexpr int kRoundPackets = 40;
+/// Loss above these ratios, without and with a limit, is overload once it sums to four times them.
+constexpr double kOnsetLossRatio = 0.1;
+constexpr double kTargetLossRatio = 0.0125;
+constexpr double kSevereLossRatio = 0.45;
+
+}  // namespace
+
+std::optional<LossTrend::Round> LossTrend::add_resolution(bool is_lost) {
+  losses_ = losses_ << 1U | (is_lost ? 1U : 0U);
+  if ((losses_ == 0 && !experiment_ratio_) || ++packet_count_ < kRoundPackets) {
+    return std::nullopt;
+  }
+  packet_count_ = 0;
+  const std::uint64_t losses = std::exchange(losses_, 0);
+  const int run_count = std::popcount(losses & ~(losses << 1U));
+  return Round{.loss_ratio = static_cast<double>(std::popcount(losses)) / kRoundPackets,
+               .is_ongoing = run_count > 2 && std::countr_zero(losses) < kRoundPackets / 4};
+}
+
+LossTrend::Verdict LossTrend::judge_round(const Round& round, bool is_limited, bool has_queue) {
+  const double ratio = round.loss_ratio;
+  const bool is_severe = ratio > kSevereLossRatio;
+  if (const auto previous_ratio = std::exchange(experiment_ratio_, std::nullopt);
+      previous_ratio && ratio > *previous_ratio / 2 && !has_queue && !is_severe) {
+    tolerated_ratio_ = std::max(ratio, *previous_ratio);
+    return Verdict::unresponsive;
+  }
+  // The tolerance follows a link that has improved.
+  tolerated_ratio_ -= std::max(tolerated_ratio_ - ratio, 0.0) / kRoundPackets;
+  const double threshold = is_limited ? kTargetLossRatio : kOnsetLossRatio;
+  excess_ = round.is_ongoing ? std::max(excess_ + ratio - tolerated_ratio_ - threshold, 0.0) : 0;
+  if (excess_ < 4 * threshold) {
+    return Verdict::none;
+  }
+  excess_ = 0;
+  experiment_ratio_ = ratio;
+  return is_severe ? Verdict::severe_overload : Verdict::overload;
+}
+
+}  // namespace mpdgram::congestion

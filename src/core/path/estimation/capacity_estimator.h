@@ -1,0 +1,38 @@
+#pragma once
+
+#include "core/path/estimation/dispersion_meter.h"
+#include "core/path/estimation/filters.h"
+#include "core/path/estimation/sent_packets.h"
+
+namespace mpdgram::estimation {
+
+/// Estimates the rate at which a subflow's slowest link serves its packets, in bytes per second.
+///
+/// Dispersion alone overestimates a link that releases packets in groups, so every result is
+/// bounded by a multiple of the throughput that the subflow has delivered.
+class CapacityEstimator {
+ public:
+  /// Returns true if `packet` queued behind its predecessor.
+  bool add_sample(const SentPacket& packet, PeerTime arrival_time);
+
+  /// Returns the rate to assume for one burst.
+  [[nodiscard]] double get_capacity(TimePoint now) const;
+  /// Returns the rate to which a source may raise its mean now.
+  [[nodiscard]] double get_sustainable_rate(TimePoint now) const;
+  [[nodiscard]] double get_throughput(TimePoint now) const { return throughput_.get_rate(now); }
+  /// Returns the share of the recent past in which the link served this subflow's packets.
+  [[nodiscard]] double get_utilization(TimePoint now) const;
+
+ private:
+  [[nodiscard]] double bound_link_rate(TimePoint now, double unproven_rate,
+                                       double throughput_factor) const;
+
+  DispersionMeter dispersion_;
+  SentPacket previous_packet_;
+  PeerTime previous_arrival_;
+  TimePoint meter_time_ = kDistantPast;  ///< The latest arrival, the clock of `recent_throughput_`.
+  RateMeter throughput_{500ms};
+  RateMeter recent_throughput_{100ms};
+};
+
+}  // namespace mpdgram::estimation

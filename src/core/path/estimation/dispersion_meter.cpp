@@ -1,0 +1,35 @@
+#include "core/path/estimation/dispersion_meter.h"
+
+namespace mpdgram::estimation {
+namespace {
+
+/// Packets sent this close together are one burst on any link.
+constexpr Duration kMaxBurstSpacing = 200us;
+/// A longer spacing is a stall of the link, which says little about its rate.
+constexpr Duration kMaxDispersion = 30ms;
+constexpr double kDispersionGain = 0.08;
+constexpr Duration kDispersionLifetime = 500ms;
+
+}  // namespace
+
+bool DispersionMeter::add_pair(TimePoint now, Duration send_spacing, Duration arrival_spacing,
+                               std::size_t size) {
+  const auto bytes = static_cast<double>(size);
+  // A pair that should have queued and did not corrects an estimate that is too slow.
+  if (send_spacing > kMaxBurstSpacing &&
+      to_seconds(send_spacing) * 4 / 3 > seconds_ / bytes_ * bytes) {
+    return false;
+  }
+  sample_time_ = now;
+  const double seconds = to_seconds(std::clamp(arrival_spacing, Duration::zero(), kMaxDispersion));
+  seconds_ += (seconds - seconds_) * kDispersionGain;
+  bytes_ += (bytes - bytes_) * kDispersionGain;
+  return true;
+}
+
+double DispersionMeter::get_time_per_byte(TimePoint now) const {
+  return seconds_ / bytes_ *
+         divide_durations(kDispersionLifetime, std::max(now - sample_time_, kDispersionLifetime));
+}
+
+}  // namespace mpdgram::estimation

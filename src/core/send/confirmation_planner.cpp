@@ -1,0 +1,135 @@
+#include "core/send/confirmation_planner.h"
+
+#include <cmath>
+
+namespace mpdgram::transfer {
+namespace {
+
+/// A path's share is inversely proportional to its RTT plus this. A slower path gets less, because
+/// it has more datagrams under way when it dies.
+constexpr Duration kShareOffset = 100ms;
+/// A path whose delay is on average this far above its minimum has half the share.
+constexpr Duration kExcessScale = 10ms;
+/// A shorter acknowledgement delay might end before the rest of the burst has arrived.
+constexpr Duration kMinAcknowledgementDelay = 7ms;
+
+}  // namespace
+
+bool ConfirmationPlanner::handle_feedback(TimePoint now, const Path& path) {
+  const TimePoint acknowledged_time = path.sender.get_acknowledged_send_time();
+  bool is_confirmation = false;
+  std::erase_if(pending_, [&](const Confirmation& confirmation) {
+    const bool is_answered =
+        confirmation.slot == path.slot && confirmation.is_requested &&
+        confirmation.request_time <= acknowledged_time &&
+        (confirmation.is_probe || confirmation.time - now < confirmation.overdue_time -
+                                                                confirmation.time +
+                                                                kMinAcknowledgementDelay);
+    is_confirmation = is_confirmation || is_answered;
+    return is_answered;
+  });
+  return is_confirmation;
+}
+
+void ConfirmationPlanner::plan_probe(TimePoint now, const scheduler::Candidates& candidates,
+                                     const Timing& timing) {
+  const auto& next = *std::ranges::min_element(
+      candidates, {}, [this](const auto& candidate) { return passes_[candidate.slot]; });
+  const Duration least_pass = passes_[next.slot];
+  for (Duration& pass : passes_) {
+    pass = std::max(pass - least_pass, Duration::zero());
+  }
+  passes_[next.slot] =
+      scale_duration(next.smoothed_rtt + kShareOffset,
+                     1 + std::pow(divide_durations(next.mean_excess_delay, kExcessScale), 2));
+
+  const Path& path = *find_path(paths_, next.slot);
+  add_confirmation(now, path, select_time(now + path.get_liveness().predict_rtt(), path, timing),
+                   true);
+  const Duration max_rtt =
+      std::ranges::max(candidates, {}, &scheduler::Candidate::smoothed_rtt).smoothed_rtt;
+  plan_time_ = latest_time_ + timing.interval / 2 - std::min(max_rtt, kDefaultLifetime);
+}
+
+Path* ConfirmationPlanner::poll_probe(TimePoint now) {
+  for (Confirmation& confirmation : pending_) {
+    if (!confirmation.is_requested && confirmation.request_time <= now) {
+      confirmation.is_requested = true;
+      if (Path* const path = find_path(paths_, confirmation.slot)) {
+        return path;
+      }
+    }
+  }
+  return nullptr;
+}
+
+Duration ConfirmationPlanner::plan_acknowledgement(TimePoint now, const Path& path,
+                                                   const Timing& timing, Duration max_delay) {
+  const TimePoint immediate_time = now + path.get_liveness().predict_rtt();
+  if (const TimePoint earliest = immediate_time + kMinAcknowledgementDelay;
+      latest_time_ < earliest) {
+    add_confirmation(now, path,
+                     std::min(select_time(earliest, path, timing), immediate_time + max_delay),
+                     false);
+  }
+  return std::chrono::round<std::chrono::milliseconds>(
+      std::min(latest_time_ - immediate_time, max_delay));
+}
+
+TimePoint ConfirmationPlanner::select_time(TimePoint earliest, const Path& path,
+                                           const Timing& timing) const {
+  // Evidence ages if it arrives before its frame, and is of no use after a frame that cannot wait.
+  const Duration offset = (timing.is_awaited ? 1 : -1) * path.get_liveness().get_rtt_margin() / 3;
+  const TimePoint regular_time = latest_time_ + timing.interval;
+  const auto frame_time =
+      frames_.predict_frame(std::max(earliest, regular_time - timing.interval / 5) - offset);
+  if (!frame_time) {
+    return std::max(earliest, regular_time);
+  }
+  // A long time until the frame is divided into equal intervals.
+  const Duration distance = *frame_time + offset - latest_time_;
+  const TimePoint time =
+      latest_time_ + distance / std::max<Duration::rep>(distance / (timing.interval * 4 / 5), 1);
+  return regular_time >= earliest && time >= earliest ? time : *frame_time + offset;
+}
+
+void ConfirmationPlanner::add_confirmation(TimePoint now, const Path& path, TimePoint time,
+                                           bool is_probe) {
+  std::erase_if(pending_, [now](const Confirmation& old) {
+    return old.overdue_time + kDefaultLifetime < now;
+  });
+  const PathLiveness& liveness = path.get_liveness();
+  pending_.push_back({.slot = path.slot,
+                      .is_probe = is_probe,
+                      .is_requested = !is_probe,
+                      .request_time = is_probe ? time - liveness.predict_rtt() : now,
+                      .time = time,
+                      .overdue_time = time + liveness.get_rtt_margin() + 1ms});
+  latest_time_ = time;
+}
+
+std::optional<TimePoint> ConfirmationPlanner::find_wait_end(TimePoint now,
+                                                            TimePoint latest_time) const {
+  for (const Confirmation& confirmation : pending_) {
+    const Path* const path = find_path(paths_, confirmation.slot);
+    if (confirmation.overdue_time > now && confirmation.time <= latest_time && path != nullptr &&
+        path->get_liveness().is_responsive(now)) {
+      // The delay may have risen since the plan was made.
+      const TimePoint due_time = path->get_liveness().get_due_time();
+      return due_time - confirmation.overdue_time < 20ms
+                 ? std::max(confirmation.overdue_time, due_time + 1ms)
+                 : confirmation.overdue_time;
+    }
+  }
+  return std::nullopt;
+}
+
+TimePoint ConfirmationPlanner::get_probe_time() const {
+  TimePoint time = kNever;
+  for (const Confirmation& confirmation : pending_) {
+    time = confirmation.is_requested ? time : std::min(time, confirmation.request_time);
+  }
+  return time;
+}
+
+}  // namespace mpdgram::transfer

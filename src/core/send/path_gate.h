@@ -1,0 +1,64 @@
+#pragma once
+
+#include "core/path/profile.h"
+#include "core/send/confirmation_planner.h"
+
+namespace mpdgram::transfer {
+
+/// Holds batches until a path is confirmed, and decides how much feedback the traffic justifies.
+class PathGate {
+ public:
+  PathGate(ConnectionContext& context, const Paths& paths);
+
+  /// Notes every batch, admitted or not. `max_rate` is the peer's limit, in datagrams per second.
+  /// No capacity is spent on probes while the sender `is_network_limited`.
+  void handle_offer(TimePoint now, std::size_t batch_size, Priority priority, double max_rate,
+                    bool is_network_limited);
+  /// Starts, continues or ends the hold for an admitted batch that `candidates` can carry.
+  void handle_admission(TimePoint now, const scheduler::Candidates& candidates,
+                        const scheduler::Demand& demand);
+  void handle_feedback(TimePoint now, const Path& path);
+
+  /// Favours the path that was just confirmed over one on which the peer is heard by chance.
+  void mark_confirmed(scheduler::Candidates& candidates) const;
+  [[nodiscard]] Duration plan_acknowledgement(TimePoint now, const Path& path);
+  [[nodiscard]] bool needs_probe_plan(TimePoint now);
+  /// `candidates` are the paths that share the traffic, if any.
+  void plan_probe(TimePoint now, const scheduler::Candidates& candidates);
+  [[nodiscard]] Path* poll_probe(TimePoint now) { return planner_.poll_probe(now); }
+
+  /// Returns until when a batch of `priority` that has not started is held.
+  [[nodiscard]] TimePoint get_hold_end(Priority priority) const {
+    return priority == Priority::high ? kDistantPast : hold_end_;
+  }
+  [[nodiscard]] TimePoint get_next_timeout() const {
+    return std::min(planner_.get_probe_time(), is_probing_ ? planner_.get_plan_time() : kNever);
+  }
+  [[nodiscard]] bool should_split() const { return profile_.should_split; }
+  /// Returns true if the application has offered a batch recently.
+  [[nodiscard]] bool is_active(TimePoint now) const;
+  [[nodiscard]] Duration get_idle_probe_interval() const { return idle_probe_interval_; }
+
+ private:
+  static constexpr Duration kRateTime = 200ms;
+
+  [[nodiscard]] bool has_alternative_path(TimePoint now) const;
+
+  ConnectionContext& context_;
+  const Paths& paths_;
+  bool is_probing_ = false;
+  bool may_hold_ = false;
+  PathSlot confirmed_slot_ = 0;
+  TimePoint active_since_ = kDistantPast;
+  TimePoint offer_time_ = kDistantPast;
+  TimePoint holdable_offer_time_ = kDistantPast;  ///< Of a priority below `high`.
+  TimePoint confirmation_time_ = kDistantPast;
+  TimePoint hold_end_ = kDistantPast;
+  ConfirmationPlanner planner_;
+  ConfirmationPlanner::Timing timing_;
+  ProfileParameters profile_;
+  Duration idle_probe_interval_{};
+  estimation::RateMeter offered_rate_{kRateTime};  ///< Datagrams per second.
+};
+
+}  // namespace mpdgram::transfer

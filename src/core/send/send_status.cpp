@@ -1,0 +1,58 @@
+#include "core/send/send_status.h"
+
+namespace mpdgram::transfer {
+namespace {
+
+constexpr std::size_t kTypicalPayloadSize = 1200;
+/// A path's status is `slow` if a typical payload would exceed this delay.
+constexpr Duration kSlowPathDelay = kDefaultLifetime * 9 / 10;
+/// A path's status is `standby` if another path carries this multiple of its rate.
+constexpr double kStandbyRateRatio = 20;
+/// Leaves capacity for headers and for the variation of frame sizes.
+constexpr double kPublishedShareOfRate = 0.8;
+
+}  // namespace
+
+SendRate compute_send_rate(TimePoint now, const Paths& paths, const Sender& sender) {
+  scheduler::Candidates candidates;
+  double rate = 0;
+  if (!sender.find_usable_paths(now, {}, candidates)) {
+    for (const scheduler::Candidate& candidate : candidates) {
+      rate += find_path(paths, candidate.slot)->sender.get_sustainable_rate(now);
+    }
+  }
+  if (const auto limit = sender.get_peer_limit()) {
+    rate = std::min(rate, static_cast<double>(*limit * kTypicalPayloadSize));
+  }
+  return {.bits_per_second = static_cast<std::uint64_t>(8 * kPublishedShareOfRate * rate),
+          .is_application_limited = !sender.is_network_limited(now)};
+}
+
+PathStatus get_path_status(TimePoint now, const Path& path, const Paths& paths, bool is_sending) {
+  if (path.is_disabled()) {
+    return PathStatus::disabled;
+  }
+  if (path.get_liveness().has_failed(now)) {
+    return PathStatus::failed;
+  }
+  if (!path.get_liveness().is_responsive(now)) {
+    return PathStatus::suspect;
+  }
+  const scheduler::Candidate candidate =
+      make_candidate(now, path, {.payload_size = kTypicalPayloadSize});
+  if (candidate.predicted_delay > kSlowPathDelay) {
+    return PathStatus::slow;
+  }
+  if (candidate.loss_ratio > 0) {
+    return PathStatus::lossy;
+  }
+  const bool is_other_preferred = std::ranges::any_of(paths, [&](const auto& other) {
+    return is_sending ? other->sender.get_send_rate(now) >
+                            kStandbyRateRatio * path.sender.get_send_rate(now)
+                      : other->properties.priority > path.properties.priority &&
+                            !other->get_liveness().has_failed(now);
+  });
+  return is_other_preferred ? PathStatus::standby : PathStatus::active;
+}
+
+}  // namespace mpdgram::transfer

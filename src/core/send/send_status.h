@@ -1,0 +1,15 @@
+#pragma once
+
+// What the application is told about a sender.
+
+#include "core/send/sender.h"
+
+namespace mpdgram::transfer {
+
+[[nodiscard]] SendRate compute_send_rate(TimePoint now, const Paths& paths, const Sender& sender);
+
+/// `path` is one of `paths`, and `is_sending` is Sender::is_active.
+[[nodiscard]] PathStatus get_path_status(TimePoint now, const Path& path, const Paths& paths,
+                                         bool is_sending);
+
+}  // namespace mpdgram::transfer
