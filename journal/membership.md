@@ -18,7 +18,21 @@ These were decided by their failure cases; none has a speed to measure.
 | A replaced key | Reconnecting under the new key: the gateway sees a second connection of the robot, and resets the first | The connection continues, and represents the new entry. The status counts a robot until it has confirmed a list with the new key |
 | Transport | A datagram channel: it would take sequence numbers from the application, and datagrams are never resent. The handshake: too small, and connections last for days | Confirmed control messages, one fragment per round trip. The list is encrypted, because options are readable and a gateway's public key is what admits a Request to the handshake's costly part |
 
+## Results
+
+One run of 120 idle robot processes on loopback, on a loaded machine. No robot was restarted.
+
+| Step | Result |
+| --- | --- |
+| A fourth gateway is added to the file | Every robot has the list after 2 s. Robots per gateway go from 53/30/37/0 to 32/31/31/26 in 10 s |
+| A gateway restarts with a new and a previous key | Its status names all of its 26 robots |
+| The new key is added to the file | It names none after 2 s, with unchanged counts |
+| It restarts without the previous key | It has 26 robots again when checked after 28 s |
+
 ## What remains
+
+A robot tries fallbacks in rendezvous order between the members, not by how recently they answered. The test with two
+lists of 12 wrong gateways each takes 5 s, most of it to find the one fallback that works.
 
 Every gateway is trusted with the list, as it is with the robots' commands. A list signed by an offline key would
 remove that trust, but needs a new setting on each robot.

@@ -111,6 +111,15 @@ TEST_F(MembershipTest, FollowsReplacedKeyAndShowsWhoNeedsThePreviousOne) {
   EXPECT_TRUE(wait_for_robot(first, 1));
 }
 
+TEST_F(MembershipTest, FollowsGatewayToItsNewAddress) {
+  second.stop_gateway();
+  second.config.private_key = first.config.private_key;
+  publish_list(first, {1, {second.get_entry()}});
+  first.stop_gateway();
+  start_site(second);
+  EXPECT_TRUE(wait_for_robot(second, 1));
+}
+
 TEST_F(MembershipTest, NeverContactsRevokedGateway) {
   publish_list(first, {1, {second.get_entry()}, {first.get_entry().public_key}});
   first.stop_gateway();
