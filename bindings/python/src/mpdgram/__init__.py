@@ -4,7 +4,6 @@ from ._library import library as _library_functions
 from ._structs import MAX_BATCH_SIZE, MAX_PAYLOAD_SIZE
 from .async_driver import AsyncDriver
 from .client import Client, ClientConfig, open_client
-from .config import GatewayAddress, GatewayConfig, PathConfig, RobotConfig, TransportPolicy
 from .config import (
     GatewayAddress,
     GatewayConfig,
