@@ -100,8 +100,13 @@ std::optional<Transfer::PolledPacket> Transfer::find_due_feedback(TimePoint now)
   }
   transmit_time_ = sender_.get_next_timeout();
   const auto idle_interval = sender_.get_idle_probe_interval(now);
+  // An overloaded end that sends nothing needs its own probes least.
+  const Duration min_interval =
+      std::max(Prober::get_min_interval(sender_.get_peer_limit()),
+               (idle_interval ? 1 : 8) * Prober::get_min_interval(feedback_.get_receive_limit()));
   for (const auto& path : paths_) {
-    const TimePoint probe_time = prober_.get_probe_time(now, *path, idle_interval);
+    const TimePoint probe_time = std::max(prober_.get_probe_time(now, *path, idle_interval),
+                                          path->sender.get_latest_request_time() + min_interval);
     if (probe_time <= now) {
       return PolledPacket{path.get(), Duration::zero()};
     }

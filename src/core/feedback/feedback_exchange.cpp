@@ -51,7 +51,7 @@ void FeedbackExchange::handle_feedback(TimePoint now, Path& path,
   handle_connection_reports(now, path, options);
   if (send_time >= latest_feedback_time_) {
     latest_feedback_time_ = send_time;
-    sender_.set_peer_limit(options.receive_limit);
+    sender_.set_peer_limit(now, options.receive_limit);
   }
   sender_.handle_feedback(now, path);
 }

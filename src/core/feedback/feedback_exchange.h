@@ -30,6 +30,7 @@ class FeedbackExchange {
   /// Sets all `options` of a feedback packet on `path`, except for `send_time`.
   void fill_feedback(TimePoint now, Path& path, bool is_probe, wire::TransferOptions& options);
   void set_receive_limit(std::optional<std::uint32_t> limit) { receive_limit_ = limit; }
+  [[nodiscard]] std::optional<std::uint32_t> get_receive_limit() const { return receive_limit_; }
 
  private:
   void request_report(TimePoint now, const Path& path, Duration delay);

@@ -87,13 +87,21 @@ TimePoint Prober::get_probe_time(TimePoint now, const Path& path,
   return probe_time;
 }
 
+Duration Prober::get_min_interval(std::optional<std::uint32_t> limit) {
+  constexpr double kDatagramsPerProbe = 40;
+  return limit ? std::min(from_seconds(kDatagramsPerProbe / (*limit + 1.0)), 2 * kKeepaliveInterval)
+               : Duration::zero();
+}
+
 Duration Prober::get_regular_interval(TimePoint now, const Path& path,
                                       std::optional<Duration> idle_interval) const {
   if (path.is_disabled() || (path.properties.is_metered && !idle_interval)) {
     return kIdleInterval;
   }
   if (!idle_interval) {
-    return now - latest_data_arrival_ < kIdleInterval ? kSparseInterval : kIdleInterval;
+    return now - latest_data_arrival_ < kIdleInterval
+               ? scale_duration(kSparseInterval, sparse_jitter_)
+               : kIdleInterval;
   }
   const bool is_sparse =
       path.properties.is_metered || path.properties.priority == scheduler::kStandbyPriority;

@@ -21,6 +21,9 @@ class Prober {
   /// Returns when `path` is next probed. `idle_interval` is set while this end sends.
   [[nodiscard]] TimePoint get_probe_time(TimePoint now, const Path& path,
                                          std::optional<Duration> idle_interval) const;
+  /// Returns how long a path must have been unused before it is probed, while either end has the
+  /// receive `limit`. Late answers cause probes, which would keep an overloaded peer overloaded.
+  [[nodiscard]] static Duration get_min_interval(std::optional<std::uint32_t> limit);
   [[nodiscard]] TimePoint get_unanswered_since() const { return unanswered_since_; }
 
  private:
@@ -36,6 +39,8 @@ class Prober {
   TimePoint latest_data_arrival_ = kDistantPast;
   TimePoint request_time_ = kDistantPast;
   double backoff_jitter_ = 1;
+  /// Spreads the probes of a gateway's connections, which a change of limits synchronizes.
+  double sparse_jitter_ = 0.75 + (0.5 * context_.draw_fraction());
 };
 
 }  // namespace mpdgram::transfer

@@ -31,10 +31,15 @@ void PathGate::handle_offer(TimePoint now, std::size_t batch_size, Priority prio
   const double settled_share =
       std::min(divide_durations(now - active_since_ + 15ms, kRateTime), 1.0);
   const double rate = std::min(offered_rate_.get_rate(now) / settled_share, max_rate);
+  // Near the peer's limit, the probes are given up before any datagram is.
+  is_network_limited |= max_rate < kLimitedDatagramsPerConfirmation * rate;
   // A peer that sends far more than this end confirms the paths by its own packets.
   const bool is_minor_direction = context_.receive_rate.get_rate(now) > 3 * rate;
   profile_ = get_profile_parameters(
       context_.config.policy, is_minor_direction || now - holdable_offer_time_ < kActiveDuration);
+  profile_.max_acknowledgement_delay =
+      std::clamp(from_seconds(kLimitedDatagramsPerConfirmation / max_rate),
+                 profile_.max_acknowledgement_delay, 2 * profile_.max_acknowledgement_delay);
   may_hold_ = !is_network_limited && has_alternative_path(now);
   is_probing_ = may_hold_ && rate >= profile_.min_probing_rate &&
                 context_.is_enabled(Mechanism::confirmation_probes);

@@ -157,8 +157,15 @@ Transmission Sender::transmit_next(TimePoint now, QueuedBatch batch, PathSlot sl
       batch.deadline - scale_duration(batch.lifetime, PeerClock::kMaxDrift));
   latest_deadline_ = std::max(latest_deadline_, deadline);
   transmitted_payload_ = queue_.pop_payload(batch.priority);
-  if (peer_limit_ && peer_pacer_.get_transmit_time(Priority::low) < now + kMaxLifetime) {
-    peer_pacer_.handle_packet_sent(now, from_seconds(1 / get_max_datagram_rate()), batch.priority);
+  // High priority is exempt from the limit, so its debt must be bounded.
+  if (starts_batch && peer_limit_ &&
+      (batch.priority != Priority::high ||
+       peer_pacer_.get_transmit_time(Priority::high) < now + kDefaultLifetime)) {
+    // A random cost keeps the frames of peers that were limited together from arriving together.
+    const double factor = batch.priority == Priority::high ? 1 : 2 * context_.draw_fraction();
+    peer_pacer_.handle_packet_sent(
+        now, from_seconds(factor * batch.remaining_count / get_max_datagram_rate()),
+        batch.priority);
   }
   Path& path = *find_path(paths_, slot);
   const Transmission transmission{
@@ -229,6 +236,13 @@ void Sender::refuse_queued(RefusalReason reason) {
 
 bool Sender::is_network_limited(TimePoint now) const {
   return now - blocked_time_ < kNetworkLimitedDuration;
+}
+
+void Sender::set_peer_limit(TimePoint now, std::optional<std::uint32_t> limit) {
+  const double previous_rate = get_max_datagram_rate();
+  if (std::exchange(peer_limit_, limit)) {
+    peer_pacer_.scale_waits(now, previous_rate / get_max_datagram_rate());
+  }
 }
 
 double Sender::get_max_datagram_rate() const {

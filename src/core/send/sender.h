@@ -30,7 +30,7 @@ class Sender {
   /// Notes a feedback packet on `path`, whose reports the paths have already handled.
   void handle_feedback(TimePoint now, const Path& path);
   /// Sets the most datagrams per second that the peer takes.
-  void set_peer_limit(std::optional<std::uint32_t> limit) { peer_limit_ = limit; }
+  void set_peer_limit(TimePoint now, std::optional<std::uint32_t> limit);
   void refuse_queued(RefusalReason reason);
 
   /// Sets `candidates` to the paths that may carry `demand`, or returns why there is none.

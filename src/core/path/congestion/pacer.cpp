@@ -27,6 +27,12 @@ void Pacer::defer_traffic(TimePoint now, Duration duration) {
   handle_packet_sent(now, duration, Priority::normal);
 }
 
+void Pacer::scale_waits(TimePoint now, double factor) {
+  for (TimePoint& time : transmit_times_) {
+    time = time > now ? now + scale_duration(time - now, factor) : time;
+  }
+}
+
 Duration Pacer::get_admissible_cost(TimePoint now, Priority priority) const {
   const auto level = static_cast<std::size_t>(priority);
   return now + kMaxPacingDelay - std::max(transmit_times_[level], get_earliest_time(now, level));

@@ -16,6 +16,8 @@ class Pacer {
   void handle_packet_sent(TimePoint now, Duration cost, Priority priority);
   /// Sends `duration` less of the priorities below `high`, starting with the lowest.
   void defer_traffic(TimePoint now, Duration duration);
+  /// Multiplies the remaining waits by `factor`, after a change of the limit.
+  void scale_waits(TimePoint now, double factor);
 
   [[nodiscard]] TimePoint get_transmit_time(Priority priority) const {
     return transmit_times_[static_cast<std::size_t>(priority)];
