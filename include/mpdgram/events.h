@@ -23,7 +23,7 @@ enum class ResetReason : std::uint8_t {
   gateway_failed,  ///< The gateway was silent while another gateway answered.
   peer_restarted,  ///< The peer no longer has the connection's state.
   superseded,      ///< The robot has a connection with a newer epoch.
-  drained,         ///< The gateway is shutting down.
+  drained,         ///< The gateway is shutting down, or had too many robots.
   revoked,         ///< The robot's key is no longer authorized.
   protocol_error,  ///< An authenticated packet violated the protocol.
 };
@@ -62,7 +62,8 @@ enum class Outcome : std::uint8_t {
   unknown,    ///< The datagram was transmitted, and its delivery was not confirmed.
 };
 
-/// The one outcome of each of the `count` accepted datagrams from `first_send_id`.
+/// The one outcome of each of the `count` accepted datagrams from `first_send_id`. The event has
+/// epoch 0 if the datagrams were refused after waiting in vain for a connection.
 struct OutcomeReport {
   SendId first_send_id = 0;
   std::uint64_t count = 0;

@@ -405,6 +405,7 @@ typedef struct mpdgram_connection_statistics {
   const mpdgram_send_rate* rate;
   uint64_t gateway_list_version;
   bool uses_previous_key;
+  const char* peer_version;  ///< The peer's release of mpdgram, such as "0.2.0".
 } mpdgram_connection_statistics;
 
 typedef struct mpdgram_statistics {

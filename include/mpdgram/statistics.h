@@ -106,6 +106,7 @@ struct ConnectionStatistics {
   std::uint64_t gateway_list_version = 0;  ///< Of the robot's list. 0: it has none.
   /// On a gateway: the robot connected to a previous key, and has not learned the current one.
   bool uses_previous_key = false;
+  std::string peer_version;  ///< The peer's release of mpdgram, such as "0.2.0".
 };
 
 struct Statistics {

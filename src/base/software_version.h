@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <string>
 
 namespace mpdgram {
 
@@ -9,5 +10,6 @@ namespace mpdgram {
 using SoftwareVersion = std::array<std::uint8_t, 3>;
 
 [[nodiscard]] SoftwareVersion get_software_version();
+[[nodiscard]] std::string format_version(const SoftwareVersion& version);
 
 }  // namespace mpdgram

@@ -4,6 +4,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/software_version.h"
 #include "endpoint/test_fleet.h"
 
 namespace mpdgram::endpoint {
@@ -203,6 +204,15 @@ TEST(LifecycleTest, ProfileAndWeightApplyToLaterConnections) {
     EXPECT_EQ(statistics.connections.at(0).profile, Profile::economy);
     EXPECT_EQ(statistics.connections.at(0).weight, 8);
     fleet.start_gateway(0);
+  }
+}
+
+TEST(LifecycleTest, BothEndsLearnPeerVersion) {
+  TestFleet fleet;
+  fleet.start_all();
+  for (const TestNode* node : std::array<TestNode*, 2>{&fleet.robots[0], &fleet.gateways[0]}) {
+    EXPECT_EQ(node->core->get_statistics(fleet.get_time()).connections.at(0).peer_version,
+              format_version(get_software_version()));
   }
 }
 

@@ -146,6 +146,7 @@ const mpdgram_connection_statistics* convert_connection(Arena& arena,
       .rate = store_struct(arena, convert_send_rate(connection.send_rate)),
       .gateway_list_version = connection.gateway_list_version,
       .uses_previous_key = connection.uses_previous_key,
+      .peer_version = store_string(arena, connection.peer_version),
   };
   return store_struct(arena, output);
 }

@@ -164,6 +164,7 @@ void Session::count_refusals(RefusalReason reason, std::uint64_t count) {
 ConnectionStatistics Session::get_statistics(TimePoint now) const {
   ConnectionStatistics statistics = connection_.get_statistics(now);
   statistics.uses_previous_key = uses_previous_key_;
+  statistics.peer_version = format_version(peer_version_);
   statistics.is_reachable = is_reachable_;
   add_counters(refusals_, statistics.datagrams);
   return statistics;

@@ -10,7 +10,9 @@ namespace {
 constexpr double kMaxImbalance = 1.22;
 /// Every robot is invited once in this time after the gateway's count has changed.
 constexpr Duration kSweepDuration = std::chrono::seconds{6};
-/// Otherwise the gateway invites one robot per interval, to find a gateway that has returned.
+/// Otherwise the invitations only look for a gateway that has returned. They are this many times
+/// rarer, and at least this far apart.
+constexpr int kIdleSlowdown = 3;
 constexpr Duration kIdleInvitationInterval = std::chrono::milliseconds{250};
 
 }  // namespace
@@ -31,13 +33,16 @@ void Rebalancer::handle_timeout(TimePoint now) {
   if (now < get_next_timeout()) {
     return;
   }
-  turn_time_ = now + kSweepDuration / static_cast<Duration::rep>(sessions_.get_live_count());
+  const Duration turn_interval =
+      kSweepDuration / static_cast<Duration::rep>(sessions_.get_live_count());
+  turn_time_ = now + turn_interval;
   if (const std::uint32_t count = robot_count_.load();
       std::exchange(previous_robot_count_, count) != count) {
     change_time_ = now;
   }
   const Duration idle_interval =
-      kIdleInvitationInterval * static_cast<Duration::rep>(worker_count_);
+      std::max(kIdleSlowdown * turn_interval,
+               kIdleInvitationInterval * static_cast<Duration::rep>(worker_count_));
   if (previous_robot_count_ > 1 &&
       (now - change_time_ <= kSweepDuration || now - invitation_time_ >= idle_interval)) {
     invitation_time_ = now;

@@ -10,6 +10,7 @@
 
 #include "base/duration_math.h"
 #include "base/error.h"
+#include "base/software_version.h"
 #include "daemon/common/logging.h"
 #include "daemon/status/membership_report.h"
 
@@ -110,7 +111,8 @@ void add_membership_families(FamilyList& list, const StatusReport& report) {
 void add_host_families(FamilyList& list, const StatusReport& report) {
   const Statistics& totals = report.totals;
   list.add_family("info", "The role of the daemon.")
-      .add_sample(1, {{"role", std::string{to_string(report.identity.role)}}});
+      .add_sample(1, {{"role", std::string{to_string(report.identity.role)}},
+                      {"version", format_version(get_software_version())}});
   list.add_family("socket_receive_drops_total", "Packets dropped at a full receive buffer.")
       .add_sample(totals.socket_receive_drops);
   list.add_family("socket_send_errors_total", "Packets that the kernel refused to send.")

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/duration_math.h"
+#include "base/software_version.h"
 #include "daemon/status/membership_report.h"
 
 namespace mpdgram::daemon {
@@ -72,6 +73,7 @@ Json convert_connection(const ConnectionStatistics& connection) {
           {"weight", connection.weight},
           {"gateway_list_version", connection.gateway_list_version},
           {"uses_previous_key", connection.uses_previous_key},
+          {"peer_version", connection.peer_version},
           {"max_payload_size", connection.max_payload_size},
           {"send_rate_bits_per_second", connection.send_rate.bits_per_second},
           {"is_application_limited", connection.send_rate.is_application_limited},
@@ -119,6 +121,7 @@ std::string format_status_json(const StatusReport& report) {
   const Json document{{"role", to_string(report.identity.role)},
                       {"public_key", to_string(report.identity.public_key)},
                       {"listen", listen_address ? Json(to_string(*listen_address)) : Json{}},
+                      {"version", format_version(get_software_version())},
                       {"uptime_s", report.uptime / 1s},
                       {"workers", report.worker_count},
                       {"problems", report.problems},

@@ -91,9 +91,13 @@ std::string format_membership(const Json& list, std::size_t max_name_count) {
 std::string format_fleet_summary(const Json& peers) {
   Json health_counts = Json::object();
   std::map<std::string, std::size_t> fault_counts;
+  std::map<std::string, std::size_t> version_counts;
   for (const Json& peer : peers) {
     const std::string health = get_text(peer, "health");
     health_counts[health] = health_counts.value(health, 0) + 1;
+    if (const Json& connection = peer.at("connection"); connection.contains("peer_version")) {
+      ++version_counts[get_text(connection, "peer_version") + " on"];
+    }
     for (const Json& path : peer.at("paths")) {
       if (path.at("is_faulty").get<bool>()) {
         ++fault_counts[get_text(path, "name") + " " + get_text(path, "status")];
@@ -103,8 +107,9 @@ std::string format_fleet_summary(const Json& peers) {
       ++fault_counts[escape_text(name.get<std::string>()) + " removed"];
     }
   }
-  return fmt::format("peers: {}\nfaulty paths: {}\n", format_counters(health_counts),
-                     format_counters(fault_counts));
+  return fmt::format("peers: {}\nfaulty paths: {}\npeer versions: {}\n",
+                     format_counters(health_counts), format_counters(fault_counts),
+                     format_counters(version_counts));
 }
 
 Row make_peer_row(const Json& peer) {

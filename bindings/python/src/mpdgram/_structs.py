@@ -281,6 +281,7 @@ class mpdgram_connection_statistics(Structure):
         ("rate", POINTER(mpdgram_send_rate)),
         ("gateway_list_version", c_uint64),
         ("uses_previous_key", c_bool),
+        ("peer_version", c_char_p),
     ]
 
 

@@ -70,6 +70,7 @@ class ConnectionStatistics:
     paths: list[PathStatistics]
     gateway_list_version: int
     uses_previous_key: bool
+    peer_version: str
 
 
 @dataclass(frozen=True)
@@ -135,6 +136,7 @@ def _decode_connection(connection: Any) -> ConnectionStatistics:
         send_rate=decode_send_rate(connection.send_rate),
         datagrams=_decode_counters(connection.datagrams.contents),
         paths=_decode_records(_decode_path, connection.paths, connection.path_count),
+        peer_version=decode_text(connection.peer_version),
     )
 
 
