@@ -94,6 +94,10 @@ class Transfer {
   }
   /// Returns true while either end still waits for an outcome that an orderly close should allow.
   [[nodiscard]] bool has_pending_outcomes() const;
+  /// Gives up at `time` on the incoming datagrams before `end` that are still missing then.
+  void limit_wait(TimePoint now, SequenceNumber end, TimePoint time) {
+    receiver_.limit_wait(now, end, time);
+  }
   /// Delivers nothing from now on: buffered and later datagrams become gaps.
   void stop_receiving() { receiver_.stop_receiving(); }
   /// Ends the transfer: queued datagrams become refused, and unconfirmed ones unknown. Returns the

@@ -15,6 +15,8 @@ constexpr Duration kConnectTimeout = 1s;
 constexpr int kConnectRoundTripCount = 4;
 /// Covers a datagram's default lifetime, the peer's group commit and its delivery report.
 constexpr Duration kOutcomeTimeout = 1s;
+/// Datagrams may arrive this long after the notice that follows them, even on short paths.
+constexpr Duration kMinFlushTime = 40ms;
 
 }  // namespace
 
@@ -195,13 +197,18 @@ void Session::update_reachability(TimePoint now) {
 }
 
 void Session::update_phase(TimePoint now) {
-  const transfer::Transfer& transfer = connection_.get_transfer();
+  transfer::Transfer& transfer = connection_.get_transfer();
   if (is_leaving_ && !transfer.has_queued_datagrams()) {
     announce_phase(now, wire::Phase::leaving);
   }
   if (const wire::PhaseNotice& peer = connection_.get_peer_phase();
       peer.phase == wire::Phase::leaving) {
-    end_residence();
+    if (is_resident_) {
+      // The robot's next datagrams cannot wait for the deadline of one that was lost.
+      transfer.limit_wait(now, peer.sent_count,
+                          now + std::max(connection_.get_rtt_range().max, kMinFlushTime));
+      end_residence();
+    }
     if (transfer.get_next_receive_sequence() >= peer.sent_count) {
       announce_phase(now, wire::Phase::flushed);
     }

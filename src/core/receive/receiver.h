@@ -17,6 +17,10 @@ class Receiver {
   void handle_datagram(TimePoint now, const IncomingPacket& packet,
                        const wire::DatagramOption& option, Duration reorder_tolerance);
   void handle_progress(TimePoint now, const wire::SenderProgress& progress);
+  /// Gives up at `time` on the datagrams before `end` that are still missing then.
+  void limit_wait(TimePoint now, SequenceNumber end, TimePoint time) {
+    buffer_.expect_datagrams(now, end, time);
+  }
   void handle_timeout(TimePoint now) { buffer_.handle_timeout(now); }
   [[nodiscard]] std::optional<Datagram> receive(TimePoint now);
   /// Like receive, but the datagram is neither a delivery nor a gap until settle_datagram.

@@ -26,13 +26,12 @@ void MovePolicy::handle_move_request(TimePoint now, const wire::MoveRequest& req
 }
 
 SearchCause MovePolicy::update_cause(TimePoint now, const Session& session, bool is_busy) {
-  silence_.observe_session(session);
-  is_silent_ = now >= silence_.get_overdue_time();
-  if (is_silent_ || is_draining_ || is_busy || now >= invitation_expiry_time_ ||
+  silence_.observe_session(now, session);
+  if (silence_.is_silent() || is_draining_ || is_busy || now >= invitation_expiry_time_ ||
       session.is_driven()) {
     invitation_.reset();
   }
-  if (is_silent_) {
+  if (silence_.is_silent()) {
     return SearchCause::silence;
   }
   if (is_draining_ && !is_busy) {
@@ -56,8 +55,7 @@ TimePoint MovePolicy::get_failure_time(const Session& session, const FailoverEvi
 }
 
 TimePoint MovePolicy::get_next_timeout() const {
-  return std::min(is_silent_ ? kNever : silence_.get_overdue_time(),
-                  invitation_ ? invitation_expiry_time_ : kNever);
+  return std::min(silence_.get_next_timeout(), invitation_ ? invitation_expiry_time_ : kNever);
 }
 
 }  // namespace mpdgram::endpoint

@@ -34,7 +34,6 @@ class MovePolicy {
   TimePoint connect_time_;
   TimePoint path_change_time_ = TimePoint::min();
   SilenceDetector silence_;
-  bool is_silent_ = false;
   bool is_draining_ = false;
   /// A request to move that the robot need not follow.
   std::optional<wire::MoveRequest> invitation_;

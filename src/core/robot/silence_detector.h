@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 
 #include "core/endpoint/session.h"
 
@@ -11,7 +12,7 @@ namespace mpdgram::endpoint {
 class SilenceDetector {
  public:
   /// Call it after every input to `session`.
-  void observe_session(const Session& session) {
+  void observe_session(TimePoint now, const Session& session) {
     const TimePoint receive_time = session.get_connection().get_last_receive_time();
     if (receive_time > silence_start_) {
       // An outage counts as no more than the timeout, and so lengthens it by only kMargin.
@@ -20,12 +21,20 @@ class SilenceDetector {
     }
     longest_wait_ = std::max(longest_wait_, session.get_connection().get_rtt_range().min);
     silence_start_ = session.get_silence_start();
+    const std::size_t path_count = session.get_connection().count_responsive_paths(now);
+    if (std::exchange(receive_time_, receive_time) != receive_time) {
+      responsive_path_count_ = path_count;
+    }
+    // The only unanswered packet may be on a slow path, and not be overdue there.
+    has_timed_out_ = silence_start_ != kNever && now >= silence_start_ + get_timeout();
+    is_silent_ = has_timed_out_ && (path_count == 0 || path_count < responsive_path_count_);
   }
 
   /// Returns since when the robot has waited for an answer, or kNever.
   [[nodiscard]] TimePoint get_silence_start() const { return silence_start_; }
-  [[nodiscard]] TimePoint get_overdue_time() const {
-    return silence_start_ == kNever ? kNever : silence_start_ + get_timeout();
+  [[nodiscard]] bool is_silent() const { return is_silent_; }
+  [[nodiscard]] TimePoint get_next_timeout() const {
+    return silence_start_ == kNever || has_timed_out_ ? kNever : silence_start_ + get_timeout();
   }
 
  private:
@@ -36,6 +45,11 @@ class SilenceDetector {
 
   TimePoint silence_start_ = kNever;
   Duration longest_wait_{};
+  /// The latest packet's arrival, and how many paths were responsive then.
+  TimePoint receive_time_;
+  std::size_t responsive_path_count_ = 0;
+  bool has_timed_out_ = false;
+  bool is_silent_ = false;
 };
 
 }  // namespace mpdgram::endpoint
