@@ -1,9 +1,9 @@
 #include <thread>
 
 #include "core/crypto/packet_key.h"
+#include "core/endpoint/tick_policy.h"
 #include "core/wire/packet.h"
 #include "lab/bench/transport.h"
-#include "runtime/driver/tick_policy.h"
 #include "runtime/driver/worker_sockets.h"
 #include "runtime/io/poller.h"
 
@@ -90,7 +90,7 @@ class BareReceiver final : public Receiver {
 
   void receive_datagrams(DeliveryRecorder& recorder) override {
     std::this_thread::sleep_for(next_tick_ - io::read_host_time());
-    next_tick_ = io::read_host_time() + runtime::TickPolicy::kTickInterval;
+    next_tick_ = io::read_host_time() + endpoint::TickPolicy::kTickInterval;
     std::span<ReceivedPacket> packets;
     do {
       packets = socket_.receive(receive_batch_);

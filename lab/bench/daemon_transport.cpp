@@ -13,7 +13,7 @@
 #include "lab/bench/forked_process.h"
 #include "lab/bench/transport.h"
 #include "mpdgram/client.h"
-#include "runtime/driver/tick_policy.h"
+#include "core/endpoint/tick_policy.h"
 #include "runtime/io/poller.h"
 #include "runtime/io/udp_socket.h"
 
@@ -71,7 +71,7 @@ class ChannelReceiver final : public Receiver {
   io::UdpSocket socket_;
   SocketAddress gateway_address_;
   io::ReceiveBatch batch_;
-  runtime::TickPolicy tick_policy_{io::read_host_time()};
+  endpoint::TickPolicy tick_policy_{io::read_host_time()};
   bool has_backlog_ = false;
 };
 

@@ -111,12 +111,16 @@ void PromiseWindows::add_process_faults(const scenario::Scenario& scenario, std:
   using enum scenario::EventKind;
   for (std::size_t index = 0; index < scenario.events.size(); ++index) {
     const scenario::Event& event = scenario.events[index];
-    if ((event.kind == kill || event.kind == pause || event.kind == drain) &&
+    if ((event.kind == kill || event.kind == pause || event.kind == drain ||
+         event.kind == change_gateway) &&
         (event.gateway || event.robots.contains(robot))) {
       const auto [at, until] = scenario::get_event_window(scenario, index, robot);
       process_faults_.push_back({traffic_start_ + at - deadline_,
                                  until ? traffic_start_ + *until + kRecoveryTime : kEndOfTime});
     }
+  }
+  if (scenario.gateway_capacity_pps != emulation::kUnlimitedRate) {
+    process_faults_.push_back({traffic_start_, kEndOfTime});
   }
   if (const auto start = scenario::get_late_start(scenario, robot)) {
     process_faults_.push_back({traffic_start_, traffic_start_ + *start + kRecoveryTime});

@@ -73,6 +73,11 @@ void read_changes(TableReader& table, LoadContext& context, const Scenario& scen
     event.bottleneck_settings =
         context.read_bottleneck_settings(table, scenario.bottlenecks[*event.bottleneck]);
     restrict_direction(table, event.bottleneck_settings.rate_mbps);
+  } else if (event.gateway) {
+    if (const auto capacity = table.read_number("capacity_pps", kCapacityLimitsPps)) {
+      event.kind = EventKind::change_gateway;
+      event.capacity_pps = *capacity;
+    }
   }
 }
 

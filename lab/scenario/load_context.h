@@ -13,6 +13,7 @@ inline constexpr Limits kTimeLimitsSeconds{0, 86'400};
 inline constexpr Limits kDelayLimitsMs{0, 60'000};
 inline constexpr Limits kRateLimitsMbps{0, 1'000'000};
 inline constexpr Limits kCrossTrafficLimitsMbps{0, 100'000};
+inline constexpr Limits kCapacityLimitsPps{10, 1e9};
 inline constexpr std::uint32_t kMaxBulkFlowCount = 10'000;
 
 /// Reads the keys that several kinds of table share, and applies the `--robots` rescaling.

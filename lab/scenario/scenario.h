@@ -120,6 +120,7 @@ enum class EventKind : std::uint8_t {
   marker,  ///< Changes nothing, and only marks a measurement window.
   change_path,
   change_bottleneck,
+  change_gateway,
   rebind,
   set_priority,
   set_profile,
@@ -141,6 +142,7 @@ struct Event {
   std::optional<std::uint32_t> gateway;    ///< If empty, kill and pause act on `robots`.
   PerDirection<LinkSettings> link;         ///< For change_path.
   BottleneckSettings bottleneck_settings;  ///< For change_bottleneck.
+  double capacity_pps = 0;                 ///< For change_gateway.
   std::uint8_t value = 0;                  ///< For set_priority and set_weight.
   Profile profile = Profile::resilient;    ///< For set_profile.
 };
@@ -152,6 +154,7 @@ struct Scenario {
   std::uint64_t seed = 1;
   std::uint32_t robot_count = 1;
   std::uint32_t gateway_count = 1;
+  double gateway_capacity_pps = emulation::kUnlimitedRate;
   Duration deadline = kDefaultLifetime;
   Duration clock_offset{};
   double clock_drift_ppm = 0;

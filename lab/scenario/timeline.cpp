@@ -169,6 +169,18 @@ std::optional<Duration> get_late_start(const Scenario& scenario, std::uint32_t r
   return start;
 }
 
+emulation::Schedule<double> make_capacity_schedule(const Scenario& scenario,
+                                                   std::uint32_t gateway) {
+  return make_event_schedule(
+      scenario, gateway,
+      [&](const Event& event) {
+        return event.kind == EventKind::change_gateway && event.gateway == gateway;
+      },
+      [&](ActiveEvents events) {
+        return events.empty() ? scenario.gateway_capacity_pps : events.back()->capacity_pps;
+      });
+}
+
 std::vector<ProcessAction> make_process_actions(const Scenario& scenario) {
   std::vector<ProcessAction> actions;
   for (const auto& [role, count] : {std::pair{ProcessRole::gateway, scenario.gateway_count},

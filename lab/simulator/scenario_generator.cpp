@@ -61,6 +61,9 @@ class FaultScenarioWriter : ScenarioWriter {
     write_number("duration_s", fault_end_s_ + (is_recovery_expected_ ? kRecoverySeconds : 0));
     write_number("robots", robot_count_);
     write_number("gateways", gateway_count_);
+    if (!is_recovery_expected_ && draw_chance(0.2)) {
+      write_number("gateway_capacity_pps", draw_magnitude(200, 5000));
+    }
     write_string("profile", draw_profile());
     if (draw_chance(0.3)) {
       write_number("deadline_ms", draw_magnitude(is_recovery_expected_ ? 150 : 10, 2000));
@@ -150,9 +153,13 @@ class FaultScenarioWriter : ScenarioWriter {
     } else if (draw_chance(0.8)) {
       write_number("until_s", until_s);
     }
-    if (draw_chance(0.25)) {
+    if (draw_chance(0.3)) {
       write_number("gateway", draw_count(0, gateway_count_ - 1));
-      write_string("action", draw_element({"kill", "pause", "drain"}));
+      if (draw_chance(0.25)) {
+        write_number("capacity_pps", draw_magnitude(50, 2000));
+      } else {
+        write_string("action", draw_element({"kill", "pause", "drain"}));
+      }
     } else if (draw_chance(0.1)) {
       write_string("bottleneck", "backhaul");
       write_number("rate_mbps", draw_magnitude(0.05, 10));

@@ -1,5 +1,8 @@
 #include "lab/simulator/simulated_driver.h"
 
+#include <algorithm>
+
+#include "base/duration_math.h"
 #include "lab/emulation/virtual_address.h"
 
 namespace mpdgram::lab {
@@ -7,18 +10,18 @@ namespace {
 
 constexpr std::size_t kRobotReceiveBufferSize = std::size_t{256} << 10U;
 constexpr std::size_t kGatewayReceiveBufferSize = std::size_t{8} << 20U;
+/// A scenario scales a gateway down with its fleet, so these keep the proportions of a real worker:
+/// its receive buffer and one round of reading, in processing time, and the cost of a discard.
+constexpr double kReceiveBufferSeconds = 0.1;
+constexpr double kReadSeconds = 0.005;
+constexpr double kDiscardCost = 0.25;
 
 }  // namespace
 
 void SimulatedDriver::process() {
   const TimePoint now = get_time();
   update_wall_clock();
-  for (const ReceivedPacket& packet : received_packets_) {
-    core_.handle_packet(now, packet);
-  }
-  received_packets_.clear();
-  packet_copies_.clear();
-  copied_byte_count_ = 0;
+  read_packets(now);
   while (disk_.get_next_commit_time() <= shard_.now) {
     core_.handle_log_commit(now, disk_.complete_commit(), true);
   }
@@ -41,21 +44,26 @@ void SimulatedDriver::flush() {
   }
 }
 
-void SimulatedDriver::enqueue_packet(emulation::Packet& packet) {
-  enqueue_bytes(packet, packet.bytes);
-}
-
-void SimulatedDriver::enqueue_packet_copy(const emulation::Packet& packet) {
-  const std::size_t buffer_size =
-      process_.role == ProcessRole::robot ? kRobotReceiveBufferSize : kGatewayReceiveBufferSize;
-  if (copied_byte_count_ + packet.get_wire_size() <= buffer_size) {
-    copied_byte_count_ += packet.get_wire_size();
-    enqueue_bytes(packet, packet_copies_.emplace_back(packet.bytes));
+void SimulatedDriver::enqueue_packet(emulation::Packet& packet, bool is_paused) {
+  QueuedPacket queued{{emulation::get_arrival_route(packet),
+                       clock_.to_local_time(packet.time.time_since_epoch()), packet.bytes}};
+  if (is_paused || capacity_pps_ != emulation::kUnlimitedRate || idle_time_ > shard_.now) {
+    const std::size_t buffer_size =
+        process_.role == ProcessRole::robot ? kRobotReceiveBufferSize : kGatewayReceiveBufferSize;
+    if (copied_byte_count_ + packet.bytes.size() > buffer_size ||
+        receive_buffer_.size() >= kReceiveBufferSeconds * capacity_pps_) {
+      count_drop();
+      return;
+    }
+    copied_byte_count_ += packet.bytes.size();
+    queued.copy = packet.bytes;
+    queued.packet.bytes = queued.copy;
   }
+  receive_buffer_.push_back(std::move(queued));
 }
 
 TrueTime SimulatedDriver::get_wake_time() const {
-  if (core_.has_application_output()) {
+  if (core_.has_application_output() || !receive_buffer_.empty()) {
     return shard_.now;
   }
   return std::min(clock_.to_true_time(core_.get_next_timeout()), disk_.get_next_commit_time());
@@ -65,9 +73,32 @@ void SimulatedDriver::update_wall_clock() {
   core_.set_wall_clock_offset(clock_.to_wall_time(shard_.now) - get_time().time_since_epoch());
 }
 
-void SimulatedDriver::enqueue_bytes(const emulation::Packet& packet, std::span<std::byte> bytes) {
-  received_packets_.push_back({emulation::get_arrival_route(packet),
-                               clock_.to_local_time(packet.time.time_since_epoch()), bytes});
+void SimulatedDriver::read_packets(TimePoint now) {
+  endpoint::LoadMonitor& monitor = core_.get_load_monitor();
+  for (std::size_t count = 0; count < kReadSeconds * capacity_pps_ && !receive_buffer_.empty();
+       ++count) {
+    const QueuedPacket queued = receive_buffer_.pop_front();
+    copied_byte_count_ -= queued.copy.size();
+    if (monitor.admit_packet(now, queued.packet.arrival_time)) {
+      core_.handle_packet(now, queued.packet);
+      charge_processor(1);
+    } else {
+      count_drop();
+      charge_processor(kDiscardCost);
+    }
+  }
+  monitor.finish_read(now, now, !receive_buffer_.empty(), [this] { return counters_; });
+}
+
+void SimulatedDriver::count_drop() {
+  ++counters_.socket_drop_count;
+  last_drop_time_ = shard_.now;
+}
+
+void SimulatedDriver::charge_processor(double cost) {
+  const Duration duration = from_seconds(cost / capacity_pps_);
+  idle_time_ = std::max(idle_time_, shard_.now) + duration;
+  counters_.cpu_time += duration;
 }
 
 void SimulatedDriver::send_packet(const Transmit& transmit) {
@@ -76,6 +107,7 @@ void SimulatedDriver::send_packet(const Transmit& transmit) {
           ? emulation::find_uplink_flow(process_.index, transmit.route)
           : emulation::find_downlink_flow(process_.index, transmit.route);
   if (flow) {
+    charge_processor(1);
     const auto bytes = std::span{shard_.packet_buffer}.first(transmit.size);
     shard_.wire_tap.observe_packet(flow->robot, process_.role, bytes);
     shard_.network.send(TimePoint{shard_.now}, *flow, bytes);

@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <vector>
 
+#include "base/ring_queue.h"
 #include "core/endpoint/endpoint_core.h"
 #include "lab/application/test_application.h"
 #include "lab/emulation/virtual_network.h"
@@ -27,7 +28,7 @@ struct ShardContext final : TrueClock {
   LogBatch log_batch;
 };
 
-/// Connects one core to the virtual network, a simulated clock and a simulated disk.
+/// Connects one core to the virtual network, and to a simulated clock, disk and processor.
 class SimulatedDriver final : public runtime::Driver {
  public:
   /// The referenced objects must outlive the driver.
@@ -42,18 +43,32 @@ class SimulatedDriver final : public runtime::Driver {
   void process() override;
   void flush() override;
 
-  /// Queues `packet`, which must stay valid until the next call of process.
-  void enqueue_packet(emulation::Packet& packet);
-  /// Queues a copy of `packet`, or drops it if the socket's receive buffer is full.
-  void enqueue_packet_copy(const emulation::Packet& packet);
+  /// Sets the packets per second that the processor can receive and send.
+  void set_capacity(double capacity_pps) { capacity_pps_ = capacity_pps; }
+  /// Returns when the processor has finished the work so far. The process must not run before.
+  [[nodiscard]] TrueTime get_idle_time() const { return idle_time_; }
+
+  /// Queues `packet`, or drops it if the socket's receive buffer is full. Unless `is_paused`, its
+  /// bytes must stay valid until the next call of process or the end of the window.
+  void enqueue_packet(emulation::Packet& packet, bool is_paused);
+  /// Returns when a packet was last dropped before the core could see it.
+  [[nodiscard]] TrueTime get_last_drop_time() const { return last_drop_time_; }
   /// Returns when process is next due, apart from arrivals.
   [[nodiscard]] TrueTime get_wake_time() const;
   /// Discards all further output, as the process is killed.
   void disconnect_output() { is_connected_ = false; }
 
  private:
+  struct QueuedPacket {
+    ReceivedPacket packet;
+    std::vector<std::byte> copy;  ///< Empty if the packet is read at once.
+  };
+
   void update_wall_clock();
-  void enqueue_bytes(const emulation::Packet& packet, std::span<std::byte> bytes);
+  void read_packets(TimePoint now);
+  void count_drop();
+  /// `cost` is in units of one packet.
+  void charge_processor(double cost);
   void send_packet(const Transmit& transmit);
 
   ProcessId process_;
@@ -62,9 +77,12 @@ class SimulatedDriver final : public runtime::Driver {
   SimulatedDisk& disk_;
   ShardContext& shard_;
   bool is_connected_ = true;
-  std::vector<ReceivedPacket> received_packets_;
-  std::vector<std::vector<std::byte>> packet_copies_;
+  RingQueue<QueuedPacket> receive_buffer_;
   std::size_t copied_byte_count_ = 0;
+  double capacity_pps_ = emulation::kUnlimitedRate;
+  TrueTime idle_time_{};
+  TrueTime last_drop_time_ = TrueTime::min();
+  endpoint::HostCounters counters_;
 };
 
 }  // namespace mpdgram::lab

@@ -30,6 +30,9 @@ SimulatedHost::SimulatedHost(ProcessId id, std::vector<ProcessAction> actions,
       actions_(std::move(actions)),
       disk_(make_stream(DrawPurpose::commit_latency, fleet.scenario.seed, id.role, id.index),
             fleet.key_index, history.add_recorder(id)) {
+  if (id.role == ProcessRole::gateway) {
+    capacity_pps_ = scenario::make_capacity_schedule(fleet.scenario, id.index);
+  }
   // Recorders cannot be added once several threads run.
   const auto start_count =
       std::ranges::count(actions_, ProcessActionKind::start, &ProcessAction::kind);
@@ -66,6 +69,11 @@ void SimulatedHost::run_window(TrueTime window_end) {
     for (; next_action_time_ == shard_.now; next_action_time_ = get_next_action_time()) {
       apply_action(actions_[applied_action_count_++].kind);
     }
+    if (process_) {
+      process_->get_driver().set_capacity(
+          traffic_start_ ? capacity_pps_.get_value(shard_.now - *traffic_start_)
+                         : capacity_pps_.initial);
+    }
     for (; get_arrival_time() == shard_.now; ++arrival) {
       handle_arrival(**arrival);
     }
@@ -81,16 +89,19 @@ void SimulatedHost::handle_arrival(emulation::Packet& packet) {
   if (!process_) {
     return;
   }
-  if (const Duration transit_time = packet.time - packet.send_time;
-      transit_time > kDelayedPacketThreshold && !packet.is_redundant) {
-    recorders_[id_.incarnation]->append_record(
-        {shard_.now, packet.flow.robot,
-         DelayedPacketRecord{id_.role, packet.flow.gateway, transit_time}});
+  // A copy is new to the core if the socket dropped the original.
+  SimulatedDriver& driver = process_->get_driver();
+  if (!packet.is_redundant || packet.send_time.time_since_epoch() <= driver.get_last_drop_time()) {
+    record_delay(packet, shard_.now);
   }
-  if (is_paused_) {
-    process_->get_driver().enqueue_packet_copy(packet);
-  } else {
-    process_->get_driver().enqueue_packet(packet);
+  driver.enqueue_packet(packet, is_paused_);
+}
+
+void SimulatedHost::record_delay(const emulation::Packet& packet, TrueTime now) {
+  if (const Duration transit_time = now - packet.send_time.time_since_epoch();
+      transit_time > kDelayedPacketThreshold) {
+    recorders_[id_.incarnation]->append_record(
+        {now, packet.flow.robot, DelayedPacketRecord{id_.role, packet.flow.gateway, transit_time}});
   }
 }
 
@@ -145,6 +156,11 @@ void SimulatedHost::start_process() {
 }
 
 void SimulatedHost::run_process() {
+  if (const TrueTime idle_time = process_->get_driver().get_idle_time(); idle_time > shard_.now) {
+    wake_time_ = idle_time;
+    immediate_wake_count_ = 0;
+    return;
+  }
   TestApplication& application = process_->get_application();
   if (std::exchange(is_close_due_, false)) {
     process_->get_endpoint().close();

@@ -25,6 +25,9 @@ class SimulatedHost {
   /// Runs everything that is due before `window_end`. Throws std::runtime_error if the process
   /// cannot start, or keeps reporting work without any time passing.
   void run_window(TrueTime window_end);
+  /// Tells the checker if `packet`, which is for this host, has been in the network for long at
+  /// `now`.
+  void record_delay(const emulation::Packet& packet, TrueTime now);
 
   [[nodiscard]] bool is_connecting() const {
     return process_ && !process_->get_application().has_connection();
@@ -53,6 +56,7 @@ class SimulatedHost {
   bool is_draining_ = false;
 
   std::optional<TrueTime> traffic_start_;
+  emulation::Schedule<double> capacity_pps_{emulation::kUnlimitedRate};
   std::vector<scenario::ProcessAction> actions_;
   std::size_t applied_action_count_ = 0;
   std::vector<Recorder*> recorders_;  ///< Indexed by incarnation.

@@ -67,10 +67,11 @@ class Simulation {
       });
     }
     threads.clear();
-    for (const Shard& shard : shards_) {
+    for (Shard& shard : shards_) {
       if (shard.error) {
         return tl::unexpected{*shard.error};
       }
+      record_packets_in_flight(shard);
     }
     return network_->get_statistics();
   }
@@ -95,6 +96,21 @@ class Simulation {
     };
     destinations_.up = add_role(ProcessRole::gateway, assignment.gateway_shards);
     destinations_.down = add_role(ProcessRole::robot, assignment.robot_shards);
+  }
+
+  SimulatedHost& get_destination(const emulation::Flow& flow) {
+    const bool is_uplink = flow.direction == emulation::Direction::up;
+    return *destinations_[flow.direction][is_uplink ? flow.gateway : flow.robot];
+  }
+
+  /// A receiver owes no gap for datagrams that are still queued in the network at the end.
+  void record_packets_in_flight(Shard& shard) {
+    while (const emulation::Packet* packet =
+               shard.context.network.poll_arrival(kNever - Duration{1})) {
+      if (packet->origin == emulation::PacketOrigin::sent) {
+        get_destination(packet->flow).record_delay(*packet, step_end_);
+      }
+    }
   }
 
   void run_step(Shard& shard) {
@@ -128,9 +144,7 @@ class Simulation {
       // The network gets a packet of the previous window in exchange, and reuses its buffer.
       emulation::Packet& arrival = shard.arrivals[count++];
       std::swap(arrival, *packet);
-      const emulation::Flow& flow = arrival.flow;
-      const bool is_uplink = flow.direction == emulation::Direction::up;
-      destinations_[flow.direction][is_uplink ? flow.gateway : flow.robot]->add_arrival(arrival);
+      get_destination(arrival.flow).add_arrival(arrival);
     }
   }
 

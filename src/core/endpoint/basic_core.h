@@ -41,6 +41,8 @@ struct Destination {
 template <typename Interface>
 class BasicCore : public Interface {
  public:
+  [[nodiscard]] LoadMonitor& get_load_monitor() final { return load_monitor_; }
+
   void handle_log_commit(TimePoint now, std::uint64_t batch_id, bool is_durable) final {
     sessions_.modify_sessions(now, [&](Session& session) {
       session.get_connection().get_transfer().handle_log_commit(batch_id, is_durable);
@@ -183,6 +185,7 @@ class BasicCore : public Interface {
  private:
   SessionContext context_;
   SessionTable sessions_;
+  LoadMonitor load_monitor_;
   bool is_closing_ = false;
 };
 

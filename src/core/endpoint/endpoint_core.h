@@ -6,6 +6,7 @@
 #include "base/disposition.h"
 #include "base/log_record.h"
 #include "base/packet_io.h"
+#include "core/endpoint/load_monitor.h"
 #include "mpdgram/datagram.h"
 #include "mpdgram/events.h"
 #include "mpdgram/statistics.h"
@@ -20,6 +21,9 @@ namespace mpdgram::endpoint {
 class EndpointCore {
  public:
   virtual ~EndpointCore() = default;
+
+  /// A driver whose calls take time reports its reads to this monitor, and follows its decisions.
+  [[nodiscard]] virtual LoadMonitor& get_load_monitor() = 0;
 
   /// `now` must have been read after `packet` was taken from the socket.
   virtual void handle_packet(TimePoint now, const ReceivedPacket& packet) = 0;

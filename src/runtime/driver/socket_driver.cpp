@@ -50,8 +50,8 @@ SocketDriver::SocketDriver(std::unique_ptr<RandomSource> random,
       resources_(std::move(resources)),
       random_(std::move(random)),
       core_(std::move(core)),
-      sockets_(resources_.poller, options.clock, options.batch_capacity, resources_.files.capture),
-      tick_policy_(options.clock.get_time()) {}
+      sockets_(resources_.poller, options.clock, options.batch_capacity, resources_.files.capture) {
+}
 
 Result<void> SocketDriver::add_extra_descriptor(int descriptor) {
   return resources_.poller.add_descriptor(descriptor, kExtraToken);
@@ -73,10 +73,14 @@ void SocketDriver::process() {
   if (options_.needs_wall_clock) {
     core_->set_wall_clock_offset(io::measure_wall_clock_offset(options_.clock));
   }
-  tick_policy_.handle_read(start_time, sockets_.receive_packets(*core_));
-  sockets_.set_wakeups_enabled(!tick_policy_.is_ticking());
+  sockets_.receive_packets(*core_);
 
   const TimePoint now = get_time();
+  core_->get_load_monitor().finish_read(start_time, now, sockets_.has_backlog(), [this] {
+    return endpoint::HostCounters{io::read_system_clock(CLOCK_THREAD_CPUTIME_ID),
+                                  sockets_.count_receive_drops()};
+  });
+  sockets_.set_wakeups_enabled(get_next_timeout() == kNever);
   if (has_log_commits) {
     while (const auto commit = resources_.log_writer->poll_commit()) {
       core_->handle_log_commit(now, commit->batch_id, commit->is_durable);
@@ -109,8 +113,8 @@ void SocketDriver::update_descriptor() {
   }
 
   // Under load the core's timers wait for the tick too.
-  const TimePoint expiry =
-      tick_policy_.is_ticking() ? tick_policy_.get_next_tick() : core_->get_next_timeout();
+  const TimePoint tick = get_next_timeout();
+  const TimePoint expiry = tick != kNever ? tick : core_->get_next_timeout();
   if (std::exchange(has_timer_expired_, false) || expiry != timer_expiry_) {
     resources_.timer.set_expiry(get_time(), expiry);
     timer_expiry_ = expiry;

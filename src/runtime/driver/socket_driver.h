@@ -7,7 +7,6 @@
 #include "runtime/driver/epoch_history_file.h"
 #include "runtime/driver/log_feeder.h"
 #include "runtime/driver/socket_table.h"
-#include "runtime/driver/tick_policy.h"
 #include "runtime/io/event_sources.h"
 #include "runtime/log/log_writer.h"
 #include "runtime/log/state_lock.h"
@@ -61,7 +60,9 @@ class SocketDriver : public Driver {
 
   [[nodiscard]] TimePoint get_time() const final { return options_.clock.get_time(); }
   [[nodiscard]] int get_descriptor() const final { return resources_.poller.get_descriptor(); }
-  [[nodiscard]] TimePoint get_next_timeout() const final { return tick_policy_.get_next_tick(); }
+  [[nodiscard]] TimePoint get_next_timeout() const final {
+    return core_->get_load_monitor().get_next_tick();
+  }
   void process() final;
   void flush() final;
   void record_event(std::optional<PeerId> peer, const EventRecord& record) final {
@@ -83,7 +84,6 @@ class SocketDriver : public Driver {
   std::unique_ptr<RandomSource> random_;
   std::unique_ptr<endpoint::EndpointCore> core_;
   SocketTable sockets_;
-  TickPolicy tick_policy_;
   LogFeeder log_feeder_{*core_, *resources_.log_writer};
   TimePoint timer_expiry_ = kNever;
   bool has_timer_expired_ = false;

@@ -104,21 +104,18 @@ void SocketTable::mark_readable(PathId path_id) {
 
 bool SocketTable::has_backlog() const { return std::ranges::any_of(entries_, &Entry::is_readable); }
 
-std::size_t SocketTable::receive_packets(endpoint::EndpointCore& core) {
-  std::size_t total_count = 0;
+void SocketTable::receive_packets(endpoint::EndpointCore& core) {
   for (Entry& entry : entries_) {
     entry.is_readable |= !entry.is_polled;
     std::size_t packet_count = 0;
     while (entry.is_readable && packet_count < kMaxPacketsPerRead) {
       packet_count += receive_batch(core, entry);
     }
-    total_count += packet_count;
   }
-  return total_count;
 }
 
 std::size_t SocketTable::receive_batch(endpoint::EndpointCore& core, Entry& entry) {
-  std::span<ReceivedPacket> packets = entry.socket.receive(receive_batch_, clock_);
+  const std::span<ReceivedPacket> packets = entry.socket.receive(receive_batch_, clock_);
   const std::size_t packet_count = packets.size();
   entry.is_readable = packet_count == receive_batch_.get_capacity();
   const TimePoint now = clock_.get_time();
@@ -128,19 +125,16 @@ std::size_t SocketTable::receive_batch(endpoint::EndpointCore& core, Entry& entr
       core.handle_packet_too_big(now, *report);
     }
   }
-  entry.overload_policy.handle_read(now, entry.is_readable);
-  while (!packets.empty() &&
-         packets.front().arrival_time < entry.overload_policy.get_drop_threshold(now)) {
-    packets = packets.subspan(1);
-    ++other_drop_count_;
-  }
   for (std::size_t index = 0; index < packets.size(); ++index) {
+    ReceivedPacket& packet = packets[index];
+    if (!core.get_load_monitor().admit_packet(now, packet.arrival_time)) {
+      ++other_drop_count_;
+      continue;
+    }
     if (index + kPrefetchDistance < packets.size()) {
       core.prefetch_state(packets[index + kPrefetchDistance]);
     }
-    ReceivedPacket& packet = packets[index];
     packet.route.path = entry.path_id;
-    packet.arrival_time = OverloadPolicy::get_reported_arrival_time(now, packet.arrival_time);
     if (capture_) {
       capture_->record_packet(io::Direction::received,
                               get_local_address(packet.route, entry.socket), packet.route.remote,
@@ -189,12 +183,17 @@ void SocketTable::send_batches(endpoint::EndpointCore& core, TimePoint now) {
   }
 }
 
+std::uint64_t SocketTable::count_receive_drops() const {
+  std::uint64_t count = other_drop_count_;
+  for (const Entry& entry : entries_) {
+    count += entry.socket.get_receive_drop_count();
+  }
+  return count;
+}
+
 void SocketTable::fill_statistics(Statistics& statistics) const {
   statistics.socket_send_errors = send_error_count_;
-  statistics.socket_receive_drops = other_drop_count_;
-  for (const Entry& entry : entries_) {
-    statistics.socket_receive_drops += entry.socket.get_receive_drop_count();
-  }
+  statistics.socket_receive_drops = count_receive_drops();
   if (capture_ && statistics.log_error.empty()) {
     statistics.log_error = capture_->get_error().value_or(Error{}).message;
   }

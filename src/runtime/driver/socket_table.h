@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "core/endpoint/endpoint_core.h"
-#include "runtime/driver/overload_policy.h"
 #include "runtime/driver/packet_sender.h"
 #include "runtime/io/packet_capture.h"
 #include "runtime/io/poller.h"
@@ -36,13 +35,15 @@ class SocketTable {
 
   /// Notes that the poller reported a socket of `path_id`.
   void mark_readable(PathId path_id);
-  /// Passes a bounded number of waiting packets to `core`, and returns that number.
-  std::size_t receive_packets(endpoint::EndpointCore& core);
+  /// Passes a bounded number of waiting packets to `core`.
+  void receive_packets(endpoint::EndpointCore& core);
   /// Returns true if receive_packets stopped at its bound.
   [[nodiscard]] bool has_backlog() const;
   /// Sends all the packets that `core` has.
   void transmit_packets(endpoint::EndpointCore& core, TimePoint now);
 
+  /// Returns the packets that the kernel or the core's LoadMonitor has dropped so far.
+  [[nodiscard]] std::uint64_t count_receive_drops() const;
   void fill_statistics(Statistics& statistics) const;
 
  private:
@@ -52,7 +53,6 @@ class SocketTable {
     PacketSender sender;
     bool is_polled = false;
     bool is_readable = false;
-    OverloadPolicy overload_policy;
   };
 
   /// Returns the newest socket of `path_id`, or null.

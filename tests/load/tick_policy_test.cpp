@@ -1,8 +1,8 @@
-#include "runtime/driver/tick_policy.h"
+#include "core/endpoint/tick_policy.h"
 
 #include <gtest/gtest.h>
 
-namespace mpdgram::api {
+namespace mpdgram::endpoint {
 namespace {
 
 using namespace std::chrono_literals;
@@ -17,7 +17,7 @@ class TickPolicyTest : public testing::Test {
   }
 
   TimePoint now;
-  runtime::TickPolicy policy{now};
+  TickPolicy policy{now};
 };
 
 TEST_F(TickPolicyTest, WakesPerPacketAtLowLoad) {
@@ -27,7 +27,7 @@ TEST_F(TickPolicyTest, WakesPerPacketAtLowLoad) {
 
 TEST_F(TickPolicyTest, TicksAtHighLoad) {
   apply_load(50);
-  EXPECT_EQ(policy.get_next_tick(), now + runtime::TickPolicy::kTickInterval);
+  EXPECT_EQ(policy.get_next_tick(), now + TickPolicy::kTickInterval);
 }
 
 TEST_F(TickPolicyTest, StopsTickingWhenLoadEnds) {
@@ -37,4 +37,4 @@ TEST_F(TickPolicyTest, StopsTickingWhenLoadEnds) {
 }
 
 }  // namespace
-}  // namespace mpdgram::api
+}  // namespace mpdgram::endpoint

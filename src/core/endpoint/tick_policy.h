@@ -4,7 +4,7 @@
 
 #include "mpdgram/clock.h"
 
-namespace mpdgram::runtime {
+namespace mpdgram::endpoint {
 
 /// Decides when a driver reads its sockets once per tick instead of waking for each packet.
 ///
@@ -44,4 +44,4 @@ class TickPolicy {
   bool is_ticking_ = false;
 };
 
-}  // namespace mpdgram::runtime
+}  // namespace mpdgram::endpoint

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <utility>
+
+#include <absl/functional/function_ref.h>
+
+#include "core/endpoint/tick_policy.h"
+#include "mpdgram/clock.h"
+
+namespace mpdgram::endpoint {
+
+/// Totals that only the operating system knows.
+struct HostCounters {
+  Duration cpu_time{};  ///< Of the thread that drives the endpoint, so the application's too.
+  std::uint64_t socket_drop_count = 0;
+};
+
+/// How well an endpoint kept up with its packets in one interval.
+struct LoadSample {
+  Duration length{};
+  /// The sockets never became empty, or kept overflowing, so the throughput was the capacity.
+  bool is_saturated = false;
+  Duration queue_delay{};   ///< Of the last packet that was read.
+  double demand_ratio = 1;  ///< The rate of arriving packets over that of processed ones.
+  double utilization = 0;   ///< CPU time over `length`.
+};
+
+/// Measures an endpoint's load from its driver's reads, and tells the driver when to read and what
+/// to discard. See journal/gateway-overload.md.
+class LoadMonitor {
+ public:
+  static constexpr Duration kSampleInterval = std::chrono::milliseconds{50};
+  /// A queue that stays longer than this, and does not shrink, is cut to this length.
+  static constexpr Duration kMaxQueueDelay = std::chrono::milliseconds{50};
+
+  /// Call it for each packet that is read. Returns false if the packet must be discarded, because
+  /// the endpoint would otherwise spend all its time on datagrams that have expired.
+  [[nodiscard]] bool admit_packet(TimePoint now, TimePoint arrival_time);
+  /// Call it after each round of reading, which began at `start_time`. `has_backlog` is false if
+  /// that emptied the sockets. `read_counters` is called at most once per kSampleInterval.
+  void finish_read(TimePoint start_time, TimePoint now, bool has_backlog,
+                   absl::FunctionRef<HostCounters()> read_counters);
+
+  /// Returns when to read next, or kNever if every packet should wake the driver.
+  [[nodiscard]] TimePoint get_next_tick() const {
+    return ticks_ ? ticks_->get_next_tick() : kNever;
+  }
+  /// Returns since when poll_sample has a result, or kNever.
+  [[nodiscard]] TimePoint get_sample_time() const { return sample_ ? interval_.start : kNever; }
+  [[nodiscard]] std::optional<LoadSample> poll_sample() { return std::exchange(sample_, {}); }
+
+ private:
+  struct Interval {
+    TimePoint start = kNever;
+    Duration initial_queue_delay{};
+    bool has_emptied = true;
+    std::size_t packet_count = 0;
+    std::size_t admitted_count = 0;
+  };
+
+  void finish_interval(TimePoint now, absl::FunctionRef<HostCounters()> read_counters);
+
+  Interval interval_;
+  std::optional<LoadSample> sample_;
+  std::optional<HostCounters> counters_;  ///< At the start of `interval_`, unless that was quiet.
+  bool has_overflowed_ = false;
+  std::optional<TickPolicy> ticks_;  ///< Set by the first read.
+  std::size_t read_packet_count_ = 0;
+
+  Duration queue_delay_{};
+  /// While the queue is too long: when to check next that it has shrunk from `checked_delay_`.
+  TimePoint check_time_ = kNever;
+  Duration checked_delay_{};
+  bool is_discarding_ = false;
+};
+
+}  // namespace mpdgram::endpoint
