@@ -15,6 +15,7 @@ set(MPDGRAM_LIBRARY_LAYERS
   src/core/connection
   src/core/handshake
   src/core/endpoint
+  src/core/gateway/load
   src/core/gateway
   src/core/robot
   src/runtime/io

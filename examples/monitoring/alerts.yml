@@ -55,7 +55,9 @@ groups:
           summary: Datagrams are dropped between the gateway and its UDP applications.
 
       - alert: MpdgramOverloaded
-        expr: rate(mpdgram_socket_receive_drops_total[2m]) > 1 or mpdgram_snapshot_age_seconds > 2
+        expr: >
+          mpdgram_throttled_connections > 0 or rate(mpdgram_socket_receive_drops_total[2m]) > 1
+          or mpdgram_snapshot_age_seconds > 2
         for: 1m
         labels: {severity: critical}
         annotations:

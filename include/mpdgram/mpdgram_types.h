@@ -423,4 +423,5 @@ typedef struct mpdgram_statistics {
   const mpdgram_path_statistics* const* unconnected_paths;
   size_t unconnected_path_count;
   uint64_t gateway_list_version;
+  uint64_t throttled_connections;
 } mpdgram_statistics;

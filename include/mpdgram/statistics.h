@@ -117,6 +117,8 @@ struct Statistics {
   /// Packets that the kernel dropped because a receive buffer was full. Not network loss.
   std::uint64_t socket_receive_drops = 0;
   std::uint64_t socket_send_errors = 0;
+  /// The peers that a gateway now holds below their demand, because it is short of CPU time.
+  std::uint64_t throttled_connections = 0;
   /// How long the oldest log record has been waiting for the disk.
   Duration log_delay{};
   std::uint64_t log_failed_commits = 0;

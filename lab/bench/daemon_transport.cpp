@@ -8,12 +8,12 @@
 
 #include <fmt/format.h>
 
+#include "core/endpoint/tick_policy.h"
 #include "lab/bench/endpoint_applications.h"
 #include "lab/bench/fleet_keys.h"
 #include "lab/bench/forked_process.h"
 #include "lab/bench/transport.h"
 #include "mpdgram/client.h"
-#include "core/endpoint/tick_policy.h"
 #include "runtime/io/poller.h"
 #include "runtime/io/udp_socket.h"
 

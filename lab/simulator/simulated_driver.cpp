@@ -74,12 +74,11 @@ void SimulatedDriver::update_wall_clock() {
 }
 
 void SimulatedDriver::read_packets(TimePoint now) {
-  endpoint::LoadMonitor& monitor = core_.get_load_monitor();
   for (std::size_t count = 0; count < kReadSeconds * capacity_pps_ && !receive_buffer_.empty();
        ++count) {
     const QueuedPacket queued = receive_buffer_.pop_front();
     copied_byte_count_ -= queued.copy.size();
-    if (monitor.admit_packet(now, queued.packet.arrival_time)) {
+    if (core_.admit_packet(now, queued.packet)) {
       core_.handle_packet(now, queued.packet);
       charge_processor(1);
     } else {
@@ -87,7 +86,8 @@ void SimulatedDriver::read_packets(TimePoint now) {
       charge_processor(kDiscardCost);
     }
   }
-  monitor.finish_read(now, now, !receive_buffer_.empty(), [this] { return counters_; });
+  core_.get_load_monitor().finish_read(now, now, !receive_buffer_.empty(),
+                                       [this] { return counters_; });
 }
 
 void SimulatedDriver::count_drop() {

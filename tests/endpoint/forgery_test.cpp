@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "core/gateway/request_pacer.h"
+#include "core/gateway/load/request_pacer.h"
 #include "core/handshake/handshake_packets.h"
 #include "core/wire/control_options.h"
 #include "endpoint/hostile_peer.h"

@@ -18,7 +18,8 @@ class LoadMonitorTest : public testing::Test {
       queue_delay = std::max(queue_delay + growth, Duration{});
       counters.cpu_time += 400us;
       counters.socket_drop_count += is_overflowing ? 1 : 0;
-      discarded_count += monitor.admit_packet(now, now - queue_delay) ? 0 : 1;
+      discarded_count +=
+          monitor.admit_packet(now, now - queue_delay, [this] { return is_expendable; }) ? 0 : 1;
       monitor.finish_read(now, now, queue_delay > 0ms, [this] { return counters; });
     }
     return discarded_count;
@@ -28,6 +29,7 @@ class LoadMonitorTest : public testing::Test {
   Duration queue_delay{};
   HostCounters counters;
   bool is_overflowing = false;
+  bool is_expendable = true;
   LoadMonitor monitor;
 };
 
@@ -59,6 +61,14 @@ TEST_F(LoadMonitorTest, DiscardsOldPacketsUntilLastingBacklogEnds) {
   queue_delay = LoadMonitor::kMaxQueueDelay;
   EXPECT_EQ(read_packets(100ms, -1ms), 0);
   queue_delay = 100ms;
+  EXPECT_EQ(read_packets(10ms), 0);
+}
+
+TEST_F(LoadMonitorTest, KeepsImportantPacketsForLonger) {
+  read_packets(300ms, 500us);
+  is_expendable = false;
+  EXPECT_EQ(read_packets(10ms), 10);
+  queue_delay = 2 * LoadMonitor::kMaxQueueDelay;
   EXPECT_EQ(read_packets(10ms), 0);
 }
 

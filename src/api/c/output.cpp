@@ -192,6 +192,7 @@ const mpdgram_statistics* convert_statistics(Arena& arena, const Statistics& sta
       .unconnected_paths = convert_paths(arena, statistics.unconnected_paths),
       .unconnected_path_count = statistics.unconnected_paths.size(),
       .gateway_list_version = statistics.gateway_list_version,
+      .throttled_connections = statistics.throttled_connections,
   };
   return store_struct(arena, output);
 }

@@ -42,6 +42,10 @@ template <typename Interface>
 class BasicCore : public Interface {
  public:
   [[nodiscard]] LoadMonitor& get_load_monitor() final { return load_monitor_; }
+  [[nodiscard]] bool admit_packet(TimePoint now, const ReceivedPacket& packet) final {
+    return load_monitor_.admit_packet(now, packet.arrival_time,
+                                      [&] { return sessions_.is_expendable(packet.bytes); });
+  }
 
   void handle_log_commit(TimePoint now, std::uint64_t batch_id, bool is_durable) final {
     sessions_.modify_sessions(now, [&](Session& session) {

@@ -24,6 +24,8 @@ class EndpointCore {
 
   /// A driver whose calls take time reports its reads to this monitor, and follows its decisions.
   [[nodiscard]] virtual LoadMonitor& get_load_monitor() = 0;
+  /// Reports `packet` to the monitor. Returns false if it must not go to handle_packet.
+  [[nodiscard]] virtual bool admit_packet(TimePoint now, const ReceivedPacket& packet) = 0;
 
   /// `now` must have been read after `packet` was taken from the socket.
   virtual void handle_packet(TimePoint now, const ReceivedPacket& packet) = 0;

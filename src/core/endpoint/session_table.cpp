@@ -3,13 +3,6 @@
 #include "base/prefetch.h"
 
 namespace mpdgram::endpoint {
-namespace {
-
-/// What one peer may send to an endpoint that has other sessions: 240 Mbit/s of 1,200-byte
-/// datagrams. Further packets are dropped before decryption, and so cause no feedback.
-constexpr RateLimit kPacketLimit{.events_per_second = 25'000, .burst_size = 4096};
-
-}  // namespace
 
 Session& SessionTable::create_session(TimePoint now, const SessionSetup& setup) {
   auto& entry = entries_[setup.config.transfer.connection_id];
@@ -46,7 +39,8 @@ const Session* SessionTable::handle_packet(TimePoint now, const ReceivedPacket& 
   }
   Entry& entry = *iterator->second;
   connection::Connection& connection = entry.session.get_connection();
-  if (live_entries_.size() > 1 && !entry.packet_limiter.has_token(now, kPacketLimit)) {
+  PeerLoad& load = entry.load;
+  if (live_entries_.size() > 1 && !load.packet_limiter.has_token(now, load.packet_limit)) {
     ++context_.totals.datagrams.dropped[static_cast<std::size_t>(DropReason::rate_limited)];
     return &entry.session;
   }
@@ -54,10 +48,25 @@ const Session* SessionTable::handle_packet(TimePoint now, const ReceivedPacket& 
     connection.abort(now, ResetReason::peer_restarted);
   } else if (!connection.handle_packet(now, packet, view)) {
     // Forged and replayed packets are not charged, or anybody could use up a peer's rate.
-    entry.packet_limiter.take_token(now, kPacketLimit);
+    load.packet_limiter.take_token(now, load.packet_limit);
+    load.datagram_count += view.header.type == wire::PacketType::data ? 1 : 0;
   }
   schedule_entry(now, entry);
   return &entry.session;
+}
+
+bool SessionTable::is_expendable(std::span<const std::byte> packet) const {
+  const auto view = wire::parse_packet(packet);
+  const Session* session = view ? find_session(view->header.connection_id) : nullptr;
+  if (session == nullptr) {
+    return true;
+  }
+  wire::TransferOptions options;
+  wire::OptionReader reader{view->options};
+  while (const auto option = reader.read_option()) {
+    wire::decode_transfer_option(static_cast<std::uint8_t>(option->type), option->body, options);
+  }
+  return options.datagram && options.datagram->priority != Priority::high && !session->is_driven();
 }
 
 void SessionTable::prefetch_state(ConnectionId id, std::uint16_t subflow_id) {

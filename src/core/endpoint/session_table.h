@@ -6,7 +6,7 @@
 #include <boost/heap/d_ary_heap.hpp>
 #include <boost/intrusive/list.hpp>
 
-#include "core/endpoint/rate_limiter.h"
+#include "core/endpoint/peer_load.h"
 #include "core/endpoint/session.h"
 
 namespace mpdgram::endpoint {
@@ -54,11 +54,24 @@ class SessionTable {
     }
   }
 
+  /// Calls `operation(Session&, PeerLoad&)` for each session that has not finished. It must cause
+  /// no output.
+  template <typename Operation>
+  void visit_loads(Operation operation) {
+    for (Entry& entry : live_entries_) {
+      operation(entry.session, entry.load);
+    }
+  }
+
   void abort_session(TimePoint now, ConnectionId id, ResetReason reason);
 
   /// Returns the session with the packet's connection identifier, or null if there is none.
   [[nodiscard]] const Session* handle_packet(TimePoint now, const ReceivedPacket& packet,
                                              const wire::PacketView& view);
+  /// Returns false for the packets of driven robots, for datagrams of high priority, and for a
+  /// session's packets without a datagram. It reads only the header, which is not yet
+  /// authenticated.
+  [[nodiscard]] bool is_expendable(std::span<const std::byte> packet) const;
   /// Prefetches the session `id`, and what the session of the previous call points to.
   void prefetch_state(ConnectionId id, std::uint16_t subflow_id);
   void handle_timeout(TimePoint now);
@@ -92,7 +105,7 @@ class SessionTable {
     Hook transmit_hook;
     Hook receive_hook;
     TimerHeap::handle_type timer;
-    RateLimiter packet_limiter;
+    PeerLoad load;
     Session session;
   };
   template <Hook Entry::*Member>

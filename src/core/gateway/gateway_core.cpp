@@ -15,11 +15,12 @@ class GatewayCoreImpl final : public BasicCore<GatewayCore> {
   GatewayCoreImpl(const GatewayCoreConfig& config, RandomSource& random)
       : BasicCore(random, config.robot_count),
         publisher_(derive_public_key(config.private_keys.front())),
-        rebalancer_(robots_, get_sessions(), get_resident_count(), config.worker_count),
-        listener_(config, robots_, get_sessions(), rebalancer_, random) {}
+        load_(get_load_monitor(), get_sessions(), random),
+        rebalancer_(robots_, get_sessions(), load_, get_resident_count(), config.worker_count),
+        listener_(config, robots_, get_sessions(), load_, rebalancer_, random) {}
 
   void handle_packet(TimePoint now, const ReceivedPacket& packet) override {
-    listener_.sample_socket_delay(now, packet.arrival_time);
+    load_.sample_socket_delay(now, packet.arrival_time);
     const auto view = wire::parse_packet(packet.bytes);
     if (!view) {
       count_drop(DropReason::malformed);
@@ -39,6 +40,7 @@ class GatewayCoreImpl final : public BasicCore<GatewayCore> {
 
   void handle_timeout(TimePoint now) override {
     get_sessions().handle_timeout(now);
+    load_.handle_timeout(now);
     listener_.handle_timeout(now, get_counters());
     if (!is_closing()) {
       rebalancer_.handle_timeout(now);
@@ -55,7 +57,8 @@ class GatewayCoreImpl final : public BasicCore<GatewayCore> {
   }
 
   [[nodiscard]] TimePoint get_next_timeout() const override {
-    return std::min({BasicCore::get_next_timeout(), listener_.get_next_timeout(),
+    return std::min({BasicCore::get_next_timeout(), load_.get_next_timeout(),
+                     listener_.get_next_timeout(),
                      is_closing() ? drain_deadline_ : rebalancer_.get_next_timeout()});
   }
 
@@ -118,6 +121,7 @@ class GatewayCoreImpl final : public BasicCore<GatewayCore> {
   [[nodiscard]] Statistics get_statistics(TimePoint now) const override {
     Statistics statistics = BasicCore::get_statistics(now);
     publisher_.complete_statistics(statistics);
+    statistics.throttled_connections = load_.get_throttled_count();
     return statistics;
   }
 
@@ -165,6 +169,7 @@ class GatewayCoreImpl final : public BasicCore<GatewayCore> {
 
   GatewayListPublisher publisher_;
   RobotRegistry robots_;
+  LoadController load_;
   Rebalancer rebalancer_;
   Listener listener_;
   TimePoint drain_deadline_ = kNever;

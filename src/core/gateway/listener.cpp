@@ -22,9 +22,10 @@ bool has_authentic_header(const crypto::Secret& header_key, crypto::ByteView req
 }  // namespace
 
 Listener::Listener(const GatewayCoreConfig& config, RobotRegistry& robots, SessionTable& sessions,
-                   const Rebalancer& rebalancer, RandomSource& random)
+                   LoadController& load, const Rebalancer& rebalancer, RandomSource& random)
     : robots_(robots),
       sessions_(sessions),
+      load_(load),
       rebalancer_(rebalancer),
       random_(random),
       epoch_history_(config.epoch_history),
@@ -34,8 +35,7 @@ Listener::Listener(const GatewayCoreConfig& config, RobotRegistry& robots, Sessi
       max_connections_(config.max_connections),
       worker_index_(config.worker_index),
       worker_count_(config.worker_count),
-      cookies_(random),
-      budget_(random) {}
+      cookies_(random) {}
 
 std::optional<DropReason> Listener::handle_packet(TimePoint now, const ReceivedPacket& packet,
                                                   const wire::PacketView& view) {
@@ -60,7 +60,7 @@ std::optional<DropReason> Listener::handle_packet(TimePoint now, const ReceivedP
 
 void Listener::handle_timeout(TimePoint now, DatagramCounters& counters) {
   half_open_.remove_expired_handshakes(now);
-  while (auto request = pacer_.poll_request(now)) {
+  while (auto request = load_.get_request_pacer().poll_request(now)) {
     const ReceivedPacket packet{request->route, now, request->bytes};
     if (const auto reason =
             handle_request({now, packet, *wire::parse_packet(packet.bytes), true})) {
@@ -70,7 +70,7 @@ void Listener::handle_timeout(TimePoint now, DatagramCounters& counters) {
 }
 
 TimePoint Listener::get_next_timeout() const {
-  return std::min(half_open_.get_next_expiry_time(), pacer_.get_next_timeout());
+  return std::min(half_open_.get_next_expiry_time(), load_.get_request_pacer().get_next_timeout());
 }
 
 void Listener::stop_accepting() {
@@ -86,7 +86,7 @@ std::optional<DropReason> Listener::handle_request(const Input& input) {
 
 std::optional<DropReason> Listener::handle_new_request(const Input& input) {
   const wire::PacketHeader& header = input.view.header;
-  if (!input.is_deferred && pacer_.is_lagging(input.now)) {
+  if (!input.is_deferred && load_.get_request_pacer().is_lagging(input.now)) {
     return DropReason::rate_limited;  // Even a cookie would take time from the sessions.
   }
   // Versions come first, because another version may authenticate differently.
@@ -116,11 +116,12 @@ std::optional<DropReason> Listener::handle_new_request(const Input& input) {
   if (!input.is_deferred && !charge_budget(input)) {
     return DropReason::rate_limited;
   }
-  if (!input.is_deferred && pacer_.is_busy(input.now)) {
-    return pacer_.defer_request(input.packet) ? std::nullopt
-                                              : std::optional{DropReason::rate_limited};
+  if (!input.is_deferred && load_.get_request_pacer().is_busy(input.now)) {
+    return load_.get_request_pacer().defer_request(input.packet)
+               ? std::nullopt
+               : std::optional{DropReason::rate_limited};
   }
-  pacer_.charge_handshake(input.now);
+  load_.get_request_pacer().charge_handshake(input.now);
   crypto::NoiseResponder noise{content->cipher, make_prologue(header.connection_id), key->key_pair};
   const auto opened = open_request(noise, content->message);
   if (!opened || !has_authentic_header(opened->payload.header_key, input.packet.bytes)) {
@@ -150,7 +151,8 @@ std::optional<DropReason> Listener::handle_repeated_request(const Input& input,
 bool Listener::charge_budget(const Input& input) {
   const SocketAddress& source = input.packet.route.remote;
   const bool has_valid_cookie = cookies_.verify_cookie(input.now, source, input.view).has_value();
-  const auto decision = budget_.admit_request(input.now, source, has_valid_cookie);
+  const auto decision =
+      load_.get_handshake_budget().admit_request(input.now, source, has_valid_cookie);
   if (decision == HandshakeBudget::Decision::demand_cookie) {
     // Not rate-limited, or a flood from forged addresses would deny robots their cookies.
     const Cookie cookie = cookies_.make_cookie(input.now, source, input.view.header.connection_id);

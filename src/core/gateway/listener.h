@@ -2,9 +2,8 @@
 
 #include "core/gateway/gateway_core.h"
 #include "core/gateway/half_open_table.h"
-#include "core/gateway/handshake_budget.h"
+#include "core/gateway/load/load_controller.h"
 #include "core/gateway/rebalancer.h"
-#include "core/gateway/request_pacer.h"
 #include "core/gateway/robot_registry.h"
 #include "core/handshake/cookie_issuer.h"
 #include "core/handshake/gateway_key.h"
@@ -19,7 +18,7 @@ class Listener {
  public:
   /// All but `config` must outlive the listener.
   Listener(const GatewayCoreConfig& config, RobotRegistry& robots, SessionTable& sessions,
-           const Rebalancer& rebalancer, RandomSource& random);
+           LoadController& load, const Rebalancer& rebalancer, RandomSource& random);
 
   [[nodiscard]] std::optional<DropReason> handle_packet(TimePoint now, const ReceivedPacket& packet,
                                                         const wire::PacketView& view);
@@ -30,13 +29,6 @@ class Listener {
     return replies_.poll_transmit(buffer);
   }
 
-  /// Call it for every packet, so that handshakes yield to the sessions of a saturated worker.
-  /// Those of a failover are too few to overload the budget, and never yield.
-  void sample_socket_delay(TimePoint now, TimePoint arrival_time) {
-    if (budget_.is_overloaded(now)) {
-      pacer_.sample_socket_delay(now, arrival_time);
-    }
-  }
   void cancel_handshake(PeerId robot) { half_open_.remove_handshakes(robot); }
   /// Cancels all handshakes, and rejects later ones as `draining`.
   void stop_accepting();
@@ -74,6 +66,7 @@ class Listener {
 
   RobotRegistry& robots_;
   SessionTable& sessions_;
+  LoadController& load_;
   const Rebalancer& rebalancer_;
   RandomSource& random_;
   EpochHistory* epoch_history_;
@@ -85,8 +78,6 @@ class Listener {
   std::size_t worker_count_;
   bool is_accepting_ = true;
   CookieIssuer cookies_;
-  HandshakeBudget budget_;
-  RequestPacer pacer_;
   HalfOpenTable half_open_;
   RateLimiter reply_limiter_;
   ReplyQueue replies_;

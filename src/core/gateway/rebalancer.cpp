@@ -14,12 +14,13 @@ constexpr Duration kSweepDuration = std::chrono::seconds{6};
 /// rarer, and at least this far apart.
 constexpr int kIdleSlowdown = 3;
 constexpr Duration kIdleInvitationInterval = std::chrono::milliseconds{250};
+constexpr Duration kSheddingSweepDuration = std::chrono::seconds{3};
 
 }  // namespace
 
 bool Rebalancer::should_accept(const Invitation& invitation) const {
-  if (invitation.cause != wire::MoveCause::imbalance) {
-    return true;
+  if (!load_.has_room() || invitation.cause == wire::MoveCause::overload) {
+    return load_.has_room();
   }
   // Assumes that every gateway but the inviting one has as many robots as this one.
   const double count = robot_count_.load();
@@ -33,8 +34,8 @@ void Rebalancer::handle_timeout(TimePoint now) {
   if (now < get_next_timeout()) {
     return;
   }
-  const Duration turn_interval =
-      kSweepDuration / static_cast<Duration::rep>(sessions_.get_live_count());
+  const Duration turn_interval = (load_.has_surplus() ? kSheddingSweepDuration : kSweepDuration) /
+                                 static_cast<Duration::rep>(sessions_.get_live_count());
   turn_time_ = now + turn_interval;
   if (const std::uint32_t count = robot_count_.load();
       std::exchange(previous_robot_count_, count) != count) {
@@ -43,8 +44,10 @@ void Rebalancer::handle_timeout(TimePoint now) {
   const Duration idle_interval =
       std::max(kIdleSlowdown * turn_interval,
                kIdleInvitationInterval * static_cast<Duration::rep>(worker_count_));
-  if (previous_robot_count_ > 1 &&
-      (now - change_time_ <= kSweepDuration || now - invitation_time_ >= idle_interval)) {
+  if (load_.has_surplus()) {
+    invite_next_robot(now, wire::MoveCause::overload);
+  } else if (previous_robot_count_ > 1 &&
+             (now - change_time_ <= kSweepDuration || now - invitation_time_ >= idle_interval)) {
     invitation_time_ = now;
     invite_next_robot(now, wire::MoveCause::imbalance);
   }

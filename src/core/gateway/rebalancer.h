@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/gateway/load/load_controller.h"
 #include "core/gateway/robot_registry.h"
 #include "core/handshake/handshake_payloads.h"
 
@@ -8,13 +9,17 @@ namespace mpdgram::endpoint {
 /// Spreads robots evenly over gateways that know nothing of each other. A gateway invites its
 /// robots in turn to move, and tells each its robot count. The robot passes that count to another
 /// gateway, which accepts it only if it has clearly fewer (journal/gateway-balance.md).
+///
+/// Load overrides the counts: only a gateway with room accepts, and any such gateway accepts the
+/// robots of one with a surplus.
 class Rebalancer {
  public:
   /// The references must outlive the rebalancer. `robot_count` covers all `worker_count` workers.
-  Rebalancer(const RobotRegistry& robots, SessionTable& sessions, const ResidentCount& robot_count,
-             std::size_t worker_count)
+  Rebalancer(const RobotRegistry& robots, SessionTable& sessions, const LoadController& load,
+             const ResidentCount& robot_count, std::size_t worker_count)
       : robots_(robots),
         sessions_(sessions),
+        load_(load),
         robot_count_(robot_count),
         worker_count_(worker_count) {}
 
@@ -32,6 +37,7 @@ class Rebalancer {
 
   const RobotRegistry& robots_;
   SessionTable& sessions_;
+  const LoadController& load_;
   const ResidentCount& robot_count_;
   std::size_t worker_count_;
   std::size_t next_robot_index_ = 0;

@@ -117,6 +117,8 @@ void add_host_families(FamilyList& list, const StatusReport& report) {
       .add_sample(totals.socket_receive_drops);
   list.add_family("socket_send_errors_total", "Packets that the kernel refused to send.")
       .add_sample(totals.socket_send_errors);
+  list.add_family("throttled_connections", "Peers that are limited for lack of CPU time.")
+      .add_sample(totals.throttled_connections);
   list.add_family("log_delay_seconds", "How long the oldest log record has waited for the disk.")
       .add_sample(to_seconds(totals.log_delay));
   list.add_family("log_failed_commits_total", "Log commits that did not reach the disk.")

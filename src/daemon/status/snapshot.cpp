@@ -120,6 +120,7 @@ void add_totals(Statistics& sum, const Statistics& part) {
   sum.connections_established += part.connections_established;
   sum.socket_receive_drops += part.socket_receive_drops;
   sum.socket_send_errors += part.socket_send_errors;
+  sum.throttled_connections += part.throttled_connections;
   sum.log_failed_commits += part.log_failed_commits;
   sum.gateway_list_version = std::max(sum.gateway_list_version, part.gateway_list_version);
   sum.log_delay = std::max(sum.log_delay, part.log_delay);

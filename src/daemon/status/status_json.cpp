@@ -134,6 +134,7 @@ std::string format_status_json(const StatusReport& report) {
                       {"resets", convert_reasons<ResetReason>(totals.resets)},
                       {"socket_receive_drops", totals.socket_receive_drops},
                       {"socket_send_errors", totals.socket_send_errors},
+                      {"throttled_connections", totals.throttled_connections},
                       {"datagrams", convert_counters(totals.datagrams)},
                       {"channels", convert_counters(report.channel_totals)},
                       {"peers", std::move(peers)}};

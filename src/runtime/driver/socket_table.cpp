@@ -127,7 +127,7 @@ std::size_t SocketTable::receive_batch(endpoint::EndpointCore& core, Entry& entr
   }
   for (std::size_t index = 0; index < packets.size(); ++index) {
     ReceivedPacket& packet = packets[index];
-    if (!core.get_load_monitor().admit_packet(now, packet.arrival_time)) {
+    if (!core.admit_packet(now, packet)) {
       ++other_drop_count_;
       continue;
     }

@@ -301,4 +301,5 @@ class mpdgram_statistics(Structure):
         ("unconnected_paths", POINTER(POINTER(mpdgram_path_statistics))),
         ("unconnected_path_count", c_size_t),
         ("gateway_list_version", c_uint64),
+        ("throttled_connections", c_uint64),
     ]

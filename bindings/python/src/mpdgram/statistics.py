@@ -80,6 +80,7 @@ class Statistics:
     resets: dict[ResetReason, int]
     socket_receive_drops: int
     socket_send_errors: int
+    throttled_connections: int
     log_delay: float
     log_failed_commits: int
     log_error: str

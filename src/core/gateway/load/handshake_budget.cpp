@@ -1,7 +1,7 @@
-#include "core/gateway/handshake_budget.h"
+#include "core/gateway/load/handshake_budget.h"
 
 #include "core/crypto/hash.h"
-#include "core/gateway/request_pacer.h"
+#include "core/gateway/load/request_pacer.h"
 #include "core/wire/byte_io.h"
 
 namespace mpdgram::endpoint {

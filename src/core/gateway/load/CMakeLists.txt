@@ -1,0 +1,1 @@
+mpdgram_add_module(load DEPENDS mpdgram_endpoint)

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <vector>
+
+#include "core/endpoint/session_table.h"
+#include "core/gateway/load/fair_share.h"
+#include "core/gateway/load/handshake_budget.h"
+#include "core/gateway/load/receive_budget.h"
+#include "core/gateway/load/request_pacer.h"
+
+namespace mpdgram::endpoint {
+
+/// Divides the CPU time of one gateway worker between its peers and its handshakes, and decides
+/// whether it should gain or lose robots (journal/gateway-overload.md).
+///
+/// Dropping a packet costs much of what processing it does, and its priority is unknown. So an
+/// overloaded worker tells each peer a limit, and the peer refuses its least important datagrams.
+class LoadController {
+ public:
+  /// `monitor` and `sessions` must outlive the controller.
+  LoadController(LoadMonitor& monitor, SessionTable& sessions, RandomSource& random)
+      : monitor_(monitor), sessions_(sessions), handshake_budget_(random) {}
+
+  void handle_timeout(TimePoint now);
+  [[nodiscard]] TimePoint get_next_timeout() const { return monitor_.get_sample_time(); }
+
+  /// Returns true if the worker can take more robots.
+  [[nodiscard]] bool has_room() const { return has_room_; }
+  /// Returns true while robots should move to gateways that have room.
+  [[nodiscard]] bool has_surplus() const { return has_surplus_; }
+  /// Returns the number of peers that would send more without their limit.
+  [[nodiscard]] std::size_t get_throttled_count() const { return throttled_count_; }
+
+  [[nodiscard]] HandshakeBudget& get_handshake_budget() { return handshake_budget_; }
+  [[nodiscard]] RequestPacer& get_request_pacer() { return request_pacer_; }
+  /// Call it for every packet, so that handshakes yield to the sessions of a saturated worker.
+  /// Those of a failover are too few to overload the budget, and never yield.
+  void sample_socket_delay(TimePoint now, TimePoint arrival_time) {
+    if (handshake_budget_.is_overloaded(now)) {
+      request_pacer_.sample_socket_delay(now, arrival_time);
+    }
+  }
+
+ private:
+  [[nodiscard]] bool is_limiting() const {
+    return std::min(shares_.driven, shares_.ordinary) != kUnlimitedShare;
+  }
+  /// Updates the smoothed rates, and returns the total rate during `sample`.
+  double measure_rates(const LoadSample& sample);
+  /// `rate` is the result of measure_rates.
+  void update_shares(const LoadSample& sample, double rate);
+  void apply_limits();
+  void update_placement(TimePoint now, const LoadSample& sample);
+
+  LoadMonitor& monitor_;
+  SessionTable& sessions_;
+  HandshakeBudget handshake_budget_;
+  RequestPacer request_pacer_;
+
+  ReceiveBudget budget_;
+  Shares shares_;
+  std::vector<Demand> demands_;
+  std::size_t throttled_count_ = 0;
+  double smoothed_rate_ = 0;
+  double utilization_ = 0;
+
+  TimePoint shortage_start_ = kNever;
+  /// The capacity during the latest lasting shortage, which is trusted until `capacity_expiry_`.
+  double proven_capacity_ = 0;
+  TimePoint capacity_expiry_ = TimePoint::min();
+  bool has_room_ = true;
+  bool has_surplus_ = false;
+};
+
+}  // namespace mpdgram::endpoint

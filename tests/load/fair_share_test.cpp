@@ -1,0 +1,38 @@
+#include "core/gateway/load/fair_share.h"
+
+#include <vector>
+
+#include <gmock/gmock.h>
+
+namespace mpdgram::endpoint {
+namespace {
+
+using testing::FieldsAre;
+
+Shares divide_thousand(std::vector<Demand> demands) { return divide_budget(1000, demands); }
+
+TEST(FairShareTest, LimitsNobodyWhileTheDemandsFit) {
+  EXPECT_THAT(divide_thousand({{700}, {300, 8, true}}),
+              FieldsAre(kUnlimitedShare, kUnlimitedShare));
+  EXPECT_EQ(divide_thousand({}).ordinary, kUnlimitedShare);
+}
+
+TEST(FairShareTest, HeavyPeersShareWhatLightOnesLeave) {
+  EXPECT_EQ(divide_thousand({{kUnlimitedShare}, {100}, {5000}}).ordinary, 450);
+}
+
+TEST(FairShareTest, DrivenPeerComesFirstEvenBeyondItsWeight) {
+  std::vector<Demand> demands(100, {200});
+  demands.push_back({400, 2, true});
+  EXPECT_THAT(divide_thousand(demands), FieldsAre(kUnlimitedShare, 6));
+}
+
+TEST(FairShareTest, FloodingDrivenPeersLeaveHalfToManyOthers) {
+  std::vector<Demand> demands(100, {200});
+  demands.push_back({kUnlimitedShare, 2, true});
+  demands.push_back({kUnlimitedShare, 8, true});
+  EXPECT_THAT(divide_thousand(demands), FieldsAre(50, 5));
+}
+
+}  // namespace
+}  // namespace mpdgram::endpoint

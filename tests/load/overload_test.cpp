@@ -1,0 +1,100 @@
+// Load control in closed loop, on simulated gateways with the CPU time for about 20 robots.
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+#include <nlohmann/json.hpp>
+
+#include "lab/checker/report.h"
+#include "lab/scenario/loader.h"
+#include "lab/simulator/simulator.h"
+
+namespace mpdgram::lab {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+struct FleetOptions {
+  std::string_view keys;
+  int peak_video_pps = 180;
+};
+
+/// 15 robots send 200 datagrams per second throughout, and the others from 1 s to 8 s.
+Json simulate_fleet(int robot_count, const FleetOptions& options = {}) {
+  const std::string text = fmt::format(R"(
+    duration_s = 10
+    warmup_s = 3
+    robots = {0}
+    gateway_capacity_pps = 5500
+    group = [{{robots = [0, 1], driven = true}}]
+    path = [{{name = "a", delay_ms = [10, 20]}}, {{name = "b", delay_ms = [20, 30]}}]
+    traffic = [
+      {{name = "control", priority = "high", rate_pps = 20, robots = [0, 15]}},
+      {{name = "video", priority = "low", rate_pps = 180, burst = 6, robots = [0, 15]}},
+      {{priority = "high", rate_pps = 20, robots = [15, {0}], start_s = 1, stop_s = 8}},
+      {{priority = "low", rate_pps = {1}, burst = 6, robots = [15, {0}], start_s = 1, stop_s = 8}},
+    ]
+    {2})",
+                                       robot_count, options.peak_video_pps, options.keys);
+  Json report = simulate_scenario(scenario::parse_scenario(text, "overload.toml").value(),
+                                  {.thread_count = 1})
+                    .value();
+  EXPECT_EQ(count_violations(report), 0) << format_summary(report);
+  return report;
+}
+
+/// Returns the mean of the timeline's `key` per second.
+double get_rate(const Json& report, const char* key, int start_s, int end_s) {
+  double count = 0;
+  for (int index = 10 * start_s; index < 10 * end_s; ++index) {
+    count += report["timeline"][index][key].get<double>();
+  }
+  return count / (end_s - start_s);
+}
+
+TEST(GatewayLoadTest, KeepsGoodputControlTrafficAndDrivenRobotsAndRecoversWithinOneSecond) {
+  const double peak_goodput = get_rate(simulate_fleet(26), "delivered", 3, 8);
+  ASSERT_GT(peak_goodput, 4000);
+  for (const auto& [load, min_goodput_ratio] : {std::pair{2, 0.9}, std::pair{5, 0.75}}) {
+    SCOPED_TRACE(load);
+    Json report = simulate_fleet(static_cast<int>(load * peak_goodput / 200));
+    EXPECT_GE(get_rate(report, "delivered", 3, 8), min_goodput_ratio * peak_goodput);
+    EXPECT_GE(report["traffic"]["control"]["on_time_ratio"], 0.99);
+    EXPECT_GE(report["groups"][0]["on_time_ratio"], 0.99);
+    EXPECT_GE(get_rate(report, "delivered", 9, 10), 0.99 * get_rate(report, "offered", 9, 10));
+  }
+}
+
+TEST(GatewayLoadTest, DegradesVideoEvenlyAndMovesNobodyIfNoGatewayHasRoom) {
+  Json report = simulate_fleet(
+      100, {.keys = "gateways = 2\nevent = [{at_s = 2, gateway = 0, robots = [1, 100]},\n"
+                    "{at_s = 8, gateway = 0, robots = [1, 100]}]"});
+  EXPECT_LT(report["events"][0]["on_time_ratio"], 0.7);
+  EXPECT_GE(report["events"][0]["jain_index"], 0.99);
+  EXPECT_EQ(report["events"][1]["affected_robots"], report["events"][0]["affected_robots"]);
+}
+
+TEST(GatewayLoadTest, FloodingRobotDoesNotHurtTheOthers) {
+  Json report = simulate_fleet(16, {.peak_video_pps = 20'000});
+  EXPECT_GE(report["traffic"]["control"]["on_time_ratio"], 0.99);
+  EXPECT_GE(report["traffic"]["video"]["on_time_ratio"], 0.99);
+}
+
+TEST(GatewayLoadTest, SlowGatewayShedsRobotsToOneWithRoom) {
+  Json report = simulate_fleet(40, {R"(gateways = 2
+    event = [{at_s = 0, gateway = 0, capacity_pps = 2500},
+             {at_s = 0, gateway = 1, capacity_pps = 20000}])"});
+  EXPECT_LT(get_rate(report, "delivered", 1, 2), 0.95 * get_rate(report, "offered", 1, 2));
+  EXPECT_GE(get_rate(report, "delivered", 7, 8), 0.99 * get_rate(report, "offered", 7, 8));
+}
+
+TEST(GatewayLoadTest, StallIsNoOverload) {
+  Json report = simulate_fleet(16, {R"(event = [
+    {at_s = 0, gateway = 0, capacity_pps = 8000},
+    {at_s = 4, until_s = 4.08, gateway = 0, action = "pause"},
+    {at_s = 5, until_s = 5.08, gateway = 0, action = "pause"}])"});
+  EXPECT_EQ(report["refused"], 0);
+  EXPECT_GE(report["on_time_ratio"], 0.99);
+}
+
+}  // namespace
+}  // namespace mpdgram::lab
