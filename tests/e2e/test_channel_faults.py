@@ -135,3 +135,28 @@ def test_application_on_another_host_moves_replies_and_exits(fleet, network, tmp
     delivered_count = gateway.get_status()["datagrams"]["delivered"]
     send_until_dropped(client, address, gateway, "unconfirmed")  # ICMP errors are rate-limited.
     assert gateway.get_status()["datagrams"]["delivered"] == delivered_count
+
+
+def test_name_of_both_loopback_addresses_accepts_bare_replies(fleet, network, tmp_path):
+    host = network.gateway
+    (tmp_path / "hosts").write_text("::1 localhost\n127.0.0.1 localhost\n")
+    host.run_script(f"mount --bind {tmp_path / 'hosts'} /etc/hosts")
+    with host.enter_network():
+        server, client = fleet.open_application("::", 6000), fleet.open_application()
+    key, address = fleet.authorize_robot("r1"), "127.0.0.1:5000"
+    gateway = fleet.start_gateway("--channel=id=1,forward=localhost:6000", prefix=host.prefix)
+    fleet.start_robot(key, [gateway], f"--channel=id=1,listen={address}", prefix=host.prefix)
+
+    reply_address = send_until_received(client, address, server, b"request")
+    send_until_received(server, reply_address, client, b"reply")
+
+
+def test_operator_stops_and_resumes_for_a_stalled_console(fleet):
+    key = fleet.authorize_operator("alice")
+    link, console = fleet.start_link(), fleet.open_application()
+    channel = f"--channel=id=1,forward={console.address}"
+    operator = fleet.start_operator(key, "r1", link.gateways, channel)
+    send_until_received(link.client, link.robot_address, console, b"before")
+
+    send_until_dropped(link.client, link.robot_address, operator, "application_stalled")
+    send_until_received(link.client, link.robot_address, console, b"after")

@@ -36,18 +36,29 @@ Result<std::string> validate_remote_address(std::string_view text) {
   });
 }
 
-Result<SocketAddress> resolve_forward_address(std::string_view text) {
-  auto address = validate_remote_address(text).and_then(io::resolve_address);
+/// On a gateway, only IPv4 loopback has a source address for each robot.
+Result<SocketAddress> resolve_preferring_ipv4_loopback(std::string_view text) {
+  return io::resolve_addresses(text).map([](const std::vector<SocketAddress>& addresses) {
+    return std::ranges::max(addresses, {}, [](const SocketAddress& address) {
+      return address.family == AddressFamily::ipv4 && io::is_loopback(address);
+    });
+  });
+}
+
+using AddressResolver = Result<SocketAddress> (*)(std::string_view);
+
+Result<SocketAddress> resolve_forward_address(std::string_view text, AddressResolver resolve) {
+  auto address = validate_remote_address(text).and_then(resolve);
   if (address && io::is_wildcard(*address)) {
     return make_error("{:?}: a wildcard address is not a destination; use 127.0.0.1", text);
   }
   return address;
 }
 
-SettingHandler store_forward(ChannelConfig& channel) {
-  return store_value(channel.forward, [&channel](std::string_view text) {
+SettingHandler store_forward(ChannelConfig& channel, AddressResolver resolve) {
+  return store_value(channel.forward, [&channel, resolve](std::string_view text) {
     channel.forward_host = parse_socket_address(text) ? "" : text;
-    return resolve_forward_address(text);
+    return resolve_forward_address(text, resolve);
   });
 }
 
@@ -163,7 +174,7 @@ SettingHandler store_gateway_channel(std::vector<ChannelConfig>& channels) {
   return [&channels](const Setting& setting) {
     ChannelConfig channel;
     const SettingSpecs specs{
-        {"forward", required, store_forward(channel)},
+        {"forward", required, store_forward(channel, resolve_preferring_ipv4_loopback)},
         {"source_network", optional, store_value(channel.source_network, parse_source_network)}};
     return parse_channel(setting, specs, channel, channels).map([&] {
       channels.push_back(channel);
@@ -175,7 +186,7 @@ SettingHandler store_client_channel(std::vector<ChannelConfig>& channels) {
   return [&channels](const Setting& setting) {
     ChannelConfig channel;
     const SettingSpecs specs{{"listen", optional, store_value(channel.listen, io::resolve_address)},
-                             {"forward", optional, store_forward(channel)}};
+                             {"forward", optional, store_forward(channel, io::resolve_address)}};
     return parse_channel(setting, specs, channel, channels).map([&] {
       channels.push_back(channel);
     });
