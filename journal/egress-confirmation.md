@@ -31,13 +31,15 @@ read. The third, `unknown`, writes no record.
 A stall is judged by the age of the backlog, not by a queue that stands still, because a slow reader makes
 progress and still reads old commands. 20 commands were read late in the 3 s stall, instead of 256.
 
-Two first versions were wrong:
+Three first versions were wrong:
 
 - The stall rule also cut off programs that open a large buffer and read it only at their end, which several
   existing test scripts do. A raised `SO_RCVBUF` now exempts a socket until its first read. The price is that such
   an application can read old datagrams at its start.
 - One gap notice spanned a whole stall. `tools/promise_check` found 13 sequence numbers that were in that gap and
   also delivered or reported on another channel. The gaps are now exact.
+- An unread gap notice counted as a stall, so an application that read once a second could get notices only.
+  Two guesses at the cause, both about other notices, changed nothing. Only datagrams start the timeout now.
 
 ## Cost
 

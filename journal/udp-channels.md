@@ -69,7 +69,8 @@ datagram has followed for 0.5 ms, but only on a channel that has carried a burst
 spaced commands wait for nothing. A refusal also covers what follows within 3 ms. The two changes were not
 measured separately. Parsing the RTP marker bit was not tried: it would not help other formats.
 
-ffmpeg sent 480 frames at 3 Mbit/s through a 6 s drop to 2.5 Mbit/s; two alternating runs each:
+ffmpeg sent 480 frames at 3 Mbit/s through a 6 s drop to 2.5 Mbit/s; two alternating runs each, both with
+the sender of 0.1.0:
 
 | | Partial frames | Absent frames |
 | --- | --- | --- |

@@ -174,6 +174,17 @@ TEST_F(UdpChannelTest, StopsDuringStallAndReportsGapAfterwards) {
   EXPECT_EQ(list_dispositions().back(), Disposition::delivered);
 }
 
+TEST_F(UdpChannelTest, UnreadNoticesAreNoStall) {
+  config.has_header = true;
+  lifetime = kDefaultLifetime;
+  open_channel();
+  write_channel("late", -1ns);
+  ports.handle_event({.detail = Connected{}}, "r1");
+  std::this_thread::sleep_for(100ms);
+  write_channel("fresh");
+  EXPECT_THAT(list_dispositions(), ElementsAre(Disposition::dropped, Disposition::delivered));
+}
+
 class ClosedPortTest : public UdpChannelTest, public testing::WithParamInterface<bool> {};
 
 TEST_P(ClosedPortTest, DatagramsAreGapsUntilApplicationReturns) {
@@ -334,6 +345,12 @@ TEST(ConsumerQueueTest, MeasuresDelayOfSlowReaderButNotOfBusyOne) {
   }
   EXPECT_GE(slow.get_delay(), 500ms);
   EXPECT_LE(busy.get_delay(), 10ms);
+}
+
+TEST(ConsumerQueueTest, NoticesAndOtherSendersCauseNoDelay) {
+  ConsumerQueue queue{kStart, {.queue_size = 832}};
+  queue.handle_sample(kStart + 1s, {.queue_size = 832});
+  EXPECT_EQ(queue.get_delay(), 0s);
 }
 
 TEST(ForwardHostTest, LeavesOnlyAddressThatFailsOrIsNoLongerListed) {

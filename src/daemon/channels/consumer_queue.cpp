@@ -25,13 +25,12 @@ void ConsumerQueue::handle_sample(TimePoint now, const SocketSample& sample) {
   while (!backlog_.empty() && backlog_.front().end <= read_size_) {
     backlog_.pop_front();
   }
-  const TimePoint enqueue_time = sent_.datagram_count > 0 ? sample_time_ : now;
+  if (sent_.datagram_count > 0 && sample.queue_size > 0) {
+    backlog_.push_back({sample_time_, read_size_ + sample.queue_size});
+  }
   sample_ = sample;
   sample_time_ = now;
   sent_ = {};
-  if (sample.queue_size > 0 && get_delay() <= kMaxLifetime) {
-    backlog_.push_back({enqueue_time, read_size_ + sample.queue_size});
-  }
 }
 
 void ConsumerQueue::handle_send(const SendSize& size) {

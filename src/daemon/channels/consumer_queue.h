@@ -25,7 +25,7 @@ class ConsumerQueue {
 
   /// Returns true if `size` can be sent without a new sample.
   [[nodiscard]] bool has_capacity(const SendSize& size) const;
-  /// Returns the age of the oldest unread datagram, as of the latest sample.
+  /// Returns the age of the oldest unread datagram from handle_send, as of the latest sample.
   [[nodiscard]] Duration get_delay() const {
     return backlog_.empty() ? Duration::zero() : sample_time_ - backlog_.front().time;
   }

@@ -112,6 +112,12 @@ void EgressTracker::handle_send(TimePoint send_time, EgressFlow& flow, const Sen
   next_timeout_ = std::min(next_timeout_, send_time + kSampleInterval);
 }
 
+void EgressTracker::prepare_notice(TimePoint now, const EgressFlow& flow) {
+  if (flow.socket && !flow.socket->is_closed) {
+    sample_socket(now, *flow.socket);
+  }
+}
+
 void EgressTracker::handle_icmp_error(TimePoint now, EgressFlow& flow) {
   flow.error_time = now;
   std::erase_if(error_times_, [&](const auto& entry) {
@@ -163,7 +169,7 @@ void EgressTracker::handle_timeout(TimePoint now) {
   }
   std::erase_if(active_sockets_, [&](const std::shared_ptr<ObservedSocket>& socket) {
     sample_socket(now, *socket);
-    socket->is_active = !socket->is_closed && socket->queue.get_sample().queue_size > 0 &&
+    socket->is_active = !socket->is_closed && socket->queue.get_delay() > 0s &&
                         socket->queue.get_delay() <= kMaxLifetime;
     return !socket->is_active;
   });

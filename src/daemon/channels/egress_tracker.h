@@ -55,6 +55,8 @@ class EgressTracker {
   /// Follows a send that check_send has allowed. Settles and counts `deliveries` later.
   void handle_send(TimePoint send_time, EgressFlow& flow, const SendSize& size,
                    std::span<const Delivery> deliveries);
+  /// Precedes the send of a notice, which could otherwise hide that the queue was emptied.
+  void prepare_notice(TimePoint now, const EgressFlow& flow);
   void handle_icmp_error(TimePoint now, EgressFlow& flow);
   /// Must precede the destruction of `flow`.
   void remove_flow(EgressFlow& flow);

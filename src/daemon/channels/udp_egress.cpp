@@ -111,11 +111,12 @@ void UdpEgress::handle_drop(const Delivery& delivery, ChannelDropReason reason) 
 }
 
 void UdpEgress::write_pending_gaps(TimePoint now) {
-  const SendSize size{1, kFixedHeaderSize + context_.peer_name.size()};
-  for (std::size_t count = std::min(pending_gaps_.size(), kMaxGapBurstSize);
-       count > 0 && !context_.tracker.check_send(now, *flow_, size, kDefaultLifetime); --count) {
+  const std::size_t notice_size = kFixedHeaderSize + context_.peer_name.size();
+  for (std::size_t count = 1; count <= kMaxGapBurstSize && !pending_gaps_.empty(); ++count) {
+    if (context_.tracker.check_send(now, *flow_, {count, count * notice_size}, kDefaultLifetime)) {
+      return;
+    }
     write_oldest_gap();
-    context_.tracker.handle_send(now, *flow_, size, {});
   }
 }
 
@@ -137,6 +138,7 @@ void UdpEgress::write_notice(const HeaderRecord& record) {
   if (!config_.has_header || !flow_) {
     return;
   }
+  context_.tracker.prepare_notice(io::read_host_time(), *flow_);
   const Payload notice =
       context_.encoder.encode_record(record, config_.send_options.channel, context_.peer_name);
   if (send_datagrams({&notice, 1}) != 0) {
