@@ -1,7 +1,9 @@
 #include "lab/simulator/search.h"
 
 #include <algorithm>
+#include <cmath>
 #include <mutex>
+#include <tuple>
 
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
@@ -20,6 +22,16 @@ using Json = nlohmann::ordered_json;
 /// direction of one robot is enough to miss it.
 constexpr double kMinRecoveredRatio = 0.99;
 constexpr std::ptrdiff_t kIntervalsPerSecond = 10;
+
+/// The guarantee is a mean. Misses come in groups, such as a frame, so their count has about
+/// kMissGroupSize times the variance of independent ones.
+constexpr double kGuaranteedMissRatio = 0.01;
+constexpr double kMissGroupSize = 10;
+constexpr double kMaxStandardDeviations = 3;
+
+DeliveryCounts read_counts(const Json& object) {
+  return {object.at("offered"), object.at("delivered")};
+}
 
 std::string describe_failure(const Json& report, bool is_recovery_expected) {
   if (const Json& examples = report.at("violation_examples"); !examples.empty()) {
@@ -41,6 +53,16 @@ std::string describe_failure(const Json& report, bool is_recovery_expected) {
 
 }  // namespace
 
+std::string check_on_time_ratio(std::string_view phase_name, const DeliveryCounts& counts) {
+  const double allowed_count = kGuaranteedMissRatio * counts.offered;
+  const double margin = kMaxStandardDeviations * std::sqrt(kMissGroupSize * allowed_count);
+  if (counts.offered - counts.delivered <= allowed_count + margin) {
+    return {};
+  }
+  return fmt::format("under 99% on time ({}): {} of {} datagrams were delivered", phase_name,
+                     counts.delivered, counts.offered);
+}
+
 SearchResult simulate_generated_scenario(std::uint64_t seed) {
   const GeneratedScenario generated = generate_scenario(seed);
   const Result<Json> report =
@@ -51,8 +73,20 @@ SearchResult simulate_generated_scenario(std::uint64_t seed) {
   if (!report) {
     return {.seed = seed, .failure = report.error().message};
   }
-  return {seed, report->at("offered"), report->at("delivered"),
-          describe_failure(*report, generated.is_recovery_expected)};
+  SearchResult result{.seed = seed,
+                      .datagrams = read_counts(*report),
+                      .failure = describe_failure(*report, generated.is_recovery_expected)};
+  const auto get_algorithms = [](const TransportPolicy& policy) {
+    return std::tuple{policy.scheduler, policy.congestion, policy.reorder};
+  };
+  if (get_algorithms(generated.policy) == get_algorithms({})) {
+    result.steady = read_counts(report->at("promise").at("steady"));
+    result.failover = read_counts(report->at("promise").at("failover"));
+  }
+  if (result.failure.empty()) {
+    result.failure = check_on_time_ratio("steady", result.steady);
+  }
+  return result;
 }
 
 void search_scenarios(const SearchOptions& options,

@@ -4,14 +4,27 @@
 #include <cstdint>
 #include <functional>
 #include <string>
+#include <string_view>
 
 namespace mpdgram::lab {
+
+struct DeliveryCounts {
+  std::uint64_t offered = 0;
+  std::uint64_t delivered = 0;
+
+  DeliveryCounts& operator+=(const DeliveryCounts& other) {
+    offered += other.offered;
+    delivered += other.delivered;
+    return *this;
+  }
+};
 
 /// The result of simulating generate_scenario(seed).
 struct SearchResult {
   std::uint64_t seed = 0;
-  std::uint64_t offered_count = 0;
-  std::uint64_t delivered_count = 0;
+  DeliveryCounts datagrams;
+  DeliveryCounts steady;    ///< What the on-time guarantee covers, like `failover`.
+  DeliveryCounts failover;  ///< Guaranteed only as a mean over scenarios, so not part of `failure`.
   /// Empty unless a guarantee was violated, the run failed, or traffic did not recover.
   std::string failure;
 };
@@ -21,6 +34,11 @@ struct SearchOptions {
   std::uint64_t scenario_count = 1000;
   std::size_t thread_count = 0;  ///< 0: one per processor.
 };
+
+/// Describes how `counts`, of the phase `phase_name`, are below 99% by more than chance explains.
+/// Returns an empty string if they are not.
+[[nodiscard]] std::string check_on_time_ratio(std::string_view phase_name,
+                                              const DeliveryCounts& counts);
 
 [[nodiscard]] SearchResult simulate_generated_scenario(std::uint64_t seed);
 

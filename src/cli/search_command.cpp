@@ -27,20 +27,32 @@ int run_search(const SearchArguments& arguments) {
   std::uint64_t completed_count = 0;
   std::set<std::uint64_t> failed_seeds;
   lab::search_scenarios(options, [&](const lab::SearchResult& result) {
-    total.offered_count += result.offered_count;
-    total.delivered_count += result.delivered_count;
+    total.datagrams += result.datagrams;
+    total.steady += result.steady;
+    total.failover += result.failover;
     if (!result.failure.empty()) {
       failed_seeds.insert(result.seed);
       fmt::print(stderr, "seed {}: {}\n", result.seed, result.failure);
     }
+    if (const auto warning = lab::check_on_time_ratio("failover", result.failover);
+        !warning.empty()) {
+      fmt::print(stderr, "seed {}: warning: {}\n", result.seed, warning);
+    }
     ++completed_count;
     if (completed_count % kProgressInterval == 0 || completed_count == options.scenario_count) {
       fmt::print(stderr, "{} scenarios, {} failed; {} of {} datagrams delivered\n", completed_count,
-                 failed_seeds.size(), total.delivered_count, total.offered_count);
+                 failed_seeds.size(), total.datagrams.delivered, total.datagrams.offered);
     }
   });
+  fmt::print(stderr, "under the on-time guarantee: {} of {}, and {} of {} in failovers\n",
+             total.steady.delivered, total.steady.offered, total.failover.delivered,
+             total.failover.offered);
   if (failed_seeds.empty()) {
-    return kExitSuccess;
+    std::string failure = lab::check_on_time_ratio("steady", total.steady);
+    if (failure.empty()) {
+      failure = lab::check_on_time_ratio("failover", total.failover);
+    }
+    return failure.empty() ? kExitSuccess : report_error({failure}, kExitFailure);
   }
   fmt::print("{}", lab::generate_scenario(*failed_seeds.begin()).text);
   return kExitFailure;

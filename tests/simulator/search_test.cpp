@@ -23,6 +23,13 @@ TEST(ScenarioGeneratorTest, WritesValidScenariosWithEveryKindOfFault) {
   EXPECT_EQ(kinds.size(), static_cast<std::size_t>(scenario::EventKind::drain) + 1);
 }
 
+TEST(OnTimeGuaranteeTest, AllowsForChanceInProportionToTheSampleSize) {
+  EXPECT_EQ(check_on_time_ratio("steady", {100'000, 99'000}), "");
+  EXPECT_NE(check_on_time_ratio("steady", {100'000, 98'500}), "");
+  EXPECT_EQ(check_on_time_ratio("steady", {1000, 975}), "");
+  EXPECT_NE(check_on_time_ratio("steady", {1000, 950}), "");
+}
+
 constexpr std::uint64_t kSliceSize = 25;
 
 /// The parameter is the first seed of a slice.
@@ -31,14 +38,17 @@ INSTANTIATE_TEST_SUITE_P(Seeds, SearchTest, testing::Range<std::uint64_t>(0, 300
 
 TEST_P(SearchTest, FindsNoFailure) {
   std::set<std::uint64_t> seeds;
-  std::uint64_t delivered_count = 0;
+  SearchResult total;
   search_scenarios({GetParam(), kSliceSize, 2}, [&](const SearchResult& result) {
     EXPECT_EQ(result.failure, "") << "mpdgram search --print --seed " << result.seed;
     seeds.insert(result.seed);
-    delivered_count += result.delivered_count;
+    total.steady += result.steady;
+    total.failover += result.failover;
   });
   EXPECT_EQ(seeds.size(), kSliceSize);
-  EXPECT_GT(delivered_count, 1000);
+  EXPECT_GT(total.steady.offered, 10'000);
+  EXPECT_EQ(check_on_time_ratio("steady", total.steady), "");
+  EXPECT_EQ(check_on_time_ratio("failover", total.failover), "");
 }
 
 }  // namespace
