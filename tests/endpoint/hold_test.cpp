@@ -34,6 +34,13 @@ TEST(HoldQueueTest, UrgentBatchReleasesOnlyItsOwnChannelsPredecessors) {
   EXPECT_THAT(pop_due_ids(queue, kNever), ElementsAre(0U));
 }
 
+TEST(HoldQueueTest, BatchIsDueEarlierByItsTransmissionTime) {
+  HoldQueue queue;
+  queue.push_batch({}, 0, kHeldBatch, {.lifetime = 150ms}, 40ms);
+  EXPECT_THAT(pop_due_ids(queue, TimePoint{109ms}), IsEmpty());
+  EXPECT_THAT(pop_due_ids(queue, TimePoint{110ms}), ElementsAre(0U));
+}
+
 TEST(HoldQueueTest, OldestBatchIsDueBeyondCapacity) {
   HoldQueue queue;
   for (SendId id = 0; id <= HoldQueue::kCapacity; id += 2) {

@@ -189,6 +189,9 @@ void Connector::open_standby(TimePoint now, const SessionSetup& setup) {
   if (cause_ != SearchCause::silence) {
     search_.stop();
   }
+  if (const Session* current = sessions_.find_session(current_id_)) {
+    previous_rate_ = current->get_connection().get_transfer().get_send_rate(now);
+  }
   Session& session = sessions_.create_session(now, setup);
   for (const auto& [path_id, path] : paths_) {
     apply_path(now, session, path_id, path);

@@ -37,6 +37,8 @@ class Connector {
   [[nodiscard]] bool is_moving() const;
   /// Returns the shortest round-trip time of the newest session.
   [[nodiscard]] Duration get_expected_rtt() const { return expected_rtt_; }
+  /// Returns the send rate at the start of the latest move.
+  [[nodiscard]] SendRate get_previous_rate() const { return previous_rate_; }
   [[nodiscard]] const GatewayTable& get_gateways() const { return search_.get_gateways(); }
   [[nodiscard]] Epoch get_latest_epoch() const { return search_.get_latest_epoch(); }
 
@@ -65,6 +67,7 @@ class Connector {
   PeerId latest_gateway_{};
   TimePoint latest_open_time_;
   Duration expected_rtt_{};
+  SendRate previous_rate_;
   MovePolicy policy_;
   Handover handover_;
   GatewaySearch search_;

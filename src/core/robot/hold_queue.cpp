@@ -4,9 +4,11 @@
 
 namespace mpdgram::endpoint {
 
-void HoldQueue::push_batch(TimePoint now, SendId first_send_id, Batch batch, SendOptions options) {
+void HoldQueue::push_batch(TimePoint now, SendId first_send_id, Batch batch, SendOptions options,
+                           Duration transmission_time) {
   options.capture_time = options.capture_time.value_or(now);
-  HeldBatch held{first_send_id, options};
+  HeldBatch held{first_send_id, options,
+                 *options.capture_time + options.lifetime - transmission_time};
   for (const Payload payload : batch) {
     held.payloads.emplace_back(payload.begin(), payload.end());
   }
@@ -16,7 +18,7 @@ void HoldQueue::push_batch(TimePoint now, SendId first_send_id, Batch batch, Sen
 
 std::optional<HeldBatch> HoldQueue::pop_due_batch(TimePoint horizon) {
   const auto due = std::ranges::find_if(batches_, [&](const HeldBatch& batch) {
-    return datagram_count_ > kCapacity || batch.get_deadline() <= horizon;
+    return datagram_count_ > kCapacity || batch.deadline <= horizon;
   });
   if (due == batches_.end()) {
     return std::nullopt;
@@ -31,7 +33,7 @@ std::optional<HeldBatch> HoldQueue::pop_due_batch(TimePoint horizon) {
 }
 
 TimePoint HoldQueue::get_earliest_deadline() const {
-  return std::ranges::min_element(batches_, {}, &HeldBatch::get_deadline)->get_deadline();
+  return std::ranges::min_element(batches_, {}, &HeldBatch::deadline)->deadline;
 }
 
 }  // namespace mpdgram::endpoint

@@ -11,9 +11,9 @@ namespace mpdgram::endpoint {
 struct HeldBatch {
   SendId first_send_id{};
   SendOptions options;  ///< Has a capture time.
+  /// The deadline of the first datagram, which leaves the others their time on the link.
+  TimePoint deadline;
   std::vector<std::vector<std::byte>> payloads;
-
-  [[nodiscard]] TimePoint get_deadline() const { return *options.capture_time + options.lifetime; }
 };
 
 /// The batches that a robot has accepted while it changes gateways, and not yet given to a session.
@@ -22,7 +22,8 @@ class HoldQueue {
   /// Beyond this many datagrams, the oldest batch is due.
   static constexpr std::size_t kCapacity = kMaxBatchSize;
 
-  void push_batch(TimePoint now, SendId first_send_id, Batch batch, SendOptions options);
+  void push_batch(TimePoint now, SendId first_send_id, Batch batch, SendOptions options,
+                  Duration transmission_time = {});
   /// Returns the next batch to release so that none with a deadline up to `horizon` remains. The
   /// batches of one channel keep their order.
   [[nodiscard]] std::optional<HeldBatch> pop_due_batch(TimePoint horizon);

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/duration_math.h"
 #include "core/endpoint/basic_core.h"
 #include "core/robot/connector.h"
 #include "core/robot/hold_queue.h"
@@ -55,7 +56,7 @@ class RobotCoreImpl final : public BasicCore<RobotCore> {
       return send_to(now, destination_, batch, options);
     }
     const SendId first_send_id = destination_.allocate_send_ids(batch.size());
-    held_.push_batch(now, first_send_id, batch, options);
+    held_.push_batch(now, first_send_id, batch, options, estimate_transmission_time(batch));
     release_batches(now);
     return first_send_id;
   }
@@ -160,6 +161,16 @@ class RobotCoreImpl final : public BasicCore<RobotCore> {
 
   [[nodiscard]] Duration get_transit_time() const {
     return connector_.get_expected_rtt() + kReleaseMargin;
+  }
+
+  /// A new connection does not know its paths' capacities yet, so this assumes half the old rate.
+  [[nodiscard]] Duration estimate_transmission_time(Batch batch) const {
+    double bit_count = 0;
+    for (const Payload payload : batch) {
+      bit_count += 8 * static_cast<double>(payload.size());
+    }
+    const double rate = static_cast<double>(connector_.get_previous_rate().bits_per_second) / 2;
+    return rate > 0 ? scale_duration(std::chrono::seconds{1}, bit_count / rate) : Duration{};
   }
 
   void update_state(TimePoint now) {
