@@ -27,9 +27,14 @@ using Payload = std::span<const std::byte>;
 /// Datagrams that are admitted together or not at all, such as the slices of a video frame.
 using Batch = std::span<const Payload>;
 
-/// No path carries more. ConnectionStatistics::max_payload_size has the current limit.
+/// No packet carries more. ConnectionStatistics::max_payload_size has the current limit.
 inline constexpr std::size_t kMaxPayloadSize = 1400;
+/// The largest payload: 256 KiB, and 64 bytes for the header of a relay. A payload that exceeds one
+/// packet is a message. It travels in fragments, and is one datagram in every other respect.
+inline constexpr std::size_t kMaxMessageSize = 256 * 1024 + 64;
+/// The most datagrams in one batch, and the most bytes in all of their payloads.
 inline constexpr std::size_t kMaxBatchSize = 1024;
+inline constexpr std::size_t kMaxBatchBytes = std::size_t{2} << 20U;
 inline constexpr Duration kDefaultLifetime = std::chrono::milliseconds{150};
 inline constexpr Duration kMinLifetime = std::chrono::milliseconds{1};
 inline constexpr Duration kMaxLifetime = std::chrono::seconds{2};
@@ -53,7 +58,7 @@ enum class RefusalReason : std::uint8_t {
   no_usable_path,    ///< Every path is down, silent or has priority 0.
   paths_too_slow,    ///< On no path could the receiver prove the datagram to be on time.
   expired,           ///< The lifetime ended before transmission.
-  too_large,         ///< A payload exceeds the current payload limit.
+  too_large,         ///< A payload exceeds kMaxMessageSize, or the batch kMaxBatchBytes.
   invalid_argument,  ///< The batch size, lifetime, priority, capture time or peer is invalid.
   not_lease_holder,  ///< For a Client: the robot's lease does not let this daemon command it.
 };
@@ -81,6 +86,11 @@ struct Datagram {
   Duration remaining_lifetime{};
   /// Valid until the next call of receive on the same endpoint.
   Payload payload;
+  Priority priority = Priority::normal;
+  /// Whether the datagram was the first and the last of its batch. Other datagrams of the same
+  /// `priority` never come between those two.
+  bool starts_batch = true;
+  bool ends_batch = true;
 };
 
 [[nodiscard]] std::string_view to_string(Priority priority);

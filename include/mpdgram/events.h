@@ -102,8 +102,18 @@ struct LeaseChange {
   friend bool operator==(const LeaseChange&, const LeaseChange&) = default;
 };
 
+/// The `count` datagrams from `first_send_id` were probably lost or late. A hint comes about one
+/// round trip after the transmission, and at most once per datagram. It is not an outcome: it can
+/// be wrong, and each datagram still has its OutcomeReport, before or after the hint.
+struct LossHint {
+  SendId first_send_id = 0;
+  std::uint64_t count = 0;
+  SequenceNumber first_sequence = 0;
+  friend bool operator==(const LossHint&, const LossHint&) = default;
+};
+
 using EventDetail = std::variant<Connected, Reset, Rejected, Reachability, Gap, OutcomeReport,
-                                 Writable, PathTable, LeaseChange>;
+                                 Writable, PathTable, LeaseChange, LossHint>;
 
 /// A notification about the connection with `epoch` to `peer`.
 struct Event {

@@ -14,9 +14,13 @@
 #define MPDGRAM_KEY_SIZE 32
 /// The size of a public key in base64, with the terminating null character.
 #define MPDGRAM_KEY_TEXT_SIZE 45
-/// No path carries more. mpdgram_connection_statistics has the current limit.
+/// No packet carries more. mpdgram_connection_statistics has the current limit.
 #define MPDGRAM_MAX_PAYLOAD_SIZE 1400
+/// The largest payload. One that exceeds a packet is split, and delivered whole or not at all.
+#define MPDGRAM_MAX_MESSAGE_SIZE 262208
+/// The most datagrams in one batch, and the most bytes in all of their payloads.
 #define MPDGRAM_MAX_BATCH_SIZE 1024
+#define MPDGRAM_MAX_BATCH_BYTES 2097152
 #define MPDGRAM_DEFAULT_LIFETIME_NS INT64_C(150000000)
 #define MPDGRAM_DEFAULT_PATH_PRIORITY 3
 #define MPDGRAM_DEFAULT_MAX_CONNECTIONS 4096
@@ -141,6 +145,7 @@ enum {
   MPDGRAM_EVENT_WRITABLE,      ///< The windows have room again after a would-block refusal.
   MPDGRAM_EVENT_PATH_TABLE,    ///< The path state that both ends agree on has changed.
   MPDGRAM_EVENT_LEASE_CHANGE,  ///< For a client: the holder of a robot's lease has changed.
+  MPDGRAM_EVENT_LOSS_HINT,     ///< Sent datagrams were probably lost or late. Not an outcome.
 };
 
 /// Initially the index into `gateways` or `robots`. Later peers get the following values.
@@ -302,11 +307,12 @@ typedef struct mpdgram_datagram {
   int64_t age_bound_ns;           ///< An upper bound on the time since capture.
   int64_t remaining_lifetime_ns;  ///< A lower bound on the time until the deadline.
   mpdgram_payload payload;        ///< Valid until the next mpdgram_receive on the endpoint.
+  mpdgram_priority priority;
+  bool starts_batch;  ///< The datagram was the first of its batch.
+  bool ends_batch;    ///< The datagram was the last of its batch.
 } mpdgram_datagram;
-#define MPDGRAM_DATAGRAM_INIT                               \
-  {                                                         \
-    sizeof(mpdgram_datagram), 0, 0, 0, 0, 0, 0, { NULL, 0 } \
-  }
+#define MPDGRAM_DATAGRAM_INIT \
+  { sizeof(mpdgram_datagram), 0, 0, 0, 0, 0, 0, {NULL, 0}, 0, false, false }
 
 typedef struct mpdgram_subflow {
   uint16_t subflow_id;
@@ -333,9 +339,9 @@ typedef struct mpdgram_event {
   mpdgram_event_type type;
   mpdgram_peer_id peer;
   uint64_t epoch;
-  uint64_t count;                             ///< GAP and OUTCOME: the number of datagrams.
-  uint64_t first_sequence;                    ///< GAP, and OUTCOME unless refused.
-  uint64_t first_send_id;                     ///< OUTCOME.
+  uint64_t count;                             ///< GAP, OUTCOME, LOSS_HINT: how many datagrams.
+  uint64_t first_sequence;                    ///< GAP, LOSS_HINT, and OUTCOME unless refused.
+  uint64_t first_send_id;                     ///< OUTCOME and LOSS_HINT.
   mpdgram_outcome outcome;                    ///< OUTCOME.
   mpdgram_refusal_reason refusal_reason;      ///< OUTCOME if refused.
   mpdgram_reset_reason reset_reason;          ///< RESET.

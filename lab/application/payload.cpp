@@ -1,8 +1,9 @@
 #include "lab/application/payload.h"
 
 #include <algorithm>
-#include <array>
 #include <cstring>
+
+#include <boost/container/small_vector.hpp>
 
 #include "lab/application/keyed_draw.h"
 
@@ -51,8 +52,7 @@ void write_payload(const DatagramId& id, std::uint32_t flow, std::span<std::byte
 
 std::optional<DatagramId> verify_payload(Payload payload, ChannelId channel,
                                          std::span<const scenario::Traffic> flows) {
-  if (payload.size() < kMinTestPayloadSize || payload.size() > kMaxPayloadSize ||
-      channel >= flows.size()) {
+  if (payload.size() < kMinTestPayloadSize || channel >= flows.size()) {
     return std::nullopt;
   }
   PayloadHeader header{};
@@ -64,8 +64,9 @@ std::optional<DatagramId> verify_payload(Payload payload, ChannelId channel,
   if (payload.size() != get_payload_size(id, flows[channel])) {
     return std::nullopt;
   }
-  std::array<std::byte, kMaxPayloadSize> expected;
-  write_payload(id, channel, std::span{expected}.first(payload.size()));
+  boost::container::small_vector<std::byte, kMaxPayloadSize> expected(
+      payload.size(), boost::container::default_init);
+  write_payload(id, channel, {expected.data(), expected.size()});
   if (std::memcmp(payload.data(), expected.data(), payload.size()) != 0) {
     return std::nullopt;
   }

@@ -2,8 +2,21 @@
 
 #include "core/wire/multipath_options.h"
 #include "core/wire/packet.h"
+#include "core/wire/transfer_options.h"
 
 namespace mpdgram::lab {
+namespace {
+
+std::optional<wire::Fragment> find_fragment(const wire::PacketView& packet) {
+  wire::TransferOptions options;
+  wire::OptionReader reader{packet.options};
+  while (const auto option = reader.read_option()) {
+    wire::decode_transfer_option(static_cast<std::uint8_t>(option->type), option->body, options);
+  }
+  return options.datagram ? options.datagram->fragment : std::nullopt;
+}
+
+}  // namespace
 
 void WireTap::observe_packet(std::uint32_t robot, ProcessRole sender_role,
                              std::span<const std::byte> packet) {
@@ -12,11 +25,21 @@ void WireTap::observe_packet(std::uint32_t robot, ProcessRole sender_role,
   if (!sequence) {
     return;
   }
-  TransmissionRecord& range = open_ranges_[{robot, sender_role}];
-  if (range.count > 0 && range.connection_id == view->header.connection_id &&
-      range.first_sequence + range.count == *sequence) {
-    ++range.count;
-    return;
+  auto& [range, next_offset] = senders_[{robot, sender_role}];
+  const auto fragment = find_fragment(*view);
+  const bool continues_message = fragment && next_offset > 0 && fragment->offset >= next_offset;
+  next_offset = fragment ? fragment->offset + packet.size() - wire::kDataPacketOverhead -
+                               wire::kFragmentOverhead
+                         : 0;
+  if (range.count > 0 && range.connection_id == view->header.connection_id) {
+    const SequenceNumber end = range.first_sequence + range.count;
+    if (end == *sequence) {
+      ++range.count;
+      return;
+    }
+    if (continues_message && end == *sequence + 1) {
+      return;
+    }
   }
   if (range.count > 0) {
     recorder_.append_record({{}, robot, range});
@@ -25,10 +48,10 @@ void WireTap::observe_packet(std::uint32_t robot, ProcessRole sender_role,
 }
 
 void WireTap::flush_ranges() {
-  for (const auto& [sender, range] : open_ranges_) {
-    recorder_.append_record({{}, sender.first, range});
+  for (const auto& [sender, state] : senders_) {
+    recorder_.append_record({{}, sender.first, state.open_range});
   }
-  open_ranges_.clear();
+  senders_.clear();
 }
 
 }  // namespace mpdgram::lab

@@ -12,6 +12,7 @@
 namespace mpdgram::lab {
 
 /// Records which datagram sequence numbers enter the network, from the readable packet headers.
+/// A fragment counts as another transmission unless it continues the previous packet's message.
 /// Each thread of an emulator needs its own tap and recorder, with the role `harness`.
 class WireTap {
  public:
@@ -24,8 +25,14 @@ class WireTap {
   void flush_ranges();
 
  private:
+  struct SenderState {
+    TransmissionRecord open_range;
+    /// Where the latest packet ended in its message, or 0 if it was no fragment.
+    std::size_t next_offset = 0;
+  };
+
   Recorder& recorder_;
-  absl::flat_hash_map<std::pair<std::uint32_t, ProcessRole>, TransmissionRecord> open_ranges_;
+  absl::flat_hash_map<std::pair<std::uint32_t, ProcessRole>, SenderState> senders_;
 };
 
 }  // namespace mpdgram::lab

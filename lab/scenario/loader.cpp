@@ -67,7 +67,7 @@ Traffic read_traffic(TableReader& table, const LoadContext& context, const Scena
   traffic.priority = table.read_parsed("priority", parse_priority).value_or(traffic.priority);
   traffic.rate_pps = table.read_number("rate_pps", {0, 100'000}).value_or(traffic.rate_pps);
   traffic.size_bytes =
-      read_count_interval(table, "size_bytes", kMaxPayloadSize, traffic.size_bytes);
+      read_count_interval(table, "size_bytes", kMaxMessageSize, traffic.size_bytes);
   traffic.burst = read_count_interval(table, "burst", kMaxBatchSize, traffic.burst);
   const auto keyframe_interval =
       table.read_duration("keyframe_interval_s", {0.001, kTimeLimitsSeconds.max});

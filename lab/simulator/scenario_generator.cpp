@@ -82,6 +82,13 @@ class FaultScenarioWriter : ScenarioWriter {
       write_interval("size_bytes", 16, 1200);
       return;
     }
+    if (draw_chance(0.25)) {
+      const double max_size = draw_magnitude(kMaxPayloadSize, kMaxMessageSize);
+      write_number("rate_pps", draw_magnitude(1, 1e6 / max_size));
+      write_interval("size_bytes", 16, static_cast<std::uint32_t>(max_size));
+      write_interval("burst", 1, 3);
+      return;
+    }
     write_number("rate_pps", draw_magnitude(1, 600));
     write_interval("size_bytes", 16, kMaxPayloadSize);
     if (draw_chance(0.4)) {

@@ -4,6 +4,7 @@
 
 #include "api/event_log.h"
 #include "api/forwarding_receiver.h"
+#include "api/loss_reporter.h"
 #include "api/standby_view.h"
 #include "core/crypto/aead.h"
 #include "runtime/membership/gateway_list_text.h"
@@ -104,7 +105,7 @@ class EndpointAdapter : public Interface, public ForwardingReceiver, public Even
   bool is_flush_due_ = false;
 };
 
-class RobotAdapter final : public EndpointAdapter<Robot, endpoint::RobotCore> {
+class RobotAdapter final : public EndpointAdapter<Robot, endpoint::RobotCore>, public LossReporter {
  public:
   RobotAdapter(endpoint::RobotCore& core, runtime::PathRegistry& paths,
                std::unique_ptr<runtime::Driver> driver)
@@ -115,6 +116,10 @@ class RobotAdapter final : public EndpointAdapter<Robot, endpoint::RobotCore> {
   }
   [[nodiscard]] SendRate get_send_rate() const override {
     return get_core().get_send_rate(get_time());
+  }
+  void report_loss(Epoch epoch, SequenceNumber first_sequence, std::uint64_t count) override {
+    get_core().report_loss(get_time(), epoch, first_sequence, count);
+    flush();
   }
 
   void set_profile(Profile profile) override {

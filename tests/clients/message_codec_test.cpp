@@ -23,6 +23,7 @@ TEST(MessageCodecTest, PreservesEvents) {
       Gap{5, 6},
       OutcomeReport{1, 2, Outcome::refused, 3, RefusalReason::too_large},
       PathTable{{{1, 2, 3}, {4, 5, 6}}, {{7, address}}},
+      LossHint{4, 5, 6},
       LeaseChange{"alice"}};
   for (const EventDetail& detail : details) {
     const Event event{PeerId{9}, 10, detail};

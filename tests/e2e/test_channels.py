@@ -81,14 +81,10 @@ def test_robot_forwards_commands_to_application_that_never_sends(fleet):
     send_until_received(server, reply_address, actuator, b"stop")
 
 
-def test_oversized_datagram_is_refused_and_not_truncated(link):
-    link.client.send_datagram(bytes(3000), link.robot_address)
-
-    link.robot.wait_for_log("as too_large: one had 3000 bytes")
-    link.robot.wait_for_status(
-        lambda status: status["datagrams"]["refused"] == {"too_large": 1}, "refusal is counted"
-    )
-    assert link.server.receive_payloads() == []
+def test_datagrams_above_the_mtu_arrive_whole(link):
+    for size in (1472, 6000, 65000):
+        payload = bytes(index % 251 for index in range(size))
+        send_until_received(link.client, link.robot_address, link.server, payload)
 
 
 @pytest.mark.parametrize("paused_daemon", ["robot", "gateway"])

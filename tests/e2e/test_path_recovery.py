@@ -228,15 +228,14 @@ def test_icmp_and_emsgsize_shorten_mtu_search(network, deployment, address, host
     assert deployment.gateway.get_status()["socket_send_errors"] == 1
 
 
-def test_path_is_reported_while_its_mtu_excludes_the_datagrams(network, deployment):
-    def get_causes():
-        return "; ".join(deployment.robot.get_status()["peers"][0]["causes"])
+def test_path_with_small_mtu_carries_datagrams_and_recovers_its_limit(network, deployment):
+    def get_limit():
+        return get_paths(deployment.robot)["lte/wwan0"]["max_payload_size"]
 
     deployment.start_on_both_modems()
     network.modems[0].drop_packets("ip length > 1200")
-    expected_cause = f"lte/wwan0 mtu_too_small (carries payloads of up to {1200 - HEADER_SIZE} "
-    deployment.stream_until(lambda: expected_cause in get_causes(), "the status has the limit")
-    network.modems[0].run_script("nft flush chain inet modem faults")
+    deployment.stream_until(lambda: get_limit() == 1200 - HEADER_SIZE, "the status has the limit")
     network.modems[1].detach_device()
     deployment.exchange_datagrams()
-    deployment.stream_until(lambda: "mtu_too_small" not in get_causes(), "the cause is gone")
+    network.modems[0].run_script("nft flush chain inet modem faults")
+    deployment.stream_until(lambda: get_limit() > 1200, "the limit has risen")

@@ -137,6 +137,9 @@ OPTION_FIELDS = {
     "7a14 00000064 00 0001 02 03 62 0067 0004 05 06 00c0": {
         "feedback.slot": "3", "feedback.ack": "103", "feedback.ack_vector": "00c0",
     },
+    "7918 00000064 000000c8 0bb8 07 002a 0a 4b 000570 001770 03": {
+        "fragment.offset": "1392", "fragment.message_size": "6000", "fragment.slots": "3",
+    },
     "7b0f 00 00000009 00000008 00000007": {"progress.next": "9", "progress.unresolved": "7"},
     "7b09 01 00000005 0003": {"delivery.first": "5", "delivery.run": "3"},
     "7b0b 02 0000000100000000": {"wall_time.ns": "4294967296"},

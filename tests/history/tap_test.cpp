@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "core/wire/multipath_options.h"
+#include "core/wire/transfer_options.h"
 #include "lab/history/log_tap.h"
 #include "lab/history/wire_tap.h"
 
@@ -18,11 +19,13 @@ struct ListRecorder final : Recorder {
   std::vector<RecordDetail> details;
 };
 
-std::vector<std::byte> make_packet(wire::PacketType type, SequenceNumber sequence) {
-  std::vector<std::byte> packet(200);
+std::vector<std::byte> make_packet(wire::PacketType type, SequenceNumber sequence,
+                                   std::optional<wire::Fragment> fragment = std::nullopt) {
+  std::vector<std::byte> packet(300 + wire::kDataPacketOverhead + wire::kFragmentOverhead);
   wire::ByteWriter writer{packet};
   wire::begin_header({.type = type, .connection_id = kConnectionId}, writer);
   wire::encode_option(wire::MpSeq{sequence}, writer);
+  wire::encode_transfer_options({.datagram = wire::DatagramOption{.fragment = fragment}}, writer);
   wire::finish_header(packet, writer);
   return packet;
 }
@@ -39,6 +42,18 @@ TEST(WireTapTest, RecordsRangesOfDatagramsOnly) {
       TransmissionRecord{ProcessRole::robot, kConnectionId, 0, 3},
       TransmissionRecord{ProcessRole::robot, kConnectionId, 2, 1}};
   EXPECT_EQ(recorder.details, expected);
+}
+
+TEST(WireTapTest, CountsMessageOnceUnlessFragmentsOverlap) {
+  ListRecorder recorder;
+  WireTap tap{recorder};
+  for (const std::uint32_t offset : {0, 300, 600, 899}) {
+    tap.observe_packet(kRobot, ProcessRole::robot,
+                       make_packet(wire::PacketType::data, 0, wire::Fragment{offset, 2000}));
+  }
+  tap.flush_ranges();
+  EXPECT_EQ(recorder.details, std::vector<RecordDetail>(
+                                  2, TransmissionRecord{ProcessRole::robot, kConnectionId, 0, 1}));
 }
 
 TEST(LogTapTest, RecordsCloseAsGapWithoutEnd) {

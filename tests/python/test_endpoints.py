@@ -41,6 +41,16 @@ def test_batches_arrive_in_order_in_both_directions(pair):
         assert [datagram.payload for datagram in pair.wait_for_datagrams(endpoint, 3)] == payloads
 
 
+def test_messages_arrive_whole_with_priority_and_batch_boundaries(pair):
+    payloads = [bytes(range(250)) * 24, b"middle", bytes(range(200)) * 10]
+    pair.send_until_accepted(pair.robot.send_batch, payloads, priority=mpdgram.Priority.LOW)
+    datagrams = pair.wait_for_datagrams(pair.gateway, 3)
+    assert [datagram.payload for datagram in datagrams] == payloads
+    assert {datagram.priority for datagram in datagrams} == {mpdgram.Priority.LOW}
+    assert [datagram.starts_batch for datagram in datagrams] == [True, False, False]
+    assert [datagram.ends_batch for datagram in datagrams] == [False, False, True]
+
+
 def test_outcome_and_statistics_report_a_delivery(pair):
     send_id = pair.send_until_accepted(pair.robot.send, b"frame")
     report = pair.wait_for_event(pair.robot, mpdgram.OutcomeReport)
@@ -57,7 +67,7 @@ def test_outcome_and_statistics_report_a_delivery(pair):
 @pytest.mark.parametrize(
     "size, options, expected_reason",
     [
-        (mpdgram.MAX_PAYLOAD_SIZE + 1, {}, mpdgram.RefusalReason.TOO_LARGE),
+        (mpdgram.MAX_MESSAGE_SIZE + 1, {}, mpdgram.RefusalReason.TOO_LARGE),
         (1, {"lifetime": 0}, mpdgram.RefusalReason.INVALID_ARGUMENT),
         (1, {"priority": 256}, mpdgram.RefusalReason.INVALID_ARGUMENT),
     ],

@@ -27,15 +27,12 @@ TEST_F(RefusalTest, ExpiredIfLifetimeEndedBeforeSendCall) {
             RefusalReason::expired);
 }
 
-TEST_F(RefusalTest, TooLargeOnlyIfNoPathCarriesPayload) {
-  EXPECT_EQ(send_batch(robot, {.payload_size = kMaxPayloadSize + 1}), RefusalReason::too_large);
-  update_path(0, {.max_packet_size = 1000});
-  EXPECT_EQ(measure_path_share(robot, 1, 100ms), 1);
-  update_path(1, {.max_packet_size = 1000});
-  const std::size_t limit = get_statistics(robot).max_payload_size;
-  EXPECT_EQ(limit, 1000 - wire::kDataPacketOverhead);
-  EXPECT_EQ(send_batch(robot, {.payload_size = limit}), std::nullopt);
-  EXPECT_EQ(send_batch(robot, {.payload_size = limit + 1}), RefusalReason::too_large);
+TEST_F(RefusalTest, TooLargeOnlyBeyondMessageAndBatchLimits) {
+  EXPECT_EQ(send_batch(robot, {.payload_size = kMaxMessageSize + 1}), RefusalReason::too_large);
+  EXPECT_EQ(send_batch(robot, {.batch_size = 16, .payload_size = kMaxBatchBytes / 16 + 1}),
+            RefusalReason::too_large);
+  EXPECT_NE(send_batch(robot, {.batch_size = 16, .payload_size = kMaxBatchBytes / 16}),
+            RefusalReason::too_large);
 }
 
 TEST_F(RefusalTest, NotConnectedUntilPeerClockIsSampled) {
@@ -144,7 +141,7 @@ TEST_P(BackpressureTest, WritableFollowsReplacementOfAllPaths) {
   EXPECT_TRUE(wait_until_writable(robot, 1s));
 }
 
-TEST_P(BackpressureTest, WritableFollowsAlthoughBlockedDatagramBecameTooLarge) {
+TEST_P(BackpressureTest, WritableFollowsAlthoughBlockedDatagramNowNeedsFragments) {
   send_until_blocked(robot);
   update_path(0, {.max_packet_size = 1000});
   update_path(1, {.max_packet_size = 1000});

@@ -37,6 +37,12 @@ void falsify_fields(wire::TransferOptionGenerator& generator, unsigned probabili
     replace_field(report.arrival_ages, generator.draw_arrival_ages());
   }
   if (packet.datagram_sequence) {
+    if (options.datagram && options.datagram->fragment) {
+      wire::Fragment& fragment = *options.datagram->fragment;
+      replace_field(fragment.offset, generator.draw_fragment().offset);
+      replace_field(fragment.message_size, generator.draw_fragment().message_size);
+      replace_field(fragment.slots, generator.draw_fragment().slots);
+    }
     replace_field(options.datagram, generator.draw_datagram());
     replace_field(packet.datagram_sequence,
                   *packet.datagram_sequence + generator.draw_bits(generator.draw_flag() ? 13 : 48));
@@ -60,7 +66,8 @@ TEST(FaultyPeerTest, ArbitraryFieldsLeaveOrderAndOneOutcomePerDatagram) {
       return true;
     };
     while (pair.now < 2s) {
-      pair.send_batch(pair.robot, {.batch_size = 2});
+      pair.send_batch(pair.robot,
+                      {.batch_size = 2, .payload_size = generator.draw_flag() ? 1200U : 3000U});
       pair.offer_load(pair.gateway, 10ms, {.interval = 10ms, .batch_size = 2});
       ASSERT_LE(pair.get_path_statistics(pair.gateway, 0).loss_ratio, 1);
       ASSERT_LT(pair.get_statistics(pair.gateway).send_rate.bits_per_second, 1ULL << 40U);

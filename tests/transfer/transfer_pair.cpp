@@ -18,7 +18,23 @@ struct PayloadHeader {
   SendId send_id;
   TrueTime capture_time;
   Duration lifetime;
+  std::size_t size;
 };
+
+/// Returns a payload in which each byte depends on `header` and on its offset.
+std::vector<std::byte> make_payload(const PayloadHeader& header) {
+  constexpr std::size_t kPatternCount = 251;
+  static const auto random_bytes = [] {
+    std::vector<std::byte> bytes(kMaxMessageSize + kPatternCount);
+    std::ranges::generate(
+        bytes, [random = std::mt19937{1}]() mutable { return static_cast<std::byte>(random()); });
+    return bytes;
+  }();
+  const auto pattern = std::span{random_bytes}.subspan(header.send_id % kPatternCount, header.size);
+  std::vector<std::byte> payload(pattern.begin(), pattern.end());
+  std::memcpy(payload.data(), &header, sizeof header);
+  return payload;
+}
 
 /// Returns when a packet of `size` bytes leaves the queue of `link`, unless the queue is full.
 std::optional<TrueTime> enqueue_packet(Link& link, TrueTime now, std::size_t size) {
@@ -131,10 +147,10 @@ void TransferPair::advance_time(Duration duration) {
 
 std::optional<RefusalReason> TransferPair::send_batch(Host& sender, const Load& load) {
   const SendId first_send_id = sender.next_send_id;
-  std::vector buffers(load.batch_size, std::vector<std::byte>(load.payload_size));
+  std::vector<std::vector<std::byte>> buffers(load.batch_size);
   for (auto& buffer : buffers) {
-    const PayloadHeader header{sender.next_send_id++, now - load.capture_age, load.lifetime};
-    std::memcpy(buffer.data(), &header, sizeof header);
+    buffer = make_payload(
+        {sender.next_send_id++, now - load.capture_age, load.lifetime, load.payload_size});
   }
   const std::vector<Payload> batch(buffers.begin(), buffers.end());
   const TimePoint time = read_clock(sender);
@@ -238,6 +254,7 @@ void TransferPair::run_host(Host& host) {
   start_commit(host);
   while (!host.context.events.empty()) {
     host.events.push_back(host.context.events.pop_front().detail);
+    host.event_times.push_back(now);
   }
 }
 
@@ -252,6 +269,8 @@ void TransferPair::read_datagrams(Host& host) const {
     const Duration true_age = now - header.capture_time;
     // Only the first violation is reported.
     if (should_check_age && !testing::Test::HasFailure()) {
+      ASSERT_EQ(datagram->payload.size(), header.size);
+      EXPECT_EQ(std::memcmp(datagram->payload.data(), make_payload(header).data(), header.size), 0);
       EXPECT_LE(true_age.count(), header.lifetime.count());
       // The bound is in units of the receiver's clock.
       EXPECT_LE((true_age - scale_duration(header.lifetime, PeerClock::kMaxDrift)).count(),
@@ -259,7 +278,8 @@ void TransferPair::read_datagrams(Host& host) const {
     }
     EXPECT_TRUE(datagram->remaining_lifetime >= 0s && datagram->remaining_lifetime <= kMaxLifetime);
     EXPECT_TRUE(host.deliveries.empty() || host.deliveries.back().sequence < datagram->sequence);
-    host.deliveries.push_back({datagram->sequence, header.send_id, true_age, datagram->age_bound});
+    host.deliveries.push_back({datagram->sequence, header.send_id, true_age, datagram->age_bound,
+                               datagram->priority, datagram->starts_batch, datagram->ends_batch});
   }
 }
 
@@ -281,9 +301,11 @@ void TransferPair::start_commit(Host& host) {
 void TransferPair::transmit_packet(Host& sender, OutgoingPacket& packet) {
   Link& link = sender.links[packet.slot];
   const bool is_data = packet.datagram_sequence.has_value();
+  const bool is_fragment = packet.options.datagram && packet.options.datagram->fragment;
   const bool is_dropped = filter && !filter(sender, packet);
   std::vector<std::byte> options = wire::encode_to_bytes(packet.options);
-  const std::size_t size = is_data ? packet.payload.size() + wire::kDataPacketOverhead
+  const std::size_t size = is_data ? packet.payload.size() + wire::kDataPacketOverhead +
+                                         (is_fragment ? wire::kFragmentOverhead : 0)
                                    : options.size() + kFeedbackHeaderSize;
   IncomingPacket incoming{.slot = packet.slot, .number = ++sender.greatest_sent[packet.slot]};
   sender.transfer->handle_packet_sent(read_clock(sender), incoming.number, size);

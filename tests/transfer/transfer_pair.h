@@ -37,6 +37,9 @@ struct Delivery {
   SendId send_id = 0;
   Duration true_age{};
   Duration age_bound{};
+  Priority priority = Priority::normal;
+  bool starts_batch = true;
+  bool ends_batch = true;
 };
 
 /// One end of the connection, with what its application has observed.
@@ -69,6 +72,7 @@ struct Host {
   std::vector<SendId> accepted_ids;
   std::vector<Delivery> deliveries;
   std::vector<EventDetail> events;
+  std::vector<TrueTime> event_times;  ///< Parallel to `events`.
 
   std::deque<std::function<void()>> pending_inputs;
   std::uint64_t batch_count = 0;
@@ -94,7 +98,8 @@ struct Load {
   Duration capture_age{};  ///< The age of a datagram at the send call.
 };
 
-/// Fails the running test on any delivery that is late, out of order or older than its age bound.
+/// Fails the running test on any delivery that is corrupt, late, out of order or older than its age
+/// bound.
 class TransferPair {
  public:
   explicit TransferPair(PairConfig config = {});

@@ -58,7 +58,15 @@ class TransferOptionGenerator {
     for (PathSlot& slot : datagram.predecessor_slots) {
       slot = draw_bits<PathSlot>(3);
     }
+    if (draw_flag()) {
+      datagram.fragment = draw_fragment();
+    }
     return datagram;
+  }
+
+  Fragment draw_fragment() {
+    const unsigned bit_count = draw_flag() ? 12 : 24;
+    return {draw_bits<std::uint32_t>(bit_count), draw_bits<std::uint32_t>(bit_count), draw_bits(8)};
   }
 
   AckVector draw_ack_vector() {

@@ -43,7 +43,7 @@ class ChannelApplication:
         """Run until an empty datagram arrives, which follows everything that the daemon sent."""
         while True:
             if select.select([self._socket], [], [], POLL_INTERVAL_S)[0]:
-                message, ancillary, _, source = self._socket.recvmsg(2048, 128)
+                message, ancillary, _, source = self._socket.recvmsg(65536, 128)
                 options = {option: value for _, option, value in ancillary}
                 if SO_RXQ_OVFL in options:
                     raise OSError("the receive buffer overflowed; raise net.core.rmem_max")

@@ -1,5 +1,6 @@
 """Safety checks of what receivers got. Each yields its violations, and holds at any CPU load."""
 
+import itertools
 from collections import Counter
 from collections.abc import Hashable, Iterable, Iterator
 from itertools import groupby
@@ -44,7 +45,11 @@ def check_encryption(history: History) -> Iterator[str]:
 
 
 def check_no_retransmission(history: History) -> Iterator[str]:
-    return find_repetitions(history.packets)
+    """No two packets have a byte of one datagram in common."""
+    for first, second in itertools.pairwise(sorted(history.packets)):
+        is_same_datagram = first[:3] == second[:3]
+        if is_same_datagram and (second.offset < first.end or second == first):
+            yield f"{second} repeats {first}"
 
 
 def check_order(history: History) -> Iterator[str]:

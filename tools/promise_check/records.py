@@ -79,11 +79,13 @@ class ConnectionEvent(NamedTuple):
 
 
 class DataPacket(NamedTuple):
-    """A packet with a datagram, as it entered a relay."""
+    """A packet with the bytes of a datagram from `offset` to `end`, as it entered a relay."""
 
     connection_id: int
     is_uplink: bool
     sequence: int
+    offset: int
+    end: int
     has_plaintext: bool
 
 

@@ -20,6 +20,11 @@ MAX_REPLAY_DELAY_S = 8
 DCCP_DATA_TYPE = 2
 CONNECTION_ID_BYTES = slice(18, 26)
 MP_SEQ_BYTES = slice(29, 35)
+DATAGRAM_FLAGS_BYTE = 51
+FRAGMENT_FLAG = 0x08
+FRAGMENT_OFFSET_BYTES = slice(52, 55)
+HEADER_WORD_COUNT_BYTE = 4
+TAG_SIZE = 16
 
 
 @dataclass(frozen=True)
@@ -38,6 +43,15 @@ LINK_FAULTS: list[dict[str, float]] = [
     {"jitter_s": 0.03}, {"jitter_s": 0.2}, {"duplicate_ratio": 0.3}, {"corrupt_ratio": 0.2},
     {"replay_ratio": 0.3},
 ]
+
+
+def parse_data_packet(packet: bytes, is_uplink: bool) -> DataPacket:
+    is_fragment = packet[DATAGRAM_FLAGS_BYTE] & FRAGMENT_FLAG
+    offset = int.from_bytes(packet[FRAGMENT_OFFSET_BYTES], "big") if is_fragment else 0
+    size = len(packet) - 4 * packet[HEADER_WORD_COUNT_BYTE] - TAG_SIZE
+    return DataPacket(int.from_bytes(packet[CONNECTION_ID_BYTES], "big"), is_uplink,
+                      int.from_bytes(packet[MP_SEQ_BYTES], "big"), offset, offset + size,
+                      PLAINTEXT_MARKER in packet)
 
 
 def open_socket(address: Address) -> socket.socket:
@@ -120,9 +134,7 @@ class Relay:
         if is_uplink:
             route.robot_address = source
         if packet[8] >> 1 & 0xF == DCCP_DATA_TYPE:
-            self._recorder.write_record(DataPacket(
-                int.from_bytes(packet[CONNECTION_ID_BYTES], "big"), is_uplink,
-                int.from_bytes(packet[MP_SEQ_BYTES], "big"), PLAINTEXT_MARKER in packet))
+            self._recorder.write_record(parse_data_packet(packet, is_uplink))
             if now > self._plan.traffic_end_time - TAIL_LOSS_DURATION_S:
                 return
         if self._is_blackholed(route, now):

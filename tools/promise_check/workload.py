@@ -13,6 +13,7 @@ PLAINTEXT_MARKER = b"promise-check"
 PAYLOAD_ID_SIZE = 8
 OVERLOAD_INTERVAL_S = 15
 OVERLOAD_BATCH_COUNT = 150
+FAULT_PHASE_MAX_SIZES = (1420, 1420, 1420, 1420, 6000)
 MAX_BACKLOG_S = 0.05
 
 
@@ -27,7 +28,7 @@ def get_payload_id(payload: bytes) -> int:
 
 
 class Workload:
-    """Poisson traffic. The fault phase adds oversized datagrams and bursts that fill windows."""
+    """Poisson traffic. The fault phase adds messages, and bursts that fill windows."""
 
     def __init__(self, plan: Plan, node: Node, launch_id: int, recorder: Recorder) -> None:
         self._plan = plan
@@ -48,7 +49,8 @@ class Workload:
             robot = self._generator.choice(robots)
             is_burst = is_fault_phase and self._generator.random() * rate * OVERLOAD_INTERVAL_S < 1
             for _ in range(OVERLOAD_BATCH_COUNT if is_burst else 1):
-                yield self._make_batch(robot, max_size=1420 if is_fault_phase else 1200)
+                max_size = self._generator.choice(FAULT_PHASE_MAX_SIZES) if is_fault_phase else 1200
+                yield self._make_batch(robot, max_size)
 
     def _make_batch(self, robot: str, max_size: int) -> Batch:
         batch = Batch(robot, self._generator.choice(list(CHANNELS)), [])

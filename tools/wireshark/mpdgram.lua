@@ -174,6 +174,21 @@ option_parsers[120] = define_option("connection", "Connection",
 
 local parse_send_time = define_integer("send_time", "Send time (10 us)", 4)
 
+local parse_datagram_flags = define_bits(1,
+  { "datagram.priority", "Priority", 0xC0 },
+  { "datagram.is_fragment", "Fragment of a message", 0x08 },
+  { "datagram.overloaded", "Subflow is overloaded", 0x04 },
+  { "datagram.ends_batch", "Last of its batch", 0x02 },
+  { "datagram.starts_batch", "First of its batch", 0x01 })
+local parse_fragment = define_sequence(define_integer("fragment.offset", "Fragment offset", 3),
+  define_integer("fragment.message_size", "Message size", 3),
+  define_integer("fragment.slots", "Slots of the fragments so far (bitmap)", 1))
+local function parse_flags_and_fragment(reader, tree)
+  if parse_datagram_flags(reader, tree):bitfield(4, 1) == 1 then
+    parse_fragment(reader, tree)
+  end
+end
+
 option_parsers[121] = define_option("datagram", "Datagram", parse_send_time,
   define_integer("datagram.deadline", "Deadline on the receiver's clock (10 us)", 4),
   define_integer("datagram.lifetime", "Lifetime (50 us)", 2),
@@ -185,11 +200,7 @@ option_parsers[121] = define_option("datagram", "Datagram", parse_send_time,
     { "datagram.predecessor4", "Slot of MP_SEQ - 4", 0x0E00 },
     { "datagram.predecessor5", "Slot of MP_SEQ - 5", 0x7000 }),
   define_integer("datagram.ack_delay", "Acknowledgement delay (ms)", 1),
-  define_bits(1,
-    { "datagram.priority", "Priority", 0xC0 },
-    { "datagram.overloaded", "Subflow is overloaded", 0x04 },
-    { "datagram.ends_batch", "Last of its batch", 0x02 },
-    { "datagram.starts_batch", "First of its batch", 0x01 }))
+  parse_flags_and_fragment)
 
 local parse_age_count = define_bits(1, { "probe", "Probe", 0x80 },
   { "feedback.shares_overload", "Shares an overloaded queue", 0x40 },

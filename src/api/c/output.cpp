@@ -72,6 +72,12 @@ struct EventDetailWriter {
     output.outcome = static_cast<mpdgram_outcome>(report.outcome);
     output.refusal_reason = static_cast<mpdgram_refusal_reason>(report.refusal_reason);
   }
+  void operator()(const LossHint& hint) const {
+    output.type = MPDGRAM_EVENT_LOSS_HINT;
+    output.count = hint.count;
+    output.first_sequence = hint.first_sequence;
+    output.first_send_id = hint.first_send_id;
+  }
   void operator()(const PathTable& table) const {
     output.type = MPDGRAM_EVENT_PATH_TABLE;
     output.path_table = convert_path_table(arena, table);
@@ -162,6 +168,9 @@ mpdgram_datagram convert_datagram(const Datagram& datagram) {
       .age_bound_ns = datagram.age_bound.count(),
       .remaining_lifetime_ns = datagram.remaining_lifetime.count(),
       .payload = {datagram.payload.data(), datagram.payload.size()},
+      .priority = static_cast<mpdgram_priority>(datagram.priority),
+      .starts_batch = datagram.starts_batch,
+      .ends_batch = datagram.ends_batch,
   };
 }
 

@@ -8,6 +8,8 @@ namespace mpdgram::api::c {
 namespace {
 
 static_assert(MPDGRAM_MAX_PAYLOAD_SIZE == kMaxPayloadSize);
+static_assert(MPDGRAM_MAX_MESSAGE_SIZE == kMaxMessageSize);
+static_assert(MPDGRAM_MAX_BATCH_BYTES == kMaxBatchBytes);
 static_assert(PeerId{MPDGRAM_DEFAULT_PEER} == kDefaultPeer);
 static_assert(MPDGRAM_MAX_BATCH_SIZE == kMaxBatchSize);
 static_assert(MPDGRAM_DEFAULT_LIFETIME_NS == kDefaultLifetime.count());

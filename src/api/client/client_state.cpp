@@ -110,7 +110,10 @@ std::optional<Datagram> ClientState::receive_datagram() {
                       .channel = offer.source.channel,
                       .age_bound = now - offer.capture_time,
                       .remaining_lifetime = offer.deadline - now,
-                      .payload = received_payload_};
+                      .payload = received_payload_,
+                      .priority = offer.source.position.priority,
+                      .starts_batch = offer.source.position.starts_batch,
+                      .ends_batch = offer.source.position.ends_batch};
     }
     discard_datagram(std::move(datagram));
   }

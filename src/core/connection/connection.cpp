@@ -264,11 +264,6 @@ ConnectionStatistics Connection::get_statistics(TimePoint now) const {
                                 .receive_silence = now - path->last_receive_time});
     if (path->is_in_service) {
       state_.transfer.fill_path_statistics(now, path->identity.get_slot(), statistics.paths.back());
-      PathStatus& status = statistics.paths.back().status;
-      if (path->mtu.is_below_demand(now) && status != PathStatus::disabled &&
-          status != PathStatus::failed) {
-        status = PathStatus::mtu_too_small;
-      }
     }
   }
   if (path_manager_) {

@@ -22,6 +22,8 @@ void Transfer::update_path(TimePoint now, PathSlot slot, const PathProperties& p
 }
 
 void Transfer::close_path(TimePoint now, PathSlot slot) {
+  find_path(paths_, slot)->sender.get_loss_monitor().handle_path_closed();
+  emit_loss_hints();
   paths_.erase(std::ranges::find(paths_, slot, &Path::slot));
   prober_.handle_path_closed(now);
 }
@@ -61,12 +63,24 @@ void Transfer::handle_packet(TimePoint now, const IncomingPacket& packet,
                               path.arrivals.get_reorder_tolerance(now));
   } else {
     feedback_.handle_feedback(now, path, *packet.acknowledgement_number, send_time, options);
+    emit_loss_hints();
   }
 }
 
 void Transfer::handle_timeout(TimePoint now) {
   receiver_.handle_timeout(now);
+  for (const auto& path : paths_) {
+    path->sender.get_loss_monitor().handle_timeout(now);
+  }
+  emit_loss_hints();
   outcomes_.handle_timeout(now);
+}
+
+void Transfer::emit_loss_hints() {
+  for (const auto& path : paths_) {
+    path->sender.get_loss_monitor().take_suspects(
+        [this](SequenceNumber sequence) { outcomes_.report_loss(sequence, 1); });
+  }
 }
 
 TimePoint Transfer::get_next_timeout() const {
@@ -76,8 +90,8 @@ TimePoint Transfer::get_next_timeout() const {
 bool Transfer::poll_packet(TimePoint now, OutgoingPacket& packet) {
   if (const auto transmission = sender_.poll_datagram(now)) {
     const wire::DatagramOption& option = transmission->option;
-    polled_ = {find_path(paths_, transmission->slot), option.acknowledgement_delay,
-               option.priority};
+    polled_ = {find_path(paths_, transmission->slot), option.acknowledgement_delay, option.priority,
+               transmission->sequence, transmission->deadline};
     packet.options = {.datagram = option};
     packet.datagram_sequence = transmission->sequence;
     packet.payload = transmission->payload;
@@ -113,7 +127,8 @@ std::optional<Transfer::PolledPacket> Transfer::find_due_feedback(TimePoint now)
     if (path->owes_probe_answer || path->arrival_log.get_due_time() <= now) {
       return PolledPacket{path.get()};
     }
-    transmit_time_ = std::min({transmit_time_, probe_time, path->arrival_log.get_due_time()});
+    transmit_time_ = std::min({transmit_time_, probe_time, path->arrival_log.get_due_time(),
+                               path->sender.get_loss_monitor().get_next_timeout()});
   }
   return std::nullopt;
 }
@@ -121,8 +136,11 @@ std::optional<Transfer::PolledPacket> Transfer::find_due_feedback(TimePoint now)
 void Transfer::handle_packet_sent(TimePoint now, PacketNumber number, std::size_t size) {
   Path& path = *polled_.path;
   path.greatest_sent = number;
-  estimation::SentPacket packet{
-      .number = number, .send_time = now, .acknowledgement_delay = polled_.acknowledgement_delay};
+  estimation::SentPacket packet{.number = number,
+                                .send_time = now,
+                                .acknowledgement_delay = polled_.acknowledgement_delay,
+                                .datagram_sequence = polled_.datagram_sequence,
+                                .deadline = polled_.deadline};
   if (polled_.priority) {
     packet.size = size + get_ip_udp_header_size(path.properties.remote_address);
   }

@@ -11,8 +11,8 @@
 namespace mpdgram::transfer {
 
 /// The data plane of one connection: both directions of datagrams over the open subflows, with
-/// their feedback, probes and delivery reports. It emits the Gap, OutcomeReport and Writable
-/// events.
+/// their feedback, probes and delivery reports. It emits the Gap, OutcomeReport, LossHint and
+/// Writable events.
 ///
 /// It knows nothing of handshakes, keys or addresses. After any input, call poll_packet until it
 /// returns false, and then arm a timer for get_next_timeout.
@@ -41,6 +41,10 @@ class Transfer {
   [[nodiscard]] std::optional<RefusalReason> send_batch(TimePoint now, SendId first_send_id,
                                                         Batch batch, const SendOptions& options) {
     return sender_.send_batch(now, first_send_id, batch, options);
+  }
+  /// Emits LossHint events for transmitted datagrams that were lost beyond the peer.
+  void report_loss(SequenceNumber first_sequence, std::uint64_t count) {
+    outcomes_.report_loss(first_sequence, count);
   }
   /// The payload stays valid until the next receive on any Transfer with the same context.
   [[nodiscard]] std::optional<Datagram> receive(TimePoint now) { return receiver_.receive(now); }
@@ -118,11 +122,14 @@ class Transfer {
   struct PolledPacket {
     Path* path = nullptr;
     std::optional<Duration> acknowledgement_delay;
-    std::optional<Priority> priority;  ///< Set for a Data packet.
+    std::optional<Priority> priority;  ///< Set for a Data packet, like the members below.
+    SequenceNumber datagram_sequence = 0;
+    PeerTime deadline;
   };
 
   /// Returns the path that needs a feedback packet now, if any, and sets `transmit_time_`.
   [[nodiscard]] std::optional<PolledPacket> find_due_feedback(TimePoint now);
+  void emit_loss_hints();
 
   ConnectionContext context_;
   Paths paths_;

@@ -35,6 +35,7 @@ void PathSender::handle_packet_sent(SentPacket packet, Priority priority) {
   }
   if (packet.is_data()) {
     ++datagram_count_;
+    loss_monitor_.handle_data_sent(now);
     send_rate_.add_amount(now, packet.size);
     context_.send_rate.add_amount(now, packet.size);
     controller_->handle_data_sent(now, packet.size, priority, packets_);
@@ -52,6 +53,7 @@ void PathSender::handle_report(TimePoint now, const estimation::PathReport& repo
     has_progress = true;
     acknowledged_send_time_ = packet.send_time;
     if (time) {
+      loss_monitor_.handle_arrival(packet, *time);
       handle_arrival(conditions, packet, *time);
     }
   });
@@ -64,6 +66,7 @@ void PathSender::handle_report(TimePoint now, const estimation::PathReport& repo
     predictor_.predict_outstanding(packets_, report.time, capacity_.get_capacity(now));
   }
   liveness_.handle_report(now, report.time, packets_, has_progress);
+  loss_monitor_.handle_report(now, report.time);
 }
 
 void PathSender::handle_arrival(const congestion::PathConditions& conditions,
@@ -93,6 +96,7 @@ void PathSender::handle_resolution(const congestion::PathConditions& conditions,
   loss_detector_.add_resolution(packet.send_time, is_lost);
   if (is_lost) {
     ++lost_count_;
+    loss_monitor_.handle_loss(packet);
     black_hole_detector_.handle_lost(packet.size);
   } else {
     black_hole_detector_.handle_acknowledged(packet.size);

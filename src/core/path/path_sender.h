@@ -8,6 +8,7 @@
 #include "core/path/estimation/black_hole_detector.h"
 #include "core/path/estimation/capacity_estimator.h"
 #include "core/path/estimation/loss_detector.h"
+#include "core/path/loss_monitor.h"
 #include "core/path/path_liveness.h"
 
 namespace mpdgram::transfer {
@@ -41,6 +42,7 @@ class PathSender {
   [[nodiscard]] double get_rate_limit(TimePoint now) const;
   [[nodiscard]] Duration get_jitter() const { return predictor_.get_error().get_deviation(); }
   [[nodiscard]] congestion::Controller& get_controller() { return *controller_; }
+  [[nodiscard]] LossMonitor& get_loss_monitor() { return loss_monitor_; }
   [[nodiscard]] bool poll_mtu_black_hole() { return black_hole_detector_.poll_detection(); }
   [[nodiscard]] estimation::QueueSignature& get_queue_signature() { return queue_signature_; }
 
@@ -58,6 +60,7 @@ class PathSender {
   estimation::SentPackets packets_;
   estimation::DelayPredictor predictor_;
   PathLiveness liveness_;
+  LossMonitor loss_monitor_{packets_, predictor_, liveness_};
   TimePoint latest_request_time_ = kDistantPast;
   TimePoint acknowledged_send_time_ = kDistantPast;
   PeerTime latest_report_time_ = estimation::kDistantPeerPast;

@@ -23,17 +23,45 @@ void Receiver::handle_datagram(TimePoint now, const IncomingPacket& packet,
                                const wire::DatagramOption& option, Duration reorder_tolerance) {
   // A false deadline or lifetime cannot keep a datagram buffered for longer than kMaxLifetime.
   const Duration lifetime = std::min(option.lifetime, kMaxLifetime);
-  const auto drop_reason = buffer_.insert_datagram(
+  const auto drop_reason = store_payload(
       now, expand_sequence<48>(*packet.datagram_sequence, buffer_.get_next_sequence()),
-      {.payload = context_.endpoint.payload_pool.copy_payload(packet.payload),
-       .deadline = std::min(expand_timestamp(option.deadline, now), now + lifetime),
+      packet.payload, option.fragment,
+      {.deadline = std::min(expand_timestamp(option.deadline, now), now + lifetime),
        .lifetime = lifetime,
-       .channel = option.channel},
+       .channel = option.channel,
+       .priority = option.priority,
+       .starts_batch = option.starts_batch,
+       .ends_batch = option.ends_batch},
       {packet.slot, reorder_tolerance, option.predecessor_slots});
   if (drop_reason) {
     count_drops(*drop_reason, 1);
   }
   discard_if_stopped();
+}
+
+std::optional<DropReason> Receiver::store_payload(TimePoint now, SequenceNumber sequence,
+                                                  Payload payload,
+                                                  const std::optional<wire::Fragment>& fragment,
+                                                  reorder::BufferedDatagram datagram,
+                                                  const reorder::PathHints& hints) {
+  if (!fragment) [[likely]] {
+    datagram.payload = context_.endpoint.payload_pool.copy_payload(payload);
+    return buffer_.insert_datagram(now, sequence, std::move(datagram), hints);
+  }
+  const bool is_last = fragment->offset + payload.size() == fragment->message_size;
+  if (const auto drop_reason = buffer_.record_fragment(now, sequence, datagram.deadline, hints,
+                                                       is_last ? fragment->slots : 0)) {
+    return drop_reason;
+  }
+  auto message = reassembler_.add_fragment(sequence, *fragment, payload);
+  if (!message) {
+    // An arrival without a payload becomes a gap, for which no later datagram waits.
+    buffer_.insert_datagram(now, sequence, std::move(datagram), hints);
+    return message.error();
+  }
+  datagram.payload = std::move(*message);
+  return datagram.payload ? buffer_.insert_datagram(now, sequence, std::move(datagram), hints)
+                          : std::nullopt;
 }
 
 void Receiver::handle_progress(TimePoint now, const wire::SenderProgress& progress) {
@@ -79,7 +107,10 @@ std::optional<Datagram> Receiver::take_datagram(TimePoint now) {
                   .channel = datagram->channel,
                   .age_bound = datagram->lifetime - remaining_lifetime,
                   .remaining_lifetime = remaining_lifetime,
-                  .payload = context_.endpoint.delivered_payload->get_payload()};
+                  .payload = context_.endpoint.delivered_payload->get_payload(),
+                  .priority = datagram->priority,
+                  .starts_batch = datagram->starts_batch,
+                  .ends_batch = datagram->ends_batch};
 }
 
 void Receiver::stop_receiving() {
@@ -95,6 +126,7 @@ void Receiver::discard_if_stopped() {
 }
 
 void Receiver::report_gap_until(SequenceNumber end) {
+  reassembler_.discard_before(buffer_.get_next_sequence());
   if (const Gap gap{ledger_.get_end(), end - ledger_.get_end()}; gap.count > 0) {
     ledger_.append_range(gap.count, false);
     context_.counters.missed += gap.count;

@@ -3,6 +3,7 @@
 #include "core/path/connection_context.h"
 #include "core/path/packets.h"
 #include "core/receive/delivery_ledger.h"
+#include "core/receive/reassembler.h"
 #include "core/receive/reorder/reorder_buffer.h"
 
 namespace mpdgram::transfer {
@@ -37,7 +38,13 @@ class Receiver {
   void prefetch_state() const { buffer_.prefetch_state(); }
 
  private:
-  /// Reports the sequence numbers before `end` that the ledger lacks as a gap.
+  /// Buffers `payload`, which is all or a `fragment` of `datagram`, or returns why it was dropped.
+  std::optional<DropReason> store_payload(TimePoint now, SequenceNumber sequence, Payload payload,
+                                          const std::optional<wire::Fragment>& fragment,
+                                          reorder::BufferedDatagram datagram,
+                                          const reorder::PathHints& hints);
+  /// Reports the sequence numbers before `end` that the ledger lacks as a gap, and frees the
+  /// messages that the buffer has passed.
   void report_gap_until(SequenceNumber end);
   void discard_if_stopped();
   void count_drops(DropReason reason, std::uint64_t count);
@@ -46,6 +53,7 @@ class Receiver {
   DeliveryLedger& ledger_;
   bool is_stopped_ = false;
   reorder::ReorderBuffer buffer_;
+  Reassembler reassembler_{context_.endpoint.payload_pool};
 };
 
 }  // namespace mpdgram::transfer

@@ -65,6 +65,15 @@ class RobotCoreImpl final : public BasicCore<RobotCore> {
     return get_rate_to(now, destination_);
   }
 
+  void report_loss(TimePoint now, Epoch epoch, SequenceNumber first_sequence,
+                   std::uint64_t count) override {
+    get_sessions().modify_session(now, destination_.connection_id, [&](Session& session) {
+      if (session.get_epoch() == epoch) {
+        session.get_connection().get_transfer().report_loss(first_sequence, count);
+      }
+    });
+  }
+
   void set_path(TimePoint now, PathId path_id, const LocalPath& path) override {
     const auto [entry, is_new] = paths_.try_emplace(path_id, path);
     if (!is_new && entry->second == path) {

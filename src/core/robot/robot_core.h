@@ -52,6 +52,9 @@ class RobotCore : public EndpointCore {
   [[nodiscard]] virtual SendResult send_batch(TimePoint now, Batch batch,
                                               const SendOptions& options) = 0;
   [[nodiscard]] virtual SendRate get_send_rate(TimePoint now) const = 0;
+  /// Emits LossHint events for datagrams of the current connection, if that has `epoch`.
+  virtual void report_loss(TimePoint now, Epoch epoch, SequenceNumber first_sequence,
+                           std::uint64_t count) = 0;
 
   /// Adds the path `path_id` or updates it.
   virtual void set_path(TimePoint now, PathId path_id, const LocalPath& path) = 0;

@@ -20,9 +20,12 @@ std::optional<RefusalReason> validate_batch(TimePoint now, Batch batch,
       options.lifetime > kMaxLifetime || options.priority > Priority::low || capture_time > now) {
     return RefusalReason::invalid_argument;
   }
-  if (std::ranges::any_of(batch,
-                          [](Payload payload) { return payload.size() > kMaxPayloadSize; })) {
-    return RefusalReason::too_large;
+  std::size_t total_size = 0;
+  for (const Payload payload : batch) {
+    total_size += payload.size();
+    if (payload.size() > kMaxMessageSize || total_size > kMaxBatchBytes) {
+      return RefusalReason::too_large;
+    }
   }
   if (capture_time <= now - options.lifetime) {
     return RefusalReason::expired;
@@ -32,13 +35,12 @@ std::optional<RefusalReason> validate_batch(TimePoint now, Batch batch,
 
 scheduler::Candidate make_candidate(TimePoint now, const Path& path,
                                     const scheduler::Demand& demand) {
-  scheduler::Candidate candidate{
-      .slot = path.slot,
-      .priority = path.properties.priority,
-      .is_size_validated =
-          demand.payload_size + wire::kDataPacketOverhead <= path.properties.validated_packet_size};
-  path.sender.fill_candidate(now, path.get_wire_size(demand.payload_size), demand.priority,
-                             candidate);
+  const std::size_t payload_size = std::min(demand.payload_size, path.get_max_payload_size());
+  scheduler::Candidate candidate{.slot = path.slot,
+                                 .priority = path.properties.priority,
+                                 .is_size_validated = payload_size + wire::kDataPacketOverhead <=
+                                                      path.properties.validated_packet_size};
+  path.sender.fill_candidate(now, path.get_wire_size(payload_size), demand.priority, candidate);
   return candidate;
 }
 
@@ -51,13 +53,12 @@ std::optional<RefusalReason> collect_candidates(TimePoint now, const PeerClock& 
   if (demand.remaining_lifetime <= Duration::zero()) {
     return RefusalReason::expired;
   }
+  const std::size_t min_payload_size =
+      std::min(demand.payload_size, wire::kMinFragmentSize + wire::kFragmentOverhead);
   auto reason = RefusalReason::no_usable_path;
   for (const auto& path : paths) {
-    if (path->is_disabled() || path->get_liveness().has_failed(now)) {
-      continue;
-    }
-    if (demand.payload_size > path->get_max_payload_size()) {
-      reason = RefusalReason::too_large;
+    if (path->is_disabled() || path->get_liveness().has_failed(now) ||
+        path->get_max_payload_size() < min_payload_size) {
       continue;
     }
     candidates.push_back(make_candidate(now, *path, demand));

@@ -1,5 +1,9 @@
 #include "core/send/outcome_tracker.h"
 
+#include <algorithm>
+
+#include <boost/range/irange.hpp>
+
 #include "core/wire/truncated_number.h"
 
 namespace mpdgram::transfer {
@@ -20,11 +24,12 @@ bool is_continuation(const RangeRecord& previous, const RangeRecord& next) {
 }  // namespace
 
 SequenceNumber OutcomeTracker::record_transmission(TimePoint now, SendId send_id) {
-  if (pending_.empty() || now - pending_.back().send_time > kMaxRunDuration ||
-      pending_.back().first_send_id + pending_.back().count != send_id) {
-    pending_.push_back({.first_send_id = send_id, .send_time = now});
+  if (resolved_run_count_ == runs_.size() || now - runs_.back().send_time > kMaxRunDuration ||
+      runs_.back().get_send_id(next_sequence_) != send_id) {
+    discard_old_runs(now);
+    runs_.push_back({.first_sequence = next_sequence_, .first_send_id = send_id, .send_time = now});
   }
-  ++pending_.back().count;
+  ++runs_.back().count;
   ++context_.counters.sent;
   append_log_record({.kind = RangeKind::sent,
                      .first_sequence = next_sequence_,
@@ -39,6 +44,47 @@ void OutcomeTracker::record_refusal(SendId send_id, RefusalReason reason) {
       {.kind = RangeKind::refused, .refusal_reason = reason, .first_send_id = send_id, .count = 1});
   context_.emit_event(OutcomeReport{
       .first_send_id = send_id, .count = 1, .outcome = Outcome::refused, .refusal_reason = reason});
+}
+
+void OutcomeTracker::report_loss(SequenceNumber first_sequence, std::uint64_t count) {
+  const auto indices = boost::irange(runs_.size());
+  auto index = std::partition_point(indices.begin(), indices.end(), [&](std::size_t candidate) {
+    return runs_[candidate].get_end() <= first_sequence;
+  });
+  for (; index != indices.end(); ++index) {
+    const Run& run = runs_[*index];
+    for (SequenceNumber sequence = std::max(first_sequence, run.first_sequence);
+         sequence < run.get_end(); ++sequence) {
+      if (sequence - first_sequence >= count) {
+        return;
+      }
+      if (hinted_sequences_.insert(sequence).second) {
+        emit_hint(run.get_send_id(sequence), sequence);
+      }
+    }
+  }
+}
+
+void OutcomeTracker::emit_hint(SendId send_id, SequenceNumber sequence) {
+  RingQueue<Event>& events = context_.endpoint.events;
+  if (!events.empty() && events.back().peer == context_.config.peer &&
+      events.back().epoch == context_.config.epoch) {
+    auto* const hint = std::get_if<LossHint>(&events.back().detail);
+    if (hint != nullptr && hint->first_send_id + hint->count == send_id &&
+        hint->first_sequence + hint->count == sequence) {
+      ++hint->count;
+      return;
+    }
+  }
+  context_.emit_event(LossHint{send_id, 1, sequence});
+}
+
+void OutcomeTracker::discard_old_runs(TimePoint now) {
+  for (; resolved_run_count_ > 0 && now - runs_.front().send_time > kMaxLifetime + kMaxRunDuration;
+       --resolved_run_count_) {
+    hinted_sequences_.erase(hinted_sequences_.begin(),
+                            hinted_sequences_.lower_bound(runs_.pop_front().get_end()));
+  }
 }
 
 void OutcomeTracker::handle_report(const wire::DeliveryReport& report) {
@@ -59,8 +105,14 @@ void OutcomeTracker::handle_report(const wire::DeliveryReport& report) {
 
 void OutcomeTracker::handle_timeout(TimePoint now) {
   while (get_next_timeout() <= now) {
-    resolve_until(first_unresolved_ + pending_.front().count, Outcome::unknown);
+    resolve_until(runs_[resolved_run_count_].get_end(), Outcome::unknown);
   }
+}
+
+void OutcomeTracker::abandon_pending() {
+  resolve_until(next_sequence_, Outcome::unknown);
+  runs_ = {};
+  resolved_run_count_ = 0;
 }
 
 void OutcomeTracker::resolve_until(SequenceNumber end, Outcome outcome) {
@@ -77,17 +129,15 @@ void OutcomeTracker::resolve_until(SequenceNumber end, Outcome outcome) {
     context_.counters.unknown += total_count;
   }
   while (first_unresolved_ < end) {
-    PendingRun& run = pending_.front();
-    const std::uint64_t count = std::min(run.count, end - first_unresolved_);
-    context_.emit_event(OutcomeReport{.first_send_id = run.first_send_id,
+    const Run& run = runs_[resolved_run_count_];
+    const std::uint64_t count = std::min(run.get_end(), end) - first_unresolved_;
+    context_.emit_event(OutcomeReport{.first_send_id = run.get_send_id(first_unresolved_),
                                       .count = count,
                                       .outcome = outcome,
                                       .first_sequence = first_unresolved_});
     first_unresolved_ += count;
-    run.first_send_id += count;
-    run.count -= count;
-    if (run.count == 0) {
-      pending_.pop_front();
+    if (first_unresolved_ == run.get_end()) {
+      ++resolved_run_count_;
     }
   }
 }

@@ -2,11 +2,14 @@
 
 #include <vector>
 
+#include <boost/container/flat_set.hpp>
+
 #include "core/path/connection_context.h"
 
 namespace mpdgram::transfer {
 
-/// Numbers transmitted datagrams, and gives each accepted datagram exactly one outcome.
+/// Numbers transmitted datagrams, and gives each accepted datagram exactly one outcome and at most
+/// one LossHint.
 class OutcomeTracker {
  public:
   /// The outcome of a datagram is unknown if no report has covered it after this time.
@@ -22,14 +25,19 @@ class OutcomeTracker {
   SequenceNumber record_transmission(TimePoint now, SendId send_id);
   /// Refuses an accepted datagram that was never transmitted.
   void record_refusal(SendId send_id, RefusalReason reason);
+  /// Emits LossHint events for those of the `count` datagrams from `first_sequence` that were
+  /// transmitted recently and have had none.
+  void report_loss(SequenceNumber first_sequence, std::uint64_t count);
   void handle_report(const wire::DeliveryReport& report);
   void handle_timeout(TimePoint now);
-  /// Makes every pending outcome unknown.
-  void abandon_pending() { resolve_until(next_sequence_, Outcome::unknown); }
+  /// Makes every pending outcome unknown. No hint follows.
+  void abandon_pending();
   void collect_log_records(LogBatch& batch);
 
   [[nodiscard]] TimePoint get_next_timeout() const {
-    return pending_.empty() ? kNever : pending_.front().send_time + kReportTimeout;
+    return resolved_run_count_ == runs_.size()
+               ? kNever
+               : runs_[resolved_run_count_].send_time + kReportTimeout;
   }
   [[nodiscard]] SequenceNumber get_next_sequence() const { return next_sequence_; }
   [[nodiscard]] SequenceNumber get_first_unresolved() const { return first_unresolved_; }
@@ -38,21 +46,32 @@ class OutcomeTracker {
 
  private:
   /// Datagrams with consecutive sequence numbers and send identifiers, sent at about one time.
-  struct PendingRun {
+  struct Run {
+    [[nodiscard]] SequenceNumber get_end() const { return first_sequence + count; }
+    [[nodiscard]] SendId get_send_id(SequenceNumber sequence) const {
+      return first_send_id + (sequence - first_sequence);
+    }
+
+    SequenceNumber first_sequence = 0;
     SendId first_send_id = 0;
     std::uint64_t count = 0;
     TimePoint send_time;
   };
 
   void resolve_until(SequenceNumber end, Outcome outcome);
+  void emit_hint(SendId send_id, SequenceNumber sequence);
+  void discard_old_runs(TimePoint now);
   void append_log_record(RangeRecord record);
 
   ConnectionContext& context_;
-  RingQueue<PendingRun> pending_;  ///< Starts at `first_unresolved_`.
+  /// A resolved run remains for kMaxLifetime, because a relay can report a loss after the outcome.
+  RingQueue<Run> runs_;
+  std::size_t resolved_run_count_ = 0;
   SequenceNumber first_unresolved_;
   SequenceNumber next_sequence_;
   SequenceNumber reported_end_;
   std::vector<RangeRecord> log_records_;
+  boost::container::flat_set<SequenceNumber> hinted_sequences_;
 };
 
 }  // namespace mpdgram::transfer

@@ -9,6 +9,8 @@ using scheduler::Demand;
 
 /// The longest that a batch waits for a congestion window.
 constexpr Duration kMaxQueueTime = kDefaultLifetime / 2;
+/// The longest that a batch waits behind a blocked message of a lower priority.
+constexpr Duration kMaxPreemptionTime = kMaxQueueTime * 2 / 3;
 /// For this long after a would_block refusal, the sender is limited by the network.
 constexpr Duration kNetworkLimitedDuration = 2s;
 /// Pacers and backlogs admit datagrams again without any feedback, so a timer checks for that.
@@ -27,15 +29,17 @@ Sender::Sender(ConnectionContext& context, const Paths& paths, OutcomeTracker& o
 
 std::optional<RefusalReason> Sender::send_batch(TimePoint now, SendId first_send_id, Batch batch,
                                                 const SendOptions& options) {
-  gate_.handle_offer(now, batch.size(), options.priority, get_max_datagram_rate(),
-                     is_network_limited(now));
   const TimePoint deadline = options.capture_time.value_or(now) + options.lifetime;
   Demand demand{.priority = options.priority, .remaining_lifetime = deadline - now};
   std::size_t bytes = 0;
+  std::size_t packet_count = 0;
   for (const Payload payload : batch) {
-    demand.payload_size = std::max(demand.payload_size, payload.size());
-    bytes += payload.size() + wire::kDataPacketOverhead;
+    demand.payload_size = std::clamp(payload.size(), demand.payload_size, kMaxPayloadSize);
+    bytes += count_packet_bytes(payload.size());
+    packet_count += count_packets(payload.size());
   }
+  gate_.handle_offer(now, packet_count, options.priority, get_max_datagram_rate(),
+                     is_network_limited(now));
   Candidates candidates;
   if (const auto refusal = check_admission(now, demand, bytes, candidates)) {
     if (refusal == RefusalReason::would_block) {
@@ -48,6 +52,7 @@ std::optional<RefusalReason> Sender::send_batch(TimePoint now, SendId first_send
   gate_.handle_admission(now, candidates, demand);
   queue_.push_batch({.next_send_id = first_send_id,
                      .remaining_count = batch.size(),
+                     .packet_count = packet_count,
                      .max_payload_size = demand.payload_size,
                      .deadline = deadline,
                      .start_deadline = std::min(deadline, now + kMaxQueueTime),
@@ -91,12 +96,17 @@ std::optional<Transmission> Sender::poll_datagram(TimePoint now) {
     update_writability(now);
   }
   queue_timeout_ = kNever;
+  if (partial_message_) {
+    if (auto fragment = continue_message(now, partial_message_->priority);
+        fragment || partial_message_) {
+      return fragment;
+    }
+  }
   for (std::size_t level = 0; level < kPriorityCount && !queue_.empty(); ++level) {
     while (QueuedBatch* const batch = queue_.find_batch(kPriorities[level])) {
-      const bool starts_batch = !batch->has_started();
       const auto selection = select_path(now, *batch);
       if (const auto* slot = std::get_if<PathSlot>(&selection)) {
-        return transmit_next(now, *batch, *slot, starts_batch);
+        return transmit_next(now, *batch, *slot);
       }
       if (const auto* retry_time = std::get_if<TimePoint>(&selection)) {
         queue_timeout_ = std::min(queue_timeout_, *retry_time);
@@ -104,6 +114,30 @@ std::optional<Transmission> Sender::poll_datagram(TimePoint now) {
       }
       refuse_batch(*batch, std::get<RefusalReason>(selection));
     }
+  }
+  return std::nullopt;
+}
+
+std::optional<Transmission> Sender::continue_message(TimePoint now, Priority priority) {
+  QueuedBatch& batch = *queue_.find_batch(priority);
+  const auto selection = select_path(now, batch);
+  if (const auto* slot = std::get_if<PathSlot>(&selection)) {
+    return transmit_next(now, batch, *slot);
+  }
+  if (const auto* reason = std::get_if<RefusalReason>(&selection)) {
+    refuse_batch(batch, *reason);
+    return std::nullopt;
+  }
+  TimePoint end = std::get<TimePoint>(selection);
+  for (const Priority higher : std::span{kPriorities}.first(static_cast<std::size_t>(priority))) {
+    if (const QueuedBatch* const waiting = queue_.find_batch(higher)) {
+      end = std::min(end, waiting->start_deadline - kMaxQueueTime + kMaxPreemptionTime);
+    }
+  }
+  if (now < end) {
+    queue_timeout_ = end;
+  } else {
+    refuse_batch(batch, RefusalReason::expired);
   }
   return std::nullopt;
 }
@@ -150,40 +184,64 @@ std::variant<PathSlot, TimePoint, RefusalReason> Sender::select_path(TimePoint n
   return scheduler_->select_path(candidates, demand);
 }
 
-Transmission Sender::transmit_next(TimePoint now, QueuedBatch batch, PathSlot slot,
-                                   bool starts_batch) {
+Transmission Sender::transmit_next(TimePoint now, QueuedBatch batch, PathSlot slot) {
   // The local clock may run slow, so the lifetime may end before `batch.deadline`.
   const PeerTime deadline = context_.peer_clock.get_lower_bound(
       batch.deadline - scale_duration(batch.lifetime, PeerClock::kMaxDrift));
   latest_deadline_ = std::max(latest_deadline_, deadline);
-  transmitted_payload_ = queue_.pop_payload(batch.priority);
   // High priority is exempt from the limit, so its debt must be bounded.
-  if (starts_batch && peer_limit_ &&
+  if (batch.is_first_datagram && batch.offset == 0 && peer_limit_ &&
       (batch.priority != Priority::high ||
        peer_pacer_.get_transmit_time(Priority::high) < now + kDefaultLifetime)) {
     // A random cost keeps the frames of peers that were limited together from arriving together.
     const double factor = batch.priority == Priority::high ? 1 : 2 * context_.draw_fraction();
     peer_pacer_.handle_packet_sent(
-        now, from_seconds(factor * batch.remaining_count / get_max_datagram_rate()),
-        batch.priority);
+        now, from_seconds(factor * batch.packet_count / get_max_datagram_rate()), batch.priority);
   }
   Path& path = *find_path(paths_, slot);
-  const Transmission transmission{
+  Transmission transmission{
       .slot = slot,
-      .sequence = outcomes_.record_transmission(now, batch.next_send_id),
+      .sequence = partial_message_ ? partial_message_->sequence
+                                   : outcomes_.record_transmission(now, batch.next_send_id),
+      .deadline = deadline,
       .option = {.deadline = make_timestamp(deadline),
                  .lifetime = batch.lifetime,
                  .channel = batch.channel,
                  .predecessor_slots = predecessor_slots_,
                  .acknowledgement_delay = gate_.plan_acknowledgement(now, path),
                  .priority = batch.priority,
-                 .starts_batch = starts_batch,
+                 .starts_batch = batch.is_first_datagram,
                  .ends_batch = batch.remaining_count == 1,
-                 .is_overloaded = path.sender.get_controller().is_overloaded(now)},
-      .payload = transmitted_payload_->get_payload()};
+                 .is_overloaded = path.sender.get_controller().is_overloaded(now)}};
+  take_payload(batch, path, transmission);
+  return transmission;
+}
+
+void Sender::take_payload(const QueuedBatch& batch, const Path& path, Transmission& transmission) {
+  Payload& payload = transmission.payload;
+  payload = queue_.get_remaining_payload(batch.priority);
+  if (partial_message_ || payload.size() > path.get_max_payload_size()) {
+    PartialMessage message = std::exchange(partial_message_, std::nullopt)
+                                 .value_or(PartialMessage{transmission.sequence, batch.priority});
+    transmission.option.fragment = {batch.offset,
+                                    static_cast<std::uint32_t>(batch.offset + payload.size()),
+                                    message.slots.set(path.slot)};
+    if (const std::size_t size = path.get_max_payload_size() - wire::kFragmentOverhead;
+        size < payload.size()) {
+      payload = payload.first(size);
+      queue_.advance_offset(batch.priority, size);
+      message.latest_slot = path.slot;
+      partial_message_ = message;
+      return;
+    }
+  }
+  transmitted_payload_ = queue_.pop_payload(batch.priority);
+  record_predecessor(path.slot);
+}
+
+void Sender::record_predecessor(PathSlot slot) {
   std::shift_right(predecessor_slots_.begin(), predecessor_slots_.end(), 1);
   predecessor_slots_.front() = slot;
-  return transmission;
 }
 
 Path* Sender::poll_confirmation_probe(TimePoint now) {
@@ -222,7 +280,14 @@ void Sender::update_writability(TimePoint now) {
 void Sender::refuse_batch(QueuedBatch batch, RefusalReason reason) {
   for (std::size_t index = 0; index < batch.remaining_count; ++index) {
     queue_.pop_payload(batch.priority);
-    outcomes_.record_refusal(batch.next_send_id + index, reason);
+    if (partial_message_ && partial_message_->priority == batch.priority) {
+      // Bytes of it have left, so it is a gap at the receiver and its outcome will be unknown.
+      outcomes_.report_loss(partial_message_->sequence, 1);
+      record_predecessor(partial_message_->latest_slot);
+      partial_message_.reset();
+    } else {
+      outcomes_.record_refusal(batch.next_send_id + index, reason);
+    }
   }
 }
 

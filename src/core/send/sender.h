@@ -8,16 +8,18 @@
 
 namespace mpdgram::transfer {
 
-/// A datagram that has left the queue.
+/// A datagram or fragment that has left the queue.
 struct Transmission {
   PathSlot slot = 0;
   SequenceNumber sequence = 0;
+  PeerTime deadline;
   wire::DatagramOption option;
   Payload payload;  ///< Valid until the next transmission.
 };
 
 /// Admits a connection's outgoing batches, and assigns each datagram a path and a sequence number
-/// at the moment of its transmission.
+/// at the moment of its transmission. A datagram that exceeds that path's payload limit leaves as
+/// fragments, each of which selects its own path.
 class Sender {
  public:
   Sender(ConnectionContext& context, const Paths& paths, OutcomeTracker& outcomes);
@@ -53,6 +55,15 @@ class Sender {
   [[nodiscard]] std::optional<std::uint32_t> get_peer_limit() const { return peer_limit_; }
 
  private:
+  /// The datagram of which only some fragments were transmitted. No other datagram may leave before
+  /// the rest, because the receiver infers losses from the order on each subflow.
+  struct PartialMessage {
+    SequenceNumber sequence = 0;
+    Priority priority = Priority::normal;
+    PathSlot latest_slot = 0;
+    std::bitset<kMaxSubflows> slots;
+  };
+
   /// Returns why the queue cannot take a batch of `bytes`. Otherwise, sets `candidates`.
   [[nodiscard]] std::optional<RefusalReason> check_admission(
       TimePoint now, const scheduler::Demand& demand, std::size_t bytes,
@@ -62,7 +73,12 @@ class Sender {
   /// Returns the path of the next datagram of `batch`, or when to try again, or why never.
   [[nodiscard]] std::variant<PathSlot, TimePoint, RefusalReason> select_path(TimePoint now,
                                                                              QueuedBatch& batch);
-  Transmission transmit_next(TimePoint now, QueuedBatch batch, PathSlot slot, bool starts_batch);
+  /// Returns the next fragment of `partial_message_`, or sets `queue_timeout_`, or abandons it.
+  [[nodiscard]] std::optional<Transmission> continue_message(TimePoint now, Priority priority);
+  Transmission transmit_next(TimePoint now, QueuedBatch batch, PathSlot slot);
+  /// Moves as much of the next datagram of `batch` to `transmission` as `path` carries.
+  void take_payload(const QueuedBatch& batch, const Path& path, Transmission& transmission);
+  void record_predecessor(PathSlot slot);
   void refuse_batch(QueuedBatch batch, RefusalReason reason);
   [[nodiscard]] double get_max_datagram_rate() const;
 
@@ -76,6 +92,7 @@ class Sender {
   std::optional<scheduler::Demand> blocked_demand_;
   TimePoint blocked_time_ = kDistantPast;
   SendQueue queue_;
+  std::optional<PartialMessage> partial_message_;
   PathGate gate_;
   congestion::Pacer peer_pacer_;
   std::unique_ptr<scheduler::Scheduler> scheduler_;

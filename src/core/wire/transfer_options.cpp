@@ -25,6 +25,7 @@ constexpr std::uint8_t kOtherPathSubtype = 5;
 constexpr unsigned kStartsBatchBit = 0x01;
 constexpr unsigned kEndsBatchBit = 0x02;
 constexpr unsigned kOverloadedBit = 0x04;
+constexpr unsigned kFragmentBit = 0x08;
 constexpr unsigned kProbeBit = 0x80;
 constexpr unsigned kSharesOverloadBit = 0x40;
 constexpr unsigned kAgeCountBits = 6;
@@ -96,10 +97,15 @@ void write_datagram(ByteWriter& writer, const DatagramOption& datagram) {
   }
   writer.write_integer<2>(slots);
   writer.write_integer<1>(count_ticks<milliseconds>(datagram.acknowledgement_delay, 0xFF));
-  writer.write_integer<1>(static_cast<unsigned>(datagram.priority) << kPriorityShift |
-                          (datagram.starts_batch ? kStartsBatchBit : 0) |
-                          (datagram.ends_batch ? kEndsBatchBit : 0) |
-                          (datagram.is_overloaded ? kOverloadedBit : 0));
+  writer.write_integer<1>(
+      static_cast<unsigned>(datagram.priority) << kPriorityShift |
+      (datagram.starts_batch ? kStartsBatchBit : 0) | (datagram.ends_batch ? kEndsBatchBit : 0) |
+      (datagram.is_overloaded ? kOverloadedBit : 0) | (datagram.fragment ? kFragmentBit : 0));
+  if (datagram.fragment) {
+    writer.write_integer<3>(datagram.fragment->offset);
+    writer.write_integer<3>(datagram.fragment->message_size);
+    writer.write_integer<1>(datagram.fragment->slots.to_ulong());
+  }
 }
 
 bool read_datagram(ByteReader& reader, TransferOptions& options) {
@@ -118,6 +124,11 @@ bool read_datagram(ByteReader& reader, TransferOptions& options) {
   datagram.starts_batch = (flags & kStartsBatchBit) != 0;
   datagram.is_overloaded = (flags & kOverloadedBit) != 0;
   datagram.ends_batch = (flags & kEndsBatchBit) != 0;
+  if ((flags & kFragmentBit) != 0) {
+    datagram.fragment = {.offset = reader.read_integer<std::uint32_t, 3>(),
+                         .message_size = reader.read_integer<std::uint32_t, 3>(),
+                         .slots = reader.read_integer<std::uint8_t>()};
+  }
   if (reader.has_failed()) {
     return false;
   }

@@ -3,6 +3,7 @@
 // The options that carry datagram metadata, feedback and delivery reports.
 
 #include <array>
+#include <bitset>
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -18,6 +19,10 @@ namespace mpdgram::wire {
 /// The size of a Data packet's UDP payload less its datagram: generic header (16), connection
 /// option (10), MP_SEQ (9), datagram option (17) and AEAD tag (16).
 inline constexpr std::size_t kDataPacketOverhead = 68;
+/// What a fragment adds to that: the fragment fields (7) and padding (1).
+inline constexpr std::size_t kFragmentOverhead = 8;
+/// Only the last fragment of a message is smaller, which bounds the receiver's bookkeeping.
+inline constexpr std::size_t kMinFragmentSize = 256;
 /// The most bytes that encode_transfer_options writes.
 inline constexpr std::size_t kMaxTransferOptionsSize = 704;
 
@@ -32,6 +37,16 @@ inline constexpr std::size_t kMaxDeliveryRuns = 96;
 inline constexpr std::size_t kMaxArrivalAges = 32;
 inline constexpr Duration kMaxAcknowledgementDelay = std::chrono::milliseconds{255};
 
+/// Locates a packet's payload in its message. The fragments of a message share one MP_SEQ, and are
+/// sent in order of `offset` with no other datagram between them.
+struct Fragment {
+  std::uint32_t offset = 0;  ///< 24 bits on the wire, like `message_size`.
+  std::uint32_t message_size = 0;
+  /// The subflows that carried this fragment and the earlier ones.
+  std::bitset<kMaxSubflows> slots;
+  friend bool operator==(const Fragment&, const Fragment&) = default;
+};
+
 /// Accompanies the payload of a Data packet.
 struct DatagramOption {
   /// A lower bound on the datagram's deadline, on the receiver's clock.
@@ -39,7 +54,7 @@ struct DatagramOption {
   /// Rounded up to 50 microseconds on the wire.
   Duration lifetime{};
   ChannelId channel = 0;
-  /// The subflows that carried the preceding datagrams, latest first.
+  /// The subflows that carried the preceding datagrams or their last fragments, latest first.
   std::array<PathSlot, kPredecessorCount> predecessor_slots{};
   /// When the receiver acknowledges the packet at the latest, in whole milliseconds after arrival.
   Duration acknowledgement_delay{};
@@ -48,6 +63,7 @@ struct DatagramOption {
   bool ends_batch = true;
   /// The sender limits this subflow because of lasting overload.
   bool is_overloaded = false;
+  std::optional<Fragment> fragment;  ///< Absent if the payload is the whole datagram.
   friend bool operator==(const DatagramOption&, const DatagramOption&) = default;
 };
 

@@ -15,10 +15,14 @@ struct Delivery {
   TimePoint deadline;      ///< At or before the true deadline.
   Payload payload;
   Receipt receipt;
+  Priority priority = Priority::normal;
+  bool starts_batch = true;
+  bool ends_batch = true;
 
   /// Returns the options that preserve the age and the deadline over a further connection.
-  [[nodiscard]] SendOptions get_relay_options(ChannelId relay_channel, Priority priority) const {
-    return {relay_channel, priority, deadline - capture_time, capture_time};
+  [[nodiscard]] SendOptions get_relay_options(ChannelId relay_channel,
+                                              Priority relay_priority) const {
+    return {relay_channel, relay_priority, deadline - capture_time, capture_time};
   }
 };
 
@@ -45,7 +49,8 @@ void process_endpoint(Endpoint& endpoint, DeliveryHandler handle_delivery,
     const Datagram& datagram = taken->datagram;
     handle_delivery(Delivery{datagram.peer, datagram.epoch, datagram.sequence, datagram.channel,
                              now - datagram.age_bound, now + datagram.remaining_lifetime,
-                             datagram.payload, Receipt{receiver, taken->id}});
+                             datagram.payload, Receipt{receiver, taken->id}, datagram.priority,
+                             datagram.starts_batch, datagram.ends_batch});
   }
   poll_events();
 }

@@ -81,6 +81,10 @@ class ClientPort final : public ApplicationPort {
       peer.sends.mark_reported(report->first_send_id, report->count);
       return;
     }
+    if (const auto* hint = std::get_if<LossHint>(&event.detail)) {
+      write_to_senders(peer.sends, event, *hint);
+      return;
+    }
     peer.summary.handle_event(event);
     for (auto& [client, session] : sessions_) {
       session.write_event(event);
@@ -204,9 +208,7 @@ class ClientPort final : public ApplicationPort {
       Detail client_detail = detail;
       client_detail.first_send_id = part.first_client_id;
       client_detail.count = part.count;
-      if constexpr (std::is_same_v<Detail, OutcomeReport>) {
-        client_detail.first_sequence += part.first_endpoint_id - detail.first_send_id;
-      }
+      client_detail.first_sequence += part.first_endpoint_id - detail.first_send_id;
       if (const auto session = sessions_.find(part.client); session != sessions_.end()) {
         session->second.write_event({event.peer, event.epoch, client_detail});
       }

@@ -51,7 +51,11 @@ void ClientSession::write_delivery(const Delivery& delivery) {
   open_claims_.push_back({delivery.receipt, delivery.peer, delivery.deadline});
   write_message(
       ipc::DatagramOffer{claim,
-                         {delivery.peer, delivery.epoch, delivery.sequence, delivery.channel},
+                         {delivery.peer,
+                          delivery.epoch,
+                          delivery.sequence,
+                          delivery.channel,
+                          {delivery.priority, delivery.starts_batch, delivery.ends_batch}},
                          delivery.capture_time,
                          delivery.deadline,
                          delivery.payload});

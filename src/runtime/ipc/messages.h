@@ -70,11 +70,18 @@ struct PeerIdentity {
   Peer identity;
 };
 
+struct BatchPosition {
+  Priority priority = Priority::normal;
+  bool starts_batch = true;
+  bool ends_batch = true;
+};
+
 struct DatagramSource {
   PeerId peer{};
   Epoch epoch{};
   SequenceNumber sequence{};
   ChannelId channel = 0;
+  BatchPosition position;
 };
 
 /// A datagram, which the client may return from receive only after it has taken the claim.

@@ -18,7 +18,9 @@ from ctypes import (
 KEY_SIZE = 32
 KEY_TEXT_SIZE = 45
 MAX_PAYLOAD_SIZE = 1400
+MAX_MESSAGE_SIZE = 256 * 1024 + 64
 MAX_BATCH_SIZE = 1024
+MAX_BATCH_BYTES = 2 << 20
 DEFAULT_LIFETIME_NS = 150_000_000
 DEFAULT_PATH_PRIORITY = 3
 DEFAULT_MAX_CONNECTIONS = 4096
@@ -180,6 +182,9 @@ class mpdgram_datagram(Structure):
         ("age_bound_ns", c_int64),
         ("remaining_lifetime_ns", c_int64),
         ("payload", mpdgram_payload),
+        ("priority", c_uint32),
+        ("starts_batch", c_bool),
+        ("ends_batch", c_bool),
     ]
 
 

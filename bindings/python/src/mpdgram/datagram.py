@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from ._library import NANOSECONDS_PER_SECOND, encode_duration, make_array
 from ._structs import DEFAULT_LIFETIME_NS
+from .enums import Priority
 from .errors import InvalidArgumentError
 
 Payload = bytes | bytearray | memoryview
@@ -21,7 +22,8 @@ class Datagram(NamedTuple):
     """A received datagram.
 
     At the receive call, at most `age_bound` seconds had passed since its capture, and at least
-    `remaining_lifetime` seconds were left until its deadline.
+    `remaining_lifetime` seconds were left until its deadline. `starts_batch` and `ends_batch`
+    tell whether it was the first and the last datagram of its batch.
     """
 
     peer: int
@@ -31,6 +33,9 @@ class Datagram(NamedTuple):
     age_bound: float
     remaining_lifetime: float
     payload: bytes
+    priority: Priority = Priority.NORMAL
+    starts_batch: bool = True
+    ends_batch: bool = True
 
 
 def encode_payload(payload: Payload) -> bytes:

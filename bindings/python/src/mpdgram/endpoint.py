@@ -20,7 +20,7 @@ from ._library import (
     library,
 )
 from .datagram import Datagram
-from .enums import RefusalReason
+from .enums import Priority, RefusalReason
 from .errors import ClosedError, RefusedError, WouldBlockError
 from .events import Event, decode_event
 from .keys import Peer, PublicKey
@@ -110,6 +110,9 @@ class Endpoint:
                 output.age_bound_ns / NANOSECONDS_PER_SECOND,
                 output.remaining_lifetime_ns / NANOSECONDS_PER_SECOND,
                 payload.data[: payload.size],
+                Priority(output.priority),
+                output.starts_batch,
+                output.ends_batch,
             )
 
     def poll_event(self) -> Event | None:

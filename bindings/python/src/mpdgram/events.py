@@ -91,6 +91,18 @@ class LeaseChange(Event):
     operator_name: str
 
 
+@dataclass(slots=True)
+class LossHint(Event):
+    """The `count` datagrams from `first_send_id` were probably lost or late.
+
+    A hint is not an outcome: it can be wrong, and each datagram still has its OutcomeReport.
+    """
+
+    first_send_id: int
+    count: int
+    first_sequence: int
+
+
 def _decode_outcome_report(event: mpdgram_event) -> tuple[object, ...]:
     is_refused = event.outcome == Outcome.REFUSED
     return (
@@ -123,6 +135,7 @@ _EVENT_DECODERS: list[tuple[Callable[..., Event], Callable[[mpdgram_event], tupl
     (Writable, lambda event: ()),
     (PathTable, _decode_path_table),
     (LeaseChange, lambda event: (decode_text(event.operator_name),)),
+    (LossHint, lambda event: (event.first_send_id, event.count, event.first_sequence)),
 ]
 
 

@@ -31,6 +31,9 @@ void SentPackets::handle_report(const PathReport& report, ArrivalHandler handle_
       packet.status = PacketStatus::missing;
       continue;
     }
+    if (packet.status == PacketStatus::missing) {
+      reorder_time_ = report.time;
+    }
     remove_from_flight(packet);
     packet.status = PacketStatus::acknowledged;
     if (index >= overtaken_count_) {
@@ -54,6 +57,14 @@ void SentPackets::resolve_packets(TimePoint send_time, ResolutionHandler handle_
 void SentPackets::discard_before(TimePoint send_time) {
   while (!packets_.empty() && packets_.front().send_time < send_time) {
     remove_oldest();
+  }
+}
+
+void SentPackets::visit_unacknowledged(absl::FunctionRef<void(SentPacket&)> visit) {
+  for (std::size_t index = 0; index < packets_.size(); ++index) {
+    if (index >= overtaken_count_ || packets_[index].status == PacketStatus::missing) {
+      visit(packets_[index]);
+    }
   }
 }
 

@@ -24,6 +24,10 @@ struct SentPacket {
   std::optional<Duration> acknowledgement_delay;
   std::uint16_t size = 0;  ///< The IP size of a Data packet, and 0 for feedback.
   PacketStatus status = PacketStatus::unreported;
+  /// Of a Data packet: whether it has caused a loss hint, its datagram, and that one's deadline.
+  bool is_suspected = false;
+  SequenceNumber datagram_sequence = 0;
+  PeerTime deadline;
 };
 
 /// What one feedback packet, on any subflow, says about one subflow.
@@ -49,6 +53,10 @@ class SentPackets {
   void resolve_packets(TimePoint send_time, ResolutionHandler handle_resolution);
   /// Stops tracking the packets sent before `send_time`.
   void discard_before(TimePoint send_time);
+  /// Calls `visit` for each packet that is reported missing or is outstanding.
+  void visit_unacknowledged(absl::FunctionRef<void(SentPacket&)> visit);
+  /// Returns the time of the latest report that acknowledged a packet that had been missing.
+  [[nodiscard]] PeerTime get_reorder_time() const { return reorder_time_; }
 
   /// Outstanding packets were sent after the latest acknowledged one. Index 0 is the oldest.
   [[nodiscard]] std::size_t get_outstanding_count() const {
@@ -71,6 +79,7 @@ class SentPackets {
   std::size_t overtaken_count_ = 0;
   std::size_t bytes_in_flight_ = 0;
   std::size_t count_in_flight_ = 0;
+  PeerTime reorder_time_ = kDistantPeerPast;
 };
 
 }  // namespace mpdgram::estimation

@@ -1,6 +1,7 @@
 #include "core/receive/reorder/reorder_buffer.h"
 
 #include <algorithm>
+#include <bit>
 
 namespace mpdgram::reorder {
 
@@ -31,6 +32,32 @@ std::optional<DropReason> ReorderBuffer::insert_datagram(TimePoint now, Sequence
   }
   update_head(now);
   return drop_reason;
+}
+
+std::optional<DropReason> ReorderBuffer::record_fragment(TimePoint now, SequenceNumber sequence,
+                                                         TimePoint deadline, const PathHints& hints,
+                                                         std::bitset<kMaxSubflows> message_slots) {
+  if (sequence < next_sequence_ || (sequence - next_sequence_ < entries_.size() &&
+                                    entries_[sequence - next_sequence_].has_arrived)) {
+    return now > deadline ? DropReason::expired : DropReason::after_gap;
+  }
+  if (now > deadline) {
+    return insert_datagram(now, sequence, {.deadline = deadline}, hints);
+  }
+  const bool fits = limit_wait(now, sequence + 1, deadline);
+  if (fits) {
+    record_hints(sequence, hints);
+  }
+  if (fits && policy_.uses_path_hints && message_slots.any()) {
+    Entry& entry = entries_[sequence - next_sequence_];
+    entry.slot_mask = message_slots.to_ulong();
+    entry.has_last_fragment = true;
+    // Like a later datagram, the last fragment follows all other fragments on its path.
+    SequenceNumber& greatest_sequence = paths_[hints.slot].greatest_sequence;
+    greatest_sequence = std::max(greatest_sequence, sequence + 1);
+  }
+  update_head(now);
+  return fits ? std::nullopt : std::optional{DropReason::buffer_full};
 }
 
 void ReorderBuffer::expect_datagrams(TimePoint now, SequenceNumber end, TimePoint latest_deadline) {
@@ -102,7 +129,9 @@ void ReorderBuffer::record_hints(SequenceNumber sequence, const PathHints& hints
   path = {std::max(path.greatest_sequence, sequence), hints.reorder_tolerance};
   const std::size_t index = sequence - next_sequence_;
   for (std::size_t step = 0; step < std::min(index, hints.predecessor_slots.size()); ++step) {
-    entries_[index - step - 1].slot = hints.predecessor_slots[step];
+    if (Entry& entry = entries_[index - step - 1]; !entry.has_last_fragment) {
+      entry.slot_mask = 1U << hints.predecessor_slots[step];
+    }
   }
 }
 
@@ -112,8 +141,15 @@ void ReorderBuffer::update_head(TimePoint now) {
     return;
   }
   Entry& head = entries_.front();
-  if (head.slot && paths_[*head.slot].greatest_sequence > next_sequence_) {
-    head.release_time = std::min(head.release_time, now + paths_[*head.slot].reorder_tolerance);
+  if (!head.has_arrived && head.slot_mask != 0) {
+    TimePoint loss_time = now;
+    for (unsigned mask = head.slot_mask; mask != 0; mask &= mask - 1) {
+      const PathProgress& path = paths_[std::countr_zero(mask)];
+      loss_time =
+          std::max(loss_time,
+                   path.greatest_sequence > next_sequence_ ? now + path.reorder_tolerance : kNever);
+    }
+    head.release_time = std::min(head.release_time, loss_time);
   }
   is_readable_ = head.has_arrived || head.release_time <= now;
 }

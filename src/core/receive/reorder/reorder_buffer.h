@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <bitset>
 #include <optional>
 #include <span>
 
@@ -18,6 +19,9 @@ struct BufferedDatagram {
   TimePoint deadline;
   Duration lifetime{};
   ChannelId channel = 0;
+  Priority priority = Priority::normal;
+  bool starts_batch = true;
+  bool ends_batch = true;
 };
 
 /// The paths that a datagram and its predecessors took.
@@ -39,6 +43,12 @@ class ReorderBuffer {
   /// Stores `datagram`, or returns why it was dropped.
   std::optional<DropReason> insert_datagram(TimePoint now, SequenceNumber sequence,
                                             BufferedDatagram datagram, const PathHints& hints);
+  /// Notes a fragment of the datagram `sequence`, which stays missing until insert_datagram, or
+  /// returns why the fragment is useless. `message_slots` are the paths of all fragments if this is
+  /// the last one, and empty otherwise.
+  std::optional<DropReason> record_fragment(TimePoint now, SequenceNumber sequence,
+                                            TimePoint deadline, const PathHints& hints,
+                                            std::bitset<kMaxSubflows> message_slots);
   /// Notes that every datagram before `end` was sent, with no deadline after `latest_deadline`.
   void expect_datagrams(TimePoint now, SequenceNumber end, TimePoint latest_deadline);
   void prefetch_state() const { entries_.prefetch_front(); }
@@ -66,7 +76,9 @@ class ReorderBuffer {
     BufferedDatagram datagram;  ///< Has no payload while the datagram is missing.
     /// When the wait for this entry ends. Never earlier than that of the entry before it.
     TimePoint release_time = kNever;
-    std::optional<PathSlot> slot;
+    /// If not 0, the datagram is lost once a later one has arrived on the path of each set bit.
+    std::uint8_t slot_mask = 0;
+    bool has_last_fragment = false;
     bool has_arrived = false;
   };
 
