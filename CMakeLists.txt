@@ -7,6 +7,9 @@ option(MPDGRAM_BUILD_PROGRAM "Build the mpdgram program, not only the library"
        ${PROJECT_IS_TOP_LEVEL})
 cmake_dependent_option(MPDGRAM_BUILD_TESTS "Build the tests and examples" ${PROJECT_IS_TOP_LEVEL}
                        MPDGRAM_BUILD_PROGRAM OFF)
+# The plugin adapts video to the network (journal/video-plugin.md). It is off without the tests,
+# because GStreamer's headers bring in many packages. Turn it on to install it from source.
+option(MPDGRAM_BUILD_GSTREAMER "Build the GStreamer plugin" ${MPDGRAM_BUILD_TESTS})
 option(MPDGRAM_INSTALL "Generate the install rules" ${PROJECT_IS_TOP_LEVEL})
 option(MPDGRAM_USE_UNITY_BUILD "Compile the sources of a module together, which is faster" ON)
 # The fuzzers and sanitizers find memory errors and races. They are off because they slow the
@@ -26,6 +29,10 @@ if(MPDGRAM_BUILD_PROGRAM)
   mpdgram_add_layers(${MPDGRAM_PROGRAM_LAYERS})
 endif()
 include(cmake/SharedLibrary.cmake)
+
+if(MPDGRAM_BUILD_GSTREAMER)
+  add_subdirectory(bindings/gstreamer)
+endif()
 
 if(MPDGRAM_BUILD_COMPARISONS)
   add_subdirectory(benchmarks/peers)

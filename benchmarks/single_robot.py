@@ -8,7 +8,6 @@ twice, out of order or changed, or if an emulator was overloaded.
 """
 
 import argparse
-import contextlib
 import dataclasses
 import json
 import os
@@ -19,11 +18,12 @@ import socket
 import statistics
 import subprocess
 import sys
-import tempfile
 import time
 import tomllib
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
+
+from process_group import ProcessGroup
 
 REPOSITORY_ROOT = Path(__file__).resolve().parents[1]
 RATE_PPS = 200
@@ -49,15 +49,11 @@ class RunResult:
     is_emulator_valid: bool
 
 
-class Deployment(contextlib.ExitStack):
+class Deployment(ProcessGroup):
     """A gateway, an emulator and a robot between two UDP sockets."""
 
     def __init__(self, binary: Path) -> None:
-        super().__init__()
-        self.binary = binary
-        self.directory = Path(self.enter_context(tempfile.TemporaryDirectory()))
-        # A loopback address per process lets concurrent runs use the same ports.
-        self.host = socket.inet_ntoa((0x7FC00000 + os.getpid()).to_bytes(4, "big"))
+        super().__init__(binary)
         self.channel_address: Address = (self.host, 7001)
         self.sender = self.enter_context(socket.socket(type=socket.SOCK_DGRAM))
         self.receiver = self.enter_context(socket.socket(type=socket.SOCK_DGRAM))
@@ -84,24 +80,11 @@ class Deployment(contextlib.ExitStack):
         self.wait_for_connection()
         return emulator
 
-    def create_key(self, file_name: str) -> str:
-        command = [str(self.binary), "keygen", file_name]
-        return subprocess.check_output(command, cwd=self.directory, text=True).strip()
-
-    def start_process(self, *arguments: str) -> "subprocess.Popen[str]":
-        with open(self.directory / "stderr.log", "a") as log:
-            process = self.enter_context(subprocess.Popen(
-                [str(self.binary), *arguments],
-                cwd=self.directory, stdout=subprocess.PIPE, stderr=log, text=True))
-        self.callback(process.kill)
-        return process
-
     def wait_for_connection(self) -> None:
         deadline = time.monotonic() + TIMEOUT_S
         while not select.select([self.receiver], [], [], 0.05)[0]:
             if time.monotonic() > deadline:
-                log = (self.directory / "stderr.log").read_text()
-                raise TimeoutError(f"no datagram arrived within {TIMEOUT_S} s:\n{log}")
+                raise TimeoutError(f"no datagram arrived within {TIMEOUT_S} s:\n{self.read_log()}")
             self.sender.sendto(PROBE, self.channel_address)
 
 

@@ -3,6 +3,7 @@ include(GNUInstallDirs)
 
 set(MPDGRAM_INSTALL_PYTHONDIR lib/python3/dist-packages
     CACHE STRING "Directory of the Python package, relative to the installation prefix")
+set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME main)
 set(package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/mpdgram)
 
 install(TARGETS mpdgram_shared EXPORT mpdgram-targets FILE_SET HEADERS
@@ -20,6 +21,9 @@ install(FILES ${PROJECT_BINARY_DIR}/mpdgram.pc DESTINATION ${CMAKE_INSTALL_LIBDI
 
 install(DIRECTORY bindings/python/src/mpdgram DESTINATION ${MPDGRAM_INSTALL_PYTHONDIR}
         PATTERN __pycache__ EXCLUDE)
+if(MPDGRAM_BUILD_GSTREAMER)
+  install(TARGETS gstmpdgram DESTINATION ${CMAKE_INSTALL_LIBDIR}/gstreamer-1.0 COMPONENT gstreamer)
+endif()
 install(FILES CHANGELOG.md LICENSE TYPE DOC)
 install(DIRECTORY docs examples TYPE DOC USE_SOURCE_PERMISSIONS PATTERN __pycache__ EXCLUDE)
 

@@ -1,4 +1,4 @@
-# Installs the program with its services and data files, and describes the Debian package.
+# Installs the program with its services and data files, and describes the Debian packages.
 
 function(mpdgram_install_service role network_target reload_setting)
   configure_file(mpdgram.service.in mpdgram-${role}.service @ONLY)
@@ -18,7 +18,9 @@ install(DIRECTORY ../tools/wireshark DESTINATION ${CMAKE_INSTALL_DATADIR}/mpdgra
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "The mpdgram authors <mpdgram@localhost>")
-set(CPACK_PACKAGE_DESCRIPTION
+set(CPACK_DEB_COMPONENT_INSTALL ON)
+set(CPACK_DEBIAN_MAIN_PACKAGE_NAME mpdgram)
+set(CPACK_DEBIAN_MAIN_DESCRIPTION
     "Carries datagrams between robots and gateways over several network paths, in
 order and never late. Contains the program, its services, the C and C++ library
 and the Python package.")
@@ -27,17 +29,27 @@ set(CPACK_STRIP_FILES ON)
 set(CPACK_PRE_BUILD_SCRIPTS ${CMAKE_CURRENT_SOURCE_DIR}/debian/stage-files.cmake)
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION net)
-set(CPACK_DEBIAN_PACKAGE_DEPENDS
+set(CPACK_DEBIAN_MAIN_PACKAGE_DEPENDS
     "libexpected-dev, systemd | systemd-sysusers, systemd | systemd-tmpfiles")
 if(MPDGRAM_USE_IPSEC_MB)
   # It is loaded at run time, so dpkg-shlibdeps does not see it.
-  set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "libipsec-mb1 | libipsec-mb2")
+  set(CPACK_DEBIAN_MAIN_PACKAGE_RECOMMENDS "libipsec-mb1 | libipsec-mb2")
 endif()
-set(CPACK_DEBIAN_PACKAGE_SUGGESTS "python3 (>= 3.10)")
+set(CPACK_DEBIAN_MAIN_PACKAGE_SUGGESTS "python3 (>= 3.10)")
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_GENERATE_SHLIBS ON)
 set(CPACK_DEBIAN_PACKAGE_GENERATE_SHLIBS_POLICY ">=")
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
-set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA conffiles postinst postrm prerm triggers)
-list(TRANSFORM CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA PREPEND ${CMAKE_CURRENT_SOURCE_DIR}/debian/)
+set(CPACK_DEBIAN_MAIN_PACKAGE_CONTROL_EXTRA conffiles postinst postrm prerm triggers)
+list(TRANSFORM CPACK_DEBIAN_MAIN_PACKAGE_CONTROL_EXTRA PREPEND
+     ${CMAKE_CURRENT_SOURCE_DIR}/debian/)
+
+set(CPACK_DEBIAN_GSTREAMER_PACKAGE_NAME gstreamer1.0-mpdgram)
+set(CPACK_DEBIAN_GSTREAMER_DESCRIPTION
+    "The GStreamer elements mpdgramsink and mpdgramsrc, which carry live video
+through an mpdgram daemon and adapt the encoder to the network.")
+set(CPACK_DEBIAN_GSTREAMER_PACKAGE_DEPENDS "mpdgram (= ${PROJECT_VERSION})")
+set(CPACK_DEBIAN_GSTREAMER_PACKAGE_RECOMMENDS
+    "gstreamer1.0-libav, gstreamer1.0-plugins-good, gstreamer1.0-plugins-ugly, gstreamer1.0-tools, gstreamer1.0-x")
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS_PRIVATE_DIRS ${PROJECT_BINARY_DIR})
 include(CPack)

@@ -23,5 +23,6 @@ create_sysroot() {
 
 install_packages arm64
 [[ -d $sysroot ]] || create_sysroot
-configure_build build-arm64 --toolchain cmake/arm64-toolchain.cmake -DCMAKE_SYSROOT="$sysroot" "$@"
+configure_build build-arm64 --toolchain cmake/arm64-toolchain.cmake -DCMAKE_SYSROOT="$sysroot" \
+  -DMPDGRAM_BUILD_GSTREAMER=OFF "$@"
 build_targets build-arm64 all

@@ -16,10 +16,10 @@ check_files() {
   { grep -P "$1" <<<"$files" || true; } | xargs --no-run-if-empty "${@:2}" || exit_status=1
 }
 
-install_packages build test lint
+install_packages build gstreamer test lint
 configure_build "$build_directory" -DCMAKE_BUILD_TYPE=Debug -DCMAKE_CXX_FLAGS= \
   -DMPDGRAM_BUILD_TESTS=ON -DMPDGRAM_BUILD_COMPARISONS=ON \
-  -DMPDGRAM_USE_UNITY_BUILD=OFF >/dev/null
+  -DMPDGRAM_BUILD_GSTREAMER=ON -DMPDGRAM_USE_UNITY_BUILD=OFF >/dev/null
 
 check_files '\.(c|cpp|h)$' clang-format-14 --dry-run --Werror
 check_files '\.py$' /usr/bin/python3 -m flake8

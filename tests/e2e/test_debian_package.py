@@ -37,16 +37,21 @@ class DebianSystem:
         return fleet.start_process(role, *host.prefix, *self.prefix, *AS_SERVICE_USER, *command)
 
 
+def find_package(repository_root, name):
+    return max(repository_root.glob(f"build-deb/{name}_*.deb"), key=os.path.getmtime)
+
+
 @pytest.fixture(scope="module")
 def installed_root(repository_root, tmp_path_factory):
     subprocess.run(repository_root / "scripts/build-deb.sh", check=True)
-    package = max(repository_root.glob("build-deb/mpdgram_*.deb"), key=os.path.getmtime)
+    package = find_package(repository_root, "mpdgram")
     root = tmp_path_factory.mktemp("debian") / "root"
     root.mkdir()
     subprocess.run(
         ["unshare", "--mount", "mmdebstrap", "--quiet", "--variant=apt",
          "--hook-dir=/usr/share/mmdebstrap/hooks/file-mirror-automount",
-         "--include=python3,systemd", f"--include={package}", "bookworm", root],
+         "--include=gstreamer1.0-tools,python3,systemd", f"--include={package}",
+         f"--include={find_package(repository_root, 'gstreamer1.0-mpdgram')}", "bookworm", root],
         stdin=subprocess.DEVNULL, check=True,
     )
     yield root
@@ -82,6 +87,15 @@ def test_quick_start_carries_datagrams_after_a_modem_fails(system, network, flee
     send_until_received(encoder, "127.0.0.1:5000", player, b"after")
     assert "mpdgram" in system.run_command("stat", "--format=%U", "/var/lib/mpdgram/robot")
 
+    # A member of the group needs no path and no setting. Codecs would triple the system's size.
+    launch = [*system.prefix, "setpriv", "--reuid=nobody", "--regid=nogroup", "--groups=mpdgram",
+              "--pdeathsig=keep", "gst-launch-1.0"]
+    fleet.start_process("camera", *launch, *(
+        "fakesrc sizetype=fixed sizemax=5000 datarate=50000 format=time ! video/x-h264 ! "
+        "mpdgramsink channel=10").split())
+    display = "mpdgramsrc robot=robot-1 channel=10 num-buffers=5 ! fakesink".split()
+    assert fleet.start_process("display", *launch, *display).wait_for_exit() == 0
+
 
 def test_installed_scenario_runs_without_violation(system):
     scenario = "/usr/share/mpdgram/scenarios/demo.toml"
@@ -105,6 +119,6 @@ def test_unit_is_valid_and_hardened(system, unit):
 def test_purge_removes_everything_except_keys_and_logs(system):
     system.run_command("mpdgram", "keygen", "/var/lib/mpdgram/robot.key")
     system.run_command("python3", "-c", "import mpdgram")
-    system.run_command("dpkg", "--purge", "mpdgram")
+    system.run_command("dpkg", "--purge", "gstreamer1.0-mpdgram", "mpdgram")
     remaining_paths = system.run_command("find", "/etc", "/usr", "/var/lib", "-path", "*mpdgram*")
     assert remaining_paths.split() == ["/var/lib/mpdgram", "/var/lib/mpdgram/robot.key"]

@@ -1,0 +1,72 @@
+#include "bindings/gstreamer/channel_client.h"
+
+namespace mpdgram::gstreamer {
+namespace {
+
+/// The daemons reserve channel 255.
+constexpr guint kMaxChannel = 254;
+
+std::string get_string(const GValue* value) {
+  const gchar* const text = g_value_get_string(value);
+  return text != nullptr ? text : "";
+}
+
+}  // namespace
+
+void ChannelSettings::install_properties(GObjectClass* object_class,
+                                         const char* default_socket_path) {
+  g_object_class_install_property(
+      object_class, socket_property,
+      g_param_spec_string("socket", "Socket", "The daemon's client socket or state directory",
+                          default_socket_path, kSettingFlags));
+  g_object_class_install_property(
+      object_class, robot_property,
+      g_param_spec_string("robot", "Robot", "The robot's name, if the daemon is a gateway", "",
+                          kSettingFlags));
+  g_object_class_install_property(
+      object_class, channel_property,
+      g_param_spec_uint("channel", "Channel", "The channel of the frames and keyframe requests", 0,
+                        kMaxChannel, 0, kSettingFlags));
+}
+
+void ChannelSettings::set_property(guint property, const GValue* value) {
+  if (property == channel_property) {
+    channel = static_cast<ChannelId>(g_value_get_uint(value));
+  } else {
+    (property == socket_property ? socket_path : robot_name) = get_string(value);
+  }
+}
+
+void ChannelSettings::get_property(guint property, GValue* value) const {
+  if (property == channel_property) {
+    g_value_set_uint(value, channel);
+  } else {
+    g_value_set_string(value, (property == socket_property ? socket_path : robot_name).c_str());
+  }
+}
+
+std::unique_ptr<Client> open_channel_client(GstElement* element, const ChannelSettings& settings) {
+  ClientConfig config{.socket_path = settings.socket_path, .channels = {settings.channel}};
+  if (!settings.robot_name.empty()) {
+    config.robots = {settings.robot_name};
+  }
+  auto client = open_client(config);
+  if (!client) {
+    GST_ELEMENT_ERROR(element, RESOURCE, OPEN_READ_WRITE, ("%s", client.error().message.c_str()),
+                      ("The property `socket` selects the daemon."));
+    return nullptr;
+  }
+  if ((*client)->is_gateway_client() && config.robots.empty()) {
+    GST_ELEMENT_ERROR(element, RESOURCE, SETTINGS,
+                      ("The daemon is a gateway, so the property `robot` must name a robot."),
+                      (nullptr));
+    return nullptr;
+  }
+  return std::move(*client);
+}
+
+std::optional<PeerId> find_channel_peer(const Client& client, const ChannelSettings& settings) {
+  return settings.robot_name.empty() ? kDefaultPeer : client.find_peer(settings.robot_name);
+}
+
+}  // namespace mpdgram::gstreamer

@@ -1,0 +1,38 @@
+# The GStreamer plugin
+
+## Problem
+
+Through 0.1.0's UDP channels, two 1.5 Mbit/s cameras had 14% damaged frames at 0.2% loss, 0.8 s of damage per path
+death or gateway crash, and 6.5 s in a 6 s capacity drop. The encoder learned nothing: a loss lasted until the next
+periodic keyframe, and the bit rate never fell. Nothing may be resent or coded, so only the encoder can help.
+
+## Decisions
+
+- **A 16-byte header with a frame number.** With bare frames, the source would know only of gaps, and all channels
+  share one sequence: every lost telemetry datagram would freeze both cameras. The header also carries the caps in
+  keyframes, so the source needs no setting for the codec. The frame number is the client's send identifier, so a
+  hint needs no table.
+- **Two sources of keyframe requests.** The transport's loss hint is the early one. The source's own request covers
+  what no hint can: a viewer that starts late, and one that is too slow for its deadline.
+- **The outcome `unknown` causes no keyframe.** Every frame has that outcome while nobody watches.
+- **A feedback thread.** Polling in `render` would handle a hint only after the next frame was encoded.
+- **The daemon divides the rate.** Cameras are usually separate processes, and only the daemon sees the other traffic.
+- **No wait for the pipeline's latency.** A sink normally renders at the timestamp plus that latency, which would
+  spend lifetime. `get_times` makes only frames that are ahead of the clock wait, so files are still paced.
+
+## Following the rate
+
+`benchmarks/video_damage.py` on a shared 32-core machine with a load average of 20 to 70. The transport had neither
+messages nor hints yet, so these runs sent each frame as a batch, and only the source requested keyframes. x264
+produces 1.31 Mbit/s when it is set to 1.5. Each row adds to the one above.
+
+| Rule | Seeds | Mbit/s without a fault | Mbit/s in the drop | Damage in the drop, s |
+| --- | --- | --- | --- | --- |
+| 85% of the share, rising by 25% per 250 ms | 1 | 1.09 | 0.58 to 0.72 | 0.33 to 0.43 |
+| All of the share while application-limited, else 90%, doubling per 250 ms | 2 | 1.22 | 0.77 | 0.23 to 0.43 |
+| While application-limited, ignore a dip shorter than 100 ms | 2 | 1.27 | 0.80 | 0.30 to 0.57 |
+
+The first row was a wrong guess: that the published rate is the capacity. While the paths are not full it is about
+1.6 times what was sent. After 85% and x264's undershoot the loop gain was 1.18, and the cameras took 7 s to reach
+their rate. The published rate also falls by up to half for an instant, about once a second, probably while one path's
+acknowledgement is late, and each dip restarted the climb. Ignoring dips costs about 0.1 s in a real drop.

@@ -1,0 +1,1 @@
+mpdgram_add_test(gstreamer SOURCES encoder_feedback_test.cpp DEPENDS mpdgram_base)
