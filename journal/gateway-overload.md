@@ -1,0 +1,56 @@
+# Gateway overload: limits at the sender, chosen by the receiver
+
+## Problem
+
+At five times its capacity, a 0.1.0 gateway delivered 5,000 to 9,000 of its 50,000 datagrams/s, and 15% of the
+control traffic. It dropped by age, blind to priority, and signalled overload by reporting socket delay as path
+delay. So a 100 ms stall also caused 4% of refusals. None of this code ran in the simulator.
+
+## Design
+
+- `LoadMonitor` calls an interval of 50 ms saturated if no read emptied the socket. Throughput is then capacity,
+  and the queue's growth gives the demand. After a stall the demand is below the capacity, so a stall needs no
+  special case. Socket delay alone will not do: an application that polls every 20 ms has delay and no overload.
+- `ReceiveBudget` is that capacity with proportional and integral control of the queue.
+- `LoadController` divides the budget by max-min fairness and sends each peer its limit. Only the sender can
+  refuse whole frames by priority at no cost to the gateway.
+- Weights alone do not protect driven robots: at five times the capacity, 8 shares are 270 datagrams/s, and a
+  driven robot sends 800. They may take half of the budget first.
+
+## Steps, in the simulator
+
+`scenarios/stress/gateway-overload.toml`, one seed, datagrams/s from 2 s after the onset. The peak is about
+9,400. Steps are cumulative, so a row's gain is its difference from the row above; they were not ablated singly.
+
+| Step | 80 to 94 robots | 200 robots | 235 robots |
+| --- | --- | --- | --- |
+| Limits on datagrams only | 1,030 | 140 | |
+| Probes at most once per 40 datagrams of the limit; debt follows the limit | 9,000 | 6,900 | |
+| Capacity also from idle CPU time; slower probing | 8,900 | | 5,900 |
+| Acknowledgements after up to 200 ms; probing capped | 9,100 | 7,900 | 6,600 |
+| A random cost per batch | 8,900 | 7,900 | 7,400 |
+| Final | 9,100 | | 8,100 (230 robots) |
+
+What failed, and the wrong guesses:
+
+- We expected the limit on datagrams to be the main part. Alone it did nothing: late answers made every robot
+  probe both paths every 40 ms, and answering kept the gateway overloaded. 170 idle robots sustained that
+  without a single datagram, so a saturated gateway sends a limit even if it binds nobody.
+- Robots that were limited together sent their next frame together, about 0.7 s later. The budget grew through
+  that dead time and then overshot.
+- Growing the budget without a cap overshot by a factor of 2.5. A cap of 1.15 times the capacity left one robot
+  throttled for 7 s after the overload, because a quiet worker takes no CPU samples. The random search found that.
+- One burst of the gateway's own synchronized probes reset the capacity estimate by a third, once per second.
+- Releasing the limits as soon as nobody was throttled cycled with a busy loop on the gateway's core: 94.8% on
+  time. A limit that only thins the feedback now stays while the load is over 65%: 100% in two runs.
+- Starting limits at a projected queue of 50 ms instead of 25 lost 900 datagrams at the onset of a 5%
+  overload, against 6.
+- Sparing high priority when discarding raised the control traffic of a whole run at twice the capacity, onset
+  included, from 98.7% to 99.2%. At five times, reading the packets alone exceeds the capacity, and the onset
+  still costs about 0.4 s of all traffic.
+
+## Limits of the model
+
+A simulated packet costs the same whether it is sent or received, and a handshake no more than other packets.
+The discard cost of a quarter is assumed. An application that polls without sleeping shows full utilization, so
+its gateway declines planned moves, although it is throttled only when it really falls behind.
