@@ -25,13 +25,13 @@ void WireTap::observe_packet(std::uint32_t robot, ProcessRole sender_role,
   if (!sequence) {
     return;
   }
-  auto& [range, next_offset] = senders_[{robot, sender_role}];
+  auto& [range, next_offset] = senders_[{robot, sender_role, view->header.connection_id}];
   const auto fragment = find_fragment(*view);
   const bool continues_message = fragment && next_offset > 0 && fragment->offset >= next_offset;
   next_offset = fragment ? fragment->offset + packet.size() - wire::kDataPacketOverhead -
                                wire::kFragmentOverhead
                          : 0;
-  if (range.count > 0 && range.connection_id == view->header.connection_id) {
+  if (range.count > 0) {
     const SequenceNumber end = range.first_sequence + range.count;
     if (end == *sequence) {
       ++range.count;
@@ -40,8 +40,6 @@ void WireTap::observe_packet(std::uint32_t robot, ProcessRole sender_role,
     if (continues_message && end == *sequence + 1) {
       return;
     }
-  }
-  if (range.count > 0) {
     recorder_.append_record({{}, robot, range});
   }
   range = {sender_role, view->header.connection_id, *sequence, 1};
@@ -49,7 +47,7 @@ void WireTap::observe_packet(std::uint32_t robot, ProcessRole sender_role,
 
 void WireTap::flush_ranges() {
   for (const auto& [sender, state] : senders_) {
-    recorder_.append_record({{}, sender.first, state.open_range});
+    recorder_.append_record({{}, std::get<0>(sender), state.open_range});
   }
   senders_.clear();
 }

@@ -3,7 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
-#include <utility>
+#include <tuple>
 
 #include <absl/container/flat_hash_map.h>
 
@@ -32,7 +32,7 @@ class WireTap {
   };
 
   Recorder& recorder_;
-  absl::flat_hash_map<std::pair<std::uint32_t, ProcessRole>, SenderState> senders_;
+  absl::flat_hash_map<std::tuple<std::uint32_t, ProcessRole, ConnectionId>, SenderState> senders_;
 };
 
 }  // namespace mpdgram::lab

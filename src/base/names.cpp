@@ -30,8 +30,8 @@ constexpr Names<3> kSchedulerKindNames{"deadline", "lowest-rtt", "round-robin"};
 constexpr Names<2> kCongestionKindNames{"delay-target", "ccid2"};
 constexpr Names<3> kReorderKindNames{"deadline", "fixed-timeout", "none"};
 constexpr Names<kPathStatusCount> kPathStatusNames{
-    "active",  "link_down", "no_route", "joining", "disabled",      "standby",
-    "suspect", "failed",    "lossy",    "slow",    "mtu_too_small", "socket_error"};
+    "active",  "link_down", "no_route", "joining", "disabled",    "standby",
+    "suspect", "failed",    "lossy",    "slow",    "socket_error"};
 constexpr Names<kDropReasonCount> kDropReasonNames{"malformed",
                                                    "unknown_connection",
                                                    "unauthenticated",

@@ -129,12 +129,12 @@ OPTION_FIELDS = {
     },
     "2e08 08 09 11111111": {"address_id": "9"},
     "2e05 0b abcd": {"mp_exp.data": "abcd"},
-    "7911 00000064 85 000000c8 0bb8 07 002a 8a": {
-        "send_time": "100", "probe": "1", "heartbeat": "5", "datagram.deadline": "200",
+    "7911 00000064 000000c8 0bb8 07 002a 0a 43": {
+        "send_time": "100", "datagram.deadline": "200",
         "datagram.predecessor1": "2", "datagram.predecessor2": "5",
-        "datagram.feedback_interval": "10",
+        "datagram.ack_delay": "10",
     },
-    "7a14 00000064 00 0001 02 03 62 0067 0004 05 06 00c0": {
+    "7b0b 05 62 0067 01 0004 00c0": {
         "feedback.slot": "3", "feedback.ack": "103", "feedback.ack_vector": "00c0",
     },
     "7918 00000064 000000c8 0bb8 07 002a 0a 4b 000570 001770 03": {

@@ -96,7 +96,8 @@ class SufficientCapacityTest : public testing::TestWithParam<std::string> {};
 
 INSTANTIATE_TEST_SUITE_P(Scenarios, SufficientCapacityTest,
                          testing::Values("asymmetric-delay", "bursty-loss", "cameras", "delay-step",
-                                         "heavy-jitter", "mtu-black-hole", "parked-robots"));
+                                         "heavy-jitter", "messages", "mtu-black-hole",
+                                         "parked-robots"));
 
 TEST_P(SufficientCapacityTest, EveryTrafficClassIsOnTime) {
   const Scenario scenario = load_stress(GetParam(), GetParam() == "cameras" ? 1 : 6);

@@ -99,11 +99,10 @@ TEST(MtuProberTest, FindsIncreaseWithinFiveSecondsWhileDatagramsNeedIt) {
     }
   };
   offer_datagrams(600);
-  EXPECT_TRUE(path.prober.is_below_demand(path.now));
+  EXPECT_EQ(path.prober.get_limit(), 1000U);
   path.max_size = kMaxPacketSize;
   offer_datagrams(5);
   EXPECT_EQ(path.prober.get_limit(), kMaxPacketSize);
-  EXPECT_FALSE(path.prober.is_below_demand(path.now));
 }
 
 TEST(MtuProberTest, RandomLossDoesNotLowerLimit) {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/send/send_queue.h"
+
 namespace mpdgram::endpoint {
 
 void HoldQueue::push_batch(TimePoint now, SendId first_send_id, Batch batch, SendOptions options,
@@ -11,14 +13,14 @@ void HoldQueue::push_batch(TimePoint now, SendId first_send_id, Batch batch, Sen
                  *options.capture_time + options.lifetime - transmission_time};
   for (const Payload payload : batch) {
     held.payloads.emplace_back(payload.begin(), payload.end());
+    packet_count_ += transfer::count_packets(payload.size());
   }
-  datagram_count_ += batch.size();
   batches_.push_back(std::move(held));
 }
 
 std::optional<HeldBatch> HoldQueue::pop_due_batch(TimePoint horizon) {
   const auto due = std::ranges::find_if(batches_, [&](const HeldBatch& batch) {
-    return datagram_count_ > kCapacity || batch.deadline <= horizon;
+    return packet_count_ > kCapacity || batch.deadline <= horizon;
   });
   if (due == batches_.end()) {
     return std::nullopt;
@@ -28,7 +30,9 @@ std::optional<HeldBatch> HoldQueue::pop_due_batch(TimePoint horizon) {
   });
   HeldBatch batch = std::move(*first);
   batches_.erase(first);
-  datagram_count_ -= batch.payloads.size();
+  for (const auto& payload : batch.payloads) {
+    packet_count_ -= transfer::count_packets(payload.size());
+  }
   return batch;
 }
 

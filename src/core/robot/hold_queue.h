@@ -19,7 +19,7 @@ struct HeldBatch {
 /// The batches that a robot has accepted while it changes gateways, and not yet given to a session.
 class HoldQueue {
  public:
-  /// Beyond this many datagrams, the oldest batch is due.
+  /// Beyond this many packets, the oldest batch is due.
   static constexpr std::size_t kCapacity = kMaxBatchSize;
 
   void push_batch(TimePoint now, SendId first_send_id, Batch batch, SendOptions options,
@@ -34,7 +34,7 @@ class HoldQueue {
 
  private:
   std::list<HeldBatch> batches_;
-  std::size_t datagram_count_ = 0;
+  std::size_t packet_count_ = 0;
 };
 
 }  // namespace mpdgram::endpoint

@@ -147,7 +147,7 @@ std::variant<PathSlot, TimePoint, RefusalReason> Sender::select_path(TimePoint n
   Demand demand{batch.priority, batch.max_payload_size, batch.deadline - now, gate_.should_split()};
   Candidates candidates;
   auto refusal = find_usable_paths(now, demand, candidates);
-  if (refusal && batch.has_started()) {
+  if (refusal && refusal != RefusalReason::expired && batch.has_started()) {
     // A new prediction is no reason to split a batch.
     demand.remaining_lifetime = kMaxLifetime;
     refusal = find_usable_paths(now, demand, candidates);

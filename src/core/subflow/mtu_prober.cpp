@@ -18,7 +18,6 @@ constexpr Duration kMinRestartInterval = 1s;
 constexpr Duration kMinRaiseInterval = 30s;
 constexpr Duration kMaxRaiseInterval = 480s;
 constexpr Duration kDemandedRaiseInterval = 3s;
-constexpr Duration kDemandLifetime = 10s;
 constexpr Duration kRoundTimeoutMargin = 100ms;
 constexpr Duration kReorderMargin = 5ms;
 
@@ -75,13 +74,8 @@ void MtuProber::handle_reported_limit(TimePoint now, std::size_t size) {
 }
 
 void MtuProber::record_demand(TimePoint now, std::size_t size) {
-  if (size <= limit_) {
-    return;
-  }
-  demanded_size_ = size;
-  demand_expiry_time_ = now + kDemandLifetime;
-  if (phase_ == Phase::raise && !trial_ && size <= max_size_) {
-    next_time_ = std::min(next_time_, finish_time_ + kDemandedRaiseInterval);
+  if (phase_ == Phase::raise && !trial_ && size > limit_ && size <= max_size_) {
+    next_time_ = std::min(next_time_, std::max(now, finish_time_ + kDemandedRaiseInterval));
   }
 }
 

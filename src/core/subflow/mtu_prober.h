@@ -42,10 +42,6 @@ class MtuProber {
   void handle_reported_limit(TimePoint now, std::size_t size);
   /// Records that the application has offered a datagram whose packet has `size` bytes.
   void record_demand(TimePoint now, std::size_t size);
-  /// Returns true if the limit excludes a recently offered datagram.
-  [[nodiscard]] bool is_below_demand(TimePoint now) const {
-    return demanded_size_ > limit_ && now < demand_expiry_time_;
-  }
 
   /// Returns the size of the probe to send now as packet `number`. `rtt` is the path's.
   [[nodiscard]] std::optional<std::size_t> poll_probe(TimePoint now, Duration rtt,
@@ -84,8 +80,6 @@ class MtuProber {
   std::size_t lower_bound_ = kMinLimit;
   std::size_t upper_bound_;
   std::size_t reported_limit_ = 0;  ///< From ICMP, for the current search.
-  std::size_t demanded_size_ = 0;
-  TimePoint demand_expiry_time_;
   Phase phase_ = Phase::verify;
   unsigned failure_count_ = 0;
   unsigned unanswered_round_count_ = 0;

@@ -243,9 +243,6 @@ std::string describe_outage(const PathStatistics& path) {
       return "joining (the handshake is incomplete)";
     case PathStatus::failed:
       return "failed";
-    case PathStatus::mtu_too_small:
-      return fmt::format("mtu_too_small (carries payloads of up to {} bytes)",
-                         path.max_payload_size);
     case PathStatus::socket_error:
       return fmt::format("socket_error ({})", path.socket_error);
     default:

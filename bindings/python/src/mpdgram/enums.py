@@ -131,8 +131,7 @@ class PathStatus(_OpenEnum):
     FAILED = 7
     LOSSY = 8
     SLOW = 9
-    MTU_TOO_SMALL = 10
-    SOCKET_ERROR = 11
+    SOCKET_ERROR = 10
 
 
 class DropReason(_OpenEnum):
