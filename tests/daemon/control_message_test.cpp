@@ -24,12 +24,12 @@ TEST(ControlMessageTest, HasDocumentedEncoding) {
            {InstanceId{5}, InstallationId{4}}, true, SessionId{7}, 258ms, false, 6, 3ms, "o"},
        "\x12\0\0\0\0\0\0\0\5\0\0\0\0\0\0\0\4\1\0\0\0\0\0\0\0\7\0\0\1\2\0"
        "\0\0\0\0\0\0\0\6\0\0\0\3o"sv},
-      {Command{SessionId{7}, 6, 3, Priority::low, to_payload("p")},
-       "\x13\0\0\0\0\0\0\0\7\0\0\0\0\0\0\0\6\3\2p"sv},
-      {RelayedDatagram{5, 6, 3, Fragment::first, to_payload("p")},
-       "\x14\0\0\0\0\0\0\0\5\0\0\0\0\0\0\0\6\3\1p"sv},
+      {Command{SessionId{7}, 6, 3, to_payload("p")}, "\x13\0\0\0\0\0\0\0\7\0\0\0\0\0\0\0\6\3p"sv},
+      {RelayedDatagram{5, 6, 3, Priority::low, to_payload("p")},
+       "\x14\0\0\0\0\0\0\0\5\0\0\0\0\0\0\0\6\3\2p"sv},
       {RelayedReset{5, ResetReason::timeout}, "\x15\0\0\0\0\0\0\0\5\2"sv},
       {GatewayAnswer{RequestProgress::forwarded, true}, "\x16\4\1"sv},
+      {RelayedLoss{5, 6, 3}, "\x19\0\0\0\0\0\0\0\5\0\0\0\0\0\0\0\6\0\0\0\3"sv},
       {RelayedGap{}, "\x17"sv},
       {DropReport{Direction::uplink, MissCause::too_large, 5}, "\x18\1\4\0\0\0\5"sv}};
   for (const auto& [message, expected_bytes] : cases) {
@@ -42,8 +42,7 @@ TEST(ControlMessageTest, HasDocumentedEncoding) {
 
 TEST(ControlMessageTest, AnswersTruncationOtherVersionUnknownTypeAndInvalidFields) {
   for (const std::string_view bytes :
-       {"\x13\0\0"sv, "\x27"sv, "\x1f"sv, "\x13\0\0\0\0\0\0\0\7\0\0\0\0\0\0\0\6\3\3"sv,
-        "\x15\0\0\0\0\0\0\0\5\77"sv}) {
+       {"\x13\0\0"sv, "\x27"sv, "\x1f"sv, "\x16\5\0"sv, "\x15\0\0\0\0\0\0\0\5\77"sv}) {
     const auto message = decode_control_message(to_payload(bytes));
     ASSERT_FALSE(message) << testing::PrintToString(bytes);
     EXPECT_EQ(message.error().first_byte, bytes.front());
@@ -120,16 +119,6 @@ TEST(RelayReceiverTest, ContinuesWithGreaterEpochAfterResetOfOperatorLeg) {
   EXPECT_THAT(receiver.take_events(),
               ElementsAre(Event{{}, 1, Connected{}}, Event{{}, 1, Reset{ResetReason::timeout}},
                           Event{{}, 2, Connected{}}));
-}
-
-TEST(RelayReceiverTest, NeverJoinsFragmentsOfDifferentDatagrams) {
-  RelayReceiver receiver;
-  EXPECT_FALSE(receiver.handle_datagram({1, 0, 1, Fragment::first, to_payload("a")}, {}));
-  EXPECT_FALSE(receiver.handle_datagram({1, 1, 1, Fragment::second, to_payload("b")}, {}));
-  EXPECT_FALSE(receiver.handle_datagram({1, 2, 1, Fragment::first, to_payload("c")}, {}));
-  EXPECT_EQ(
-      to_text(receiver.handle_datagram({1, 2, 1, Fragment::second, to_payload("d")}, {}).value()),
-      "cd");
 }
 
 }  // namespace

@@ -46,6 +46,7 @@ class FakeGateway final : public Gateway, public api::StandbyView {
     if (is_refusing) {
       return tl::unexpected{Refusal{RefusalReason::would_block}};
     }
+    batch_sizes.push_back(batch.size());
     for (const Payload payload : batch) {
       sent.push_back({peer, to_text(payload), options});
     }
@@ -75,6 +76,7 @@ class FakeGateway final : public Gateway, public api::StandbyView {
   MOCK_METHOD(Result<void>, set_robots, (const std::vector<Peer>&), (override));
 
   std::vector<SentDatagram> sent;
+  std::vector<std::size_t> batch_sizes;
   bool is_refusing = false;
   std::optional<PeerId> standby_robot;
   SendId next_send_id = 0;
@@ -96,11 +98,13 @@ class OperatorRelayTest : public testing::Test {
   }
 
   Delivery make_delivery(PeerId peer, ChannelId channel, Payload payload) {
-    return {peer, 1, 42, channel, kStart, kStart + 150ms, payload, Receipt{receiver, {}}};
+    return {peer,         1, 42, channel, kStart, kStart + 150ms, payload, Receipt{receiver, {}},
+            Priority::low};
   }
 
   void clear_records() {
     operator_side.sent.clear();
+    operator_side.batch_sizes.clear();
     robot_side.sent.clear();
     receiver.dispositions.clear();
   }
@@ -108,6 +112,7 @@ class OperatorRelayTest : public testing::Test {
   void run_workers() {
     robot_relay.handle_messages();
     operator_relay.handle_messages();
+    robot_relay.handle_messages();
   }
 
   void receive_message(PeerId peer, const ControlMessage& message) {
@@ -126,6 +131,20 @@ class OperatorRelayTest : public testing::Test {
     clear_records();
     robot_relay.handle_robot_delivery(make_delivery(robot, 2, to_payload(text)));
     run_workers();
+  }
+
+  /// Receives those datagrams of frames of three that have the given sequence numbers.
+  void receive_slices(std::initializer_list<std::uint64_t> sequences,
+                      Priority priority = Priority::low) {
+    for (const std::uint64_t sequence : sequences) {
+      Delivery delivery = make_delivery(kRobot, 2, {});
+      delivery.sequence = sequence;
+      delivery.priority = priority;
+      delivery.starts_batch = sequence % 3 == 0;
+      delivery.ends_batch = sequence % 3 == 2;
+      robot_relay.handle_robot_delivery(delivery);
+      run_workers();
+    }
   }
 
   void grant_lease_to_alice() {
@@ -154,7 +173,7 @@ TEST_F(OperatorRelayTest, ForwardsRequestWithAuthenticatedOperatorName) {
 
 TEST_F(OperatorRelayTest, CommandKeepsItsDeadlineAndPriority) {
   grant_lease_to_alice();
-  receive_message(kAlice, Command{kSession, 0, 1, Priority::low, to_payload("go")});
+  receive_message(kAlice, Command{kSession, 0, 1, to_payload("go")});
   const SentDatagram& sent = robot_side.sent.at(0);
   EXPECT_EQ(to_text(sent.decode_message<Command>().payload), "go");
   EXPECT_EQ(sent.options.capture_time, kStart);
@@ -165,7 +184,7 @@ TEST_F(OperatorRelayTest, CommandKeepsItsDeadlineAndPriority) {
 TEST_F(OperatorRelayTest, DropsCommandWithSessionOfAnotherOperator) {
   receive_message(kBob, make_acquisition());
   grant_lease_to_alice();
-  receive_message(kBob, Command{kSession, 0, 1, Priority::high, to_payload("go")});
+  receive_message(kBob, Command{kSession, 0, 1, to_payload("go")});
   EXPECT_THAT(robot_side.sent, IsEmpty());
 }
 
@@ -184,7 +203,7 @@ TEST_F(OperatorRelayTest, ReportsRefusedCommandAsGapBeforeNextCommand) {
   grant_lease_to_alice();
   for (const bool is_refusing : {true, false}) {
     robot_side.is_refusing = is_refusing;
-    receive_message(kAlice, Command{kSession, 0, 1, Priority::high, to_payload("go")});
+    receive_message(kAlice, Command{kSession, 0, 1, to_payload("go")});
   }
   ASSERT_EQ(robot_side.sent.size(), 2);
   EXPECT_TRUE(decode_message_as<RelayedGap>(to_payload(robot_side.sent[0].bytes)));
@@ -205,7 +224,7 @@ TEST_F(OperatorRelayTest, IgnoresOperatorMessagesFromRobot) {
   ASSERT_THAT(robot_side.sent, ElementsAre(testing::Field(&SentDatagram::peer, kOtherRobot)));
   EXPECT_EQ(robot_side.sent[0].decode_message<GatewayAnswer>().progress,
             RequestProgress::not_operator);
-  receive_message(kOtherRobot, Command{kSession, 0, 1, Priority::high, to_payload("go")});
+  receive_message(kOtherRobot, Command{kSession, 0, 1, to_payload("go")});
   EXPECT_THAT(robot_side.sent, IsEmpty());
 }
 
@@ -247,7 +266,7 @@ TEST_F(OperatorRelayTest, CommandsWaitForRobotWithStandbyConnection) {
   receive_message(kAlice,
                   LeaseRequest{.session = kSession, .action = LeaseAction::renew, .name = "r1"});
   robot_side.standby_robot = kRobot;
-  robot_relay.announce_standbys();
+  robot_relay.send_notices();
   run_workers();
   EXPECT_EQ(operator_side.sent.at(0).decode_message<GatewayAnswer>().progress,
             RequestProgress::standby);
@@ -266,6 +285,42 @@ TEST_F(OperatorRelayTest, HidesSessionOfHolderFromOtherOperators) {
         decode_message_as<LeaseStatus>(sent.decode_message<RelayedDatagram>().payload);
     EXPECT_EQ(status.value().session, sent.peer == kAlice ? kSession : SessionId{});
   }
+}
+
+TEST_F(OperatorRelayTest, ForwardsWhatArrivesOfEachFrameAsOneBatch) {
+  grant_lease_to_alice();
+  clear_records();
+  receive_slices({0, 1, 2, 3, 4, 6, 8, 10});
+  robot_relay.handle_robot_event({kRobot, 1, Gap{9, 1}});
+  run_workers();
+  EXPECT_THAT(operator_side.batch_sizes, ElementsAre(3, 2, 2));
+  robot_relay.handle_robot_event({kRobot, 1, Gap{11, 1}});
+  run_workers();
+  EXPECT_THAT(operator_side.batch_sizes, ElementsAre(3, 2, 2, 1));
+}
+
+TEST_F(OperatorRelayTest, DropsLowestPriorityOnFullLinkAndTellsRobot) {
+  grant_lease_to_alice();
+  clear_records();
+  operator_side.is_refusing = true;
+  receive_slices({3, 4, 5});
+  receive_slices({6, 7, 8}, Priority::normal);
+  ASSERT_EQ(robot_side.sent.size(), 1);
+  EXPECT_THAT(robot_side.sent[0].decode_message<RelayedLoss>(), testing::FieldsAre(1, 3, 3));
+  operator_side.is_refusing = false;
+  operator_relay.handle_operator_event({kAlice, 1, Writable{}});
+  ASSERT_THAT(operator_side.batch_sizes, ElementsAre(3));
+  EXPECT_EQ(operator_side.sent[0].decode_message<RelayedDatagram>().sequence, 6);
+}
+
+TEST_F(OperatorRelayTest, PassesLossHintOfOperatorLegToRobotWithoutSettling) {
+  grant_lease_to_alice();
+  clear_records();
+  receive_slices({3, 4, 5});
+  operator_relay.handle_operator_event({kAlice, 1, LossHint{operator_side.next_send_id - 2, 1}});
+  run_workers();
+  EXPECT_THAT(robot_side.sent.at(0).decode_message<RelayedLoss>(), testing::FieldsAre(1, 4, 1));
+  EXPECT_THAT(receiver.dispositions, IsEmpty());
 }
 
 TEST_F(OperatorRelayTest, RoleOfKeyDecidesSupervisorFlag) {

@@ -59,7 +59,7 @@ void GatewayService::handle_readable(std::uint64_t token) {
     process_endpoint(
         *gateway_, [this](const Delivery& delivery) { handle_delivery(delivery); },
         [this](const Event& event) { handle_event(event); });
-    relay_.announce_standbys();
+    relay_.send_notices();
     ports_.flush();
   } else if (token == kMailboxToken) {
     relay_.handle_messages();

@@ -8,8 +8,8 @@ SendResult CommandSender::send_commands(GatewayLink& link, Batch batch, SendOpti
   const ChannelId channel = std::exchange(options.channel, kControlChannel);
   std::vector<EncodedMessage> commands;
   for (const Payload payload : batch) {
-    commands.push_back(encode_control_message(
-        Command{session_, command_count_++, channel, options.priority, payload}));
+    commands.push_back(
+        encode_control_message(Command{session_, command_count_++, channel, payload}));
   }
   monitor_.count_offered(Direction::commands, batch.size());
   monitor_.set_command_lifetime(options.lifetime);

@@ -38,14 +38,17 @@ auto tie_fields(LeaseStatus& value) {
                   value.operator_name);
 }
 auto tie_fields(Command& value) {
-  return std::tie(value.session, value.number, value.channel, value.priority, value.payload);
+  return std::tie(value.session, value.number, value.channel, value.payload);
 }
 auto tie_fields(RelayedDatagram& value) {
-  return std::tie(value.epoch, value.sequence, value.channel, value.fragment, value.payload);
+  return std::tie(value.epoch, value.sequence, value.channel, value.priority, value.payload);
 }
 auto tie_fields(RelayedReset& value) { return std::tie(value.epoch, value.reason); }
 auto tie_fields(GatewayAnswer& value) { return std::tie(value.progress, value.is_supervisor); }
 auto tie_fields(RelayedGap& /*value*/) { return std::tie(); }
+auto tie_fields(RelayedLoss& value) {
+  return std::tie(value.epoch, value.first_sequence, value.count);
+}
 auto tie_fields(DropReport& value) { return std::tie(value.direction, value.cause, value.count); }
 
 /// Calls `visit` with each field of `value` that is not itself a structure.
@@ -95,7 +98,6 @@ bool is_valid_field(const Field& /*field*/) {
   return true;
 }
 bool is_valid_field(std::string_view name) { return name.empty() || is_peer_name(name); }
-bool is_valid_field(Fragment fragment) { return fragment <= Fragment::second; }
 bool is_valid_field(LeaseAction action) { return action <= LeaseAction::renew; }
 bool is_valid_field(RequestProgress progress) { return progress <= RequestProgress::forwarded; }
 bool is_valid_field(Direction direction) { return direction <= Direction::uplink; }

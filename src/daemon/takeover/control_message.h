@@ -67,24 +67,20 @@ struct LeaseStatus {
 
 /// An application datagram from an operator, through a gateway, to a robot.
 struct Command {
-  static constexpr std::size_t kHeaderSize = 19;
+  static constexpr std::size_t kHeaderSize = 18;
 
   SessionId session{};
   std::uint64_t number = 0;  ///< Counts the session's commands from 0.
   ChannelId channel = 0;
-  Priority priority = Priority::normal;
   Payload payload;
 };
-
-/// A payload that leaves no room for the header of RelayedDatagram is sent in two parts.
-enum class Fragment : std::uint8_t { whole, first, second };
 
 /// A robot's datagram, from a gateway to an operator.
 struct RelayedDatagram {
   Epoch epoch = 0;
   SequenceNumber sequence = 0;
   ChannelId channel = 0;
-  Fragment fragment = Fragment::whole;
+  Priority priority = Priority::normal;
   Payload payload;
 };
 
@@ -121,10 +117,17 @@ struct DropReport {
   std::uint32_t count = 0;
 };
 
+/// Tells a robot or an operator that its datagrams were refused or probably lost on the second leg.
+struct RelayedLoss {
+  Epoch epoch = 0;
+  SequenceNumber first_sequence = 0;
+  std::uint32_t count = 0;
+};
+
 /// The index of the alternative is the message's type: append new types at the end.
 using ControlMessage =
     std::variant<Unsupported, LeaseRequest, LeaseStatus, Command, RelayedDatagram, RelayedReset,
-                 GatewayAnswer, RelayedGap, DropReport>;
+                 GatewayAnswer, RelayedGap, DropReport, RelayedLoss>;
 
 using EncodedMessage = std::vector<std::byte>;
 

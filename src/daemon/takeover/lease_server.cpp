@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "api/event_log.h"
+#include "api/loss_reporter.h"
 
 namespace mpdgram::daemon {
 namespace {
@@ -57,6 +58,8 @@ void LeaseServer::handle_delivery(const Delivery& delivery) {
   delivery.receipt.confirm();
   if (const auto* request = std::get_if<LeaseRequest>(&*message)) {
     handle_request(now, delivery.capture_time, *request);
+  } else if (const auto* loss = std::get_if<RelayedLoss>(&*message)) {
+    api::get_loss_reporter(robot_).report_loss(loss->epoch, loss->first_sequence, loss->count);
   } else if (std::holds_alternative<RelayedGap>(*message)) {
     ports_.handle_event({delivery.peer, delivery.epoch, Gap{delivery.sequence, 1}}, gateway_name);
   }

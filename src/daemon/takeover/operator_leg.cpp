@@ -5,23 +5,28 @@
 namespace mpdgram::daemon {
 
 void OperatorLeg::handle_control_message(const Delivery& delivery, const ControlMessage& message) {
-  if (const auto* command = std::get_if<Command>(&message)) {
-    handle_command(delivery, *command);
+  if (std::holds_alternative<Command>(message)) {
+    assembler_.add_datagram(delivery, {delivery.payload.begin(), delivery.payload.end()});
   } else if (const auto* request = std::get_if<LeaseRequest>(&message)) {
     handle_request(delivery, *request);
   }
 }
 
 void OperatorLeg::handle_event(const Event& event) {
-  Operator& state = operators_[event.peer];
+  assembler_.handle_event(event);
+  Operator& state = get_operator(event.peer);
   if (std::holds_alternative<Connected>(event.detail)) {
-    state = {.epoch = event.epoch, .robot_worker_index = state.robot_worker_index};
+    state.epoch = event.epoch;
+    state.queue.clear();
+  } else if (std::holds_alternative<Writable>(event.detail)) {
+    state.queue.send_waiting_batches();
+  } else if (const auto* hint = std::get_if<LossHint>(&event.detail)) {
+    exchange_.handle_loss_hint(event.peer, *hint);
   } else if (const auto* report = std::get_if<OutcomeReport>(&event.detail)) {
     const std::uint32_t count = exchange_.handle_outcome(event.peer, *report);
     if (report->outcome == Outcome::refused) {
-      state.drops.count_drops(Direction::uplink,
-                              to_miss_cause(report->refusal_reason, MissCause::operator_link_full),
-                              count);
+      const MissCause cause = to_miss_cause(report->refusal_reason, MissCause::operator_link_full);
+      state.queue.get_drops().count_drops(Direction::uplink, cause, count);
     }
   } else if (std::holds_alternative<Gap>(event.detail) ||
              std::holds_alternative<Reset>(event.detail)) {
@@ -31,45 +36,22 @@ void OperatorLeg::handle_event(const Event& event) {
 }
 
 void OperatorLeg::forward_to_operator(const ToOperatorLeg& message) {
-  const PeerId peer = message.route.peer;
-  Operator& state = operators_[peer];
+  Operator& state = get_operator(message.route.peer);
   if (message.route.epoch < state.epoch) {
     // The new connection may belong to the takeover of another robot.
     exchange_.discard_batch(message.batch);
-    return;
+  } else if (const auto report = decode_message_as<DropReport>(message.batch.messages.front())) {
+    state.queue.get_drops().count_drops(report->direction, report->cause, report->count);
+  } else {
+    state.robot_worker_index = message.robot_worker_index;
+    state.queue.send_batch(message.batch);
   }
-  if (const auto report = decode_message_as<DropReport>(message.batch.messages.front())) {
-    state.drops.count_drops(report->direction, report->cause, report->count);
-    return;
-  }
-  state.robot_worker_index = message.robot_worker_index;
-  auto refusal = exchange_.send_batch(peer, message.batch);
-  if (refusal == RefusalReason::too_large) {
-    refusal = send_fragments(peer, message.batch);
-  }
-  if (refusal && message.batch.first_receipt) {
-    exchange_.discard_batch(message.batch);
-    state.drops.count_drops(Direction::uplink,
-                            to_miss_cause(*refusal, MissCause::operator_link_full),
-                            message.batch.messages.size());
-  }
-}
-
-std::optional<RefusalReason> OperatorLeg::send_fragments(PeerId peer, const RelayBatch& batch) {
-  RelayedDatagram first = *decode_message_as<RelayedDatagram>(batch.messages.front());
-  RelayedDatagram second = first;
-  first.fragment = Fragment::first;
-  first.payload = first.payload.first(first.payload.size() / 2);
-  second.fragment = Fragment::second;
-  second.payload = second.payload.subspan(first.payload.size());
-  exchange_.send_message(peer, first, batch.options);
-  return exchange_.send_batch(
-      peer, {{encode_control_message(second)}, batch.options, batch.first_receipt});
 }
 
 void OperatorLeg::handle_request(const Delivery& delivery, LeaseRequest request) {
-  operators_[delivery.peer].drops.flush_reports(
-      [&](const DropReport& report) { return exchange_.send_message(delivery.peer, report); });
+  get_operator(delivery.peer).queue.get_drops().flush_reports([&](const DropReport& report) {
+    return exchange_.send_message(delivery.peer, report);
+  });
   const Gateway& gateway = exchange_.get_gateway();
   if (!gateway.find_robot(request.name)) {
     exchange_.send_message(delivery.peer, GatewayAnswer{RequestProgress::unknown_robot});
@@ -84,15 +66,12 @@ void OperatorLeg::handle_request(const Delivery& delivery, LeaseRequest request)
   }
 }
 
-void OperatorLeg::handle_command(const Delivery& delivery, const Command& command) {
-  Operator& state = operators_[delivery.peer];
-  const RelayBatch batch{{encode_control_message(command)},
-                         delivery.get_relay_options(kControlChannel, command.priority),
-                         exchange_.hold_receipt(delivery)};
-  if (!post_to_robot_leg(state.robot_worker_index, delivery.peer, delivery.epoch, batch)) {
+void OperatorLeg::post_commands(PeerId peer, Epoch epoch, const RelayBatch& batch) {
+  Operator& state = get_operator(peer);
+  if (!post_to_robot_leg(state.robot_worker_index, peer, epoch, batch)) {
     exchange_.discard_batch(batch);
-    state.drops.count_drops(Direction::commands, MissCause::gateway_overloaded,
-                            batch.messages.size());
+    state.queue.get_drops().count_drops(Direction::commands, MissCause::gateway_overloaded,
+                                        batch.messages.size());
   }
 }
 

@@ -25,10 +25,18 @@ void OperatorRelay::handle_messages() {
       robot_leg_.forward_to_robot(*to_robot);
     } else if (const auto* to_operator = std::get_if<ToOperatorLeg>(&message)) {
       operator_leg_.forward_to_operator(*to_operator);
+    } else if (const auto* notice = std::get_if<LossNotice>(&message)) {
+      exchange_.record_loss(*notice);
     } else {
       exchange_.settle_receipt(std::get<Settlement>(message));
     }
   }
+  exchange_.flush_losses();
+}
+
+void OperatorRelay::send_notices() {
+  commands_.announce_standbys();
+  exchange_.flush_losses();
 }
 
 void OperatorRelay::remove_expired_state(TimePoint now) {

@@ -21,7 +21,7 @@ class OperatorRelay {
   void handle_robot_delivery(const Delivery& delivery);
   void handle_robot_event(const Event& event) { robot_leg_.handle_event(event); }
   /// Must follow each run of the endpoint.
-  void announce_standbys() { commands_.announce_standbys(); }
+  void send_notices();
   /// Handles the messages in this worker's mailbox.
   void handle_messages();
   void remove_expired_state(TimePoint now);

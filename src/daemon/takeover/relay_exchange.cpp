@@ -22,13 +22,44 @@ void RelayExchange::post_to_operator(const OperatorRoute& route, const RelayBatc
   }
 }
 
-ReceiptId RelayExchange::hold_receipt(const Delivery& delivery) {
-  held_receipts_.emplace(next_receipt_number_,
-                         HeldReceipt{delivery.receipt, gateway_.get_time() + kReceiptTimeout});
-  return {worker_index_, next_receipt_number_++};
+ReceiptId RelayExchange::hold_receipts(std::span<const Delivery> deliveries) {
+  const ReceiptId first_id{worker_index_, next_receipt_number_};
+  const TimePoint expiry = gateway_.get_time() + kReceiptTimeout;
+  for (const Delivery& delivery : deliveries) {
+    held_receipts_.emplace(
+        next_receipt_number_++,
+        HeldReceipt{delivery.receipt, expiry, delivery.peer, delivery.epoch, delivery.sequence});
+  }
+  return first_id;
+}
+
+void RelayExchange::record_loss(const LossNotice& notice) {
+  const auto entry = held_receipts_.find(notice.receipt_number);
+  if (entry == held_receipts_.end()) {
+    return;
+  }
+  const HeldReceipt& held = entry->second;
+  if (held.source != loss_source_ || held.epoch != loss_.epoch ||
+      held.sequence != loss_.first_sequence + loss_.count) {
+    flush_losses();
+  }
+  if (loss_.count == 0) {
+    loss_source_ = held.source;
+    loss_ = {held.epoch, held.sequence};
+  }
+  ++loss_.count;
+}
+
+void RelayExchange::flush_losses() {
+  if (loss_.count > 0) {
+    send_message(loss_source_, std::exchange(loss_, {}));
+  }
 }
 
 void RelayExchange::settle_receipt(const Settlement& settlement) {
+  if (settlement.outcome == Outcome::refused) {
+    record_loss({settlement.receipt_number});
+  }
   const auto entry = held_receipts_.extract(settlement.receipt_number);
   if (entry && settlement.outcome == Outcome::delivered) {
     entry.mapped().receipt.confirm();
@@ -75,6 +106,12 @@ std::uint32_t RelayExchange::handle_outcome(PeerId peer, const OutcomeReport& re
     ++count;
   });
   return count;
+}
+
+void RelayExchange::handle_loss_hint(PeerId peer, const LossHint& hint) {
+  sent_datagrams_.visit_datagrams(peer, hint, [this](auto /*index*/, const ReceiptId& id) {
+    post_message(id.worker_index, LossNotice{id.number});
+  });
 }
 
 void RelayExchange::report_outcome(const ReceiptId& id, Outcome outcome) {

@@ -55,7 +55,12 @@ struct Settlement {
   Outcome outcome = Outcome::unknown;
 };
 
-using RelayMessage = std::variant<ToRobotLeg, ToOperatorLeg, Settlement>;
+/// A relayed datagram was probably lost on the second leg.
+struct LossNotice {
+  std::uint64_t receipt_number = 0;
+};
+
+using RelayMessage = std::variant<ToRobotLeg, ToOperatorLeg, Settlement, LossNotice>;
 /// One mailbox per worker.
 using RelayMailboxes = std::vector<std::unique_ptr<Mailbox<RelayMessage>>>;
 
@@ -85,10 +90,13 @@ class RelayExchange {
     return mailboxes_[worker_index_]->take_messages();
   }
 
-  /// Keeps the receipt of `delivery` until its Settlement. Numbers are consecutive.
-  ReceiptId hold_receipt(const Delivery& delivery);
+  /// Keeps each receipt until its Settlement, and returns the first of their consecutive numbers.
+  ReceiptId hold_receipts(std::span<const Delivery> deliveries);
   void settle_receipt(const Settlement& settlement);
   void expire_receipts(TimePoint now);
+  void record_loss(const LossNotice& notice);
+  /// Tells the sources of the datagrams that were refused or lost since the last call.
+  void flush_losses();
 
   /// Returns the reason if `batch` is refused, which leaves its receipts unsettled.
   std::optional<RefusalReason> send_batch(PeerId peer, const RelayBatch& batch);
@@ -99,6 +107,7 @@ class RelayExchange {
   void discard_batch(const RelayBatch& batch);
   /// Returns how many of the datagrams in `report` were relayed.
   std::uint32_t handle_outcome(PeerId peer, const OutcomeReport& report);
+  void handle_loss_hint(PeerId peer, const LossHint& hint);
 
   [[nodiscard]] Gateway& get_gateway() const { return gateway_; }
   [[nodiscard]] std::size_t get_worker_index() const { return worker_index_; }
@@ -109,6 +118,9 @@ class RelayExchange {
   struct HeldReceipt {
     Receipt receipt;
     TimePoint expiry;
+    PeerId source{};
+    Epoch epoch = 0;
+    SequenceNumber sequence = 0;
   };
 
   void report_outcome(const ReceiptId& id, Outcome outcome);
@@ -120,6 +132,8 @@ class RelayExchange {
   absl::btree_map<std::uint64_t, HeldReceipt> held_receipts_;
   std::uint64_t next_receipt_number_ = 0;
   SendMap<ReceiptId> sent_datagrams_;
+  PeerId loss_source_{};
+  RelayedLoss loss_;  ///< The consecutive losses that `loss_source_` has not been told.
 };
 
 }  // namespace mpdgram::daemon

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <optional>
 #include <vector>
 
 #include "daemon/takeover/control_message.h"
@@ -11,10 +10,8 @@ namespace mpdgram::daemon {
 /// (epoch, sequence number) order, with the gaps and resets of both legs.
 class RelayReceiver {
  public:
-  /// Returns the payload to deliver, which is valid until the next call. Returns nothing if
-  /// `datagram` is out of order or only a part of one.
-  [[nodiscard]] std::optional<Payload> handle_datagram(const RelayedDatagram& datagram,
-                                                       TimePoint capture_time);
+  /// Returns false if `datagram` is out of order.
+  [[nodiscard]] bool handle_datagram(const RelayedDatagram& datagram, TimePoint capture_time);
   /// Accepts any epoch again, but no datagram from before `now`. A restarted robot that has lost
   /// its disk and its clock can have a lower epoch, and the stream then continues with a greater
   /// one.
@@ -24,16 +21,15 @@ class RelayReceiver {
   /// with a greater epoch.
   void end_connection(ResetReason reason);
 
-  /// Returns the Connected, Gap and Reset events that precede the latest payload.
+  /// Returns the Connected, Gap and Reset events that precede the latest datagram.
   [[nodiscard]] std::vector<Event> take_events();
-  /// Returns the epoch to deliver the latest payload with. It never decreases.
+  /// Returns the epoch to deliver the latest datagram with. It never decreases.
   [[nodiscard]] Epoch get_stream_epoch() const { return stream_epoch_; }
 
  private:
   using Position = std::pair<Epoch, SequenceNumber>;
 
   void start_connection(Epoch epoch);
-  [[nodiscard]] std::optional<Payload> reassemble_payload(const RelayedDatagram& datagram);
 
   Epoch epoch_ = 0;  ///< As the robot numbers it.
   Epoch stream_epoch_ = 0;
@@ -41,8 +37,6 @@ class RelayReceiver {
   SequenceNumber last_sequence_ = 0;
   /// A datagram with an earlier capture time may be from the robot's previous process.
   TimePoint restart_time_ = TimePoint::min();
-  std::optional<Position> fragment_position_;
-  std::vector<std::byte> fragment_bytes_;
   std::vector<Event> events_;
 };
 

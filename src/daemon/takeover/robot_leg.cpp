@@ -10,25 +10,34 @@ using Request = TakeoverTable::Request;
 /// How long a gateway keeps an operator's request that is not repeated.
 constexpr Duration kRequestTimeout = std::chrono::seconds{3};
 
+EncodedMessage encode_relayed_datagram(const Delivery& delivery) {
+  return encode_control_message(RelayedDatagram{delivery.epoch, delivery.sequence, delivery.channel,
+                                                delivery.priority, delivery.payload});
+}
+
 RelayBatch wrap_delivery(const Delivery& delivery) {
-  // One priority for everything keeps the robot's order on the operator's connection.
-  return {
-      {encode_control_message(RelayedDatagram{delivery.epoch, delivery.sequence, delivery.channel,
-                                              Fragment::whole, delivery.payload})},
-      delivery.get_relay_options(kControlChannel, kControlSendOptions.priority)};
+  return {{encode_relayed_datagram(delivery)},
+          delivery.get_relay_options(kControlChannel, kControlSendOptions.priority)};
 }
 
 }  // namespace
 
 void RobotLeg::handle_datagram(const Delivery& delivery) {
-  if (const Request* const request = table_.find_holder_request(delivery.peer)) {
-    RelayBatch batch = wrap_delivery(delivery);
-    batch.first_receipt = exchange_.hold_receipt(delivery);
+  if (table_.find_holder_request(delivery.peer) != nullptr) {
+    assembler_.add_datagram(delivery, encode_relayed_datagram(delivery));
+  }
+}
+
+void RobotLeg::post_uplink(PeerId robot, Epoch /*epoch*/, const RelayBatch& batch) {
+  if (const Request* const request = table_.find_holder_request(robot)) {
     exchange_.post_to_operator(request->route, batch);
+  } else {
+    exchange_.discard_batch(batch);
   }
 }
 
 void RobotLeg::handle_control_message(const Delivery& delivery, const ControlMessage& message) {
+  assembler_.flush_batch(delivery.peer);
   if (std::holds_alternative<LeaseRequest>(message)) {
     exchange_.send_message(delivery.peer, GatewayAnswer{RequestProgress::not_operator});
     return;
@@ -55,16 +64,17 @@ void RobotLeg::handle_control_message(const Delivery& delivery, const ControlMes
 }
 
 void RobotLeg::handle_event(const Event& event) {
+  assembler_.handle_event(event);
   const Request* const request = table_.find_holder_request(event.peer);
   if (const auto* report = std::get_if<OutcomeReport>(&event.detail)) {
     const std::uint32_t count = exchange_.handle_outcome(event.peer, *report);
     if (report->outcome == Outcome::refused && count > 0 && request != nullptr) {
       commands_.report_refusal(*request, report->refusal_reason, count);
     }
-    return;
-  }
-  if (const auto* reset = std::get_if<Reset>(&event.detail);
-      reset != nullptr && request != nullptr) {
+  } else if (const auto* hint = std::get_if<LossHint>(&event.detail)) {
+    exchange_.handle_loss_hint(event.peer, *hint);
+  } else if (const auto* reset = std::get_if<Reset>(&event.detail);
+             reset != nullptr && request != nullptr) {
     exchange_.post_to_operator(request->route, RelayedReset{event.epoch, reset->reason});
   }
   table_.handle_robot_event(event);

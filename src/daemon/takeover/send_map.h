@@ -3,6 +3,7 @@
 #include <utility>
 
 #include <absl/container/btree_map.h>
+#include <boost/range/iterator_range_core.hpp>
 
 #include "mpdgram/events.h"
 
@@ -16,18 +17,31 @@ class SendMap {
     values_.emplace(Key{peer, send_id}, value);
   }
 
-  /// Removes the datagrams of `report`, and calls `handle(index in report, value)` for each.
+  /// Calls `handle(index in range, value)` for each datagram of an OutcomeReport or a LossHint.
+  template <typename Range, typename Handler>
+  void visit_datagrams(PeerId peer, const Range& range, Handler handle) const {
+    for (const auto& [key, value] : find_entries(peer, range)) {
+      handle(key.second - range.first_send_id, value);
+    }
+  }
+
+  /// Visits the datagrams of `report`, and removes them.
   template <typename Handler>
   void remove_datagrams(PeerId peer, const OutcomeReport& report, Handler handle) {
-    const Key end{peer, report.first_send_id + report.count};
-    for (auto entry = values_.lower_bound(Key{peer, report.first_send_id});
-         entry != values_.end() && entry->first < end; entry = values_.erase(entry)) {
-      handle(entry->first.second - report.first_send_id, entry->second);
-    }
+    visit_datagrams(peer, report, handle);
+    const auto entries = find_entries(peer, report);
+    values_.erase(entries.begin(), entries.end());
   }
 
  private:
   using Key = std::pair<PeerId, SendId>;
+
+  template <typename Range>
+  [[nodiscard]] auto find_entries(PeerId peer, const Range& range) const {
+    return boost::make_iterator_range(
+        values_.lower_bound(Key{peer, range.first_send_id}),
+        values_.lower_bound(Key{peer, range.first_send_id + range.count}));
+  }
 
   absl::btree_map<Key, Value> values_;
 };

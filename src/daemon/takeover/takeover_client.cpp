@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "api/loss_reporter.h"
 #include "daemon/common/logging.h"
 
 namespace mpdgram::daemon {
@@ -53,6 +54,9 @@ void TakeoverClient::handle_delivery(GatewayLink& link, const Delivery& delivery
     }
   } else if (const auto* report = std::get_if<DropReport>(&*message)) {
     handle_drop_report(*report, link.name);
+  } else if (const auto* loss = std::get_if<RelayedLoss>(&*message)) {
+    api::get_loss_reporter(*link.endpoint)
+        .report_loss(loss->epoch, loss->first_sequence, loss->count);
   } else if (const auto* unsupported = std::get_if<Unsupported>(&*message)) {
     incompatibility_ = describe_unsupported(*unsupported, "gateway " + link.name);
   }
@@ -62,15 +66,14 @@ void TakeoverClient::handle_relayed_datagram(GatewayLink& link, Delivery deliver
                                              const RelayedDatagram& datagram) {
   const TimePoint now = link.endpoint->get_time();
   const bool is_control = datagram.channel == kControlChannel;
-  if (is_control || datagram.fragment == Fragment::first) {
+  if (is_control) {
     delivery.receipt.confirm();
   }
   // A gateway relays application datagrams only from a robot that has granted this session's lease.
   if (is_control && !check_sender(now, delivery.capture_time, datagram.payload)) {
     return;
   }
-  const auto payload = receiver_.handle_datagram(datagram, delivery.capture_time);
-  if (!payload) {
+  if (!receiver_.handle_datagram(datagram, delivery.capture_time)) {
     return;
   }
   robot_link_ = command_link_ = &link;
@@ -78,7 +81,7 @@ void TakeoverClient::handle_relayed_datagram(GatewayLink& link, Delivery deliver
   write_stream_events();
   set_reachability(true);
   if (is_control) {
-    handle_robot_message(now, delivery.capture_time, *payload);
+    handle_robot_message(now, delivery.capture_time, datagram.payload);
     return;
   }
   monitor_.count_offered(Direction::uplink, 1);
@@ -86,7 +89,8 @@ void TakeoverClient::handle_relayed_datagram(GatewayLink& link, Delivery deliver
     delivery.epoch = receiver_.get_stream_epoch();
     delivery.sequence = datagram.sequence;
     delivery.channel = datagram.channel;
-    delivery.payload = *payload;
+    delivery.priority = datagram.priority;
+    delivery.payload = datagram.payload;
     ports_.write_delivery(std::move(delivery), config_.robot_name);
   }
 }
@@ -140,6 +144,10 @@ void TakeoverClient::handle_event(GatewayLink& link, const Event& event) {
     for (const OutcomeReport& command_report : commands_.translate_outcome(link, *report)) {
       write_event(command_report);
     }
+  } else if (const auto* hint = std::get_if<LossHint>(&event.detail)) {
+    link.command_ids.visit_datagrams(kOnlyPeer, *hint, [&](std::uint64_t index, SendId send_id) {
+      write_event(LossHint{send_id, 1, hint->first_sequence + index});
+    });
   } else if (&link != robot_link_) {
     return;
   } else if (const auto* reset = std::get_if<Reset>(&event.detail)) {

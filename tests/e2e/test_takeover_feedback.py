@@ -1,0 +1,74 @@
+"""The rate, the loss hints, the outcomes and the messages of a takeover span both legs."""
+
+import contextlib
+import os
+
+import pytest
+
+from local_clients import ClientGroup, mpdgram
+from takeover import Takeover
+
+CHANNEL = 7
+
+
+@pytest.fixture
+def start_session(fleet):
+    """Returns the client group, and clients of the robot and of an operator behind `settings`."""
+
+    def start(settings):
+        takeover = Takeover(fleet, 1, ["--workers=3"])
+        _, path = takeover.start_operator_link(settings)
+        alice = takeover.start_operator("alice", "--timeout-s=30", *path)
+        alice.wait_for_log("holding the lease")
+        return clients, *(clients.attach_client(daemon, [CHANNEL])
+                          for daemon in (takeover.link.robot, alice))
+
+    with contextlib.closing(ClientGroup()) as clients:
+        yield start
+
+
+def offer_batch(sender, payloads, channel=CHANNEL, **options):
+    """Returns the first send identifier, or None after a refusal."""
+    with contextlib.suppress(mpdgram.RefusedError):
+        return sender.client.send_batch(payloads, channel=channel, **options)
+
+
+def test_robot_learns_rate_and_dropped_frames_of_slow_operator(start_session):
+    clients, robot, operator = start_session("delay_ms = 5\nrate_mbps = 1\n")
+
+    def has_feedback():
+        offer_batch(robot, [bytes(1200)] * 6)
+        return (len(operator.datagrams) > 100 and robot.get_events(mpdgram.LossHint)
+                and 0 < robot.client.get_send_rate().bits_per_second < 1e6)
+
+    clients.wait_until(has_feedback, "the robot has a loss hint and the operator's rate")
+
+
+def test_loss_on_operator_leg_is_hinted_to_robot(start_session):
+    clients, robot, operator = start_session("delay_ms = 5\nloss_percent = 5\n")
+    payloads_by_send_id = {}
+
+    def get_hinted_payloads():
+        payload = os.urandom(8)
+        payloads_by_send_id[offer_batch(robot, [payload], lifetime=2)] = payload
+        hints = robot.get_events(mpdgram.LossHint)
+        return len(hints) >= 5 and {payloads_by_send_id[hint.first_send_id] for hint in hints}
+
+    hinted_payloads = clients.wait_until(get_hinted_payloads, "the robot has five hints")
+    assert len(hinted_payloads - set(operator.get_payloads())) > len(hinted_payloads) / 2
+
+
+def test_command_is_delivered_only_if_application_of_robot_got_it(start_session):
+    clients, _, operator = start_session("delay_ms = 5\n")
+    send_ids = [operator.client.send(b"drive", channel=channel, lifetime=2)
+                for channel in (CHANNEL, CHANNEL + 1)]
+    clients.wait_until(lambda: len(operator.get_outcomes()) == 2, "both outcomes arrive")
+    assert operator.get_outcomes() == list(
+        zip(send_ids, [mpdgram.Outcome.DELIVERED, mpdgram.Outcome.UNKNOWN]))
+
+
+def test_largest_message_crosses_both_legs_in_both_directions(start_session):
+    clients, robot, operator = start_session("delay_ms = 5\nrate_mbps = 100\n")
+    for sender, receiver in [(robot, operator), (operator, robot)]:
+        clients.send_until_received(
+            sender, [receiver], os.urandom(256 * 1024), channel=CHANNEL)
