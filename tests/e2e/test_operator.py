@@ -37,7 +37,7 @@ def wait_for_lease(link, operator_name, profile, weight):
 
 def test_takeover_carries_both_directions_and_release_undoes_it(link, start_operator):
     alice = start_operator("alice")
-    wait_for_lease(link, "alice", "resilient", 8)
+    wait_for_lease(link, "alice", "resilient", 64)
 
     send_command(alice, link, b"drive")
     max_size = link.robot.get_status()["peers"][0]["connection"]["max_payload_size"]
@@ -101,7 +101,7 @@ def test_lease_of_paused_operator_passes_to_waiting_one(link, start_operator):
 
 def test_revoked_operator_loses_lease(fleet, link, start_operator):
     start_operator("alice")
-    wait_for_lease(link, "alice", "resilient", 8)
+    wait_for_lease(link, "alice", "resilient", 64)
     fleet.operators_path.write_text("")
     wait_for_lease(link, None, "economy", 1)
 
