@@ -101,6 +101,21 @@ TEST(FailoverTest, CrashCostsAtMost300MillisecondsAnd45DatagramsEvenIfAnotherGat
   }
 }
 
+TEST(FailoverTest, DrivenRobotWithLightTrafficReconnectsWithin250Milliseconds) {
+  TestFleet fleet{{.robot_count = 40, .gateway_count = 2}};
+  for (TestRobot& robot : fleet.robots) {
+    robot.config.policy.weight = kMaxWeight;
+  }
+  fleet.start_all();
+  fleet.start_traffic(100ms);
+  fleet.run_for(3s);
+  fleet.gateways[0].core.reset();
+  fleet.run_for(250ms);
+  for (const TestRobot& robot : fleet.robots) {
+    EXPECT_EQ(robot.get_gateway_index(), 1U);
+  }
+}
+
 TEST(FailoverTest, GatewayThatStallsFor100MillisecondsKeepsItsRobots) {
   TestFleet fleet{{.robot_count = 12, .gateway_count = 2}};
   start_balanced_fleet(fleet);

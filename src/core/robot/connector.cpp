@@ -82,7 +82,7 @@ void Connector::handle_timeout(TimePoint now) {
                              [&](Session& session) { session.close(now, ResetReason::drained); });
   }
   update_state(now);
-  if (search_.is_active() && search_.handle_timeout(now)) {
+  if ((search_.is_active() && search_.handle_timeout(now)) || policy_.is_probe_due(now)) {
     sessions_.modify_session(now, current_id_, [&](Session& session) { session.probe_peer(now); });
   }
 }
@@ -188,9 +188,6 @@ void Connector::open_standby(TimePoint now, const SessionSetup& setup) {
   abort_standby(now);
   if (cause_ != SearchCause::silence) {
     search_.stop();
-  }
-  if (const Session* current = sessions_.find_session(current_id_)) {
-    previous_rate_ = current->get_connection().get_transfer().get_send_rate(now);
   }
   Session& session = sessions_.create_session(now, setup);
   for (const auto& [path_id, path] : paths_) {

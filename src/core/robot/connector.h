@@ -37,8 +37,8 @@ class Connector {
   [[nodiscard]] bool is_moving() const;
   /// Returns the shortest round-trip time of the newest session.
   [[nodiscard]] Duration get_expected_rtt() const { return expected_rtt_; }
-  /// Returns the send rate at the start of the latest move.
-  [[nodiscard]] SendRate get_previous_rate() const { return previous_rate_; }
+  /// Returns the old session's send rate during a planned move, and 0 otherwise.
+  [[nodiscard]] SendRate get_previous_rate() const { return handover_.get_old_rate(); }
   [[nodiscard]] const GatewayTable& get_gateways() const { return search_.get_gateways(); }
   [[nodiscard]] Epoch get_latest_epoch() const { return search_.get_latest_epoch(); }
 
@@ -67,7 +67,6 @@ class Connector {
   PeerId latest_gateway_{};
   TimePoint latest_open_time_;
   Duration expected_rtt_{};
-  SendRate previous_rate_;
   MovePolicy policy_;
   Handover handover_;
   GatewaySearch search_;

@@ -17,6 +17,7 @@ void Handover::start(TimePoint now, ConnectionId old_id, ConnectionId new_id) {
   sessions_.modify_session(now, old_id, [&](Session& session) {
     // Without the gateway's report, the expiry of all earlier datagrams ends the wait.
     uplink_end_time_ = session.get_latest_send_deadline();
+    old_rate_ = session.get_connection().get_transfer().get_send_rate(now);
     session.leave();
   });
   sessions_.modify_session(now, new_id,

@@ -22,6 +22,10 @@ class Handover {
   void finish(TimePoint now);
 
   [[nodiscard]] bool is_holding_uplink() const { return uplink_end_time_ != kNever; }
+  /// Returns the old session's last send rate while the uplink is held, and 0 otherwise.
+  [[nodiscard]] SendRate get_old_rate() const {
+    return is_holding_uplink() ? old_rate_ : SendRate{};
+  }
   [[nodiscard]] bool is_active() const { return get_next_timeout() != kNever; }
   [[nodiscard]] TimePoint get_next_timeout() const {
     return std::min(uplink_end_time_, downlink_end_time_);
@@ -33,6 +37,7 @@ class Handover {
   SessionTable& sessions_;
   ConnectionId old_id_{};
   ConnectionId new_id_{};
+  SendRate old_rate_;
   TimePoint uplink_end_time_ = kNever;
   TimePoint downlink_end_time_ = kNever;
 };

@@ -10,6 +10,8 @@ constexpr Duration kMinDwellTime = 3s;
 constexpr Duration kInvitationLifetime = 3s;
 /// A gateway that stalls for less than this keeps its robots, which then lose next to nothing.
 constexpr Duration kMaxToleratedStall = 115ms;
+/// A driven robot that sends too little to get this much feedback asks for it.
+constexpr Duration kDrivenFeedbackInterval = 50ms;
 /// After a coverage gap or a change of paths, the subflows may have to join again before the
 /// gateway can answer. This covers several attempts.
 constexpr Duration kRejoinTime = 400ms;
@@ -27,6 +29,12 @@ void MovePolicy::handle_move_request(TimePoint now, const wire::MoveRequest& req
 
 SearchCause MovePolicy::update_cause(TimePoint now, const Session& session, bool is_busy) {
   silence_.observe_session(now, session);
+  const TimePoint probe_time =
+      session.get_connection().get_last_receive_time() + kDrivenFeedbackInterval;
+  const bool needs_probe = session.is_driven() && probe_time < session.get_latest_send_deadline() &&
+                           probe_time < silence_.get_silence_start() &&
+                           now < silence_.get_silence_start();
+  probe_time_ = needs_probe ? probe_time : kNever;
   if (silence_.is_silent() || is_draining_ || is_busy || now >= invitation_expiry_time_ ||
       session.is_driven()) {
     invitation_.reset();
@@ -55,7 +63,8 @@ TimePoint MovePolicy::get_failure_time(const Session& session, const FailoverEvi
 }
 
 TimePoint MovePolicy::get_next_timeout() const {
-  return std::min(silence_.get_next_timeout(), invitation_ ? invitation_expiry_time_ : kNever);
+  return std::min(
+      {silence_.get_next_timeout(), probe_time_, invitation_ ? invitation_expiry_time_ : kNever});
 }
 
 }  // namespace mpdgram::endpoint

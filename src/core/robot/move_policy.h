@@ -22,17 +22,20 @@ class MovePolicy {
   /// search that began at `search_time`.
   [[nodiscard]] TimePoint get_failure_time(const Session& session, const FailoverEvidence& evidence,
                                            TimePoint search_time) const;
+  /// Returns true if the gateway should be probed, so that its failure is noticed in time.
+  [[nodiscard]] bool is_probe_due(TimePoint now) const { return now >= probe_time_; }
   [[nodiscard]] bool is_draining() const { return is_draining_; }
   [[nodiscard]] const std::optional<wire::MoveRequest>& get_invitation() const {
     return invitation_;
   }
   [[nodiscard]] TimePoint get_connect_time() const { return connect_time_; }
-  /// Returns when update_cause may have another result without any input.
+  /// Returns when update_cause or is_probe_due may have another result without any input.
   [[nodiscard]] TimePoint get_next_timeout() const;
 
  private:
   TimePoint connect_time_;
   TimePoint path_change_time_ = TimePoint::min();
+  TimePoint probe_time_ = kNever;
   SilenceDetector silence_;
   bool is_draining_ = false;
   /// A request to move that the robot need not follow.
