@@ -1,5 +1,7 @@
 # The failover rule
 
+The first sections describe 0.1.0. [From 700 to 300 ms](#from-700-to-300-ms) has the current rule.
+
 ## Problem
 
 A robot must deliver through another gateway within 1 s of a crash, but a coverage gap under 3 s or a lossy
@@ -50,3 +52,62 @@ The search was stopped when the robot's state was seen to change. A Response on 
 down made a session that ended within the same call, so no change was seen, and the next Response opened a
 second session with the same keys, which could repeat a nonce. No unit test had this order of events;
 the random scenario search found it as a contradiction in the log. Opening a session now destroys the handshake.
+
+## From 700 to 300 ms
+
+The rule above spent 250 ms on silence, 200 ms on evidence, and then two round trips on finishing the handshake. A
+crash cost 128 datagrams. The new targets were 300 ms and 45.
+
+Both options use one mechanism, a standby connection that the robot activates with a message or its first datagram.
+
+- **Permanent standby.** Every robot keeps one to its next gateway. It is in the history as the commit "Keep a
+  standby connection at all times". It was not finished: it lacks a way out when the standby's gateway fails too.
+- **Standby on demand.** The handshake starts when an answer is 15 ms overdue, and completes while the evidence is
+  collected instead of after it.
+
+Simulated with `scenarios/stress/gateway-failover.toml`: the slowest robot's time in ms, and the mean datagrams lost.
+The first row has three seeds, the others one. Gateways have no processor limit, so a handshake costs only its pacing.
+
+| Case | On demand | Permanent |
+| --- | --- | --- |
+| 30 and 70 ms RTT | 268-269; 34 | 281-289; 28 |
+| 2% loss | 288; 38 | 284; 32 |
+| 221 robots onto one gateway | 285; 36 | 289; 28 |
+| 10 datagrams/s | 296; 1.5 | 269; 1.4 |
+| 90 and 110 ms RTT | 553; 85 | 389; 64 |
+| Wire overhead at 10 datagrams/s of 200 bytes, two gateways (1.25 with one) | **1.32** | 2.17 |
+| Connections per gateway | 1 per robot | 2 per robot |
+
+On demand was chosen. The permanent standby saves a round trip, but on short paths the tolerance for a 100 ms stall
+sets the time anyway, and on long ones neither reaches 300 ms. Its keepalives break the limit of 1.5 for light
+traffic. Why its slowest robot is later on short paths was not established.
+
+Each part by itself, removed from the chosen design (268; 36 at that commit, seed 2):
+
+| Without | Result |
+| --- | --- |
+| The train of rounds 2 ms apart (20 ms as before) | 477; 75 |
+| Holding batches from the candidate's first answer | 287; 47 |
+| A second candidate after 20 ms | No change; with two gateways killed, 642; 57 instead of 295; 39 |
+| Probes of a driven robot after 50 ms without a packet | At 10 datagrams/s, 346 instead of 291. They raise its overhead from 2.0 to 3.2 |
+
+Suspicion now starts after one lost probe instead of five, so the rule needs 12 rounds instead of 10. On one 50 ms
+path there was no false move in 10 robot-hours each at 30% and at 50% loss, nor in ten radio and stall scenarios with
+three gateways. The cancelled attempts cost about 4 kB/s at 30% loss.
+
+Datagrams lost per robot when the gateway only stalls:
+
+| Stall (ms) | 100 | 150 | 200 | 300 | 400 |
+| --- | --- | --- | --- | --- | --- |
+| 0.1.0 | 1.5 | 11.1 | 20.8-21.3 | 41.2 | 61.2 |
+| Now | 1.6 | 10.2 | 21.4-22.8 | 33.8 | 33.8 |
+| Share of the robots that move | 0 | 16% | 76% | all | all |
+
+What failed:
+
+- The first timeout was only the longest recent wait plus 15 ms. With light traffic, a probe on the slow path is
+  rarely the only packet outstanding, so the timeout decayed below that path's RTT, and false handshakes raised the
+  overhead from 1.31 to 1.67. A windowed maximum gave 1.60 and slowed the crash at 2% loss to 321 ms. Also requiring
+  that some path is overdue by its own estimate fixed both.
+- On real processes an operator lost 47 datagrams where the gateway's application lost 30: the held video overtook
+  the robot's lease announcement. Held batches now wait 2 ms after `Connected`.

@@ -1,0 +1,35 @@
+# Gateway balance
+
+## Problem
+
+A robot stayed with any gateway that worked. Twelve gateways that started 1 s apart ended with about 1,950 of 3,000
+robots on the first, and a rolling restart left 493 on one and none on another. The target is 1.3 times the mean
+within 30 s, without a coordinator or shared state.
+
+## Options
+
+1. **Return to the first gateway of the rendezvous order.** Not built. It inherits the hash's spread, about 1.17 at 100
+   robots per gateway and over 1.3 for small fleets. Driven robots must stay, so 40 of them on the first gateway of a
+   fleet of 1,200 would make 1.37. It would also undo every move off an overloaded gateway.
+2. **Robots carry the counts.** A gateway invites a robot and tells it its count. The robot puts that into a Request
+   to another gateway, which compares it with its own. Chosen; shedding under overload uses the same message.
+
+| Measurement | Before | After |
+| --- | --- | --- |
+| 3,000 robots on processes, 20 s after the last of 12 staggered starts | 1,951 to 0 | 277 to 223 |
+| The same, 20 s after a rolling restart | 493 to 0 | 271 to 218 |
+| Simulated, 1,200 robots, most over mean after 30 s: staggered; rolling | | 1.11; 1.09 |
+| Wire overhead at 10 datagrams/s of 200 bytes, 25 robots per gateway, first minute | 1.25 | 1.32 |
+
+## What failed
+
+- A fixed ratio of 1.25 between two counts moves robots needlessly in small clusters: 12 and 8 is only 1.2 times the
+  mean. The rule now estimates the mean from the number of gateways.
+- Invitations were retransmitted like any Request. While a gateway was down, half of the robots were waiting for it
+  with the same outdated count, and five of ten moved where two should have. An invitation now goes to each gateway
+  once, within 500 ms.
+- Invitations are control packets, which kept a connection with 67% loss alive for 6 s without revealing a tail loss.
+  The random search reported the missing gap. That timeout is now 4.8 s.
+
+Comparing the counts of single workers would have avoided the one counter that workers share, but with eight workers
+and few robots, a difference of two robots per worker is too coarse.

@@ -1,0 +1,34 @@
+# Order across a planned move
+
+## Problem
+
+A drain from a gateway 60 ms away to one 10 ms away reordered 9 or 10 datagrams for an application behind both, and
+dropped the commands that were in flight. Rebalancing makes such moves routine.
+
+## Options
+
+| Uplink | Order | Loss |
+| --- | --- | --- |
+| Hold until the old gateway confirms (not built) | Proved | Everything held, once the two RTTs exceed the lifetime |
+| A switch time on each gateway's clock (not built) | Proved | The same: each clock bound is off by a one-way delay |
+| Hold for the estimated difference in delay (not built) | Fails when the old gateway waits for a lost datagram | None |
+| **Hold until it confirms, or until the batch's last moment** | Proved if there is time | None on links with room |
+
+A batch that leaves at its last moment arrives shortly before its deadline, by when the old gateway's earlier
+datagrams have arrived or nearly expired.
+
+For the downlink, stopping the old gateway at the switch would lose commands, because an application that replies on
+a UDP channel learns of the move only from the first uplink datagram. So the robot takes the first command from the
+new gateway as the sign that the application has switched, and delays it by one RTT of the old connection.
+
+## Results
+
+`tests/endpoint/handover_test.cpp` has five pairs of distances up to 120 ms RTT, with no loss or reordering. A simulated
+rolling restart of 12 gateways with 1,200 robots delivered every datagram and command.
+
+- With one datagram in seven lost and a distant new gateway, the old one waited for a missing datagram until its
+  deadline, and seven datagrams came 26 ms too late. It now gives up one RTT after the robot's last-datagram notice.
+- Two links of 1.6 Mbit/s at 65% utilization lost 2 datagrams per move, because a frame was released too late to be
+  transmitted on a connection that knew no capacities. A fixed margin of 50 ms instead of 25 left 0.3, but weakens
+  the order on fast links. Subtracting each batch's transmission time at half the old rate left 0.1 to 0.2. Without any
+  hold there is no loss, so the rest is the price of the order.
