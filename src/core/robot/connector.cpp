@@ -82,10 +82,6 @@ void Connector::handle_timeout(TimePoint now) {
                              [&](Session& session) { session.close(now, ResetReason::drained); });
   }
   update_state(now);
-  if (now >= round_time_) {
-    round_time_ = now + standby_evidence_.start_round();
-    sessions_.modify_sessions(now, [&](Session& session) { session.probe_peer(now); });
-  }
   if ((search_.is_active() && search_.handle_timeout(now)) || policy_.is_probe_due(now)) {
     sessions_.modify_session(now, current_id_, [&](Session& session) { session.probe_peer(now); });
   }
@@ -113,10 +109,6 @@ void Connector::update_state(TimePoint now) {
     start_search(now);
   } else if (standby->get_state() == SessionState::standby) {
     expected_rtt_ = standby->get_connection().get_rtt_range().min;
-    if (const TimePoint time = standby->get_connection().get_last_receive_time();
-        has_early_standby_ && std::exchange(standby_receive_time_, time) != time) {
-      standby_evidence_.add_answer(now, ++answer_count_, time - expected_rtt_);
-    }
     activation_time_ = get_activation_time(now, *standby);
     if (now >= activation_time_) {
       activate_standby(now);
@@ -134,7 +126,7 @@ void Connector::stop(TimePoint now) {
 TimePoint Connector::get_next_timeout() const {
   const bool has_session = !is_stopped_ && cause_ != SearchCause::disconnected;
   return std::min({search_.get_next_timeout(), handover_.get_next_timeout(), activation_time_,
-                   departure_time_, hold_end_time_, round_time_,
+                   departure_time_, hold_end_time_,
                    has_session ? policy_.get_next_timeout() : kNever});
 }
 
@@ -153,23 +145,14 @@ SearchCause Connector::determine_cause(TimePoint now) {
     sessions_.modify_session(
         now, current_id_, [](Session& session) { session.get_connection().clear_move_request(); });
   }
-  const SearchCause cause = policy_.update_cause(now, *current, handover_.is_active());
-  return cause == SearchCause::none ? SearchCause::precaution : cause;
+  return policy_.update_cause(now, *current, handover_.is_active());
 }
 
 void Connector::change_cause(TimePoint now, SearchCause cause) {
   // A move that is certain continues with the handshakes and the standby that exist.
   const bool is_certain =
       cause == SearchCause::disconnected || (cause != SearchCause::none && policy_.is_draining());
-  const bool keeps_standby = cause != SearchCause::none && cause != SearchCause::invitation;
-  standby_evidence_ = {};
-  has_early_standby_ = cause == SearchCause::silence && standby_id_;
-  round_time_ = has_early_standby_ ? now : kNever;
-  if (has_early_standby_) {
-    standby_evidence_.add_answer(now, 0, now);
-    answer_count_ = 0;
-  }
-  if (!is_certain && !keeps_standby) {
+  if (!is_certain) {
     abort_standby(now);
   }
   if (!is_certain || cause_ == SearchCause::invitation) {
@@ -225,8 +208,6 @@ void Connector::open_standby(TimePoint now, const SessionSetup& setup) {
 }
 
 void Connector::abort_standby(TimePoint now) {
-  has_early_standby_ = false;
-  round_time_ = kNever;
   activation_time_ = kNever;
   if (const auto id = std::exchange(standby_id_, std::nullopt)) {
     sessions_.abort_session(now, *id, ResetReason::closed);
@@ -238,12 +219,8 @@ TimePoint Connector::get_activation_time(TimePoint now, const Session& standby) 
   if (current == nullptr) {
     return now;
   }
-  if (cause_ == SearchCause::precaution) {
-    return kNever;
-  }
   if (cause_ == SearchCause::silence && !policy_.is_draining()) {
-    return policy_.get_failure_time(
-        *current, has_early_standby_ ? standby_evidence_ : search_.get_evidence(), cause_time_);
+    return policy_.get_failure_time(*current, search_.get_evidence(), cause_time_);
   }
   const bool has_all_paths = standby.get_connection().count_responsive_paths(now) >=
                              current->get_connection().count_responsive_paths(now);

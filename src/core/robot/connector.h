@@ -67,12 +67,6 @@ class Connector {
   PeerId latest_gateway_{};
   TimePoint latest_open_time_;
   Duration expected_rtt_{};
-  /// The evidence of a standby that was open before the gateway became silent.
-  bool has_early_standby_ = false;
-  FailoverEvidence standby_evidence_;
-  TimePoint round_time_ = kNever;
-  TimePoint standby_receive_time_;
-  unsigned answer_count_ = 0;
   MovePolicy policy_;
   Handover handover_;
   GatewaySearch search_;

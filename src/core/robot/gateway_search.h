@@ -10,7 +10,6 @@ namespace mpdgram::endpoint {
 enum class SearchCause : std::uint8_t {
   none,
   disconnected,
-  precaution,  ///< The robot keeps a standby connection at all times.
   silence,     ///< The gateway's answer is overdue.
   drain,       ///< The gateway requires the robot to leave.
   invitation,  ///< The gateway would like the robot to leave, if another one has room.
