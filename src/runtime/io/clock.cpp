@@ -1,6 +1,7 @@
 #include "runtime/io/clock.h"
 
 #include <atomic>
+#include <utility>
 
 namespace mpdgram::io {
 namespace {
@@ -10,6 +11,12 @@ namespace {
 /// estimate, and it never decreases.
 Duration read_suspend_duration() {
   static std::atomic<Duration> greatest_bound{Duration::min()};
+  // The coarse wall clock is cheap to read. It advances at each kernel tick, and at a resume.
+  thread_local Duration measurement_time = Duration::min();
+  if (const Duration coarse_time = read_system_clock(CLOCK_REALTIME_COARSE);
+      std::exchange(measurement_time, coarse_time) == coarse_time) {
+    return greatest_bound.load(std::memory_order_relaxed);
+  }
   const Duration boot_time = read_system_clock(CLOCK_BOOTTIME);
   const Duration bound = boot_time - read_system_clock(CLOCK_MONOTONIC);
   Duration greatest = greatest_bound.load(std::memory_order_relaxed);
