@@ -91,13 +91,11 @@ class BareReceiver final : public Receiver {
   void receive_datagrams(DeliveryRecorder& recorder) override {
     std::this_thread::sleep_for(next_tick_ - io::read_host_time());
     next_tick_ = io::read_host_time() + endpoint::TickPolicy::kTickInterval;
-    std::span<ReceivedPacket> packets;
     do {
-      packets = socket_.receive(receive_batch_);
-      for (const ReceivedPacket& packet : packets) {
+      for (const ReceivedPacket& packet : socket_.receive(receive_batch_)) {
         handle_packet(packet, recorder);
       }
-    } while (packets.size() == receive_batch_.get_capacity() && io::read_host_time() < next_tick_);
+    } while (receive_batch_.is_full() && io::read_host_time() < next_tick_);
     socket_.send(send_batch_);
   }
 
@@ -131,7 +129,8 @@ class BareReceiver final : public Receiver {
   double feedback_ratio_;
   std::vector<crypto::PacketKey> receive_keys_;
   std::vector<crypto::PacketKey> send_keys_;
-  io::ReceiveBatch receive_batch_;
+  io::ReceiveBatch receive_batch_ =
+      io::ReceiveBatch::make_for_coalescing(io::kDefaultBatchCapacity);
   io::SendBatch send_batch_;
   PacketCounters counters_;
   TimePoint next_tick_;

@@ -46,6 +46,8 @@ struct ReceivedPacket {
 struct Transmit {
   Route route;
   std::size_t size = 0;
+  /// The packet may pass through the kernel as one unit with its neighbors (UDP_SEGMENT).
+  bool may_coalesce = false;
 };
 
 /// A report that a packet from poll_transmit exceeded an MTU.

@@ -156,7 +156,8 @@ std::optional<Transmit> Connection::poll_transfer(TimePoint now, std::span<std::
     wire::encode_option(wire::MpSeq{*packet.datagram_sequence}, builder.get_writer());
   }
   wire::encode_transfer_options(packet.options, builder.get_writer());
-  const Transmit transmit = builder.finish_packet(path.routes.get_route(), packet.payload);
+  Transmit transmit = builder.finish_packet(path.routes.get_route(), packet.payload);
+  transmit.may_coalesce = packet.may_coalesce;
   state_.transfer.handle_packet_sent(now, builder.get_number(), transmit.size);
   return transmit;
 }

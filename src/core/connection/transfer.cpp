@@ -4,6 +4,13 @@
 #include "core/wire/truncated_number.h"
 
 namespace mpdgram::transfer {
+namespace {
+
+/// In bytes per second. Packets that the kernel treats as one unit may get one arrival time, which
+/// hides at most 2 ms of their spacing at this link rate.
+constexpr double kMinCoalescingRate = 100e6 / 8;
+
+}  // namespace
 
 Transfer::Transfer(TimePoint now, const TransferConfig& config, EndpointContext& context)
     : context_(config, context), transmit_time_(now) {}
@@ -95,6 +102,7 @@ bool Transfer::poll_packet(TimePoint now, OutgoingPacket& packet) {
     packet.options = {.datagram = option};
     packet.datagram_sequence = transmission->sequence;
     packet.payload = transmission->payload;
+    packet.may_coalesce = polled_.path->sender.is_link_faster(now, kMinCoalescingRate);
   } else if (const auto feedback = find_due_feedback(now)) {
     polled_ = *feedback;
     packet = {};

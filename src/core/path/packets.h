@@ -41,6 +41,7 @@ struct OutgoingPacket {
   std::optional<SequenceNumber> datagram_sequence;
   /// Valid until the next call of poll_packet.
   Payload payload;
+  bool may_coalesce = false;  ///< See Transmit.
 };
 
 }  // namespace mpdgram::transfer

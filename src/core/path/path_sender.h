@@ -40,6 +40,9 @@ class PathSender {
   [[nodiscard]] double get_sustainable_rate(TimePoint now) const;
   /// Returns infinity if the congestion controller sets no limit.
   [[nodiscard]] double get_rate_limit(TimePoint now) const;
+  [[nodiscard]] bool is_link_faster(TimePoint now, double rate) const {
+    return capacity_.is_link_faster(now, rate);
+  }
   [[nodiscard]] Duration get_jitter() const { return predictor_.get_error().get_deviation(); }
   [[nodiscard]] congestion::Controller& get_controller() { return *controller_; }
   [[nodiscard]] LossMonitor& get_loss_monitor() { return loss_monitor_; }

@@ -69,6 +69,7 @@ Result<void> PathBinder::open_socket(TimePoint now, const PathBinding& binding, 
               .receive_buffer_size = kReceiveBufferSize,
               .send_buffer_size = kSendBufferSize,
               .queues_errors = true,
+              .accepts_coalesced = true,
               .dscp = dscp_})
       .and_then([&](io::UdpSocket socket) {
         return sockets_.add_socket(path.path_id, std::move(socket));

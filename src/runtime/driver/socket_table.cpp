@@ -21,7 +21,7 @@ SocketTable::SocketTable(io::Poller& poller, const io::Clock& clock, std::size_t
     : poller_(poller),
       clock_(clock),
       capture_(std::move(capture)),
-      receive_batch_(batch_capacity) {}
+      receive_batch_(io::ReceiveBatch::make_for_coalescing(batch_capacity)) {}
 
 Result<void> SocketTable::add_socket(PathId path_id, io::UdpSocket socket,
                                      SendSocketOpener open_send_socket) {
@@ -117,7 +117,7 @@ void SocketTable::receive_packets(endpoint::EndpointCore& core) {
 std::size_t SocketTable::receive_batch(endpoint::EndpointCore& core, Entry& entry) {
   const std::span<ReceivedPacket> packets = entry.socket.receive(receive_batch_, clock_);
   const std::size_t packet_count = packets.size();
-  entry.is_readable = packet_count == receive_batch_.get_capacity();
+  entry.is_readable = receive_batch_.is_full();
   const TimePoint now = clock_.get_time();
   // A queued error also makes a socket readable.
   if (packets.empty() && entry.socket.queues_errors()) {
@@ -164,9 +164,9 @@ void SocketTable::transmit_packets(endpoint::EndpointCore& core, TimePoint now) 
     apply_source_address(route);
     io::SendBatch& batch = entry->sender.get_batch();
     if (packet.data() == batch.get_buffer().data()) {
-      batch.commit_packet(route, packet.size());
+      batch.commit_packet(route, packet.size(), transmit->may_coalesce);
     } else {
-      batch.append_packet(route, packet);
+      batch.append_packet(route, packet, transmit->may_coalesce);
     }
     if (batch.is_full()) {
       send_batches(core, now);

@@ -50,6 +50,7 @@ Result<io::UdpSocket> open_gateway_socket(const SocketAddress& address, std::uin
                               .send_buffer_size = kWorkerSendBufferSize,
                               .reuses_port = reuses_port,
                               .reports_destination = true,
+                              .accepts_coalesced = true,
                               .dscp = dscp});
 }
 

@@ -83,6 +83,9 @@ Result<void> configure_socket(int descriptor, const UdpSocketOptions& options) {
   if (options.queues_errors) {
     set_error_queue(descriptor, true);
   }
+  if (options.accepts_coalesced) {
+    set_option(descriptor, {SOL_UDP, UDP_GRO, 1});  // Before Linux 5.0, packets stay separate.
+  }
   set_buffer_size(descriptor, SO_RCVBUFFORCE, SO_RCVBUF, options.receive_buffer_size);
   set_buffer_size(descriptor, SO_SNDBUFFORCE, SO_SNDBUF, options.send_buffer_size);
   if (!options.device.empty() && setsockopt(descriptor, SOL_SOCKET, SO_BINDTODEVICE,
@@ -122,8 +125,8 @@ int send_segmented(int descriptor, std::span<const std::span<const std::byte>> s
   alignas(cmsghdr) std::array<std::byte, CMSG_SPACE(sizeof(std::uint16_t))> control{};
   msghdr header{
       .msg_iov = vectors.data(), .msg_iovlen = segments.size(), .msg_control = control.data()};
-  set_control_message(header, SOL_UDP, UDP_SEGMENT,
-                      static_cast<std::uint16_t>(segments.front().size()));
+  append_control_message(header, SOL_UDP, UDP_SEGMENT,
+                         static_cast<std::uint16_t>(segments.front().size()));
   return sendmsg(descriptor, &header, 0) < 0 ? errno : 0;
 }
 
@@ -143,6 +146,11 @@ bool probe_segmentation() {
          send_segmented(descriptor, std::array{segment, segment}) == 0 &&
          wait_until_readable(descriptor, kTimeout) &&
          recv(descriptor, buffer.data(), buffer.size(), 0) == 1;
+}
+
+bool has_segmentation() {
+  static const bool is_supported = probe_segmentation();
+  return is_supported;
 }
 
 }  // namespace
@@ -185,8 +193,6 @@ Result<void> UdpSocket::connect(const SocketAddress& remote) {
   if (::connect(descriptor_.get(), &native.generic, native.get_size()) != 0) {
     return make_system_error(fmt::format("cannot connect to {}", to_string(remote)));
   }
-  static const bool has_segmentation = probe_segmentation();
-  can_send_segments_ = has_segmentation;
   return {};
 }
 
@@ -194,32 +200,37 @@ std::span<ReceivedPacket> UdpSocket::receive(ReceiveBatch& batch, const Clock& c
   const ClockSample sample = read_clock_sample();
   const std::span<mmsghdr> headers = batch.messages_.get_headers();
   const int result = recvmmsg(descriptor_.get(), headers.data(), headers.size(), 0, nullptr);
-  const auto packet_count = static_cast<std::size_t>(std::max(result, 0));
-  const bool is_empty = result < 0 ? errno == EAGAIN : packet_count < headers.size();
+  batch.message_count_ = static_cast<std::size_t>(std::max(result, 0));
+  const bool is_empty = result < 0 ? errno == EAGAIN : !batch.is_full();
 
-  for (std::size_t index = 0; index < packet_count; ++index) {
+  batch.packets_.clear();
+  for (std::size_t index = 0; index < batch.message_count_; ++index) {
     msghdr& header = headers[index].msg_hdr;
-    ReceivedPacket& packet = batch.packets_[index];
-    packet.route = {.remote = from_native_address(batch.messages_.get_address(index))};
-    packet.bytes = batch.messages_.get_buffer(index).first(headers[index].msg_len);
+    ReceivedPacket message{
+        .route = {.remote = from_native_address(batch.messages_.get_address(index))},
+        .bytes = batch.messages_.get_buffer(index).first(headers[index].msg_len)};
+    std::size_t segment_size = message.bytes.size();
     TimePoint host_time = sample.host_time;
     for (cmsghdr* control = CMSG_FIRSTHDR(&header); control != nullptr;
          control = CMSG_NXTHDR(&header, control)) {
       if (control->cmsg_level == SOL_SOCKET) {
         host_time = convert_timestamp(to_duration(read_control_value<timespec>(*control)),
                                       empty_sample_, sample);
+      } else if (control->cmsg_level == SOL_UDP) {
+        segment_size = static_cast<std::size_t>(std::max(read_control_value<int>(*control), 1));
       } else {
-        packet.route.local = read_destination(*control, local_address_.port);
+        message.route.local = read_destination(*control, local_address_.port);
       }
     }
-    packet.arrival_time = clock.from_host_time(host_time);
+    message.arrival_time = clock.from_host_time(host_time);
+    batch.split_message(message, segment_size);
     header.msg_namelen = sizeof(NativeAddress);
     header.msg_controllen = MessageArray::kControlSize;
   }
   if (is_empty) {
     empty_sample_ = sample;
   }
-  return std::span{batch.packets_}.first(packet_count);
+  return batch.packets_;
 }
 
 SendFailures UdpSocket::send(SendBatch& batch) {
@@ -232,13 +243,21 @@ SendFailures UdpSocket::send(SendBatch& batch) {
 }
 
 int UdpSocket::send_until_error(SendBatch& batch) {
+  bool may_coalesce = !has_device_refused_segments_ && batch.has_burst_ && has_segmentation();
   while (!batch.is_empty()) {
-    const std::span<mmsghdr> pending = batch.get_pending_headers();
+    const std::span<mmsghdr> pending =
+        may_coalesce ? batch.coalesce_pending_headers() : batch.get_pending_headers();
     const int sent_count = sendmmsg(descriptor_.get(), pending.data(), pending.size(), 0);
-    if (sent_count < 0) {
+    if (sent_count >= 0) {
+      for (const mmsghdr& sent : pending.first(static_cast<std::size_t>(sent_count))) {
+        batch.remove_packets(sent.msg_hdr.msg_iovlen);
+      }
+    } else if (pending.front().msg_hdr.msg_iovlen == 1) {
       return errno;
+    } else {
+      may_coalesce = false;  // Separate packets show which of them the error concerns.
+      has_device_refused_segments_ = errno == EIO;
     }
-    batch.remove_packets(static_cast<std::size_t>(sent_count));
   }
   return 0;
 }
@@ -291,7 +310,7 @@ int UdpSocket::send_to(const SocketAddress& remote, std::span<const std::byte> b
 
 int UdpSocket::send_segments(std::span<const std::span<const std::byte>> segments) {
   assert(!segments.empty() && segments.size() <= kMaxSegmentCount);
-  return can_send_segments_ ? send_segmented(descriptor_.get(), segments) : EOPNOTSUPP;
+  return has_segmentation() ? send_segmented(descriptor_.get(), segments) : EOPNOTSUPP;
 }
 
 }  // namespace mpdgram::io

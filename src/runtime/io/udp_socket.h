@@ -12,9 +12,6 @@
 
 namespace mpdgram::io {
 
-/// The limit of UdpSocket::send_segments. More segments would save little further CPU time.
-inline constexpr std::size_t kMaxSegmentCount = 16;
-
 struct UdpSocketOptions {
   /// Port 0 selects a free port. [::] carries IPv4 too. Unspecified means 0.0.0.0.
   SocketAddress local_address;
@@ -35,6 +32,9 @@ struct UdpSocketOptions {
   /// If true, an ICMP error makes the socket readable until poll_packet_too_big has taken it, and
   /// the next send may fail with its errno value.
   bool queues_errors = false;
+  /// If true, the kernel may queue a burst as one message with one arrival time (UDP_GRO). Such a
+  /// socket needs a batch from ReceiveBatch::make_for_coalescing.
+  bool accepts_coalesced = false;
   /// The Differentiated Services code point of every packet.
   std::uint8_t dscp = 0;
 };
@@ -59,7 +59,7 @@ class UdpSocket {
   [[nodiscard]] Result<void> connect(const SocketAddress& remote);
 
   /// Returns the waiting packets, with arrival times on `clock`. They are valid until `batch` is
-  /// used again. More packets may be waiting only if the result fills `batch`.
+  /// used again. More packets may be waiting only if `batch` is full.
   [[nodiscard]] std::span<ReceivedPacket> receive(ReceiveBatch& batch, const Clock& clock = {});
 
   /// Transmits and empties `batch`. A packet that the kernel refuses is dropped, and does not
@@ -87,7 +87,8 @@ class UdpSocket {
   FileDescriptor descriptor_;
   SocketAddress local_address_;
   bool queues_errors_ = false;
-  bool can_send_segments_ = false;
+  /// Before Linux 6.11, UDP_SEGMENT fails on a device without checksum offload.
+  bool has_device_refused_segments_ = false;
   /// Every waiting packet arrived after this sample.
   ClockSample empty_sample_{};
 };

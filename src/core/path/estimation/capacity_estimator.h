@@ -22,6 +22,10 @@ class CapacityEstimator {
   [[nodiscard]] double get_throughput(TimePoint now) const { return throughput_.get_rate(now); }
   /// Returns the share of the recent past in which the link served this subflow's packets.
   [[nodiscard]] double get_utilization(TimePoint now) const;
+  /// Returns true if recent bursts have shown a link rate above `rate`.
+  [[nodiscard]] bool is_link_faster(TimePoint now, double rate) const {
+    return dispersion_.is_faster(now, rate);
+  }
 
  private:
   [[nodiscard]] double bound_link_rate(TimePoint now, double unproven_rate,

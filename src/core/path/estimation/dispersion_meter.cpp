@@ -21,6 +21,7 @@ bool DispersionMeter::add_pair(TimePoint now, Duration send_spacing, Duration ar
     return false;
   }
   sample_time_ = now;
+  ++pair_count_;
   const double seconds = to_seconds(std::clamp(arrival_spacing, Duration::zero(), kMaxDispersion));
   seconds_ += (seconds - seconds_) * kDispersionGain;
   bytes_ += (bytes - bytes_) * kDispersionGain;
@@ -30,6 +31,11 @@ bool DispersionMeter::add_pair(TimePoint now, Duration send_spacing, Duration ar
 double DispersionMeter::get_time_per_byte(TimePoint now) const {
   return seconds_ / bytes_ *
          divide_durations(kDispersionLifetime, std::max(now - sample_time_, kDispersionLifetime));
+}
+
+bool DispersionMeter::is_faster(TimePoint now, double rate) const {
+  return pair_count_ * kDispersionGain >= 1 && now - sample_time_ < kDispersionLifetime &&
+         bytes_ > rate * seconds_;
 }
 
 }  // namespace mpdgram::estimation

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstddef>
+#include <cstdint>
 
 #include "base/duration_math.h"
 
@@ -18,9 +19,12 @@ class DispersionMeter {
   /// Returns seconds per byte, or 0 without a measurement. The value decays with its age, because a
   /// link that seems too slow gets no bursts that would show its recovery.
   [[nodiscard]] double get_time_per_byte(TimePoint now) const;
+  /// Returns true if many pairs, one of them recent, have shown over `rate` bytes per second.
+  [[nodiscard]] bool is_faster(TimePoint now, double rate) const;
 
  private:
   TimePoint sample_time_ = kDistantPast;
+  std::uint64_t pair_count_ = 0;
   double seconds_ = 0;
   /// Not 0, so that the jitter of the first pairs has little weight.
   double bytes_ = 200;
