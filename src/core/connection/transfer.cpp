@@ -33,6 +33,7 @@ void Transfer::close_path(TimePoint now, PathSlot slot) {
   emit_loss_hints();
   paths_.erase(std::ranges::find(paths_, slot, &Path::slot));
   prober_.handle_path_closed(now);
+  is_receive_only_ = false;
 }
 
 void Transfer::prefetch_state() const {
@@ -68,7 +69,9 @@ void Transfer::handle_packet(TimePoint now, const IncomingPacket& packet,
     feedback_.handle_datagram(now, path, *options.datagram, rise.value_or(0s));
     receiver_.handle_datagram(now, packet, *options.datagram,
                               path.arrivals.get_reorder_tolerance(now));
+    transmit_time_ = std::min(transmit_time_, path.arrival_log.get_due_time());
   } else {
+    is_receive_only_ = false;
     feedback_.handle_feedback(now, path, *packet.acknowledgement_number, send_time, options);
     emit_loss_hints();
   }
@@ -95,6 +98,10 @@ TimePoint Transfer::get_next_timeout() const {
 }
 
 bool Transfer::poll_packet(TimePoint now, OutgoingPacket& packet) {
+  if (is_receive_only_ && now < transmit_time_) {
+    return false;
+  }
+  is_receive_only_ = false;
   if (const auto transmission = sender_.poll_datagram(now)) {
     const wire::DatagramOption& option = transmission->option;
     polled_ = {find_path(paths_, transmission->slot), option.acknowledgement_delay, option.priority,
@@ -138,6 +145,8 @@ std::optional<Transfer::PolledPacket> Transfer::find_due_feedback(TimePoint now)
     transmit_time_ = std::min({transmit_time_, probe_time, path->arrival_log.get_due_time(),
                                path->sender.get_loss_monitor().get_next_timeout()});
   }
+  is_receive_only_ =
+      !idle_interval && !sender_.has_queued_datagrams() && !prober_.depends_on_data_arrivals(now);
   return std::nullopt;
 }
 

@@ -40,6 +40,7 @@ class Transfer {
   /// identifiers, and counts and logs the refusals that this function returns.
   [[nodiscard]] std::optional<RefusalReason> send_batch(TimePoint now, SendId first_send_id,
                                                         Batch batch, const SendOptions& options) {
+    is_receive_only_ = false;
     return sender_.send_batch(now, first_send_id, batch, options);
   }
   /// Emits LossHint events for transmitted datagrams that were lost beyond the peer.
@@ -77,7 +78,10 @@ class Transfer {
   /// any path, or kNever. While it is set, every path is probed repeatedly.
   [[nodiscard]] TimePoint get_unanswered_since() const { return prober_.get_unanswered_since(); }
   /// Probes every open path at once, whatever its state.
-  void request_probes(TimePoint now) { prober_.request_probes(now); }
+  void request_probes(TimePoint now) {
+    prober_.request_probes(now);
+    is_receive_only_ = false;
+  }
   /// Returns true, once, after large packets were lost on `slot` while small ones arrived.
   [[nodiscard]] bool poll_mtu_black_hole(PathSlot slot);
   [[nodiscard]] Duration get_smoothed_rtt(PathSlot slot) const;
@@ -135,6 +139,9 @@ class Transfer {
   Paths paths_;
   /// When poll_packet next has output, as of its latest call.
   TimePoint transmit_time_;
+  /// While set, poll_packet has no output before `transmit_time_`, and so reads no state of the
+  /// sending direction. Any input other than a Data packet that can cause output clears it.
+  bool is_receive_only_ = false;
   TimePoint next_surge_sample_time_ = kDistantPast;
   PolledPacket polled_;
   Prober prober_{context_, paths_};

@@ -93,6 +93,13 @@ Duration Prober::get_min_interval(std::optional<std::uint32_t> limit) {
                : Duration::zero();
 }
 
+bool Prober::depends_on_data_arrivals(TimePoint now) const {
+  return now - latest_data_arrival_ >= kSparseInterval ||
+         std::ranges::any_of(paths_, [](const auto& path) {
+           return path->get_liveness().get_acknowledgement_deadline() != kNever;
+         });
+}
+
 Duration Prober::get_regular_interval(TimePoint now, const Path& path,
                                       std::optional<Duration> idle_interval) const {
   if (path.is_disabled() || (path.properties.is_metered && !idle_interval)) {

@@ -24,6 +24,8 @@ class Prober {
   /// Returns how long a path must have been unused before it is probed, while either end has the
   /// receive `limit`. Late answers cause probes, which would keep an overloaded peer overloaded.
   [[nodiscard]] static Duration get_min_interval(std::optional<std::uint32_t> limit);
+  /// Returns true if the arrival of a Data packet could advance a probe.
+  [[nodiscard]] bool depends_on_data_arrivals(TimePoint now) const;
   [[nodiscard]] TimePoint get_unanswered_since() const { return unanswered_since_; }
 
  private:
