@@ -26,9 +26,10 @@ class RingQueue {
   Element& back() { return (*this)[size_ - 1]; }
   [[nodiscard]] const Element& back() const { return (*this)[size_ - 1]; }
 
-  void prefetch_front() const {
+  /// Prefetches the last element, or the storage of the next one if the queue is empty.
+  void prefetch_back() const {
     if (capacity_ > 0) {
-      prefetch_object(front());
+      prefetch_object(empty() ? front() : back());
     }
   }
 

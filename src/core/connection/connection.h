@@ -108,8 +108,10 @@ class Connection {
   [[nodiscard]] bool is_closed() const;
   [[nodiscard]] ConnectionStatistics get_statistics(TimePoint now) const;
 
-  /// Prefetches the state outside this object that a packet of `subflow_id` needs.
-  void prefetch_state(std::uint16_t subflow_id) const;
+  /// Prefetches the members that a packet with `header` needs.
+  void prefetch_own_state(const wire::PacketHeader& header) const;
+  /// Prefetches what those members point to, and so should follow once they have been loaded.
+  void prefetch_linked_state(const wire::PacketHeader& header) const;
 
  private:
   [[nodiscard]] TimePoint get_liveness_deadline() const;

@@ -11,15 +11,21 @@ namespace mpdgram::connection {
 
 using wire::PacketType;
 
-void Connection::prefetch_state(std::uint16_t subflow_id) const {
-  if (const Path* path = state_.paths.get_path(subflow_id % kMaxSubflows)) {
-    prefetch_object(path->receive_key);
-    prefetch_object(path->identity);
-    prefetch_object(path->routes);
-    prefetch_object(path->machine);
-    prefetch_object(path->is_in_service);
+void Connection::prefetch_own_state(const wire::PacketHeader& header) const {
+  prefetch_members(last_receive_time_, state_.config.transfer);
+  state_.transfer.prefetch_own_state(header.type == PacketType::data);
+  prefetch_object(state_.paths);
+  prefetch_object(state_.peer_phase);
+}
+
+void Connection::prefetch_linked_state(const wire::PacketHeader& header) const {
+  const bool is_for_data = header.type == PacketType::data;
+  if (const Path* path = state_.paths.get_path(header.source_port % kMaxSubflows)) {
+    prefetch_members(path->receive_key, path->routes);
+    path->machine.prefetch_state();
+    prefetch_members(path->last_receive_time, path->is_in_service);
   }
-  state_.transfer.prefetch_state();
+  state_.transfer.prefetch_linked_state(is_for_data);
 }
 
 TimePoint Connection::get_liveness_deadline() const {

@@ -36,9 +36,23 @@ void Transfer::close_path(TimePoint now, PathSlot slot) {
   is_receive_only_ = false;
 }
 
-void Transfer::prefetch_state() const {
+void Transfer::prefetch_own_state(bool is_for_data) const {
+  if (is_for_data) {
+    prefetch_members(context_, receiver_);
+    prefetch_object(feedback_);
+  } else {
+    prefetch_object(*this);
+  }
+}
+
+void Transfer::prefetch_linked_state(bool is_for_data) const {
   for (const auto& path : paths_) {
-    prefetch_object(*path);
+    prefetch_members(path->slot, path->arrivals);
+    if (is_for_data) {
+      prefetch_object(path->get_liveness());
+    } else {
+      prefetch_object(path->sender);
+    }
   }
   receiver_.prefetch_state();
   ledger_.prefetch_state();

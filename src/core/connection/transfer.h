@@ -34,7 +34,10 @@ class Transfer {
   [[nodiscard]] std::uint8_t get_weight() const { return context_.config.policy.weight; }
   /// Asks the peer, from the next feedback on, to send at most `limit` datagrams per second. It
   /// refuses `low` and then `normal` traffic to do so, and needs less feedback while it does.
-  void set_receive_limit(std::optional<std::uint32_t> limit) { feedback_.set_receive_limit(limit); }
+  void set_receive_limit(std::optional<std::uint32_t> limit) {
+    is_receive_only_ &= limit == feedback_.get_receive_limit();
+    feedback_.set_receive_limit(limit);
+  }
 
   /// Admits `batch`, which has passed validate_batch, or returns why not. The caller assigns send
   /// identifiers, and counts and logs the refusals that this function returns.
@@ -53,8 +56,9 @@ class Transfer {
   /// Returns true if receive has work. Only handle_packet and handle_timeout make it true.
   [[nodiscard]] bool is_readable() const { return receiver_.is_readable(); }
 
-  /// Prefetches the state outside this object that every packet needs.
-  void prefetch_state() const;
+  /// See the functions of Connection.
+  void prefetch_own_state(bool is_for_data) const;
+  void prefetch_linked_state(bool is_for_data) const;
   /// `packet` must already be in its subflow's history.
   void handle_packet(TimePoint now, const IncomingPacket& packet,
                      const wire::TransferOptions& options);

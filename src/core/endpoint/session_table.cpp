@@ -69,16 +69,17 @@ bool SessionTable::is_expendable(std::span<const std::byte> packet) const {
   return options.datagram && options.datagram->priority != Priority::high && !session->is_driven();
 }
 
-void SessionTable::prefetch_state(ConnectionId id, std::uint16_t subflow_id) {
-  if (const auto next = entries_.find(id); next != entries_.end()) {
-    prefetch_object(*next->second);
+void SessionTable::prefetch_state(const wire::PacketHeader& header) {
+  if (const auto next = entries_.find(header.connection_id); next != entries_.end()) {
+    const Entry& entry = *next->second;
+    prefetch_range(&entry, &entry.session.get_connection());
+    entry.session.get_connection().prefetch_own_state(header);
   }
-  if (const Entry* entry = find_live_entry(prefetched_id_)) {
+  if (const Entry* entry = find_live_entry(prefetched_header_.connection_id)) {
     prefetch_object(*entry->timer);
-    entry->session.get_connection().prefetch_state(prefetched_subflow_id_);
+    entry->session.get_connection().prefetch_linked_state(prefetched_header_);
   }
-  prefetched_id_ = id;
-  prefetched_subflow_id_ = subflow_id;
+  prefetched_header_ = header;
 }
 
 void SessionTable::handle_timeout(TimePoint now) {
@@ -86,7 +87,7 @@ void SessionTable::handle_timeout(TimePoint now) {
     Entry& entry = *timers_.top().entry;
     prefetch_object(entry);
     set_timer(entry, kNever);
-    entry.session.get_connection().get_transfer().prefetch_state();
+    entry.session.get_connection().get_transfer().prefetch_linked_state(/*is_for_data=*/false);
     entry.session.get_connection().handle_timeout(now);
     schedule_entry(now, entry);
   }

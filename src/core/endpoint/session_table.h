@@ -72,8 +72,8 @@ class SessionTable {
   /// session's packets without a datagram. It reads only the header, which is not yet
   /// authenticated.
   [[nodiscard]] bool is_expendable(std::span<const std::byte> packet) const;
-  /// Prefetches the session `id`, and what the session of the previous call points to.
-  void prefetch_state(ConnectionId id, std::uint16_t subflow_id);
+  /// Prefetches the session of `header`, and what the session of the previous call points to.
+  void prefetch_state(const wire::PacketHeader& header);
   void handle_timeout(TimePoint now);
   [[nodiscard]] std::optional<Transmit> poll_transmit(TimePoint now, std::span<std::byte> buffer);
   [[nodiscard]] std::optional<Datagram> receive(TimePoint now);
@@ -129,8 +129,7 @@ class SessionTable {
   EntryList<&Entry::receive_hook> receive_queue_;
   TimerHeap timers_;
   TimePoint latest_input_time_;
-  ConnectionId prefetched_id_{};
-  std::uint16_t prefetched_subflow_id_ = 0;
+  wire::PacketHeader prefetched_header_;
 };
 
 }  // namespace mpdgram::endpoint

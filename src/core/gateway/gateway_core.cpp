@@ -34,7 +34,7 @@ class GatewayCoreImpl final : public BasicCore<GatewayCore> {
 
   void prefetch_state(const ReceivedPacket& packet) override {
     if (const auto view = wire::parse_packet(packet.bytes)) {
-      get_sessions().prefetch_state(view->header.connection_id, view->header.source_port);
+      get_sessions().prefetch_state(view->header);
     }
   }
 

@@ -33,7 +33,10 @@ class DeliveryLedger {
     return !runs_.empty() || has_unsettled_ranges();
   }
 
-  void prefetch_state() const { runs_.prefetch_front(); }
+  void prefetch_state() const {
+    runs_.prefetch_back();
+    waiting_.prefetch_back();
+  }
 
  private:
   struct Run {

@@ -6,6 +6,7 @@
 
 #include <boost/container/static_vector.hpp>
 
+#include "base/prefetch.h"
 #include "core/subflow/feature_negotiation.h"
 #include "core/subflow/retransmission_timer.h"
 #include "core/subflow/sequence_state.h"
@@ -84,6 +85,8 @@ class StateMachine {
   [[nodiscard]] SequenceState& get_sequence() { return sequence_; }
   [[nodiscard]] const SequenceState& get_sequence() const { return sequence_; }
   [[nodiscard]] const FeatureNegotiation& get_features() const { return features_; }
+  /// Prefetches what accept_packet needs on an open subflow.
+  void prefetch_state() const { prefetch_members(state_, features_); }
 
  private:
   static constexpr std::size_t kMaxQueuedPackets = 6;

@@ -125,6 +125,9 @@ std::size_t SocketTable::receive_batch(endpoint::EndpointCore& core, Entry& entr
       core.handle_packet_too_big(now, *report);
     }
   }
+  for (const ReceivedPacket& packet : packets.first(std::min(kPrefetchDistance, packets.size()))) {
+    core.prefetch_state(packet);
+  }
   for (std::size_t index = 0; index < packets.size(); ++index) {
     ReceivedPacket& packet = packets[index];
     if (!core.admit_packet(now, packet)) {

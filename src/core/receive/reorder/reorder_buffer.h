@@ -51,7 +51,7 @@ class ReorderBuffer {
                                             std::bitset<kMaxSubflows> message_slots);
   /// Notes that every datagram before `end` was sent, with no deadline after `latest_deadline`.
   void expect_datagrams(TimePoint now, SequenceNumber end, TimePoint latest_deadline);
-  void prefetch_state() const { entries_.prefetch_front(); }
+  void prefetch_state() const { entries_.prefetch_back(); }
   void handle_timeout(TimePoint now) { update_head(now); }
 
   /// Returns the next datagram that is on time at `now`. Its sequence number is
