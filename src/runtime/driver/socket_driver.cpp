@@ -102,6 +102,9 @@ void SocketDriver::flush() {
 
 void SocketDriver::update_descriptor() {
   const bool has_work = core_->has_application_output() || sockets_.has_backlog();
+  if (has_work && has_timer_expired_) {
+    return;  // The timer keeps the descriptor readable until it is armed again.
+  }
   if (has_work && !is_work_notified_) {
     resources_.work_notifier.notify();
   } else if (!has_work && is_work_notified_) {
