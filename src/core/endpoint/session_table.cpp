@@ -116,11 +116,16 @@ std::optional<Transmit> SessionTable::poll_transmit(TimePoint now, std::span<std
 }
 
 template <typename Read>
-std::invoke_result_t<Read, Session&> SessionTable::read_next_session(TimePoint now, Read read) {
+std::invoke_result_t<Read, Session&> SessionTable::read_next_session(TimePoint now,
+                                                                     std::size_t turn_size,
+                                                                     Read read) {
   for (std::size_t turn_count = receive_queue_.size(); turn_count > 0; --turn_count) {
     Entry& entry = receive_queue_.front();
-    receive_queue_.pop_front();
     auto datagram = read(entry.session);
+    if (!datagram || ++turn_datagram_count_ >= turn_size || !entry.session.is_readable()) {
+      receive_queue_.pop_front();
+      turn_datagram_count_ = 0;
+    }
     schedule_entry(now, entry);
     if (datagram) {
       return datagram;
@@ -130,12 +135,13 @@ std::invoke_result_t<Read, Session&> SessionTable::read_next_session(TimePoint n
 }
 
 std::optional<Datagram> SessionTable::receive(TimePoint now) {
-  return read_next_session(now,
+  return read_next_session(now, 1,
                            [&](Session& session) { return session.get_connection().receive(now); });
 }
 
 std::optional<TakenDatagram> SessionTable::take_datagram(TimePoint now) {
-  return read_next_session(now, [&](Session& session) { return session.take_datagram(now); });
+  return read_next_session(now, kForwardingTurnSize,
+                           [&](Session& session) { return session.take_datagram(now); });
 }
 
 bool SessionTable::settle_datagram(const DeliveryId& id, Disposition disposition) {

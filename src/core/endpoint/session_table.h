@@ -16,6 +16,9 @@ namespace mpdgram::endpoint {
 /// datagram per turn, so that a busy session cannot delay the others.
 class SessionTable {
  public:
+  /// The datagrams per turn of take_datagram, whose caller forwards a turn in one system call.
+  static constexpr std::size_t kForwardingTurnSize = 16;
+
   SessionTable(SessionContext& context, RandomSource& random)
       : context_(context), random_(random) {}
 
@@ -113,9 +116,11 @@ class SessionTable {
       boost::intrusive::list<Entry, boost::intrusive::member_hook<Entry, Hook, Member>>;
 
   [[nodiscard]] Entry* find_live_entry(ConnectionId id) const;
-  /// Returns the first datagram that `read` gets from the readable sessions, in their turns.
+  /// Returns the first datagram that `read` gets from the readable sessions, in turns of at most
+  /// `turn_size` datagrams.
   template <typename Read>
-  std::invoke_result_t<Read, Session&> read_next_session(TimePoint now, Read read);
+  std::invoke_result_t<Read, Session&> read_next_session(TimePoint now, std::size_t turn_size,
+                                                         Read read);
   /// Queues `entry` for the outputs that an input may have caused. Its timer is set only when it
   /// leaves the transmit queue, which is once for a whole group of inputs.
   void schedule_entry(TimePoint now, Entry& entry);
@@ -127,6 +132,7 @@ class SessionTable {
   EntryList<&Entry::live_hook> live_entries_;
   EntryList<&Entry::transmit_hook> transmit_queue_;
   EntryList<&Entry::receive_hook> receive_queue_;
+  std::size_t turn_datagram_count_ = 0;  ///< Of the first session in `receive_queue_`.
   TimerHeap timers_;
   TimePoint latest_input_time_;
   wire::PacketHeader prefetched_header_;
