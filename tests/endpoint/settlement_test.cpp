@@ -59,6 +59,27 @@ class SettlementTest : public testing::Test {
   std::vector<DeliveryId> ids;
 };
 
+TEST(ForwardingTest, RobotsTakeTurnsOfSixteenDatagrams) {
+  TestFleet fleet{{.robot_count = 2}};
+  fleet.start_all();
+  fleet.gateways[0].is_reading = false;
+  for (TestRobot& robot : fleet.robots) {
+    ASSERT_TRUE(robot.get_core().send_batch(fleet.get_time(), std::array<Payload, 18>{}, {}));
+    fleet.flush_node(robot);
+  }
+  fleet.run_for(80ms);
+
+  std::vector<int> turn_sizes;
+  std::optional<PeerId> peer;
+  while (const auto taken = fleet.gateways[0].core->take_datagram(fleet.get_time())) {
+    if (std::exchange(peer, taken->datagram.peer) != taken->datagram.peer) {
+      turn_sizes.push_back(0);
+    }
+    ++turn_sizes.back();
+  }
+  EXPECT_THAT(turn_sizes, ElementsAre(16, 16, 2, 2));
+}
+
 TEST_F(SettlementTest, OnlyConfirmedDatagramsAreDeliveredWhateverTheOrder) {
   settle_datagram(3, Disposition::delivered);
   settle_datagram(1, Disposition::dropped);

@@ -68,6 +68,21 @@ TEST(DispersionMeterTest, BurstsRevealLinkRate) {
   EXPECT_LT(meter.get_time_per_byte(TimePoint{10s}), 1e-7);
 }
 
+TEST(DispersionMeterTest, LinkIsFastOnlyWithManyRecentPairs) {
+  constexpr double kRate = 10e6;
+  DispersionMeter meter;
+  meter.add_pair({}, 0ms, 0ms, 1000);
+  EXPECT_FALSE(meter.is_faster({}, kRate));
+  for (int index = 0; index < 50; ++index) {
+    meter.add_pair({}, 0ms, 0ms, 1000);
+  }
+  EXPECT_TRUE(meter.is_faster({}, kRate));
+  EXPECT_FALSE(meter.is_faster(TimePoint{1s}, kRate));
+
+  meter.add_pair({}, 0ms, 2ms, 1000);  // A shaper has started to delay whole bursts.
+  EXPECT_FALSE(meter.is_faster({}, kRate));
+}
+
 TEST(DispersionMeterTest, SparsePacketsAreNotMistakenForSlowLink) {
   DispersionMeter meter;
   EXPECT_FALSE(meter.add_pair({}, 40ms, 40ms, 1000));

@@ -62,6 +62,88 @@ TEST_F(UdpSocketTest, RefusedPacketDoesNotAffectRestOfBatch) {
   EXPECT_EQ(receive_packet(receiver).bytes.size(), 3U);
 }
 
+class CoalescingTest : public UdpSocketTest {
+ protected:
+  using Sizes = std::vector<std::size_t>;
+
+  void append_packets(const Route& route, const Sizes& sizes, bool may_coalesce = true) {
+    for (const std::size_t size : sizes) {
+      send_batch.append_packet(route, std::vector(size, static_cast<std::byte>(sent_count++)),
+                               may_coalesce);
+    }
+  }
+
+  /// Returns the packet sizes of each message, and checks the packets' order and content.
+  std::vector<Sizes> receive_messages(UdpSocket& socket, std::size_t packet_count) {
+    std::vector<Sizes> messages;
+    const std::size_t end_count = received_count + packet_count;
+    while (received_count < end_count && wait_until_readable(socket.get_descriptor(), 10s)) {
+      messages.emplace_back();
+      for (const ReceivedPacket& packet : socket.receive(coalescing_batch)) {
+        EXPECT_EQ(std::ranges::count(packet.bytes, static_cast<std::byte>(received_count++)),
+                  std::ssize(packet.bytes));
+        messages.back().push_back(packet.bytes.size());
+        latest_route = packet.route;
+      }
+    }
+    return messages;
+  }
+
+  UdpSocket coalescing_receiver = UdpSocket::open({.local_address = make_address("0.0.0.0"),
+                                                   .reports_destination = true,
+                                                   .accepts_coalesced = true})
+                                      .value();
+  Route coalescing_route{
+      .remote = make_address("127.0.0.3", coalescing_receiver.get_local_address().port)};
+  ReceiveBatch coalescing_batch = ReceiveBatch::make_for_coalescing(1);
+  std::size_t sent_count = 0;
+  std::size_t received_count = 0;
+  Route latest_route;
+};
+
+TEST_F(CoalescingTest, FirstPacketOfBurstKeepsItsOwnArrivalTime) {
+  append_packets(coalescing_route, {900, 900, 900, 500, 500, 900});
+  EXPECT_EQ(sender.send(send_batch).packet_count, 0U);
+  const std::vector<Sizes> expected{{900}, {900, 900, 500}, {500}, {900}};
+  EXPECT_EQ(receive_messages(coalescing_receiver, 6), expected);
+}
+
+TEST_F(CoalescingTest, LongBurstKeepsItsAddresses) {
+  coalescing_route.local = make_address("127.0.0.2", sender.get_local_address().port);
+  append_packets(coalescing_route, Sizes(kMaxSegmentCount + 3, kMaxPacketSize));
+  sender.send(send_batch);
+  const std::vector<Sizes> expected{
+      {kMaxPacketSize}, Sizes(kMaxSegmentCount, kMaxPacketSize), Sizes(2, kMaxPacketSize)};
+  EXPECT_EQ(receive_messages(coalescing_receiver, sent_count), expected);
+  EXPECT_EQ(latest_route,
+            (Route{.local = coalescing_route.remote, .remote = coalescing_route.local}));
+}
+
+TEST_F(CoalescingTest, OnlyMarkedPacketsWithOneRouteShareAMessage) {
+  append_packets(coalescing_route, {100, 100});
+  append_packets(coalescing_route, {100, 100}, /*may_coalesce=*/false);
+  append_packets(coalescing_route, {100, 100});
+  append_packets({.remote = receiver.get_local_address()}, {100, 100, 100});
+  sender.send(send_batch);
+  EXPECT_EQ(receive_messages(coalescing_receiver, 6), std::vector(6, Sizes{100}));
+  EXPECT_EQ(receive_messages(receiver, 3), std::vector(3, Sizes{100}));
+}
+
+TEST_F(CoalescingTest, RefusedMessageIsSentAsSeparatePackets) {
+  const int is_enabled = 1;  // The kernel refuses to segment without checksums.
+  ASSERT_EQ(
+      setsockopt(sender.get_descriptor(), SOL_SOCKET, SO_NO_CHECK, &is_enabled, sizeof(is_enabled)),
+      0);
+  append_packets(coalescing_route, {100, 100, 100});
+  EXPECT_EQ(sender.send(send_batch).packet_count, 0U);
+  EXPECT_EQ(receive_messages(coalescing_receiver, 3), std::vector(3, Sizes{100}));
+}
+
+TEST_F(CoalescingTest, CountsEachRefusedPacket) {
+  append_packets({.remote = make_address("127.0.0.1", 0)}, {100, 100, 100, 100});
+  EXPECT_EQ(sender.send(send_batch).packet_count, 4U);
+}
+
 TEST_F(UdpSocketTest, CountsPacketsDroppedByFullReceiveBuffer) {
   const UdpSocket small_socket =
       UdpSocket::open({.local_address = make_address("127.0.0.1"), .receive_buffer_size = 1})
