@@ -323,6 +323,17 @@ TEST_F(OperatorRelayTest, PassesLossHintOfOperatorLegToRobotWithoutSettling) {
   EXPECT_THAT(receiver.dispositions, IsEmpty());
 }
 
+TEST_F(OperatorRelayTest, PassesLossHintThatFollowsOutcome) {
+  grant_lease_to_alice();
+  receive_uplink(kRobot, "frame");
+  const SendId send_id = operator_side.next_send_id - 1;
+  operator_relay.handle_operator_event({kAlice, 1, OutcomeReport{send_id, 1, Outcome::unknown}});
+  operator_relay.handle_operator_event({kAlice, 1, LossHint{send_id, 1}});
+  run_workers();
+  EXPECT_EQ(robot_side.sent.at(0).decode_message<RelayedLoss>().first_sequence, 42);
+  EXPECT_THAT(receiver.dispositions, ElementsAre(Disposition::unknown));
+}
+
 TEST_F(OperatorRelayTest, RoleOfKeyDecidesSupervisorFlag) {
   LeaseRequest request = make_acquisition();
   request.is_supervisor = true;

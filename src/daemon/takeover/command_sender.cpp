@@ -33,7 +33,7 @@ SendResult CommandSender::refuse_commands(Batch batch, RefusalReason reason) {
 std::vector<OutcomeReport> CommandSender::translate_outcome(GatewayLink& link,
                                                             const OutcomeReport& report) {
   std::vector<OutcomeReport> reports;
-  link.command_ids.remove_datagrams(kOnlyPeer, report, [&](std::uint64_t index, SendId send_id) {
+  link.command_ids.resolve_datagrams(kOnlyPeer, report, [&](std::uint64_t index, SendId send_id) {
     reports.push_back(
         {send_id, 1, report.outcome, report.first_sequence + index, report.refusal_reason});
   });

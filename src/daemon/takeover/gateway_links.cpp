@@ -5,6 +5,7 @@
 #include <fmt/core.h>
 
 #include "api/socket_endpoints.h"
+#include "daemon/common/lease_policy.h"
 #include "daemon/common/logging.h"
 #include "runtime/io/clock.h"
 
@@ -111,6 +112,7 @@ void GatewayLinks::add_learned_link(const GatewayAddress& gateway) {
 }
 
 Result<void> GatewayLinks::add_link(RobotConfig config) {
+  config.policy = make_lease_policy(config.policy);  // Both legs of a takeover have precedence.
   const std::size_t gateway_index = links_.size();
   config.state_directory /= fmt::format("gateway-{}", gateway_index);
   if (!config.capture_file.empty() && gateway_index > 0) {

@@ -60,17 +60,24 @@ void RelayExchange::settle_receipt(const Settlement& settlement) {
   if (settlement.outcome == Outcome::refused) {
     record_loss({settlement.receipt_number});
   }
-  const auto entry = held_receipts_.extract(settlement.receipt_number);
-  if (entry && settlement.outcome == Outcome::delivered) {
-    entry.mapped().receipt.confirm();
-  } else if (entry && settlement.outcome == Outcome::unknown) {
-    entry.mapped().receipt.mark_unknown();
+  const auto entry = held_receipts_.find(settlement.receipt_number);
+  if (entry == held_receipts_.end()) {
+    return;
   }
+  if (settlement.outcome == Outcome::unknown) {
+    std::exchange(entry->second.receipt, {}).mark_unknown();
+    return;  // A LossNotice may follow.
+  }
+  if (settlement.outcome == Outcome::delivered) {
+    entry->second.receipt.confirm();
+  }
+  held_receipts_.erase(entry);
 }
 
 void RelayExchange::expire_receipts(TimePoint now) {
   while (!held_receipts_.empty() && held_receipts_.begin()->second.expiry <= now) {
-    settle_receipt({held_receipts_.begin()->first, Outcome::unknown});
+    held_receipts_.begin()->second.receipt.mark_unknown();
+    held_receipts_.erase(held_receipts_.begin());
   }
 }
 
@@ -101,7 +108,7 @@ void RelayExchange::discard_batch(const RelayBatch& batch) {
 
 std::uint32_t RelayExchange::handle_outcome(PeerId peer, const OutcomeReport& report) {
   std::uint32_t count = 0;
-  sent_datagrams_.remove_datagrams(peer, report, [&](auto /*index*/, const ReceiptId& id) {
+  sent_datagrams_.resolve_datagrams(peer, report, [&](auto /*index*/, const ReceiptId& id) {
     report_outcome(id, report.outcome);
     ++count;
   });

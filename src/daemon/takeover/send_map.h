@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <utility>
 
 #include <absl/container/btree_map.h>
@@ -9,7 +10,7 @@
 
 namespace mpdgram::daemon {
 
-/// Associates a value with accepted datagrams of one endpoint, until their outcomes are reported.
+/// Associates a value with accepted datagrams of one endpoint, for their outcomes and loss hints.
 template <typename Value>
 class SendMap {
  public:
@@ -25,16 +26,26 @@ class SendMap {
     }
   }
 
-  /// Visits the datagrams of `report`, and removes them.
+  /// Visits the datagrams of `report`, and removes them. The latest with unknown outcomes remain,
+  /// because a LossHint may follow the outcome.
   template <typename Handler>
-  void remove_datagrams(PeerId peer, const OutcomeReport& report, Handler handle) {
+  void resolve_datagrams(PeerId peer, const OutcomeReport& report, Handler handle) {
     visit_datagrams(peer, report, handle);
-    const auto entries = find_entries(peer, report);
-    values_.erase(entries.begin(), entries.end());
+    if (report.outcome != Outcome::unknown) {
+      erase_entries(peer, report);
+    } else if (!find_entries(peer, report).empty()) {
+      unknown_reports_.emplace_back(peer, report);
+    }
+    if (unknown_reports_.size() > kMaxUnknownReportCount) {
+      erase_entries(unknown_reports_.front().first, unknown_reports_.front().second);
+      unknown_reports_.pop_front();
+    }
   }
 
  private:
   using Key = std::pair<PeerId, SendId>;
+
+  static constexpr std::size_t kMaxUnknownReportCount = 256;
 
   template <typename Range>
   [[nodiscard]] auto find_entries(PeerId peer, const Range& range) const {
@@ -43,7 +54,13 @@ class SendMap {
         values_.lower_bound(Key{peer, range.first_send_id + range.count}));
   }
 
+  void erase_entries(PeerId peer, const OutcomeReport& report) {
+    const auto entries = find_entries(peer, report);
+    values_.erase(entries.begin(), entries.end());
+  }
+
   absl::btree_map<Key, Value> values_;
+  std::deque<std::pair<PeerId, OutcomeReport>> unknown_reports_;
 };
 
 }  // namespace mpdgram::daemon
