@@ -67,6 +67,12 @@ def test_status_explains_application_that_is_not_listening(link):
     wait_until(lambda: re.search(r"r1 +degraded .*port_unreachable", get_table()), "the cause")
 
 
+def test_status_counts_peer_versions(link):
+    version = json.loads(link.gateway.run_status("--json"))["version"]
+    expected_line = f"peer versions: {version} on 1"
+    wait_until(lambda: expected_line in link.gateway.run_status(), "the robot's version")
+
+
 def test_status_fails_without_daemon_or_robot(fleet, link):
     result = fleet.run_command("status", "--state-dir", fleet.directory)
     assert (result.returncode, "cannot reach a daemon" in result.stderr) == (1, True)

@@ -134,6 +134,7 @@ TEST(FailoverTest, ReachesFallbackSoonAndNeverContactsRetiredGateway) {
   TestFleet fleet{{.gateway_count = 12}};
   TestRobot& robot = fleet.robots[0];
   std::vector<KnownGateway> table;
+  table.reserve(fleet.gateways.size());
   for (const Peer& gateway : robot.config.gateways) {
     table.push_back({gateway});
   }

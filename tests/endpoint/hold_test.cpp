@@ -85,6 +85,23 @@ TEST_F(HoldAfterResetTest, BatchIsDeliveredOnNextConnection) {
   expect_one_outcome(Outcome::delivered);
 }
 
+TEST_F(HoldAfterResetTest, HighPriorityReactionToConnectedPrecedesBatch) {
+  ASSERT_TRUE(send_batch(250ms));
+  std::vector<ChannelId> channels;
+  fleet.delivery_observer = [&](TestNode& /*node*/, const Datagram& datagram) {
+    channels.push_back(datagram.channel);
+  };
+  fleet.start_gateway(0);
+  for (int step = 0; step < 200 && robot.find_events<Connected>().size() == 1; ++step) {
+    fleet.run_for(1ms);
+  }
+  ASSERT_TRUE(robot.get_core().send_batch(fleet.get_time(), kHeldBatch,
+                                          {.channel = 9, .priority = Priority::high}));
+  fleet.flush_node(robot);
+  fleet.run_for(1s);
+  EXPECT_THAT(channels, ElementsAre(9, 9, 0, 0));
+}
+
 TEST_F(HoldAfterResetTest, BatchIsRefusedWithinItsLifetimeAndLaterOnesAtOnce) {
   ASSERT_TRUE(send_batch(150ms));
   fleet.run_for(150ms);
