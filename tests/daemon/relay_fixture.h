@@ -1,0 +1,167 @@
+#pragma once
+
+#include "daemon/takeover/operator_relay.h"
+
+#include "daemon/support.h"
+
+namespace mpdgram::daemon {
+
+inline constexpr PeerId kRobot{0};
+inline constexpr PeerId kOtherRobot{1};
+inline constexpr PeerId kAlice{2};
+inline constexpr PeerId kBob{3};
+inline constexpr PeerId kSupervisor{4};
+inline constexpr SessionId kSession{7};
+inline constexpr LeaseStatus kGrantToAlice{
+    .session = kSession, .remaining_time = 3s, .operator_name = "alice"};
+
+constexpr LeaseRequest make_acquisition(SessionId session = kSession) {
+  return {.session = session, .action = LeaseAction::acquire, .name = "r1"};
+}
+
+class FakeReceiver final : public api::ForwardingReceiver {
+ public:
+  std::optional<TakenDatagram> take_datagram() override { return std::nullopt; }
+  void settle_datagram(const DeliveryId& /*id*/, Disposition disposition) override {
+    dispositions.push_back(disposition);
+  }
+
+  std::vector<Disposition> dispositions;
+};
+
+struct SentDatagram {
+  PeerId peer{};
+  std::string bytes;
+  SendOptions options;
+
+  template <typename Message>
+  [[nodiscard]] Message decode_message() const {
+    return decode_message_as<Message>(to_payload(bytes)).value();
+  }
+};
+
+class FakeGateway final : public Gateway, public api::StandbyView {
+ public:
+  [[nodiscard]] bool has_standby(PeerId robot) const override { return robot == standby_robot; }
+  SendResult send_batch(PeerId peer, Batch batch, const SendOptions& options) override {
+    if (is_refusing) {
+      return tl::unexpected{Refusal{RefusalReason::would_block}};
+    }
+    batch_sizes.push_back(batch.size());
+    for (const Payload payload : batch) {
+      sent.push_back({peer, to_text(payload), options});
+    }
+    return std::exchange(next_send_id, next_send_id + batch.size());
+  }
+  [[nodiscard]] std::optional<PeerId> find_robot(std::string_view name) const override {
+    return name == "r1" ? std::optional{kRobot} : std::nullopt;
+  }
+  [[nodiscard]] const Peer* get_peer(PeerId peer) const override {
+    return &peers_.at(static_cast<std::size_t>(peer));
+  }
+  [[nodiscard]] TimePoint get_time() const override { return kStart; }
+
+  MOCK_METHOD(int, get_descriptor, (), (const, override));
+  MOCK_METHOD(TimePoint, get_next_timeout, (), (const, override));
+  MOCK_METHOD(void, process, (), (override));
+  MOCK_METHOD(std::optional<Datagram>, receive, (), (override));
+  MOCK_METHOD(std::optional<Event>, poll_event, (), (override));
+  MOCK_METHOD(Statistics, get_statistics, (), (const, override));
+  MOCK_METHOD(void, close, (), (override));
+  MOCK_METHOD(bool, is_closed, (), (const, override));
+  MOCK_METHOD(SendRate, get_send_rate, (PeerId), (const, override));
+  MOCK_METHOD(SocketAddress, get_listen_address, (), (const, override));
+  MOCK_METHOD(Result<void>, set_profile, (PeerId, Profile), (override));
+  MOCK_METHOD(Result<void>, set_weight, (PeerId, unsigned), (override));
+  MOCK_METHOD(Result<void>, set_gateway_list, (const GatewayList&), (override));
+  MOCK_METHOD(Result<void>, set_robots, (const std::vector<Peer>&), (override));
+
+  std::vector<SentDatagram> sent;
+  std::vector<std::size_t> batch_sizes;
+  bool is_refusing = false;
+  std::optional<PeerId> standby_robot;
+  SendId next_send_id = 0;
+
+ private:
+  std::vector<Peer> peers_{
+      {"r1"}, {"r2"}, {"operator/alice"}, {"operator/bob"}, {"supervisor/sue"}};
+};
+
+/// The operators are on worker 0, and the robots on worker 1.
+class OperatorRelayTest : public testing::Test {
+ protected:
+  static constexpr std::size_t kMailboxCapacity = 4;
+
+  OperatorRelayTest() {
+    mailboxes.push_back(Mailbox<RelayMessage>::open(kMailboxCapacity).value());
+    mailboxes.push_back(Mailbox<RelayMessage>::open(kMailboxCapacity).value());
+    robot_relay.handle_robot_event({kRobot, 1, Connected{}});
+  }
+
+  Delivery make_delivery(PeerId peer, ChannelId channel, Payload payload) {
+    return {peer,         1, 42, channel, kStart, kStart + 150ms, payload, Receipt{receiver, {}},
+            Priority::low};
+  }
+
+  void clear_records() {
+    operator_side.sent.clear();
+    operator_side.batch_sizes.clear();
+    robot_side.sent.clear();
+    receiver.dispositions.clear();
+  }
+
+  void run_workers() {
+    robot_relay.handle_messages();
+    operator_relay.handle_messages();
+    robot_relay.handle_messages();
+  }
+
+  void receive_message(PeerId peer, const ControlMessage& message) {
+    clear_records();
+    const EncodedMessage bytes = encode_control_message(message);
+    const Delivery delivery = make_delivery(peer, kControlChannel, bytes);
+    if (peer >= kAlice) {
+      operator_relay.handle_operator_delivery(delivery);
+    } else {
+      robot_relay.handle_robot_delivery(delivery);
+    }
+    run_workers();
+  }
+
+  void receive_uplink(PeerId robot, const std::string& text) {
+    clear_records();
+    robot_relay.handle_robot_delivery(make_delivery(robot, 2, to_payload(text)));
+    run_workers();
+  }
+
+  /// Receives those datagrams of frames of three that have the given sequence numbers.
+  void receive_slices(std::initializer_list<std::uint64_t> sequences,
+                      Priority priority = Priority::low) {
+    for (const std::uint64_t sequence : sequences) {
+      Delivery delivery = make_delivery(kRobot, 2, {});
+      delivery.sequence = sequence;
+      delivery.priority = priority;
+      delivery.starts_batch = sequence % 3 == 0;
+      delivery.ends_batch = sequence % 3 == 2;
+      robot_relay.handle_robot_delivery(delivery);
+      run_workers();
+    }
+  }
+
+  void grant_lease_to_alice() {
+    receive_message(kAlice, make_acquisition());
+    receive_message(kRobot, kGrantToAlice);
+  }
+
+  FakeReceiver receiver;
+  std::vector<Event> lease_events;
+  RelayMailboxes mailboxes;
+  ChannelCounters counters;
+  FakeGateway operator_side;
+  FakeGateway robot_side;
+  OperatorRelay operator_relay{operator_side, mailboxes, 0, counters, nullptr};
+  OperatorRelay robot_relay{robot_side, mailboxes, 1, counters,
+                            [this](const Event& event) { lease_events.push_back(event); }};
+};
+
+}  // namespace mpdgram::daemon
