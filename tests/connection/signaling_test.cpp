@@ -178,6 +178,44 @@ TEST_F(SignalingTest, ConcurrentSettingsConvergeAndLaterOnesWin) {
   expect_settings(Profile::low_latency, 3);
 }
 
+TEST_F(SignalingTest, AnswersUnknownControlMessageAndDoesNotApplyIt) {
+  // An unknown subtype, a Setting of an unknown kind, and a Setting with an unknown profile.
+  const std::vector<std::pair<std::string, std::uint8_t>> messages{
+      {"7d04 c8 00", 200}, {"7d09 03 07 00000002 01", 3}, {"7d09 03 00 00000002 09", 3}};
+  open_paths(1);
+  std::uint8_t weight = 1;
+  for (const auto& [text, expected_subtype] : messages) {
+    const wire::Bytes unknown_option = wire::parse_hex(text);
+    std::size_t transmission_count = 0;
+    recorded_packets.clear();
+    filter = [&](LinkPacket& packet) {
+      if (packet.is_uplink && has_option<wire::MpSeq>()(packet)) {
+        ++transmission_count;
+        const wire::Bytes sequence = wire::encode_options(*packet.find_option<wire::MpSeq>());
+        edit_packet(packet, [&](wire::PacketHeader& header, wire::Bytes& options) {
+          options = sequence;
+          append_options(unknown_option)(header, options);
+        });
+      } else if (has_option<wire::MpConfirm>()(packet)) {
+        recorded_packets.push_back(packet);
+      }
+      return true;
+    };
+    robot.connection->set_weight(now, ++weight);
+    advance_time(1s);
+
+    EXPECT_EQ(transmission_count, 1U) << text;
+    ASSERT_EQ(recorded_packets.size(), 1U) << text;
+    const auto confirm = *recorded_packets[0].find_option<wire::MpConfirm>();
+    const wire::Bytes group{confirm.options.begin(), confirm.options.end()};
+    EXPECT_EQ(wire::decode_control_option(wire::read_options(group).at(1)),
+              wire::ControlOption{wire::UnsupportedMessage{expected_subtype}});
+    EXPECT_EQ(gateway.connection->get_statistics(now).profile, Profile::resilient);
+    EXPECT_EQ(gateway.connection->get_statistics(now).weight, 1);
+    filter = {};
+  }
+}
+
 TEST_F(SignalingTest, ReportsRttRarely) {
   record_packets(has_option<wire::MpRtt>());
   advance_time(60s);

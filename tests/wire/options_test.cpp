@@ -99,6 +99,7 @@ TEST(OptionsTest, ControlSuboptionsHaveTheDocumentedLayout) {
       {Setting{SettingKind::weight, 5, 64}, "7d09 03 01 00000005 40"},
       {MoveRequest{MoveCause::imbalance, 250}, "7d08 04 01 000000fa"},
       {PhaseNotice{Phase::leaving, 258}, "7d0a 06 02 000000000102"},
+      {UnsupportedMessage{200}, "7d04 09 c8"},
       {GatewayListVersion{258}, "7d0b 07 0000000000000102"},
       {GatewayListFragment{true, {std::byte{9}}}, "7d05 08 01 09"},
       {CloseReason{ResetReason::drained}, "7d04 05 06"}};

@@ -27,6 +27,12 @@ void ControlInbox::queue_confirmation(std::uint64_t sequence, const wire::Option
   }
 }
 
+void ControlInbox::queue_rejection(std::uint64_t sequence, wire::UnsupportedMessage answer) {
+  const std::array body{static_cast<std::byte>(wire::ControlOption{answer}.index()),
+                        std::byte{answer.subtype}};
+  queue_confirmation(sequence, {.type = wire::OptionType::control, .body = body});
+}
+
 void ControlInbox::write_confirmations(wire::ByteWriter& writer) {
   wire::encode_option(pending_, writer);
   pending_.options.clear();

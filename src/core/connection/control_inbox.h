@@ -15,6 +15,8 @@ class ControlInbox {
 
   /// Queues the confirmation of `option`, which arrived with the MP_SEQ `sequence`.
   void queue_confirmation(std::uint64_t sequence, const wire::Option& option);
+  /// Queues `answer` to the message with the MP_SEQ `sequence`, which ends its retransmission.
+  void queue_rejection(std::uint64_t sequence, wire::UnsupportedMessage answer);
   [[nodiscard]] bool has_confirmations() const { return !pending_.options.empty(); }
   /// Returns true if the latest message was not new, which suggests a lost confirmation.
   [[nodiscard]] bool is_peer_retransmitting() const { return is_peer_retransmitting_; }

@@ -144,6 +144,9 @@ bool handle_control_packet(TimePoint now, ConnectionState& state, Path& path,
     for (const ReceivedMessage& message : options.messages) {
       handle_message(now, state, message, *multipath_sequence);
     }
+    if (options.unsupported_message) {
+      state.inbox.queue_rejection(*multipath_sequence, *options.unsupported_message);
+    }
   }
   return !options.has_invalid_multipath_option;
 }

@@ -24,9 +24,15 @@ class ControlDecoder {
       result_.has_feature_options = true;
       return true;
     }
+    if (option.type == wire::OptionType::control && !option.body.empty()) {
+      const bool is_valid = store_variant(wire::decode_control_option(option));
+      if (!is_valid) {
+        result_.unsupported_message = {std::to_integer<std::uint8_t>(option.body.front())};
+      }
+      return is_valid;
+    }
     wire::TransferOptions transfer_options;
-    return store_variant(wire::decode_control_option(option)) ||
-           option.type == wire::OptionType::init_cookie ||
+    return option.type == wire::OptionType::init_cookie ||
            wire::decode_transfer_option(static_cast<std::uint8_t>(option.type), option.body,
                                         transfer_options);
   }
@@ -54,6 +60,8 @@ class ControlDecoder {
   void store_option(const wire::MpSeq& /*option*/) {}
   void store_option(const wire::MpRtt& /*option*/) {}
   void store_option(const wire::MpExperimental& /*option*/) {}
+  // It has a meaning only inside an MP_CONFIRM.
+  void store_option(const wire::UnsupportedMessage& /*option*/) {}
 
   void store_option(const wire::MpHmac& option) {
     (preceding_message_ != nullptr ? preceding_message_->hmac : result_.join_hmac) = option;

@@ -50,6 +50,8 @@ struct ControlOptions {
   std::optional<std::uint64_t> challenge_token;
   ResetReason close_reason = ResetReason::closed;
   boost::container::static_vector<ReceivedMessage, kMaxMessageCount> messages;
+  /// The answer to a control option with an unknown subtype or value.
+  std::optional<wire::UnsupportedMessage> unsupported_message;
 };
 
 /// Decodes the options of `packet`, which arrived on the subflow with `subflow_number`. On a Data

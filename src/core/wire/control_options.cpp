@@ -97,6 +97,14 @@ bool read_fields(GatewayListFragment& option, ByteReader& reader) {
   return flag <= 1;
 }
 
+void write_fields(const UnsupportedMessage& option, ByteWriter& writer) {
+  writer.write_integer<1>(option.subtype);
+}
+bool read_fields(UnsupportedMessage& option, ByteReader& reader) {
+  option.subtype = reader.read_integer<std::uint8_t>();
+  return true;
+}
+
 }  // namespace
 
 void encode_option(const ControlOption& option, ByteWriter& writer) {

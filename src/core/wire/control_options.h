@@ -94,10 +94,17 @@ struct GatewayListFragment {
   friend bool operator==(const GatewayListFragment&, const GatewayListFragment&) = default;
 };
 
+/// In an MP_CONFIRM, replaces a message that arrived but was not applied, because its subtype or
+/// one of its values is unknown.
+struct UnsupportedMessage {
+  std::uint8_t subtype = 0;
+  friend bool operator==(const UnsupportedMessage&, const UnsupportedMessage&) = default;
+};
+
 /// The index of each alternative is its subtype.
 using ControlOption =
     std::variant<SubflowNumber, PathInfo, AddressChallenge, Setting, MoveRequest, CloseReason,
-                 PhaseNotice, GatewayListVersion, GatewayListFragment>;
+                 PhaseNotice, GatewayListVersion, GatewayListFragment, UnsupportedMessage>;
 
 void encode_option(const ControlOption& option, ByteWriter& writer);
 /// Returns nothing if `option` has another type, an unknown subtype or an invalid value.
