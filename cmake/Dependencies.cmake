@@ -1,6 +1,6 @@
 find_package(absl REQUIRED)
 find_package(Boost REQUIRED)
-find_package(fmt REQUIRED)
+find_package(fmt 8.1 REQUIRED)
 find_package(OpenSSL 3 REQUIRED COMPONENTS Crypto)
 find_package(Threads REQUIRED)
 find_package(tl-expected REQUIRED)

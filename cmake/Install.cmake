@@ -6,8 +6,9 @@ set(MPDGRAM_INSTALL_PYTHONDIR lib/python3/dist-packages
 set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME main)
 set(package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/mpdgram)
 
-install(TARGETS mpdgram_shared EXPORT mpdgram-targets FILE_SET HEADERS
+install(TARGETS mpdgram_shared EXPORT mpdgram-targets
         INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
+install(DIRECTORY include/mpdgram TYPE INCLUDE FILES_MATCHING PATTERN *.h)
 install(EXPORT mpdgram-targets NAMESPACE mpdgram:: DESTINATION ${package_directory})
 write_basic_package_version_file(mpdgram-config-version.cmake COMPATIBILITY SameMinorVersion)
 install(FILES cmake/mpdgram-config.cmake ${PROJECT_BINARY_DIR}/mpdgram-config-version.cmake

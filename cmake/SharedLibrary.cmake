@@ -10,8 +10,7 @@ add_library(mpdgram_shared SHARED
   $<TARGET_OBJECTS:mpdgram_c_api> $<TARGET_OBJECTS:mpdgram_client> $<TARGET_OBJECTS:mpdgram_crypto>)
 add_library(mpdgram::mpdgram ALIAS mpdgram_shared)
 
-file(GLOB public_headers CONFIGURE_DEPENDS include/mpdgram/*.h)
-target_sources(mpdgram_shared PUBLIC FILE_SET HEADERS BASE_DIRS include FILES ${public_headers})
+target_include_directories(mpdgram_shared INTERFACE $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
 # CMake rejects a C++ requirement in a project that has enabled only C.
 target_compile_features(mpdgram_shared INTERFACE $<$<BOOL:$<CXX_COMPILER_ID>>:cxx_std_20>)
 target_link_libraries(mpdgram_shared PUBLIC tl::expected PRIVATE mpdgram_c_api)

@@ -1,5 +1,5 @@
 # This directory also builds by itself against an installed mpdgram: cmake -S . -B build
-cmake_minimum_required(VERSION 3.25)
+cmake_minimum_required(VERSION 3.22)
 project(mpdgram_examples LANGUAGES C CXX)
 
 if(NOT TARGET mpdgram::mpdgram)

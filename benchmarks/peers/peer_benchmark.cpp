@@ -1,6 +1,6 @@
 // Runs the load tests of `mpdgram bench` on libsrt and librist.
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <CLI/CLI.hpp>
 
 #include "lab/bench/benchmarks.h"

@@ -11,6 +11,7 @@
 
 #include "base/duration_math.h"
 #include "base/error.h"
+#include "base/quote.h"
 #include "runtime/io/text_file.h"
 
 namespace mpdgram::emulation {
@@ -61,9 +62,8 @@ Result<Header> parse_header(const std::vector<std::string>& fields) {
     const std::string name = absl::AsciiStrToLower(field);
     const std::size_t index = std::ranges::find(kColumns, name, &Column::name) - kColumns.begin();
     if (index == kColumns.size()) {
-      return make_error(
-          "unknown column {:?}; expected time_ms, rate_kbps, delay_ms or loss_percent",
-          name.substr(0, 80));
+      return make_error("unknown column {}; expected time_ms, rate_kbps, delay_ms or loss_percent",
+                        quote_text(name.substr(0, 80)));
     }
     if (std::ranges::count(header, index) != 0) {
       return make_error("the column {} appears twice", name);
@@ -88,8 +88,8 @@ Result<Record> parse_record(const std::vector<std::string>& fields, const Header
     const char* const end = field.data() + field.size();
     if (std::from_chars(field.data(), end, number).ptr != end ||
         !(number >= 0 && number <= column.max_value)) {
-      return make_error("{}: expected a number from 0 to {}, found {:?}", column.name,
-                        column.max_value, field.substr(0, 80));
+      return make_error("{}: expected a number from 0 to {}, found {}", column.name,
+                        column.max_value, quote_text(field.substr(0, 80)));
     }
     numbers[header[index]] = number;
   }

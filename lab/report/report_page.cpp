@@ -4,6 +4,7 @@
 
 #include <fmt/format.h>
 
+#include <fmt/ranges.h>
 #include "lab/report/escape.h"
 #include "lab/report/style_sheet.h"
 

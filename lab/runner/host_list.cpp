@@ -5,6 +5,7 @@
 #include <sstream>
 
 #include "base/error.h"
+#include "base/quote.h"
 #include "runtime/io/text_file.h"
 
 namespace mpdgram::runner {
@@ -32,7 +33,7 @@ Result<Host> parse_host(std::string line) {
   do {
     const auto* role = std::ranges::find(kHostRoles, word, &HostRole::name);
     if (role == kHostRoles.end()) {
-      return make_error("unknown role {:?}; expected emulator, gateway or robot", word);
+      return make_error("unknown role {}; expected emulator, gateway or robot", quote_text(word));
     }
     host.*role->flag = true;
   } while (words >> word);
@@ -52,7 +53,8 @@ Result<std::vector<Host>> load_host_list(const std::filesystem::path& path) {
     if (hosts.size() == kMaxHostCount) {
       host = make_error("a run has at most {} hosts", kMaxHostCount);
     } else if (host && std::ranges::count(hosts, host->name, &Host::name) > 0) {
-      host = make_error("host {:?} is listed twice; put its roles on one line", host->name);
+      host =
+          make_error("host {} is listed twice; put its roles on one line", quote_text(host->name));
     }
     if (!host) {
       return make_error("{}:{}: {}", path.string(), line.number, host.error().message);

@@ -3,7 +3,7 @@
 #include <deque>
 #include <set>
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "lab/runner/attempt.h"
 #include "runtime/io/parallel.h"

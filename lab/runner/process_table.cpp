@@ -4,7 +4,7 @@
 
 #include <csignal>
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "base/duration_math.h"
 #include "lab/runner/endpoint_process.h"

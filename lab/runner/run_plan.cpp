@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/error.h"
+#include "base/quote.h"
 #include "lab/runner/run_settings.h"
 #include "runtime/io/native_address.h"
 #include "runtime/io/resolver.h"
@@ -82,7 +83,7 @@ Result<std::vector<SocketAddress>> resolve_hosts(const RunOptions& options) {
     }
     const auto address = std::ranges::find(*resolved, AddressFamily::ipv4, &SocketAddress::family);
     if (address == resolved->end()) {
-      return make_error("host {:?} has no IPv4 address", host.name);
+      return make_error("host {} has no IPv4 address", quote_text(host.name));
     }
     addresses.push_back(*address);
   }

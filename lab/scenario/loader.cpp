@@ -5,6 +5,7 @@
 #include "base/duration_math.h"
 #include "base/error.h"
 #include "base/path_slot.h"
+#include "base/quote.h"
 #include "lab/scenario/event_loader.h"
 #include "lab/scenario/load_context.h"
 #include "runtime/io/text_file.h"
@@ -33,7 +34,7 @@ std::string read_name(TableReader& table, const std::vector<Element>& siblings,
                      fmt::format("must have at most {} bytes, and no '/' or ','", kMaxNameSize));
   }
   if (std::ranges::count(siblings, name, &Element::name) != 0) {
-    table.reject_key("name", fmt::format("{:?} is already defined", name));
+    table.reject_key("name", fmt::format("{} is already defined", quote_text(name)));
   }
   return name;
 }
@@ -136,7 +137,7 @@ Path read_path(TableReader& table, LoadContext& context, const Scenario& scenari
   for (const std::string& name : table.read_strings("via")) {
     const std::size_t index = table.find_name("via", name, get_names(scenario.bottlenecks));
     if (std::ranges::count(path.via, index) != 0) {
-      table.reject_key("via", fmt::format("{:?} appears twice", name));
+      table.reject_key("via", fmt::format("{} appears twice", quote_text(name)));
     }
     path.via.push_back(index);
   }

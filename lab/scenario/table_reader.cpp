@@ -5,7 +5,9 @@
 
 #include <fmt/format.h>
 
+#include <fmt/ranges.h>
 #include "base/duration_math.h"
+#include "base/quote.h"
 
 namespace mpdgram::scenario {
 namespace {
@@ -29,7 +31,7 @@ std::string describe_value(const toml::node& node) {
     return fmt::format("[{}]", fmt::join(elements, ", ")).substr(0, kMaxQuotedSize);
   }
   if (const auto text = node.value_exact<std::string>()) {
-    return fmt::format("{:?}", text->substr(0, kMaxQuotedSize));
+    return fmt::format("{}", quote_text(text->substr(0, kMaxQuotedSize)));
   }
   if (const auto flag = node.value_exact<bool>()) {
     return fmt::to_string(*flag);
@@ -173,9 +175,9 @@ std::size_t TableReader::find_name(std::string_view key, const std::string& name
                                    const std::vector<std::string>& names) const {
   const auto position = std::ranges::find(names, name);
   if (position == names.end()) {
-    reject_key(key, names.empty() ? fmt::format("{:?} is not defined", name)
-                                  : fmt::format("expected one of {}, found {:?}",
-                                                fmt::join(names, ", "), name));
+    reject_key(key, names.empty() ? fmt::format("{} is not defined", quote_text(name))
+                                  : fmt::format("expected one of {}, found {}",
+                                                fmt::join(names, ", "), quote_text(name)));
   }
   return position - names.begin();
 }
@@ -202,7 +204,8 @@ void TableReader::reject_unread_keys() const {
 void TableReader::reject_key(std::string_view key, std::string_view cause) const {
   const toml::node* node = table_->get(key);
   const toml::source_region& source = node != nullptr ? node->source() : table_->source();
-  throw InvalidScenario{fmt::format("{}: {:?}: {}", std::max(source.begin.line, 1U), key, cause)};
+  throw InvalidScenario{
+      fmt::format("{}: {}: {}", std::max(source.begin.line, 1U), quote_text(key), cause)};
 }
 
 const toml::node* TableReader::find_node(std::string_view key) {

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <array>
 
+#include <fmt/ranges.h>
 #include "base/error.h"
+#include "base/quote.h"
 #include "mpdgram/statistics.h"
 
 namespace mpdgram {
@@ -57,7 +59,7 @@ Result<Enum> parse_name(const Names<Count>& names, std::string_view setting,
                         std::string_view name) {
   const auto match = std::find(names.begin(), names.end(), name);
   if (match == names.end()) {
-    return make_error("unknown {} {:?}; expected one of: {}", setting, name,
+    return make_error("unknown {} {}; expected one of: {}", setting, quote_text(name),
                       fmt::join(names, ", "));
   }
   return static_cast<Enum>(match - names.begin());

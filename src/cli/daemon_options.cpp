@@ -1,6 +1,6 @@
 #include "cli/daemon_options.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 namespace mpdgram::cli {
 

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
+#include <fmt/ranges.h>
 #include "base/error.h"
 #include "cli/commands.h"
 #include "cli/output_option.h"

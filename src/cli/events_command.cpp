@@ -4,6 +4,7 @@
 #include <absl/time/time.h>
 
 #include "base/error.h"
+#include "base/quote.h"
 #include "cli/commands.h"
 #include "runtime/timeline/timeline_output.h"
 
@@ -38,9 +39,9 @@ void add_time_option(CLI::App& command, const std::string& name, WallTime& time,
     const auto parsed_time = parse_time(text);
     if (!parsed_time) {
       throw CLI::ValidationError{
-          name, fmt::format(
-                    "expected a time such as 2027-01-08T14:03:07Z, or an age such as 90m, not {:?}",
-                    text)};
+          name,
+          fmt::format("expected a time such as 2027-01-08T14:03:07Z, or an age such as 90m, not {}",
+                      quote_text(text))};
     }
     time = WallTime{std::chrono::milliseconds{absl::ToUnixMillis(*parsed_time)}};
   };

@@ -1,8 +1,9 @@
 #include <cstdio>
 #include <exception>
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
+#include "base/quote.h"
 #include "cli/commands.h"
 #include "daemon/common/logging.h"
 #include "runtime/io/file_descriptor.h"
@@ -24,8 +25,8 @@ std::string format_parse_error(const CLI::App* app, const CLI::Error& error) {
   }
   const auto arguments = app->remaining();
   return arguments.empty() ? app->help()
-                           : fmt::format("mpdgram: unknown subcommand {:?}\n\n{}",
-                                         arguments.front(), app->help());
+                           : fmt::format("mpdgram: unknown subcommand {}\n\n{}",
+                                         quote_text(arguments.front()), app->help());
 }
 
 int run_command(int argument_count, char** arguments) {

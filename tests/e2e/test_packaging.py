@@ -57,7 +57,7 @@ def test_fetch_content_builds_only_library_and_leaks_no_flags(
     shutil.copytree(repository_root / "examples", project / "examples")
     commit = run_command("git", "-C", repository_root, "rev-parse", "HEAD").strip()
     (project / "CMakeLists.txt").write_text(
-        f"""cmake_minimum_required(VERSION 3.25)
+        f"""cmake_minimum_required(VERSION 3.22)
         project(consumer C CXX)
         include(FetchContent)
         FetchContent_Declare(mpdgram GIT_REPOSITORY {repository_root.as_uri()} GIT_TAG {commit})
@@ -80,7 +80,7 @@ def test_fetch_content_builds_only_library_and_leaks_no_flags(
 
 def test_project_without_cpp_configures_with_source_tree(repository_root, tmp_path):
     (tmp_path / "CMakeLists.txt").write_text(
-        f"""cmake_minimum_required(VERSION 3.25)
+        f"""cmake_minimum_required(VERSION 3.22)
         project(consumer C)
         add_subdirectory("{repository_root}" mpdgram)
         add_executable(safe_stop "{repository_root}/examples/c/safe_stop.c")
@@ -95,7 +95,7 @@ def test_pip_installs_typed_python_package(repository_root, prefix, tmp_path, mo
     monkeypatch.delenv("MPDGRAM_LIBRARY", raising=False)
     monkeypatch.setenv("LD_LIBRARY_PATH", str(prefix / "lib"))
     monkeypatch.setenv("PYTHONPATH", str(tmp_path / "packages"))
-    source = shutil.copytree(repository_root / "python", tmp_path / "python")
+    source = shutil.copytree(repository_root / "bindings/python", tmp_path / "python")
     offline_options = ["--no-index", "--no-build-isolation"]
     run_command(sys.executable, "-m", "pip", "install", *offline_options, "-t", "packages", source)
     example = prefix / "share/doc/mpdgram/examples/python/loopback_echo.py"

@@ -1,6 +1,6 @@
 #include "runtime/log/event_recorder.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 namespace mpdgram::log {

@@ -1,7 +1,7 @@
 // Writes the logs of one gateway and its 250 robots for one hour, to time `mpdgram reconcile`.
 // Each robot sends 200 and receives 20 datagrams per second. Every commit is synced, so use tmpfs.
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "base/error.h"
 #include "log/synthetic_traffic.h"

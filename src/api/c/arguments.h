@@ -9,7 +9,7 @@
 #include <optional>
 #include <span>
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "api/c/errors.h"
 #include "mpdgram/keys.h"

@@ -2,6 +2,7 @@
 
 #include "api/c/config.h"
 #include "api/c/handle.h"
+#include "base/quote.h"
 
 namespace mpdgram::api::c {
 namespace {
@@ -9,8 +10,9 @@ namespace {
 mpdgram_peer_id require_match(std::optional<PeerId> match, const char* noun,
                               std::string_view name) {
   if (!match) {
-    throw CallError(MPDGRAM_ERROR_NOT_FOUND,
-                    {fmt::format("no {} has the name {:?}", noun, name), ErrorCode::not_found});
+    throw CallError(
+        MPDGRAM_ERROR_NOT_FOUND,
+        {fmt::format("no {} has the name {}", noun, quote_text(name)), ErrorCode::not_found});
   }
   return static_cast<mpdgram_peer_id>(*match);
 }

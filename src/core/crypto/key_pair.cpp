@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 #include <openssl/evp.h>
 
+#include <fmt/ranges.h>
 #include "core/crypto/openssl_support.h"
 
 namespace mpdgram::crypto {

@@ -7,7 +7,7 @@
 #include <string>
 #include <string_view>
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "mpdgram/clock.h"
 #include "runtime/log/diagnostics.h"

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <cstdlib>
 
+#include <fmt/ranges.h>
 #include "base/error.h"
+#include "base/quote.h"
 #include "daemon/config/gateway_list_file.h"
 #include "daemon/config/peer_file.h"
 #include "daemon/config/setting_parsers.h"
@@ -32,7 +34,8 @@ Result<SocketAddress> resolve_metrics_address(std::string_view text) {
   return io::resolve_addresses(text).and_then([&](const auto& addresses) -> Result<SocketAddress> {
     const auto address = std::ranges::find(addresses, AddressFamily::ipv4, &SocketAddress::family);
     if (address == addresses.end()) {
-      return make_error("{:?} has no IPv4 address, and metrics are not served over IPv6", text);
+      return make_error("{} has no IPv4 address, and metrics are not served over IPv6",
+                        quote_text(text));
     }
     return *address;
   });

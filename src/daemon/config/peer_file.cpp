@@ -7,6 +7,7 @@
 #include <boost/algorithm/string/split.hpp>
 
 #include "base/error.h"
+#include "base/quote.h"
 #include "runtime/io/text_file.h"
 
 namespace mpdgram::daemon {
@@ -95,8 +96,8 @@ bool is_peer_name(std::string_view text) {
 
 Result<std::string> parse_peer_name(std::string_view text) {
   if (!is_peer_name(text)) {
-    return make_error("the name {:?} must have 1 to {} ASCII letters, digits or any of \"._-:@\"",
-                      text.substr(0, 2 * kMaxNameSize), kMaxNameSize);
+    return make_error("the name {} must have 1 to {} ASCII letters, digits or any of \"._-:@\"",
+                      quote_text(text.substr(0, 2 * kMaxNameSize)), kMaxNameSize);
   }
   return std::string{text};
 }

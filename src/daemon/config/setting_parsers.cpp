@@ -4,6 +4,7 @@
 #include <fstream>
 
 #include "base/error.h"
+#include "base/quote.h"
 #include "daemon/common/channel_ids.h"
 #include "runtime/io/native_address.h"
 #include "runtime/io/resolver.h"
@@ -18,7 +19,7 @@ Result<std::string> copy_text(std::string_view text) { return std::string{text};
 
 Result<std::string> validate_path_name(std::string_view text) {
   if (text.find('/') != std::string_view::npos) {
-    return make_error("{:?} contains \"/\"", text);
+    return make_error("{} contains \"/\"", quote_text(text));
   }
   return std::string{text};
 }
@@ -30,7 +31,7 @@ Result<std::string> validate_bind_address(std::string_view text) {
 Result<std::string> validate_remote_address(std::string_view text) {
   return split_host_port(text).and_then([&](const HostPort& address) -> Result<std::string> {
     if (address.port == 0) {
-      return make_error("{:?}: the port of a destination must not be 0", text);
+      return make_error("{}: the port of a destination must not be 0", quote_text(text));
     }
     return std::string{text};
   });
@@ -50,7 +51,8 @@ using AddressResolver = Result<SocketAddress> (*)(std::string_view);
 Result<SocketAddress> resolve_forward_address(std::string_view text, AddressResolver resolve) {
   auto address = validate_remote_address(text).and_then(resolve);
   if (address && io::is_wildcard(*address)) {
-    return make_error("{:?}: a wildcard address is not a destination; use 127.0.0.1", text);
+    return make_error("{}: a wildcard address is not a destination; use 127.0.0.1",
+                      quote_text(text));
   }
   return address;
 }
@@ -73,7 +75,8 @@ Result<Ipv4Network> parse_source_network(std::string_view text) {
     }
   }
   return make_error(
-      "{:?} is not an IPv4 network with a prefix length from 4 to 12, such as 10.64.0.0/10", text);
+      "{} is not an IPv4 network with a prefix length from 4 to 12, such as 10.64.0.0/10",
+      quote_text(text));
 }
 
 /// Parses the fields that every channel has, and those in `specs`, which refer to `channel` too.
@@ -132,7 +135,7 @@ Result<PrivateKey> load_key_setting(const Setting& setting) {
 Result<GatewayAddress> parse_gateway_address(std::string_view text) {
   const auto separator = text.find('@');
   if (separator == std::string_view::npos) {
-    return make_error("{:?} is not of the form PUBLIC_KEY@HOST:PORT", text);
+    return make_error("{} is not of the form PUBLIC_KEY@HOST:PORT", quote_text(text));
   }
   return parse_public_key(text.substr(0, separator)).and_then([&](const PublicKey& key) {
     return validate_remote_address(text.substr(separator + 1)).map([&](const std::string& address) {
@@ -163,7 +166,8 @@ SettingHandler store_path(std::vector<PathConfig>& paths) {
       return result;
     }
     if (std::ranges::find(paths, path.name, &PathConfig::name) != paths.end()) {
-      return make_setting_error(setting, fmt::format("the name {:?} is used twice", path.name));
+      return make_setting_error(setting,
+                                fmt::format("the name {} is used twice", quote_text(path.name)));
     }
     paths.push_back(path);
     return {};

@@ -5,7 +5,9 @@
 
 #include <toml++/toml.h>
 
+#include <fmt/ranges.h>
 #include "base/error.h"
+#include "base/quote.h"
 #include "runtime/io/text_file.h"
 
 namespace mpdgram::daemon {
@@ -80,7 +82,8 @@ Result<std::vector<Setting>> split_fields(const Setting& setting) {
     rest.remove_prefix(std::min(rest.find_first_not_of(", ", field.size()), rest.size()));
     const auto separator = field.find('=');
     if (separator == std::string_view::npos) {
-      return make_setting_error(setting, fmt::format("{:?} is not of the form KEY=VALUE", field));
+      return make_setting_error(setting,
+                                fmt::format("{} is not of the form KEY=VALUE", quote_text(field)));
     }
     const std::string_view name = field.substr(0, separator);
     fields.push_back({.name = normalize_name(name),
@@ -134,7 +137,8 @@ Result<Number> parse_in_range(std::string_view text, Number minimum, Number maxi
       value <= maximum) {
     return value;
   }
-  return make_error("expected {} from {} to {}, but found {:?}", type_name, minimum, maximum, text);
+  return make_error("expected {} from {} to {}, but found {}", type_name, minimum, maximum,
+                    quote_text(text));
 }
 
 }  // namespace
@@ -164,8 +168,8 @@ Result<void> apply_settings(const SettingSpecs& specs, std::span<const Setting> 
   if (config_path.empty()) {
     return make_error("{} {} is required", get_option_name(missing->name), missing->value_syntax);
   }
-  return make_error("{}: the top-level key {:?} or the option {} is required", config_path.string(),
-                    missing->name, get_option_name(missing->name));
+  return make_error("{}: the top-level key {} or the option {} is required", config_path.string(),
+                    quote_text(missing->name), get_option_name(missing->name));
 }
 
 Result<void> apply_fields(const SettingSpecs& specs, const Setting& setting) {
@@ -197,7 +201,7 @@ Result<double> parse_number(std::string_view text, double minimum, double maximu
 
 Result<bool> parse_boolean(std::string_view text) {
   if (text != "true" && text != "false") {
-    return make_error("expected true or false, but found {:?}", text);
+    return make_error("expected true or false, but found {}", quote_text(text));
   }
   return text == "true";
 }

@@ -7,7 +7,9 @@
 
 #include <nlohmann/json.hpp>
 
+#include <fmt/ranges.h>
 #include "base/error.h"
+#include "base/quote.h"
 #include "daemon/common/logging.h"
 
 namespace mpdgram::daemon {
@@ -203,8 +205,8 @@ Result<std::string> format_status(std::string_view document, const StatusViewOpt
       auto& peers = status.at("peers").get_ref<Json::array_t&>();
       std::erase_if(peers, [&](const Json& peer) { return peer.at("name") != options.robot_name; });
       if (peers.empty()) {
-        return make_error("robot {:?} has had no connection to this daemon in the last minute",
-                          options.robot_name);
+        return make_error("robot {} has had no connection to this daemon in the last minute",
+                          quote_text(options.robot_name));
       }
     }
     return options.is_json ? status.dump(-1, ' ', true) + '\n' : format_text(status, options);

@@ -2,7 +2,7 @@
 
 #include <tuple>
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <boost/mp11/algorithm.hpp>
 
 #include "core/wire/byte_io.h"

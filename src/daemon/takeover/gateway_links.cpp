@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "api/socket_endpoints.h"
 #include "daemon/common/lease_policy.h"

@@ -3,7 +3,7 @@
 #include <sys/stat.h>
 #include <sys/utsname.h>
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "core/crypto/hash.h"
 #include "core/wire/byte_io.h"

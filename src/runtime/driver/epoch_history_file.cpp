@@ -4,7 +4,7 @@
 #include <sstream>
 #include <vector>
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "core/handshake/handshake_payloads.h"
 #include "runtime/io/text_file.h"

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "base/quote.h"
 
 namespace mpdgram::runtime {
 namespace {
@@ -49,7 +50,7 @@ Result<void> PathBinder::update_paths(TimePoint now, const DiscoveredPaths& disc
     if (!path.has_socket && properties.link_state != endpoint::LinkState::down) {
       if (const auto opened = open_socket(now, binding, path); !opened) {
         path.socket_error = opened.error().message;
-        result = make_error(opened.error().code, "path {:?}: {}", binding.path_name,
+        result = make_error(opened.error().code, "path {}: {}", quote_text(binding.path_name),
                             opened.error().message);
         properties.link_state = endpoint::LinkState::down;
       }

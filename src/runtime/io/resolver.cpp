@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "base/error.h"
+#include "base/quote.h"
 #include "runtime/io/native_address.h"
 
 namespace mpdgram::io {
@@ -17,7 +18,7 @@ Result<std::vector<SocketAddress>> resolve_addresses(std::string_view host_port)
   const addrinfo hints{.ai_family = AF_UNSPEC, .ai_socktype = SOCK_DGRAM};
   addrinfo* list = nullptr;
   if (const int status = getaddrinfo(parts->host.c_str(), nullptr, &hints, &list); status != 0) {
-    return make_error(ErrorCode::unresolved_host, "cannot resolve {:?}: {}", parts->host,
+    return make_error(ErrorCode::unresolved_host, "cannot resolve {}: {}", quote_text(parts->host),
                       gai_strerror(status));
   }
   const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> owner{list, freeaddrinfo};

@@ -11,6 +11,7 @@
 #include <fmt/format.h>
 
 #include "base/error.h"
+#include "base/quote.h"
 #include "mpdgram/policy.h"
 #include "runtime/io/poller.h"
 
@@ -93,8 +94,8 @@ Result<void> configure_socket(int descriptor, const UdpSocketOptions& options) {
     const int error_number = errno;
     const char* const hint =
         error_number == EPERM ? ", which needs CAP_NET_RAW before Linux 5.7" : "";
-    return make_system_error(fmt::format("cannot bind to device {:?}{}", options.device, hint),
-                             error_number);
+    return make_system_error(
+        fmt::format("cannot bind to device {}{}", quote_text(options.device), hint), error_number);
   }
   return {};
 }

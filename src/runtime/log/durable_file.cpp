@@ -6,7 +6,7 @@
 
 #include <cstdio>
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 namespace mpdgram::log {
 namespace {

@@ -6,7 +6,7 @@
 
 #include <random>
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "runtime/io/clock.h"
 #include "runtime/log/counter_file.h"

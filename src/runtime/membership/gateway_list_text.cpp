@@ -4,6 +4,7 @@
 #include <charconv>
 
 #include "base/error.h"
+#include "base/quote.h"
 #include "core/connection/gateway_list_exchange.h"
 #include "core/crypto/key_pair.h"
 #include "runtime/io/native_address.h"
@@ -22,7 +23,7 @@ Result<void> validate_entry(const GatewayAddress& gateway) {
                       kMaxAddressSize);
   }
   if (!std::ranges::all_of(address, [](char byte) { return byte > '#' && byte <= '~'; })) {
-    return make_error("{:?} contains a character that no address has", address);
+    return make_error("{} contains a character that no address has", quote_text(address));
   }
   if (crypto::has_small_order(gateway.public_key)) {
     return make_error(ErrorCode::invalid_key, "the public key of {} is not valid", address);
@@ -42,7 +43,8 @@ Result<void> parse_version(std::string_view text, std::uint64_t& version) {
   }
   if (std::from_chars(text.begin(), text.end(), version).ptr != text.end() || version == 0) {
     version = 0;
-    return make_error("the version {:?} is not an integer from 1 to {}", text, UINT64_MAX);
+    return make_error("the version {} is not an integer from 1 to {}", quote_text(text),
+                      UINT64_MAX);
   }
   return {};
 }

@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "base/path_slot.h"
+#include "base/quote.h"
 #include "core/wire/control_options.h"
 #include "runtime/io/native_address.h"
 #include "runtime/paths/path_registry.h"
@@ -27,7 +28,7 @@ Result<void> validate_destination(const std::string& destination) {
     return tl::unexpected{parts.error()};
   }
   if (parts->port == 0) {
-    return make_error("{:?}: the port must not be 0", destination);
+    return make_error("{}: the port must not be 0", quote_text(destination));
   }
   return {};
 }
@@ -35,7 +36,7 @@ Result<void> validate_destination(const std::string& destination) {
 Result<PathSelector> make_path_selector(const PathConfig& path,
                                         const std::vector<GatewayAddress>& gateways) {
   if (path.name.empty() || path.name.find(PathRegistry::kGroupSeparator) != std::string::npos) {
-    return make_error("the name must not be empty or contain {:?}", PathRegistry::kGroupSeparator);
+    return make_error("the name must not be empty or contain '{}'", PathRegistry::kGroupSeparator);
   }
   if (path.name.size() > kMaxConfiguredNameSize) {
     return make_error("the name is longer than {} bytes", kMaxConfiguredNameSize);
@@ -44,7 +45,8 @@ Result<PathSelector> make_path_selector(const PathConfig& path,
     return make_error("priority {} is not between 0 and {}", path.priority, kMaxPathPriority);
   }
   if (!is_pattern(path.device) && path.device.size() >= IFNAMSIZ) {
-    return make_error("device {:?} is longer than {} characters", path.device, IFNAMSIZ - 1);
+    return make_error("device {} is longer than {} characters", quote_text(path.device),
+                      IFNAMSIZ - 1);
   }
   if (path.via.size() > 1 && path.via.size() != gateways.size()) {
     return make_error("via has {} relays for {} gateways; give one for all, or one for each",
@@ -55,7 +57,8 @@ Result<PathSelector> make_path_selector(const PathConfig& path,
     const auto address = parse_ip_address(path.bind).or_else(
         [&](const Error& /*error*/) { return parse_socket_address(path.bind); });
     if (!address) {
-      return make_error("bind {:?} is not an IP address with an optional port", path.bind);
+      return make_error("bind {} is not an IP address with an optional port",
+                        quote_text(path.bind));
     }
     selector.bind_address = *address;
   }
@@ -130,11 +133,11 @@ Result<std::vector<PathSelector>> make_path_selectors(const RobotConfig& config)
   std::vector<PathSelector> selectors;
   for (const PathConfig& path : config.paths) {
     if (std::ranges::count(config.paths, path.name, &PathConfig::name) > 1) {
-      return make_error("more than one path is named {:?}", path.name);
+      return make_error("more than one path is named {}", quote_text(path.name));
     }
     auto selector = make_path_selector(path, config.gateways);
     if (!selector) {
-      return make_error("path {:?}: {}", path.name, selector.error().message);
+      return make_error("path {}: {}", quote_text(path.name), selector.error().message);
     }
     selectors.push_back(std::move(*selector));
   }

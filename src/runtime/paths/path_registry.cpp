@@ -1,6 +1,7 @@
 #include "runtime/paths/path_registry.h"
 
 #include "base/error.h"
+#include "base/quote.h"
 
 namespace mpdgram::runtime {
 namespace {
@@ -42,7 +43,7 @@ void PathRegistry::remove_path(TimePoint now, PathId path_id) {
 template <typename Update>
 Result<void> PathRegistry::update_settings(TimePoint now, std::string_view name, Update update) {
   if (!settings_.contains(name)) {
-    return make_error(ErrorCode::not_found, "no path is named {:?}", name);
+    return make_error(ErrorCode::not_found, "no path is named {}", quote_text(name));
   }
   for (auto& [path_name, settings] : settings_) {
     if (is_selected(path_name, name)) {

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/error.h"
+#include "base/quote.h"
 #include "runtime/timeline/entry_collector.h"
 
 namespace mpdgram::timeline {
@@ -53,14 +54,14 @@ Result<std::map<PublicKey, std::string>> find_robot(const Survey& survey,
     name = name.empty() ? to_string(key) : name;
   }
   if (robot.empty() && names.size() > 1) {
-    return make_error("the logs mention {} robots, such as {:?}; choose one with --robot",
-                      names.size(), names.begin()->second);
+    return make_error("the logs mention {} robots, such as {}; choose one with --robot",
+                      names.size(), quote_text(names.begin()->second));
   }
   if (!robot.empty() && names.empty()) {
     return make_error(
-        "the logs have no connection of the robot {:?} in this time range; only a gateway's log "
+        "the logs have no connection of the robot {} in this time range; only a gateway's log "
         "has names, and a robot's own log needs no --robot",
-        robot);
+        quote_text(robot));
   }
   return names;
 }

@@ -4,7 +4,9 @@
 
 #include <fmt/chrono.h>
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <nlohmann/json.hpp>
+#include "base/quote.h"
 
 namespace mpdgram::timeline {
 namespace {
@@ -19,7 +21,7 @@ std::string format_time(WallTime time) {
 
 /// Quotes a name only if it has a character that a terminal must not see.
 std::string format_name(const std::string& name) {
-  std::string quoted = fmt::format("{:?}", name);
+  std::string quoted = fmt::format("{}", quote_text(name));
   return quoted.size() == name.size() + 2 ? name : quoted;
 }
 
