@@ -267,6 +267,7 @@ option_parsers[125] = define_suboptions({
   define_option("list_fragment", "Gateway List Fragment",
     define_integer("list_fragment.last", "Last", 1),
     define_bytes("list_fragment.data", "Encrypted data")),
+  define_option("unsupported", "Unsupported Message", define_integer("unsupported.subtype", "Subtype", 1)),
 })
 
 option_parsers[126] = define_option("handshake", "Handshake", define_bytes("handshake.data", "Data"))
