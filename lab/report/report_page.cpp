@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include <fmt/format.h>
-
 #include <fmt/ranges.h>
+
 #include "lab/report/escape.h"
 #include "lab/report/style_sheet.h"
 

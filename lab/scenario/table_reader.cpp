@@ -4,8 +4,8 @@
 #include <cmath>
 
 #include <fmt/format.h>
-
 #include <fmt/ranges.h>
+
 #include "base/duration_math.h"
 #include "base/quote.h"
 
@@ -31,7 +31,7 @@ std::string describe_value(const toml::node& node) {
     return fmt::format("[{}]", fmt::join(elements, ", ")).substr(0, kMaxQuotedSize);
   }
   if (const auto text = node.value_exact<std::string>()) {
-    return fmt::format("{}", quote_text(text->substr(0, kMaxQuotedSize)));
+    return quote_text(text->substr(0, kMaxQuotedSize));
   }
   if (const auto flag = node.value_exact<bool>()) {
     return fmt::to_string(*flag);

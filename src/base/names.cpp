@@ -4,6 +4,7 @@
 #include <array>
 
 #include <fmt/ranges.h>
+
 #include "base/error.h"
 #include "base/quote.h"
 #include "mpdgram/statistics.h"

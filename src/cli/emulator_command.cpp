@@ -2,9 +2,9 @@
 #include <memory>
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <nlohmann/json.hpp>
 
-#include <fmt/ranges.h>
 #include "base/error.h"
 #include "cli/commands.h"
 #include "cli/output_option.h"

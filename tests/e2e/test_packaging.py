@@ -8,17 +8,10 @@ import sys
 
 import pytest
 
-from commands import run_command
+from commands import build_project, run_command
 from example_programs import check_video_survives_each_modem, start_examples
 
 pytestmark = [pytest.mark.packaging, pytest.mark.timeout(1800)]
-
-
-def build_project(source_directory, *cmake_options):
-    build_directory = source_directory / "build"
-    run_command("cmake", "-GNinja", "-S", source_directory, "-B", build_directory, *cmake_options)
-    run_command("cmake", "--build", build_directory)
-    return build_directory
 
 
 @pytest.fixture(scope="module")

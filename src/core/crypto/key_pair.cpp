@@ -3,9 +3,9 @@
 #include <algorithm>
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <openssl/evp.h>
 
-#include <fmt/ranges.h>
 #include "core/crypto/openssl_support.h"
 
 namespace mpdgram::crypto {

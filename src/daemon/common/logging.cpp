@@ -48,7 +48,7 @@ std::optional<std::uint64_t> LogRateLimiter::admit_message(TimePoint now) {
 
 std::string escape_text(std::string_view text) {
   // The debug format also adds quotation marks, and escapes those and backslashes. Undo both.
-  const std::string quoted = fmt::format("{}", quote_text(text));
+  const std::string quoted = quote_text(text);
   std::string result;
   for (std::size_t index = 1; index + 1 < quoted.size(); ++index) {
     if (quoted[index] == '\\' && (quoted[index + 1] == '"' || quoted[index + 1] == '\\')) {

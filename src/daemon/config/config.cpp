@@ -4,6 +4,7 @@
 #include <cstdlib>
 
 #include <fmt/ranges.h>
+
 #include "base/error.h"
 #include "base/quote.h"
 #include "daemon/config/gateway_list_file.h"

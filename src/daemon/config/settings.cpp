@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <charconv>
 
+#include <fmt/ranges.h>
 #include <toml++/toml.h>
 
-#include <fmt/ranges.h>
 #include "base/error.h"
 #include "base/quote.h"
 #include "runtime/io/text_file.h"

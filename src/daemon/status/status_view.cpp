@@ -5,9 +5,9 @@
 #include <span>
 #include <vector>
 
+#include <fmt/ranges.h>
 #include <nlohmann/json.hpp>
 
-#include <fmt/ranges.h>
 #include "base/error.h"
 #include "base/quote.h"
 #include "daemon/common/logging.h"

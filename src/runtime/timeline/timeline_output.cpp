@@ -21,7 +21,7 @@ std::string format_time(WallTime time) {
 
 /// Quotes a name only if it has a character that a terminal must not see.
 std::string format_name(const std::string& name) {
-  std::string quoted = fmt::format("{}", quote_text(name));
+  std::string quoted = quote_text(name);
   return quoted.size() == name.size() + 2 ? name : quoted;
 }
 
