@@ -11,7 +11,7 @@ namespace {
 
 constexpr const char* kExamples = R"(Examples:
   mpdgram bench gateway
-  mpdgram bench gateway --robots 3000 --profile economy --resilient-robots 40 --workers 6
+  mpdgram bench gateway --robots 3000 --workers 6
   mpdgram bench capacity --profile economy
   mpdgram bench load --robots 300 --fail-path
   mpdgram bench load --robots 1 --rate 5210 --delay-ms 30,30    # 50 Mbit/s at 60 ms RTT

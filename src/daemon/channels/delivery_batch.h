@@ -34,7 +34,7 @@ class DeliveryBatch {
   void append_delivery(const Delivery& delivery) {
     assert(can_append(delivery) && delivery.payload.size() <= kMaxPacketSize);
     const auto buffer = std::span{buffers_[delivery_count_]}.first(delivery.payload.size());
-    std::ranges::copy(delivery.payload, buffer.begin());
+    std::copy_n(delivery.payload.begin(), buffer.size(), buffer.begin());
     deliveries_[delivery_count_] = delivery;
     deliveries_[delivery_count_++].payload = buffer;
   }

@@ -80,7 +80,7 @@ void SendBatch::commit_packet(const Route& route, std::size_t size, bool may_coa
 void SendBatch::append_packet(const Route& route, std::span<const std::byte> bytes,
                               bool may_coalesce) {
   assert(bytes.size() <= get_buffer().size());
-  std::ranges::copy(bytes, get_buffer().begin());
+  std::copy_n(bytes.begin(), bytes.size(), get_buffer().begin());
   commit_packet(route, bytes.size(), may_coalesce);
 }
 
