@@ -95,6 +95,7 @@ void SimulatedProcess::open_gateway(ProcessId id, const ProcessEnvironment& envi
 
 std::unique_ptr<runtime::Driver> SimulatedProcess::make_driver(
     ProcessId id, const ProcessEnvironment& environment, const SimulatedClock& clock) {
+  core_->set_mechanisms(environment.fleet.mechanisms);
   auto driver =
       std::make_unique<SimulatedDriver>(id, clock, *core_, environment.disk, environment.shard);
   driver_ = driver.get();

@@ -17,6 +17,7 @@ struct FleetDefinition {
 
   const scenario::Scenario& scenario;
   TransportPolicy policy;
+  Mechanisms mechanisms;
   std::vector<Peer> robots;
   std::vector<Peer> gateways;
   KeyIndex key_index;

@@ -44,6 +44,7 @@ class Simulation {
  public:
   Simulation(const scenario::Scenario& scenario, const SimulationOptions& options, History& history)
       : options_(options), fleet_(scenario, options.policy) {
+    fleet_.mechanisms = options.mechanisms;
     const emulation::ShardAssignment assignment = assign_shards(scenario, options.thread_count);
     network_ = emulation::make_virtual_network(scenario::make_network_config(scenario), assignment);
     window_ = network_->get_max_window();

@@ -8,6 +8,7 @@
 
 #include <nlohmann/json_fwd.hpp>
 
+#include "base/mechanisms.h"
 #include "lab/scenario/scenario.h"
 #include "mpdgram/policy.h"
 #include "mpdgram/result.h"
@@ -18,6 +19,7 @@ inline constexpr std::size_t kMaxSimulatorThreads = 256;
 
 struct SimulationOptions {
   TransportPolicy policy;  ///< The scenario replaces its profile and stated clock error.
+  Mechanisms mechanisms;
   /// 0: as many as the scenario can use. The report does not depend on it.
   std::size_t thread_count = 0;
   /// If set, called about once per simulated second with the completed fraction of the run.

@@ -13,6 +13,7 @@ enum class Mechanism : std::uint8_t {
   hold,
   frame_prediction,
   confirmation_probes,
+  markers,
   split,
   loss_risk,
   outage_risk,
@@ -29,9 +30,9 @@ enum class Mechanism : std::uint8_t {
 
 /// Indexed by Mechanism.
 inline constexpr auto kMechanismNames = std::to_array<std::string_view>(
-    {"hold", "frame-prediction", "confirmation-probes", "split", "loss-risk", "outage-risk",
-     "urgent-feedback", "delay-limit", "loss-limit", "own-queue-filter", "trials", "verification",
-     "drain", "surge-warning", "shared-overload"});
+    {"hold", "frame-prediction", "confirmation-probes", "markers", "split", "loss-risk",
+     "outage-risk", "urgent-feedback", "delay-limit", "loss-limit", "own-queue-filter", "trials",
+     "verification", "drain", "surge-warning", "shared-overload"});
 
 class Mechanisms {
  public:

@@ -14,6 +14,7 @@ namespace {
 
 struct SimArguments {
   ScenarioOptions scenario;
+  Mechanisms mechanisms;
   std::size_t thread_count = 0;
   std::optional<std::uint32_t> listed_robot;
 };
@@ -34,6 +35,7 @@ int run_simulation(const SimArguments& arguments) {
   }
   lab::SimulationOptions options{
       .policy = arguments.scenario.policy,
+      .mechanisms = arguments.mechanisms,
       .thread_count = arguments.thread_count,
       .listed_robot = arguments.listed_robot,
       .listing_callback = [](const std::string& listing) { fmt::print("{}\n", listing); }};
@@ -64,6 +66,20 @@ void add_sim_command(CLI::App& app, int& exit_status) {
       ->add_option("--history", arguments->listed_robot,
                    "Also prints every offer, delivery and event of this robot")
       ->type_name("INDEX");
+  command
+      ->add_option_function<std::vector<std::string>>(
+          "--disable",
+          [arguments](const std::vector<std::string>& names) {
+            for (const std::string& name : names) {
+              arguments->mechanisms.disable(static_cast<Mechanism>(
+                  std::ranges::find(kMechanismNames, name) - kMechanismNames.begin()));
+            }
+          },
+          "Disables parts of the sender, to measure what they gain")
+      ->allow_extra_args(false)
+      ->delimiter(',')
+      ->check(
+          CLI::IsMember(std::vector<std::string>(kMechanismNames.begin(), kMechanismNames.end())));
   command->footer(
       "Exit status: 0, or 1 if a guarantee was violated, or 2 for bad input.\n\n"
       "Examples:\n"

@@ -105,6 +105,7 @@ TEST(CapacityEstimatorTest, ThroughputBoundsRateOfLinkThatReleasesPacketsTogethe
   for (int index = 0; index < 2000; ++index) {
     const Duration time = index / 20 * 40ms;
     estimator.add_sample(
+        kSendTime + time,
         {.number = static_cast<PacketNumber>(index), .send_time = kSendTime + time, .size = 1000},
         kPeerSendTime + time);
   }

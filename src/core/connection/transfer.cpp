@@ -153,7 +153,7 @@ std::optional<Transfer::PolledPacket> Transfer::find_due_feedback(TimePoint now)
     if (probe_time <= now) {
       return PolledPacket{path.get(), Duration::zero()};
     }
-    if (path->owes_probe_answer || path->arrival_log.get_due_time() <= now) {
+    if (path->is_feedback_due || path->arrival_log.get_due_time() <= now) {
       return PolledPacket{path.get()};
     }
     transmit_time_ = std::min({transmit_time_, probe_time, path->arrival_log.get_due_time(),

@@ -61,6 +61,7 @@ class BasicCore : public Interface {
     }
   }
 
+  void set_mechanisms(Mechanisms mechanisms) final { context_.endpoint.mechanisms = mechanisms; }
   void set_wall_clock_offset(Duration offset) final {
     context_.endpoint.wall_clock_offset = offset;
   }

@@ -5,6 +5,7 @@
 
 #include "base/disposition.h"
 #include "base/log_record.h"
+#include "base/mechanisms.h"
 #include "base/packet_io.h"
 #include "core/endpoint/load_monitor.h"
 #include "mpdgram/datagram.h"
@@ -40,6 +41,8 @@ class EndpointCore {
   /// Sets the wall clock (since 1970) less the core's clock. With a stated clock error, call this
   /// before each group of inputs.
   virtual void set_wall_clock_offset(Duration offset) = 0;
+  /// For simulations only. Call it before any other input.
+  virtual void set_mechanisms(Mechanisms mechanisms) = 0;
 
   /// Writes the next packet to `buffer`, which has at least kMaxPacketSize bytes.
   [[nodiscard]] virtual std::optional<Transmit> poll_transmit(TimePoint now,

@@ -139,7 +139,7 @@ void FeedbackExchange::handle_connection_reports(TimePoint now, Path& path,
   }
   // A long delivery report must be acknowledged before it fills up and delays outcomes.
   if (options.feedback->is_probe || run_count > wire::kMaxDeliveryRuns / 4) {
-    path.owes_probe_answer = true;
+    path.is_feedback_due = true;
     request_report(now, path, 0s);
   }
 }
@@ -164,7 +164,7 @@ void FeedbackExchange::fill_path_reports(TimePoint now, Path& path, wire::Feedba
     }
   }
   path.arrival_log.cancel_report();
-  path.owes_probe_answer = false;
+  path.is_feedback_due = false;
 }
 
 void FeedbackExchange::fill_feedback(TimePoint now, Path& path, bool is_probe,

@@ -36,8 +36,8 @@ struct Path {
   const subflow::ReceiveHistory& history;
   PathProperties properties;
   PacketNumber greatest_sent = 0;
-  /// A probe has arrived, which only feedback on this subflow answers.
-  bool owes_probe_answer = false;
+  /// A feedback packet must leave on this subflow at once, as the answer to a probe does.
+  bool is_feedback_due = false;
   TimePoint next_correlation_time = kDistantPast;
   ArrivalLog arrival_log;
   estimation::ArrivalMeter arrivals;

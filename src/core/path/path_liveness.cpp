@@ -5,6 +5,7 @@ namespace {
 
 /// Allows for the granularity of the peer's timers.
 constexpr Duration kTimerSlack = 1ms;
+constexpr double kMarginDeviations = 2;
 /// An acknowledgement is clearly overdue this long after its estimated latest arrival.
 constexpr Duration kAcknowledgementMargin = 10ms;
 /// A path has failed when an acknowledgement is clearly overdue for this long.
@@ -72,7 +73,8 @@ Duration PathLiveness::predict_rtt() const {
 }
 
 Duration PathLiveness::get_rtt_margin() const {
-  return 2 * (forward_.get_error().get_deviation() + reverse_.get_delay().get_deviation()) +
+  return scale_duration(forward_.get_error().get_deviation() + reverse_.get_delay().get_deviation(),
+                        kMarginDeviations) +
          kTimerSlack;
 }
 

@@ -11,6 +11,10 @@ using estimation::SentPacket;
 constexpr Duration kMaxTrackingTime = 3s;
 /// Above this utilization, a queue is the subflow's own. Deadline admission controls that one.
 constexpr double kOwnQueueUtilization = 0.7;
+/// Above this long-term utilization, the capacity estimate is tested by the traffic.
+constexpr double kSaturatedUtilization = 0.8;
+/// Enough for the scheduler to prefer a measured path, and too little to exclude a new one.
+constexpr Duration kMaxAssumedBacklog = 30ms;
 /// The published rate leaves room to drain the link's backlog in this time.
 constexpr Duration kBacklogDrainTime = 300ms;
 
@@ -72,7 +76,7 @@ void PathSender::handle_report(TimePoint now, const estimation::PathReport& repo
 void PathSender::handle_arrival(const congestion::PathConditions& conditions,
                                 const SentPacket& packet, PeerTime arrival_time) {
   const TimePoint now = conditions.now;
-  const bool has_queued = capacity_.add_sample(packet, arrival_time);
+  const bool has_queued = capacity_.add_sample(now, packet, arrival_time);
   predictor_.add_sample(packet, arrival_time, has_queued);
   queue_signature_.add_sample(packet.send_time, predictor_.get_queue_delay(),
                               scale_duration(1s, packet.size / capacity_.get_capacity(now)));
@@ -118,7 +122,7 @@ void PathSender::fill_candidate(TimePoint now, std::size_t size, Priority priori
   candidate.overdue_time = liveness_.get_overdue_time(now);
   candidate.capacity = capacity_.get_capacity(now);
   candidate.is_saturated =
-      capacity_.get_throughput(now) > kOwnQueueUtilization * candidate.capacity;
+      capacity_.get_throughput(now) > kSaturatedUtilization * candidate.capacity;
   if (context_.is_enabled(Mechanism::outage_risk)) {
     candidate.outage_risk =
         loss_detector_.get_outage_risk(now, std::min(candidate.smoothed_rtt, kDefaultLifetime));
@@ -126,24 +130,32 @@ void PathSender::fill_candidate(TimePoint now, std::size_t size, Priority priori
   candidate.loss_ratio = loss_detector_.is_lossy() && context_.is_enabled(Mechanism::loss_risk)
                              ? loss_detector_.get_loss_ratio()
                              : 0;
-  if (!predictor_.has_sample()) {
+  predict_delays(now, static_cast<double>(size), candidate);
+}
+
+void PathSender::predict_delays(TimePoint now, double size, scheduler::Candidate& candidate) const {
+  if (predictor_.has_sample()) {
+    const PeerTime peer_now = context_.peer_clock.get_lower_bound(now);
+    candidate.base_delay = estimation::to_peer_time(now, predictor_.get_settled_delay()) - peer_now;
+    candidate.earliest_delay =
+        predictor_.predict_earliest_arrival(now, size, candidate.capacity) - peer_now;
+    candidate.predicted_delay =
+        predictor_.predict_arrival(now, size, candidate.capacity) - peer_now;
+  } else {
     // The handshake's RTT may include retransmissions, so it is no reason to refuse a datagram.
     candidate.base_delay = std::min(candidate.smoothed_rtt, kDefaultLifetime / 2);
-    candidate.earliest_delay = candidate.predicted_delay = candidate.base_delay + get_backlog(now);
-    return;
+    candidate.earliest_delay = candidate.base_delay + get_backlog(now);
+    candidate.predicted_delay = std::max(candidate.earliest_delay, candidate.smoothed_rtt);
   }
-  const PeerTime peer_now = context_.peer_clock.get_lower_bound(now);
-  const auto bytes = static_cast<double>(size);
-  candidate.base_delay = estimation::to_peer_time(now, predictor_.get_settled_delay()) - peer_now;
-  candidate.earliest_delay =
-      predictor_.predict_earliest_arrival(now, bytes, candidate.capacity) - peer_now;
-  candidate.predicted_delay = predictor_.predict_arrival(now, bytes, candidate.capacity) - peer_now;
-  if (candidate.overdue_time > kDefaultLifetime / 2) {
-    // If the link has stalled, everything in flight is still ahead.
-    const auto flight_bytes = static_cast<double>(packets_.get_bytes_in_flight());
+  // If the link is new and slow, or has stalled, everything in flight is still ahead.
+  const bool is_new = !capacity_.is_measured();
+  if (is_new || candidate.overdue_time > kDefaultLifetime / 2) {
+    const double seconds = static_cast<double>(packets_.get_bytes_in_flight()) /
+                           (is_new ? capacity_.get_sustainable_rate(now) : candidate.capacity);
     candidate.predicted_delay =
         std::max(candidate.predicted_delay,
-                 candidate.base_delay + scale_duration(1s, flight_bytes / candidate.capacity));
+                 candidate.base_delay + std::min(scale_duration(1s, seconds),
+                                                 is_new ? kMaxAssumedBacklog : kMaxLifetime));
   }
 }
 

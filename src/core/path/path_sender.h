@@ -54,6 +54,7 @@ class PathSender {
                       const estimation::SentPacket& packet, PeerTime arrival_time);
   void handle_resolution(const congestion::PathConditions& conditions,
                          const estimation::SentPacket& packet);
+  void predict_delays(TimePoint now, double size, scheduler::Candidate& candidate) const;
   /// Returns for how long the link is busy with the subflow's own packets.
   [[nodiscard]] Duration get_backlog(TimePoint now) const;
 

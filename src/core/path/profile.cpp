@@ -4,10 +4,10 @@ namespace mpdgram::transfer {
 namespace {
 
 constexpr ProfileParameters kResilient{.confirmation_interval = 30ms,
-                                       .min_probing_rate = 100.0,
+                                       .min_probing_rate = 25,
                                        .max_hold_time = 20ms,
                                        .should_split = true,
-                                       .datagrams_per_idle_probe = 20.0};
+                                       .datagrams_per_idle_probe = 20};
 constexpr ProfileParameters kLowLatency{
     .confirmation_interval = 10ms, .min_probing_rate = 15, .datagrams_per_idle_probe = 10};
 constexpr ProfileParameters kEconomy{.confirmation_interval = 80ms,

@@ -8,8 +8,10 @@ namespace {
 /// The capacity of a link that traffic has not saturated may exceed its estimate by this factor, so
 /// that a large keyframe is not refused on an idle link.
 constexpr double kUntestedCapacityFactor = 1.4;
-/// On a saturated link, video leaves this share of the slack to higher priorities.
-constexpr double kReservedSlackShare = 0.4;
+/// On a saturated link, video leaves this much slack to higher priorities and to prediction errors.
+constexpr Duration kSaturatedReserve = 30ms;
+/// A longer backlog on a saturated link only adds latency.
+constexpr Duration kMaxStandingBacklog = 45ms;
 
 }  // namespace
 
@@ -80,10 +82,11 @@ bool has_capacity(const scheduler::Candidates& candidates, const scheduler::Dema
       continue;
     }
     admissible_bytes += path.admissible_bytes;
-    const Duration reserve = demand.priority == Priority::low && path.is_saturated
-                                 ? scale_duration(path.earliest_delay - path.base_delay,
-                                                  kReservedSlackShare / (1 - kReservedSlackShare))
-                                 : 0s;
+    const bool must_yield = demand.priority == Priority::low && path.is_saturated;
+    if (must_yield && path.earliest_delay - path.base_delay > kMaxStandingBacklog) {
+      continue;
+    }
+    const Duration reserve = must_yield ? kSaturatedReserve : 0s;
     if (const Duration slack = demand.remaining_lifetime - path.earliest_delay - reserve;
         slack >= 0s) {
       // The delay already includes the first packet.

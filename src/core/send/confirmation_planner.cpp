@@ -7,9 +7,15 @@ namespace {
 
 /// A path's share is inversely proportional to its RTT plus this. A slower path gets less, because
 /// it has more datagrams under way when it dies.
-constexpr Duration kShareOffset = 100ms;
+constexpr Duration kShareOffset = 200ms;
 /// A path whose delay is on average this far above its minimum has half the share.
 constexpr Duration kExcessScale = 10ms;
+constexpr double kLead = 0.15;
+constexpr double kEarly = 1;
+constexpr double kReportLead = 0.5;
+constexpr double kMarkerLead = 0.7;
+/// A marker costs three packets, so it must make the evidence this much more recent.
+constexpr Duration kMinMarkerGain = 7ms;
 /// A shorter acknowledgement delay might end before the rest of the burst has arrived.
 constexpr Duration kMinAcknowledgementDelay = 7ms;
 
@@ -19,12 +25,13 @@ bool ConfirmationPlanner::handle_feedback(TimePoint now, const Path& path) {
   const TimePoint acknowledged_time = path.sender.get_acknowledged_send_time();
   bool is_confirmation = false;
   std::erase_if(pending_, [&](const Confirmation& confirmation) {
+    // Other feedback may acknowledge a Data packet long before the time that it asks for.
+    const Duration tolerance =
+        confirmation.overdue_time - confirmation.time + kMinAcknowledgementDelay;
     const bool is_answered =
         confirmation.slot == path.slot && confirmation.is_requested &&
         confirmation.request_time <= acknowledged_time &&
-        (confirmation.is_probe || confirmation.time - now < confirmation.overdue_time -
-                                                                confirmation.time +
-                                                                kMinAcknowledgementDelay);
+        (confirmation.request == Request::probe || confirmation.time - now < tolerance);
     is_confirmation = is_confirmation || is_answered;
     return is_answered;
   });
@@ -44,20 +51,51 @@ void ConfirmationPlanner::plan_probe(TimePoint now, const scheduler::Candidates&
                      1 + std::pow(divide_durations(next.mean_excess_delay, kExcessScale), 2));
 
   const Path& path = *find_path(paths_, next.slot);
-  add_confirmation(now, path, select_time(now + path.get_liveness().predict_rtt(), path, timing),
-                   true);
+  latest_time_ = select_time(now + path.get_liveness().predict_rtt(), path, timing);
+  add_confirmation(now, path, latest_time_, Request::probe);
+  if (timing.uses_markers) {
+    const auto fastest =
+        std::ranges::min_element(candidates, {}, &scheduler::Candidate::smoothed_rtt);
+    plan_marker(now, path, *find_path(paths_, fastest->slot), latest_time_);
+  }
   const Duration max_rtt =
       std::ranges::max(candidates, {}, &scheduler::Candidate::smoothed_rtt).smoothed_rtt;
   plan_time_ = latest_time_ + timing.interval / 2 - std::min(max_rtt, kDefaultLifetime);
 }
 
+void ConfirmationPlanner::plan_marker(TimePoint now, const Path& path, const Path& fastest,
+                                      TimePoint time) {
+  if (!path.arrivals.has_arrivals() || !fastest.arrivals.has_arrivals()) {
+    return;
+  }
+  const TimePoint report_time =
+      time - scale_duration(fastest.get_liveness().get_rtt_margin(), kReportLead);
+  const Duration gain = path.arrivals.get_delay().get_mean() -
+                        fastest.arrivals.get_delay().get_mean() - (time - report_time) -
+                        scale_duration(path.get_liveness().get_rtt_margin(), kMarkerLead);
+  if (gain > kMinMarkerGain) {
+    add_confirmation(now, path, time + gain, Request::marker);
+    add_confirmation(now, fastest, report_time, Request::marker_probe);
+  }
+}
+
 Path* ConfirmationPlanner::poll_probe(TimePoint now) {
-  for (Confirmation& confirmation : pending_) {
-    if (!confirmation.is_requested && confirmation.request_time <= now) {
-      confirmation.is_requested = true;
-      if (Path* const path = find_path(paths_, confirmation.slot)) {
-        return path;
-      }
+  const auto is_due = [now](const Confirmation& confirmation) {
+    return !confirmation.is_requested && confirmation.request_time <= now;
+  };
+  for (auto due = std::ranges::find_if(pending_, is_due); due != pending_.end();
+       due = std::ranges::find_if(pending_, is_due)) {
+    Path* const path = find_path(paths_, due->slot);
+    const Request request = due->request;
+    if (request == Request::probe) {
+      due->is_requested = true;
+    } else {
+      pending_.erase(due);  // No batch waits for it.
+    }
+    if (path != nullptr && request == Request::marker) {
+      path->is_feedback_due = true;
+    } else if (path != nullptr) {
+      return path;
     }
   }
   return nullptr;
@@ -68,9 +106,8 @@ Duration ConfirmationPlanner::plan_acknowledgement(TimePoint now, const Path& pa
   const TimePoint immediate_time = now + path.get_liveness().predict_rtt();
   if (const TimePoint earliest = immediate_time + kMinAcknowledgementDelay;
       latest_time_ < earliest) {
-    add_confirmation(now, path,
-                     std::min(select_time(earliest, path, timing), immediate_time + max_delay),
-                     false);
+    latest_time_ = std::min(select_time(earliest, path, timing), immediate_time + max_delay);
+    add_confirmation(now, path, latest_time_, Request::data);
   }
   return std::chrono::round<std::chrono::milliseconds>(
       std::min(latest_time_ - immediate_time, max_delay));
@@ -79,7 +116,8 @@ Duration ConfirmationPlanner::plan_acknowledgement(TimePoint now, const Path& pa
 TimePoint ConfirmationPlanner::select_time(TimePoint earliest, const Path& path,
                                            const Timing& timing) const {
   // Evidence ages if it arrives before its frame, and is of no use after a frame that cannot wait.
-  const Duration offset = (timing.is_awaited ? 1 : -1) * path.get_liveness().get_rtt_margin() / 3;
+  const Duration offset = scale_duration(path.get_liveness().get_rtt_margin() + 1ms,
+                                         timing.is_awaited ? kLead : -kEarly);
   const TimePoint regular_time = latest_time_ + timing.interval;
   const auto frame_time =
       frames_.predict_frame(std::max(earliest, regular_time - timing.interval / 5) - offset);
@@ -94,18 +132,18 @@ TimePoint ConfirmationPlanner::select_time(TimePoint earliest, const Path& path,
 }
 
 void ConfirmationPlanner::add_confirmation(TimePoint now, const Path& path, TimePoint time,
-                                           bool is_probe) {
+                                           Request request) {
   std::erase_if(pending_, [now](const Confirmation& old) {
     return old.overdue_time + kDefaultLifetime < now;
   });
   const PathLiveness& liveness = path.get_liveness();
-  pending_.push_back({.slot = path.slot,
-                      .is_probe = is_probe,
-                      .is_requested = !is_probe,
-                      .request_time = is_probe ? time - liveness.predict_rtt() : now,
-                      .time = time,
-                      .overdue_time = time + liveness.get_rtt_margin() + 1ms});
-  latest_time_ = time;
+  pending_.push_back(
+      {.slot = path.slot,
+       .request = request,
+       .is_requested = request == Request::data,
+       .request_time = request == Request::data ? now : time - liveness.predict_rtt(),
+       .time = time,
+       .overdue_time = time + liveness.get_rtt_margin() + 1ms});
 }
 
 std::optional<TimePoint> ConfirmationPlanner::find_wait_end(TimePoint now,

@@ -17,6 +17,7 @@ class ConfirmationPlanner {
     Duration interval{};
     /// Whether frames wait for their confirmation. If not, it must arrive before them.
     bool is_awaited = false;
+    bool uses_markers = false;
   };
 
   explicit ConfirmationPlanner(const Paths& paths) : paths_(paths) {}
@@ -42,9 +43,18 @@ class ConfirmationPlanner {
   [[nodiscard]] TimePoint get_probe_time() const;
 
  private:
+  enum class Request : std::uint8_t {
+    data,  ///< A Data packet with a timed acknowledgement.
+    probe,
+    /// These two prove a slow path's forward direction until later than its own feedback can: a
+    /// packet on that path, and a probe on a faster one, whose answer reports the packet.
+    marker,
+    marker_probe,
+  };
+
   struct Confirmation {
     PathSlot slot = 0;
-    bool is_probe = false;
+    Request request = Request::data;
     bool is_requested = false;
     TimePoint request_time;
     TimePoint time;
@@ -53,7 +63,8 @@ class ConfirmationPlanner {
 
   [[nodiscard]] TimePoint select_time(TimePoint earliest, const Path& path,
                                       const Timing& timing) const;
-  void add_confirmation(TimePoint now, const Path& path, TimePoint time, bool is_probe);
+  void add_confirmation(TimePoint now, const Path& path, TimePoint time, Request request);
+  void plan_marker(TimePoint now, const Path& path, const Path& fastest, TimePoint time);
 
   const Paths& paths_;
   std::vector<Confirmation> pending_;  ///< In order of `time`.

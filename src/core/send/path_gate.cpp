@@ -5,8 +5,10 @@ namespace {
 
 /// A batch does not wait for the next confirmation this soon after the latest one.
 constexpr Duration kConfirmationLifetime = 5ms;
-/// A held batch keeps this much of its lifetime, and four times the jitter, for unexpected delay.
-constexpr Duration kReservedSlack = 35ms;
+constexpr double kHoldShareOfSlack = 0.5;
+constexpr Duration kReservedSlack = 25ms;
+/// Feedback packets per datagram.
+constexpr double kMaxFeedbackRatio = 0.25;
 constexpr Duration kActiveDuration = 500ms;
 /// A peer that limits the rate is asked for one confirmation per this many datagrams.
 constexpr double kLimitedDatagramsPerConfirmation = 8;
@@ -50,6 +52,13 @@ void PathGate::handle_offer(TimePoint now, std::size_t batch_size, Priority prio
       from_seconds(std::max(is_probing_ ? 1 / rate : 0,
                             is_network_limited ? kLimitedDatagramsPerConfirmation / max_rate : 0)),
       profile_.confirmation_interval, profile_.max_acknowledgement_delay);
+  limited_time_ = is_network_limited ? now : limited_time_;
+  // Markers add up to half as much feedback, which must stay within its limit. They return last
+  // after an overload, so that they do not renew it.
+  timing_.uses_markers =
+      timing_.is_awaited && now - limited_time_ > 10s &&
+      offered_rate_.get_rate(now) * to_seconds(timing_.interval) * kMaxFeedbackRatio > 1.3 &&
+      context_.is_enabled(Mechanism::markers);
   idle_probe_interval_ = from_seconds(profile_.datagrams_per_idle_probe / rate);
 }
 
@@ -61,11 +70,11 @@ void PathGate::handle_admission(TimePoint now, const scheduler::Candidates& cand
   }
   const auto& fastest =
       *std::ranges::min_element(candidates, {}, &scheduler::Candidate::predicted_delay);
-  const Duration slack =
-      demand.remaining_lifetime - fastest.predicted_delay - kReservedSlack - 4 * fastest.jitter;
-  // The confirmed path may be slower than the fastest one, so a hold takes only half of the slack.
+  // The confirmed path may be slower than the fastest one, and its delay may rise.
+  const Duration slack = scale_duration(
+      demand.remaining_lifetime - fastest.predicted_delay - kReservedSlack, kHoldShareOfSlack);
   const Duration max_hold_time = may_hold_ && context_.is_enabled(Mechanism::hold)
-                                     ? std::min(profile_.max_hold_time, slack / 2)
+                                     ? std::min(profile_.max_hold_time, slack)
                                      : 0s;
   timing_.is_awaited = max_hold_time > 0s;
   if (!timing_.is_awaited) {
@@ -73,11 +82,11 @@ void PathGate::handle_admission(TimePoint now, const scheduler::Candidates& cand
     return;
   }
   if (hold_end_ <= now && now - confirmation_time_ > kConfirmationLifetime) {
-    // A standby path takes over only when feedback is clearly overdue.
+    // A standby path takes over only when feedback is overdue by more than the jitter.
     const auto wait_end = planner_.find_wait_end(now, now + max_hold_time);
-    hold_end_ = wait_end ? *wait_end + (candidates.size() == 1 ? profile_.max_hold_time : 0s) : now;
+    hold_end_ = wait_end ? *wait_end + (candidates.size() == 1 ? fastest.jitter : 0s) : now;
   }
-  hold_end_ = std::min(hold_end_, now + slack / 2);
+  hold_end_ = std::min(hold_end_, now + slack);
 }
 
 void PathGate::handle_feedback(TimePoint now, const Path& path) {

@@ -53,6 +53,7 @@ class PathGate {
   TimePoint offer_time_ = kDistantPast;
   TimePoint holdable_offer_time_ = kDistantPast;  ///< Of a priority below `high`.
   TimePoint confirmation_time_ = kDistantPast;
+  TimePoint limited_time_ = kDistantPast;
   TimePoint hold_end_ = kDistantPast;
   ConfirmationPlanner planner_;
   ConfirmationPlanner::Timing timing_;

@@ -174,7 +174,7 @@ std::variant<PathSlot, TimePoint, RefusalReason> Sender::select_path(TimePoint n
       return start_time;
     }
     for (const Candidate& path : candidates) {
-      batch.paced_slots[path.slot] = path.transmit_time <= now;
+      batch.paced_slots[path.slot] = path.transmit_time <= now || path.admissible_bytes > 0;
     }
   }
   scheduler::remove_unless_all(

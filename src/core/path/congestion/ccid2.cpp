@@ -36,7 +36,7 @@ void Ccid2::handle_resolution(const PathConditions& path, const estimation::Sent
   if (packet.status == estimation::PacketStatus::acknowledged) {
     timer_start_ = path.now;
     timeout_ = path.rtt + 4 * path.jitter + kTimeoutMargin;
-    if (window_limited_time_ >= packet.send_time) {
+    if (window_limited_time_ >= packet.send_time && path.now > reduction_time_) {
       window_ += 1 / (window_ < slow_start_threshold_ ? 2 : window_);
     }
   } else if (packet.send_time > reduction_time_) {

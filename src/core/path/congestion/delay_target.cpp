@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kOnsetDelay = 80ms;
 constexpr Duration kTargetDelay = 22ms;
 constexpr Duration kMinQueueDelay = 8ms;
+/// Up to this much delay leaves time before the deadline, and is tolerated unless senders cause it.
+constexpr Duration kToleratedDelay = 60ms;
 /// A reduction sets the limit to this share of the rate that got through.
 constexpr double kReductionFactor = 0.88;
 /// The growth of a connection's limits, in bytes per second per second and unit of weight.
@@ -62,7 +64,8 @@ void DelayTarget::review_limit(const PathConditions& path, QueueTrend::Sample sa
     limit_end_ = sample.delay < kOnsetDelay / 2 ? path.now : path.now + kTrialDuration;
   } else if (verdict == effective) {
     confidence_ = std::min(confidence_ + 1, 3 * kLastingConfidence);
-  } else if (verdict == ineffective && sample.delay < kOnsetDelay) {
+  } else if (verdict == ineffective && sample.delay > kTargetDelay &&
+             sample.delay < kToleratedDelay) {
     // The delay is a longer route, or the queue of a flow that takes whatever this one releases.
     confidence_ -= 2;
     limit_end_ = is_lasting(path.now) ? limit_end_ : kDistantPast;
@@ -82,7 +85,7 @@ void DelayTarget::detect_overload(const PathConditions& path, QueueTrend::Sample
       // Equal reductions keep the shares equal, so the measured slope counts only when it is large.
       reduce_limit(path, {queue_delay > kOnsetDelay ? slope : 0, queue_delay});
     }
-  } else if (slope > 0 && queue_delay > kOnsetDelay && sample.delay > kOnsetDelay / 2 &&
+  } else if (slope > 0 && queue_delay > kOnsetDelay && sample.delay > kToleratedDelay &&
              path.traffic_share > 0.25) {
     reduce_limit(path,
                  {slope, queue_delay, sample.send_time - scale_duration(sample.delay, 1 / slope)});
@@ -93,7 +96,7 @@ void DelayTarget::handle_resolution(const PathConditions& path,
                                     const estimation::SentPacket& packet) {
   const bool is_lost = packet.status == estimation::PacketStatus::missing;
   if (is_lost) {
-    reduction_.count_loss();
+    reduction_.count_losses(1);
   }
   if (packet.send_time <= reduction_.get_time()) {
     return;
@@ -104,13 +107,12 @@ void DelayTarget::handle_resolution(const PathConditions& path,
   }
   const Duration queue_delay = queue_trend_.get_standing_delay();
   const bool has_queue = queue_delay > kMinQueueDelay;
-  const auto verdict = loss_trend_.judge_round(*round, is_limited(path.now), has_queue);
+  const auto verdict =
+      loss_trend_.judge_round(*round, is_limited(path.now - 2 * kTrialDuration), has_queue);
   if (verdict == LossTrend::Verdict::unresponsive) {
     remove_limit();
   } else if (verdict != LossTrend::Verdict::none) {
-    const auto start = verdict == LossTrend::Verdict::overload
-                           ? std::optional{packet.send_time - kTrialDuration}
-                           : std::nullopt;
+    const TimePoint start = packet.send_time - 3 * kTrialDuration;
     reduce_limit(path, {round->loss_ratio / (1 - round->loss_ratio), path.rtt, start, true});
     // The queue must stay within a buffer that is shorter than the target.
     target_delay_ =
@@ -137,9 +139,13 @@ void DelayTarget::handle_shared_overload(const PathConditions& path) {
 void DelayTarget::reduce_limit(const PathConditions& path, const Overload& overload) {
   const TimePoint now = path.now;
   const bool is_first = !is_limited(now);
+  const bool follows_trial = is_first && is_limited(now - kTrialDuration);
   if (is_first) {
-    confidence_ = overload.start < limit_end_ + kTrialDuration ? confidence_ + 1 : 1;
-    target_delay_ = kTargetDelay;
+    // The overload has outlasted a trial, on this subflow or on another one.
+    const bool is_repeated =
+        overload.start < limit_end_ + kTrialDuration || path.limited_path_count > 1;
+    confidence_ = is_repeated ? kLastingConfidence : 0;
+    target_delay_ = follows_trial ? target_delay_ : kTargetDelay;
     pacer_ = {};
   }
   if (!is_lasting(now) && (!overload.start || !mechanisms_.is_enabled(Mechanism::trials))) {
@@ -151,14 +157,17 @@ void DelayTarget::reduce_limit(const PathConditions& path, const Overload& overl
   overload_rate_ = is_first ? rate
                             : std::clamp(rate / kReductionFactor, kReductionFactor * reduced_limit_,
                                          get_limit(now));
-  reduced_limit_ = compute_limit(overload_rate_, overload.excess);
+  const double limit = compute_limit(overload_rate_, overload.excess);
+  reduced_limit_ = follows_trial ? std::min(limit, reduced_limit_) : limit;
   // Each of two subflows has fewer samples and misses some reductions, so the exponent exceeds 1.
   increase_ = kAdditiveIncrease * path.weight / std::pow(path.limited_path_count, 1.3);
   // Where each cycle ends in loss instead of delay, cycles must be rarer.
-  increase_ /= overload.is_loss || target_delay_ < kTargetDelay ? 3 : 1;
-  limit_end_ = now + (confidence_ >= kLastingConfidence ? kRecoveryTime * 3 / 2 : kTrialDuration);
+  slowdown_ = overload.is_loss || target_delay_ < kTargetDelay ? 3 : 1;
+  limit_end_ = now + (confidence_ >= kLastingConfidence ? slowdown_ * kRecoveryTime * 3 / 2
+                                                        : kTrialDuration);
   is_limited_by_loss_ = overload.is_loss;
   reduction_ = {now, queue_trend_.get_latest(), is_first ? overload.excess : 0};
+  reduction_.count_losses(is_first ? loss_trend_.get_loss_count() : 0);
   // Without the offset, senders that start their limits together would send their frames together.
   drain_queue(path, overload.queue_delay,
               is_first ? from_seconds(phase_ * kMinLimit / 2 / reduced_limit_) : 0s);
@@ -185,7 +194,7 @@ double DelayTarget::get_limit(TimePoint now) const {
     return std::numeric_limits<double>::infinity();
   }
   // As in CUBIC, growth is slow near the rate that overloaded the path, and fast long after it.
-  const Duration elapsed = now - std::min(now, reduction_.get_drain_end());
+  const Duration elapsed = (now - std::min(now, reduction_.get_drain_end())) / slowdown_;
   const double age = divide_durations(elapsed, kRecoveryTime);
   return reduced_limit_ * (1 + age * age * age * age) + increase_ * to_seconds(elapsed);
 }

@@ -66,6 +66,7 @@ class DelayTarget final : public Controller {
   double overload_rate_ = 0;
   double reduced_limit_ = 0;
   double increase_ = 0;
+  int slowdown_ = 1;  ///< Stretches the time of that growth.
   Duration target_delay_{};
   estimation::RateMeter usual_rate_{2s};
   Reduction reduction_;

@@ -11,6 +11,7 @@ constexpr int kRoundPackets = 40;
 /// Loss above these ratios, without and with a limit, is overload once it sums to four times them.
 constexpr double kOnsetLossRatio = 0.1;
 constexpr double kTargetLossRatio = 0.0125;
+/// No working link loses more by itself.
 constexpr double kSevereLossRatio = 0.45;
 
 }  // namespace
@@ -37,14 +38,19 @@ LossTrend::Verdict LossTrend::judge_round(const Round& round, bool is_limited, b
   }
   // The tolerance follows a link that has improved.
   tolerated_ratio_ -= std::max(tolerated_ratio_ - ratio, 0.0) / kRoundPackets;
+  // One round never starts a limit: a loss-based flow that fills the queue needs as long to yield.
   const double threshold = is_limited ? kTargetLossRatio : kOnsetLossRatio;
-  excess_ = round.is_ongoing ? std::max(excess_ + ratio - tolerated_ratio_ - threshold, 0.0) : 0;
+  excess_ =
+      round.is_ongoing
+          ? std::max(excess_ + std::min(ratio, kSevereLossRatio) - tolerated_ratio_ - threshold,
+                     0.0)
+          : 0;
   if (excess_ < 4 * threshold) {
     return Verdict::none;
   }
   excess_ = 0;
   experiment_ratio_ = ratio;
-  return is_severe ? Verdict::severe_overload : Verdict::overload;
+  return Verdict::overload;
 }
 
 }  // namespace mpdgram::congestion

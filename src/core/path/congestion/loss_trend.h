@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bit>
 #include <cstdint>
 #include <optional>
 
@@ -21,14 +22,15 @@ class LossTrend {
   enum class Verdict : std::uint8_t {
     none,
     overload,
-    severe_overload,  ///< More is lost than on any working link.
-    unresponsive,     ///< The loss has outlasted the reduction that it caused.
+    unresponsive,  ///< The loss has outlasted the reduction that it caused.
   };
 
   /// Takes Data packets in sending order, and returns the round that the packet completes.
   [[nodiscard]] std::optional<Round> add_resolution(bool is_lost);
-  /// A path that `is_limited` needs less loss for `overload`.
+  /// A path that `is_limited`, or just was, needs less loss for `overload`.
   [[nodiscard]] Verdict judge_round(const Round& round, bool is_limited, bool has_queue);
+  /// Returns the losses of the current round so far.
+  [[nodiscard]] int get_loss_count() const { return std::popcount(losses_); }
 
  private:
   std::uint64_t losses_ = 0;  ///< One bit per packet of the round. The lowest is the latest.

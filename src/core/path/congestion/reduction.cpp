@@ -20,15 +20,17 @@ Reduction::Verdict Reduction::add_sample(QueueTrend::Sample sample) {
     return Verdict::none;
   }
   peak_delay_ = std::max(peak_delay_, sample.delay);
+  // The delay of a full queue shows neither overload nor its end.
+  const bool is_overflowing = lost_count_ > 1;
   Verdict verdict = Verdict::none;
   if (const auto slope = measure_slope(sample); slope && expected_slope_ > 0) {
-    verdict = *slope < std::exchange(expected_slope_, 0) / 3 ? Verdict::spurious : Verdict::none;
+    const bool is_growing = *slope > std::exchange(expected_slope_, 0) / 3;
+    verdict = is_growing || is_overflowing ? Verdict::none : Verdict::spurious;
   } else if (sample.send_time > time_ &&
              sample.delay < scale_duration(peak_delay_, kEffectiveShare)) {
     verdict = Verdict::effective;
   } else if (has_settled(sample.send_time)) {
-    // A queue that overflows cannot show that the load has fallen.
-    verdict = lost_count_ > 1 ? Verdict::effective : Verdict::ineffective;
+    verdict = is_overflowing ? Verdict::effective : Verdict::ineffective;
   }
   is_pending_ = verdict == Verdict::none;
   return verdict;

@@ -28,7 +28,7 @@ class Reduction {
 
   /// Takes the queue delays of packets in sending order. Returns each verdict at most once.
   [[nodiscard]] Verdict add_sample(QueueTrend::Sample sample);
-  void count_loss() { ++lost_count_; }
+  void count_losses(int count) { lost_count_ += count; }
   /// Makes the drain long enough for `queue_delay`, and returns by how much it has grown.
   Duration extend_drain(Duration queue_delay);
 

@@ -12,18 +12,20 @@ constexpr double kSourceThroughputFactor = 1.5;
 
 }  // namespace
 
-bool CapacityEstimator::add_sample(const SentPacket& packet, PeerTime arrival_time) {
+bool CapacityEstimator::add_sample(TimePoint now, const SentPacket& packet, PeerTime arrival_time) {
   if (!packet.is_data()) {
     return false;
   }
-  const bool has_queued =
-      previous_packet_.is_data() && packet.number == previous_packet_.number + 1 &&
-      dispersion_.add_pair(packet.send_time, packet.send_time - previous_packet_.send_time,
-                           arrival_time - previous_arrival_, packet.size);
+  const Duration send_spacing = packet.send_time - previous_packet_.send_time;
+  const bool has_queued = previous_packet_.is_data() &&
+                          packet.number == previous_packet_.number + 1 &&
+                          dispersion_.add_pair(packet.send_time, send_spacing,
+                                               arrival_time - previous_arrival_, packet.size);
+  ++sample_count_;
   previous_packet_ = packet;
   previous_arrival_ = arrival_time;
   meter_time_ = std::max(meter_time_, to_local_time(arrival_time, Duration::zero()));
-  throughput_.add_amount(packet.send_time, packet.size);
+  throughput_.add_amount(now, packet.size);
   recent_throughput_.add_amount(meter_time_, packet.size);
   return has_queued;
 }

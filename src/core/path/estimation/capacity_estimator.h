@@ -13,13 +13,15 @@ namespace mpdgram::estimation {
 class CapacityEstimator {
  public:
   /// Returns true if `packet` queued behind its predecessor.
-  bool add_sample(const SentPacket& packet, PeerTime arrival_time);
+  bool add_sample(TimePoint now, const SentPacket& packet, PeerTime arrival_time);
 
   /// Returns the rate to assume for one burst.
   [[nodiscard]] double get_capacity(TimePoint now) const;
   /// Returns the rate to which a source may raise its mean now.
   [[nodiscard]] double get_sustainable_rate(TimePoint now) const;
   [[nodiscard]] double get_throughput(TimePoint now) const { return throughput_.get_rate(now); }
+  /// Returns false until some Data packets have arrived.
+  [[nodiscard]] bool is_measured() const { return sample_count_ > 5; }
   /// Returns the share of the recent past in which the link served this subflow's packets.
   [[nodiscard]] double get_utilization(TimePoint now) const;
   /// Returns true if recent bursts have shown a link rate above `rate`.
@@ -32,6 +34,7 @@ class CapacityEstimator {
                                        double throughput_factor) const;
 
   DispersionMeter dispersion_;
+  std::uint64_t sample_count_ = 0;
   SentPacket previous_packet_;
   PeerTime previous_arrival_;
   TimePoint meter_time_ = kDistantPast;  ///< The latest arrival, the clock of `recent_throughput_`.

@@ -27,7 +27,7 @@ class DispersionMeter {
   std::uint64_t pair_count_ = 0;
   double seconds_ = 0;
   /// Not 0, so that the jitter of the first pairs has little weight.
-  double bytes_ = 200;
+  double bytes_ = 70;
 };
 
 }  // namespace mpdgram::estimation

@@ -14,7 +14,7 @@ constexpr Duration kChangeUnit = 100us;
 constexpr Duration kMaxChange = 4ms;
 constexpr Duration kMinQueueDelay = 5ms;
 constexpr double kMaxUtilization = 0.5;
-constexpr int kInverseGain = 8;
+constexpr int kInverseGain = 16;
 /// A signature is stale after this many intervals without a sample.
 constexpr std::int64_t kMaxAge = 5;
 constexpr double kMinCorrelation = 0.75;

@@ -11,7 +11,7 @@ constexpr Duration kSurgeInterval = 10ms;
 constexpr double kMinSampleCount = 6;
 /// The least growth of the mean delay per unit of arrival time, in every interval. A queue cannot
 /// grow as fast as time passes, so anything near that is a step in the base delay.
-constexpr double kMinSlope = 0.06;
+constexpr double kMinSlope = 0.15;
 constexpr double kMaxSlope = 0.9;
 /// By how many standard errors the mean must have risen.
 constexpr double kSignificance = 6;

@@ -85,7 +85,11 @@ bool may_share(const Candidate& path, const Candidate& fastest) {
 void DeadlineScheduler::remove_unusable(Candidates& candidates, const Demand& demand) const {
   keep_cheapest(candidates, 1, kUnusableRisk,
                 [&](const Candidate& path) { return estimate_risk(path, demand); });
-  Scheduler::remove_unusable(candidates, demand);
+  if (std::ranges::any_of(candidates, [](const Candidate& path) {
+        return path.priority != kStandbyPriority && path.overdue_time <= path.jitter;
+      })) {
+    Scheduler::remove_unusable(candidates, demand);
+  }
 }
 
 void DeadlineScheduler::keep_preferred(Candidates& candidates, const Demand& demand) const {
