@@ -1,15 +1,18 @@
 # Installs the program with its services and data files, and describes the Debian packages.
 
-function(mpdgram_install_service role network_target reload_setting)
+function(mpdgram_install_service role network_target capabilities reload_setting)
   configure_file(mpdgram.service.in mpdgram-${role}.service @ONLY)
   install(FILES ${CMAKE_CURRENT_BINARY_DIR}/mpdgram-${role}.service DESTINATION lib/systemd/system)
 endfunction()
 
-# A robot does not wait for all of its links, because it starts on any one of them.
-mpdgram_install_service(robot network.target "")
-mpdgram_install_service(gateway network-online.target "ExecReload=/bin/sh -c 'kill -HUP $MAINPID'")
+# A robot does not wait for all of its links, because it starts on any one of them. Before Linux 5.7,
+# SO_BINDTODEVICE needs CAP_NET_RAW.
+mpdgram_install_service(robot network.target CAP_NET_RAW "")
+mpdgram_install_service(gateway network-online.target ""
+                        "ExecReload=/bin/sh -c 'kill -HUP $MAINPID'")
 
 install(TARGETS mpdgram_cli)
+install(FILES sysctl.conf DESTINATION lib/sysctl.d RENAME 05-mpdgram.conf)
 install(FILES sysusers.conf DESTINATION lib/sysusers.d RENAME mpdgram.conf)
 install(FILES tmpfiles.conf DESTINATION lib/tmpfiles.d RENAME mpdgram.conf)
 install(DIRECTORY config ../scenarios DESTINATION ${CMAKE_INSTALL_DATADIR}/mpdgram)
@@ -17,7 +20,7 @@ install(FILES ../examples/monitoring/alerts.yml DESTINATION ${CMAKE_INSTALL_DATA
 install(DIRECTORY ../tools/wireshark DESTINATION ${CMAKE_INSTALL_DATADIR}/mpdgram)
 
 set(CPACK_GENERATOR DEB)
-set(CPACK_PACKAGE_CONTACT "The mpdgram authors <mpdgram@localhost>")
+set(CPACK_PACKAGE_CONTACT "The mpdgram authors <maintainers@mpdgram.example>")
 set(CPACK_DEB_COMPONENT_INSTALL ON)
 set(CPACK_DEBIAN_MAIN_PACKAGE_NAME mpdgram)
 set(CPACK_DEBIAN_MAIN_DESCRIPTION
@@ -29,6 +32,7 @@ set(CPACK_STRIP_FILES ON)
 set(CPACK_PRE_BUILD_SCRIPTS ${CMAKE_CURRENT_SOURCE_DIR}/debian/stage-files.cmake)
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION net)
+set(CPACK_DEBIAN_PACKAGE_SOURCE mpdgram)
 set(CPACK_DEBIAN_MAIN_PACKAGE_DEPENDS
     "libexpected-dev, systemd | systemd-sysusers, systemd | systemd-tmpfiles")
 if(MPDGRAM_USE_IPSEC_MB)

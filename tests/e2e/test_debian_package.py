@@ -5,6 +5,7 @@ import os
 import re
 import shutil
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -30,11 +31,19 @@ class DebianSystem:
     def run_command(self, *command):
         return subprocess.check_output([*self.prefix, *command], text=True).strip()
 
+    def require_capability_for_device_binding(self):
+        source = Path(__file__).with_name("privileged_device_binding.c")
+        subprocess.run(["cc", "-shared", "-fPIC", source, "-o", self.root / "shim.so"], check=True)
+        (self.root / "etc/ld.so.preload").write_text("/shim.so\n")
+
     def start_service(self, fleet, role, host):
         """Runs the command of the systemd unit for `role` as its user, in the network of `host`."""
         unit = (self.root / f"usr/lib/systemd/system/mpdgram-{role}.service").read_text()
         command = re.search(r"^ExecStart=(.*)", unit, re.M)[1].split()
-        return fleet.start_process(role, *host.prefix, *self.prefix, *AS_SERVICE_USER, *command)
+        capabilities = [f"--{kind}-caps=+{name.lower()}" for kind in ("inh", "ambient")
+                        for name in re.findall(r"^AmbientCapabilities=CAP_(\w+)", unit, re.M)]
+        return fleet.start_process(
+            role, *host.prefix, *self.prefix, *AS_SERVICE_USER, *capabilities, *command)
 
 
 def find_package(repository_root, name):
@@ -74,6 +83,7 @@ def test_quick_start_carries_datagrams_after_a_modem_fails(system, network, flee
     settings = system.root / "etc/mpdgram/robot.toml"
     gateway_setting = f'gateway = ["{gateway_key}@{GATEWAY_IPV4}:7000"]'
     settings.write_text(settings.read_text().replace("gateway = []", gateway_setting))
+    system.require_capability_for_device_binding()
     network.attach_modems()
     with network.robot.enter_network():
         encoder = fleet.open_application()
@@ -114,6 +124,20 @@ def test_python_example_runs_without_configuration(system):
 def test_unit_is_valid_and_hardened(system, unit):
     assert system.run_command("sh", "-c", f"systemd-analyze verify {unit} 2>&1") == ""
     system.run_command("systemd-analyze", "security", "--offline=true", "--threshold=20", unit)
+
+
+def test_lintian_reports_no_error(installed_root, repository_root):
+    packages = [find_package(repository_root, name) for name in ("mpdgram", "gstreamer1.0-mpdgram")]
+    subprocess.run(["lintian", "--allow-root", "--fail-on=error", *packages], check=True)
+
+
+def test_kernel_settings_loosen_reverse_path_filtering(system, network):
+    setting = "net/ipv4/conf/all/rp_filter"
+    script = f"""echo 1 >/proc/sys/{setting}
+        /lib/systemd/systemd-sysctl --prefix={setting}
+        cat /proc/sys/{setting}"""
+    command = [*network.robot.prefix, *system.prefix, "sh", "-ec", script]
+    assert subprocess.check_output(command, text=True) == "2\n"
 
 
 def test_purge_removes_everything_except_keys_and_logs(system):
