@@ -10,7 +10,8 @@ install(TARGETS mpdgram_shared EXPORT mpdgram-targets
         INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
 install(DIRECTORY include/mpdgram TYPE INCLUDE FILES_MATCHING PATTERN *.h)
 install(EXPORT mpdgram-targets NAMESPACE mpdgram:: DESTINATION ${package_directory})
-write_basic_package_version_file(mpdgram-config-version.cmake COMPATIBILITY SameMinorVersion)
+# A project that asks for an earlier minor version still builds.
+write_basic_package_version_file(mpdgram-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(FILES cmake/mpdgram-config.cmake ${PROJECT_BINARY_DIR}/mpdgram-config-version.cmake
         DESTINATION ${package_directory})
 

@@ -31,6 +31,8 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog=f"python3 -m {__package__}", description=__doc__)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--fault-duration-s", type=float, default=60)
+    parser.add_argument("--safety-only", action="store_true",
+                        help="omit the timing checks, which need an idle machine")
     parser.add_argument("--build-directory", type=Path, default=REPOSITORY_ROOT / "build",
                         help="contains mpdgram and libmpdgram.so")
     parser.add_argument("--recheck", type=Path, metavar="DIRECTORY",
@@ -66,7 +68,8 @@ def main() -> ExitStatus:
     try:
         if not arguments.recheck:
             record_run(binary, arguments.seed, arguments.fault_duration_s)
-        status = check_history(load_history(binary, pickle.loads(Path("plan.pickle").read_bytes())))
+        history = load_history(binary, pickle.loads(Path("plan.pickle").read_bytes()))
+        status = check_history(history, checks_timing=not arguments.safety_only)
     except (Exception, KeyboardInterrupt):
         traceback.print_exc()
         status = ExitStatus.INVALID_RUN

@@ -39,7 +39,7 @@ def report_check(name: str, detail: str, status: ExitStatus, detects_mutation: b
     return status
 
 
-def check_history(history: History) -> ExitStatus:
+def check_history(history: History, checks_timing: bool) -> ExitStatus:
     print_counts(history)
     statuses = set()
     for check, mutate in SAFETY_CHECKS.items():
@@ -49,7 +49,7 @@ def check_history(history: History) -> ExitStatus:
             check.__name__, f"{len(violations)} violations", status, any(check(mutate(history)))))
         for violation in violations[:MAX_EXAMPLE_COUNT]:
             print(f"    {violation}")
-    for measure, mutate in TIMING_CHECKS.items():
+    for measure, mutate in TIMING_CHECKS.items() if checks_timing else ():
         result = measure(history)
         status = ExitStatus.PASSED if result.is_within_limit() else ExitStatus.TIMING_MISSED
         detail = f"{result.value:.3g}, limit {result.limit:g}, {result.sample_count} samples"
