@@ -35,20 +35,36 @@ TEST(AdmissionTest, RejectsRobotWithWrongGatewayKey) {
   expect_rejection(fleet, RejectionReason::unauthorized, DropReason::unauthenticated);
 }
 
+void offer_unknown_version(TestPacket& packet) {
+  wire::OptionReader reader{packet.parse().options};
+  while (const auto option = reader.read_option()) {
+    const auto change = wire::decode_feature_option(*option);
+    if (change && change->feature == wire::Feature::extension) {
+      packet.bytes[change->values.data() - packet.bytes.data()] = std::byte{99};
+    }
+  }
+}
+
 TEST(AdmissionTest, RejectsUnsupportedVersion) {
   TestFleet fleet;
   fleet.filter = [](TestPacket& packet) {
-    wire::OptionReader reader{packet.parse().options};
-    while (const auto option = reader.read_option()) {
-      const auto change = wire::decode_feature_option(*option);
-      if (change && change->feature == wire::Feature::extension) {
-        packet.bytes[change->values.data() - packet.bytes.data()] = std::byte{99};
-      }
-    }
+    offer_unknown_version(packet);
     return true;
   };
   fleet.start_all(2s);
   expect_rejection(fleet, RejectionReason::unsupported_version, DropReason::unsupported_version);
+}
+
+TEST(AdmissionTest, EachGatewayOfAnotherVersionCostsOneRoundTrip) {
+  TestFleet fleet{{.robot_count = 20, .gateway_count = 12}};
+  fleet.filter = [](TestPacket& packet) {
+    if (packet.get_gateway_index() != 0) {
+      offer_unknown_version(packet);
+    }
+    return true;
+  };
+  fleet.start_all(600ms);
+  EXPECT_THAT(fleet.gateways[0].find_events<Connected>(), SizeIs(20));
 }
 
 TEST(AdmissionTest, RejectsUnknownProfile) {

@@ -8,7 +8,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::size_t kMaxCandidateCount = 4;
+/// Candidates that have hinted at a rejection do not count.
+constexpr std::ptrdiff_t kMaxCandidateCount = 4;
 /// How long a gateway may be silent, or busy, before the next one is contacted too.
 constexpr Duration kSilentCandidateDelay = 200ms;
 constexpr Duration kBusyCandidateDelay = 1s;
@@ -116,7 +117,10 @@ Result<std::optional<SessionSetup>, DropReason> GatewaySearch::handle_packet(
   if (const auto* rejection = std::get_if<Rejection>(&reply)) {
     handle_rejection(now, candidate, *rejection);
   } else if (const auto* hint = std::get_if<HandshakeAttempt::RejectionHint>(&reply)) {
-    candidate->hinted_reason = hint->reason;
+    // The hint may be forged, so this attempt continues beside the next gateway's.
+    if (!std::exchange(candidate->hinted_reason, hint->reason) && !candidate->has_reply) {
+      next_candidate_time_ = now;
+    }
   } else if (!std::exchange(candidate->has_reply, true)) {
     next_candidate_time_ = now + kBusyCandidateDelay;
   }
@@ -190,7 +194,8 @@ void GatewaySearch::add_candidate(TimePoint now) {
   }
   const bool is_hedging = goal_.cause == SearchCause::silence && next_rank_ == 0;
   next_candidate_time_ = now + (is_hedging ? kFailoverHedgeDelay : kSilentCandidateDelay);
-  if (candidates_.size() == kMaxCandidateCount) {
+  const auto has_no_hint = [](const Candidate& candidate) { return !candidate.hinted_reason; };
+  if (std::ranges::count_if(candidates_, has_no_hint) == kMaxCandidateCount) {
     return;
   }
   std::size_t& rank = goal_.invitation ? next_invitation_rank_ : next_rank_;
