@@ -81,7 +81,7 @@ class RobotDriver final : public runtime::SocketDriver {
     }
     if (is_readable) {
       // Statistics show a path without a socket as down, and the monitor's next result retries it.
-      apply_monitored_paths(now);
+      (void)apply_monitored_paths(now);
     }
     if (auto reports = binder_.check_liveness(now); reports && monitor_) {
       monitor_->set_reports(std::move(*reports));

@@ -118,7 +118,7 @@ void LeaseServer::write_command(bool is_permitted, const Delivery& delivery,
   if (is_permitted) {
     ports_.write_delivery(delivery, sender_name);
   } else {
-    ports_.reject_without_lease(kOnlyPeer, {&delivery.payload, 1});
+    (void)ports_.reject_without_lease(kOnlyPeer, {&delivery.payload, 1});
   }
 }
 

@@ -191,7 +191,7 @@ SendResult TakeoverClient::send_commands(Batch batch, const SendOptions& options
   if (lease_.is_holder() || is_preempting) {
     return commands_.send_commands(*command_link_, batch, options);
   }
-  ports_.reject_without_lease(kOnlyPeer, batch);
+  (void)ports_.reject_without_lease(kOnlyPeer, batch);
   return commands_.refuse_commands(batch, RefusalReason::not_lease_holder);
 }
 

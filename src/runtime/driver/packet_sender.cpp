@@ -16,7 +16,7 @@ std::size_t PacketSender::send_batch(io::UdpSocket& socket, endpoint::EndpointCo
     const std::span<const std::byte> packet = batch_.get_first_packet();
     if (std::exchange(retried_packet, packet.data()) != packet.data()) {
       if (error_number == EAGAIN && open_send_socket_) {
-        open_send_socket_(socket).map(
+        (void)open_send_socket_(socket).map(
             [this](io::UdpSocket opened) { send_socket_ = std::move(opened); });
       }
       continue;

@@ -49,7 +49,7 @@ void SocketTable::close_sockets(PathId path_id, std::ptrdiff_t oldest_count,
       continue;
     }
     other_drop_count_ += entry->socket.get_receive_drop_count();
-    update_polling(*entry, false);
+    (void)update_polling(*entry, false);
     entry = entries_.erase(entry);
   }
 }
@@ -74,7 +74,7 @@ void SocketTable::set_wakeups_enabled(bool is_enabled) {
   has_wakeups_ = is_enabled;
   for (Entry& entry : entries_) {
     // After a failure, the socket is still read at each timeout, and the next call tries again.
-    update_polling(entry, is_enabled);
+    (void)update_polling(entry, is_enabled);
   }
 }
 

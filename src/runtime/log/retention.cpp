@@ -28,7 +28,7 @@ void Retention::delete_expired_segments(TimePoint now, SystemTime wall_time) {
   std::erase_if(write_times_,
                 [&](const auto& entry) { return exceeds_period(now - entry.second); });
   std::map<std::size_t, std::vector<std::filesystem::path>> paths_by_worker;
-  list_log_directory(log_directory_).map([&](const auto& segments) {
+  (void)list_log_directory(log_directory_).map([&](const auto& segments) {
     for (const auto& [name, path] : segments) {
       paths_by_worker[name.worker_index].push_back(path);
     }

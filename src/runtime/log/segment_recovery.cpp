@@ -49,7 +49,7 @@ Result<std::uint64_t> read_file_identity(const io::FileDescriptor& file) {
 }
 
 void recover_segments(const std::filesystem::path& log_directory) {
-  list_log_directory(log_directory).map([](const auto& segments) {
+  (void)list_log_directory(log_directory).map([](const auto& segments) {
     for (const auto& [name, path] : segments) {
       const SegmentName& newest =
           std::prev(segments.lower_bound({name.worker_index + 1, 0}))->first;
