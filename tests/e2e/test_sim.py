@@ -69,6 +69,22 @@ def test_flags_override_the_scenario(run_mpdgram, tmp_path):
     assert (report["seed"], report["offered"], report["policy"]) == (9, 150, policy)
 
 
+def test_disabling_confirmations_lowers_feedback(run_mpdgram, tmp_path):
+    def count_feedback_packets(flags):
+        process = run_mpdgram(f"sim steady.toml {flags} --report report.json")
+        assert process.returncode == 0, process.stderr
+        return json.loads((tmp_path / "report.json").read_text())["feedback_packets"]["up"]
+
+    (tmp_path / "steady.toml").write_text("""
+        duration_s = 4
+        path = [{name = "a", delay_ms = 15}, {name = "b", delay_ms = 20}]
+    """)
+    reduced_count = count_feedback_packets("--disable hold,confirmation-probes")
+    assert reduced_count < count_feedback_packets("")
+    assert reduced_count < count_feedback_packets("--disable hold")
+    assert reduced_count == count_feedback_packets("--disable confirmation-probes --disable hold")
+
+
 def test_drift_beyond_the_supported_limit_is_a_violation(run_mpdgram, tmp_path):
     (tmp_path / "drift.toml").write_text("""
         duration_s = 5
@@ -85,6 +101,8 @@ def test_drift_beyond_the_supported_limit_is_a_violation(run_mpdgram, tmp_path):
 @pytest.mark.parametrize("arguments, expected_message", [
     ("sim absent.toml", "absent.toml"),
     ("sim fleet.toml --scheduler fastest", "lowest-rtt"),
+    ("sim fleet.toml --disable hold,encryption", "encryption"),
+    ("sim fleet.toml --disable probes", "confirmation-probes"),
     ("sim fleet.toml --robots 0", "--robots"),
     ("sim fleet.toml --seed -1", "--seed"),
     ("sim fleet.toml --report absent/report.json", "absent"),

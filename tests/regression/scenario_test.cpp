@@ -2,22 +2,20 @@
 // promise or from a link's capacity, never from a previous result.
 
 #include <gtest/gtest.h>
-#include <nlohmann/json.hpp>
 
 #include "base/duration_math.h"
-#include "lab/checker/report.h"
 #include "lab/scenario/loader.h"
-#include "lab/simulator/simulator.h"
+#include "regression/simulation_report.h"
 
 namespace mpdgram::lab {
 namespace {
 
-using Json = nlohmann::ordered_json;
 using scenario::Scenario;
 
-constexpr double kPromisedRatio = 0.99;
 /// Half of the deadline is left for the path's own delay.
 constexpr double kMaxQueueDelayMs = 80;
+/// Control and sensor data leave 0.84 of 1.2 Mbit/s, which is 54% of the video.
+constexpr double kMinThinPathVideoRatio = 0.8 * 0.54;
 
 Scenario load_named(const std::string& name, std::uint32_t robot_count, std::uint64_t seed = 101) {
   return scenario::load_scenario(MPDGRAM_SCENARIO_DIRECTORY "/" + name + ".toml",
@@ -43,26 +41,6 @@ Scenario load_steady() {
   shorten_scenario(steady, 12s);
   return steady;
 }
-
-/// The report of a simulation, which must have no violation.
-class Report {
- public:
-  explicit Report(const Scenario& scenario)
-      : json_(simulate_scenario(scenario, {.thread_count = 1}).value()) {
-    EXPECT_EQ(count_violations(json_), 0) << format_summary(json_);
-  }
-
-  [[nodiscard]] const Json& get_value(const std::string& pointer) const {
-    return json_.at(Json::json_pointer{pointer});
-  }
-  [[nodiscard]] double get_number(const std::string& pointer) const { return get_value(pointer); }
-  [[nodiscard]] double get_on_time_ratio(const std::string& traffic = {}) const {
-    return get_number((traffic.empty() ? "" : "/traffic/" + traffic) + "/on_time_ratio");
-  }
-
- private:
-  Json json_;
-};
 
 struct Target {
   const char* scenario_name;
@@ -155,8 +133,7 @@ TEST(OverloadTest, ThinOrPolicedPathCarriesWhatFits) {
     SCOPED_TRACE(name);
     const Report report{load_stress(name)};
     expect_orderly_overload(report);
-    // Control and sensor data leave 0.84 of 1.2 Mbit/s, which is 54% of the video.
-    EXPECT_GE(report.get_on_time_ratio("video"), 0.8 * 0.54);
+    EXPECT_GE(report.get_on_time_ratio("video"), kMinThinPathVideoRatio);
   }
 }
 
@@ -228,6 +205,19 @@ TEST(ProfileTest, OverheadStaysWithinLimit) {
     const Report report = simulate_profile(profile);
     EXPECT_LE(report.get_number("/wire_overhead_ratio"), limit) << to_string(profile);
     EXPECT_GE(report.get_on_time_ratio(), kPromisedRatio) << to_string(profile);
+  }
+}
+
+TEST(ProfileTest, PolicedPathCarriesWhatFitsWithSparseFeedback) {
+  const Report report = simulate_profile(Profile::economy, load_stress("policer"));
+  expect_orderly_overload(report);
+  EXPECT_GE(report.get_on_time_ratio("video"), kMinThinPathVideoRatio);
+}
+
+TEST(ProfileTest, DelayStepKeepsThePromiseWithSparseFeedback) {
+  const Report report = simulate_profile(Profile::economy, load_stress("delay-step"));
+  for (const char* traffic : {"control", "sensor", "video"}) {
+    EXPECT_GE(report.get_on_time_ratio(traffic), kPromisedRatio) << traffic;
   }
 }
 

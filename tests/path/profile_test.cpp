@@ -1,0 +1,54 @@
+#include "core/path/profile.h"
+
+#include <cmath>
+
+#include <gtest/gtest.h>
+
+namespace mpdgram::transfer {
+namespace {
+
+TEST(ProfileParametersTest, OnlyResilientHoldsAndSplits) {
+  for (const Profile profile : {Profile::resilient, Profile::low_latency, Profile::economy}) {
+    const auto parameters = get_profile_parameters({.profile = profile}, true);
+    EXPECT_EQ(parameters.max_hold_time > 0s, profile == Profile::resilient) << to_string(profile);
+    EXPECT_EQ(parameters.should_split, profile == Profile::resilient) << to_string(profile);
+  }
+}
+
+TEST(ProfileParametersTest, FeedbackDecreasesFromLowLatencyToEconomy) {
+  const auto low_latency = get_profile_parameters({.profile = Profile::low_latency}, true);
+  const auto resilient = get_profile_parameters({}, true);
+  const auto economy = get_profile_parameters({.profile = Profile::economy}, true);
+  EXPECT_LT(low_latency.confirmation_interval, resilient.confirmation_interval);
+  EXPECT_LT(resilient.confirmation_interval, economy.confirmation_interval);
+  EXPECT_LT(resilient.datagrams_per_idle_probe, economy.datagrams_per_idle_probe);
+}
+
+TEST(ProfileParametersTest, TrafficThatCannotWaitGetsMoreFeedbackInsteadOfHold) {
+  for (const auto& parameters :
+       {get_profile_parameters({.weight = 2}, true), get_profile_parameters({}, false)}) {
+    EXPECT_EQ(parameters.max_hold_time, 0s);
+    EXPECT_LT(parameters.confirmation_interval,
+              get_profile_parameters({}, true).confirmation_interval);
+    EXPECT_TRUE(parameters.should_split);
+  }
+}
+
+TEST(ProfileParametersTest, NoSplitWithoutReorderBuffer) {
+  EXPECT_FALSE(get_profile_parameters({.reorder = ReorderKind::none}, true).should_split);
+}
+
+TEST(ProfileParametersTest, ReferencePoliciesGetPromptAcknowledgementsWithoutHoldOrProbes) {
+  for (const TransportPolicy& policy : {TransportPolicy{.scheduler = SchedulerKind::lowest_rtt},
+                                        TransportPolicy{.scheduler = SchedulerKind::round_robin},
+                                        TransportPolicy{.congestion = CongestionKind::ccid2}}) {
+    const auto parameters = get_profile_parameters(policy, true);
+    EXPECT_LT(parameters.max_acknowledgement_delay,
+              get_profile_parameters({}, true).max_acknowledgement_delay);
+    EXPECT_EQ(parameters.max_hold_time, 0s);
+    EXPECT_TRUE(std::isinf(parameters.min_probing_rate));
+  }
+}
+
+}  // namespace
+}  // namespace mpdgram::transfer

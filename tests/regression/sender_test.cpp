@@ -1,0 +1,190 @@
+// What the sender does on radio links and busy hosts with default settings, in virtual time. A
+// threshold follows from a requirement or from a link's capacity, never from a previous result.
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "base/duration_math.h"
+#include "lab/scenario/loader.h"
+#include "regression/simulation_report.h"
+
+namespace mpdgram::lab {
+namespace {
+
+constexpr std::string_view kSmallFleet = R"(
+  duration_s = 12
+  robots = 4)";
+/// 1.9 Mbit/s.
+constexpr std::string_view kVideoTraffic = R"(
+  traffic = [{name = "control", priority = "high", rate_pps = 25, size_bytes = 300},
+             {name = "video", priority = "low", rate_pps = 180, burst = 6}])";
+constexpr std::string_view kOnePath = R"(
+  path = [{name = "a", delay_ms = 18, jitter_ms = 3, rate_mbps = 10}])";
+constexpr std::string_view kTwoPaths = R"(
+  path = [{name = "a", delay_ms = 12, jitter_ms = 3, rate_mbps = 10},
+          {name = "b", delay_ms = 28, jitter_ms = 3, rate_mbps = 10}])";
+
+/// Simulates the scenario whose TOML text is the concatenation of `parts`.
+Report simulate_parts(std::initializer_list<std::string_view> parts) {
+  std::string text = "seed = 211\nclock_offset_ms = 5000\nclock_drift_ppm = 40";
+  for (const std::string_view part : parts) {
+    text.append("\n").append(part);
+  }
+  return Report{scenario::parse_scenario(text, "sender.toml").value()};
+}
+
+/// Returns events with `keys` that last `duration_s`, every 2 s from 3 to 9 s.
+std::string repeat_event(std::string_view keys, double duration_s) {
+  std::string text;
+  for (const double start_s : {3, 5, 7, 9}) {
+    text += fmt::format("[[event]]\nat_s = {}\nuntil_s = {}\n{}\n", start_s, start_s + duration_s,
+                        keys);
+  }
+  return text;
+}
+
+constexpr std::string_view kLinkStall = "path = 'a'\nrate_mbps = 0";
+constexpr std::string_view kGatewayStall = "gateway = 0\naction = 'pause'";
+constexpr std::string_view kRobotStall = "robots = [0, 4]\naction = 'pause'";
+
+void expect_no_refusal(const Report& report) {
+  EXPECT_EQ(report.get_number("/refused"), 0) << report.get_value("/refusals");
+  EXPECT_GE(report.get_on_time_ratio(), kPromisedRatio);
+}
+
+/// Expects the delivery of all datagrams that were offered from `start` to `end`.
+void expect_full_rate(const Report& report, Duration start, Duration end) {
+  for (Duration time = start; time < end; time += 100ms) {
+    const auto& interval = report.get_value("/timeline").at(time / 100ms);
+    EXPECT_GT(interval.at("offered"), 0);
+    EXPECT_EQ(interval.at("delivered"), interval.at("offered")) << interval;
+  }
+}
+
+TEST(LevelDelayTest, HandoverToSlowerCellCausesNoRefusal) {
+  for (const char* profile : {"profile = 'resilient'", "profile = 'economy'"}) {
+    SCOPED_TRACE(profile);
+    expect_no_refusal(simulate_parts({profile, kSmallFleet, kVideoTraffic, kOnePath, R"(
+      event = [{at_s = 4, until_s = 4.04, path = "a", rate_mbps = 0},
+               {at_s = 4, path = "a", direction = "up", delay_ms = 53}])"}));
+  }
+}
+
+TEST(LevelDelayTest, GrantCycleAndHarqCauseNoRefusal) {
+  expect_no_refusal(simulate_parts({kSmallFleet, kVideoTraffic, R"(
+    [[path]]
+    name = "a"
+    delay_ms = 14
+    rate_mbps = 10
+    grant_interval_ms = [10, 25]
+    harq_percent = 8)"}));
+}
+
+TEST(LevelDelayTest, PromotionOfIdleModemCausesNoRefusal) {
+  expect_no_refusal(simulate_parts({kSmallFleet, R"(
+    traffic = [{rate_pps = 180, burst = 6, start_s = 7}]
+    [[path]]
+    name = "a"
+    delay_ms = 14
+    rate_mbps = 10
+    idle_timeout_s = 0.2
+    promotion_ms = 50)"}));
+}
+
+TEST(LevelDelayTest, UploadOnOneOfTwoPathsCausesNoRefusal) {
+  expect_no_refusal(simulate_parts({kSmallFleet, kVideoTraffic, R"(
+    bottleneck = [{name = "modem", rate_mbps = 12, queue_ms = 400, robots_per_instance = 1}]
+    path = [{name = "a", delay_ms = 16, via = ["modem"]},
+            {name = "b", delay_ms = 28, rate_mbps = 10}]
+    event = [{at_s = 4, bottleneck = "modem", bulk_flows = 1}])"}));
+}
+
+TEST(LevelDelayTest, UploadThatFillsShortQueueCausesNoRefusal) {
+  const Report report = simulate_parts({kSmallFleet, kVideoTraffic, R"(
+    bottleneck = [{name = "modem", rate_mbps = 12, queue_ms = 55, robots_per_instance = 1}]
+    path = [{name = "a", delay_ms = 16, via = ["modem"]}]
+    event = [{at_s = 4, bottleneck = "modem", bulk_flows = 1}])"});
+  EXPECT_EQ(report.get_number("/refused"), 0);
+  // The upload overflows the queue, and no other path avoids those drops.
+  EXPECT_GE(report.get_on_time_ratio() + report.get_number("/bottlenecks/modem/drop_ratio"),
+            kPromisedRatio);
+}
+
+TEST(StallTest, RepeatedShortStallsCauseNoRefusal) {
+  for (const std::string_view stall : {kLinkStall, kGatewayStall, kRobotStall}) {
+    SCOPED_TRACE(stall);
+    expect_no_refusal(
+        simulate_parts({kSmallFleet, kVideoTraffic, kOnePath, repeat_event(stall, 0.07)}));
+  }
+}
+
+TEST(StallTest, FullRateReturnsWithin100Milliseconds) {
+  for (const std::string_view stall : {kLinkStall, kGatewayStall, kRobotStall}) {
+    SCOPED_TRACE(stall);
+    const Report report =
+        simulate_parts({kSmallFleet, kVideoTraffic, kOnePath, repeat_event(stall, 0.3)});
+    for (const Duration start : {3s, 5s, 7s, 9s}) {
+      expect_full_rate(report, start + 300ms + 100ms, start + 1900ms);
+    }
+  }
+}
+
+TEST(StallTest, StallingPathIsAvoided) {
+  // A sender that stayed on the faster path would miss about 9%.
+  expect_no_refusal(
+      simulate_parts({kSmallFleet, kVideoTraffic, kTwoPaths, repeat_event(kLinkStall, 0.35)}));
+}
+
+TEST(IdlePathTest, BriefLossAtStartOfVideoCausesNoLaterRefusal) {
+  const Report report = simulate_parts({kSmallFleet, kOnePath, R"(
+    traffic = [{rate_pps = 1, size_bytes = 100},
+               {priority = "low", rate_pps = 180, burst = 6, start_s = 7}]
+    event = [{at_s = 6.9, until_s = 7.2, path = "a", loss_percent = 40}])"});
+  expect_full_rate(report, 7300ms, 12s);
+}
+
+void expect_steady_feedback_within_limits(int burst) {
+  for (const std::string_view paths : {kOnePath, kTwoPaths}) {
+    SCOPED_TRACE(paths);
+    const Report report = simulate_parts(
+        {kSmallFleet, paths, fmt::format("[[traffic]]\nrate_pps = 210\nburst = {}", burst)});
+    expect_no_refusal(report);
+    EXPECT_LE(report.get_number("/feedback_packets/down") / report.get_number("/offered"), 0.25);
+    EXPECT_LE(report.get_number("/wire_overhead_ratio"), 0.145);
+  }
+}
+
+TEST(FeedbackCostTest, VideoFramesStayWithinLimits) { expect_steady_feedback_within_limits(7); }
+
+/// Expects that each datagram adds at most one feedback packet to those of an idle connection.
+void expect_proportional_feedback(int rate_pps) {
+  const auto count_feedback_packets = [](const Report& report) {
+    return report.get_number("/feedback_packets/up") + report.get_number("/feedback_packets/down");
+  };
+  const Report idle = simulate_parts({kSmallFleet, kTwoPaths, "traffic = [{rate_pps = 0}]"});
+  const Report report =
+      simulate_parts({kSmallFleet, kTwoPaths,
+                      fmt::format("[[traffic]]\nrate_pps = {}\nsize_bytes = 150", rate_pps)});
+  expect_no_refusal(report);
+  EXPECT_LE(count_feedback_packets(report) - count_feedback_packets(idle),
+            report.get_number("/offered"));
+}
+
+TEST(FeedbackCostTest, LightTelemetryNeedsNoProbes) { expect_proportional_feedback(10); }
+
+TEST(KeyframeTest, KeyframeThatFitsItsDeadlineIsNeverRefused) {
+  for (const std::string_view paths : {kOnePath, kTwoPaths}) {
+    SCOPED_TRACE(paths);
+    // One path transmits a keyframe in 73 ms.
+    expect_no_refusal(simulate_parts({kSmallFleet, paths, R"(
+      [[traffic]]
+      priority = "low"
+      rate_pps = 120
+      burst = 4
+      keyframe_interval_s = 1.5
+      keyframe_burst = 70)"}));
+  }
+}
+
+}  // namespace
+}  // namespace mpdgram::lab

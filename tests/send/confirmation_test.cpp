@@ -1,0 +1,212 @@
+#include <gmock/gmock.h>
+
+#include "core/send/confirmation_planner.h"
+#include "core/send/path_gate.h"
+#include "transfer/transfer_pair.h"
+
+namespace mpdgram::transfer {
+namespace {
+
+/// Two paths with round-trip times of 30 and 70 ms, on which no feedback arrives.
+class TwoPathTest : public testing::Test {
+ protected:
+  TwoPathTest() {
+    for (const Duration rtt : {30ms, 70ms}) {
+      const auto slot = static_cast<PathSlot>(paths.size());
+      paths.push_back(std::make_unique<Path>(slot, history, PathProperties{}, context, rtt));
+      candidates.push_back({.slot = slot, .smoothed_rtt = rtt, .predicted_delay = rtt});
+    }
+  }
+
+  TimePoint now{1h};
+  EndpointContext endpoint;
+  ConnectionContext context{{}, endpoint};
+  subflow::ReceiveHistory history{1000};
+  Paths paths;
+  scheduler::Candidates candidates;
+};
+
+class ConfirmationPlannerTest : public TwoPathTest {
+ protected:
+  /// Plans a probe, advances `now` to its time, and returns its path.
+  const Path* send_probe() {
+    planner.plan_probe(now, candidates, timing);
+    now = planner.get_probe_time();
+    EXPECT_EQ(planner.poll_probe(now - 1ns), nullptr);
+    return planner.poll_probe(now);
+  }
+
+  ConfirmationPlanner planner{paths};
+  ConfirmationPlanner::Timing timing{.interval = 40ms};
+};
+
+TEST_F(ConfirmationPlannerTest, SendsOneProbePerInterval) {
+  candidates.pop_back();
+  const TimePoint start = now;
+  for (int index = 0; index < 10; ++index) {
+    EXPECT_EQ(send_probe(), paths[0].get());
+    EXPECT_EQ(now, start + index * timing.interval);
+    EXPECT_EQ(planner.get_probe_time(), kNever);
+  }
+}
+
+TEST_F(ConfirmationPlannerTest, SlowerPathGetsFewerProbes) {
+  int slow_path_count = 0;
+  for (int index = 0; index < 100; ++index) {
+    slow_path_count += send_probe() == paths[1].get() ? 1 : 0;
+  }
+  EXPECT_LT(slow_path_count, 50);
+  EXPECT_GE(slow_path_count, 30);  // The share in inverse proportion to the round-trip times.
+}
+
+TEST_F(ConfirmationPlannerTest, AnswerArrivesJustBeforeFrameThatCannotWait) {
+  candidates.pop_back();
+  for (int index = 20; index >= 0; --index) {
+    planner.handle_offer(now - index * 40ms, 5);
+  }
+  const TimePoint frame_time = now + 40ms;
+  send_probe();
+  const TimePoint latest_answer_time = now + 30ms + paths[0]->get_liveness().get_rtt_margin();
+  EXPECT_LT(latest_answer_time, frame_time);
+  EXPECT_GT(latest_answer_time, frame_time - 5ms);
+}
+
+TEST_F(ConfirmationPlannerTest, WaitCoversOnlyConfirmationThatIsNearAndNotOverdue) {
+  EXPECT_EQ(planner.find_wait_end(now, now + 1s), std::nullopt);
+  send_probe();
+  EXPECT_EQ(planner.find_wait_end(now, now + 29ms), std::nullopt);
+  const TimePoint wait_end = planner.find_wait_end(now, now + 30ms).value();
+  EXPECT_GT(wait_end, now + 30ms);
+  EXPECT_EQ(planner.find_wait_end(wait_end, now + 1s), std::nullopt);
+}
+
+TEST_F(ConfirmationPlannerTest, FeedbackThatDoesNotAcknowledgeProbeIsNoConfirmation) {
+  send_probe();
+  EXPECT_FALSE(planner.handle_feedback(now + 30ms, *paths[0]));
+}
+
+TEST_F(ConfirmationPlannerTest, ClosedPathIsNeitherProbedNorAwaited) {
+  planner.plan_probe(now, candidates, timing);
+  paths.erase(paths.begin());
+  EXPECT_EQ(planner.poll_probe(now), nullptr);
+  EXPECT_EQ(planner.get_probe_time(), kNever);
+  EXPECT_EQ(planner.find_wait_end(now, now + 1s), std::nullopt);
+}
+
+TEST_F(ConfirmationPlannerTest, PacketsOfBurstRequestOneAcknowledgement) {
+  const Duration delay = planner.plan_acknowledgement(now, *paths[0], timing, 100ms);
+  EXPECT_GT(delay, 0ms);
+  EXPECT_EQ(planner.plan_acknowledgement(now, *paths[0], timing, 100ms), delay);
+  EXPECT_EQ(planner.plan_acknowledgement(now + delay, *paths[0], timing, 100ms), timing.interval);
+  EXPECT_EQ(planner.plan_acknowledgement(now + delay, *paths[0], timing, 10ms), 10ms);
+}
+
+class PathGateTest : public TwoPathTest {
+ protected:
+  /// Offers 200 datagrams per second for 2 s, with `priorities` in rotation. Returns the longest
+  /// hold of the first priority.
+  Duration measure_max_hold(const std::vector<Priority>& priorities = {Priority::low}) {
+    Duration max_hold{};
+    probe_count = 0;
+    for (std::size_t index = 0; index < 400; ++index, now += 5ms) {
+      demand.priority = priorities[index % priorities.size()];
+      gate.handle_offer(now, 1, demand.priority, max_rate, is_network_limited);
+      gate.handle_admission(now, candidates, demand);
+      max_hold = std::max(max_hold, gate.get_hold_end(priorities.front()) - now);
+      if (gate.needs_probe_plan(now)) {
+        gate.plan_probe(now, candidates);
+      }
+      while (gate.poll_probe(now) != nullptr) {
+        ++probe_count;
+      }
+    }
+    return max_hold;
+  }
+
+  PathGate gate{context, paths};
+  scheduler::Demand demand{.remaining_lifetime = kDefaultLifetime};
+  double max_rate = std::numeric_limits<double>::infinity();
+  bool is_network_limited = false;
+  int probe_count = 0;
+};
+
+TEST_F(PathGateTest, HoldLeavesTimeForSlowerPath) {
+  const Duration max_hold = measure_max_hold();
+  EXPECT_GT(max_hold, 0ms);
+  EXPECT_LT(max_hold + candidates.back().predicted_delay, kDefaultLifetime);
+}
+
+TEST_F(PathGateTest, HighPriorityIsNeverHeld) {
+  EXPECT_EQ(measure_max_hold({Priority::high}), 0ms);
+  EXPECT_GT(measure_max_hold({Priority::low, Priority::high}), 0ms);
+  EXPECT_EQ(measure_max_hold({Priority::high, Priority::low}), 0ms);
+}
+
+TEST_F(PathGateTest, WeightAboveOneIsProbedButNeverHeld) {
+  ASSERT_GT(measure_max_hold(), 0ms);
+  context.config.policy.weight = 2;
+  EXPECT_EQ(measure_max_hold(), 0ms);
+  EXPECT_GT(probe_count, 0);
+}
+
+TEST_F(PathGateTest, BatchWithoutSlackIsNotHeld) {
+  demand.remaining_lifetime = candidates.front().predicted_delay + 5ms;
+  EXPECT_EQ(measure_max_hold(), 0ms);
+}
+
+TEST_F(PathGateTest, SinglePathIsNeitherHeldNorProbed) {
+  paths.back()->properties.priority = 0;
+  candidates.pop_back();
+  EXPECT_EQ(measure_max_hold(), 0ms);
+  EXPECT_EQ(probe_count, 0);
+}
+
+TEST_F(PathGateTest, NetworkLimitStopsHoldsAndProbes) {
+  is_network_limited = true;
+  EXPECT_EQ(measure_max_hold(), 0ms);
+  EXPECT_EQ(probe_count, 0);
+}
+
+TEST_F(PathGateTest, PeerLimitStopsHoldsAndProbes) {
+  max_rate = 200;
+  EXPECT_EQ(measure_max_hold(), 0ms);
+  EXPECT_EQ(probe_count, 0);
+}
+
+TEST_F(PathGateTest, ProbingEndsWithTraffic) {
+  measure_max_hold();
+  EXPECT_TRUE(gate.is_active(now));
+  EXPECT_FALSE(gate.is_active(now + 1s));
+  EXPECT_FALSE(gate.needs_probe_plan(now + 1s));
+}
+
+/// Sends a frame and a datagram of `priority` every 33 ms. Returns how many of those datagrams were
+/// not transmitted during their send call.
+int count_held_datagrams(Priority priority, std::uint8_t weight) {
+  constexpr std::size_t kSize = 100;
+  TransferPair pair{{.policy = {.weight = weight}}};
+  pair.offer_load(pair.robot, 2s, {.interval = 33ms, .batch_size = 5, .priority = Priority::low});
+  bool is_transmitted = false;
+  pair.filter = [&](const Host&, const OutgoingPacket& packet) {
+    is_transmitted = is_transmitted || packet.payload.size() == kSize;
+    return true;
+  };
+  int held_count = 0;
+  for (int index = 0; index < 60; ++index, pair.advance_time(33ms)) {
+    pair.send_batch(pair.robot, {.batch_size = 5, .priority = Priority::low});
+    is_transmitted = false;
+    EXPECT_EQ(pair.send_batch(pair.robot, {.payload_size = kSize, .priority = priority}),
+              std::nullopt);
+    held_count += is_transmitted ? 0 : 1;
+  }
+  return held_count;
+}
+
+TEST(HoldTest, HighPriorityAndDrivenRobotsAreTransmittedDuringSendCall) {
+  EXPECT_GT(count_held_datagrams(Priority::normal, 1), 0);
+  EXPECT_EQ(count_held_datagrams(Priority::high, 1), 0);
+  EXPECT_EQ(count_held_datagrams(Priority::normal, 2), 0);
+}
+
+}  // namespace
+}  // namespace mpdgram::transfer
