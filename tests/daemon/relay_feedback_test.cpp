@@ -15,6 +15,16 @@ TEST_F(OperatorRelayTest, ForwardsWhatArrivesOfEachFrameAsOneBatch) {
   EXPECT_THAT(operator_side.batch_sizes, ElementsAre(3, 2, 2, 1));
 }
 
+TEST_F(OperatorRelayTest, NextRequestEndsBatchOfCommandsWhoseEndWasNeverSent) {
+  grant_lease_to_alice();
+  const EncodedMessage bytes = encode_control_message(Command{kSession});
+  Delivery delivery = make_delivery(kAlice, kControlChannel, bytes);
+  delivery.ends_batch = false;
+  operator_relay.handle_operator_delivery(delivery);
+  receive_message(kAlice, make_acquisition());
+  EXPECT_EQ(robot_side.sent.at(0).decode_message<Command>().session, kSession);
+}
+
 TEST_F(OperatorRelayTest, DropsLowestPriorityOnFullLinkAndTellsRobot) {
   grant_lease_to_alice();
   clear_records();

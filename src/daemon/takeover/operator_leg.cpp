@@ -8,6 +8,7 @@ void OperatorLeg::handle_control_message(const Delivery& delivery, const Control
   if (std::holds_alternative<Command>(message)) {
     assembler_.add_datagram(delivery, {delivery.payload.begin(), delivery.payload.end()});
   } else if (const auto* request = std::get_if<LeaseRequest>(&message)) {
+    assembler_.flush_batch(delivery.peer);
     handle_request(delivery, *request);
   }
 }
