@@ -1,5 +1,6 @@
 #include "runtime/io/udp_socket.h"
 
+#include <algorithm>
 #include <thread>
 
 #include <gtest/gtest.h>
