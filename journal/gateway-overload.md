@@ -43,6 +43,8 @@ What failed, and the wrong guesses:
 - One burst of the gateway's own synchronized probes reset the capacity estimate by a third, once per second.
 - Releasing the limits as soon as nobody was throttled cycled with a busy loop on the gateway's core: 94.8% on
   time. A limit that only thins the feedback now stays while the load is over 65%: 100% in two runs.
+- Releasing them in the lull after an overload, before the remaining robots had learned their higher limits, let all
+  probes resume at once, and caused a second overload. Limits now last 1 s beyond the last throttling.
 - Starting limits at a projected queue of 50 ms instead of 25 lost 900 datagrams at the onset of a 5%
   overload, against 6.
 - Sparing high priority when discarding raised the control traffic of a whole run at twice the capacity, onset

@@ -16,6 +16,8 @@ constexpr double kThrottledRatio = 0.5;
 constexpr double kMaxShareGrowth = 1.25;
 constexpr double kReleaseRatio = 4;
 constexpr double kIdleShare = 50;
+/// The load is briefly low when an overload ends, until the remaining peers use their new limits.
+constexpr Duration kReleaseDelay = std::chrono::seconds{1};
 /// Below this share of the capacity with thinned feedback, the worker can afford all feedback.
 constexpr double kThinningLoad = 0.65;
 /// Packets per second that a peer may send beyond its limit: feedback and high priority.
@@ -54,7 +56,7 @@ void LoadController::handle_timeout(TimePoint now) {
   const bool has_long_queue =
       sample->queue_delay * sample->demand_ratio >= LoadMonitor::kMaxQueueDelay / 2;
   if (is_limiting() || (sample->is_saturated && has_long_queue)) {
-    update_shares(*sample, rate);
+    update_shares(now, *sample, rate);
     apply_limits();
   }
   update_placement(now, *sample);
@@ -74,7 +76,7 @@ double LoadController::measure_rates(const LoadSample& sample) {
   return total_rate;
 }
 
-void LoadController::update_shares(const LoadSample& sample, double rate) {
+void LoadController::update_shares(TimePoint now, const LoadSample& sample, double rate) {
   // The smoothed rates lag a sudden overload, and omit the packets that wait or were discarded.
   const double demand_scale = smoothed_rate_ > 0 ? sample.demand_ratio * rate / smoothed_rate_ : 1;
   demands_.clear();
@@ -91,12 +93,16 @@ void LoadController::update_shares(const LoadSample& sample, double rate) {
       ++throttled_count_;
     }
   });
+  if (throttled_count_ > 0) {
+    release_time_ = now + kReleaseDelay;
+  }
   Shares target = divide_budget(budget_.get_rate(), demands_);
   // A limit that refuses nothing still thins the feedback. That may be what makes the load fit, and
   // the probes of idle peers can sustain an overload by themselves.
   const bool is_near_capacity =
       sample.utilization > 0 && smoothed_rate_ > kThinningLoad * budget_.get_capacity();
-  if ((sample.demand_ratio > 1 || is_near_capacity) && target.ordinary == kUnlimitedShare) {
+  if ((sample.demand_ratio > 1 || is_near_capacity || now < release_time_) &&
+      target.ordinary == kUnlimitedShare) {
     target.ordinary = std::max(kReleaseRatio * max_rate, kIdleShare);
   }
   shares_ = {approach_share(shares_.driven, target.driven, max_rate, sample.length),

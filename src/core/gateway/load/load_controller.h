@@ -48,7 +48,7 @@ class LoadController {
   /// Updates the smoothed rates, and returns the total rate during `sample`.
   double measure_rates(const LoadSample& sample);
   /// `rate` is the result of measure_rates.
-  void update_shares(const LoadSample& sample, double rate);
+  void update_shares(TimePoint now, const LoadSample& sample, double rate);
   void apply_limits();
   void update_placement(TimePoint now, const LoadSample& sample);
 
@@ -61,6 +61,7 @@ class LoadController {
   Shares shares_;
   std::vector<Demand> demands_;
   std::size_t throttled_count_ = 0;
+  TimePoint release_time_ = TimePoint::min();  ///< The limits do not end before this.
   double smoothed_rate_ = 0;
   double utilization_ = 0;
 
