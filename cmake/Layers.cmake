@@ -31,6 +31,7 @@ set(MPDGRAM_LIBRARY_LAYERS
 set(MPDGRAM_PROGRAM_LAYERS
   src/runtime/reconcile
   src/runtime/timeline
+  src/runtime/toml
   src/daemon/common
   src/daemon/config
   src/daemon/channels

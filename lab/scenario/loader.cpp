@@ -9,6 +9,7 @@
 #include "lab/scenario/event_loader.h"
 #include "lab/scenario/load_context.h"
 #include "runtime/io/text_file.h"
+#include "runtime/toml/parser.h"
 
 namespace mpdgram::scenario {
 namespace {
@@ -241,14 +242,12 @@ Result<Scenario> parse_scenario(std::string_view text, const std::filesystem::pa
     return make_error("--robots: expected an integer from 1 to {}, found {}", kMaxRobotCount,
                       *count);
   }
-  if (const auto depth = check_toml_key_depth(text, path); !depth) {
-    return tl::unexpected{depth.error()};
+  const auto root = parse_toml(text, path);
+  if (!root) {
+    return tl::unexpected{root.error()};
   }
   try {
-    const toml::table root = toml::parse(text, path.string());
-    return read_scenario(TableReader{root}, path, overrides);
-  } catch (const toml::parse_error& error) {
-    return make_error("{}:{}: {}", path.string(), error.source().begin.line, error.description());
+    return read_scenario(TableReader{*root}, path, overrides);
   } catch (const InvalidScenario& error) {
     return make_error("{}:{}", path.string(), error.what());
   }

@@ -53,16 +53,5 @@ TEST_F(TextFileTest, ContentLinesKeepTheirLineNumbers) {
               testing::ElementsAre(testing::FieldsAre(3, "a b"), testing::FieldsAre(5, "last")));
 }
 
-TEST_F(TextFileTest, KeyDepthCheckRejectsDeepKeyButNotManyOrdinaryLines) {
-  std::string text;
-  for (int line = 0; line < 5000; ++line) {
-    text += "listen = '127.0.0.1:1'\n";
-  }
-  EXPECT_TRUE(check_toml_key_depth(text, "a.toml"));
-  const auto result = check_toml_key_depth(text + std::string(5000, '.'), "a.toml");
-  ASSERT_FALSE(result);
-  EXPECT_THAT(result.error().message, testing::StartsWith("a.toml:5001:"));
-}
-
 }  // namespace
 }  // namespace mpdgram

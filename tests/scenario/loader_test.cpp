@@ -4,6 +4,7 @@
 
 #include "runtime/io/output_file.h"
 #include "runtime/io/temporary_directory.h"
+#include "runtime/toml/parser.h"
 
 namespace mpdgram::scenario {
 namespace {
@@ -18,6 +19,17 @@ Result<Scenario> parse_with_prefix(const std::string& text, const Overrides& ove
 
 std::string get_error(const Result<Scenario>& result) {
   return result ? "no error" : result.error().message;
+}
+
+TEST(TomlParserTest, RejectsDeepKeyButNotManyOrdinaryLines) {
+  std::string text;
+  for (int line = 0; line < 5000; ++line) {
+    text += "[[channel]]\nlisten = '127.0.0.1:1'\n";
+  }
+  EXPECT_TRUE(parse_toml(text, "a.toml"));
+  const auto result = parse_toml(text + std::string(5000, '.'), "a.toml");
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.error().message, testing::StartsWith("a.toml:10001:"));
 }
 
 TEST(LoaderTest, AppliesDefaults) {

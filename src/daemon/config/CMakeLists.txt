@@ -1,1 +1,1 @@
-mpdgram_add_module(daemon_config DEPENDS mpdgram_daemon_common tomlplusplus::tomlplusplus)
+mpdgram_add_module(daemon_config DEPENDS mpdgram_daemon_common mpdgram_toml)

@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "base/quote.h"
 #include "runtime/io/text_file.h"
+#include "runtime/toml/parser.h"
 
 namespace mpdgram::daemon {
 namespace {
@@ -62,17 +63,9 @@ std::vector<Setting> convert_table(const toml::table& table, const std::filesyst
 }
 
 Result<std::vector<Setting>> load_settings(const std::filesystem::path& path) {
-  const auto text = read_text_file(path, kMaxConfigFileSize);
-  const auto checked =
-      text.and_then([&](const auto& value) { return check_toml_key_depth(value, path); });
-  if (!checked) {
-    return tl::unexpected{checked.error()};
-  }
-  try {
-    return convert_table(toml::parse(*text), path, 1);
-  } catch (const toml::parse_error& error) {
-    return make_error("{}:{}: {}", path.string(), error.source().begin.line, error.description());
-  }
+  return read_text_file(path, kMaxConfigFileSize)
+      .and_then([&](const std::string& text) { return parse_toml(text, path); })
+      .map([&](const toml::table& root) { return convert_table(root, path, 1); });
 }
 
 Result<std::vector<Setting>> split_fields(const Setting& setting) {

@@ -59,25 +59,6 @@ Result<std::string> read_optional_text_file(const std::filesystem::path& path,
   return read_normalized_text(path, max_size);
 }
 
-Result<void> check_toml_key_depth(std::string_view text, const std::filesystem::path& path) {
-  constexpr std::size_t kOrdinaryDotsPerLine = 16;
-  constexpr std::size_t kMaxExcessDotCount = 2000;
-  std::size_t line_number = 1;
-  std::size_t line_dot_count = 0;
-  std::size_t excess_dot_count = 0;
-  for (const char character : text) {
-    if (character == '\n') {
-      ++line_number;
-      line_dot_count = 0;
-    } else if (character == '.' && ++line_dot_count > kOrdinaryDotsPerLine &&
-               ++excess_dot_count > kMaxExcessDotCount) {
-      return make_error("{}:{}: too many dots; shorten the key or split the line", path.string(),
-                        line_number);
-    }
-  }
-  return {};
-}
-
 std::vector<TextLine> split_content_lines(std::string_view text) {
   std::vector<TextLine> lines;
   for (std::size_t number = 1; !text.empty(); ++number) {

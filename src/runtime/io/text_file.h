@@ -20,11 +20,6 @@ namespace mpdgram {
 [[nodiscard]] Result<std::string> read_optional_text_file(const std::filesystem::path& path,
                                                           std::size_t max_size);
 
-/// Fails if `text`, the content of `path`, may have a dotted key that overflows the stack of
-/// toml++, which recurses once per part and limits only the nesting of values.
-[[nodiscard]] Result<void> check_toml_key_depth(std::string_view text,
-                                                const std::filesystem::path& path);
-
 struct TextLine {
   std::size_t number = 0;  ///< From 1.
   std::string_view text;   ///< Without surrounding white space.
