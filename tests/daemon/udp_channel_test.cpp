@@ -3,6 +3,7 @@
 #include <map>
 #include <thread>
 
+#include "daemon/channels/delivery_batch.h"
 #include "daemon/channels/forward_host.h"
 #include "daemon/channels/udp_port.h"
 #include "daemon/support.h"
@@ -174,6 +175,18 @@ TEST_F(UdpChannelTest, StopsDuringStallAndReportsGapAfterwards) {
   EXPECT_EQ(list_dispositions().back(), Disposition::delivered);
 }
 
+TEST_F(UdpChannelTest, StopsForApplicationWithLargeBufferThatHasNeverRead) {
+  application = open_application({.receive_buffer_size = 4 << 20});
+  config.forward = application.get_local_address();
+  lifetime = kDefaultLifetime;
+  ASSERT_EQ(get_error(add_udp_port(ports, {&config, 1})), "");
+  write_channel("unread");
+  ports.flush();
+  std::this_thread::sleep_for(100ms);
+  write_channel("stale");
+  EXPECT_THAT(list_dispositions(), ElementsAre(Disposition::delivered, Disposition::dropped));
+}
+
 TEST_F(UdpChannelTest, UnreadNoticesAreNoStall) {
   config.has_header = true;
   lifetime = kDefaultLifetime;
@@ -281,6 +294,14 @@ TEST_F(UdpChannelTest, ReportsImmediateAndLaterRefusals) {
   ports.handle_event({.detail = OutcomeReport{.count = 5, .outcome = Outcome::refused}}, "r1");
   expected.payload = to_payload("expired");
   EXPECT_THAT(read_application(1), ElementsAre(encode_notice(expected)));
+}
+
+TEST(DeliveryBatchTest, HasOnePeerAndChannel) {
+  DeliveryBatch batch;
+  batch.append_delivery({.payload = to_payload("a")});
+  EXPECT_TRUE(batch.can_append({.payload = to_payload("b")}));
+  EXPECT_FALSE(batch.can_append({.peer = PeerId{1}, .payload = to_payload("b")}));
+  EXPECT_FALSE(batch.can_append({.channel = 1, .payload = to_payload("b")}));
 }
 
 /// Returns the sizes of the bursts that a daemon offers if it reads each datagram as it arrives.

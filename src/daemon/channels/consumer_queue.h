@@ -29,7 +29,6 @@ class ConsumerQueue {
   [[nodiscard]] Duration get_delay() const {
     return backlog_.empty() ? Duration::zero() : sample_time_ - backlog_.front().time;
   }
-  [[nodiscard]] bool has_been_read() const { return read_size_ > 0; }
   [[nodiscard]] const SocketSample& get_sample() const { return sample_; }
   [[nodiscard]] TimePoint get_sample_time() const { return sample_time_; }
 

@@ -41,6 +41,10 @@ void abandon_sent(const EgressTracker::SentDatagram& datagram, ChannelDropReason
   datagram.flow->counters->count_drops(reason);
 }
 
+bool is_stalled(const ConsumerQueue& queue, Duration lifetime) {
+  return queue.get_delay() + kSampleInterval >= std::max(kMinStallDelay, lifetime * 2 / 3);
+}
+
 bool is_on_this_host(const SocketAddress& address) {
   // With net.ipv4.ip_nonlocal_bind, only connect fails for another host's address.
   return io::is_loopback(address) ||
@@ -83,14 +87,6 @@ std::optional<ChannelDropReason> EgressTracker::check_send(TimePoint now, Egress
   }
   return queue.has_capacity(size) ? std::nullopt
                                   : std::optional{ChannelDropReason::application_overflow};
-}
-
-bool EgressTracker::is_stalled(const ConsumerQueue& queue, Duration lifetime) const {
-  // An application that has enlarged its buffer may collect datagrams before its first read.
-  const bool is_prebuffering =
-      !queue.has_been_read() && queue.get_sample().max_queue_size > default_queue_size_;
-  return !is_prebuffering &&
-         queue.get_delay() + kSampleInterval >= std::max(kMinStallDelay, lifetime * 2 / 3);
 }
 
 void EgressTracker::handle_send(TimePoint send_time, EgressFlow& flow, const SendSize& size,

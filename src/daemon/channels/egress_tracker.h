@@ -71,12 +71,10 @@ class EgressTracker {
   [[nodiscard]] TimePoint get_next_timeout() const { return next_timeout_; }
 
  private:
-  [[nodiscard]] bool is_stalled(const ConsumerQueue& queue, Duration lifetime) const;
   void sample_socket(TimePoint now, ObservedSocket& socket);
   void settle_unobserved(const SentDatagram& datagram) const;
 
   SocketInspector inspector_;
-  std::size_t default_queue_size_ = inspector_.get_default_queue_size();
   absl::flat_hash_map<std::uint64_t, std::weak_ptr<ObservedSocket>> sockets_;  ///< By cookie.
   /// The sockets with unsettled or unread datagrams.
   std::vector<std::shared_ptr<ObservedSocket>> active_sockets_;

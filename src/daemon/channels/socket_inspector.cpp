@@ -36,13 +36,6 @@ Result<SocketInspector> SocketInspector::open() {
   return SocketInspector{std::move(socket)};
 }
 
-std::size_t SocketInspector::get_default_queue_size() const {
-  int size = 0;
-  socklen_t option_size = sizeof(size);
-  getsockopt(mnl_socket_get_fd(socket_.get()), SOL_SOCKET, SO_RCVBUF, &size, &option_size);
-  return static_cast<std::size_t>(size);
-}
-
 std::optional<SocketSample> SocketInspector::find_socket(const SocketAddress& source,
                                                          const SocketAddress& destination) {
   std::array<std::uint32_t, 256> buffer{};

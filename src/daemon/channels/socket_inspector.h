@@ -24,8 +24,6 @@ class SocketInspector {
   /// the local address `destination`, if any.
   [[nodiscard]] std::optional<SocketSample> find_socket(const SocketAddress& source,
                                                         const SocketAddress& destination);
-  /// Returns the SocketSample::max_queue_size of a socket without SO_RCVBUF.
-  [[nodiscard]] std::size_t get_default_queue_size() const;
 
  private:
   explicit SocketInspector(io::NetlinkSocket socket) : socket_(std::move(socket)) {}
