@@ -168,7 +168,7 @@ TEST_F(RouteTest, DetectsMtuDecreaseFromLostDatagrams) {
   links[0].uplink_mtu = 1200;
   count_missed_datagrams(200, 1200);
   EXPECT_EQ(get_path_statistics(robot, 0).max_payload_size, get_payload_limit(1200));
-  EXPECT_EQ(send_datagram(robot, 1200), std::nullopt);
+  EXPECT_EQ(count_missed_datagrams(10, 1200), 0U);
 }
 
 }  // namespace

@@ -79,6 +79,20 @@ TEST_F(SignalingTest, MessageIsConfirmedWhenEachPathWorksInOneDirection) {
   EXPECT_FALSE(robot.connection->get_reset_reason());
 }
 
+TEST_F(SignalingTest, MessageIsConfirmedAfterEachPathHasWorkedInOneDirectionForTwoSeconds) {
+  open_paths(2);
+  links[0].uplink_loss_ratio = 1;
+  links[1].downlink_loss_ratio = 1;
+  advance_time(2s);
+  set_path(0, 5);
+  EXPECT_TRUE(wait_for_agreement(2));
+  advance_time(5s);
+  record_packets(has_option<wire::MpPriority>());
+  advance_time(2s);
+  EXPECT_TRUE(recorded_packets.empty());
+  EXPECT_FALSE(robot.connection->get_reset_reason());
+}
+
 TEST_F(SignalingTest, LinkDownRemovesFirstSubflowAtOnce) {
   open_paths(2);
   record_packets(
