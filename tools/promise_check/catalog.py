@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import replace
 from typing import Any
 
-from . import delivery_checks, outcome_checks, timing_checks
+from . import delivery_checks, move_checks, outcome_checks, timing_checks
 from .history import History
 from .plan import LEASED_ROBOT
 
@@ -47,10 +47,20 @@ def delay_resets(history: History) -> History:
         for event in history.events])
 
 
+def corrupt_offers(history: History) -> History:
+    return replace(history, offers=[
+        offer._replace(checksum=offer.checksum ^ 1) for offer in history.offers])
+
+
+def move_robots_to_one_gateway(history: History) -> History:
+    return replace(history, events=[event._replace(peer="gateway-0") for event in history.events])
+
+
 SAFETY_CHECKS: dict[Callable[[History], Iterator[str]], Mutation] = {
     delivery_checks.check_no_duplicate: repeat_record("deliveries"),
     delivery_checks.check_integrity:
         change_field("deliveries", "checksum", lambda delivery: delivery.checksum ^ 1),
+    delivery_checks.check_large_messages_are_whole: corrupt_offers,
     delivery_checks.check_sender_and_recipient:
         change_field("deliveries", "robot", lambda _: "robot-0"),
     delivery_checks.check_authorization: change_field("events", "robot", lambda _: "unauthorized"),
@@ -80,6 +90,8 @@ SAFETY_CHECKS: dict[Callable[[History], Iterator[str]], Mutation] = {
     outcome_checks.check_reconcile: lambda history: replace(
         history, resolutions=dict.fromkeys(history.resolutions, "not_delivered")),
     outcome_checks.check_one_reset: remove_records("events", lambda event: event.kind == "reset"),
+    outcome_checks.check_client_resets:
+        remove_records("events", lambda event: event.kind == "reset"),
     outcome_checks.check_no_crash: change_field("exits", "status", lambda _: -11),
 }
 
@@ -90,6 +102,15 @@ TIMING_CHECKS: dict[Callable[[History], timing_checks.Measurement], Mutation] = 
         remove_records("deliveries", lambda delivery: delivery.sequence % 50 == 0),
     timing_checks.measure_late_handover_ratio:
         change_field("deliveries", "time", lambda delivery: delivery.time + 0.05),
+    timing_checks.measure_stall_detection_delay_s:
+        change_field("deliveries", "time", lambda delivery: delivery.time + 0.3),
+    move_checks.measure_miss_ratio_in_rolling_restart:
+        remove_records("deliveries", lambda delivery: delivery.sequence == 0),
+    move_checks.measure_reorder_ratio_in_rolling_restart:
+        change_field("deliveries", "time", lambda delivery: delivery.time - 0.1),
+    move_checks.measure_failover_delay_s:
+        remove_records("deliveries", lambda delivery: delivery.sequence < 200),
+    move_checks.measure_final_robots_per_gateway: move_robots_to_one_gateway,
     timing_checks.measure_reset_delay_s: delay_resets,
     timing_checks.measure_outcome_delay_s:
         change_field("outcomes", "time", lambda outcome: outcome.time + 5),

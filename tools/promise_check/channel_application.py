@@ -7,7 +7,7 @@ import time
 import zlib
 
 from . import records
-from .plan import CHANNELS, Address, Node, Plan, Role, format_address, list_nodes
+from .plan import CHANNELS, GATEWAY_NAMES, Address, Node, Plan, Role
 from .workload import Batch, Workload, get_payload_id
 
 CHANNEL_HEADER = struct.Struct(">BBBBIQQII")
@@ -17,8 +17,6 @@ EVENT_KINDS = {2: "connected", 3: "reset"}
 SO_TIMESTAMPNS = 35
 SO_RXQ_OVFL = 40
 POLL_INTERVAL_S = 0.004
-GATEWAY_NAMES = {format_address(node.get_listen_address()): node.name
-                 for node in list_nodes(Role.GATEWAY)}
 
 
 class ChannelApplication:

@@ -5,12 +5,14 @@ import sys
 from pathlib import Path
 
 from .channel_application import ChannelApplication
+from .client_application import ClientApplication
 from .library_application import LibraryApplication
 from .plan import NODES
 from .relay import Relay
 
 PROGRAMS: dict[str, type[ChannelApplication | LibraryApplication | Relay]] = {
-    "channel": ChannelApplication, "library": LibraryApplication, "relay": Relay}
+    "channel": ChannelApplication, "client": ClientApplication, "library": LibraryApplication,
+    "relay": Relay}
 
 if __name__ == "__main__":
     kind, node_name, launch_id = sys.argv[1:]

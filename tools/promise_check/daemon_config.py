@@ -23,7 +23,7 @@ def read_public_key(node: Node) -> str:
 
 def make_daemon_arguments(node: Node) -> list[str]:
     arguments = [node.role.value, f"--key={node.name}.key", f"--state-dir=state/{node.name}"]
-    for channel_id, channel in CHANNELS.items():
+    for channel_id, channel in CHANNELS.items() if node.has_udp_channels() else ():
         setting = (f"--channel=id={channel_id},header=true,priority={channel.priority},"
                    f"lifetime_ms={round(channel.lifetime_s * 1000)},"
                    f"forward={format_address(node.get_application_address())}")
@@ -33,7 +33,7 @@ def make_daemon_arguments(node: Node) -> list[str]:
     if node.role == Role.GATEWAY:
         return [*arguments, f"--listen={format_address(node.get_listen_address())}",
                 "--robots=robots.txt", "--operators=operators.txt",
-                f"--workers={1 + node.index % 2}"]
+                f"--workers={min(node.index - 1, 2)}"]
     if node.role == Role.OPERATOR:
         arguments[1:1] = [LEASED_ROBOT, "--timeout-s=86400"]
     return [*arguments, f"--config={write_path_config(node)}"]

@@ -3,10 +3,12 @@
 import itertools
 from collections import Counter
 from collections.abc import Hashable, Iterable, Iterator
+from dataclasses import replace
 from itertools import groupby
 
 from .history import History, get_incoming_stream, is_operator
-from .plan import CHANNELS, LEASE_DURATION_S, LEASED_ROBOT, NODES
+from .plan import CHANNELS, GATEWAY_NAMES, LEASE_DURATION_S, LEASED_ROBOT, NODES
+from .workload import MAX_UDP_PAYLOAD_SIZE
 
 # The resolution of lifetimes on the wire, and the wall clock's slew over one lifetime.
 CLOCK_TOLERANCE_S = 0.0002
@@ -29,10 +31,21 @@ def check_integrity(history: History) -> Iterator[str]:
             yield f"{delivery} differs from {offer}"
 
 
+def check_large_messages_are_whole(history: History) -> Iterator[str]:
+    """A part of `check_integrity`, whose own mutation shows that such messages were delivered."""
+    return check_integrity(replace(history, deliveries=[
+        delivery for delivery in history.deliveries
+        if (offer := history.offers_by_payload.get(delivery.payload_id))
+        and offer.size > MAX_UDP_PAYLOAD_SIZE]))
+
+
 def check_sender_and_recipient(history: History) -> Iterator[str]:
     for delivery in history.deliveries:
         offer = history.offers_by_payload.get(delivery.payload_id)
-        if offer and (offer.node, offer.robot) != (delivery.sender, delivery.robot):
+        # The one peer of a robot's client is the current gateway, which need not be the sender.
+        is_robot_client = delivery.node == delivery.robot and NODES[delivery.node].has_client
+        senders = GATEWAY_NAMES.values() if is_robot_client else [delivery.sender]
+        if offer and (offer.node not in senders or offer.robot != delivery.robot):
             yield f"{offer} arrived as {delivery}"
 
 
@@ -58,7 +71,8 @@ def check_order(history: History) -> Iterator[str]:
     payload_ids: dict[tuple[str, str, str, int], int] = {}
     for delivery in history.deliveries:
         receiver = (delivery.node, delivery.robot)
-        flow = (*receiver, delivery.sender, delivery.channel)
+        offer = history.offers_by_payload.get(delivery.payload_id)
+        flow = (*receiver, offer.node if offer else delivery.sender, delivery.channel)
         if (delivery.epoch, delivery.sequence) <= positions.get(receiver, (0, 0)):
             yield f"{delivery} follows position {positions[receiver]}"
         elif delivery.payload_id < payload_ids.get(flow, 0):

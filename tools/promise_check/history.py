@@ -37,6 +37,11 @@ def is_operator(node: str) -> bool:
     return NODES[node].role == Role.OPERATOR
 
 
+def sees_whole_connections(node: str) -> bool:
+    """An operator or a local client can attach and detach during a robot's connection."""
+    return not is_operator(node) and not NODES[node].has_client
+
+
 @dataclass(frozen=True)
 class History:
     """Each node's records are in the order in which it observed them."""
@@ -51,6 +56,7 @@ class History:
     packets: list[records.DataPacket]
     faults: list[records.AppliedFault]
     exits: list[records.ProcessExit]
+    client_kills: list[records.ClientKill]
     log_entries: set[log_reader.LogEntry]
     reconcile_status: int
     resolutions: dict[Position, str]
@@ -87,10 +93,15 @@ class History:
         return {(Stream(connection.robot, connection.epoch, packet.is_uplink), packet.sequence)
                 for packet in self.packets if (connection := connections.get(packet.connection_id))}
 
+    @cached_property
+    def killed_launch_ids(self) -> set[int]:
+        return ({record.launch_id for record in self.exits if record.signal == "SIGKILL"}
+                | {kill.launch_id for kill in self.client_kills})
+
     def get_events(self, kind: str) -> dict[Stream, records.ConnectionEvent]:
-        """Return the robots' and gateways' events of `kind`, by the observer's incoming stream."""
+        """Return the events of `kind` at nodes that see whole connections, by incoming stream."""
         return {get_incoming_stream(event): event for event in self.events
-                if event.kind == kind and not is_operator(event.node)}
+                if event.kind == kind and sees_whole_connections(event.node)}
 
     def get_logged_positions(self, kind: int) -> set[Position]:
         """Return the positions that the receivers logged with the record type `kind`."""
@@ -104,6 +115,10 @@ class History:
     def has_fault(self, node: str, kind: str, start_time: float, end_time: float) -> bool:
         return any(fault.node == node and fault.kind == kind and fault.start_time <= end_time
                    and start_time <= fault.end_time for fault in self.faults)
+
+    def has_pause(self, node: str, start_time: float, end_time: float) -> bool:
+        return any(self.has_fault(node, kind, start_time, end_time)
+                   for kind in ("PAUSE", "PAUSE_APPLICATION"))
 
 
 def run_reconcile(binary: Path) -> tuple[int, dict[Position, str]]:
@@ -128,4 +143,4 @@ def load_history(binary: Path, plan: Plan) -> History:
         plan, groups[records.Offer], groups[records.SendResult], groups[records.Delivery],
         groups[records.Gap], groups[records.Outcome], groups[records.ConnectionEvent],
         groups[records.DataPacket], groups[records.AppliedFault], groups[records.ProcessExit],
-        log_reader.read_logs(Path("state")), *run_reconcile(binary))
+        groups[records.ClientKill], log_reader.read_logs(Path("state")), *run_reconcile(binary))

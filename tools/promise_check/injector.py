@@ -12,7 +12,7 @@ from signal import Signals
 
 from .daemon_config import make_daemon_arguments
 from .plan import Fault, FaultKind, Node, Plan, Role
-from .records import AppliedFault, ProcessExit, Recorder
+from .records import AppliedFault, ClientKill, ProcessExit, Recorder
 
 PROCESS_TIMEOUT_S = 30
 LAUNCH_IDS_PER_NODE = 10000
@@ -28,12 +28,13 @@ class Injector:
         self._launch_ids = itertools.count(node.index * LAUNCH_IDS_PER_NODE)
         self._state_directory = Path("state", node.name)
         self._backup_directory = Path("backups", node.name)
-        self._relay = self._start_child("relay") if node.role != Role.GATEWAY else None
-        self._application = self._start_child("channel") if node.is_daemon else None
+        self._relay = (self._start_child("relay", next(self._launch_ids))
+                       if node.role != Role.GATEWAY else None)
+        self._application = self._start_application() if node.is_daemon else None
         self._endpoint = self._start_endpoint()
 
     def run_plan(self) -> None:
-        self._wait_until(self._plan.fault_start_time)
+        self._wait_until(self._plan.restart_start_time)
         shutil.copytree(self._state_directory, self._backup_directory,
                         ignore=shutil.ignore_patterns("*.sock", "*.tmp", "*.new"))
         for fault in self._plan.faults[self._node.name]:
@@ -45,10 +46,7 @@ class Injector:
         self._wait_until(self._plan.shutdown_time)
         self._stop_endpoint(Signals.SIGTERM)
         if self._application:
-            with socket.socket(type=socket.SOCK_DGRAM) as sender:
-                sender.sendto(b"", self._node.get_application_address())
-            if self._application.wait(PROCESS_TIMEOUT_S) != 0:
-                raise ChildProcessError(f"the UDP application of {self._node.name} failed")
+            self._stop_application(self._application)
         if self._relay:
             self._relay.kill()
             if self._relay.wait() != -Signals.SIGKILL:
@@ -58,9 +56,16 @@ class Injector:
         if fault.kind in (FaultKind.PARTITION, FaultKind.SLOW_READER):
             self._wait_until(fault.end_time)  # The relays and the application follow the plan.
         elif fault.kind == FaultKind.PAUSE:
-            self._endpoint.send_signal(Signals.SIGSTOP)
+            self._pause_process(self._endpoint, fault.end_time)
+        elif fault.kind == FaultKind.PAUSE_APPLICATION and self._application:
+            self._pause_process(self._application, fault.end_time)
+        elif fault.kind == FaultKind.KILL_CLIENT and self._application:
+            self._application.send_signal(Signals.SIGUSR1)
+            if self._application.wait(PROCESS_TIMEOUT_S) != -Signals.SIGKILL:
+                raise ChildProcessError(f"the client of {self._node.name} failed")
+            self._recorder.write_record(ClientKill(self._application_launch_id))
             self._wait_until(fault.end_time)
-            self._endpoint.send_signal(Signals.SIGCONT)
+            self._application = self._start_application()
         elif fault.kind == FaultKind.FULL_DISK:
             # A limit just above the newest segment's content also causes a partial write.
             segments = sorted(self._state_directory.rglob("*.mlog"))
@@ -79,6 +84,25 @@ class Injector:
                 shutil.copytree(self._backup_directory, self._state_directory)
             time.sleep(max(0, fault.end_time - time.time()))
             self._endpoint = self._start_endpoint()
+
+    def _pause_process(self, process: "subprocess.Popen[bytes]", end_time: float) -> None:
+        process.send_signal(Signals.SIGSTOP)
+        self._wait_until(end_time)
+        process.send_signal(Signals.SIGCONT)
+
+    def _start_application(self) -> "subprocess.Popen[bytes]":
+        self._application_launch_id = next(self._launch_ids)
+        return self._start_child("client" if self._node.has_client else "channel",
+                                 self._application_launch_id)
+
+    def _stop_application(self, application: "subprocess.Popen[bytes]") -> None:
+        if self._node.has_client:
+            application.terminate()
+        else:
+            with socket.socket(type=socket.SOCK_DGRAM) as sender:
+                sender.sendto(b"", self._node.get_application_address())
+        if application.wait(PROCESS_TIMEOUT_S) != 0:
+            raise ChildProcessError(f"the application of {self._node.name} failed")
 
     def _limit_file_size(self, size: int) -> None:
         resource.prlimit(self._endpoint.pid, resource.RLIMIT_FSIZE, (size, resource.RLIM_INFINITY))
@@ -110,21 +134,22 @@ class Injector:
 
     def _start_endpoint(self) -> "subprocess.Popen[bytes]":
         self._state_directory.mkdir(parents=True, exist_ok=True)
-        if not self._node.is_daemon:
-            return self._start_child("library")
         self._launch_id = next(self._launch_ids)
+        if not self._node.is_daemon:
+            return self._start_child("library", self._launch_id)
         return self._start_process(str(self._binary), *make_daemon_arguments(self._node))
 
-    def _start_child(self, kind: str) -> "subprocess.Popen[bytes]":
-        self._launch_id = next(self._launch_ids)
+    def _start_child(self, kind: str, launch_id: int) -> "subprocess.Popen[bytes]":
         process = self._start_process(sys.executable, "-m", f"{__package__}.child", kind,
-                                      self._node.name, str(self._launch_id))
+                                      self._node.name, str(launch_id))
         if not process.stdout or not process.stdout.readline():
             raise ChildProcessError(f"the {kind} process of {self._node.name} did not start")
         return process
 
     def _start_process(self, *command: str) -> "subprocess.Popen[bytes]":
-        offset_s = self._generator.randrange(1_000_000)
+        # A local client must have the clock of its daemon.
+        offset_s = (self._node.index * 1000 if self._node.has_client
+                    else self._generator.randrange(1_000_000))
         with open(f"{self._node.name}.stderr", "ab") as log:
             # The process inherits Python's ignored SIGXFSZ, so a write over the limit only fails.
             return subprocess.Popen(

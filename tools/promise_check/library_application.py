@@ -6,6 +6,7 @@ import threading
 import time
 import zlib
 from pathlib import Path
+from typing import Any
 
 import mpdgram
 
@@ -15,6 +16,8 @@ from .workload import Batch, Workload, get_payload_id
 
 POLL_INTERVAL_S = 0.004
 MAX_SLOW_READ_INTERVAL_S = 0.2
+
+Endpoint = mpdgram.Robot | mpdgram.Gateway | mpdgram.Client
 
 
 def load_peer(node: Node) -> mpdgram.Peer:
@@ -54,6 +57,8 @@ def open_endpoint(node: Node, policy: mpdgram.TransportPolicy) -> mpdgram.Robot 
 
 
 class LibraryApplication:
+    _endpoint: Endpoint
+
     def __init__(self, plan: Plan, node: Node, launch_id: int) -> None:
         self._plan = plan
         self._node = node
@@ -61,26 +66,30 @@ class LibraryApplication:
         self._generator = plan.make_generator("library", launch_id)
         self._recorder = records.Recorder(f"application-{launch_id:06}")
         self._workload = Workload(plan, node, launch_id, self._recorder)
-        self._endpoint = open_endpoint(node, draw_policy(node, self._generator))
         self._connections: set[tuple[str, int]] = set()
         self._next_read_time = 0.0
         self._termination = threading.Event()
         signal.signal(signal.SIGTERM, lambda *_: self._termination.set())
 
     def run_loop(self) -> None:
+        self._endpoint = self._open_endpoint()
         while not self._endpoint.is_closed:
             if self._termination.is_set():
                 self._termination.clear()
                 self._endpoint.start_shutdown()
             self._endpoint.process(POLL_INTERVAL_S)
             self._read_datagrams()
-            robots = sorted(robot for robot, _ in self._connections)
-            is_gateway = self._node.role == Role.GATEWAY
-            for batch in self._workload.poll_batches(robots if is_gateway else [self._node.name]):
+            robots = sorted({robot for robot, _ in self._connections})
+            if self._node.role != Role.GATEWAY:
+                robots = [self._node.get_robot_name()]
+            for batch in self._workload.poll_batches(robots):
                 self._send_batch(batch)
             while event := self._endpoint.poll_event():
                 self._record_event(event)
         self._endpoint.close()
+
+    def _open_endpoint(self) -> Endpoint:
+        return open_endpoint(self._node, draw_policy(self._node, self._generator))
 
     def _get_names(self, peer: int) -> tuple[str, str]:
         """Return the names of the connection's robot and of `peer`."""
@@ -129,14 +138,16 @@ class LibraryApplication:
                 refusal))
 
     def _call_send(self, batch: Batch, capture_time: float) -> int:
-        priority = mpdgram.Priority[CHANNELS[batch.channel].priority.upper()]
-        lifetime = CHANNELS[batch.channel].lifetime_s
+        channel = CHANNELS[batch.channel]
+        options: dict[str, Any] = {
+            "channel": batch.channel, "priority": mpdgram.Priority[channel.priority.upper()],
+            "lifetime": channel.lifetime_s, "capture_time": capture_time}
         if isinstance(self._endpoint, mpdgram.Gateway):
             return self._endpoint.send_batch(
-                self._endpoint.find_robot(batch.robot), batch.payloads, channel=batch.channel,
-                priority=priority, lifetime=lifetime, capture_time=capture_time)
-        return self._endpoint.send_batch(batch.payloads, channel=batch.channel, priority=priority,
-                                         lifetime=lifetime, capture_time=capture_time)
+                self._endpoint.find_robot(batch.robot), batch.payloads, **options)
+        if isinstance(self._endpoint, mpdgram.Client) and self._node.role == Role.GATEWAY:
+            options["peer"] = self._endpoint.find_peer(batch.robot)
+        return self._endpoint.send_batch(batch.payloads, **options)
 
     def _record_event(self, event: mpdgram.Event) -> None:
         robot, peer = self._get_names(event.peer)

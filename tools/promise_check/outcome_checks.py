@@ -5,44 +5,43 @@ from collections.abc import Iterator
 
 from . import log_reader
 from .delivery_checks import find_repetitions
-from .history import History, get_incoming_stream, get_outgoing_stream, is_operator
+from .history import (History, get_incoming_stream, get_outgoing_stream, is_operator,
+                      sees_whole_connections)
 from .plan import LEASED_ROBOT, NODES
 
 
 def check_one_outcome(history: History) -> Iterator[str]:
     results = [result for result in history.send_results if result.send_id is not None]
     yield from find_repetitions((item.launch_id, item.robot, item.send_id) for item in results)
-    killed_launches = {record.launch_id for record in history.exits if record.signal == "SIGKILL"}
     report_counts: Counter[tuple[int, str, int | None]] = Counter(
         (outcome.launch_id, outcome.robot, outcome.send_id) for outcome in history.outcomes)
     for result in results:
         count = report_counts.pop((result.launch_id, result.robot, result.send_id), 0)
         count += result.refusal is not None
-        if count > 1 or (count == 0 and result.launch_id not in killed_launches):
+        if count > 1 or (count == 0 and result.launch_id not in history.killed_launch_ids):
             yield f"{result} has {count} outcomes"
     yield from (f"{key} has an outcome but no send" for key in report_counts)
 
 
 def check_acknowledged_was_received(history: History) -> Iterator[str]:
+    """`delivered` means that the application got it, also behind a daemon or through a relay."""
+    deliveries = {delivery.payload_id: delivery for delivery in history.deliveries}
     for outcome in history.outcomes:
-        if outcome.outcome != "delivered" or outcome.sequence is None:
+        if outcome.outcome != "delivered":
             continue
-        position = (get_outgoing_stream(outcome), outcome.sequence)
         result = history.results_by_send_id.get((outcome.launch_id, outcome.robot, outcome.send_id))
-        if delivery := history.deliveries_by_position.get(position):
-            if result and result.payload_id != delivery.payload_id:
-                yield f"{outcome} names the position of another payload: {delivery}"
-            continue
-        # A daemon may take a datagram and drop it: with a gap if it expires, or under a lease.
-        gap = history.gaps_by_position.get(position)
-        if not (gap and NODES[gap.node].is_daemon) and outcome.robot != LEASED_ROBOT:
+        if not result or not (delivery := deliveries.get(result.payload_id)):
             yield f"{outcome} has no delivery"
+        elif not is_operator(outcome.node) and (
+                (outcome.epoch, outcome.sequence) != (delivery.epoch, delivery.sequence)):
+            yield f"{outcome} names another position than {delivery}"
 
 
 def check_acknowledged_was_logged(history: History) -> Iterator[str]:
     """Covers what library applications were told, and what every sender logged."""
     acknowledged = {(get_outgoing_stream(outcome), outcome.sequence)
-                    for outcome in history.outcomes if outcome.outcome == "delivered"}
+                    for outcome in history.outcomes
+                    if outcome.outcome == "delivered" and not is_operator(outcome.node)}
     acknowledged |= {(get_outgoing_stream(entry.connection), entry.sequence)
                      for entry in history.log_entries
                      if entry.kind == log_reader.ACKNOWLEDGED and entry.connection.robot in NODES}
@@ -71,9 +70,9 @@ def check_log_is_accurate(history: History) -> Iterator[str]:
     received = history.deliveries_by_position.keys()
     for position in history.get_logged_positions(log_reader.GAP) & received:
         yield f"{position} was delivered, and logged as a gap"
-    resets = history.get_events("reset")
     for stream, sequence in logged - received:
-        if stream in resets and not NODES[resets[stream].node].is_daemon:
+        # Lease messages and relayed datagrams use sequence numbers that no application sees.
+        if stream.robot in NODES and NODES[stream.robot].get_robot_name() != LEASED_ROBOT:
             yield f"{stream}: {sequence} was logged, and not delivered"
 
 
@@ -117,7 +116,7 @@ def check_reconcile(history: History) -> Iterator[str]:
 def check_one_reset(history: History) -> Iterator[str]:
     """Each end sees one start and one reset of a connection, and no delivery after the reset."""
     yield from find_repetitions((get_incoming_stream(event), event.kind) for event in history.events
-                                if event.kind != "writable" and not is_operator(event.node))
+                                if event.kind != "writable" and sees_whole_connections(event.node))
     resets = history.get_events("reset")
     for stream, event in history.get_events("connected").items():
         if stream not in resets and history.find_exit(event.node, event.time).signal != "SIGKILL":
@@ -125,6 +124,20 @@ def check_one_reset(history: History) -> Iterator[str]:
     for (stream, _), delivery in history.deliveries_by_position.items():
         if stream in resets and delivery.time > resets[stream].time:
             yield f"{delivery} follows {resets[stream]}"
+
+
+def check_client_resets(history: History) -> Iterator[str]:
+    """A local client gets one reset after each start of a connection, even if its daemon dies."""
+    connections: set[tuple[int, str, int]] = set()
+    for event in history.events:
+        if NODES[event.node].has_client and event.kind != "writable":
+            connection = (event.launch_id, event.robot, event.epoch)
+            if (connection in connections) == (event.kind == "reset"):
+                connections ^= {connection}
+            else:
+                yield f"{event} is repeated or has no connection"
+    yield from (f"{connection} has no reset" for connection in connections
+                if connection[0] not in history.killed_launch_ids)
 
 
 def check_no_crash(history: History) -> Iterator[str]:

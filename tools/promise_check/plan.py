@@ -14,9 +14,12 @@ PATH_COUNT = 3
 LEASE_DURATION_S = 3.0
 LEASED_ROBOT = "leased"
 
-# The phases of a run, in seconds: path deaths only, all faults, no faults, no traffic.
+# The phases of a run, in seconds: path deaths only, a rolling restart of the gateways, a crash of
+# each gateway in turn, all faults, no faults, no traffic.
 PATH_PHASE_S = 20.0
-RECOVERY_PHASE_S = 12.0
+RESTART_INTERVAL_S = 4.0
+CRASH_INTERVAL_S = 2.0
+RECOVERY_PHASE_S = 31.0
 IDLE_PHASE_S = 6.0
 PATH_DEATH_OFFSETS_S = (5.0, 10.0, 15.0)
 
@@ -27,7 +30,9 @@ class Channel(NamedTuple):
     max_batch_size: int
 
 
-CHANNELS = {1: Channel("high", 0.15, 1), 2: Channel("normal", 0.06, 1), 3: Channel("low", 0.15, 6)}
+MESSAGE_CHANNEL = 4
+CHANNELS = {1: Channel("high", 0.15, 1), 2: Channel("normal", 0.06, 1), 3: Channel("low", 0.15, 6),
+            MESSAGE_CHANNEL: Channel("low", 1.0, 1)}
 
 
 class Role(enum.Enum):
@@ -45,6 +50,8 @@ class FaultKind(enum.Enum):
     PARTITION = enum.auto()
     FULL_DISK = enum.auto()
     SLOW_READER = enum.auto()
+    PAUSE_APPLICATION = enum.auto()
+    KILL_CLIENT = enum.auto()
 
 
 class Fault(NamedTuple):
@@ -55,7 +62,7 @@ class Fault(NamedTuple):
 
 @dataclass(frozen=True)
 class Node:
-    """An endpoint: a daemon with a UDP application, or a program that uses the Python library."""
+    """An endpoint: a daemon with a UDP application or a local client, or a library program."""
 
     index: int
     name: str
@@ -64,6 +71,16 @@ class Node:
     batches_per_second: float
     is_authorized: bool = True
     has_default_policy: bool = True
+    has_client: bool = False
+
+    def has_udp_channels(self) -> bool:
+        return self.is_daemon and not self.has_client
+
+    def list_fault_kinds(self) -> list[FaultKind]:
+        is_applicable = {FaultKind.SLOW_READER: not self.has_udp_channels(),
+                         FaultKind.PAUSE_APPLICATION: self.is_daemon,
+                         FaultKind.KILL_CLIENT: self.has_client}
+        return [kind for kind in FaultKind if is_applicable.get(kind, True)]
 
     def get_robot_name(self) -> str:
         """Return the robot whose traffic this robot or operator carries."""
@@ -87,18 +104,21 @@ NODES = {node.name: node for node in (
     Node(1, "gateway-1", Role.GATEWAY, False, 20, has_default_policy=False),
     Node(2, "gateway-2", Role.GATEWAY, True, 20),
     Node(3, "gateway-3", Role.GATEWAY, True, 20),
-    Node(4, "robot-0", Role.ROBOT, False, 250),
-    Node(5, "robot-1", Role.ROBOT, False, 100),
-    Node(6, "robot-2", Role.ROBOT, False, 30, has_default_policy=False),
-    Node(7, "robot-3", Role.ROBOT, False, 30, has_default_policy=False),
-    Node(8, "robot-4", Role.ROBOT, False, 5, has_default_policy=False),
-    Node(9, "robot-5", Role.ROBOT, True, 250),
-    Node(10, "robot-6", Role.ROBOT, True, 30),
-    Node(11, "robot-7", Role.ROBOT, True, 5),
-    Node(12, LEASED_ROBOT, Role.ROBOT, True, 30),
-    Node(13, "unauthorized", Role.ROBOT, False, 5, is_authorized=False),
-    Node(14, "operator-0", Role.OPERATOR, True, 20),
-    Node(15, "operator-1", Role.OPERATOR, True, 20),
+    Node(4, "gateway-4", Role.GATEWAY, True, 20, has_client=True),
+    Node(5, "robot-0", Role.ROBOT, False, 250),
+    Node(6, "robot-1", Role.ROBOT, False, 100),
+    Node(7, "robot-2", Role.ROBOT, False, 30, has_default_policy=False),
+    Node(8, "robot-3", Role.ROBOT, False, 30, has_default_policy=False),
+    Node(9, "robot-4", Role.ROBOT, False, 5, has_default_policy=False),
+    Node(10, "robot-5", Role.ROBOT, True, 250),
+    Node(11, "robot-6", Role.ROBOT, True, 30),
+    Node(12, "robot-7", Role.ROBOT, True, 5),
+    Node(13, "robot-8", Role.ROBOT, True, 100, has_client=True),
+    Node(14, "robot-9", Role.ROBOT, True, 5, has_client=True),
+    Node(15, LEASED_ROBOT, Role.ROBOT, True, 30),
+    Node(16, "unauthorized", Role.ROBOT, False, 5, is_authorized=False),
+    Node(17, "operator-0", Role.OPERATOR, True, 20),
+    Node(18, "operator-1", Role.OPERATOR, True, 20, has_client=True),
 )}
 
 
@@ -117,13 +137,20 @@ def format_address(address: Address) -> str:
     return "{}:{}".format(*address)
 
 
+GATEWAY_NAMES = {format_address(node.get_listen_address()): node.name
+                 for node in list_nodes(Role.GATEWAY)}
+
+
 class Plan:
     """Times are on the wall clock, because each endpoint has its own monotonic clock offset."""
 
     def __init__(self, seed: int, start_time: float, fault_phase_s: float) -> None:
         self.seed = seed
         self.start_time = start_time
-        self.fault_start_time = start_time + PATH_PHASE_S
+        gateway_count = len(list_nodes(Role.GATEWAY))
+        self.restart_start_time = start_time + PATH_PHASE_S
+        self.crash_start_time = self.restart_start_time + gateway_count * RESTART_INTERVAL_S
+        self.fault_start_time = self.crash_start_time + gateway_count * CRASH_INTERVAL_S
         self.fault_end_time = self.fault_start_time + fault_phase_s
         self.traffic_end_time = self.fault_end_time + RECOVERY_PHASE_S
         self.shutdown_time = self.traffic_end_time + IDLE_PHASE_S
@@ -141,8 +168,16 @@ class Plan:
 
     def _draw_faults(self, node: Node) -> Iterator[Fault]:
         generator = self.make_generator("faults", node.name)
-        kinds = [kind for kind in FaultKind if kind != FaultKind.SLOW_READER or not node.is_daemon]
+        kinds = node.list_fault_kinds()
+        if node.role == Role.GATEWAY:
+            restart_time = self.restart_start_time + node.index * RESTART_INTERVAL_S
+            yield Fault(FaultKind.TERMINATE, restart_time, restart_time)
+            crash_time = self.crash_start_time + node.index * CRASH_INTERVAL_S
+            yield Fault(FaultKind.KILL, crash_time, crash_time + CRASH_INTERVAL_S / 2)
         end_time = self.fault_start_time
+        if node.has_udp_channels():  # Even the shortest run has stalled applications.
+            end_time += 0.5
+            yield Fault(FaultKind.PAUSE_APPLICATION, self.fault_start_time, end_time)
         while True:
             start_time = end_time + generator.uniform(1, 12)
             # These span the deadline, the failover time and the connection timeout.

@@ -18,6 +18,7 @@ class Offer(NamedTuple):
     payload_id: int
     channel: int
     checksum: int
+    size: int
 
 
 class SendResult(NamedTuple):
@@ -106,8 +107,12 @@ class ProcessExit(NamedTuple):
     time: float
 
 
+class ClientKill(NamedTuple):
+    launch_id: int
+
+
 Record = (Offer | SendResult | Delivery | Gap | Outcome | ConnectionEvent | DataPacket
-          | AppliedFault | ProcessExit)
+          | AppliedFault | ProcessExit | ClientKill)
 
 
 class Recorder:

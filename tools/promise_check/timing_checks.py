@@ -5,11 +5,14 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from .history import History
-from .plan import CHANNELS, LEASED_ROBOT, NODES, PATH_DEATH_OFFSETS_S, Role, list_nodes
+from .plan import (CHANNELS, LEASED_ROBOT, MESSAGE_CHANNEL, NODES, PATH_DEATH_OFFSETS_S,
+                   PATH_PHASE_S, Node, Role, list_nodes)
 
 # Allows for the relays' greatest delay, and for scheduling.
 TIMEOUT_MARGIN_S = 1.0
 RECOVERY_TIMEOUT_S = 6.0
+RECOVERY_WINDOW_S = 6.0
+MAX_STALL_DETECTION_DELAY_S = 0.1
 MIN_BATCH_RATE_FOR_FAST_FEEDBACK = 30
 
 
@@ -26,24 +29,25 @@ def measure_ratio(failures: list[bool], limit: float) -> Measurement:
     return Measurement(sum(failures) / max(len(failures), 1), limit, len(failures))
 
 
+def has_fast_feedback(node: Node) -> bool:
+    return (node.role == Role.ROBOT and node.has_default_policy
+            and node.batches_per_second >= MIN_BATCH_RATE_FOR_FAST_FEEDBACK)
+
+
 def measure_misses(history: History, is_selected: Callable[[float], bool]) -> Measurement:
     """Cover the uplink datagrams with default settings whose offset in the run `is_selected`."""
     delivered_ids = {delivery.payload_id for delivery in history.deliveries}
     misses = []
     for result in history.send_results:
         offer = history.offers_by_payload[result.payload_id]
-        node = NODES[offer.node]
-        if (node.role == Role.ROBOT and node.has_default_policy
-                and node.batches_per_second >= MIN_BATCH_RATE_FOR_FAST_FEEDBACK
-                and CHANNELS[offer.channel].lifetime_s == 0.15
+        if (has_fast_feedback(NODES[offer.node]) and CHANNELS[offer.channel].lifetime_s == 0.15
                 and is_selected(result.capture_time - history.plan.start_time)):
             misses.append(result.payload_id not in delivered_ids)
     return measure_ratio(misses, 0.01)
 
 
 def measure_miss_ratio_with_a_healthy_path(history: History) -> Measurement:
-    end_offset_s = history.plan.fault_start_time - history.plan.start_time - 1
-    return measure_misses(history, lambda offset_s: 2 <= offset_s < end_offset_s)
+    return measure_misses(history, lambda offset_s: 2 <= offset_s < PATH_PHASE_S - 1)
 
 
 def measure_miss_ratio_after_path_death(history: History) -> Measurement:
@@ -59,6 +63,21 @@ def measure_late_handover_ratio(history: History) -> Measurement:
         if (result := history.results_by_payload.get(delivery.payload_id))], 0.0001)
 
 
+def measure_stall_detection_delay_s(history: History) -> Measurement:
+    """From the first to the last datagram that entered the socket of a paused UDP application."""
+    delays = []
+    for fault in history.faults:
+        if fault.kind == "PAUSE_APPLICATION" and NODES[fault.node].has_udp_channels():
+            # The recorded end follows SIGCONT, and the planned one precedes it.
+            end_time = max(planned.end_time for planned in history.plan.faults[fault.node]
+                           if planned.end_time <= fault.end_time)
+            times = [delivery.time for delivery in history.deliveries
+                     if delivery.node == fault.node and delivery.channel != MESSAGE_CHANNEL
+                     and fault.start_time < delivery.time < end_time]
+            delays.append(max(times) - min(times) if times else 0)
+    return Measurement(max(delays, default=0), MAX_STALL_DETECTION_DELAY_S, len(delays))
+
+
 def measure_reset_delay_s(history: History) -> Measurement:
     """From the exit of a process to the reset at each peer that was not paused."""
     connections = history.get_events("connected")
@@ -66,7 +85,7 @@ def measure_reset_delay_s(history: History) -> Measurement:
     for stream, reset in history.get_events("reset").items():
         if peer_event := connections.get(stream._replace(is_uplink=not stream.is_uplink)):
             exit_time = history.find_exit(peer_event.node, peer_event.time).time
-            is_paused = history.has_fault(reset.node, "PAUSE", exit_time, reset.time)
+            is_paused = history.has_pause(reset.node, exit_time, reset.time)
             if exit_time < reset.time and not is_paused:
                 delays.append(reset.time - exit_time)
     return Measurement(max(delays, default=0), 4.2 + TIMEOUT_MARGIN_S, len(delays))
@@ -77,7 +96,7 @@ def measure_outcome_delay_s(history: History) -> Measurement:
     for outcome in history.outcomes:
         result = history.results_by_send_id.get((outcome.launch_id, outcome.robot, outcome.send_id))
         if result and outcome.time - result.capture_time > longest_delay_s:
-            if not history.has_fault(outcome.node, "PAUSE", result.capture_time, outcome.time):
+            if not history.has_pause(outcome.node, result.capture_time, outcome.time):
                 longest_delay_s = outcome.time - result.capture_time
     return Measurement(longest_delay_s, 4 + TIMEOUT_MARGIN_S, len(history.outcomes))
 
@@ -88,18 +107,19 @@ def measure_missing_writable_ratio(history: History) -> Measurement:
     for event in history.events:
         if event.kind != "connected" and event.time < history.plan.shutdown_time:
             latest_times[event.launch_id, event.robot] = event.time
-    killed_launches = {record.launch_id for record in history.exits if record.signal == "SIGKILL"}
     return measure_ratio([
         result.capture_time > latest_times[result.launch_id, result.robot]
         for result in history.send_results
-        if result.refusal == "would_block" and result.launch_id not in killed_launches], 0)
+        if result.refusal == "would_block"
+        and result.launch_id not in history.killed_launch_ids], 0)
 
 
 def measure_unrecovered_flow_ratio(history: History) -> Measurement:
     """After the faults, every robot delivers in both directions, and an operator has the lease."""
+    recovery_time = history.plan.fault_end_time + RECOVERY_TIMEOUT_S
     flows = {(delivery.robot, NODES[delivery.sender].role, NODES[delivery.node].role)
              for delivery in history.deliveries
-             if delivery.time > history.plan.fault_end_time + RECOVERY_TIMEOUT_S}
+             if 0 < delivery.time - recovery_time < RECOVERY_WINDOW_S}
     failures = []
     for robot in list_nodes(Role.ROBOT):
         peer_role = Role.OPERATOR if robot.name == LEASED_ROBOT else Role.GATEWAY

@@ -1,0 +1,61 @@
+"""Timing checks of planned moves, failover and balance, in the phases with healthy paths."""
+
+from collections import Counter, defaultdict
+
+from .history import History
+from .plan import NODES, Role, list_nodes
+from .timing_checks import Measurement, has_fast_feedback, measure_misses, measure_ratio
+
+MAX_FAILOVER_DELAY_S = 0.3
+MAX_LOAD_FACTOR = 1.3
+
+
+def measure_miss_ratio_in_rolling_restart(history: History) -> Measurement:
+    plan = history.plan
+    return measure_misses(history, lambda offset_s: (
+        plan.restart_start_time <= plan.start_time + offset_s < plan.crash_start_time - 0.2
+    ))._replace(limit=0)
+
+
+def measure_reorder_ratio_in_rolling_restart(history: History) -> Measurement:
+    """One application behind all gateways would get each robot's datagrams in order."""
+    plan = history.plan
+    deliveries = [delivery for delivery in history.deliveries
+                  if NODES[delivery.node].role == Role.GATEWAY
+                  and plan.restart_start_time <= delivery.time < plan.crash_start_time]
+    earliest_times: dict[str, float] = defaultdict(float)
+    failures = []
+    for delivery in sorted(deliveries, key=lambda delivery: (delivery.epoch, delivery.sequence)):
+        node = NODES[delivery.node]
+        failures.append(delivery.time < earliest_times[delivery.robot])
+        earliest_time = delivery.time if node.has_udp_channels() else delivery.earliest_time
+        earliest_times[delivery.robot] = max(earliest_times[delivery.robot], earliest_time)
+    return measure_ratio(failures, 0)
+
+
+def measure_failover_delay_s(history: History) -> Measurement:
+    """From the crash of a gateway to the first delivery of each of its robots elsewhere."""
+    plan = history.plan
+    deliveries = sorted(
+        (delivery for delivery in history.deliveries
+         if NODES[delivery.node].role == Role.GATEWAY and has_fast_feedback(NODES[delivery.robot])
+         and plan.crash_start_time - 1 <= delivery.time < plan.fault_start_time),
+        key=lambda delivery: (delivery.robot, delivery.time))
+    delays = []
+    for previous, current in zip(deliveries, deliveries[1:]):
+        if previous.robot == current.robot and previous.epoch < current.epoch:
+            process_exit = history.find_exit(previous.node, previous.earliest_time)
+            if process_exit.signal == "SIGKILL" and process_exit.time < current.time:
+                delays.append(current.time - process_exit.time)
+    return Measurement(max(delays, default=0), MAX_FAILOVER_DELAY_S, len(delays))
+
+
+def measure_final_robots_per_gateway(history: History) -> Measurement:
+    """The greatest number of robots on one gateway, at the end of the recovery phase."""
+    gateways = {event.robot: event.peer for event in history.events
+                if event.kind == "connected" and event.node == event.robot
+                and event.time < history.plan.traffic_end_time}
+    # A gateway counts its operators as robots.
+    mean_count = (len(gateways) + len(list_nodes(Role.OPERATOR))) / len(list_nodes(Role.GATEWAY))
+    max_count = max(Counter(gateways.values()).values())
+    return Measurement(max_count, MAX_LOAD_FACTOR * mean_count, len(gateways))
