@@ -30,10 +30,13 @@ a busy 32-core machine.
 | 0.1.0: each datagram alone, at high priority | 21, 25, 30 | Not counted | Not recorded |
 | Whole batches at normal priority, with the rebuilt sender | 227, 227, 227 | 26, 27, 27 | 88 |
 | Whole batches at low priority | 224, 226, 227 | 9, 6, 6 | 82 |
+| Low priority, after the sender's reserve for it became a fixed 30 ms | 183, 185, 194 | 25, 24, 15 | 84 |
+| **Normal priority**, with that sender | 219, 228, 236 | 34, 24, 17 | 89 |
 
 The gains of batches and of the sender were not separated. The partial frames looked like split batches, but
 their last datagrams had expired: at normal priority the backlog may grow to the deadline. Low priority
-reserves part of the slack.
+reserves part of the slack, and was chosen at first. But the first leg has used most of the slack, so a fixed
+reserve leaves the link idle. Normal priority gives the most complete frames; its partial ones remain.
 
 The robot's own priorities cannot be used on the operator's leg, because they would reorder its sequence
 numbers. They decide what the relay drops instead.

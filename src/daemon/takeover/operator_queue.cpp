@@ -8,8 +8,8 @@ void OperatorQueue::send_batch(const RelayBatch& batch) {
   constexpr std::size_t kCapacity = 256;
   lowest_priority_ = std::max(lowest_priority_, batch.options.priority);
   const bool may_wait = !batch.first_receipt || batch.options.priority != lowest_priority_;
-  // The transport keeps the shortest backlog for this priority (journal/relay-feedback.md).
-  waiting_batches_.emplace_back(batch).options.priority = Priority::low;
+  // Low priority reserves slack that a second leg does not have (journal/relay-feedback.md).
+  waiting_batches_.emplace_back(batch).options.priority = Priority::normal;
   send_waiting_batches();
   if (waiting_batches_.size() > (may_wait ? kCapacity : 0)) {
     drop_batch(waiting_batches_.back(), RefusalReason::would_block);
