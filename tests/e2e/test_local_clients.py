@@ -45,6 +45,12 @@ def wait_for_outcomes(clients, sender, send_ids):
     return [outcome for send_id, outcome in sender.get_outcomes() if send_id in send_ids]
 
 
+def start_emulated_robot(fleet, path_setting):
+    key, gateway = fleet.authorize_robot("r1"), fleet.start_gateway()
+    _, paths = fleet.start_emulator(f'[[path]]\nname="a"\ndelay_ms=10\n{path_setting}', [gateway])
+    return fleet.start_robot(key, [gateway], *paths)
+
+
 def test_each_client_gets_its_channels_and_its_own_outcomes(link, clients):
     receivers = {channel: clients.attach_client(link.gateway, [channel]) for channel in (7, 8)}
     recorder = clients.attach_client(link.gateway, [7, 8])
@@ -152,9 +158,7 @@ def test_stalled_client_harms_no_other_and_recovers_with_exact_gaps(link, client
 
 
 def test_flood_would_block_and_writable_follows(fleet, clients):
-    key, gateway = fleet.authorize_robot("r1"), fleet.start_gateway()
-    _, paths = fleet.start_emulator('[[path]]\nname="a"\ndelay_ms=10\nrate_mbps=2\n', [gateway])
-    robot = fleet.start_robot(key, [gateway], *paths)
+    robot = start_emulated_robot(fleet, "rate_mbps=2")
     sender, idle = clients.attach_client(robot), clients.attach_client(robot)
 
     def flood_connection():
@@ -201,6 +205,30 @@ def test_client_survives_a_restart_of_its_daemon(link, clients):
     clients.send_until_received(sender, [receiver], b"again", channel=7)
     first, second = sender.get_events(mpdgram.Connected)
     assert first.epoch < second.epoch
+
+
+def test_largest_message_reaches_the_operator(fleet, clients):
+    operator_key, link = fleet.authorize_operator("alice"), fleet.start_link()
+    daemon = fleet.start_operator(operator_key, "r1", link.gateways, "--timeout-s=30")
+    sender, receiver = clients.attach_client(link.robot), clients.attach_client(daemon, [7])
+    clients.send_until_received(sender, [receiver], os.urandom(256 << 10), channel=7)
+
+
+def test_loss_hints_reach_only_the_sender_with_its_identifiers(fleet, clients):
+    robot = start_emulated_robot(fleet, "loss_percent=10")
+    other, sender = clients.attach_client(robot), clients.attach_client(robot)
+    # These make the daemon's identifiers differ from the sender's.
+    wait_for_outcomes(clients, other, send_until_accepted(clients, other, [b""] * 20, lifetime=1))
+    send_ids = []
+
+    def send_and_find_hint():
+        send_ids.extend(send_until_accepted(clients, sender, [b"x"]))
+        return sender.get_events(mpdgram.LossHint)
+
+    hint = clients.wait_until(send_and_find_hint, "a loss is hinted at")[0]
+    assert hint.first_send_id in send_ids
+    assert hint.first_sequence >= 20
+    assert all(event.first_sequence < 20 for event in other.get_events(mpdgram.LossHint))
 
 
 def test_clients_share_the_send_rate(link, clients):
