@@ -83,7 +83,9 @@ def run_case(
         is_emulator_valid = transport.emulator.wait() == 0
     results = []
     for camera in cameras:
-        flags = camera.find_damaged_frames()[:round(scenario.duration_s * FRAME_RATE)]
+        frame_count = round(scenario.duration_s * FRAME_RATE)
+        # A sink that blocks keeps the last frames from the encoder.
+        flags = (camera.find_damaged_frames() + [True] * frame_count)[:frame_count]
         bit_rate = camera.get_bit_rate(scenario.fault_start_s, scenario.fault_end_s)
         results.append(CameraResult(
             case=scenario.path.stem,

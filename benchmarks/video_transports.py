@@ -163,8 +163,10 @@ class Srt(SinglePath):
     def get_elements(self, camera_index: int) -> tuple[str, str]:
         caller = f"srt://{self.host}:{self.get_port(camera_index, True)}"
         listener = f"srt://{self.host}:{self.get_port(camera_index, False, False)}?mode=listener"
-        return (f"{PAYLOADER} ! srtsink uri={caller} latency=120 sync=false",
-                f"srtsrc uri={listener} latency=120 ! {RTP_CAPS} ! rtph264depay")
+        return (f"{PAYLOADER} ! srtsink uri={caller} latency=120 sync=false "
+                "wait-for-connection=false",
+                f"srtsrc uri={listener} latency=120 keep-listening=true ! {RTP_CAPS} "
+                "! rtph264depay")
 
 
 class Rtp(SinglePath):
