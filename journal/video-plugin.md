@@ -36,3 +36,22 @@ The first row was a wrong guess: that the published rate is the capacity. While 
 1.6 times what was sent. After 85% and x264's undershoot the loop gain was 1.18, and the cameras took 7 s to reach
 their rate. The published rate also falls by up to half for an instant, about once a second, probably while one path's
 acknowledgement is late, and each dip restarted the climb. Ignoring dips costs about 0.1 s in a real drop.
+
+## What the loss hint gains
+
+Two seeds and two cameras each, with the last rule above. The second row also has messages in place of batches.
+
+| Keyframe requests | Damaged frames per loss | At 0.2% loss | Per path death, s |
+| --- | --- | --- | --- |
+| From the source only | 3.3 | 1.9% | 0.20 to 0.23 |
+| Also from hints | 2.8 | 1.4% | 0 to 0.13 |
+
+The published series (docs/video.md) is of 27477e8. It was repeated on 02d739f at a load average of up to 160, where
+13 of 25 emulators were overloaded: 1.8% at 0.2% loss, 0.06 s per path death, 0.29 s per crash and 0.42 s in the drop.
+
+## Mistakes in the comparison
+
+- `rtph264pay config-interval=-1` repeats the parameter sets between the slices of one frame. ffmpeg's parser split
+  the frame there, and SRT and RTP showed 100% damage without a fault.
+- By default `srtsrc` ends when its caller times out, and `srtsink` then blocks. The frames that never reached the
+  encoder were not counted, so a path death showed 5.2 s. With reconnection, and every frame counted, it is 6.7 s.
