@@ -23,14 +23,13 @@ io::UdpSocket open_application(io::UdpSocketOptions options = {}) {
 class UdpChannelTest : public testing::Test, public PeerSender, public api::ForwardingReceiver {
  public:
   SendResult send_batch(PeerId /*peer*/, Batch batch, const SendOptions& /*options*/) override {
-    if (refusal_reason || std::ranges::max(batch, {}, &Payload::size).size() > kMaxPayloadSize) {
-      return tl::unexpected{Refusal{refusal_reason.value_or(RefusalReason::too_large)}};
+    if (refusal_reason) {
+      return tl::unexpected{Refusal{*refusal_reason}};
     }
     std::ranges::transform(batch, std::back_inserter(sent_texts), to_text);
     return SendId{sent_texts.size() - batch.size()};
   }
   [[nodiscard]] SendRate get_send_rate(PeerId /*peer*/) const override { return {}; }
-  [[nodiscard]] std::size_t get_max_payload_size(PeerId /*peer*/) const override { return 0; }
   std::optional<TakenDatagram> take_datagram() override { return std::nullopt; }
   void settle_datagram(const DeliveryId& id, Disposition disposition) override {
     EXPECT_TRUE(dispositions.try_emplace(id.sequence, disposition).second);
@@ -269,15 +268,6 @@ TEST_F(UdpChannelTest, AcceptsRepliesFromForwardAddressOnly) {
   application.send_to(address, to_payload("reply"));
   run_until([&] { return !sent_texts.empty(); });
   EXPECT_THAT(sent_texts, ElementsAre("reply"));
-}
-
-TEST_F(UdpChannelTest, RefusesOversizedDatagramWithoutAffectingItsBurst) {
-  const SocketAddress address = open_channel();
-  for (const std::string& text : {std::string{"a"}, std::string(5000, 'x'), std::string{}}) {
-    application.send_to(address, to_payload(text));
-  }
-  run_until([&] { return sent_texts.size() >= 2; });
-  EXPECT_THAT(sent_texts, ElementsAre("a", ""));
 }
 
 TEST_F(UdpChannelTest, ReportsImmediateAndLaterRefusals) {

@@ -38,8 +38,6 @@ class PeerSender {
   [[nodiscard]] virtual SendResult send_batch(PeerId peer, Batch batch,
                                               const SendOptions& options) = 0;
   [[nodiscard]] virtual SendRate get_send_rate(PeerId peer) const = 0;
-  /// Returns the largest payload that send_batch accepts. May be slow.
-  [[nodiscard]] virtual std::size_t get_max_payload_size(PeerId peer) const = 0;
 };
 
 }  // namespace mpdgram::daemon

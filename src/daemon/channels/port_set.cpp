@@ -81,13 +81,4 @@ std::uint64_t PortSet::get_sent_byte_count(PeerId peer) const {
   return entry == peers_.end() ? 0 : entry->second.sent_byte_count;
 }
 
-std::size_t find_max_payload_size(const Endpoint& endpoint, std::optional<PeerId> peer) {
-  for (const ConnectionStatistics& connection : endpoint.get_statistics().connections) {
-    if (connection.peer == peer.value_or(connection.peer) && connection.max_payload_size > 0) {
-      return connection.max_payload_size;
-    }
-  }
-  return kMaxPayloadSize;
-}
-
 }  // namespace mpdgram::daemon

@@ -42,9 +42,6 @@ class PortSet {
   // Called by the ports.
   [[nodiscard]] SendResult send_batch(PeerId peer, Batch batch, const SendOptions& options);
   [[nodiscard]] SendRate get_send_rate(PeerId peer) const { return sender_.get_send_rate(peer); }
-  [[nodiscard]] std::size_t get_max_payload_size(PeerId peer) const {
-    return sender_.get_max_payload_size(peer);
-  }
   /// Returns the payload bytes that send_batch has accepted from all ports.
   [[nodiscard]] std::uint64_t get_sent_byte_count(PeerId peer) const;
   /// The result is valid until the ports' remove_peer has returned.
@@ -66,9 +63,5 @@ class PortSet {
   absl::node_hash_map<PeerId, PeerTotals> peers_;
   std::vector<std::unique_ptr<ApplicationPort>> ports_;
 };
-
-/// Returns the payload limit of the connection to `peer`, or of any connection without `peer`.
-[[nodiscard]] std::size_t find_max_payload_size(const Endpoint& endpoint,
-                                                std::optional<PeerId> peer = {});
 
 }  // namespace mpdgram::daemon

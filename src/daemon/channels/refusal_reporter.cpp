@@ -19,11 +19,6 @@ void RefusalReporter::add_refusals(TimePoint now, std::string_view reason, std::
   write_reports(now);
 }
 
-void RefusalReporter::add_oversized_datagram(TimePoint now, std::size_t size) {
-  oversized_size_ = size;
-  add_refusals(now, to_string(RefusalReason::too_large), 1);
-}
-
 void RefusalReporter::add_accepted_batch(TimePoint now, SendId first_send_id, std::size_t count) {
   while (!accepted_.empty() && accepted_.back().time > accepted_.front().time + kMaxLifetime) {
     accepted_.pop_front();
@@ -53,11 +48,8 @@ void RefusalReporter::write_reports(TimePoint now) {
         {.type = RecordType::refused, .count = count, .payload = std::as_bytes(std::span{reason})});
   }
   for (const auto& [reason, count] : message_.take_counts(now, kMessageInterval)) {
-    std::string remedy;
-    if (reason == to_string(RefusalReason::too_large)) {
-      remedy = fmt::format(": one had {} bytes; configure the application to send at most {} bytes",
-                           oversized_size_, context_.ports.get_max_payload_size(context_.peer));
-    } else if (reason == to_string(ChannelDropReason::unidentified_robot)) {
+    std::string_view remedy;
+    if (reason == to_string(ChannelDropReason::unidentified_robot)) {
       remedy =
           ": a port alone does not identify a robot; forward to 127.0.0.1, or set source_network, "
           "or set header=true and start each reply with this robot's header";

@@ -15,7 +15,6 @@ class RefusalReporter {
 
   /// `reason` must have static storage.
   void add_refusals(TimePoint now, std::string_view reason, std::uint64_t count);
-  void add_oversized_datagram(TimePoint now, std::size_t size);
   /// Notes a batch that the endpoint has accepted, and may still refuse in an OutcomeReport.
   void add_accepted_batch(TimePoint now, SendId first_send_id, std::size_t count);
   /// `report` is a refusal, and may concern other channels.
@@ -43,7 +42,6 @@ class RefusalReporter {
   RingQueue<AcceptedBatch> accepted_;
   PendingReport notice_;
   PendingReport message_;
-  std::size_t oversized_size_ = 0;
 };
 
 }  // namespace mpdgram::daemon

@@ -145,32 +145,22 @@ void UdpChannel::offer_burst(TimePoint now) {
   options.capture_time = burst.capture_time;
   if (burst.follows_refusal) {
     drop_datagrams(now, ChannelDropReason::frame_refused, burst.batch.size());
-  } else if (!send_batch(now, burst.batch, options)) {
-    // A burst is only presumed to be a frame, so an oversized datagram must not affect the others.
-    for (const Payload& payload : burst.batch) {
-      send_batch(now, {&payload, 1}, options);
-    }
+  } else {
+    send_batch(now, burst.batch, options);
   }
 }
 
-bool UdpChannel::send_batch(TimePoint now, Batch batch, const SendOptions& options) {
+void UdpChannel::send_batch(TimePoint now, Batch batch, const SendOptions& options) {
   const SendResult result = context_.ports.send_batch(context_.peer, batch, options);
   if (result) {
     refusals_.add_accepted_batch(now, *result, batch.size());
-    return true;
+    return;
   }
   const RefusalReason reason = result.error().reason;
   if (reason == RefusalReason::would_block) {
     bursts_.handle_refusal();
   }
-  if (reason != RefusalReason::too_large) {
-    refusals_.add_refusals(now, to_string(reason), batch.size());
-  } else if (batch.size() == 1) {
-    refusals_.add_oversized_datagram(now, batch.front().size());
-  } else {
-    return false;
-  }
-  return true;
+  refusals_.add_refusals(now, to_string(reason), batch.size());
 }
 
 void UdpChannel::drop_datagrams(TimePoint now, ChannelDropReason reason, std::uint64_t count) {

@@ -44,9 +44,6 @@ class GatewayService final : public Service, public PeerSender {
   [[nodiscard]] SendRate get_send_rate(PeerId robot) const override {
     return gateway_->get_send_rate(robot);
   }
-  [[nodiscard]] std::size_t get_max_payload_size(PeerId robot) const override {
-    return find_max_payload_size(*gateway_, robot);
-  }
 
  private:
   /// A peer that is connected, or was a short time ago.

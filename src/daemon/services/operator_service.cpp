@@ -51,9 +51,6 @@ class OperatorService final : public Service, public PeerSender {
   [[nodiscard]] SendRate get_send_rate(PeerId /*peer*/) const override {
     return get_main_link().endpoint->get_send_rate();
   }
-  [[nodiscard]] std::size_t get_max_payload_size(PeerId /*peer*/) const override {
-    return find_max_payload_size(*get_main_link().endpoint) - Command::kHeaderSize;
-  }
 
   void handle_tick(TimePoint now) override {
     takeover_.handle_tick(now);

@@ -45,9 +45,6 @@ class RobotService final : public Service, public PeerSender {
   [[nodiscard]] SendRate get_send_rate(PeerId /*peer*/) const override {
     return lease_.get_send_rate();
   }
-  [[nodiscard]] std::size_t get_max_payload_size(PeerId /*peer*/) const override {
-    return find_max_payload_size(*robot_);
-  }
 
   void handle_tick(TimePoint now) override {
     lease_.handle_tick(now);
