@@ -35,7 +35,7 @@ int transfer_burst(Robot& robot, Gateway& gateway, Payload payload) {
 }
 
 void print_costs(Robot& robot, Gateway& gateway) {
-  for (const std::size_t size : {64, 1200}) {
+  for (const std::size_t size : {64, 1200, 30'000, 262'144}) {
     const std::vector<std::byte> payload(size);
     const std::clock_t start_time = std::clock();
     int received_count = 0;

@@ -32,7 +32,7 @@ def transfer_burst(robot: mpdgram.Robot, gateway: mpdgram.Gateway, payload: byte
 
 
 def print_costs(robot: mpdgram.Robot, gateway: mpdgram.Gateway) -> None:
-    for payload in (bytes(64), bytes(1200)):
+    for payload in map(bytes, (64, 1200, 30_000, 262_144)):
         start_time = time.process_time()
         received_count = 0
         while time.process_time() - start_time < MEASURED_SECONDS:

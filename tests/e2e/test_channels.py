@@ -82,9 +82,9 @@ def test_robot_forwards_commands_to_application_that_never_sends(fleet):
 
 
 def test_datagrams_above_the_mtu_arrive_whole(link):
-    for size in (1472, 6000, 65000):
-        payload = bytes(index % 251 for index in range(size))
-        send_until_received(link.client, link.robot_address, link.server, payload)
+    for size in (1472, 6000, 30000, 65000):
+        reply_address = link.send_uplink(os.urandom(size))
+        link.send_downlink(reply_address, os.urandom(size))
 
 
 @pytest.mark.parametrize("paused_daemon", ["robot", "gateway"])

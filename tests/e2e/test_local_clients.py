@@ -157,6 +157,40 @@ def test_stalled_client_harms_no_other_and_recovers_with_exact_gaps(link, client
     assert sorted(stalled.get_gap_sequences())[:first_sequence] == list(range(first_sequence))
 
 
+def test_messages_arrive_whole_in_both_directions(link, clients):
+    robot, gateway = (clients.attach_client(daemon, [7]) for daemon in (link.robot, link.gateway))
+    for size in (6000, 30000, 256 * 1024):
+        clients.send_until_received(robot, [gateway], os.urandom(size), channel=7)
+        clients.send_until_received(
+            gateway, [robot], os.urandom(size), channel=7, peer=gateway.datagrams[0].peer)
+
+
+def test_only_the_sender_of_a_lost_message_gets_its_hint(fleet, clients):
+    key, gateway = fleet.authorize_robot("r1"), fleet.start_gateway()
+    _, paths = fleet.start_emulator('[[path]]\nname="a"\ndelay_ms=5\nloss_percent=3\n', [gateway])
+    robot = fleet.start_robot(key, [gateway], *paths)
+    sender, bystander = clients.attach_client(robot), clients.attach_client(robot)
+    receiver = clients.attach_client(gateway, [7])
+    send_ids = {}
+
+    def send_message():
+        with contextlib.suppress(mpdgram.RefusedError):
+            payload = os.urandom(6000)
+            send_ids[payload] = sender.client.send(payload, channel=7, lifetime=2)
+        return len(sender.get_events(mpdgram.LossHint)) >= 5 and receiver.get_gap_sequences()
+
+    clients.wait_until(send_message, "the sender has five hints and the receiver a gap")
+    wait_for_outcomes(clients, sender, send_ids.values())
+
+    lost_ids = {send_id for send_id, outcome in sender.get_outcomes() if outcome != REFUSED}
+    lost_ids -= {send_ids[payload] for payload in receiver.get_payloads()}
+    hinted_ids = [hint.first_send_id + offset
+                  for hint in sender.get_events(mpdgram.LossHint) for offset in range(hint.count)]
+    assert set() < lost_ids <= set(hinted_ids) < set(send_ids.values())
+    assert len(hinted_ids) == len(set(hinted_ids))
+    assert bystander.get_events(mpdgram.LossHint) == []
+
+
 def test_flood_would_block_and_writable_follows(fleet, clients):
     robot = start_emulated_robot(fleet, "rate_mbps=2")
     sender, idle = clients.attach_client(robot), clients.attach_client(robot)

@@ -157,6 +157,7 @@ void run_hostile_peer_script(std::span<const std::byte> script) {
     return true;
   };
   fleet.start_all(60ms);
+  fleet.robots[0].payload_sizes = {100, 3000, 100};  // A message of three fragments.
   fleet.start_traffic(10ms);
   fleet.run_for(700ms);
 

@@ -237,9 +237,11 @@ void TestFleet::send_traffic(std::size_t robot_index, Duration interval) {
     return;
   }
   schedule_action(now_ + interval, [=, this] { send_traffic(robot_index, interval); });
-  const std::array<std::byte, 100> bytes{};
+  TestRobot& robot = robots[robot_index];
+  const std::vector<std::byte> bytes(
+      robot.payload_sizes[robot.offered_count % robot.payload_sizes.size()]);
   const std::array<Payload, 1> batch{bytes};
-  if (TestRobot& robot = robots[robot_index]; robot.core && !robot.is_paused) {
+  if (robot.core && !robot.is_paused) {
     (void)robot.get_core().send_batch(now_, batch, {});
     ++robot.offered_count;
     flush_node(robot);

@@ -73,6 +73,8 @@ struct TestNode {
 struct TestRobot : TestNode {
   RobotCoreConfig config;
   std::vector<LocalPath> paths;
+  /// The sizes that TestFleet::start_traffic cycles through, in both directions.
+  std::vector<std::size_t> payload_sizes{100};
   [[nodiscard]] RobotCore& get_core() const { return static_cast<RobotCore&>(*core); }
   /// Returns the gateway of the latest Connected event.
   [[nodiscard]] std::size_t get_gateway_index() const;
