@@ -38,7 +38,7 @@ std::optional<RefusalReason> Sender::send_batch(TimePoint now, SendId first_send
     bytes += count_packet_bytes(payload.size());
     packet_count += count_packets(payload.size());
   }
-  gate_.handle_offer(now, packet_count, options.priority, get_max_datagram_rate(),
+  gate_.handle_offer(now, packet_count, options.priority, peer_limiter_.get_max_rate(),
                      is_network_limited(now));
   Candidates candidates;
   if (const auto refusal = check_admission(now, demand, bytes, candidates)) {
@@ -79,12 +79,7 @@ std::optional<RefusalReason> Sender::check_admission(TimePoint now, const Demand
     return refusal;
   }
   const auto queued_bytes = static_cast<double>(queue_.get_bytes(demand.priority));
-  const bool exceeds_peer_limit =
-      peer_limit_ && demand.priority != Priority::high &&
-      (peer_limit_ == 0 ||
-       queued_bytes / congestion::kSegmentSize >=
-           *peer_limit_ * to_seconds(peer_pacer_.get_admissible_cost(now, demand.priority)));
-  if (exceeds_peer_limit ||
+  if (peer_limiter_.is_exceeded(now, demand.priority, queued_bytes) ||
       !has_capacity(candidates, demand, queued_bytes, static_cast<double>(bytes))) {
     return RefusalReason::would_block;
   }
@@ -96,9 +91,9 @@ std::optional<Transmission> Sender::poll_datagram(TimePoint now) {
     update_writability(now);
   }
   queue_timeout_ = kNever;
-  if (partial_message_) {
-    if (auto fragment = continue_message(now, partial_message_->priority);
-        fragment || partial_message_) {
+  if (const auto& message = fragmenter_.get_partial_message()) {
+    if (auto fragment = continue_message(now, message->priority);
+        fragment || fragmenter_.get_partial_message()) {
       return fragment;
     }
   }
@@ -189,59 +184,26 @@ Transmission Sender::transmit_next(TimePoint now, QueuedBatch batch, PathSlot sl
   const PeerTime deadline = context_.peer_clock.get_lower_bound(
       batch.deadline - scale_duration(batch.lifetime, PeerClock::kMaxDrift));
   latest_deadline_ = std::max(latest_deadline_, deadline);
-  // High priority is exempt from the limit, so its debt must be bounded.
-  if (batch.is_first_datagram && batch.offset == 0 && peer_limit_ &&
-      (batch.priority != Priority::high ||
-       peer_pacer_.get_transmit_time(Priority::high) < now + kDefaultLifetime)) {
-    // A random cost keeps the frames of peers that were limited together from arriving together.
-    const double factor = batch.priority == Priority::high ? 1 : 2 * context_.draw_fraction();
-    peer_pacer_.handle_packet_sent(
-        now, from_seconds(factor * batch.packet_count / get_max_datagram_rate()), batch.priority);
+  if (batch.is_first_datagram && batch.offset == 0) {
+    peer_limiter_.handle_batch_started(now, batch.priority, batch.packet_count);
   }
   Path& path = *find_path(paths_, slot);
+  const auto& message = fragmenter_.get_partial_message();
   Transmission transmission{
       .slot = slot,
-      .sequence = partial_message_ ? partial_message_->sequence
-                                   : outcomes_.record_transmission(now, batch.next_send_id),
+      .sequence =
+          message ? message->sequence : outcomes_.record_transmission(now, batch.next_send_id),
       .deadline = deadline,
       .option = {.deadline = make_timestamp(deadline),
                  .lifetime = batch.lifetime,
                  .channel = batch.channel,
-                 .predecessor_slots = predecessor_slots_,
                  .acknowledgement_delay = gate_.plan_acknowledgement(now, path),
                  .priority = batch.priority,
                  .starts_batch = batch.is_first_datagram,
                  .ends_batch = batch.remaining_count == 1,
                  .is_overloaded = path.sender.get_controller().is_overloaded(now)}};
-  take_payload(batch, path, transmission);
+  fragmenter_.take_payload(queue_, batch, path, transmission);
   return transmission;
-}
-
-void Sender::take_payload(const QueuedBatch& batch, const Path& path, Transmission& transmission) {
-  Payload& payload = transmission.payload;
-  payload = queue_.get_remaining_payload(batch.priority);
-  if (partial_message_ || payload.size() > path.get_max_payload_size()) {
-    PartialMessage message = std::exchange(partial_message_, std::nullopt)
-                                 .value_or(PartialMessage{transmission.sequence, batch.priority});
-    transmission.option.fragment = {batch.offset,
-                                    static_cast<std::uint32_t>(batch.offset + payload.size()),
-                                    message.slots.set(path.slot)};
-    if (const std::size_t size = path.get_max_payload_size() - wire::kFragmentOverhead;
-        size < payload.size()) {
-      payload = payload.first(size);
-      queue_.advance_offset(batch.priority, size);
-      message.latest_slot = path.slot;
-      partial_message_ = message;
-      return;
-    }
-  }
-  transmitted_payload_ = queue_.pop_payload(batch.priority);
-  record_predecessor(path.slot);
-}
-
-void Sender::record_predecessor(PathSlot slot) {
-  std::shift_right(predecessor_slots_.begin(), predecessor_slots_.end(), 1);
-  predecessor_slots_.front() = slot;
 }
 
 Path* Sender::poll_confirmation_probe(TimePoint now) {
@@ -280,11 +242,11 @@ void Sender::update_writability(TimePoint now) {
 void Sender::refuse_batch(QueuedBatch batch, RefusalReason reason) {
   for (std::size_t index = 0; index < batch.remaining_count; ++index) {
     queue_.pop_payload(batch.priority);
-    if (partial_message_ && partial_message_->priority == batch.priority) {
+    if (const auto& message = fragmenter_.get_partial_message();
+        message && message->priority == batch.priority) {
       // Bytes of it have left, so it is a gap at the receiver and its outcome will be unknown.
-      outcomes_.report_loss(partial_message_->sequence, 1);
-      record_predecessor(partial_message_->latest_slot);
-      partial_message_.reset();
+      outcomes_.report_loss(message->sequence, 1);
+      fragmenter_.abandon_message();
     } else {
       outcomes_.record_refusal(batch.next_send_id + index, reason);
     }
@@ -301,17 +263,6 @@ void Sender::refuse_queued(RefusalReason reason) {
 
 bool Sender::is_network_limited(TimePoint now) const {
   return now - blocked_time_ < kNetworkLimitedDuration;
-}
-
-void Sender::set_peer_limit(TimePoint now, std::optional<std::uint32_t> limit) {
-  const double previous_rate = get_max_datagram_rate();
-  if (std::exchange(peer_limit_, limit)) {
-    peer_pacer_.scale_waits(now, previous_rate / get_max_datagram_rate());
-  }
-}
-
-double Sender::get_max_datagram_rate() const {
-  return peer_limit_ ? std::max(*peer_limit_, 1U) : std::numeric_limits<double>::infinity();
 }
 
 }  // namespace mpdgram::transfer

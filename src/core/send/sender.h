@@ -1,21 +1,13 @@
 #pragma once
 
-#include "core/path/congestion/pacer.h"
 #include "core/send/admission.h"
+#include "core/send/fragmenter.h"
 #include "core/send/outcome_tracker.h"
 #include "core/send/path_gate.h"
+#include "core/send/peer_limiter.h"
 #include "core/send/send_queue.h"
 
 namespace mpdgram::transfer {
-
-/// A datagram or fragment that has left the queue.
-struct Transmission {
-  PathSlot slot = 0;
-  SequenceNumber sequence = 0;
-  PeerTime deadline;
-  wire::DatagramOption option;
-  Payload payload;  ///< Valid until the next transmission.
-};
 
 /// Admits a connection's outgoing batches, and assigns each datagram a path and a sequence number
 /// at the moment of its transmission. A datagram that exceeds that path's payload limit leaves as
@@ -32,7 +24,9 @@ class Sender {
   /// Notes a feedback packet on `path`, whose reports the paths have already handled.
   void handle_feedback(TimePoint now, const Path& path);
   /// Sets the most datagrams per second that the peer takes.
-  void set_peer_limit(TimePoint now, std::optional<std::uint32_t> limit);
+  void set_peer_limit(TimePoint now, std::optional<std::uint32_t> limit) {
+    peer_limiter_.set_limit(now, limit);
+  }
   void refuse_queued(RefusalReason reason);
 
   /// Sets `candidates` to the paths that may carry `demand`, or returns why there is none.
@@ -52,18 +46,11 @@ class Sender {
     return is_active(now) ? std::optional{gate_.get_idle_probe_interval()} : std::nullopt;
   }
   [[nodiscard]] PeerTime get_latest_deadline() const { return latest_deadline_; }
-  [[nodiscard]] std::optional<std::uint32_t> get_peer_limit() const { return peer_limit_; }
+  [[nodiscard]] std::optional<std::uint32_t> get_peer_limit() const {
+    return peer_limiter_.get_limit();
+  }
 
  private:
-  /// The datagram of which only some fragments were transmitted. No other datagram may leave before
-  /// the rest, because the receiver infers losses from the order on each subflow.
-  struct PartialMessage {
-    SequenceNumber sequence = 0;
-    Priority priority = Priority::normal;
-    PathSlot latest_slot = 0;
-    std::bitset<kMaxSubflows> slots;
-  };
-
   /// Returns why the queue cannot take a batch of `bytes`. Otherwise, sets `candidates`.
   [[nodiscard]] std::optional<RefusalReason> check_admission(
       TimePoint now, const scheduler::Demand& demand, std::size_t bytes,
@@ -73,31 +60,24 @@ class Sender {
   /// Returns the path of the next datagram of `batch`, or when to try again, or why never.
   [[nodiscard]] std::variant<PathSlot, TimePoint, RefusalReason> select_path(TimePoint now,
                                                                              QueuedBatch& batch);
-  /// Returns the next fragment of `partial_message_`, or sets `queue_timeout_`, or abandons it.
+  /// Returns the next fragment of the partial message, or sets `queue_timeout_`, or abandons it.
   [[nodiscard]] std::optional<Transmission> continue_message(TimePoint now, Priority priority);
   Transmission transmit_next(TimePoint now, QueuedBatch batch, PathSlot slot);
-  /// Moves as much of the next datagram of `batch` to `transmission` as `path` carries.
-  void take_payload(const QueuedBatch& batch, const Path& path, Transmission& transmission);
-  void record_predecessor(PathSlot slot);
   void refuse_batch(QueuedBatch batch, RefusalReason reason);
-  [[nodiscard]] double get_max_datagram_rate() const;
 
   ConnectionContext& context_;
   const Paths& paths_;
   OutcomeTracker& outcomes_;
   TimePoint queue_timeout_ = kNever;
   TimePoint writability_check_time_ = kNever;
-  std::optional<std::uint32_t> peer_limit_;
+  PeerLimiter peer_limiter_{context_};
   /// The latest demand that got would_block, until Writable is emitted.
   std::optional<scheduler::Demand> blocked_demand_;
   TimePoint blocked_time_ = kDistantPast;
   SendQueue queue_;
-  std::optional<PartialMessage> partial_message_;
+  Fragmenter fragmenter_;
   PathGate gate_;
-  congestion::Pacer peer_pacer_;
   std::unique_ptr<scheduler::Scheduler> scheduler_;
-  PayloadPool::Handle transmitted_payload_;
-  std::array<PathSlot, wire::kPredecessorCount> predecessor_slots_{};
   PeerTime latest_deadline_ = estimation::kDistantPeerPast;
 };
 

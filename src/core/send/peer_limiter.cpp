@@ -1,0 +1,34 @@
+#include "core/send/peer_limiter.h"
+
+#include "core/path/congestion/controller.h"
+
+namespace mpdgram::transfer {
+
+void PeerLimiter::set_limit(TimePoint now, std::optional<std::uint32_t> limit) {
+  const double previous_rate = get_max_rate();
+  if (std::exchange(limit_, limit)) {
+    pacer_.scale_waits(now, previous_rate / get_max_rate());
+  }
+}
+
+void PeerLimiter::handle_batch_started(TimePoint now, Priority priority, std::size_t packet_count) {
+  // High priority is exempt from the limit, so its debt must be bounded.
+  if (limit_ && (priority != Priority::high ||
+                 pacer_.get_transmit_time(Priority::high) < now + kDefaultLifetime)) {
+    // A random cost keeps the frames of peers that were limited together from arriving together.
+    const double factor = priority == Priority::high ? 1 : 2 * context_.draw_fraction();
+    pacer_.handle_packet_sent(now, from_seconds(factor * packet_count / get_max_rate()), priority);
+  }
+}
+
+bool PeerLimiter::is_exceeded(TimePoint now, Priority priority, double queued_bytes) const {
+  return limit_ && priority != Priority::high &&
+         (limit_ == 0 || queued_bytes / congestion::kSegmentSize >=
+                             *limit_ * to_seconds(pacer_.get_admissible_cost(now, priority)));
+}
+
+double PeerLimiter::get_max_rate() const {
+  return limit_ ? std::max(*limit_, 1U) : std::numeric_limits<double>::infinity();
+}
+
+}  // namespace mpdgram::transfer

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <optional>
+
+#include "core/path/congestion/pacer.h"
+#include "core/path/connection_context.h"
+
+namespace mpdgram::transfer {
+
+/// Keeps a sender within the datagrams per second that its peer takes. High priority is exempt.
+class PeerLimiter {
+ public:
+  /// `context` must outlive this object.
+  explicit PeerLimiter(ConnectionContext& context) : context_(context) {}
+
+  void set_limit(TimePoint now, std::optional<std::uint32_t> limit);
+  /// Charges a batch whose first packet is being transmitted.
+  void handle_batch_started(TimePoint now, Priority priority, std::size_t packet_count);
+
+  /// Returns true if no batch of `priority` may be admitted behind `queued_bytes`.
+  [[nodiscard]] bool is_exceeded(TimePoint now, Priority priority, double queued_bytes) const;
+  [[nodiscard]] std::optional<std::uint32_t> get_limit() const { return limit_; }
+  /// Returns infinity without a limit, and at least 1.
+  [[nodiscard]] double get_max_rate() const;
+
+ private:
+  ConnectionContext& context_;
+  std::optional<std::uint32_t> limit_;
+  congestion::Pacer pacer_;
+};
+
+}  // namespace mpdgram::transfer
