@@ -33,10 +33,11 @@ Report simulate_parts(std::initializer_list<std::string_view> parts) {
   return Report{scenario::parse_scenario(text, "sender.toml").value()};
 }
 
-/// Returns events with `keys` that last `duration_s`, every 2 s from 3 to 9 s.
-std::string repeat_event(std::string_view keys, double duration_s) {
+/// Returns events with `keys` that last `duration_s`, every `period_s` from 3 to 10 s.
+std::string repeat_event(std::string_view keys, double duration_s, double period_s) {
   std::string text;
-  for (const double start_s : {3, 5, 7, 9}) {
+  for (int index = 0; index * period_s < 7; ++index) {
+    const double start_s = 3 + index * period_s;
     text += fmt::format("[[event]]\nat_s = {}\nuntil_s = {}\n{}\n", start_s, start_s + duration_s,
                         keys);
   }
@@ -114,7 +115,7 @@ TEST(StallTest, RepeatedShortStallsCauseNoRefusal) {
   for (const std::string_view stall : {kLinkStall, kGatewayStall, kRobotStall}) {
     SCOPED_TRACE(stall);
     expect_no_refusal(
-        simulate_parts({kSmallFleet, kVideoTraffic, kOnePath, repeat_event(stall, 0.07)}));
+        simulate_parts({kSmallFleet, kVideoTraffic, kOnePath, repeat_event(stall, 0.085, 0.33)}));
   }
 }
 
@@ -122,7 +123,7 @@ TEST(StallTest, FullRateReturnsWithin100Milliseconds) {
   for (const std::string_view stall : {kLinkStall, kGatewayStall, kRobotStall}) {
     SCOPED_TRACE(stall);
     const Report report =
-        simulate_parts({kSmallFleet, kVideoTraffic, kOnePath, repeat_event(stall, 0.3)});
+        simulate_parts({kSmallFleet, kVideoTraffic, kOnePath, repeat_event(stall, 0.3, 2)});
     for (const Duration start : {3s, 5s, 7s, 9s}) {
       expect_full_rate(report, start + 300ms + 100ms, start + 1900ms);
     }
@@ -130,9 +131,9 @@ TEST(StallTest, FullRateReturnsWithin100Milliseconds) {
 }
 
 TEST(StallTest, StallingPathIsAvoided) {
-  // A sender that stayed on the faster path would miss about 9%.
-  expect_no_refusal(
-      simulate_parts({kSmallFleet, kVideoTraffic, kTwoPaths, repeat_event(kLinkStall, 0.35)}));
+  // A sender that stayed on the faster path would miss over 10%.
+  expect_no_refusal(simulate_parts(
+      {kSmallFleet, kVideoTraffic, kTwoPaths, repeat_event(kLinkStall, 0.25, 0.55)}));
 }
 
 TEST(IdlePathTest, BriefLossAtStartOfVideoCausesNoLaterRefusal) {
