@@ -29,7 +29,7 @@ class ChannelApplication:
         for option, value in ((socket.SO_RCVBUF, 1 << 24), (SO_TIMESTAMPNS, 1), (SO_RXQ_OVFL, 1)):
             self._socket.setsockopt(socket.SOL_SOCKET, option, value)
         self._socket.bind(node.get_application_address())
-        self._previous_arrival_times: dict[str, float] = {}
+        self._latest_send_times: dict[str, tuple[float, float]] = {}
         self._previous_notices: dict[str, tuple[tuple[int, ...], int]] = {}
         # A gateway's application keeps sending to the last address that it saw for each robot.
         self._destinations: dict[str, dict[int, Address]] = {}
@@ -71,9 +71,12 @@ class ChannelApplication:
             self._destinations.setdefault(robot, {})[channel] = source
         else:
             robot = self._node.get_robot_name()
-        # One thread serves a robot, so it checked this deadline after it sent the previous message.
-        earliest_time = self._previous_arrival_times.get(robot, 0.0)
-        self._previous_arrival_times[robot] = arrival_time
+        # One thread serves a robot, so it checked this deadline after its previous send call.
+        # The segments of one call have one timestamp.
+        earliest_time, latest_time = self._latest_send_times.get(robot, (0.0, 0.0))
+        if arrival_time != latest_time:
+            earliest_time = latest_time
+        self._latest_send_times[robot] = (earliest_time, arrival_time)
         connection = (self._node.name, robot, epoch)
         if message_type == DATAGRAM_TYPE:
             self._recorder.write_record(records.Delivery(
