@@ -154,4 +154,5 @@ class Injector:
             # The process inherits Python's ignored SIGXFSZ, so a write over the limit only fails.
             return subprocess.Popen(
                 ["unshare", "--time", f"--monotonic={offset_s}", f"--boottime={offset_s}",
-                 *command], stdout=subprocess.PIPE, stderr=log, restore_signals=False)
+                 *command], stdout=subprocess.PIPE, stderr=log, restore_signals=False,
+                start_new_session=True)  # A newly orphaned group with a paused member gets SIGHUP.
