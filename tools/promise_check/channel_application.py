@@ -30,7 +30,7 @@ class ChannelApplication:
             self._socket.setsockopt(socket.SOL_SOCKET, option, value)
         self._socket.bind(node.get_application_address())
         self._latest_send_times: dict[str, tuple[float, float]] = {}
-        self._previous_notices: dict[str, tuple[tuple[int, ...], int]] = {}
+        self._previous_notices: dict[tuple[str, int], tuple[tuple[int, ...], int]] = {}
         # A gateway's application keeps sending to the last address that it saw for each robot.
         self._destinations: dict[str, dict[int, Address]] = {}
         if node.role != Role.GATEWAY:
@@ -93,7 +93,8 @@ class ChannelApplication:
                 *connection, self._launch_id, peer, EVENT_KINDS[message_type], arrival_time))
 
     def _is_repeated_notice(self, robot: str, channel: int, notice: tuple[int, ...]) -> bool:
-        """Return whether `notice` is the copy for `channel` of the previous notice of `robot`."""
-        previous_notice, previous_channel = self._previous_notices.get(robot, ((), 0))
-        self._previous_notices[robot] = (notice, channel)
+        """Return whether `notice` is the copy for `channel` of the previous one of its type."""
+        key = (robot, notice[0])  # Each channel writes its pending gaps before its reset.
+        previous_notice, previous_channel = self._previous_notices.get(key, ((), 0))
+        self._previous_notices[key] = (notice, channel)
         return notice == previous_notice and channel > previous_channel
