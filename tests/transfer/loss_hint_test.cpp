@@ -8,6 +8,7 @@ namespace {
 using testing::ElementsAre;
 
 constexpr Load kFrames{.interval = 33ms, .payload_size = 12'000, .priority = Priority::low};
+constexpr Load kTelemetry{.interval = 100ms, .payload_size = 200};
 
 struct HintCounts {
   std::size_t lost = 0;
@@ -23,11 +24,25 @@ class HintObserver : public TransferPair {
     advance_time(200ms);
     filter = [this](const Host& /*sender*/, const OutgoingPacket& packet) {
       if (packet.datagram_sequence) {
-        due_times_[*packet.datagram_sequence] =
-            now + robot.links[packet.slot].delay + gateway.links[packet.slot].delay + 50ms;
+        const Link& forward = robot.links[packet.slot];
+        const Link& reverse = gateway.links[packet.slot];
+        const Duration mean_rtt =
+            forward.delay + reverse.delay + (forward.jitter + reverse.jitter) / 2;
+        due_times_[*packet.datagram_sequence] = now + mean_rtt + 50ms;
       }
       return !should_drop || !should_drop(packet);
     };
+  }
+
+  /// Applies to both directions of every path.
+  void set_radio_links(Duration jitter, double loss_ratio) {
+    for (Host* host : {&robot, &gateway}) {
+      for (Link& link : host->links) {
+        link.jitter = jitter;
+        link.loss_ratio = loss_ratio;
+        link.rate_mbps = 10;
+      }
+    }
   }
 
   HintCounts count_hints() {
@@ -71,6 +86,33 @@ TEST(LossHintTest, RandomLossInBothDirectionsIsHintedPromptlyAndRarelyFalsely) {
       EXPECT_LE(counts.delayed, counts.lost / 10);
       EXPECT_LE(counts.spurious, counts.lost / 10);
     }
+  }
+}
+
+TEST(LossHintTest, SparseTrafficAndBatchesAreHintedPromptlyDespiteJitter) {
+  for (const Load& load : {kTelemetry, Load{.interval = 100ms, .payload_size = 6000},
+                           Load{.interval = 33ms, .batch_size = 10}}) {
+    HintObserver pair{{.path_delays = {25ms}}};
+    pair.set_radio_links(10ms, 0.005);
+    pair.offer_load(pair.robot, 4000 * load.interval, load);
+    const HintCounts counts = pair.count_hints();
+    EXPECT_GT(counts.lost, 10U);
+    EXPECT_EQ(counts.prompt + counts.delayed, counts.lost);
+    EXPECT_LE(counts.delayed, counts.lost / 10);
+    EXPECT_LE(counts.spurious, counts.lost / 10);
+  }
+}
+
+TEST(LossHintTest, LossOfSingleReportsCausesNoHint) {
+  for (const PairConfig& config : {PairConfig{}, PairConfig{.path_delays = {25ms}}}) {
+    TransferPair pair{config};
+    int report_count = 0;
+    pair.filter = [&](const Host& sender, const OutgoingPacket& /*packet*/) {
+      return &sender == &pair.robot || ++report_count % 7 != 0;
+    };
+    pair.offer_load(pair.robot, 30s, kTelemetry);
+    EXPECT_GT(report_count, 100);
+    EXPECT_THAT(pair.robot.get_events<LossHint>(), testing::IsEmpty());
   }
 }
 

@@ -319,9 +319,14 @@ void TransferPair::transmit_packet(Host& sender, OutgoingPacket& packet) {
   if (is_dropped || std::bernoulli_distribution{link.loss_ratio}(random_)) {
     return;
   }
+  if (link.jitter > 0s && now > link.busy_until) {
+    link.extra_delay =
+        std::max(scale_duration(link.jitter, std::uniform_real_distribution{}(random_)),
+                 link.extra_delay - (now - link.busy_until));
+  }
   if (const auto departure_time = enqueue_packet(link, now, size + get_ip_udp_header_size({}))) {
     Host& receiver = get_peer(sender);
-    schedule_input(*departure_time + link.delay, receiver,
+    schedule_input(*departure_time + link.delay + link.extra_delay, receiver,
                    [this, &receiver, incoming, options = std::move(options),
                     payload = std::vector(packet.payload.begin(), packet.payload.end())]() mutable {
                      incoming.payload = payload;

@@ -18,10 +18,12 @@ using TrueTime = Duration;
 /// One direction of a path.
 struct Link {
   Duration delay = 15ms;
+  Duration jitter{};  ///< The most extra delay of a burst. The link does not reorder.
   double loss_ratio = 0;
   double rate_mbps = 1000;
   Duration max_queue_delay = 300ms;
   TrueTime busy_until{};
+  Duration extra_delay{};
   std::size_t packet_count = 0;  ///< Lost packets included, as in `datagram_count`.
   std::size_t datagram_count = 0;
 };

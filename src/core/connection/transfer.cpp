@@ -80,7 +80,7 @@ void Transfer::handle_packet(TimePoint now, const IncomingPacket& packet,
   }
   path.arrival_log.add_arrival(packet.number, packet.arrival_time);
   if (is_data) {
-    feedback_.handle_datagram(now, path, *options.datagram, rise.value_or(0s));
+    feedback_.handle_datagram(now, path, *options.datagram, send_time, rise.value_or(0s));
     receiver_.handle_datagram(now, packet, *options.datagram,
                               path.arrivals.get_reorder_tolerance(now));
     transmit_time_ = std::min(transmit_time_, path.arrival_log.get_due_time());
@@ -93,8 +93,11 @@ void Transfer::handle_packet(TimePoint now, const IncomingPacket& packet,
 
 void Transfer::handle_timeout(TimePoint now) {
   receiver_.handle_timeout(now);
+  feedback_.handle_timeout(now);
+  const TimePoint silence_time = feedback_.find_silence_time();
   for (const auto& path : paths_) {
-    path->sender.get_loss_monitor().handle_timeout(now);
+    path->sender.get_loss_monitor().handle_timeout(now, silence_time);
+    transmit_time_ = std::min(transmit_time_, path->arrival_log.get_due_time());
   }
   emit_loss_hints();
   outcomes_.handle_timeout(now);
@@ -108,7 +111,8 @@ void Transfer::emit_loss_hints() {
 }
 
 TimePoint Transfer::get_next_timeout() const {
-  return std::min({transmit_time_, receiver_.get_next_timeout(), outcomes_.get_next_timeout()});
+  return std::min({transmit_time_, receiver_.get_next_timeout(), outcomes_.get_next_timeout(),
+                   feedback_.get_next_timeout()});
 }
 
 bool Transfer::poll_packet(TimePoint now, OutgoingPacket& packet) {
@@ -142,6 +146,7 @@ std::optional<Transfer::PolledPacket> Transfer::find_due_feedback(TimePoint now)
     return PolledPacket{path, Duration::zero()};
   }
   transmit_time_ = sender_.get_next_timeout();
+  const TimePoint silence_time = feedback_.find_silence_time();
   const auto idle_interval = sender_.get_idle_probe_interval(now);
   // An overloaded end that sends nothing needs its own probes least.
   const Duration min_interval =
@@ -157,7 +162,7 @@ std::optional<Transfer::PolledPacket> Transfer::find_due_feedback(TimePoint now)
       return PolledPacket{path.get()};
     }
     transmit_time_ = std::min({transmit_time_, probe_time, path->arrival_log.get_due_time(),
-                               path->sender.get_loss_monitor().get_next_timeout()});
+                               path->sender.get_loss_monitor().get_next_timeout(silence_time)});
   }
   is_receive_only_ =
       !idle_interval && !sender_.has_queued_datagrams() && !prober_.depends_on_data_arrivals(now);

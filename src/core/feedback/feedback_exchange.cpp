@@ -1,5 +1,6 @@
 #include "core/feedback/feedback_exchange.h"
 
+#include <bit>
 #include <cmath>
 
 #include "core/wire/truncated_number.h"
@@ -10,11 +11,18 @@ namespace {
 /// A datagram whose delay has risen this much is reported once the rest of its burst has arrived.
 constexpr Duration kUrgentRise = 40ms;
 constexpr Duration kUrgentDelay = 5ms;
+/// A missing packet is reported within this time, so that the sender can hint at its loss.
+constexpr Duration kLossReportDelay = 10ms;
 /// How often a subflow's queue is compared with those of the overloaded subflows.
 constexpr Duration kCorrelationInterval = 500ms;
 
 wire::AckVector make_ack_vector(const Path& path) {
   return {.bitmap = path.history.get_latest_bitmap(), .length = 64};
+}
+
+/// Returns true if the packet before the greatest received one has not arrived.
+bool is_previous_packet_missing(const Path& path) {
+  return std::countl_one(path.history.get_latest_bitmap()) == 1;
 }
 
 std::span<const wire::ArrivalAgeTicks> to_span(const wire::ArrivalAges& ages) {
@@ -24,13 +32,47 @@ std::span<const wire::ArrivalAgeTicks> to_span(const wire::ArrivalAges& ages) {
 }  // namespace
 
 void FeedbackExchange::handle_datagram(TimePoint now, Path& path,
-                                       const wire::DatagramOption& option, Duration rise) {
+                                       const wire::DatagramOption& option, PeerTime send_time,
+                                       Duration rise) {
+  arrival_predictor_.add_arrival(now, send_time);
   context_.receive_rate.add_amount(now, 1);
   path.arrivals.get_queue_signature().set_overloaded(option.is_overloaded);
   const bool has_surge = context_.endpoint.surge_detector.get_rate_factor(now).has_value();
   const bool is_urgent = rise > (has_surge ? kUrgentRise / 4 : kUrgentRise) && !receive_limit_ &&
                          context_.is_enabled(Mechanism::urgent_feedback);
   request_report(now, path, is_urgent ? kUrgentDelay : option.acknowledgement_delay);
+  if (!receive_limit_ && !option.is_overloaded && is_previous_packet_missing(path)) {
+    path.arrival_log.limit_due_time(now + kLossReportDelay);
+  }
+}
+
+void FeedbackExchange::handle_timeout(TimePoint now) {
+  if (arrival_predictor_.poll_overdue(now) && !receive_limit_) {
+    // Any path may have failed.
+    for (const auto& path : paths_) {
+      if (!path->is_disabled()) {
+        path->arrival_log.limit_due_time(now);
+      }
+    }
+  }
+}
+
+TimePoint FeedbackExchange::find_silence_time() const {
+  boost::container::static_vector<AwaitedReport, 2 * kMaxSubflows> reports;
+  for (const auto& path : paths_) {
+    // A failed path's old reports say nothing about the paths that still work.
+    std::ranges::copy_if(
+        path->sender.get_loss_monitor().get_awaited_reports(), std::back_inserter(reports),
+        [this](const AwaitedReport& report) { return report.overdue_time > progress_time_; });
+  }
+  const auto first = std::ranges::min_element(reports, {}, &AwaitedReport::departure_time);
+  TimePoint silence_time = kNever;
+  for (auto report = reports.begin(); report != reports.end(); ++report) {
+    if (report != first && report->request_time > first->departure_time) {
+      silence_time = std::min(silence_time, std::max(first->overdue_time, report->overdue_time));
+    }
+  }
+  return silence_time;
 }
 
 void FeedbackExchange::request_report(TimePoint now, const Path& path, Duration delay) {
@@ -116,7 +158,11 @@ void FeedbackExchange::handle_path_reports(TimePoint now, const Path& arrival_pa
       continue;  // Otherwise, an omitted subflow has had no new arrival.
     }
     const congestion::PathConditions conditions = make_conditions(now, *path);
+    const TimePoint acknowledged_time = path->sender.get_acknowledged_send_time();
     path->sender.handle_report(now, report, conditions);
+    if (path->sender.get_acknowledged_send_time() > acknowledged_time) {
+      progress_time_ = now;
+    }
     if (options.surge_rate_percent && context_.is_enabled(Mechanism::surge_warning)) {
       path->sender.get_controller().handle_surge(conditions, *options.surge_rate_percent / 100.0);
     }

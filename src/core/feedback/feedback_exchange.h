@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "core/feedback/arrival_predictor.h"
 #include "core/receive/receiver.h"
 #include "core/send/sender.h"
 
@@ -23,10 +24,16 @@ class FeedbackExchange {
 
   /// Schedules the report of a datagram whose delay exceeds the recent minimum by `rise`.
   void handle_datagram(TimePoint now, Path& path, const wire::DatagramOption& option,
-                       Duration rise);
+                       PeerTime send_time, Duration rise);
   /// Applies a feedback packet that the peer sent on `path` at `send_time`.
   void handle_feedback(TimePoint now, Path& path, PacketNumber acknowledgement_number,
                        PeerTime send_time, const wire::TransferOptions& options);
+  /// Schedules a report if the next burst of a periodic sender is overdue.
+  void handle_timeout(TimePoint now);
+  [[nodiscard]] TimePoint get_next_timeout() const { return arrival_predictor_.get_overdue_time(); }
+  /// Returns when two of the peer's reports are overdue. One alone is no evidence of a loss,
+  /// because a report is lost as often as a datagram.
+  [[nodiscard]] TimePoint find_silence_time() const;
   /// Sets all `options` of a feedback packet on `path`, except for `send_time`.
   void fill_feedback(TimePoint now, Path& path, bool is_probe, wire::TransferOptions& options);
   void set_receive_limit(std::optional<std::uint32_t> limit) { receive_limit_ = limit; }
@@ -50,8 +57,11 @@ class FeedbackExchange {
   DeliveryLedger& ledger_;
   Receiver& receiver_;
   Sender& sender_;
+  ArrivalPredictor arrival_predictor_;
   std::optional<std::uint32_t> receive_limit_;
   PeerTime latest_feedback_time_ = estimation::kDistantPeerPast;
+  /// When feedback last acknowledged a newer packet, on any path.
+  TimePoint progress_time_ = kDistantPast;
   bool has_unacknowledged_report_ = false;
 };
 

@@ -14,6 +14,7 @@ class ArrivalLog {
   void add_arrival(PacketNumber number, TimePoint arrival_time);
   /// Asks for a report within `delay`, for one more packet.
   void request_report(TimePoint now, Duration delay);
+  void limit_due_time(TimePoint time) { due_time_ = std::min(due_time_, time); }
 
   /// Returns the ages of the packets up to `greatest_received`.
   [[nodiscard]] wire::ArrivalAges make_ages(TimePoint now, PacketNumber greatest_received) const;

@@ -34,12 +34,12 @@ void PathSender::handle_packet_sent(SentPacket packet, Priority priority) {
   predictor_.predict_next(packet, capacity_.get_capacity(now));
   packets_.add_packet(packet);
   liveness_.handle_packet_sent(packet);
+  loss_monitor_.handle_packet_sent(packet);
   if (packet.acknowledgement_delay) {
     latest_request_time_ = now;
   }
   if (packet.is_data()) {
     ++datagram_count_;
-    loss_monitor_.handle_data_sent(now);
     send_rate_.add_amount(now, packet.size);
     context_.send_rate.add_amount(now, packet.size);
     controller_->handle_data_sent(now, packet.size, priority, packets_);
@@ -49,6 +49,7 @@ void PathSender::handle_packet_sent(SentPacket packet, Priority priority) {
 void PathSender::handle_report(TimePoint now, const estimation::PathReport& report,
                                const congestion::PathConditions& conditions) {
   if (report.time < latest_report_time_) {
+    loss_monitor_.handle_overtaken_report(report);
     return;  // A faster subflow has already delivered a newer report.
   }
   latest_report_time_ = report.time;
@@ -70,7 +71,7 @@ void PathSender::handle_report(TimePoint now, const estimation::PathReport& repo
     predictor_.predict_outstanding(packets_, report.time, capacity_.get_capacity(now));
   }
   liveness_.handle_report(now, report.time, packets_, has_progress);
-  loss_monitor_.handle_report(now, report.time);
+  loss_monitor_.handle_report(report);
 }
 
 void PathSender::handle_arrival(const congestion::PathConditions& conditions,

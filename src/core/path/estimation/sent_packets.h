@@ -24,8 +24,8 @@ struct SentPacket {
   std::optional<Duration> acknowledgement_delay;
   std::uint16_t size = 0;  ///< The IP size of a Data packet, and 0 for feedback.
   PacketStatus status = PacketStatus::unreported;
-  /// Of a Data packet: whether it has caused a loss hint, its datagram, and that one's deadline.
-  bool is_suspected = false;
+  /// Of a Data packet: whether its loss hint is decided, its datagram, and that one's deadline.
+  bool is_hint_decided = false;
   SequenceNumber datagram_sequence = 0;
   PeerTime deadline;
 };
