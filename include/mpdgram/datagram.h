@@ -53,7 +53,7 @@ struct SendOptions {
 
 /// Why no byte of a datagram was transmitted.
 enum class RefusalReason : std::uint8_t {
-  would_block,       ///< The congestion windows are full. A Writable event follows.
+  would_block,       ///< The paths or the peer lack the capacity. A Writable event follows.
   not_connected,     ///< There is no connection to the peer.
   no_usable_path,    ///< Every path is down, silent or has priority 0.
   paths_too_slow,    ///< On no path could the receiver prove the datagram to be on time.

@@ -73,7 +73,7 @@ struct OutcomeReport {
   friend bool operator==(const OutcomeReport&, const OutcomeReport&) = default;
 };
 
-/// The congestion windows have room again after a would_block refusal.
+/// A datagram would be admitted again after a would_block refusal. A larger batch may not be.
 struct Writable {
   friend bool operator==(const Writable&, const Writable&) = default;
 };

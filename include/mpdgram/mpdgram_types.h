@@ -141,7 +141,7 @@ enum {
   MPDGRAM_EVENT_REACHABILITY,  ///< The peer became silent on every path, or was heard again.
   MPDGRAM_EVENT_GAP,           ///< Datagrams from the peer were lost or late.
   MPDGRAM_EVENT_OUTCOME,       ///< The one outcome of accepted datagrams.
-  MPDGRAM_EVENT_WRITABLE,      ///< The windows have room again after a would-block refusal.
+  MPDGRAM_EVENT_WRITABLE,      ///< There is capacity again after a would-block refusal.
   MPDGRAM_EVENT_PATH_TABLE,    ///< The path state that both ends agree on has changed.
   MPDGRAM_EVENT_LEASE_CHANGE,  ///< For a client: the holder of a robot's lease has changed.
   MPDGRAM_EVENT_LOSS_HINT,     ///< Sent datagrams were probably lost or late. Not an outcome.
@@ -379,7 +379,7 @@ typedef struct mpdgram_path_statistics {
   int64_t min_rtt_ns;
   int64_t queue_delay_ns;
   double loss_ratio;
-  uint64_t congestion_window_bytes;
+  uint64_t congestion_window_bytes;  ///< The rate limit, or else the capacity, times the RTT.
   uint64_t bytes_in_flight;
   size_t max_payload_size;
   uint64_t datagrams_sent;

@@ -13,7 +13,7 @@ namespace mpdgram {
 /// `resilient`, because the others lose more datagrams when a path fails; see
 /// journal/scheduling.md.
 enum class Profile : std::uint8_t {
-  resilient,    ///< Splits traffic over the healthy paths, with frequent feedback.
+  resilient,    ///< Splits traffic over the healthy paths. A batch may wait for feedback.
   low_latency,  ///< Prefers the fastest path, for the lowest median latency.
   economy,      ///< Sparse feedback saves bytes and CPU time, for robots without an operator.
 };
@@ -35,7 +35,7 @@ inline constexpr std::uint8_t kMaxWeight = 64;
 struct TransportPolicy {
   /// The robot's profile and weight start a connection. Either end can change them later.
   Profile profile = Profile::resilient;
-  /// The connection's relative share of a congested bottleneck, from 1 to kMaxWeight.
+  /// The relative share of a congested bottleneck, 1 to kMaxWeight. Above 1 marks a driven robot.
   std::uint8_t weight = 1;
   SchedulerKind scheduler = SchedulerKind::deadline;
   CongestionKind congestion = CongestionKind::delay_target;

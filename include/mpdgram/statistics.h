@@ -69,7 +69,7 @@ struct PathStatistics {
   Duration min_rtt{};
   Duration queue_delay{};  ///< In the sending direction.
   double loss_ratio = 0;   ///< In the sending direction.
-  std::uint64_t congestion_window_bytes = 0;
+  std::uint64_t congestion_window_bytes = 0;  ///< Rate limit, or else capacity, times the RTT.
   std::uint64_t bytes_in_flight = 0;
   std::size_t max_payload_size = 0;
   /// Whether the path shares a congested queue with another path of the connection or gateway.

@@ -39,4 +39,4 @@ class RefusedError(Error):
 
 
 class WouldBlockError(RefusedError):
-    """A send was refused because the congestion windows are full. A Writable event follows."""
+    """A send was refused for lack of capacity. A Writable event follows."""

@@ -67,7 +67,7 @@ class OutcomeReport(Event):
 
 @dataclass(slots=True)
 class Writable(Event):
-    """The congestion windows have room again after a WouldBlockError."""
+    """There is capacity again after a WouldBlockError."""
 
 
 class Subflow(NamedTuple):

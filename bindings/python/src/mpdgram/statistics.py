@@ -43,7 +43,7 @@ class PathStatistics:
     min_rtt: float
     queue_delay: float
     loss_ratio: float
-    congestion_window_bytes: int
+    congestion_window_bytes: int  # The rate limit, or else the capacity, times the RTT.
     bytes_in_flight: int
     max_payload_size: int
     has_shared_bottleneck: bool
