@@ -67,8 +67,8 @@ struct PathStatistics {
   std::uint8_t priority = kDefaultPathPriority;
   Duration smoothed_rtt{};
   Duration min_rtt{};
-  Duration queue_delay{};  ///< In the sending direction.
-  double loss_ratio = 0;   ///< In the sending direction.
+  Duration queue_delay{};                     ///< In the sending direction.
+  double loss_ratio = 0;                      ///< In the sending direction.
   std::uint64_t congestion_window_bytes = 0;  ///< Rate limit, or else capacity, times the RTT.
   std::uint64_t bytes_in_flight = 0;
   std::size_t max_payload_size = 0;
