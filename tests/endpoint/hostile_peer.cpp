@@ -160,9 +160,11 @@ void run_hostile_peer_script(std::span<const std::byte> script) {
   fleet.robots[0].payload_sizes = {100, 3000, 100};  // A message of three fragments.
   fleet.start_traffic(10ms);
   fleet.run_for(700ms);
+  fleet.stop_traffic();
+  fleet.run_for(60ms);  // The hold and the transit time.
 
   const TestRobot& conforming_robot = fleet.robots[1];
-  const std::size_t expected_count = conforming_robot.offered_count - 2;  // Two may be in flight.
+  const std::size_t expected_count = conforming_robot.offered_count;
   require_condition(fleet.gateways[0].count_deliveries(PeerId{1}) >= expected_count &&
                         conforming_robot.deliveries.size() >= expected_count,
                     "the conforming robot lost datagrams");

@@ -136,6 +136,14 @@ TEST(StallTest, StallingPathIsAvoided) {
       {kSmallFleet, kVideoTraffic, kTwoPaths, repeat_event(kLinkStall, 0.25, 0.55)}));
 }
 
+TEST(StallTest, CommandsAvoidModemInDrx) {
+  expect_no_refusal(simulate_parts({R"(
+    duration_s = 60
+    robots = 6
+    traffic = [{direction = "down", priority = "high", rate_pps = 4, size_bytes = 80}]
+    path = [{name = "a", delay_ms = 10, drx_cycle_ms = 256}, {name = "b", delay_ms = 30}])"}));
+}
+
 TEST(IdlePathTest, BriefLossAtStartOfVideoCausesNoLaterRefusal) {
   const Report report = simulate_parts({kSmallFleet, kOnePath, R"(
     traffic = [{rate_pps = 1, size_bytes = 100},
@@ -157,8 +165,13 @@ void expect_steady_feedback_within_limits(int burst) {
 
 TEST(FeedbackCostTest, VideoFramesStayWithinLimits) { expect_steady_feedback_within_limits(7); }
 
-/// Expects that each datagram adds at most one feedback packet to those of an idle connection.
-void expect_proportional_feedback(int rate_pps) {
+TEST(FeedbackCostTest, EvenlySpacedDatagramsStayWithinLimits) {
+  expect_steady_feedback_within_limits(1);
+}
+
+/// Expects that each datagram adds at most `max_ratio` feedback packets to those of an idle
+/// connection.
+void expect_proportional_feedback(int rate_pps, double max_ratio) {
   const auto count_feedback_packets = [](const Report& report) {
     return report.get_number("/feedback_packets/up") + report.get_number("/feedback_packets/down");
   };
@@ -168,10 +181,30 @@ void expect_proportional_feedback(int rate_pps) {
                       fmt::format("[[traffic]]\nrate_pps = {}\nsize_bytes = 150", rate_pps)});
   expect_no_refusal(report);
   EXPECT_LE(count_feedback_packets(report) - count_feedback_packets(idle),
-            report.get_number("/offered"));
+            max_ratio * report.get_number("/offered"));
 }
 
-TEST(FeedbackCostTest, LightTelemetryNeedsNoProbes) { expect_proportional_feedback(10); }
+// Each has an acknowledgement, and the unused path has one answered probe per second.
+TEST(FeedbackCostTest, IsolatedDatagramsNeedNoProbes) { expect_proportional_feedback(2, 2); }
+
+TEST(FeedbackCostTest, LightTelemetryNeedsNoProbes) { expect_proportional_feedback(10, 1); }
+
+TEST(DrivenRobotTest, DefaultLeaseKeepsVideoOnOverloadedBackhaul) {
+  // The driven robots' video takes a third of the backhaul, and the total load is 1.7 times it.
+  const Report report = simulate_parts({R"(
+    duration_s = 12
+    warmup_s = 4
+    robots = 20
+    group = [{robots = [0, 2], driven = true}]
+    traffic = [{name = "driven", priority = "low", rate_pps = 390, burst = 13, robots = [0, 2]},
+               {name = "other", priority = "low", rate_pps = 180, burst = 6, robots = [2, 20]}]
+    bottleneck = [{name = "backhaul", rate_mbps = 60, queue_ms = 100}]
+    path = [{name = "a", delay_ms = [15, 30], jitter_ms = 3, rate_mbps = 20, via = ["backhaul"]}]
+    event = [{at_s = 2, bottleneck = "backhaul", rate_mbps = 24}])"});
+  EXPECT_GE(report.get_on_time_ratio("driven"), 0.98);
+  // The other two thirds can carry 47% of the other robots' video.
+  EXPECT_GE(report.get_on_time_ratio("other"), 0.7 * 0.47);
+}
 
 TEST(KeyframeTest, KeyframeThatFitsItsDeadlineIsNeverRefused) {
   for (const std::string_view paths : {kOnePath, kTwoPaths}) {

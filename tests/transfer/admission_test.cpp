@@ -230,5 +230,24 @@ TEST_F(ThinPathTest, EncoderThatFollowsPublishedRateIsDelivered) {
   EXPECT_GE(gateway.deliveries.size() * 1200 * 8 / 5, 2'000'000U) << "half of the path's rate";
 }
 
+TEST(PublishedRateTest, SourceThatFollowsItUsesMostOfLinkThatReleasesPacketsInGroups) {
+  for (const Duration release_interval : {1ms, 10ms, 17ms, 20ms}) {
+    SCOPED_TRACE(to_milliseconds(release_interval));
+    TransferPair pair{{.path_delays = {15ms}}};
+    pair.robot.links[0].rate_mbps = 7;
+    pair.robot.links[0].release_interval = release_interval;
+    pair.advance_time(1007ms);
+    for (int frame = 0; frame < 750; ++frame) {
+      Load load = kVideo;
+      load.batch_size =
+          pair.get_statistics(pair.robot).send_rate.bits_per_second / 8 / 25 / load.payload_size;
+      pair.offer_load(pair.robot, load.interval, load);
+    }
+    pair.advance_time(kDefaultLifetime);
+    EXPECT_GE(pair.gateway.deliveries.size(), pair.robot.next_send_id * 99 / 100);
+    EXPECT_GE(pair.gateway.deliveries.size() * 1200 * 8 / 30, 7'000'000U * 7 / 10);
+  }
+}
+
 }  // namespace
 }  // namespace mpdgram::transfer

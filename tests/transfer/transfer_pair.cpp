@@ -43,7 +43,8 @@ std::optional<TrueTime> enqueue_packet(Link& link, TrueTime now, std::size_t siz
   }
   link.busy_until = std::max(link.busy_until, now) +
                     scale_duration(8us, static_cast<double>(size) / link.rate_mbps);
-  return link.busy_until;
+  return (link.busy_until + link.release_interval - 1ns) / link.release_interval *
+         link.release_interval;
 }
 
 /// Expects one delivery or gap at `receiver` for each of `sent_count` sequence numbers.

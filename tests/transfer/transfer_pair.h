@@ -22,6 +22,8 @@ struct Link {
   double loss_ratio = 0;
   double rate_mbps = 1000;
   Duration max_queue_delay = 300ms;
+  /// Transmitted packets leave together at multiples of this.
+  Duration release_interval = 1ns;
   TrueTime busy_until{};
   Duration extra_delay{};
   std::size_t packet_count = 0;  ///< Lost packets included, as in `datagram_count`.

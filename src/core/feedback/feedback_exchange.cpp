@@ -193,13 +193,20 @@ void FeedbackExchange::handle_connection_reports(TimePoint now, Path& path,
 void FeedbackExchange::fill_path_reports(TimePoint now, Path& path, wire::FeedbackOption& feedback,
                                          wire::TransferOptions& options) {
   const bool will_arrive = path.get_liveness().is_responsive(now);
+  Duration max_rtt{};
+  for (const auto& other : paths_) {
+    max_rtt = std::max(max_rtt, other->get_liveness().get_smoothed_rtt());
+  }
   for (const auto& reported : paths_) {
     ArrivalLog& log = reported->arrival_log;
     const PacketNumber greatest = reported->history.get_greatest();
+    // Reports on a slow subflow may still be under way, and an omission would contradict them.
+    const bool is_recent = now - reported->arrivals.get_latest_time() < max_rtt;
     if (reported.get() == &path) {
       options.ack_vector = make_ack_vector(path);
       feedback.arrival_ages = log.make_ages(now, greatest);
-    } else if (log.has_unreported() && options.other_paths.size() < wire::kMaxOtherPathReports) {
+    } else if ((log.has_unreported() || is_recent) &&
+               options.other_paths.size() < wire::kMaxOtherPathReports) {
       options.other_paths.push_back({reported->slot, static_cast<std::uint16_t>(greatest),
                                      make_ack_vector(*reported), log.make_ages(now, greatest)});
     } else {

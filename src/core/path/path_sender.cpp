@@ -16,7 +16,7 @@ constexpr double kSaturatedUtilization = 0.8;
 /// Enough for the scheduler to prefer a measured path, and too little to exclude a new one.
 constexpr Duration kMaxAssumedBacklog = 30ms;
 /// The published rate leaves room to drain the link's backlog in this time.
-constexpr Duration kBacklogDrainTime = 300ms;
+constexpr Duration kBacklogDrainTime = 200ms;
 
 }  // namespace
 
@@ -48,11 +48,12 @@ void PathSender::handle_packet_sent(SentPacket packet, Priority priority) {
 
 void PathSender::handle_report(TimePoint now, const estimation::PathReport& report,
                                const congestion::PathConditions& conditions) {
-  if (report.time < latest_report_time_) {
+  // A report may have been overtaken by one on a faster subflow.
+  if (report.time < latest_report_time_ && !packets_.has_progress(report)) {
     loss_monitor_.handle_overtaken_report(report);
-    return;  // A faster subflow has already delivered a newer report.
+    return;
   }
-  latest_report_time_ = report.time;
+  latest_report_time_ = std::max(latest_report_time_, report.time);
   bool has_progress = false;
   packets_.handle_report(report, [&](const SentPacket& packet, std::optional<PeerTime> time) {
     has_progress = true;

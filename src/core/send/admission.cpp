@@ -86,7 +86,7 @@ bool has_capacity(const scheduler::Candidates& candidates, const scheduler::Dema
     if (must_yield && path.earliest_delay - path.base_delay > kMaxStandingBacklog) {
       continue;
     }
-    const Duration reserve = must_yield ? kSaturatedReserve : 0s;
+    const Duration reserve = !path.is_saturated ? 0s : kSaturatedReserve / (must_yield ? 1 : 4);
     if (const Duration slack = demand.remaining_lifetime - path.earliest_delay - reserve;
         slack >= 0s) {
       // The delay already includes the first packet.

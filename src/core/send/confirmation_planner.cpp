@@ -119,8 +119,7 @@ TimePoint ConfirmationPlanner::select_time(TimePoint earliest, const Path& path,
   const Duration offset = scale_duration(path.get_liveness().get_rtt_margin() + 1ms,
                                          timing.is_awaited ? kLead : -kEarly);
   const TimePoint regular_time = latest_time_ + timing.interval;
-  const auto frame_time =
-      frames_.predict_frame(std::max(earliest, regular_time - timing.interval / 5) - offset);
+  const auto frame_time = frames_.predict_frame(std::max(earliest, regular_time - 1ms) - offset);
   if (!frame_time) {
     return std::max(earliest, regular_time);
   }

@@ -29,9 +29,10 @@ void PathGate::handle_offer(TimePoint now, std::size_t batch_size, Priority prio
   if (priority != Priority::high) {
     holdable_offer_time_ = now;
   }
-  // The meter needs its time constant to settle.
+  // The meter needs its time constant to settle. One offer alone shows no rate.
   const double settled_share =
-      std::min(divide_durations(now - active_since_ + 15ms, kRateTime), 1.0);
+      now == active_since_ ? 1
+                           : std::min(divide_durations(now - active_since_ + 15ms, kRateTime), 1.0);
   const double rate = std::min(offered_rate_.get_rate(now) / settled_share, max_rate);
   // Near the peer's limit, the probes are given up before any datagram is.
   is_network_limited |= max_rate < kLimitedDatagramsPerConfirmation * rate;
@@ -57,7 +58,7 @@ void PathGate::handle_offer(TimePoint now, std::size_t batch_size, Priority prio
   // after an overload, so that they do not renew it.
   timing_.uses_markers =
       timing_.is_awaited && now - limited_time_ > 10s &&
-      offered_rate_.get_rate(now) * to_seconds(timing_.interval) * kMaxFeedbackRatio > 1.3 &&
+      offered_rate_.get_rate(now) * to_seconds(timing_.interval) * kMaxFeedbackRatio > 1.42 &&
       context_.is_enabled(Mechanism::markers);
   idle_probe_interval_ = from_seconds(profile_.datagrams_per_idle_probe / rate);
 }

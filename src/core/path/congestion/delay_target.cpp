@@ -58,13 +58,17 @@ void DelayTarget::review_limit(const PathConditions& path, QueueTrend::Sample sa
   using enum Reduction::Verdict;
   const auto verdict =
       mechanisms_.is_enabled(Mechanism::verification) ? reduction_.add_sample(sample) : effective;
+  // A delay that the known short buffer explains does not show another cause.
+  const Duration min_foreign_delay =
+      kTargetDelay + (target_delay_ < kTargetDelay ? kMinQueueDelay : 0s);
   if (verdict == spurious) {
     remove_limit();
   } else if (!is_lasting(path.now)) {
+    confidence_ = verdict == effective ? 1 : confidence_;
     limit_end_ = sample.delay < kOnsetDelay / 2 ? path.now : path.now + kTrialDuration;
   } else if (verdict == effective) {
     confidence_ = std::min(confidence_ + 1, 3 * kLastingConfidence);
-  } else if (verdict == ineffective && sample.delay > kTargetDelay &&
+  } else if (verdict == ineffective && sample.delay > min_foreign_delay &&
              sample.delay < kToleratedDelay) {
     // The delay is a longer route, or the queue of a flow that takes whatever this one releases.
     confidence_ -= 2;
@@ -112,7 +116,9 @@ void DelayTarget::handle_resolution(const PathConditions& path,
   if (verdict == LossTrend::Verdict::unresponsive) {
     remove_limit();
   } else if (verdict != LossTrend::Verdict::none) {
-    const TimePoint start = packet.send_time - 3 * kTrialDuration;
+    const auto start = round->loss_ratio > LossTrend::kSevereLossRatio
+                           ? std::nullopt
+                           : std::optional{packet.send_time - 3 * kTrialDuration};
     reduce_limit(path, {round->loss_ratio / (1 - round->loss_ratio), path.rtt, start, true});
     // The queue must stay within a buffer that is shorter than the target.
     target_delay_ =
@@ -148,7 +154,9 @@ void DelayTarget::reduce_limit(const PathConditions& path, const Overload& overl
     target_delay_ = follows_trial ? target_delay_ : kTargetDelay;
     pacer_ = {};
   }
-  if (!is_lasting(now) && (!overload.start || !mechanisms_.is_enabled(Mechanism::trials))) {
+  // Overload that returns after an effective trial is lasting, as is one with other evidence.
+  if (!is_lasting(now) && ((!is_first && confidence_ > 0) || !overload.start ||
+                           !mechanisms_.is_enabled(Mechanism::trials))) {
     confidence_ = kLastingConfidence + 1;
   }
   // A limit far above the rate in use would take many reductions to matter. A greater weight keeps

@@ -8,11 +8,10 @@ namespace mpdgram::congestion {
 namespace {
 
 constexpr int kRoundPackets = 40;
-/// Loss above these ratios, without and with a limit, is overload once it sums to four times them.
+/// Loss above the first ratio counts towards overload, and with a limit or a queue, above the
+/// second.
 constexpr double kOnsetLossRatio = 0.1;
 constexpr double kTargetLossRatio = 0.0125;
-/// No working link loses more by itself.
-constexpr double kSevereLossRatio = 0.45;
 
 }  // namespace
 
@@ -39,13 +38,13 @@ LossTrend::Verdict LossTrend::judge_round(const Round& round, bool is_limited, b
   // The tolerance follows a link that has improved.
   tolerated_ratio_ -= std::max(tolerated_ratio_ - ratio, 0.0) / kRoundPackets;
   // One round never starts a limit: a loss-based flow that fills the queue needs as long to yield.
-  const double threshold = is_limited ? kTargetLossRatio : kOnsetLossRatio;
+  const double threshold = is_limited || has_queue ? kTargetLossRatio : kOnsetLossRatio;
   excess_ =
       round.is_ongoing
           ? std::max(excess_ + std::min(ratio, kSevereLossRatio) - tolerated_ratio_ - threshold,
                      0.0)
           : 0;
-  if (excess_ < 4 * threshold) {
+  if (excess_ < (is_limited ? 4 * threshold : kSevereLossRatio)) {
     return Verdict::none;
   }
   excess_ = 0;

@@ -12,6 +12,9 @@ namespace mpdgram::congestion {
 /// after a reduction show which loss remains, and that much is tolerated from then on.
 class LossTrend {
  public:
+  /// No working link loses more by itself.
+  static constexpr double kSevereLossRatio = 0.45;
+
   /// A fixed number of Data packets, starting at a loss or at an experiment.
   struct Round {
     double loss_ratio = 0;

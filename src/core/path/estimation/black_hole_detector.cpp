@@ -7,8 +7,8 @@ namespace {
 
 /// Every IP path carries packets of this size.
 constexpr std::size_t kSafePacketSize = 576;
-constexpr std::size_t kBlackHoleLossCount = 4;
-/// The scheduler may leave a path after fewer losses, and then only probes are acknowledged.
+/// This many small packets must arrive after one loss. Further losses need far fewer, because the
+/// scheduler then leaves the path, and only its rare probes are acknowledged.
 constexpr std::size_t kBlackHoleSmallPacketCount = 8;
 
 }  // namespace
@@ -16,8 +16,7 @@ constexpr std::size_t kBlackHoleSmallPacketCount = 8;
 void BlackHoleDetector::handle_acknowledged(std::size_t size) {
   if (size >= smallest_lost_size_) {
     loss_count_ = 0;
-  } else if (loss_count_ >= kBlackHoleLossCount ||
-             (loss_count_ > 0 && ++small_packet_count_ >= kBlackHoleSmallPacketCount)) {
+  } else if (++small_packet_count_ * loss_count_ * loss_count_ >= kBlackHoleSmallPacketCount) {
     has_detection_ = true;
     loss_count_ = 0;
   }

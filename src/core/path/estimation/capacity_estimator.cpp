@@ -8,7 +8,11 @@ namespace {
 constexpr double kUnprovenBurstRate = 24e6 / 8;
 constexpr double kBurstThroughputFactor = 4;
 constexpr double kUnprovenSourceRate = 1e6 / 8;
-constexpr double kSourceThroughputFactor = 1.5;
+constexpr double kSourceThroughputFactor = 1.4;
+
+double bound_rate(double time_per_byte, double max_rate) {
+  return 1 / std::max(time_per_byte, 1 / max_rate);
+}
 
 }  // namespace
 
@@ -31,21 +35,17 @@ bool CapacityEstimator::add_sample(TimePoint now, const SentPacket& packet, Peer
 }
 
 double CapacityEstimator::get_capacity(TimePoint now) const {
-  return bound_link_rate(now, kUnprovenBurstRate, kBurstThroughputFactor);
+  return bound_rate(dispersion_.get_time_per_byte(now),
+                    kUnprovenBurstRate + kBurstThroughputFactor * get_throughput(now));
 }
 
 double CapacityEstimator::get_sustainable_rate(TimePoint now) const {
-  return bound_link_rate(now, kUnprovenSourceRate, kSourceThroughputFactor);
+  return bound_rate(dispersion_.get_mean_time_per_byte(now),
+                    kUnprovenSourceRate + kSourceThroughputFactor * get_throughput(now));
 }
 
 double CapacityEstimator::get_utilization(TimePoint now) const {
   return recent_throughput_.get_rate(meter_time_) * dispersion_.get_time_per_byte(now);
-}
-
-double CapacityEstimator::bound_link_rate(TimePoint now, double unproven_rate,
-                                          double throughput_factor) const {
-  const double bound = unproven_rate + throughput_factor * throughput_.get_rate(now);
-  return 1 / std::max(dispersion_.get_time_per_byte(now), 1 / bound);
 }
 
 }  // namespace mpdgram::estimation

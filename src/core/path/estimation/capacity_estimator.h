@@ -30,9 +30,6 @@ class CapacityEstimator {
   }
 
  private:
-  [[nodiscard]] double bound_link_rate(TimePoint now, double unproven_rate,
-                                       double throughput_factor) const;
-
   DispersionMeter dispersion_;
   std::uint64_t sample_count_ = 0;
   SentPacket previous_packet_;

@@ -60,8 +60,11 @@ void LossDetector::update_score(bool is_lost) {
 }
 
 void LossDetector::add_arrival(TimePoint now, bool is_late) {
+  const Duration interval = now - std::exchange(arrival_time_, now);
   if (!std::exchange(is_late_, is_late) && is_late) {
-    outage_rate_.add_amount(now, 1);
+    // Sparse packets meet only some of the stalls, so each of them stands for several.
+    outage_rate_.add_amount(
+        now, std::clamp(divide_durations(interval, 2 * kMinOutageDuration), 1.0, 10.0));
   }
 }
 

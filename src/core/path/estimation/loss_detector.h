@@ -38,6 +38,7 @@ class LossDetector {
 
   double score_ = 0;
   std::size_t run_length_ = 0;  ///< Losses since the latest acknowledged packet.
+  TimePoint arrival_time_ = kDistantPast;
   TimePoint run_start_;
   TimePoint run_end_;
   bool is_lossy_ = false;

@@ -11,7 +11,7 @@ namespace {
 constexpr Duration kInterval = 100ms;
 constexpr Duration kChangeUnit = 100us;
 /// Limits the weight of a single event, such as a route change that hits many subflows at once.
-constexpr Duration kMaxChange = 4ms;
+constexpr Duration kMaxChange = 10ms;
 constexpr Duration kMinQueueDelay = 5ms;
 constexpr double kMaxUtilization = 0.5;
 constexpr int kInverseGain = 16;

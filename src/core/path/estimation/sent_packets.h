@@ -58,6 +58,10 @@ class SentPackets {
   /// Returns the time of the latest report that acknowledged a packet that had been missing.
   [[nodiscard]] PeerTime get_reorder_time() const { return reorder_time_; }
 
+  /// Returns true if `report` covers an outstanding packet.
+  [[nodiscard]] bool has_progress(const PathReport& report) const {
+    return get_outstanding_count() > 0 && get_outstanding(0).number <= report.greatest_received;
+  }
   /// Outstanding packets were sent after the latest acknowledged one. Index 0 is the oldest.
   [[nodiscard]] std::size_t get_outstanding_count() const {
     return packets_.size() - overtaken_count_;

@@ -13,6 +13,8 @@ constexpr double kUnusableRisk = 0.4;
 constexpr double kRiskMargin = 0.002;
 /// The risk of a path as soon as its feedback is overdue. Most such alarms are jitter.
 constexpr double kInitialFailureRisk = 0.01;
+constexpr double kMaxStallRisk = 0.6;
+constexpr Duration kCertainFailureTime = 250ms;
 /// The risk of a datagram that is larger than any that the path is known to carry.
 constexpr double kUnvalidatedSizeRisk = 0.05;
 /// The prediction error of a path without jitter or a queue.
@@ -25,14 +27,16 @@ constexpr double kLowerPrimaryPenalty = 0.004;
 constexpr Duration kMaxExtraDelay = 50ms;
 constexpr Duration kMaxExtraQueue = 15ms;
 
-/// Rises along a sigmoid that reaches 0.5 when feedback is overdue by about six times the jitter.
+/// Rises steeply when feedback is overdue by about six times the jitter. One lost probe explains
+/// that much, so only a longer silence is worse than a path that is known to be too slow.
 double estimate_failure_risk(const Candidate& path) {
   if (path.overdue_time <= Duration::zero()) {
     return 0;
   }
   const double ratio = divide_durations(path.overdue_time, 6 * (path.jitter + 1ms));
   const double odds = ratio * ratio * ratio;
-  return kInitialFailureRisk + 2 * odds / (2 + odds);
+  return kInitialFailureRisk + kMaxStallRisk * odds / (1 + odds) +
+         divide_durations(path.overdue_time, kCertainFailureTime);
 }
 
 /// Rises from 0, at a slack of one prediction error, to 0.5 at no slack.
@@ -76,7 +80,7 @@ void keep_cheapest(Candidates& candidates, double factor, double margin, Functio
 
 bool may_share(const Candidate& path, const Candidate& fastest) {
   const Duration extra_delay = path.predicted_delay - fastest.predicted_delay;
-  return path.overdue_time <= 0s && extra_delay <= kMaxExtraDelay &&
+  return extra_delay <= kMaxExtraDelay &&
          extra_delay - (path.base_delay - fastest.base_delay) <= kMaxExtraQueue + 2 * path.jitter;
 }
 
@@ -96,6 +100,7 @@ void DeadlineScheduler::keep_preferred(Candidates& candidates, const Demand& dem
   keep_cheapest(candidates, 1.5, kRiskMargin, [&](const Candidate& path) {
     return estimate_risk(path, demand) + get_penalty(path, candidates);
   });
+  remove_unless_all(candidates, [](const Candidate& path) { return path.overdue_time > 0s; });
   const Candidate fastest = std::ranges::min(candidates, {}, &Candidate::predicted_delay);
   remove_unless_all(candidates, [&](const Candidate& path) {
     return path.slot != fastest.slot && !(demand.should_split && may_share(path, fastest));
