@@ -1,0 +1,99 @@
+# Cost per datagram with the rebuilt sender
+
+The sender's rebuild cut feedback from 1.59 to about 0.2 packets per datagram. That halved a gateway's CPU time. The
+changes below added little that we could measure, and all four aims are missed.
+
+| Aim | Result |
+| --- | --- |
+| 0.4 of 0.1.0's CPU time | 0.49, from 6.8 and 13.9 µs; 0.54 in an earlier series on a busier host |
+| 1,000 robots per core | 840 (822 to 920) |
+| 1.3 times the bare loop | 1.54 (1.46 to 1.57); 1.67 in the earlier series |
+| 3,000 robots through UDP channels on 5 cores | 8.7 cores, and 5.6 in frames of 7. Five workers had 44 to 58% on time |
+
+## Where the time goes
+
+perf on a busy machine, without hardware counters, with 250 robots:
+
+| Share of CPU time | Library | Daemon with a UDP channel |
+| --- | --- | --- |
+| Kernel, in all | 56% | 63% |
+| Sending to the application | | 38% |
+| Sending feedback | 24% | 11% |
+| Receiving | 19% | 11% |
+| Decryption | 4% | 2% |
+| Receipts, their settlement, and all allocation | | 3.4% |
+| sock_diag queries | | 1.3% |
+| Coding of transfer options, with their 808-byte structure | | 0.5% |
+| Statistics and event sampling | | 0.4% |
+| Rebalancing and load control | | 0.2% |
+
+We had suspected the last five rows, and left them alone. The rest is cache misses, in no function above 4%. At these
+shares the kernel alone takes about 5 cores for 3,000 robots on UDP channels: each robot has its own source address and
+so its own socket, which rules out `sendmmsg`. Only holding datagrams back could merge more sends, and we did not
+want that delay. A local client avoids these calls, and needs 6.1 cores.
+
+## Each change by itself
+
+One build with a switch per change, on an idle machine, 250 robots, µs per datagram, median (range) of three runs.
+**Every range overlaps the first**, so no change has a measured gain at this load. The noise is about 10%.
+
+| Variant | CPU |
+| --- | --- |
+| All changes | 7.0 (6.6 to 7.7) |
+| None of them | 7.0 (6.6 to 7.3) |
+| Three clocks per reading of the host time, instead of one and a coarse one | 6.8 (6.6 to 7.5) |
+| No `UDP_SEGMENT`, and so no `UDP_GRO` | 6.9 (6.4 to 7.0) |
+| The sender and prober polled after every datagram | 7.5 (6.1 to 8.0) |
+| Prefetching the whole session and paths | 6.2 (6.1 to 7.2) |
+| Two eventfd calls per tick | 6.7 (6.6 to 7.9) |
+| A tick of 1 ms (not kept) | 6.9 (5.3 to 8.1) |
+
+They were kept for their joint effect at saturation, where we did not separate them. On-time ratios:
+
+| Load | None | All | All, with 2,048 packets per pass instead of 512 |
+| --- | --- | --- | --- |
+| Library, 1,000 robots, 1 worker | 0.82 (0.72 to 0.93) | 0.996 (0.86 to 0.999) | 0.89 (0.84 to 0.89) |
+| Daemon, 3,000 robots, 8 workers | 0.78 (0.76 to 0.81) | 0.96 (0.88 to 0.96) | 0.99 (0.97 to 1.00) |
+
+On a busier host, the library row with all changes gave 0.80 (0.79 to 0.92). The daemon has one more change. Its batcher
+sorted round-robin deliveries by peer, and flushed at 128 peers, so it merged least when the worker was furthest
+behind. A session now gets a turn of 16 datagrams, and the sorting is gone.
+
+In the profiles, clock readings fell from 2.4% to 1.0% of the daemon, and the transmit poll from 8% to under 3% of the
+library. `std::ranges::copy` from const bytes, which GCC 12 does not turn into `memmove`, was 2% of the daemon.
+
+Tried and dropped:
+
+- Longer passes help the daemon, whose sends then merge, but appear to cost the library its cache.
+- With 750 robots on a busy machine, against 5.9 (5.7 to 6.1): 64 packets per pass gave 5.6 (5.5 to 6.1), and huge
+  pages for the heap 5.8 (5.8 to 6.1).
+- We expected the 1 ms tick to save over 1 µs, because 1,000 robots cost 4.9 µs and 250 cost 7.
+
+## Offloads and the link rate estimate
+
+The sender takes a link's rate from arrival spacing, and a merged burst has one timestamp. `UDP_GRO` should do no harm:
+a card merges only packets of one poll, whose software timestamps are nearly equal anyway. We had no card to confirm it.
+A merged message is steered by its first packet, which is right because all of a robot's connections to one gateway key
+have one steering byte.
+
+`UDP_SEGMENT` is the hazard, because a shaper can release the message whole. Three rules contain it:
+
+- Only a link measured above 100 Mbit/s, in many pairs and within 500 ms, gets merged bursts.
+- The first packet of a burst goes alone. The gap behind it still shows a shaper, so the estimate cannot confirm itself.
+- Only Data packets merge, so that an MTU probe always meets the real limit.
+
+Check: one robot sent 4 Mbit/s in frames of 14 over loopback, and htb began to shape it after 2 s of merged bursts.
+
+| Shaper | On time without offloads | With |
+| --- | --- | --- |
+| 8 Mbit/s | 100%, median 10.8 ms | 100%, median 10.8 ms |
+| 3 Mbit/s | 23% (17 to 26) | 20% (19 to 22) |
+
+The second row is poor either way, since 70% would fit. [Performance](../docs/performance.md#bursts) has the figures
+between machines: the sender saves a third, and the receiver nothing.
+
+## The robot
+
+The robot daemon rose from 1.6% (1.4 to 2.0) of a core to 2.2% (2.0 to 2.4), although it woke 455 times per second
+instead of 580. Its profile is a quarter context switches, and otherwise flat. It now sets its timer about 165 times per
+second, which is costly in a virtual machine, but we did not isolate the cause.
