@@ -1,5 +1,10 @@
 <abi-corpus version='2.1'>
   <elf-variable-symbols>
+    <elf-symbol name='mpdgram_client_find_peer_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_client_is_gateway_client_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_client_request_rate_share_sized_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_client_send_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_client_send_batch_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='mpdgram_close_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='mpdgram_derive_public_key_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='mpdgram_destroy_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
@@ -10,6 +15,7 @@
     <elf-symbol name='mpdgram_gateway_get_send_rate_sized_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='mpdgram_gateway_send_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='mpdgram_gateway_send_batch_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_gateway_set_gateway_list_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='mpdgram_gateway_set_profile_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='mpdgram_gateway_set_robots_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='mpdgram_gateway_set_weight_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
@@ -36,6 +42,7 @@
     <elf-symbol name='mpdgram_get_version_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='mpdgram_is_closed_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='mpdgram_load_private_key_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_open_client_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='mpdgram_open_gateway_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='mpdgram_open_gateway_workers_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='mpdgram_open_robot_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
@@ -92,6 +99,7 @@
     <elf-symbol name='value_of_MPDGRAM_EVENT_CONNECTED' size='128' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='value_of_MPDGRAM_EVENT_GAP' size='132' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='value_of_MPDGRAM_EVENT_LEASE_CHANGE' size='136' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='value_of_MPDGRAM_EVENT_LOSS_HINT' size='137' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='value_of_MPDGRAM_EVENT_OUTCOME' size='133' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='value_of_MPDGRAM_EVENT_PATH_TABLE' size='135' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='value_of_MPDGRAM_EVENT_REACHABILITY' size='131' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
@@ -110,6 +118,7 @@
     <elf-symbol name='value_of_MPDGRAM_PATH_LOSSY' size='136' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='value_of_MPDGRAM_PATH_NO_ROUTE' size='130' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='value_of_MPDGRAM_PATH_SLOW' size='137' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='value_of_MPDGRAM_PATH_SOCKET_ERROR' size='138' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='value_of_MPDGRAM_PATH_STANDBY' size='133' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='value_of_MPDGRAM_PATH_SUSPECT' size='134' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='value_of_MPDGRAM_PRIORITY_HIGH' size='128' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
@@ -212,7 +221,30 @@
         <var-decl name='address' type-id='80f4b756' visibility='default'/>
       </data-member>
     </class-decl>
-    <class-decl name='mpdgram_connection_statistics' size-in-bits='640' is-struct='yes' visibility='default' id='5022635a'>
+    <class-decl name='mpdgram_client_config' size-in-bits='448' is-struct='yes' visibility='default' id='b25c0a8e'>
+      <data-member access='public' layout-offset-in-bits='0'>
+        <var-decl name='struct_size' type-id='b59d7dce' visibility='default'/>
+      </data-member>
+      <data-member access='public' layout-offset-in-bits='64'>
+        <var-decl name='socket_path' type-id='80f4b756' visibility='default'/>
+      </data-member>
+      <data-member access='public' layout-offset-in-bits='128'>
+        <var-decl name='channels' type-id='9f7200cf' visibility='default'/>
+      </data-member>
+      <data-member access='public' layout-offset-in-bits='192'>
+        <var-decl name='channel_count' type-id='b59d7dce' visibility='default'/>
+      </data-member>
+      <data-member access='public' layout-offset-in-bits='256'>
+        <var-decl name='robots' type-id='13956559' visibility='default'/>
+      </data-member>
+      <data-member access='public' layout-offset-in-bits='320'>
+        <var-decl name='robot_count' type-id='b59d7dce' visibility='default'/>
+      </data-member>
+      <data-member access='public' layout-offset-in-bits='384'>
+        <var-decl name='reply_timeout_ns' type-id='9da381c4' visibility='default'/>
+      </data-member>
+    </class-decl>
+    <class-decl name='mpdgram_connection_statistics' size-in-bits='832' is-struct='yes' visibility='default' id='5022635a'>
       <data-member access='public' layout-offset-in-bits='0'>
         <var-decl name='peer' type-id='a464a5df' visibility='default'/>
       </data-member>
@@ -246,8 +278,17 @@
       <data-member access='public' layout-offset-in-bits='576'>
         <var-decl name='rate' type-id='3bb9f7c8' visibility='default'/>
       </data-member>
+      <data-member access='public' layout-offset-in-bits='640'>
+        <var-decl name='gateway_list_version' type-id='9c313c2d' visibility='default'/>
+      </data-member>
+      <data-member access='public' layout-offset-in-bits='704'>
+        <var-decl name='uses_previous_key' type-id='c894953d' visibility='default'/>
+      </data-member>
+      <data-member access='public' layout-offset-in-bits='768'>
+        <var-decl name='peer_version' type-id='80f4b756' visibility='default'/>
+      </data-member>
     </class-decl>
-    <class-decl name='mpdgram_datagram' size-in-bits='512' is-struct='yes' visibility='default' id='61b2c78b'>
+    <class-decl name='mpdgram_datagram' size-in-bits='576' is-struct='yes' visibility='default' id='61b2c78b'>
       <data-member access='public' layout-offset-in-bits='0'>
         <var-decl name='struct_size' type-id='b59d7dce' visibility='default'/>
       </data-member>
@@ -271,6 +312,15 @@
       </data-member>
       <data-member access='public' layout-offset-in-bits='384'>
         <var-decl name='payload' type-id='eae80cf5' visibility='default'/>
+      </data-member>
+      <data-member access='public' layout-offset-in-bits='512'>
+        <var-decl name='priority' type-id='dbff3899' visibility='default'/>
+      </data-member>
+      <data-member access='public' layout-offset-in-bits='544'>
+        <var-decl name='starts_batch' type-id='c894953d' visibility='default'/>
+      </data-member>
+      <data-member access='public' layout-offset-in-bits='552'>
+        <var-decl name='ends_batch' type-id='c894953d' visibility='default'/>
       </data-member>
     </class-decl>
     <class-decl name='mpdgram_datagram_counters' size-in-bits='576' is-struct='yes' visibility='default' id='3a1e3ce9'>
@@ -398,6 +448,29 @@
         <var-decl name='log_retention_s' type-id='9da381c4' visibility='default'/>
       </data-member>
     </class-decl>
+    <class-decl name='mpdgram_gateway_list' size-in-bits='448' is-struct='yes' visibility='default' id='ccf5d32b'>
+      <data-member access='public' layout-offset-in-bits='0'>
+        <var-decl name='struct_size' type-id='b59d7dce' visibility='default'/>
+      </data-member>
+      <data-member access='public' layout-offset-in-bits='64'>
+        <var-decl name='version' type-id='9c313c2d' visibility='default'/>
+      </data-member>
+      <data-member access='public' layout-offset-in-bits='128'>
+        <var-decl name='gateways' type-id='43060190' visibility='default'/>
+      </data-member>
+      <data-member access='public' layout-offset-in-bits='192'>
+        <var-decl name='gateway_count' type-id='b59d7dce' visibility='default'/>
+      </data-member>
+      <data-member access='public' layout-offset-in-bits='256'>
+        <var-decl name='gateway_size' type-id='b59d7dce' visibility='default'/>
+      </data-member>
+      <data-member access='public' layout-offset-in-bits='320'>
+        <var-decl name='revoked_keys' type-id='e8ba334a' visibility='default'/>
+      </data-member>
+      <data-member access='public' layout-offset-in-bits='384'>
+        <var-decl name='revoked_key_count' type-id='b59d7dce' visibility='default'/>
+      </data-member>
+    </class-decl>
     <class-decl name='mpdgram_path_config' size-in-bits='448' is-struct='yes' visibility='default' id='f5941b56'>
       <data-member access='public' layout-offset-in-bits='0'>
         <var-decl name='struct_size' type-id='b59d7dce' visibility='default'/>
@@ -424,7 +497,7 @@
         <var-decl name='via_count' type-id='b59d7dce' visibility='default'/>
       </data-member>
     </class-decl>
-    <class-decl name='mpdgram_path_statistics' size-in-bits='1088' is-struct='yes' visibility='default' id='ca6a8003'>
+    <class-decl name='mpdgram_path_statistics' size-in-bits='1152' is-struct='yes' visibility='default' id='ca6a8003'>
       <data-member access='public' layout-offset-in-bits='0'>
         <var-decl name='name' type-id='80f4b756' visibility='default'/>
       </data-member>
@@ -485,6 +558,9 @@
       <data-member access='public' layout-offset-in-bits='1024'>
         <var-decl name='receive_silence_ns' type-id='9da381c4' visibility='default'/>
       </data-member>
+      <data-member access='public' layout-offset-in-bits='1088'>
+        <var-decl name='socket_error' type-id='80f4b756' visibility='default'/>
+      </data-member>
     </class-decl>
     <class-decl name='mpdgram_path_table' size-in-bits='256' is-struct='yes' visibility='default' id='9383845c'>
       <data-member access='public' layout-offset-in-bits='0'>
@@ -516,7 +592,7 @@
         <var-decl name='public_key' type-id='b84844f4' visibility='default'/>
       </data-member>
     </class-decl>
-    <class-decl name='mpdgram_policy' size-in-bits='320' is-struct='yes' visibility='default' id='4a8f619a'>
+    <class-decl name='mpdgram_policy' size-in-bits='384' is-struct='yes' visibility='default' id='4a8f619a'>
       <data-member access='public' layout-offset-in-bits='0'>
         <var-decl name='struct_size' type-id='b59d7dce' visibility='default'/>
       </data-member>
@@ -537,6 +613,9 @@
       </data-member>
       <data-member access='public' layout-offset-in-bits='256'>
         <var-decl name='stated_clock_error_ns' type-id='9da381c4' visibility='default'/>
+      </data-member>
+      <data-member access='public' layout-offset-in-bits='320'>
+        <var-decl name='dscp' type-id='8f92235e' visibility='default'/>
       </data-member>
     </class-decl>
     <class-decl name='mpdgram_private_key' size-in-bits='256' is-struct='yes' visibility='default' id='0cc3059b'>
@@ -617,7 +696,7 @@
         <var-decl name='refusal_reason' type-id='eede418c' visibility='default'/>
       </data-member>
     </class-decl>
-    <class-decl name='mpdgram_statistics' size-in-bits='832' is-struct='yes' visibility='default' id='bd9c7cdb'>
+    <class-decl name='mpdgram_statistics' size-in-bits='960' is-struct='yes' visibility='default' id='bd9c7cdb'>
       <data-member access='public' layout-offset-in-bits='0'>
         <var-decl name='datagrams' type-id='ba247418' visibility='default'/>
       </data-member>
@@ -657,6 +736,12 @@
       <data-member access='public' layout-offset-in-bits='768'>
         <var-decl name='unconnected_path_count' type-id='b59d7dce' visibility='default'/>
       </data-member>
+      <data-member access='public' layout-offset-in-bits='832'>
+        <var-decl name='gateway_list_version' type-id='9c313c2d' visibility='default'/>
+      </data-member>
+      <data-member access='public' layout-offset-in-bits='896'>
+        <var-decl name='throttled_connections' type-id='9c313c2d' visibility='default'/>
+      </data-member>
     </class-decl>
     <class-decl name='mpdgram_subflow' size-in-bits='32' is-struct='yes' visibility='default' id='05a5d20e'>
       <data-member access='public' layout-offset-in-bits='0'>
@@ -686,6 +771,7 @@
     <typedef-decl name='int32_t' type-id='33f57a65' id='3ff5601b'/>
     <typedef-decl name='int64_t' type-id='0c9942d2' id='9da381c4'/>
     <typedef-decl name='mpdgram_advertised_address' type-id='26809df8' id='c1f0eee1'/>
+    <typedef-decl name='mpdgram_client_config' type-id='b25c0a8e' id='55cb3ae1'/>
     <typedef-decl name='mpdgram_congestion_kind' type-id='8f92235e' id='1817eb15'/>
     <typedef-decl name='mpdgram_connection_statistics' type-id='5022635a' id='3b6e53e5'/>
     <typedef-decl name='mpdgram_datagram' type-id='61b2c78b' id='b4de30ee'/>
@@ -697,6 +783,7 @@
     <typedef-decl name='mpdgram_event_type' type-id='8f92235e' id='81363058'/>
     <typedef-decl name='mpdgram_gateway_address' type-id='ba0581d1' id='27cdec2a'/>
     <typedef-decl name='mpdgram_gateway_config' type-id='a92cab21' id='555913ec'/>
+    <typedef-decl name='mpdgram_gateway_list' type-id='ccf5d32b' id='3899d63e'/>
     <typedef-decl name='mpdgram_outcome' type-id='8f92235e' id='76b91b03'/>
     <typedef-decl name='mpdgram_path_config' type-id='f5941b56' id='6e9fa169'/>
     <typedef-decl name='mpdgram_path_statistics' type-id='ca6a8003' id='b54253d0'/>
@@ -735,6 +822,7 @@
     <type-decl name='unsigned long int' size-in-bits='64' id='f0981eeb'/>
     <type-decl name='unsigned short int' size-in-bits='16' id='f0981eec'/>
     <pointer-type-def type-id='fd675485' size-in-bits='64' id='5cc002a9'/>
+    <pointer-type-def type-id='c894953d' size-in-bits='64' id='d8e6b335'/>
     <pointer-type-def type-id='a84c031d' size-in-bits='64' id='26a90f95'/>
     <qualified-type-def type-id='a84c031d' const='yes' id='9b45d938'/>
     <pointer-type-def type-id='9b45d938' size-in-bits='64' id='80f4b756'/>
@@ -745,6 +833,8 @@
     <pointer-type-def type-id='80f4b756' size-in-bits='64' id='7d3cd834'/>
     <qualified-type-def type-id='c1f0eee1' const='yes' id='63bbd9d1'/>
     <pointer-type-def type-id='63bbd9d1' size-in-bits='64' id='fbb82621'/>
+    <qualified-type-def type-id='55cb3ae1' const='yes' id='20c60ff1'/>
+    <pointer-type-def type-id='20c60ff1' size-in-bits='64' id='72caf5c1'/>
     <qualified-type-def type-id='3b6e53e5' const='yes' id='6cc023b5'/>
     <pointer-type-def type-id='6cc023b5' size-in-bits='64' id='d178134d'/>
     <qualified-type-def type-id='d178134d' const='yes' id='54b75ca2'/>
@@ -757,6 +847,8 @@
     <pointer-type-def type-id='f0cd321a' size-in-bits='64' id='43060190'/>
     <qualified-type-def type-id='555913ec' const='yes' id='6e0b049c'/>
     <pointer-type-def type-id='6e0b049c' size-in-bits='64' id='f1586a82'/>
+    <qualified-type-def type-id='3899d63e' const='yes' id='94b59c2e'/>
+    <pointer-type-def type-id='94b59c2e' size-in-bits='64' id='1de49a4c'/>
     <qualified-type-def type-id='6e9fa169' const='yes' id='27756cd9'/>
     <pointer-type-def type-id='27756cd9' size-in-bits='64' id='10da8289'/>
     <qualified-type-def type-id='b54253d0' const='yes' id='894c4d00'/>
@@ -788,6 +880,8 @@
     <pointer-type-def type-id='5ec43425' size-in-bits='64' id='3dddf39d'/>
     <qualified-type-def type-id='9c313c2d' const='yes' id='c3b7ba7d'/>
     <pointer-type-def type-id='c3b7ba7d' size-in-bits='64' id='713a56f5'/>
+    <qualified-type-def type-id='b96825af' const='yes' id='2b61797f'/>
+    <pointer-type-def type-id='2b61797f' size-in-bits='64' id='9f7200cf'/>
     <pointer-type-def type-id='99294582' size-in-bits='64' id='06d3d5c4'/>
     <pointer-type-def type-id='1817eb15' size-in-bits='64' id='22729b98'/>
     <pointer-type-def type-id='b4de30ee' size-in-bits='64' id='4c90872b'/>
@@ -814,6 +908,8 @@
     <pointer-type-def type-id='71242b92' size-in-bits='64' id='f0a48134'/>
     <pointer-type-def type-id='08a271ed' size-in-bits='64' id='0d7f5f59'/>
     <pointer-type-def type-id='aa1d1f57' size-in-bits='64' id='6132e143'/>
+    <pointer-type-def type-id='ecb3d711' size-in-bits='64' id='ad1c5cfd'/>
+    <pointer-type-def type-id='162c66e2' size-in-bits='64' id='6bbfc57c'/>
     <pointer-type-def type-id='fa656d99' size-in-bits='64' id='4c1763a5'/>
     <pointer-type-def type-id='e73d05ce' size-in-bits='64' id='a0624f50'/>
     <pointer-type-def type-id='8b163efa' size-in-bits='64' id='3743c2cc'/>
@@ -828,6 +924,7 @@
     <pointer-type-def type-id='d98337ab' size-in-bits='64' id='d2f87eb7'/>
     <pointer-type-def type-id='a0fe8b80' size-in-bits='64' id='27443dba'/>
     <pointer-type-def type-id='8b0e7092' size-in-bits='64' id='dac647dc'/>
+    <pointer-type-def type-id='b3eeeb7e' size-in-bits='64' id='84bad4f8'/>
     <pointer-type-def type-id='edc4249f' size-in-bits='64' id='cee7d48b'/>
     <pointer-type-def type-id='d2b9721b' size-in-bits='64' id='5c2d84af'/>
     <pointer-type-def type-id='b5840876' size-in-bits='64' id='a7609e38'/>
@@ -836,6 +933,7 @@
     <pointer-type-def type-id='93b9ed39' size-in-bits='64' id='e9ec249d'/>
     <pointer-type-def type-id='72ce91fe' size-in-bits='64' id='40b79fc0'/>
     <pointer-type-def type-id='af2f45b3' size-in-bits='64' id='2d5b6c0f'/>
+    <pointer-type-def type-id='b18f5ae1' size-in-bits='64' id='4364de5d'/>
     <pointer-type-def type-id='d3e2cf35' size-in-bits='64' id='c1394fa9'/>
     <pointer-type-def type-id='f8663751' size-in-bits='64' id='792ccbed'/>
     <pointer-type-def type-id='cd58c06f' size-in-bits='64' id='d2d408c3'/>
@@ -844,6 +942,11 @@
     <pointer-type-def type-id='48b5725f' size-in-bits='64' id='eaa32e2f'/>
     <class-decl name='mpdgram_endpoint' is-struct='yes' visibility='default' is-declaration-only='yes' id='4f38bd61'/>
     <type-decl name='void' id='48b5725f'/>
+    <var-decl name='mpdgram_client_find_peer_MPDGRAM_1' type-id='a0624f50' mangled-name='mpdgram_client_find_peer_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_client_find_peer_MPDGRAM_1'/>
+    <var-decl name='mpdgram_client_is_gateway_client_MPDGRAM_1' type-id='6bbfc57c' mangled-name='mpdgram_client_is_gateway_client_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_client_is_gateway_client_MPDGRAM_1'/>
+    <var-decl name='mpdgram_client_request_rate_share_sized_MPDGRAM_1' type-id='4364de5d' mangled-name='mpdgram_client_request_rate_share_sized_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_client_request_rate_share_sized_MPDGRAM_1'/>
+    <var-decl name='mpdgram_client_send_MPDGRAM_1' type-id='c1394fa9' mangled-name='mpdgram_client_send_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_client_send_MPDGRAM_1'/>
+    <var-decl name='mpdgram_client_send_batch_MPDGRAM_1' type-id='e9ec249d' mangled-name='mpdgram_client_send_batch_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_client_send_batch_MPDGRAM_1'/>
     <var-decl name='mpdgram_close_MPDGRAM_1' type-id='d2f87eb7' mangled-name='mpdgram_close_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_close_MPDGRAM_1'/>
     <var-decl name='mpdgram_derive_public_key_MPDGRAM_1' type-id='8d11ee0a' mangled-name='mpdgram_derive_public_key_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_derive_public_key_MPDGRAM_1'/>
     <var-decl name='mpdgram_destroy_MPDGRAM_1' type-id='9351252c' mangled-name='mpdgram_destroy_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_destroy_MPDGRAM_1'/>
@@ -854,6 +957,7 @@
     <var-decl name='mpdgram_gateway_get_send_rate_sized_MPDGRAM_1' type-id='128748dc' mangled-name='mpdgram_gateway_get_send_rate_sized_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_gateway_get_send_rate_sized_MPDGRAM_1'/>
     <var-decl name='mpdgram_gateway_send_MPDGRAM_1' type-id='c1394fa9' mangled-name='mpdgram_gateway_send_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_gateway_send_MPDGRAM_1'/>
     <var-decl name='mpdgram_gateway_send_batch_MPDGRAM_1' type-id='e9ec249d' mangled-name='mpdgram_gateway_send_batch_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_gateway_send_batch_MPDGRAM_1'/>
+    <var-decl name='mpdgram_gateway_set_gateway_list_MPDGRAM_1' type-id='84bad4f8' mangled-name='mpdgram_gateway_set_gateway_list_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_gateway_set_gateway_list_MPDGRAM_1'/>
     <var-decl name='mpdgram_gateway_set_profile_MPDGRAM_1' type-id='2d5b6c0f' mangled-name='mpdgram_gateway_set_profile_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_gateway_set_profile_MPDGRAM_1'/>
     <var-decl name='mpdgram_gateway_set_robots_MPDGRAM_1' type-id='5c2d84af' mangled-name='mpdgram_gateway_set_robots_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_gateway_set_robots_MPDGRAM_1'/>
     <var-decl name='mpdgram_gateway_set_weight_MPDGRAM_1' type-id='2d5b6c0f' mangled-name='mpdgram_gateway_set_weight_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_gateway_set_weight_MPDGRAM_1'/>
@@ -880,6 +984,7 @@
     <var-decl name='mpdgram_get_version_MPDGRAM_1' type-id='e5f872ed' mangled-name='mpdgram_get_version_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_get_version_MPDGRAM_1'/>
     <var-decl name='mpdgram_is_closed_MPDGRAM_1' type-id='5cc002a9' mangled-name='mpdgram_is_closed_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_is_closed_MPDGRAM_1'/>
     <var-decl name='mpdgram_load_private_key_MPDGRAM_1' type-id='824d10ae' mangled-name='mpdgram_load_private_key_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_load_private_key_MPDGRAM_1'/>
+    <var-decl name='mpdgram_open_client_MPDGRAM_1' type-id='ad1c5cfd' mangled-name='mpdgram_open_client_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_open_client_MPDGRAM_1'/>
     <var-decl name='mpdgram_open_gateway_MPDGRAM_1' type-id='dc9a3678' mangled-name='mpdgram_open_gateway_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_open_gateway_MPDGRAM_1'/>
     <var-decl name='mpdgram_open_gateway_workers_MPDGRAM_1' type-id='91c98bd2' mangled-name='mpdgram_open_gateway_workers_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_open_gateway_workers_MPDGRAM_1'/>
     <var-decl name='mpdgram_open_robot_MPDGRAM_1' type-id='da1badca' mangled-name='mpdgram_open_robot_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_open_robot_MPDGRAM_1'/>
@@ -936,6 +1041,7 @@
     <var-decl name='value_of_MPDGRAM_EVENT_CONNECTED' type-id='e3204322' mangled-name='value_of_MPDGRAM_EVENT_CONNECTED' visibility='default' elf-symbol-id='value_of_MPDGRAM_EVENT_CONNECTED'/>
     <var-decl name='value_of_MPDGRAM_EVENT_GAP' type-id='b1823d3b' mangled-name='value_of_MPDGRAM_EVENT_GAP' visibility='default' elf-symbol-id='value_of_MPDGRAM_EVENT_GAP'/>
     <var-decl name='value_of_MPDGRAM_EVENT_LEASE_CHANGE' type-id='7178de1f' mangled-name='value_of_MPDGRAM_EVENT_LEASE_CHANGE' visibility='default' elf-symbol-id='value_of_MPDGRAM_EVENT_LEASE_CHANGE'/>
+    <var-decl name='value_of_MPDGRAM_EVENT_LOSS_HINT' type-id='b57b87c2' mangled-name='value_of_MPDGRAM_EVENT_LOSS_HINT' visibility='default' elf-symbol-id='value_of_MPDGRAM_EVENT_LOSS_HINT'/>
     <var-decl name='value_of_MPDGRAM_EVENT_OUTCOME' type-id='b584821e' mangled-name='value_of_MPDGRAM_EVENT_OUTCOME' visibility='default' elf-symbol-id='value_of_MPDGRAM_EVENT_OUTCOME'/>
     <var-decl name='value_of_MPDGRAM_EVENT_PATH_TABLE' type-id='717f99e4' mangled-name='value_of_MPDGRAM_EVENT_PATH_TABLE' visibility='default' elf-symbol-id='value_of_MPDGRAM_EVENT_PATH_TABLE'/>
     <var-decl name='value_of_MPDGRAM_EVENT_REACHABILITY' type-id='718a2740' mangled-name='value_of_MPDGRAM_EVENT_REACHABILITY' visibility='default' elf-symbol-id='value_of_MPDGRAM_EVENT_REACHABILITY'/>
@@ -954,6 +1060,7 @@
     <var-decl name='value_of_MPDGRAM_PATH_LOSSY' type-id='7178de1f' mangled-name='value_of_MPDGRAM_PATH_LOSSY' visibility='default' elf-symbol-id='value_of_MPDGRAM_PATH_LOSSY'/>
     <var-decl name='value_of_MPDGRAM_PATH_NO_ROUTE' type-id='7587eef5' mangled-name='value_of_MPDGRAM_PATH_NO_ROUTE' visibility='default' elf-symbol-id='value_of_MPDGRAM_PATH_NO_ROUTE'/>
     <var-decl name='value_of_MPDGRAM_PATH_SLOW' type-id='b57b87c2' mangled-name='value_of_MPDGRAM_PATH_SLOW' visibility='default' elf-symbol-id='value_of_MPDGRAM_PATH_SLOW'/>
+    <var-decl name='value_of_MPDGRAM_PATH_SOCKET_ERROR' type-id='b57338fd' mangled-name='value_of_MPDGRAM_PATH_SOCKET_ERROR' visibility='default' elf-symbol-id='value_of_MPDGRAM_PATH_SOCKET_ERROR'/>
     <var-decl name='value_of_MPDGRAM_PATH_STANDBY' type-id='b584821e' mangled-name='value_of_MPDGRAM_PATH_STANDBY' visibility='default' elf-symbol-id='value_of_MPDGRAM_PATH_STANDBY'/>
     <var-decl name='value_of_MPDGRAM_PATH_SUSPECT' type-id='b57dc659' mangled-name='value_of_MPDGRAM_PATH_SUSPECT' visibility='default' elf-symbol-id='value_of_MPDGRAM_PATH_SUSPECT'/>
     <var-decl name='value_of_MPDGRAM_PRIORITY_HIGH' type-id='e3204322' mangled-name='value_of_MPDGRAM_PRIORITY_HIGH' visibility='default' elf-symbol-id='value_of_MPDGRAM_PRIORITY_HIGH'/>
@@ -1041,6 +1148,11 @@
       <parameter type-id='1093514e'/>
       <return type-id='1ff8fdff'/>
     </function-type>
+    <function-type size-in-bits='64' id='ecb3d711'>
+      <parameter type-id='72caf5c1'/>
+      <parameter type-id='cc044389'/>
+      <return type-id='1ff8fdff'/>
+    </function-type>
     <function-type size-in-bits='64' id='99294582'>
       <parameter type-id='3eb1da42'/>
       <return type-id='95e97e5e'/>
@@ -1048,6 +1160,11 @@
     <function-type size-in-bits='64' id='99294583'>
       <parameter type-id='3eb1da42'/>
       <return type-id='9da381c4'/>
+    </function-type>
+    <function-type size-in-bits='64' id='162c66e2'>
+      <parameter type-id='3eb1da42'/>
+      <parameter type-id='d8e6b335'/>
+      <return type-id='1ff8fdff'/>
     </function-type>
     <function-type size-in-bits='64' id='fa656d99'>
       <parameter type-id='3eb1da42'/>
@@ -1126,6 +1243,11 @@
       <parameter type-id='8f92235e'/>
       <return type-id='1ff8fdff'/>
     </function-type>
+    <function-type size-in-bits='64' id='b3eeeb7e'>
+      <parameter type-id='2d0147d9'/>
+      <parameter type-id='1de49a4c'/>
+      <return type-id='1ff8fdff'/>
+    </function-type>
     <function-type size-in-bits='64' id='edc4249f'>
       <parameter type-id='2d0147d9'/>
       <parameter type-id='4bbfc77d'/>
@@ -1179,6 +1301,14 @@
       <parameter type-id='2d0147d9'/>
       <parameter type-id='a464a5df'/>
       <parameter type-id='8bdda3fe'/>
+      <return type-id='1ff8fdff'/>
+    </function-type>
+    <function-type size-in-bits='64' id='b18f5ae1'>
+      <parameter type-id='2d0147d9'/>
+      <parameter type-id='a464a5df'/>
+      <parameter type-id='9c313c2d'/>
+      <parameter type-id='aae7b301'/>
+      <parameter type-id='b59d7dce'/>
       <return type-id='1ff8fdff'/>
     </function-type>
     <function-type size-in-bits='64' id='d3e2cf35'>

@@ -8,7 +8,7 @@ common to all gateways.
 
 ## Immediate failover against collapse: four designs
 
-Simulator, seed 301, 120 robots, commit 0309a7b with one patch from `ablations/`. Percent on time.
+Simulator, seed 301, 120 robots, commit 0309a7b with one patch from `ablations/` (in 4c8784b). Percent on time.
 
 | Design | Demand fits: first 500 ms | 65% fits: first 500 ms | Control | Queue p99, ms | Burst after silence |
 | --- | --- | --- | --- | --- | --- |

@@ -23,7 +23,7 @@ CCID 2, whose initial window is smaller than one frame.
 
 ## Each mechanism by itself
 
-Simulator, seed 301, commit 0309a7b with one patch from `ablations/`. `path-death` has 120 robots, so each
+Simulator, seed 301, commit 0309a7b with one patch from `ablations/` (in 4c8784b). `path-death` has 120 robots, so each
 first-500-ms figure is over 20 robots and good to about 0.2 points.
 
 | `path-death` | A silent | B silent | A uplink only | Whole run | Overhead, % |
