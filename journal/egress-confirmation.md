@@ -34,8 +34,8 @@ progress and still reads old commands. 20 commands were read late in the 3 s sta
 Three first versions were wrong:
 
 - The stall rule also cut off programs that open a large buffer and read it only at their end, which several
-  existing test scripts do. A raised `SO_RCVBUF` now exempts a socket until its first read. The price is that such
-  an application can read old datagrams at its start.
+  existing test scripts do. Exempting a socket with a raised `SO_RCVBUF` until its first read was wrong: the
+  [independent check](independent-check.md) got 771 stale commands that way, and the exemption was deleted.
 - One gap notice spanned a whole stall. `tools/promise_check` found 13 sequence numbers that were in that gap and
   also delivered or reported on another channel. The gaps are now exact.
 - An unread gap notice counted as a stall, so an application that read once a second could get notices only.

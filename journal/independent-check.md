@@ -126,3 +126,54 @@ The gateway that never fails collects the others' robots: it began with about 10
 after 16 minutes. Its one later step, of 3.3 MiB, came while other runs starved the machine of CPU. It is probably
 buffers and pools reaching a new peak, since they never shrink; that was not confirmed. No process exited
 unexpectedly in 1,695 process faults.
+
+## The check of 0.2.0
+
+The sections above describe 0.1.0. Somebody who wrote none of 0.2.0 added three kinds of local client, a rolling
+restart, a crash of each gateway, large messages, and paused and killed applications.
+
+| Promise | Check | Injected bug | Result with the bug |
+| --- | --- | --- | --- |
+| `delivered` only if the application got it, behind a daemon or a relay too | `acknowledged_was_received`, `log_is_accurate`, now without their exceptions for daemons | A daemon confirms what its client did not take | 310 and 313 violations |
+| A message arrives whole or not at all | `large_messages_are_whole` | Fragment offsets wrap at 64 KiB | 8 violations |
+| A client gets a reset when its daemon dies | `client_resets`. The delivery and outcome checks cover clients too | No reset on detaching | 11 violations |
+| A stalled application gets nothing after 100 ms | `stall_detection_delay_s` | 300 ms | 0.295 s |
+| A planned move loses nothing | `miss_ratio_in_rolling_restart` | Some held batches are dropped | 0.058% |
+| A planned move keeps the order over both gateways | `reorder_ratio_in_rolling_restart` | No wait for the old gateway | 0.055% |
+| Failover within 300 ms | `failover_delay_s` | A stall of 600 ms is tolerated | 0.665 s |
+| Balance within 30 s | `final_robots_per_gateway` | No invitation is accepted | 5, limit 3.38 |
+
+The last five are timing checks. The new sender and log format 2 are covered by the existing checks.
+
+### Results of 0.2.0
+
+Seeds 1, 604, 605, 607 and 608, with 30 to 150 s of faults: 2,244,159 datagrams offered, 1,487,947 delivered,
+1,095 faults, and **no safety violation**. The second column has earlier runs, on an overloaded machine.
+
+| Timing, on 32 cores | These five runs, load average 20 to 95 | Four runs, load average over 100 |
+| --- | --- | --- |
+| Misses with a healthy path | 0.005 to 0.19% | **1.8 to 7.6%** |
+| Misses after a path death | 0.06 to **1.03%** | **3.8 to 9.1%** |
+| Misses in the rolling restart | 0, and once **3 of 22,613** | **2.3 to 14%** |
+| Reordered in the rolling restart | 0 | **0.007 to 0.054%** |
+| Slowest failover | 156 to 205 ms | **608 to 883 ms** |
+| Runs that ended with 4 robots on a gateway | **1** | **3** |
+
+| # | Finding | State |
+| --- | --- | --- |
+| 6 | A socket with a raised `SO_RCVBUF` was filled until its first read. An application that first read after 4 s got **771 of 1,000 commands late**, all confirmed, with the status `ok` | Fixed: 20, those of the first 100 ms |
+| 7 | Each worker of a gateway detects a stall by itself. One that gets its first robot during the stall forwards for another 100 ms, in two runs 1.0 and 1.4 s after the start | Open |
+| 8 | In 4 of 13 runs, a gateway still had 4 of the 13 connections 31 s after the last fault | Open. The guess that a gateway with few robots sends too few invitations was not confirmed: 460 simulated fleets of that size all balanced |
+| 9 | Around a move, `get_peer` of a robot's client names the current gateway, not a datagram's sender | As its interface says. The check accepts any gateway there |
+
+| Seed | False alarm | Correction |
+| --- | --- | --- |
+| 605 | An age bound seemed 0.4 ms too low | The segments of one send call share a timestamp, so the lower bound is the previous call's |
+| 604 to 606 | Repeated resets after a stall | They were the copies for each channel, with gap notices between them |
+| 602, 603 | 3 robots on a gateway, against a limit of 2.86 | The mean includes the two operators, as in the gateways |
+
+In one run of seed 602, a paused library process ended by `SIGHUP`, in the second in which the shell that had started
+the run exited. mpdgram sends no such signal, and its source was not established. Each process now has its own session.
+
+Not covered: gateway lists, supervisors, loss hints, applications on another host, several clients of one daemon, and
+the downlink's loss in a planned move.
