@@ -162,8 +162,8 @@ Seeds 1, 604, 605, 607 and 608, with 30 to 150 s of faults: 2,244,159 datagrams 
 | # | Finding | State |
 | --- | --- | --- |
 | 6 | A socket with a raised `SO_RCVBUF` was filled until its first read. An application that first read after 4 s got **771 of 1,000 commands late**, all confirmed, with the status `ok` | Fixed: 20, those of the first 100 ms |
-| 7 | Each worker of a gateway detects a stall by itself. One that gets its first robot during the stall forwards for another 100 ms, in two runs 1.0 and 1.4 s after the start | Open |
-| 8 | In 4 of 13 runs, a gateway still had 4 of the 13 connections 31 s after the last fault | Open. The guess that a gateway with few robots sends too few invitations was not confirmed: 460 simulated fleets of that size all balanced |
+| 7 | In two runs, a gateway with two workers forwarded up to 4 datagrams 1.0 and 1.4 s into a stall, probably because each worker detects it by itself. On an overloaded machine, detection also took 128 and 146 ms | Open |
+| 8 | In 6 of 15 runs, a gateway still had 4 of the 13 connections 31 s after the last fault | Open. The guess that a gateway with few robots sends too few invitations was not confirmed: 460 simulated fleets of that size all balanced |
 | 9 | Around a move, `get_peer` of a robot's client names the current gateway, not a datagram's sender | As its interface says. The check accepts any gateway there |
 
 | Seed | False alarm | Correction |
@@ -174,6 +174,9 @@ Seeds 1, 604, 605, 607 and 608, with 30 to 150 s of faults: 2,244,159 datagrams 
 
 In one run of seed 602, a paused library process ended by `SIGHUP`, in the second in which the shell that had started
 the run exited. mpdgram sends no such signal, and its source was not established. Each process now has its own session.
+
+After the last change of the sender (a5ced82), seeds 1 and 609 had no safety violation. Both missed the balance
+(finding 8), and seed 1 the stall limit (finding 7).
 
 Not covered: gateway lists, supervisors, loss hints, applications on another host, several clients of one daemon, and
 the downlink's loss in a planned move.
