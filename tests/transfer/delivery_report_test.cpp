@@ -219,6 +219,17 @@ TEST_F(DeliveryReportTest, ReceiverContinuesAcrossWrapOfTruncatedSequenceNumbers
   }
 }
 
+TEST_F(DeliveryReportTest, OverloadedReceiverDeliversBehindGapAlthoughItsTimerIsLate) {
+  Receiver receiver{context, ledger};
+  receiver.set_overloaded(true);
+  receiver.handle_datagram(now, {.slot = 1, .datagram_sequence = 1},
+                           {make_timestamp(now + 100ms), kDefaultLifetime}, {});
+  ASSERT_FALSE(receiver.is_readable());
+  now = receiver.get_next_timeout() + 30ms;
+  receiver.handle_timeout(now);
+  EXPECT_EQ(receiver.receive(now).value().sequence, 1);
+}
+
 TEST_F(DeliveryReportTest, TrackerContinuesAcrossWrapOfTruncatedSequenceNumbers) {
   constexpr SequenceNumber kWrap = 1ULL << 32U;
   OutcomeTracker wrapping_tracker{context, kWrap - 2};

@@ -37,6 +37,7 @@ class Transfer {
   void set_receive_limit(std::optional<std::uint32_t> limit) {
     is_receive_only_ &= limit == feedback_.get_receive_limit();
     feedback_.set_receive_limit(limit);
+    receiver_.set_overloaded(limit.has_value());
   }
 
   /// Admits `batch`, which has passed validate_batch, or returns why not. The caller assigns send

@@ -5,6 +5,9 @@
 namespace mpdgram::transfer {
 namespace {
 
+/// How late the timers of an overloaded endpoint may be. One pass over its connections takes 20 ms.
+constexpr Duration kOverloadTimerMargin = 40ms;
+
 /// Like expand_number, but never before 0, where the sequence starts.
 template <unsigned Bits>
 SequenceNumber expand_sequence(std::uint64_t truncated, SequenceNumber reference) {
@@ -23,18 +26,22 @@ void Receiver::handle_datagram(TimePoint now, const IncomingPacket& packet,
                                const wire::DatagramOption& option, Duration reorder_tolerance) {
   // A false deadline or lifetime cannot keep a datagram buffered for longer than kMaxLifetime.
   const Duration lifetime = std::min(option.lifetime, kMaxLifetime);
-  const auto drop_reason = store_payload(
-      now, expand_sequence<48>(*packet.datagram_sequence, buffer_.get_next_sequence()),
-      packet.payload, option.fragment,
-      {.deadline = std::min(expand_timestamp(option.deadline, now), now + lifetime),
-       .lifetime = lifetime,
-       .channel = option.channel,
-       .priority = option.priority,
-       .starts_batch = option.starts_batch,
-       .ends_batch = option.ends_batch},
-      {packet.slot, reorder_tolerance, option.predecessor_slots});
+  const TimePoint deadline = std::min(expand_timestamp(option.deadline, now), now + lifetime);
+  const SequenceNumber sequence =
+      expand_sequence<48>(*packet.datagram_sequence, buffer_.get_next_sequence());
+  const auto drop_reason =
+      store_payload(now, sequence, packet.payload, option.fragment,
+                    {.deadline = deadline,
+                     .lifetime = lifetime,
+                     .channel = option.channel,
+                     .priority = option.priority,
+                     .starts_batch = option.starts_batch,
+                     .ends_batch = option.ends_batch},
+                    {packet.slot, reorder_tolerance, option.predecessor_slots});
   if (drop_reason) {
     count_drops(*drop_reason, 1);
+  } else if (is_overloaded_) {
+    buffer_.expect_datagrams(now, sequence, deadline - kOverloadTimerMargin);
   }
   discard_if_stopped();
 }

@@ -22,6 +22,9 @@ class Receiver {
   void limit_wait(TimePoint now, SequenceNumber end, TimePoint time) {
     buffer_.expect_datagrams(now, end, time);
   }
+  /// While the endpoint is overloaded, the wait for a missing datagram ends earlier, so that the
+  /// datagrams behind it do not expire before a late timer releases them.
+  void set_overloaded(bool is_overloaded) { is_overloaded_ = is_overloaded; }
   void handle_timeout(TimePoint now) { buffer_.handle_timeout(now); }
   [[nodiscard]] std::optional<Datagram> receive(TimePoint now);
   /// Like receive, but the datagram is neither a delivery nor a gap until settle_datagram.
@@ -52,6 +55,7 @@ class Receiver {
   ConnectionContext& context_;
   DeliveryLedger& ledger_;
   bool is_stopped_ = false;
+  bool is_overloaded_ = false;
   reorder::ReorderBuffer buffer_;
   Reassembler reassembler_{context_.endpoint.payload_pool};
 };
