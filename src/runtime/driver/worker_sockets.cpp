@@ -9,8 +9,9 @@
 namespace mpdgram::runtime {
 namespace {
 
-/// Holds about 70 ms of the packets of a fully loaded worker.
-constexpr int kWorkerReceiveBufferSize = 8 << 20;
+/// Holds over 100 ms of the packets of a fully loaded worker, so that LoadMonitor discards by
+/// priority before the kernel drops packets of every priority.
+constexpr int kWorkerReceiveBufferSize = 32 << 20;
 constexpr int kWorkerSendBufferSize = 4 << 20;
 
 /// Returns a classic BPF program, in which offset 0 is the first byte of the UDP payload. A load
