@@ -93,6 +93,10 @@ LinkResolver::~LinkResolver() { ares_destroy(channel_); }
 
 void LinkResolver::start_lookup(const HostPort& name, AddressFamily family,
                                 AnswerHandler handle_answer) {
+  // No name server is asked for this name (RFC 6761, 6.3), and c-ares 1.18 leaks its own answer.
+  if (name.host == "localhost") {
+    return;
+  }
   const ares_addrinfo_hints hints{.ai_flags = ARES_AI_NUMERICSERV | ARES_AI_NOSORT,
                                   .ai_family = to_native_family(family)};
   ares_getaddrinfo(channel_, name.host.c_str(), std::to_string(name.port).c_str(), &hints,
