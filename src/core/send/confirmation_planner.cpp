@@ -10,10 +10,14 @@ namespace {
 constexpr Duration kShareOffset = 200ms;
 /// A path whose delay is on average this far above its minimum has half the share.
 constexpr Duration kExcessScale = 10ms;
-constexpr double kLead = 0.15;
-constexpr double kEarly = 1;
+/// An awaited confirmation is planned this many RTT margins after its frame.
+constexpr double kAwaitedLag = 0.15;
+/// The report of a marker is planned this many RTT margins before the confirmation.
 constexpr double kReportLead = 0.5;
+/// A marker must reach the peer this many RTT margins before the probe that requests its report.
 constexpr double kMarkerLead = 0.7;
+/// Feedback that is due this much later than planned belongs to a later request.
+constexpr Duration kMaxPlanError = 20ms;
 /// A marker costs three packets, so it must make the evidence this much more recent.
 constexpr Duration kMinMarkerGain = 7ms;
 /// A shorter acknowledgement delay might end before the rest of the burst has arrived.
@@ -117,7 +121,7 @@ TimePoint ConfirmationPlanner::select_time(TimePoint earliest, const Path& path,
                                            const Timing& timing) const {
   // Evidence ages if it arrives before its frame, and is of no use after a frame that cannot wait.
   const Duration offset = scale_duration(path.get_liveness().get_rtt_margin() + 1ms,
-                                         timing.is_awaited ? kLead : -kEarly);
+                                         timing.is_awaited ? kAwaitedLag : -1);
   const TimePoint regular_time = latest_time_ + timing.interval;
   const auto frame_time = frames_.predict_frame(std::max(earliest, regular_time - 1ms) - offset);
   if (!frame_time) {
@@ -153,7 +157,7 @@ std::optional<TimePoint> ConfirmationPlanner::find_wait_end(TimePoint now,
         path->get_liveness().is_responsive(now)) {
       // The delay may have risen since the plan was made.
       const TimePoint due_time = path->get_liveness().get_due_time();
-      return due_time - confirmation.overdue_time < 20ms
+      return due_time - confirmation.overdue_time < kMaxPlanError
                  ? std::max(confirmation.overdue_time, due_time + 1ms)
                  : confirmation.overdue_time;
     }

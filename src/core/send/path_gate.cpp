@@ -5,10 +5,17 @@ namespace {
 
 /// A batch does not wait for the next confirmation this soon after the latest one.
 constexpr Duration kConfirmationLifetime = 5ms;
+/// A hold uses at most this share of the time that the fastest path leaves before the deadline,
+/// after kReservedSlack is subtracted for the receiver's reordering.
 constexpr double kHoldShareOfSlack = 0.5;
 constexpr Duration kReservedSlack = 25ms;
-/// Feedback packets per datagram.
-constexpr double kMaxFeedbackRatio = 0.25;
+/// With fewer, the reports of markers would raise feedback above one packet per four datagrams.
+constexpr double kMinDatagramsPerMarkedConfirmation = 5.68;
+/// Markers return last after an overload, so that they do not renew it.
+constexpr Duration kMarkerBackoff = 10s;
+/// A peer whose rate exceeds this end's by this factor confirms the paths by its own packets.
+constexpr double kMajorDirectionFactor = 3;
+/// Traffic has paused after this time without an offer.
 constexpr Duration kActiveDuration = 500ms;
 /// A peer that limits the rate is asked for one confirmation per this many datagrams.
 constexpr double kLimitedDatagramsPerConfirmation = 8;
@@ -35,9 +42,13 @@ void PathGate::handle_offer(TimePoint now, std::size_t batch_size, Priority prio
                            : std::min(divide_durations(now - active_since_ + 15ms, kRateTime), 1.0);
   const double rate = std::min(offered_rate_.get_rate(now) / settled_share, max_rate);
   // Near the peer's limit, the probes are given up before any datagram is.
-  is_network_limited |= max_rate < kLimitedDatagramsPerConfirmation * rate;
-  // A peer that sends far more than this end confirms the paths by its own packets.
-  const bool is_minor_direction = context_.receive_rate.get_rate(now) > 3 * rate;
+  select_timing(now, rate, max_rate,
+                is_network_limited || max_rate < kLimitedDatagramsPerConfirmation * rate);
+}
+
+void PathGate::select_timing(TimePoint now, double rate, double max_rate, bool is_network_limited) {
+  const bool is_minor_direction =
+      context_.receive_rate.get_rate(now) > kMajorDirectionFactor * rate;
   profile_ = get_profile_parameters(
       context_.config.policy, is_minor_direction || now - holdable_offer_time_ < kActiveDuration);
   profile_.max_acknowledgement_delay =
@@ -54,12 +65,10 @@ void PathGate::handle_offer(TimePoint now, std::size_t batch_size, Priority prio
                             is_network_limited ? kLimitedDatagramsPerConfirmation / max_rate : 0)),
       profile_.confirmation_interval, profile_.max_acknowledgement_delay);
   limited_time_ = is_network_limited ? now : limited_time_;
-  // Markers add up to half as much feedback, which must stay within its limit. They return last
-  // after an overload, so that they do not renew it.
-  timing_.uses_markers =
-      timing_.is_awaited && now - limited_time_ > 10s &&
-      offered_rate_.get_rate(now) * to_seconds(timing_.interval) * kMaxFeedbackRatio > 1.42 &&
-      context_.is_enabled(Mechanism::markers);
+  timing_.uses_markers = timing_.is_awaited && now - limited_time_ > kMarkerBackoff &&
+                         offered_rate_.get_rate(now) * to_seconds(timing_.interval) >
+                             kMinDatagramsPerMarkedConfirmation &&
+                         context_.is_enabled(Mechanism::markers);
   idle_probe_interval_ = from_seconds(profile_.datagrams_per_idle_probe / rate);
 }
 

@@ -40,6 +40,8 @@ class PathGate {
   [[nodiscard]] Duration get_idle_probe_interval() const { return idle_probe_interval_; }
 
  private:
+  /// Selects the profile and the confirmations' timing for `rate` datagrams per second.
+  void select_timing(TimePoint now, double rate, double max_rate, bool is_network_limited);
   static constexpr Duration kRateTime = 200ms;
 
   [[nodiscard]] bool has_alternative_path(TimePoint now) const;

@@ -27,6 +27,14 @@ constexpr Duration kTrialDuration = 400ms;
 constexpr int kLastingConfidence = 3;
 /// A subflow is a cause of a surge if its rate exceeds its usual one by this factor.
 constexpr double kSurgeRateFactor = 1.4;
+/// A subflow with less of the connection's traffic starts no trial: the scheduler avoids it
+/// already.
+constexpr double kMinTrialTrafficShare = 0.25;
+/// A connection whose limit exceeds its rate by this factor has no part in the queue.
+constexpr double kUnusedLimitFactor = 1.5;
+/// The additive increase is divided by this power of the limited subflows' count. It exceeds 1,
+/// because each of two subflows has fewer samples and misses some reductions.
+constexpr double kCouplingExponent = 1.3;
 
 double compute_limit(double rate, double excess) {
   return std::max(kReductionFactor * rate / (1 + std::max(excess, 0.0)), kMinLimit);
@@ -90,7 +98,7 @@ void DelayTarget::detect_overload(const PathConditions& path, QueueTrend::Sample
       reduce_limit(path, {queue_delay > kOnsetDelay ? slope : 0, queue_delay});
     }
   } else if (slope > 0 && queue_delay > kOnsetDelay && sample.delay > kToleratedDelay &&
-             path.traffic_share > 0.25) {
+             path.traffic_share > kMinTrialTrafficShare) {
     reduce_limit(path,
                  {slope, queue_delay, sample.send_time - scale_duration(sample.delay, 1 / slope)});
   }
@@ -167,8 +175,8 @@ void DelayTarget::reduce_limit(const PathConditions& path, const Overload& overl
                                          get_limit(now));
   const double limit = compute_limit(overload_rate_, overload.excess);
   reduced_limit_ = follows_trial ? std::min(limit, reduced_limit_) : limit;
-  // Each of two subflows has fewer samples and misses some reductions, so the exponent exceeds 1.
-  increase_ = kAdditiveIncrease * path.weight / std::pow(path.limited_path_count, 1.3);
+  increase_ =
+      kAdditiveIncrease * path.weight / std::pow(path.limited_path_count, kCouplingExponent);
   // Where each cycle ends in loss instead of delay, cycles must be rarer.
   slowdown_ = overload.is_loss || target_delay_ < kTargetDelay ? 3 : 1;
   limit_end_ = now + (confidence_ >= kLastingConfidence ? slowdown_ * kRecoveryTime * 3 / 2
@@ -183,8 +191,8 @@ void DelayTarget::reduce_limit(const PathConditions& path, const Overload& overl
 
 void DelayTarget::drain_queue(const PathConditions& path, Duration queue_delay, Duration offset) {
   const Duration duration = reduction_.extend_drain(queue_delay);
-  // A connection that needs less than its share has no part in the queue.
-  if (reduced_limit_ < 1.5 * path.send_rate) {
+  if (reduced_limit_ < kUnusedLimitFactor * path.send_rate &&
+      mechanisms_.is_enabled(Mechanism::drain)) {
     pacer_.defer_traffic(path.now, duration + offset);
   }
 }
