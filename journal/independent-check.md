@@ -162,7 +162,7 @@ Seeds 1, 604, 605, 607 and 608, with 30 to 150 s of faults: 2,244,159 datagrams 
 | # | Finding | State |
 | --- | --- | --- |
 | 6 | A socket with a raised `SO_RCVBUF` was filled until its first read. An application that first read after 4 s got **771 of 1,000 commands late**, all confirmed, with the status `ok` | Fixed: 20, those of the first 100 ms |
-| 7 | In two runs, a gateway with two workers forwarded up to 4 datagrams 1.0 and 1.4 s into a stall, probably because each worker detects it by itself. On an overloaded machine, detection also took 128 and 146 ms | Open |
+| 7 | In two runs, a gateway with two workers forwarded up to 4 datagrams 1.0 and 1.4 s into a stall, because each worker detected it by itself. On an overloaded machine, detection also took 128 and 146 ms | Fixed: the workers share each socket's backlog. The delay under overload is open |
 | 8 | In 6 of 15 runs, a gateway still had 4 of the 13 connections 31 s after the last fault | Open. The guess that a gateway with few robots sends too few invitations was not confirmed: 460 simulated fleets of that size all balanced |
 | 9 | Around a move, `get_peer` of a robot's client names the current gateway, not a datagram's sender | As its interface says. The check accepts any gateway there |
 

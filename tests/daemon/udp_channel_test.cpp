@@ -186,6 +186,31 @@ TEST_F(UdpChannelTest, StopsForApplicationWithLargeBufferThatHasNeverRead) {
   EXPECT_THAT(list_dispositions(), ElementsAre(Disposition::delivered, Disposition::dropped));
 }
 
+TEST_F(UdpChannelTest, StallAppliesToOtherWorkerAfterFirstFlowIsRemoved) {
+  const auto backlogs = std::make_shared<BacklogRegistry>();
+  EgressTracker first{SocketInspector::open().value(), backlogs};
+  EgressTracker second{SocketInspector::open().value(), backlogs};
+  const SocketAddress address = application.get_local_address();
+  ChannelCounters counters;
+  EgressFlow flow = make_egress_flow(address, address, counters);
+  ASSERT_EQ(first.check_send(kStart, flow, {1, 1}, kDefaultLifetime), std::nullopt);
+  ASSERT_EQ(application.send_to(address, to_payload("a")), 0);
+  ASSERT_EQ(get_error(poller.add_descriptor(application.get_descriptor(), 0)), "");
+  ASSERT_FALSE(poller.wait_for_events(20s).empty());
+  first.handle_send(kStart, flow, {1, 1}, {});
+  first.handle_timeout(kStart + 10ms);
+  first.remove_flow(flow);
+  flow = make_egress_flow(address, address, counters);
+  first.handle_timeout(kStart + kMaxLifetime + 1s);
+  const TimePoint now = kStart + kMaxLifetime + 2s;
+  first.handle_timeout(now);
+
+  EXPECT_EQ(second.check_send(now, flow, {1, 1}, kDefaultLifetime),
+            ChannelDropReason::application_stalled);
+  ASSERT_EQ(application.receive(storage).size(), 1);
+  EXPECT_EQ(second.check_send(now + 10ms, flow, {1, 1}, kDefaultLifetime), std::nullopt);
+}
+
 TEST_F(UdpChannelTest, UnreadNoticesAreNoStall) {
   config.has_header = true;
   lifetime = kDefaultLifetime;
@@ -246,7 +271,7 @@ TEST_F(UdpChannelTest, EachDatagramOfBatchHasHeader) {
 
 TEST_F(UdpChannelTest, SendsBatchIfKernelRefusesSegmentation) {
   config.forward = application.get_local_address();
-  EgressTracker tracker{SocketInspector::open().value()};
+  EgressTracker tracker{SocketInspector::open().value(), std::make_shared<BacklogRegistry>()};
   HeaderEncoder encoder;
   ChannelContext context{kOnlyPeer, "r1", ports, ports.get_counters(kOnlyPeer), tracker, encoder};
   UdpChannel channel{context, config, open_channel_socket(config).value()};
@@ -356,6 +381,21 @@ TEST(ConsumerQueueTest, MeasuresDelayOfSlowReaderButNotOfBusyOne) {
   }
   EXPECT_GE(slow.get_delay(), 500ms);
   EXPECT_LE(busy.get_delay(), 10ms);
+}
+
+TEST(ConsumerQueueTest, WorkersMeasureDelayOfSlowReaderButNotOfBusyOne) {
+  const auto measure_delay = [](std::size_t growth_per_step) {
+    const auto backlog = std::make_shared<ConsumerBacklog>();
+    std::array<ConsumerQueue, 2> queues{{{kStart, {}, backlog}, {kStart, {}, backlog}}};
+    for (std::size_t step = 1; step <= 100; ++step) {
+      ConsumerQueue& queue = queues.at(step % 2);
+      queue.handle_send({2, 1000});
+      queue.handle_sample(kStart + step * 10ms, {.queue_size = 1280 + step * growth_per_step});
+    }
+    return queues[0].get_delay();
+  };
+  EXPECT_GE(measure_delay(1280), 500ms);
+  EXPECT_LE(measure_delay(0), 30ms);
 }
 
 TEST(ConsumerQueueTest, NoticesAndOtherSendersCauseNoDelay) {

@@ -12,10 +12,12 @@ def get_drop_count(daemon, reason):
     return daemon.get_status()["channels"]["dropped"].get(reason, 0)
 
 
-def send_until_dropped(sender, address, daemon, reason):
+def send_until_dropped(sender, address, daemon, reason, payload=b"dropped"):
+    expected_count = get_drop_count(daemon, reason) + 3
+
     def send_once():
-        sender.send_datagram(b"dropped", address)
-        return get_drop_count(daemon, reason) >= 3
+        sender.send_datagram(payload, address)
+        return get_drop_count(daemon, reason) >= expected_count
 
     wait_until(send_once, f"datagrams are dropped as {reason}")
 
@@ -39,6 +41,20 @@ def test_logs_confirm_exactly_what_a_stalled_application_got(fleet, link):
     logged_count = summary["acknowledged"]["confirmed"] + summary["unknown"]["delivered"]
     assert logged_count == len(link.server.history)
     assert summary["unknown"]["not_delivered"] >= 3
+
+
+def test_no_worker_starts_to_forward_to_a_stalled_application(fleet):
+    keys = [fleet.authorize_robot(f"late-{index}") for index in range(4)]
+    link = fleet.start_link(gateway_arguments=["--workers=4"])
+    send_until_dropped(link.client, link.robot_address, link.gateway, "application_stalled")
+
+    for key in keys:
+        address = fleet.allocate_address()
+        fleet.start_robot(key, link.gateways, f"--channel=id=1,listen={address}")
+        send_until_dropped(link.client, address, link.gateway, "application_stalled", b"late")
+
+    assert set(link.server.receive_payloads()) == {b"dropped"}
+    send_until_received(link.client, address, link.server, b"resumed")
 
 
 def test_commands_for_an_exited_application_are_gaps(fleet, link):

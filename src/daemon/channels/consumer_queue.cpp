@@ -20,14 +20,19 @@ std::size_t get_max_charge(const SendSize& size) {
 }  // namespace
 
 void ConsumerQueue::handle_sample(TimePoint now, const SocketSample& sample) {
-  const std::size_t size_without_reads = sample_.queue_size + std::exchange(min_sent_charge_, 0);
-  read_size_ += size_without_reads - std::min(size_without_reads, sample.queue_size);
-  while (!backlog_.empty() && backlog_.front().end <= read_size_) {
-    backlog_.pop_front();
+  // Each term is a lower bound on the memory that has entered the queue.
+  write_offset_ = std::max({write_offset_ + std::exchange(min_sent_charge_, 0),
+                            backlog_->write_offset, backlog_->read_offset + sample.queue_size});
+  backlog_->write_offset = write_offset_;
+  backlog_->read_offset = write_offset_ - sample.queue_size;
+  auto& entries = backlog_->entries;
+  while (!entries.empty() && entries.front().end_offset <= backlog_->read_offset) {
+    entries.pop_front();
   }
   if (sent_.datagram_count > 0 && sample.queue_size > 0) {
-    backlog_.push_back({sample_time_, read_size_ + sample.queue_size});
+    entries.push_back({sample_time_, write_offset_});
   }
+  delay_ = entries.empty() ? Duration::zero() : now - std::min(now, entries.front().time);
   sample_ = sample;
   sample_time_ = now;
   sent_ = {};

@@ -41,6 +41,10 @@ void abandon_sent(const EgressTracker::SentDatagram& datagram, ChannelDropReason
   datagram.flow->counters->count_drops(reason);
 }
 
+bool has_backlog(const ObservedSocket& socket) {
+  return !socket.is_closed && socket.queue.get_delay() > 0s;
+}
+
 bool is_stalled(const ConsumerQueue& queue, Duration lifetime) {
   return queue.get_delay() + kSampleInterval >= std::max(kMinStallDelay, lifetime * 2 / 3);
 }
@@ -149,41 +153,58 @@ bool EgressTracker::look_up_socket(TimePoint now, EgressFlow& flow) {
     flow.socket = nullptr;
     return false;
   }
-  auto& entry = sockets_[sample->cookie];
-  flow.socket = entry.lock();
-  if (!flow.socket || flow.socket->is_closed) {
-    flow.socket = std::make_shared<ObservedSocket>(
-        ObservedSocket{flow.source, flow.destination, ConsumerQueue{now, *sample}});
-    entry = flow.socket;
+  auto& socket = sockets_[sample->cookie];
+  if (!socket || socket->is_closed) {
+    socket = std::make_shared<ObservedSocket>(ObservedSocket{
+        flow.source, flow.destination,
+        ConsumerQueue{now, *sample, backlogs_->find_or_create_backlog(sample->cookie)}});
+  }
+  if (std::exchange(flow.socket, socket) != socket) {
+    sample_socket(now, *socket);  // The socket may already be stalled.
   }
   return true;
 }
 
+void EgressTracker::sweep_sockets(TimePoint now) {
+  sweep_time_ = now;
+  absl::erase_if(sockets_, [&](const auto& entry) {
+    ObservedSocket& socket = *entry.second;
+    if (has_backlog(socket)) {
+      sample_socket(now, socket);
+    }
+    // A stall outlasts the flows that detected it.
+    return entry.second.use_count() == 1 && !has_backlog(socket);
+  });
+}
+
 void EgressTracker::handle_timeout(TimePoint now) {
+  if (now >= sweep_time_ + kLookupInterval) {
+    sweep_sockets(now);
+  }
   if (now < next_timeout_) {
     return;
   }
   std::erase_if(active_sockets_, [&](const std::shared_ptr<ObservedSocket>& socket) {
     sample_socket(now, *socket);
-    socket->is_active = !socket->is_closed && socket->queue.get_delay() > 0s &&
-                        socket->queue.get_delay() <= kMaxLifetime;
+    socket->is_active = has_backlog(*socket) && socket->queue.get_delay() <= kMaxLifetime;
     return !socket->is_active;
   });
   while (!unobserved_.empty() && now >= unobserved_.front().send_time + kIcmpTimeout) {
     settle_unobserved(unobserved_.pop_front());
   }
-  if (now >= sweep_time_ + kLookupInterval) {
-    sweep_time_ = now;
-    absl::erase_if(sockets_, [](const auto& entry) { return entry.second.expired(); });
-  }
   next_timeout_ = active_sockets_.empty() && unobserved_.empty() ? kNever : now + kCoarseInterval;
 }
 
 void EgressTracker::sample_socket(TimePoint now, ObservedSocket& socket) {
+  auto lock = socket.queue.lock_backlog();
   const auto sample = inspector_.find_socket(socket.source, socket.destination);
   const SocketSample& previous = socket.queue.get_sample();
   socket.is_closed = !sample || sample->cookie != previous.cookie;
   const bool is_lossless = !socket.is_closed && sample->drop_count == previous.drop_count;
+  if (!socket.is_closed) {
+    socket.queue.handle_sample(now, *sample);
+  }
+  lock.unlock();
   for (const SentDatagram& datagram : socket.unsettled) {
     if (is_lossless) {
       confirm_sent(datagram);
@@ -192,9 +213,6 @@ void EgressTracker::sample_socket(TimePoint now, ObservedSocket& socket) {
     }
   }
   socket.unsettled.clear();
-  if (!socket.is_closed) {
-    socket.queue.handle_sample(now, *sample);
-  }
 }
 
 void EgressTracker::settle_unobserved(const SentDatagram& datagram) const {

@@ -46,7 +46,10 @@ class EgressTracker {
     TimePoint send_time;
   };
 
-  explicit EgressTracker(SocketInspector inspector) : inspector_(std::move(inspector)) {}
+  /// The workers of a daemon share `backlogs`, so that each detects a stall from the datagrams of
+  /// all.
+  EgressTracker(SocketInspector inspector, std::shared_ptr<BacklogRegistry> backlogs)
+      : inspector_(std::move(inspector)), backlogs_(std::move(backlogs)) {}
 
   /// Returns why datagrams of `size` and `lifetime` must not be sent now.
   [[nodiscard]] std::optional<ChannelDropReason> check_send(TimePoint now, EgressFlow& flow,
@@ -72,10 +75,12 @@ class EgressTracker {
 
  private:
   void sample_socket(TimePoint now, ObservedSocket& socket);
+  void sweep_sockets(TimePoint now);
   void settle_unobserved(const SentDatagram& datagram) const;
 
   SocketInspector inspector_;
-  absl::flat_hash_map<std::uint64_t, std::weak_ptr<ObservedSocket>> sockets_;  ///< By cookie.
+  std::shared_ptr<BacklogRegistry> backlogs_;
+  absl::flat_hash_map<std::uint64_t, std::shared_ptr<ObservedSocket>> sockets_;  ///< By cookie.
   /// The sockets with unsettled or unread datagrams.
   std::vector<std::shared_ptr<ObservedSocket>> active_sockets_;
   RingQueue<SentDatagram> unobserved_;

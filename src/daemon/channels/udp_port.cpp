@@ -25,6 +25,7 @@ struct UdpPortResources {
   io::Timer timer;
   io::Notifier lookup_notifier;
   SocketInspector inspector;
+  std::shared_ptr<BacklogRegistry> backlogs;
 };
 
 /// The UDP channels of all peers of one worker.
@@ -37,7 +38,7 @@ class UdpPort final : public ApplicationPort {
         open_socket_(std::move(open_socket)),
         poller_(std::move(resources.poller)),
         timer_(std::move(resources.timer)),
-        tracker_(std::move(resources.inspector)) {
+        tracker_(std::move(resources.inspector), std::move(resources.backlogs)) {
     const auto notifier = std::make_shared<io::Notifier>(std::move(resources.lookup_notifier));
     for (std::size_t index = 0; index < configs_.size(); ++index) {
       if (const std::string& host = configs_[index].forward_host; !host.empty()) {
@@ -265,7 +266,8 @@ class UdpPort final : public ApplicationPort {
 
 Result<std::unique_ptr<UdpPort>> open_udp_port(PortSet& ports,
                                                std::span<const ChannelConfig> configs,
-                                               SocketOpener open_socket) {
+                                               SocketOpener open_socket,
+                                               std::shared_ptr<BacklogRegistry> backlogs) {
   auto poller = io::Poller::open();
   auto timer = io::Timer::open();
   auto notifier = io::Notifier::open();
@@ -276,7 +278,7 @@ Result<std::unique_ptr<UdpPort>> open_udp_port(PortSet& ports,
         return std::make_unique<UdpPort>(
             ports, configs, std::move(open_socket),
             UdpPortResources{std::move(*poller), std::move(*timer), std::move(*notifier),
-                             std::move(*inspector)});
+                             std::move(*inspector), std::move(backlogs)});
       });
 }
 
@@ -286,16 +288,18 @@ Result<void> add_udp_port(PortSet& ports, std::span<const ChannelConfig> configs
   const auto open_socket = [](const std::string& /*peer_name*/, const ChannelConfig& config) {
     return open_channel_socket(config);
   };
-  return open_udp_port(ports, configs, open_socket).and_then([&](std::unique_ptr<UdpPort> port) {
-    return port->open_channels(kOnlyPeer, "-").and_then([&] {
-      return ports.add_port(std::move(port));
-    });
-  });
+  return open_udp_port(ports, configs, open_socket, std::make_shared<BacklogRegistry>())
+      .and_then([&](std::unique_ptr<UdpPort> port) {
+        return port->open_channels(kOnlyPeer, "-").and_then([&] {
+          return ports.add_port(std::move(port));
+        });
+      });
 }
 
 Result<void> add_udp_port(PortSet& ports, std::span<const ChannelConfig> configs,
-                          PortRegistry& registry) {
-  return open_udp_port(ports, configs, std::bind_front(&PortRegistry::open_socket, &registry))
+                          PortRegistry& registry, std::shared_ptr<BacklogRegistry> backlogs) {
+  return open_udp_port(ports, configs, std::bind_front(&PortRegistry::open_socket, &registry),
+                       std::move(backlogs))
       .and_then([&](std::unique_ptr<UdpPort> port) { return ports.add_port(std::move(port)); });
 }
 

@@ -2,6 +2,7 @@
 
 #include <span>
 
+#include "daemon/channels/consumer_backlog.h"
 #include "daemon/channels/port_registry.h"
 #include "daemon/channels/port_set.h"
 
@@ -12,6 +13,7 @@ namespace mpdgram::daemon {
 
 /// Adds the UDP channels of a gateway worker, which opens a robot's sockets at its first event.
 [[nodiscard]] Result<void> add_udp_port(PortSet& ports, std::span<const ChannelConfig> configs,
-                                        PortRegistry& registry);
+                                        PortRegistry& registry,
+                                        std::shared_ptr<BacklogRegistry> backlogs);
 
 }  // namespace mpdgram::daemon

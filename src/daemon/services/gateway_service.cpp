@@ -31,7 +31,7 @@ GatewayService::GatewayService(GatewayContext& context, std::size_t worker_index
 
 Result<void> GatewayService::add_descriptors() {
   return check_all(
-      add_udp_port(ports_, context_.config.channels, context_.ports),
+      add_udp_port(ports_, context_.config.channels, context_.ports, context_.backlogs),
       add_client_port(ports_, context_.clients, worker_index_, gateway_.get()),
       poller_.add_descriptor(gateway_->get_descriptor(), kGatewayToken),
       poller_.add_descriptor(context_.mailboxes[worker_index_]->get_descriptor(), kMailboxToken));

@@ -20,6 +20,7 @@ struct GatewayContext {
   PortRegistry ports;
   RelayMailboxes mailboxes;
   std::shared_ptr<ClientListener> clients;
+  std::shared_ptr<BacklogRegistry> backlogs = std::make_shared<BacklogRegistry>();
 };
 
 /// Connects the robots of one gateway worker to the applications and to operators.

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <mutex>
+
+#include <absl/container/flat_hash_map.h>
+
+#include "base/ring_queue.h"
+#include "mpdgram/clock.h"
+
+namespace mpdgram::daemon {
+
+/// The unread datagrams of all workers in one application socket. Offsets count the bytes of
+/// kernel memory that have passed through its receive queue.
+struct ConsumerBacklog {
+  /// What was queued at `time` has been read once `read_offset` reaches `end_offset`.
+  struct Entry {
+    TimePoint time;
+    std::uint64_t end_offset = 0;
+  };
+
+  std::mutex mutex;  ///< Guards the other members.
+  std::uint64_t read_offset = 0;
+  std::uint64_t write_offset = 0;
+  RingQueue<Entry> entries;
+};
+
+/// Gives all workers the same ConsumerBacklog for a socket. Thread-safe.
+class BacklogRegistry {
+ public:
+  [[nodiscard]] std::shared_ptr<ConsumerBacklog> find_or_create_backlog(std::uint64_t cookie);
+
+ private:
+  std::mutex mutex_;
+  absl::flat_hash_map<std::uint64_t, std::weak_ptr<ConsumerBacklog>> backlogs_;
+};
+
+}  // namespace mpdgram::daemon
