@@ -2,6 +2,7 @@
 
 import json
 import signal
+import time
 from datetime import datetime, timedelta
 from pathlib import Path
 
@@ -63,6 +64,10 @@ def test_outage_of_400_ms_is_in_the_logs_of_both_ends(fleet):
                 and event["detail"] != "up"} == {"robot", "gateway"}
 
     emulator.send_signal(signal.SIGUSR1)
+    for _ in range(200):  # An outage without traffic has no effect to log.
+        client.send_datagram(b"video", address)
+        server.receive_payloads()
+        time.sleep(0.005)
 
     wait_until(is_outage_logged_by_both, "both ends have logged the outage of lte-a")
 
