@@ -54,8 +54,8 @@ def test_shows_the_outage_inside_the_marked_interval(fleet, report_path):
     assert len(page.find_elements("svg")) == 4
     assert f"{json.loads(report_path.read_text())['on_time_ratio']:.2%}" in page.text
     interval = page.find_elements("rect")[0]
-    points = [tuple(map(float, point.split(",")))
-              for point in page.find_elements("polyline")[0]["points"].split()]
+    on_time = next(line for line in page.find_elements("polyline") if line["class"] == "color-0")
+    points = [tuple(map(float, point.split(","))) for point in on_time["points"].split()]
     middle_x = float(interval["x"]) + float(interval["width"]) / 2
     middle_point = min(points, key=lambda point: abs(point[0] - middle_x))
     assert middle_point[1] == float(interval["y"]) + float(interval["height"])

@@ -56,7 +56,10 @@ def test_bad_input_is_reported(fleet, tmp_path):
     os.truncate(output / "host-0.mpdrun", 100)
     assert_failure(2, "not an intact host archive", "check", scenario, output)
     os.truncate(next(output.glob("state/robot-0/log/*")), 180)
-    assert_failure(1, "pass --snapshot", "reconcile", output)
+    # A truncated log states less, and contradicts nothing.
+    result = fleet.run_command("reconcile", output)
+    assert result.returncode == 0, result.stderr
+    assert json.loads(result.stdout)["summary"]["acknowledged"]["unverified"] > 0
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGHUP, signal.SIGINT, signal.SIGKILL])
