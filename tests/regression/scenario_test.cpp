@@ -69,6 +69,15 @@ TEST_P(SingleRobotTest, MeanOfTenSeedsMeetsTarget) {
   EXPECT_LE(miss_percent, GetParam().limit);
 }
 
+TEST(SurgeTest, OwnQueuesOfManyRobotsCauseNoRefusal) {
+  // With this seed, many queues grow together by chance, and the gateway reports a surge.
+  Scenario scenario = load_named("single-robot/aggregation", 100, 12);
+  scenario.traffic = load_stress("mtu-black-hole", 100).traffic;
+  scenario.warmup = 2s;
+  shorten_scenario(scenario, 5s);
+  EXPECT_GE(Report{scenario}.get_on_time_ratio(), 0.995);
+}
+
 /// In these scenarios, one path always has capacity for the load.
 class SufficientCapacityTest : public testing::TestWithParam<std::string> {};
 

@@ -164,7 +164,7 @@ void FeedbackExchange::handle_path_reports(TimePoint now, const Path& arrival_pa
       progress_time_ = now;
     }
     if (options.surge_rate_percent && context_.is_enabled(Mechanism::surge_warning)) {
-      path->sender.get_controller().handle_surge(conditions, *options.surge_rate_percent / 100.0);
+      path->sender.handle_surge(conditions, *options.surge_rate_percent / 100.0);
     }
     if (path.get() == &arrival_path && options.feedback->shares_overload &&
         context_.is_enabled(Mechanism::shared_overload)) {

@@ -75,6 +75,13 @@ void PathSender::handle_report(TimePoint now, const estimation::PathReport& repo
   loss_monitor_.handle_report(report);
 }
 
+void PathSender::handle_surge(const congestion::PathConditions& conditions, double rate_factor) {
+  // On a link that the connection fills by itself, a growing queue is its own.
+  if (conditions.send_rate < kOwnQueueUtilization * capacity_.get_capacity(conditions.now)) {
+    controller_->handle_surge(conditions, rate_factor);
+  }
+}
+
 void PathSender::handle_arrival(const congestion::PathConditions& conditions,
                                 const SentPacket& packet, PeerTime arrival_time) {
   const TimePoint now = conditions.now;

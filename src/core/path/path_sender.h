@@ -24,6 +24,8 @@ class PathSender {
   void handle_packet_sent(estimation::SentPacket packet, Priority priority);
   void handle_report(TimePoint now, const estimation::PathReport& report,
                      const congestion::PathConditions& conditions);
+  /// Handles the peer's warning that only `rate_factor` of many senders' rate gets through.
+  void handle_surge(const congestion::PathConditions& conditions, double rate_factor);
 
   /// Sets the estimates and limits of `candidate`, for a packet of `size` bytes.
   void fill_candidate(TimePoint now, std::size_t size, Priority priority,
