@@ -39,9 +39,9 @@ Percent missed. "No limit" is `--disable delay-limit,loss-limit,surge-warning,sh
 | recorded-rate-weak | all | 4.84 | 7.01 | 4.74 | 4.75 |
 | loss-per-death-framed | first 500 ms | 0.32 | 0.53 | 43.94 | 0.32 |
 | loss-per-death-even | first 500 ms | 0.41 | 0.91 | 21.06 | 0.41 |
-| common-stall | e6.first 500 ms | 0.28 | 0.54 | 0.26 | 0.28 |
+| common-stall | seventh event, first 500 ms | 0.28 | 0.54 | 0.26 | 0.28 |
 | repeated-stalls | all | 0.21 | 2.48 | 0.19 | 0.21 |
-| loss-after-idle | after | 0.31 | 76.08 | 0.59 | 0.31 |
+| loss-after-idle | after the loss | 0.31 | 76.08 | 0.59 | 0.31 |
 | large-keyframes | all | 0.21 | 5.19 | 87.03 | 0.21 |
 | light-telemetry | all | 0.21 | 0.21 | 0.18 | 0.21 |
 | driven-robots-overload | all | 34.23 | - | 74.16 | 76.80 |
