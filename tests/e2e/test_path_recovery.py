@@ -235,6 +235,8 @@ def test_path_with_small_mtu_carries_datagrams_and_recovers_its_limit(network, d
     deployment.start_on_both_modems()
     network.modems[0].drop_packets("ip length > 1200")
     deployment.stream_until(lambda: get_limit() == 1200 - HEADER_SIZE, "the status has the limit")
+    assert (f"path lte/wwan0 has a small MTU (payloads over {1200 - HEADER_SIZE} bytes are split)"
+            in deployment.robot.get_status()["peers"][0]["causes"])
     network.modems[1].detach_device()
     deployment.exchange_datagrams()
     network.modems[0].run_script("nft flush chain inet modem faults")

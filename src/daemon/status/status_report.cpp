@@ -19,6 +19,8 @@ constexpr double kMaxHealthyMissRatio = 0.01;
 constexpr Duration kMaxHealthySilence = 6s;
 constexpr Duration kMaxHealthyLogDelay = 1s;
 constexpr Duration kMaxHealthySnapshotAge = 1s;
+/// The payload that fits IPv6's minimum MTU of 1,280 bytes. A smaller MTU is a misconfiguration.
+constexpr std::size_t kMinHealthyPayloadLimit = 1164;
 
 template <typename Counts>
 std::uint64_t sum_counts(const Counts& counts) {
@@ -52,6 +54,10 @@ void diagnose_paths(std::span<const PathStatistics> paths, Messages& causes) {
       causes.push_back(fmt::format("path {} slow (RTT {} ms)", path.name, path.smoothed_rtt / 1ms));
     } else if (const auto outage = describe_outage(path); !outage.empty()) {
       causes.push_back(fmt::format("path {} {}", path.name, outage));
+    }
+    if (path.max_payload_size > 0 && path.max_payload_size < kMinHealthyPayloadLimit) {
+      causes.push_back(fmt::format("path {} has a small MTU (payloads over {} bytes are split)",
+                                   path.name, path.max_payload_size));
     }
     if (path.has_shared_bottleneck) {
       causes.push_back(fmt::format("path {} shares a congested bottleneck (queue {} ms)", path.name,
