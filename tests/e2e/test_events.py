@@ -125,10 +125,10 @@ def test_time_range_limits_the_events_of_the_first_release(fleet):
     events = list_events(fleet, RELEASE_FILES)
     assert sum(event["count"] for event in events if event["event"] == "gap") == 2
 
-    for time in {event["time"] for event in events}:
-        expected_events = [event for event in events if event["time"] == time]
+    for event_time in {event["time"] for event in events}:
+        expected_events = [event for event in events if event["time"] == event_time]
         assert expected_events != events
-        time_range = ["--since", time, "--until", time]
+        time_range = ["--since", event_time, "--until", event_time]
         assert list_events(fleet, RELEASE_FILES, *time_range) == expected_events
 
 
