@@ -51,6 +51,21 @@ What failed, and the wrong guesses:
   included, from 98.7% to 99.2%. At five times, reading the packets alone exceeds the capacity, and the onset
   still costs about 0.4 s of all traffic.
 
+## On real processes
+
+A library gateway with 1,200 to 2,500 robots lost 1 to 5% of its control traffic long after the onset. We suspected the
+control loop, and then a storm of probes. A trace showed neither: the arrival rate was steady, and the worker paused for
+about 20 ms every 250 ms, the period of its log commits, and for longer at irregular times. Each change was run
+alternately with its predecessor, on machines whose speed varied by a factor of two.
+
+| Cause | Change | Before | After |
+| --- | --- | --- | --- |
+| Control datagrams waited behind discarded video until 8 ms before their deadline, and the timer was later than that | 40 ms while limits apply | 254 and 409 expired in 6 s | 19 and 7 |
+| The receive buffer held about 50 ms, so the kernel dropped every priority before the worker discarded video | 32 MiB instead of 8 | Control 96.4, 98.6, 98.8, 100% | 98.8, 99.95, 100, 100% |
+
+Goodput at five times the capacity is still only 54 to 61% of the peak. The profile with 1,400 or 2,500 connections is
+flat, and led by functions that first touch a connection's state, which suggests cache misses. The simulator has no such cost.
+
 ## Limits of the model
 
 A simulated packet costs the same whether it is sent or received, and a handshake no more than other packets.
