@@ -35,7 +35,6 @@ inline constexpr std::size_t kPredecessorCount = 5;
 inline constexpr std::size_t kMaxOtherPathReports = 4;
 inline constexpr std::size_t kMaxDeliveryRuns = 96;
 inline constexpr std::size_t kMaxArrivalAges = 32;
-inline constexpr Duration kMaxAcknowledgementDelay = std::chrono::milliseconds{255};
 
 /// Locates a packet's payload in its message. The fragments of a message share one MP_SEQ, and are
 /// sent in order of `offset` with no other datagram between them.
