@@ -19,4 +19,4 @@ because their acknowledgement number proves that the timestamp has not wrapped.
 
 The first stated-clock-error mode fed wall-clock samples into the same running maximum. A test with a clock step
 smaller than the RTT showed that one wrong sample then stayed for minutes, and a datagram was delivered at 172 ms.
-That was fixed before release; `docs/guarantees.md` states what remains undetectable.
+That was fixed before release; `docs/reference/guarantees.md` states what remains undetectable.

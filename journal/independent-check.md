@@ -5,7 +5,7 @@
 The lab's checker was written with the product, and mostly runs against the sans-I/O core. It cannot
 see a fault in the daemons, the state directory or the bindings, or a misreading that it shares with
 the code. Somebody who wrote none of them listed the promises, wrote a second recorder and checker
-(`tools/promise_check`, see [testing](../docs/testing.md#the-promise-check)), and read the
+(`tools/promise_check`, see [testing](../docs/internals/testing.md#the-promise-check)), and read the
 safety-critical code.
 
 ## Promises and their checks
@@ -35,7 +35,7 @@ Safety checks must hold at any CPU load. Timing checks are reported separately.
 - **Clocks.** Each process has a time namespace with a random monotonic offset of up to 11 days.
 - **Kills and full disks.** Records go to a mapped file, which survives `SIGKILL`. A full disk is
   `RLIMIT_FSIZE`, which fails appends at once, sometimes in the middle of a frame.
-- **Logs** are parsed by a second reader, written from `docs/logs.md` alone.
+- **Logs** are parsed by a second reader, written from `docs/reference/logs.md` alone.
 - **Each check can fail.** Every run mutates its own history once per check, and is invalid unless the
   check detects that. Two builds with four injected bugs each tested the recorder as well:
 

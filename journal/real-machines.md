@@ -1,7 +1,7 @@
 # The fleet on real machines
 
 The simulator has no scheduling delays, no kernel and no disk. To find what it hides, we ran 250
-robots on 13 virtual machines, and then 3,000 on 168. [docs/fleet-runs.md](../docs/fleet-runs.md) has
+robots on 13 virtual machines, and then 3,000 on 168. [docs/internals/fleet-runs.md](../docs/internals/fleet-runs.md) has
 the hardware and the final figures. No run on these machines had a violation, except the control
 without `fdatasync`. They exposed three faults, and a fourth came from a run on one machine.
 

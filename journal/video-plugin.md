@@ -46,7 +46,7 @@ Two seeds and two cameras each, with the last rule above. The second row also ha
 | From the source only | 3.3 | 1.9% | 0.20 to 0.23 |
 | Also from hints | 2.8 | 1.4% | 0 to 0.13 |
 
-The published series (docs/video.md) is of 27477e8. It was repeated on 02d739f at a load average of up to 160, where
+The published series (docs/guide/video.md) is of 27477e8. It was repeated on 02d739f at a load average of up to 160, where
 13 of 25 emulators were overloaded: 1.8% at 0.2% loss, 0.06 s per path death, 0.29 s per crash and 0.42 s in the drop.
 
 ## Mistakes in the comparison

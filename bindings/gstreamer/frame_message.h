@@ -1,6 +1,6 @@
 #pragma once
 
-// The messages between mpdgramsink and mpdgramsrc. docs/video.md has their layout.
+// The messages between mpdgramsink and mpdgramsrc. docs/guide/video.md has their layout.
 
 #include <cstdint>
 #include <optional>

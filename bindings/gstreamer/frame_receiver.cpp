@@ -12,7 +12,7 @@ std::optional<ReceivedFrame> FrameReceiver::receive_frame() {
   client_->process();
   while (const auto datagram = client_->receive()) {
     const auto message = decode_frame_message(datagram->payload);
-    has_foreign_datagram_ |= !message;
+    has_unrecognized_datagram_ |= !message;
     if (!message || message->type == MessageType::keyframe_request) {
       continue;
     }

@@ -24,7 +24,7 @@ class FrameReceiver {
   /// The result is valid until the next call.
   [[nodiscard]] std::optional<ReceivedFrame> receive_frame();
   /// Whether a datagram has arrived that neither element sent.
-  [[nodiscard]] bool has_foreign_datagram() const { return has_foreign_datagram_; }
+  [[nodiscard]] bool has_unrecognized_datagram() const { return has_unrecognized_datagram_; }
 
  private:
   void request_keyframe(std::uint64_t frame_number);
@@ -33,7 +33,7 @@ class FrameReceiver {
   ChannelSettings settings_;
   std::optional<std::uint64_t> expected_frame_number_;
   TimePoint next_request_time_ = TimePoint::min();
-  bool has_foreign_datagram_ = false;
+  bool has_unrecognized_datagram_ = false;
 };
 
 }  // namespace mpdgram::gstreamer

@@ -45,7 +45,7 @@ class Source {
         *buffer = make_buffer(*frame);
         return GST_FLOW_OK;
       }
-      if (receiver_->has_foreign_datagram() && !std::exchange(has_warned_, true)) {
+      if (receiver_->has_unrecognized_datagram() && !std::exchange(has_warned_, true)) {
         GST_ELEMENT_WARNING(
             element_, STREAM, WRONG_TYPE,
             ("Channel %d carries datagrams that mpdgramsink did not send.", settings_.channel),

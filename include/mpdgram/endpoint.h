@@ -30,7 +30,7 @@ class Endpoint {
 
   /// Reads the sockets, runs the expired timers and transmits.
   virtual void process() = 0;
-  /// Returns the next datagram that is provably on time, judged on a fresh clock reading.
+  /// Returns the next datagram that is provably on time, checked on a fresh clock reading.
   [[nodiscard]] virtual std::optional<Datagram> receive() = 0;
   [[nodiscard]] virtual std::optional<Event> poll_event() = 0;
 

@@ -63,7 +63,7 @@ enum class Outcome : std::uint8_t {
 };
 
 /// The one outcome of each of the `count` accepted datagrams from `first_send_id`. The event has
-/// epoch 0 if the datagrams were refused after waiting in vain for a connection.
+/// epoch 0 if the datagrams were refused after they timed out waiting for a connection.
 struct OutcomeReport {
   SendId first_send_id = 0;
   std::uint64_t count = 0;

@@ -2,9 +2,9 @@
 
 #include "lab/application/keyed_draw.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::application {
 
-ClockError draw_clock_error(const scenario::Scenario& scenario, ProcessId process) {
+ClockError draw_clock_error(const scenario::Scenario& scenario, history::ProcessId process) {
   auto stream = make_stream(DrawPurpose::clock_error, scenario.seed, process.role, process.index,
                             process.incarnation);
   const auto draw_factor = [&] { return (2 * stream.draw_fraction()) - 1; };
@@ -14,4 +14,4 @@ ClockError draw_clock_error(const scenario::Scenario& scenario, ProcessId proces
           .wall_clock_error = duration_cast<Duration>(stated_error * draw_factor())};
 }
 
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::application

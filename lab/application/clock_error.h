@@ -3,7 +3,7 @@
 #include "lab/history/record.h"
 #include "lab/scenario/scenario.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::application {
 
 /// How the clocks of one process differ from the true clock.
 struct ClockError {
@@ -13,6 +13,7 @@ struct ClockError {
   Duration wall_clock_error{};
 };
 
-[[nodiscard]] ClockError draw_clock_error(const scenario::Scenario& scenario, ProcessId process);
+[[nodiscard]] ClockError draw_clock_error(const scenario::Scenario& scenario,
+                                          history::ProcessId process);
 
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::application

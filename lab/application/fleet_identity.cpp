@@ -5,27 +5,30 @@
 #include "base/random_source.h"
 #include "lab/application/keyed_draw.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::application {
 
-PrivateKey derive_test_key(std::uint64_t seed, ProcessRole role, std::uint32_t index) {
+PrivateKey derive_test_key(std::uint64_t seed, history::ProcessRole role, std::uint32_t index) {
   PrivateKey key;
   SeededRandomSource{make_stream(DrawPurpose::private_key, seed, role, index).draw_integer()}
       .fill_bytes(key.bytes);
   return key;
 }
 
-std::vector<Peer> make_test_peers(std::uint64_t seed, ProcessRole role, std::size_t count) {
+std::vector<Peer> make_test_peers(std::uint64_t seed, history::ProcessRole role,
+                                  std::size_t count) {
   std::vector<Peer> peers;
   peers.reserve(count);
   for (std::uint32_t index = 0; index < count; ++index) {
-    peers.push_back({fmt::format("{}-{}", role == ProcessRole::robot ? "robot" : "gateway", index),
-                     derive_public_key(derive_test_key(seed, role, index))});
+    peers.push_back(
+        {fmt::format("{}-{}", role == history::ProcessRole::robot ? "robot" : "gateway", index),
+         derive_public_key(derive_test_key(seed, role, index))});
   }
   return peers;
 }
 
-KeyIndex make_key_index(const std::vector<Peer>& robots, const std::vector<Peer>& gateways) {
-  KeyIndex key_index;
+history::KeyIndex make_key_index(const std::vector<Peer>& robots,
+                                 const std::vector<Peer>& gateways) {
+  history::KeyIndex key_index;
   for (const auto* peers : {&robots, &gateways}) {
     for (std::uint32_t index = 0; index < peers->size(); ++index) {
       key_index[(*peers)[index].public_key] = index;
@@ -34,4 +37,4 @@ KeyIndex make_key_index(const std::vector<Peer>& robots, const std::vector<Peer>
   return key_index;
 }
 
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::application

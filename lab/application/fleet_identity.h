@@ -8,18 +8,19 @@
 #include "lab/history/record.h"
 #include "mpdgram/peer.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::application {
 
 /// Returns the key of a test robot or gateway. Every process of a run derives the same keys from
 /// the scenario's `seed`, so they are not secret.
-[[nodiscard]] PrivateKey derive_test_key(std::uint64_t seed, ProcessRole role, std::uint32_t index);
+[[nodiscard]] PrivateKey derive_test_key(std::uint64_t seed, history::ProcessRole role,
+                                         std::uint32_t index);
 
 /// Returns the first `count` robots or gateways, named "robot-INDEX" or "gateway-INDEX". The test
 /// applications require endpoints that list their peers in this order.
-[[nodiscard]] std::vector<Peer> make_test_peers(std::uint64_t seed, ProcessRole role,
+[[nodiscard]] std::vector<Peer> make_test_peers(std::uint64_t seed, history::ProcessRole role,
                                                 std::size_t count);
 
-[[nodiscard]] KeyIndex make_key_index(const std::vector<Peer>& robots,
-                                      const std::vector<Peer>& gateways);
+[[nodiscard]] history::KeyIndex make_key_index(const std::vector<Peer>& robots,
+                                               const std::vector<Peer>& gateways);
 
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::application

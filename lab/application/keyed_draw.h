@@ -7,7 +7,7 @@
 #include "lab/emulation/random_stream.h"
 #include "lab/scenario/scenario.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::application {
 
 /// Part of a key, which makes the draws of one seed independent.
 enum class DrawPurpose : std::uint8_t {
@@ -36,4 +36,4 @@ template <typename... Keys>
   return interval.min + (integer % (interval.max - interval.min + 1));
 }
 
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::application

@@ -6,7 +6,7 @@
 #include "base/duration_math.h"
 #include "lab/application/keyed_draw.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::application {
 namespace {
 
 Duration get_burst_period(const scenario::Traffic& traffic) {
@@ -74,4 +74,4 @@ void OfferSchedule::push_source(const Source& source) {
   }
 }
 
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::application

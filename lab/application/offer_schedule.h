@@ -6,7 +6,7 @@
 
 #include "lab/scenario/scenario.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::application {
 
 /// One batch that an application is to offer.
 struct ScheduledOffer {
@@ -53,4 +53,4 @@ class OfferSchedule {
   std::vector<Source> sources_;  ///< A min-heap.
 };
 
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::application

@@ -7,7 +7,7 @@
 
 #include "lab/application/keyed_draw.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::application {
 namespace {
 
 /// Like the pattern, in the byte order of the host.
@@ -18,14 +18,14 @@ struct PayloadHeader {
   std::uint16_t sender;  ///< 0 for the robot, or 1 plus the gateway's index.
 };
 
-emulation::RandomStream make_payload_stream(const DatagramId& id) {
+emulation::RandomStream make_payload_stream(const history::DatagramId& id) {
   return make_stream(DrawPurpose::payload, id.sender.role, id.sender.index, id.sender.incarnation,
                      id.robot, id.offer_index);
 }
 
 }  // namespace
 
-std::size_t get_payload_size(const DatagramId& id, const scenario::Traffic& traffic) {
+std::size_t get_payload_size(const history::DatagramId& id, const scenario::Traffic& traffic) {
   std::size_t size = traffic.size_bytes.min;
   if (size != traffic.size_bytes.max) {
     auto stream = make_payload_stream(id);
@@ -34,8 +34,9 @@ std::size_t get_payload_size(const DatagramId& id, const scenario::Traffic& traf
   return std::max(size, kMinTestPayloadSize);
 }
 
-void write_payload(const DatagramId& id, std::uint32_t flow, std::span<std::byte> output) {
-  const std::uint32_t sender = id.sender.role == ProcessRole::robot ? 0 : id.sender.index + 1;
+void write_payload(const history::DatagramId& id, std::uint32_t flow, std::span<std::byte> output) {
+  const std::uint32_t sender =
+      id.sender.role == history::ProcessRole::robot ? 0 : id.sender.index + 1;
   const PayloadHeader header{id.robot, id.offer_index,
                              static_cast<std::uint16_t>(id.sender.incarnation),
                              static_cast<std::uint16_t>(sender)};
@@ -50,17 +51,19 @@ void write_payload(const DatagramId& id, std::uint32_t flow, std::span<std::byte
   std::memcpy(output.data() + offset, &word, output.size() - offset);
 }
 
-std::optional<DatagramId> verify_payload(Payload payload, ChannelId channel,
-                                         std::span<const scenario::Traffic> flows) {
+std::optional<history::DatagramId> verify_payload(Payload payload, ChannelId channel,
+                                                  std::span<const scenario::Traffic> flows) {
   if (payload.size() < kMinTestPayloadSize || channel >= flows.size()) {
     return std::nullopt;
   }
   PayloadHeader header{};
   std::memcpy(&header, payload.data(), sizeof header);
-  const ProcessId sender =
-      header.sender == 0 ? ProcessId{ProcessRole::robot, header.robot, header.incarnation}
-                         : ProcessId{ProcessRole::gateway, header.sender - 1U, header.incarnation};
-  const DatagramId id{sender, header.robot, header.offer_index};
+  const history::ProcessId sender =
+      header.sender == 0
+          ? history::ProcessId{history::ProcessRole::robot, header.robot, header.incarnation}
+          : history::ProcessId{history::ProcessRole::gateway, header.sender - 1U,
+                               header.incarnation};
+  const history::DatagramId id{sender, header.robot, header.offer_index};
   if (payload.size() != get_payload_size(id, flows[channel])) {
     return std::nullopt;
   }
@@ -73,4 +76,4 @@ std::optional<DatagramId> verify_payload(Payload payload, ChannelId channel,
   return id;
 }
 
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::application

@@ -11,18 +11,19 @@
 #include "lab/history/record.h"
 #include "lab/scenario/scenario.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::application {
 
 /// A smaller `size_bytes` is rounded up to this size, which holds the identifier and a pattern.
 inline constexpr std::size_t kMinTestPayloadSize = 16;
 
-[[nodiscard]] std::size_t get_payload_size(const DatagramId& id, const scenario::Traffic& traffic);
+[[nodiscard]] std::size_t get_payload_size(const history::DatagramId& id,
+                                           const scenario::Traffic& traffic);
 
 /// Fills `output`, which has get_payload_size bytes. The flow index is also the channel.
-void write_payload(const DatagramId& id, std::uint32_t flow, std::span<std::byte> output);
+void write_payload(const history::DatagramId& id, std::uint32_t flow, std::span<std::byte> output);
 
 /// Returns the identifier in `payload` if write_payload produced exactly these bytes for `channel`.
-[[nodiscard]] std::optional<DatagramId> verify_payload(Payload payload, ChannelId channel,
-                                                       std::span<const scenario::Traffic> flows);
+[[nodiscard]] std::optional<history::DatagramId> verify_payload(
+    Payload payload, ChannelId channel, std::span<const scenario::Traffic> flows);
 
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::application

@@ -6,7 +6,7 @@
 #include "lab/application/keyed_draw.h"
 #include "lab/application/payload.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::application {
 namespace {
 
 constexpr Duration kMaxOfferDelay = std::chrono::milliseconds{100};
@@ -27,7 +27,8 @@ std::uint64_t compute_digest(const PathTable& table) {
 }
 
 /// Returns the payloads of `offer`, which are valid until the next call on this thread.
-Batch build_batch(DatagramId id, const ScheduledOffer& offer, const scenario::Traffic& traffic) {
+Batch build_batch(history::DatagramId id, const ScheduledOffer& offer,
+                  const scenario::Traffic& traffic) {
   // The thousands of applications on a simulator thread share one buffer, which stays in cache.
   thread_local std::vector<std::byte> bytes;
   thread_local std::vector<Payload> payloads;
@@ -51,12 +52,12 @@ RecordingApplication::RecordingApplication(const ApplicationContext& context, En
                 is_robot() ? scenario::Direction::up : scenario::Direction::down) {
   next_sample_time_ =
       make_stream(DrawPurpose::statistics_phase, context.process.role, context.process.index)
-          .draw_duration(kStatisticsInterval);
+          .draw_duration(history::kStatisticsInterval);
 }
 
-void RecordingApplication::start_traffic(TrueTime start_time) {
+void RecordingApplication::start_traffic(history::TrueTime start_time) {
   start_time_ = start_time;
-  context_.recorder.append_record({start_time, kNoRobot, TrafficStartRecord{}});
+  context_.recorder.append_record({start_time, history::kNoRobot, history::TrafficStartRecord{}});
   const Duration scenario_time = context_.clock.get_true_time() - start_time;
   if (is_robot()) {
     schedule_.add_robot(context_.process.index, scenario_time);
@@ -73,15 +74,15 @@ void RecordingApplication::run_once() {
   endpoint_.process();
   receive_datagrams();
   poll_events();
-  if (const TrueTime now = context_.clock.get_true_time(); now >= get_next_timeout()) {
+  if (const history::TrueTime now = context_.clock.get_true_time(); now >= get_next_timeout()) {
     run_timers(now);
     poll_events();
   }
 }
 
-TrueTime RecordingApplication::get_next_timeout() const {
+history::TrueTime RecordingApplication::get_next_timeout() const {
   if (!start_time_) {
-    return kEndOfTime;
+    return history::kEndOfTime;
   }
   return *start_time_ +
          std::min({schedule_.get_next_time(), next_settings_time_, next_sample_time_});
@@ -89,24 +90,25 @@ TrueTime RecordingApplication::get_next_timeout() const {
 
 void RecordingApplication::finish_run() {
   sample_statistics();
-  record_now(kNoRobot, LifecycleRecord{context_.process, Transition::finished});
+  record_now(history::kNoRobot,
+             history::LifecycleRecord{context_.process, history::Transition::finished});
 }
 
 std::uint32_t RecordingApplication::get_robot(PeerId peer) const {
   return is_robot() ? context_.process.index : static_cast<std::uint32_t>(peer);
 }
 
-ConnectionKey RecordingApplication::get_connection(PeerId peer, Epoch epoch) const {
+history::ConnectionKey RecordingApplication::get_connection(PeerId peer, Epoch epoch) const {
   return {epoch, is_robot() ? static_cast<std::uint32_t>(peer) : context_.process.index};
 }
 
-void RecordingApplication::record_now(std::uint32_t robot, const RecordDetail& detail) {
+void RecordingApplication::record_now(std::uint32_t robot, const history::RecordDetail& detail) {
   context_.recorder.append_record({context_.clock.get_true_time(), robot, detail});
 }
 
 void RecordingApplication::receive_datagrams() {
   while (true) {
-    const TrueTime call_time = context_.clock.get_true_time();
+    const history::TrueTime call_time = context_.clock.get_true_time();
     const std::optional<Datagram> datagram = endpoint_.receive();
     if (!datagram) {
       return;
@@ -115,26 +117,27 @@ void RecordingApplication::receive_datagrams() {
     const auto id = verify_payload(datagram->payload, datagram->channel, context_.scenario.traffic);
     context_.recorder.append_record(
         {call_time, get_robot(datagram->peer),
-         DeliveryRecord{get_connection(datagram->peer, datagram->epoch), datagram->sequence,
-                        call_duration, id.has_value(), id.value_or(DatagramId{})}});
+         history::DeliveryRecord{get_connection(datagram->peer, datagram->epoch),
+                                 datagram->sequence, call_duration, id.has_value(),
+                                 id.value_or(history::DatagramId{})}});
   }
 }
 
 void RecordingApplication::poll_events() {
   while (const std::optional<Event> event = endpoint_.poll_event()) {
     const std::uint32_t robot = get_robot(event->peer);
-    const ConnectionKey connection = get_connection(event->peer, event->epoch);
+    const history::ConnectionKey connection = get_connection(event->peer, event->epoch);
     if (const auto* report = std::get_if<OutcomeReport>(&event->detail)) {
-      record_now(robot, OutcomeRecord{connection, *report});
+      record_now(robot, history::OutcomeRecord{connection, *report});
     } else if (const auto* gap = std::get_if<Gap>(&event->detail)) {
-      record_now(robot, GapRecord{connection, *gap});
+      record_now(robot, history::GapRecord{connection, *gap});
     } else if (const auto* table = std::get_if<PathTable>(&event->detail)) {
-      record_now(robot, PathTableRecord{connection, compute_digest(*table)});
+      record_now(robot, history::PathTableRecord{connection, compute_digest(*table)});
     } else if (const auto* reset = std::get_if<Reset>(&event->detail)) {
-      record_now(robot, ResetRecord{connection, reset->reason});
+      record_now(robot, history::ResetRecord{connection, reset->reason});
       handle_reset(robot);
     } else if (std::holds_alternative<Connected>(event->detail)) {
-      record_now(robot, ConnectedRecord{connection});
+      record_now(robot, history::ConnectedRecord{connection});
       handle_connected(robot);
     }
   }
@@ -159,7 +162,7 @@ void RecordingApplication::handle_reset(std::uint32_t robot) {
   }
 }
 
-void RecordingApplication::run_timers(TrueTime now) {
+void RecordingApplication::run_timers(history::TrueTime now) {
   const Duration scenario_time = now - *start_time_;
   if (scenario_time >= next_settings_time_) {
     next_settings_time_ = apply_settings(scenario_time);
@@ -170,15 +173,16 @@ void RecordingApplication::run_timers(TrueTime now) {
       continue;
     }
     if (scenario_time - offer.time > kMaxOfferDelay) {
-      record_now(offer.robot, SkippedOfferRecord{offer.count});
+      record_now(offer.robot, history::SkippedOfferRecord{offer.count});
     } else {
       make_offer(offer);
     }
   }
   if (scenario_time >= next_sample_time_) {
     sample_statistics();
-    const auto interval_count = ((scenario_time - next_sample_time_) / kStatisticsInterval) + 1;
-    next_sample_time_ += kStatisticsInterval * interval_count;
+    const auto interval_count =
+        ((scenario_time - next_sample_time_) / history::kStatisticsInterval) + 1;
+    next_sample_time_ += history::kStatisticsInterval * interval_count;
   }
 }
 
@@ -192,17 +196,17 @@ void RecordingApplication::make_offer(const ScheduledOffer& offer) {
                             .priority = traffic.priority,
                             .lifetime = context_.scenario.deadline,
                             .capture_time = endpoint_.get_time()};
-  record_now(offer.robot, OfferRecord{offer.flow, offer.count, offered_count});
+  record_now(offer.robot, history::OfferRecord{offer.flow, offer.count, offered_count});
   offered_count += offer.count;
   const SendResult result = send_batch(offer.robot, batch, options);
-  record_now(offer.robot,
-             result ? SendResultRecord{*result}
-                    : SendResultRecord{result.error().first_send_id, true, result.error().reason});
+  record_now(offer.robot, result ? history::SendResultRecord{*result}
+                                 : history::SendResultRecord{result.error().first_send_id, true,
+                                                             result.error().reason});
 }
 
 void RecordingApplication::sample_statistics() {
   const Statistics statistics = endpoint_.get_statistics();
-  StatisticsRecord sample;
+  history::StatisticsRecord sample;
   for (const ConnectionStatistics& connection : statistics.connections) {
     sample.path_count += connection.paths.size();
     sample.shared_bottleneck_path_count +=
@@ -213,7 +217,7 @@ void RecordingApplication::sample_statistics() {
                                       dropped[static_cast<std::size_t>(DropReason::after_gap)];
   sample.expired_count = expired_count - std::min(expired_count, recorded_expired_count_);
   recorded_expired_count_ += sample.expired_count;
-  record_now(kNoRobot, sample);
+  record_now(history::kNoRobot, sample);
 }
 
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::application

@@ -10,16 +10,16 @@
 #include "lab/application/offer_schedule.h"
 #include "lab/application/test_application.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::application {
 
 /// The part of a TestApplication that a robot and a gateway have in common.
 class RecordingApplication : public TestApplication {
  public:
   RecordingApplication(const ApplicationContext& context, Endpoint& endpoint);
 
-  void start_traffic(TrueTime start_time) final;
+  void start_traffic(history::TrueTime start_time) final;
   void run_once() final;
-  [[nodiscard]] TrueTime get_next_timeout() const final;
+  [[nodiscard]] history::TrueTime get_next_timeout() const final;
   [[nodiscard]] bool has_connection() const final { return connection_count_ > 0; }
   void handle_resume() final { resume_time_ = context_.clock.get_true_time(); }
   void finish_run() final;
@@ -35,16 +35,18 @@ class RecordingApplication : public TestApplication {
   /// Applies the scenario's settings for `scenario_time`. Returns the time of their next change.
   virtual Duration apply_settings(Duration /*scenario_time*/) { return Duration::max(); }
 
-  [[nodiscard]] bool is_robot() const { return context_.process.role == ProcessRole::robot; }
+  [[nodiscard]] bool is_robot() const {
+    return context_.process.role == history::ProcessRole::robot;
+  }
   [[nodiscard]] std::uint32_t get_robot(PeerId peer) const;
-  [[nodiscard]] ConnectionKey get_connection(PeerId peer, Epoch epoch) const;
-  void record_now(std::uint32_t robot, const RecordDetail& detail);
+  [[nodiscard]] history::ConnectionKey get_connection(PeerId peer, Epoch epoch) const;
+  void record_now(std::uint32_t robot, const history::RecordDetail& detail);
 
   void receive_datagrams();
   void poll_events();
   void handle_connected(std::uint32_t robot);
   void handle_reset(std::uint32_t robot);
-  void run_timers(TrueTime now);
+  void run_timers(history::TrueTime now);
   void make_offer(const ScheduledOffer& offer);
   void sample_statistics();
 
@@ -53,11 +55,11 @@ class RecordingApplication : public TestApplication {
   OfferSchedule schedule_;
   absl::flat_hash_map<std::uint32_t, RobotState> robots_;
   std::size_t connection_count_ = 0;
-  std::optional<TrueTime> start_time_;
-  TrueTime resume_time_ = TrueTime::min();
+  std::optional<history::TrueTime> start_time_;
+  history::TrueTime resume_time_ = history::TrueTime::min();
   Duration next_settings_time_{};  ///< From the start of traffic, like `next_sample_time_`.
   Duration next_sample_time_{};
   std::uint64_t recorded_expired_count_ = 0;
 };
 
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::application

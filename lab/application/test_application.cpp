@@ -4,7 +4,7 @@
 #include "lab/application/recording_application.h"
 #include "lab/scenario/timeline.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::application {
 namespace {
 
 class RobotApplication final : public RecordingApplication {
@@ -92,4 +92,4 @@ std::unique_ptr<TestApplication> make_gateway_application(const ApplicationConte
   return std::make_unique<GatewayApplication>(context, gateway);
 }
 
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::application

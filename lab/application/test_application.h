@@ -7,25 +7,25 @@
 #include "mpdgram/gateway.h"
 #include "mpdgram/robot.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::application {
 
 /// How long a run waits for every robot to connect before the traffic starts anyway.
 inline constexpr Duration kConnectTimeout = std::chrono::seconds{5};
-/// How long a run continues after the scenario's duration, so that owed events can arrive.
+/// How long a run continues after the scenario's duration, so that expected events can arrive.
 inline constexpr Duration kDrainDuration = std::chrono::seconds{5};
 
 class TrueClock {
  public:
   virtual ~TrueClock() = default;
-  [[nodiscard]] virtual TrueTime get_true_time() const = 0;
+  [[nodiscard]] virtual history::TrueTime get_true_time() const = 0;
 };
 
 /// The referenced objects must outlive the application.
 struct ApplicationContext {
   const scenario::Scenario& scenario;
-  ProcessId process;
+  history::ProcessId process;
   const TrueClock& clock;
-  Recorder& recorder;
+  history::Recorder& recorder;
 };
 
 /// A robot's or gateway's application in a scenario. It offers the scenario's traffic, verifies
@@ -40,18 +40,19 @@ class TestApplication {
 
   /// Sets time 0 of the scenario, which may be in the future. Offers that were due before the call
   /// are not made, so a restarted process passes the original `start_time`.
-  virtual void start_traffic(TrueTime start_time) = 0;
+  virtual void start_traffic(history::TrueTime start_time) = 0;
   /// Calls Endpoint::process, takes every datagram and event, and makes the offers that are due.
   virtual void run_once() = 0;
   /// Returns when the application itself next has work, or kEndOfTime.
-  [[nodiscard]] virtual TrueTime get_next_timeout() const = 0;
+  [[nodiscard]] virtual history::TrueTime get_next_timeout() const = 0;
   [[nodiscard]] virtual bool has_connection() const = 0;
 
   /// Drops the offers that became due during a pause. Without this call, run_once drops those that
   /// are more than 100 ms overdue, and the report counts them as `skipped_offers`.
   virtual void handle_resume() = 0;
-  /// Records that the process owes every outcome, gap and reset. Call it last: kDrainDuration after
-  /// the scenario's duration and before closing the endpoint, or when a drain is complete.
+  /// Records that the process must report every outcome, gap and reset. Call it last:
+  /// kDrainDuration after the scenario's duration and before closing the endpoint, or when a drain
+  /// is complete.
   virtual void finish_run() = 0;
 };
 
@@ -64,4 +65,4 @@ class TestApplication {
 [[nodiscard]] std::unique_ptr<TestApplication> make_gateway_application(
     const ApplicationContext& context, Gateway& gateway);
 
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::application

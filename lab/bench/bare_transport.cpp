@@ -142,7 +142,7 @@ class BareTransport final : public Transport {
 
   Receivers open_receivers(const std::filesystem::path& /*state_directory*/) override {
     return make_receivers<BareReceiver>(
-        get_or_throw(runtime::open_worker_sockets(kLoopback, config_.worker_count)), config_);
+        get_or_throw(driver::open_worker_sockets(kLoopback, config_.worker_count)), config_);
   }
 
   std::unique_ptr<Sender> open_sender(const SenderConfig& sender) override {

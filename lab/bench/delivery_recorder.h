@@ -27,7 +27,7 @@ struct MeasurementWindow {
 struct DeliveryRecorder {
   MeasurementWindow window;
   std::uint64_t on_time_count = 0;
-  lab::LatencyHistogram latencies;
+  checker::LatencyHistogram latencies;
 
   void record_delivery(Payload payload) {
     PayloadHeader header;

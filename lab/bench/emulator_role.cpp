@@ -22,14 +22,14 @@ emulation::NetworkConfig make_network(const LoadConfig& config) {
 
 void run_emulator(MessageChannel& parent, const LoadConfig& config,
                   const SocketAddress& gateway_address) {
-  const auto emulator = get_or_throw(emulation::start_emulator(
+  const auto emulator = get_or_throw(emulator::start_emulator(
       {.network = make_network(config),
        .layout = {.listen = kLoopback, .worker_count = config.robot_count / kRobotsPerWorker + 1},
        .gateways = {gateway_address}}));
   nlohmann::json robots;
   for (std::uint32_t robot = 0; robot < config.robot_count; ++robot) {
     for (std::size_t path = 0; path < kPathCount; ++path) {
-      const emulation::RelayedPath relayed = emulator->get_relayed_path(robot, path);
+      const emulator::RelayedPath relayed = emulator->get_relayed_path(robot, path);
       robots[robot][path] = {{"bind", relayed.bind}, {"via", relayed.via}};
     }
   }

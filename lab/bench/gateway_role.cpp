@@ -43,7 +43,7 @@ void run_worker(const std::stop_token& stop_token, Receiver& receiver,
 GatewayResult merge_results(std::span<std::future<WorkerResult>> futures, Duration duration) {
   const double counter_seconds = to_seconds(duration + 2 * kCounterMargin);
   GatewayResult total;
-  lab::LatencyHistogram latencies;
+  checker::LatencyHistogram latencies;
   for (std::future<WorkerResult>& future : futures) {
     const auto [recorder, first, last] = future.get();
     latencies.merge_with(recorder.latencies);

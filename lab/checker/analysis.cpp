@@ -9,14 +9,14 @@
 #include "lab/checker/outages.h"
 #include "lab/scenario/network_builder.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::checker {
 namespace {
 
 constexpr std::size_t kMinRobotsPerThread = 50;
 
 struct AnalysisInput {
   const scenario::Scenario& scenario;
-  const StreamIndex& streams;
+  const history::StreamIndex& streams;
   const Lifecycle& lifecycle;
   const emulation::NetworkConfig& network;
   std::vector<std::vector<const emulation::LinkConfig*>> links_by_robot;
@@ -26,7 +26,7 @@ struct AnalysisInput {
 };
 
 Result<RobotAnalysis> analyze_robots(const AnalysisInput& input, scenario::RobotRange robots) {
-  const TrueTime traffic_start = input.lifecycle.get_traffic_start().value();
+  const history::TrueTime traffic_start = input.lifecycle.get_traffic_start().value();
   RobotAnalysis analysis{input.scenario};
   for (std::uint32_t robot = robots.begin; robot < robots.end; ++robot) {
     const auto history =
@@ -76,10 +76,11 @@ Result<RobotAnalysis> analyze_fleet(const AnalysisInput& input, std::size_t max_
 
 SampledStatistics sum_statistics(const AnalysisInput& input) {
   SampledStatistics statistics;
-  statistics.timeline.resize(((input.scenario.duration - Duration{1}) / kStatisticsInterval) + 1);
-  for (const RecordStream* stream : input.streams.without_robot) {
-    stream->visit_records([&](const Record& record) {
-      const auto* sample = std::get_if<StatisticsRecord>(&record.detail);
+  statistics.timeline.resize(
+      ((input.scenario.duration - Duration{1}) / history::kStatisticsInterval) + 1);
+  for (const history::RecordStream* stream : input.streams.without_robot) {
+    stream->visit_records([&](const history::Record& record) {
+      const auto* sample = std::get_if<history::StatisticsRecord>(&record.detail);
       const Duration time = record.time - input.lifecycle.get_traffic_start().value();
       if (sample == nullptr || time < Duration{}) {
         return;
@@ -87,7 +88,7 @@ SampledStatistics sum_statistics(const AnalysisInput& input) {
       statistics.expired_count += time >= input.scenario.warmup ? sample->expired_count : 0;
       if (time < input.scenario.duration) {
         PathSamples& sum =
-            statistics.timeline[time / kStatisticsInterval][stream->get_process().role];
+            statistics.timeline[time / history::kStatisticsInterval][stream->get_process().role];
         sum.path_count += sample->path_count;
         sum.shared_bottleneck_path_count += sample->shared_bottleneck_path_count;
       }
@@ -98,9 +99,9 @@ SampledStatistics sum_statistics(const AnalysisInput& input) {
 
 }  // namespace
 
-Result<Analysis> analyze_history(const scenario::Scenario& scenario, const History& history,
-                                 const ReportOptions& options) {
-  const Result<StreamIndex> streams = history.index_streams(scenario.robot_count);
+Result<Analysis> analyze_history(const scenario::Scenario& scenario,
+                                 const history::History& history, const ReportOptions& options) {
+  const Result<history::StreamIndex> streams = history.index_streams(scenario.robot_count);
   if (!streams) {
     return tl::unexpected{streams.error()};
   }
@@ -130,4 +131,4 @@ Result<Analysis> analyze_history(const scenario::Scenario& scenario, const Histo
   });
 }
 
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::checker

@@ -9,7 +9,7 @@
 #include "lab/checker/traffic_metrics.h"
 #include "lab/checker/violations.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::checker {
 
 /// What the checker found in the histories of a range of robots.
 struct RobotAnalysis {
@@ -36,12 +36,12 @@ struct SampledStatistics {
 struct Analysis {
   RobotAnalysis fleet;
   SampledStatistics statistics;
-  std::vector<ProcessId> crashed_processes;
+  std::vector<history::ProcessId> crashed_processes;
   double gateway_imbalance = 1;
 };
 
 [[nodiscard]] Result<Analysis> analyze_history(const scenario::Scenario& scenario,
-                                               const History& history,
+                                               const history::History& history,
                                                const ReportOptions& options);
 
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::checker

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace mpdgram::lab {
+namespace mpdgram::checker {
 namespace {
 
 /// A reset this soon after a gateway resumed is still attributed to its pause.
@@ -10,8 +10,8 @@ constexpr Duration kPauseAttributionMargin = std::chrono::milliseconds{500};
 
 /// Returns the spans in which both ends had reported a path table, and their latest ones differed.
 std::vector<TimeSpan> find_disagreements(const ConnectionHistory& connection) {
-  std::map<TrueTime, PerRole<std::optional<std::uint64_t>>> changes;
-  for (const ProcessRole role : kEndpointRoles) {
+  std::map<history::TrueTime, PerRole<std::optional<std::uint64_t>>> changes;
+  for (const history::ProcessRole role : kEndpointRoles) {
     for (const PathTableChange& change : connection[role].path_tables) {
       changes[change.time][role] = change.digest;
     }
@@ -21,10 +21,10 @@ std::vector<TimeSpan> find_disagreements(const ConnectionHistory& connection) {
   for (const auto& [time, change] : changes) {
     digests = {change.robot ? change.robot : digests.robot,
                change.gateway ? change.gateway : digests.gateway};
-    const bool was_different = !spans.empty() && spans.back().end == kEndOfTime;
+    const bool was_different = !spans.empty() && spans.back().end == history::kEndOfTime;
     const bool is_different = digests.robot && digests.gateway && digests.robot != digests.gateway;
     if (is_different && !was_different) {
-      spans.push_back({time, kEndOfTime});
+      spans.push_back({time, history::kEndOfTime});
     } else if (was_different && !is_different) {
       spans.back().end = time;
     }
@@ -34,14 +34,15 @@ std::vector<TimeSpan> find_disagreements(const ConnectionHistory& connection) {
 
 Duration measure_disagreement(const ConnectionHistory& connection, const Lifecycle& lifecycle,
                               std::vector<TimeSpan> excluded_spans) {
-  for (const ProcessRole role : kEndpointRoles) {
+  for (const history::ProcessRole role : kEndpointRoles) {
     const ConnectionEnd& end = connection[role];
     if (!end.process) {
       return {};
     }
     const ProcessLifetime& lifetime = lifecycle.get_lifetime(*end.process);
     excluded_spans.insert(excluded_spans.end(), lifetime.pauses.begin(), lifetime.pauses.end());
-    excluded_spans.push_back({std::min(end.reset_time, lifetime.get_end_time()), kEndOfTime});
+    excluded_spans.push_back(
+        {std::min(end.reset_time, lifetime.get_end_time()), history::kEndOfTime});
   }
   Duration longest{};
   for (const TimeSpan& span : find_disagreements(connection)) {
@@ -51,8 +52,8 @@ Duration measure_disagreement(const ConnectionHistory& connection, const Lifecyc
 }
 
 /// Returns the time of the kill or pause of `gateway` that ended the connection at `robot_end`.
-std::optional<TrueTime> find_failure_time(const ConnectionEnd& robot_end,
-                                          const ProcessLifetime& gateway) {
+std::optional<history::TrueTime> find_failure_time(const ConnectionEnd& robot_end,
+                                                   const ProcessLifetime& gateway) {
   const TimeSpan connected_span{robot_end.connect_time, robot_end.reset_time};
   for (const TimeSpan& pause : gateway.pauses) {
     if (connected_span.contains(pause.begin) &&
@@ -68,30 +69,32 @@ std::optional<TrueTime> find_failure_time(const ConnectionEnd& robot_end,
 
 /// Returns when the first datagram of `robot` in an epoch after `epoch` was delivered. Without one,
 /// the outage lasted at least until the last offer.
-TrueTime find_recovery_time(const RobotHistory& history, ProcessId robot, Epoch epoch) {
-  TrueTime recovery_time = kEndOfTime;
+history::TrueTime find_recovery_time(const RobotHistory& history, history::ProcessId robot,
+                                     Epoch epoch) {
+  history::TrueTime recovery_time = history::kEndOfTime;
   for (const Delivery& delivery : history.deliveries) {
     if (delivery.record.datagram.sender == robot && delivery.record.connection.epoch > epoch) {
       recovery_time = std::min(recovery_time, delivery.call_time);
     }
   }
-  if (recovery_time != kEndOfTime) {
+  if (recovery_time != history::kEndOfTime) {
     return recovery_time;
   }
   const auto sender = history.senders.find(robot);
   const bool has_offers = sender != history.senders.end() && !sender->second.offers.empty();
-  return has_offers ? sender->second.offers.back().time : TrueTime::min();
+  return has_offers ? sender->second.offers.back().time : history::TrueTime::min();
 }
 
-ConnectionMetrics measure_failover(const RobotHistory& history, const ConnectionKey& key,
+ConnectionMetrics measure_failover(const RobotHistory& history, const history::ConnectionKey& key,
                                    const Lifecycle& lifecycle) {
   const ConnectionEnd& end = history.connections.at(key).robot;
-  const ProcessId gateway = find_process(history, key, ProcessRole::gateway, lifecycle);
+  const history::ProcessId gateway =
+      find_process(history, key, history::ProcessRole::gateway, lifecycle);
   const auto failure_time = find_failure_time(end, lifecycle.get_lifetime(gateway));
   if (!end.process || !failure_time) {
     return {};
   }
-  const auto measure_until = [&](TrueTime time) {
+  const auto measure_until = [&](history::TrueTime time) {
     return lifecycle.measure_running_time(*end.process, {*failure_time, time});
   };
   return {.max_reset_notice = measure_until(end.reset_time),
@@ -107,7 +110,7 @@ void ConnectionMetrics::merge_with(const ConnectionMetrics& other) {
   for (const auto& [gateway, count] : other.gateway_connections) {
     gateway_connections[gateway] += count;
   }
-  for (const ProcessRole role : kEndpointRoles) {
+  for (const history::ProcessRole role : kEndpointRoles) {
     for (const auto& [reason, count] : other.resets[role]) {
       resets[role][reason] += count;
     }
@@ -123,8 +126,8 @@ ConnectionMetrics measure_connections(const RobotHistory& history, const Lifecyc
     if (connection.gateway.process) {
       metrics.gateway_connections[key.gateway] = 1;
     }
-    for (const ProcessRole role : kEndpointRoles) {
-      if (connection[role].reset_time != kEndOfTime) {
+    for (const history::ProcessRole role : kEndpointRoles) {
+      if (connection[role].reset_time != history::kEndOfTime) {
         metrics.resets[role][connection[role].reset_reason] = 1;
       }
     }
@@ -133,4 +136,4 @@ ConnectionMetrics measure_connections(const RobotHistory& history, const Lifecyc
   return total;
 }
 
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::checker

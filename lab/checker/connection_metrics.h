@@ -7,7 +7,7 @@
 #include "lab/checker/lifecycle.h"
 #include "lab/checker/robot_history.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::checker {
 
 /// Figures about the connections of a set of robots.
 struct ConnectionMetrics {
@@ -26,4 +26,4 @@ struct ConnectionMetrics {
                                                     const Lifecycle& lifecycle,
                                                     const std::vector<TimeSpan>& outages);
 
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::checker

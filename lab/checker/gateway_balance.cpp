@@ -2,17 +2,17 @@
 
 #include <algorithm>
 
-namespace mpdgram::lab {
+namespace mpdgram::checker {
 namespace {
 
-bool is_running(const Lifecycle& lifecycle, ProcessId process, TrueTime time) {
+bool is_running(const Lifecycle& lifecycle, history::ProcessId process, history::TrueTime time) {
   return lifecycle.measure_running_time(process, {time - Duration{1}, time}) > Duration{};
 }
 
 }  // namespace
 
 void GatewayBalance::add_robot(const RobotHistory& history, const Lifecycle& lifecycle,
-                               TrueTime time) {
+                               history::TrueTime time) {
   const auto newest = std::find_if(
       history.connections.rbegin(), history.connections.rend(), [&](const auto& entry) {
         const ConnectionEnd& end = entry.second.robot;
@@ -31,12 +31,13 @@ void GatewayBalance::merge_with(const GatewayBalance& other) {
 }
 
 double GatewayBalance::compute_imbalance(const Lifecycle& lifecycle, std::uint32_t gateway_count,
-                                         TrueTime time) const {
+                                         history::TrueTime time) const {
   double running_count = 0;
   double total_count = 0;
   double max_count = 0;
   for (std::uint32_t gateway = 0; gateway < gateway_count; ++gateway) {
-    if (is_running(lifecycle, lifecycle.find_incarnation(ProcessRole::gateway, gateway, time),
+    if (is_running(lifecycle,
+                   lifecycle.find_incarnation(history::ProcessRole::gateway, gateway, time),
                    time)) {
       const double count =
           robot_counts_.contains(gateway) ? static_cast<double>(robot_counts_.at(gateway)) : 0;
@@ -48,4 +49,4 @@ double GatewayBalance::compute_imbalance(const Lifecycle& lifecycle, std::uint32
   return total_count > 0 ? max_count * running_count / total_count : 1;
 }
 
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::checker

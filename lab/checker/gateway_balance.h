@@ -4,22 +4,22 @@
 
 #include "lab/checker/robot_history.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::checker {
 
 /// How a set of robots is spread over the gateways at one time.
 class GatewayBalance {
  public:
   /// Counts the robot for the gateway of the newest connection that it has at `time`, if any.
-  void add_robot(const RobotHistory& history, const Lifecycle& lifecycle, TrueTime time);
+  void add_robot(const RobotHistory& history, const Lifecycle& lifecycle, history::TrueTime time);
   void merge_with(const GatewayBalance& other);
 
   /// Returns the most robots on one gateway, divided by the mean over those of the `gateway_count`
   /// gateways that run at `time`. Returns 1 if they have no robot.
   [[nodiscard]] double compute_imbalance(const Lifecycle& lifecycle, std::uint32_t gateway_count,
-                                         TrueTime time) const;
+                                         history::TrueTime time) const;
 
  private:
   std::map<std::uint32_t, std::uint64_t> robot_counts_;  ///< By gateway.
 };
 
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::checker

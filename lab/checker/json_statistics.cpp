@@ -6,7 +6,7 @@
 
 #include "base/duration_math.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::checker {
 namespace {
 
 using Json = nlohmann::ordered_json;
@@ -63,4 +63,4 @@ Json list_latency_quantiles(const LatencyHistogram& histogram) {
   return result;
 }
 
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::checker

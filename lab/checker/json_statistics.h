@@ -12,7 +12,7 @@
 
 #include "lab/checker/latency_histogram.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::checker {
 
 using NamedQuantiles = std::initializer_list<std::pair<const char*, double>>;
 
@@ -30,4 +30,4 @@ using NamedQuantiles = std::initializer_list<std::pair<const char*, double>>;
 /// Returns the points of the cumulative distribution: each percentile, and more in the tail.
 [[nodiscard]] nlohmann::ordered_json list_latency_quantiles(const LatencyHistogram& histogram);
 
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::checker

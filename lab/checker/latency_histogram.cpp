@@ -6,7 +6,7 @@
 
 #include "mpdgram/datagram.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::checker {
 namespace {
 
 constexpr Duration kBucketWidth = std::chrono::microseconds{10};
@@ -52,4 +52,4 @@ std::uint64_t get_quantile_index(double quantile, std::uint64_t count) {
   return std::min(static_cast<std::uint64_t>(std::max(rank, 1.0)), count) - 1;
 }
 
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::checker

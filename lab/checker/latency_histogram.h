@@ -6,7 +6,7 @@
 
 #include "mpdgram/clock.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::checker {
 
 /// Counts latencies in buckets of 10 us.
 class LatencyHistogram {
@@ -26,4 +26,4 @@ class LatencyHistogram {
 /// Returns the index of the nearest-rank `quantile` among `count` sorted values. `count` is not 0.
 [[nodiscard]] std::uint64_t get_quantile_index(double quantile, std::uint64_t count);
 
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::checker

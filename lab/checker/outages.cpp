@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace mpdgram::lab {
+namespace mpdgram::checker {
 namespace {
 
 using emulation::Direction;
@@ -32,31 +32,31 @@ ChangeTimes collect_change_times(RobotLinks links) {
   return times;
 }
 
-std::vector<TimeSpan> find_spans(const ChangeTimes& change_times, TrueTime traffic_start,
+std::vector<TimeSpan> find_spans(const ChangeTimes& change_times, history::TrueTime traffic_start,
                                  const std::function<bool(Duration)>& is_included) {
   std::vector<TimeSpan> spans;
   if (is_included(Duration::min())) {
-    spans.push_back({TrueTime::min(), kEndOfTime});
+    spans.push_back({history::TrueTime::min(), history::kEndOfTime});
   }
   for (const Duration time : change_times) {
-    const bool is_open = !spans.empty() && spans.back().end == kEndOfTime;
+    const bool is_open = !spans.empty() && spans.back().end == history::kEndOfTime;
     if (is_included(time) == is_open) {
       continue;
     }
     if (is_open) {
       spans.back().end = traffic_start + time;
     } else {
-      spans.push_back({traffic_start + time, kEndOfTime});
+      spans.push_back({traffic_start + time, history::kEndOfTime});
     }
   }
   return spans;
 }
 
-std::vector<TimeSpan> find_outages(RobotLinks links, TrueTime traffic_start) {
+std::vector<TimeSpan> find_outages(RobotLinks links, history::TrueTime traffic_start) {
   return find_spans(collect_change_times(links), traffic_start, [&](Duration time) {
     return !has_working_path(links, Direction::up, time) ||
            !has_working_path(links, Direction::down, time);
   });
 }
 
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::checker

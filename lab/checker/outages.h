@@ -8,7 +8,7 @@
 #include "lab/checker/lifecycle.h"
 #include "lab/emulation/network_config.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::checker {
 
 using RobotLinks = std::span<const emulation::LinkConfig* const>;
 /// Times from the start of traffic.
@@ -26,10 +26,10 @@ void add_change_times(const emulation::Schedule<Value>& schedule, ChangeTimes& t
 /// Returns the maximal spans, in order, in which `is_included` holds. It takes a time from the
 /// start of traffic, and must be constant between `change_times`.
 [[nodiscard]] std::vector<TimeSpan> find_spans(const ChangeTimes& change_times,
-                                               TrueTime traffic_start,
+                                               history::TrueTime traffic_start,
                                                const std::function<bool(Duration)>& is_included);
 
 /// Returns the spans, in order, in which none of a robot's `links` works in some direction.
-[[nodiscard]] std::vector<TimeSpan> find_outages(RobotLinks links, TrueTime traffic_start);
+[[nodiscard]] std::vector<TimeSpan> find_outages(RobotLinks links, history::TrueTime traffic_start);
 
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::checker

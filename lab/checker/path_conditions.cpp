@@ -5,7 +5,7 @@
 #include "base/duration_math.h"
 #include "lab/emulation/units.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::checker {
 namespace {
 
 using emulation::Direction;
@@ -132,4 +132,4 @@ bool meets_path_conditions(const scenario::Scenario& scenario,
          });
 }
 
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::checker

@@ -3,7 +3,7 @@
 #include "lab/emulation/network_config.h"
 #include "lab/scenario/scenario.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::checker {
 
 /// Returns whether `link` has capacity for its robot's load, a round-trip time of at most 100 ms
 /// and at most 0.5% loss, at `time` from the start of traffic. The round-trip time is the worst
@@ -13,4 +13,4 @@ namespace mpdgram::lab {
                                          const emulation::NetworkConfig& network,
                                          const emulation::LinkConfig& link, Duration time);
 
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::checker

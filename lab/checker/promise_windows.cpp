@@ -4,7 +4,7 @@
 
 #include "lab/checker/path_conditions.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::checker {
 namespace {
 
 /// How long the transport may take to use a path or a process that works again.
@@ -15,7 +15,7 @@ constexpr Duration kFailoverTime = std::chrono::milliseconds{500};
 /// The largest payload that fits every path with an MTU of 1,500 bytes.
 constexpr std::uint32_t kMaxCoveredSize = 1316;
 
-bool contains_time(std::span<const TimeSpan> spans, TrueTime time) {
+bool contains_time(std::span<const TimeSpan> spans, history::TrueTime time) {
   return std::ranges::any_of(spans, [time](const TimeSpan& span) { return span.contains(time); });
 }
 
@@ -32,7 +32,7 @@ bool is_dead(const emulation::LinkConfig& link, Duration time) {
 
 PromiseWindows::PromiseWindows(const scenario::Scenario& scenario,
                                const emulation::NetworkConfig& network, std::uint32_t robot,
-                               RobotLinks links, TrueTime traffic_start)
+                               RobotLinks links, history::TrueTime traffic_start)
     : traffic_start_(traffic_start),
       deadline_(scenario.deadline),
       is_traffic_covered_(deadline_ >= kDefaultLifetime &&
@@ -70,7 +70,7 @@ PromiseWindows::PromiseWindows(const scenario::Scenario& scenario,
   add_process_faults(scenario, robot);
 }
 
-PromisePhase PromiseWindows::get_phase(TrueTime offer_time) const {
+PromisePhase PromiseWindows::get_phase(history::TrueTime offer_time) const {
   if (!is_traffic_covered_ || !contains_time(good_paths_, offer_time) ||
       contains_time(process_faults_, offer_time) || contains_time(transients_, offer_time)) {
     return PromisePhase::none;
@@ -115,12 +115,13 @@ void PromiseWindows::add_process_faults(const scenario::Scenario& scenario, std:
          event.kind == change_gateway) &&
         (event.gateway || event.robots.contains(robot))) {
       const auto [at, until] = scenario::get_event_window(scenario, index, robot);
-      process_faults_.push_back({traffic_start_ + at - deadline_,
-                                 until ? traffic_start_ + *until + kRecoveryTime : kEndOfTime});
+      process_faults_.push_back(
+          {traffic_start_ + at - deadline_,
+           until ? traffic_start_ + *until + kRecoveryTime : history::kEndOfTime});
     }
   }
   if (scenario.gateway_capacity_pps != emulation::kUnlimitedRate) {
-    process_faults_.push_back({traffic_start_, kEndOfTime});
+    process_faults_.push_back({traffic_start_, history::kEndOfTime});
   }
   if (const auto start = scenario::get_late_start(scenario, robot)) {
     process_faults_.push_back({traffic_start_, traffic_start_ + *start + kRecoveryTime});
@@ -131,4 +132,4 @@ void PromiseWindows::add_transient(Duration time, Duration duration) {
   transients_.push_back({traffic_start_ + time - deadline_, traffic_start_ + time + duration});
 }
 
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::checker

@@ -6,7 +6,7 @@
 #include "lab/checker/outages.h"
 #include "lab/scenario/timeline.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::checker {
 
 /// Which part of the on-time guarantee covers a datagram.
 enum class PromisePhase : std::uint8_t {
@@ -15,14 +15,14 @@ enum class PromisePhase : std::uint8_t {
   failover,  ///< The first 500 ms after another path died.
 };
 
-/// When one robot meets the conditions of the on-time guarantee, which docs/testing.md lists. It
-/// follows from the scenario alone, so nothing that the transport does can exempt a miss.
+/// When one robot meets the conditions of the on-time guarantee, which docs/internals/testing.md
+/// lists. It follows from the scenario alone, so nothing that the transport does can exempt a miss.
 class PromiseWindows {
  public:
   PromiseWindows(const scenario::Scenario& scenario, const emulation::NetworkConfig& network,
-                 std::uint32_t robot, RobotLinks links, TrueTime traffic_start);
+                 std::uint32_t robot, RobotLinks links, history::TrueTime traffic_start);
 
-  [[nodiscard]] PromisePhase get_phase(TrueTime offer_time) const;
+  [[nodiscard]] PromisePhase get_phase(history::TrueTime offer_time) const;
   /// Returns the longest part of `span` for which one path met the conditions while all processes
   /// ran. `span` must be finite.
   [[nodiscard]] Duration measure_healthy_time(TimeSpan span) const;
@@ -33,7 +33,7 @@ class PromiseWindows {
   /// Exempts the datagrams in flight at `time`, and those offered for `duration` after it.
   void add_transient(Duration time, Duration duration);
 
-  TrueTime traffic_start_;
+  history::TrueTime traffic_start_;
   Duration deadline_;
   bool is_traffic_covered_;
   emulation::Schedule<scenario::RobotSettings> settings_;
@@ -43,4 +43,4 @@ class PromiseWindows {
   std::vector<TimeSpan> failovers_;
 };
 
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::checker

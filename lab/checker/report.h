@@ -1,6 +1,6 @@
 #pragma once
 
-// docs/testing.md describes the keys of a report.
+// docs/internals/testing.md describes the keys of a report.
 
 #include <cstddef>
 #include <cstdint>
@@ -13,7 +13,7 @@
 #include "lab/scenario/scenario.h"
 #include "mpdgram/policy.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::checker {
 
 struct ReportOptions {
   std::string mode = "sim";  ///< "sim" or "run".
@@ -28,7 +28,7 @@ struct ReportOptions {
 /// Checks `history` against the transport's guarantees and measures it. Fails if `history` is not
 /// from a run of `scenario`.
 [[nodiscard]] Result<nlohmann::ordered_json> make_report(
-    const scenario::Scenario& scenario, const History& history,
+    const scenario::Scenario& scenario, const history::History& history,
     const emulation::NetworkStatistics& network, const ReportOptions& options);
 
 [[nodiscard]] std::uint64_t count_violations(const nlohmann::ordered_json& report);
@@ -36,4 +36,4 @@ struct ReportOptions {
 /// Returns the main figures of `report` as lines of text.
 [[nodiscard]] std::string format_summary(const nlohmann::ordered_json& report);
 
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::checker

@@ -13,12 +13,14 @@
 #include "lab/checker/sequence_set.h"
 #include "lab/history/history.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::checker {
 
-inline constexpr std::array kEndpointRoles{ProcessRole::robot, ProcessRole::gateway};
+inline constexpr std::array kEndpointRoles{history::ProcessRole::robot,
+                                           history::ProcessRole::gateway};
 
-[[nodiscard]] constexpr ProcessRole get_peer_role(ProcessRole role) {
-  return role == ProcessRole::robot ? ProcessRole::gateway : ProcessRole::robot;
+[[nodiscard]] constexpr history::ProcessRole get_peer_role(history::ProcessRole role) {
+  return role == history::ProcessRole::robot ? history::ProcessRole::gateway
+                                             : history::ProcessRole::robot;
 }
 
 /// One value for the robot's end and one for the gateways' end.
@@ -26,16 +28,18 @@ template <typename Value>
 struct PerRole {
   Value robot{};
   Value gateway{};
-  Value& operator[](ProcessRole role) { return role == ProcessRole::robot ? robot : gateway; }
-  const Value& operator[](ProcessRole role) const {
-    return role == ProcessRole::robot ? robot : gateway;
+  Value& operator[](history::ProcessRole role) {
+    return role == history::ProcessRole::robot ? robot : gateway;
+  }
+  const Value& operator[](history::ProcessRole role) const {
+    return role == history::ProcessRole::robot ? robot : gateway;
   }
 };
 
 /// What became of one offered datagram, according to both applications.
 struct DatagramHistory {
-  TrueTime offer_time{};
-  TrueTime delivery_time{};  ///< When the first receive call that returned it ended.
+  history::TrueTime offer_time{};
+  history::TrueTime delivery_time{};  ///< When the first receive call that returned it ended.
   SequenceNumber delivery_sequence = 0;
   SequenceNumber outcome_sequence = 0;
   std::uint32_t delivery_count = 0;
@@ -46,8 +50,8 @@ struct DatagramHistory {
 };
 
 struct Offer {
-  TrueTime time{};
-  OfferRecord batch;
+  history::TrueTime time{};
+  history::OfferRecord batch;
 };
 
 /// What one process offered to send from or to the robot.
@@ -59,28 +63,28 @@ struct SenderHistory {
 };
 
 struct Delivery {
-  TrueTime call_time{};
-  ProcessId receiver;
-  DeliveryRecord record;
+  history::TrueTime call_time{};
+  history::ProcessId receiver;
+  history::DeliveryRecord record;
   /// Null unless the payload is intact and the other end of the connection offered it.
   const DatagramHistory* datagram = nullptr;
 };
 
 struct PathTableChange {
-  TrueTime time{};
+  history::TrueTime time{};
   std::uint64_t digest = 0;
 };
 
 struct GapEvent {
-  TrueTime time{};
+  history::TrueTime time{};
   Gap gap;
 };
 
 /// What one end was told about a connection, and what it made durable.
 struct ConnectionEnd {
-  std::optional<ProcessId> process;  ///< Set by the Connected event.
-  TrueTime connect_time = kEndOfTime;
-  TrueTime reset_time = kEndOfTime;
+  std::optional<history::ProcessId> process;  ///< Set by the Connected event.
+  history::TrueTime connect_time = history::kEndOfTime;
+  history::TrueTime reset_time = history::kEndOfTime;
   ResetReason reset_reason{};
   std::vector<PathTableChange> path_tables;
 
@@ -95,22 +99,22 @@ struct ConnectionEnd {
   SequenceSet sent;          ///< With the outcome `delivered` or `unknown`.
   SequenceSet acknowledged;  ///< With the outcome `delivered`, in an event or in the log.
   /// When each datagram with the outcome `unknown` was offered.
-  std::map<SequenceNumber, TrueTime> unknown_offer_times;
+  std::map<SequenceNumber, history::TrueTime> unknown_offer_times;
 };
 
 using ConnectionHistory = PerRole<ConnectionEnd>;
 
 struct DelayedPacket {
-  ProcessRole receiver_role = ProcessRole::robot;
+  history::ProcessRole receiver_role = history::ProcessRole::robot;
   std::uint32_t gateway = 0;
   TimeSpan transit;
 };
 
 struct RobotHistory {
   std::uint32_t robot = 0;
-  std::map<ProcessId, SenderHistory> senders;
+  std::map<history::ProcessId, SenderHistory> senders;
   std::vector<Delivery> deliveries;  ///< By receiver, and then in the order of the calls.
-  std::map<ConnectionKey, ConnectionHistory> connections;
+  std::map<history::ConnectionKey, ConnectionHistory> connections;
   /// The datagram sequence numbers that entered the network, by the role of their sender.
   PerRole<std::map<ConnectionId, SequenceSet>> transmissions;
   std::vector<DelayedPacket> delayed_packets;
@@ -119,13 +123,14 @@ struct RobotHistory {
 
 /// `streams` is the element `robot` of StreamIndex::by_robot. Fails if an offer is malformed or
 /// names a flow index of `flow_count` or more.
-[[nodiscard]] Result<RobotHistory> read_robot_history(std::uint32_t robot,
-                                                      std::vector<const RecordStream*> streams,
-                                                      std::size_t flow_count);
+[[nodiscard]] Result<RobotHistory> read_robot_history(
+    std::uint32_t robot, std::vector<const history::RecordStream*> streams, std::size_t flow_count);
 
 /// Returns the process at the end `role` of the connection `key`. If only the other end reported
 /// the connection, this is the incarnation that ran at that time.
-[[nodiscard]] ProcessId find_process(const RobotHistory& history, const ConnectionKey& key,
-                                     ProcessRole role, const Lifecycle& lifecycle);
+[[nodiscard]] history::ProcessId find_process(const RobotHistory& history,
+                                              const history::ConnectionKey& key,
+                                              history::ProcessRole role,
+                                              const Lifecycle& lifecycle);
 
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::checker

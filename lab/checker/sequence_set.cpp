@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace mpdgram::lab {
+namespace mpdgram::checker {
 
 void SequenceSet::add_range(SequenceNumber first, std::uint64_t count) {
   count = std::min(count, ~first);
@@ -51,4 +51,4 @@ std::uint64_t SequenceSet::count_absent_from(const SequenceSet& other, SequenceN
   return count;
 }
 
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::checker

@@ -5,7 +5,7 @@
 
 #include "mpdgram/datagram.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::checker {
 
 /// A set of sequence numbers, stored as ranges. Adding is fastest in nearly increasing order.
 class SequenceSet {
@@ -38,4 +38,4 @@ class SequenceSet {
   std::uint64_t repeat_count_ = 0;
 };
 
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::checker

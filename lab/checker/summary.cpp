@@ -4,7 +4,7 @@
 
 #include "lab/checker/report.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::checker {
 namespace {
 
 using Json = nlohmann::ordered_json;
@@ -157,4 +157,4 @@ std::string format_summary(const Json& report) {
          format_events(report.at("events")) + format_violations(report);
 }
 
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::checker

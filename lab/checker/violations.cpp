@@ -9,12 +9,13 @@
 #include "base/duration_math.h"
 #include "lab/application/test_application.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::checker {
 namespace {
 
-std::string describe_end(const ConnectionKey& key, ProcessRole role) {
+std::string describe_end(const history::ConnectionKey& key, history::ProcessRole role) {
   return fmt::format("{} end of epoch {} with gateway {}",
-                     role == ProcessRole::robot ? "robot" : "gateway", key.epoch, key.gateway);
+                     role == history::ProcessRole::robot ? "robot" : "gateway", key.epoch,
+                     key.gateway);
 }
 
 /// Detects deliveries of one receiver that go back in (epoch, sequence number), or in the order in
@@ -22,7 +23,7 @@ std::string describe_end(const ConnectionKey& key, ProcessRole role) {
 class OrderTracker {
  public:
   [[nodiscard]] bool accept_delivery(const Delivery& delivery) {
-    const DeliveryRecord& record = delivery.record;
+    const history::DeliveryRecord& record = delivery.record;
     const std::pair position{record.connection.epoch, record.sequence};
     if (last_position_ && position <= *last_position_) {
       return false;
@@ -50,7 +51,7 @@ class RobotChecker {
       : history_(history), lifecycle_(lifecycle), outages_(outages), violations_(violations) {}
 
   void check_deliveries(Duration max_age) {
-    std::map<std::pair<ProcessRole, std::uint32_t>, OrderTracker> trackers;
+    std::map<std::pair<history::ProcessRole, std::uint32_t>, OrderTracker> trackers;
     for (const Delivery& delivery : history_.deliveries) {
       if (!delivery.record.is_intact) {
         report_delivery(Violation::corrupt, delivery);
@@ -65,14 +66,14 @@ class RobotChecker {
     }
   }
 
-  void check_sender(ProcessId process, const SenderHistory& sender) {
+  void check_sender(history::ProcessId process, const SenderHistory& sender) {
     const bool is_finished = lifecycle_.get_lifetime(process).is_finished();
     for (const DatagramHistory& datagram : sender.datagrams) {
       const auto report_datagram = [&](Violation kind, std::uint64_t count,
                                        std::string_view cause) {
         report_violation(kind, count, "the datagram that {} offered at {:.6f} s {}",
-                         describe_process(process), to_scenario_seconds(datagram.offer_time),
-                         cause);
+                         history::describe_process(process),
+                         to_scenario_seconds(datagram.offer_time), cause);
       };
       if (datagram.delivery_count > 1) {
         report_datagram(Violation::duplicate, datagram.delivery_count - 1, "was received again");
@@ -86,11 +87,12 @@ class RobotChecker {
     }
     report_violation(Violation::outcome_contradiction, sender.unmatched_outcome_count,
                      "{} has outcomes for identifiers that send did not return",
-                     describe_process(process));
+                     history::describe_process(process));
   }
 
   /// Checks that each sequence number sent to the end `role` is received or in exactly one gap.
-  void check_gaps(const ConnectionKey& key, const ConnectionHistory& connection, ProcessRole role) {
+  void check_gaps(const history::ConnectionKey& key, const ConnectionHistory& connection,
+                  history::ProcessRole role) {
     const ConnectionEnd& receiver = connection[role];
     const ConnectionEnd& sender = connection[get_peer_role(role)];
     const auto report_gap = [&](std::uint64_t count, std::string_view cause) {
@@ -100,13 +102,13 @@ class RobotChecker {
     report_gap(receiver.gaps.count_common(receiver.received), "were received and are in a gap");
 
     // A killed application may have taken a datagram, but not yet the Gap event that precedes it.
-    const SequenceNumber owed_end =
+    const SequenceNumber expected_end =
         has_all_events(receiver) ? receiver.accounted.get_end() : receiver.gaps.get_end();
-    report_gap(owed_end - receiver.accounted.count_between(0, owed_end),
+    report_gap(expected_end - receiver.accounted.count_between(0, expected_end),
                "were skipped without a gap");
-    const bool is_reset = std::min(receiver.reset_time, sender.reset_time) != kEndOfTime;
+    const bool is_reset = std::min(receiver.reset_time, sender.reset_time) != history::kEndOfTime;
     if (has_all_events(receiver) && !is_reset && !is_drain_too_short(receiver)) {
-      report_gap(sender.sent.get_size() - sender.sent.count_between(0, owed_end),
+      report_gap(sender.sent.get_size() - sender.sent.count_between(0, expected_end),
                  "at the tail were lost without a gap");
     }
     if (has_all_events(receiver)) {
@@ -119,8 +121,8 @@ class RobotChecker {
     }
   }
 
-  void check_gap_times(const ConnectionKey& key, const ConnectionHistory& connection,
-                       ProcessRole role, const PromiseWindows& promise, Duration max_age) {
+  void check_gap_times(const history::ConnectionKey& key, const ConnectionHistory& connection,
+                       history::ProcessRole role, const PromiseWindows& promise, Duration max_age) {
     const auto& offer_times = connection[get_peer_role(role)].unknown_offer_times;
     for (const auto& [time, gap] : connection[role].gap_events) {
       const auto offer = offer_times.find(gap.first_sequence);
@@ -133,7 +135,8 @@ class RobotChecker {
   }
 
   /// Checks the durable log of the end `role` against its application and the sender's outcomes.
-  void check_log(const ConnectionKey& key, const ConnectionHistory& connection, ProcessRole role) {
+  void check_log(const history::ConnectionKey& key, const ConnectionHistory& connection,
+                 history::ProcessRole role) {
     const ConnectionEnd& receiver = connection[role];
     const ConnectionEnd& sender = connection[get_peer_role(role)];
     const auto report_log = [&](std::uint64_t count, std::string_view cause) {
@@ -151,15 +154,15 @@ class RobotChecker {
   }
 
   /// Checks that the end `role` was told of a reset after the other end reset or exited.
-  void check_reset(const ConnectionKey& key, const ConnectionHistory& connection,
-                   ProcessRole role) {
+  void check_reset(const history::ConnectionKey& key, const ConnectionHistory& connection,
+                   history::ProcessRole role) {
     const ConnectionEnd& end = connection[role];
     if (!end.process) {
       return;
     }
-    const ProcessRole peer_role = get_peer_role(role);
-    const ProcessId peer = find_process(history_, key, peer_role, lifecycle_);
-    const TrueTime peer_end_time =
+    const history::ProcessRole peer_role = get_peer_role(role);
+    const history::ProcessId peer = find_process(history_, key, peer_role, lifecycle_);
+    const history::TrueTime peer_end_time =
         std::min(connection[peer_role].reset_time, lifecycle_.get_lifetime(peer).get_end_time());
     TimeSpan unaware_span{std::max(peer_end_time, end.connect_time), end.reset_time};
     // No endpoint can notice the end of its peer while that peer's packets still arrive.
@@ -177,7 +180,7 @@ class RobotChecker {
 
   /// Checks that the network saw no sequence number twice, and no more datagrams than were
   /// accepted.
-  void check_transmissions(ProcessRole role) {
+  void check_transmissions(history::ProcessRole role) {
     std::uint64_t unexplained_count = 0;
     for (const auto& [connection_id, sequences] : history_.transmissions[role]) {
       unexplained_count += sequences.get_size();
@@ -217,12 +220,12 @@ class RobotChecker {
 
   /// Returns false if `end` was killed while it may have had events left to poll.
   [[nodiscard]] bool has_all_events(const ConnectionEnd& end) const {
-    return end.reset_time != kEndOfTime ||
+    return end.reset_time != history::kEndOfTime ||
            (end.process && lifecycle_.get_lifetime(*end.process).is_finished());
   }
 
-  [[nodiscard]] ProcessId find_receiver(const DelayedPacket& packet) const {
-    const bool is_robot = packet.receiver_role == ProcessRole::robot;
+  [[nodiscard]] history::ProcessId find_receiver(const DelayedPacket& packet) const {
+    const bool is_robot = packet.receiver_role == history::ProcessRole::robot;
     return lifecycle_.find_incarnation(
         packet.receiver_role, is_robot ? history_.robot : packet.gateway, packet.transit.end);
   }
@@ -231,9 +234,9 @@ class RobotChecker {
   /// out while an outage or their own delay shows that the sender's last packets cannot have
   /// arrived.
   [[nodiscard]] bool is_drain_too_short(const ConnectionEnd& receiver) const {
-    const TrueTime finish_time = lifecycle_.get_lifetime(*receiver.process).finish_time;
-    const TrueTime drain_start = finish_time - kDrainDuration;
-    const TimeSpan early_drain{drain_start, drain_start + kDelayedPacketThreshold};
+    const history::TrueTime finish_time = lifecycle_.get_lifetime(*receiver.process).finish_time;
+    const history::TrueTime drain_start = finish_time - application::kDrainDuration;
+    const TimeSpan early_drain{drain_start, drain_start + history::kDelayedPacketThreshold};
     if (lifecycle_.measure_running_time(*receiver.process, early_drain) == Duration{}) {
       return true;
     }
@@ -242,11 +245,11 @@ class RobotChecker {
     return std::ranges::any_of(history_.delayed_packets, [&](const DelayedPacket& packet) {
       const auto [send_time, arrival_time] = packet.transit;
       return find_receiver(packet) == receiver.process && arrival_time > drain_start &&
-             (has_outage || arrival_time - send_time >= kDrainDuration);
+             (has_outage || arrival_time - send_time >= application::kDrainDuration);
     });
   }
 
-  [[nodiscard]] double to_scenario_seconds(TrueTime time) const {
+  [[nodiscard]] double to_scenario_seconds(history::TrueTime time) const {
     return to_seconds(time - lifecycle_.get_traffic_start().value());
   }
 
@@ -273,7 +276,7 @@ class RobotChecker {
             : fmt::format(", offered at {:.6f} s",
                           to_scenario_seconds(delivery.datagram->offer_time));
     report_violation(kind, 1, "{} received sequence number {} of epoch {} at {:.6f} s{}",
-                     describe_process(delivery.receiver), delivery.record.sequence,
+                     history::describe_process(delivery.receiver), delivery.record.sequence,
                      delivery.record.connection.epoch, to_scenario_seconds(delivery.call_time),
                      origin);
   }
@@ -304,7 +307,7 @@ Violations find_violations(const RobotHistory& history, const Lifecycle& lifecyc
   for (const auto& [process, sender] : history.senders) {
     checker.check_sender(process, sender);
   }
-  for (const ProcessRole role : kEndpointRoles) {
+  for (const history::ProcessRole role : kEndpointRoles) {
     for (const auto& [key, connection] : history.connections) {
       checker.check_gaps(key, connection, role);
       if (promise != nullptr) {
@@ -318,4 +321,4 @@ Violations find_violations(const RobotHistory& history, const Lifecycle& lifecyc
   return violations;
 }
 
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::checker

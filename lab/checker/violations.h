@@ -11,9 +11,9 @@
 #include "lab/checker/promise_windows.h"
 #include "lab/checker/robot_history.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::checker {
 
-/// docs/testing.md defines each kind.
+/// docs/internals/testing.md defines each kind.
 enum class Violation : std::uint8_t {
   duplicate,
   corrupt,
@@ -55,4 +55,4 @@ struct Violations {
                                          std::span<const TimeSpan> outages,
                                          const PromiseWindows* promise, Duration max_age);
 
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::checker

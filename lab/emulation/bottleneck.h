@@ -40,7 +40,7 @@ class Bottleneck {
     /// Losses of packets sent before this time belong to a congestion event already handled.
     TimePoint recovery_start = TimePoint::min();
   };
-  /// The moment at which a bulk flow learns the fate of one packet.
+  /// The moment at which a bulk flow learns the status of one packet.
   struct BulkFeedback {
     TimePoint time;
     TimePoint send_time;

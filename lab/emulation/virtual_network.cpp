@@ -52,7 +52,7 @@ class alignas(kCacheLineSize) Shard final : public NetworkShard {
         model_(shared.model),
         index_(index),
         pool_(index),
-        foreign_buffers_(shared.assignment.shard_count),
+        remote_buffers_(shared.assignment.shard_count),
         statistics_(make_empty_statistics(model_.get_config())) {}
 
   void send(TimePoint now, const Flow& flow, std::span<const std::byte> bytes) override {
@@ -93,8 +93,8 @@ class alignas(kCacheLineSize) Shard final : public NetworkShard {
 
   void finish_window(TimePoint window_end) override {
     time_ = window_end;
-    for (std::size_t shard = 0; shard < foreign_buffers_.size(); ++shard) {
-      foreign_buffers_[shard].swap(get_outbox(shard).released_buffers);
+    for (std::size_t shard = 0; shard < remote_buffers_.size(); ++shard) {
+      remote_buffers_[shard].swap(get_outbox(shard).released_buffers);
     }
     shared_.barrier.arrive_and_wait();
     run_access_stages(window_end);
@@ -201,7 +201,7 @@ class alignas(kCacheLineSize) Shard final : public NetworkShard {
     if (packet.pool_index == index_) {
       pool_.release_buffer(std::move(packet.bytes));
     } else {
-      foreign_buffers_[packet.pool_index].push_back(std::move(packet.bytes));
+      remote_buffers_[packet.pool_index].push_back(std::move(packet.bytes));
     }
   }
 
@@ -210,7 +210,7 @@ class alignas(kCacheLineSize) Shard final : public NetworkShard {
   std::uint16_t index_;
   TimePoint time_;
   BufferPool pool_;
-  std::vector<std::vector<BufferPool::Buffer>> foreign_buffers_;  ///< By pool index.
+  std::vector<std::vector<BufferPool::Buffer>> remote_buffers_;  ///< By pool index.
   NetworkStatistics statistics_;
   PacketQueue deferred_packets_;
   PacketQueue bottleneck_entries_;

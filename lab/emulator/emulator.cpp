@@ -9,7 +9,7 @@
 #include "base/error.h"
 #include "lab/emulator/emulator_worker.h"
 
-namespace mpdgram::emulation {
+namespace mpdgram::emulator {
 namespace {
 
 constexpr double kMaxLateRatio = 0.01;
@@ -66,7 +66,7 @@ class ThreadedEmulator final : public Emulator {
   }
 
   RelayedPath get_relayed_path(std::uint32_t robot, std::size_t path) const override {
-    RelayedPath result = emulation::get_relayed_path(
+    RelayedPath result = emulator::get_relayed_path(
         config_.layout, model_.get_config().paths.size(), config_.gateways.size(), robot, path);
     for (std::size_t gateway = 0; gateway < result.via.size(); ++gateway) {
       result.via[gateway] =
@@ -85,7 +85,7 @@ class ThreadedEmulator final : public Emulator {
     EmulatorResult total;
     for (const auto& worker : workers_) {
       const EmulatorResult part = worker->get_result();
-      merge_statistics(total.network, part.network);
+      emulation::merge_statistics(total.network, part.network);
       merge_health(total.health, part.health);
     }
     model_.add_utilization(io::read_host_time(), total.network);
@@ -94,7 +94,7 @@ class ThreadedEmulator final : public Emulator {
 
  private:
   EmulatorConfig config_;  ///< Its `network` has moved to `model_`.
-  LinkModel model_;
+  emulation::LinkModel model_;
   std::vector<std::unique_ptr<EmulatorWorker>> workers_;
   std::vector<std::jthread> threads_;
 };
@@ -139,4 +139,4 @@ Result<std::unique_ptr<Emulator>> start_emulator(EmulatorConfig config) {
   return emulator;
 }
 
-}  // namespace mpdgram::emulation
+}  // namespace mpdgram::emulator

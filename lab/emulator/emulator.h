@@ -15,20 +15,21 @@
 #include "lab/emulator/relay_layout.h"
 #include "mpdgram/result.h"
 
-namespace mpdgram::emulation {
+namespace mpdgram::emulator {
 
 /// Called on the thread of worker `worker_index` for each packet that an endpoint sends, before any
 /// loss. All packets of one robot, in both directions, reach the same worker.
-using PacketObserver = std::function<void(std::size_t worker_index, TimePoint now, const Flow& flow,
-                                          std::span<const std::byte> bytes)>;
+using PacketObserver =
+    std::function<void(std::size_t worker_index, TimePoint now, const emulation::Flow& flow,
+                       std::span<const std::byte> bytes)>;
 
 /// Called on the same thread for each packet that is forwarded, `transit_time` after it arrived.
 /// That time includes the emulator's own lateness.
-using ForwardObserver =
-    std::function<void(std::size_t worker_index, const Flow& flow, Duration transit_time)>;
+using ForwardObserver = std::function<void(std::size_t worker_index, const emulation::Flow& flow,
+                                           Duration transit_time)>;
 
 struct EmulatorConfig {
-  NetworkConfig network;
+  emulation::NetworkConfig network;
   RelayLayout layout;
   std::vector<SocketAddress> gateways;
   PacketObserver observer;           ///< Optional.
@@ -54,7 +55,7 @@ void to_json(nlohmann::json& json, const EmulatorHealth& health);
 void from_json(const nlohmann::json& json, EmulatorHealth& health);
 
 struct EmulatorResult {
-  NetworkStatistics network;
+  emulation::NetworkStatistics network;
   EmulatorHealth health;
 };
 
@@ -75,4 +76,4 @@ class Emulator {
 /// Opens the sockets and starts to relay, with the initial link parameters until start_traffic.
 [[nodiscard]] Result<std::unique_ptr<Emulator>> start_emulator(EmulatorConfig config);
 
-}  // namespace mpdgram::emulation
+}  // namespace mpdgram::emulator

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <thread>
 
-namespace mpdgram::emulation {
+namespace mpdgram::emulator {
 namespace {
 
 /// The shortest time between two iterations. A sleeping worker collects batches, and senders do not
@@ -33,8 +33,8 @@ bool update_robot_address(std::map<std::uint16_t, SocketAddress>& addresses, std
 
 }  // namespace
 
-EmulatorWorker::EmulatorWorker(const EmulatorConfig& config, LinkModel& model, std::size_t index,
-                               io::Poller poller, io::UdpSocket replay_socket)
+EmulatorWorker::EmulatorWorker(const EmulatorConfig& config, emulation::LinkModel& model,
+                               std::size_t index, io::Poller poller, io::UdpSocket replay_socket)
     : config_(config),
       model_(model),
       index_(index),
@@ -43,14 +43,15 @@ EmulatorWorker::EmulatorWorker(const EmulatorConfig& config, LinkModel& model, s
       links_((model.get_config().robot_count / config.layout.worker_count + 1) * path_count_),
       replay_socket_(std::move(replay_socket)),
       receive_batch_(kReceiveBatchCapacity, kMaxUdpPayloadSize),
-      result_{.network = make_empty_statistics(model.get_config())} {
+      result_{.network = emulation::make_empty_statistics(model.get_config())} {
   for (std::size_t gateway = 0; gateway < config.gateways.size(); ++gateway) {
     gateway_indices_[config.gateways[gateway]] = gateway;
   }
 }
 
 Result<std::unique_ptr<EmulatorWorker>> EmulatorWorker::open(const EmulatorConfig& config,
-                                                             LinkModel& model, std::size_t index) {
+                                                             emulation::LinkModel& model,
+                                                             std::size_t index) {
   auto poller = io::Poller::open();
   auto replay_socket = io::UdpSocket::open(
       {.local_address = get_source_address(config.gateways[0]), .allows_fragmentation = true});
@@ -62,8 +63,8 @@ Result<std::unique_ptr<EmulatorWorker>> EmulatorWorker::open(const EmulatorConfi
   const std::size_t gateway_count = config.gateways.size();
   for (std::size_t token = 0; token < worker->path_count_ * gateway_count; ++token) {
     auto socket = worker->open_polled_socket(
-        emulation::get_relay_address(config.layout, worker->path_count_, gateway_count, index,
-                                     token / gateway_count, token % gateway_count),
+        emulator::get_relay_address(config.layout, worker->path_count_, gateway_count, index,
+                                    token / gateway_count, token % gateway_count),
         token);
     if (!socket) {
       return tl::unexpected{socket.error()};
@@ -126,7 +127,7 @@ Result<io::UdpSocket> EmulatorWorker::open_polled_socket(const SocketAddress& ad
   return socket;
 }
 
-std::size_t EmulatorWorker::get_link_index(const Flow& flow) const {
+std::size_t EmulatorWorker::get_link_index(const emulation::Flow& flow) const {
   return flow.robot / config_.layout.worker_count * path_count_ + flow.path;
 }
 
@@ -158,10 +159,10 @@ void EmulatorWorker::handle_uplink_packet(std::size_t relay_index, const Receive
   if (!robot || *robot % config_.layout.worker_count != index_ || !model_.has_link(*robot, path)) {
     return;
   }
-  Flow flow{.robot = *robot,
-            .gateway = static_cast<std::uint16_t>(relay_index % config_.gateways.size()),
-            .path = static_cast<std::uint8_t>(path)};
-  Nat& nat = model_.get_nat(flow);
+  emulation::Flow flow{.robot = *robot,
+                       .gateway = static_cast<std::uint16_t>(relay_index % config_.gateways.size()),
+                       .path = static_cast<std::uint8_t>(path)};
+  emulation::Nat& nat = model_.get_nat(flow);
   if (update_robot_address(links_[get_link_index(flow)].robot_addresses, flow.gateway, source)) {
     nat.discard_mapping();
   }
@@ -173,23 +174,23 @@ void EmulatorWorker::handle_downlink_packet(const LinkSockets& link,
                                             const ReceivedPacket& received) {
   if (const auto gateway = gateway_indices_.find(received.route.remote);
       gateway != gateway_indices_.end()) {
-    Flow flow = link.flow;
+    emulation::Flow flow = link.flow;
     flow.gateway = gateway->second;
-    flow.direction = Direction::down;
+    flow.direction = emulation::Direction::down;
     enter_link(flow, received);
   }
 }
 
-void EmulatorWorker::enter_link(const Flow& flow, const ReceivedPacket& received) {
+void EmulatorWorker::enter_link(const emulation::Flow& flow, const ReceivedPacket& received) {
   if (config_.observer) {
     config_.observer(index_, received.arrival_time, flow, received.bytes);
   }
-  Packet packet = pool_.make_packet(received.arrival_time, flow, received.bytes);
+  emulation::Packet packet = pool_.make_packet(received.arrival_time, flow, received.bytes);
   const bool is_admitted = model_.enter_link(packet, result_.network);
   schedule_next_stage(std::move(packet), is_admitted);
 }
 
-void EmulatorWorker::schedule_next_stage(Packet packet, bool is_admitted) {
+void EmulatorWorker::schedule_next_stage(emulation::Packet packet, bool is_admitted) {
   injected_packets_.clear();
   if (!is_admitted || (!packet.is_deferred && packet.remaining_bottleneck_count == 0 &&
                        !model_.leave_link(packet, pool_, injected_packets_))) {
@@ -197,7 +198,7 @@ void EmulatorWorker::schedule_next_stage(Packet packet, bool is_admitted) {
     return;
   }
   queue_.push_packet(std::move(packet));
-  for (Packet& injected : injected_packets_) {
+  for (emulation::Packet& injected : injected_packets_) {
     queue_.push_packet(std::move(injected));
   }
 }
@@ -205,7 +206,7 @@ void EmulatorWorker::schedule_next_stage(Packet packet, bool is_admitted) {
 void EmulatorWorker::process_due_packets() {
   const TimePoint now = io::read_host_time();
   while (queue_.get_next_time() <= now) {
-    Packet packet = queue_.pop_packet();
+    emulation::Packet packet = queue_.pop_packet();
     if (packet.is_deferred) {
       const bool is_admitted = model_.enter_link(packet, result_.network);
       schedule_next_stage(std::move(packet), is_admitted);
@@ -219,9 +220,9 @@ void EmulatorWorker::process_due_packets() {
   }
 }
 
-void EmulatorWorker::forward_packet(const Packet& packet) {
-  const Flow& flow = packet.flow;
-  const bool is_uplink = flow.direction == Direction::up;
+void EmulatorWorker::forward_packet(const emulation::Packet& packet) {
+  const emulation::Flow& flow = packet.flow;
+  const bool is_uplink = flow.direction == emulation::Direction::up;
   if (!is_uplink && !model_.get_nat(flow).has_mapping(packet.time, flow.mapping)) {
     return;
   }
@@ -246,12 +247,12 @@ void EmulatorWorker::forward_packet(const Packet& packet) {
   }
 }
 
-io::UdpSocket* EmulatorWorker::find_sending_socket(const Packet& packet) {
-  const Flow& flow = packet.flow;
-  if (packet.origin == PacketOrigin::replayed) {
+io::UdpSocket* EmulatorWorker::find_sending_socket(const emulation::Packet& packet) {
+  const emulation::Flow& flow = packet.flow;
+  if (packet.origin == emulation::PacketOrigin::replayed) {
     return &replay_socket_;
   }
-  if (flow.direction == Direction::down) {
+  if (flow.direction == emulation::Direction::down) {
     return &relay_sockets_[flow.path * config_.gateways.size() + flow.gateway];
   }
   // The first packet of a newer mapping replaces the socket. Identifiers wrap around.
@@ -273,4 +274,4 @@ io::UdpSocket* EmulatorWorker::find_sending_socket(const Packet& packet) {
   return &*link.mapping_socket;
 }
 
-}  // namespace mpdgram::emulation
+}  // namespace mpdgram::emulator

@@ -12,7 +12,7 @@
 #include "runtime/io/poller.h"
 #include "runtime/io/udp_socket.h"
 
-namespace mpdgram::emulation {
+namespace mpdgram::emulator {
 
 /// One thread of an emulator. It relays both directions of its robots' links, and shares only the
 /// bottlenecks with other workers.
@@ -23,7 +23,7 @@ class EmulatorWorker {
  public:
   /// `config` and `model` must outlive the worker. The network is that of `model`.
   [[nodiscard]] static Result<std::unique_ptr<EmulatorWorker>> open(const EmulatorConfig& config,
-                                                                    LinkModel& model,
+                                                                    emulation::LinkModel& model,
                                                                     std::size_t index);
 
   [[nodiscard]] const SocketAddress& get_relay_address(std::size_t path, std::size_t gateway) const;
@@ -33,29 +33,29 @@ class EmulatorWorker {
 
  private:
   struct LinkSockets {
-    Flow flow;  ///< The robot, the path and the mapping of `mapping_socket`.
+    emulation::Flow flow;  ///< The robot, the path and the mapping of `mapping_socket`.
     /// By gateway, because a client may use a socket for each.
     std::map<std::uint16_t, SocketAddress> robot_addresses;
     std::optional<io::UdpSocket> mapping_socket;
   };
 
-  EmulatorWorker(const EmulatorConfig& config, LinkModel& model, std::size_t index,
+  EmulatorWorker(const EmulatorConfig& config, emulation::LinkModel& model, std::size_t index,
                  io::Poller poller, io::UdpSocket replay_socket);
 
   [[nodiscard]] Result<io::UdpSocket> open_polled_socket(const SocketAddress& address,
                                                          std::size_t token);
-  [[nodiscard]] std::size_t get_link_index(const Flow& flow) const;
+  [[nodiscard]] std::size_t get_link_index(const emulation::Flow& flow) const;
   void receive_packets(std::size_t token);
   void handle_uplink_packet(std::size_t relay_index, const ReceivedPacket& received);
   void handle_downlink_packet(const LinkSockets& link, const ReceivedPacket& received);
-  void enter_link(const Flow& flow, const ReceivedPacket& received);
-  void schedule_next_stage(Packet packet, bool is_admitted);
+  void enter_link(const emulation::Flow& flow, const ReceivedPacket& received);
+  void schedule_next_stage(emulation::Packet packet, bool is_admitted);
   void process_due_packets();
-  void forward_packet(const Packet& packet);
-  io::UdpSocket* find_sending_socket(const Packet& packet);
+  void forward_packet(const emulation::Packet& packet);
+  io::UdpSocket* find_sending_socket(const emulation::Packet& packet);
 
   const EmulatorConfig& config_;
-  LinkModel& model_;
+  emulation::LinkModel& model_;
   std::size_t index_;
   std::size_t path_count_;
   std::map<SocketAddress, std::uint16_t> gateway_indices_;
@@ -67,11 +67,11 @@ class EmulatorWorker {
   io::UdpSocket replay_socket_;
   io::ReceiveBatch receive_batch_;
 
-  BufferPool pool_;
+  emulation::BufferPool pool_;
   /// Packets that wait for their next bottleneck or for their arrival.
-  PacketQueue queue_;
-  std::vector<Packet> injected_packets_;
+  emulation::PacketQueue queue_;
+  std::vector<emulation::Packet> injected_packets_;
   EmulatorResult result_;
 };
 
-}  // namespace mpdgram::emulation
+}  // namespace mpdgram::emulator

@@ -5,7 +5,7 @@
 #include "core/wire/byte_io.h"
 #include "runtime/io/native_address.h"
 
-namespace mpdgram::emulation {
+namespace mpdgram::emulator {
 namespace {
 
 /// Robot 0 binds 127.64.0.1, and the other robots the following addresses.
@@ -68,4 +68,4 @@ std::optional<std::uint32_t> find_robot(const RelayLayout& layout, std::size_t p
   return ip - kFirstRobotIp;
 }
 
-}  // namespace mpdgram::emulation
+}  // namespace mpdgram::emulator

@@ -8,7 +8,7 @@
 
 #include "mpdgram/address.h"
 
-namespace mpdgram::emulation {
+namespace mpdgram::emulator {
 
 /// The sockets of an emulator. Each worker has one relay socket per path and gateway, and serves
 /// the robots whose index modulo `worker_count` is its own. A packet's source address identifies
@@ -47,4 +47,4 @@ struct RelayedPath {
                                                       std::size_t path_count,
                                                       const SocketAddress& source);
 
-}  // namespace mpdgram::emulation
+}  // namespace mpdgram::emulator

@@ -6,7 +6,7 @@
 
 #include "base/error.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::history {
 namespace {
 
 /// Each block of a stream is this much larger than the preceding one, up to kMaxBlockSize.
@@ -77,4 +77,4 @@ Result<StreamIndex> History::index_streams(std::size_t robot_count) const {
   return index;
 }
 
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::history

@@ -9,7 +9,7 @@
 #include "lab/history/record.h"
 #include "lab/history/record_codec.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::history {
 
 /// The records of one process about one robot, encoded in about 25 bytes per datagram.
 class RecordStream {
@@ -54,4 +54,4 @@ class History {
   std::vector<std::unique_ptr<MemoryRecorder>> recorders_;
 };
 
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::history

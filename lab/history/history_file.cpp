@@ -12,7 +12,7 @@
 #include "base/error.h"
 #include "runtime/io/file_descriptor.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::history {
 namespace {
 
 // A file is a sequence of blocks of kBlockSize bytes, each a BlockHeader and encoded records.
@@ -131,4 +131,4 @@ Result<void> load_history_file(const std::filesystem::path& path, Duration clock
   return {};
 }
 
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::history

@@ -6,7 +6,7 @@
 #include "lab/history/history.h"
 #include "mpdgram/result.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::history {
 
 inline constexpr const char* kHistoryFileExtension = ".history";
 
@@ -20,4 +20,4 @@ inline constexpr const char* kHistoryFileExtension = ".history";
 [[nodiscard]] Result<void> load_history_file(const std::filesystem::path& path,
                                              Duration clock_offset, History& history);
 
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::history

@@ -7,7 +7,7 @@
 
 #include "base/duration_math.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::history {
 namespace {
 
 std::string describe_detail(const OfferRecord& record) {
@@ -88,4 +88,4 @@ std::string list_robot_history(const StreamIndex& streams, std::uint32_t robot,
   return listing;
 }
 
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::history

@@ -2,7 +2,7 @@
 
 #include <limits>
 
-namespace mpdgram::lab {
+namespace mpdgram::history {
 
 void LogTap::observe_batch(const LogBatch& batch) {
   for (const ConnectionOpenedRecord& opened : batch.opened) {
@@ -35,4 +35,4 @@ void LogTap::record_range(const RangeRecord& range) {
   }
 }
 
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::history

@@ -8,7 +8,7 @@
 #include "base/log_record.h"
 #include "lab/history/record.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::history {
 
 /// Maps the key of each robot and of each gateway to its index in the scenario.
 using KeyIndex = std::map<PublicKey, std::uint32_t>;
@@ -37,4 +37,4 @@ class LogTap {
   absl::flat_hash_map<ConnectionId, OpenConnection> connections_;
 };
 
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::history

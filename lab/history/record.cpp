@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-namespace mpdgram::lab {
+namespace mpdgram::history {
 
 std::string describe_process(const ProcessId& process) {
   std::string name =
@@ -11,4 +11,4 @@ std::string describe_process(const ProcessId& process) {
                                   : fmt::format("{} (restart {})", name, process.incarnation);
 }
 
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::history

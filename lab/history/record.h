@@ -12,7 +12,7 @@
 #include "base/log_record.h"
 #include "mpdgram/events.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::history {
 
 /// A reading of the harness's true clock, which has one arbitrary origin for all processes.
 using TrueTime = Duration;
@@ -138,7 +138,8 @@ enum class Transition : std::uint8_t {
   paused,
   resumed,
   draining,  ///< The process was asked to shut down in order.
-  finished,  ///< The process reached the end of the run or of its shutdown, and owes every event.
+  finished,  ///< The process reached the end of the run or of its shutdown, and must report every
+             ///< event.
 };
 
 /// The supervisor records each Transition except `finished`, which the application records.
@@ -193,4 +194,4 @@ class Recorder {
   virtual void append_record(const Record& record) = 0;
 };
 
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::history

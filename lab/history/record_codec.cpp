@@ -7,7 +7,7 @@
 
 #include "runtime/log/varint.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::history {
 namespace {
 
 auto tie_members(ProcessId& id) { return std::tie(id.role, id.index, id.incarnation); }
@@ -97,4 +97,4 @@ bool decode_record(wire::ByteReader& input, CodecState& state, Record& record) {
   return !input.has_failed();
 }
 
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::history

@@ -9,7 +9,7 @@
 #include "core/wire/byte_io.h"
 #include "lab/history/record.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::history {
 
 inline constexpr std::size_t kMaxEncodedRecordSize = 128;
 
@@ -25,4 +25,4 @@ void encode_record(const Record& record, CodecState& state, std::vector<std::byt
 /// Reads the next record from `input`. Returns false if it is malformed.
 [[nodiscard]] bool decode_record(wire::ByteReader& input, CodecState& state, Record& record);
 
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::history

@@ -4,7 +4,7 @@
 #include "core/wire/packet.h"
 #include "core/wire/transfer_options.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::history {
 namespace {
 
 std::optional<wire::Fragment> find_fragment(const wire::PacketView& packet) {
@@ -52,4 +52,4 @@ void WireTap::flush_ranges() {
   senders_.clear();
 }
 
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::history

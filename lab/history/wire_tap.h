@@ -9,7 +9,7 @@
 
 #include "lab/history/record.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::history {
 
 /// Records which datagram sequence numbers enter the network, from the readable packet headers.
 /// A fragment counts as another transmission unless it continues the previous packet's message.
@@ -35,4 +35,4 @@ class WireTap {
   absl::flat_hash_map<std::tuple<std::uint32_t, ProcessRole, ConnectionId>, SenderState> senders_;
 };
 
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::history

@@ -105,7 +105,7 @@ std::string render_queue_chart(Runs runs, const RunReport& run) {
 }
 
 std::string render_latency_chart(Runs runs, const RunReport& run) {
-  // The margin leaves room for the label of the deadline.
+  // The margin leaves space for the label of the deadline.
   const double max_ms =
       1.05 * std::ranges::max_element(runs, {}, &RunReport::deadline_ms)->deadline_ms;
   return render_chart(

@@ -39,9 +39,9 @@ void ApplicationLoop::add_application(HostedApplication application) {
 }
 
 void ApplicationLoop::run_applications() {
-  for (lab::TrueTime now = read_true_time(); now < status_.get_end_time() && !is_closed();
+  for (history::TrueTime now = read_true_time(); now < status_.get_end_time() && !is_closed();
        now = read_true_time()) {
-    const lab::TrueTime wake_time =
+    const history::TrueTime wake_time =
         std::min({std::ranges::min(due_times_), status_.get_end_time(), now + kStatusPollInterval});
     for (const std::uint64_t index : poller_.wait_for_events(std::max(wake_time, now) - now)) {
       due_times_[index] = {};
@@ -62,7 +62,7 @@ void ApplicationLoop::apply_notifications() {
   const unsigned current_resume_count = resume_count;
   const bool has_resumed =
       std::exchange(handled_resume_count_, current_resume_count) != current_resume_count;
-  const bool must_start = !has_traffic_start_ && status_.get_traffic_start() != lab::kEndOfTime;
+  const bool must_start = !has_traffic_start_ && status_.get_traffic_start() != history::kEndOfTime;
   const bool must_close = !is_closing_ && is_termination_requested;
   if (!has_resumed && !must_start && !must_close) {
     return;
@@ -80,14 +80,14 @@ void ApplicationLoop::apply_notifications() {
       hosted.endpoint->close();
     }
   }
-  std::ranges::fill(due_times_, lab::TrueTime{});
+  std::ranges::fill(due_times_, history::TrueTime{});
 }
 
 void ApplicationLoop::run_due_applications() {
-  const lab::TrueTime now = read_true_time();
+  const history::TrueTime now = read_true_time();
   for (std::size_t index = 0; index < applications_.size(); ++index) {
     if (due_times_[index] <= now) {
-      lab::TestApplication& application = *applications_[index].application;
+      application::TestApplication& application = *applications_[index].application;
       application.run_once();
       due_times_[index] = application.get_next_timeout();
       applications_[index].status->is_connected.store(application.has_connection(),

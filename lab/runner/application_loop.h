@@ -12,9 +12,9 @@ namespace mpdgram::runner {
 /// A test application with the objects that it refers to.
 struct HostedApplication {
   EndpointStatus* status = nullptr;
-  std::unique_ptr<lab::Recorder> recorder;
+  std::unique_ptr<history::Recorder> recorder;
   std::unique_ptr<Endpoint> endpoint;
-  std::unique_ptr<lab::TestApplication> application;
+  std::unique_ptr<application::TestApplication> application;
 };
 
 /// Makes SIGTERM close the endpoints of every ApplicationLoop of this process, and SIGCONT tell
@@ -38,7 +38,7 @@ class ApplicationLoop {
   const SharedStatus& status_;
   io::Poller poller_;
   std::vector<HostedApplication> applications_;
-  std::vector<lab::TrueTime> due_times_;  ///< Of each application.
+  std::vector<history::TrueTime> due_times_;  ///< Of each application.
   bool has_traffic_start_ = false;
   bool is_closing_ = false;
   unsigned handled_resume_count_ = 0;

@@ -37,7 +37,7 @@ AttemptSummary summarize_attempt(const nlohmann::json& entries) {
       summary.external_faults.push_back(entry["external_fault"]);
     } else if (entry.contains("network")) {
       summary.emulator_results.push_back({entry["network"].get<emulation::NetworkStatistics>(),
-                                          entry.at("health").get<emulation::EmulatorHealth>()});
+                                          entry.at("health").get<emulator::EmulatorHealth>()});
     }
   }
   return summary;
@@ -66,7 +66,7 @@ void Attempt::record_external_fault(const std::string& description) const {
   append_entry({{"external_fault", description}});
 }
 
-void Attempt::record_emulator_result(const emulation::EmulatorResult& result) const {
+void Attempt::record_emulator_result(const emulator::EmulatorResult& result) const {
   append_entry({{"network", result.network}, {"health", result.health}});
 }
 
@@ -82,22 +82,22 @@ nlohmann::json Attempt::read_entries() const {
   return entries;
 }
 
-std::unique_ptr<lab::Recorder> Attempt::create_recorder(lab::ProcessId process,
-                                                        std::size_t file_index) const {
+std::unique_ptr<history::Recorder> Attempt::create_recorder(history::ProcessId process,
+                                                            std::size_t file_index) const {
   const std::string name =
       fmt::format("{}-{}-{}-{}{}", static_cast<unsigned>(process.role), process.index,
-                  process.incarnation, file_index, lab::kHistoryFileExtension);
-  return get_or_throw(lab::create_history_file(directory_ / name, process));
+                  process.incarnation, file_index, history::kHistoryFileExtension);
+  return get_or_throw(history::create_history_file(directory_ / name, process));
 }
 
 std::vector<HistoryFile> Attempt::list_history_files() const {
   std::vector<HistoryFile> files;
   for (const auto& entry : std::filesystem::directory_iterator{directory_}) {
     unsigned role = 0;
-    lab::ProcessId process;
+    history::ProcessId process;
     if (std::sscanf(entry.path().stem().c_str(), "%u-%u-%u", &role, &process.index,
                     &process.incarnation) == 3) {
-      process.role = static_cast<lab::ProcessRole>(role);
+      process.role = static_cast<history::ProcessRole>(role);
       files.push_back({entry.path(), process});
     }
   }

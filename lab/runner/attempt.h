@@ -25,7 +25,7 @@ struct AttemptSummary {
   /// Descriptions of kills and pauses that the scenario does not contain.
   std::vector<std::string> external_faults;
   /// One element if an emulator ran to the end.
-  std::vector<emulation::EmulatorResult> emulator_results;
+  std::vector<emulator::EmulatorResult> emulator_results;
 };
 
 /// Merges the entries of Attempt::read_entries.
@@ -33,7 +33,7 @@ struct AttemptSummary {
 
 struct HistoryFile {
   std::filesystem::path path;
-  lab::ProcessId process;
+  history::ProcessId process;
 };
 
 /// The working directory of one start of the command on one host. A host that is killed and rejoins
@@ -48,14 +48,14 @@ class Attempt {
   void record_clock_sample(const ClockSample& sample) const;
   void record_process_failure(const std::string& description) const;
   void record_external_fault(const std::string& description) const;
-  void record_emulator_result(const emulation::EmulatorResult& result) const;
+  void record_emulator_result(const emulator::EmulatorResult& result) const;
   void record_completion() const;
   /// Returns an array of all that the functions above have recorded.
   [[nodiscard]] nlohmann::json read_entries() const;
 
   /// `file_index` distinguishes several recorders of `process`.
-  [[nodiscard]] std::unique_ptr<lab::Recorder> create_recorder(lab::ProcessId process,
-                                                               std::size_t file_index) const;
+  [[nodiscard]] std::unique_ptr<history::Recorder> create_recorder(history::ProcessId process,
+                                                                   std::size_t file_index) const;
   [[nodiscard]] std::vector<HistoryFile> list_history_files() const;
 
  private:

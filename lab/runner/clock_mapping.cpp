@@ -14,8 +14,8 @@ constexpr double kMaxDriftRatio = 100e-6;
 
 }  // namespace
 
-ClockSample make_clock_sample(lab::TrueTime request_time, lab::TrueTime reference_time,
-                              lab::TrueTime reply_time) {
+ClockSample make_clock_sample(history::TrueTime request_time, history::TrueTime reference_time,
+                              history::TrueTime reply_time) {
   const Duration error = (reply_time - request_time) / 2;
   return {request_time + error, reference_time - (request_time + error), error};
 }
@@ -41,7 +41,7 @@ ClockMapping::ClockMapping(std::span<const ClockSample> samples) {
   });
 }
 
-lab::TrueTime ClockMapping::to_reference_time(lab::TrueTime local_time) const {
+history::TrueTime ClockMapping::to_reference_time(history::TrueTime local_time) const {
   if (best_samples_.empty()) {
     return local_time;
   }
@@ -60,7 +60,7 @@ lab::TrueTime ClockMapping::to_reference_time(lab::TrueTime local_time) const {
          duration_cast<Duration>((next->offset - previous.offset) * fraction);
 }
 
-Duration ClockMapping::get_max_error(lab::TrueTime end_time) const {
+Duration ClockMapping::get_max_error(history::TrueTime end_time) const {
   if (best_samples_.empty()) {
     return {};
   }

@@ -9,14 +9,15 @@ namespace mpdgram::runner {
 
 /// One exchange with host 0, whose clock is the reference of a run.
 struct ClockSample {
-  lab::TrueTime local_time{};  ///< The midpoint between request and reply.
-  Duration offset{};           ///< The reference clock less the local clock.
-  Duration error{};            ///< Half the round-trip time, which bounds the error of `offset`.
+  history::TrueTime local_time{};  ///< The midpoint between request and reply.
+  Duration offset{};               ///< The reference clock less the local clock.
+  Duration error{};  ///< Half the round-trip time, which bounds the error of `offset`.
 };
 
 /// Host 0 read `reference_time` between the local `request_time` and `reply_time`.
-[[nodiscard]] ClockSample make_clock_sample(lab::TrueTime request_time,
-                                            lab::TrueTime reference_time, lab::TrueTime reply_time);
+[[nodiscard]] ClockSample make_clock_sample(history::TrueTime request_time,
+                                            history::TrueTime reference_time,
+                                            history::TrueTime reply_time);
 
 /// Converts one host's times to the reference clock, by linear interpolation between the samples
 /// with the shortest round trips. Interpolation removes drift, which reaches milliseconds in a run.
@@ -25,12 +26,12 @@ class ClockMapping {
   /// `samples` are in order of time. Without any, the mapping is the identity.
   explicit ClockMapping(std::span<const ClockSample> samples);
 
-  [[nodiscard]] lab::TrueTime to_reference_time(lab::TrueTime local_time) const;
+  [[nodiscard]] history::TrueTime to_reference_time(history::TrueTime local_time) const;
   /// Returns a bound on the error of to_reference_time from the first sample until `end_time`.
-  [[nodiscard]] Duration get_max_error(lab::TrueTime end_time) const;
+  [[nodiscard]] Duration get_max_error(history::TrueTime end_time) const;
 
  private:
-  lab::TrueTime begin_time_{};
+  history::TrueTime begin_time_{};
   std::vector<ClockSample> best_samples_;
 };
 

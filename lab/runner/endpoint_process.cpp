@@ -11,45 +11,46 @@
 namespace mpdgram::runner {
 namespace {
 
-class HostClock final : public lab::TrueClock {
+class HostClock final : public application::TrueClock {
  public:
-  lab::TrueTime get_true_time() const override { return read_true_time(); }
+  history::TrueTime get_true_time() const override { return read_true_time(); }
 };
 
 const HostClock kHostClock;
 
 /// Counts datagrams for the progress display, and passes every record on.
-class CountingRecorder final : public lab::Recorder {
+class CountingRecorder final : public history::Recorder {
  public:
-  CountingRecorder(EndpointStatus& status, std::unique_ptr<lab::Recorder> recorder)
+  CountingRecorder(EndpointStatus& status, std::unique_ptr<history::Recorder> recorder)
       : status_(status), recorder_(std::move(recorder)) {}
 
-  void append_record(const lab::Record& record) override {
+  void append_record(const history::Record& record) override {
     recorder_->append_record(record);
-    if (const auto* offer = std::get_if<lab::OfferRecord>(&record.detail)) {
+    if (const auto* offer = std::get_if<history::OfferRecord>(&record.detail)) {
       status_.offered_count.fetch_add(offer->count, std::memory_order_relaxed);
-    } else if (std::holds_alternative<lab::DeliveryRecord>(record.detail)) {
+    } else if (std::holds_alternative<history::DeliveryRecord>(record.detail)) {
       status_.delivered_count.fetch_add(1, std::memory_order_relaxed);
     }
   }
 
  private:
   EndpointStatus& status_;
-  std::unique_ptr<lab::Recorder> recorder_;
+  std::unique_ptr<history::Recorder> recorder_;
 };
 
-io::Clock make_endpoint_clock(const scenario::Scenario& scenario, lab::ProcessId process) {
-  const lab::ClockError error = draw_clock_error(scenario, process);
+io::Clock make_endpoint_clock(const scenario::Scenario& scenario, history::ProcessId process) {
+  const application::ClockError error = application::draw_clock_error(scenario, process);
   return {
       .offset = error.offset, .drift_ppm = error.drift_ppm, .drift_origin = io::read_host_time()};
 }
 
-RobotConfig make_robot_config(const HostContext& host, lab::ProcessId robot) {
+RobotConfig make_robot_config(const HostContext& host, history::ProcessId robot) {
   const RunPlan& plan = host.plan;
   const scenario::Scenario& scenario = plan.scenario;
-  RobotConfig config{.private_key = derive_test_key(scenario.seed, robot.role, robot.index),
-                     .state_directory = host.get_state_directory(robot),
-                     .policy = plan.policy};
+  RobotConfig config{
+      .private_key = application::derive_test_key(scenario.seed, robot.role, robot.index),
+      .state_directory = host.get_state_directory(robot),
+      .policy = plan.policy};
   for (std::size_t index = 0; index < scenario.gateway_count; ++index) {
     config.gateways.push_back(
         {host.gateways[index].public_key, to_string(plan.gateway_addresses[index])});
@@ -69,17 +70,18 @@ RobotConfig make_robot_config(const HostContext& host, lab::ProcessId robot) {
   return config;
 }
 
-GatewayConfig make_gateway_config(const HostContext& host, lab::ProcessId gateway) {
+GatewayConfig make_gateway_config(const HostContext& host, history::ProcessId gateway) {
   const RunPlan& plan = host.plan;
-  return {.private_key = derive_test_key(plan.scenario.seed, gateway.role, gateway.index),
-          .state_directory = host.get_state_directory(gateway),
-          .listen = to_string(plan.get_listen_address(plan.gateway_addresses[gateway.index])),
-          .robots = host.robots,
-          .policy = plan.policy};
+  return {
+      .private_key = application::derive_test_key(plan.scenario.seed, gateway.role, gateway.index),
+      .state_directory = host.get_state_directory(gateway),
+      .listen = to_string(plan.get_listen_address(plan.gateway_addresses[gateway.index])),
+      .robots = host.robots,
+      .policy = plan.policy};
 }
 
 template <typename EndpointType, typename ApplicationFactory>
-HostedApplication host_application(const HostContext& host, lab::ProcessId process,
+HostedApplication host_application(const HostContext& host, history::ProcessId process,
                                    std::size_t worker_index, std::unique_ptr<EndpointType> endpoint,
                                    ApplicationFactory make_application) {
   EndpointStatus& status = host.status.get_endpoint(process.role, process.index);
@@ -90,25 +92,25 @@ HostedApplication host_application(const HostContext& host, lab::ProcessId proce
   return {&status, std::move(recorder), std::move(endpoint), std::move(application)};
 }
 
-void run_robots(const HostContext& host, std::span<const lab::ProcessId> robots) {
+void run_robots(const HostContext& host, std::span<const history::ProcessId> robots) {
   ApplicationLoop loop{host.status};
-  for (const lab::ProcessId process : robots) {
+  for (const history::ProcessId process : robots) {
     auto robot = get_or_throw(api::open_socket_robot(
         make_robot_config(host, process), make_endpoint_clock(host.plan.scenario, process)));
     loop.add_application(
-        host_application(host, process, 0, std::move(robot), lab::make_robot_application));
+        host_application(host, process, 0, std::move(robot), application::make_robot_application));
   }
   loop.run_applications();
 }
 
-void run_gateway(const HostContext& host, lab::ProcessId process) {
+void run_gateway(const HostContext& host, history::ProcessId process) {
   auto workers = get_or_throw(api::open_socket_gateways(
       make_gateway_config(host, process), host.plan.options.gateway_worker_count,
       make_endpoint_clock(host.plan.scenario, process)));
   const auto run_worker = [&](std::size_t index) {
     ApplicationLoop loop{host.status};
     loop.add_application(host_application(host, process, index, std::move(workers[index]),
-                                          lab::make_gateway_application));
+                                          application::make_gateway_application));
     loop.run_applications();
   };
   std::vector<std::future<void>> other_workers;
@@ -123,9 +125,9 @@ void run_gateway(const HostContext& host, lab::ProcessId process) {
 
 }  // namespace
 
-void run_endpoint_process(const HostContext& host, std::span<const lab::ProcessId> endpoints) {
+void run_endpoint_process(const HostContext& host, std::span<const history::ProcessId> endpoints) {
   install_application_signal_handlers();
-  if (endpoints.front().role == lab::ProcessRole::robot) {
+  if (endpoints.front().role == history::ProcessRole::robot) {
     run_robots(host, endpoints);
   } else {
     run_gateway(host, endpoints.front());

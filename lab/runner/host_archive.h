@@ -13,7 +13,7 @@ namespace mpdgram::runner {
 inline constexpr const char* kArchiveExtension = ".mpdrun";
 
 struct ArchivedHistory {
-  lab::ProcessId process;
+  history::ProcessId process;
   /// Nothing for the copy of a durable log, whose records have no times.
   std::optional<std::size_t> attempt_index;
   PackedHistory records;

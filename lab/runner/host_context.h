@@ -15,15 +15,15 @@ struct HostContext {
   const RunPlan& plan;
   Attempt attempt;
   SharedStatus status{plan.scenario};
-  std::vector<Peer> robots =
-      make_test_peers(plan.scenario.seed, lab::ProcessRole::robot, plan.scenario.robot_count);
-  std::vector<Peer> gateways =
-      make_test_peers(plan.scenario.seed, lab::ProcessRole::gateway, plan.scenario.gateway_count);
+  std::vector<Peer> robots = application::make_test_peers(
+      plan.scenario.seed, history::ProcessRole::robot, plan.scenario.robot_count);
+  std::vector<Peer> gateways = application::make_test_peers(
+      plan.scenario.seed, history::ProcessRole::gateway, plan.scenario.gateway_count);
 
-  [[nodiscard]] const std::string& get_name(lab::ProcessRole role, std::uint32_t index) const {
-    return (role == lab::ProcessRole::robot ? robots : gateways)[index].name;
+  [[nodiscard]] const std::string& get_name(history::ProcessRole role, std::uint32_t index) const {
+    return (role == history::ProcessRole::robot ? robots : gateways)[index].name;
   }
-  [[nodiscard]] std::filesystem::path get_state_directory(lab::ProcessId process) const {
+  [[nodiscard]] std::filesystem::path get_state_directory(history::ProcessId process) const {
     return plan.options.state_directory / get_name(process.role, process.index);
   }
 };

@@ -16,9 +16,9 @@ namespace {
 constexpr Duration kMultiHostResolution = std::chrono::microseconds{20};
 
 /// Adds what the durable log of `endpoint` says to `history`.
-void load_log(const HostContext& host, const lab::KeyIndex& key_index, lab::ProcessId endpoint,
-              lab::History& history) {
-  lab::LogTap tap{key_index, history.add_recorder(endpoint)};
+void load_log(const HostContext& host, const history::KeyIndex& key_index,
+              history::ProcessId endpoint, history::History& history) {
+  history::LogTap tap{key_index, history.add_recorder(endpoint)};
   if (const auto directory = host.get_state_directory(endpoint); exists(directory)) {
     get_or_throw(log::read_log(
         directory, [&](const log::Commit& commit) { tap.observe_batch(commit.batch); }));
@@ -40,15 +40,15 @@ HostArchive make_archive(const HostContext& host) {
     }
     archive.attempts.push_back(attempt.read_entries());
   }
-  for (const auto& [role, indices] : {std::pair{lab::ProcessRole::gateway, plan.local_gateways},
-                                      std::pair{lab::ProcessRole::robot, plan.local_robots}}) {
+  for (const auto& [role, indices] : {std::pair{history::ProcessRole::gateway, plan.local_gateways},
+                                      std::pair{history::ProcessRole::robot, plan.local_robots}}) {
     for (std::uint32_t index = indices.begin; index < indices.end; ++index) {
       archive.histories.push_back({.process = {role, index}});
     }
   }
-  const lab::KeyIndex key_index = lab::make_key_index(host.robots, host.gateways);
+  const history::KeyIndex key_index = application::make_key_index(host.robots, host.gateways);
   run_in_parallel(archive.histories.size(), [&](std::size_t index) {
-    lab::History history;
+    history::History history;
     if (index < history_paths.size()) {
       get_or_throw(load_history_file(history_paths[index], {}, history));
     } else {

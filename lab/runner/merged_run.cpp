@@ -15,19 +15,19 @@ struct AttemptState {
   const HostArchive& archive;
   AttemptSummary summary;
   ClockMapping clock{summary.clock_samples};
-  std::set<lab::ProcessId> endpoints{};
-  lab::TrueTime end_time{};  ///< Of the last record, on the host's own clock.
+  std::set<history::ProcessId> endpoints{};
+  history::TrueTime end_time{};  ///< Of the last record, on the host's own clock.
 };
 
 struct UnpackTask {
   const ArchivedHistory& history;
   AttemptState& attempt;
-  lab::Recorder& recorder;
-  lab::TrueTime end_time{};
+  history::Recorder& recorder;
+  history::TrueTime end_time{};
 
   void unpack_records() {
-    unpack_history(history.records, attempt.archive.time_resolution, [&](lab::Record record) {
-      if (!std::holds_alternative<lab::TrafficStartRecord>(record.detail)) {
+    unpack_history(history.records, attempt.archive.time_resolution, [&](history::Record record) {
+      if (!std::holds_alternative<history::TrafficStartRecord>(record.detail)) {
         end_time = std::max(end_time, record.time);
       }
       record.time = attempt.clock.to_reference_time(record.time);
@@ -38,11 +38,11 @@ struct UnpackTask {
 
 /// Nobody could record the kill of a whole host. Its last record is the best estimate of the time.
 void record_host_kill(const AttemptState& attempt, MergedRun& run) {
-  lab::Recorder& recorder = run.history.add_recorder({lab::ProcessRole::harness});
-  const lab::TrueTime time = attempt.clock.to_reference_time(attempt.end_time);
-  for (const lab::ProcessId& endpoint : attempt.endpoints) {
+  history::Recorder& recorder = run.history.add_recorder({history::ProcessRole::harness});
+  const history::TrueTime time = attempt.clock.to_reference_time(attempt.end_time);
+  for (const history::ProcessId& endpoint : attempt.endpoints) {
     recorder.append_record(
-        {time, lab::kNoRobot, lab::LifecycleRecord{endpoint, lab::Transition::killed}});
+        {time, history::kNoRobot, history::LifecycleRecord{endpoint, history::Transition::killed}});
   }
   run.external_faults.push_back(fmt::format("host {} was killed", attempt.archive.host_index));
 }
@@ -51,7 +51,7 @@ void merge_summary(const AttemptState& attempt, MergedRun& run) {
   const AttemptSummary& summary = attempt.summary;
   std::ranges::copy(summary.process_failures, std::back_inserter(run.process_failures));
   std::ranges::copy(summary.external_faults, std::back_inserter(run.external_faults));
-  for (const emulation::EmulatorResult& result : summary.emulator_results) {
+  for (const emulator::EmulatorResult& result : summary.emulator_results) {
     merge_statistics(run.emulator.network, result.network);
     merge_health(run.emulator.health, result.health);
     run.complete_emulator_count += attempt.archive.attempts.size() == 1 ? 1 : 0;
@@ -94,7 +94,7 @@ MergedRun merge_archives(std::span<const HostArchive> archives) {
   run_in_parallel(tasks.size(), [&](std::size_t index) { tasks[index].unpack_records(); });
   for (const UnpackTask& task : tasks) {
     task.attempt.end_time = std::max(task.attempt.end_time, task.end_time);
-    if (task.history.attempt_index && task.history.process.role != lab::ProcessRole::harness) {
+    if (task.history.attempt_index && task.history.process.role != history::ProcessRole::harness) {
       task.attempt.endpoints.insert(task.history.process);
     }
   }

@@ -11,8 +11,8 @@ namespace mpdgram::runner {
 
 /// What all hosts of a run recorded, on the clock of host 0.
 struct MergedRun {
-  lab::History history;
-  emulation::EmulatorResult emulator;
+  history::History history;
+  emulator::EmulatorResult emulator;
   /// How many emulators ran from the start of the run to its end.
   std::size_t complete_emulator_count = 0;
   /// A bound on the error of a time difference between any two hosts.

@@ -13,16 +13,16 @@
 namespace mpdgram::runner {
 namespace {
 
-constexpr std::size_t kTypeCount = std::variant_size_v<lab::RecordDetail>;
+constexpr std::size_t kTypeCount = std::variant_size_v<history::RecordDetail>;
 
 /// Maps differences of small magnitude, modulo 2^64, to small numbers.
 std::uint64_t encode_zigzag(std::uint64_t value) { return (value << 1U) ^ -(value >> 63U); }
 std::uint64_t decode_zigzag(std::uint64_t value) { return (value >> 1U) ^ -(value & 1U); }
 
 template <typename Function>
-void transform_durations(lab::Record& record, Function transform) {
+void transform_durations(history::Record& record, Function transform) {
   record.time = transform(record.time);
-  if (auto* delivery = std::get_if<lab::DeliveryRecord>(&record.detail)) {
+  if (auto* delivery = std::get_if<history::DeliveryRecord>(&record.detail)) {
     delivery->call_duration = transform(delivery->call_duration);
   }
 }
@@ -50,9 +50,9 @@ class ColumnTable {
 
 class HistoryPacker {
  public:
-  void add_record(const lab::Record& record) {
+  void add_record(const history::Record& record) {
     encoded_.clear();
-    lab::CodecState initial_state;
+    history::CodecState initial_state;
     encode_record(record, initial_state, encoded_);
     wire::ByteReader integers{encoded_};
     const std::uint64_t type = log::read_varint(integers);
@@ -98,11 +98,11 @@ std::vector<std::byte> read_column(wire::ByteReader& input) {
 
 }  // namespace
 
-PackedHistory pack_history(const lab::StreamIndex& streams, Duration resolution) {
+PackedHistory pack_history(const history::StreamIndex& streams, Duration resolution) {
   HistoryPacker packer;
-  const auto add_streams = [&](const std::vector<const lab::RecordStream*>& group) {
-    for (const lab::RecordStream* stream : group) {
-      stream->visit_records([&](lab::Record record) {
+  const auto add_streams = [&](const std::vector<const history::RecordStream*>& group) {
+    for (const history::RecordStream* stream : group) {
+      stream->visit_records([&](history::Record record) {
         transform_durations(record, [&](Duration value) { return Duration{value / resolution}; });
         packer.add_record(record);
       });
@@ -114,7 +114,7 @@ PackedHistory pack_history(const lab::StreamIndex& streams, Duration resolution)
 }
 
 void unpack_history(std::span<const std::byte> packed, Duration resolution,
-                    const std::function<void(const lab::Record&)>& visitor) {
+                    const std::function<void(const history::Record&)>& visitor) {
   wire::ByteReader input{packed};
   const std::vector<std::byte> types = read_column(input);
   std::vector<std::vector<std::byte>> buffers;
@@ -126,7 +126,7 @@ void unpack_history(std::span<const std::byte> packed, Duration resolution,
     }
   }
   std::vector<std::byte> encoded;
-  lab::Record record;
+  history::Record record;
   for (const std::byte type_byte : types) {
     const auto type = std::to_integer<std::size_t>(type_byte);
     auto& columns = table.get_columns(type);
@@ -137,7 +137,7 @@ void unpack_history(std::span<const std::byte> packed, Duration resolution,
       log::append_varint(encoded, value);
     }
     wire::ByteReader integers{encoded};
-    if (lab::CodecState initial_state; !decode_record(integers, initial_state, record)) {
+    if (history::CodecState initial_state; !decode_record(integers, initial_state, record)) {
       throw std::runtime_error{"a packed history record is malformed"};
     }
     transform_durations(record, [&](Duration value) { return value.count() * resolution; });

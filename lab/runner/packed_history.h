@@ -14,11 +14,11 @@ namespace mpdgram::runner {
 using PackedHistory = std::vector<std::byte>;
 
 /// Rounds the times and durations in `streams` down to multiples of `resolution`.
-[[nodiscard]] PackedHistory pack_history(const lab::StreamIndex& streams, Duration resolution);
+[[nodiscard]] PackedHistory pack_history(const history::StreamIndex& streams, Duration resolution);
 
 /// Calls `visitor` for each record, in the original order within each stream. Throws
 /// std::runtime_error if `packed` is damaged.
 void unpack_history(std::span<const std::byte> packed, Duration resolution,
-                    const std::function<void(const lab::Record&)>& visitor);
+                    const std::function<void(const history::Record&)>& visitor);
 
 }  // namespace mpdgram::runner

@@ -25,12 +25,12 @@ std::vector<ProcessPlan> plan_processes(const RunPlan& plan) {
     const auto& robot_actions = actions[{scenario::ProcessRole::robot, robot}];
     if (processes.empty() || processes.back().actions != robot_actions ||
         processes.back().indices.size() == plan.options.robots_per_process) {
-      processes.push_back({lab::ProcessRole::robot, {robot, robot}, robot_actions});
+      processes.push_back({history::ProcessRole::robot, {robot, robot}, robot_actions});
     }
     ++processes.back().indices.end;
   }
   for (auto gateway = plan.local_gateways.begin; gateway < plan.local_gateways.end; ++gateway) {
-    processes.push_back({lab::ProcessRole::gateway,
+    processes.push_back({history::ProcessRole::gateway,
                          {gateway, gateway + 1},
                          actions[{scenario::ProcessRole::gateway, gateway}]});
   }

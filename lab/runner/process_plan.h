@@ -16,7 +16,7 @@ struct TimedAction {
 
 /// One operating-system process: a gateway, or consecutive robots.
 struct ProcessPlan {
-  lab::ProcessRole role = lab::ProcessRole::robot;
+  history::ProcessRole role = history::ProcessRole::robot;
   IndexRange indices;
   std::vector<TimedAction> actions;  ///< In order of time.
 

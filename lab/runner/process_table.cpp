@@ -12,7 +12,7 @@
 namespace mpdgram::runner {
 
 ProcessTable::ProcessTable(const HostContext& host, std::span<const Attempt> earlier_attempts)
-    : host_(host), recorder_(host.attempt.create_recorder({lab::ProcessRole::harness}, 0)) {
+    : host_(host), recorder_(host.attempt.create_recorder({history::ProcessRole::harness}, 0)) {
   for (ProcessPlan& plan : plan_processes(host.plan)) {
     processes_.push_back({.plan = std::move(plan)});
   }
@@ -24,7 +24,7 @@ ProcessTable::ProcessTable(const HostContext& host, std::span<const Attempt> ear
   }
 }
 
-void ProcessTable::start_processes(lab::ProcessRole role, Duration scenario_time) {
+void ProcessTable::start_processes(history::ProcessRole role, Duration scenario_time) {
   for (Process& process : processes_) {
     if (process.plan.role != role) {
       continue;
@@ -58,7 +58,7 @@ std::optional<std::string> ProcessTable::collect_exits() {
     if (!wait_status || !std::exchange(process.is_running, false) || *wait_status == 0) {
       continue;
     }
-    record_transition(process, lab::Transition::killed);
+    record_transition(process, history::Transition::killed);
     const auto description =
         fmt::format("{} {}", get_name(process), io::describe_exit(*wait_status));
     if (host_.plan.has_host_list() && WTERMSIG(*wait_status) == SIGKILL) {
@@ -71,11 +71,11 @@ std::optional<std::string> ProcessTable::collect_exits() {
   return failure;
 }
 
-void ProcessTable::record_host_pause(lab::TrueTime begin, lab::TrueTime end) {
+void ProcessTable::record_host_pause(history::TrueTime begin, history::TrueTime end) {
   for (const Process& process : processes_) {
     if (process.is_running && !process.is_paused) {
-      record_transition(process, lab::Transition::paused, begin);
-      record_transition(process, lab::Transition::resumed, end);
+      record_transition(process, history::Transition::paused, begin);
+      record_transition(process, history::Transition::resumed, end);
     }
   }
   host_.attempt.record_external_fault(fmt::format("host {} was paused or starved for {:.1f} s",
@@ -103,8 +103,8 @@ void ProcessTable::kill_hung_processes() {
 EndpointCounts ProcessTable::count_endpoints() const {
   EndpointCounts counts;
   for (const Process& process : processes_) {
-    const bool has_robots = process.is_running && process.plan.role == lab::ProcessRole::robot;
-    for (const lab::ProcessId& endpoint : process.endpoints) {
+    const bool has_robots = process.is_running && process.plan.role == history::ProcessRole::robot;
+    for (const history::ProcessId& endpoint : process.endpoints) {
       const EndpointStatus& status = host_.status.get_endpoint(endpoint.role, endpoint.index);
       counts.running_count += process.is_running;
       counts.open_count += process.is_running && status.is_open;
@@ -131,17 +131,17 @@ void ProcessTable::apply_action(Process& process, scenario::ProcessActionKind ki
       kill_process(process);
       break;
     case pause:
-      record_transition(process, lab::Transition::paused);
+      record_transition(process, history::Transition::paused);
       process.child->send_signal(SIGSTOP);
       process.is_paused = true;
       break;
     case resume:
       process.child->send_signal(SIGCONT);
-      record_transition(process, lab::Transition::resumed);
+      record_transition(process, history::Transition::resumed);
       process.is_paused = false;
       break;
     case drain:
-      record_transition(process, lab::Transition::draining);
+      record_transition(process, history::Transition::draining);
       process.child->send_signal(SIGTERM);
       break;
   }
@@ -153,7 +153,7 @@ void ProcessTable::start_process(Process& process) {
   }
   process.child.reset();
   process.endpoints.clear();
-  const lab::ProcessRole role = process.plan.role;
+  const history::ProcessRole role = process.plan.role;
   for (auto index = process.plan.indices.begin; index < process.plan.indices.end; ++index) {
     process.endpoints.push_back({role, index, next_incarnations_[{role, index}]++});
   }
@@ -165,15 +165,16 @@ void ProcessTable::start_process(Process& process) {
 }
 
 void ProcessTable::kill_process(Process& process) {
-  record_transition(process, lab::Transition::killed);
+  record_transition(process, history::Transition::killed);
   process.child->send_signal(SIGKILL);
   process.is_running = false;
 }
 
-void ProcessTable::record_transition(const Process& process, lab::Transition transition,
-                                     lab::TrueTime time) {
-  for (const lab::ProcessId& endpoint : process.endpoints) {
-    recorder_->append_record({time, lab::kNoRobot, lab::LifecycleRecord{endpoint, transition}});
+void ProcessTable::record_transition(const Process& process, history::Transition transition,
+                                     history::TrueTime time) {
+  for (const history::ProcessId& endpoint : process.endpoints) {
+    recorder_->append_record(
+        {time, history::kNoRobot, history::LifecycleRecord{endpoint, transition}});
   }
 }
 

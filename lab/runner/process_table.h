@@ -30,14 +30,14 @@ class ProcessTable {
 
   /// Starts the processes of `role` that exist at `scenario_time`, and schedules their later
   /// actions.
-  void start_processes(lab::ProcessRole role, Duration scenario_time);
+  void start_processes(history::ProcessRole role, Duration scenario_time);
   /// Returns the scenario time of the next action, or Duration::max().
   [[nodiscard]] Duration get_next_action_time() const;
   void apply_due_actions(Duration scenario_time);
   /// Records the processes that have ended. Returns a description of one that failed, if any.
   std::optional<std::string> collect_exits();
   /// Records that something outside the run kept every process of the host from running.
-  void record_host_pause(lab::TrueTime begin, lab::TrueTime end);
+  void record_host_pause(history::TrueTime begin, history::TrueTime end);
   /// Kills the processes that the scenario left paused.
   void kill_paused_processes();
   /// Kills the remaining processes, and records each as a failure.
@@ -48,7 +48,7 @@ class ProcessTable {
  private:
   struct Process {
     ProcessPlan plan;
-    std::vector<lab::ProcessId> endpoints;  ///< Of the latest start.
+    std::vector<history::ProcessId> endpoints;  ///< Of the latest start.
     std::unique_ptr<io::ChildProcess> child;
     bool is_running = false;  ///< Started, and neither killed nor ended.
     bool is_paused = false;
@@ -62,15 +62,15 @@ class ProcessTable {
   void apply_action(Process& process, scenario::ProcessActionKind kind);
   void start_process(Process& process);
   void kill_process(Process& process);
-  void record_transition(const Process& process, lab::Transition transition,
-                         lab::TrueTime time = read_true_time());
+  void record_transition(const Process& process, history::Transition transition,
+                         history::TrueTime time = read_true_time());
   [[nodiscard]] const std::string& get_name(const Process& process) const;
 
   const HostContext& host_;
-  std::unique_ptr<lab::Recorder> recorder_;
+  std::unique_ptr<history::Recorder> recorder_;
   std::vector<Process> processes_;
   std::multimap<Duration, ScheduledAction> actions_;
-  std::map<std::pair<lab::ProcessRole, std::uint32_t>, std::uint32_t> next_incarnations_;
+  std::map<std::pair<history::ProcessRole, std::uint32_t>, std::uint32_t> next_incarnations_;
 };
 
 }  // namespace mpdgram::runner

@@ -21,7 +21,7 @@ ProgressDisplay::~ProgressDisplay() {
   }
 }
 
-void ProgressDisplay::show_progress(lab::TrueTime now, std::string_view text) {
+void ProgressDisplay::show_progress(history::TrueTime now, std::string_view text) {
   if (is_terminal_) {
     std::cerr << kEraseLine << text;
   } else {

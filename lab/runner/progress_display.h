@@ -16,12 +16,12 @@ class ProgressDisplay {
   /// Erases the line from a terminal.
   ~ProgressDisplay();
 
-  [[nodiscard]] bool is_update_due(lab::TrueTime now) const { return now >= next_update_time_; }
-  void show_progress(lab::TrueTime now, std::string_view text);
+  [[nodiscard]] bool is_update_due(history::TrueTime now) const { return now >= next_update_time_; }
+  void show_progress(history::TrueTime now, std::string_view text);
 
  private:
   bool is_terminal_;
-  lab::TrueTime next_update_time_{};
+  history::TrueTime next_update_time_{};
 };
 
 }  // namespace mpdgram::runner

@@ -45,7 +45,7 @@ struct RunPlan {
   /// Addresses as other processes send to them.
   std::vector<SocketAddress> barrier_addresses;  ///< One for each host.
   std::vector<SocketAddress> gateway_addresses;
-  std::vector<emulation::RelayLayout> emulators;
+  std::vector<emulator::RelayLayout> emulators;
   bool is_on_loopback = true;  ///< Whether every host has a loopback address.
   /// Blocks of this many consecutive robots go to the emulators in turn.
   std::uint64_t emulator_block_size = 1;

@@ -102,9 +102,9 @@ Result<Json> check_run(const std::filesystem::path& scenario_path,
     }
   }
   const MergedRun run = merge_archives(*archives);
-  auto report =
-      lab::make_report(settings->scenario, run.history, run.emulator.network,
-                       {.mode = "run", .policy = settings->policy, .clock_error = run.clock_error});
+  auto report = checker::make_report(
+      settings->scenario, run.history, run.emulator.network,
+      {.mode = "run", .policy = settings->policy, .clock_error = run.clock_error});
   if (report) {
     add_run_conditions(*report, run, *settings);
   }
@@ -112,7 +112,7 @@ Result<Json> check_run(const std::filesystem::path& scenario_path,
 }
 
 std::string format_run_conditions(const Json& report) {
-  const auto health = nlohmann::json(report.at("emulator")).get<emulation::EmulatorHealth>();
+  const auto health = nlohmann::json(report.at("emulator")).get<emulator::EmulatorHealth>();
   std::string text = fmt::format(
       "emulator      {} packets, {} of them late (by up to {:.1f} ms); {} socket drops\n",
       health.forwarded_packet_count, health.late_packet_count, health.max_lateness_ms,

@@ -11,8 +11,8 @@
 namespace mpdgram::runner {
 
 /// Merges the host archives that are, or are below, `paths`. Returns the checker's report with the
-/// keys that docs/fleet-runs.md adds. Fails unless they are from all hosts of one run of the
-/// scenario at `scenario_path`.
+/// keys that docs/internals/fleet-runs.md adds. Fails unless they are from all hosts of one run of
+/// the scenario at `scenario_path`.
 [[nodiscard]] Result<nlohmann::ordered_json> check_run(
     const std::filesystem::path& scenario_path, std::span<const std::filesystem::path> paths);
 

@@ -66,7 +66,7 @@ Result<RecordedSettings> restore_settings(const nlohmann::json& settings,
   const TransportPolicy policy{.scheduler = parse_name("scheduler", parse_scheduler),
                                .congestion = parse_name("congestion", parse_congestion),
                                .reorder = parse_name("reorder", parse_reorder)};
-  return RecordedSettings{*scenario, lab::apply_scenario_policy(policy, *scenario),
+  return RecordedSettings{*scenario, application::apply_scenario_policy(policy, *scenario),
                           settings.at("hosts"), settings.at("emulators")};
 }
 

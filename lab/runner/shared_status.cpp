@@ -8,11 +8,12 @@
 
 namespace mpdgram::runner {
 
-static_assert(std::atomic<lab::TrueTime>::is_always_lock_free, "a lock is local to one process");
+static_assert(std::atomic<history::TrueTime>::is_always_lock_free,
+              "a lock is local to one process");
 
 SharedStatus::SharedStatus(const scenario::Scenario& scenario)
     : robot_count_(scenario.robot_count),
-      run_duration_(scenario.duration + lab::kDrainDuration),
+      run_duration_(scenario.duration + application::kDrainDuration),
       region_(boost::interprocess::anonymous_shared_memory(
           sizeof(Header) + sizeof(EndpointStatus) * (robot_count_ + scenario.gateway_count))),
       header_(std::construct_at(static_cast<Header*>(region_.get_address()))),
@@ -21,9 +22,9 @@ SharedStatus::SharedStatus(const scenario::Scenario& scenario)
   std::ranges::uninitialized_value_construct(endpoints_);
 }
 
-lab::TrueTime SharedStatus::get_end_time() const {
-  const lab::TrueTime start = get_traffic_start();
-  return start == lab::kEndOfTime ? start : start + run_duration_;
+history::TrueTime SharedStatus::get_end_time() const {
+  const history::TrueTime start = get_traffic_start();
+  return start == history::kEndOfTime ? start : start + run_duration_;
 }
 
 }  // namespace mpdgram::runner

@@ -13,7 +13,7 @@
 namespace mpdgram::runner {
 
 /// Reads the true clock of this host.
-[[nodiscard]] inline lab::TrueTime read_true_time() {
+[[nodiscard]] inline history::TrueTime read_true_time() {
   return io::read_host_time().time_since_epoch();
 }
 
@@ -33,22 +33,22 @@ class SharedStatus {
  public:
   explicit SharedStatus(const scenario::Scenario& scenario);
 
-  [[nodiscard]] EndpointStatus& get_endpoint(lab::ProcessRole role, std::uint32_t index) const {
-    return endpoints_[role == lab::ProcessRole::robot ? index : robot_count_ + index];
+  [[nodiscard]] EndpointStatus& get_endpoint(history::ProcessRole role, std::uint32_t index) const {
+    return endpoints_[role == history::ProcessRole::robot ? index : robot_count_ + index];
   }
 
-  void set_traffic_start(lab::TrueTime time) const { header_->traffic_start = time; }
+  void set_traffic_start(history::TrueTime time) const { header_->traffic_start = time; }
   /// Returns kEndOfTime until the start is agreed.
-  [[nodiscard]] lab::TrueTime get_traffic_start() const { return header_->traffic_start; }
+  [[nodiscard]] history::TrueTime get_traffic_start() const { return header_->traffic_start; }
   /// Returns when the drain period ends, or kEndOfTime until the start is agreed.
-  [[nodiscard]] lab::TrueTime get_end_time() const;
+  [[nodiscard]] history::TrueTime get_end_time() const;
 
   void set_emulator_ready() const { header_->is_emulator_ready = true; }
   [[nodiscard]] bool is_emulator_ready() const { return header_->is_emulator_ready; }
 
  private:
   struct alignas(EndpointStatus) Header {
-    std::atomic<lab::TrueTime> traffic_start = lab::kEndOfTime;
+    std::atomic<history::TrueTime> traffic_start = history::kEndOfTime;
     std::atomic<bool> is_emulator_ready;
   };
 

@@ -27,11 +27,11 @@ struct Message {
   std::uint16_t host_index = 0;
   /// In a request, the first phase that the host has not completed.
   Phase phase{};
-  lab::TrueTime request_time{};
+  history::TrueTime request_time{};
   // Only in a reply. The times are on the clock of host 0.
   std::uint64_t run_id = 0;
-  lab::TrueTime reference_time{};
-  lab::TrueTime traffic_start{};
+  history::TrueTime reference_time{};
+  history::TrueTime traffic_start{};
 };
 
 Phase get_next_phase(Phase phase) { return static_cast<Phase>(static_cast<int>(phase) + 1); }
@@ -66,10 +66,10 @@ class MessageSocket {
       const Message message{.settings_checksum = reader.read_integer<std::uint32_t>(),
                             .host_index = reader.read_integer<std::uint16_t>(),
                             .phase = reader.read_integer<Phase>(),
-                            .request_time = reader.read_integer<lab::TrueTime>(),
+                            .request_time = reader.read_integer<history::TrueTime>(),
                             .run_id = reader.read_integer<std::uint64_t>(),
-                            .reference_time = reader.read_integer<lab::TrueTime>(),
-                            .traffic_start = reader.read_integer<lab::TrueTime>()};
+                            .reference_time = reader.read_integer<history::TrueTime>(),
+                            .traffic_start = reader.read_integer<history::TrueTime>()};
       if (packet.bytes.size() == kMessageSize && magic == kMagic &&
           message.phase <= Phase::running) {
         handler(packet.route.remote, message);
@@ -167,7 +167,7 @@ class Participant final : public StartBarrier {
         handle_reply(reply);
       }
     });
-    if (const lab::TrueTime now = read_true_time(); now >= next_request_time_) {
+    if (const history::TrueTime now = read_true_time(); now >= next_request_time_) {
       request_.request_time = now;
       socket_.send_message(coordinator_address_, request_);
       next_request_time_ = now + kRequestInterval;
@@ -211,7 +211,7 @@ class Participant final : public StartBarrier {
   MessageSocket socket_;
   ClockSampleHandler sample_handler_;
   Message request_;
-  lab::TrueTime next_request_time_ = lab::TrueTime::min();
+  history::TrueTime next_request_time_ = history::TrueTime::min();
   std::optional<ClockSample> best_sample_;
   BarrierState state_;
 };

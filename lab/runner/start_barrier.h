@@ -27,7 +27,7 @@ struct BarrierState {
   Phase phase = Phase::waiting_for_hosts;  ///< Every host has completed the earlier phases.
   std::uint64_t run_id = 0;                ///< Random, and known after the first phase.
   /// On the local clock. Known once `phase` is `running`.
-  lab::TrueTime traffic_start = lab::kEndOfTime;
+  history::TrueTime traffic_start = history::kEndOfTime;
 };
 
 class StartBarrier {

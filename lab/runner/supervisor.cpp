@@ -59,15 +59,16 @@ class Supervisor {
       emulator_.emplace("emulator", io::SessionMode::separate,
                         [this] { run_emulator_process(host_); });
     }
-    processes_->start_processes(lab::ProcessRole::gateway, get_scenario_time());
+    processes_->start_processes(history::ProcessRole::gateway, get_scenario_time());
     pass_phase(Phase::starting_gateways, is_every_process_ready);
-    processes_->start_processes(lab::ProcessRole::robot, get_scenario_time());
+    processes_->start_processes(history::ProcessRole::robot, get_scenario_time());
     pass_phase(Phase::starting_robots, is_every_process_ready);
-    pass_phase(Phase::connecting, [this, timeout = read_true_time() + lab::kConnectTimeout] {
-      const EndpointCounts counts = processes_->count_endpoints();
-      return counts.connected_robot_count == counts.running_robot_count ||
-             read_true_time() >= timeout;
-    });
+    pass_phase(Phase::connecting,
+               [this, timeout = read_true_time() + application::kConnectTimeout] {
+                 const EndpointCounts counts = processes_->count_endpoints();
+                 return counts.connected_robot_count == counts.running_robot_count ||
+                        read_true_time() >= timeout;
+               });
     host_.status.set_traffic_start(barrier_->get_state().traffic_start);
     host_.attempt.record_traffic_start(std::chrono::system_clock::now() - get_scenario_time());
   }
@@ -84,7 +85,7 @@ class Supervisor {
 
   void finish_run() {
     processes_->kill_paused_processes();
-    const lab::TrueTime timeout = read_true_time() + kExitTimeout;
+    const history::TrueTime timeout = read_true_time() + kExitTimeout;
     while ((processes_->count_endpoints().running_count > 0 || emulator_) &&
            read_true_time() < timeout) {
       handle_events(kTickInterval);
@@ -109,8 +110,9 @@ class Supervisor {
 
   /// Returns once `is_complete` has held on every host.
   void pass_phase(Phase phase, const std::function<bool()>& is_complete) {
-    const lab::TrueTime timeout = read_true_time() + host_.plan.options.start_timeout +
-                                  (phase == Phase::connecting ? lab::kConnectTimeout : Duration{});
+    const history::TrueTime timeout =
+        read_true_time() + host_.plan.options.start_timeout +
+        (phase == Phase::connecting ? application::kConnectTimeout : Duration{});
     while (barrier_->get_state().phase <= phase) {
       if (read_true_time() >= timeout) {
         throw std::runtime_error{
@@ -124,9 +126,9 @@ class Supervisor {
   }
 
   void handle_events(Duration timeout) {
-    const lab::TrueTime wait_time = read_true_time();
+    const history::TrueTime wait_time = read_true_time();
     static_cast<void>(poller_.wait_for_events(timeout));
-    const lab::TrueTime now = read_true_time();
+    const history::TrueTime now = read_true_time();
     barrier_->exchange_messages();
     while (const std::optional<int> signal_number = signals_.poll_signal()) {
       if (*signal_number == SIGCHLD) {
@@ -188,7 +190,7 @@ class Supervisor {
     const EndpointCounts counts = processes_->count_endpoints();
     return fmt::format("{} {:.0f}/{:.0f} s: {}/{} robots connected, {} offered, {} delivered",
                        get_phase_name(), to_seconds(std::max(get_scenario_time(), {})),
-                       to_seconds(host_.plan.scenario.duration + lab::kDrainDuration),
+                       to_seconds(host_.plan.scenario.duration + application::kDrainDuration),
                        counts.connected_robot_count, host_.plan.local_robots.size(),
                        counts.offered_count, counts.delivered_count);
   }

@@ -117,12 +117,13 @@ Bottleneck read_bottleneck(TableReader& table, const LoadContext& context,
 }
 
 /// Returns the most of `paths` that any one of `robots` has.
-std::size_t count_paths_per_robot(const std::vector<Path>& paths, emulation::RobotRange robots) {
+std::size_t count_paths_per_robot(const std::vector<PathSpec>& paths,
+                                  emulation::RobotRange robots) {
   std::size_t max_count = 0;
-  for (const Path& path : paths) {
+  for (const PathSpec& path : paths) {
     // The count rises only where a range begins.
     const std::uint32_t robot = std::max(path.robots.begin, robots.begin);
-    const auto count = std::ranges::count_if(paths, [&](const Path& other) {
+    const auto count = std::ranges::count_if(paths, [&](const PathSpec& other) {
       return robots.contains(robot) && other.robots.contains(robot);
     });
     max_count = std::max(max_count, static_cast<std::size_t>(count));
@@ -130,8 +131,8 @@ std::size_t count_paths_per_robot(const std::vector<Path>& paths, emulation::Rob
   return max_count;
 }
 
-Path read_path(TableReader& table, LoadContext& context, const Scenario& scenario) {
-  Path path{.name = read_name(table, scenario.paths), .robots = context.read_robots(table)};
+PathSpec read_path(TableReader& table, LoadContext& context, const Scenario& scenario) {
+  PathSpec path{.name = read_name(table, scenario.paths), .robots = context.read_robots(table)};
   if (count_paths_per_robot(scenario.paths, path.robots) >= kMaxSubflows) {
     table.reject_key("name", fmt::format("a robot can have at most {} paths", kMaxSubflows));
   }

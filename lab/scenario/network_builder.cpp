@@ -218,7 +218,7 @@ emulation::NetworkConfig make_network_config(const Scenario& scenario) {
     config.bottlenecks.push_back(make_bottleneck_config(scenario, index));
   }
   for (std::size_t index = 0; index < scenario.paths.size(); ++index) {
-    const Path& path = scenario.paths[index];
+    const PathSpec& path = scenario.paths[index];
     config.paths.push_back({path.name, path.via});
     for (std::uint32_t robot = path.robots.begin; robot < path.robots.end; ++robot) {
       config.links.push_back(make_link_config(scenario, robot, index));

@@ -1,6 +1,6 @@
 #pragma once
 
-// A validated scenario file. docs/scenarios.md describes each key.
+// A validated scenario file. docs/reference/scenarios.md describes each key.
 
 #include <cstddef>
 #include <cstdint>
@@ -93,7 +93,7 @@ struct LinkSettings {
   std::shared_ptr<const emulation::Trace> trace;
 };
 
-struct Path {
+struct PathSpec {
   std::string name;
   RobotRange robots;
   std::vector<std::size_t> via;  ///< Indices into Scenario::bottlenecks.
@@ -163,7 +163,7 @@ struct Scenario {
   std::vector<Group> groups;
   std::vector<Traffic> traffic;  ///< Never empty.
   std::vector<Bottleneck> bottlenecks;
-  std::vector<Path> paths;
+  std::vector<PathSpec> paths;
   std::vector<Event> events;  ///< In file order.
 };
 

@@ -139,7 +139,7 @@ bool is_robot_affected(const Scenario& scenario, const Event& event, std::uint32
     return false;
   }
   if (event.bottleneck) {
-    return std::ranges::any_of(scenario.paths, [&](const Path& path) {
+    return std::ranges::any_of(scenario.paths, [&](const PathSpec& path) {
       return path.robots.contains(robot) && std::ranges::count(path.via, *event.bottleneck) != 0;
     });
   }

@@ -4,7 +4,7 @@
 
 #include "lab/simulator/scenario_writer.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::simulator {
 namespace {
 
 class PromiseScenarioWriter : ScenarioWriter {
@@ -160,4 +160,4 @@ std::string generate_promise_scenario(std::uint64_t seed) {
   return PromiseScenarioWriter{seed}.write_scenario();
 }
 
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::simulator

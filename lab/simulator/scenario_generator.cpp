@@ -7,7 +7,7 @@
 #include "lab/simulator/scenario_writer.h"
 #include "mpdgram/datagram.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::simulator {
 namespace {
 
 constexpr double kMaxFaultSeconds = 8;
@@ -228,4 +228,4 @@ GeneratedScenario generate_scenario(std::uint64_t seed) {
   return FaultScenarioWriter{seed}.write_scenario();
 }
 
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::simulator

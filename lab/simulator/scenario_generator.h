@@ -5,7 +5,7 @@
 
 #include "mpdgram/policy.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::simulator {
 
 struct GeneratedScenario {
   std::string text;  ///< A scenario file. Its first line has the command that runs it.
@@ -17,4 +17,4 @@ struct GeneratedScenario {
 /// Returns a small scenario with random traffic, links, clocks, policies and faults.
 [[nodiscard]] GeneratedScenario generate_scenario(std::uint64_t seed);
 
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::simulator

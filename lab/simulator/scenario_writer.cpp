@@ -7,7 +7,7 @@
 
 #include "lab/application/keyed_draw.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::simulator {
 namespace {
 
 /// Each clock drifts by at most this, so that two differ by at most the supported 500 ppm.
@@ -38,10 +38,10 @@ constexpr auto kLinkFaults = std::to_array<LinkFault>({
 }  // namespace
 
 ScenarioWriter::ScenarioWriter(std::uint64_t seed)
-    : seed_(seed), stream_(make_stream(DrawPurpose::scenario, seed)) {}
+    : seed_(seed), stream_(application::make_stream(application::DrawPurpose::scenario, seed)) {}
 
 std::uint32_t ScenarioWriter::draw_count(std::uint32_t min, std::uint32_t max) {
-  return draw_value(stream_, {min, max});
+  return application::draw_value(stream_, {min, max});
 }
 
 double ScenarioWriter::draw_magnitude(double min, double max) {
@@ -102,4 +102,4 @@ void ScenarioWriter::write_link_change() {
   write_link_faults(0.25);
 }
 
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::simulator

@@ -8,7 +8,7 @@
 #include "lab/emulation/random_stream.h"
 #include "mpdgram/policy.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::simulator {
 
 /// Draws random values, and writes the text of a scenario file.
 ///
@@ -49,4 +49,4 @@ class ScenarioWriter {
   std::string text_;
 };
 
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::simulator

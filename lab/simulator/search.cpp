@@ -13,7 +13,7 @@
 #include "lab/simulator/simulator.h"
 #include "runtime/io/parallel.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::simulator {
 namespace {
 
 using Json = nlohmann::ordered_json;
@@ -100,4 +100,4 @@ void search_scenarios(const SearchOptions& options,
   run_in_parallel(options.scenario_count, run_scenario, options.thread_count);
 }
 
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::simulator

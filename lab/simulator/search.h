@@ -6,7 +6,7 @@
 #include <string>
 #include <string_view>
 
-namespace mpdgram::lab {
+namespace mpdgram::simulator {
 
 struct DeliveryCounts {
   std::uint64_t offered = 0;
@@ -47,4 +47,4 @@ struct SearchOptions {
 void search_scenarios(const SearchOptions& options,
                       const std::function<void(const SearchResult&)>& handle_result);
 
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::simulator

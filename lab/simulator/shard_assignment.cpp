@@ -5,7 +5,7 @@
 
 #include "lab/simulator/simulator.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::simulator {
 namespace {
 
 /// With less work per window, the threads mostly wait for each other.
@@ -41,4 +41,4 @@ emulation::ShardAssignment assign_shards(const scenario::Scenario& scenario,
   return assignment;
 }
 
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::simulator

@@ -2,28 +2,28 @@
 
 #include "lab/application/clock_error.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::simulator {
 
 /// The clocks of one simulated process, as functions of the true time.
 class SimulatedClock {
  public:
-  explicit SimulatedClock(const ClockError& error)
+  explicit SimulatedClock(const application::ClockError& error)
       : origin_(kUptime + error.offset),
         drift_(error.drift_ppm * 1e-6),
         wall_origin_(kWallTime + error.wall_clock_error) {}
 
-  [[nodiscard]] TimePoint to_local_time(TrueTime time) const {
+  [[nodiscard]] TimePoint to_local_time(history::TrueTime time) const {
     return origin_ + time + duration_cast<Duration>(time * drift_);
   }
-  [[nodiscard]] Duration to_wall_time(TrueTime time) const { return wall_origin_ + time; }
+  [[nodiscard]] Duration to_wall_time(history::TrueTime time) const { return wall_origin_ + time; }
 
   /// Returns a true time at which the clock has just reached `local_time`.
-  [[nodiscard]] TrueTime to_true_time(TimePoint local_time) const {
+  [[nodiscard]] history::TrueTime to_true_time(TimePoint local_time) const {
     if (local_time > origin_ + kUptime) {
-      return kEndOfTime;
+      return history::kEndOfTime;
     }
     const Duration elapsed = std::max(local_time, origin_) - origin_;
-    TrueTime time = elapsed - duration_cast<Duration>(elapsed * (drift_ / (1 + drift_)));
+    history::TrueTime time = elapsed - duration_cast<Duration>(elapsed * (drift_ / (1 + drift_)));
     while (to_local_time(time) < local_time) {
       ++time;
     }
@@ -40,4 +40,4 @@ class SimulatedClock {
   Duration wall_origin_;
 };
 
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::simulator

@@ -2,14 +2,14 @@
 
 #include "lab/application/keyed_draw.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::simulator {
 namespace {
 
 constexpr scenario::Interval<std::uint32_t> kCommitLatencyMicroseconds{1000, 10000};
 
 }  // namespace
 
-void SimulatedDisk::submit_batch(TrueTime now, const LogBatch& batch) {
+void SimulatedDisk::submit_batch(history::TrueTime now, const LogBatch& batch) {
   pending_batches_.push_back(batch);
   if (pending_batches_.size() == 1) {
     start_commit(now);
@@ -21,7 +21,7 @@ std::uint64_t SimulatedDisk::complete_commit() {
   tap_.observe_batch(pending_batches_.front());
   pending_batches_.erase(pending_batches_.begin());
   if (pending_batches_.empty()) {
-    next_commit_time_ = kEndOfTime;
+    next_commit_time_ = history::kEndOfTime;
   } else {
     start_commit(next_commit_time_);
   }
@@ -30,12 +30,12 @@ std::uint64_t SimulatedDisk::complete_commit() {
 
 void SimulatedDisk::discard_pending_batches() {
   pending_batches_.clear();
-  next_commit_time_ = kEndOfTime;
+  next_commit_time_ = history::kEndOfTime;
 }
 
-void SimulatedDisk::start_commit(TrueTime now) {
-  next_commit_time_ =
-      now + std::chrono::microseconds{draw_value(latency_stream_, kCommitLatencyMicroseconds)};
+void SimulatedDisk::start_commit(history::TrueTime now) {
+  next_commit_time_ = now + std::chrono::microseconds{application::draw_value(
+                                latency_stream_, kCommitLatencyMicroseconds)};
 }
 
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::simulator

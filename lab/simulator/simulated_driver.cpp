@@ -5,7 +5,7 @@
 #include "base/duration_math.h"
 #include "lab/emulation/virtual_address.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::simulator {
 namespace {
 
 constexpr std::size_t kRobotReceiveBufferSize = std::size_t{256} << 10U;
@@ -48,8 +48,9 @@ void SimulatedDriver::enqueue_packet(emulation::Packet& packet, bool is_paused) 
   QueuedPacket queued{{emulation::get_arrival_route(packet),
                        clock_.to_local_time(packet.time.time_since_epoch()), packet.bytes}};
   if (is_paused || capacity_pps_ != emulation::kUnlimitedRate || idle_time_ > shard_.now) {
-    const std::size_t buffer_size =
-        process_.role == ProcessRole::robot ? kRobotReceiveBufferSize : kGatewayReceiveBufferSize;
+    const std::size_t buffer_size = process_.role == history::ProcessRole::robot
+                                        ? kRobotReceiveBufferSize
+                                        : kGatewayReceiveBufferSize;
     if (copied_byte_count_ + packet.bytes.size() > buffer_size ||
         receive_buffer_.size() >= kReceiveBufferSeconds * capacity_pps_) {
       count_drop();
@@ -62,7 +63,7 @@ void SimulatedDriver::enqueue_packet(emulation::Packet& packet, bool is_paused) 
   receive_buffer_.push_back(std::move(queued));
 }
 
-TrueTime SimulatedDriver::get_wake_time() const {
+history::TrueTime SimulatedDriver::get_wake_time() const {
   if (core_.has_application_output() || !receive_buffer_.empty()) {
     return shard_.now;
   }
@@ -103,7 +104,7 @@ void SimulatedDriver::charge_processor(double cost) {
 
 void SimulatedDriver::send_packet(const Transmit& transmit) {
   const std::optional<emulation::Flow> flow =
-      process_.role == ProcessRole::robot
+      process_.role == history::ProcessRole::robot
           ? emulation::find_uplink_flow(process_.index, transmit.route)
           : emulation::find_downlink_flow(process_.index, transmit.route);
   if (flow) {
@@ -114,4 +115,4 @@ void SimulatedDriver::send_packet(const Transmit& transmit) {
   }
 }
 
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::simulator

@@ -13,27 +13,27 @@
 #include "lab/simulator/simulated_disk.h"
 #include "runtime/driver/driver.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::simulator {
 
 /// What the hosts of one simulator thread share. They run one at a time.
-struct ShardContext final : TrueClock {
-  ShardContext(emulation::NetworkShard& network_shard, Recorder& wire_recorder)
+struct ShardContext final : application::TrueClock {
+  ShardContext(emulation::NetworkShard& network_shard, history::Recorder& wire_recorder)
       : network(network_shard), wire_tap(wire_recorder) {}
-  [[nodiscard]] TrueTime get_true_time() const override { return now; }
+  [[nodiscard]] history::TrueTime get_true_time() const override { return now; }
 
-  TrueTime now{};  ///< The time of the host that is running.
+  history::TrueTime now{};  ///< The time of the host that is running.
   emulation::NetworkShard& network;
-  WireTap wire_tap;
+  history::WireTap wire_tap;
   std::array<std::byte, kMaxPacketSize> packet_buffer{};
   LogBatch log_batch;
 };
 
 /// Connects one core to the virtual network, and to a simulated clock, disk and processor.
-class SimulatedDriver final : public runtime::Driver {
+class SimulatedDriver final : public driver::Driver {
  public:
   /// The referenced objects must outlive the driver.
-  SimulatedDriver(ProcessId process, const SimulatedClock& clock, endpoint::EndpointCore& core,
-                  SimulatedDisk& disk, ShardContext& shard)
+  SimulatedDriver(history::ProcessId process, const SimulatedClock& clock,
+                  endpoint::EndpointCore& core, SimulatedDisk& disk, ShardContext& shard)
       : process_(process), clock_(clock), core_(core), disk_(disk), shard_(shard) {
     update_wall_clock();
   }
@@ -46,15 +46,15 @@ class SimulatedDriver final : public runtime::Driver {
   /// Sets the packets per second that the processor can receive and send.
   void set_capacity(double capacity_pps) { capacity_pps_ = capacity_pps; }
   /// Returns when the processor has finished the work so far. The process must not run before.
-  [[nodiscard]] TrueTime get_idle_time() const { return idle_time_; }
+  [[nodiscard]] history::TrueTime get_idle_time() const { return idle_time_; }
 
   /// Queues `packet`, or drops it if the socket's receive buffer is full. Unless `is_paused`, its
   /// bytes must stay valid until the next call of process or the end of the window.
   void enqueue_packet(emulation::Packet& packet, bool is_paused);
   /// Returns when a packet was last dropped before the core could see it.
-  [[nodiscard]] TrueTime get_last_drop_time() const { return last_drop_time_; }
+  [[nodiscard]] history::TrueTime get_last_drop_time() const { return last_drop_time_; }
   /// Returns when process is next due, apart from arrivals.
-  [[nodiscard]] TrueTime get_wake_time() const;
+  [[nodiscard]] history::TrueTime get_wake_time() const;
   /// Discards all further output, as the process is killed.
   void disconnect_output() { is_connected_ = false; }
 
@@ -71,7 +71,7 @@ class SimulatedDriver final : public runtime::Driver {
   void charge_processor(double cost);
   void send_packet(const Transmit& transmit);
 
-  ProcessId process_;
+  history::ProcessId process_;
   SimulatedClock clock_;
   endpoint::EndpointCore& core_;
   SimulatedDisk& disk_;
@@ -80,9 +80,9 @@ class SimulatedDriver final : public runtime::Driver {
   RingQueue<QueuedPacket> receive_buffer_;
   std::size_t copied_byte_count_ = 0;
   double capacity_pps_ = emulation::kUnlimitedRate;
-  TrueTime idle_time_{};
-  TrueTime last_drop_time_ = TrueTime::min();
+  history::TrueTime idle_time_{};
+  history::TrueTime last_drop_time_ = history::TrueTime::min();
   endpoint::HostCounters counters_;
 };
 
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::simulator

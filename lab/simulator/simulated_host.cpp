@@ -9,7 +9,7 @@
 #include "base/duration_math.h"
 #include "lab/application/keyed_draw.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::simulator {
 namespace {
 
 using scenario::ProcessAction;
@@ -20,17 +20,19 @@ constexpr std::size_t kMaxImmediateWakeCount = 10000;
 
 }  // namespace
 
-SimulatedHost::SimulatedHost(ProcessId id, std::vector<ProcessAction> actions,
-                             const FleetDefinition& fleet, ShardContext& shard, History& history)
+SimulatedHost::SimulatedHost(history::ProcessId id, std::vector<ProcessAction> actions,
+                             const FleetDefinition& fleet, ShardContext& shard,
+                             history::History& history)
     : id_(id),
       fleet_(fleet),
       shard_(shard),
-      is_initial_start_due_(id.role == ProcessRole::gateway ||
+      is_initial_start_due_(id.role == history::ProcessRole::gateway ||
                             !scenario::get_late_start(fleet.scenario, id.index)),
       actions_(std::move(actions)),
-      disk_(make_stream(DrawPurpose::commit_latency, fleet.scenario.seed, id.role, id.index),
+      disk_(application::make_stream(application::DrawPurpose::commit_latency, fleet.scenario.seed,
+                                     id.role, id.index),
             fleet.key_index, history.add_recorder(id)) {
-  if (id.role == ProcessRole::gateway) {
+  if (id.role == history::ProcessRole::gateway) {
     capacity_pps_ = scenario::make_capacity_schedule(fleet.scenario, id.index);
   }
   // Recorders cannot be added once several threads run.
@@ -41,7 +43,7 @@ SimulatedHost::SimulatedHost(ProcessId id, std::vector<ProcessAction> actions,
   }
 }
 
-void SimulatedHost::start_traffic(TrueTime start_time) {
+void SimulatedHost::start_traffic(history::TrueTime start_time) {
   traffic_start_ = start_time;
   next_action_time_ = get_next_action_time();
   if (process_) {
@@ -51,17 +53,18 @@ void SimulatedHost::start_traffic(TrueTime start_time) {
   }
 }
 
-void SimulatedHost::run_window(TrueTime window_end) {
+void SimulatedHost::run_window(history::TrueTime window_end) {
   if (std::exchange(is_initial_start_due_, false)) {
     shard_.now = {};
     start_process();
   }
   auto arrival = arrivals_.begin();
   const auto get_arrival_time = [&] {
-    return arrival == arrivals_.end() ? kEndOfTime : (*arrival)->time.time_since_epoch();
+    return arrival == arrivals_.end() ? history::kEndOfTime : (*arrival)->time.time_since_epoch();
   };
   while (true) {
-    const TrueTime next_time = std::min({get_arrival_time(), wake_time_, next_action_time_});
+    const history::TrueTime next_time =
+        std::min({get_arrival_time(), wake_time_, next_action_time_});
     if (next_time >= window_end) {
       break;
     }
@@ -77,7 +80,7 @@ void SimulatedHost::run_window(TrueTime window_end) {
     for (; get_arrival_time() == shard_.now; ++arrival) {
       handle_arrival(**arrival);
     }
-    wake_time_ = kEndOfTime;
+    wake_time_ = history::kEndOfTime;
     if (process_ && !is_paused_) {
       run_process();
     }
@@ -97,18 +100,19 @@ void SimulatedHost::handle_arrival(emulation::Packet& packet) {
   driver.enqueue_packet(packet, is_paused_);
 }
 
-void SimulatedHost::record_delay(const emulation::Packet& packet, TrueTime now) {
+void SimulatedHost::record_delay(const emulation::Packet& packet, history::TrueTime now) {
   if (const Duration transit_time = now - packet.send_time.time_since_epoch();
-      transit_time > kDelayedPacketThreshold) {
+      transit_time > history::kDelayedPacketThreshold) {
     recorders_[id_.incarnation]->append_record(
-        {now, packet.flow.robot, DelayedPacketRecord{id_.role, packet.flow.gateway, transit_time}});
+        {now, packet.flow.robot,
+         history::DelayedPacketRecord{id_.role, packet.flow.gateway, transit_time}});
   }
 }
 
-TrueTime SimulatedHost::get_next_action_time() const {
+history::TrueTime SimulatedHost::get_next_action_time() const {
   return applied_action_count_ < actions_.size()
              ? *traffic_start_ + actions_[applied_action_count_].time
-             : kEndOfTime;
+             : history::kEndOfTime;
 }
 
 void SimulatedHost::apply_action(ProcessActionKind kind) {
@@ -116,20 +120,20 @@ void SimulatedHost::apply_action(ProcessActionKind kind) {
     switch (kind) {
       case ProcessActionKind::start:  // The previous process is still draining.
       case ProcessActionKind::kill:
-        record_transition(Transition::killed);
+        record_transition(history::Transition::killed);
         end_process();
         break;
       case ProcessActionKind::pause:
-        record_transition(Transition::paused);
+        record_transition(history::Transition::paused);
         is_paused_ = true;
         break;
       case ProcessActionKind::resume:
-        record_transition(Transition::resumed);
+        record_transition(history::Transition::resumed);
         is_paused_ = false;
         process_->get_application().handle_resume();
         break;
       case ProcessActionKind::drain:
-        record_transition(Transition::draining);
+        record_transition(history::Transition::draining);
         is_close_due_ = true;
         break;
     }
@@ -139,9 +143,9 @@ void SimulatedHost::apply_action(ProcessActionKind kind) {
   }
 }
 
-void SimulatedHost::record_transition(Transition transition) {
+void SimulatedHost::record_transition(history::Transition transition) {
   recorders_[id_.incarnation]->append_record(
-      {shard_.now, kNoRobot, LifecycleRecord{id_, transition}});
+      {shard_.now, history::kNoRobot, history::LifecycleRecord{id_, transition}});
 }
 
 void SimulatedHost::start_process() {
@@ -156,25 +160,27 @@ void SimulatedHost::start_process() {
 }
 
 void SimulatedHost::run_process() {
-  if (const TrueTime idle_time = process_->get_driver().get_idle_time(); idle_time > shard_.now) {
+  if (const history::TrueTime idle_time = process_->get_driver().get_idle_time();
+      idle_time > shard_.now) {
     wake_time_ = idle_time;
     immediate_wake_count_ = 0;
     return;
   }
-  TestApplication& application = process_->get_application();
+  application::TestApplication& application = process_->get_application();
   if (std::exchange(is_close_due_, false)) {
     process_->get_endpoint().close();
     is_draining_ = true;
   }
   application.run_once();
 
-  const TrueTime end_time =
-      traffic_start_ ? *traffic_start_ + fleet_.scenario.duration + kDrainDuration : kEndOfTime;
-  const TrueTime wake_time =
+  const history::TrueTime end_time =
+      traffic_start_ ? *traffic_start_ + fleet_.scenario.duration + application::kDrainDuration
+                     : history::kEndOfTime;
+  const history::TrueTime wake_time =
       std::min({process_->get_driver().get_wake_time(), application.get_next_timeout(), end_time});
   if (shard_.now >= end_time || (is_draining_ && process_->get_endpoint().is_closed())) {
     application.finish_run();
-    while (disk_.get_next_commit_time() != kEndOfTime) {
+    while (disk_.get_next_commit_time() != history::kEndOfTime) {
       disk_.complete_commit();
     }
     end_process();
@@ -182,10 +188,10 @@ void SimulatedHost::run_process() {
   }
   immediate_wake_count_ = wake_time <= shard_.now ? immediate_wake_count_ + 1 : 0;
   if (immediate_wake_count_ > kMaxImmediateWakeCount) {
-    const double seconds = to_seconds(shard_.now - traffic_start_.value_or(TrueTime{}));
+    const double seconds = to_seconds(shard_.now - traffic_start_.value_or(history::TrueTime{}));
     throw std::runtime_error{
         fmt::format("{} is in a busy loop at {:.6f} s: its timeout stays expired",
-                    describe_process(id_), seconds)};
+                    history::describe_process(id_), seconds)};
   }
   wake_time_ = std::max(wake_time, shard_.now);
 }
@@ -194,7 +200,7 @@ void SimulatedHost::end_process() {
   latest_epoch_ = std::max(latest_epoch_, process_->get_latest_epoch());
   process_.reset();
   disk_.discard_pending_batches();
-  if (id_.role == ProcessRole::robot) {
+  if (id_.role == history::ProcessRole::robot) {
     shard_.network.reset_mappings(id_.index);
   }
   is_paused_ = false;
@@ -202,4 +208,4 @@ void SimulatedHost::end_process() {
   is_draining_ = false;
 }
 
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::simulator

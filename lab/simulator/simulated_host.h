@@ -8,26 +8,26 @@
 #include "lab/scenario/timeline.h"
 #include "lab/simulator/simulated_process.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::simulator {
 
 /// The machine of one robot or gateway. It keeps a disk, and starts, kills, pauses and drains its
 /// process as the scenario says.
 class SimulatedHost {
  public:
   /// `id` names the first process, and `actions` are this host's own, in order of time.
-  SimulatedHost(ProcessId id, std::vector<scenario::ProcessAction> actions,
-                const FleetDefinition& fleet, ShardContext& shard, History& history);
+  SimulatedHost(history::ProcessId id, std::vector<scenario::ProcessAction> actions,
+                const FleetDefinition& fleet, ShardContext& shard, history::History& history);
 
   /// `start_time` is the end of the latest window.
-  void start_traffic(TrueTime start_time);
+  void start_traffic(history::TrueTime start_time);
   /// Takes the arrivals of the next window in order of time. They must stay valid through it.
   void add_arrival(emulation::Packet& packet) { arrivals_.push_back(&packet); }
   /// Runs everything that is due before `window_end`. Throws std::runtime_error if the process
   /// cannot start, or keeps reporting work without any time passing.
-  void run_window(TrueTime window_end);
+  void run_window(history::TrueTime window_end);
   /// Tells the checker if `packet`, which is for this host, has been in the network for long at
   /// `now`.
-  void record_delay(const emulation::Packet& packet, TrueTime now);
+  void record_delay(const emulation::Packet& packet, history::TrueTime now);
 
   [[nodiscard]] bool is_connecting() const {
     return process_ && !process_->get_application().has_connection();
@@ -35,34 +35,34 @@ class SimulatedHost {
 
  private:
   void handle_arrival(emulation::Packet& packet);
-  [[nodiscard]] TrueTime get_next_action_time() const;
+  [[nodiscard]] history::TrueTime get_next_action_time() const;
   void apply_action(scenario::ProcessActionKind kind);
-  void record_transition(Transition transition);
+  void record_transition(history::Transition transition);
   void start_process();
   void run_process();
   void end_process();
 
-  ProcessId id_;
+  history::ProcessId id_;
   const FleetDefinition& fleet_;
   ShardContext& shard_;
   std::unique_ptr<SimulatedProcess> process_;
   std::vector<emulation::Packet*> arrivals_;
-  TrueTime wake_time_ = kEndOfTime;
-  TrueTime next_action_time_ = kEndOfTime;
+  history::TrueTime wake_time_ = history::kEndOfTime;
+  history::TrueTime next_action_time_ = history::kEndOfTime;
   std::size_t immediate_wake_count_ = 0;
   bool is_initial_start_due_;
   bool is_paused_ = false;
   bool is_close_due_ = false;
   bool is_draining_ = false;
 
-  std::optional<TrueTime> traffic_start_;
+  std::optional<history::TrueTime> traffic_start_;
   emulation::Schedule<double> capacity_pps_{emulation::kUnlimitedRate};
   std::vector<scenario::ProcessAction> actions_;
   std::size_t applied_action_count_ = 0;
-  std::vector<Recorder*> recorders_;  ///< Indexed by incarnation.
+  std::vector<history::Recorder*> recorders_;  ///< Indexed by incarnation.
   std::uint32_t started_process_count_ = 0;
   Epoch latest_epoch_ = 0;
   SimulatedDisk disk_;
 };
 
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::simulator

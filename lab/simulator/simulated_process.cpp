@@ -7,7 +7,7 @@
 #include "lab/emulation/virtual_address.h"
 #include "lab/scenario/timeline.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::simulator {
 namespace {
 
 /// Moves the core in `result` to `owner`, and returns it with its derived type.
@@ -25,17 +25,20 @@ Core& adopt_core(Result<std::unique_ptr<Core>> result,
 FleetDefinition::FleetDefinition(const scenario::Scenario& simulated_scenario,
                                  const TransportPolicy& transport_policy)
     : scenario(simulated_scenario),
-      policy(apply_scenario_policy(transport_policy, scenario)),
-      robots(make_test_peers(scenario.seed, ProcessRole::robot, scenario.robot_count)),
-      gateways(make_test_peers(scenario.seed, ProcessRole::gateway, scenario.gateway_count)),
-      key_index(make_key_index(robots, gateways)) {}
+      policy(application::apply_scenario_policy(transport_policy, scenario)),
+      robots(application::make_test_peers(scenario.seed, history::ProcessRole::robot,
+                                          scenario.robot_count)),
+      gateways(application::make_test_peers(scenario.seed, history::ProcessRole::gateway,
+                                            scenario.gateway_count)),
+      key_index(application::make_key_index(robots, gateways)) {}
 
-SimulatedProcess::SimulatedProcess(ProcessId id, const ProcessEnvironment& environment)
-    : random_(make_stream(DrawPurpose::core_seed, environment.fleet.scenario.seed, id.role,
-                          id.index, id.incarnation)
+SimulatedProcess::SimulatedProcess(history::ProcessId id, const ProcessEnvironment& environment)
+    : random_(application::make_stream(application::DrawPurpose::core_seed,
+                                       environment.fleet.scenario.seed, id.role, id.index,
+                                       id.incarnation)
                   .draw_integer()) {
-  const SimulatedClock clock{draw_clock_error(environment.fleet.scenario, id)};
-  if (id.role == ProcessRole::robot) {
+  const SimulatedClock clock{application::draw_clock_error(environment.fleet.scenario, id)};
+  if (id.role == history::ProcessRole::robot) {
     open_robot(id, environment, clock);
   } else {
     open_gateway(id, environment, clock);
@@ -43,22 +46,22 @@ SimulatedProcess::SimulatedProcess(ProcessId id, const ProcessEnvironment& envir
 }
 
 Epoch SimulatedProcess::get_latest_epoch() const {
-  const auto* robot_core = dynamic_cast<const endpoint::RobotCore*>(core_.get());
+  const auto* robot_core = dynamic_cast<const robot::RobotCore*>(core_.get());
   return robot_core == nullptr ? Epoch{} : robot_core->get_latest_epoch();
 }
 
-void SimulatedProcess::open_robot(ProcessId id, const ProcessEnvironment& environment,
+void SimulatedProcess::open_robot(history::ProcessId id, const ProcessEnvironment& environment,
                                   const SimulatedClock& clock) {
   const scenario::Scenario& scenario = environment.fleet.scenario;
   const TimePoint now = clock.to_local_time(environment.shard.now);
-  const endpoint::RobotCoreConfig config{
-      .private_key = derive_test_key(scenario.seed, id.role, id.index),
+  const robot::RobotCoreConfig config{
+      .private_key = application::derive_test_key(scenario.seed, id.role, id.index),
       .gateways = environment.fleet.gateways,
       .first_epoch = environment.first_epoch,
       .policy = environment.fleet.policy};
-  endpoint::RobotCore& core = adopt_core(endpoint::make_robot_core(now, config, random_), core_);
+  robot::RobotCore& core = adopt_core(robot::make_robot_core(now, config, random_), core_);
 
-  endpoint::LocalPath path;
+  robot::LocalPath path;
   for (std::uint32_t gateway = 0; gateway < scenario.gateway_count; ++gateway) {
     path.gateway_addresses.push_back({emulation::get_gateway_address(gateway)});
   }
@@ -70,31 +73,31 @@ void SimulatedProcess::open_robot(ProcessId id, const ProcessEnvironment& enviro
   }
 
   auto robot = api::make_robot_adapter(core, *paths_, make_driver(id, environment, clock));
-  application_ =
-      make_robot_application({scenario, id, environment.shard, environment.recorder}, *robot);
+  application_ = application::make_robot_application(
+      {scenario, id, environment.shard, environment.recorder}, *robot);
   endpoint_ = std::move(robot);
 }
 
-void SimulatedProcess::open_gateway(ProcessId id, const ProcessEnvironment& environment,
+void SimulatedProcess::open_gateway(history::ProcessId id, const ProcessEnvironment& environment,
                                     const SimulatedClock& clock) {
   const scenario::Scenario& scenario = environment.fleet.scenario;
   const TimePoint now = clock.to_local_time(environment.shard.now);
-  const endpoint::GatewayCoreConfig config{
-      .private_keys = {derive_test_key(scenario.seed, id.role, id.index)},
+  const gateway::GatewayCoreConfig config{
+      .private_keys = {application::derive_test_key(scenario.seed, id.role, id.index)},
       .robots = environment.fleet.robots,
       .policy = environment.fleet.policy};
-  endpoint::GatewayCore& core =
-      adopt_core(endpoint::make_gateway_core(now, config, random_), core_);
+  gateway::GatewayCore& core = adopt_core(gateway::make_gateway_core(now, config, random_), core_);
 
   auto gateway = api::make_gateway_adapter(core, emulation::get_gateway_address(id.index),
                                            make_driver(id, environment, clock));
-  application_ =
-      make_gateway_application({scenario, id, environment.shard, environment.recorder}, *gateway);
+  application_ = application::make_gateway_application(
+      {scenario, id, environment.shard, environment.recorder}, *gateway);
   endpoint_ = std::move(gateway);
 }
 
-std::unique_ptr<runtime::Driver> SimulatedProcess::make_driver(
-    ProcessId id, const ProcessEnvironment& environment, const SimulatedClock& clock) {
+std::unique_ptr<driver::Driver> SimulatedProcess::make_driver(history::ProcessId id,
+                                                              const ProcessEnvironment& environment,
+                                                              const SimulatedClock& clock) {
   core_->set_mechanisms(environment.fleet.mechanisms);
   auto driver =
       std::make_unique<SimulatedDriver>(id, clock, *core_, environment.disk, environment.shard);
@@ -102,4 +105,4 @@ std::unique_ptr<runtime::Driver> SimulatedProcess::make_driver(
   return driver;
 }
 
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::simulator

@@ -8,7 +8,7 @@
 #include "lab/simulator/simulated_driver.h"
 #include "runtime/paths/path_registry.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::simulator {
 
 /// The constant inputs of all simulated processes.
 struct FleetDefinition {
@@ -20,7 +20,7 @@ struct FleetDefinition {
   Mechanisms mechanisms;
   std::vector<Peer> robots;
   std::vector<Peer> gateways;
-  KeyIndex key_index;
+  history::KeyIndex key_index;
 };
 
 /// The resources of a host that a new process uses. They must outlive it.
@@ -28,7 +28,7 @@ struct ProcessEnvironment {
   const FleetDefinition& fleet;
   ShardContext& shard;
   SimulatedDisk& disk;
-  Recorder& recorder;
+  history::Recorder& recorder;
   Epoch first_epoch = 1;
 };
 
@@ -37,31 +37,32 @@ struct ProcessEnvironment {
 class SimulatedProcess {
  public:
   /// Throws std::runtime_error if the core rejects its configuration.
-  SimulatedProcess(ProcessId id, const ProcessEnvironment& environment);
+  SimulatedProcess(history::ProcessId id, const ProcessEnvironment& environment);
   SimulatedProcess(const SimulatedProcess&) = delete;
   SimulatedProcess& operator=(const SimulatedProcess&) = delete;
   ~SimulatedProcess() { driver_->disconnect_output(); }
 
   [[nodiscard]] SimulatedDriver& get_driver() { return *driver_; }
   [[nodiscard]] Endpoint& get_endpoint() { return *endpoint_; }
-  [[nodiscard]] TestApplication& get_application() { return *application_; }
+  [[nodiscard]] application::TestApplication& get_application() { return *application_; }
   /// Returns the greatest epoch that a robot has used, and 0 for a gateway.
   [[nodiscard]] Epoch get_latest_epoch() const;
 
  private:
-  void open_robot(ProcessId id, const ProcessEnvironment& environment, const SimulatedClock& clock);
-  void open_gateway(ProcessId id, const ProcessEnvironment& environment,
+  void open_robot(history::ProcessId id, const ProcessEnvironment& environment,
+                  const SimulatedClock& clock);
+  void open_gateway(history::ProcessId id, const ProcessEnvironment& environment,
                     const SimulatedClock& clock);
-  [[nodiscard]] std::unique_ptr<runtime::Driver> make_driver(ProcessId id,
-                                                             const ProcessEnvironment& environment,
-                                                             const SimulatedClock& clock);
+  [[nodiscard]] std::unique_ptr<driver::Driver> make_driver(history::ProcessId id,
+                                                            const ProcessEnvironment& environment,
+                                                            const SimulatedClock& clock);
 
   SeededRandomSource random_;
   std::unique_ptr<endpoint::EndpointCore> core_;
-  std::optional<runtime::PathRegistry> paths_;
+  std::optional<paths::PathRegistry> paths_;
   SimulatedDriver* driver_ = nullptr;  ///< Owned by `endpoint_`.
   std::unique_ptr<Endpoint> endpoint_;
-  std::unique_ptr<TestApplication> application_;
+  std::unique_ptr<application::TestApplication> application_;
 };
 
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::simulator

@@ -22,7 +22,7 @@
 #include "lab/simulator/shard_assignment.h"
 #include "lab/simulator/simulated_host.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::simulator {
 namespace {
 
 /// A step is a run of windows after which progress, errors and the end of the run are checked.
@@ -31,7 +31,7 @@ constexpr Duration kStepDuration = std::chrono::seconds{1};
 
 /// The hosts of one thread.
 struct Shard {
-  Shard(emulation::NetworkShard& network, Recorder& wire_recorder)
+  Shard(emulation::NetworkShard& network, history::Recorder& wire_recorder)
       : context(network, wire_recorder) {}
 
   ShardContext context;
@@ -42,7 +42,8 @@ struct Shard {
 
 class Simulation {
  public:
-  Simulation(const scenario::Scenario& scenario, const SimulationOptions& options, History& history)
+  Simulation(const scenario::Scenario& scenario, const SimulationOptions& options,
+             history::History& history)
       : options_(options), fleet_(scenario, options.policy) {
     fleet_.mechanisms = options.mechanisms;
     const emulation::ShardAssignment assignment = assign_shards(scenario, options.thread_count);
@@ -77,26 +78,28 @@ class Simulation {
     return network_->get_statistics();
   }
 
-  [[nodiscard]] TrueTime get_traffic_start() const { return traffic_start_.value(); }
+  [[nodiscard]] history::TrueTime get_traffic_start() const { return traffic_start_.value(); }
 
  private:
-  void add_hosts(const emulation::ShardAssignment& assignment, History& history) {
-    std::map<ProcessId, std::vector<scenario::ProcessAction>> actions;
+  void add_hosts(const emulation::ShardAssignment& assignment, history::History& history) {
+    std::map<history::ProcessId, std::vector<scenario::ProcessAction>> actions;
     for (const scenario::ProcessAction& action : scenario::make_process_actions(fleet_.scenario)) {
       const bool is_robot = action.role == scenario::ProcessRole::robot;
-      actions[{is_robot ? ProcessRole::robot : ProcessRole::gateway, action.index}].push_back(
-          action);
+      actions[{is_robot ? history::ProcessRole::robot : history::ProcessRole::gateway,
+               action.index}]
+          .push_back(action);
     }
-    const auto add_role = [&](ProcessRole role, std::span<const std::uint16_t> shard_indices) {
+    const auto add_role = [&](history::ProcessRole role,
+                              std::span<const std::uint16_t> shard_indices) {
       std::vector<SimulatedHost*> hosts;
-      for (ProcessId id{role}; id.index < shard_indices.size(); ++id.index) {
+      for (history::ProcessId id{role}; id.index < shard_indices.size(); ++id.index) {
         Shard& shard = shards_[shard_indices[id.index]];
         hosts.push_back(&shard.hosts.emplace_back(id, actions[id], fleet_, shard.context, history));
       }
       return hosts;
     };
-    destinations_.up = add_role(ProcessRole::gateway, assignment.gateway_shards);
-    destinations_.down = add_role(ProcessRole::robot, assignment.robot_shards);
+    destinations_.up = add_role(history::ProcessRole::gateway, assignment.gateway_shards);
+    destinations_.down = add_role(history::ProcessRole::robot, assignment.robot_shards);
   }
 
   SimulatedHost& get_destination(const emulation::Flow& flow) {
@@ -104,7 +107,7 @@ class Simulation {
     return *destinations_[flow.direction][is_uplink ? flow.gateway : flow.robot];
   }
 
-  /// A receiver owes no gap for datagrams that are still queued in the network at the end.
+  /// No gap is expected for datagrams that are still queued in the network at the end.
   void record_packets_in_flight(Shard& shard) {
     while (const emulation::Packet* packet =
                shard.context.network.poll_arrival(kNever - Duration{1})) {
@@ -115,7 +118,7 @@ class Simulation {
   }
 
   void run_step(Shard& shard) {
-    for (TrueTime window_end = step_start_; window_end < step_end_;) {
+    for (history::TrueTime window_end = step_start_; window_end < step_end_;) {
       window_end = std::min(window_end + window_, step_end_);
       if (!shard.error) {
         run_hosts(shard, window_end);
@@ -124,7 +127,7 @@ class Simulation {
     }
   }
 
-  void run_hosts(Shard& shard, TrueTime window_end) {
+  void run_hosts(Shard& shard, history::TrueTime window_end) {
     try {
       distribute_arrivals(shard, window_end);
       for (SimulatedHost& host : shard.hosts) {
@@ -135,7 +138,7 @@ class Simulation {
     }
   }
 
-  void distribute_arrivals(Shard& shard, TrueTime window_end) {
+  void distribute_arrivals(Shard& shard, history::TrueTime window_end) {
     std::size_t count = 0;
     while (emulation::Packet* packet =
                shard.context.network.poll_arrival(TimePoint{window_end - Duration{1}})) {
@@ -152,7 +155,7 @@ class Simulation {
   /// Runs on one thread while the others wait.
   void start_next_step() {
     if (!traffic_start_ &&
-        (step_end_ >= kConnectTimeout ||
+        (step_end_ >= application::kConnectTimeout ||
          std::ranges::none_of(destinations_.down, &SimulatedHost::is_connecting))) {
       start_traffic();
     }
@@ -164,7 +167,7 @@ class Simulation {
       return;
     }
     const Duration elapsed = step_start_ - *traffic_start_;
-    const Duration total = fleet_.scenario.duration + kDrainDuration + Duration{1};
+    const Duration total = fleet_.scenario.duration + application::kDrainDuration + Duration{1};
     is_complete_ = is_complete_ || elapsed == total;
     step_end_ += std::min(kStepDuration, total - elapsed);
     if (options_.progress_callback) {
@@ -189,9 +192,9 @@ class Simulation {
   /// The gateways for the uplink and the robots for the downlink, by index.
   emulation::PerDirection<std::vector<SimulatedHost*>> destinations_;
   Duration window_{};
-  TrueTime step_start_{};
-  TrueTime step_end_{};
-  std::optional<TrueTime> traffic_start_;
+  history::TrueTime step_start_{};
+  history::TrueTime step_end_{};
+  std::optional<history::TrueTime> traffic_start_;
   bool is_complete_ = false;
 };
 
@@ -222,10 +225,10 @@ Result<void> check_history_size(const scenario::Scenario& scenario) {
 
 Result<nlohmann::ordered_json> simulate_scenario(const scenario::Scenario& scenario,
                                                  const SimulationOptions& options) {
-  History history;
+  history::History history;
   Simulation simulation{scenario, options, history};
   auto report = simulation.run_to_end().and_then([&](const emulation::NetworkStatistics& network) {
-    return make_report(
+    return checker::make_report(
         scenario, history, network,
         {.mode = "sim", .policy = options.policy, .thread_count = options.thread_count});
   });
@@ -233,11 +236,11 @@ Result<nlohmann::ordered_json> simulate_scenario(const scenario::Scenario& scena
     (*report)["connect_time_s"] = to_seconds(simulation.get_traffic_start());
   }
   if (report && options.listed_robot) {
-    options.listing_callback(list_robot_history(history.index_streams(scenario.robot_count).value(),
-                                                *options.listed_robot,
-                                                simulation.get_traffic_start()));
+    options.listing_callback(
+        history::list_robot_history(history.index_streams(scenario.robot_count).value(),
+                                    *options.listed_robot, simulation.get_traffic_start()));
   }
   return report;
 }
 
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::simulator

@@ -13,7 +13,7 @@
 #include "mpdgram/policy.h"
 #include "mpdgram/result.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::simulator {
 
 inline constexpr std::size_t kMaxSimulatorThreads = 256;
 
@@ -37,4 +37,4 @@ struct SimulationOptions {
 [[nodiscard]] Result<nlohmann::ordered_json> simulate_scenario(const scenario::Scenario& scenario,
                                                                const SimulationOptions& options);
 
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::simulator

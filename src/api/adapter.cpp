@@ -16,7 +16,7 @@ namespace {
 template <typename Interface, typename Core>
 class EndpointAdapter : public Interface, public ForwardingReceiver, public EventLog {
  public:
-  EndpointAdapter(Core& core, std::unique_ptr<runtime::Driver> driver)
+  EndpointAdapter(Core& core, std::unique_ptr<driver::Driver> driver)
       : core_(core), driver_(std::move(driver)) {
     crypto::preload_ciphers();
   }
@@ -101,14 +101,14 @@ class EndpointAdapter : public Interface, public ForwardingReceiver, public Even
   }
 
   Core& core_;
-  std::unique_ptr<runtime::Driver> driver_;
+  std::unique_ptr<driver::Driver> driver_;
   bool is_flush_due_ = false;
 };
 
-class RobotAdapter final : public EndpointAdapter<Robot, endpoint::RobotCore>, public LossReporter {
+class RobotAdapter final : public EndpointAdapter<Robot, robot::RobotCore>, public LossReporter {
  public:
-  RobotAdapter(endpoint::RobotCore& core, runtime::PathRegistry& paths,
-               std::unique_ptr<runtime::Driver> driver)
+  RobotAdapter(robot::RobotCore& core, paths::PathRegistry& paths,
+               std::unique_ptr<driver::Driver> driver)
       : EndpointAdapter(core, std::move(driver)), paths_(paths) {}
 
   SendResult send_batch(Batch batch, const SendOptions& options) override {
@@ -137,14 +137,14 @@ class RobotAdapter final : public EndpointAdapter<Robot, endpoint::RobotCore>, p
   }
 
  private:
-  runtime::PathRegistry& paths_;
+  paths::PathRegistry& paths_;
 };
 
-class GatewayAdapter final : public EndpointAdapter<Gateway, endpoint::GatewayCore>,
+class GatewayAdapter final : public EndpointAdapter<Gateway, gateway::GatewayCore>,
                              public StandbyView {
  public:
-  GatewayAdapter(endpoint::GatewayCore& core, const SocketAddress& listen_address,
-                 std::unique_ptr<runtime::Driver> driver)
+  GatewayAdapter(gateway::GatewayCore& core, const SocketAddress& listen_address,
+                 std::unique_ptr<driver::Driver> driver)
       : EndpointAdapter(core, std::move(driver)), listen_address_(listen_address) {}
 
   SendResult send_batch(PeerId robot, Batch batch, const SendOptions& options) override {
@@ -168,9 +168,9 @@ class GatewayAdapter final : public EndpointAdapter<Gateway, endpoint::GatewayCo
     return flush_after(get_core().set_weight(get_time(), robot, weight));
   }
   Result<void> set_gateway_list(const GatewayList& list) override {
-    return runtime::validate_successor(list, gateway_list_).map([&] {
+    return membership::validate_successor(list, gateway_list_).map([&] {
       gateway_list_ = list;
-      get_core().publish_gateway_list(get_time(), list, runtime::format_gateway_list(list));
+      get_core().publish_gateway_list(get_time(), list, membership::format_gateway_list(list));
       flush();
     });
   }
@@ -185,14 +185,14 @@ class GatewayAdapter final : public EndpointAdapter<Gateway, endpoint::GatewayCo
 
 }  // namespace
 
-std::unique_ptr<Robot> make_robot_adapter(endpoint::RobotCore& core, runtime::PathRegistry& paths,
-                                          std::unique_ptr<runtime::Driver> driver) {
+std::unique_ptr<Robot> make_robot_adapter(robot::RobotCore& core, paths::PathRegistry& paths,
+                                          std::unique_ptr<driver::Driver> driver) {
   return std::make_unique<RobotAdapter>(core, paths, std::move(driver));
 }
 
-std::unique_ptr<Gateway> make_gateway_adapter(endpoint::GatewayCore& core,
+std::unique_ptr<Gateway> make_gateway_adapter(gateway::GatewayCore& core,
                                               const SocketAddress& listen_address,
-                                              std::unique_ptr<runtime::Driver> driver) {
+                                              std::unique_ptr<driver::Driver> driver) {
   return std::make_unique<GatewayAdapter>(core, listen_address, std::move(driver));
 }
 

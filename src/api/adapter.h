@@ -16,12 +16,12 @@
 
 namespace mpdgram::api {
 
-[[nodiscard]] std::unique_ptr<Robot> make_robot_adapter(endpoint::RobotCore& core,
-                                                        runtime::PathRegistry& paths,
-                                                        std::unique_ptr<runtime::Driver> driver);
+[[nodiscard]] std::unique_ptr<Robot> make_robot_adapter(robot::RobotCore& core,
+                                                        paths::PathRegistry& paths,
+                                                        std::unique_ptr<driver::Driver> driver);
 
-[[nodiscard]] std::unique_ptr<Gateway> make_gateway_adapter(
-    endpoint::GatewayCore& core, const SocketAddress& listen_address,
-    std::unique_ptr<runtime::Driver> driver);
+[[nodiscard]] std::unique_ptr<Gateway> make_gateway_adapter(gateway::GatewayCore& core,
+                                                            const SocketAddress& listen_address,
+                                                            std::unique_ptr<driver::Driver> driver);
 
 }  // namespace mpdgram::api

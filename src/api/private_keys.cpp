@@ -58,7 +58,7 @@ int write_and_close(int descriptor, std::string_view text) {
 }  // namespace
 
 PrivateKey generate_private_key() {
-  runtime::SystemRandomSource random;
+  driver::SystemRandomSource random;
   return crypto::draw_private_key(random);
 }
 

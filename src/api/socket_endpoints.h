@@ -11,7 +11,8 @@ namespace mpdgram::api {
 
 /// Without `membership.store`, the robot has its own, in its state directory.
 [[nodiscard]] Result<std::unique_ptr<Robot>> open_socket_robot(
-    const RobotConfig& config, const io::Clock& clock, runtime::MembershipOptions membership = {});
+    const RobotConfig& config, const io::Clock& clock,
+    membership::MembershipOptions membership = {});
 
 [[nodiscard]] Result<std::vector<std::unique_ptr<Gateway>>> open_socket_gateways(
     const GatewayConfig& config, std::size_t worker_count, const io::Clock& clock);

@@ -12,12 +12,12 @@ namespace mpdgram {
 namespace api {
 namespace {
 
-Result<endpoint::GatewayCoreConfig> make_core_config(const GatewayConfig& config,
-                                                     const SocketAddress& listen_address) {
-  endpoint::GatewayCoreConfig core_config{.private_keys = config.previous_private_keys,
-                                          .robots = config.robots,
-                                          .max_connections = config.max_connections,
-                                          .policy = config.policy};
+Result<gateway::GatewayCoreConfig> make_core_config(const GatewayConfig& config,
+                                                    const SocketAddress& listen_address) {
+  gateway::GatewayCoreConfig core_config{.private_keys = config.previous_private_keys,
+                                         .robots = config.robots,
+                                         .max_connections = config.max_connections,
+                                         .policy = config.policy};
   core_config.private_keys.insert(core_config.private_keys.begin(), config.private_key);
   for (const std::string& text : config.advertised_addresses) {
     auto address = parse_ip_address(text);
@@ -42,25 +42,25 @@ Result<std::vector<io::FileDescriptor>> duplicate_descriptors(
 }
 
 Result<std::unique_ptr<Gateway>> open_worker(const GatewayConfig& config,
-                                             const endpoint::GatewayCoreConfig& core_config,
-                                             const runtime::SharedFiles& files,
-                                             io::UdpSocket socket, const io::Clock& clock) {
-  auto random = std::make_unique<runtime::SystemRandomSource>();
-  auto core_owner = endpoint::make_gateway_core(clock.get_time(), core_config, *random);
-  auto resources = runtime::open_driver_resources(files, {.state_directory = config.state_directory,
-                                                          .role = log::Role::gateway,
-                                                          .worker_index = core_config.worker_index,
-                                                          .retention = config.log_retention});
+                                             const gateway::GatewayCoreConfig& core_config,
+                                             const driver::SharedFiles& files, io::UdpSocket socket,
+                                             const io::Clock& clock) {
+  auto random = std::make_unique<driver::SystemRandomSource>();
+  auto core_owner = gateway::make_gateway_core(clock.get_time(), core_config, *random);
+  auto resources = driver::open_driver_resources(files, {.state_directory = config.state_directory,
+                                                         .role = log::Role::gateway,
+                                                         .worker_index = core_config.worker_index,
+                                                         .retention = config.log_retention});
   return check_all(core_owner, resources).and_then([&] {
-    endpoint::GatewayCore& core = **core_owner;
+    gateway::GatewayCore& core = **core_owner;
     const SocketAddress listen_address = socket.get_local_address();
-    const runtime::DriverOptions options{
+    const driver::DriverOptions options{
         .clock = clock, .needs_wall_clock = config.policy.stated_clock_error.has_value()};
-    auto driver = std::make_unique<runtime::SocketDriver>(std::move(random), std::move(*core_owner),
-                                                          std::move(*resources), options);
+    auto driver = std::make_unique<driver::SocketDriver>(std::move(random), std::move(*core_owner),
+                                                         std::move(*resources), options);
     const auto open_send_socket = [worker_count = core_config.worker_count,
                                    dscp = config.policy.dscp](const io::UdpSocket& member) {
-      return runtime::open_group_socket(member, worker_count, dscp);
+      return driver::open_group_socket(member, worker_count, dscp);
     };
     return driver->get_sockets().add_socket(PathId{}, std::move(socket), open_send_socket).map([&] {
       driver->process();
@@ -75,18 +75,18 @@ Result<std::vector<std::unique_ptr<Gateway>>> open_socket_gateways(const Gateway
                                                                    std::size_t worker_count,
                                                                    const io::Clock& clock) {
   auto sockets = io::resolve_address(config.listen).and_then([&](const SocketAddress& address) {
-    return runtime::open_worker_sockets(address, worker_count, config.policy.dscp);
+    return driver::open_worker_sockets(address, worker_count, config.policy.dscp);
   });
   if (!sockets) {
     return tl::unexpected{sockets.error()};
   }
   auto core_config = make_core_config(config, sockets->front().get_local_address());
-  auto files = runtime::open_shared_files(config.state_directory, config.capture_file);
+  auto files = driver::open_shared_files(config.state_directory, config.capture_file);
   auto duplicates = duplicate_descriptors(*sockets);
   if (const auto valid = check_all(core_config, files, duplicates); !valid) {
     return tl::unexpected{valid.error()};
   }
-  const auto epoch_history = runtime::EpochHistoryFile::open(config.state_directory);
+  const auto epoch_history = driver::EpochHistoryFile::open(config.state_directory);
   if (!epoch_history) {
     return tl::unexpected{epoch_history.error()};
   }

@@ -14,23 +14,23 @@ namespace api {
 namespace {
 
 /// Adds a robot's changing paths and its stored epoch to the runtime::SocketDriver.
-class RobotDriver final : public runtime::SocketDriver {
+class RobotDriver final : public driver::SocketDriver {
  public:
-  RobotDriver(std::unique_ptr<RandomSource> random, endpoint::RobotCore& core,
-              std::unique_ptr<endpoint::EndpointCore> core_owner,
-              runtime::DriverResources resources, const runtime::DriverOptions& options,
-              log::EpochStore epoch_store, runtime::GatewayLearner learner)
-      : runtime::SocketDriver(std::move(random), std::move(core_owner), std::move(resources),
-                              options),
+  RobotDriver(std::unique_ptr<RandomSource> random, robot::RobotCore& core,
+              std::unique_ptr<endpoint::EndpointCore> core_owner, driver::DriverResources resources,
+              const driver::DriverOptions& options, log::EpochStore epoch_store,
+              membership::GatewayLearner learner)
+      : driver::SocketDriver(std::move(random), std::move(core_owner), std::move(resources),
+                             options),
         core_(core),
         epoch_store_(std::move(epoch_store)),
         learner_(std::move(learner)),
         registry_(core),
         binder_(core, get_sockets(), registry_, options.dscp) {}
 
-  [[nodiscard]] runtime::PathRegistry& get_registry() { return registry_; }
+  [[nodiscard]] paths::PathRegistry& get_registry() { return registry_; }
 
-  [[nodiscard]] Result<void> start_paths(std::vector<runtime::PathSelector> selectors,
+  [[nodiscard]] Result<void> start_paths(std::vector<paths::PathSelector> selectors,
                                          const std::filesystem::path& state_directory) {
     configured_selectors_ = std::move(selectors);
     state_directory_ = state_directory;
@@ -39,7 +39,7 @@ class RobotDriver final : public runtime::SocketDriver {
   }
 
   void complete_statistics(Statistics& statistics) const override {
-    runtime::SocketDriver::complete_statistics(statistics);
+    driver::SocketDriver::complete_statistics(statistics);
     binder_.complete_statistics(statistics);
     if (statistics.log_error.empty() && epoch_store_.get_error()) {
       statistics.log_error = epoch_store_.get_error()->message;
@@ -57,11 +57,11 @@ class RobotDriver final : public runtime::SocketDriver {
       monitor_->set_selectors(std::move(selectors));
       return {};
     }
-    if (const auto paths = runtime::find_static_paths(selectors)) {
+    if (const auto paths = paths::find_static_paths(selectors)) {
       return binder_.update_paths(get_time(), *paths);
     }
-    return runtime::PathMonitor::start(std::move(selectors), state_directory_)
-        .and_then([this](std::unique_ptr<runtime::PathMonitor> monitor) {
+    return paths::PathMonitor::start(std::move(selectors), state_directory_)
+        .and_then([this](std::unique_ptr<paths::PathMonitor> monitor) {
           monitor_ = std::move(monitor);
           return add_extra_descriptor(monitor_->get_descriptor());
         })
@@ -83,20 +83,20 @@ class RobotDriver final : public runtime::SocketDriver {
       // Statistics show a path without a socket as down, and the monitor's next result retries it.
       (void)apply_monitored_paths(now);
     }
-    if (auto reports = binder_.check_liveness(now); reports && monitor_) {
+    if (auto reports = binder_.check_reachability(now); reports && monitor_) {
       monitor_->set_reports(std::move(*reports));
     }
     epoch_store_.update_latest_epoch(core_.get_latest_epoch());
   }
 
-  endpoint::RobotCore& core_;
+  robot::RobotCore& core_;
   log::EpochStore epoch_store_;
-  runtime::GatewayLearner learner_;
-  std::vector<runtime::PathSelector> configured_selectors_;
+  membership::GatewayLearner learner_;
+  std::vector<paths::PathSelector> configured_selectors_;
   std::filesystem::path state_directory_;
-  runtime::PathRegistry registry_;
-  runtime::PathBinder binder_;
-  std::unique_ptr<runtime::PathMonitor> monitor_;
+  paths::PathRegistry registry_;
+  driver::PathBinder binder_;
+  std::unique_ptr<paths::PathMonitor> monitor_;
 };
 
 /// A robot rarely has more packets at once, and small batches keep its memory low.
@@ -112,11 +112,11 @@ bool has_aes_instructions() {
 #endif
 }
 
-endpoint::RobotCoreConfig make_core_config(const RobotConfig& config, Epoch first_epoch) {
-  endpoint::RobotCoreConfig core_config{.private_key = config.private_key,
-                                        .first_epoch = first_epoch,
-                                        .policy = config.policy,
-                                        .has_aes_instructions = has_aes_instructions()};
+robot::RobotCoreConfig make_core_config(const RobotConfig& config, Epoch first_epoch) {
+  robot::RobotCoreConfig core_config{.private_key = config.private_key,
+                                     .first_epoch = first_epoch,
+                                     .policy = config.policy,
+                                     .has_aes_instructions = has_aes_instructions()};
   for (const GatewayAddress& gateway : config.gateways) {
     core_config.gateways.push_back({gateway.address, gateway.public_key});
   }
@@ -126,41 +126,41 @@ endpoint::RobotCoreConfig make_core_config(const RobotConfig& config, Epoch firs
 }  // namespace
 
 Result<std::unique_ptr<Robot>> open_socket_robot(const RobotConfig& config, const io::Clock& clock,
-                                                 runtime::MembershipOptions membership) {
-  auto selectors = runtime::make_path_selectors(config);
+                                                 membership::MembershipOptions membership) {
+  auto selectors = paths::make_path_selectors(config);
   if (!selectors) {
     return tl::unexpected{selectors.error()};
   }
   auto resources =
-      runtime::open_shared_files(config.state_directory, config.capture_file)
-          .and_then([&](const runtime::SharedFiles& files) {
-            return runtime::open_driver_resources(files, {.state_directory = config.state_directory,
-                                                          .role = log::Role::robot,
-                                                          .retention = config.log_retention});
+      driver::open_shared_files(config.state_directory, config.capture_file)
+          .and_then([&](const driver::SharedFiles& files) {
+            return driver::open_driver_resources(files, {.state_directory = config.state_directory,
+                                                         .role = log::Role::robot,
+                                                         .retention = config.log_retention});
           });
   if (!resources) {
     return tl::unexpected{resources.error()};
   }
   log::EpochStore epoch_store{config.state_directory};
-  auto random = std::make_unique<runtime::SystemRandomSource>();
-  auto core_owner = endpoint::make_robot_core(
+  auto random = std::make_unique<driver::SystemRandomSource>();
+  auto core_owner = robot::make_robot_core(
       clock.get_time(), make_core_config(config, epoch_store.get_first_epoch()), *random);
   if (!core_owner) {
     return tl::unexpected{core_owner.error()};
   }
-  endpoint::RobotCore& core = **core_owner;
-  const runtime::DriverOptions options{
+  robot::RobotCore& core = **core_owner;
+  const driver::DriverOptions options{
       clock, kBatchCapacity, config.policy.stated_clock_error.has_value(), config.policy.dscp};
   if (!membership.store) {
-    membership.store = std::make_shared<runtime::GatewayStore>(config.state_directory);
+    membership.store = std::make_shared<membership::GatewayStore>(config.state_directory);
   }
   auto driver = std::make_unique<RobotDriver>(
       std::move(random), core, std::move(*core_owner), std::move(*resources), options,
       std::move(epoch_store),
-      runtime::GatewayLearner{core, config.gateways, std::move(membership)});
+      membership::GatewayLearner{core, config.gateways, std::move(membership)});
   return driver->start_paths(std::move(*selectors), config.state_directory).map([&] {
     driver->process();
-    runtime::PathRegistry& registry = driver->get_registry();
+    paths::PathRegistry& registry = driver->get_registry();
     return make_robot_adapter(core, registry, std::move(driver));
   });
 }

@@ -68,7 +68,7 @@ void add_fleet_options(CLI::App& command, bench::LoadConfig& config) {
                   "Robots that use the resilient profile instead of --profile")
       ->check(CLI::Range(0, 10'000));
   command.add_option("--workers", config.worker_count, "Worker threads of the gateway")
-      ->check(CLI::Range(std::size_t{1}, endpoint::kMaxWorkerCount));
+      ->check(CLI::Range(std::size_t{1}, gateway::kMaxWorkerCount));
   command.add_option("--payload", config.payload_size, "Bytes per datagram")
       ->check(CLI::Range(sizeof(bench::PayloadHeader), kMaxBenchPayloadSize));
   command

@@ -26,13 +26,13 @@ struct EmulatorArguments {
   std::filesystem::path report_path;
   std::vector<std::string> gateways;
   std::string listen = "127.0.0.1:0";
-  emulation::RelayLayout layout;
+  emulator::RelayLayout layout;
   bool waits_for_signal = false;
 };
 
-Result<emulation::EmulatorConfig> make_emulator_config(const EmulatorArguments& arguments,
-                                                       const scenario::Scenario& scenario) {
-  emulation::EmulatorConfig config{scenario::make_network_config(scenario), arguments.layout};
+Result<emulator::EmulatorConfig> make_emulator_config(const EmulatorArguments& arguments,
+                                                      const scenario::Scenario& scenario) {
+  emulator::EmulatorConfig config{scenario::make_network_config(scenario), arguments.layout};
   const auto listen = parse_socket_address(arguments.listen);
   if (!listen) {
     return make_error("--listen: {}", listen.error().message);
@@ -48,8 +48,7 @@ Result<emulation::EmulatorConfig> make_emulator_config(const EmulatorArguments& 
   return config;
 }
 
-void print_robot_arguments(const scenario::Scenario& scenario,
-                           const emulation::Emulator& emulator) {
+void print_robot_arguments(const scenario::Scenario& scenario, const emulator::Emulator& emulator) {
   for (std::uint32_t robot = 0; robot < scenario.robot_count; ++robot) {
     fmt::print("robot {}:", robot);
     for (std::size_t path = 0; path < scenario.paths.size(); ++path) {
@@ -64,7 +63,7 @@ void print_robot_arguments(const scenario::Scenario& scenario,
   std::fflush(stdout);
 }
 
-void relay_until_terminated(emulation::Emulator& emulator, io::SignalReader& signals,
+void relay_until_terminated(emulator::Emulator& emulator, io::SignalReader& signals,
                             bool waits_for_signal) {
   bool has_started = false;
   std::optional<int> signal_number = waits_for_signal ? 0 : SIGUSR1;
@@ -78,9 +77,9 @@ void relay_until_terminated(emulation::Emulator& emulator, io::SignalReader& sig
   }
 }
 
-int publish_result(const emulation::EmulatorResult& result,
+int publish_result(const emulator::EmulatorResult& result,
                    const std::filesystem::path& report_path) {
-  const emulation::EmulatorHealth& health = result.health;
+  const emulator::EmulatorHealth& health = result.health;
   fmt::print(stderr, "forwarded {} packets, {} of them late (at most {:.1f} ms); {} socket drops\n",
              health.forwarded_packet_count, health.late_packet_count, health.max_lateness_ms,
              health.socket_drop_count);
@@ -107,7 +106,7 @@ int run_emulator(const EmulatorArguments& arguments) {
     return report_error(signals.error(), kExitFailure);
   }
   const auto emulator =
-      make_emulator_config(arguments, *scenario).and_then(emulation::start_emulator);
+      make_emulator_config(arguments, *scenario).and_then(emulator::start_emulator);
   if (!emulator) {
     return report_error(emulator.error());
   }

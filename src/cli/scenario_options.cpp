@@ -43,17 +43,17 @@ void add_scenario_options(CLI::App& command, ScenarioOptions& options) {
 }
 
 TransportPolicy make_policy(const ScenarioOptions& options, const scenario::Scenario& scenario) {
-  return lab::apply_scenario_policy(options.policy, scenario);
+  return application::apply_scenario_policy(options.policy, scenario);
 }
 
 int publish_report(const nlohmann::ordered_json& report, const std::filesystem::path& report_path) {
-  fmt::print("{}", lab::format_summary(report));
+  fmt::print("{}", checker::format_summary(report));
   if (!report_path.empty()) {
     if (const auto written = write_text_file(report_path, report.dump(2) + '\n'); !written) {
       return report_error(written.error());
     }
   }
-  return lab::count_violations(report) == 0 ? kExitSuccess : kExitFailure;
+  return checker::count_violations(report) == 0 ? kExitSuccess : kExitFailure;
 }
 
 }  // namespace mpdgram::cli

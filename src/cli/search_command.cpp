@@ -12,21 +12,21 @@ namespace mpdgram::cli {
 namespace {
 
 struct SearchArguments {
-  lab::SearchOptions options;
+  simulator::SearchOptions options;
   bool is_print_only = false;
 };
 
 int run_search(const SearchArguments& arguments) {
   constexpr std::uint64_t kProgressInterval = 1000;
-  const lab::SearchOptions& options = arguments.options;
+  const simulator::SearchOptions& options = arguments.options;
   if (arguments.is_print_only) {
-    fmt::print("{}", lab::generate_scenario(options.first_seed).text);
+    fmt::print("{}", simulator::generate_scenario(options.first_seed).text);
     return kExitSuccess;
   }
-  lab::SearchResult total;
+  simulator::SearchResult total;
   std::uint64_t completed_count = 0;
   std::set<std::uint64_t> failed_seeds;
-  lab::search_scenarios(options, [&](const lab::SearchResult& result) {
+  simulator::search_scenarios(options, [&](const simulator::SearchResult& result) {
     total.datagrams += result.datagrams;
     total.steady += result.steady;
     total.failover += result.failover;
@@ -34,7 +34,7 @@ int run_search(const SearchArguments& arguments) {
       failed_seeds.insert(result.seed);
       fmt::print(stderr, "seed {}: {}\n", result.seed, result.failure);
     }
-    if (const auto warning = lab::check_on_time_ratio("failover", result.failover);
+    if (const auto warning = simulator::check_on_time_ratio("failover", result.failover);
         !warning.empty()) {
       fmt::print(stderr, "seed {}: warning: {}\n", result.seed, warning);
     }
@@ -48,13 +48,13 @@ int run_search(const SearchArguments& arguments) {
              total.steady.delivered, total.steady.offered, total.failover.delivered,
              total.failover.offered);
   if (failed_seeds.empty()) {
-    std::string failure = lab::check_on_time_ratio("steady", total.steady);
+    std::string failure = simulator::check_on_time_ratio("steady", total.steady);
     if (failure.empty()) {
-      failure = lab::check_on_time_ratio("failover", total.failover);
+      failure = simulator::check_on_time_ratio("failover", total.failover);
     }
     return failure.empty() ? kExitSuccess : report_error({failure}, kExitFailure);
   }
-  fmt::print("{}", lab::generate_scenario(*failed_seeds.begin()).text);
+  fmt::print("{}", simulator::generate_scenario(*failed_seeds.begin()).text);
   return kExitFailure;
 }
 
@@ -63,7 +63,7 @@ int run_search(const SearchArguments& arguments) {
 void add_search_command(CLI::App& app, int& exit_status) {
   constexpr std::uint64_t kMaxSeed = 1'000'000'000'000'000;
   const auto arguments = std::make_shared<SearchArguments>();
-  lab::SearchOptions& options = arguments->options;
+  simulator::SearchOptions& options = arguments->options;
   CLI::App* command =
       app.add_subcommand("search", "Simulate random small scenarios, and print one that fails");
   command->add_option("--seed", options.first_seed, "The seed of the first scenario")
@@ -73,7 +73,7 @@ void add_search_command(CLI::App& app, int& exit_status) {
       ->check(CLI::Range(std::uint64_t{1}, kMaxSeed).description(""))
       ->capture_default_str();
   command->add_option("--threads", options.thread_count, "Default: one per processor")
-      ->check(CLI::Range(std::size_t{1}, lab::kMaxSimulatorThreads).description(""));
+      ->check(CLI::Range(std::size_t{1}, simulator::kMaxSimulatorThreads).description(""));
   command->add_flag("--print", arguments->is_print_only, "Only print the scenario of --seed");
   command->footer(
       "Each failure is listed on standard error. The failing scenario with the lowest seed goes "

@@ -25,7 +25,7 @@ int run_simulation(const SimArguments& arguments) {
   if (!scenario) {
     return report_error(scenario.error());
   }
-  if (const auto fits = lab::check_history_size(*scenario); !fits) {
+  if (const auto fits = simulator::check_history_size(*scenario); !fits) {
     return report_error(
         {fmt::format("{}: {}", arguments.scenario.scenario_path.string(), fits.error().message)});
   }
@@ -33,7 +33,7 @@ int run_simulation(const SimArguments& arguments) {
     return report_error(
         {fmt::format("--history: expected a robot index below {}", scenario->robot_count)});
   }
-  lab::SimulationOptions options{
+  simulator::SimulationOptions options{
       .policy = arguments.scenario.policy,
       .mechanisms = arguments.mechanisms,
       .thread_count = arguments.thread_count,
@@ -44,7 +44,7 @@ int run_simulation(const SimArguments& arguments) {
       fmt::print(stderr, "simulating {:3.0f}%\r", 100 * fraction);
     };
   }
-  const auto report = lab::simulate_scenario(*scenario, options);
+  const auto report = simulator::simulate_scenario(*scenario, options);
   if (!report) {
     return report_error(report.error(), kExitFailure);
   }
@@ -61,7 +61,7 @@ void add_sim_command(CLI::App& app, int& exit_status) {
   command
       ->add_option("--threads", arguments->thread_count,
                    "Default: as many as the scenario can use. The report does not depend on it")
-      ->check(CLI::Range(std::size_t{1}, lab::kMaxSimulatorThreads).description(""));
+      ->check(CLI::Range(std::size_t{1}, simulator::kMaxSimulatorThreads).description(""));
   command
       ->add_option("--history", arguments->listed_robot,
                    "Also prints every offer, delivery and event of this robot")

@@ -29,14 +29,14 @@ TEST_F(EpochHistoryTest, RestartedGatewayRaisesEpochOfRobotWithoutDiskAndClock) 
 TEST_F(EpochHistoryTest, ReportsAndRetriesFailedWrite) {
   const std::filesystem::path missing_directory = directory.get_path() / "missing";
   const PublicKey robot_key = derive_public_key(generate_private_key());
-  const auto history = runtime::EpochHistoryFile::open(missing_directory).value();
+  const auto history = driver::EpochHistoryFile::open(missing_directory).value();
   history->record_epoch(robot_key, 7);
   ASSERT_TRUE(run_until([&] { return !history->get_error().empty(); }));
 
   std::filesystem::create_directory(missing_directory);
   ASSERT_TRUE(run_until([&] { return history->get_error().empty(); }));
-  EXPECT_EQ(
-      runtime::EpochHistoryFile::open(missing_directory).value()->get_highest_epoch(robot_key), 7U);
+  EXPECT_EQ(driver::EpochHistoryFile::open(missing_directory).value()->get_highest_epoch(robot_key),
+            7U);
 }
 
 TEST_F(EpochHistoryTest, NamesDamagedLineAndKeepsTheOthers) {
@@ -45,7 +45,7 @@ TEST_F(EpochHistoryTest, NamesDamagedLineAndKeepsTheOthers) {
   std::ofstream{directory.get_path() / "robot-epochs"} << "# comment\nnot-a-key 7\n"
                                                        << std::string(4096, '\0') << '\n'
                                                        << to_string(robot_key) << " 9\n";
-  const auto history = runtime::EpochHistoryFile::open(directory.get_path());
+  const auto history = driver::EpochHistoryFile::open(directory.get_path());
   EXPECT_EQ(history.value()->get_highest_epoch(robot_key), 9U);
   EXPECT_THAT(diagnostics.messages,
               testing::ElementsAre(testing::HasSubstr("robot-epochs:2: expected")));
@@ -55,7 +55,7 @@ TEST_F(EpochHistoryTest, ForgetsStoredEpochThatNoRobotCanExceed) {
   const PublicKey robot_key = derive_public_key(generate_private_key());
   std::ofstream{directory.get_path() / "robot-epochs"} << to_string(robot_key)
                                                        << " 4611686018427387904\n";
-  const auto history = runtime::EpochHistoryFile::open(directory.get_path()).value();
+  const auto history = driver::EpochHistoryFile::open(directory.get_path()).value();
   EXPECT_EQ(history->get_highest_epoch(robot_key), 0U);
   history->record_epoch(robot_key, 7);
   EXPECT_EQ(history->get_highest_epoch(robot_key), 7U);

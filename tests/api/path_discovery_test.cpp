@@ -5,7 +5,7 @@
 namespace mpdgram::api {
 namespace {
 
-using endpoint::LinkState;
+using robot::LinkState;
 using testing::ElementsAre;
 using testing::Pair;
 
@@ -21,11 +21,11 @@ class PathDiscoveryTest : public testing::Test {
         .name = name, .index = index, .is_running = true, .addresses = {kIpv4Source}});
   }
 
-  [[nodiscard]] runtime::DiscoveredPaths discover_configured_paths(
+  [[nodiscard]] paths::DiscoveredPaths discover_configured_paths(
       std::vector<PathConfig> paths) const {
     const RobotConfig config{.gateways = {{.address = "gateway.test:7000"}},
                              .paths = std::move(paths)};
-    return runtime::discover_paths(runtime::make_path_selectors(config).value(), network);
+    return paths::discover_paths(paths::make_path_selectors(config).value(), network);
   }
 
   [[nodiscard]] std::map<std::string, LinkState> discover_states(
@@ -37,9 +37,9 @@ class PathDiscoveryTest : public testing::Test {
     return states;
   }
 
-  runtime::NetworkView network{.addresses = {{"gateway.test:7000", {kIpv6Gateway, kIpv4Gateway}}},
-                               .is_local_address = [](const SocketAddress&) { return true; },
-                               .has_route = [](const io::RouteQuery&) { return true; }};
+  paths::NetworkView network{.addresses = {{"gateway.test:7000", {kIpv6Gateway, kIpv4Gateway}}},
+                             .is_local_address = [](const SocketAddress&) { return true; },
+                             .has_route = [](const io::RouteQuery&) { return true; }};
 };
 
 TEST_F(PathDiscoveryTest, PatternYieldsOnePathPerMatchingInterface) {

@@ -22,7 +22,7 @@ std::vector<std::byte> make_packet(wire::PacketType type, std::uint64_t steering
 }
 
 TEST(WorkerSocketsTest, SteersEveryPacketTypeByConnectionIdentifier) {
-  std::vector<io::UdpSocket> sockets = runtime::open_worker_sockets(kLoopback, 3).value();
+  std::vector<io::UdpSocket> sockets = driver::open_worker_sockets(kLoopback, 3).value();
   io::UdpSocket sender = io::UdpSocket::open({kLoopback}).value();
   io::ReceiveBatch batch;
   for (unsigned type = 0; type <= static_cast<unsigned>(wire::PacketType::sync_ack); ++type) {
@@ -38,15 +38,15 @@ TEST(WorkerSocketsTest, SteersEveryPacketTypeByConnectionIdentifier) {
 }
 
 TEST(WorkerSocketsTest, RejectsPortOfAnotherWorkerGroup) {
-  const std::vector<io::UdpSocket> sockets = runtime::open_worker_sockets(kLoopback, 2).value();
-  const auto second_group = runtime::open_worker_sockets(sockets[0].get_local_address(), 2);
+  const std::vector<io::UdpSocket> sockets = driver::open_worker_sockets(kLoopback, 2).value();
+  const auto second_group = driver::open_worker_sockets(sockets[0].get_local_address(), 2);
   ASSERT_FALSE(second_group);
   EXPECT_THAT(second_group.error().message, testing::HasSubstr("already in use"));
 }
 
 TEST(WorkerSocketsTest, RejectsWorkerCountOutOfRange) {
-  EXPECT_FALSE(runtime::open_worker_sockets(kLoopback, 0));
-  EXPECT_FALSE(runtime::open_worker_sockets(kLoopback, endpoint::kMaxWorkerCount + 1));
+  EXPECT_FALSE(driver::open_worker_sockets(kLoopback, 0));
+  EXPECT_FALSE(driver::open_worker_sockets(kLoopback, gateway::kMaxWorkerCount + 1));
 }
 
 }  // namespace

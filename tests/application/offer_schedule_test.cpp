@@ -4,7 +4,7 @@
 
 #include <gtest/gtest.h>
 
-namespace mpdgram::lab {
+namespace mpdgram::application {
 namespace {
 
 using namespace std::chrono_literals;
@@ -72,4 +72,4 @@ TEST_F(OfferScheduleTest, ContinuesAfterRestartWithoutCatchingUp) {
 }
 
 }  // namespace
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::application

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace mpdgram::lab {
+namespace mpdgram::application {
 namespace {
 
 class PayloadTest : public testing::Test {
@@ -10,7 +10,7 @@ class PayloadTest : public testing::Test {
   PayloadTest() { write_payload(id, 0, payload); }
 
   std::vector<scenario::Traffic> flows{{.size_bytes = {90, 110}}, {.size_bytes = {90, 110}}};
-  DatagramId id{{ProcessRole::gateway, 3, 2}, 2999, 123456};
+  history::DatagramId id{{history::ProcessRole::gateway, 3, 2}, 2999, 123456};
   std::vector<std::byte> payload{get_payload_size(id, flows[0])};
 };
 
@@ -41,4 +41,4 @@ TEST_F(PayloadTest, RoundsSmallSizeUp) {
 }
 
 }  // namespace
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::application

@@ -7,16 +7,16 @@
 
 #include "lab/checker/report.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::checker {
 
 using namespace std::chrono_literals;
 using Json = nlohmann::ordered_json;
 
-inline constexpr ProcessId kRobot{ProcessRole::robot, 0, 0};
-inline constexpr ProcessId kGateway{ProcessRole::gateway, 0, 0};
-inline constexpr ProcessId kSecondGateway{ProcessRole::gateway, 1, 0};
-inline constexpr ConnectionKey kConnection{1, 0};
-inline constexpr ConnectionKey kSecondConnection{2, 1};
+inline constexpr history::ProcessId kRobot{history::ProcessRole::robot, 0, 0};
+inline constexpr history::ProcessId kGateway{history::ProcessRole::gateway, 0, 0};
+inline constexpr history::ProcessId kSecondGateway{history::ProcessRole::gateway, 1, 0};
+inline constexpr history::ConnectionKey kConnection{1, 0};
+inline constexpr history::ConnectionKey kSecondConnection{2, 1};
 
 /// Builds a synthetic history of one robot. Traffic starts at true time 0, with kConnection open.
 class HistoryFixture : public testing::Test {
@@ -26,59 +26,62 @@ class HistoryFixture : public testing::Test {
     scenario.gateway_count = 2;
     scenario.paths = {{.name = "lte", .robots = {0, 1}}};
     scenario.traffic = {{.name = "video", .robots = {0, 1}}, {.name = "control", .robots = {0, 1}}};
-    add_record(kRobot, 0s, TrafficStartRecord{}, kNoRobot);
+    add_record(kRobot, 0s, history::TrafficStartRecord{}, history::kNoRobot);
     open_connection(0s);
   }
 
-  void add_record(ProcessId process, TrueTime time, const RecordDetail& detail,
-                  std::uint32_t robot = 0) {
+  void add_record(history::ProcessId process, history::TrueTime time,
+                  const history::RecordDetail& detail, std::uint32_t robot = 0) {
     if (!recorders_.contains(process)) {
       recorders_[process] = &history_.add_recorder(process);
     }
     recorders_[process]->append_record({time, robot, detail});
   }
 
-  void open_connection(TrueTime time) {
-    add_record(sender, time, ConnectedRecord{connection});
-    add_record(receiver, time, ConnectedRecord{connection});
+  void open_connection(history::TrueTime time) {
+    add_record(sender, time, history::ConnectedRecord{connection});
+    add_record(receiver, time, history::ConnectedRecord{connection});
   }
 
-  void add_transition(ProcessId process, TrueTime time, Transition transition) {
-    add_record({}, time, LifecycleRecord{process, transition}, kNoRobot);
-    is_stopped_[process] = transition != Transition::resumed;
+  void add_transition(history::ProcessId process, history::TrueTime time,
+                      history::Transition transition) {
+    add_record({}, time, history::LifecycleRecord{process, transition}, history::kNoRobot);
+    is_stopped_[process] = transition != history::Transition::resumed;
   }
 
   /// Returns the index of the first datagram, which is also its send identifier.
-  std::uint32_t offer_batch(TrueTime time, std::uint32_t count = 1, bool is_refused = false) {
+  std::uint32_t offer_batch(history::TrueTime time, std::uint32_t count = 1,
+                            bool is_refused = false) {
     const std::uint32_t index = offered_counts_[sender];
     offered_counts_[sender] += count;
-    add_record(sender, time, OfferRecord{flow, count, index});
-    add_record(sender, time, SendResultRecord{index, is_refused});
+    add_record(sender, time, history::OfferRecord{flow, count, index});
+    add_record(sender, time, history::SendResultRecord{index, is_refused});
     return index;
   }
 
   // In these steps, a datagram's sequence number equals its `index`.
   void transmit_datagram(std::uint32_t index) {
-    add_record(
-        {}, 0s,
-        TransmissionRecord{sender.role, ConnectionId{std::uint64_t{connection.epoch}}, index, 1});
+    add_record({}, 0s,
+               history::TransmissionRecord{
+                   sender.role, ConnectionId{std::uint64_t{connection.epoch}}, index, 1});
   }
-  void receive_datagram(std::uint32_t index, TrueTime time) {
-    add_record(receiver, time, DeliveryRecord{connection, index, 0s, true, {sender, 0, index}});
+  void receive_datagram(std::uint32_t index, history::TrueTime time) {
+    add_record(receiver, time,
+               history::DeliveryRecord{connection, index, 0s, true, {sender, 0, index}});
   }
   void log_datagram(std::uint32_t index, RangeKind kind) {
-    add_record(receiver, 0s, LogRangeRecord{connection, kind, index, 1});
+    add_record(receiver, 0s, history::LogRangeRecord{connection, kind, index, 1});
   }
   /// By default the gap is reported as early as possible.
-  void report_gap(std::uint32_t index, TrueTime time = {}) {
-    add_record(receiver, time, GapRecord{connection, {index, 1}});
+  void report_gap(std::uint32_t index, history::TrueTime time = {}) {
+    add_record(receiver, time, history::GapRecord{connection, {index, 1}});
   }
   void report_outcome(std::uint32_t index, Outcome outcome) {
-    add_record(sender, 10s, OutcomeRecord{connection, {index, 1, outcome, index}});
+    add_record(sender, 10s, history::OutcomeRecord{connection, {index, 1, outcome, index}});
   }
 
   /// Adds every correct step that follows the offer of a datagram that arrives at `time`.
-  void complete_delivery(std::uint32_t index, TrueTime time) {
+  void complete_delivery(std::uint32_t index, history::TrueTime time) {
     transmit_datagram(index);
     receive_datagram(index, time);
     log_datagram(index, RangeKind::delivered);
@@ -95,9 +98,9 @@ class HistoryFixture : public testing::Test {
 
   /// Finishes the running processes at 15 s, and returns the report.
   Json finish_run() {
-    for (const ProcessId process : {kRobot, kGateway, kSecondGateway}) {
+    for (const history::ProcessId process : {kRobot, kGateway, kSecondGateway}) {
       if (!is_stopped_[process]) {
-        add_transition(process, 15s, Transition::finished);
+        add_transition(process, 15s, history::Transition::finished);
       }
     }
     return make_report(scenario, history_, {}, options).value();
@@ -105,16 +108,16 @@ class HistoryFixture : public testing::Test {
 
   scenario::Scenario scenario;
   ReportOptions options;
-  ProcessId sender = kRobot;
-  ProcessId receiver = kGateway;
-  ConnectionKey connection = kConnection;
+  history::ProcessId sender = kRobot;
+  history::ProcessId receiver = kGateway;
+  history::ConnectionKey connection = kConnection;
   std::uint32_t flow = 0;
 
  private:
-  History history_;
-  std::map<ProcessId, Recorder*> recorders_;
-  std::map<ProcessId, std::uint32_t> offered_counts_;
-  std::map<ProcessId, bool> is_stopped_;
+  history::History history_;
+  std::map<history::ProcessId, history::Recorder*> recorders_;
+  std::map<history::ProcessId, std::uint32_t> offered_counts_;
+  std::map<history::ProcessId, bool> is_stopped_;
 };
 
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::checker

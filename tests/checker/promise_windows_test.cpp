@@ -5,7 +5,7 @@
 #include "lab/scenario/loader.h"
 #include "lab/scenario/network_builder.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::checker {
 namespace {
 
 using namespace std::chrono_literals;
@@ -79,4 +79,4 @@ TEST(PromiseWindowsTest, CoverageResumesFiveSecondsAfterOutageOrRestart) {
 }
 
 }  // namespace
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::checker

@@ -2,7 +2,7 @@
 
 #include "checker/history_fixture.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::checker {
 namespace {
 
 using ReportTest = HistoryFixture;
@@ -46,7 +46,7 @@ TEST_F(ReportTest, ComputesNearestRankLatencies) {
 
 TEST_F(ReportTest, CountsCallThatReturnsAfterDeadlineWithoutViolation) {
   report_outcome(offer_batch(1s), Outcome::unknown);
-  add_record(receiver, 1149ms, DeliveryRecord{connection, 0, 2ms, true, {sender, 0, 0}});
+  add_record(receiver, 1149ms, history::DeliveryRecord{connection, 0, 2ms, true, {sender, 0, 0}});
   Json report = finish_run();
   EXPECT_EQ(report["late_return_count"], 1);
   EXPECT_EQ(count_violations(report), 0);
@@ -78,8 +78,8 @@ TEST_F(ReportTest, GatewayEventAffectsOnlyItsOwnRobots) {
 }
 
 TEST_F(ReportTest, MeasuresFailoverFromKill) {
-  add_transition(kGateway, 2s, Transition::killed);
-  add_record(kRobot, 2400ms, ResetRecord{connection, ResetReason::gateway_failed});
+  add_transition(kGateway, 2s, history::Transition::killed);
+  add_record(kRobot, 2400ms, history::ResetRecord{connection, ResetReason::gateway_failed});
   receiver = kSecondGateway;
   connection = kSecondConnection;
   open_connection(2400ms);
@@ -99,20 +99,20 @@ TEST_F(ReportTest, ImbalanceCountsRunningGatewayWithoutRobots) {
 
 TEST_F(ReportTest, ImbalanceIgnoresKilledGateway) {
   scenario.gateway_count = 2;
-  add_transition(kSecondGateway, 2s, Transition::killed);
+  add_transition(kSecondGateway, 2s, history::Transition::killed);
   EXPECT_EQ(finish_run()["gateway_imbalance"], 1);
 }
 
 TEST_F(ReportTest, IgnoresPauseThatTheConnectionSurvived) {
-  add_transition(kGateway, 2s, Transition::paused);
-  add_transition(kGateway, 2100ms, Transition::resumed);
+  add_transition(kGateway, 2s, history::Transition::paused);
+  add_transition(kGateway, 2100ms, history::Transition::resumed);
   EXPECT_EQ(finish_run()["reset_notice_max_ms"], 0);
 }
 
 TEST_F(ReportTest, MeasuresOnlyOffersOfGatewayWithNewestEpoch) {
   sender = kGateway;
   offer_batch(1s, 1, true);
-  add_record(kSecondGateway, 2s, ConnectedRecord{kSecondConnection});
+  add_record(kSecondGateway, 2s, history::ConnectedRecord{kSecondConnection});
   offer_batch(3s, 10, true);
   sender = kSecondGateway;
   offer_batch(3s, 100, true);
@@ -126,24 +126,25 @@ TEST_F(ReportTest, ExcludesOutageAndPauseFromPathDisagreement) {
                       .robots = {0, 1},
                       .path = 0}};
   scenario.events[0].link.up.state = emulation::LinkState::blackhole;
-  add_record(kRobot, 0s, PathTableRecord{connection, 1});
-  add_record(kGateway, 0s, PathTableRecord{connection, 1});
-  add_record(kRobot, 1s, PathTableRecord{connection, 2});
-  add_transition(kRobot, 2500ms, Transition::paused);
-  add_transition(kRobot, 3500ms, Transition::resumed);
-  add_record(kGateway, 4s, PathTableRecord{connection, 2});
+  add_record(kRobot, 0s, history::PathTableRecord{connection, 1});
+  add_record(kGateway, 0s, history::PathTableRecord{connection, 1});
+  add_record(kRobot, 1s, history::PathTableRecord{connection, 2});
+  add_transition(kRobot, 2500ms, history::Transition::paused);
+  add_transition(kRobot, 3500ms, history::Transition::resumed);
+  add_record(kGateway, 4s, history::PathTableRecord{connection, 2});
   EXPECT_EQ(finish_run()["path_disagreement_max_ms"], 1500);
 }
 
 TEST_F(ReportTest, SumsStatisticsSamples) {
-  add_record(kGateway, 1s, StatisticsRecord{4, 1, 7}, kNoRobot);
+  add_record(kGateway, 1s, history::StatisticsRecord{4, 1, 7}, history::kNoRobot);
   Json report = finish_run();
   EXPECT_EQ(report["expired"], 7);
   EXPECT_EQ(report["shared_bottleneck"]["timeline"][4]["gateway_ratio"], 0.25);
 }
 
 TEST_F(ReportTest, ListsProcessThatEndedWithoutKillOrFinish) {
-  add_record({ProcessRole::gateway, 1, 1}, 1s, StatisticsRecord{}, kNoRobot);
+  add_record({history::ProcessRole::gateway, 1, 1}, 1s, history::StatisticsRecord{},
+             history::kNoRobot);
   EXPECT_EQ(finish_run()["crashed_processes"], Json::array({"gateway 1 (restart 1)"}));
 }
 
@@ -157,10 +158,10 @@ TEST_F(ReportTest, SummaryExplainsViolationAndEscapesScenarioName) {
 }
 
 TEST_F(ReportTest, RejectsHistoryWithoutTraffic) {
-  const auto report = make_report(scenario, History{}, {}, options);
+  const auto report = make_report(scenario, history::History{}, {}, options);
   ASSERT_FALSE(report.has_value());
   EXPECT_THAT(report.error().message, HasSubstr("start of traffic"));
 }
 
 }  // namespace
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::checker

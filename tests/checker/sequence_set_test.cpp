@@ -6,7 +6,7 @@
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
-namespace mpdgram::lab {
+namespace mpdgram::checker {
 namespace {
 
 using Ranges = std::vector<std::pair<std::uint8_t, std::uint8_t>>;
@@ -40,4 +40,4 @@ RC_GTEST_PROP(SequenceSetTest, MatchesStandardSet,
 }
 
 }  // namespace
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::checker

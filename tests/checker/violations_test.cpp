@@ -2,7 +2,7 @@
 
 #include "checker/history_fixture.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::checker {
 namespace {
 
 using Counts = std::map<std::string, int>;
@@ -44,23 +44,23 @@ TEST_P(ViolationTest, AcceptsDeliveryLossAndRefusal) {
 
 TEST_P(ViolationTest, CountsDuplicateUnderNewSequenceNumber) {
   complete_delivery(offer_batch(1s), 1020ms);
-  add_record(receiver, 1030ms, DeliveryRecord{connection, 1, 0s, true, {sender, 0, 0}});
+  add_record(receiver, 1030ms, history::DeliveryRecord{connection, 1, 0s, true, {sender, 0, 0}});
   expect_violations({{"duplicate", 1}});
 }
 
 TEST_P(ViolationTest, CountsCorruptPayload) {
   report_outcome(offer_batch(1s), Outcome::unknown);
-  add_record(receiver, 1020ms, DeliveryRecord{connection, 0, 0s, false});
+  add_record(receiver, 1020ms, history::DeliveryRecord{connection, 0, 0s, false});
   expect_violations({{"corrupt", 1}});
 }
 
 TEST_P(ViolationTest, CountsDatagramsThatThePeerDidNotOfferAsUnauthenticated) {
   report_outcome(offer_batch(1s), Outcome::unknown);
-  const std::vector<DatagramId> foreign_ids{
+  const std::vector<history::DatagramId> unknown_ids{
       {sender, 0, 1}, {sender, 1, 0}, {receiver, 0, 0}, {{sender.role, 0, 1}, 0, 0}};
-  for (SequenceNumber sequence = 0; sequence < foreign_ids.size(); ++sequence) {
+  for (SequenceNumber sequence = 0; sequence < unknown_ids.size(); ++sequence) {
     add_record(receiver, 1020ms,
-               DeliveryRecord{connection, sequence, 0s, true, foreign_ids[sequence]});
+               history::DeliveryRecord{connection, sequence, 0s, true, unknown_ids[sequence]});
   }
   expect_violations({{"unauthenticated", 4}});
 }
@@ -73,14 +73,15 @@ TEST_P(ViolationTest, CountsDecreasingSequenceNumberAsOutOfOrder) {
 }
 
 TEST_P(ViolationTest, CountsOlderEpochAsOutOfOrder) {
-  const ConnectionKey newer_connection{2, 0};
+  const history::ConnectionKey newer_connection{2, 0};
   connection = newer_connection;
   open_connection(1s);
   complete_delivery(offer_batch(1s), 1020ms);
   connection = kConnection;
   const std::uint32_t index = offer_batch(1s);
-  add_record(receiver, 1030ms, DeliveryRecord{connection, 0, 0s, true, {sender, 0, index}});
-  add_record(sender, 2s, OutcomeRecord{connection, {index, 1, Outcome::unknown, 0}});
+  add_record(receiver, 1030ms,
+             history::DeliveryRecord{connection, 0, 0s, true, {sender, 0, index}});
+  add_record(sender, 2s, history::OutcomeRecord{connection, {index, 1, Outcome::unknown, 0}});
   expect_violations({{"out_of_order", 1}});
 }
 
@@ -88,8 +89,9 @@ TEST_P(ViolationTest, CountsFlowReorderedBeforeNumberingAsOutOfOrder) {
   offer_batch(1s, 2);
   for (const std::uint32_t index : {1, 0}) {
     add_record(receiver, 1020ms,
-               DeliveryRecord{connection, 1 - index, 0s, true, {sender, 0, index}});
-    add_record(sender, 2s, OutcomeRecord{connection, {index, 1, Outcome::unknown, 1 - index}});
+               history::DeliveryRecord{connection, 1 - index, 0s, true, {sender, 0, index}});
+    add_record(sender, 2s,
+               history::OutcomeRecord{connection, {index, 1, Outcome::unknown, 1 - index}});
   }
   expect_violations({{"out_of_order", 1}});
 }
@@ -115,22 +117,22 @@ TEST_P(ViolationTest, CountsSkippedSequenceNumberWithoutGap) {
 
 TEST_P(ViolationTest, CountsTailLossWithoutGap) {
   report_outcome(offer_batch(1s), Outcome::unknown);
-  add_record(receiver, 14s, DelayedPacketRecord{receiver.role, 0, 2s});
+  add_record(receiver, 14s, history::DelayedPacketRecord{receiver.role, 0, 2s});
   expect_violations({{"unreported_gap", 1}});
 }
 
 TEST_P(ViolationTest, AcceptsTailLossBeforeReset) {
   report_outcome(offer_batch(1s), Outcome::unknown);
-  add_record(sender, 4s, ResetRecord{connection});
-  add_record(receiver, 4s, ResetRecord{connection});
+  add_record(sender, 4s, history::ResetRecord{connection});
+  add_record(receiver, 4s, history::ResetRecord{connection});
   expect_violations({});
 }
 
 TEST_P(ViolationTest, CountsGapThatWasLoggedButNotReportedBeforeReset) {
   report_outcome(offer_batch(1s), Outcome::unknown);
   log_datagram(0, RangeKind::gap);
-  add_record(sender, 4s, ResetRecord{connection});
-  add_record(receiver, 4s, ResetRecord{connection});
+  add_record(sender, 4s, history::ResetRecord{connection});
+  add_record(receiver, 4s, history::ResetRecord{connection});
   expect_violations({{"unreported_gap", 1}});
 }
 
@@ -147,13 +149,13 @@ TEST_P(ViolationTest, CountsGapThatIsReportedLate) {
 
 TEST_P(ViolationTest, AcceptsTailLossWhileResetIsStillPending) {
   report_outcome(offer_batch(9s), Outcome::unknown);
-  add_record(sender, 13s, ResetRecord{connection});
+  add_record(sender, 13s, history::ResetRecord{connection});
   expect_violations({});
 }
 
 TEST_P(ViolationTest, AcceptsTailThatIsStillInTheNetwork) {
   report_outcome(offer_batch(9s), Outcome::unknown);
-  add_record(receiver, 14s, DelayedPacketRecord{receiver.role, 0, 6s});
+  add_record(receiver, 14s, history::DelayedPacketRecord{receiver.role, 0, 6s});
   expect_violations({});
 }
 
@@ -161,21 +163,21 @@ TEST_P(ViolationTest, OutageExemptsTailOnlyIfDelayedPacketPostponedTheTimeout) {
   scenario.paths[0].link.up.state = emulation::LinkState::blackhole;
   report_outcome(offer_batch(9s), Outcome::unknown);
   expect_violations({{"unreported_gap", 1}});
-  add_record(receiver, 11s, DelayedPacketRecord{receiver.role, 0, 2s});
+  add_record(receiver, 11s, history::DelayedPacketRecord{receiver.role, 0, 2s});
   expect_violations({});
 }
 
 TEST_P(ViolationTest, ReceiverPausedDuringDrainOwesNoTail) {
   report_outcome(offer_batch(9s), Outcome::unknown);
-  add_transition(receiver, 9s, Transition::paused);
-  add_transition(receiver, 12s, Transition::resumed);
+  add_transition(receiver, 9s, history::Transition::paused);
+  add_transition(receiver, 12s, history::Transition::resumed);
   expect_violations({});
 }
 
 TEST_P(ViolationTest, PauseThatStartsDuringDrainDoesNotExemptTail) {
   report_outcome(offer_batch(9s), Outcome::unknown);
-  add_transition(receiver, 11s, Transition::paused);
-  add_transition(receiver, 12s, Transition::resumed);
+  add_transition(receiver, 11s, history::Transition::paused);
+  add_transition(receiver, 12s, history::Transition::resumed);
   expect_violations({{"unreported_gap", 1}});
 }
 
@@ -227,48 +229,48 @@ TEST_P(ViolationTest, CountsMissingOutcome) {
 
 TEST_P(ViolationTest, KilledSenderOwesNoOutcome) {
   offer_batch(1s, 3);
-  add_transition(sender, 1010ms, Transition::killed);
-  add_record(receiver, 4s, ResetRecord{connection});
+  add_transition(sender, 1010ms, history::Transition::killed);
+  add_record(receiver, 4s, history::ResetRecord{connection});
   expect_violations({});
 }
 
 TEST_P(ViolationTest, CountsMissingResetAfterKill) {
-  add_transition(receiver, 10s, Transition::killed);
+  add_transition(receiver, 10s, history::Transition::killed);
   expect_violations({{"silent_reset", 1}});
 }
 
 TEST_P(ViolationTest, CountsResetLongAfterThePeersReset) {
-  add_record(receiver, 1s, ResetRecord{connection});
-  add_record(sender, 7s, ResetRecord{connection});
+  add_record(receiver, 1s, history::ResetRecord{connection});
+  add_record(sender, 7s, history::ResetRecord{connection});
   expect_violations({{"silent_reset", 1}});
 }
 
 TEST_P(ViolationTest, ExcludesPauseFromResetDelay) {
-  add_record(receiver, 1s, ResetRecord{connection});
-  add_transition(sender, 2s, Transition::paused);
-  add_transition(sender, 6s, Transition::resumed);
-  add_record(sender, 7s, ResetRecord{connection});
+  add_record(receiver, 1s, history::ResetRecord{connection});
+  add_transition(sender, 2s, history::Transition::paused);
+  add_transition(sender, 6s, history::Transition::resumed);
+  add_record(sender, 7s, history::ResetRecord{connection});
   expect_violations({});
 }
 
 TEST_P(ViolationTest, StartsResetDelayAtLastPacketOfKilledPeer) {
-  add_transition(sender, 1s, Transition::killed);
-  add_record(receiver, 3s, DelayedPacketRecord{receiver.role, 0, 2s});
-  add_record(receiver, 7s, ResetRecord{connection});
+  add_transition(sender, 1s, history::Transition::killed);
+  add_record(receiver, 3s, history::DelayedPacketRecord{receiver.role, 0, 2s});
+  add_record(receiver, 7s, history::ResetRecord{connection});
   expect_violations({});
 }
 
 TEST_P(ViolationTest, PacketInOppositeDirectionDoesNotExemptLateReset) {
-  add_transition(sender, 1s, Transition::killed);
-  add_record(receiver, 3s, DelayedPacketRecord{sender.role, 0, 2s});
-  add_record(receiver, 7s, ResetRecord{connection});
+  add_transition(sender, 1s, history::Transition::killed);
+  add_record(receiver, 3s, history::DelayedPacketRecord{sender.role, 0, 2s});
+  add_record(receiver, 7s, history::ResetRecord{connection});
   expect_violations({{"silent_reset", 1}});
 }
 
 TEST_P(ViolationTest, PacketOfRestartedPeerDoesNotExemptLateReset) {
-  add_transition(sender, 1s, Transition::killed);
-  add_record(receiver, 3s, DelayedPacketRecord{receiver.role, 0, 1s});
-  add_record(receiver, 7s, ResetRecord{connection});
+  add_transition(sender, 1s, history::Transition::killed);
+  add_record(receiver, 3s, history::DelayedPacketRecord{receiver.role, 0, 1s});
+  add_record(receiver, 7s, history::ResetRecord{connection});
   expect_violations({{"silent_reset", 1}});
 }
 
@@ -285,4 +287,4 @@ TEST_P(ViolationTest, CountsMoreTransmissionsThanAcceptedDatagramsAsResent) {
 }
 
 }  // namespace
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::checker

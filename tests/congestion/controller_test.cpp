@@ -4,7 +4,7 @@
 
 #include "transfer/transfer_pair.h"
 
-namespace mpdgram::transfer {
+namespace mpdgram::connection {
 namespace {
 
 /// 5.2 Mbit/s with headers.
@@ -81,7 +81,7 @@ TEST(DelayTargetTest, IdlePathTakesFullLoadAtOnce) {
 /// Returns the share of the load that is admitted just after a warning of a growing queue.
 double measure_ratio_after_surge(SinglePathPair& pair) {
   pair.link.rate_mbps = 3.5;
-  pair.filter = [&pair, end = pair.now + 80ms](const Host& sender, OutgoingPacket& packet) {
+  pair.filter = [&pair, end = pair.now + 80ms](const Host& sender, path::OutgoingPacket& packet) {
     if (&sender == &pair.gateway && pair.now < end) {
       packet.options.surge_rate_percent = 60;
     }
@@ -106,4 +106,4 @@ TEST(DelayTargetTest, SurgeReportLeavesUsualLoadAlone) {
 }
 
 }  // namespace
-}  // namespace mpdgram::transfer
+}  // namespace mpdgram::connection

@@ -9,7 +9,7 @@ namespace {
 
 class LossTrendTest : public testing::Test {
  protected:
-  using Verdict = LossTrend::Verdict;
+  using Classification = LossTrend::Classification;
 
   /// Returns the first round among 1000 packets. `is_lost` takes a packet's index.
   std::optional<LossTrend::Round> complete_round(const std::function<bool(int)>& is_lost) {
@@ -20,17 +20,17 @@ class LossTrendTest : public testing::Test {
     return round;
   }
 
-  Verdict judge_round(double loss_ratio) {
-    return trend.judge_round({loss_ratio, is_ongoing}, is_limited, has_queue);
+  Classification classify_round(double loss_ratio) {
+    return trend.classify_round({loss_ratio, is_ongoing}, is_limited, has_queue);
   }
 
-  /// Returns the first verdict in 100 rounds with `loss_ratio`.
-  Verdict judge_persistent_loss(double loss_ratio) {
-    Verdict verdict = Verdict::none;
-    for (int index = 0; index < 100 && verdict == Verdict::none; ++index) {
-      verdict = judge_round(loss_ratio);
+  /// Returns the first classification in 100 rounds with `loss_ratio`.
+  Classification classify_persistent_loss(double loss_ratio) {
+    Classification classification = Classification::none;
+    for (int index = 0; index < 100 && classification == Classification::none; ++index) {
+      classification = classify_round(loss_ratio);
     }
-    return verdict;
+    return classification;
   }
 
   LossTrend trend;
@@ -61,44 +61,44 @@ TEST_F(LossTrendTest, OutageAndFinishedLossAreNotOngoing) {
 
 TEST_F(LossTrendTest, LossThatIsNotOngoingIsNeverOverload) {
   is_ongoing = false;
-  EXPECT_EQ(judge_persistent_loss(0.9), Verdict::none);
+  EXPECT_EQ(classify_persistent_loss(0.9), Classification::none);
 }
 
 TEST_F(LossTrendTest, OneRoundNeverStartsLimit) {
-  EXPECT_EQ(judge_round(0.9), Verdict::none);
-  EXPECT_EQ(judge_round(0.9), Verdict::overload);
+  EXPECT_EQ(classify_round(0.9), Classification::none);
+  EXPECT_EQ(classify_round(0.9), Classification::overload);
 }
 
 TEST_F(LossTrendTest, ModerateLossIsOverloadOnlyUnderLimit) {
-  EXPECT_EQ(judge_persistent_loss(0.075), Verdict::none);
+  EXPECT_EQ(classify_persistent_loss(0.075), Classification::none);
   is_limited = true;
-  EXPECT_EQ(judge_persistent_loss(0.075), Verdict::overload);
+  EXPECT_EQ(classify_persistent_loss(0.075), Classification::overload);
 }
 
 TEST_F(LossTrendTest, ExperimentCompletesWithoutLoss) {
-  ASSERT_EQ(judge_persistent_loss(0.25), Verdict::overload);
+  ASSERT_EQ(classify_persistent_loss(0.25), Classification::overload);
   const auto round = complete_round([](int) { return false; }).value();
-  EXPECT_EQ(trend.judge_round(round, true, false), Verdict::none);
-  EXPECT_EQ(judge_persistent_loss(0.25), Verdict::overload);
+  EXPECT_EQ(trend.classify_round(round, true, false), Classification::none);
+  EXPECT_EQ(classify_persistent_loss(0.25), Classification::overload);
 }
 
 TEST_F(LossTrendTest, LossThatOutlastsReductionIsToleratedUntilLinkImproves) {
-  ASSERT_EQ(judge_persistent_loss(0.25), Verdict::overload);
-  EXPECT_EQ(judge_round(0.25), Verdict::unresponsive);
-  EXPECT_EQ(judge_persistent_loss(0.25), Verdict::none);
-  EXPECT_EQ(judge_persistent_loss(0.025), Verdict::none);
-  EXPECT_EQ(judge_persistent_loss(0.25), Verdict::overload);
+  ASSERT_EQ(classify_persistent_loss(0.25), Classification::overload);
+  EXPECT_EQ(classify_round(0.25), Classification::unresponsive);
+  EXPECT_EQ(classify_persistent_loss(0.25), Classification::none);
+  EXPECT_EQ(classify_persistent_loss(0.025), Classification::none);
+  EXPECT_EQ(classify_persistent_loss(0.25), Classification::overload);
 }
 
 TEST_F(LossTrendTest, LossWithQueueIsNeverTolerated) {
   has_queue = true;
-  ASSERT_EQ(judge_persistent_loss(0.25), Verdict::overload);
-  EXPECT_EQ(judge_persistent_loss(0.25), Verdict::overload);
+  ASSERT_EQ(classify_persistent_loss(0.25), Classification::overload);
+  EXPECT_EQ(classify_persistent_loss(0.25), Classification::overload);
 }
 
 TEST_F(LossTrendTest, SevereLossIsNeverTolerated) {
-  ASSERT_EQ(judge_persistent_loss(0.7), Verdict::overload);
-  EXPECT_EQ(judge_persistent_loss(0.7), Verdict::overload);
+  ASSERT_EQ(classify_persistent_loss(0.7), Classification::overload);
+  EXPECT_EQ(classify_persistent_loss(0.7), Classification::overload);
 }
 
 }  // namespace

@@ -47,7 +47,7 @@ struct LinkPacket {
 
 /// One end of the connection, with what its application has observed.
 struct Host {
-  transfer::EndpointContext context;
+  path::EndpointContext context;
   std::unique_ptr<Connection> connection;
   PathTable table;
   std::size_t table_event_count = 0;

@@ -122,7 +122,7 @@ class LeaseClientTest : public testing::Test {
   LeaseClient client{kAliceRequest.session, {"r1", [](const LeaseChange&) {}}, kStart + 5s};
 };
 
-TEST_F(LeaseClientTest, FailsWithObstacleAtAcquireDeadline) {
+TEST_F(LeaseClientTest, FailsWithBlockingReasonAtAcquireDeadline) {
   client.handle_status(kStart, kHeldByBob);
   client.handle_tick(kStart + 4s, "held");
   EXPECT_FALSE(client.is_finished());

@@ -1,6 +1,6 @@
 """Connects to a gateway process with dissononce, an independent implementation of Noise.
 
-The client follows docs/security.md and shares no code with the gateway.
+The client follows docs/reference/security.md and shares no code with the gateway.
 """
 
 import base64

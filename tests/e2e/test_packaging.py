@@ -1,4 +1,4 @@
-"""Each way to obtain mpdgram, used outside the checkout as in docs/installation.md."""
+"""Each way to obtain mpdgram, used outside the checkout as in docs/guide/installation.md."""
 
 import json
 import re

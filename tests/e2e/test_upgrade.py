@@ -39,7 +39,7 @@ def binaries(old_prefix, mpdgram_binary):
 
 
 def test_old_examples_build_with_documented_cmake_call(old_prefix, old_examples, new_prefix, fleet):
-    manual = (old_prefix / "share/doc/mpdgram/docs/installation.md").read_text()
+    manual = (old_prefix / "share/doc/mpdgram/docs/guide/installation.md").read_text()
     pattern = r"find_package\(mpdgram .*"
     project = old_examples / "CMakeLists.txt"
     project.write_text(re.sub(pattern, re.search(pattern, manual)[0], project.read_text()))

@@ -15,8 +15,8 @@ io::UdpSocket open_socket(const std::string& ip) {
 
 class EmulatorTest : public testing::Test {
  public:
-  void start_relay(const std::string& keys, PacketObserver observer = {}) {
-    emulator = start_emulator(
+  void start_relay(const std::string& keys, emulator::PacketObserver observer = {}) {
+    emulator = emulator::start_emulator(
                    {.network = make_test_config(keys),
                     .layout = {parse_ip_address("127.0.0.1").value(), 2},
                     .gateways = {gateways[0].get_local_address(), gateways[1].get_local_address()},
@@ -27,7 +27,7 @@ class EmulatorTest : public testing::Test {
 
   /// Sends one packet from a new socket of `robot`, and returns that socket.
   io::UdpSocket send_from_robot(std::uint32_t robot, std::size_t gateway = 0) {
-    const RelayedPath path = emulator->get_relayed_path(robot, 0);
+    const emulator::RelayedPath path = emulator->get_relayed_path(robot, 0);
     io::UdpSocket socket = open_socket(path.bind);
     EXPECT_EQ(socket.send_to(parse_socket_address(path.via[gateway]).value(), payload), 0);
     return socket;
@@ -42,7 +42,7 @@ class EmulatorTest : public testing::Test {
   std::array<io::UdpSocket, 2> gateways{open_socket("127.0.0.1"), open_socket("127.0.0.1")};
   std::vector<std::byte> payload = std::vector(kTestPayloadSize, std::byte{7});
   io::ReceiveBatch batch{1};
-  std::unique_ptr<Emulator> emulator;
+  std::unique_ptr<emulator::Emulator> emulator;
 };
 
 TEST_F(EmulatorTest, RelaysBothDirectionsWithTheDelayAndNotifiesTheObserver) {
@@ -116,24 +116,24 @@ TEST_F(EmulatorTest, StalledWorkerMakesTheRunInvalid) {
   std::this_thread::sleep_for(10ms);
   send_from_robot(0);
   wait_for_packet(gateways[0]);
-  const EmulatorHealth health = emulator->stop().health;
+  const emulator::EmulatorHealth health = emulator->stop().health;
   EXPECT_EQ(health.late_packet_count, 1);
   EXPECT_GE(health.max_lateness_ms, 45);
-  EXPECT_FALSE(is_valid(health));
+  EXPECT_FALSE(emulator::is_valid(health));
 }
 
 TEST(EmulatorHealthTest, SocketDropsMakeTheRunInvalid) {
-  EXPECT_TRUE(is_valid({.forwarded_packet_count = 10'000, .socket_drop_count = 10}));
-  EXPECT_FALSE(is_valid({.forwarded_packet_count = 10'000, .socket_drop_count = 11}));
+  EXPECT_TRUE(emulator::is_valid({.forwarded_packet_count = 10'000, .socket_drop_count = 10}));
+  EXPECT_FALSE(emulator::is_valid({.forwarded_packet_count = 10'000, .socket_drop_count = 11}));
 }
 
 TEST(RelayLayoutTest, IdentifiesRemoteRobotsBySourcePort) {
-  const RelayLayout layout{parse_socket_address("192.0.2.1:9000").value(), 4, 20'000};
-  const RelayedPath path = get_relayed_path(layout, 3, 2, 5, 1);
+  const emulator::RelayLayout layout{parse_socket_address("192.0.2.1:9000").value(), 4, 20'000};
+  const emulator::RelayedPath path = emulator::get_relayed_path(layout, 3, 2, 5, 1);
   EXPECT_EQ(path.bind, "0.0.0.0:20016");
   EXPECT_THAT(path.via, testing::ElementsAre("192.0.2.1:9008", "192.0.2.1:9009"));
-  EXPECT_EQ(find_robot(layout, 3, parse_socket_address("192.0.2.7:20016").value()), 5);
-  EXPECT_FALSE(find_robot(layout, 3, parse_socket_address("192.0.2.7:19999").value()));
+  EXPECT_EQ(emulator::find_robot(layout, 3, parse_socket_address("192.0.2.7:20016").value()), 5);
+  EXPECT_FALSE(emulator::find_robot(layout, 3, parse_socket_address("192.0.2.7:19999").value()));
 }
 
 }  // namespace

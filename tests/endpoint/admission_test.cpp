@@ -138,7 +138,7 @@ TEST(AdmissionTest, RevocationCancelsAnsweredHandshake) {
 TEST(AdmissionTest, InvalidRobotListChangesNothing) {
   TestFleet fleet{{.robot_count = 2}};
   fleet.start_all();
-  GatewayCore& gateway = fleet.gateways[0].get_core();
+  gateway::GatewayCore& gateway = fleet.gateways[0].get_core();
   const std::vector<Peer>& robots = fleet.gateways[0].config.robots;
   EXPECT_FALSE(gateway.set_robots(fleet.get_time(), {robots[0], {"other", robots[0].public_key}}));
   EXPECT_FALSE(gateway.set_robots(fleet.get_time(), {robots[0], {robots[0].name, PublicKey{}}}));

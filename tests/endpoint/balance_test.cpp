@@ -56,7 +56,7 @@ TEST(BalanceTest, FindsOneReturningGatewayAmongManyThatAreDown) {
   EXPECT_LE(compute_imbalance(fleet, 2), 1.3);
 }
 
-TEST(BalanceTest, DrivenRobotsStayAndOthersMakeRoom) {
+TEST(BalanceTest, DrivenRobotsStayAndOthersLeave) {
   constexpr std::size_t kDrivenCount = 10;
   TestFleet fleet{{.robot_count = 40, .gateway_count = 4}};
   for (std::size_t index = 0; index < kDrivenCount; ++index) {

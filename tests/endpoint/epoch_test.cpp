@@ -8,7 +8,7 @@
 namespace mpdgram::endpoint {
 namespace {
 
-class MemoryEpochHistory final : public EpochHistory {
+class MemoryEpochHistory final : public gateway::EpochHistory {
  public:
   [[nodiscard]] Epoch get_highest_epoch(const PublicKey& /*robot_key*/) const override {
     return epoch_;
@@ -29,9 +29,10 @@ class EpochTest : public testing::Test {
 
   /// Sends a Request with the robot's key, whose Response nobody acknowledges.
   void send_request(Epoch epoch) {
-    const RobotCoreConfig& config = fleet.robots[0].config;
+    const robot::RobotCoreConfig& config = fleet.robots[0].config;
     const crypto::KeyPair key_pair{config.private_key};
-    HandshakeAttempt attempt{key_pair, config.gateways[0], {}, {.epoch = epoch}, fleet.random};
+    robot::HandshakeAttempt attempt{
+        key_pair, config.gateways[0], {}, {.epoch = epoch}, fleet.random};
     attempt.start_round({{PathId{}, fleet.robots[0].paths[0]}});
     std::vector<std::byte> request(kMaxPacketSize);
     request.resize(attempt.poll_transmit(fleet.get_time(), request).value().size);
@@ -47,7 +48,8 @@ class EpochTest : public testing::Test {
 };
 
 TEST_F(EpochTest, UnacknowledgedRequestWithHugeEpochChangesNothing) {
-  for (const Epoch epoch : {Epoch{1'000'000}, kMaxRememberedEpoch, kMaxEpoch}) {
+  for (const Epoch epoch :
+       {Epoch{1'000'000}, handshake::kMaxRememberedEpoch, handshake::kMaxEpoch}) {
     send_request(epoch);
   }
   EXPECT_EQ(history.get_highest_epoch({}), 0U);
@@ -66,9 +68,9 @@ TEST_F(EpochTest, ReplaysOfAbandonedRequestsDoNotDisplaceHandshake) {
 }
 
 TEST_F(EpochTest, ConnectionWithEpochThatCannotBeExceededDoesNotLockRobotOut) {
-  fleet.robots[0].config.first_epoch = kMaxEpoch;
+  fleet.robots[0].config.first_epoch = handshake::kMaxEpoch;
   fleet.start_all();
-  ASSERT_EQ(get_connected_epoch(), kMaxEpoch);
+  ASSERT_EQ(get_connected_epoch(), handshake::kMaxEpoch);
   fleet.robots[0].config.first_epoch = 1000;
   fleet.start_robot(0);
   fleet.run_for(100ms);

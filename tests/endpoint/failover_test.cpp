@@ -133,13 +133,13 @@ TEST(FailoverTest, GatewayThatStallsFor100MillisecondsKeepsItsRobots) {
 TEST(FailoverTest, ReachesFallbackSoonAndNeverContactsRetiredGateway) {
   TestFleet fleet{{.gateway_count = 12}};
   TestRobot& robot = fleet.robots[0];
-  std::vector<KnownGateway> table;
+  std::vector<robot::KnownGateway> table;
   table.reserve(fleet.gateways.size());
   for (const Peer& gateway : robot.config.gateways) {
     table.push_back({gateway});
   }
-  table[1].standing = GatewayStanding::retired;
-  table[2].standing = GatewayStanding::fallback;
+  table[1].membership_state = robot::MembershipState::retired;
+  table[2].membership_state = robot::MembershipState::fallback;
   robot.config.gateways.resize(1);
   fleet.start_traffic(5ms);
   fleet.start_all();
@@ -182,7 +182,7 @@ TEST(FailoverTest, RobotsOfOneGatewaySpreadEvenly) {
   for (int robot_index = 0; robot_index < 12 * 11 * 100; ++robot_index) {
     PublicKey robot_key;
     random.fill_bytes(robot_key.bytes);
-    if (const auto ranking = rank_gateways(robot_key, gateways); ranking[0] == PeerId{0}) {
+    if (const auto ranking = robot::rank_gateways(robot_key, gateways); ranking[0] == PeerId{0}) {
       ++second_choice_counts[ranking[1]];
     }
   }
@@ -303,7 +303,7 @@ class CoverageTest : public testing::TestWithParam<std::tuple<Profile, bool>> {
     }
   }
 
-  void set_link_state(LinkState state) {
+  void set_link_state(robot::LinkState state) {
     for (TestRobot& robot : fleet.robots) {
       for (std::size_t index = 0; index < robot.paths.size(); ++index) {
         robot.paths[index].link_state = state;
@@ -334,9 +334,9 @@ TEST_P(CoverageTest, SilentGapUnderThreeSecondsCausesNoReset) {
 TEST_P(CoverageTest, AnnouncedGapUnderThreeSecondsCausesNoReset) {
   for (const Duration gap : {300ms, 2990ms}) {
     fleet.options.loss_ratio = 1;
-    set_link_state(LinkState::down);
+    set_link_state(robot::LinkState::down);
     run_with_loss(1, gap);
-    set_link_state(LinkState::up);
+    set_link_state(robot::LinkState::up);
     run_with_loss(0.05, 2s);
   }
   expect_no_reset(fleet);

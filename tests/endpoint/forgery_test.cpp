@@ -137,8 +137,8 @@ TEST_F(ForgeryTest, OnlyWorkerOfSteeringByteAnswers) {
   gateway.config.worker_count = 3;
   for (const PacketType type : {PacketType::request, PacketType::data}) {
     const std::size_t expected_index =
-        derive_steering_byte(gateway.config.robots[1].public_key,
-                             derive_public_key(gateway.config.private_keys[0])) %
+        handshake::derive_steering_byte(gateway.config.robots[1].public_key,
+                                        derive_public_key(gateway.config.private_keys[0])) %
         3;
     for (std::size_t index = 0; index < 3; ++index) {
       gateway.config.worker_index = index;
@@ -171,8 +171,9 @@ TEST_F(ForgeryTest, RepliesToUnvalidatedAddressAreNoLargerThanPacket) {
 TEST(HandshakeForgeryTest, ForgedRejectionsDoNotStopHandshake) {
   TestFleet fleet;
   fleet.filter = [&](const TestPacket& packet) {
-    for (const auto code : {RejectionCode::unauthorized, RejectionCode::stale_epoch}) {
-      const auto reset = encode_rejection(packet.parse().header, {code, 1000});
+    for (const auto code :
+         {handshake::RejectionCode::unauthorized, handshake::RejectionCode::stale_epoch}) {
+      const auto reset = handshake::encode_rejection(packet.parse().header, {code, 1000});
       const TestPacket forged{packet.destination, packet.source, {reset.begin(), reset.end()}};
       fleet.schedule_action(fleet.get_time() + 1ms, [&, forged] { fleet.deliver_packet(forged); });
     }
@@ -213,22 +214,23 @@ class HandshakeFloodTest : public testing::TestWithParam<bool> {};
 TEST_P(HandshakeFloodTest, GetsBoundedProcessorTimeWhileRobotsConnect) {
   TestFleet fleet{{.robot_count = 20}};
   fleet.start_gateway(0);
-  const auto mac_key = derive_gateway_mac_key(fleet.robots[0].config.gateways[0].public_key);
-  std::map<SocketAddress, std::optional<Cookie>> cookies;
+  const auto mac_key =
+      handshake::derive_gateway_mac_key(fleet.robots[0].config.gateways[0].public_key);
+  std::map<SocketAddress, std::optional<handshake::Cookie>> cookies;
   fleet.filter = [&](const TestPacket& packet) {
     if (GetParam()) {
-      cookies[packet.destination] = find_cookie(packet.parse());
+      cookies[packet.destination] = handshake::find_cookie(packet.parse());
     }
     return true;
   };
   for (int index = 0; index < 20'000; ++index) {
     SocketAddress source = get_third_party_address(GetParam() ? 0 : index);
     source.port = index % 1000;
-    RequestContent content{.cookie = cookies[source]};
+    handshake::RequestContent content{.cookie = cookies[source]};
     fleet.random.fill_bytes(content.message);
-    auto request = encode_request(ConnectionId{1}, 0, {true, {}}, content);
-    append_mac({}, request);
-    append_mac(mac_key, request);
+    auto request = handshake::encode_request(ConnectionId{1}, 0, {true, {}}, content);
+    handshake::append_mac({}, request);
+    handshake::append_mac(mac_key, request);
     fleet.deliver_packet({source, get_gateway_address(0), {request.begin(), request.end()}});
     if (index == 2000) {
       fleet.start_all(0s);
@@ -238,8 +240,8 @@ TEST_P(HandshakeFloodTest, GetsBoundedProcessorTimeWhileRobotsConnect) {
   EXPECT_THAT(fleet.gateways[0].find_events<Connected>(), SizeIs(20));
   const auto decryption_count = fleet.count_drops(fleet.gateways[0], DropReason::unauthenticated);
   EXPECT_GT(decryption_count, GetParam() ? 1000 : 0);
-  EXPECT_LT(decryption_count,
-            GetParam() ? RequestPacer::kLimit.events_per_second : RequestPacer::kCapacity);
+  EXPECT_LT(decryption_count, GetParam() ? load::RequestPacer::kLimit.events_per_second
+                                         : load::RequestPacer::kCapacity);
 }
 
 INSTANTIATE_TEST_SUITE_P(Sources, HandshakeFloodTest, testing::Bool());

@@ -14,7 +14,7 @@ using testing::IsEmpty;
 constexpr std::array<std::byte, 10> kHeldBytes{};
 constexpr std::array<Payload, 2> kHeldBatch{kHeldBytes, kHeldBytes};
 
-std::vector<SendId> pop_due_ids(HoldQueue& queue, TimePoint horizon) {
+std::vector<SendId> pop_due_ids(robot::HoldQueue& queue, TimePoint horizon) {
   std::vector<SendId> ids;
   while (const auto batch = queue.pop_due_batch(horizon)) {
     ids.push_back(batch->first_send_id);
@@ -23,7 +23,7 @@ std::vector<SendId> pop_due_ids(HoldQueue& queue, TimePoint horizon) {
 }
 
 TEST(HoldQueueTest, UrgentBatchReleasesOnlyItsOwnChannelsPredecessors) {
-  HoldQueue queue;
+  robot::HoldQueue queue;
   const TimePoint now;
   queue.push_batch(now, 0, kHeldBatch, {.channel = 1});
   queue.push_batch(now, 2, kHeldBatch, {.channel = 2});
@@ -35,15 +35,15 @@ TEST(HoldQueueTest, UrgentBatchReleasesOnlyItsOwnChannelsPredecessors) {
 }
 
 TEST(HoldQueueTest, BatchIsDueEarlierByItsTransmissionTime) {
-  HoldQueue queue;
+  robot::HoldQueue queue;
   queue.push_batch({}, 0, kHeldBatch, {.lifetime = 150ms}, 40ms);
   EXPECT_THAT(pop_due_ids(queue, TimePoint{109ms}), IsEmpty());
   EXPECT_THAT(pop_due_ids(queue, TimePoint{110ms}), ElementsAre(0U));
 }
 
 TEST(HoldQueueTest, OldestBatchIsDueBeyondCapacity) {
-  HoldQueue queue;
-  for (SendId id = 0; id <= HoldQueue::kCapacity; id += 2) {
+  robot::HoldQueue queue;
+  for (SendId id = 0; id <= robot::HoldQueue::kCapacity; id += 2) {
     queue.push_batch({}, id, kHeldBatch, {});
   }
   EXPECT_THAT(pop_due_ids(queue, {}), ElementsAre(0U));

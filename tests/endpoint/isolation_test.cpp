@@ -55,10 +55,11 @@ TEST(IsolationTest, HandshakeFloodOfOneRobotHoldsOneReservation) {
   TestFleet fleet{{.robot_count = 2}};
   fleet.gateways[0].config.max_connections = 2;
   fleet.start_gateway(0);
-  const RobotCoreConfig& config = fleet.robots[0].config;
+  const robot::RobotCoreConfig& config = fleet.robots[0].config;
   const crypto::KeyPair key_pair{config.private_key};
   for (Epoch epoch = 1; epoch <= 300; ++epoch) {
-    HandshakeAttempt attempt{key_pair, config.gateways[0], {}, {.epoch = epoch}, fleet.random};
+    robot::HandshakeAttempt attempt{
+        key_pair, config.gateways[0], {}, {.epoch = epoch}, fleet.random};
     attempt.start_round({{PathId{}, fleet.robots[0].paths[0]}});
     std::vector<std::byte> request(kMaxPacketSize);
     request.resize(attempt.poll_transmit(fleet.get_time(), request).value().size);

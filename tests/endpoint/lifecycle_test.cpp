@@ -86,7 +86,7 @@ TEST(LifecycleTest, UsesHandshakeOnceWhenResponseArrivesOnLinkThatIsDown) {
   TestFleet fleet;
   TestRobot& robot = fleet.robots[0];
   fleet.start_all(20ms);
-  robot.get_core().set_path(fleet.get_time(), PathId{0}, {.link_state = LinkState::down});
+  robot.get_core().set_path(fleet.get_time(), PathId{0}, {.link_state = robot::LinkState::down});
   fleet.run_for(2s);
   std::set<ConnectionId> connection_ids;
   for (const LogBatch& batch : robot.log_batches) {
@@ -152,7 +152,7 @@ TEST(LifecycleTest, NumbersCountsAndCoalescesRefusals) {
 TEST(LifecycleTest, GatewayRefusesUnknownPeer) {
   TestFleet fleet;
   fleet.start_all();
-  GatewayCore& gateway = fleet.gateways[0].get_core();
+  gateway::GatewayCore& gateway = fleet.gateways[0].get_core();
   EXPECT_EQ(gateway.send_batch(fleet.get_time(), PeerId{1}, kBatch, {}),
             SendResult{tl::unexpected{Refusal{RefusalReason::invalid_argument}}});
   EXPECT_FALSE(gateway.set_profile(fleet.get_time(), PeerId{1}, Profile::economy));
@@ -218,8 +218,8 @@ TEST(LifecycleTest, BothEndsLearnPeerVersion) {
 
 TEST(LifecycleTest, StatisticsSayWhyPathHasNoSubflow) {
   TestFleet fleet{{.path_delays = {15ms, 25ms, 35ms}}};
-  fleet.robots[0].paths[0].link_state = LinkState::down;
-  fleet.robots[0].paths[1].link_state = LinkState::no_route;
+  fleet.robots[0].paths[0].link_state = robot::LinkState::down;
+  fleet.robots[0].paths[1].link_state = robot::LinkState::no_route;
   fleet.start_all();
   const auto paths = fleet.robots[0].core->get_statistics(fleet.get_time()).unconnected_paths;
   ASSERT_THAT(paths, SizeIs(2));
@@ -230,9 +230,9 @@ TEST(LifecycleTest, StatisticsSayWhyPathHasNoSubflow) {
 TEST(LifecycleTest, RejectsInvalidRobotConfiguration) {
   TestFleet fleet;
   const auto get_error = [&](auto change_config) {
-    RobotCoreConfig config = fleet.robots[0].config;
+    robot::RobotCoreConfig config = fleet.robots[0].config;
     change_config(config);
-    const auto core = make_robot_core(fleet.get_time(), config, fleet.random);
+    const auto core = robot::make_robot_core(fleet.get_time(), config, fleet.random);
     return core ? "" : core.error().message;
   };
   EXPECT_THAT(get_error([](auto& config) { config.gateways = {}; }), HasSubstr("one gateway"));

@@ -121,7 +121,7 @@ void TestFleet::start_all(Duration duration) {
 
 void TestFleet::start_robot(std::size_t index) {
   TestRobot& robot = robots[index];
-  robot.core = make_robot_core(now_, robot.config, random).value();
+  robot.core = robot::make_robot_core(now_, robot.config, random).value();
   for (std::size_t path_index = 0; path_index < robot.paths.size(); ++path_index) {
     robot.get_core().set_path(now_, static_cast<PathId>(path_index), robot.paths[path_index]);
   }
@@ -129,7 +129,7 @@ void TestFleet::start_robot(std::size_t index) {
 }
 
 void TestFleet::start_gateway(std::size_t index) {
-  gateways[index].core = make_gateway_core(now_, gateways[index].config, random).value();
+  gateways[index].core = gateway::make_gateway_core(now_, gateways[index].config, random).value();
 }
 
 void TestFleet::resume_node(TestNode& node) {
@@ -209,14 +209,14 @@ std::uint64_t TestFleet::count_drops(const TestNode& node, DropReason reason) co
 }
 
 crypto::ConnectionSecret TestFleet::recover_secret(const TestPacket& request) const {
-  const RequestContent content = decode_request(request.parse()).value();
+  const handshake::RequestContent content = handshake::decode_request(request.parse()).value();
   const crypto::KeyPair key_pair{gateways[request.get_gateway_index()].config.private_keys[0]};
-  crypto::NoiseResponder noise{content.cipher, make_prologue(request.parse().header.connection_id),
-                               key_pair};
-  open_request(noise, content.message).value();
-  NoiseResponse response{};
+  crypto::NoiseResponder noise{
+      content.cipher, handshake::make_prologue(request.parse().header.connection_id), key_pair};
+  handshake::open_request(noise, content.message).value();
+  handshake::NoiseResponse response{};
   SeededRandomSource ephemeral_source = random.get_state_before_latest_key();
-  return seal_response(noise, {}, response, ephemeral_source);
+  return handshake::seal_response(noise, {}, response, ephemeral_source);
 }
 
 void TestFleet::send_packet(TestPacket packet) {

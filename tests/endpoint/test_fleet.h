@@ -71,19 +71,21 @@ struct TestNode {
 };
 
 struct TestRobot : TestNode {
-  RobotCoreConfig config;
-  std::vector<LocalPath> paths;
+  robot::RobotCoreConfig config;
+  std::vector<robot::LocalPath> paths;
   /// The sizes that TestFleet::start_traffic cycles through, in both directions.
   std::vector<std::size_t> payload_sizes{100};
-  [[nodiscard]] RobotCore& get_core() const { return static_cast<RobotCore&>(*core); }
+  [[nodiscard]] robot::RobotCore& get_core() const { return static_cast<robot::RobotCore&>(*core); }
   /// Returns the gateway of the latest Connected event.
   [[nodiscard]] std::size_t get_gateway_index() const;
 };
 
 struct TestGateway : TestNode {
-  GatewayCoreConfig config;
+  gateway::GatewayCoreConfig config;
   Duration extra_delay{};  ///< Added to every path, in both directions.
-  [[nodiscard]] GatewayCore& get_core() const { return static_cast<GatewayCore&>(*core); }
+  [[nodiscard]] gateway::GatewayCore& get_core() const {
+    return static_cast<gateway::GatewayCore&>(*core);
+  }
 };
 
 struct FleetOptions {

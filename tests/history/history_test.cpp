@@ -6,7 +6,7 @@
 #include "lab/history/history_file.h"
 #include "runtime/io/temporary_directory.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::history {
 namespace {
 
 using namespace std::chrono_literals;
@@ -104,4 +104,4 @@ TEST(HistoryTest, RejectsRobotOutsideScenario) {
 }
 
 }  // namespace
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::history

@@ -5,7 +5,7 @@
 #include "lab/history/log_tap.h"
 #include "lab/history/wire_tap.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::history {
 namespace {
 
 constexpr ConnectionId kConnectionId{77};
@@ -72,4 +72,4 @@ TEST(LogTapTest, RecordsCloseAsGapWithoutEnd) {
 }
 
 }  // namespace
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::history

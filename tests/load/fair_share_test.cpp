@@ -4,12 +4,12 @@
 
 #include <gmock/gmock.h>
 
-namespace mpdgram::endpoint {
+namespace mpdgram::load {
 namespace {
 
 using testing::FieldsAre;
 
-Shares divide_thousand(std::vector<Demand> demands) { return divide_budget(1000, demands); }
+Shares divide_thousand(std::vector<RobotLoad> demands) { return divide_budget(1000, demands); }
 
 TEST(FairShareTest, LimitsNobodyWhileTheDemandsFit) {
   EXPECT_THAT(divide_thousand({{700}, {300, 8, true}}),
@@ -22,17 +22,17 @@ TEST(FairShareTest, HeavyPeersShareWhatLightOnesLeave) {
 }
 
 TEST(FairShareTest, DrivenPeerComesFirstEvenBeyondItsWeight) {
-  std::vector<Demand> demands(100, {200});
+  std::vector<RobotLoad> demands(100, {200});
   demands.push_back({400, 2, true});
   EXPECT_THAT(divide_thousand(demands), FieldsAre(kUnlimitedShare, 6));
 }
 
 TEST(FairShareTest, FloodingDrivenPeersLeaveHalfToManyOthers) {
-  std::vector<Demand> demands(100, {200});
+  std::vector<RobotLoad> demands(100, {200});
   demands.push_back({kUnlimitedShare, 2, true});
   demands.push_back({kUnlimitedShare, 8, true});
   EXPECT_THAT(divide_thousand(demands), FieldsAre(50, 5));
 }
 
 }  // namespace
-}  // namespace mpdgram::endpoint
+}  // namespace mpdgram::load

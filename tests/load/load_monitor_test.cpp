@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace mpdgram::endpoint {
+namespace mpdgram::load {
 namespace {
 
 using namespace std::chrono_literals;
@@ -19,7 +19,7 @@ class LoadMonitorTest : public testing::Test {
       counters.cpu_time += 400us;
       counters.socket_drop_count += is_overflowing ? 1 : 0;
       discarded_count +=
-          monitor.admit_packet(now, now - queue_delay, [this] { return is_expendable; }) ? 0 : 1;
+          monitor.admit_packet(now, now - queue_delay, [this] { return is_drop_eligible; }) ? 0 : 1;
       monitor.finish_read(now, now, queue_delay > 0ms, [this] { return counters; });
     }
     return discarded_count;
@@ -27,15 +27,15 @@ class LoadMonitorTest : public testing::Test {
 
   TimePoint now;
   Duration queue_delay{};
-  HostCounters counters;
+  endpoint::HostCounters counters;
   bool is_overflowing = false;
-  bool is_expendable = true;
-  LoadMonitor monitor;
+  bool is_drop_eligible = true;
+  endpoint::LoadMonitor monitor;
 };
 
 TEST_F(LoadMonitorTest, MeasuresUtilizationBelowCapacity) {
   read_packets(200ms);
-  const LoadSample sample = monitor.poll_sample().value();
+  const endpoint::LoadSample sample = monitor.poll_sample().value();
   EXPECT_FALSE(sample.is_saturated);
   EXPECT_DOUBLE_EQ(sample.utilization, 0.4);
   EXPECT_EQ(monitor.get_sample_time(), kNever);
@@ -50,15 +50,15 @@ TEST_F(LoadMonitorTest, KeepsEveryPacketWhileTheQueueOfStallShrinks) {
 
 TEST_F(LoadMonitorTest, DerivesDemandFromTheGrowthOfTheQueue) {
   read_packets(110ms, 500us);
-  const LoadSample sample = monitor.poll_sample().value();
+  const endpoint::LoadSample sample = monitor.poll_sample().value();
   EXPECT_TRUE(sample.is_saturated);
   EXPECT_DOUBLE_EQ(sample.demand_ratio, 2);
 }
 
-TEST_F(LoadMonitorTest, DiscardsOldPacketsUntilLastingBacklogEnds) {
+TEST_F(LoadMonitorTest, DiscardsOldPacketsUntilPersistentBacklogEnds) {
   read_packets(300ms, 500us);
   EXPECT_EQ(read_packets(10ms), 10);
-  queue_delay = LoadMonitor::kMaxQueueDelay;
+  queue_delay = endpoint::LoadMonitor::kMaxQueueDelay;
   EXPECT_EQ(read_packets(100ms, -1ms), 0);
   queue_delay = 100ms;
   EXPECT_EQ(read_packets(10ms), 0);
@@ -66,9 +66,9 @@ TEST_F(LoadMonitorTest, DiscardsOldPacketsUntilLastingBacklogEnds) {
 
 TEST_F(LoadMonitorTest, KeepsImportantPacketsForLonger) {
   read_packets(300ms, 500us);
-  is_expendable = false;
+  is_drop_eligible = false;
   EXPECT_EQ(read_packets(10ms), 10);
-  queue_delay = 2 * LoadMonitor::kMaxQueueDelay;
+  queue_delay = 2 * endpoint::LoadMonitor::kMaxQueueDelay;
   EXPECT_EQ(read_packets(10ms), 0);
 }
 
@@ -82,4 +82,4 @@ TEST_F(LoadMonitorTest, OnlyRepeatedOverflowOfSmallBufferIsSaturation) {
 }
 
 }  // namespace
-}  // namespace mpdgram::endpoint
+}  // namespace mpdgram::load

@@ -8,7 +8,7 @@
 #include "lab/scenario/loader.h"
 #include "lab/simulator/simulator.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::simulator {
 namespace {
 
 using Json = nlohmann::ordered_json;
@@ -38,7 +38,7 @@ Json simulate_fleet(int robot_count, const FleetOptions& options = {}) {
   Json report = simulate_scenario(scenario::parse_scenario(text, "overload.toml").value(),
                                   {.thread_count = 1})
                     .value();
-  EXPECT_EQ(count_violations(report), 0) << format_summary(report);
+  EXPECT_EQ(checker::count_violations(report), 0) << checker::format_summary(report);
   return report;
 }
 
@@ -64,7 +64,7 @@ TEST(GatewayLoadTest, KeepsGoodputControlTrafficAndDrivenRobotsAndRecoversWithin
   }
 }
 
-TEST(GatewayLoadTest, DegradesVideoEvenlyAndMovesNobodyIfNoGatewayHasRoom) {
+TEST(GatewayLoadTest, DegradesVideoEvenlyAndMovesNobodyIfNoGatewayHasSpareCapacity) {
   Json report = simulate_fleet(
       100, {.keys = "gateways = 2\nevent = [{at_s = 2, gateway = 0, robots = [1, 100]},\n"
                     "{at_s = 8, gateway = 0, robots = [1, 100]}]"});
@@ -79,7 +79,7 @@ TEST(GatewayLoadTest, FloodingRobotDoesNotHurtTheOthers) {
   EXPECT_GE(report["traffic"]["video"]["on_time_ratio"], 0.99);
 }
 
-TEST(GatewayLoadTest, SlowGatewayShedsRobotsToOneWithRoom) {
+TEST(GatewayLoadTest, SlowGatewayShedsRobotsToOneWithSpareCapacity) {
   Json report = simulate_fleet(40, {R"(gateways = 2
     event = [{at_s = 0, gateway = 0, capacity_pps = 2500},
              {at_s = 0, gateway = 1, capacity_pps = 20000}])"});
@@ -97,4 +97,4 @@ TEST(GatewayLoadTest, StallIsNoOverload) {
 }
 
 }  // namespace
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::simulator

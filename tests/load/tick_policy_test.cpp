@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace mpdgram::endpoint {
+namespace mpdgram::load {
 namespace {
 
 using namespace std::chrono_literals;
@@ -17,7 +17,7 @@ class TickPolicyTest : public testing::Test {
   }
 
   TimePoint now;
-  TickPolicy policy{now};
+  endpoint::TickPolicy policy{now};
 };
 
 TEST_F(TickPolicyTest, WakesPerPacketAtLowLoad) {
@@ -27,7 +27,7 @@ TEST_F(TickPolicyTest, WakesPerPacketAtLowLoad) {
 
 TEST_F(TickPolicyTest, TicksAtHighLoad) {
   apply_load(50);
-  EXPECT_EQ(policy.get_next_tick(), now + TickPolicy::kTickInterval);
+  EXPECT_EQ(policy.get_next_tick(), now + endpoint::TickPolicy::kTickInterval);
 }
 
 TEST_F(TickPolicyTest, StopsTickingWhenLoadEnds) {
@@ -37,4 +37,4 @@ TEST_F(TickPolicyTest, StopsTickingWhenLoadEnds) {
 }
 
 }  // namespace
-}  // namespace mpdgram::endpoint
+}  // namespace mpdgram::load

@@ -5,10 +5,10 @@
 #include "membership/test_gateways.h"
 #include "runtime/membership/gateway_groups.h"
 
-namespace mpdgram::runtime {
+namespace mpdgram::membership {
 namespace {
 
-using enum endpoint::GatewayStanding;
+using enum robot::MembershipState;
 using testing::Contains;
 
 TEST(GatewayDirectoryTest, IgnoresListThatIsNotNewer) {
@@ -25,7 +25,7 @@ TEST(GatewayDirectoryTest, GreatestVersionHasSuccessor) {
   GatewayDirectory directory;
   directory.adopt_list({UINT64_MAX, {make_gateway(1)}});
   directory.adopt_list({1, {make_gateway(2)}});
-  EXPECT_EQ(directory.get_standing(make_gateway(2)), member);
+  EXPECT_EQ(directory.get_membership_state(make_gateway(2)), member);
 }
 
 TEST(GatewayDirectoryTest, NoSeriesOfBadListsDisplacesVerifiedGateway) {
@@ -36,7 +36,7 @@ TEST(GatewayDirectoryTest, NoSeriesOfBadListsDisplacesVerifiedGateway) {
     directory.adopt_list({version, {make_gateway(version)}, {make_gateway(1).public_key}});
   }
   EXPECT_THAT(directory.list_gateways(), Contains(make_gateway(1)));
-  EXPECT_EQ(directory.get_standing(make_gateway(1)), fallback);
+  EXPECT_EQ(directory.get_membership_state(make_gateway(1)), fallback);
   EXPECT_EQ(directory.list_gateways().size(), kMaxGatewayListSize + 2);
 }
 
@@ -45,12 +45,12 @@ TEST(GatewayDirectoryTest, RevocationAppliesOnceListedGatewayAnswersAndUntilKeyI
   directory.adopt_list({1, {make_gateway(1)}});
   directory.adopt_list({2, {make_gateway(2)}, {make_gateway(1).public_key}});
   directory.record_connection(make_gateway(1));
-  EXPECT_EQ(directory.get_standing(make_gateway(1)), fallback);
+  EXPECT_EQ(directory.get_membership_state(make_gateway(1)), fallback);
   directory.record_connection(make_gateway(2));
   directory.adopt_list({3, {make_gateway(2)}});
-  EXPECT_EQ(directory.get_standing(make_gateway(1)), retired);
+  EXPECT_EQ(directory.get_membership_state(make_gateway(1)), retired);
   directory.adopt_list({4, {make_gateway(1)}});
-  EXPECT_EQ(directory.get_standing(make_gateway(1)), member);
+  EXPECT_EQ(directory.get_membership_state(make_gateway(1)), member);
 }
 
 TEST(GatewayDirectoryTest, TextRoundTripsAndAnyDamageVoidsOnlyTheVersion) {
@@ -82,4 +82,4 @@ TEST(GatewayGroupsTest, FollowsChangesOfKeyAndAddressDespiteSwappedAddresses) {
 }
 
 }  // namespace
-}  // namespace mpdgram::runtime
+}  // namespace mpdgram::membership

@@ -5,7 +5,7 @@
 #include "core/connection/gateway_list_exchange.h"
 #include "membership/test_gateways.h"
 
-namespace mpdgram::runtime {
+namespace mpdgram::membership {
 namespace {
 
 TEST(GatewayListTextTest, LargestListFitsTheExchangeAndRoundTrips) {
@@ -49,4 +49,4 @@ TEST(GatewayListTextTest, NamesTheCauseOfEachError) {
 }
 
 }  // namespace
-}  // namespace mpdgram::runtime
+}  // namespace mpdgram::membership

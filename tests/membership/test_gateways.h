@@ -2,7 +2,7 @@
 
 #include "mpdgram/gateway_list.h"
 
-namespace mpdgram::runtime {
+namespace mpdgram::membership {
 
 /// Returns a gateway whose key and address depend only on `number`.
 inline GatewayAddress make_gateway(unsigned number) {
@@ -10,4 +10,4 @@ inline GatewayAddress make_gateway(unsigned number) {
           "gateway-" + std::to_string(number) + ".example:7000"};
 }
 
-}  // namespace mpdgram::runtime
+}  // namespace mpdgram::membership

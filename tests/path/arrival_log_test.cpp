@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-namespace mpdgram::transfer {
+namespace mpdgram::path {
 namespace {
 
 using testing::ElementsAre;
@@ -72,4 +72,4 @@ TEST_F(ArrivalLogTest, ReportIsDueBeforeLogOverflows) {
 }
 
 }  // namespace
-}  // namespace mpdgram::transfer
+}  // namespace mpdgram::path

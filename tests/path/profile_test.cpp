@@ -4,7 +4,7 @@
 
 #include <gtest/gtest.h>
 
-namespace mpdgram::transfer {
+namespace mpdgram::path {
 namespace {
 
 TEST(ProfileParametersTest, OnlyResilientHoldsAndSplits) {
@@ -51,4 +51,4 @@ TEST(ProfileParametersTest, ReferencePoliciesGetPromptAcknowledgementsWithoutHol
 }
 
 }  // namespace
-}  // namespace mpdgram::transfer
+}  // namespace mpdgram::path

@@ -48,7 +48,7 @@ class ReconcilerTest : public testing::Test {
 
   /// Returns each finding as "FIRST-END RESOLUTION".
   std::vector<std::string> resolve_ranges(const ReconcileOptions& options = {}) {
-    survey = survey_logs({&directory.get_path(), 1}).value();
+    log_index = index_logs({&directory.get_path(), 1}).value();
     std::vector<std::string> descriptions;
     const auto add_finding = [&](const Finding& finding) {
       const ResolvedRange& range = findings.emplace_back(finding).range;
@@ -56,13 +56,13 @@ class ReconcilerTest : public testing::Test {
                                          range.first_sequence + range.count,
                                          to_string(range.resolution)));
     };
-    counts = reconcile_logs(survey, options, add_finding).value();
+    counts = reconcile_logs(log_index, options, add_finding).value();
     return descriptions;
   }
 
   TemporaryDirectory directory;
   ConnectionOpenedRecord opened = kOpened;
-  Survey survey;
+  SegmentIndex log_index;
   std::vector<Finding> findings;
   ResolutionCounts counts{};
 };

@@ -55,7 +55,7 @@ TEST_F(ReconcilerTest, SplitsRangeWhereSendIdentifiersSkipOrWereNotLogged) {
   EXPECT_EQ(findings[0].range.first_send_id, 0);
   EXPECT_EQ(findings[1].range.first_send_id, 105);
   EXPECT_EQ(findings[2].range.first_send_id, std::nullopt);
-  EXPECT_EQ(survey.input.refused_count, 100);
+  EXPECT_EQ(log_index.input.refused_count, 100);
 }
 
 TEST_F(ReconcilerTest, FindsEachKindOfContradiction) {
@@ -101,8 +101,8 @@ TEST_F(ReconcilerTest, ToleratesTornTail) {
       write_segment(Role::gateway, {make_range(delivered, 0, 10), make_range(delivered, 10, 20)});
   resize_file(segment, file_size(segment) - log::kSegmentTrailerSize - 1);
   EXPECT_THAT(resolve_ranges(), ElementsAre("0-10 delivered", "10-20 indeterminate"));
-  EXPECT_EQ(survey.input.torn_tail_count, 1);
-  EXPECT_THAT(survey.input.corrupt_ranges, IsEmpty());
+  EXPECT_EQ(log_index.input.torn_tail_count, 1);
+  EXPECT_THAT(log_index.input.corrupt_ranges, IsEmpty());
 }
 
 TEST_F(ReconcilerTest, ReadsOnlyTheLongestCopyOfASegment) {
@@ -118,7 +118,7 @@ TEST_F(ReconcilerTest, ReportsCorruptSegment) {
   const auto segment = write_segment(Role::gateway, {make_range(delivered, 0, 10)});
   std::fstream{segment}.seekp(log::kSegmentHeaderSize).put('x');
   EXPECT_THAT(resolve_ranges(), IsEmpty());
-  EXPECT_THAT(format_summary(survey.input, counts), HasSubstr("corrupt bytes at offset 41"));
+  EXPECT_THAT(format_summary(log_index.input, counts), HasSubstr("corrupt bytes at offset 41"));
 }
 
 TEST_F(ReconcilerTest, CountsDoNotDependOnMemoryLimit) {
@@ -173,7 +173,7 @@ TEST_F(ReconcilerTest, ReadsEachSegmentOfALongLogAtMostThreeTimes) {
                                       kCommitCount * kConnectionCount * 100 - lost_count}));
 
   std::vector<int> read_counts(2 * kCommitCount);
-  const auto plans = plan_passes(survey, options.max_interval_count);
+  const auto plans = plan_passes(log_index, options.max_interval_count);
   for (const PassPlan& plan : plans) {
     for (const std::size_t segment_index : plan.segment_indexes) {
       ++read_counts.at(segment_index);
@@ -184,8 +184,7 @@ TEST_F(ReconcilerTest, ReadsEachSegmentOfALongLogAtMostThreeTimes) {
 }
 
 TEST_F(ReconcilerTest, RejectsInputWithoutSegments) {
-  EXPECT_THAT(survey_logs({&directory.get_path(), 1}).error().message,
-              HasSubstr("no log segments"));
+  EXPECT_THAT(index_logs({&directory.get_path(), 1}).error().message, HasSubstr("no log segments"));
 }
 
 }  // namespace

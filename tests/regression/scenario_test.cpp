@@ -7,7 +7,7 @@
 #include "lab/scenario/loader.h"
 #include "regression/simulation_report.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::simulator {
 namespace {
 
 using scenario::Scenario;
@@ -267,4 +267,4 @@ TEST(ProfileTest, SwitchAtRunTimeGivesOverheadOfNewProfile) {
 }
 
 }  // namespace
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::simulator

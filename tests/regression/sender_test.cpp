@@ -8,7 +8,7 @@
 #include "lab/scenario/loader.h"
 #include "regression/simulation_report.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::simulator {
 namespace {
 
 constexpr std::string_view kSmallFleet = R"(
@@ -221,4 +221,4 @@ TEST(KeyframeTest, KeyframeThatFitsItsDeadlineIsNeverRefused) {
 }
 
 }  // namespace
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::simulator

@@ -6,7 +6,7 @@
 #include "lab/checker/report.h"
 #include "lab/simulator/simulator.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::simulator {
 
 inline constexpr double kPromisedRatio = 0.99;
 
@@ -17,7 +17,7 @@ class Report {
 
   explicit Report(const scenario::Scenario& scenario)
       : json_(simulate_scenario(scenario, {.thread_count = 1}).value()) {
-    EXPECT_EQ(count_violations(json_), 0) << format_summary(json_);
+    EXPECT_EQ(checker::count_violations(json_), 0) << checker::format_summary(json_);
   }
 
   [[nodiscard]] const Json& get_value(const std::string& pointer) const {
@@ -32,4 +32,4 @@ class Report {
   Json json_;
 };
 
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::simulator

@@ -10,7 +10,7 @@ namespace {
 using namespace std::chrono_literals;
 
 /// The reference clock is an hour ahead, and 80 ppm faster.
-lab::TrueTime get_reference_time(lab::TrueTime local_time) {
+history::TrueTime get_reference_time(history::TrueTime local_time) {
   return 1h + local_time + local_time / 12'500;
 }
 
@@ -18,8 +18,8 @@ lab::TrueTime get_reference_time(lab::TrueTime local_time) {
 std::vector<ClockSample> make_samples(Duration extra_delay) {
   SeededRandomSource random{1};
   std::vector<ClockSample> samples;
-  for (lab::TrueTime time{}; time < 60s; time += 200ms) {
-    const lab::TrueTime arrival_time = time + 300us + random.draw_duration(1ms);
+  for (history::TrueTime time{}; time < 60s; time += 200ms) {
+    const history::TrueTime arrival_time = time + 300us + random.draw_duration(1ms);
     const Duration reply_delay = time >= 20s && time < 30s ? extra_delay : 0s;
     samples.push_back(make_clock_sample(time, get_reference_time(arrival_time),
                                         arrival_time + reply_delay + random.draw_duration(100us)));
@@ -38,7 +38,7 @@ TEST(ClockMappingTest, StaysWithinStatedErrorDespiteDriftAsymmetryAndCongestion)
     const ClockMapping mapping{make_samples(extra_delay)};
     const Duration max_error = mapping.get_max_error(60s);
     EXPECT_LT(max_error, 1ms);
-    for (lab::TrueTime time = 10ms; time <= 60s; time += 70ms) {
+    for (history::TrueTime time = 10ms; time <= 60s; time += 70ms) {
       EXPECT_LE(abs(mapping.to_reference_time(time) - get_reference_time(time)), max_error);
     }
   }

@@ -9,35 +9,36 @@ namespace {
 
 using namespace std::chrono_literals;
 
-PackedHistory pack_records(const std::vector<lab::Record>& records, Duration resolution) {
-  lab::History history;
-  lab::Recorder& recorder = history.add_recorder({lab::ProcessRole::gateway});
-  for (const lab::Record& record : records) {
+PackedHistory pack_records(const std::vector<history::Record>& records, Duration resolution) {
+  history::History history;
+  history::Recorder& recorder = history.add_recorder({history::ProcessRole::gateway});
+  for (const history::Record& record : records) {
     recorder.append_record(record);
   }
   return pack_history(history.index_streams(100).value(), resolution);
 }
 
-std::vector<lab::Record> unpack_records(const PackedHistory& packed, Duration resolution) {
-  std::vector<lab::Record> records;
-  unpack_history(packed, resolution, [&](const lab::Record& record) { records.push_back(record); });
+std::vector<history::Record> unpack_records(const PackedHistory& packed, Duration resolution) {
+  std::vector<history::Record> records;
+  unpack_history(packed, resolution,
+                 [&](const history::Record& record) { records.push_back(record); });
   return records;
 }
 
-lab::Record make_delivery(lab::TrueTime time, std::uint32_t robot, std::uint32_t sequence,
-                          Duration call_duration) {
-  const lab::DatagramId datagram{{lab::ProcessRole::robot, robot}, robot, sequence};
+history::Record make_delivery(history::TrueTime time, std::uint32_t robot, std::uint32_t sequence,
+                              Duration call_duration) {
+  const history::DatagramId datagram{{history::ProcessRole::robot, robot}, robot, sequence};
   return {time, robot,
-          lab::DeliveryRecord{{1'800'000'000'000, 2}, sequence, call_duration, true, datagram}};
+          history::DeliveryRecord{{1'800'000'000'000, 2}, sequence, call_duration, true, datagram}};
 }
 
 TEST(PackedHistoryTest, IsLosslessAtFullResolution) {
-  const std::vector<lab::Record> records{
-      {9h + 1ns, lab::kNoRobot, lab::TrafficStartRecord{}},
+  const std::vector<history::Record> records{
+      {9h + 1ns, history::kNoRobot, history::TrafficStartRecord{}},
       make_delivery(5s, 1, 7, 301ns),
-      {-3ns, 1, lab::LogRangeRecord{{4, 0}, RangeKind::gap, 8, ~std::uint64_t{8}}},
+      {-3ns, 1, history::LogRangeRecord{{4, 0}, RangeKind::gap, 8, ~std::uint64_t{8}}},
       make_delivery(6s, 1, 3, 20ns),
-      {1s, 2, lab::PathTableRecord{{5, 1}, 0x8000'0000'0000'0000}}};
+      {1s, 2, history::PathTableRecord{{5, 1}, 0x8000'0000'0000'0000}}};
   EXPECT_EQ(unpack_records(pack_records(records, 1ns), 1ns), records);
 }
 
@@ -48,7 +49,7 @@ TEST(PackedHistoryTest, RoundsTimesDownToResolution) {
 
 TEST(PackedHistoryTest, NeedsUnderTwoBytesPerDelivery) {
   SeededRandomSource random{1};
-  std::vector<lab::Record> records;
+  std::vector<history::Record> records;
   for (std::uint32_t sequence = 0; sequence < 1000; ++sequence) {
     for (std::uint32_t robot = 0; robot < 20; ++robot) {
       records.push_back(make_delivery(sequence * 5ms + random.draw_duration(5ms), robot, sequence,

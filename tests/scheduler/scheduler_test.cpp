@@ -11,7 +11,7 @@ using testing::ElementsAre;
 constexpr std::array kKinds{SchedulerKind::deadline, SchedulerKind::lowest_rtt,
                             SchedulerKind::round_robin};
 
-Candidate make_path(PathSlot slot, Duration delay) {
+path::PathEstimate make_path(PathSlot slot, Duration delay) {
   return {.slot = slot,
           .smoothed_rtt = delay,
           .base_delay = delay,
@@ -27,19 +27,19 @@ class SchedulerTest : public testing::Test {
     const auto scheduler = make_scheduler(kind);
     std::vector<int> counts(2);
     for (int index = 0; index < 100; ++index) {
-      Candidates candidates{fast, slow};
-      candidates.at(index % 2).confirmation_time = TimePoint{};
-      scheduler->remove_unusable(candidates, demand);
-      remove_unless_all(candidates, std::not_fn(&Candidate::has_window));
-      scheduler->keep_preferred(candidates, demand);
-      ++counts.at(scheduler->select_path(candidates, demand));
+      PathEstimates estimates{fast, slow};
+      estimates.at(index % 2).confirmation_time = TimePoint{};
+      scheduler->remove_unusable(estimates, requirements);
+      remove_unless_all(estimates, std::not_fn(&path::PathEstimate::has_window));
+      scheduler->keep_preferred(estimates, requirements);
+      ++counts.at(scheduler->select_path(estimates, requirements));
     }
     return counts;
   }
 
-  Candidate fast = make_path(0, 30ms);
-  Candidate slow = make_path(1, 50ms);
-  Demand demand{.payload_size = 1200};
+  path::PathEstimate fast = make_path(0, 30ms);
+  path::PathEstimate slow = make_path(1, 50ms);
+  SendRequirements requirements{.payload_size = 1200};
 };
 
 TEST_F(SchedulerTest, HealthyPathsShareTraffic) {
@@ -47,7 +47,7 @@ TEST_F(SchedulerTest, HealthyPathsShareTraffic) {
 }
 
 TEST_F(SchedulerTest, EarliestArrivalWinsWithoutSplitting) {
-  demand.should_split = false;
+  requirements.should_split = false;
   EXPECT_THAT(count_selections(), ElementsAre(100, 0));
   fast.predicted_delay = 60ms;
   EXPECT_THAT(count_selections(), ElementsAre(0, 100));
@@ -66,7 +66,7 @@ TEST_F(SchedulerTest, AvoidsLossierPath) {
 }
 
 TEST_F(SchedulerTest, AvoidsPathThatIsTooSlowForRemainingLifetime) {
-  demand.remaining_lifetime = 48ms;
+  requirements.remaining_lifetime = 48ms;
   fast.loss_ratio = 0.05;
   EXPECT_THAT(count_selections(), ElementsAre(100, 0));
 }
@@ -111,27 +111,27 @@ TEST_F(SchedulerTest, ReferenceSchedulersIgnoreLossAndOverdueFeedback) {
 
 RC_GTEST_PROP(SchedulerProperty, SelectsRemainingCandidateForAnyEstimates, ()) {
   const auto draw_duration = [] { return *rc::gen::inRange(0, 5000) * 1ms; };
-  Candidates paths;
+  PathEstimates paths;
   for (const int slot :
        *rc::gen::nonEmpty(rc::gen::container<std::vector<int>>(rc::gen::inRange(0, 8)))) {
-    if (std::ranges::count(paths, slot, &Candidate::slot) == 0) {
-      Candidate& path = paths.emplace_back(make_path(slot, draw_duration()));
+    if (std::ranges::count(paths, slot, &path::PathEstimate::slot) == 0) {
+      path::PathEstimate& path = paths.emplace_back(make_path(slot, draw_duration()));
       path.priority = *rc::gen::inRange(1, 16);
       path.predicted_delay += draw_duration();
       path.overdue_time = draw_duration() - draw_duration();
       path.loss_ratio = *rc::gen::inRange(0, 101) / 100.0;
     }
   }
-  const Demand demand{.remaining_lifetime = draw_duration(),
-                      .should_split = *rc::gen::arbitrary<bool>()};
+  const SendRequirements requirements{.remaining_lifetime = draw_duration(),
+                                      .should_split = *rc::gen::arbitrary<bool>()};
   for (const SchedulerKind kind : kKinds) {
     const auto scheduler = make_scheduler(kind);
-    Candidates candidates = paths;
-    scheduler->remove_unusable(candidates, demand);
-    scheduler->keep_preferred(candidates, demand);
-    RC_ASSERT(!candidates.empty());
-    const PathSlot slot = scheduler->select_path(candidates, demand);
-    RC_ASSERT(std::ranges::count(candidates, slot, &Candidate::slot) == 1);
+    PathEstimates estimates = paths;
+    scheduler->remove_unusable(estimates, requirements);
+    scheduler->keep_preferred(estimates, requirements);
+    RC_ASSERT(!estimates.empty());
+    const PathSlot slot = scheduler->select_path(estimates, requirements);
+    RC_ASSERT(std::ranges::count(estimates, slot, &path::PathEstimate::slot) == 1);
   }
 }
 

@@ -2,7 +2,7 @@
 
 #include "transfer/transfer_pair.h"
 
-namespace mpdgram::transfer {
+namespace mpdgram::send {
 namespace {
 
 /// The parameters are the controller's name, the path count and the batch size.
@@ -15,9 +15,9 @@ INSTANTIATE_TEST_SUITE_P(Overload, WholeBatchTest,
 
 TEST_P(WholeBatchTest, BatchIsTransmittedWholeOrNotAtAll) {
   const auto& [controller, path_count, batch_size] = GetParam();
-  TransferPair pair{{.policy = {.congestion = parse_congestion(controller).value()},
-                     .path_delays = std::vector<Duration>(path_count, 15ms)}};
-  for (Link& link : pair.robot.links) {
+  connection::TransferPair pair{{.policy = {.congestion = parse_congestion(controller).value()},
+                                 .path_delays = std::vector<Duration>(path_count, 15ms)}};
+  for (connection::Link& link : pair.robot.links) {
     link.rate_mbps = 4;
     link.loss_ratio = 0.01;
   }
@@ -42,4 +42,4 @@ TEST_P(WholeBatchTest, BatchIsTransmittedWholeOrNotAtAll) {
 }
 
 }  // namespace
-}  // namespace mpdgram::transfer
+}  // namespace mpdgram::send

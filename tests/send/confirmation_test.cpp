@@ -4,7 +4,7 @@
 #include "core/send/path_gate.h"
 #include "transfer/transfer_pair.h"
 
-namespace mpdgram::transfer {
+namespace mpdgram::send {
 namespace {
 
 /// Two paths with round-trip times of 30 and 70 ms, on which no feedback arrives.
@@ -13,24 +13,25 @@ class TwoPathTest : public testing::Test {
   TwoPathTest() {
     for (const Duration rtt : {30ms, 70ms}) {
       const auto slot = static_cast<PathSlot>(paths.size());
-      paths.push_back(std::make_unique<Path>(slot, history, PathProperties{}, context, rtt));
-      candidates.push_back({.slot = slot, .smoothed_rtt = rtt, .predicted_delay = rtt});
+      paths.push_back(
+          std::make_unique<path::Path>(slot, history, path::PathProperties{}, context, rtt));
+      estimates.push_back({.slot = slot, .smoothed_rtt = rtt, .predicted_delay = rtt});
     }
   }
 
   TimePoint now{1h};
-  EndpointContext endpoint;
-  ConnectionContext context{{}, endpoint};
+  path::EndpointContext endpoint;
+  path::ConnectionContext context{{}, endpoint};
   subflow::ReceiveHistory history{1000};
-  Paths paths;
-  scheduler::Candidates candidates;
+  path::Paths paths;
+  scheduler::PathEstimates estimates;
 };
 
 class ConfirmationPlannerTest : public TwoPathTest {
  protected:
   /// Plans a probe, advances `now` to its time, and returns its path.
-  const Path* send_probe() {
-    planner.plan_probe(now, candidates, timing);
+  const path::Path* send_probe() {
+    planner.plan_probe(now, estimates, timing);
     now = planner.get_probe_time();
     EXPECT_EQ(planner.poll_probe(now - 1ns), nullptr);
     return planner.poll_probe(now);
@@ -41,7 +42,7 @@ class ConfirmationPlannerTest : public TwoPathTest {
 };
 
 TEST_F(ConfirmationPlannerTest, SendsOneProbePerInterval) {
-  candidates.pop_back();
+  estimates.pop_back();
   const TimePoint start = now;
   for (int index = 0; index < 10; ++index) {
     EXPECT_EQ(send_probe(), paths[0].get());
@@ -60,7 +61,7 @@ TEST_F(ConfirmationPlannerTest, SlowerPathGetsFewerProbes) {
 }
 
 TEST_F(ConfirmationPlannerTest, AnswerArrivesJustBeforeFrameThatCannotWait) {
-  candidates.pop_back();
+  estimates.pop_back();
   for (int index = 20; index >= 0; --index) {
     planner.handle_offer(now - index * 40ms, 5);
   }
@@ -86,7 +87,7 @@ TEST_F(ConfirmationPlannerTest, FeedbackThatDoesNotAcknowledgeProbeIsNoConfirmat
 }
 
 TEST_F(ConfirmationPlannerTest, ClosedPathIsNeitherProbedNorAwaited) {
-  planner.plan_probe(now, candidates, timing);
+  planner.plan_probe(now, estimates, timing);
   paths.erase(paths.begin());
   EXPECT_EQ(planner.poll_probe(now), nullptr);
   EXPECT_EQ(planner.get_probe_time(), kNever);
@@ -109,12 +110,12 @@ class PathGateTest : public TwoPathTest {
     Duration max_hold{};
     probe_count = 0;
     for (std::size_t index = 0; index < 400; ++index, now += 5ms) {
-      demand.priority = priorities[index % priorities.size()];
-      gate.handle_offer(now, 1, demand.priority, max_rate, is_network_limited);
-      gate.handle_admission(now, candidates, demand);
+      requirements.priority = priorities[index % priorities.size()];
+      gate.handle_offer(now, 1, requirements.priority, max_rate, is_network_limited);
+      gate.handle_admission(now, estimates, requirements);
       max_hold = std::max(max_hold, gate.get_hold_end(priorities.front()) - now);
       if (gate.needs_probe_plan(now)) {
-        gate.plan_probe(now, candidates);
+        gate.plan_probe(now, estimates);
       }
       while (gate.poll_probe(now) != nullptr) {
         ++probe_count;
@@ -124,7 +125,7 @@ class PathGateTest : public TwoPathTest {
   }
 
   PathGate gate{context, paths};
-  scheduler::Demand demand{.remaining_lifetime = kDefaultLifetime};
+  scheduler::SendRequirements requirements{.remaining_lifetime = kDefaultLifetime};
   double max_rate = std::numeric_limits<double>::infinity();
   bool is_network_limited = false;
   int probe_count = 0;
@@ -133,7 +134,7 @@ class PathGateTest : public TwoPathTest {
 TEST_F(PathGateTest, HoldLeavesTimeForSlowerPath) {
   const Duration max_hold = measure_max_hold();
   EXPECT_GT(max_hold, 0ms);
-  EXPECT_LT(max_hold + candidates.back().predicted_delay, kDefaultLifetime);
+  EXPECT_LT(max_hold + estimates.back().predicted_delay, kDefaultLifetime);
 }
 
 TEST_F(PathGateTest, HighPriorityIsNeverHeld) {
@@ -150,13 +151,13 @@ TEST_F(PathGateTest, WeightAboveOneIsProbedButNeverHeld) {
 }
 
 TEST_F(PathGateTest, BatchWithoutSlackIsNotHeld) {
-  demand.remaining_lifetime = candidates.front().predicted_delay + 5ms;
+  requirements.remaining_lifetime = estimates.front().predicted_delay + 5ms;
   EXPECT_EQ(measure_max_hold(), 0ms);
 }
 
 TEST_F(PathGateTest, SinglePathIsNeitherHeldNorProbed) {
   paths.back()->properties.priority = 0;
-  candidates.pop_back();
+  estimates.pop_back();
   EXPECT_EQ(measure_max_hold(), 0ms);
   EXPECT_EQ(probe_count, 0);
 }
@@ -184,10 +185,10 @@ TEST_F(PathGateTest, ProbingEndsWithTraffic) {
 /// not transmitted during their send call.
 int count_held_datagrams(Priority priority, std::uint8_t weight) {
   constexpr std::size_t kSize = 100;
-  TransferPair pair{{.policy = {.weight = weight}}};
+  connection::TransferPair pair{{.policy = {.weight = weight}}};
   pair.offer_load(pair.robot, 2s, {.interval = 33ms, .batch_size = 5, .priority = Priority::low});
   bool is_transmitted = false;
-  pair.filter = [&](const Host&, const OutgoingPacket& packet) {
+  pair.filter = [&](const connection::Host&, const path::OutgoingPacket& packet) {
     is_transmitted = is_transmitted || packet.payload.size() == kSize;
     return true;
   };
@@ -209,4 +210,4 @@ TEST(HoldTest, HighPriorityAndDrivenRobotsAreTransmittedDuringSendCall) {
 }
 
 }  // namespace
-}  // namespace mpdgram::transfer
+}  // namespace mpdgram::send

@@ -4,7 +4,7 @@
 
 #include <gmock/gmock.h>
 
-namespace mpdgram::transfer {
+namespace mpdgram::send {
 namespace {
 
 class FramePredictorTest : public testing::Test {
@@ -74,4 +74,4 @@ TEST_F(FramePredictorTest, AperiodicFramesAreNotPredicted) {
 }
 
 }  // namespace
-}  // namespace mpdgram::transfer
+}  // namespace mpdgram::send

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-namespace mpdgram::transfer {
+namespace mpdgram::send {
 namespace {
 
 class SendQueueTest : public testing::Test {
@@ -77,4 +77,4 @@ TEST(CountPacketsTest, OnlyPayloadAboveLimitIsFragmented) {
 }
 
 }  // namespace
-}  // namespace mpdgram::transfer
+}  // namespace mpdgram::send

@@ -7,7 +7,7 @@
 #include "lab/scenario/loader.h"
 #include "lab/simulator/scenario_generator.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::simulator {
 namespace {
 
 TEST(ScenarioGeneratorTest, WritesValidScenariosWithEveryKindOfFault) {
@@ -52,4 +52,4 @@ TEST_P(SearchTest, FindsNoFailure) {
 }
 
 }  // namespace
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::simulator

@@ -8,7 +8,7 @@
 #include "lab/scenario/loader.h"
 #include "lab/simulator/simulated_clock.h"
 
-namespace mpdgram::lab {
+namespace mpdgram::simulator {
 namespace {
 
 using namespace std::chrono_literals;
@@ -38,7 +38,7 @@ Json simulate_text(std::string_view tables, std::size_t thread_count = 1, std::u
   if (!report) {
     throw std::runtime_error{report.error().message};
   }
-  EXPECT_EQ(count_violations(*report), 0) << format_summary(*report);
+  EXPECT_EQ(checker::count_violations(*report), 0) << checker::format_summary(*report);
   return *report;
 }
 
@@ -106,12 +106,12 @@ TEST(SimulatedClockTest, ConvertsTimeoutToTrueTimeAtWhichItHasExpired) {
   for (const double drift_ppm : {-500.0, 0.0, 333.3}) {
     const SimulatedClock clock{{.offset = -60s, .drift_ppm = drift_ppm}};
     const TimePoint timeout = clock.to_local_time(0s) + 100s;
-    const TrueTime expiry = clock.to_true_time(timeout);
+    const history::TrueTime expiry = clock.to_true_time(timeout);
     EXPECT_NEAR(expiry.count(), 100e9 / (1 + (drift_ppm * 1e-6)), 2);
     EXPECT_GE(clock.to_local_time(expiry), timeout);
-    EXPECT_EQ(clock.to_true_time(kNever), kEndOfTime);
+    EXPECT_EQ(clock.to_true_time(kNever), history::kEndOfTime);
   }
 }
 
 }  // namespace
-}  // namespace mpdgram::lab
+}  // namespace mpdgram::simulator

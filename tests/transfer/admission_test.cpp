@@ -2,7 +2,7 @@
 
 #include "transfer/transfer_pair.h"
 
-namespace mpdgram::transfer {
+namespace mpdgram::connection {
 namespace {
 
 class RefusalTest : public testing::Test, public TransferPair {
@@ -23,7 +23,7 @@ TEST_F(RefusalTest, InvalidArgumentForValuesOutsideLimits) {
 TEST_F(RefusalTest, ExpiredIfLifetimeEndedBeforeSendCall) {
   EXPECT_EQ(send_batch(robot, {.capture_age = kDefaultLifetime}), RefusalReason::expired);
   const std::array<Payload, 1> batch{};
-  EXPECT_EQ(validate_batch(read_clock(robot), batch, {.capture_time = TimePoint::min()}),
+  EXPECT_EQ(send::validate_batch(read_clock(robot), batch, {.capture_time = TimePoint::min()}),
             RefusalReason::expired);
 }
 
@@ -250,4 +250,4 @@ TEST(PublishedRateTest, SourceThatFollowsItUsesMostOfLinkThatReleasesPacketsInGr
 }
 
 }  // namespace
-}  // namespace mpdgram::transfer
+}  // namespace mpdgram::connection

@@ -5,7 +5,7 @@
 
 #include "transfer/transfer_pair.h"
 
-namespace mpdgram::transfer {
+namespace mpdgram::connection {
 namespace {
 
 constexpr Duration kTimestampPeriod = wire::TimestampTicks{std::int64_t{1} << 32U};
@@ -310,4 +310,4 @@ TEST(LongConnectionTest, BoundHoldsAfterIdlingForWholeTimestampPeriod) {
 }
 
 }  // namespace
-}  // namespace mpdgram::transfer
+}  // namespace mpdgram::connection

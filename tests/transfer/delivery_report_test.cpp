@@ -6,7 +6,7 @@
 #include "core/receive/receiver.h"
 #include "core/send/outcome_tracker.h"
 
-namespace mpdgram::transfer {
+namespace mpdgram::connection {
 namespace {
 
 using testing::ElementsAre;
@@ -48,10 +48,10 @@ struct ReportExchange {
   }
 
   TimePoint now{1h};
-  EndpointContext endpoint;
-  ConnectionContext context{{}, endpoint};
-  OutcomeTracker tracker{context};
-  DeliveryLedger ledger;
+  path::EndpointContext endpoint;
+  path::ConnectionContext context{{}, endpoint};
+  send::OutcomeTracker tracker{context};
+  receive::DeliveryLedger ledger;
   std::uint64_t batch_count = 0;
 };
 
@@ -198,10 +198,10 @@ TEST_F(DeliveryReportTest, OutcomesAndLogRecordsMapSequenceNumbersToSendIds) {
 }
 
 TEST_F(DeliveryReportTest, ReceiverContinuesAcrossWrapOfTruncatedSequenceNumbers) {
-  Receiver receiver{context, ledger};
+  receive::Receiver receiver{context, ledger};
   const auto receive_datagram = [&](SequenceNumber sequence) {
     receiver.handle_datagram(now, {.datagram_sequence = sequence % (1ULL << 48U)},
-                             {make_timestamp(now + 100ms), kDefaultLifetime}, {});
+                             {path::make_timestamp(now + 100ms), kDefaultLifetime}, {});
     return receiver.receive(now);
   };
   for (const SequenceNumber wrap : {1ULL << 16U, 1ULL << 32U, 1ULL << 47U, 1ULL << 48U}) {
@@ -212,7 +212,8 @@ TEST_F(DeliveryReportTest, ReceiverContinuesAcrossWrapOfTruncatedSequenceNumbers
     }
     ledger.handle_log_commit(collect_batch().batch_id, true);
     const auto truncated_wrap = static_cast<std::uint32_t>(wrap);
-    receiver.handle_progress(now, {truncated_wrap + 5, make_timestamp(now), truncated_wrap - 2});
+    receiver.handle_progress(now,
+                             {truncated_wrap + 5, path::make_timestamp(now), truncated_wrap - 2});
     EXPECT_EQ(receiver.receive(now), std::nullopt);
     EXPECT_EQ(std::get<Gap>(endpoint.events.back().detail), (Gap{wrap + 2, 3}));
     EXPECT_EQ(make_report(), (wire::DeliveryReport{truncated_wrap - 2, {4}}));
@@ -220,10 +221,10 @@ TEST_F(DeliveryReportTest, ReceiverContinuesAcrossWrapOfTruncatedSequenceNumbers
 }
 
 TEST_F(DeliveryReportTest, OverloadedReceiverDeliversBehindGapAlthoughItsTimerIsLate) {
-  Receiver receiver{context, ledger};
+  receive::Receiver receiver{context, ledger};
   receiver.set_overloaded(true);
   receiver.handle_datagram(now, {.slot = 1, .datagram_sequence = 1},
-                           {make_timestamp(now + 100ms), kDefaultLifetime}, {});
+                           {path::make_timestamp(now + 100ms), kDefaultLifetime}, {});
   ASSERT_FALSE(receiver.is_readable());
   now = receiver.get_next_timeout() + 30ms;
   receiver.handle_timeout(now);
@@ -232,7 +233,7 @@ TEST_F(DeliveryReportTest, OverloadedReceiverDeliversBehindGapAlthoughItsTimerIs
 
 TEST_F(DeliveryReportTest, TrackerContinuesAcrossWrapOfTruncatedSequenceNumbers) {
   constexpr SequenceNumber kWrap = 1ULL << 32U;
-  OutcomeTracker wrapping_tracker{context, kWrap - 2};
+  send::OutcomeTracker wrapping_tracker{context, kWrap - 2};
   for (SendId id = 0; id < 6; ++id) {
     wrapping_tracker.record_transmission(now, id);
   }
@@ -245,4 +246,4 @@ TEST_F(DeliveryReportTest, TrackerContinuesAcrossWrapOfTruncatedSequenceNumbers)
 }
 
 }  // namespace
-}  // namespace mpdgram::transfer
+}  // namespace mpdgram::connection

@@ -5,12 +5,12 @@
 #include "transfer/transfer_pair.h"
 #include "wire/transfer_options_support.h"
 
-namespace mpdgram::transfer {
+namespace mpdgram::connection {
 namespace {
 
 /// Replaces each field of `packet` with probability 2^-`probability_exponent`.
 void falsify_fields(wire::TransferOptionGenerator& generator, unsigned probability_exponent,
-                    OutgoingPacket& packet) {
+                    path::OutgoingPacket& packet) {
   const auto replace_field = [&](auto& field, const auto& value) {
     bool should_replace = true;
     for (unsigned draw = 0; draw < probability_exponent; ++draw) {
@@ -59,7 +59,7 @@ TEST(FaultyPeerTest, ArbitraryFieldsLeaveOrderAndOneOutcomePerDatagram) {
     pair.should_check_age = false;
     pair.advance_time(seed % 5 * 50ms);
     wire::TransferOptionGenerator generator{seed};
-    pair.filter = [&](const Host& sender, OutgoingPacket& packet) {
+    pair.filter = [&](const Host& sender, path::OutgoingPacket& packet) {
       if (&sender == &pair.robot) {
         falsify_fields(generator, seed % 7, packet);
       }
@@ -72,7 +72,7 @@ TEST(FaultyPeerTest, ArbitraryFieldsLeaveOrderAndOneOutcomePerDatagram) {
       ASSERT_LE(pair.get_path_statistics(pair.gateway, 0).loss_ratio, 1);
       ASSERT_LT(pair.get_statistics(pair.gateway).send_rate.bits_per_second, 1ULL << 40U);
     }
-    pair.advance_time(OutcomeTracker::kReportTimeout + 1s);
+    pair.advance_time(send::OutcomeTracker::kReportTimeout + 1s);
     const Host& gateway = pair.gateway;
     EXPECT_EQ(gateway.count_outcomes(Outcome::delivered) +
                   gateway.count_outcomes(Outcome::unknown) +
@@ -103,7 +103,7 @@ TEST(FaultyPeerTest, NumbersThatAdvanceByHalfTheirRangeDoNotOverflow) {
           {0, time, 2 * step + 1, std::nullopt, step * ((1ULL << 47U) - 1) % (1ULL << 48U),
            payload},
           {.send_time = send_time,
-           .datagram = wire::DatagramOption{make_timestamp(time + 1s), 1s}});
+           .datagram = wire::DatagramOption{path::make_timestamp(time + 1s), 1s}});
       ASSERT_EQ(gateway.transfer->receive(time), std::nullopt);
       if (step % 1000 == 0) {
         pair.offer_load(gateway, 5ms);
@@ -121,9 +121,9 @@ TEST(FaultyPeerTest, NumbersThatAdvanceByHalfTheirRangeDoNotOverflow) {
 TEST(FaultyPeerTest, DistantDeadlineDoesNotKeepDatagramBeyondMaxLifetime) {
   TransferPair pair;
   pair.advance_time(200ms);
-  pair.filter = [&](const Host& /*sender*/, OutgoingPacket& packet) {
+  pair.filter = [&](const Host& /*sender*/, path::OutgoingPacket& packet) {
     if (packet.options.datagram) {
-      packet.options.datagram->deadline = make_timestamp(pair.read_clock(pair.gateway) + 1h);
+      packet.options.datagram->deadline = path::make_timestamp(pair.read_clock(pair.gateway) + 1h);
       packet.options.datagram->lifetime = 3s;
     }
     return true;
@@ -141,9 +141,10 @@ TEST(FaultyPeerTest, OneRobotCannotMakeGatewaySignalSurgeToOthers) {
   const Load flood{.interval = 450us, .payload_size = 50, .priority = Priority::high};
   pair.offer_load(pair.robot, 1s, flood);
   // A clock at half speed looks like a queue that gets twice its capacity.
-  pair.filter = [&, start = pair.now](const Host& sender, OutgoingPacket& packet) {
+  pair.filter = [&, start = pair.now](const Host& sender, path::OutgoingPacket& packet) {
     if (&sender == &pair.robot) {
-      packet.options.send_time = make_timestamp(pair.read_clock(sender) - (pair.now - start) / 2);
+      packet.options.send_time =
+          path::make_timestamp(pair.read_clock(sender) - (pair.now - start) / 2);
     }
     return true;
   };
@@ -157,7 +158,7 @@ TEST(FaultyPeerTest, OneRobotCannotMakeGatewaySignalSurgeToOthers) {
 TEST(FaultyPeerTest, PeerThatAcknowledgesNothingLeavesNoBytesInFlight) {
   TransferPair pair;
   pair.advance_time(200ms);
-  pair.filter = [](const Host& /*sender*/, OutgoingPacket& packet) {
+  pair.filter = [](const Host& /*sender*/, path::OutgoingPacket& packet) {
     packet.options.ack_vector = {};
     packet.options.other_paths.clear();
     packet.options.delivery_report = {};
@@ -169,4 +170,4 @@ TEST(FaultyPeerTest, PeerThatAcknowledgesNothingLeavesNoBytesInFlight) {
 }
 
 }  // namespace
-}  // namespace mpdgram::transfer
+}  // namespace mpdgram::connection

@@ -2,7 +2,7 @@
 
 #include "transfer/transfer_pair.h"
 
-namespace mpdgram::transfer {
+namespace mpdgram::connection {
 namespace {
 
 using testing::ElementsAre;
@@ -22,7 +22,7 @@ class HintObserver : public TransferPair {
  public:
   explicit HintObserver(PairConfig config = {}) : TransferPair(std::move(config)) {
     advance_time(200ms);
-    filter = [this](const Host& /*sender*/, const OutgoingPacket& packet) {
+    filter = [this](const Host& /*sender*/, const path::OutgoingPacket& packet) {
       if (packet.datagram_sequence) {
         const Link& forward = robot.links[packet.slot];
         const Link& reverse = gateway.links[packet.slot];
@@ -65,7 +65,7 @@ class HintObserver : public TransferPair {
     return counts;
   }
 
-  std::function<bool(const OutgoingPacket&)> should_drop;
+  std::function<bool(const path::OutgoingPacket&)> should_drop;
 
  private:
   std::map<SequenceNumber, TrueTime> due_times_;
@@ -107,7 +107,7 @@ TEST(LossHintTest, LossOfSingleReportsCausesNoHint) {
   for (const PairConfig& config : {PairConfig{}, PairConfig{.path_delays = {25ms}}}) {
     TransferPair pair{config};
     int report_count = 0;
-    pair.filter = [&](const Host& sender, const OutgoingPacket& /*packet*/) {
+    pair.filter = [&](const Host& sender, const path::OutgoingPacket& /*packet*/) {
       return &sender == &pair.robot || ++report_count % 7 != 0;
     };
     pair.offer_load(pair.robot, 30s, kTelemetry);
@@ -119,7 +119,7 @@ TEST(LossHintTest, LossOfSingleReportsCausesNoHint) {
 TEST(LossHintTest, LastFragmentOfLastFrameIsHinted) {
   HintObserver pair;
   pair.offer_load(pair.robot, 1s, kFrames);
-  pair.should_drop = [](const OutgoingPacket& packet) {
+  pair.should_drop = [](const path::OutgoingPacket& packet) {
     return packet.datagram_sequence && packet.payload.size() < 1000;
   };
   pair.send_batch(pair.robot, kFrames);
@@ -166,4 +166,4 @@ TEST(LossHintTest, RelayReportNamesEachTransmittedSendIdOnceAlsoAfterItsOutcome)
 }
 
 }  // namespace
-}  // namespace mpdgram::transfer
+}  // namespace mpdgram::connection

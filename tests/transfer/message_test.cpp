@@ -3,7 +3,7 @@
 
 #include "transfer/transfer_pair.h"
 
-namespace mpdgram::transfer {
+namespace mpdgram::connection {
 namespace {
 
 using testing::ElementsAre;
@@ -11,7 +11,7 @@ using testing::ElementsAre;
 constexpr Load kScan{.interval = 33ms, .payload_size = 6000};
 constexpr Load kLargest{.payload_size = kMaxMessageSize, .priority = Priority::low, .lifetime = 2s};
 
-std::optional<wire::Fragment> find_fragment(const OutgoingPacket& packet) {
+std::optional<wire::Fragment> find_fragment(const path::OutgoingPacket& packet) {
   return packet.options.datagram.value_or(wire::DatagramOption{}).fragment;
 }
 
@@ -49,7 +49,7 @@ TEST_F(MessageTest, FragmentsFitEachPath) {
   pair.update_path(0, {.max_packet_size = kLimits[0]});
   pair.update_path(1, {.max_packet_size = kLimits[1]});
   pair.advance_time(200ms);
-  pair.filter = [&](const Host& /*sender*/, const OutgoingPacket& packet) {
+  pair.filter = [&](const Host& /*sender*/, const path::OutgoingPacket& packet) {
     EXPECT_LE(packet.payload.size() + wire::kDataPacketOverhead + wire::kFragmentOverhead,
               kLimits.at(packet.slot));
     return true;
@@ -76,7 +76,8 @@ TEST_F(MessageTest, LossOfAnyFragmentIsOneGapThatDelaysNoLaterMessage) {
   for (int lost_index = 0; lost_index < 5; ++lost_index) {
     TransferPair pair{{.path_delays = {15ms}}};
     pair.advance_time(200ms);
-    pair.filter = [&, index = 0](const Host& /*sender*/, const OutgoingPacket& packet) mutable {
+    pair.filter = [&, index = 0](const Host& /*sender*/,
+                                 const path::OutgoingPacket& packet) mutable {
       return !find_fragment(packet) || index++ != lost_index;
     };
     pair.offer_load(pair.robot, 60ms, kScan);
@@ -109,7 +110,7 @@ class BlockedMessageTest : public testing::Test, public TransferPair {
 
 TEST_F(BlockedMessageTest, FollowsPayloadLimitThatFalls) {
   update_path(0, {.max_packet_size = 1000});
-  filter = [](const Host& /*sender*/, const OutgoingPacket& packet) {
+  filter = [](const Host& /*sender*/, const path::OutgoingPacket& packet) {
     return packet.payload.size() + wire::kDataPacketOverhead + wire::kFragmentOverhead <= 1000;
   };
   expect_complete_accounting(robot);
@@ -140,7 +141,7 @@ class ReassemblerTest : public testing::Test {
   }
 
   PayloadPool pool;
-  Reassembler reassembler{pool};
+  receive::Reassembler reassembler{pool};
 };
 
 TEST_F(ReassemblerTest, RejectsInconsistentFragments) {
@@ -155,7 +156,7 @@ TEST_F(ReassemblerTest, RejectsInconsistentFragments) {
 }
 
 TEST_F(ReassemblerTest, BoundsMemory) {
-  constexpr std::size_t kCount = Reassembler::kCapacity / kMaxMessageSize;
+  constexpr std::size_t kCount = receive::Reassembler::kCapacity / kMaxMessageSize;
   for (SequenceNumber sequence = 0; sequence < kCount; ++sequence) {
     ASSERT_EQ(add_fragment(sequence, {0, kMaxMessageSize}), std::nullopt);
   }
@@ -186,4 +187,4 @@ RC_GTEST_FIXTURE_PROP(ReassemblerTest, CompletesExactlyWhenDisjointFragmentsCove
 }
 
 }  // namespace
-}  // namespace mpdgram::transfer
+}  // namespace mpdgram::connection

@@ -4,7 +4,7 @@
 
 #include "transfer/transfer_pair.h"
 
-namespace mpdgram::transfer {
+namespace mpdgram::connection {
 namespace {
 
 /// The parameter tells whether the robot sends.
@@ -63,7 +63,7 @@ TEST_P(OutcomeTest, DatagramThatApplicationNeverReadsIsNotConfirmed) {
 }
 
 TEST_P(OutcomeTest, TailLossBecomesGapWithoutFurtherDatagrams) {
-  filter = [](const Host& /*host*/, const OutgoingPacket& packet) {
+  filter = [](const Host& /*host*/, const path::OutgoingPacket& packet) {
     return packet.datagram_sequence < 7U;
   };
   offer_load(sender, 50ms);
@@ -76,7 +76,7 @@ TEST_P(OutcomeTest, TailLossBecomesGapWithoutFurtherDatagrams) {
 TEST_P(OutcomeTest, TailLossBecomesGapAfterOutcomesHaveTimedOut) {
   sender.links[0].loss_ratio = sender.links[1].loss_ratio = 1;
   send_batch(sender, {.batch_size = 3});
-  advance_time(OutcomeTracker::kReportTimeout + 1s);
+  advance_time(send::OutcomeTracker::kReportTimeout + 1s);
   sender.links[1].loss_ratio = 0;
   expect_complete_accounting(sender);
   EXPECT_THAT(receiver.get_events<Gap>(), testing::ElementsAre(Gap{0, 3}));
@@ -126,4 +126,4 @@ TEST_P(OutcomeTest, FinishRefusesQueuedDatagramsAndMakesTransmittedOnesUnknown) 
 }
 
 }  // namespace
-}  // namespace mpdgram::transfer
+}  // namespace mpdgram::connection

@@ -4,11 +4,11 @@
 
 #include "transfer/transfer_pair.h"
 
-namespace mpdgram::transfer {
+namespace mpdgram::connection {
 namespace {
 
-constexpr PathProperties kMeteredBackup{.priority = scheduler::kStandbyPriority,
-                                        .is_metered = true};
+constexpr path::PathProperties kMeteredBackup{.priority = scheduler::kStandbyPriority,
+                                              .is_metered = true};
 
 /// The parameter tells whether the robot sends. Path 0 is the faster one.
 class PathStateTest : public testing::TestWithParam<bool>, public TransferPair {
@@ -51,7 +51,7 @@ TEST_P(PathStateTest, FailedPathIsProbedIndefinitelyWithCappedJitteredBackoff) {
   advance_time(10min);
   std::set<Duration> intervals;
   std::optional<TrueTime> previous_time;
-  filter = [&](const Host& host, const OutgoingPacket& packet) {
+  filter = [&](const Host& host, const path::OutgoingPacket& packet) {
     if (&host == &sender && packet.slot == 0) {
       if (const auto time = std::exchange(previous_time, now)) {
         intervals.insert(std::chrono::round<std::chrono::milliseconds>(now - *time));
@@ -130,7 +130,7 @@ TEST_P(PathStateTest, MeteredBackupCarriesFewProbes) {
 
 TEST_P(PathStateTest, LossIsCountedOnItsOwnPathOnly) {
   int remaining_drop_count = 2;
-  filter = [&](const Host& /*host*/, const OutgoingPacket& packet) {
+  filter = [&](const Host& /*host*/, const path::OutgoingPacket& packet) {
     return !packet.datagram_sequence || packet.slot != 1 || remaining_drop_count-- <= 0;
   };
   offer_load(sender, 2s);
@@ -169,4 +169,4 @@ TEST_P(PathStateTest, ProfileSwitchTakesEffectWithoutLoss) {
 }
 
 }  // namespace
-}  // namespace mpdgram::transfer
+}  // namespace mpdgram::connection

@@ -6,7 +6,7 @@
 
 #include "wire/transfer_options_support.h"
 
-namespace mpdgram::transfer {
+namespace mpdgram::connection {
 namespace {
 
 constexpr Duration kWallClockOrigin = 500'000h;
@@ -77,7 +77,7 @@ TransferPair::TransferPair(PairConfig config) : config_(std::move(config)) {
   for (Host* host : {&robot, &gateway}) {
     host->transfer.emplace(
         read_clock(*host),
-        TransferConfig{
+        path::TransferConfig{
             .is_robot = host == &robot, .policy = config_.policy, .random_seed = random_()},
         host->context);
   }
@@ -108,7 +108,7 @@ void TransferPair::close_path(PathSlot slot) {
   }
 }
 
-void TransferPair::update_path(PathSlot slot, PathProperties properties) {
+void TransferPair::update_path(PathSlot slot, path::PathProperties properties) {
   properties.validated_packet_size = properties.max_packet_size;
   for (Host* host : {&robot, &gateway}) {
     host->transfer->update_path(read_clock(*host), slot, properties);
@@ -159,7 +159,7 @@ std::optional<RefusalReason> TransferPair::send_batch(Host& sender, const Load& 
       .priority = load.priority,
       .lifetime = load.lifetime,
       .capture_time = time - scale_duration(load.capture_age, 1 + sender.clock.drift_ppm * 1e-6)};
-  auto refusal = validate_batch(time, batch, options);
+  auto refusal = send::validate_batch(time, batch, options);
   if (!refusal) {
     refusal = sender.transfer->send_batch(time, first_send_id, batch, options);
   }
@@ -197,7 +197,7 @@ double TransferPair::measure_path_share(Host& sender, PathSlot slot, Duration du
 }
 
 void TransferPair::expect_complete_accounting(Host& sender) {
-  advance_time(OutcomeTracker::kReportTimeout + 1s);
+  advance_time(send::OutcomeTracker::kReportTimeout + 1s);
   const Host& receiver = get_peer(sender);
   expect_sequences_covered(receiver, get_statistics(sender).datagrams.sent);
   std::vector<std::optional<SequenceNumber>> delivered_sequences(sender.next_send_id);
@@ -249,7 +249,7 @@ void TransferPair::run_host(Host& host) {
     host.transfer->handle_timeout(time);
   }
   read_datagrams(host);
-  for (OutgoingPacket packet; host.transfer->poll_packet(time, packet);) {
+  for (path::OutgoingPacket packet; host.transfer->poll_packet(time, packet);) {
     transmit_packet(host, packet);
   }
   start_commit(host);
@@ -274,7 +274,7 @@ void TransferPair::read_datagrams(Host& host) const {
       EXPECT_EQ(std::memcmp(datagram->payload.data(), make_payload(header).data(), header.size), 0);
       EXPECT_LE(true_age.count(), header.lifetime.count());
       // The bound is in units of the receiver's clock.
-      EXPECT_LE((true_age - scale_duration(header.lifetime, PeerClock::kMaxDrift)).count(),
+      EXPECT_LE((true_age - scale_duration(header.lifetime, path::PeerClock::kMaxDrift)).count(),
                 datagram->age_bound.count());
     }
     EXPECT_TRUE(datagram->remaining_lifetime >= 0s && datagram->remaining_lifetime <= kMaxLifetime);
@@ -299,7 +299,7 @@ void TransferPair::start_commit(Host& host) {
   }
 }
 
-void TransferPair::transmit_packet(Host& sender, OutgoingPacket& packet) {
+void TransferPair::transmit_packet(Host& sender, path::OutgoingPacket& packet) {
   Link& link = sender.links[packet.slot];
   const bool is_data = packet.datagram_sequence.has_value();
   const bool is_fragment = packet.options.datagram && packet.options.datagram->fragment;
@@ -308,7 +308,7 @@ void TransferPair::transmit_packet(Host& sender, OutgoingPacket& packet) {
   const std::size_t size = is_data ? packet.payload.size() + wire::kDataPacketOverhead +
                                          (is_fragment ? wire::kFragmentOverhead : 0)
                                    : options.size() + kFeedbackHeaderSize;
-  IncomingPacket incoming{.slot = packet.slot, .number = ++sender.greatest_sent[packet.slot]};
+  path::IncomingPacket incoming{.slot = packet.slot, .number = ++sender.greatest_sent[packet.slot]};
   sender.transfer->handle_packet_sent(read_clock(sender), incoming.number, size);
   ++link.packet_count;
   if (is_data) {
@@ -336,7 +336,7 @@ void TransferPair::transmit_packet(Host& sender, OutgoingPacket& packet) {
   }
 }
 
-void TransferPair::deliver_packet(Host& receiver, IncomingPacket packet,
+void TransferPair::deliver_packet(Host& receiver, path::IncomingPacket packet,
                                   std::span<const std::byte> options) const {
   auto& history = receiver.histories[packet.slot];
   if (history && history->is_new(packet.number)) {
@@ -347,4 +347,4 @@ void TransferPair::deliver_packet(Host& receiver, IncomingPacket packet,
   }
 }
 
-}  // namespace mpdgram::transfer
+}  // namespace mpdgram::connection

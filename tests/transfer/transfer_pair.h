@@ -10,7 +10,7 @@
 
 #include "core/connection/transfer.h"
 
-namespace mpdgram::transfer {
+namespace mpdgram::connection {
 
 /// The time since the start of a test, on the true clock.
 using TrueTime = Duration;
@@ -61,7 +61,7 @@ struct Host {
   [[nodiscard]] std::uint64_t count_outcomes(Outcome outcome) const;
 
   HostClock clock;
-  EndpointContext context;
+  path::EndpointContext context;
   std::array<std::optional<subflow::ReceiveHistory>, kMaxSubflows> histories;
   std::optional<Transfer> transfer;
   std::array<Link, kMaxSubflows> links;  ///< From this host to its peer.
@@ -111,7 +111,7 @@ class TransferPair {
   [[nodiscard]] TimePoint read_clock(const Host& host) const;
   void open_path(PathSlot slot);
   void close_path(PathSlot slot);
-  void update_path(PathSlot slot, PathProperties properties);
+  void update_path(PathSlot slot, path::PathProperties properties);
   /// Both apply to both directions.
   void set_delay(PathSlot slot, Duration delay);
   void set_loss_ratio(PathSlot slot, double ratio);
@@ -135,7 +135,7 @@ class TransferPair {
   Host robot;
   Host gateway;
   /// Sees every packet before it is encoded, and may change it. Returns false to drop it.
-  std::function<bool(const Host& sender, OutgoingPacket&)> filter;
+  std::function<bool(const Host& sender, path::OutgoingPacket&)> filter;
   bool should_check_age = true;
 
  private:
@@ -143,8 +143,8 @@ class TransferPair {
   void run_host(Host& host);
   void read_datagrams(Host& host) const;
   void start_commit(Host& host);
-  void transmit_packet(Host& sender, OutgoingPacket& packet);
-  void deliver_packet(Host& receiver, IncomingPacket packet,
+  void transmit_packet(Host& sender, path::OutgoingPacket& packet);
+  void deliver_packet(Host& receiver, path::IncomingPacket packet,
                       std::span<const std::byte> options) const;
 
   PairConfig config_;
@@ -152,4 +152,4 @@ class TransferPair {
   std::multimap<TrueTime, std::pair<Host*, std::function<void()>>> scheduled_inputs_;
 };
 
-}  // namespace mpdgram::transfer
+}  // namespace mpdgram::connection

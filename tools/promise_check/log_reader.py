@@ -1,4 +1,4 @@
-"""Reads delivery logs, by the description in docs/logs.md alone."""
+"""Reads delivery logs, by the description in docs/reference/logs.md alone."""
 
 import io
 import struct

@@ -1,5 +1,5 @@
 -- Wireshark dissector for mpdgram: MP-DCCP (RFC 9897) in UDP, with the private options of
--- docs/protocol.md. Wireshark's own DCCP dissector shows the header and the RFC 4340 options.
+-- docs/reference/protocol.md. Wireshark's own DCCP dissector shows the header and the RFC 4340 options.
 --
 --     tshark -X lua_script:mpdgram.lua -o dccp.check_checksum:FALSE -r capture.pcap -O mpdgram
 --

@@ -9,7 +9,7 @@
 #include "runtime/io/event_sources.h"
 #include "runtime/io/poller.h"
 #include "runtime/io/unix_socket.h"
-#include "runtime/ipc/greeting.h"
+#include "runtime/ipc/attach_response.h"
 
 namespace mpdgram {
 namespace api {
@@ -127,7 +127,7 @@ class LocalClient final : public Client {
  private:
   /// The token of a link is its index.
   static constexpr std::uint64_t kOtherToken = ~std::uint64_t{0};
-  static constexpr std::uint64_t kGreetingToken = kOtherToken - 1;
+  static constexpr std::uint64_t kAttachResponseToken = kOtherToken - 1;
 
   [[nodiscard]] std::string describe_attachment() const {
     return "cannot attach to " + config_.socket_path.string();
@@ -139,16 +139,18 @@ class LocalClient final : public Client {
     return io::connect_to_path(config_.socket_path, describe_attachment())
         .and_then([this](io::FileDescriptor connection) {
           connection_ = std::move(connection);
-          return poller_.add_descriptor(connection_.get(), kGreetingToken);
+          return poller_.add_descriptor(connection_.get(), kAttachResponseToken);
         });
   }
 
   Result<void> read_descriptors(Duration timeout) {
     Result<void> result;
     for (const std::uint64_t token : poller_.wait_for_events(timeout)) {
-      if (token == kGreetingToken) {
-        result = ipc::receive_greeting(connection_, connect_time_)
-                     .and_then([this](ipc::Greeting greeting) { return open_links(greeting); });
+      if (token == kAttachResponseToken) {
+        result = ipc::receive_attach_response(connection_, connect_time_)
+                     .and_then([this](ipc::AttachResponse attach_response) {
+                       return open_links(attach_response);
+                     });
         close_connection();
       } else if (token != kOtherToken) {
         links_[token].exchange_messages();
@@ -163,18 +165,18 @@ class LocalClient final : public Client {
     return result;
   }
 
-  Result<void> open_links(ipc::Greeting& greeting) {
-    if (greeting.has_default_peer && !config_.robots.empty()) {
+  Result<void> open_links(ipc::AttachResponse& attach_response) {
+    if (attach_response.has_default_peer && !config_.robots.empty()) {
       return make_error("only a client of a gateway daemon can select robots");
     }
-    is_gateway_client_ = !greeting.has_default_peer;
+    is_gateway_client_ = !attach_response.has_default_peer;
     Result<void> result;
-    for (ipc::LinkDescriptors& link : greeting.links) {
+    for (ipc::LinkDescriptors& link : attach_response.links) {
       result =
           result.and_then([&] { return ipc::ClaimTable::map_memory(link.claim_memory); })
               .and_then([&](ipc::ClaimTable claims) {
                 links_.emplace_back(std::move(link.socket), std::move(claims), config_,
-                                    greeting.has_default_peer, state_);
+                                    attach_response.has_default_peer, state_);
                 return poller_.add_descriptor(links_.back().get_descriptor(), links_.size() - 1);
               });
     }
@@ -249,7 +251,7 @@ class LocalClient final : public Client {
   io::Timer timer_;
   io::Notifier notifier_;
   ClientState state_;
-  io::FileDescriptor connection_;  ///< Open until the greeting has arrived.
+  io::FileDescriptor connection_;  ///< Open until the attach response has arrived.
   std::deque<WorkerLink> links_;   ///< Empty while the client is not attached.
   SendId next_send_id_ = 0;
   TimePoint connect_time_;

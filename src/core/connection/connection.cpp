@@ -33,7 +33,7 @@ void remove_finished_paths(TimePoint now, ConnectionState& state) {
 
 Connection::Connection(TimePoint now, const ConnectionConfig& config,
                        const crypto::ConnectionSecret& secret, const FirstSubflow& first,
-                       transfer::EndpointContext& context, RandomSource& random)
+                       path::EndpointContext& context, RandomSource& random)
     : last_receive_time_(now),
       last_transfer_receive_time_(now),
       control_deadline_(now),
@@ -107,14 +107,14 @@ std::optional<SocketAddress> Connection::find_responsive_address(TimePoint now,
 }
 
 void Connection::set_path(TimePoint now, const PathDescription& description) {
-  if (check_liveness(now) && path_manager_) {
+  if (check_reachability(now) && path_manager_) {
     path_manager_->set_path(now, description);
     run_control_plane(now);
   }
 }
 
 void Connection::remove_path(TimePoint now, PathId path_id) {
-  if (check_liveness(now) && path_manager_) {
+  if (check_reachability(now) && path_manager_) {
     path_manager_->remove_path(now, path_id);
   }
   for (Path* path : state_.paths.list_paths()) {
@@ -170,7 +170,7 @@ void Connection::set_weight(TimePoint now, std::uint8_t weight) {
 }
 
 void Connection::set_setting(TimePoint now, wire::SettingKind kind, std::uint8_t value) {
-  if (check_liveness(now)) {
+  if (check_reachability(now)) {
     state_.outbox.queue_message(state_.settings.set_value(kind, value));
     state_.apply_settings();
     run_control_plane(now);

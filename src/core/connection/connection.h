@@ -34,7 +34,7 @@ class Connection {
   /// `context` and `random` must outlive the connection. On a robot, call set_path next for every
   /// usable path, including that of the first subflow.
   Connection(TimePoint now, const ConnectionConfig& config, const crypto::ConnectionSecret& secret,
-             const FirstSubflow& first, transfer::EndpointContext& context, RandomSource& random);
+             const FirstSubflow& first, path::EndpointContext& context, RandomSource& random);
 
   /// Handles `packet`, which `view` was parsed from. Returns why it was dropped, if it was; the
   /// connection's statistics count that.
@@ -53,8 +53,8 @@ class Connection {
   [[nodiscard]] std::optional<RefusalReason> send_batch(TimePoint now, SendId first_send_id,
                                                         Batch batch, const SendOptions& options);
   [[nodiscard]] std::optional<Datagram> receive(TimePoint now);
-  [[nodiscard]] transfer::Transfer& get_transfer() { return state_.transfer; }
-  [[nodiscard]] const transfer::Transfer& get_transfer() const { return state_.transfer; }
+  [[nodiscard]] Transfer& get_transfer() { return state_.transfer; }
+  [[nodiscard]] const Transfer& get_transfer() const { return state_.transfer; }
 
   /// Robot only: adds a local path or updates it.
   void set_path(TimePoint now, const PathDescription& description);
@@ -116,7 +116,7 @@ class Connection {
  private:
   [[nodiscard]] TimePoint get_liveness_deadline() const;
   /// Applies the two timeouts. Returns false if the connection has ended.
-  bool check_liveness(TimePoint now);
+  bool check_reachability(TimePoint now);
   std::optional<DropReason> authenticate_packet(TimePoint now, const ReceivedPacket& received,
                                                 const wire::PacketView& view);
   std::optional<DropReason> process_packet(TimePoint now, Path& path,
@@ -138,7 +138,7 @@ class Connection {
   std::size_t max_offered_size_ = 0;
   ConnectionState state_;
   std::optional<PathManager> path_manager_;
-  transfer::EndpointContext& context_;
+  path::EndpointContext& context_;
   std::optional<PathTable> reported_table_;
   std::array<std::uint64_t, kDropReasonCount> drop_counts_{};
 };

@@ -43,7 +43,7 @@ struct FirstSubflow {
 
 struct ConnectionConfig {
   /// At both ends, `transfer.policy` has the robot's initial profile and weight.
-  transfer::TransferConfig transfer;
+  path::TransferConfig transfer;
   wire::MpKey local_key;  ///< The MP_KEY that this end sent.
   wire::MpKey peer_key;   ///< The MP_KEY that the peer sent.
 };

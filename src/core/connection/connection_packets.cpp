@@ -33,7 +33,7 @@ TimePoint Connection::get_liveness_deadline() const {
                   last_transfer_receive_time_ + kTransferTimeout);
 }
 
-bool Connection::check_liveness(TimePoint now) {
+bool Connection::check_reachability(TimePoint now) {
   if (now >= get_liveness_deadline() && !state_.reset_reason) [[unlikely]] {
     abort(now, ResetReason::timeout);
   }
@@ -42,7 +42,7 @@ bool Connection::check_liveness(TimePoint now) {
 
 std::optional<DropReason> Connection::handle_packet(TimePoint now, const ReceivedPacket& packet,
                                                     const wire::PacketView& view) {
-  check_liveness(now);
+  check_reachability(now);
   const auto drop_reason = authenticate_packet(now, packet, view);
   if (drop_reason) {
     ++drop_counts_[static_cast<std::size_t>(*drop_reason)];
@@ -125,7 +125,7 @@ std::optional<DropReason> Connection::process_packet(TimePoint now, Path& path,
   }
   if (is_for_transfer && path.is_in_service) {
     last_transfer_receive_time_ = now;
-    transfer::IncomingPacket incoming{path.identity.get_slot(), received.arrival_time, number};
+    path::IncomingPacket incoming{path.identity.get_slot(), received.arrival_time, number};
     if (wire::has_acknowledgement(type)) {
       incoming.acknowledgement_number = acknowledgement_number;
     }
@@ -140,7 +140,7 @@ std::optional<DropReason> Connection::process_packet(TimePoint now, Path& path,
 }
 
 std::optional<Transmit> Connection::poll_transmit(TimePoint now, std::span<std::byte> buffer) {
-  check_liveness(now);
+  check_reachability(now);
   if (has_control_output_ || now >= control_deadline_) [[unlikely]] {
     if (auto transmit = poll_control_plane(now, buffer)) {
       return transmit;
@@ -150,7 +150,7 @@ std::optional<Transmit> Connection::poll_transmit(TimePoint now, std::span<std::
 }
 
 std::optional<Transmit> Connection::poll_transfer(TimePoint now, std::span<std::byte> buffer) {
-  transfer::OutgoingPacket packet;
+  path::OutgoingPacket packet;
   if (state_.reset_reason || !state_.transfer.poll_packet(now, packet)) {
     return std::nullopt;
   }
@@ -169,7 +169,7 @@ std::optional<Transmit> Connection::poll_transfer(TimePoint now, std::span<std::
 }
 
 void Connection::handle_timeout(TimePoint now) {
-  if (check_liveness(now)) {
+  if (check_reachability(now)) {
     state_.transfer.handle_timeout(now);
   }
   if (now >= control_deadline_) {
@@ -186,7 +186,7 @@ TimePoint Connection::get_next_timeout() const {
 
 std::optional<RefusalReason> Connection::send_batch(TimePoint now, SendId first_send_id,
                                                     Batch batch, const SendOptions& options) {
-  if (!check_liveness(now)) {
+  if (!check_reachability(now)) {
     return RefusalReason::not_connected;
   }
   for (const Payload& payload : batch) {
@@ -196,7 +196,7 @@ std::optional<RefusalReason> Connection::send_batch(TimePoint now, SendId first_
 }
 
 std::optional<Datagram> Connection::receive(TimePoint now) {
-  if (!check_liveness(now)) {
+  if (!check_reachability(now)) {
     return std::nullopt;
   }
   return state_.transfer.receive(now);

@@ -13,7 +13,7 @@ constexpr Duration kMtuProbeJitter = std::chrono::milliseconds{200};
 
 ConnectionState::ConnectionState(TimePoint now, const ConnectionConfig& connection_config,
                                  const crypto::ConnectionSecret& connection_secret,
-                                 transfer::EndpointContext& context, RandomSource& random_source)
+                                 path::EndpointContext& context, RandomSource& random_source)
     : config(connection_config),
       secret(connection_secret),
       random(random_source),

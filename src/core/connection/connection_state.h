@@ -16,8 +16,8 @@ namespace mpdgram::connection {
 /// What the parts of a Connection share. Private to this directory.
 struct ConnectionState {
   ConnectionState(TimePoint now, const ConnectionConfig& connection_config,
-                  const crypto::ConnectionSecret& connection_secret,
-                  transfer::EndpointContext& context, RandomSource& random_source);
+                  const crypto::ConnectionSecret& connection_secret, path::EndpointContext& context,
+                  RandomSource& random_source);
   ConnectionState(const ConnectionState&) = delete;
   ConnectionState& operator=(const ConnectionState&) = delete;
 
@@ -41,7 +41,7 @@ struct ConnectionState {
   ConnectionConfig config;
   crypto::ConnectionSecret secret;
   RandomSource& random;
-  transfer::Transfer transfer;
+  Transfer transfer;
   PathSet paths;
   HmacAuthenticator authenticator;
   ControlOutbox outbox;

@@ -46,11 +46,11 @@ void PathSet::update_path(TimePoint now, Path& path) {
   const PathSlot slot = path.identity.get_slot();
   const bool is_open = path.machine.get_state() == subflow::State::open;
   const bool was_in_service = std::exchange(path.is_in_service, is_open);
-  const transfer::PathProperties properties{.remote_address = path.routes.get_route().remote,
-                                            .priority = path.priority,
-                                            .is_metered = path.is_metered,
-                                            .max_packet_size = path.mtu.get_limit(),
-                                            .validated_packet_size = path.mtu.get_validated_size()};
+  const path::PathProperties properties{.remote_address = path.routes.get_route().remote,
+                                        .priority = path.priority,
+                                        .is_metered = path.is_metered,
+                                        .max_packet_size = path.mtu.get_limit(),
+                                        .validated_packet_size = path.mtu.get_validated_size()};
   if (is_open && was_in_service) {
     transfer_.update_path(now, slot, properties);
   } else if (is_open) {

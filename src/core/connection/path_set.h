@@ -42,7 +42,7 @@ class PathSet {
  public:
   using List = boost::container::static_vector<Path*, kMaxSubflows>;
 
-  explicit PathSet(transfer::Transfer& transfer) : transfer_(transfer) {}
+  explicit PathSet(Transfer& transfer) : transfer_(transfer) {}
 
   /// Returns the subflow whose identifier is `subflow_id`, or null.
   [[nodiscard]] Path* find_path(std::uint16_t subflow_id) const {
@@ -72,7 +72,7 @@ class PathSet {
   [[nodiscard]] Path* select_control_path(TimePoint now, std::uint64_t attempt) const;
 
  private:
-  transfer::Transfer& transfer_;
+  Transfer& transfer_;
   std::array<std::unique_ptr<Path>, kMaxSubflows> slots_;
   std::array<std::uint64_t, kMaxSubflows> latest_numbers_{};
   bool has_opened_ = false;

@@ -44,7 +44,7 @@ class BasicCore : public Interface {
   [[nodiscard]] LoadMonitor& get_load_monitor() final { return load_monitor_; }
   [[nodiscard]] bool admit_packet(TimePoint now, const ReceivedPacket& packet) final {
     return load_monitor_.admit_packet(now, packet.arrival_time,
-                                      [&] { return sessions_.is_expendable(packet.bytes); });
+                                      [&] { return sessions_.is_drop_eligible(packet.bytes); });
   }
 
   void handle_log_commit(TimePoint now, std::uint64_t batch_id, bool is_durable) final {
@@ -111,16 +111,20 @@ class BasicCore : public Interface {
   [[nodiscard]] bool is_closed() const final { return is_closing_ && sessions_.empty(); }
 
  protected:
-  explicit BasicCore(RandomSource& random, std::shared_ptr<ResidentCount> resident_count = nullptr)
-      : context_{.resident_count = resident_count ? std::move(resident_count)
-                                                  : std::make_shared<ResidentCount>()},
+  explicit BasicCore(RandomSource& random,
+                     std::shared_ptr<ActiveSessionCount> active_session_count = nullptr)
+      : context_{.active_session_count = active_session_count
+                                             ? std::move(active_session_count)
+                                             : std::make_shared<ActiveSessionCount>()},
         sessions_(context_, random) {}
 
   [[nodiscard]] SessionTable& get_sessions() { return sessions_; }
   [[nodiscard]] const SessionTable& get_sessions() const { return sessions_; }
   [[nodiscard]] RingQueue<Event>& get_events() { return context_.endpoint.events; }
   [[nodiscard]] DatagramCounters& get_counters() { return context_.totals.datagrams; }
-  [[nodiscard]] const ResidentCount& get_resident_count() const { return *context_.resident_count; }
+  [[nodiscard]] const ActiveSessionCount& get_active_session_count() const {
+    return *context_.active_session_count;
+  }
   [[nodiscard]] bool is_closing() const { return is_closing_; }
   void begin_closing() { is_closing_ = true; }
 
@@ -149,7 +153,7 @@ class BasicCore : public Interface {
   std::optional<RefusalReason> offer_batch(TimePoint now, Destination& destination,
                                            SendId first_send_id, Batch batch,
                                            const SendOptions& options) {
-    auto reason = transfer::validate_batch(now, batch, options);
+    auto reason = send::validate_batch(now, batch, options);
     const bool has_session =
         sessions_.modify_session(now, destination.connection_id, [&](Session& session) {
           if (!reason) {

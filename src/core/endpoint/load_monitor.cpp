@@ -15,7 +15,7 @@ constexpr std::size_t kMinBusyPacketCount = 16;
 }  // namespace
 
 bool LoadMonitor::admit_packet(TimePoint now, TimePoint arrival_time,
-                               absl::FunctionRef<bool()> is_expendable) {
+                               absl::FunctionRef<bool()> is_drop_eligible) {
   queue_delay_ = now - arrival_time;
   if (queue_delay_ < kMaxQueueDelay / 2) {
     check_time_ = kNever;
@@ -27,7 +27,7 @@ bool LoadMonitor::admit_packet(TimePoint now, TimePoint arrival_time,
     checked_delay_ = queue_delay_;
   }
   const bool is_admitted = !is_discarding_ || queue_delay_ <= kMaxQueueDelay ||
-                           (queue_delay_ <= 2 * kMaxQueueDelay && !is_expendable());
+                           (queue_delay_ <= 2 * kMaxQueueDelay && !is_drop_eligible());
   ++read_packet_count_;
   interval_.admitted_count += is_admitted ? 1 : 0;
   return is_admitted;

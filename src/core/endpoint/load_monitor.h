@@ -32,15 +32,15 @@ struct LoadSample {
 class LoadMonitor {
  public:
   static constexpr Duration kSampleInterval = std::chrono::milliseconds{50};
-  /// A queue that stays longer than this, and does not shrink, loses its expendable packets. The
+  /// A queue that stays longer than this, and does not shrink, loses its drop-eligible packets. The
   /// others may wait twice as long.
   static constexpr Duration kMaxQueueDelay = std::chrono::milliseconds{50};
 
   /// Call it for each packet that is read. Returns false if the packet must be discarded, because
   /// the endpoint would otherwise spend all its time on datagrams that have expired.
-  /// `is_expendable` is called only then.
+  /// `is_drop_eligible` is called only then.
   [[nodiscard]] bool admit_packet(TimePoint now, TimePoint arrival_time,
-                                  absl::FunctionRef<bool()> is_expendable);
+                                  absl::FunctionRef<bool()> is_drop_eligible);
   /// Call it after each round of reading, which began at `start_time`. `has_backlog` is false if
   /// that emptied the sockets. `read_counters` is called at most once per kSampleInterval.
   void finish_read(TimePoint start_time, TimePoint now, bool has_backlog,

@@ -89,7 +89,7 @@ void Session::update_state(TimePoint now) {
     return;
   }
   if (!connection_.get_reset_reason()) {
-    const transfer::Transfer& transfer = connection_.get_transfer();
+    const connection::Transfer& transfer = connection_.get_transfer();
     update_phase(now);
     if (state_ == SessionState::connected) {
       update_reachability(now);
@@ -121,8 +121,8 @@ TimePoint Session::get_next_timeout() const {
 
 void Session::activate(TimePoint now) {
   state_ = SessionState::connected;
-  is_resident_ = true;
-  ++*context_.resident_count;
+  is_active_ = true;
+  ++*context_.active_session_count;
   ++context_.totals.connections_established;
   push_event(Connected{});
   connection_.enable_path_events();
@@ -197,13 +197,13 @@ void Session::update_reachability(TimePoint now) {
 }
 
 void Session::update_phase(TimePoint now) {
-  transfer::Transfer& transfer = connection_.get_transfer();
+  connection::Transfer& transfer = connection_.get_transfer();
   if (is_leaving_ && !transfer.has_queued_datagrams()) {
     announce_phase(now, wire::Phase::leaving);
   }
   if (const wire::PhaseNotice& peer = connection_.get_peer_phase();
       peer.phase == wire::Phase::leaving) {
-    if (is_resident_) {
+    if (is_active_) {
       // The robot's next datagrams cannot wait for the deadline of one that was lost.
       transfer.limit_wait(now, peer.sent_count,
                           now + std::max(connection_.get_rtt_range().max, kMinFlushTime));
@@ -224,8 +224,8 @@ void Session::announce_phase(TimePoint now, wire::Phase phase) {
 }
 
 void Session::end_residence() {
-  if (std::exchange(is_resident_, false)) {
-    --*context_.resident_count;
+  if (std::exchange(is_active_, false)) {
+    --*context_.active_session_count;
   }
 }
 

@@ -11,16 +11,16 @@
 
 namespace mpdgram::endpoint {
 
-/// The number of sessions for which Session::is_resident is true.
-using ResidentCount = std::atomic<std::uint32_t>;
+/// The number of sessions for which Session::is_active is true.
+using ActiveSessionCount = std::atomic<std::uint32_t>;
 
 /// Where the sessions of one endpoint put their output.
 struct SessionContext {
-  transfer::EndpointContext endpoint;
+  path::EndpointContext endpoint;
   LogBatcher log;
   /// Everything except the counters of the sessions that have not finished.
   Statistics totals;
-  std::shared_ptr<ResidentCount> resident_count;
+  std::shared_ptr<ActiveSessionCount> active_session_count;
 };
 
 /// The result of a handshake.
@@ -62,7 +62,7 @@ class Session {
   [[nodiscard]] Epoch get_epoch() const { return epoch_; }
   [[nodiscard]] SessionState get_state() const { return state_; }
   /// Returns true from the activation until the robot leaves or the session ends.
-  [[nodiscard]] bool is_resident() const { return is_resident_; }
+  [[nodiscard]] bool is_active() const { return is_active_; }
   /// A weight above the default marks a robot that an operator drives.
   [[nodiscard]] bool is_driven() const { return connection_.get_weight() > 1; }
   /// Returns true if the session is a standby that the peer has begun to use.
@@ -123,7 +123,7 @@ class Session {
   bool is_robot_;
   bool uses_previous_key_;
   bool is_reachable_ = true;
-  bool is_resident_ = false;
+  bool is_active_ = false;
   bool is_leaving_ = false;
   bool is_delivery_paused_ = false;
   SoftwareVersion peer_version_;

@@ -11,7 +11,7 @@ Session& SessionTable::create_session(TimePoint now, const SessionSetup& setup) 
 }
 
 void SessionTable::commit_session(TimePoint now, const SessionSetup& setup) {
-  const transfer::TransferConfig& config = setup.config.transfer;
+  const path::TransferConfig& config = setup.config.transfer;
   context_.log.get_pending_batch(now).opened.push_back(
       {config.connection_id, config.epoch, setup.robot_key, setup.gateway_key, setup.peer_name});
   Entry& entry = *entries_.at(config.connection_id);
@@ -55,7 +55,7 @@ const Session* SessionTable::handle_packet(TimePoint now, const ReceivedPacket& 
   return &entry.session;
 }
 
-bool SessionTable::is_expendable(std::span<const std::byte> packet) const {
+bool SessionTable::is_drop_eligible(std::span<const std::byte> packet) const {
   const auto view = wire::parse_packet(packet);
   const Session* session = view ? find_session(view->header.connection_id) : nullptr;
   if (session == nullptr) {

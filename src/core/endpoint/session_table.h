@@ -74,7 +74,7 @@ class SessionTable {
   /// Returns false for the packets of driven robots, for datagrams of high priority, and for a
   /// session's packets without a datagram. It reads only the header, which is not yet
   /// authenticated.
-  [[nodiscard]] bool is_expendable(std::span<const std::byte> packet) const;
+  [[nodiscard]] bool is_drop_eligible(std::span<const std::byte> packet) const;
   /// Prefetches the session of `header`, and what the session of the previous call points to.
   void prefetch_state(const wire::PacketHeader& header);
   void handle_timeout(TimePoint now);

@@ -4,7 +4,7 @@
 #include <span>
 #include <utility>
 
-namespace mpdgram::transfer {
+namespace mpdgram::feedback {
 namespace {
 
 /// A datagram that is sent this soon after the first one of a burst belongs to that burst.
@@ -43,4 +43,4 @@ bool ArrivalPredictor::poll_overdue(TimePoint now) {
   return true;
 }
 
-}  // namespace mpdgram::transfer
+}  // namespace mpdgram::feedback

@@ -5,7 +5,7 @@
 #include "base/duration_math.h"
 #include "core/path/estimation/peer_time.h"
 
-namespace mpdgram::transfer {
+namespace mpdgram::feedback {
 
 /// Predicts when the next burst of a periodic sender is overdue at the receiver. A report at that
 /// time reveals the loss of a burst that no other packet follows, and is not sent without a loss.
@@ -26,4 +26,4 @@ class ArrivalPredictor {
   TimePoint overdue_time_ = kNever;
 };
 
-}  // namespace mpdgram::transfer
+}  // namespace mpdgram::feedback

@@ -6,15 +6,16 @@
 #include "core/receive/receiver.h"
 #include "core/send/sender.h"
 
-namespace mpdgram::transfer {
+namespace mpdgram::feedback {
 
 /// Collects the content of this end's feedback packets from the parts of a Transfer, and
 /// distributes the content of the peer's to them. Transfer decides when one is sent.
 class FeedbackExchange {
  public:
   /// All arguments must outlive this object.
-  FeedbackExchange(ConnectionContext& context, const Paths& paths, OutcomeTracker& outcomes,
-                   DeliveryLedger& ledger, Receiver& receiver, Sender& sender)
+  FeedbackExchange(path::ConnectionContext& context, const path::Paths& paths,
+                   send::OutcomeTracker& outcomes, receive::DeliveryLedger& ledger,
+                   receive::Receiver& receiver, send::Sender& sender)
       : context_(context),
         paths_(paths),
         outcomes_(outcomes),
@@ -23,11 +24,11 @@ class FeedbackExchange {
         sender_(sender) {}
 
   /// Schedules the report of a datagram whose delay exceeds the recent minimum by `rise`.
-  void handle_datagram(TimePoint now, Path& path, const wire::DatagramOption& option,
-                       PeerTime send_time, Duration rise);
+  void handle_datagram(TimePoint now, path::Path& path, const wire::DatagramOption& option,
+                       estimation::PeerTime send_time, Duration rise);
   /// Applies a feedback packet that the peer sent on `path` at `send_time`.
-  void handle_feedback(TimePoint now, Path& path, PacketNumber acknowledgement_number,
-                       PeerTime send_time, const wire::TransferOptions& options);
+  void handle_feedback(TimePoint now, path::Path& path, PacketNumber acknowledgement_number,
+                       estimation::PeerTime send_time, const wire::TransferOptions& options);
   /// Schedules a report if the next burst of a periodic sender is overdue.
   void handle_timeout(TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const { return arrival_predictor_.get_overdue_time(); }
@@ -35,34 +36,37 @@ class FeedbackExchange {
   /// because a report is lost as often as a datagram.
   [[nodiscard]] TimePoint find_silence_time() const;
   /// Sets all `options` of a feedback packet on `path`, except for `send_time`.
-  void fill_feedback(TimePoint now, Path& path, bool is_probe, wire::TransferOptions& options);
+  void fill_feedback(TimePoint now, path::Path& path, bool is_probe,
+                     wire::TransferOptions& options);
   void set_receive_limit(std::optional<std::uint32_t> limit) { receive_limit_ = limit; }
   [[nodiscard]] std::optional<std::uint32_t> get_receive_limit() const { return receive_limit_; }
 
  private:
-  void request_report(TimePoint now, const Path& path, Duration delay);
-  void sample_peer_clock(TimePoint now, const Path& path, PeerTime send_time,
+  void request_report(TimePoint now, const path::Path& path, Duration delay);
+  void sample_peer_clock(TimePoint now, const path::Path& path, estimation::PeerTime send_time,
                          std::optional<Duration> latest_wall_time);
-  [[nodiscard]] congestion::PathConditions make_conditions(TimePoint now, const Path& path) const;
-  void handle_path_reports(TimePoint now, const Path& arrival_path,
-                           PacketNumber acknowledgement_number, PeerTime send_time,
+  [[nodiscard]] congestion::PathConditions make_conditions(TimePoint now,
+                                                           const path::Path& path) const;
+  void handle_path_reports(TimePoint now, const path::Path& arrival_path,
+                           PacketNumber acknowledgement_number, estimation::PeerTime send_time,
                            const wire::TransferOptions& options);
-  void fill_path_reports(TimePoint now, Path& path, wire::FeedbackOption& feedback,
+  void fill_path_reports(TimePoint now, path::Path& path, wire::FeedbackOption& feedback,
                          wire::TransferOptions& options);
-  void handle_connection_reports(TimePoint now, Path& path, const wire::TransferOptions& options);
+  void handle_connection_reports(TimePoint now, path::Path& path,
+                                 const wire::TransferOptions& options);
 
-  ConnectionContext& context_;
-  const Paths& paths_;
-  OutcomeTracker& outcomes_;
-  DeliveryLedger& ledger_;
-  Receiver& receiver_;
-  Sender& sender_;
+  path::ConnectionContext& context_;
+  const path::Paths& paths_;
+  send::OutcomeTracker& outcomes_;
+  receive::DeliveryLedger& ledger_;
+  receive::Receiver& receiver_;
+  send::Sender& sender_;
   ArrivalPredictor arrival_predictor_;
   std::optional<std::uint32_t> receive_limit_;
-  PeerTime latest_feedback_time_ = estimation::kDistantPeerPast;
+  estimation::PeerTime latest_feedback_time_ = estimation::kDistantPeerPast;
   /// When feedback last acknowledged a newer packet, on any path.
   TimePoint progress_time_ = kDistantPast;
   bool has_unacknowledged_report_ = false;
 };
 
-}  // namespace mpdgram::transfer
+}  // namespace mpdgram::feedback

@@ -2,7 +2,7 @@
 
 #include <tuple>
 
-namespace mpdgram::transfer {
+namespace mpdgram::feedback {
 namespace {
 
 /// The longest probe intervals of a working path: while either end sends, and otherwise.
@@ -31,7 +31,7 @@ void Prober::handle_packet_received(TimePoint now, bool is_data) {
   }
 }
 
-void Prober::handle_ack_eliciting_sent(TimePoint now, const Path& path, Duration delay) {
+void Prober::handle_ack_eliciting_sent(TimePoint now, const path::Path& path, Duration delay) {
   if (path.get_liveness().has_failed(now)) {
     backoff_jitter_ = 1 - 0.25 * context_.draw_fraction();
     // Silence on a failed path says nothing about the peer while another path works.
@@ -49,7 +49,7 @@ void Prober::handle_path_closed(TimePoint now) {
   }
 }
 
-TimePoint Prober::get_probe_time(TimePoint now, const Path& path,
+TimePoint Prober::get_probe_time(TimePoint now, const path::Path& path,
                                  std::optional<Duration> idle_interval) const {
   const TimePoint send_time = path.sender.get_latest_request_time();
   if (send_time < request_time_) {
@@ -100,7 +100,7 @@ bool Prober::depends_on_data_arrivals(TimePoint now) const {
          });
 }
 
-Duration Prober::get_regular_interval(TimePoint now, const Path& path,
+Duration Prober::get_regular_interval(TimePoint now, const path::Path& path,
                                       std::optional<Duration> idle_interval) const {
   if (path.is_disabled() || (path.properties.is_metered && !idle_interval)) {
     return kIdleInterval;
@@ -116,7 +116,7 @@ Duration Prober::get_regular_interval(TimePoint now, const Path& path,
                     kSparseInterval);
 }
 
-const Path& Prober::select_keepalive_path(TimePoint now) const {
+const path::Path& Prober::select_keepalive_path(TimePoint now) const {
   return **std::ranges::min_element(paths_, {}, [now](const auto& path) {
     return std::tuple{path->get_liveness().has_failed(now),
                       path->properties.is_metered || path->is_disabled(),
@@ -124,4 +124,4 @@ const Path& Prober::select_keepalive_path(TimePoint now) const {
   });
 }
 
-}  // namespace mpdgram::transfer
+}  // namespace mpdgram::feedback

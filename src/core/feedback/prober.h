@@ -4,22 +4,23 @@
 #include "core/path/path.h"
 #include "core/send/scheduler/scheduler.h"
 
-namespace mpdgram::transfer {
+namespace mpdgram::feedback {
 
 /// Decides when a path that carries no data is probed. Probes keep its estimates and NAT mappings
 /// fresh, find out when a failed path returns, and tell a dead path from a silent peer.
 class Prober {
  public:
-  Prober(ConnectionContext& context, const Paths& paths) : context_(context), paths_(paths) {}
+  Prober(path::ConnectionContext& context, const path::Paths& paths)
+      : context_(context), paths_(paths) {}
 
   void handle_packet_received(TimePoint now, bool is_data);
   /// Notes a Data packet or probe on `path`, which the peer may take `delay` to acknowledge.
-  void handle_ack_eliciting_sent(TimePoint now, const Path& path, Duration delay);
+  void handle_ack_eliciting_sent(TimePoint now, const path::Path& path, Duration delay);
   void handle_path_closed(TimePoint now);
   void request_probes(TimePoint now) { request_time_ = now; }
 
   /// Returns when `path` is next probed. `idle_interval` is set while this end sends.
-  [[nodiscard]] TimePoint get_probe_time(TimePoint now, const Path& path,
+  [[nodiscard]] TimePoint get_probe_time(TimePoint now, const path::Path& path,
                                          std::optional<Duration> idle_interval) const;
   /// Returns how long a path must have been unused before it is probed, while either end has the
   /// receive `limit`. Late answers cause probes, which would keep an overloaded peer overloaded.
@@ -29,13 +30,13 @@ class Prober {
   [[nodiscard]] TimePoint get_unanswered_since() const { return unanswered_since_; }
 
  private:
-  [[nodiscard]] Duration get_regular_interval(TimePoint now, const Path& path,
+  [[nodiscard]] Duration get_regular_interval(TimePoint now, const path::Path& path,
                                               std::optional<Duration> idle_interval) const;
   /// Returns the path whose turn it is to carry a robot's keepalive.
-  [[nodiscard]] const Path& select_keepalive_path(TimePoint now) const;
+  [[nodiscard]] const path::Path& select_keepalive_path(TimePoint now) const;
 
-  ConnectionContext& context_;
-  const Paths& paths_;
+  path::ConnectionContext& context_;
+  const path::Paths& paths_;
   TimePoint unanswered_since_ = kNever;
   TimePoint latest_send_time_ = kDistantPast;
   TimePoint latest_data_arrival_ = kDistantPast;
@@ -45,4 +46,4 @@ class Prober {
   double sparse_jitter_ = 0.75 + (0.5 * context_.draw_fraction());
 };
 
-}  // namespace mpdgram::transfer
+}  // namespace mpdgram::feedback

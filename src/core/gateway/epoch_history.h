@@ -3,7 +3,7 @@
 #include "mpdgram/datagram.h"
 #include "mpdgram/keys.h"
 
-namespace mpdgram::endpoint {
+namespace mpdgram::gateway {
 
 /// The greatest epoch that a gateway has accepted from each robot, on any worker and before any
 /// restart. Its functions never wait for a disk.
@@ -16,4 +16,4 @@ class EpochHistory {
   virtual void record_epoch(const PublicKey& robot_key, Epoch epoch) = 0;
 };
 
-}  // namespace mpdgram::endpoint
+}  // namespace mpdgram::gateway

@@ -4,19 +4,20 @@
 #include "core/gateway/gateway_list_publisher.h"
 #include "core/gateway/listener.h"
 
-namespace mpdgram::endpoint {
+namespace mpdgram::gateway {
 namespace {
 
 /// How long robots have to move elsewhere before a closing gateway ends their connections.
 constexpr Duration kDrainTimeout = std::chrono::seconds{4};
 
-class GatewayCoreImpl final : public BasicCore<GatewayCore> {
+class GatewayCoreImpl final : public endpoint::BasicCore<GatewayCore> {
  public:
   GatewayCoreImpl(const GatewayCoreConfig& config, RandomSource& random)
       : BasicCore(random, config.robot_count),
         publisher_(derive_public_key(config.private_keys.front())),
         load_(get_load_monitor(), get_sessions(), random),
-        rebalancer_(robots_, get_sessions(), load_, get_resident_count(), config.worker_count),
+        rebalancer_(robots_, get_sessions(), load_, get_active_session_count(),
+                    config.worker_count),
         listener_(config, robots_, get_sessions(), load_, rebalancer_, random) {}
 
   void handle_packet(TimePoint now, const ReceivedPacket& packet) override {
@@ -24,7 +25,7 @@ class GatewayCoreImpl final : public BasicCore<GatewayCore> {
     const auto view = wire::parse_packet(packet.bytes);
     if (!view) {
       count_drop(DropReason::malformed);
-    } else if (const Session* session = get_sessions().handle_packet(now, packet, *view);
+    } else if (const endpoint::Session* session = get_sessions().handle_packet(now, packet, *view);
                session == nullptr) {
       count_drop(listener_.handle_packet(now, packet, *view));
     } else if (session->is_activated_by_peer()) {
@@ -47,7 +48,7 @@ class GatewayCoreImpl final : public BasicCore<GatewayCore> {
     } else if (now >= drain_deadline_) {
       drain_deadline_ = kNever;
       get_sessions().modify_sessions(
-          now, [&](Session& session) { session.close(now, ResetReason::drained); });
+          now, [&](endpoint::Session& session) { session.close(now, ResetReason::drained); });
     }
   }
 
@@ -89,13 +90,14 @@ class GatewayCoreImpl final : public BasicCore<GatewayCore> {
   }
 
   Result<void> set_profile(TimePoint now, PeerId robot, Profile profile) override {
-    return modify_robot_session(
-        now, robot, [&](Session& session) { session.get_connection().set_profile(now, profile); });
+    return modify_robot_session(now, robot, [&](endpoint::Session& session) {
+      session.get_connection().set_profile(now, profile);
+    });
   }
 
   Result<void> set_weight(TimePoint now, PeerId robot, unsigned weight) override {
-    return validate_weight(weight).and_then([&] {
-      return modify_robot_session(now, robot, [&](Session& session) {
+    return endpoint::validate_weight(weight).and_then([&] {
+      return modify_robot_session(now, robot, [&](endpoint::Session& session) {
         session.get_connection().set_weight(now, static_cast<std::uint8_t>(weight));
       });
     });
@@ -115,7 +117,8 @@ class GatewayCoreImpl final : public BasicCore<GatewayCore> {
 
   void publish_gateway_list(TimePoint now, const GatewayList& list, std::string text) override {
     publisher_.set_list(list, std::move(text));
-    get_sessions().modify_sessions(now, [&](Session& session) { publisher_.offer_list(session); });
+    get_sessions().modify_sessions(
+        now, [&](endpoint::Session& session) { publisher_.offer_list(session); });
   }
 
   [[nodiscard]] Statistics get_statistics(TimePoint now) const override {
@@ -132,7 +135,7 @@ class GatewayCoreImpl final : public BasicCore<GatewayCore> {
     begin_closing();
     listener_.stop_accepting();
     drain_deadline_ = now + kDrainTimeout;
-    get_sessions().modify_sessions(now, [&](Session& session) {
+    get_sessions().modify_sessions(now, [&](endpoint::Session& session) {
       session.get_connection().send_message(now, wire::MoveRequest{wire::MoveCause::drain});
     });
   }
@@ -148,7 +151,7 @@ class GatewayCoreImpl final : public BasicCore<GatewayCore> {
     const ConnectionId id = std::exchange(robot.standby_id, {});
     get_sessions().abort_session(now, std::exchange(robot.destination.connection_id, id),
                                  ResetReason::superseded);
-    get_sessions().modify_session(now, id, [&](Session& session) {
+    get_sessions().modify_session(now, id, [&](endpoint::Session& session) {
       session.activate(now);
       publisher_.offer_list(session);
     });
@@ -169,7 +172,7 @@ class GatewayCoreImpl final : public BasicCore<GatewayCore> {
 
   GatewayListPublisher publisher_;
   RobotRegistry robots_;
-  LoadController load_;
+  load::LoadController load_;
   Rebalancer rebalancer_;
   Listener listener_;
   TimePoint drain_deadline_ = kNever;
@@ -187,11 +190,11 @@ Result<void> validate_config(const GatewayCoreConfig& config) {
                       config.worker_count, kMaxWorkerCount);
   }
   for (const PrivateKey& key : config.private_keys) {
-    if (auto result = validate_private_key(key); !result) {
+    if (auto result = endpoint::validate_private_key(key); !result) {
       return result;
     }
   }
-  return validate_weight(config.policy.weight);
+  return endpoint::validate_weight(config.policy.weight);
 }
 
 }  // namespace
@@ -206,4 +209,4 @@ Result<std::unique_ptr<GatewayCore>> make_gateway_core(TimePoint now,
   return core->set_robots(now, config.robots).map([&] { return std::move(core); });
 }
 
-}  // namespace mpdgram::endpoint
+}  // namespace mpdgram::gateway

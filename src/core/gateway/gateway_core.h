@@ -11,7 +11,7 @@
 #include "core/gateway/epoch_history.h"
 #include "mpdgram/gateway.h"
 
-namespace mpdgram::endpoint {
+namespace mpdgram::gateway {
 
 /// The number of values of the steering byte, which selects a worker.
 inline constexpr std::size_t kMaxWorkerCount = 256;
@@ -33,7 +33,7 @@ struct GatewayCoreConfig {
 };
 
 /// The core of mpdgram::Gateway, which documents the operations.
-class GatewayCore : public EndpointCore {
+class GatewayCore : public endpoint::EndpointCore {
  public:
   [[nodiscard]] virtual SendResult send_batch(TimePoint now, PeerId robot, Batch batch,
                                               const SendOptions& options) = 0;
@@ -53,4 +53,4 @@ class GatewayCore : public EndpointCore {
 [[nodiscard]] Result<std::unique_ptr<GatewayCore>> make_gateway_core(
     TimePoint now, const GatewayCoreConfig& config, RandomSource& random);
 
-}  // namespace mpdgram::endpoint
+}  // namespace mpdgram::gateway

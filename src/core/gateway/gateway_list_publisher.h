@@ -5,7 +5,7 @@
 #include "core/endpoint/session.h"
 #include "mpdgram/gateway_list.h"
 
-namespace mpdgram::endpoint {
+namespace mpdgram::gateway {
 
 /// The gateway list that a gateway offers to its robots.
 class GatewayListPublisher {
@@ -19,7 +19,9 @@ class GatewayListPublisher {
         std::ranges::count(list.gateways, current_key_, &GatewayAddress::public_key) > 0;
   }
 
-  void offer_list(Session& session) const { session.get_connection().offer_gateway_list(list_); }
+  void offer_list(endpoint::Session& session) const {
+    session.get_connection().offer_gateway_list(list_);
+  }
 
   /// Sets the version, and clears `uses_previous_key` for robots that have learned the current key.
   void complete_statistics(Statistics& statistics) const {
@@ -37,4 +39,4 @@ class GatewayListPublisher {
   bool has_current_key_ = false;
 };
 
-}  // namespace mpdgram::endpoint
+}  // namespace mpdgram::gateway

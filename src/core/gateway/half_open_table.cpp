@@ -2,7 +2,7 @@
 
 #include <utility>
 
-namespace mpdgram::endpoint {
+namespace mpdgram::gateway {
 
 HalfOpenHandshake& HalfOpenTable::add_handshake(TimePoint now, HalfOpenHandshake handshake) {
   const Slot slot{handshake.setup.config.transfer.peer, handshake.freshness};
@@ -67,4 +67,4 @@ HalfOpenHandshake* HalfOpenTable::find_in_index(const Index& index, ConnectionId
   return entry != index.end() ? entry->second : nullptr;
 }
 
-}  // namespace mpdgram::endpoint
+}  // namespace mpdgram::gateway

@@ -8,7 +8,7 @@
 #include "core/endpoint/session.h"
 #include "core/handshake/handshake_packets.h"
 
-namespace mpdgram::endpoint {
+namespace mpdgram::gateway {
 
 /// Whether a Request's epoch exceeds those of all earlier Requests with its key. A replayed Request
 /// is never `fresh`. After a forged Request with a huge epoch, the robot's own ones are not either.
@@ -19,12 +19,12 @@ enum class Freshness : std::uint8_t { fresh, overtaken };
 /// a public-key operation.
 struct HalfOpenHandshake {
   ConnectionId request_id{};
-  SessionSetup setup;
+  endpoint::SessionSetup setup;
   crypto::Secret header_key;
-  NoiseResponse response{};
+  handshake::NoiseResponse response{};
   Freshness freshness = Freshness::fresh;
   TimePoint expiry_time;
-  RateLimiter packet_limiter;
+  endpoint::RateLimiter packet_limiter;
   bool is_confirmed = false;
 };
 
@@ -62,4 +62,4 @@ class HalfOpenTable {
   Index by_connection_id_;
 };
 
-}  // namespace mpdgram::endpoint
+}  // namespace mpdgram::gateway

@@ -2,27 +2,29 @@
 
 #include "core/subflow/sequence_state.h"
 
-namespace mpdgram::endpoint {
+namespace mpdgram::gateway {
 namespace {
 
 using wire::PacketType;
 using wire::ResetCode;
 
 /// Stateless resets and unauthenticated rejections together.
-constexpr RateLimit kUnauthenticatedReplyLimit{.events_per_second = 20'000, .burst_size = 512};
+constexpr endpoint::RateLimit kUnauthenticatedReplyLimit{.events_per_second = 20'000,
+                                                         .burst_size = 512};
 /// Enough for the rounds of FailoverEvidence on every path.
-constexpr RateLimit kHalfOpenPacketLimit{.events_per_second = 500, .burst_size = 128};
-constexpr RateLimit kRobotHandshakeLimit{.events_per_second = 10, .burst_size = 10};
+constexpr endpoint::RateLimit kHalfOpenPacketLimit{.events_per_second = 500, .burst_size = 128};
+constexpr endpoint::RateLimit kRobotHandshakeLimit{.events_per_second = 10, .burst_size = 10};
 
 /// A Request ends with the MAC under the header key, and then the one under the gateway's MAC key.
 bool has_authentic_header(const crypto::Secret& header_key, crypto::ByteView request) {
-  return has_valid_mac(header_key, request.first(request.size() - crypto::kTagSize));
+  return handshake::has_valid_mac(header_key, request.first(request.size() - crypto::kTagSize));
 }
 
 }  // namespace
 
-Listener::Listener(const GatewayCoreConfig& config, RobotRegistry& robots, SessionTable& sessions,
-                   LoadController& load, const Rebalancer& rebalancer, RandomSource& random)
+Listener::Listener(const GatewayCoreConfig& config, RobotRegistry& robots,
+                   endpoint::SessionTable& sessions, load::LoadController& load,
+                   const Rebalancer& rebalancer, RandomSource& random)
     : robots_(robots),
       sessions_(sessions),
       load_(load),
@@ -41,7 +43,7 @@ std::optional<DropReason> Listener::handle_packet(TimePoint now, const ReceivedP
                                                   const wire::PacketView& view) {
   const wire::PacketHeader& header = view.header;
   // Another worker may have this connection, whose reset token must stay secret.
-  if (get_steering_byte(header.connection_id) % worker_count_ != worker_index_) {
+  if (handshake::get_steering_byte(header.connection_id) % worker_count_ != worker_index_) {
     return DropReason::unknown_connection;
   }
   half_open_.remove_expired_handshakes(now);
@@ -95,22 +97,23 @@ std::optional<DropReason> Listener::handle_new_request(const Input& input) {
                          ? features.handle_options(PacketType::request, input.view.options)
                          : wire::ResetCause{ResetCode::bad_service_code};
   if (cause) {
-    send_unauthenticated_reply(input, encode_reset(header, *cause));
+    send_unauthenticated_reply(input, handshake::encode_reset(header, *cause));
     return subflow::is_version_mismatch(*cause) ? DropReason::unsupported_version
                                                 : DropReason::malformed;
   }
-  const auto content = decode_request(input.view);
+  const auto content = handshake::decode_request(input.view);
   if (!content) {
     const wire::ResetCause error{ResetCode::option_error,
                                  {static_cast<std::uint8_t>(wire::OptionType::handshake)}};
-    send_unauthenticated_reply(input, encode_reset(header, error));
+    send_unauthenticated_reply(input, handshake::encode_reset(header, error));
     return DropReason::unsupported_version;
   }
-  const auto key = std::ranges::find_if(keys_, [&](const GatewayKey& candidate) {
-    return has_valid_mac(candidate.mac_key, input.packet.bytes);
+  const auto key = std::ranges::find_if(keys_, [&](const handshake::GatewayKey& candidate) {
+    return handshake::has_valid_mac(candidate.mac_key, input.packet.bytes);
   });
   if (key == keys_.end()) {
-    send_unauthenticated_reply(input, encode_rejection(header, {RejectionCode::unauthorized}));
+    send_unauthenticated_reply(
+        input, handshake::encode_rejection(header, {handshake::RejectionCode::unauthorized}));
     return DropReason::unauthenticated;
   }
   if (!input.is_deferred && !charge_budget(input)) {
@@ -122,13 +125,14 @@ std::optional<DropReason> Listener::handle_new_request(const Input& input) {
                : std::optional{DropReason::rate_limited};
   }
   load_.get_request_pacer().charge_handshake(input.now);
-  crypto::NoiseResponder noise{content->cipher, make_prologue(header.connection_id), key->key_pair};
-  const auto opened = open_request(noise, content->message);
+  crypto::NoiseResponder noise{content->cipher, handshake::make_prologue(header.connection_id),
+                               key->key_pair};
+  const auto opened = handshake::open_request(noise, content->message);
   if (!opened || !has_authentic_header(opened->payload.header_key, input.packet.bytes)) {
     return DropReason::unauthenticated;
   }
-  if (get_steering_byte(header.connection_id) !=
-      derive_steering_byte(opened->robot_key, key->key_pair.get_public_key())) {
+  if (handshake::get_steering_byte(header.connection_id) !=
+      handshake::derive_steering_byte(opened->robot_key, key->key_pair.get_public_key())) {
     return DropReason::malformed;
   }
   return admit_robot(input, {*key, features, noise, *opened});
@@ -153,40 +157,43 @@ bool Listener::charge_budget(const Input& input) {
   const bool has_valid_cookie = cookies_.verify_cookie(input.now, source, input.view).has_value();
   const auto decision =
       load_.get_handshake_budget().admit_request(input.now, source, has_valid_cookie);
-  if (decision == HandshakeBudget::Decision::demand_cookie) {
+  if (decision == load::HandshakeBudget::Decision::demand_cookie) {
     // Not rate-limited, or a flood from forged addresses would deny robots their cookies.
-    const Cookie cookie = cookies_.make_cookie(input.now, source, input.view.header.connection_id);
-    replies_.push_reply(input.packet,
-                        encode_reset(input.view.header, {ResetCode::bad_init_cookie},
-                                     {.type = wire::OptionType::init_cookie, .body = cookie}));
+    const handshake::Cookie cookie =
+        cookies_.make_cookie(input.now, source, input.view.header.connection_id);
+    replies_.push_reply(input.packet, handshake::encode_reset(
+                                          input.view.header, {ResetCode::bad_init_cookie},
+                                          {.type = wire::OptionType::init_cookie, .body = cookie}));
   }
-  return decision == HandshakeBudget::Decision::process;
+  return decision == load::HandshakeBudget::Decision::process;
 }
 
 std::optional<DropReason> Listener::admit_robot(const Input& input,
                                                 const AuthenticatedRequest& request) {
-  const RequestPayload& payload = request.content.payload;
-  const auto send_rejection = [&](const Rejection& rejection) {
-    HandshakePacket reply = encode_rejection(input.view.header, rejection);
-    append_mac(payload.header_key, reply);
+  const handshake::RequestPayload& payload = request.content.payload;
+  const auto send_rejection = [&](const handshake::Rejection& rejection) {
+    handshake::HandshakePacket reply = handshake::encode_rejection(input.view.header, rejection);
+    handshake::append_mac(payload.header_key, reply);
     replies_.push_reply(input.packet, reply);
   };
   const auto robot = robots_.find_by_key(request.content.robot_key);
   if (!robot) {
-    send_rejection({RejectionCode::unauthorized});
+    send_rejection({handshake::RejectionCode::unauthorized});
     return DropReason::unauthorized_key;
   }
   if (!payload.is_supported()) {
-    send_rejection({RejectionCode::unsupported});
+    send_rejection({handshake::RejectionCode::unsupported});
     return DropReason::unsupported_version;
   }
   const bool can_accept = is_accepting_ && has_capacity(*robot);
-  if (payload.invitation && !(can_accept && rebalancer_.should_accept(*payload.invitation))) {
-    send_rejection({RejectionCode::declined});
+  if (payload.migration_offer &&
+      !(can_accept && rebalancer_.should_accept(*payload.migration_offer))) {
+    send_rejection({handshake::RejectionCode::declined});
     return std::nullopt;
   }
   if (!can_accept) {
-    send_rejection({is_accepting_ ? RejectionCode::full : RejectionCode::draining});
+    send_rejection(
+        {is_accepting_ ? handshake::RejectionCode::full : handshake::RejectionCode::draining});
     return DropReason::gateway_full;
   }
   RobotRecord& record = robots_[*robot];
@@ -194,12 +201,12 @@ std::optional<DropReason> Listener::admit_robot(const Input& input,
     record.highest_epoch = epoch_history_->get_highest_epoch(record.identity.public_key);
   }
   if (payload.epoch <= record.highest_epoch) {
-    send_rejection({RejectionCode::stale_epoch, record.highest_epoch});
+    send_rejection({handshake::RejectionCode::stale_epoch, record.highest_epoch});
     return DropReason::stale_epoch;
   }
   const Freshness freshness =
       payload.epoch > record.highest_requested_epoch ? Freshness::fresh : Freshness::overtaken;
-  RateLimiter& limiter = record.handshake_limiters[static_cast<std::size_t>(freshness)];
+  endpoint::RateLimiter& limiter = record.handshake_limiters[static_cast<std::size_t>(freshness)];
   if (!limiter.take_token(input.now, kRobotHandshakeLimit)) {
     return DropReason::rate_limited;
   }
@@ -219,23 +226,23 @@ bool Listener::has_capacity(PeerId robot) const {
 void Listener::accept_request(const Input& input, const AuthenticatedRequest& request, PeerId robot,
                               Freshness freshness) {
   const wire::PacketHeader& header = input.view.header;
-  const RequestPayload& payload = request.content.payload;
+  const handshake::RequestPayload& payload = request.content.payload;
   // The robot must not choose it: anybody can obtain the reset token of an unused identifier.
   ConnectionId id{};
   do {
-    id = draw_connection_id(get_steering_byte(header.connection_id), random_);
+    id = handshake::draw_connection_id(handshake::get_steering_byte(header.connection_id), random_);
   } while (sessions_.contains(id) || half_open_.find_by_connection_id(id) != nullptr);
 
-  NoiseResponse response{};
-  const auto secret =
-      seal_response(request.noise, {id, request.key.compute_reset_token(id)}, response, random_);
+  handshake::NoiseResponse response{};
+  const auto secret = handshake::seal_response(
+      request.noise, {id, request.key.compute_reset_token(id)}, response, random_);
   connection::ConnectionConfig config{
       .transfer = {.peer = robot,
                    .epoch = payload.epoch,
                    .connection_id = id,
                    .policy = policy_,
                    .random_seed = random_.draw_integer()},
-      .local_key = make_multipath_key(get_multipath_identifier(id), response),
+      .local_key = handshake::make_multipath_key(handshake::get_multipath_identifier(id), response),
       .peer_key = *wire::find_multipath_option<wire::MpKey>(input.view.options)};
   config.transfer.policy.profile = payload.profile;
   config.transfer.policy.weight = payload.weight;
@@ -245,13 +252,13 @@ void Listener::accept_request(const Input& input, const AuthenticatedRequest& re
                                          .received = header.sequence_number,
                                          .features = request.features};
   const Peer& identity = robots_[robot].identity;
-  SessionSetup setup{config,
-                     secret,
-                     subflow,
-                     identity.public_key,
-                     request.key.key_pair.get_public_key(),
-                     identity.name,
-                     payload.software_version};
+  endpoint::SessionSetup setup{config,
+                               secret,
+                               subflow,
+                               identity.public_key,
+                               request.key.key_pair.get_public_key(),
+                               identity.name,
+                               payload.software_version};
   setup.uses_previous_key = &request.key != &keys_.front();
   send_response(
       input, half_open_.add_handshake(input.now, {header.connection_id, setup, payload.header_key,
@@ -261,10 +268,11 @@ void Listener::accept_request(const Input& input, const AuthenticatedRequest& re
 void Listener::send_response(const Input& input, const HalfOpenHandshake& handshake) {
   const ConnectionId id = handshake.setup.config.transfer.connection_id;
   const connection::FirstSubflow& subflow = handshake.setup.first_subflow;
-  const Cookie cookie = cookies_.make_cookie(input.now, input.packet.route.remote, id);
-  auto reply = encode_response(input.view.header, subflow.greatest_sent, subflow.features,
-                               {get_multipath_identifier(id), handshake.response, cookie});
-  append_mac(handshake.header_key, reply);
+  const handshake::Cookie cookie = cookies_.make_cookie(input.now, input.packet.route.remote, id);
+  auto reply = handshake::encode_response(
+      input.view.header, subflow.greatest_sent, subflow.features,
+      {handshake::get_multipath_identifier(id), handshake.response, cookie});
+  handshake::append_mac(handshake.header_key, reply);
   replies_.push_reply(input.packet, reply);
 }
 
@@ -278,7 +286,7 @@ std::optional<DropReason> Listener::handle_confirmation(const Input& input,
   if (!handshake.packet_limiter.take_token(now, kHalfOpenPacketLimit)) {
     return DropReason::rate_limited;
   }
-  SessionSetup& setup = handshake.setup;
+  endpoint::SessionSetup& setup = handshake.setup;
   setup.first_subflow.route = input.packet.route;
   setup.first_subflow.send_time = *response_time;
   const ConnectionId id = setup.config.transfer.connection_id;
@@ -301,7 +309,7 @@ std::optional<DropReason> Listener::handle_confirmation(const Input& input,
 
 void Listener::record_epoch(RobotRecord& robot, Epoch epoch) {
   robot.highest_requested_epoch = epoch;
-  if (epoch > kMaxRememberedEpoch) {
+  if (epoch > handshake::kMaxRememberedEpoch) {
     return;
   }
   robot.highest_epoch = epoch;
@@ -316,17 +324,18 @@ void Listener::send_stateless_reset(const Input& input) {
   }
   // The connection may have used any key. One token keeps the Reset smaller than the packet that it
   // answers, and the robot's next packets try the other keys.
-  const GatewayKey& key = keys_[random_.draw_integer() % keys_.size()];
+  const handshake::GatewayKey& key = keys_[random_.draw_integer() % keys_.size()];
   const crypto::Tag token = key.compute_reset_token(input.view.header.connection_id);
-  send_unauthenticated_reply(input,
-                             encode_reset(input.view.header, {ResetCode::no_connection},
-                                          {.type = wire::OptionType::reset_token, .body = token}));
+  send_unauthenticated_reply(
+      input, handshake::encode_reset(input.view.header, {ResetCode::no_connection},
+                                     {.type = wire::OptionType::reset_token, .body = token}));
 }
 
-void Listener::send_unauthenticated_reply(const Input& input, const HandshakePacket& reply) {
+void Listener::send_unauthenticated_reply(const Input& input,
+                                          const handshake::HandshakePacket& reply) {
   if (reply_limiter_.take_token(input.now, kUnauthenticatedReplyLimit)) {
     replies_.push_reply(input.packet, reply);
   }
 }
 
-}  // namespace mpdgram::endpoint
+}  // namespace mpdgram::gateway

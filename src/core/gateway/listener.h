@@ -9,7 +9,7 @@
 #include "core/handshake/gateway_key.h"
 #include "core/handshake/reply_queue.h"
 
-namespace mpdgram::endpoint {
+namespace mpdgram::gateway {
 
 /// Handles a gateway's packets that belong to no session: it answers Requests, opens a standby
 /// session when a robot confirms its keys, and resets unknown connections. Checks run from cheapest
@@ -17,8 +17,8 @@ namespace mpdgram::endpoint {
 class Listener {
  public:
   /// All but `config` must outlive the listener.
-  Listener(const GatewayCoreConfig& config, RobotRegistry& robots, SessionTable& sessions,
-           LoadController& load, const Rebalancer& rebalancer, RandomSource& random);
+  Listener(const GatewayCoreConfig& config, RobotRegistry& robots, endpoint::SessionTable& sessions,
+           load::LoadController& load, const Rebalancer& rebalancer, RandomSource& random);
 
   [[nodiscard]] std::optional<DropReason> handle_packet(TimePoint now, const ReceivedPacket& packet,
                                                         const wire::PacketView& view);
@@ -43,10 +43,10 @@ class Listener {
   };
   /// A Request whose Noise message and header are authentic.
   struct AuthenticatedRequest {
-    const GatewayKey& key;
+    const handshake::GatewayKey& key;
     const subflow::FeatureNegotiation& features;
     crypto::NoiseResponder& noise;
-    const OpenedRequest& content;
+    const handshake::OpenedRequest& content;
   };
 
   std::optional<DropReason> handle_request(const Input& input);
@@ -62,25 +62,25 @@ class Listener {
   std::optional<DropReason> handle_confirmation(const Input& input, HalfOpenHandshake& handshake);
   void record_epoch(RobotRecord& robot, Epoch epoch);
   void send_stateless_reset(const Input& input);
-  void send_unauthenticated_reply(const Input& input, const HandshakePacket& reply);
+  void send_unauthenticated_reply(const Input& input, const handshake::HandshakePacket& reply);
 
   RobotRegistry& robots_;
-  SessionTable& sessions_;
-  LoadController& load_;
+  endpoint::SessionTable& sessions_;
+  load::LoadController& load_;
   const Rebalancer& rebalancer_;
   RandomSource& random_;
   EpochHistory* epoch_history_;
-  std::vector<GatewayKey> keys_;
+  std::vector<handshake::GatewayKey> keys_;
   std::vector<SocketAddress> advertised_addresses_;
   TransportPolicy policy_;
   std::size_t max_connections_;
   std::size_t worker_index_;
   std::size_t worker_count_;
   bool is_accepting_ = true;
-  CookieIssuer cookies_;
+  handshake::CookieIssuer cookies_;
   HalfOpenTable half_open_;
-  RateLimiter reply_limiter_;
-  ReplyQueue replies_;
+  endpoint::RateLimiter reply_limiter_;
+  handshake::ReplyQueue replies_;
 };
 
-}  // namespace mpdgram::endpoint
+}  // namespace mpdgram::gateway

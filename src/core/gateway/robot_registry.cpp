@@ -3,7 +3,7 @@
 #include <set>
 #include <utility>
 
-namespace mpdgram::endpoint {
+namespace mpdgram::gateway {
 namespace {
 
 Result<void> validate_robots(const std::vector<Peer>& robots) {
@@ -75,4 +75,4 @@ PeerId RobotRegistry::authorize_robot(const Peer& robot) {
   return id;
 }
 
-}  // namespace mpdgram::endpoint
+}  // namespace mpdgram::gateway

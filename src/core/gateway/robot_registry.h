@@ -5,7 +5,7 @@
 
 #include "core/endpoint/basic_core.h"
 
-namespace mpdgram::endpoint {
+namespace mpdgram::gateway {
 
 /// What a gateway keeps about a robot, whether or not it is connected.
 struct RobotRecord {
@@ -17,8 +17,8 @@ struct RobotRecord {
   /// The greatest epoch of an answered Request since the latest confirmation. It proves nothing,
   /// and only decides a Request's Freshness.
   Epoch highest_requested_epoch = 0;
-  std::array<RateLimiter, 2> handshake_limiters;  ///< Indexed by Freshness.
-  Destination destination;
+  std::array<endpoint::RateLimiter, 2> handshake_limiters;  ///< Indexed by Freshness.
+  endpoint::Destination destination;
   /// The connection that replaces that of `destination` if the robot activates it.
   ConnectionId standby_id{};
 };
@@ -54,4 +54,4 @@ class RobotRegistry {
   std::map<std::string, PeerId, std::less<>> authorized_ids_by_name_;
 };
 
-}  // namespace mpdgram::endpoint
+}  // namespace mpdgram::gateway

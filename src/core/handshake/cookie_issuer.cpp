@@ -1,6 +1,6 @@
 #include "core/handshake/cookie_issuer.h"
 
-namespace mpdgram::endpoint {
+namespace mpdgram::handshake {
 
 Cookie CookieIssuer::make_cookie(TimePoint now, const SocketAddress& address,
                                  ConnectionId connection_id) const {
@@ -30,4 +30,4 @@ std::optional<TimePoint> CookieIssuer::verify_cookie(TimePoint now, const Socket
   return issue_time;
 }
 
-}  // namespace mpdgram::endpoint
+}  // namespace mpdgram::handshake

@@ -2,7 +2,7 @@
 
 #include "core/handshake/handshake_packets.h"
 
-namespace mpdgram::endpoint {
+namespace mpdgram::handshake {
 
 /// Makes and checks Init Cookies without state. Whoever echoes one can receive at the address that
 /// it was made for.
@@ -23,4 +23,4 @@ class CookieIssuer {
   crypto::Secret key_;
 };
 
-}  // namespace mpdgram::endpoint
+}  // namespace mpdgram::handshake

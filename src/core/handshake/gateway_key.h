@@ -2,7 +2,7 @@
 
 #include "core/handshake/handshake_payloads.h"
 
-namespace mpdgram::endpoint {
+namespace mpdgram::handshake {
 
 /// One static key of a gateway, and what derives from it. Nothing here depends on a disk.
 struct GatewayKey {
@@ -22,4 +22,4 @@ struct GatewayKey {
   crypto::Secret reset_key;
 };
 
-}  // namespace mpdgram::endpoint
+}  // namespace mpdgram::handshake

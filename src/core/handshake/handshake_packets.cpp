@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace mpdgram::endpoint {
+namespace mpdgram::handshake {
 namespace {
 
 using wire::OptionType;
@@ -178,4 +178,4 @@ bool has_valid_mac(const crypto::Secret& key, crypto::ByteView packet) {
              packet.last(crypto::kTagSize));
 }
 
-}  // namespace mpdgram::endpoint
+}  // namespace mpdgram::handshake

@@ -1,6 +1,6 @@
 #pragma once
 
-// The packets that no connection key protects. docs/security.md gives their layout.
+// The packets that no connection key protects. docs/reference/security.md gives their layout.
 
 #include <boost/container/static_vector.hpp>
 
@@ -9,7 +9,7 @@
 #include "core/subflow/feature_negotiation.h"
 #include "core/wire/multipath_options.h"
 
-namespace mpdgram::endpoint {
+namespace mpdgram::handshake {
 
 inline constexpr std::size_t kMaxHandshakePacketSize = 384;
 inline constexpr std::size_t kCookieSize = 8 + crypto::kTagSize;
@@ -36,7 +36,7 @@ enum class RejectionCode : std::uint8_t {
   draining,
   stale_epoch,
   unsupported,  ///< The Request's payload has a value that the gateway does not know.
-  declined,     ///< The robot follows an invitation, and this gateway is no better.
+  declined,     ///< The robot follows a migration offer, and this gateway is no better.
 };
 
 struct Rejection {
@@ -75,4 +75,4 @@ void append_mac(const crypto::Secret& key, HandshakePacket& packet);
 /// Returns true if `packet` ends with the MAC of its other bytes.
 [[nodiscard]] bool has_valid_mac(const crypto::Secret& key, crypto::ByteView packet);
 
-}  // namespace mpdgram::endpoint
+}  // namespace mpdgram::handshake

@@ -5,7 +5,7 @@
 
 #include "core/wire/byte_io.h"
 
-namespace mpdgram::endpoint {
+namespace mpdgram::handshake {
 namespace {
 
 constexpr unsigned kSteeringByteShift = 56;
@@ -20,7 +20,7 @@ SoftwareVersion read_software_version(wire::ByteReader& reader) {
 
 bool RequestPayload::is_supported() const {
   return epoch <= kMaxEpoch && profile <= Profile::economy && weight >= 1 && weight <= kMaxWeight &&
-         (!invitation || invitation->cause <= wire::MoveCause::overload);
+         (!migration_offer || migration_offer->cause <= wire::MoveCause::overload);
 }
 
 std::array<std::byte, 16> make_prologue(ConnectionId request_id) {
@@ -38,7 +38,7 @@ NoiseRequest seal_request(crypto::NoiseInitiator& noise, const RequestPayload& p
   writer.write_integer<1>(static_cast<std::uint8_t>(payload.profile));
   writer.write_integer<1>(payload.weight);
   writer.write_bytes(payload.header_key.bytes);
-  const Invitation move = payload.invitation.value_or(Invitation{});
+  const MigrationOffer move = payload.migration_offer.value_or(MigrationOffer{});
   writer.write_integer<1>(static_cast<std::uint8_t>(move.cause));
   writer.write_integer<4>(move.robot_count);
   writer.write_integer<1>(move.gateway_count);
@@ -59,10 +59,11 @@ std::optional<OpenedRequest> open_request(crypto::NoiseResponder& noise,
                          .profile = reader.read_integer<Profile>(),
                          .weight = reader.read_integer<std::uint8_t>()};
   std::ranges::copy(reader.read_bytes(crypto::kSecretSize), payload.header_key.bytes.begin());
-  const Invitation move{reader.read_integer<wire::MoveCause>(),
-                        reader.read_integer<std::uint32_t>(), reader.read_integer<std::uint8_t>()};
+  const MigrationOffer move{reader.read_integer<wire::MoveCause>(),
+                            reader.read_integer<std::uint32_t>(),
+                            reader.read_integer<std::uint8_t>()};
   if (move.cause != wire::MoveCause::drain) {
-    payload.invitation = move;
+    payload.migration_offer = move;
   }
   payload.software_version = read_software_version(reader);
   crypto::wipe_bytes(plaintext);
@@ -115,4 +116,4 @@ ConnectionId draw_connection_id(std::uint8_t steering_byte, RandomSource& random
   return ConnectionId{std::uint64_t{steering_byte} << kSteeringByteShift | random_bits};
 }
 
-}  // namespace mpdgram::endpoint
+}  // namespace mpdgram::handshake

@@ -10,7 +10,7 @@
 #include "core/wire/control_options.h"
 #include "mpdgram/policy.h"
 
-namespace mpdgram::endpoint {
+namespace mpdgram::handshake {
 
 /// Greater epochs are invalid, so that no peer can make the counter wrap.
 inline constexpr Epoch kMaxEpoch = Epoch{1} << 62U;
@@ -19,9 +19,9 @@ inline constexpr Epoch kMaxEpoch = Epoch{1} << 62U;
 inline constexpr Epoch kMaxRememberedEpoch = kMaxEpoch / 2;
 
 /// A MoveRequest that the robot need not follow, as it passes it on to another gateway.
-struct Invitation {
+struct MigrationOffer {
   wire::MoveCause cause = wire::MoveCause::drain;
-  std::uint32_t robot_count = 0;   ///< How many robots the inviting gateway has.
+  std::uint32_t robot_count = 0;   ///< How many robots the offering gateway has.
   std::uint8_t gateway_count = 0;  ///< How many gateways the robot knows, both of these included.
 };
 
@@ -33,8 +33,8 @@ struct RequestPayload {
   /// Authenticates the headers of this handshake's packets. They change with each retransmission,
   /// while the Noise messages do not.
   crypto::Secret header_key;
-  /// Set if the robot has a working gateway, and moves only because that has invited it to.
-  std::optional<Invitation> invitation;
+  /// Set if the robot has a working gateway, and moves only because that sent it a migration offer.
+  std::optional<MigrationOffer> migration_offer;
   SoftwareVersion software_version = get_software_version();
 
   /// Returns false if a field has a value that this version does not define.
@@ -89,4 +89,4 @@ struct OpenedResponse {
 [[nodiscard]] std::uint8_t get_steering_byte(ConnectionId connection_id);
 [[nodiscard]] ConnectionId draw_connection_id(std::uint8_t steering_byte, RandomSource& random);
 
-}  // namespace mpdgram::endpoint
+}  // namespace mpdgram::handshake

@@ -6,7 +6,7 @@
 #include "base/ring_queue.h"
 #include "core/handshake/handshake_packets.h"
 
-namespace mpdgram::endpoint {
+namespace mpdgram::handshake {
 
 /// The packets that a gateway sends outside any connection, and so to unvalidated addresses. It
 /// drops a reply that is larger than the packet that it answers, or that exceeds its capacity.
@@ -38,4 +38,4 @@ class ReplyQueue {
   RingQueue<Reply> replies_;
 };
 
-}  // namespace mpdgram::endpoint
+}  // namespace mpdgram::handshake

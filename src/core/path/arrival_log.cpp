@@ -1,6 +1,6 @@
 #include "core/path/arrival_log.h"
 
-namespace mpdgram::transfer {
+namespace mpdgram::path {
 
 using wire::kMaxArrivalAges;
 
@@ -40,4 +40,4 @@ void ArrivalLog::handle_report_sent() {
   cancel_report();
 }
 
-}  // namespace mpdgram::transfer
+}  // namespace mpdgram::path

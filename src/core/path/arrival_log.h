@@ -5,7 +5,7 @@
 #include "base/duration_math.h"
 #include "core/wire/transfer_options.h"
 
-namespace mpdgram::transfer {
+namespace mpdgram::path {
 
 /// The arrival times that the receiving side of one subflow has yet to report, and when the report
 /// is due. Each time is reported twice, so that one lost feedback packet costs no sample.
@@ -39,4 +39,4 @@ class ArrivalLog {
   TimePoint due_time_ = kNever;
 };
 
-}  // namespace mpdgram::transfer
+}  // namespace mpdgram::path

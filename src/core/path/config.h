@@ -3,7 +3,7 @@
 #include "base/log_record.h"
 #include "mpdgram/policy.h"
 
-namespace mpdgram::transfer {
+namespace mpdgram::path {
 
 struct TransferConfig {
   PeerId peer{};
@@ -15,4 +15,4 @@ struct TransferConfig {
   std::uint64_t random_seed = 0;
 };
 
-}  // namespace mpdgram::transfer
+}  // namespace mpdgram::path

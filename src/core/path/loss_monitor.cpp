@@ -1,6 +1,6 @@
 #include "core/path/loss_monitor.h"
 
-namespace mpdgram::transfer {
+namespace mpdgram::path {
 namespace {
 
 using estimation::PacketStatus;
@@ -125,4 +125,4 @@ Duration LossMonitor::get_packet_timeout() const {
   return liveness_.get_smoothed_rtt() + kTimeoutMargin;
 }
 
-}  // namespace mpdgram::transfer
+}  // namespace mpdgram::path

@@ -7,9 +7,9 @@
 #include "core/path/estimation/sent_packets.h"
 #include "core/path/path_liveness.h"
 
-namespace mpdgram::transfer {
+namespace mpdgram::path {
 
-/// A report that the peer owes. Its times are estimates on the local clock.
+/// A report that is expected from the peer. Its times are estimates on the local clock.
 struct AwaitedReport {
   /// When the peer has all packets that ask for it. From then on, a report on another subflow
   /// replaces it. kNever for the answer to a probe, which nothing replaces.
@@ -73,4 +73,4 @@ class LossMonitor {
   std::vector<SequenceNumber> suspects_;
 };
 
-}  // namespace mpdgram::transfer
+}  // namespace mpdgram::path

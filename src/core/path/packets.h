@@ -9,7 +9,7 @@
 #include "core/wire/transfer_options.h"
 #include "mpdgram/policy.h"
 
-namespace mpdgram::transfer {
+namespace mpdgram::path {
 
 /// What path management knows about an open subflow.
 struct PathProperties {
@@ -44,4 +44,4 @@ struct OutgoingPacket {
   bool may_coalesce = false;  ///< See Transmit.
 };
 
-}  // namespace mpdgram::transfer
+}  // namespace mpdgram::path

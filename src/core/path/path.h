@@ -7,7 +7,7 @@
 #include "core/path/path_sender.h"
 #include "core/subflow/receive_history.h"
 
-namespace mpdgram::transfer {
+namespace mpdgram::path {
 
 /// The data-plane state of one open subflow.
 struct Path {
@@ -53,4 +53,4 @@ using Paths = boost::container::static_vector<std::unique_ptr<Path>, kMaxSubflow
   return match == paths.end() ? nullptr : match->get();
 }
 
-}  // namespace mpdgram::transfer
+}  // namespace mpdgram::path

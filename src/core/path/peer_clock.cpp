@@ -1,6 +1,6 @@
 #include "core/path/peer_clock.h"
 
-namespace mpdgram::transfer {
+namespace mpdgram::path {
 namespace {
 
 /// Keeps the arithmetic on PeerTime from overflowing, whatever timestamps a peer sends.
@@ -52,4 +52,4 @@ Duration PeerClock::Sample::get_max_drift(TimePoint local_time) const {
   return scale_duration(std::chrono::abs(local_time - time), kMaxDrift);
 }
 
-}  // namespace mpdgram::transfer
+}  // namespace mpdgram::path

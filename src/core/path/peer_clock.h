@@ -6,7 +6,7 @@
 #include "core/wire/transfer_options.h"
 #include "core/wire/truncated_number.h"
 
-namespace mpdgram::transfer {
+namespace mpdgram::path {
 
 using estimation::PeerTime;
 
@@ -70,4 +70,4 @@ class PeerClock {
   bool has_wall_clock_stepped_ = false;
 };
 
-}  // namespace mpdgram::transfer
+}  // namespace mpdgram::path

@@ -1,6 +1,6 @@
 #include "core/path/profile.h"
 
-namespace mpdgram::transfer {
+namespace mpdgram::path {
 namespace {
 
 constexpr ProfileParameters kResilient{.confirmation_interval = 30ms,
@@ -33,4 +33,4 @@ ProfileParameters get_profile_parameters(const TransportPolicy& policy, bool may
   return parameters;
 }
 
-}  // namespace mpdgram::transfer
+}  // namespace mpdgram::path

@@ -5,7 +5,7 @@
 #include "base/duration_math.h"
 #include "mpdgram/policy.h"
 
-namespace mpdgram::transfer {
+namespace mpdgram::path {
 
 /// Everything in which the profiles differ.
 struct ProfileParameters {
@@ -28,4 +28,4 @@ struct ProfileParameters {
 [[nodiscard]] ProfileParameters get_profile_parameters(const TransportPolicy& policy,
                                                        bool may_wait);
 
-}  // namespace mpdgram::transfer
+}  // namespace mpdgram::path

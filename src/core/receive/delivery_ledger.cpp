@@ -6,7 +6,7 @@
 
 #include <boost/range/irange.hpp>
 
-namespace mpdgram::transfer {
+namespace mpdgram::receive {
 namespace {
 
 /// An unacknowledged report is repeated this often, and at once when more runs become durable.
@@ -130,4 +130,4 @@ void DeliveryLedger::remove_oldest() {
   durable_count_ -= durable_count_ > 0 ? 1 : 0;
 }
 
-}  // namespace mpdgram::transfer
+}  // namespace mpdgram::receive

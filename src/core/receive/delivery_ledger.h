@@ -8,7 +8,7 @@
 #include "base/ring_queue.h"
 #include "core/wire/transfer_options.h"
 
-namespace mpdgram::transfer {
+namespace mpdgram::receive {
 
 /// Follows each received sequence number from its delivery or gap into the log, and from the
 /// durable log into the reports to the sender, which repeat until they are acknowledged.
@@ -64,4 +64,4 @@ class DeliveryLedger {
   TimePoint next_report_time_ = kDistantPast;
 };
 
-}  // namespace mpdgram::transfer
+}  // namespace mpdgram::receive

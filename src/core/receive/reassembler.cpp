@@ -1,6 +1,6 @@
 #include "core/receive/reassembler.h"
 
-namespace mpdgram::transfer {
+namespace mpdgram::receive {
 
 Result<PayloadPool::Handle, DropReason> Reassembler::add_fragment(SequenceNumber sequence,
                                                                   const wire::Fragment& fragment,
@@ -44,4 +44,4 @@ void Reassembler::discard_before(SequenceNumber end) {
   }
 }
 
-}  // namespace mpdgram::transfer
+}  // namespace mpdgram::receive

@@ -8,7 +8,7 @@
 #include "core/wire/transfer_options.h"
 #include "mpdgram/statistics.h"
 
-namespace mpdgram::transfer {
+namespace mpdgram::receive {
 
 /// Joins the fragments of one connection's messages, which may arrive in any order.
 class Reassembler {
@@ -42,4 +42,4 @@ class Reassembler {
   std::size_t total_size_ = 0;
 };
 
-}  // namespace mpdgram::transfer
+}  // namespace mpdgram::receive

@@ -2,7 +2,7 @@
 
 #include "core/wire/truncated_number.h"
 
-namespace mpdgram::transfer {
+namespace mpdgram::receive {
 namespace {
 
 /// How late the timers of an overloaded endpoint may be. One pass over its connections takes 20 ms.
@@ -17,16 +17,16 @@ SequenceNumber expand_sequence(std::uint64_t truncated, SequenceNumber reference
 
 }  // namespace
 
-Receiver::Receiver(ConnectionContext& context, DeliveryLedger& ledger)
+Receiver::Receiver(path::ConnectionContext& context, DeliveryLedger& ledger)
     : context_(context),
       ledger_(ledger),
       buffer_(reorder::get_policy(context.config.policy.reorder)) {}
 
-void Receiver::handle_datagram(TimePoint now, const IncomingPacket& packet,
+void Receiver::handle_datagram(TimePoint now, const path::IncomingPacket& packet,
                                const wire::DatagramOption& option, Duration reorder_tolerance) {
   // A false deadline or lifetime cannot keep a datagram buffered for longer than kMaxLifetime.
   const Duration lifetime = std::min(option.lifetime, kMaxLifetime);
-  const TimePoint deadline = std::min(expand_timestamp(option.deadline, now), now + lifetime);
+  const TimePoint deadline = std::min(path::expand_timestamp(option.deadline, now), now + lifetime);
   const SequenceNumber sequence =
       expand_sequence<48>(*packet.datagram_sequence, buffer_.get_next_sequence());
   const auto drop_reason =
@@ -77,7 +77,7 @@ void Receiver::handle_progress(TimePoint now, const wire::SenderProgress& progre
       expand_sequence<32>(progress.first_unresolved_sequence, reference));
   buffer_.expect_datagrams(
       now, expand_sequence<32>(progress.next_sequence, reference),
-      std::min(expand_timestamp(progress.latest_deadline, now), now + kMaxLifetime));
+      std::min(path::expand_timestamp(progress.latest_deadline, now), now + kMaxLifetime));
   discard_if_stopped();
 }
 
@@ -145,4 +145,4 @@ void Receiver::count_drops(DropReason reason, std::uint64_t count) {
   context_.counters.dropped[static_cast<std::size_t>(reason)] += count;
 }
 
-}  // namespace mpdgram::transfer
+}  // namespace mpdgram::receive

@@ -6,16 +6,16 @@
 #include "core/receive/reassembler.h"
 #include "core/receive/reorder/reorder_buffer.h"
 
-namespace mpdgram::transfer {
+namespace mpdgram::receive {
 
 /// Hands a connection's incoming datagrams to the application, in order and on time, and accounts
 /// for every sequence number as a delivery or a gap.
 class Receiver {
  public:
-  Receiver(ConnectionContext& context, DeliveryLedger& ledger);
+  Receiver(path::ConnectionContext& context, DeliveryLedger& ledger);
 
   /// `packet` has a datagram sequence number.
-  void handle_datagram(TimePoint now, const IncomingPacket& packet,
+  void handle_datagram(TimePoint now, const path::IncomingPacket& packet,
                        const wire::DatagramOption& option, Duration reorder_tolerance);
   void handle_progress(TimePoint now, const wire::SenderProgress& progress);
   /// Gives up at `time` on the datagrams before `end` that are still missing then.
@@ -52,7 +52,7 @@ class Receiver {
   void discard_if_stopped();
   void count_drops(DropReason reason, std::uint64_t count);
 
-  ConnectionContext& context_;
+  path::ConnectionContext& context_;
   DeliveryLedger& ledger_;
   bool is_stopped_ = false;
   bool is_overloaded_ = false;
@@ -60,4 +60,4 @@ class Receiver {
   Reassembler reassembler_{context_.endpoint.payload_pool};
 };
 
-}  // namespace mpdgram::transfer
+}  // namespace mpdgram::receive

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-namespace mpdgram::endpoint {
+namespace mpdgram::robot {
 namespace {
 
 using namespace std::chrono_literals;
@@ -24,7 +24,7 @@ constexpr Duration kMaxReconnectTime = 500ms;
 /// application starts each connection precedes them.
 constexpr Duration kConnectedReactionTime = 2ms;
 
-void apply_path(TimePoint now, Session& session, PathId path_id, const LocalPath& path) {
+void apply_path(TimePoint now, endpoint::Session& session, PathId path_id, const LocalPath& path) {
   if (const auto addresses = get_gateway_addresses(path, session.get_peer()); !addresses.empty()) {
     session.get_connection().set_path(now, {path_id,
                                             path.name,
@@ -42,7 +42,8 @@ void apply_path(TimePoint now, Session& session, PathId path_id, const LocalPath
 }  // namespace
 
 Connector::Connector(TimePoint now, const RobotCoreConfig& config, const LocalPaths& paths,
-                     SessionTable& sessions, RingQueue<Event>& events, RandomSource& random)
+                     endpoint::SessionTable& sessions, RingQueue<Event>& events,
+                     RandomSource& random)
     : config_(config),
       paths_(paths),
       sessions_(sessions),
@@ -67,8 +68,8 @@ std::optional<DropReason> Connector::handle_packet(TimePoint now, const Received
 
 void Connector::handle_path_change(TimePoint now, PathId path_id) {
   const LocalPath& path = paths_.at(path_id);
-  sessions_.modify_sessions(now,
-                            [&](Session& session) { apply_path(now, session, path_id, path); });
+  sessions_.modify_sessions(
+      now, [&](endpoint::Session& session) { apply_path(now, session, path_id, path); });
   policy_.handle_path_change(now);
   if (path.link_state == LinkState::up) {
     search_.handle_path_change(now);
@@ -78,12 +79,14 @@ void Connector::handle_path_change(TimePoint now, PathId path_id) {
 void Connector::handle_timeout(TimePoint now) {
   if (now >= departure_time_) {
     departure_time_ = kNever;
-    sessions_.modify_session(now, current_id_,
-                             [&](Session& session) { session.close(now, ResetReason::drained); });
+    sessions_.modify_session(now, current_id_, [&](endpoint::Session& session) {
+      session.close(now, ResetReason::drained);
+    });
   }
   update_state(now);
   if ((search_.is_active() && search_.handle_timeout(now)) || policy_.is_probe_due(now)) {
-    sessions_.modify_session(now, current_id_, [&](Session& session) { session.probe_peer(now); });
+    sessions_.modify_session(now, current_id_,
+                             [&](endpoint::Session& session) { session.probe_peer(now); });
   }
 }
 
@@ -101,13 +104,13 @@ void Connector::update_state(TimePoint now) {
   if (!standby_id_) {
     return;
   }
-  const Session* standby = sessions_.find_session(*standby_id_);
+  const endpoint::Session* standby = sessions_.find_session(*standby_id_);
   if (standby == nullptr) {
     abort_standby(now);
     search_.stop();
     search_.defer_gateway(now, latest_gateway_, kFailedGatewayDelay);
     start_search(now);
-  } else if (standby->get_state() == SessionState::standby) {
+  } else if (standby->get_state() == endpoint::SessionState::standby) {
     expected_rtt_ = standby->get_connection().get_rtt_range().min;
     activation_time_ = get_activation_time(now, *standby);
     if (now >= activation_time_) {
@@ -136,14 +139,15 @@ bool Connector::is_moving() const {
 }
 
 SearchCause Connector::determine_cause(TimePoint now) {
-  const Session* current = sessions_.find_session(current_id_);
+  const endpoint::Session* current = sessions_.find_session(current_id_);
   if (current == nullptr) {
     return SearchCause::disconnected;
   }
   if (const auto& request = current->get_connection().get_move_request()) {
     policy_.handle_move_request(now, *request);
-    sessions_.modify_session(
-        now, current_id_, [](Session& session) { session.get_connection().clear_move_request(); });
+    sessions_.modify_session(now, current_id_, [](endpoint::Session& session) {
+      session.get_connection().clear_move_request();
+    });
   }
   return policy_.update_cause(now, *current, handover_.is_active());
 }
@@ -155,7 +159,7 @@ void Connector::change_cause(TimePoint now, SearchCause cause) {
   if (!is_certain) {
     abort_standby(now);
   }
-  if (!is_certain || cause_ == SearchCause::invitation) {
+  if (!is_certain || cause_ == SearchCause::migration_offer) {
     search_.stop();
   }
   cause_ = cause;
@@ -173,23 +177,23 @@ void Connector::change_cause(TimePoint now, SearchCause cause) {
 }
 
 void Connector::start_search(TimePoint now) {
-  const Session* current = sessions_.find_session(current_id_);
+  const endpoint::Session* current = sessions_.find_session(current_id_);
   if (current == nullptr) {
     search_.start(now + random_.draw_duration(kReconnectJitter), {cause_});
   } else if (!get_gateways().list_all(current->get_peer()).empty()) {
     const Duration delay = cause_ == SearchCause::drain ? random_.draw_duration(kDrainJitter) : 0s;
-    search_.start(now + delay, {cause_, current->get_peer(), policy_.get_invitation()});
+    search_.start(now + delay, {cause_, current->get_peer(), policy_.get_migration_offer()});
   } else if (cause_ == SearchCause::drain) {
     departure_time_ = std::min(departure_time_, now + kSoleGatewayDrainTime);
   }
 }
 
-void Connector::open_standby(TimePoint now, const SessionSetup& setup) {
+void Connector::open_standby(TimePoint now, const endpoint::SessionSetup& setup) {
   abort_standby(now);
   if (cause_ != SearchCause::silence) {
     search_.stop();
   }
-  Session& session = sessions_.create_session(now, setup);
+  endpoint::Session& session = sessions_.create_session(now, setup);
   for (const auto& [path_id, path] : paths_) {
     apply_path(now, session, path_id, path);
   }
@@ -214,8 +218,8 @@ void Connector::abort_standby(TimePoint now) {
   }
 }
 
-TimePoint Connector::get_activation_time(TimePoint now, const Session& standby) const {
-  const Session* current = sessions_.find_session(current_id_);
+TimePoint Connector::get_activation_time(TimePoint now, const endpoint::Session& standby) const {
+  const endpoint::Session* current = sessions_.find_session(current_id_);
   if (current == nullptr) {
     return now;
   }
@@ -235,7 +239,8 @@ void Connector::activate_standby(TimePoint now) {
   if (cause_ == SearchCause::silence && !policy_.is_draining()) {
     sessions_.abort_session(now, old_id, ResetReason::gateway_failed);
   }
-  sessions_.modify_session(now, current_id_, [&](Session& session) { session.activate(now); });
+  sessions_.modify_session(now, current_id_,
+                           [&](endpoint::Session& session) { session.activate(now); });
   if (sessions_.find_session(old_id) != nullptr) {
     handover_.start(now, old_id, current_id_);
   }
@@ -243,4 +248,4 @@ void Connector::activate_standby(TimePoint now) {
   change_cause(now, SearchCause::none);
 }
 
-}  // namespace mpdgram::endpoint
+}  // namespace mpdgram::robot

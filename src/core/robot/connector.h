@@ -3,7 +3,7 @@
 #include "core/robot/handover.h"
 #include "core/robot/move_policy.h"
 
-namespace mpdgram::endpoint {
+namespace mpdgram::robot {
 
 /// Keeps a robot connected. The robot has at most one session that takes datagrams (the current
 /// one), and one that is prepared to replace it (the standby), which no application knows of.
@@ -12,7 +12,7 @@ class Connector {
  public:
   /// The references must outlive the connector, which sees later changes to `config` and `paths`.
   Connector(TimePoint now, const RobotCoreConfig& config, const LocalPaths& paths,
-            SessionTable& sessions, RingQueue<Event>& events, RandomSource& random);
+            endpoint::SessionTable& sessions, RingQueue<Event>& events, RandomSource& random);
 
   /// Handles a packet that belongs to no session. Returns why it was dropped, if it was.
   [[nodiscard]] std::optional<DropReason> handle_packet(TimePoint now, const ReceivedPacket& packet,
@@ -46,14 +46,15 @@ class Connector {
   [[nodiscard]] SearchCause determine_cause(TimePoint now);
   void change_cause(TimePoint now, SearchCause cause);
   void start_search(TimePoint now);
-  void open_standby(TimePoint now, const SessionSetup& setup);
+  void open_standby(TimePoint now, const endpoint::SessionSetup& setup);
   void abort_standby(TimePoint now);
-  [[nodiscard]] TimePoint get_activation_time(TimePoint now, const Session& standby) const;
+  [[nodiscard]] TimePoint get_activation_time(TimePoint now,
+                                              const endpoint::Session& standby) const;
   void activate_standby(TimePoint now);
 
   const RobotCoreConfig& config_;
   const LocalPaths& paths_;
-  SessionTable& sessions_;
+  endpoint::SessionTable& sessions_;
   RandomSource& random_;
   ConnectionId current_id_{};
   std::optional<ConnectionId> standby_id_;
@@ -72,4 +73,4 @@ class Connector {
   GatewaySearch search_;
 };
 
-}  // namespace mpdgram::endpoint
+}  // namespace mpdgram::robot

@@ -4,7 +4,7 @@
 
 #include "mpdgram/clock.h"
 
-namespace mpdgram::endpoint {
+namespace mpdgram::robot {
 
 /// Distinguishes a failed gateway from a failed network. Once a candidate gateway has answered, the
 /// robot probes it and the silent gateway together, in rounds. On any network that treats them
@@ -55,4 +55,4 @@ class FailoverEvidence {
   unsigned answered_round_count_ = 0;
 };
 
-}  // namespace mpdgram::endpoint
+}  // namespace mpdgram::robot

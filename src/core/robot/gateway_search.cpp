@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-namespace mpdgram::endpoint {
+namespace mpdgram::robot {
 namespace {
 
 using namespace std::chrono_literals;
@@ -16,9 +16,9 @@ constexpr Duration kBusyCandidateDelay = 1s;
 /// A failover has no time to wait for a lost Request or a candidate that is down too. After this
 /// time it repeats its first Request and contacts a second gateway.
 constexpr Duration kFailoverHedgeDelay = 20ms;
-/// The robot count in an invitation is soon outdated, and too many robots would then follow theirs.
-/// It is therefore sent to each gateway once, and to none after this time.
-constexpr Duration kMaxInvitationAge = 500ms;
+/// The robot count in a migration offer is soon outdated, and too many robots would then follow
+/// theirs. It is therefore sent to each gateway once, and to none after this time.
+constexpr Duration kMaxMigrationOfferAge = 500ms;
 /// The lifetimes of a handshake. Both are shorter than the gateway's half-open state.
 constexpr Duration kSilentAttemptTimeout = 1500ms;
 constexpr Duration kAnsweredAttemptTimeout = 3s;
@@ -89,7 +89,7 @@ void GatewaySearch::set_gateways(std::span<const KnownGateway> gateways) {
   update_order();
 }
 
-Result<std::optional<SessionSetup>, DropReason> GatewaySearch::handle_packet(
+Result<std::optional<endpoint::SessionSetup>, DropReason> GatewaySearch::handle_packet(
     TimePoint now, const ReceivedPacket& packet, const wire::PacketView& view) {
   const auto candidate = std::ranges::find_if(candidates_, [&](const Candidate& element) {
     return element.attempt.get_request_id() == view.header.connection_id;
@@ -114,7 +114,7 @@ Result<std::optional<SessionSetup>, DropReason> GatewaySearch::handle_packet(
   if (const auto* acceptance = std::get_if<HandshakeAttempt::Acceptance>(&reply)) {
     return handle_acceptance(now, candidate, *acceptance);
   }
-  if (const auto* rejection = std::get_if<Rejection>(&reply)) {
+  if (const auto* rejection = std::get_if<handshake::Rejection>(&reply)) {
     handle_rejection(now, candidate, *rejection);
   } else if (const auto* hint = std::get_if<HandshakeAttempt::RejectionHint>(&reply)) {
     // The hint may be forged, so this attempt continues beside the next gateway's.
@@ -162,8 +162,8 @@ TimePoint GatewaySearch::get_next_timeout() const {
 }
 
 void GatewaySearch::update_order() {
-  order_ = goal_.invitation ? gateways_.list_members(goal_.current_gateway)
-                            : gateways_.list_all(goal_.current_gateway);
+  order_ = goal_.migration_offer ? gateways_.list_members(goal_.current_gateway)
+                                 : gateways_.list_all(goal_.current_gateway);
 }
 
 bool GatewaySearch::is_eligible(TimePoint now, PeerId gateway) const {
@@ -179,16 +179,17 @@ bool GatewaySearch::is_eligible(TimePoint now, PeerId gateway) const {
          std::ranges::any_of(paths_, has_address);
 }
 
-std::optional<Invitation> GatewaySearch::make_invitation() const {
-  if (!goal_.invitation) {
+std::optional<handshake::MigrationOffer> GatewaySearch::make_migration_offer() const {
+  if (!goal_.migration_offer) {
     return std::nullopt;
   }
-  return Invitation{goal_.invitation->cause, goal_.invitation->robot_count,
-                    static_cast<std::uint8_t>(std::min<std::size_t>(order_.size() + 1, UINT8_MAX))};
+  return handshake::MigrationOffer{
+      goal_.migration_offer->cause, goal_.migration_offer->robot_count,
+      static_cast<std::uint8_t>(std::min<std::size_t>(order_.size() + 1, UINT8_MAX))};
 }
 
 void GatewaySearch::add_candidate(TimePoint now) {
-  if (goal_.invitation && now - start_time_ > kMaxInvitationAge) {
+  if (goal_.migration_offer && now - start_time_ > kMaxMigrationOfferAge) {
     next_candidate_time_ = kNever;
     return;
   }
@@ -198,22 +199,22 @@ void GatewaySearch::add_candidate(TimePoint now) {
   if (std::ranges::count_if(candidates_, has_no_hint) == kMaxCandidateCount) {
     return;
   }
-  std::size_t& rank = goal_.invitation ? next_invitation_rank_ : next_rank_;
+  std::size_t& rank = goal_.migration_offer ? next_migration_offer_rank_ : next_rank_;
   for (std::size_t step = 0; step < order_.size(); ++step) {
     const PeerId gateway = order_[rank++ % order_.size()];
     if (!is_eligible(now, gateway)) {
       continue;
     }
-    const transfer::TransferConfig config{.peer = gateway,
-                                          .epoch = next_epoch_++,
-                                          .is_robot = true,
-                                          .policy = config_.policy,
-                                          .random_seed = random_.draw_integer()};
+    const path::TransferConfig config{.peer = gateway,
+                                      .epoch = next_epoch_++,
+                                      .is_robot = true,
+                                      .policy = config_.policy,
+                                      .random_seed = random_.draw_integer()};
     const auto cipher = config_.has_aes_instructions ? crypto::Cipher::aes_256_gcm
                                                      : crypto::Cipher::chacha20_poly1305;
     const Peer& identity = *gateways_.find_identity(gateway);
     candidates_.push_back(
-        {.attempt{key_pair_, identity, cipher, config, random_, make_invitation()},
+        {.attempt{key_pair_, identity, cipher, config, random_, make_migration_offer()},
          .start_time = now,
          .round_time = now});
     return;
@@ -239,7 +240,7 @@ void GatewaySearch::remove_expired_candidates(TimePoint now) {
 void GatewaySearch::reject_candidate(TimePoint now, CandidateIterator candidate,
                                      RejectionReason reason) {
   const PeerId gateway = candidate->attempt.get_gateway();
-  if (!goal_.invitation) {
+  if (!goal_.migration_offer) {
     events_.push_back({gateway, candidate->attempt.get_epoch(), Rejected{reason}});
   }
   defer_gateway(now, gateway, get_retry_delay(reason));
@@ -248,28 +249,28 @@ void GatewaySearch::reject_candidate(TimePoint now, CandidateIterator candidate,
 }
 
 void GatewaySearch::handle_rejection(TimePoint now, CandidateIterator candidate,
-                                     const Rejection& rejection) {
+                                     const handshake::Rejection& rejection) {
   switch (rejection.code) {
-    case RejectionCode::unauthorized:
+    case handshake::RejectionCode::unauthorized:
       reject_candidate(now, candidate, RejectionReason::unauthorized);
       break;
-    case RejectionCode::full:
+    case handshake::RejectionCode::full:
       reject_candidate(now, candidate, RejectionReason::full);
       break;
-    case RejectionCode::draining:
+    case handshake::RejectionCode::draining:
       reject_candidate(now, candidate, RejectionReason::draining);
       break;
-    case RejectionCode::unsupported:
+    case handshake::RejectionCode::unsupported:
       reject_candidate(now, candidate, RejectionReason::unsupported_version);
       break;
-    case RejectionCode::declined:
-      if (goal_.invitation) {
+    case handshake::RejectionCode::declined:
+      if (goal_.migration_offer) {
         stop();
       } else {
         reject_candidate(now, candidate, RejectionReason::full);
       }
       break;
-    case RejectionCode::stale_epoch:
+    case handshake::RejectionCode::stale_epoch:
       // The robot has lost its counter, so the epochs of all its handshakes are suspect.
       next_epoch_ = std::max(next_epoch_, rejection.highest_epoch + 1);
       next_rank_ = std::ranges::find(order_, candidate->attempt.get_gateway()) - order_.begin();
@@ -279,7 +280,7 @@ void GatewaySearch::handle_rejection(TimePoint now, CandidateIterator candidate,
   }
 }
 
-std::optional<SessionSetup> GatewaySearch::handle_acceptance(
+std::optional<endpoint::SessionSetup> GatewaySearch::handle_acceptance(
     TimePoint now, CandidateIterator candidate, const HandshakeAttempt::Acceptance& acceptance) {
   const bool is_first_answer = !candidate->evidence.has_answer();
   candidate->evidence.add_answer(now, acceptance.round, acceptance.setup.first_subflow.send_time);
@@ -294,7 +295,7 @@ std::optional<SessionSetup> GatewaySearch::handle_acceptance(
 }
 
 Duration GatewaySearch::draw_round_interval(TimePoint now, const Candidate& candidate) {
-  if (goal_.invitation) {
+  if (goal_.migration_offer) {
     return kAnsweredAttemptTimeout;
   }
   if (goal_.cause == SearchCause::silence && now - start_time_ < kFailoverHedgeDelay) {
@@ -308,4 +309,4 @@ Duration GatewaySearch::draw_round_interval(TimePoint now, const Candidate& cand
   return interval - random_.draw_duration(interval / 2);
 }
 
-}  // namespace mpdgram::endpoint
+}  // namespace mpdgram::robot

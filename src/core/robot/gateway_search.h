@@ -5,25 +5,26 @@
 #include "core/robot/failover_evidence.h"
 #include "core/robot/handshake_attempt.h"
 
-namespace mpdgram::endpoint {
+namespace mpdgram::robot {
 
 enum class SearchCause : std::uint8_t {
   none,
   disconnected,
-  silence,     ///< The gateway's answer is overdue.
-  drain,       ///< The gateway requires the robot to leave.
-  invitation,  ///< The gateway would like the robot to leave, if another one has room.
+  silence,          ///< The gateway's answer is overdue.
+  drain,            ///< The gateway requires the robot to leave.
+  migration_offer,  ///< The gateway would like the robot to leave, if another one has spare
+                    ///< capacity.
 };
 
 struct SearchGoal {
   SearchCause cause = SearchCause::none;
   std::optional<PeerId> current_gateway;
-  std::optional<wire::MoveRequest> invitation;
+  std::optional<wire::MoveRequest> migration_offer;
 };
 
 /// Finds a gateway that accepts the robot. It contacts the gateways in the order of the
 /// GatewayTable, each a little after the previous one unless that has answered, and repeats the
-/// order indefinitely. An invitation is passed on only until one gateway has answered it. Every
+/// order indefinitely. A migration offer is passed on only until one gateway has answered it. Every
 /// handshake has a new, greater epoch.
 class GatewaySearch {
  public:
@@ -47,7 +48,7 @@ class GatewaySearch {
   /// Returns a gateway's acceptance, nothing for another valid reply, or why `packet` was dropped.
   /// A handshake is returned once, because two sessions with its keys would repeat nonces. It then
   /// replaces the other handshakes, and its rounds collect evidence until `stop`.
-  [[nodiscard]] Result<std::optional<SessionSetup>, DropReason> handle_packet(
+  [[nodiscard]] Result<std::optional<endpoint::SessionSetup>, DropReason> handle_packet(
       TimePoint now, const ReceivedPacket& packet, const wire::PacketView& view);
   /// Returns true if it began a round of FailoverEvidence.
   bool handle_timeout(TimePoint now);
@@ -73,12 +74,13 @@ class GatewaySearch {
 
   void update_order();
   [[nodiscard]] bool is_eligible(TimePoint now, PeerId gateway) const;
-  [[nodiscard]] std::optional<Invitation> make_invitation() const;
+  [[nodiscard]] std::optional<handshake::MigrationOffer> make_migration_offer() const;
   void add_candidate(TimePoint now);
   void remove_expired_candidates(TimePoint now);
   void reject_candidate(TimePoint now, CandidateIterator candidate, RejectionReason reason);
-  void handle_rejection(TimePoint now, CandidateIterator candidate, const Rejection& rejection);
-  [[nodiscard]] std::optional<SessionSetup> handle_acceptance(
+  void handle_rejection(TimePoint now, CandidateIterator candidate,
+                        const handshake::Rejection& rejection);
+  [[nodiscard]] std::optional<endpoint::SessionSetup> handle_acceptance(
       TimePoint now, CandidateIterator candidate, const HandshakeAttempt::Acceptance& acceptance);
   [[nodiscard]] Duration draw_round_interval(TimePoint now, const Candidate& candidate);
 
@@ -93,11 +95,11 @@ class GatewaySearch {
   GatewayTable gateways_;
   SearchGoal goal_;
   std::vector<PeerId> order_;
-  /// Positions in `order_`. Each invitation continues where the previous one ended.
+  /// Positions in `order_`. Each migration offer continues where the previous one ended.
   std::size_t next_rank_ = 0;
-  std::size_t next_invitation_rank_ = 0;
+  std::size_t next_migration_offer_rank_ = 0;
   std::map<PeerId, TimePoint> retry_times_;
   Epoch next_epoch_;
 };
 
-}  // namespace mpdgram::endpoint
+}  // namespace mpdgram::robot

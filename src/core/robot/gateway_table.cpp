@@ -4,7 +4,7 @@
 
 #include "core/crypto/hash.h"
 
-namespace mpdgram::endpoint {
+namespace mpdgram::robot {
 
 std::vector<PeerId> rank_gateways(const PublicKey& robot_key, std::span<const Peer> gateways) {
   std::vector<crypto::Digest> scores;
@@ -33,9 +33,10 @@ void GatewayTable::set_gateways(std::span<const KnownGateway> gateways) {
   fallbacks_.clear();
   const std::vector<Peer> identities{identities_.begin(), identities_.end()};
   for (const PeerId gateway : rank_gateways(robot_key_, identities)) {
-    const GatewayStanding standing = gateways[static_cast<std::size_t>(gateway)].standing;
-    if (standing != GatewayStanding::retired) {
-      (standing == GatewayStanding::member ? members_ : fallbacks_).push_back(gateway);
+    const MembershipState membership_state =
+        gateways[static_cast<std::size_t>(gateway)].membership_state;
+    if (membership_state != MembershipState::retired) {
+      (membership_state == MembershipState::member ? members_ : fallbacks_).push_back(gateway);
     }
   }
 }
@@ -66,4 +67,4 @@ std::vector<PeerId> GatewayTable::list_all(std::optional<PeerId> current_gateway
   return gateways;
 }
 
-}  // namespace mpdgram::endpoint
+}  // namespace mpdgram::robot

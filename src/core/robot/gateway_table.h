@@ -7,9 +7,9 @@
 
 #include "mpdgram/peer.h"
 
-namespace mpdgram::endpoint {
+namespace mpdgram::robot {
 
-enum class GatewayStanding : std::uint8_t {
+enum class MembershipState : std::uint8_t {
   member,
   fallback,  ///< Contacted after members, and only by a robot that must move.
   retired,   ///< Never contacted.
@@ -17,7 +17,7 @@ enum class GatewayStanding : std::uint8_t {
 
 struct KnownGateway {
   Peer identity;
-  GatewayStanding standing = GatewayStanding::member;
+  MembershipState membership_state = MembershipState::member;
 };
 
 /// Returns the indexes of `gateways` in the robot's order of preference, by rendezvous hashing: the
@@ -50,4 +50,4 @@ class GatewayTable {
   std::vector<PeerId> fallbacks_;
 };
 
-}  // namespace mpdgram::endpoint
+}  // namespace mpdgram::robot

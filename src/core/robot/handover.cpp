@@ -1,6 +1,6 @@
 #include "core/robot/handover.h"
 
-namespace mpdgram::endpoint {
+namespace mpdgram::robot {
 namespace {
 
 /// How long an application may go on sending through the old gateway.
@@ -14,14 +14,14 @@ void Handover::start(TimePoint now, ConnectionId old_id, ConnectionId new_id) {
   old_id_ = old_id;
   new_id_ = new_id;
   downlink_end_time_ = now + kDownlinkOverlap;
-  sessions_.modify_session(now, old_id, [&](Session& session) {
+  sessions_.modify_session(now, old_id, [&](endpoint::Session& session) {
     // Without the gateway's report, the expiry of all earlier datagrams ends the wait.
     uplink_end_time_ = session.get_latest_send_deadline();
     old_rate_ = session.get_connection().get_transfer().get_send_rate(now);
     session.leave();
   });
   sessions_.modify_session(now, new_id,
-                           [](Session& session) { session.set_delivery_paused(true); });
+                           [](endpoint::Session& session) { session.set_delivery_paused(true); });
   update_state(now);
 }
 
@@ -29,8 +29,8 @@ void Handover::update_state(TimePoint now) {
   if (!is_active()) {
     return;
   }
-  const Session* old_session = sessions_.find_session(old_id_);
-  const Session* new_session = sessions_.find_session(new_id_);
+  const endpoint::Session* old_session = sessions_.find_session(old_id_);
+  const endpoint::Session* new_session = sessions_.find_session(new_id_);
   if (old_session == nullptr || new_session == nullptr) {
     finish(now);
     return;
@@ -59,10 +59,10 @@ void Handover::finish(TimePoint now) {
 
 void Handover::switch_downlink(TimePoint now) {
   downlink_end_time_ = kNever;
-  sessions_.modify_session(now, old_id_,
-                           [&](Session& session) { session.close(now, ResetReason::drained); });
+  sessions_.modify_session(
+      now, old_id_, [&](endpoint::Session& session) { session.close(now, ResetReason::drained); });
   sessions_.modify_session(now, new_id_,
-                           [](Session& session) { session.set_delivery_paused(false); });
+                           [](endpoint::Session& session) { session.set_delivery_paused(false); });
 }
 
-}  // namespace mpdgram::endpoint
+}  // namespace mpdgram::robot

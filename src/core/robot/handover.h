@@ -2,7 +2,7 @@
 
 #include "core/endpoint/session_table.h"
 
-namespace mpdgram::endpoint {
+namespace mpdgram::robot {
 
 /// Keeps the order of both directions across a planned move, for an application that both gateways
 /// serve, whatever their distances.
@@ -12,7 +12,7 @@ namespace mpdgram::endpoint {
 /// to the new gateway, and the new session's datagrams wait for those still in flight.
 class Handover {
  public:
-  explicit Handover(SessionTable& sessions) : sessions_(sessions) {}
+  explicit Handover(endpoint::SessionTable& sessions) : sessions_(sessions) {}
 
   /// Starts the move from `old_id` to `new_id`, which must be live sessions.
   void start(TimePoint now, ConnectionId old_id, ConnectionId new_id);
@@ -34,7 +34,7 @@ class Handover {
  private:
   void switch_downlink(TimePoint now);
 
-  SessionTable& sessions_;
+  endpoint::SessionTable& sessions_;
   ConnectionId old_id_{};
   ConnectionId new_id_{};
   SendRate old_rate_;
@@ -42,4 +42,4 @@ class Handover {
   TimePoint downlink_end_time_ = kNever;
 };
 
-}  // namespace mpdgram::endpoint
+}  // namespace mpdgram::robot

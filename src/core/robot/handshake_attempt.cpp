@@ -4,23 +4,26 @@
 
 #include "core/subflow/sequence_state.h"
 
-namespace mpdgram::endpoint {
+namespace mpdgram::robot {
 
 HandshakeAttempt::HandshakeAttempt(const crypto::KeyPair& robot_key, const Peer& gateway,
-                                   crypto::Cipher cipher, const transfer::TransferConfig& config,
-                                   RandomSource& random, std::optional<Invitation> invitation)
+                                   crypto::Cipher cipher, const path::TransferConfig& config,
+                                   RandomSource& random,
+                                   std::optional<handshake::MigrationOffer> migration_offer)
     : config_(config),
       robot_key_(robot_key.get_public_key()),
       gateway_(gateway),
-      request_id_(draw_connection_id(derive_steering_byte(robot_key_, gateway.public_key), random)),
+      request_id_(handshake::draw_connection_id(
+          handshake::derive_steering_byte(robot_key_, gateway.public_key), random)),
       initial_number_(subflow::draw_initial_sequence_number(random)),
-      noise_(cipher, make_prologue(request_id_), robot_key, gateway.public_key, random),
+      noise_(cipher, handshake::make_prologue(request_id_), robot_key, gateway.public_key, random),
       features_(true, config.policy.congestion),
-      gateway_mac_key_(derive_gateway_mac_key(gateway.public_key)) {
+      gateway_mac_key_(handshake::derive_gateway_mac_key(gateway.public_key)) {
   random.fill_bytes(header_key_.bytes);
   content_.cipher = cipher;
-  content_.message = seal_request(
-      noise_, {config.epoch, config.policy.profile, config.policy.weight, header_key_, invitation});
+  content_.message = handshake::seal_request(
+      noise_,
+      {config.epoch, config.policy.profile, config.policy.weight, header_key_, migration_offer});
 }
 
 void HandshakeAttempt::start_round(const LocalPaths& paths) {
@@ -41,9 +44,10 @@ std::optional<Transmit> HandshakeAttempt::poll_transmit(TimePoint now,
   request.send_time = now;
   const auto cookie = cookies_.find({request.route.path, request.route.remote});
   content_.cookie = cookie != cookies_.end() ? std::optional{cookie->second} : std::nullopt;
-  auto packet = encode_request(request_id_, initial_number_ + sent_count_, features_, content_);
-  append_mac(header_key_, packet);
-  append_mac(gateway_mac_key_, packet);
+  auto packet =
+      handshake::encode_request(request_id_, initial_number_ + sent_count_, features_, content_);
+  handshake::append_mac(header_key_, packet);
+  handshake::append_mac(gateway_mac_key_, packet);
   std::ranges::copy(packet, buffer.begin());
   ++sent_count_;
   return Transmit{request.route, packet.size()};
@@ -59,14 +63,14 @@ HandshakeAttempt::Reply HandshakeAttempt::handle_packet(const ReceivedPacket& pa
   if (index >= sent_count_ || requests_[index].route.path != packet.route.path) {
     return DropReason::sequence_invalid;
   }
-  if (!has_valid_mac(header_key_, packet.bytes)) {
+  if (!handshake::has_valid_mac(header_key_, packet.bytes)) {
     return is_response ? DropReason::unauthenticated
                        : handle_unauthenticated_reset(requests_[index], view);
   }
   if (is_response) {
     return handle_response(requests_[index], view);
   }
-  if (const auto rejection = decode_rejection(view)) {
+  if (const auto rejection = handshake::decode_rejection(view)) {
     return *rejection;
   }
   return DropReason::malformed;
@@ -74,7 +78,7 @@ HandshakeAttempt::Reply HandshakeAttempt::handle_packet(const ReceivedPacket& pa
 
 HandshakeAttempt::Reply HandshakeAttempt::handle_response(const Request& request,
                                                           const wire::PacketView& view) {
-  const auto content = decode_response(view);
+  const auto content = handshake::decode_response(view);
   if (!content) {
     return DropReason::malformed;
   }
@@ -83,7 +87,7 @@ HandshakeAttempt::Reply HandshakeAttempt::handle_response(const Request& request
     return RejectionHint{RejectionReason::unsupported_version};
   }
   if (!response_) {
-    response_ = open_response(noise_, content->message);
+    response_ = handshake::open_response(noise_, content->message);
   }
   if (!response_) {
     return DropReason::unauthenticated;
@@ -91,8 +95,9 @@ HandshakeAttempt::Reply HandshakeAttempt::handle_response(const Request& request
   config_.connection_id = response_->payload.connection_id;
   const connection::ConnectionConfig config{
       .transfer = config_,
-      .local_key = make_multipath_key(get_multipath_identifier(request_id_), content_.message),
-      .peer_key = make_multipath_key(content->multipath_identifier, content->message)};
+      .local_key = handshake::make_multipath_key(handshake::get_multipath_identifier(request_id_),
+                                                 content_.message),
+      .peer_key = handshake::make_multipath_key(content->multipath_identifier, content->message)};
   const connection::FirstSubflow first_subflow{
       .route = request.route,
       .initial_sent = initial_number_,
@@ -109,7 +114,7 @@ HandshakeAttempt::Reply HandshakeAttempt::handle_response(const Request& request
 
 HandshakeAttempt::Reply HandshakeAttempt::handle_unauthenticated_reset(
     Request request, const wire::PacketView& view) {
-  if (const auto cookie = find_cookie(view)) {
+  if (const auto cookie = handshake::find_cookie(view)) {
     // Only a path's first cookie causes an extra Request, so that forged ones cause no flood.
     if (cookies_.insert_or_assign({request.route.path, request.route.remote}, *cookie).second) {
       requests_.push_back(request);
@@ -128,4 +133,4 @@ HandshakeAttempt::Reply HandshakeAttempt::handle_unauthenticated_reset(
   }
 }
 
-}  // namespace mpdgram::endpoint
+}  // namespace mpdgram::robot

@@ -8,7 +8,7 @@
 #include "core/handshake/handshake_packets.h"
 #include "core/robot/local_paths.h"
 
-namespace mpdgram::endpoint {
+namespace mpdgram::robot {
 
 /// A robot's handshake with one gateway: one Noise message and one epoch, sent in rounds of one
 /// Request per path. The caller schedules the rounds.
@@ -16,7 +16,7 @@ class HandshakeAttempt {
  public:
   /// The gateway would accept the connection. It opens none until the robot uses `setup`.
   struct Acceptance {
-    SessionSetup setup;
+    endpoint::SessionSetup setup;
     unsigned round = 0;  ///< The round of the answered Request, from 1.
   };
   /// An unauthenticated rejection, which anybody on the path could have sent.
@@ -25,12 +25,13 @@ class HandshakeAttempt {
   };
   /// The gateway is under load. Later Requests on the path carry its cookie.
   struct CookieReceived {};
-  using Reply = std::variant<DropReason, Acceptance, Rejection, RejectionHint, CookieReceived>;
+  using Reply =
+      std::variant<DropReason, Acceptance, handshake::Rejection, RejectionHint, CookieReceived>;
 
   /// `config.peer` is the index of `gateway`. The Response supplies `config.connection_id`.
   HandshakeAttempt(const crypto::KeyPair& robot_key, const Peer& gateway, crypto::Cipher cipher,
-                   const transfer::TransferConfig& config, RandomSource& random,
-                   std::optional<Invitation> invitation = std::nullopt);
+                   const path::TransferConfig& config, RandomSource& random,
+                   std::optional<handshake::MigrationOffer> migration_offer = std::nullopt);
 
   [[nodiscard]] ConnectionId get_request_id() const { return request_id_; }
   [[nodiscard]] PeerId get_gateway() const { return config_.peer; }
@@ -52,14 +53,14 @@ class HandshakeAttempt {
   [[nodiscard]] Reply handle_response(const Request& request, const wire::PacketView& view);
   [[nodiscard]] Reply handle_unauthenticated_reset(Request request, const wire::PacketView& view);
 
-  transfer::TransferConfig config_;
+  path::TransferConfig config_;
   PublicKey robot_key_;
   Peer gateway_;
   ConnectionId request_id_;
   PacketNumber initial_number_;
   crypto::NoiseInitiator noise_;
   subflow::FeatureNegotiation features_;
-  RequestContent content_;
+  handshake::RequestContent content_;
   crypto::Secret header_key_;
   crypto::Secret gateway_mac_key_;
   /// Indexed by the sequence number less `initial_number_`. The first `sent_count_` have been sent.
@@ -67,9 +68,9 @@ class HandshakeAttempt {
   std::size_t sent_count_ = 0;
   unsigned round_count_ = 0;
   /// A cookie is bound to the source address, which depends on the path and the destination.
-  std::map<std::pair<PathId, SocketAddress>, Cookie> cookies_;
+  std::map<std::pair<PathId, SocketAddress>, handshake::Cookie> cookies_;
   /// Repeated Responses have the same Noise message, which is decrypted once.
-  std::optional<OpenedResponse> response_;
+  std::optional<handshake::OpenedResponse> response_;
 };
 
-}  // namespace mpdgram::endpoint
+}  // namespace mpdgram::robot

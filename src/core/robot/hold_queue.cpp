@@ -4,7 +4,7 @@
 
 #include "core/send/send_queue.h"
 
-namespace mpdgram::endpoint {
+namespace mpdgram::robot {
 
 void HoldQueue::push_batch(TimePoint now, SendId first_send_id, Batch batch, SendOptions options,
                            Duration transmission_time) {
@@ -13,7 +13,7 @@ void HoldQueue::push_batch(TimePoint now, SendId first_send_id, Batch batch, Sen
                  *options.capture_time + options.lifetime - transmission_time};
   for (const Payload payload : batch) {
     held.payloads.emplace_back(payload.begin(), payload.end());
-    packet_count_ += transfer::count_packets(payload.size());
+    packet_count_ += send::count_packets(payload.size());
   }
   batches_.push_back(std::move(held));
 }
@@ -31,7 +31,7 @@ std::optional<HeldBatch> HoldQueue::pop_due_batch(TimePoint horizon) {
   HeldBatch batch = std::move(*first);
   batches_.erase(first);
   for (const auto& payload : batch.payloads) {
-    packet_count_ -= transfer::count_packets(payload.size());
+    packet_count_ -= send::count_packets(payload.size());
   }
   return batch;
 }
@@ -40,4 +40,4 @@ TimePoint HoldQueue::get_earliest_deadline() const {
   return std::ranges::min_element(batches_, {}, &HeldBatch::deadline)->deadline;
 }
 
-}  // namespace mpdgram::endpoint
+}  // namespace mpdgram::robot

@@ -6,7 +6,7 @@
 
 #include "mpdgram/datagram.h"
 
-namespace mpdgram::endpoint {
+namespace mpdgram::robot {
 
 struct HeldBatch {
   SendId first_send_id{};
@@ -37,4 +37,4 @@ class HoldQueue {
   std::size_t packet_count_ = 0;
 };
 
-}  // namespace mpdgram::endpoint
+}  // namespace mpdgram::robot

@@ -4,7 +4,7 @@
 
 #include "core/robot/robot_core.h"
 
-namespace mpdgram::endpoint {
+namespace mpdgram::robot {
 
 using LocalPaths = std::map<PathId, LocalPath>;
 
@@ -25,4 +25,4 @@ using LocalPaths = std::map<PathId, LocalPath>;
   return addresses.empty() ? std::nullopt : std::optional{addresses.front()};
 }
 
-}  // namespace mpdgram::endpoint
+}  // namespace mpdgram::robot

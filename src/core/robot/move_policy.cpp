@@ -1,13 +1,13 @@
 #include "core/robot/move_policy.h"
 
-namespace mpdgram::endpoint {
+namespace mpdgram::robot {
 namespace {
 
 using namespace std::chrono_literals;
 
-/// A robot declines invitations for this long after it has connected, while counts settle.
+/// A robot declines migration offers for this long after it has connected, while counts settle.
 constexpr Duration kMinDwellTime = 3s;
-constexpr Duration kInvitationLifetime = 3s;
+constexpr Duration kMigrationOfferLifetime = 3s;
 /// A gateway that stalls for less than this keeps its robots, which then lose next to nothing.
 constexpr Duration kMaxToleratedStall = 115ms;
 /// A driven robot that sends too little to get this much feedback asks for it.
@@ -21,13 +21,14 @@ constexpr Duration kRejoinTime = 400ms;
 void MovePolicy::handle_move_request(TimePoint now, const wire::MoveRequest& request) {
   if (request.cause == wire::MoveCause::drain) {
     is_draining_ = true;
-  } else if (now - connect_time_ >= kMinDwellTime && !invitation_) {
-    invitation_ = request;
-    invitation_expiry_time_ = now + kInvitationLifetime;
+  } else if (now - connect_time_ >= kMinDwellTime && !migration_offer_) {
+    migration_offer_ = request;
+    migration_offer_expiry_time_ = now + kMigrationOfferLifetime;
   }
 }
 
-SearchCause MovePolicy::update_cause(TimePoint now, const Session& session, bool is_busy) {
+SearchCause MovePolicy::update_cause(TimePoint now, const endpoint::Session& session,
+                                     bool is_busy) {
   silence_.observe_session(now, session);
   const TimePoint probe_time =
       session.get_connection().get_last_receive_time() + kDrivenFeedbackInterval;
@@ -35,9 +36,9 @@ SearchCause MovePolicy::update_cause(TimePoint now, const Session& session, bool
                            probe_time < silence_.get_silence_start() &&
                            now < silence_.get_silence_start();
   probe_time_ = needs_probe ? probe_time : kNever;
-  if (silence_.is_silent() || is_draining_ || is_busy || now >= invitation_expiry_time_ ||
+  if (silence_.is_silent() || is_draining_ || is_busy || now >= migration_offer_expiry_time_ ||
       session.is_driven()) {
-    invitation_.reset();
+    migration_offer_.reset();
   }
   if (silence_.is_silent()) {
     return SearchCause::silence;
@@ -45,10 +46,11 @@ SearchCause MovePolicy::update_cause(TimePoint now, const Session& session, bool
   if (is_draining_ && !is_busy) {
     return SearchCause::drain;
   }
-  return invitation_ ? SearchCause::invitation : SearchCause::none;
+  return migration_offer_ ? SearchCause::migration_offer : SearchCause::none;
 }
 
-TimePoint MovePolicy::get_failure_time(const Session& session, const FailoverEvidence& evidence,
+TimePoint MovePolicy::get_failure_time(const endpoint::Session& session,
+                                       const FailoverEvidence& evidence,
                                        TimePoint search_time) const {
   if (evidence.get_decisive_send_time() == kNever) {
     return kNever;
@@ -63,8 +65,8 @@ TimePoint MovePolicy::get_failure_time(const Session& session, const FailoverEvi
 }
 
 TimePoint MovePolicy::get_next_timeout() const {
-  return std::min(
-      {silence_.get_next_timeout(), probe_time_, invitation_ ? invitation_expiry_time_ : kNever});
+  return std::min({silence_.get_next_timeout(), probe_time_,
+                   migration_offer_ ? migration_offer_expiry_time_ : kNever});
 }
 
-}  // namespace mpdgram::endpoint
+}  // namespace mpdgram::robot

@@ -7,13 +7,13 @@
 #include "core/robot/connector.h"
 #include "core/robot/hold_queue.h"
 
-namespace mpdgram::endpoint {
+namespace mpdgram::robot {
 namespace {
 
 /// A held batch is released when its remaining lifetime is a round trip plus this margin.
 constexpr Duration kReleaseMargin = std::chrono::milliseconds{25};
 
-class RobotCoreImpl final : public BasicCore<RobotCore> {
+class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
  public:
   RobotCoreImpl(TimePoint now, RobotCoreConfig config, RandomSource& random)
       : BasicCore(random),
@@ -52,7 +52,7 @@ class RobotCoreImpl final : public BasicCore<RobotCore> {
   }
 
   SendResult send_batch(TimePoint now, Batch batch, const SendOptions& options) override {
-    if (!connector_.is_moving() || transfer::validate_batch(now, batch, options)) {
+    if (!connector_.is_moving() || send::validate_batch(now, batch, options)) {
       return send_to(now, destination_, batch, options);
     }
     const SendId first_send_id = destination_.allocate_send_ids(batch.size());
@@ -67,7 +67,7 @@ class RobotCoreImpl final : public BasicCore<RobotCore> {
 
   void report_loss(TimePoint now, Epoch epoch, SequenceNumber first_sequence,
                    std::uint64_t count) override {
-    get_sessions().modify_session(now, destination_.connection_id, [&](Session& session) {
+    get_sessions().modify_session(now, destination_.connection_id, [&](endpoint::Session& session) {
       if (session.get_epoch() == epoch) {
         session.get_connection().get_transfer().report_loss(first_sequence, count);
       }
@@ -88,8 +88,9 @@ class RobotCoreImpl final : public BasicCore<RobotCore> {
     paths_.erase(path_id);
   }
 
-  [[nodiscard]] PathLiveness get_path_liveness(TimePoint now, PathId path_id) const override {
-    const Session* current = find_current_session();
+  [[nodiscard]] PathReachability get_path_reachability(TimePoint now,
+                                                       PathId path_id) const override {
+    const endpoint::Session* current = find_current_session();
     if (current == nullptr || !current->is_reachable()) {
       return {};
     }
@@ -101,7 +102,7 @@ class RobotCoreImpl final : public BasicCore<RobotCore> {
   }
 
   [[nodiscard]] std::optional<PeerId> get_current_gateway() const override {
-    const Session* current = find_current_session();
+    const endpoint::Session* current = find_current_session();
     return current == nullptr ? std::nullopt : std::optional{current->get_peer()};
   }
 
@@ -113,14 +114,15 @@ class RobotCoreImpl final : public BasicCore<RobotCore> {
 
   void set_profile(TimePoint now, Profile profile) override {
     config_.policy.profile = profile;
-    get_sessions().modify_sessions(
-        now, [&](Session& session) { session.get_connection().set_profile(now, profile); });
+    get_sessions().modify_sessions(now, [&](endpoint::Session& session) {
+      session.get_connection().set_profile(now, profile);
+    });
   }
 
   Result<void> set_weight(TimePoint now, unsigned weight) override {
-    return validate_weight(weight).map([&] {
+    return endpoint::validate_weight(weight).map([&] {
       config_.policy.weight = static_cast<std::uint8_t>(weight);
-      get_sessions().modify_sessions(now, [&](Session& session) {
+      get_sessions().modify_sessions(now, [&](endpoint::Session& session) {
         session.get_connection().set_weight(now, config_.policy.weight);
       });
     });
@@ -135,7 +137,7 @@ class RobotCoreImpl final : public BasicCore<RobotCore> {
   [[nodiscard]] Statistics get_statistics(TimePoint now) const override {
     Statistics statistics = BasicCore::get_statistics(now);
     statistics.gateway_list_version = gateway_list_version_.value_or(0);
-    const Session* current = find_current_session();
+    const endpoint::Session* current = find_current_session();
     for (const auto& [path_id, path] : paths_) {
       if (current != nullptr && find_gateway_address(path, current->get_peer())) {
         continue;
@@ -155,7 +157,7 @@ class RobotCoreImpl final : public BasicCore<RobotCore> {
   void close(TimePoint now) override {
     stop_connecting(now);
     get_sessions().modify_sessions(
-        now, [&](Session& session) { session.close(now, ResetReason::closed); });
+        now, [&](endpoint::Session& session) { session.close(now, ResetReason::closed); });
   }
 
   void abort(TimePoint now) override {
@@ -164,7 +166,7 @@ class RobotCoreImpl final : public BasicCore<RobotCore> {
   }
 
  private:
-  [[nodiscard]] const Session* find_current_session() const {
+  [[nodiscard]] const endpoint::Session* find_current_session() const {
     return get_sessions().find_session(destination_.connection_id);
   }
 
@@ -189,13 +191,13 @@ class RobotCoreImpl final : public BasicCore<RobotCore> {
   }
 
   void exchange_gateway_list(TimePoint now) {
-    const Session* current = gateway_list_version_ ? find_current_session() : nullptr;
+    const endpoint::Session* current = gateway_list_version_ ? find_current_session() : nullptr;
     if (current == nullptr) {
       return;
     }
     const auto& exchange = current->get_connection().get_gateway_list_exchange();
     if (exchange.has_list() || exchange.get_robot_version() != gateway_list_version_) {
-      get_sessions().modify_session(now, current->get_id(), [&](Session& session) {
+      get_sessions().modify_session(now, current->get_id(), [&](endpoint::Session& session) {
         session.get_connection().announce_gateway_list_version(now, *gateway_list_version_);
         if (exchange.has_list()) {
           received_gateway_list_ = session.get_connection().poll_gateway_list();
@@ -222,7 +224,7 @@ class RobotCoreImpl final : public BasicCore<RobotCore> {
       const std::vector<Payload> batch{held->payloads.begin(), held->payloads.end()};
       const auto reason = offer_batch(now, destination_, held->first_send_id, batch, held->options);
       if (reason) {
-        const Session* session = find_current_session();
+        const endpoint::Session* session = find_current_session();
         get_events().push_back({session != nullptr ? session->get_peer() : PeerId{},
                                 session != nullptr ? session->get_epoch() : Epoch{},
                                 OutcomeReport{.first_send_id = held->first_send_id,
@@ -233,7 +235,7 @@ class RobotCoreImpl final : public BasicCore<RobotCore> {
     }
   }
 
-  Destination destination_;
+  endpoint::Destination destination_;
   RobotCoreConfig config_;
   LocalPaths paths_;
   Connector connector_;
@@ -246,8 +248,9 @@ Result<void> validate_config(const RobotCoreConfig& config) {
   if (config.gateways.empty()) {
     return make_error("a robot needs at least one gateway");
   }
-  if (config.first_epoch == 0 || config.first_epoch > kMaxEpoch) {
-    return make_error("invalid first epoch {}: expected 1 to {}", config.first_epoch, kMaxEpoch);
+  if (config.first_epoch == 0 || config.first_epoch > handshake::kMaxEpoch) {
+    return make_error("invalid first epoch {}: expected 1 to {}", config.first_epoch,
+                      handshake::kMaxEpoch);
   }
   std::set<PublicKey> public_keys;
   for (const auto& [name, public_key] : config.gateways) {
@@ -262,8 +265,8 @@ Result<void> validate_config(const RobotCoreConfig& config) {
                         name, to_string(public_key));
     }
   }
-  return validate_private_key(config.private_key).and_then([&] {
-    return validate_weight(config.policy.weight);
+  return endpoint::validate_private_key(config.private_key).and_then([&] {
+    return endpoint::validate_weight(config.policy.weight);
   });
 }
 
@@ -276,4 +279,4 @@ Result<std::unique_ptr<RobotCore>> make_robot_core(TimePoint now, const RobotCor
   });
 }
 
-}  // namespace mpdgram::endpoint
+}  // namespace mpdgram::robot

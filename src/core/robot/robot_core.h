@@ -9,7 +9,7 @@
 #include "core/robot/gateway_table.h"
 #include "mpdgram/policy.h"
 
-namespace mpdgram::endpoint {
+namespace mpdgram::robot {
 
 struct RobotCoreConfig {
   PrivateKey private_key;
@@ -38,16 +38,16 @@ struct LocalPath {
   friend bool operator==(const LocalPath&, const LocalPath&) = default;
 };
 
-struct PathLiveness {
+struct PathReachability {
   /// The gateway of the current connection, unless it is silent on every path.
   std::optional<PeerId> gateway;
   /// The address at which that gateway answers on the path, if it does.
   std::optional<SocketAddress> responsive_address;
-  friend bool operator==(const PathLiveness&, const PathLiveness&) = default;
+  friend bool operator==(const PathReachability&, const PathReachability&) = default;
 };
 
 /// The core of mpdgram::Robot. It starts to connect when it has a path.
-class RobotCore : public EndpointCore {
+class RobotCore : public endpoint::EndpointCore {
  public:
   [[nodiscard]] virtual SendResult send_batch(TimePoint now, Batch batch,
                                               const SendOptions& options) = 0;
@@ -59,10 +59,11 @@ class RobotCore : public EndpointCore {
   /// Adds the path `path_id` or updates it.
   virtual void set_path(TimePoint now, PathId path_id, const LocalPath& path) = 0;
   virtual void remove_path(TimePoint now, PathId path_id) = 0;
-  [[nodiscard]] virtual PathLiveness get_path_liveness(TimePoint now, PathId path_id) const = 0;
+  [[nodiscard]] virtual PathReachability get_path_reachability(TimePoint now,
+                                                               PathId path_id) const = 0;
   /// Replaces the gateway table, whose index is the PeerId. `gateways` must start with the
   /// identities that the robot already knows. The current connection continues, whatever its
-  /// gateway's standing.
+  /// gateway's membership state.
   virtual void set_gateways(TimePoint now, const std::vector<KnownGateway>& gateways) = 0;
   [[nodiscard]] virtual std::optional<PeerId> get_current_gateway() const = 0;
   /// From now on, asks the current gateway for any list that is newer than `version`.
@@ -81,4 +82,4 @@ class RobotCore : public EndpointCore {
                                                                  const RobotCoreConfig& config,
                                                                  RandomSource& random);
 
-}  // namespace mpdgram::endpoint
+}  // namespace mpdgram::robot

@@ -5,14 +5,14 @@
 
 #include "core/endpoint/session.h"
 
-namespace mpdgram::endpoint {
+namespace mpdgram::robot {
 
 /// Notices when a gateway's answer is overdue on all paths. The timeout follows the longest of the
 /// recent waits for an answer, so it adapts to the paths, their jitter and the rate of feedback.
 class SilenceDetector {
  public:
   /// Call it after every input to `session`.
-  void observe_session(TimePoint now, const Session& session) {
+  void observe_session(TimePoint now, const endpoint::Session& session) {
     const TimePoint receive_time = session.get_connection().get_last_receive_time();
     if (receive_time > silence_start_) {
       // An outage counts as no more than the timeout, and so lengthens it by only kMargin.
@@ -52,4 +52,4 @@ class SilenceDetector {
   bool is_silent_ = false;
 };
 
-}  // namespace mpdgram::endpoint
+}  // namespace mpdgram::robot

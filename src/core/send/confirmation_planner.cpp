@@ -2,7 +2,7 @@
 
 #include <cmath>
 
-namespace mpdgram::transfer {
+namespace mpdgram::send {
 namespace {
 
 /// A path's share is inversely proportional to its RTT plus this. A slower path gets less, because
@@ -25,7 +25,7 @@ constexpr Duration kMinAcknowledgementDelay = 7ms;
 
 }  // namespace
 
-bool ConfirmationPlanner::handle_feedback(TimePoint now, const Path& path) {
+bool ConfirmationPlanner::handle_feedback(TimePoint now, const path::Path& path) {
   const TimePoint acknowledged_time = path.sender.get_acknowledged_send_time();
   bool is_confirmation = false;
   std::erase_if(pending_, [&](const Confirmation& confirmation) {
@@ -42,10 +42,10 @@ bool ConfirmationPlanner::handle_feedback(TimePoint now, const Path& path) {
   return is_confirmation;
 }
 
-void ConfirmationPlanner::plan_probe(TimePoint now, const scheduler::Candidates& candidates,
+void ConfirmationPlanner::plan_probe(TimePoint now, const scheduler::PathEstimates& estimates,
                                      const Timing& timing) {
   const auto& next = *std::ranges::min_element(
-      candidates, {}, [this](const auto& candidate) { return passes_[candidate.slot]; });
+      estimates, {}, [this](const auto& estimate) { return passes_[estimate.slot]; });
   const Duration least_pass = passes_[next.slot];
   for (Duration& pass : passes_) {
     pass = std::max(pass - least_pass, Duration::zero());
@@ -54,21 +54,20 @@ void ConfirmationPlanner::plan_probe(TimePoint now, const scheduler::Candidates&
       scale_duration(next.smoothed_rtt + kShareOffset,
                      1 + std::pow(divide_durations(next.mean_excess_delay, kExcessScale), 2));
 
-  const Path& path = *find_path(paths_, next.slot);
+  const path::Path& path = *path::find_path(paths_, next.slot);
   latest_time_ = select_time(now + path.get_liveness().predict_rtt(), path, timing);
   add_confirmation(now, path, latest_time_, Request::probe);
   if (timing.uses_markers) {
-    const auto fastest =
-        std::ranges::min_element(candidates, {}, &scheduler::Candidate::smoothed_rtt);
-    plan_marker(now, path, *find_path(paths_, fastest->slot), latest_time_);
+    const auto fastest = std::ranges::min_element(estimates, {}, &path::PathEstimate::smoothed_rtt);
+    plan_marker(now, path, *path::find_path(paths_, fastest->slot), latest_time_);
   }
   const Duration max_rtt =
-      std::ranges::max(candidates, {}, &scheduler::Candidate::smoothed_rtt).smoothed_rtt;
+      std::ranges::max(estimates, {}, &path::PathEstimate::smoothed_rtt).smoothed_rtt;
   plan_time_ = latest_time_ + timing.interval / 2 - std::min(max_rtt, kDefaultLifetime);
 }
 
-void ConfirmationPlanner::plan_marker(TimePoint now, const Path& path, const Path& fastest,
-                                      TimePoint time) {
+void ConfirmationPlanner::plan_marker(TimePoint now, const path::Path& path,
+                                      const path::Path& fastest, TimePoint time) {
   if (!path.arrivals.has_arrivals() || !fastest.arrivals.has_arrivals()) {
     return;
   }
@@ -83,13 +82,13 @@ void ConfirmationPlanner::plan_marker(TimePoint now, const Path& path, const Pat
   }
 }
 
-Path* ConfirmationPlanner::poll_probe(TimePoint now) {
+path::Path* ConfirmationPlanner::poll_probe(TimePoint now) {
   const auto is_due = [now](const Confirmation& confirmation) {
     return !confirmation.is_requested && confirmation.request_time <= now;
   };
   for (auto due = std::ranges::find_if(pending_, is_due); due != pending_.end();
        due = std::ranges::find_if(pending_, is_due)) {
-    Path* const path = find_path(paths_, due->slot);
+    path::Path* const path = path::find_path(paths_, due->slot);
     const Request request = due->request;
     if (request == Request::probe) {
       due->is_requested = true;
@@ -105,7 +104,7 @@ Path* ConfirmationPlanner::poll_probe(TimePoint now) {
   return nullptr;
 }
 
-Duration ConfirmationPlanner::plan_acknowledgement(TimePoint now, const Path& path,
+Duration ConfirmationPlanner::plan_acknowledgement(TimePoint now, const path::Path& path,
                                                    const Timing& timing, Duration max_delay) {
   const TimePoint immediate_time = now + path.get_liveness().predict_rtt();
   if (const TimePoint earliest = immediate_time + kMinAcknowledgementDelay;
@@ -117,7 +116,7 @@ Duration ConfirmationPlanner::plan_acknowledgement(TimePoint now, const Path& pa
       std::min(latest_time_ - immediate_time, max_delay));
 }
 
-TimePoint ConfirmationPlanner::select_time(TimePoint earliest, const Path& path,
+TimePoint ConfirmationPlanner::select_time(TimePoint earliest, const path::Path& path,
                                            const Timing& timing) const {
   // Evidence ages if it arrives before its frame, and is of no use after a frame that cannot wait.
   const Duration offset = scale_duration(path.get_liveness().get_rtt_margin() + 1ms,
@@ -134,12 +133,12 @@ TimePoint ConfirmationPlanner::select_time(TimePoint earliest, const Path& path,
   return regular_time >= earliest && time >= earliest ? time : *frame_time + offset;
 }
 
-void ConfirmationPlanner::add_confirmation(TimePoint now, const Path& path, TimePoint time,
+void ConfirmationPlanner::add_confirmation(TimePoint now, const path::Path& path, TimePoint time,
                                            Request request) {
   std::erase_if(pending_, [now](const Confirmation& old) {
     return old.overdue_time + kDefaultLifetime < now;
   });
-  const PathLiveness& liveness = path.get_liveness();
+  const path::PathLiveness& liveness = path.get_liveness();
   pending_.push_back(
       {.slot = path.slot,
        .request = request,
@@ -152,7 +151,7 @@ void ConfirmationPlanner::add_confirmation(TimePoint now, const Path& path, Time
 std::optional<TimePoint> ConfirmationPlanner::find_wait_end(TimePoint now,
                                                             TimePoint latest_time) const {
   for (const Confirmation& confirmation : pending_) {
-    const Path* const path = find_path(paths_, confirmation.slot);
+    const path::Path* const path = path::find_path(paths_, confirmation.slot);
     if (confirmation.overdue_time > now && confirmation.time <= latest_time && path != nullptr &&
         path->get_liveness().is_responsive(now)) {
       // The delay may have risen since the plan was made.
@@ -173,4 +172,4 @@ TimePoint ConfirmationPlanner::get_probe_time() const {
   return time;
 }
 
-}  // namespace mpdgram::transfer
+}  // namespace mpdgram::send

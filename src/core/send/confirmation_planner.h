@@ -4,7 +4,7 @@
 #include "core/send/frame_predictor.h"
 #include "core/send/scheduler/scheduler.h"
 
-namespace mpdgram::transfer {
+namespace mpdgram::send {
 
 /// Plans when the peer's feedback arrives, so that a path is confirmed just as a frame needs it.
 ///
@@ -20,22 +20,22 @@ class ConfirmationPlanner {
     bool uses_markers = false;
   };
 
-  explicit ConfirmationPlanner(const Paths& paths) : paths_(paths) {}
+  explicit ConfirmationPlanner(const path::Paths& paths) : paths_(paths) {}
 
   void handle_offer(TimePoint now, std::size_t batch_size) {
     frames_.handle_offer(now, batch_size);
   }
   /// Returns true if the feedback that has just arrived on `path` is a planned confirmation.
-  bool handle_feedback(TimePoint now, const Path& path);
+  bool handle_feedback(TimePoint now, const path::Path& path);
 
-  /// Plans a probe on the one of `candidates` whose turn it is.
-  void plan_probe(TimePoint now, const scheduler::Candidates& candidates, const Timing& timing);
+  /// Plans a probe on the one of `estimates` whose turn it is.
+  void plan_probe(TimePoint now, const scheduler::PathEstimates& estimates, const Timing& timing);
   /// Returns the path of a planned probe that is due, or null.
-  [[nodiscard]] Path* poll_probe(TimePoint now);
+  [[nodiscard]] path::Path* poll_probe(TimePoint now);
   /// Returns the delay after which the acknowledgement of a packet sent now on `path` is the next
   /// confirmation. That needs no probe, but proves only the reverse direction to be alive.
-  [[nodiscard]] Duration plan_acknowledgement(TimePoint now, const Path& path, const Timing& timing,
-                                              Duration max_delay);
+  [[nodiscard]] Duration plan_acknowledgement(TimePoint now, const path::Path& path,
+                                              const Timing& timing, Duration max_delay);
 
   /// Returns when the next confirmation is overdue, if it is expected by `latest_time`.
   [[nodiscard]] std::optional<TimePoint> find_wait_end(TimePoint now, TimePoint latest_time) const;
@@ -61,12 +61,13 @@ class ConfirmationPlanner {
     TimePoint overdue_time;
   };
 
-  [[nodiscard]] TimePoint select_time(TimePoint earliest, const Path& path,
+  [[nodiscard]] TimePoint select_time(TimePoint earliest, const path::Path& path,
                                       const Timing& timing) const;
-  void add_confirmation(TimePoint now, const Path& path, TimePoint time, Request request);
-  void plan_marker(TimePoint now, const Path& path, const Path& fastest, TimePoint time);
+  void add_confirmation(TimePoint now, const path::Path& path, TimePoint time, Request request);
+  void plan_marker(TimePoint now, const path::Path& path, const path::Path& fastest,
+                   TimePoint time);
 
-  const Paths& paths_;
+  const path::Paths& paths_;
   std::vector<Confirmation> pending_;  ///< In order of `time`.
   TimePoint latest_time_ = kDistantPast;
   TimePoint plan_time_ = kDistantPast;
@@ -75,4 +76,4 @@ class ConfirmationPlanner {
   FramePredictor frames_;
 };
 
-}  // namespace mpdgram::transfer
+}  // namespace mpdgram::send

@@ -1,8 +1,8 @@
 #include "core/send/fragmenter.h"
 
-namespace mpdgram::transfer {
+namespace mpdgram::send {
 
-void Fragmenter::take_payload(SendQueue& queue, const QueuedBatch& batch, const Path& path,
+void Fragmenter::take_payload(SendQueue& queue, const QueuedBatch& batch, const path::Path& path,
                               Transmission& transmission) {
   transmission.option.predecessor_slots = predecessor_slots_;
   Payload& payload = transmission.payload;
@@ -37,4 +37,4 @@ void Fragmenter::abandon_message() {
   }
 }
 
-}  // namespace mpdgram::transfer
+}  // namespace mpdgram::send

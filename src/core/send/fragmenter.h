@@ -3,13 +3,13 @@
 #include "core/path/path.h"
 #include "core/send/send_queue.h"
 
-namespace mpdgram::transfer {
+namespace mpdgram::send {
 
 /// A datagram or fragment that has left the queue.
 struct Transmission {
   PathSlot slot = 0;
   SequenceNumber sequence = 0;
-  PeerTime deadline;
+  estimation::PeerTime deadline;
   wire::DatagramOption option;
   Payload payload;  ///< Valid until the next transmission.
 };
@@ -29,7 +29,7 @@ class Fragmenter {
 
   /// Moves as much of the next datagram of `batch` from `queue` to `transmission` as `path`
   /// carries.
-  void take_payload(SendQueue& queue, const QueuedBatch& batch, const Path& path,
+  void take_payload(SendQueue& queue, const QueuedBatch& batch, const path::Path& path,
                     Transmission& transmission);
   /// Ends the partial message, whose remainder the caller has removed from the queue.
   void abandon_message();
@@ -46,4 +46,4 @@ class Fragmenter {
   std::array<PathSlot, wire::kPredecessorCount> predecessor_slots_{};
 };
 
-}  // namespace mpdgram::transfer
+}  // namespace mpdgram::send

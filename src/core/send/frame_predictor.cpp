@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace mpdgram::transfer {
+namespace mpdgram::send {
 namespace {
 
 constexpr std::size_t kMaxSourceCount = 4;
@@ -59,4 +59,4 @@ std::optional<TimePoint> FramePredictor::predict_frame(TimePoint earliest) const
   return phase_ + (earliest - phase_ + period_ - 1ns) / period_ * period_;
 }
 
-}  // namespace mpdgram::transfer
+}  // namespace mpdgram::send

@@ -5,7 +5,7 @@
 
 #include "base/duration_math.h"
 
-namespace mpdgram::transfer {
+namespace mpdgram::send {
 
 /// Predicts when a periodic source offers its next frame. A frame is a batch of several datagrams,
 /// or any datagram while there are no such batches. Of several cameras with one frame rate, the
@@ -30,4 +30,4 @@ class FramePredictor {
   Duration period_{};
 };
 
-}  // namespace mpdgram::transfer
+}  // namespace mpdgram::send

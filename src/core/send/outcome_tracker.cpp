@@ -6,7 +6,7 @@
 
 #include "core/wire/truncated_number.h"
 
-namespace mpdgram::transfer {
+namespace mpdgram::send {
 namespace {
 
 /// The datagrams of a run time out together, so this bounds how early a timeout can be.
@@ -48,8 +48,8 @@ void OutcomeTracker::record_refusal(SendId send_id, RefusalReason reason) {
 
 void OutcomeTracker::report_loss(SequenceNumber first_sequence, std::uint64_t count) {
   const auto indices = boost::irange(runs_.size());
-  auto index = std::partition_point(indices.begin(), indices.end(), [&](std::size_t candidate) {
-    return runs_[candidate].get_end() <= first_sequence;
+  auto index = std::partition_point(indices.begin(), indices.end(), [&](std::size_t estimate) {
+    return runs_[estimate].get_end() <= first_sequence;
   });
   for (; index != indices.end(); ++index) {
     const Run& run = runs_[*index];
@@ -156,4 +156,4 @@ void OutcomeTracker::collect_log_records(LogBatch& batch) {
   log_records_.clear();
 }
 
-}  // namespace mpdgram::transfer
+}  // namespace mpdgram::send

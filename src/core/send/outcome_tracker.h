@@ -6,7 +6,7 @@
 
 #include "core/path/connection_context.h"
 
-namespace mpdgram::transfer {
+namespace mpdgram::send {
 
 /// Numbers transmitted datagrams, and gives each accepted datagram exactly one outcome and at most
 /// one LossHint.
@@ -15,7 +15,7 @@ class OutcomeTracker {
   /// The outcome of a datagram is unknown if no report has covered it after this time.
   static constexpr Duration kReportTimeout = 4s;
 
-  explicit OutcomeTracker(ConnectionContext& context, SequenceNumber first_sequence = 0)
+  explicit OutcomeTracker(path::ConnectionContext& context, SequenceNumber first_sequence = 0)
       : context_(context),
         first_unresolved_(first_sequence),
         next_sequence_(first_sequence),
@@ -63,7 +63,7 @@ class OutcomeTracker {
   void discard_old_runs(TimePoint now);
   void append_log_record(RangeRecord record);
 
-  ConnectionContext& context_;
+  path::ConnectionContext& context_;
   /// A resolved run remains for kMaxLifetime, because a relay can report a loss after the outcome.
   RingQueue<Run> runs_;
   std::size_t resolved_run_count_ = 0;
@@ -74,4 +74,4 @@ class OutcomeTracker {
   boost::container::flat_set<SequenceNumber> hinted_sequences_;
 };
 
-}  // namespace mpdgram::transfer
+}  // namespace mpdgram::send

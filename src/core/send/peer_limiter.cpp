@@ -2,7 +2,7 @@
 
 #include "core/path/congestion/controller.h"
 
-namespace mpdgram::transfer {
+namespace mpdgram::send {
 
 void PeerLimiter::set_limit(TimePoint now, std::optional<std::uint32_t> limit) {
   const double previous_rate = get_max_rate();
@@ -31,4 +31,4 @@ double PeerLimiter::get_max_rate() const {
   return limit_ ? std::max(*limit_, 1U) : std::numeric_limits<double>::infinity();
 }
 
-}  // namespace mpdgram::transfer
+}  // namespace mpdgram::send

@@ -5,13 +5,13 @@
 #include "core/path/congestion/pacer.h"
 #include "core/path/connection_context.h"
 
-namespace mpdgram::transfer {
+namespace mpdgram::send {
 
 /// Keeps a sender within the datagrams per second that its peer takes. High priority is exempt.
 class PeerLimiter {
  public:
   /// `context` must outlive this object.
-  explicit PeerLimiter(ConnectionContext& context) : context_(context) {}
+  explicit PeerLimiter(path::ConnectionContext& context) : context_(context) {}
 
   void set_limit(TimePoint now, std::optional<std::uint32_t> limit);
   /// Charges a batch whose first packet is being transmitted.
@@ -24,9 +24,9 @@ class PeerLimiter {
   [[nodiscard]] double get_max_rate() const;
 
  private:
-  ConnectionContext& context_;
+  path::ConnectionContext& context_;
   std::optional<std::uint32_t> limit_;
   congestion::Pacer pacer_;
 };
 
-}  // namespace mpdgram::transfer
+}  // namespace mpdgram::send

@@ -1,6 +1,6 @@
 #include "core/send/send_queue.h"
 
-namespace mpdgram::transfer {
+namespace mpdgram::send {
 
 void SendQueue::push_batch(const QueuedBatch& description, Batch payloads, PayloadPool& pool) {
   const auto level = static_cast<std::size_t>(description.priority);
@@ -49,4 +49,4 @@ void SendQueue::subtract_bytes(Priority priority, std::size_t byte_count) {
   }
 }
 
-}  // namespace mpdgram::transfer
+}  // namespace mpdgram::send

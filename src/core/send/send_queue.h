@@ -8,7 +8,7 @@
 #include "base/ring_queue.h"
 #include "core/wire/transfer_options.h"
 
-namespace mpdgram::transfer {
+namespace mpdgram::send {
 
 /// Returns how many packets carry a payload of `size` bytes on a path with the full MTU.
 [[nodiscard]] constexpr std::size_t count_packets(std::size_t size) {
@@ -72,4 +72,4 @@ class SendQueue {
   std::array<Level, kPriorityCount> levels_;
 };
 
-}  // namespace mpdgram::transfer
+}  // namespace mpdgram::send

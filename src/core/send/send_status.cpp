@@ -1,6 +1,6 @@
 #include "core/send/send_status.h"
 
-namespace mpdgram::transfer {
+namespace mpdgram::send {
 namespace {
 
 constexpr std::size_t kTypicalPayloadSize = 1200;
@@ -13,12 +13,12 @@ constexpr double kPublishedShareOfRate = 0.8;
 
 }  // namespace
 
-SendRate compute_send_rate(TimePoint now, const Paths& paths, const Sender& sender) {
-  scheduler::Candidates candidates;
+SendRate compute_send_rate(TimePoint now, const path::Paths& paths, const Sender& sender) {
+  scheduler::PathEstimates estimates;
   double rate = 0;
-  if (!sender.find_usable_paths(now, {}, candidates)) {
-    for (const scheduler::Candidate& candidate : candidates) {
-      rate += find_path(paths, candidate.slot)->sender.get_sustainable_rate(now);
+  if (!sender.find_usable_paths(now, {}, estimates)) {
+    for (const path::PathEstimate& estimate : estimates) {
+      rate += path::find_path(paths, estimate.slot)->sender.get_sustainable_rate(now);
     }
   }
   if (const auto limit = sender.get_peer_limit()) {
@@ -28,7 +28,8 @@ SendRate compute_send_rate(TimePoint now, const Paths& paths, const Sender& send
           .is_application_limited = !sender.is_network_limited(now)};
 }
 
-PathStatus get_path_status(TimePoint now, const Path& path, const Paths& paths, bool is_sending) {
+PathStatus get_path_status(TimePoint now, const path::Path& path, const path::Paths& paths,
+                           bool is_sending) {
   if (path.is_disabled()) {
     return PathStatus::disabled;
   }
@@ -38,12 +39,12 @@ PathStatus get_path_status(TimePoint now, const Path& path, const Paths& paths, 
   if (!path.get_liveness().is_responsive(now)) {
     return PathStatus::suspect;
   }
-  const scheduler::Candidate candidate =
-      make_candidate(now, path, {.payload_size = kTypicalPayloadSize});
-  if (candidate.predicted_delay > kSlowPathDelay) {
+  const path::PathEstimate estimate =
+      make_estimate(now, path, {.payload_size = kTypicalPayloadSize});
+  if (estimate.predicted_delay > kSlowPathDelay) {
     return PathStatus::slow;
   }
-  if (candidate.loss_ratio > 0) {
+  if (estimate.loss_ratio > 0) {
     return PathStatus::lossy;
   }
   const bool is_other_preferred = std::ranges::any_of(paths, [&](const auto& other) {
@@ -55,4 +56,4 @@ PathStatus get_path_status(TimePoint now, const Path& path, const Paths& paths, 
   return is_other_preferred ? PathStatus::standby : PathStatus::active;
 }
 
-}  // namespace mpdgram::transfer
+}  // namespace mpdgram::send

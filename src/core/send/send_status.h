@@ -4,12 +4,13 @@
 
 #include "core/send/sender.h"
 
-namespace mpdgram::transfer {
+namespace mpdgram::send {
 
-[[nodiscard]] SendRate compute_send_rate(TimePoint now, const Paths& paths, const Sender& sender);
+[[nodiscard]] SendRate compute_send_rate(TimePoint now, const path::Paths& paths,
+                                         const Sender& sender);
 
 /// `path` is one of `paths`, and `is_sending` is Sender::is_active.
-[[nodiscard]] PathStatus get_path_status(TimePoint now, const Path& path, const Paths& paths,
-                                         bool is_sending);
+[[nodiscard]] PathStatus get_path_status(TimePoint now, const path::Path& path,
+                                         const path::Paths& paths, bool is_sending);
 
-}  // namespace mpdgram::transfer
+}  // namespace mpdgram::send

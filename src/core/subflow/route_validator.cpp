@@ -14,7 +14,7 @@ constexpr Duration kChallengeInterval = std::chrono::milliseconds{20};
 
 bool RouteValidator::handle_candidate(TimePoint now, const Route& route, PacketNumber number,
                                       std::optional<std::uint64_t> token, RandomSource& random) {
-  Candidate& candidate = find_or_add_candidate(now, route, random);
+  UnvalidatedRoute& candidate = find_or_add_candidate(now, route, random);
   if (token == candidate.challenge.token) {
     return select_route(*token, number);
   }
@@ -30,7 +30,7 @@ bool RouteValidator::handle_candidate(TimePoint now, const Route& route, PacketN
 }
 
 bool RouteValidator::select_route(std::uint64_t token, PacketNumber number) {
-  for (const Candidate& candidate : candidates_) {
+  for (const UnvalidatedRoute& candidate : candidates_) {
     if (candidate.challenge.token == token) {
       current_ = candidate.challenge;
     }
@@ -40,26 +40,28 @@ bool RouteValidator::select_route(std::uint64_t token, PacketNumber number) {
   }
   greatest_number_ = number;
   std::erase_if(candidates_,
-                [&](const Candidate& entry) { return entry.challenge.token == token; });
+                [&](const UnvalidatedRoute& entry) { return entry.challenge.token == token; });
   return true;
 }
 
-RouteValidator::Candidate& RouteValidator::find_or_add_candidate(TimePoint now, const Route& route,
-                                                                 RandomSource& random) {
-  for (Candidate& candidate : candidates_) {
+RouteValidator::UnvalidatedRoute& RouteValidator::find_or_add_candidate(TimePoint now,
+                                                                        const Route& route,
+                                                                        RandomSource& random) {
+  for (UnvalidatedRoute& candidate : candidates_) {
     if (candidate.challenge.route == route) {
       return candidate;
     }
   }
   if (candidates_.size() == kMaxCandidateCount) {
-    candidates_.erase(std::ranges::min_element(candidates_, {}, &Candidate::greatest_number));
+    candidates_.erase(
+        std::ranges::min_element(candidates_, {}, &UnvalidatedRoute::greatest_number));
   }
   candidates_.push_back({.challenge = {route, random.draw_integer()}, .next_challenge_time = now});
   return candidates_.back();
 }
 
 std::optional<RouteValidator::Challenge> RouteValidator::poll_challenge() {
-  for (Candidate& candidate : candidates_) {
+  for (UnvalidatedRoute& candidate : candidates_) {
     if (std::exchange(candidate.is_challenge_due, false)) {
       return candidate.challenge;
     }

@@ -47,18 +47,18 @@ class RouteValidator {
   [[nodiscard]] std::optional<Challenge> poll_challenge();
 
  private:
-  struct Candidate {
+  struct UnvalidatedRoute {
     Challenge challenge;
     PacketNumber greatest_number = 0;
     TimePoint next_challenge_time;
     bool is_challenge_due = false;
   };
 
-  Candidate& find_or_add_candidate(TimePoint now, const Route& route, RandomSource& random);
+  UnvalidatedRoute& find_or_add_candidate(TimePoint now, const Route& route, RandomSource& random);
 
   Challenge current_;
   PacketNumber greatest_number_ = 0;
-  std::vector<Candidate> candidates_;
+  std::vector<UnvalidatedRoute> candidates_;
 };
 
 }  // namespace mpdgram::subflow

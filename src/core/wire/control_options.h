@@ -48,7 +48,7 @@ struct Setting {
   friend bool operator==(const Setting&, const Setting&) = default;
 };
 
-/// A robot must follow a `drain`. The other causes are invitations.
+/// A robot must follow a `drain`. The other causes are migration offers.
 enum class MoveCause : std::uint8_t { drain, imbalance, overload };
 
 /// The gateway asks the robot to connect to another one.
@@ -86,7 +86,7 @@ struct GatewayListVersion {
 
 /// The next bytes of an encrypted gateway list.
 struct GatewayListFragment {
-  /// Leaves room in the MP_CONFIRM that repeats the option.
+  /// Leaves space in the MP_CONFIRM that repeats the option.
   static constexpr std::size_t kMaxSize = 200;
 
   bool is_last = false;

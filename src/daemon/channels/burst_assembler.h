@@ -44,7 +44,7 @@ class BurstAssembler {
   [[nodiscard]] TimePoint get_completion_time() const;
   /// Removes the first burst. Its batch is valid until the next call of a non-const function.
   [[nodiscard]] Burst pop_burst();
-  /// Notes that the congestion windows had no room for the burst from pop_burst.
+  /// Notes that the congestion windows had no capacity for the burst from pop_burst.
   void handle_refusal();
 
  private:

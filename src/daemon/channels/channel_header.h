@@ -1,6 +1,7 @@
 #pragma once
 
-// The optional header of the UDP datagrams to an application. docs/channels.md has the layout.
+// The optional header of the UDP datagrams to an application. docs/guide/channels.md has the
+// layout.
 
 #include <array>
 #include <optional>

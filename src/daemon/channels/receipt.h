@@ -9,7 +9,8 @@
 
 namespace mpdgram::daemon {
 
-/// The duty to settle one taken datagram, shared by everything that may pass it to an application.
+/// The ownership of settling one taken datagram, shared by everything that may pass it to an
+/// application.
 ///
 /// The datagram is delivered as soon as any copy is confirmed. It is dropped when the last copy is
 /// destroyed unconfirmed. Copies must stay on the endpoint's thread, and must not outlive it.

@@ -9,7 +9,7 @@ namespace {
 
 /// Beyond this, the last gap grows over the sequence numbers of other channels.
 constexpr std::size_t kMaxPendingGapCount = 512;
-/// Leaves room for datagrams in the buffer of an application that has just resumed.
+/// Leaves space for datagrams in the buffer of an application that has just resumed.
 constexpr std::size_t kMaxGapBurstSize = 32;
 
 }  // namespace

@@ -74,7 +74,7 @@ Result<void> ClientListener::attach_client(const io::FileDescriptor& connection,
   if (client_names_.size() >= kMaxClientCount) {
     return make_error("{} clients are attached, which is the limit", kMaxClientCount);
   }
-  ipc::Greeting greeting{has_default_peer_};
+  ipc::AttachResponse attach_response{has_default_peer_};
   std::vector<ipc::LinkDescriptors> worker_ends;
   while (worker_ends.size() < mailboxes_.size()) {
     auto ends = ipc::create_link();
@@ -82,9 +82,9 @@ Result<void> ClientListener::attach_client(const io::FileDescriptor& connection,
       return tl::unexpected{ends.error()};
     }
     worker_ends.push_back(std::move(ends->first));
-    greeting.links.push_back(std::move(ends->second));
+    attach_response.links.push_back(std::move(ends->second));
   }
-  return ipc::send_greeting(connection, greeting).map([&] {
+  return ipc::send_attach_response(connection, attach_response).map([&] {
     log_message(LogLevel::info, "{}: attached", name);
     const std::shared_ptr<const std::string> shared_name{
         new std::string{name}, [](const std::string* last_reference) {

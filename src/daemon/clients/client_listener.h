@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "daemon/common/mailbox.h"
-#include "runtime/ipc/greeting.h"
+#include "runtime/ipc/attach_response.h"
 
 namespace mpdgram::daemon {
 

@@ -13,7 +13,7 @@
 namespace mpdgram::daemon {
 namespace {
 
-/// How often a worker looks for taken claims and for room in a socket. Notifications from the
+/// How often a worker looks for taken claims and for space in a socket. Notifications from the
 /// client would double the worker's wake-ups, and a confirmation waits longer for the log anyway.
 constexpr Duration kSessionPollInterval = std::chrono::milliseconds{4};
 

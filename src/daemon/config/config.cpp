@@ -100,7 +100,7 @@ Result<void> check_client_config(const RobotConfig& config) {
       return make_error("gateway {}: its public key is listed twice", gateway.address);
     }
   }
-  return runtime::make_path_selectors(config).map([](const auto& /*selectors*/) {});
+  return paths::make_path_selectors(config).map([](const auto& /*selectors*/) {});
 }
 
 /// Returns the directory of the XDG Base Directory Specification for a user's state files.

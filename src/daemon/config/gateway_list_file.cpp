@@ -11,7 +11,7 @@ namespace mpdgram::daemon {
 Result<GatewayList> load_gateway_list(const std::filesystem::path& path) {
   constexpr std::size_t kMaxGatewaysFileSize = 1 << 18;
   return read_text_file(path, kMaxGatewaysFileSize).and_then([&](const std::string& text) {
-    return runtime::parse_gateway_list(text, path.string());
+    return membership::parse_gateway_list(text, path.string());
   });
 }
 
@@ -27,7 +27,7 @@ std::optional<GatewayList> GatewayListReloader::poll_list(bool is_requested) {
   std::string error;
   if (!loaded_list) {
     error = loaded_list.error().message;
-  } else if (const auto result = runtime::validate_successor(list, list_); !result) {
+  } else if (const auto result = membership::validate_successor(list, list_); !result) {
     error = path_.string() + ": " + result.error().message;
   }
   if ((std::exchange(error_, error) != error || is_requested) && !error.empty()) {

@@ -51,7 +51,7 @@ class GatewayService final : public Service, public PeerSender {
   struct Session {
     Peer identity;
     bool is_operator = false;
-    ConnectionState state;
+    ConnectionSnapshot state;
   };
 
   void handle_delivery(const Delivery& delivery);

@@ -19,7 +19,7 @@ class OperatorService final : public Service, public PeerSender {
       : links_(poller, kPortTokenCount),
         ports_(*this, poller, PortSet::Peers::single),
         takeover_(io::read_host_time(), config,
-                  SessionId{runtime::SystemRandomSource{}.draw_integer()}, links_, ports_) {}
+                  SessionId{driver::SystemRandomSource{}.draw_integer()}, links_, ports_) {}
 
   [[nodiscard]] Result<void> open_sockets(const OperatorServiceConfig& config) {
     return check_all(add_udp_port(ports_, config.channels),

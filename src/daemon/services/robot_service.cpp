@@ -87,7 +87,7 @@ class RobotService final : public Service, public PeerSender {
   const RobotServiceConfig& config_;
   std::unique_ptr<Robot> robot_;
   PortSet ports_;
-  ConnectionState state_;
+  ConnectionSnapshot state_;
   std::string gateway_name_ = "-";  ///< Of the latest connection.
   LeaseServer lease_;
   PathLogger path_logger_;

@@ -76,7 +76,7 @@ std::string_view describe_rejection(RejectionReason reason) {
              : to_string(reason);
 }
 
-void ConnectionState::handle_event(const Event& event, std::string_view peer_name) {
+void ConnectionSnapshot::handle_event(const Event& event, std::string_view peer_name) {
   if (std::holds_alternative<Connected>(event.detail)) {
     log_message(LogLevel::info, "{}: connected, epoch {}", peer_name, event.epoch);
     epoch = event.epoch;
@@ -102,7 +102,7 @@ void ConnectionState::handle_event(const Event& event, std::string_view peer_nam
 }
 
 PeerSnapshot extract_gateway_snapshot(Statistics& statistics, std::string name,
-                                      const ConnectionState& state) {
+                                      const ConnectionSnapshot& state) {
   PeerSnapshot snapshot{.name = std::move(name), .state = state};
   for (ConnectionStatistics& connection : std::exchange(statistics.connections, {})) {
     if (connection.epoch == state.epoch) {

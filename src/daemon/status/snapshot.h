@@ -13,7 +13,7 @@
 namespace mpdgram::daemon {
 
 /// Follows one peer's connections through their events.
-struct ConnectionState {
+struct ConnectionSnapshot {
   Epoch epoch = 0;  ///< Of the latest connection.
   bool is_connected = false;
   TimePoint change_time;                            ///< When `is_connected` last changed.
@@ -32,7 +32,7 @@ struct TakeoverDiagnosis {
 
 struct PeerSnapshot {
   std::string name;
-  ConnectionState state;
+  ConnectionSnapshot state;
   ConnectionStatistics connection;  ///< Without a connection, only `paths` has meaning.
   ChannelCounters channels;
   std::string operator_name;  ///< The holder of the robot's lease, if any.
@@ -57,7 +57,7 @@ struct SnapshotWindow {
 /// Returns the snapshot of a robot's or an operator's endpoint, and moves its connection and paths
 /// out of `statistics`.
 [[nodiscard]] PeerSnapshot extract_gateway_snapshot(Statistics& statistics, std::string name,
-                                                    const ConnectionState& state);
+                                                    const ConnectionSnapshot& state);
 
 /// Sets `removed_paths` of each peer in `latest` from the snapshot before it. A new path replaces a
 /// removed one, because a modem may return under another name.

@@ -96,7 +96,7 @@ void diagnose_channels(ChannelCounters channels, bool is_relayed, Messages& caus
 }
 
 std::string describe_disconnection(TimePoint now, const PeerSnapshot& peer) {
-  const ConnectionState& state = peer.state;
+  const ConnectionSnapshot& state = peer.state;
   std::string text = fmt::format("not connected for {} s", (now - state.change_time) / 1s);
   if (state.rejection_reason) {
     return text +

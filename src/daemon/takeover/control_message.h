@@ -1,7 +1,8 @@
 #pragma once
 
 // The messages of an operator's takeover. They are ordinary datagrams on kControlChannel, so the
-// transport authenticates them, and any of them may be lost. docs/operators.md has the exchange.
+// transport authenticates them, and any of them may be lost. docs/guide/operators.md has the
+// exchange.
 
 #include <cstdint>
 #include <optional>

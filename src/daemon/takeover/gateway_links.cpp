@@ -56,8 +56,8 @@ void GatewayLink::send_message(const ControlMessage& message) const {
 
 Result<void> GatewayLinks::open_links(const RobotConfig& config) {
   config_ = config;
-  store_ = std::make_shared<runtime::GatewayStore>(config.state_directory);
-  groups_ = runtime::GatewayGroups{config.gateways};
+  store_ = std::make_shared<membership::GatewayStore>(config.state_directory);
+  groups_ = membership::GatewayGroups{config.gateways};
   Result<void> result;
   for (std::size_t index = 0; result && index < config.gateways.size(); ++index) {
     result = add_link(select_gateway(config, index));
@@ -80,12 +80,12 @@ void GatewayLinks::update_links(TimePoint now) {
     return entry.second.is_listed && entry.second.state.epoch != 0;
   });
   for (auto& [token, link] : links_) {
-    const auto standing = groups_.get_standing(link.group, store_->get_directory());
-    link.is_listed = standing == endpoint::GatewayStanding::member;
+    const auto standing = groups_.get_membership_state(link.group, store_->get_directory());
+    link.is_listed = standing == robot::MembershipState::member;
     // A gateway whose key and address have both changed has two links, which supersede each other.
     const bool is_duplicate = !link.is_listed && has_reached_listed_gateway &&
                               link.state.reset_reason == ResetReason::superseded;
-    if (is_duplicate || standing == endpoint::GatewayStanding::retired) {
+    if (is_duplicate || standing == robot::MembershipState::retired) {
       link.endpoint->close();
     }
   }
@@ -119,9 +119,10 @@ Result<void> GatewayLinks::add_link(RobotConfig config) {
     config.capture_file += fmt::format(".{}", gateway_index);
   }
   const std::size_t group = groups_.assign_group(config.gateways.front());
-  const runtime::MembershipOptions membership{store_, [this, group](const GatewayAddress& gateway) {
-                                                return groups_.assign_group(gateway) == group;
-                                              }};
+  const membership::MembershipOptions membership{store_,
+                                                 [this, group](const GatewayAddress& gateway) {
+                                                   return groups_.assign_group(gateway) == group;
+                                                 }};
   return api::open_socket_robot(config, io::Clock{}, membership)
       .and_then([&](std::unique_ptr<Robot> endpoint) {
         return poller_.add_descriptor(endpoint->get_descriptor(), next_token_).map([&] {

@@ -19,7 +19,7 @@ namespace mpdgram::daemon {
 struct GatewayLink {
   std::unique_ptr<Robot> endpoint;
   std::string name;
-  ConnectionState state;
+  ConnectionSnapshot state;
   /// The latest answer on the current connection.
   std::optional<GatewayAnswer> answer;
   /// For each command, the SendId that the applications know it by.
@@ -46,7 +46,7 @@ class GatewayLinks {
   [[nodiscard]] auto begin() const { return links_.begin(); }
   [[nodiscard]] auto end() const { return links_.end(); }
 
-  /// Returns why no robot answers, judged by the gateway at which requests progress furthest.
+  /// Returns why no robot answers, evaluated by the gateway at which requests progress furthest.
   [[nodiscard]] std::string describe_silence() const;
 
  private:
@@ -59,8 +59,8 @@ class GatewayLinks {
   io::Poller& poller_;
   std::uint64_t next_token_;
   RobotConfig config_;
-  std::shared_ptr<runtime::GatewayStore> store_;  ///< Shared by the endpoints of all links.
-  runtime::GatewayGroups groups_;
+  std::shared_ptr<membership::GatewayStore> store_;  ///< Shared by the endpoints of all links.
+  membership::GatewayGroups groups_;
   std::uint64_t applied_revision_ = 0;
   TimePoint next_update_time_ = TimePoint::min();
   std::map<std::uint64_t, GatewayLink> links_;

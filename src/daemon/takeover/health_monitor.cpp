@@ -9,7 +9,7 @@ namespace {
 
 /// A direction is faulty if more than 1% of its datagrams, and at least this many, are missed.
 constexpr std::uint64_t kMinFaultyMissCount = 2;
-/// The misses of the latest intervals are not judged yet, because their drop reports may follow.
+/// The misses of the latest intervals are not evaluated yet, because their drop reports may follow.
 constexpr std::size_t kUnsettledIntervalCount = 2;
 /// With less of the lifetime left than this, serialization and jitter cause misses.
 constexpr Duration kMinLifetimeSlack = std::chrono::milliseconds{20};

@@ -7,8 +7,8 @@
 
 namespace mpdgram::daemon {
 
-/// The exclusive right to command a robot. The robot holds the only authoritative copy and judges
-/// it on its own clock, so exclusion needs no agreement between gateways.
+/// The exclusive right to command a robot. The robot holds the only authoritative copy and
+/// evaluates it on its own clock, so exclusion needs no agreement between gateways.
 class Lease {
  public:
   Lease(const RobotIdentity& identity, Duration duration)

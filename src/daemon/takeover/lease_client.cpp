@@ -44,7 +44,7 @@ void LeaseClient::handle_status(TimePoint send_time, const LeaseStatus& status) 
   view_.apply_status(send_time, status);
 }
 
-void LeaseClient::handle_tick(TimePoint now, std::string_view obstacle) {
+void LeaseClient::handle_tick(TimePoint now, std::string_view blocking_reason) {
   view_.expire_lease(now);
   if (now < timeout_) {
     return;
@@ -55,7 +55,7 @@ void LeaseClient::handle_tick(TimePoint now, std::string_view obstacle) {
     log_message(LogLevel::warning, "{} is silent and the lease has expired; requesting it again",
                 view_.get_robot_name());
   } else if (is_waiting()) {
-    fail_takeover(fmt::format("cannot take over {}: {}", view_.get_robot_name(), obstacle));
+    fail_takeover(fmt::format("cannot take over {}: {}", view_.get_robot_name(), blocking_reason));
   } else {
     phase_ = Phase::finished;
   }

@@ -18,8 +18,8 @@ class LeaseClient {
   bool start_acquiring();
   /// Applies the robot's `status`, which it sent at or after `send_time`.
   void handle_status(TimePoint send_time, const LeaseStatus& status);
-  /// `obstacle` explains a lease that has not been acquired by the acquire deadline.
-  void handle_tick(TimePoint now, std::string_view obstacle);
+  /// `blocking reason` explains a lease that has not been acquired by the acquire deadline.
+  void handle_tick(TimePoint now, std::string_view blocking_reason);
   void release_lease(TimePoint now);
   /// Ends the takeover with the error `message`, unless it has ended.
   void fail_takeover(std::string_view message);

@@ -2,7 +2,7 @@
 
 #include "daemon/channels/port_set.h"
 #include "daemon/config/config.h"
-#include "daemon/takeover/drop_tally.h"
+#include "daemon/takeover/drop_counters.h"
 #include "daemon/takeover/lease.h"
 #include "daemon/takeover/lease_view.h"
 
@@ -46,7 +46,7 @@ class LeaseServer {
   LeaseView view_;
   HealthReporter health_{"robot"};
   std::optional<SendRate> operator_rate_;
-  DropTally drops_;
+  DropCounters drops_;
   std::uint64_t unconsumed_count_ = 0;
   Epoch epoch_ = 0;  ///< Of the latest connection.
   /// Until then, statuses report that another robot has displaced this one.

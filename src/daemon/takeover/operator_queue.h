@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "daemon/takeover/drop_tally.h"
+#include "daemon/takeover/drop_counters.h"
 #include "daemon/takeover/relay_exchange.h"
 
 namespace mpdgram::daemon {
@@ -11,7 +11,7 @@ namespace mpdgram::daemon {
 ///
 /// The transport's priorities would reorder the stream, so all batches share one, and the robot's
 /// priorities decide only what is dropped: while the link is full, batches of the stream's lowest
-/// priority are dropped, and the others wait for room.
+/// priority are dropped, and the others wait for space.
 class OperatorQueue {
  public:
   OperatorQueue(RelayExchange& exchange, PeerId peer) : exchange_(exchange), peer_(peer) {}
@@ -22,7 +22,7 @@ class OperatorQueue {
   /// Forgets the stream of a connection that has ended.
   void clear();
 
-  [[nodiscard]] DropTally& get_drops() { return drops_; }
+  [[nodiscard]] DropCounters& get_drops() { return drops_; }
 
  private:
   void drop_batch(const RelayBatch& batch, RefusalReason reason);
@@ -31,7 +31,7 @@ class OperatorQueue {
   PeerId peer_;
   Priority lowest_priority_ = Priority::high;
   std::deque<RelayBatch> waiting_batches_;
-  DropTally drops_;
+  DropCounters drops_;
 };
 
 }  // namespace mpdgram::daemon

@@ -30,7 +30,7 @@ Result<RobotIdentity> make_robot_identity(const std::filesystem::path& state_dir
         const crypto::Digest digest = crypto::compute_sha256(
             {crypto::to_bytes(fmt::format("{} {} {} {} {}", boot_id, std::data(system.nodename),
                                           parent.st_dev, parent.st_ino, path.string()))});
-        return RobotIdentity{InstanceId{runtime::SystemRandomSource{}.draw_integer()},
+        return RobotIdentity{InstanceId{driver::SystemRandomSource{}.draw_integer()},
                              wire::ByteReader{digest}.read_integer<InstallationId>()};
       });
 }

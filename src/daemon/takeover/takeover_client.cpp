@@ -12,9 +12,9 @@ namespace {
 constexpr Duration kSilenceTimeout = std::chrono::milliseconds{400};
 /// After this silence of the robot, its standby connection shows that its gateway has failed.
 constexpr Duration kFailoverSilence = std::chrono::milliseconds{130};
-/// An obstacle is logged once it has lasted longer than an ordinary acquisition or failover.
-constexpr Duration kObstacleLogDelay = std::chrono::seconds{1};
-constexpr Duration kObstacleLogInterval = std::chrono::seconds{5};
+/// An blocking reason is logged once it has lasted longer than an ordinary acquisition or failover.
+constexpr Duration kBlockingReasonLogDelay = std::chrono::seconds{1};
+constexpr Duration kBlockingReasonLogInterval = std::chrono::seconds{5};
 
 }  // namespace
 
@@ -27,7 +27,7 @@ TakeoverClient::TakeoverClient(TimePoint now, const OperatorServiceConfig& confi
              now + config.acquire_timeout),
       commands_(session, monitor_),
       reporter_(config.robot_name),
-      obstacle_log_time_(now + kObstacleLogDelay) {}
+      blocking_reason_log_time_(now + kBlockingReasonLogDelay) {}
 
 void TakeoverClient::handle_delivery(GatewayLink& link, const Delivery& delivery) {
   if (delivery.channel != kControlChannel) {
@@ -159,8 +159,8 @@ void TakeoverClient::handle_event(GatewayLink& link, const Event& event) {
 }
 
 void TakeoverClient::handle_tick(TimePoint now) {
-  const std::string obstacle = describe_obstacle(now);
-  lease_.handle_tick(now, obstacle);
+  const std::string blocking_reason = describe_blocking_reason(now);
+  lease_.handle_tick(now, blocking_reason);
   if (selector_.is_replaced()) {
     lease_.fail_takeover(
         fmt::format("the takeover has ended, because another robot answers as {}: its host has "
@@ -168,11 +168,11 @@ void TakeoverClient::handle_tick(TimePoint now) {
                     "key was copied or reassigned in the robots file",
                     config_.robot_name));
   }
-  if (obstacle.empty() || lease_.is_finished()) {
-    obstacle_log_time_ = now + kObstacleLogDelay;
-  } else if (now >= obstacle_log_time_) {
-    log_message(LogLevel::warning, "{}: waiting: {}", config_.robot_name, obstacle);
-    obstacle_log_time_ = now + kObstacleLogInterval;
+  if (blocking_reason.empty() || lease_.is_finished()) {
+    blocking_reason_log_time_ = now + kBlockingReasonLogDelay;
+  } else if (now >= blocking_reason_log_time_) {
+    log_message(LogLevel::warning, "{}: waiting: {}", config_.robot_name, blocking_reason);
+    blocking_reason_log_time_ = now + kBlockingReasonLogInterval;
   }
   if (now - kSilenceTimeout > last_arrival_time_) {
     set_reachability(false);
@@ -202,8 +202,9 @@ void TakeoverClient::release_lease(TimePoint now) {
 
 TakeoverDiagnosis TakeoverClient::get_diagnosis(TimePoint now) const {
   TakeoverDiagnosis diagnosis = reporter_.get_diagnosis(now);
-  if (const std::string obstacle = describe_obstacle(now); !obstacle.empty()) {
-    diagnosis.causes.push_back(fmt::format("no control of {}: {}", config_.robot_name, obstacle));
+  if (const std::string blocking_reason = describe_blocking_reason(now); !blocking_reason.empty()) {
+    diagnosis.causes.push_back(
+        fmt::format("no control of {}: {}", config_.robot_name, blocking_reason));
     diagnosis.is_down = true;
   }
   return diagnosis;
@@ -265,10 +266,10 @@ std::string TakeoverClient::check_route(TimePoint now) const {
   return is_too_distant ? describe_distance(base_age) : "";
 }
 
-std::string TakeoverClient::describe_obstacle(TimePoint now) const {
+std::string TakeoverClient::describe_blocking_reason(TimePoint now) const {
   if (lease_.is_waiting()) {
-    if (std::string obstacle = check_route(now); !obstacle.empty()) {
-      return obstacle;
+    if (std::string blocking_reason = check_route(now); !blocking_reason.empty()) {
+      return blocking_reason;
     }
   }
   if (!is_robot_reachable_) {

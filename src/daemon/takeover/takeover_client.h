@@ -46,7 +46,7 @@ class TakeoverClient {
   /// Returns why the lease may not be requested yet, or an empty string.
   [[nodiscard]] std::string check_route(TimePoint now) const;
   /// Returns why the lease is not held or the robot is not heard, or an empty string.
-  [[nodiscard]] std::string describe_obstacle(TimePoint now) const;
+  [[nodiscard]] std::string describe_blocking_reason(TimePoint now) const;
 
   const OperatorServiceConfig& config_;
   const GatewayLinks& links_;
@@ -60,7 +60,7 @@ class TakeoverClient {
   CommandSender commands_;
   HealthReporter reporter_;
   std::string incompatibility_;  ///< Describes the latest Unsupported message.
-  TimePoint obstacle_log_time_;
+  TimePoint blocking_reason_log_time_;
   TimePoint last_arrival_time_ = kNever;  ///< Of the robot's datagrams.
   bool is_robot_reachable_ = true;
 };

@@ -5,7 +5,7 @@
 #include "base/log_record.h"
 #include "mpdgram/statistics.h"
 
-namespace mpdgram::runtime {
+namespace mpdgram::driver {
 
 /// Connects one endpoint::EndpointCore to a clock, a network and a disk, real or simulated.
 class Driver {
@@ -29,4 +29,4 @@ class Driver {
   virtual void record_event(std::optional<PeerId> /*peer*/, const EventRecord& /*record*/) {}
 };
 
-}  // namespace mpdgram::runtime
+}  // namespace mpdgram::driver

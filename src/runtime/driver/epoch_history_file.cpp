@@ -10,7 +10,7 @@
 #include "runtime/io/text_file.h"
 #include "runtime/log/diagnostics.h"
 
-namespace mpdgram::runtime {
+namespace mpdgram::driver {
 namespace {
 
 constexpr std::size_t kMaxEpochFileSize = 64 << 20;
@@ -34,7 +34,7 @@ Result<std::shared_ptr<EpochHistoryFile>> EpochHistoryFile::open(
     if (const auto robot_key = parse_public_key(key_text); fields && robot_key) {
       // Release 0.1.0 stored the epochs of unconfirmed Requests, even those that no robot can
       // exceed.
-      if (epoch <= endpoint::kMaxRememberedEpoch) {
+      if (epoch <= handshake::kMaxRememberedEpoch) {
         epochs[*robot_key] = epoch;
       }
     } else {
@@ -78,4 +78,4 @@ std::string EpochHistoryFile::format_epochs() const {
   return text;
 }
 
-}  // namespace mpdgram::runtime
+}  // namespace mpdgram::driver

@@ -9,11 +9,11 @@
 #include "core/gateway/epoch_history.h"
 #include "runtime/log/background_file_writer.h"
 
-namespace mpdgram::runtime {
+namespace mpdgram::driver {
 
 /// An EpochHistory in a gateway's state directory. A change is written within a second.
 /// Thread-safe.
-class EpochHistoryFile final : public endpoint::EpochHistory {
+class EpochHistoryFile final : public gateway::EpochHistory {
  public:
   using Epochs = std::map<PublicKey, Epoch>;
 
@@ -36,4 +36,4 @@ class EpochHistoryFile final : public endpoint::EpochHistory {
   log::BackgroundFileWriter writer_;  ///< Last, because its thread reads the other members.
 };
 
-}  // namespace mpdgram::runtime
+}  // namespace mpdgram::driver

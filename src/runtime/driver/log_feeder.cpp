@@ -5,7 +5,7 @@
 
 #include "core/endpoint/log_batcher.h"
 
-namespace mpdgram::runtime {
+namespace mpdgram::driver {
 namespace {
 
 /// Just above the commit interval, so that a batch of the core comes first if there is one.
@@ -88,4 +88,4 @@ void LogFeeder::remove_closed_connections() {
   });
 }
 
-}  // namespace mpdgram::runtime
+}  // namespace mpdgram::driver

@@ -6,7 +6,7 @@
 #include "runtime/log/event_recorder.h"
 #include "runtime/log/log_writer.h"
 
-namespace mpdgram::runtime {
+namespace mpdgram::driver {
 
 /// Passes the log batches of a core to a LogWriter, and adds the EventRecords.
 ///
@@ -42,4 +42,4 @@ class LogFeeder {
   log::EventRecorder unconnected_paths_{ConnectionId{}};
 };
 
-}  // namespace mpdgram::runtime
+}  // namespace mpdgram::driver

@@ -1,6 +1,6 @@
 #include "runtime/driver/packet_sender.h"
 
-namespace mpdgram::runtime {
+namespace mpdgram::driver {
 
 std::size_t PacketSender::send_batch(io::UdpSocket& socket, endpoint::EndpointCore& core,
                                      TimePoint now) {
@@ -31,4 +31,4 @@ std::size_t PacketSender::send_batch(io::UdpSocket& socket, endpoint::EndpointCo
   }
 }
 
-}  // namespace mpdgram::runtime
+}  // namespace mpdgram::driver

@@ -6,7 +6,7 @@
 #include "core/endpoint/endpoint_core.h"
 #include "runtime/io/udp_socket.h"
 
-namespace mpdgram::runtime {
+namespace mpdgram::driver {
 
 /// Opens a socket that sends from the address of its argument, and receives nothing.
 using SendSocketOpener = std::function<Result<io::UdpSocket>(const io::UdpSocket&)>;
@@ -34,4 +34,4 @@ class PacketSender {
   std::optional<io::UdpSocket> send_socket_;
 };
 
-}  // namespace mpdgram::runtime
+}  // namespace mpdgram::driver

@@ -5,7 +5,7 @@
 #include "base/error.h"
 #include "base/quote.h"
 
-namespace mpdgram::runtime {
+namespace mpdgram::driver {
 namespace {
 
 /// About 80 full-size packets, which bounds what a stalled modem holds.
@@ -28,7 +28,7 @@ SocketAddress get_wildcard_address() {
 
 }  // namespace
 
-Result<void> PathBinder::update_paths(TimePoint now, const DiscoveredPaths& discovered) {
+Result<void> PathBinder::update_paths(TimePoint now, const paths::DiscoveredPaths& discovered) {
   std::erase_if(paths_, [&](const auto& entry) {
     const bool is_gone = !discovered.contains(entry.first);
     if (is_gone) {
@@ -45,14 +45,14 @@ Result<void> PathBinder::update_paths(TimePoint now, const DiscoveredPaths& disc
       path.path_id = static_cast<PathId>(next_path_id_++);
     }
     path.discovered = discovered_path;
-    endpoint::LocalPath properties = discovered_path.properties;
+    robot::LocalPath properties = discovered_path.properties;
     path.socket_error.clear();
-    if (!path.has_socket && properties.link_state != endpoint::LinkState::down) {
+    if (!path.has_socket && properties.link_state != robot::LinkState::down) {
       if (const auto opened = open_socket(now, binding, path); !opened) {
         path.socket_error = opened.error().message;
         result = make_error(opened.error().code, "path {}: {}", quote_text(binding.path_name),
                             opened.error().message);
-        properties.link_state = endpoint::LinkState::down;
+        properties.link_state = robot::LinkState::down;
       }
     }
     sockets_.set_source_addresses(path.path_id, discovered_path.source_addresses);
@@ -61,7 +61,8 @@ Result<void> PathBinder::update_paths(TimePoint now, const DiscoveredPaths& disc
   return result;
 }
 
-Result<void> PathBinder::open_socket(TimePoint now, const PathBinding& binding, BoundPath& path) {
+Result<void> PathBinder::open_socket(TimePoint now, const paths::PathBinding& binding,
+                                     BoundPath& path) {
   path.socket_open_time = now;
   const bool has_address = binding.address.family != AddressFamily::unspecified;
   return io::UdpSocket::open(
@@ -78,7 +79,7 @@ Result<void> PathBinder::open_socket(TimePoint now, const PathBinding& binding, 
       .map([&path] { path.has_socket = true; });
 }
 
-std::optional<PathReports> PathBinder::check_liveness(TimePoint now) {
+std::optional<paths::PathReports> PathBinder::check_reachability(TimePoint now) {
   if (now < next_check_time_) {
     return std::nullopt;
   }
@@ -90,19 +91,19 @@ std::optional<PathReports> PathBinder::check_liveness(TimePoint now) {
   if (!has_changed) {
     return std::nullopt;
   }
-  PathReports reports;
+  paths::PathReports reports;
   for (const auto& [binding, path] : paths_) {
     reports.emplace(binding, path.report);
   }
   return reports;
 }
 
-bool PathBinder::check_path(TimePoint now, const PathBinding& binding, BoundPath& path) {
-  const PathReport report{core_.get_path_liveness(now, path.path_id),
-                          registry_.is_available(path.path_id)};
-  const bool is_silent = !report.liveness.responsive_address && report.is_available &&
+bool PathBinder::check_path(TimePoint now, const paths::PathBinding& binding, BoundPath& path) {
+  const paths::PathReport report{core_.get_path_reachability(now, path.path_id),
+                                 registry_.is_available(path.path_id)};
+  const bool is_silent = !report.reachability.responsive_address && report.is_available &&
                          path.has_socket &&
-                         path.discovered.properties.link_state == endpoint::LinkState::up;
+                         path.discovered.properties.link_state == robot::LinkState::up;
   if (std::exchange(path.is_silent, is_silent) != is_silent) {
     path.transition_time = now;
   }
@@ -131,4 +132,4 @@ void PathBinder::complete_statistics(Statistics& statistics) const {
   }
 }
 
-}  // namespace mpdgram::runtime
+}  // namespace mpdgram::driver

@@ -7,7 +7,7 @@
 #include "runtime/paths/gateway_resolver.h"
 #include "runtime/paths/path_registry.h"
 
-namespace mpdgram::runtime {
+namespace mpdgram::driver {
 
 /// Gives each discovered path of a robot a PathId and a socket, and a silent path a new socket.
 ///
@@ -15,43 +15,43 @@ namespace mpdgram::runtime {
 /// refreshes that entry, even a wrong one. A new source port gets a new one (RFC 6773 section 3.8).
 class PathBinder {
  public:
-  PathBinder(const endpoint::RobotCore& core, SocketTable& sockets, PathRegistry& registry,
+  PathBinder(const robot::RobotCore& core, SocketTable& sockets, paths::PathRegistry& registry,
              std::uint8_t dscp)
       : core_(core), sockets_(sockets), registry_(registry), dscp_(dscp) {}
 
   /// Replaces the paths with `discovered`. A path whose socket cannot be opened is unusable until a
   /// later call opens it, and the result is that failure.
-  Result<void> update_paths(TimePoint now, const DiscoveredPaths& discovered);
+  Result<void> update_paths(TimePoint now, const paths::DiscoveredPaths& discovered);
 
   /// Changes the source port of each path that has been silent for too long. Returns the paths'
   /// reports if one has changed.
-  [[nodiscard]] std::optional<PathReports> check_liveness(TimePoint now);
+  [[nodiscard]] std::optional<paths::PathReports> check_reachability(TimePoint now);
   /// Sets the status and the cause of each path whose socket cannot be opened.
   void complete_statistics(Statistics& statistics) const;
 
  private:
   struct BoundPath {
     PathId path_id{};
-    DiscoveredPath discovered;
+    paths::DiscoveredPath discovered;
     bool has_socket = false;
     std::string socket_error;
     TimePoint socket_open_time;
     bool is_silent = false;     ///< Whether the path can send, and its gateway does not answer.
     TimePoint transition_time;  ///< When `is_silent` last changed.
-    PathReport report;
+    paths::PathReport report;
   };
 
-  Result<void> open_socket(TimePoint now, const PathBinding& binding, BoundPath& path);
+  Result<void> open_socket(TimePoint now, const paths::PathBinding& binding, BoundPath& path);
   /// Returns true if `path.report` has changed.
-  bool check_path(TimePoint now, const PathBinding& binding, BoundPath& path);
+  bool check_path(TimePoint now, const paths::PathBinding& binding, BoundPath& path);
 
-  const endpoint::RobotCore& core_;
+  const robot::RobotCore& core_;
   SocketTable& sockets_;
-  PathRegistry& registry_;
+  paths::PathRegistry& registry_;
   std::uint8_t dscp_;
-  std::map<PathBinding, BoundPath> paths_;
+  std::map<paths::PathBinding, BoundPath> paths_;
   std::uint32_t next_path_id_ = 0;
   TimePoint next_check_time_ = TimePoint::min();
 };
 
-}  // namespace mpdgram::runtime
+}  // namespace mpdgram::driver

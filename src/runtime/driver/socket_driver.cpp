@@ -2,7 +2,7 @@
 
 #include "base/error.h"
 
-namespace mpdgram::runtime {
+namespace mpdgram::driver {
 namespace {
 
 // The smaller tokens are PathId values.
@@ -132,4 +132,4 @@ void SocketDriver::complete_statistics(Statistics& statistics) const {
   sockets_.fill_statistics(statistics);
 }
 
-}  // namespace mpdgram::runtime
+}  // namespace mpdgram::driver

@@ -11,7 +11,7 @@
 #include "runtime/log/log_writer.h"
 #include "runtime/log/state_lock.h"
 
-namespace mpdgram::runtime {
+namespace mpdgram::driver {
 
 /// The files that the workers of one endpoint share.
 struct SharedFiles {
@@ -90,4 +90,4 @@ class SocketDriver : public Driver {
   bool is_work_notified_ = false;
 };
 
-}  // namespace mpdgram::runtime
+}  // namespace mpdgram::driver

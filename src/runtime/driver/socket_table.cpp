@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace mpdgram::runtime {
+namespace mpdgram::driver {
 namespace {
 
 /// Bounds one call of receive_packets, so that a flood cannot starve timers and the application.
@@ -202,4 +202,4 @@ void SocketTable::fill_statistics(Statistics& statistics) const {
   }
 }
 
-}  // namespace mpdgram::runtime
+}  // namespace mpdgram::driver

@@ -10,7 +10,7 @@
 #include "runtime/io/poller.h"
 #include "runtime/io/udp_socket.h"
 
-namespace mpdgram::runtime {
+namespace mpdgram::driver {
 
 /// An endpoint's UDP sockets. Moves packets between them and the core.
 class SocketTable {
@@ -77,4 +77,4 @@ class SocketTable {
   std::uint64_t other_drop_count_ = 0;
 };
 
-}  // namespace mpdgram::runtime
+}  // namespace mpdgram::driver

@@ -4,7 +4,7 @@
 
 #include "core/crypto/openssl_support.h"
 
-namespace mpdgram::runtime {
+namespace mpdgram::driver {
 
 void SystemRandomSource::fill_bytes(std::span<std::byte> output) {
   crypto::require_success(
@@ -12,4 +12,4 @@ void SystemRandomSource::fill_bytes(std::span<std::byte> output) {
       "generate random bytes");
 }
 
-}  // namespace mpdgram::runtime
+}  // namespace mpdgram::driver

@@ -2,7 +2,7 @@
 
 #include "base/random_source.h"
 
-namespace mpdgram::runtime {
+namespace mpdgram::driver {
 
 /// OpenSSL's cryptographically secure generator, which the operating system seeds. Thread-safe.
 class SystemRandomSource final : public RandomSource {
@@ -10,4 +10,4 @@ class SystemRandomSource final : public RandomSource {
   void fill_bytes(std::span<std::byte> output) override;
 };
 
-}  // namespace mpdgram::runtime
+}  // namespace mpdgram::driver

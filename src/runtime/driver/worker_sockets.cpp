@@ -6,7 +6,7 @@
 #include "core/gateway/gateway_core.h"
 #include "core/wire/packet.h"
 
-namespace mpdgram::runtime {
+namespace mpdgram::driver {
 namespace {
 
 /// Holds over 100 ms of the packets of a fully loaded worker, so that LoadMonitor discards by
@@ -60,9 +60,9 @@ Result<io::UdpSocket> open_gateway_socket(const SocketAddress& address, std::uin
 Result<std::vector<io::UdpSocket>> open_worker_sockets(const SocketAddress& address,
                                                        std::size_t worker_count,
                                                        std::uint8_t dscp) {
-  if (worker_count == 0 || worker_count > endpoint::kMaxWorkerCount) {
+  if (worker_count == 0 || worker_count > gateway::kMaxWorkerCount) {
     return make_error("worker count {} is not between 1 and {}", worker_count,
-                      endpoint::kMaxWorkerCount);
+                      gateway::kMaxWorkerCount);
   }
   std::vector<io::UdpSocket> sockets;
   while (sockets.size() < worker_count) {
@@ -90,4 +90,4 @@ Result<io::UdpSocket> open_group_socket(const io::UdpSocket& member, std::size_t
       });
 }
 
-}  // namespace mpdgram::runtime
+}  // namespace mpdgram::driver

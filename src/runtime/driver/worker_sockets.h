@@ -4,7 +4,7 @@
 
 #include "runtime/io/udp_socket.h"
 
-namespace mpdgram::runtime {
+namespace mpdgram::driver {
 
 /// Opens `worker_count` sockets on `address`. The kernel queues each packet on the socket whose
 /// index is the packet's steering byte modulo `worker_count`, for as long as all of them are open.
@@ -19,4 +19,4 @@ namespace mpdgram::runtime {
                                                       std::size_t worker_count,
                                                       std::uint8_t dscp = 0);
 
-}  // namespace mpdgram::runtime
+}  // namespace mpdgram::driver

@@ -1,6 +1,6 @@
 #pragma once
 
-// The payload of a frame. docs/logs.md specifies the format.
+// The payload of a frame. docs/reference/logs.md specifies the format.
 
 #include <chrono>
 #include <cstddef>

@@ -1,6 +1,6 @@
 #pragma once
 
-// The framing of a segment. docs/logs.md specifies the format.
+// The framing of a segment. docs/reference/logs.md specifies the format.
 
 #include <array>
 #include <cstddef>

@@ -7,7 +7,7 @@
 namespace mpdgram::log {
 
 /// Keeps the log from filling its file system. Confirmed records cannot be replaced, so nothing is
-/// deleted to make room: the administrator is warned early, and the log stops short of the end.
+/// deleted to make space: the administrator is warned early, and the log stops short of the end.
 class FreeSpaceMonitor {
  public:
   explicit FreeSpaceMonitor(std::filesystem::path directory) : directory_(std::move(directory)) {}

@@ -27,7 +27,7 @@ Result<void> recover_segment(const std::filesystem::path& path, const SegmentHea
       const auto trailer = make_segment_trailer(
           header, is_original ? SegmentEnd::interrupted : SegmentEnd::restored);
       auto result = write_durably(file, path, trailer, status.st_size);
-      // Retention judges by the time of the last commit.
+      // Retention evaluates by the time of the last commit.
       ::futimens(file.get(), std::array{status.st_atim, status.st_mtim}.data());
       return result;
     });

@@ -50,7 +50,7 @@ class SegmentWriter {
 
   LogConfig config_;
   std::filesystem::path log_directory_;
-  /// Stores `next_segment_index_`, so that no name is reused after the segments were archived.
+  /// Stores `next_segment index_`, so that no name is reused after the segments were archived.
   std::filesystem::path index_path_;
   std::uint64_t next_segment_index_ = 0;
   FreeSpaceMonitor free_space_;

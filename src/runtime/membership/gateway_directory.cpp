@@ -9,7 +9,7 @@
 #include "runtime/io/text_file.h"
 #include "runtime/membership/gateway_list_text.h"
 
-namespace mpdgram::runtime {
+namespace mpdgram::membership {
 namespace {
 
 template <typename Element>
@@ -96,7 +96,7 @@ void GatewayDirectory::record_connection(const GatewayAddress& gateway) {
     return;  // Only the configuration names it, and deleting it there must take effect.
   }
   move_to_front(verified_gateways_, gateway);
-  if (get_standing(gateway) != endpoint::GatewayStanding::member) {
+  if (get_membership_state(gateway) != robot::MembershipState::member) {
     return;
   }
   for (const PublicKey& key : list_.revoked_keys) {
@@ -114,12 +114,12 @@ std::vector<GatewayAddress> GatewayDirectory::list_gateways() const {
   return gateways;
 }
 
-endpoint::GatewayStanding GatewayDirectory::get_standing(const GatewayAddress& gateway) const {
-  using enum endpoint::GatewayStanding;
+robot::MembershipState GatewayDirectory::get_membership_state(const GatewayAddress& gateway) const {
+  using enum robot::MembershipState;
   if (std::ranges::count(retired_keys_, gateway.public_key) > 0) {
     return retired;
   }
   return list_.version == 0 || std::ranges::count(list_.gateways, gateway) > 0 ? member : fallback;
 }
 
-}  // namespace mpdgram::runtime
+}  // namespace mpdgram::membership

@@ -7,7 +7,7 @@
 #include "core/robot/gateway_table.h"
 #include "mpdgram/gateway_list.h"
 
-namespace mpdgram::runtime {
+namespace mpdgram::membership {
 
 /// Returns the index of the first of `entries` with the key of `gateway`, or else with its address.
 /// That is presumably the same gateway, which has moved or has replaced its key.
@@ -35,7 +35,7 @@ class GatewayDirectory {
   /// Returns the members and then the fallbacks, with possible repetitions.
   [[nodiscard]] std::vector<GatewayAddress> list_gateways() const;
   /// Without a list, every gateway is a member.
-  [[nodiscard]] endpoint::GatewayStanding get_standing(const GatewayAddress& gateway) const;
+  [[nodiscard]] robot::MembershipState get_membership_state(const GatewayAddress& gateway) const;
 
   friend bool operator==(const GatewayDirectory&, const GatewayDirectory&) = default;
 
@@ -47,4 +47,4 @@ class GatewayDirectory {
   std::vector<PublicKey> retired_keys_;            ///< The revocations that apply.
 };
 
-}  // namespace mpdgram::runtime
+}  // namespace mpdgram::membership

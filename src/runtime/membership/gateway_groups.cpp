@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
-namespace mpdgram::runtime {
+namespace mpdgram::membership {
 
 GatewayGroups::GatewayGroups(std::span<const GatewayAddress> configured_gateways)
     : entries_(configured_gateways.begin(), configured_gateways.end()),
@@ -22,15 +22,16 @@ std::size_t GatewayGroups::assign_group(const GatewayAddress& gateway) {
   return groups_.back();
 }
 
-endpoint::GatewayStanding GatewayGroups::get_standing(std::size_t group,
-                                                      const GatewayDirectory& directory) const {
-  auto standing = endpoint::GatewayStanding::retired;
+robot::MembershipState GatewayGroups::get_membership_state(
+    std::size_t group, const GatewayDirectory& directory) const {
+  auto membership_state = robot::MembershipState::retired;
   for (std::size_t index = 0; index < entries_.size(); ++index) {
     if (groups_[index] == group) {
-      standing = std::min(standing, directory.get_standing(entries_[index]));
+      membership_state =
+          std::min(membership_state, directory.get_membership_state(entries_[index]));
     }
   }
-  return standing;
+  return membership_state;
 }
 
-}  // namespace mpdgram::runtime
+}  // namespace mpdgram::membership

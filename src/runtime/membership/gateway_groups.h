@@ -2,7 +2,7 @@
 
 #include "runtime/membership/gateway_directory.h"
 
-namespace mpdgram::runtime {
+namespace mpdgram::membership {
 
 /// Groups the keys and addresses that one gateway has had, for an operator, who needs exactly one
 /// endpoint per gateway. Groups are numbered from 0, and an entry never changes its group.
@@ -13,9 +13,9 @@ class GatewayGroups {
 
   /// Returns the group of `gateway`: that of an entry with its key or address, or else a new one.
   std::size_t assign_group(const GatewayAddress& gateway);
-  /// Returns the best standing of an entry of `group`.
-  [[nodiscard]] endpoint::GatewayStanding get_standing(std::size_t group,
-                                                       const GatewayDirectory& directory) const;
+  /// Returns the best membership state of an entry of `group`.
+  [[nodiscard]] robot::MembershipState get_membership_state(
+      std::size_t group, const GatewayDirectory& directory) const;
 
  private:
   std::vector<GatewayAddress> entries_;
@@ -23,4 +23,4 @@ class GatewayGroups {
   std::size_t group_count_ = 0;
 };
 
-}  // namespace mpdgram::runtime
+}  // namespace mpdgram::membership

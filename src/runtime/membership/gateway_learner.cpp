@@ -5,17 +5,17 @@
 #include "runtime/log/diagnostics.h"
 #include "runtime/membership/gateway_list_text.h"
 
-namespace mpdgram::runtime {
+namespace mpdgram::membership {
 namespace {
 
-using endpoint::GatewayStanding;
+using robot::MembershipState;
 
 /// Bounds the memory that lists can take. A restart reclaims the PeerIds of forgotten gateways.
 constexpr std::size_t kMaxPeerCount = 8 * kMaxGatewayListSize;
 
 }  // namespace
 
-GatewayLearner::GatewayLearner(endpoint::RobotCore& core,
+GatewayLearner::GatewayLearner(robot::RobotCore& core,
                                std::vector<GatewayAddress> configured_gateways,
                                MembershipOptions options)
     : core_(core), options_(std::move(options)), gateways_(std::move(configured_gateways)) {}
@@ -62,12 +62,12 @@ void GatewayLearner::update_store(const std::optional<std::string>& list_text) {
   options_.store->set_directory(std::move(directory));
 }
 
-std::vector<endpoint::KnownGateway> GatewayLearner::make_table() const {
-  std::vector<endpoint::KnownGateway> table;
+std::vector<robot::KnownGateway> GatewayLearner::make_table() const {
+  std::vector<robot::KnownGateway> table;
   table.reserve(gateways_.size());
   for (const GatewayAddress& gateway : gateways_) {
-    table.push_back(
-        {{gateway.address, gateway.public_key}, get_store().get_directory().get_standing(gateway)});
+    table.push_back({{gateway.address, gateway.public_key},
+                     get_store().get_directory().get_membership_state(gateway)});
   }
   if (!current_gateway_) {
     return table;
@@ -76,18 +76,18 @@ std::vector<endpoint::KnownGateway> GatewayLearner::make_table() const {
   // it, because a second one would be no standby, and would supersede the first.
   const auto current_index = static_cast<std::size_t>(*current_gateway_);
   for (std::size_t index = 0; index < table.size(); ++index) {
-    if (table[current_index].standing == GatewayStanding::fallback &&
-        table[index].standing == GatewayStanding::member &&
+    if (table[current_index].membership_state == MembershipState::fallback &&
+        table[index].membership_state == MembershipState::member &&
         find_same_gateway({&gateways_[index], 1}, gateways_[current_index])) {
-      std::swap(table[index].standing, table[current_index].standing);
+      std::swap(table[index].membership_state, table[current_index].membership_state);
     }
   }
   return table;
 }
 
-std::vector<PathSelector> GatewayLearner::extend_selectors(
-    std::vector<PathSelector> selectors) const {
-  for (PathSelector& selector : selectors) {
+std::vector<paths::PathSelector> GatewayLearner::extend_selectors(
+    std::vector<paths::PathSelector> selectors) const {
+  for (paths::PathSelector& selector : selectors) {
     std::vector<std::string>& destinations = selector.destinations;
     const std::vector<std::string>& relays = selector.config.via;
     while (destinations.size() < gateways_.size()) {
@@ -104,4 +104,4 @@ std::vector<PathSelector> GatewayLearner::extend_selectors(
   return selectors;
 }
 
-}  // namespace mpdgram::runtime
+}  // namespace mpdgram::membership

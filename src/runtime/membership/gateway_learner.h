@@ -7,7 +7,7 @@
 #include "runtime/membership/gateway_store.h"
 #include "runtime/paths/path_discovery.h"
 
-namespace mpdgram::runtime {
+namespace mpdgram::membership {
 
 /// Where an endpoint keeps the gateways that it learns, and which of them it uses.
 struct MembershipOptions {
@@ -21,25 +21,25 @@ struct MembershipOptions {
 class GatewayLearner {
  public:
   /// `core` must outlive the learner, and have exactly `configured_gateways`.
-  GatewayLearner(endpoint::RobotCore& core, std::vector<GatewayAddress> configured_gateways,
+  GatewayLearner(robot::RobotCore& core, std::vector<GatewayAddress> configured_gateways,
                  MembershipOptions options);
 
   /// Returns true if the core has gained a gateway, whose addresses the paths must now find.
   [[nodiscard]] bool update_gateways(TimePoint now);
   /// Appends the destinations of the learned gateways to those of the configured ones.
-  [[nodiscard]] std::vector<PathSelector> extend_selectors(
-      std::vector<PathSelector> selectors) const;
+  [[nodiscard]] std::vector<paths::PathSelector> extend_selectors(
+      std::vector<paths::PathSelector> selectors) const;
   [[nodiscard]] const GatewayStore& get_store() const { return *options_.store; }
 
  private:
   void update_store(const std::optional<std::string>& list_text);
-  [[nodiscard]] std::vector<endpoint::KnownGateway> make_table() const;
+  [[nodiscard]] std::vector<robot::KnownGateway> make_table() const;
 
-  endpoint::RobotCore& core_;
+  robot::RobotCore& core_;
   MembershipOptions options_;
   std::vector<GatewayAddress> gateways_;  ///< Indexed by PeerId, so it only grows.
   std::optional<PeerId> current_gateway_;
   std::optional<std::uint64_t> applied_revision_;
 };
 
-}  // namespace mpdgram::runtime
+}  // namespace mpdgram::membership

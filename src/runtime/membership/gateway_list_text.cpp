@@ -10,7 +10,7 @@
 #include "runtime/io/native_address.h"
 #include "runtime/io/text_file.h"
 
-namespace mpdgram::runtime {
+namespace mpdgram::membership {
 namespace {
 
 /// A DNS name and a port.
@@ -150,4 +150,4 @@ std::string format_gateway_list(const GatewayList& list) {
   return text;
 }
 
-}  // namespace mpdgram::runtime
+}  // namespace mpdgram::membership

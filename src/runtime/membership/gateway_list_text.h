@@ -11,7 +11,7 @@
 
 #include "mpdgram/gateway_list.h"
 
-namespace mpdgram::runtime {
+namespace mpdgram::membership {
 
 /// Parses "PUBLIC_KEY@HOST:PORT".
 [[nodiscard]] Result<GatewayAddress> parse_gateway_entry(std::string_view text);
@@ -32,4 +32,4 @@ namespace mpdgram::runtime {
                                                      std::string_view source_name);
 [[nodiscard]] std::string format_gateway_list(const GatewayList& list);
 
-}  // namespace mpdgram::runtime
+}  // namespace mpdgram::membership

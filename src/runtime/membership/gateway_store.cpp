@@ -2,7 +2,7 @@
 
 #include "runtime/io/text_file.h"
 
-namespace mpdgram::runtime {
+namespace mpdgram::membership {
 namespace {
 
 constexpr std::size_t kMaxStoreFileSize = 1 << 18;
@@ -30,4 +30,4 @@ void GatewayStore::set_directory(GatewayDirectory directory) {
   writer_->request_write();
 }
 
-}  // namespace mpdgram::runtime
+}  // namespace mpdgram::membership

@@ -6,7 +6,7 @@
 #include "runtime/log/background_file_writer.h"
 #include "runtime/membership/gateway_directory.h"
 
-namespace mpdgram::runtime {
+namespace mpdgram::membership {
 
 /// A GatewayDirectory that is kept in a file. The endpoints of one thread may share it.
 class GatewayStore {
@@ -29,4 +29,4 @@ class GatewayStore {
   std::optional<log::BackgroundFileWriter> writer_;  ///< Started by the first change.
 };
 
-}  // namespace mpdgram::runtime
+}  // namespace mpdgram::membership

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace mpdgram::runtime {
+namespace mpdgram::paths {
 namespace {
 
 constexpr Duration kPathLookupInterval = std::chrono::seconds{2};
@@ -60,7 +60,7 @@ void GatewayResolver::update_lookups(TimePoint now, const DiscoveredPaths& paths
   std::map<std::string, std::set<SocketAddress>> responsive_addresses;
   for (const auto& [binding, path] : paths) {
     const PathReport report = reports.contains(binding) ? reports.at(binding) : PathReport{};
-    if (const auto [gateway, address] = report.liveness; gateway && address) {
+    if (const auto [gateway, address] = report.reachability; gateway && address) {
       const std::string& destination = path.destinations[static_cast<std::size_t>(*gateway)];
       // An address from MP_ADDADDR is valid for its connection only.
       if (hosts_.contains(destination) &&
@@ -89,14 +89,14 @@ void GatewayResolver::update_lookups(TimePoint now, const DiscoveredPaths& paths
 std::set<std::string> GatewayResolver::list_unanswered_names(const DiscoveredPath& path,
                                                              const PathReport& report) const {
   std::set<std::string> names;
-  if (report.liveness.responsive_address || !report.is_available ||
-      path.properties.link_state == endpoint::LinkState::down) {
+  if (report.reachability.responsive_address || !report.is_available ||
+      path.properties.link_state == robot::LinkState::down) {
     return names;
   }
   for (std::size_t index = 0; index < path.destinations.size(); ++index) {
     const auto gateway = static_cast<PeerId>(index);
     if (hosts_.contains(path.destinations[index]) &&
-        report.liveness.gateway.value_or(gateway) == gateway) {
+        report.reachability.gateway.value_or(gateway) == gateway) {
       names.insert(path.destinations[index]);
     }
   }
@@ -147,4 +147,4 @@ TimePoint GatewayResolver::get_next_timeout() const {
   return timeout;
 }
 
-}  // namespace mpdgram::runtime
+}  // namespace mpdgram::paths

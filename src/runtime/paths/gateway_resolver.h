@@ -12,11 +12,11 @@
 #include "runtime/paths/path_discovery.h"
 #include "runtime/paths/verified_addresses.h"
 
-namespace mpdgram::runtime {
+namespace mpdgram::paths {
 
 /// What the packet thread has observed on one path.
 struct PathReport {
-  endpoint::PathLiveness liveness;
+  robot::PathReachability reachability;
   /// False if the application has turned the path off, so that it must carry no DNS query either.
   bool is_available = true;
   friend bool operator==(const PathReport&, const PathReport&) = default;
@@ -73,4 +73,4 @@ class GatewayResolver {
   std::map<PathBinding, PathLookups> path_lookups_;
 };
 
-}  // namespace mpdgram::runtime
+}  // namespace mpdgram::paths

@@ -12,10 +12,10 @@
 #include "runtime/io/native_address.h"
 #include "runtime/paths/path_registry.h"
 
-namespace mpdgram::runtime {
+namespace mpdgram::paths {
 namespace {
 
-/// Leaves room for "/INTERFACE".
+/// Leaves space for "/INTERFACE".
 constexpr std::size_t kMaxConfiguredNameSize = wire::kMaxPathNameSize - IFNAMSIZ;
 
 bool is_pattern(const std::string& device) {
@@ -75,7 +75,7 @@ Result<PathSelector> make_path_selector(const PathConfig& path,
 DiscoveredPath examine_path(const PathSelector& selector, const PathBinding& binding,
                             const io::Interface& interface, const NetworkView& network) {
   DiscoveredPath path{.properties = {.name = binding.path_name,
-                                     .link_state = endpoint::LinkState::down,
+                                     .link_state = robot::LinkState::down,
                                      .priority = selector.config.priority,
                                      .is_metered = selector.config.is_metered,
                                      .is_relayed = !selector.config.via.empty(),
@@ -87,12 +87,12 @@ DiscoveredPath examine_path(const PathSelector& selector, const PathBinding& bin
        !network.is_local_address(binding.address))) {
     return path;
   }
-  path.properties.link_state = endpoint::LinkState::no_route;
+  path.properties.link_state = robot::LinkState::no_route;
   for (std::size_t index = 0; index < selector.destinations.size(); ++index) {
     for (const SocketAddress& destination : network.addresses.at(selector.destinations[index])) {
       if (const auto source = find_source_address(binding, destination, network)) {
         path.properties.gateway_addresses[index].push_back(destination);
-        path.properties.link_state = endpoint::LinkState::up;
+        path.properties.link_state = robot::LinkState::up;
         if (*source != binding.address) {
           path.source_addresses[destination] = *source;
         }
@@ -198,4 +198,4 @@ DiscoveredPaths discover_paths(const std::vector<PathSelector>& selectors,
   return paths;
 }
 
-}  // namespace mpdgram::runtime
+}  // namespace mpdgram::paths

@@ -12,7 +12,7 @@
 #include "mpdgram/robot.h"
 #include "runtime/io/network_state.h"
 
-namespace mpdgram::runtime {
+namespace mpdgram::paths {
 
 /// A validated PathConfig.
 struct PathSelector {
@@ -47,7 +47,7 @@ struct PathBinding {
 };
 
 struct DiscoveredPath {
-  endpoint::LocalPath properties;
+  robot::LocalPath properties;
   std::vector<std::string> destinations;  ///< As in PathSelector.
   /// The source address for each gateway address that has no route without one.
   std::map<SocketAddress, SocketAddress> source_addresses;
@@ -66,4 +66,4 @@ using DiscoveredPaths = std::map<PathBinding, DiscoveredPath>;
 [[nodiscard]] DiscoveredPaths discover_paths(const std::vector<PathSelector>& selectors,
                                              const NetworkView& network);
 
-}  // namespace mpdgram::runtime
+}  // namespace mpdgram::paths

@@ -5,7 +5,7 @@
 #include "runtime/io/clock.h"
 #include "runtime/io/native_address.h"
 
-namespace mpdgram::runtime {
+namespace mpdgram::paths {
 namespace {
 
 /// Covers changes that the kernel does not announce, and retries sockets that failed to open.
@@ -125,4 +125,4 @@ TimePoint PathMonitor::refresh_paths() {
   return std::min(now + kRefreshInterval, resolver_.get_next_timeout());
 }
 
-}  // namespace mpdgram::runtime
+}  // namespace mpdgram::paths

@@ -9,7 +9,7 @@
 #include "runtime/io/poller.h"
 #include "runtime/paths/gateway_resolver.h"
 
-namespace mpdgram::runtime {
+namespace mpdgram::paths {
 
 /// Returns the paths of `selectors` if they can never change, and so need no PathMonitor: none has
 /// a device, and every address is a loopback address.
@@ -54,4 +54,4 @@ class PathMonitor {
   std::jthread thread_;
 };
 
-}  // namespace mpdgram::runtime
+}  // namespace mpdgram::paths

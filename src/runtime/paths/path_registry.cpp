@@ -3,7 +3,7 @@
 #include "base/error.h"
 #include "base/quote.h"
 
-namespace mpdgram::runtime {
+namespace mpdgram::paths {
 namespace {
 
 std::string_view get_group_name(std::string_view path_name) {
@@ -16,7 +16,7 @@ bool is_selected(std::string_view path_name, std::string_view selector) {
 
 }  // namespace
 
-void PathRegistry::set_path(TimePoint now, PathId path_id, const endpoint::LocalPath& path) {
+void PathRegistry::set_path(TimePoint now, PathId path_id, const robot::LocalPath& path) {
   const Settings& group_settings = settings_[std::string{get_group_name(path.name)}];
   settings_.try_emplace(path.name, group_settings);
   const auto [entry, is_new] = paths_.try_emplace(path_id, path);
@@ -72,13 +72,13 @@ Result<void> PathRegistry::set_available(TimePoint now, std::string_view name, b
       now, name, [is_available](Settings& settings) { settings.is_available = is_available; });
 }
 
-void PathRegistry::publish_path(TimePoint now, PathId path_id, endpoint::LocalPath path) {
+void PathRegistry::publish_path(TimePoint now, PathId path_id, robot::LocalPath path) {
   const Settings& settings = settings_.at(path.name);
   path.priority = settings.priority.value_or(path.priority);
   if (!settings.is_available) {
-    path.link_state = endpoint::LinkState::down;
+    path.link_state = robot::LinkState::down;
   }
   core_.set_path(now, path_id, path);
 }
 
-}  // namespace mpdgram::runtime
+}  // namespace mpdgram::paths

@@ -7,7 +7,7 @@
 
 #include "core/robot/robot_core.h"
 
-namespace mpdgram::runtime {
+namespace mpdgram::paths {
 
 /// Passes a driver's paths to a robot core, with the application's settings applied. Settings
 /// belong to names, so they survive the removal and return of a device.
@@ -18,10 +18,10 @@ class PathRegistry {
  public:
   static constexpr char kGroupSeparator = '/';
 
-  explicit PathRegistry(endpoint::RobotCore& core) : core_(core) {}
+  explicit PathRegistry(robot::RobotCore& core) : core_(core) {}
 
   /// The driver calls these two instead of the core's functions of the same names.
-  void set_path(TimePoint now, PathId path_id, const endpoint::LocalPath& path);
+  void set_path(TimePoint now, PathId path_id, const robot::LocalPath& path);
   void remove_path(TimePoint now, PathId path_id);
 
   [[nodiscard]] Result<void> set_priority(TimePoint now, std::string_view name, unsigned priority);
@@ -39,11 +39,11 @@ class PathRegistry {
 
   template <typename Update>
   Result<void> update_settings(TimePoint now, std::string_view name, Update update);
-  void publish_path(TimePoint now, PathId path_id, endpoint::LocalPath path);
+  void publish_path(TimePoint now, PathId path_id, robot::LocalPath path);
 
-  endpoint::RobotCore& core_;
-  std::map<PathId, endpoint::LocalPath> paths_;
+  robot::RobotCore& core_;
+  std::map<PathId, robot::LocalPath> paths_;
   std::map<std::string, Settings, std::less<>> settings_;
 };
 
-}  // namespace mpdgram::runtime
+}  // namespace mpdgram::paths

@@ -7,7 +7,7 @@
 
 #include "runtime/io/text_file.h"
 
-namespace mpdgram::runtime {
+namespace mpdgram::paths {
 namespace {
 
 constexpr std::size_t kMaxAddressFileSize = 1 << 20;
@@ -64,4 +64,4 @@ std::string VerifiedAddresses::format_addresses() const {
   return text;
 }
 
-}  // namespace mpdgram::runtime
+}  // namespace mpdgram::paths

@@ -10,7 +10,7 @@
 #include "mpdgram/address.h"
 #include "runtime/log/background_file_writer.h"
 
-namespace mpdgram::runtime {
+namespace mpdgram::paths {
 
 /// For each "HOST:PORT", the addresses at which its gateway has last authenticated itself. They are
 /// cached in a file, so that a restarted robot connects without a working name server.
@@ -32,4 +32,4 @@ class VerifiedAddresses {
   std::optional<log::BackgroundFileWriter> writer_;  ///< Started by the first change.
 };
 
-}  // namespace mpdgram::runtime
+}  // namespace mpdgram::paths

@@ -2,11 +2,11 @@
 
 namespace mpdgram::reconcile {
 
-Coverage::Coverage(const Survey& survey, bool is_snapshot) : survey_(survey) {
-  for (std::size_t index = 0; index < survey.segments.size(); ++index) {
+Coverage::Coverage(const SegmentIndex& log_index, bool is_snapshot) : log_index_(log_index) {
+  for (std::size_t index = 0; index < log_index.segments.size(); ++index) {
     add_segment(index, is_snapshot);
   }
-  for (const auto& [key, connection] : survey.connections) {
+  for (const auto& [key, connection] : log_index.connections) {
     for (const Role role : kRoles) {
       if (!connection.appearances[role].empty()) {
         add_connection({{role, key.get_key(role)}, key.robot_key, key.epoch},
@@ -18,7 +18,7 @@ Coverage::Coverage(const Survey& survey, bool is_snapshot) : survey_(survey) {
 
 void Coverage::add_segment(std::size_t index, bool is_snapshot) {
   SegmentState state{.tail = classify_tail(index, is_snapshot), .chain_start = index};
-  const auto predecessor = survey_.segments[index].predecessor;
+  const auto predecessor = log_index_.segments[index].predecessor;
   if (predecessor && states_[*predecessor].tail != Tail::partial) {
     SegmentState& previous = states_[*predecessor];
     if (is_empty(index) && state.tail == Tail::crashed) {
@@ -37,7 +37,7 @@ void Coverage::add_segment(std::size_t index, bool is_snapshot) {
 }
 
 Coverage::Tail Coverage::classify_tail(std::size_t segment_index, bool is_snapshot) const {
-  const log::SegmentFile& file = survey_.segments[segment_index].file;
+  const log::SegmentFile& file = log_index_.segments[segment_index].file;
   if (file.end == log::SegmentEnd::finished) {
     return Tail::finished;
   }
@@ -48,7 +48,7 @@ Coverage::Tail Coverage::classify_tail(std::size_t segment_index, bool is_snapsh
 void Coverage::add_connection(const EpochKey& key, const std::vector<Appearance>& appearances) {
   appearances_[key] = &appearances;
   const std::size_t chain_start = states_[appearances.front().segment_index].chain_start;
-  if (is_empty(chain_start) && survey_.segments[chain_start].name.segment_index == 0) {
+  if (is_empty(chain_start) && log_index_.segments[chain_start].name.segment_index == 0) {
     logs_with_empty_start_.insert(std::get<EndpointKey>(key));
   }
   if (chains_with_empty_end_.contains(states_[appearances.back().segment_index].chain_start)) {
@@ -58,7 +58,7 @@ void Coverage::add_connection(const EpochKey& key, const std::vector<Appearance>
 
 std::vector<SequenceInterval> Coverage::get_covered_sequences(const ConnectionKey& key,
                                                               Role receiver) const {
-  const ConnectionSurvey& connection = survey_.connections.at(key);
+  const ConnectionIndex& connection = log_index_.connections.at(key);
   const std::vector<Appearance>& appearances = connection.appearances[receiver];
   if (appearances.empty()) {
     const bool is_lost =
@@ -86,11 +86,11 @@ std::vector<SequenceInterval> Coverage::get_covered_sequences(const ConnectionKe
 }
 
 bool Coverage::is_empty(std::size_t segment_index) const {
-  return !survey_.segments[segment_index].file.header;
+  return !log_index_.segments[segment_index].file.header;
 }
 
 bool Coverage::is_opening(const Appearance& appearance) const {
-  const InputSegment& segment = survey_.segments[appearance.segment_index];
+  const InputSegment& segment = log_index_.segments[appearance.segment_index];
   return !appearance.is_repeated ||
          states_[appearance.segment_index].chain_start != appearance.segment_index ||
          (segment.name.segment_index == 0 && appearance.delivered.empty());
@@ -100,8 +100,8 @@ bool Coverage::is_successor(std::size_t earlier_index, std::size_t later_index) 
   // Two segments of one connection have one writer, even if they are in different directories.
   return states_[earlier_index].chain_start == states_[later_index].chain_start ||
          (states_[earlier_index].tail == Tail::finished &&
-          survey_.segments[earlier_index].name.segment_index + 1 ==
-              survey_.segments[later_index].name.segment_index);
+          log_index_.segments[earlier_index].name.segment_index + 1 ==
+              log_index_.segments[later_index].name.segment_index);
 }
 
 bool Coverage::is_lost_in_crash(const EpochKey& key) const {

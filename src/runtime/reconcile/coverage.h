@@ -8,14 +8,14 @@
 #include <tuple>
 #include <vector>
 
-#include "runtime/reconcile/survey.h"
+#include "runtime/reconcile/segment_index.h"
 
 namespace mpdgram::reconcile {
 
 class Coverage {
  public:
-  /// `is_snapshot` is as in ReconcileOptions. `survey` must outlive the object.
-  Coverage(const Survey& survey, bool is_snapshot);
+  /// `is_snapshot` is as in ReconcileOptions. `log_index` must outlive the object.
+  Coverage(const SegmentIndex& log_index, bool is_snapshot);
 
   /// Returns the sequence numbers for which the inputs hold every delivery that `receiver` logged
   /// on the connection `key`, unless its disk has lost synced writes.
@@ -48,8 +48,8 @@ class Coverage {
   /// For a connection that the receiver's segments do not mention at all.
   [[nodiscard]] bool is_lost_in_crash(const EpochKey& key) const;
 
-  const Survey& survey_;
-  std::vector<SegmentState> states_;             ///< Parallel to Survey::segments.
+  const SegmentIndex& log_index_;
+  std::vector<SegmentState> states_;             ///< Parallel to SegmentIndex::segments.
   std::set<std::size_t> chains_with_empty_end_;  ///< Their `chain_start`.
   std::map<EpochKey, const std::vector<Appearance>*> appearances_;
   std::set<EndpointKey> logs_with_empty_start_;

@@ -13,7 +13,7 @@ namespace {
 struct Extent {
   std::size_t segment_index = 0;
   Role writer = Role::robot;
-  DirectionSurvey records;
+  DirectionIndex records;
 };
 
 /// A window in which no further segment begins to have records.
@@ -26,7 +26,7 @@ struct Slice {
 };
 
 /// Returns the extents in order of their first sequence numbers.
-std::vector<Extent> list_extents(const ConnectionSurvey& connection, Role sender) {
+std::vector<Extent> list_extents(const ConnectionIndex& connection, Role sender) {
   std::vector<Extent> extents;
   for (const Role writer : kRoles) {
     for (const Appearance& appearance : connection.appearances[writer]) {
@@ -105,9 +105,9 @@ PassPlan make_pass_plan(std::span<Slice> slices) {
 
 }  // namespace
 
-std::vector<PassPlan> plan_passes(const Survey& survey, std::uint64_t max_interval_count) {
+std::vector<PassPlan> plan_passes(const SegmentIndex& log_index, std::uint64_t max_interval_count) {
   std::vector<Slice> slices;
-  for (const auto& [key, connection] : survey.connections) {
+  for (const auto& [key, connection] : log_index.connections) {
     for (const Role sender : kRoles) {
       slice_direction({&key, sender}, list_extents(connection, sender), max_interval_count, slices);
     }

@@ -14,13 +14,13 @@ namespace {
 /// Joins the records of the windows of one PassPlan.
 class Pass {
  public:
-  Pass(const Survey& survey, const Coverage& coverage, std::span<const Window> windows)
-      : survey_(survey) {
+  Pass(const SegmentIndex& log_index, const Coverage& coverage, std::span<const Window> windows)
+      : log_index_(log_index) {
     for (const Window& window : windows) {
       const Role receiver = get_peer_role(window.sender);
       DirectionJoin& join = joins_[*window.key][window.sender].emplace_back(
           window.sequences, coverage.get_covered_sequences(*window.key, receiver));
-      if (const auto first = survey.connections.at(*window.key).first_undelivered[receiver]) {
+      if (const auto first = log_index.connections.at(*window.key).first_undelivered[receiver]) {
         join.add_record({}, {.kind = RangeKind::gap,
                              .first_sequence = *first,
                              .count = log::kSequenceLimit - *first});
@@ -30,7 +30,7 @@ class Pass {
 
   Result<void> read_segments(const std::set<std::size_t>& segment_indexes) {
     for (const std::size_t segment_index : segment_indexes) {
-      const log::SegmentFile& file = survey_.segments[segment_index].file;
+      const log::SegmentFile& file = log_index_.segments[segment_index].file;
       joins_by_id_.clear();
       const auto damage = log::read_segment(
           file, [&](const log::Commit& commit) { add_commit(file.header->role, commit); });
@@ -43,7 +43,7 @@ class Pass {
 
   void resolve_windows(ResolutionCounts& counts, const FindingVisitor& visitor) const {
     for (const auto& [key, joins] : joins_) {
-      Finding finding{.connection = key, .names = survey_.connections.at(key).names};
+      Finding finding{.connection = key, .names = log_index_.connections.at(key).names};
       for (const Role role : kRoles) {
         if (finding.names[role].empty()) {
           finding.names[role] = to_string(key.get_key(role));
@@ -52,7 +52,7 @@ class Pass {
       const auto report_range = [&](ResolvedRange range) {
         const Role sender = finding.sender;
         if (range.resolution == Resolution::delivered &&
-            !survey_.writer_keys[sender].contains(finding.connection.get_key(sender))) {
+            !log_index_.writer_keys[sender].contains(finding.connection.get_key(sender))) {
           range.resolution = Resolution::received;
         }
         counts[static_cast<std::size_t>(range.resolution)] += range.count;
@@ -89,7 +89,7 @@ class Pass {
     }
   }
 
-  const Survey& survey_;
+  const SegmentIndex& log_index_;
   std::map<ConnectionKey, JoinsBySender> joins_;
   std::unordered_map<ConnectionId, JoinsBySender*> joins_by_id_;  ///< For the current segment.
 };
@@ -101,12 +101,13 @@ std::uint64_t count_contradictions(const ResolutionCounts& counts) {
                          counts.end(), std::uint64_t{0});
 }
 
-Result<ResolutionCounts> reconcile_logs(const Survey& survey, const ReconcileOptions& options,
+Result<ResolutionCounts> reconcile_logs(const SegmentIndex& log_index,
+                                        const ReconcileOptions& options,
                                         const FindingVisitor& visitor) {
   ResolutionCounts counts{};
-  const Coverage coverage{survey, options.is_snapshot};
-  for (const PassPlan& plan : plan_passes(survey, options.max_interval_count)) {
-    Pass pass{survey, coverage, plan.windows};
+  const Coverage coverage{log_index, options.is_snapshot};
+  for (const PassPlan& plan : plan_passes(log_index, options.max_interval_count)) {
+    Pass pass{log_index, coverage, plan.windows};
     if (const auto result = pass.read_segments(plan.segment_indexes); !result) {
       return tl::unexpected{result.error()};
     }

@@ -3,7 +3,7 @@
 #include <array>
 #include <functional>
 
-#include "runtime/reconcile/survey.h"
+#include "runtime/reconcile/segment_index.h"
 
 namespace mpdgram::reconcile {
 
@@ -21,9 +21,9 @@ using ResolutionCounts = std::array<std::uint64_t, kResolutionCount>;
 
 using FindingVisitor = std::function<void(const Finding&)>;
 
-/// Joins the logs of `survey`. Calls `visitor` for every range that is not `confirmed`, within each
-/// pass in order of connection, sender and sequence number.
-[[nodiscard]] Result<ResolutionCounts> reconcile_logs(const Survey& survey,
+/// Joins the logs of `log_index`. Calls `visitor` for every range that is not `confirmed`, within
+/// each pass in order of connection, sender and sequence number.
+[[nodiscard]] Result<ResolutionCounts> reconcile_logs(const SegmentIndex& log_index,
                                                       const ReconcileOptions& options,
                                                       const FindingVisitor& visitor);
 

@@ -29,7 +29,7 @@ Result<void> EntryCollector::read_segment(const log::SegmentFile& file) {
   if (last_time && file.end == log::SegmentEnd::interrupted) {
     add_entry(open_connection_id_, {.time = *last_time, .kind = "crash"});
   }
-  return damage.map([](const log::SegmentDamage& /*reported_by_survey*/) {});
+  return damage.map([](const log::SegmentDamage& /*reported_by_log_index*/) {});
 }
 
 std::vector<Entry> EntryCollector::take_entries() {
@@ -80,7 +80,7 @@ void EntryCollector::add_opened(WallTime time, const ConnectionOpenedRecord& rec
     return;
   }
   const std::string& name =
-      survey_.connections.at(reconcile::make_connection_key(record)).names.gateway;
+      log_index_.connections.at(reconcile::make_connection_key(record)).names.gateway;
   connections_[record.connection_id] = {name.empty() ? to_string(record.gateway_key) : name,
                                         record.epoch};
   open_connection_id_ = record.connection_id;

@@ -11,9 +11,9 @@ namespace mpdgram::timeline {
 class EntryCollector {
  public:
   /// `robot_names` has the robot's keys. The arguments must outlive the object.
-  EntryCollector(const reconcile::Survey& survey,
+  EntryCollector(const reconcile::SegmentIndex& log_index,
                  const std::map<PublicKey, std::string>& robot_names, const Query& query)
-      : survey_(survey), robot_names_(robot_names), query_(query) {}
+      : log_index_(log_index), robot_names_(robot_names), query_(query) {}
 
   /// The segments of one writer must be read in order.
   [[nodiscard]] Result<void> read_segment(const log::SegmentFile& file);
@@ -26,7 +26,7 @@ class EntryCollector {
   /// Completes `entry`, and adds it if it is about the robot and within the time range.
   void add_entry(ConnectionId connection_id, Entry entry);
 
-  const reconcile::Survey& survey_;
+  const reconcile::SegmentIndex& log_index_;
   const std::map<PublicKey, std::string>& robot_names_;
   const Query& query_;
   std::vector<Entry> entries_;

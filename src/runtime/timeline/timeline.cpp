@@ -11,12 +11,12 @@ namespace mpdgram::timeline {
 namespace {
 
 using reconcile::InputSegment;
-using reconcile::Survey;
+using reconcile::SegmentIndex;
 
 /// An event may precede its commit by this much on a slow disk.
 constexpr std::chrono::minutes kMaxCommitDelay{1};
 
-/// Drops the segments that lie outside the range, judged by their start and their successor's.
+/// Drops the segments that lie outside the range, evaluated by their start and their successor's.
 std::vector<InputSegment> select_segments(const std::vector<InputSegment>& segments,
                                           const Query& query) {
   std::vector<WallTime> end_times(segments.size(), WallTime::max());
@@ -38,11 +38,11 @@ std::vector<InputSegment> select_segments(const std::vector<InputSegment>& segme
 }
 
 /// Returns the robot's keys with its name. A robot that had no connection has none.
-Result<std::map<PublicKey, std::string>> find_robot(const Survey& survey,
+Result<std::map<PublicKey, std::string>> find_robot(const SegmentIndex& log_index,
                                                     const std::string& robot) {
-  const std::set<PublicKey>& keys_with_log = survey.writer_keys.robot;
+  const std::set<PublicKey>& keys_with_log = log_index.writer_keys.robot;
   std::map<PublicKey, std::string> names;
-  for (const auto& [key, connection] : survey.connections) {
+  for (const auto& [key, connection] : log_index.connections) {
     const bool is_match =
         robot.empty() ? keys_with_log.empty() || keys_with_log.contains(key.robot_key)
                       : robot == connection.names.robot || robot == to_string(key.robot_key);
@@ -67,26 +67,26 @@ Result<std::map<PublicKey, std::string>> find_robot(const Survey& survey,
 }
 
 /// Returns the segments with connections of `robot_names`, and the robot's segments without any.
-std::set<std::size_t> find_robot_segments(const Survey& survey,
+std::set<std::size_t> find_robot_segments(const SegmentIndex& log_index,
                                           const std::map<PublicKey, std::string>& robot_names,
                                           bool is_only_robot) {
   std::set<std::size_t> indexes;
-  std::set<std::size_t> foreign_indexes;
+  std::set<std::size_t> other_indexes;
   std::set<std::filesystem::path> directories;
-  for (const auto& [key, connection] : survey.connections) {
+  for (const auto& [key, connection] : log_index.connections) {
     for (const log::Role role : reconcile::kRoles) {
       for (const reconcile::Appearance& appearance : connection.appearances[role]) {
-        (robot_names.contains(key.robot_key) ? indexes : foreign_indexes)
+        (robot_names.contains(key.robot_key) ? indexes : other_indexes)
             .insert(appearance.segment_index);
       }
     }
   }
   for (const std::size_t index : indexes) {
-    directories.insert(survey.segments[index].file.path.parent_path());
+    directories.insert(log_index.segments[index].file.path.parent_path());
   }
-  for (std::size_t index = 0; index < survey.segments.size(); ++index) {
-    const log::SegmentFile& file = survey.segments[index].file;
-    if (file.header && file.header->role == log::Role::robot && !foreign_indexes.contains(index) &&
+  for (std::size_t index = 0; index < log_index.segments.size(); ++index) {
+    const log::SegmentFile& file = log_index.segments[index].file;
+    if (file.header && file.header->role == log::Role::robot && !other_indexes.contains(index) &&
         (is_only_robot || directories.contains(file.path.parent_path()))) {
       indexes.insert(index);
     }
@@ -97,22 +97,23 @@ std::set<std::size_t> find_robot_segments(const Survey& survey,
 }  // namespace
 
 Result<Timeline> read_timeline(std::span<const std::filesystem::path> paths, const Query& query) {
-  const auto survey = reconcile::find_input_segments(paths).and_then([&](const auto& segments) {
-    return reconcile::survey_segments(select_segments(segments, query));
+  const auto log_index = reconcile::find_input_segments(paths).and_then([&](const auto& segments) {
+    return reconcile::index_segments(select_segments(segments, query));
   });
   const auto robot_names =
-      survey.and_then([&](const Survey& each) { return find_robot(each, query.robot); });
+      log_index.and_then([&](const SegmentIndex& each) { return find_robot(each, query.robot); });
   if (!robot_names) {
     return tl::unexpected{robot_names.error()};
   }
-  EntryCollector collector{*survey, *robot_names, query};
-  for (const std::size_t index : find_robot_segments(*survey, *robot_names, query.robot.empty())) {
-    if (const auto result = collector.read_segment(survey->segments[index].file); !result) {
+  EntryCollector collector{*log_index, *robot_names, query};
+  for (const std::size_t index :
+       find_robot_segments(*log_index, *robot_names, query.robot.empty())) {
+    if (const auto result = collector.read_segment(log_index->segments[index].file); !result) {
       return tl::unexpected{result.error()};
     }
   }
   return Timeline{robot_names->empty() ? "" : robot_names->begin()->second,
-                  collector.take_entries(), survey->input.corrupt_ranges};
+                  collector.take_entries(), log_index->input.corrupt_ranges};
 }
 
 }  // namespace mpdgram::timeline

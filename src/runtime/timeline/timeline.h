@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "runtime/reconcile/survey.h"
+#include "runtime/reconcile/segment_index.h"
 
 namespace mpdgram::timeline {
 

@@ -3,17 +3,17 @@
 #include <algorithm>
 #include <functional>
 
-namespace mpdgram::endpoint {
+namespace mpdgram::load {
 namespace {
 
 /// Returns the share at which the `demands` that satisfy `is_included` use up `budget`. They must
 /// be in increasing order of rate per weight.
-double find_share(double budget, std::span<const Demand> demands, const auto& is_included) {
+double find_share(double budget, std::span<const RobotLoad> demands, const auto& is_included) {
   double total_weight = 0;
-  for (const Demand& demand : demands) {
+  for (const RobotLoad& demand : demands) {
     total_weight += std::invoke(is_included, demand) ? demand.weight : 0;
   }
-  for (const Demand& demand : demands) {
+  for (const RobotLoad& demand : demands) {
     if (!std::invoke(is_included, demand)) {
       continue;
     }
@@ -29,15 +29,17 @@ double find_share(double budget, std::span<const Demand> demands, const auto& is
 
 }  // namespace
 
-Shares divide_budget(double budget, std::span<Demand> demands) {
-  std::ranges::sort(demands, {}, [](const Demand& demand) { return demand.rate / demand.weight; });
-  Shares shares{.driven = std::max(find_share(budget, demands, [](const Demand&) { return true; }),
-                                   find_share(budget / 2, demands, &Demand::is_driven))};
-  for (const Demand& demand : demands) {
+Shares divide_budget(double budget, std::span<RobotLoad> demands) {
+  std::ranges::sort(demands, {},
+                    [](const RobotLoad& demand) { return demand.rate / demand.weight; });
+  Shares shares{.driven =
+                    std::max(find_share(budget, demands, [](const RobotLoad&) { return true; }),
+                             find_share(budget / 2, demands, &RobotLoad::is_driven))};
+  for (const RobotLoad& demand : demands) {
     budget -= demand.is_driven ? std::min(demand.rate, shares.get_limit(demand)) : 0;
   }
-  shares.ordinary = find_share(budget, demands, std::not_fn(&Demand::is_driven));
+  shares.ordinary = find_share(budget, demands, std::not_fn(&RobotLoad::is_driven));
   return shares;
 }
 
-}  // namespace mpdgram::endpoint
+}  // namespace mpdgram::load

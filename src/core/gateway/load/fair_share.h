@@ -3,11 +3,11 @@
 #include <limits>
 #include <span>
 
-namespace mpdgram::endpoint {
+namespace mpdgram::load {
 
 inline constexpr double kUnlimitedShare = std::numeric_limits<double>::infinity();
 
-struct Demand {
+struct RobotLoad {
   double rate = 0;  ///< kUnlimitedShare if the peer would take whatever it gets.
   double weight = 1;
   bool is_driven = false;
@@ -18,13 +18,13 @@ struct Shares {
   double driven = kUnlimitedShare;
   double ordinary = kUnlimitedShare;
 
-  [[nodiscard]] double get_limit(const Demand& demand) const {
+  [[nodiscard]] double get_limit(const RobotLoad& demand) const {
     return demand.weight * (demand.is_driven ? driven : ordinary);
   }
 };
 
 /// Divides `budget` by weighted max-min fairness, except that the driven peers may take half of it
 /// first. Reorders `demands`.
-[[nodiscard]] Shares divide_budget(double budget, std::span<Demand> demands);
+[[nodiscard]] Shares divide_budget(double budget, std::span<RobotLoad> demands);
 
-}  // namespace mpdgram::endpoint
+}  // namespace mpdgram::load

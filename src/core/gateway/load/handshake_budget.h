@@ -7,7 +7,7 @@
 #include "core/endpoint/rate_limiter.h"
 #include "mpdgram/address.h"
 
-namespace mpdgram::endpoint {
+namespace mpdgram::load {
 
 /// Divides the rate of RequestPacer between sources when more Requests arrive than it can queue.
 /// Its memory is fixed (journal/handshake-admission.md).
@@ -27,11 +27,11 @@ class HandshakeBudget {
   [[nodiscard]] bool take_source_tokens(TimePoint now, const SocketAddress& source);
 
   crypto::Secret hash_key_;
-  RateLimiter arrival_limiter_;
+  endpoint::RateLimiter arrival_limiter_;
   TimePoint overload_end_time_ = TimePoint::min();
   /// Indexed by a keyed hash. Allocated at the first overload.
-  std::vector<RateLimiter> socket_limiters_;
-  std::vector<RateLimiter> host_limiters_;
+  std::vector<endpoint::RateLimiter> socket_limiters_;
+  std::vector<endpoint::RateLimiter> host_limiters_;
 };
 
-}  // namespace mpdgram::endpoint
+}  // namespace mpdgram::load

@@ -5,7 +5,7 @@
 
 #include "base/duration_math.h"
 
-namespace mpdgram::endpoint {
+namespace mpdgram::load {
 namespace {
 
 constexpr Duration kRateTimeConstant = std::chrono::milliseconds{300};
@@ -23,22 +23,22 @@ constexpr double kThinningLoad = 0.65;
 /// Packets per second that a peer may send beyond its limit: feedback and high priority.
 constexpr double kPacketAllowance = 1000;
 
-/// A shortage that throttles this share of the active peers for kShortageTime moves robots away.
+/// A overload that throttles this share of the active peers for kOverloadTime moves robots away.
 /// One flooding robot would use up whatever capacity their departure frees.
-constexpr double kShortageRatio = 0.25;
-constexpr Duration kShortageTime = std::chrono::seconds{1};
+constexpr double kOverloadRatio = 0.25;
+constexpr Duration kOverloadTime = std::chrono::seconds{1};
 /// A worker sheds robots down to the first share of its capacity, and takes them up to the second.
-constexpr double kSurplusLoad = 0.9;
-constexpr double kRoomLoad = 0.8;
+constexpr double kSheddingLoad = 0.9;
+constexpr double kSpareCapacityLoad = 0.8;
 constexpr Duration kCapacityLifetime = std::chrono::minutes{5};
 
-Demand make_demand(const Session& session, double rate) {
+RobotLoad make_demand(const endpoint::Session& session, double rate) {
   return {rate, static_cast<double>(session.get_connection().get_weight()), session.is_driven()};
 }
 
 /// Returns the share that follows `previous` on the way to `target`.
 double approach_share(double previous, double target, double max_rate, Duration length) {
-  const double growth = std::pow(kMaxShareGrowth, length / LoadMonitor::kSampleInterval);
+  const double growth = std::pow(kMaxShareGrowth, length / endpoint::LoadMonitor::kSampleInterval);
   const bool is_unused = target == kUnlimitedShare && previous > kReleaseRatio * max_rate;
   return is_unused ? target : std::min(target, growth * (previous + 1));
 }
@@ -46,7 +46,7 @@ double approach_share(double previous, double target, double max_rate, Duration 
 }  // namespace
 
 void LoadController::handle_timeout(TimePoint now) {
-  const std::optional<LoadSample> sample = monitor_.poll_sample();
+  const std::optional<endpoint::LoadSample> sample = monitor_.poll_sample();
   if (!sample) {
     return;
   }
@@ -54,7 +54,7 @@ void LoadController::handle_timeout(TimePoint now) {
   budget_.handle_sample(*sample, rate, is_limiting());
   // A short queue starts no limits unless it grows fast, since most are bursts.
   const bool has_long_queue =
-      sample->queue_delay * sample->demand_ratio >= LoadMonitor::kMaxQueueDelay / 2;
+      sample->queue_delay * sample->demand_ratio >= endpoint::LoadMonitor::kMaxQueueDelay / 2;
   if (is_limiting() || (sample->is_saturated && has_long_queue)) {
     update_shares(now, *sample, rate);
     apply_limits();
@@ -62,11 +62,11 @@ void LoadController::handle_timeout(TimePoint now) {
   update_placement(now, *sample);
 }
 
-double LoadController::measure_rates(const LoadSample& sample) {
+double LoadController::measure_rates(const endpoint::LoadSample& sample) {
   const double gain = compute_gain(sample.length, kRateTimeConstant);
   double total_rate = 0;
   smoothed_rate_ = 0;
-  sessions_.visit_loads([&](const Session& /*session*/, PeerLoad& load) {
+  sessions_.visit_loads([&](const endpoint::Session& /*session*/, endpoint::PeerLoad& load) {
     const double rate = std::exchange(load.datagram_count, 0) / to_seconds(sample.length);
     load.datagram_rate += gain * (rate - load.datagram_rate);
     total_rate += rate;
@@ -76,17 +76,18 @@ double LoadController::measure_rates(const LoadSample& sample) {
   return total_rate;
 }
 
-void LoadController::update_shares(TimePoint now, const LoadSample& sample, double rate) {
+void LoadController::update_shares(TimePoint now, const endpoint::LoadSample& sample, double rate) {
   // The smoothed rates lag a sudden overload, and omit the packets that wait or were discarded.
   const double demand_scale = smoothed_rate_ > 0 ? sample.demand_ratio * rate / smoothed_rate_ : 1;
   demands_.clear();
   throttled_count_ = 0;
   double max_rate = 0;
-  sessions_.visit_loads([&](const Session& session, const PeerLoad& load) {
+  sessions_.visit_loads([&](const endpoint::Session& session, const endpoint::PeerLoad& load) {
     if (load.datagram_rate < 1) {
       return;
     }
-    Demand& demand = demands_.emplace_back(make_demand(session, demand_scale * load.datagram_rate));
+    RobotLoad& demand =
+        demands_.emplace_back(make_demand(session, demand_scale * load.datagram_rate));
     max_rate = std::max(max_rate, demand.rate / demand.weight);
     if (demand.rate >= kThrottledRatio * shares_.get_limit(demand)) {
       demand.rate = kUnlimitedShare;
@@ -110,8 +111,8 @@ void LoadController::update_shares(TimePoint now, const LoadSample& sample, doub
 }
 
 void LoadController::apply_limits() {
-  constexpr RateLimit kMax = PeerLoad::kMaxPacketLimit;
-  sessions_.visit_loads([&](Session& session, PeerLoad& load) {
+  constexpr endpoint::RateLimit kMax = endpoint::PeerLoad::kMaxPacketLimit;
+  sessions_.visit_loads([&](endpoint::Session& session, endpoint::PeerLoad& load) {
     const double limit = std::ceil(shares_.get_limit(make_demand(session, 0)));
     session.get_connection().get_transfer().set_receive_limit(
         limit <= UINT32_MAX ? std::optional{static_cast<std::uint32_t>(limit)} : std::nullopt);
@@ -121,18 +122,19 @@ void LoadController::apply_limits() {
   });
 }
 
-void LoadController::update_placement(TimePoint now, const LoadSample& sample) {
-  const bool is_short = throttled_count_ > 1 && throttled_count_ > kShortageRatio * demands_.size();
-  shortage_start_ = is_short ? std::min(shortage_start_, now) : kNever;
-  if (sample.is_saturated && shortage_start_ <= now - kShortageTime) {
+void LoadController::update_placement(TimePoint now, const endpoint::LoadSample& sample) {
+  const bool is_short = throttled_count_ > 1 && throttled_count_ > kOverloadRatio * demands_.size();
+  overload_start_ = is_short ? std::min(overload_start_, now) : kNever;
+  if (sample.is_saturated && overload_start_ <= now - kOverloadTime) {
     proven_capacity_ = budget_.get_capacity();
     capacity_expiry_ = now + kCapacityLifetime;
-    has_surplus_ = true;
+    should_shed_load_ = true;
   }
   // CPU time alone underestimates the load of a worker that shares its core.
   const double load = now < capacity_expiry_ ? smoothed_rate_ / proven_capacity_ : 0;
-  has_surplus_ = has_surplus_ && (is_short || (load > kSurplusLoad && throttled_count_ == 0));
-  has_room_ = !has_surplus_ && std::max(load, utilization_) < kRoomLoad;
+  should_shed_load_ =
+      should_shed_load_ && (is_short || (load > kSheddingLoad && throttled_count_ == 0));
+  has_spare_capacity_ = !should_shed_load_ && std::max(load, utilization_) < kSpareCapacityLoad;
 }
 
-}  // namespace mpdgram::endpoint
+}  // namespace mpdgram::load

@@ -8,7 +8,7 @@
 #include "core/gateway/load/receive_budget.h"
 #include "core/gateway/load/request_pacer.h"
 
-namespace mpdgram::endpoint {
+namespace mpdgram::load {
 
 /// Divides the CPU time of one gateway worker between its peers and its handshakes, and decides
 /// whether it should gain or lose robots (journal/gateway-overload.md).
@@ -18,16 +18,17 @@ namespace mpdgram::endpoint {
 class LoadController {
  public:
   /// `monitor` and `sessions` must outlive the controller.
-  LoadController(LoadMonitor& monitor, SessionTable& sessions, RandomSource& random)
+  LoadController(endpoint::LoadMonitor& monitor, endpoint::SessionTable& sessions,
+                 RandomSource& random)
       : monitor_(monitor), sessions_(sessions), handshake_budget_(random) {}
 
   void handle_timeout(TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const { return monitor_.get_sample_time(); }
 
   /// Returns true if the worker can take more robots.
-  [[nodiscard]] bool has_room() const { return has_room_; }
-  /// Returns true while robots should move to gateways that have room.
-  [[nodiscard]] bool has_surplus() const { return has_surplus_; }
+  [[nodiscard]] bool has_spare_capacity() const { return has_spare_capacity_; }
+  /// Returns true while robots should move to gateways that have spare capacity.
+  [[nodiscard]] bool should_shed_load() const { return should_shed_load_; }
   /// Returns the number of peers that would send more without their limit.
   [[nodiscard]] std::size_t get_throttled_count() const { return throttled_count_; }
 
@@ -46,31 +47,31 @@ class LoadController {
     return std::min(shares_.driven, shares_.ordinary) != kUnlimitedShare;
   }
   /// Updates the smoothed rates, and returns the total rate during `sample`.
-  double measure_rates(const LoadSample& sample);
+  double measure_rates(const endpoint::LoadSample& sample);
   /// `rate` is the result of measure_rates.
-  void update_shares(TimePoint now, const LoadSample& sample, double rate);
+  void update_shares(TimePoint now, const endpoint::LoadSample& sample, double rate);
   void apply_limits();
-  void update_placement(TimePoint now, const LoadSample& sample);
+  void update_placement(TimePoint now, const endpoint::LoadSample& sample);
 
-  LoadMonitor& monitor_;
-  SessionTable& sessions_;
+  endpoint::LoadMonitor& monitor_;
+  endpoint::SessionTable& sessions_;
   HandshakeBudget handshake_budget_;
   RequestPacer request_pacer_;
 
   ReceiveBudget budget_;
   Shares shares_;
-  std::vector<Demand> demands_;
+  std::vector<RobotLoad> demands_;
   std::size_t throttled_count_ = 0;
   TimePoint release_time_ = TimePoint::min();  ///< The limits do not end before this.
   double smoothed_rate_ = 0;
   double utilization_ = 0;
 
-  TimePoint shortage_start_ = kNever;
-  /// The capacity during the latest lasting shortage, which is trusted until `capacity_expiry_`.
+  TimePoint overload_start_ = kNever;
+  /// The capacity during the latest persistent overload, which is trusted until `capacity_expiry_`.
   double proven_capacity_ = 0;
   TimePoint capacity_expiry_ = TimePoint::min();
-  bool has_room_ = true;
-  bool has_surplus_ = false;
+  bool has_spare_capacity_ = true;
+  bool should_shed_load_ = false;
 };
 
-}  // namespace mpdgram::endpoint
+}  // namespace mpdgram::load

@@ -5,7 +5,7 @@
 
 #include "base/duration_math.h"
 
-namespace mpdgram::endpoint {
+namespace mpdgram::load {
 namespace {
 
 constexpr Duration kTargetQueueDelay = std::chrono::milliseconds{10};
@@ -26,7 +26,7 @@ double compute_gain(Duration length, Duration time_constant) {
   return -std::expm1(-to_seconds(length) / to_seconds(time_constant));
 }
 
-void ReceiveBudget::handle_sample(const LoadSample& sample, double datagram_rate,
+void ReceiveBudget::handle_sample(const endpoint::LoadSample& sample, double datagram_rate,
                                   bool is_limiting) {
   unsaturated_time_ = std::min(unsaturated_time_ + sample.length, 4 * kGrowthTime);
   if (sample.is_saturated) {
@@ -54,4 +54,4 @@ void ReceiveBudget::handle_sample(const LoadSample& sample, double datagram_rate
   rate_ = probed_rate * correction_ * (1 - excess);
 }
 
-}  // namespace mpdgram::endpoint
+}  // namespace mpdgram::load

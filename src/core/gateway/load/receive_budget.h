@@ -2,7 +2,7 @@
 
 #include "core/endpoint/load_monitor.h"
 
-namespace mpdgram::endpoint {
+namespace mpdgram::load {
 
 /// The datagrams per second that a worker lets all its peers send together.
 ///
@@ -14,7 +14,7 @@ class ReceiveBudget {
  public:
   /// `datagram_rate` is the throughput during `sample`. `is_limiting` tells whether peers are being
   /// held to the budget.
-  void handle_sample(const LoadSample& sample, double datagram_rate, bool is_limiting);
+  void handle_sample(const endpoint::LoadSample& sample, double datagram_rate, bool is_limiting);
 
   /// Both are 0 until the first saturated sample.
   [[nodiscard]] double get_rate() const { return rate_; }
@@ -32,4 +32,4 @@ class ReceiveBudget {
 /// Returns the gain of an exponential moving average with `time_constant` for a sample of `length`.
 [[nodiscard]] double compute_gain(Duration length, Duration time_constant);
 
-}  // namespace mpdgram::endpoint
+}  // namespace mpdgram::load

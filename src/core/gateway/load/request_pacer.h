@@ -7,14 +7,14 @@
 #include "base/ring_queue.h"
 #include "core/endpoint/rate_limiter.h"
 
-namespace mpdgram::endpoint {
+namespace mpdgram::load {
 
 /// Spreads the public-key operations of a burst of Requests over time, so that they never delay the
 /// packets of established connections by much (journal/handshake-admission.md).
 class RequestPacer {
  public:
   /// At 0.2 ms per handshake: 40% of a worker's time, and under 2 ms without interruption.
-  static constexpr RateLimit kLimit{.events_per_second = 2000, .burst_size = 8};
+  static constexpr endpoint::RateLimit kLimit{.events_per_second = 2000, .burst_size = 8};
   static constexpr std::size_t kCapacity = 1024;
   /// A packet that waited longer in the socket shows that the worker is saturated. Until
   /// kLagTimeout after such a packet, handshakes run kLagSlowdown times slower.
@@ -60,9 +60,9 @@ class RequestPacer {
   }
 
  private:
-  RateLimiter limiter_;
+  endpoint::RateLimiter limiter_;
   TimePoint lag_end_time_ = TimePoint::min();
   RingQueue<DeferredRequest> requests_;
 };
 
-}  // namespace mpdgram::endpoint
+}  // namespace mpdgram::load

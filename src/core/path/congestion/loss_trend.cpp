@@ -27,13 +27,14 @@ std::optional<LossTrend::Round> LossTrend::add_resolution(bool is_lost) {
                .is_ongoing = run_count > 2 && std::countr_zero(losses) < kRoundPackets / 4};
 }
 
-LossTrend::Verdict LossTrend::judge_round(const Round& round, bool is_limited, bool has_queue) {
+LossTrend::Classification LossTrend::classify_round(const Round& round, bool is_limited,
+                                                    bool has_queue) {
   const double ratio = round.loss_ratio;
   const bool is_severe = ratio > kSevereLossRatio;
   if (const auto previous_ratio = std::exchange(experiment_ratio_, std::nullopt);
       previous_ratio && ratio > *previous_ratio / 2 && !has_queue && !is_severe) {
     tolerated_ratio_ = std::max(ratio, *previous_ratio);
-    return Verdict::unresponsive;
+    return Classification::unresponsive;
   }
   // The tolerance follows a link that has improved.
   tolerated_ratio_ -= std::max(tolerated_ratio_ - ratio, 0.0) / kRoundPackets;
@@ -45,11 +46,11 @@ LossTrend::Verdict LossTrend::judge_round(const Round& round, bool is_limited, b
                      0.0)
           : 0;
   if (excess_ < (is_limited ? 4 * threshold : kSevereLossRatio)) {
-    return Verdict::none;
+    return Classification::none;
   }
   excess_ = 0;
   experiment_ratio_ = ratio;
-  return Verdict::overload;
+  return Classification::overload;
 }
 
 }  // namespace mpdgram::congestion

@@ -22,7 +22,7 @@ class LossTrend {
     bool is_ongoing = false;
   };
 
-  enum class Verdict : std::uint8_t {
+  enum class Classification : std::uint8_t {
     none,
     overload,
     unresponsive,  ///< The loss has outlasted the reduction that it caused.
@@ -31,7 +31,7 @@ class LossTrend {
   /// Takes Data packets in sending order, and returns the round that the packet completes.
   [[nodiscard]] std::optional<Round> add_resolution(bool is_lost);
   /// A path that `is_limited`, or just was, needs less loss for `overload`.
-  [[nodiscard]] Verdict judge_round(const Round& round, bool is_limited, bool has_queue);
+  [[nodiscard]] Classification classify_round(const Round& round, bool is_limited, bool has_queue);
   /// Returns the losses of the current round so far.
   [[nodiscard]] int get_loss_count() const { return std::popcount(losses_); }
 

@@ -15,25 +15,25 @@ constexpr double kEffectiveShare = 0.7;
 
 }  // namespace
 
-Reduction::Verdict Reduction::add_sample(QueueTrend::Sample sample) {
+Reduction::Classification Reduction::add_sample(QueueTrend::Sample sample) {
   if (!is_pending_) {
-    return Verdict::none;
+    return Classification::none;
   }
   peak_delay_ = std::max(peak_delay_, sample.delay);
   // The delay of a full queue shows neither overload nor its end.
   const bool is_overflowing = lost_count_ > 1;
-  Verdict verdict = Verdict::none;
+  Classification classification = Classification::none;
   if (const auto slope = measure_slope(sample); slope && expected_slope_ > 0) {
     const bool is_growing = *slope > std::exchange(expected_slope_, 0) / 3;
-    verdict = is_growing || is_overflowing ? Verdict::none : Verdict::spurious;
+    classification = is_growing || is_overflowing ? Classification::none : Classification::spurious;
   } else if (sample.send_time > time_ &&
              sample.delay < scale_duration(peak_delay_, kEffectiveShare)) {
-    verdict = Verdict::effective;
+    classification = Classification::effective;
   } else if (has_settled(sample.send_time)) {
-    verdict = is_overflowing ? Verdict::effective : Verdict::ineffective;
+    classification = is_overflowing ? Classification::effective : Classification::ineffective;
   }
-  is_pending_ = verdict == Verdict::none;
-  return verdict;
+  is_pending_ = classification == Classification::none;
+  return classification;
 }
 
 Duration Reduction::extend_drain(Duration queue_delay) {

@@ -8,7 +8,7 @@ namespace mpdgram::congestion {
 /// whether it was justified.
 class Reduction {
  public:
-  enum class Verdict : std::uint8_t {
+  enum class Classification : std::uint8_t {
     none,
     spurious,     ///< The delay had stopped growing before the reduction could have had an effect.
     effective,    ///< The queue has shrunk.
@@ -26,8 +26,8 @@ class Reduction {
         peak_delay_(cause.delay),
         is_pending_(true) {}
 
-  /// Takes the queue delays of packets in sending order. Returns each verdict at most once.
-  [[nodiscard]] Verdict add_sample(QueueTrend::Sample sample);
+  /// Takes the queue delays of packets in sending order. Returns each classification at most once.
+  [[nodiscard]] Classification add_sample(QueueTrend::Sample sample);
   void count_losses(int count) { lost_count_ += count; }
   /// Makes the drain long enough for `queue_delay`, and returns by how much it has grown.
   Duration extend_drain(Duration queue_delay);

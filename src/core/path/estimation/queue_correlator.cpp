@@ -50,7 +50,7 @@ void QueueSignature::finish_interval() {
   sample_count_ = 0;
 }
 
-bool QueueSignature::has_foreign_queue(TimePoint now) const {
+bool QueueSignature::has_cross_traffic(TimePoint now) const {
   return mean_delay_ > kMinQueueDelay && utilization_ < kMaxUtilization &&
          now.time_since_epoch() / kInterval - interval_number_ <= kMaxAge;
 }
@@ -74,7 +74,7 @@ bool QueueSignature::is_correlated(const QueueSignature& other) const {
 
 bool QueueCorrelator::is_shared(TimePoint now, const QueueSignature& signature,
                                 bool needs_overload) const {
-  if (!signature.has_foreign_queue(now)) {
+  if (!signature.has_cross_traffic(now)) {
     return false;
   }
   // One subflow that is limited by mistake must not spread its limit.
@@ -87,7 +87,7 @@ bool QueueCorrelator::is_shared(TimePoint now, const QueueSignature& signature,
     if (&*other == &signature) {
       break;
     }
-    if ((!needs_overload || other->is_overloaded()) && other->has_foreign_queue(now) &&
+    if ((!needs_overload || other->is_overloaded()) && other->has_cross_traffic(now) &&
         other->is_correlated(signature) && --missing_count == 0) {
       return true;
     }

@@ -18,10 +18,10 @@ class QueueSignature : public boost::intrusive::list_base_hook<
   void add_sample(TimePoint time, Duration queue_delay, Duration own_busy_time);
 
   /// Returns true if the subflow waits in a queue that its own traffic does not explain.
-  [[nodiscard]] bool has_foreign_queue(TimePoint now) const;
+  [[nodiscard]] bool has_cross_traffic(TimePoint now) const;
   [[nodiscard]] bool is_correlated(const QueueSignature& other) const;
 
-  /// Whether the subflow's sender limits it because of lasting overload.
+  /// Whether the subflow's sender limits it because of persistent overload.
   void set_overloaded(bool is_overloaded) { is_overloaded_ = is_overloaded; }
   [[nodiscard]] bool is_overloaded() const { return is_overloaded_; }
 

@@ -13,11 +13,12 @@ namespace mpdgram::scheduler {
 /// MP-DCCP; see journal/scheduling.md.
 class LowestRttScheduler final : public Scheduler {
  public:
-  PathSlot select_path(const Candidates& candidates, const Demand& /*demand*/) override {
-    const auto get_rank = [](const Candidate& path) {
+  PathSlot select_path(const PathEstimates& estimates,
+                       const SendRequirements& /*requirements*/) override {
+    const auto get_rank = [](const path::PathEstimate& path) {
       return std::pair{-path.priority, path.smoothed_rtt};
     };
-    return std::ranges::min(candidates, {}, get_rank).slot;
+    return std::ranges::min(estimates, {}, get_rank).slot;
   }
 };
 

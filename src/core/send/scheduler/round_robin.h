@@ -13,12 +13,13 @@ namespace mpdgram::scheduler {
 /// MP-DCCP; see journal/scheduling.md.
 class RoundRobinScheduler final : public Scheduler {
  public:
-  PathSlot select_path(const Candidates& candidates, const Demand& /*demand*/) override {
-    const auto get_rank = [this](const Candidate& path) {
+  PathSlot select_path(const PathEstimates& estimates,
+                       const SendRequirements& /*requirements*/) override {
+    const auto get_rank = [this](const path::PathEstimate& path) {
       return std::pair{-path.priority,
                        (kMaxSubflows + path.slot - latest_slot_ - 1) % kMaxSubflows};
     };
-    latest_slot_ = std::ranges::min(candidates, {}, get_rank).slot;
+    latest_slot_ = std::ranges::min(estimates, {}, get_rank).slot;
     return latest_slot_;
   }
 

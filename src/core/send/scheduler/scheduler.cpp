@@ -6,9 +6,10 @@
 
 namespace mpdgram::scheduler {
 
-void Scheduler::remove_unusable(Candidates& candidates, const Demand& /*demand*/) const {
-  remove_unless_all(candidates,
-                    [](const Candidate& path) { return path.priority == kStandbyPriority; });
+void Scheduler::remove_unusable(PathEstimates& estimates,
+                                const SendRequirements& /*requirements*/) const {
+  remove_unless_all(
+      estimates, [](const path::PathEstimate& path) { return path.priority == kStandbyPriority; });
 }
 
 std::unique_ptr<Scheduler> make_scheduler(SchedulerKind kind) {

@@ -1,0 +1,41 @@
+#pragma once
+
+// A daemon's only message on a connection to its client socket. It passes the descriptors of one
+// link for each worker, so that a client's datagrams cross no thread of the daemon.
+
+#include <span>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "mpdgram/clock.h"
+#include "runtime/io/file_descriptor.h"
+
+namespace mpdgram::ipc {
+
+inline constexpr const char* kClientSocketName = "client.sock";
+
+/// One end of a link between a client and a worker.
+struct LinkDescriptors {
+  io::FileDescriptor socket;        ///< For a MessageStream.
+  io::FileDescriptor claim_memory;  ///< For a ClaimTable.
+};
+
+struct AttachResponse {
+  /// True for a robot or an operator, which accepts kDefaultPeer.
+  bool has_default_peer = false;
+  std::vector<LinkDescriptors> links;
+};
+
+/// Returns both ends of a new link.
+[[nodiscard]] Result<std::pair<LinkDescriptors, LinkDescriptors>> create_link();
+
+[[nodiscard]] Result<void> send_attach_response(const io::FileDescriptor& connection,
+                                                const AttachResponse& attach_response);
+/// Makes the client's receive_attach response fail with `cause`.
+void send_rejection(const io::FileDescriptor& connection, std::string_view cause);
+/// `connection` must be readable, and must have been opened after `start_time`.
+[[nodiscard]] Result<AttachResponse> receive_attach_response(const io::FileDescriptor& connection,
+                                                             TimePoint start_time);
+
+}  // namespace mpdgram::ipc

@@ -1,0 +1,129 @@
+#include "runtime/reconcile/segment_index.h"
+
+#include <algorithm>
+#include <unordered_map>
+
+#include "runtime/log/log_config.h"
+
+namespace mpdgram::reconcile {
+namespace {
+
+/// Adds the commits of one segment to a SegmentIndex.
+class SegmentIndexer {
+ public:
+  SegmentIndexer(SegmentIndex& log_index, std::size_t segment_index)
+      : log_index_(log_index),
+        segment_index_(segment_index),
+        file_(log_index.segments[segment_index].file) {}
+
+  Result<log::SegmentDamage> read_segment() {
+    auto damage =
+        log::read_segment(file_, [this](const log::Commit& commit) { add_commit(commit); });
+    if (first_time_ && file_.header->version < log::kTrailerVersion &&
+        has_reached_rotation_limit()) {
+      file_.end = log::SegmentEnd::finished;
+    }
+    return damage;
+  }
+
+ private:
+  /// Where the latest records of one connection ended.
+  struct Cursor {
+    ConnectionIndex* connection = nullptr;
+    std::array<SequenceNumber, kSequencedKindCount> end_by_kind{};
+    SendId end_send_id = 0;
+    LogTime send_time;
+  };
+
+  /// Without a trailer, only this tells a rotation from a crash.
+  [[nodiscard]] bool has_reached_rotation_limit() const {
+    constexpr std::chrono::minutes kIdleAllowance{1};
+    const log::LogConfig limits;
+    return file_.size >= limits.max_segment_size ||
+           time_ - *first_time_ + kIdleAllowance >= limits.max_segment_age;
+  }
+
+  void add_commit(const log::Commit& commit) {
+    time_ = get_log_time(commit);
+    first_time_ = first_time_.value_or(time_);
+    for (const auto& record : commit.batch.opened) {
+      add_opened(record);
+    }
+    for (const auto& record : commit.batch.ranges) {
+      if (record.kind == RangeKind::refused) {
+        log_index_.input.refused_count += record.count;
+      } else if (const auto entry = cursors_.find(record.connection_id); entry != cursors_.end()) {
+        add_range(entry->second, record);
+      }
+    }
+    for (const auto& record : commit.batch.closed) {
+      if (const auto entry = cursors_.find(record.connection_id); entry != cursors_.end()) {
+        entry->second.connection->first_undelivered[file_.header->role] =
+            std::min<SequenceNumber>(record.first_undelivered_sequence, log::kSequenceLimit);
+      }
+    }
+  }
+
+  void add_opened(const ConnectionOpenedRecord& record) {
+    const Role role = file_.header->role;
+    const ConnectionKey key = make_connection_key(record);
+    ConnectionIndex& connection = log_index_.connections[key];
+    connection.names[get_peer_role(role)] = record.peer_name;
+    connection.appearances[role].push_back({segment_index_, record.is_repeated});
+    cursors_[record.connection_id].connection = &connection;
+    log_index_.writer_keys[role].insert(key.get_key(role));
+  }
+
+  void add_range(Cursor& cursor, const RangeRecord& record) const {
+    const Role role = file_.header->role;
+    Appearance& appearance = cursor.connection->appearances[role].back();
+    DirectionIndex& direction = appearance.sent_by[get_sender(role, record.kind)];
+    const SequenceInterval sequences{record.first_sequence, record.first_sequence + record.count};
+    direction.sequences.extend_to(sequences);
+    if (record.kind == RangeKind::delivered) {
+      appearance.delivered.extend_to(sequences);
+    }
+    SequenceNumber& previous_end = cursor.end_by_kind[static_cast<std::size_t>(record.kind)];
+    bool is_adjacent = std::exchange(previous_end, sequences.end) == record.first_sequence;
+    if (record.kind == RangeKind::sent) {
+      is_adjacent &= cursor.end_send_id == record.first_send_id && cursor.send_time == time_;
+      cursor.end_send_id = record.first_send_id + record.count;
+      cursor.send_time = time_;
+    }
+    direction.interval_count += is_adjacent ? 0 : 1;
+  }
+
+  SegmentIndex& log_index_;
+  std::size_t segment_index_;
+  log::SegmentFile& file_;
+  std::optional<LogTime> first_time_;
+  LogTime time_;  ///< Of the latest commit.
+  std::unordered_map<ConnectionId, Cursor> cursors_;
+};
+
+}  // namespace
+
+Result<SegmentIndex> index_logs(std::span<const std::filesystem::path> paths) {
+  return find_input_segments(paths).and_then(index_segments);
+}
+
+Result<SegmentIndex> index_segments(std::vector<InputSegment> segments) {
+  SegmentIndex log_index{.segments = std::move(segments)};
+  for (std::size_t index = 0; index < log_index.segments.size(); ++index) {
+    const log::SegmentFile& file = log_index.segments[index].file;
+    const auto damage = SegmentIndexer{log_index, index}.read_segment();
+    if (!damage) {
+      return tl::unexpected{damage.error()};
+    }
+    log_index.input.byte_count += file.size;
+    log_index.input.torn_tail_count += damage->torn_size > 0 ? 1 : 0;
+    for (const log::ByteRange& bytes : damage->corrupt_ranges) {
+      log_index.input.corrupt_ranges.push_back({file.path, bytes});
+    }
+  }
+  log_index.input.segment_count = log_index.segments.size();
+  log_index.input.connection_count = log_index.connections.size();
+  return log_index;
+}
+
+}  // namespace mpdgram::reconcile

@@ -1,0 +1,63 @@
+#pragma once
+
+// The first pass over the logs. Its memory grows with connections and segments, not with traffic.
+
+#include <filesystem>
+#include <map>
+#include <set>
+#include <span>
+#include <vector>
+
+#include "runtime/reconcile/finding.h"
+#include "runtime/reconcile/input_segments.h"
+
+namespace mpdgram::reconcile {
+
+/// The range records of one segment about one direction of one connection.
+struct DirectionIndex {
+  SequenceInterval sequences;
+  /// An estimate of the intervals that a DirectionJoin holds once adjacent records are merged.
+  std::uint64_t interval_count = 0;
+};
+
+/// What one segment holds about one connection.
+struct Appearance {
+  std::size_t segment_index = 0;  ///< Into SegmentIndex::segments.
+  bool is_repeated = false;       ///< Of the ConnectionOpenedRecord.
+  SequenceInterval delivered;     ///< From the first delivery to the last.
+  PerRole<DirectionIndex> sent_by;
+};
+
+struct ConnectionIndex {
+  PerRole<std::string> names;
+  PerRole<std::vector<Appearance>> appearances;  ///< In each end's log, oldest first.
+  /// From each end's ConnectionClosedRecord.
+  PerRole<std::optional<SequenceNumber>> first_undelivered;
+};
+
+struct CorruptRange {
+  std::filesystem::path path;
+  log::ByteRange bytes;
+};
+
+struct InputSummary {
+  std::size_t segment_count = 0;
+  std::size_t connection_count = 0;
+  std::uint64_t byte_count = 0;
+  std::uint64_t refused_count = 0;
+  std::size_t torn_tail_count = 0;
+  std::vector<CorruptRange> corrupt_ranges;
+};
+
+struct SegmentIndex {
+  std::vector<InputSegment> segments;
+  std::map<ConnectionKey, ConnectionIndex> connections;
+  PerRole<std::set<PublicKey>> writer_keys;  ///< The endpoints that have a log among the inputs.
+  InputSummary input;
+};
+
+[[nodiscard]] Result<SegmentIndex> index_segments(std::vector<InputSegment> segments);
+/// Reads the segments that find_input_segments returns for `paths`.
+[[nodiscard]] Result<SegmentIndex> index_logs(std::span<const std::filesystem::path> paths);
+
+}  // namespace mpdgram::reconcile
