@@ -49,9 +49,9 @@ void choose_worker_counts(RunPlan& plan, std::size_t emulator_count) {
                              plan.has_host_list() ? kMaxSharedWorkerCount : core_count / 2);
   }
   if (plan.options.gateway_worker_count == 0) {
-    plan.options.gateway_worker_count =
+    plan.options.gateway_worker_count = plan.scenario.gateway_worker_count.value_or(
         count_needed_workers(plan.scenario, kGatewayWorkerRate, gateway_count,
-                             plan.has_host_list() ? core_count : core_count / 4 / gateway_count);
+                             plan.has_host_list() ? core_count : core_count / 4 / gateway_count));
   }
 }
 

@@ -166,6 +166,7 @@ Scenario read_top_level(TableReader& root, const std::filesystem::path& path) {
   scenario.seed = root.read_seed("seed").value_or(scenario.seed);
   scenario.robot_count = root.read_count("robots", 1, kMaxRobotCount).value_or(1);
   scenario.gateway_count = root.read_count("gateways", 1, kMaxGatewayCount).value_or(1);
+  scenario.gateway_worker_count = root.read_count("gateway_workers", 1, kMaxGatewayWorkerCount);
   scenario.gateway_capacity_pps = root.read_number("gateway_capacity_pps", kCapacityLimitsPps)
                                       .value_or(scenario.gateway_capacity_pps);
   scenario.deadline = root.read_duration("deadline_ms", {to_milliseconds(kMinLifetime),

@@ -13,6 +13,7 @@ namespace mpdgram::scenario {
 
 inline constexpr std::uint32_t kMaxRobotCount = 100'000;
 inline constexpr std::uint32_t kMaxGatewayCount = 1000;
+inline constexpr std::uint32_t kMaxGatewayWorkerCount = 256;
 inline constexpr std::size_t kMaxTrafficCount = 64;
 
 /// Command-line values that replace those of the file.

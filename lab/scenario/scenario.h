@@ -154,7 +154,8 @@ struct Scenario {
   std::uint64_t seed = 1;
   std::uint32_t robot_count = 1;
   std::uint32_t gateway_count = 1;
-  double gateway_capacity_pps = emulation::kUnlimitedRate;
+  std::optional<std::uint32_t> gateway_worker_count;
+  double gateway_capacity_pps = emulation::kUnlimitedRate;  ///< Of each worker.
   Duration deadline = kDefaultLifetime;
   Duration clock_offset{};
   double clock_drift_ppm = 0;

@@ -61,6 +61,7 @@ class FaultScenarioWriter : ScenarioWriter {
     write_number("duration_s", fault_end_s_ + (is_recovery_expected_ ? kRecoverySeconds : 0));
     write_number("robots", robot_count_);
     write_number("gateways", gateway_count_);
+    write_number("gateway_workers", 1 + (get_seed() / kPromiseSeedInterval % 3));
     if (!is_recovery_expected_ && draw_chance(0.2)) {
       write_number("gateway_capacity_pps", draw_magnitude(200, 5000));
     }

@@ -18,6 +18,7 @@ class ScenarioWriter {
  public:
   explicit ScenarioWriter(std::uint64_t seed);
 
+  [[nodiscard]] std::uint64_t get_seed() const { return seed_; }
   [[nodiscard]] const std::string& get_text() const { return text_; }
 
   bool draw_chance(double probability) { return stream_.draw_bernoulli(probability); }

@@ -4,15 +4,19 @@
 
 #include "base/duration_math.h"
 #include "lab/emulation/virtual_address.h"
+#include "runtime/driver/path_binder.h"
+#include "runtime/driver/worker_sockets.h"
 
 namespace mpdgram::simulator {
 namespace {
 
-constexpr std::size_t kRobotReceiveBufferSize = std::size_t{256} << 10U;
-constexpr std::size_t kGatewayReceiveBufferSize = std::size_t{8} << 20U;
-/// A scenario scales a gateway down with its fleet, so these keep the proportions of a real worker:
-/// its receive buffer and one round of reading, in processing time, and the cost of a discard.
-constexpr double kReceiveBufferSeconds = 0.1;
+/// A scenario scales a gateway down with its fleet. A worker with less than this capacity, which is
+/// that of a real one, has a receive buffer that is smaller in proportion.
+constexpr double kRealCapacityPps = 200'000;
+/// What Linux charges to a receive buffer for a packet, whatever its length, on drivers that
+/// allocate for a full MTU. Linux doubles the requested buffer size to allow for this.
+constexpr std::size_t kPacketMemorySize = 2304;
+/// The processing time of one round of reading, and the cost of a discard in packets.
 constexpr double kReadSeconds = 0.005;
 constexpr double kDiscardCost = 0.25;
 
@@ -48,15 +52,14 @@ void SimulatedDriver::enqueue_packet(emulation::Packet& packet, bool is_paused) 
   QueuedPacket queued{{emulation::get_arrival_route(packet),
                        clock_.to_local_time(packet.time.time_since_epoch()), packet.bytes}};
   if (is_paused || capacity_pps_ != emulation::kUnlimitedRate || idle_time_ > shard_.now) {
-    const std::size_t buffer_size = process_.role == history::ProcessRole::robot
-                                        ? kRobotReceiveBufferSize
-                                        : kGatewayReceiveBufferSize;
-    if (copied_byte_count_ + packet.bytes.size() > buffer_size ||
-        receive_buffer_.size() >= kReceiveBufferSeconds * capacity_pps_) {
+    const double buffer_size =
+        process_.role == history::ProcessRole::robot
+            ? driver::kPathReceiveBufferSize
+            : driver::kWorkerReceiveBufferSize * std::min(capacity_pps_ / kRealCapacityPps, 1.0);
+    if ((receive_buffer_.size() + 1) * kPacketMemorySize > 2 * buffer_size) {
       count_drop();
       return;
     }
-    copied_byte_count_ += packet.bytes.size();
     queued.copy = packet.bytes;
     queued.packet.bytes = queued.copy;
   }
@@ -78,7 +81,6 @@ void SimulatedDriver::read_packets(TimePoint now) {
   for (std::size_t count = 0; count < kReadSeconds * capacity_pps_ && !receive_buffer_.empty();
        ++count) {
     const QueuedPacket queued = receive_buffer_.pop_front();
-    copied_byte_count_ -= queued.copy.size();
     if (core_.admit_packet(now, queued.packet)) {
       core_.handle_packet(now, queued.packet);
       charge_processor(1);

@@ -78,7 +78,6 @@ class SimulatedDriver final : public driver::Driver {
   ShardContext& shard_;
   bool is_connected_ = true;
   RingQueue<QueuedPacket> receive_buffer_;
-  std::size_t copied_byte_count_ = 0;
   double capacity_pps_ = emulation::kUnlimitedRate;
   history::TrueTime idle_time_{};
   history::TrueTime last_drop_time_ = history::TrueTime::min();

@@ -1,22 +1,16 @@
 #include "lab/simulator/simulated_host.h"
 
 #include <algorithm>
-#include <stdexcept>
 #include <utility>
 
-#include <fmt/format.h>
-
-#include "base/duration_math.h"
 #include "lab/application/keyed_draw.h"
+#include "runtime/driver/worker_sockets.h"
 
 namespace mpdgram::simulator {
 namespace {
 
 using scenario::ProcessAction;
 using scenario::ProcessActionKind;
-
-/// A process that is due again this many times in a row, with no time passing, is in a busy loop.
-constexpr std::size_t kMaxImmediateWakeCount = 10000;
 
 }  // namespace
 
@@ -28,10 +22,12 @@ SimulatedHost::SimulatedHost(history::ProcessId id, std::vector<ProcessAction> a
       shard_(shard),
       is_initial_start_due_(id.role == history::ProcessRole::gateway ||
                             !scenario::get_late_start(fleet.scenario, id.index)),
-      actions_(std::move(actions)),
-      disk_(application::make_stream(application::DrawPurpose::commit_latency, fleet.scenario.seed,
-                                     id.role, id.index),
-            fleet.key_index, history.add_recorder(id)) {
+      actions_(std::move(actions)) {
+  for (std::size_t index = 0; index < fleet.get_worker_count(id.role); ++index) {
+    disks_.emplace_back(application::make_stream(application::DrawPurpose::commit_latency,
+                                                 fleet.scenario.seed + index, id.role, id.index),
+                        fleet.key_index, history.add_recorder(id));
+  }
   if (id.role == history::ProcessRole::gateway) {
     capacity_pps_ = scenario::make_capacity_schedule(fleet.scenario, id.index);
   }
@@ -46,10 +42,11 @@ SimulatedHost::SimulatedHost(history::ProcessId id, std::vector<ProcessAction> a
 void SimulatedHost::start_traffic(history::TrueTime start_time) {
   traffic_start_ = start_time;
   next_action_time_ = get_next_action_time();
-  if (process_) {
-    shard_.now = start_time;
-    process_->get_application().start_traffic(start_time);
-    wake_time_ = start_time;
+  shard_.now = start_time;
+  wake_time_ = start_time;
+  for (SimulatedWorker& worker : workers_) {
+    worker.get_application().start_traffic(start_time);
+    worker.wake_up();
   }
 }
 
@@ -72,28 +69,33 @@ void SimulatedHost::run_window(history::TrueTime window_end) {
     for (; next_action_time_ == shard_.now; next_action_time_ = get_next_action_time()) {
       apply_action(actions_[applied_action_count_++].kind);
     }
-    if (process_) {
-      process_->get_driver().set_capacity(
-          traffic_start_ ? capacity_pps_.get_value(shard_.now - *traffic_start_)
-                         : capacity_pps_.initial);
+    for (SimulatedWorker& worker : workers_) {
+      worker.get_driver().set_capacity(traffic_start_
+                                           ? capacity_pps_.get_value(shard_.now - *traffic_start_)
+                                           : capacity_pps_.initial);
     }
     for (; get_arrival_time() == shard_.now; ++arrival) {
       handle_arrival(**arrival);
     }
     wake_time_ = history::kEndOfTime;
-    if (process_ && !is_paused_) {
-      run_process();
+    if (!workers_.empty() && !is_paused_) {
+      run_workers();
     }
   }
   arrivals_.clear();
 }
 
 void SimulatedHost::handle_arrival(emulation::Packet& packet) {
-  if (!process_) {
+  if (workers_.empty()) {
     return;
   }
+  SimulatedWorker& worker = workers_[driver::select_worker(packet.bytes, workers_.size())];
+  if (worker.is_finished()) {
+    return;
+  }
+  worker.wake_up();
   // A copy is new to the core if the socket dropped the original.
-  SimulatedDriver& driver = process_->get_driver();
+  SimulatedDriver& driver = worker.get_driver();
   if (!packet.is_redundant || packet.send_time.time_since_epoch() <= driver.get_last_drop_time()) {
     record_delay(packet, shard_.now);
   }
@@ -116,7 +118,7 @@ history::TrueTime SimulatedHost::get_next_action_time() const {
 }
 
 void SimulatedHost::apply_action(ProcessActionKind kind) {
-  if (process_) {
+  if (!workers_.empty()) {
     switch (kind) {
       case ProcessActionKind::start:  // The previous process is still draining.
       case ProcessActionKind::kill:
@@ -130,11 +132,14 @@ void SimulatedHost::apply_action(ProcessActionKind kind) {
       case ProcessActionKind::resume:
         record_transition(history::Transition::resumed);
         is_paused_ = false;
-        process_->get_application().handle_resume();
+        for (SimulatedWorker& worker : workers_) {
+          worker.get_application().handle_resume();
+          worker.wake_up();
+        }
         break;
       case ProcessActionKind::drain:
         record_transition(history::Transition::draining);
-        is_close_due_ = true;
+        std::ranges::for_each(workers_, &SimulatedWorker::start_drain);
         break;
     }
   }
@@ -150,62 +155,40 @@ void SimulatedHost::record_transition(history::Transition transition) {
 
 void SimulatedHost::start_process() {
   id_.incarnation = started_process_count_++;
-  process_ = std::make_unique<SimulatedProcess>(
-      id_,
-      ProcessEnvironment{fleet_, shard_, disk_, *recorders_[id_.incarnation], latest_epoch_ + 1});
-  if (traffic_start_) {
-    process_->get_application().start_traffic(*traffic_start_);
+  const auto robot_count = std::make_shared<std::atomic<std::uint32_t>>();
+  for (SimulatedDisk& disk : disks_) {
+    SimulatedWorker& worker = workers_.emplace_back(
+        id_, WorkerEnvironment{fleet_, shard_, disk, *recorders_[id_.incarnation],
+                               latest_epoch_ + 1, workers_.size(), robot_count});
+    if (traffic_start_) {
+      worker.get_application().start_traffic(*traffic_start_);
+    }
   }
   wake_time_ = shard_.now;
 }
 
-void SimulatedHost::run_process() {
-  if (const history::TrueTime idle_time = process_->get_driver().get_idle_time();
-      idle_time > shard_.now) {
-    wake_time_ = idle_time;
-    immediate_wake_count_ = 0;
-    return;
-  }
-  application::TestApplication& application = process_->get_application();
-  if (std::exchange(is_close_due_, false)) {
-    process_->get_endpoint().close();
-    is_draining_ = true;
-  }
-  application.run_once();
-
+void SimulatedHost::run_workers() {
   const history::TrueTime end_time =
       traffic_start_ ? *traffic_start_ + fleet_.scenario.duration + application::kDrainDuration
                      : history::kEndOfTime;
-  const history::TrueTime wake_time =
-      std::min({process_->get_driver().get_wake_time(), application.get_next_timeout(), end_time});
-  if (shard_.now >= end_time || (is_draining_ && process_->get_endpoint().is_closed())) {
-    application.finish_run();
-    while (disk_.get_next_commit_time() != history::kEndOfTime) {
-      disk_.complete_commit();
-    }
+  for (SimulatedWorker& worker : workers_) {
+    worker.run_if_due(end_time);
+    wake_time_ = std::min(wake_time_, worker.get_wake_time());
+  }
+  if (std::ranges::all_of(workers_, &SimulatedWorker::is_finished)) {
+    std::ranges::for_each(workers_, &SimulatedWorker::finish_run);
     end_process();
-    return;
   }
-  immediate_wake_count_ = wake_time <= shard_.now ? immediate_wake_count_ + 1 : 0;
-  if (immediate_wake_count_ > kMaxImmediateWakeCount) {
-    const double seconds = to_seconds(shard_.now - traffic_start_.value_or(history::TrueTime{}));
-    throw std::runtime_error{
-        fmt::format("{} is in a busy loop at {:.6f} s: its timeout stays expired",
-                    history::describe_process(id_), seconds)};
-  }
-  wake_time_ = std::max(wake_time, shard_.now);
 }
 
 void SimulatedHost::end_process() {
-  latest_epoch_ = std::max(latest_epoch_, process_->get_latest_epoch());
-  process_.reset();
-  disk_.discard_pending_batches();
+  latest_epoch_ = std::max(latest_epoch_, workers_.front().get_latest_epoch());
+  workers_.clear();
+  std::ranges::for_each(disks_, &SimulatedDisk::discard_pending_batches);
   if (id_.role == history::ProcessRole::robot) {
     shard_.network.reset_mappings(id_.index);
   }
   is_paused_ = false;
-  is_close_due_ = false;
-  is_draining_ = false;
 }
 
 }  // namespace mpdgram::simulator

@@ -1,17 +1,17 @@
 #pragma once
 
-#include <memory>
+#include <deque>
 #include <optional>
 #include <vector>
 
 #include "lab/history/history.h"
 #include "lab/scenario/timeline.h"
-#include "lab/simulator/simulated_process.h"
+#include "lab/simulator/simulated_worker.h"
 
 namespace mpdgram::simulator {
 
-/// The machine of one robot or gateway. It keeps a disk, and starts, kills, pauses and drains its
-/// process as the scenario says.
+/// The machine of one robot or gateway. It starts, kills, pauses and drains its process as the
+/// scenario says, and steers each packet to one of the process's workers.
 class SimulatedHost {
  public:
   /// `id` names the first process, and `actions` are this host's own, in order of time.
@@ -29,8 +29,9 @@ class SimulatedHost {
   /// `now`.
   void record_delay(const emulation::Packet& packet, history::TrueTime now);
 
+  /// Robot only: returns true if its process runs and has no connection.
   [[nodiscard]] bool is_connecting() const {
-    return process_ && !process_->get_application().has_connection();
+    return !workers_.empty() && !workers_.front().get_application().has_connection();
   }
 
  private:
@@ -39,21 +40,19 @@ class SimulatedHost {
   void apply_action(scenario::ProcessActionKind kind);
   void record_transition(history::Transition transition);
   void start_process();
-  void run_process();
+  void run_workers();
   void end_process();
 
   history::ProcessId id_;
   const FleetDefinition& fleet_;
   ShardContext& shard_;
-  std::unique_ptr<SimulatedProcess> process_;
+  std::deque<SimulatedDisk> disks_;      ///< Each worker has a log of its own.
+  std::deque<SimulatedWorker> workers_;  ///< Empty while no process runs.
   std::vector<emulation::Packet*> arrivals_;
   history::TrueTime wake_time_ = history::kEndOfTime;
   history::TrueTime next_action_time_ = history::kEndOfTime;
-  std::size_t immediate_wake_count_ = 0;
   bool is_initial_start_due_;
   bool is_paused_ = false;
-  bool is_close_due_ = false;
-  bool is_draining_ = false;
 
   std::optional<history::TrueTime> traffic_start_;
   emulation::Schedule<double> capacity_pps_{emulation::kUnlimitedRate};
@@ -62,7 +61,6 @@ class SimulatedHost {
   std::vector<history::Recorder*> recorders_;  ///< Indexed by incarnation.
   std::uint32_t started_process_count_ = 0;
   Epoch latest_epoch_ = 0;
-  SimulatedDisk disk_;
 };
 
 }  // namespace mpdgram::simulator

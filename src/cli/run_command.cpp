@@ -69,7 +69,7 @@ void add_process_options(CLI::App& command, runner::RunOptions& options) {
       ->capture_default_str();
   command
       .add_option("--gateway-workers", options.gateway_worker_count,
-                  "Threads of each gateway. Default: enough for the traffic")
+                  "Threads of each gateway. Default: gateway_workers, or enough for the traffic")
       ->check(CLI::Range(1, kMaxWorkerCount).description(""));
   command
       .add_option("--emulator-workers", options.emulator_worker_count,

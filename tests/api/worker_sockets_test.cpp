@@ -27,8 +27,9 @@ TEST(WorkerSocketsTest, SteersEveryPacketTypeByConnectionIdentifier) {
   io::ReceiveBatch batch;
   for (unsigned type = 0; type <= static_cast<unsigned>(wire::PacketType::sync_ack); ++type) {
     for (const unsigned steering_byte : {0, 1, 2, 100, 254, 255}) {
-      sender.send_to(sockets[0].get_local_address(),
-                     make_packet(static_cast<wire::PacketType>(type), steering_byte));
+      const auto packet = make_packet(static_cast<wire::PacketType>(type), steering_byte);
+      EXPECT_EQ(driver::select_worker(packet, sockets.size()), steering_byte % sockets.size());
+      sender.send_to(sockets[0].get_local_address(), packet);
       io::UdpSocket& expected_socket = sockets[steering_byte % sockets.size()];
       ASSERT_TRUE(io::wait_until_readable(expected_socket.get_descriptor(), 10s))
           << "type " << type << ", steering byte " << steering_byte;

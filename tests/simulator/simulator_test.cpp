@@ -55,6 +55,21 @@ TEST(SimulatorTest, DeliversBothDirectionsWithPathDelay) {
   EXPECT_LE(report["latency_ms"]["p50"], 35);
 }
 
+TEST(SimulatorTest, GivesEachWorkerItsOwnRobotsAndProcessor) {
+  const auto simulate_workers = [](int worker_count) {
+    const auto parsed = scenario::parse_scenario(
+        fmt::format("duration_s = 4\nrobots = 24\ngateway_workers = {}\n"
+                    "gateway_capacity_pps = 3500\npath = [{{name = 'a', delay_ms = 15}}]",
+                    worker_count),
+        "test.toml");
+    Json report = simulate_scenario(parsed.value(), {}).value();
+    EXPECT_EQ(checker::count_violations(report), 0) << checker::format_summary(report);
+    return report["on_time_ratio"].get<double>();
+  };
+  EXPECT_LT(simulate_workers(1), 0.8);
+  EXPECT_GT(simulate_workers(6), 0.99);
+}
+
 TEST(SimulatorTest, CountsPacketsWithoutDatagramAsFeedback) {
   Json report = simulate_text("");
   const double sent_count = report["offered"].get<double>() - report["refused"].get<double>();

@@ -10,7 +10,6 @@ namespace {
 
 /// About 80 full-size packets, which bounds what a stalled modem holds.
 constexpr int kSendBufferSize = 96 << 10;
-constexpr int kReceiveBufferSize = 1 << 20;
 constexpr Duration kLivenessCheckInterval = std::chrono::milliseconds{100};
 /// How long a path is unresponsive before it is reported as such, which starts DNS queries.
 constexpr Duration kSilenceReportDelay = std::chrono::milliseconds{700};
@@ -68,7 +67,7 @@ Result<void> PathBinder::open_socket(TimePoint now, const paths::PathBinding& bi
   return io::UdpSocket::open(
              {.local_address = has_address ? binding.address : get_wildcard_address(),
               .device = binding.device,
-              .receive_buffer_size = kReceiveBufferSize,
+              .receive_buffer_size = kPathReceiveBufferSize,
               .send_buffer_size = kSendBufferSize,
               .queues_errors = true,
               .accepts_coalesced = true,

@@ -9,6 +9,8 @@
 
 namespace mpdgram::driver {
 
+inline constexpr int kPathReceiveBufferSize = 1 << 20;
+
 /// Gives each discovered path of a robot a PathId and a socket, and a silent path a new socket.
 ///
 /// A NAT, firewall or load balancer creates a flow's entry on its first packet, and each retry

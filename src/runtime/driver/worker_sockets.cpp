@@ -9,13 +9,10 @@
 namespace mpdgram::driver {
 namespace {
 
-/// Holds over 100 ms of the packets of a fully loaded worker, so that LoadMonitor discards by
-/// priority before the kernel drops packets of every priority.
-constexpr int kWorkerReceiveBufferSize = 32 << 20;
 constexpr int kWorkerSendBufferSize = 4 << 20;
 
-/// Returns a classic BPF program, in which offset 0 is the first byte of the UDP payload. A load
-/// past the end of the packet selects socket 0.
+/// Returns select_worker as a classic BPF program, in which offset 0 is the first byte of the UDP
+/// payload. A load past the end of the packet selects socket 0.
 std::vector<sock_filter> make_steering_program(std::size_t worker_count) {
   std::vector<sock_filter> program;
   const auto append = [&program](unsigned code, std::size_t operand, std::uint8_t false_skip = 0) {
@@ -56,6 +53,17 @@ Result<io::UdpSocket> open_gateway_socket(const SocketAddress& address, std::uin
 }
 
 }  // namespace
+
+std::size_t select_worker(std::span<const std::byte> packet, std::size_t worker_count) {
+  if (packet.size() <= wire::kPacketTypeOffset) {
+    return 0;
+  }
+  const auto type = static_cast<wire::PacketType>(
+      (std::to_integer<unsigned>(packet[wire::kPacketTypeOffset]) >> 1U) & 0x0FU);
+  const std::size_t offset =
+      type <= wire::PacketType::sync_ack ? wire::get_steering_byte_offset(type) : 0;
+  return offset < packet.size() ? std::to_integer<std::size_t>(packet[offset]) % worker_count : 0;
+}
 
 Result<std::vector<io::UdpSocket>> open_worker_sockets(const SocketAddress& address,
                                                        std::size_t worker_count,

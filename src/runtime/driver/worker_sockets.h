@@ -1,13 +1,22 @@
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "runtime/io/udp_socket.h"
 
 namespace mpdgram::driver {
 
-/// Opens `worker_count` sockets on `address`. The kernel queues each packet on the socket whose
-/// index is the packet's steering byte modulo `worker_count`, for as long as all of them are open.
+/// Holds over 100 ms of the packets of a fully loaded worker, so that LoadMonitor discards by
+/// priority before the kernel drops packets of every priority.
+inline constexpr int kWorkerReceiveBufferSize = 32 << 20;
+
+/// Returns the steering byte of `packet` modulo `worker_count`, or 0 if it is too short for one.
+[[nodiscard]] std::size_t select_worker(std::span<const std::byte> packet,
+                                        std::size_t worker_count);
+
+/// Opens `worker_count` sockets on `address`. The kernel queues each packet on the socket with the
+/// index from select_worker, for as long as all of them are open.
 /// Fails if the address is in use, also by another group of workers.
 [[nodiscard]] Result<std::vector<io::UdpSocket>> open_worker_sockets(const SocketAddress& address,
                                                                      std::size_t worker_count,

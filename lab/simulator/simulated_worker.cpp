@@ -1,0 +1,166 @@
+#include "lab/simulator/simulated_worker.h"
+
+#include <stdexcept>
+#include <utility>
+
+#include <fmt/format.h>
+
+#include "api/adapter.h"
+#include "base/duration_math.h"
+#include "base/error.h"
+#include "lab/application/fleet_identity.h"
+#include "lab/application/keyed_draw.h"
+#include "lab/emulation/virtual_address.h"
+#include "lab/scenario/timeline.h"
+
+namespace mpdgram::simulator {
+namespace {
+
+/// A worker that is due again this many times in a row, with no time passing, is in a busy loop.
+constexpr std::size_t kMaxImmediateWakeCount = 10000;
+
+/// Moves the core in `result` to `owner`, and returns it with its derived type.
+template <typename Core>
+Core& adopt_core(Result<std::unique_ptr<Core>> result,
+                 std::unique_ptr<endpoint::EndpointCore>& owner) {
+  std::unique_ptr<Core> pointer = get_or_throw(std::move(result));
+  Core& core = *pointer;
+  owner = std::move(pointer);
+  return core;
+}
+
+}  // namespace
+
+FleetDefinition::FleetDefinition(const scenario::Scenario& simulated_scenario,
+                                 const TransportPolicy& transport_policy)
+    : scenario(simulated_scenario),
+      policy(application::apply_scenario_policy(transport_policy, scenario)),
+      robots(application::make_test_peers(scenario.seed, history::ProcessRole::robot,
+                                          scenario.robot_count)),
+      gateways(application::make_test_peers(scenario.seed, history::ProcessRole::gateway,
+                                            scenario.gateway_count)),
+      key_index(application::make_key_index(robots, gateways)) {}
+
+SimulatedWorker::SimulatedWorker(history::ProcessId id, const WorkerEnvironment& environment)
+    : id_(id),
+      shard_(environment.shard),
+      disk_(environment.disk),
+      wake_time_(shard_.now),
+      random_(application::make_stream(application::DrawPurpose::core_seed,
+                                       environment.fleet.scenario.seed, id.role, id.index,
+                                       id.incarnation)
+                  .draw_integer() +
+              environment.worker_index) {
+  const SimulatedClock clock{application::draw_clock_error(environment.fleet.scenario, id)};
+  if (id.role == history::ProcessRole::robot) {
+    open_robot(environment, clock);
+  } else {
+    open_gateway(environment, clock);
+  }
+}
+
+void SimulatedWorker::start_drain() {
+  is_close_due_ = true;
+  wake_up();
+}
+
+void SimulatedWorker::run_if_due(history::TrueTime end_time) {
+  if (wake_time_ > shard_.now) {
+    return;
+  }
+  if (driver_->get_idle_time() > shard_.now) {
+    wake_time_ = driver_->get_idle_time();
+    immediate_wake_count_ = 0;
+    return;
+  }
+  if (std::exchange(is_close_due_, false)) {
+    endpoint_->close();
+    is_draining_ = true;
+  }
+  application_->run_once();
+  if (shard_.now >= end_time || (is_draining_ && endpoint_->is_closed())) {
+    is_finished_ = true;
+    wake_time_ = history::kEndOfTime;
+    return;
+  }
+  wake_time_ = std::max(
+      shard_.now, std::min({driver_->get_wake_time(), application_->get_next_timeout(), end_time}));
+  immediate_wake_count_ = wake_time_ == shard_.now ? immediate_wake_count_ + 1 : 0;
+  if (immediate_wake_count_ > kMaxImmediateWakeCount) {
+    throw std::runtime_error{
+        fmt::format("{} is in a busy loop {:.6f} s after the simulation began: its timeout stays "
+                    "expired",
+                    history::describe_process(id_), to_seconds(shard_.now))};
+  }
+}
+
+void SimulatedWorker::finish_run() {
+  application_->finish_run();
+  while (disk_.get_next_commit_time() != history::kEndOfTime) {
+    disk_.complete_commit();
+  }
+}
+
+Epoch SimulatedWorker::get_latest_epoch() const {
+  const auto* robot_core = dynamic_cast<const robot::RobotCore*>(core_.get());
+  return robot_core == nullptr ? Epoch{} : robot_core->get_latest_epoch();
+}
+
+void SimulatedWorker::open_robot(const WorkerEnvironment& environment,
+                                 const SimulatedClock& clock) {
+  const scenario::Scenario& scenario = environment.fleet.scenario;
+  const TimePoint now = clock.to_local_time(environment.shard.now);
+  const robot::RobotCoreConfig config{
+      .private_key = application::derive_test_key(scenario.seed, id_.role, id_.index),
+      .gateways = environment.fleet.gateways,
+      .first_epoch = environment.first_epoch,
+      .policy = environment.fleet.policy};
+  robot::RobotCore& core = adopt_core(robot::make_robot_core(now, config, random_), core_);
+
+  robot::LocalPath path;
+  for (std::uint32_t gateway = 0; gateway < scenario.gateway_count; ++gateway) {
+    path.gateway_addresses.push_back({emulation::get_gateway_address(gateway)});
+  }
+  paths_.emplace(core);
+  const auto schedule = scenario::make_robot_schedule(scenario, id_.index);
+  for (const scenario::RobotSettings::PathSettings& settings : schedule.initial.paths) {
+    path.name = scenario.paths[settings.path].name;
+    paths_->set_path(now, static_cast<PathId>(settings.path), path);
+  }
+
+  auto robot = api::make_robot_adapter(core, *paths_, make_driver(environment, clock));
+  application_ = application::make_robot_application(
+      {scenario, id_, environment.shard, environment.recorder}, *robot);
+  endpoint_ = std::move(robot);
+}
+
+void SimulatedWorker::open_gateway(const WorkerEnvironment& environment,
+                                   const SimulatedClock& clock) {
+  const scenario::Scenario& scenario = environment.fleet.scenario;
+  const TimePoint now = clock.to_local_time(environment.shard.now);
+  const gateway::GatewayCoreConfig config{
+      .private_keys = {application::derive_test_key(scenario.seed, id_.role, id_.index)},
+      .robots = environment.fleet.robots,
+      .policy = environment.fleet.policy,
+      .worker_index = environment.worker_index,
+      .worker_count = environment.fleet.get_worker_count(id_.role),
+      .robot_count = environment.robot_count};
+  gateway::GatewayCore& core = adopt_core(gateway::make_gateway_core(now, config, random_), core_);
+
+  auto gateway = api::make_gateway_adapter(core, emulation::get_gateway_address(id_.index),
+                                           make_driver(environment, clock));
+  application_ = application::make_gateway_application(
+      {scenario, id_, environment.shard, environment.recorder}, *gateway);
+  endpoint_ = std::move(gateway);
+}
+
+std::unique_ptr<driver::Driver> SimulatedWorker::make_driver(const WorkerEnvironment& environment,
+                                                             const SimulatedClock& clock) {
+  core_->set_mechanisms(environment.fleet.mechanisms);
+  auto driver =
+      std::make_unique<SimulatedDriver>(id_, clock, *core_, environment.disk, environment.shard);
+  driver_ = driver.get();
+  return driver;
+}
+
+}  // namespace mpdgram::simulator

@@ -1,0 +1,94 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/random_source.h"
+#include "core/gateway/gateway_core.h"
+#include "lab/simulator/simulated_driver.h"
+#include "runtime/paths/path_registry.h"
+
+namespace mpdgram::simulator {
+
+/// The constant inputs of all simulated processes.
+struct FleetDefinition {
+  FleetDefinition(const scenario::Scenario& simulated_scenario,
+                  const TransportPolicy& transport_policy);
+
+  /// Returns the number of threads of a process with `role`.
+  [[nodiscard]] std::size_t get_worker_count(history::ProcessRole role) const {
+    return role == history::ProcessRole::gateway ? scenario.gateway_worker_count.value_or(1) : 1;
+  }
+
+  const scenario::Scenario& scenario;
+  TransportPolicy policy;
+  Mechanisms mechanisms;
+  std::vector<Peer> robots;
+  std::vector<Peer> gateways;
+  history::KeyIndex key_index;
+};
+
+/// What a new worker gets from its host and its process. The references must outlive it.
+struct WorkerEnvironment {
+  const FleetDefinition& fleet;
+  ShardContext& shard;
+  SimulatedDisk& disk;
+  history::Recorder& recorder;
+  Epoch first_epoch = 1;
+  std::size_t worker_index = 0;
+  /// Shared by the workers of a gateway.
+  std::shared_ptr<std::atomic<std::uint32_t>> robot_count;
+};
+
+/// One thread of a process: a test application on the public API, over a core with a
+/// SimulatedDriver. Destroying it is a kill: it sends and commits nothing more.
+class SimulatedWorker {
+ public:
+  /// Throws std::runtime_error if the core rejects its configuration.
+  SimulatedWorker(history::ProcessId id, const WorkerEnvironment& environment);
+  SimulatedWorker(const SimulatedWorker&) = delete;
+  SimulatedWorker& operator=(const SimulatedWorker&) = delete;
+  ~SimulatedWorker() { driver_->disconnect_output(); }
+
+  [[nodiscard]] SimulatedDriver& get_driver() { return *driver_; }
+  [[nodiscard]] application::TestApplication& get_application() const { return *application_; }
+  /// Returns the greatest epoch that a robot has used, and 0 for a gateway.
+  [[nodiscard]] Epoch get_latest_epoch() const;
+
+  /// Makes the next call of run_if_due run the application.
+  void wake_up() { wake_time_ = is_finished_ ? history::kEndOfTime : shard_.now; }
+  /// Closes the endpoint at the next run. The worker finishes when that is complete.
+  void start_drain();
+  /// Runs the application once if its wake time has come, and finishes it at `end_time`. Throws
+  /// std::runtime_error if it keeps reporting work without any time passing.
+  void run_if_due(history::TrueTime end_time);
+  [[nodiscard]] history::TrueTime get_wake_time() const { return wake_time_; }
+  [[nodiscard]] bool is_finished() const { return is_finished_; }
+  /// Records the orderly end of the process, once all its workers have finished.
+  void finish_run();
+
+ private:
+  void open_robot(const WorkerEnvironment& environment, const SimulatedClock& clock);
+  void open_gateway(const WorkerEnvironment& environment, const SimulatedClock& clock);
+  [[nodiscard]] std::unique_ptr<driver::Driver> make_driver(const WorkerEnvironment& environment,
+                                                            const SimulatedClock& clock);
+
+  history::ProcessId id_;
+  ShardContext& shard_;
+  SimulatedDisk& disk_;
+  history::TrueTime wake_time_;
+  std::size_t immediate_wake_count_ = 0;
+  bool is_close_due_ = false;
+  bool is_draining_ = false;
+  bool is_finished_ = false;
+
+  SeededRandomSource random_;
+  std::unique_ptr<endpoint::EndpointCore> core_;
+  std::optional<paths::PathRegistry> paths_;
+  SimulatedDriver* driver_ = nullptr;  ///< Owned by `endpoint_`.
+  std::unique_ptr<Endpoint> endpoint_;
+  std::unique_ptr<application::TestApplication> application_;
+};
+
+}  // namespace mpdgram::simulator
