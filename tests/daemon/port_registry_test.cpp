@@ -47,7 +47,6 @@ TEST_F(PortRegistryTest, NeverGivesPortOfRevokedRobotToAnotherAcrossRestarts) {
   std::set<std::uint16_t> ports;
   for (const std::string prefix : {"first-", "second-", "third-"}) {
     PortRegistry registry{get_directory()};
-    registry.load_ports();
     for (const Peer& robot : make_robots(prefix)) {
       ports.insert(get_source(registry, robot.name).port);
     }
@@ -113,7 +112,6 @@ TEST_F(PortRegistryTest, KeepsIntactLinesOfDamagedFile) {
   write_file("channel-ports",
              fmt::format("{1}\nr2 0 {0}\nr1 0 {0}\nr3 0", port, std::string(99, 0)));
   PortRegistry registry{get_directory()};
-  registry.load_ports();
   EXPECT_NE(get_source(registry, "r1").port, port);
 }
 

@@ -1,7 +1,6 @@
 #include "daemon/channels/port_registry.h"
 
 #include <set>
-#include <sstream>
 #include <vector>
 
 #include "base/error.h"
@@ -9,11 +8,11 @@
 #include "core/wire/byte_io.h"
 #include "daemon/common/logging.h"
 #include "daemon/config/peer_file.h"
-#include "runtime/io/text_file.h"
 
 namespace mpdgram::daemon {
 namespace {
 
+constexpr const char* kPortFileName = "channel-ports";
 constexpr std::size_t kMaxFileSize = 8 << 20;
 /// The upper half of the ports, where no service expects a particular one to be free.
 constexpr std::size_t kFirstPort = 32768;
@@ -61,31 +60,35 @@ SocketAddress derive_ip_address(std::string_view robot_name, const ChannelConfig
   return address;
 }
 
-}  // namespace
-
-PortRegistry::PortRegistry(const std::filesystem::path& state_directory)
-    : writer_(state_directory / "channel-ports", [this] { return format_ports(); }) {}
-
-void PortRegistry::load_ports() {
-  const auto text = read_optional_text_file(writer_.get_path(), kMaxFileSize);
-  if (!text) {
-    log_message(LogLevel::warning, "ignoring the saved ports: {}", text.error().message);
-    return;
-  }
-  const std::scoped_lock lock{mutex_};
-  for (const TextLine& line : split_content_lines(*text)) {
-    std::istringstream fields{std::string{line.text}};
+PortRegistry::Owners read_ports(const std::filesystem::path& path) {
+  PortRegistry::Owners owners;
+  const auto parse_line = [&](std::istream& fields) {
     std::string name;
     std::uint16_t channel = 0;
     std::uint16_t port = 0;
-    if (!(fields >> name >> channel >> port) || port < kFirstPort ||
-        !owners_.try_emplace(port, name, static_cast<ChannelId>(channel)).second) {
-      log_message(LogLevel::warning, "{}:{}: ignoring a damaged line", writer_.get_path().string(),
-                  line.number);
-      writer_.request_write();
-    }
+    return fields >> name >> channel >> port && port >= kFirstPort &&
+           owners.try_emplace(port, name, static_cast<ChannelId>(channel)).second;
+  };
+  if (auto result = log::read_state_lines(path, kMaxFileSize, "NAME CHANNEL PORT", parse_line);
+      !result) {
+    log_message(LogLevel::warning, "ignoring the saved ports: {}", result.error().message);
   }
+  return owners;
 }
+
+std::string format_ports(const PortRegistry::Owners& owners) {
+  std::string text = "# NAME CHANNEL PORT: the source ports of each robot's channels.\n";
+  for (const auto& [port, owner] : owners) {
+    fmt::format_to(std::back_inserter(text), "{} {} {}\n", owner.first, owner.second, port);
+  }
+  return text;
+}
+
+}  // namespace
+
+PortRegistry::PortRegistry(const std::filesystem::path& state_directory)
+    : file_(state_directory / kPortFileName, read_ports(state_directory / kPortFileName),
+            format_ports) {}
 
 void PortRegistry::assign_ports(std::span<const Peer> peers,
                                 std::span<const ChannelConfig> channels) {
@@ -112,21 +115,10 @@ void PortRegistry::assign_ports(std::span<const Peer> peers,
 
 void PortRegistry::release_ports_except(std::span<const Owner> current_owners) {
   const std::set<Owner> kept{current_owners.begin(), current_owners.end()};
-  const std::scoped_lock lock{mutex_};
-  if (std::erase_if(owners_, [&](const auto& entry) { return !kept.contains(entry.second); }) > 0) {
-    writer_.request_write();
-  }
-}
-
-std::string PortRegistry::format_ports() {
-  std::unique_lock lock{mutex_};
-  const std::vector<std::pair<std::uint16_t, Owner>> owners{owners_.begin(), owners_.end()};
-  lock.unlock();
-  std::string text = "# NAME CHANNEL PORT: the source ports of each robot's channels.\n";
-  for (const auto& [port, owner] : owners) {
-    fmt::format_to(std::back_inserter(text), "{} {} {}\n", owner.first, owner.second, port);
-  }
-  return text;
+  file_.modify_content([&](Owners& owners) {
+    return std::erase_if(owners, [&](const auto& entry) { return !kept.contains(entry.second); }) >
+           0;
+  });
 }
 
 Result<ChannelSocket> PortRegistry::open_socket(const std::string& robot_name,
@@ -151,23 +143,19 @@ Result<ChannelSocket> PortRegistry::open_socket(const std::string& robot_name,
 }
 
 bool PortRegistry::is_available(const Owner& owner, std::uint16_t port) {
-  const std::scoped_lock lock{mutex_};
-  const auto entry = owners_.find(port);
-  return entry == owners_.end() || entry->second == owner;
+  return file_.read_content([&](const Owners& owners) {
+    const auto entry = owners.find(port);
+    return entry == owners.end() || entry->second == owner;
+  });
 }
 
 bool PortRegistry::reserve_port(const Owner& owner, std::uint16_t port) {
-  const std::scoped_lock lock{mutex_};
-  const auto [entry, is_new] = owners_.try_emplace(port, owner);
-  if (is_new) {
-    writer_.request_write();
-  }
-  return entry->second == owner;
+  file_.modify_content([&](Owners& owners) { return owners.try_emplace(port, owner).second; });
+  return is_available(owner, port);
 }
 
 std::size_t PortRegistry::count_reserved_ports() {
-  const std::scoped_lock lock{mutex_};
-  return owners_.size();
+  return file_.read_content([](const Owners& owners) { return owners.size(); });
 }
 
 }  // namespace mpdgram::daemon

@@ -2,12 +2,11 @@
 
 #include <filesystem>
 #include <map>
-#include <mutex>
 #include <span>
 #include <string>
 
 #include "daemon/channels/udp_channel.h"
-#include "runtime/log/background_file_writer.h"
+#include "runtime/log/state_file.h"
 
 namespace mpdgram::daemon {
 
@@ -19,33 +18,30 @@ namespace mpdgram::daemon {
 /// is the first one without an owner in a sequence of hashes, and owners are saved. Thread-safe.
 class PortRegistry {
  public:
-  explicit PortRegistry(const std::filesystem::path& state_directory);
+  using Owner = std::pair<std::string, ChannelId>;
+  using Owners = std::map<std::uint16_t, Owner>;  ///< By port.
 
   /// Reads the saved ports, if any. Skips what is damaged, with a warning.
-  void load_ports();
+  explicit PortRegistry(const std::filesystem::path& state_directory);
+
   /// Reserves the ports of the robots in `peers`, in their order, so that appending a robot changes
   /// no other port. Frees the ports of other robots and channels once few are left.
   void assign_ports(std::span<const Peer> peers, std::span<const ChannelConfig> channels);
   /// Returns why the ports could not be saved, or an empty string.
-  [[nodiscard]] std::string get_save_error() const { return writer_.get_error(); }
+  [[nodiscard]] std::string get_save_error() const { return file_.get_error(); }
 
   /// Opens a socket on the channel's port. If another process has that, reserves an additional one.
   [[nodiscard]] Result<ChannelSocket> open_socket(const std::string& robot_name,
                                                   const ChannelConfig& config);
 
  private:
-  using Owner = std::pair<std::string, ChannelId>;
-
   /// Both return false if `port` has another owner.
   [[nodiscard]] bool is_available(const Owner& owner, std::uint16_t port);
   [[nodiscard]] bool reserve_port(const Owner& owner, std::uint16_t port);
   void release_ports_except(std::span<const Owner> current_owners);
   [[nodiscard]] std::size_t count_reserved_ports();
-  [[nodiscard]] std::string format_ports();
 
-  std::mutex mutex_;
-  std::map<std::uint16_t, Owner> owners_;
-  log::BackgroundFileWriter writer_;  ///< Last, because its thread reads the other members.
+  log::StateFile<Owners> file_;
 };
 
 }  // namespace mpdgram::daemon

@@ -52,7 +52,6 @@ class GatewayDaemon {
     const GatewayServiceConfig& config = context_.config;
     const SocketAddress listen_address = gateways.front()->get_listen_address();
     Result<void> result;
-    context_.ports.load_ports();
     context_.ports.assign_ports(config.endpoint.robots, config.channels);
     result = result.and_then([this] { return open_client_listener(); });
     for (auto& gateway : gateways) {

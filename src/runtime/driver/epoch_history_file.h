@@ -3,11 +3,10 @@
 #include <filesystem>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <string>
 
 #include "core/gateway/epoch_history.h"
-#include "runtime/log/background_file_writer.h"
+#include "runtime/log/state_file.h"
 
 namespace mpdgram::driver {
 
@@ -26,14 +25,10 @@ class EpochHistoryFile final : public gateway::EpochHistory {
   [[nodiscard]] Epoch get_highest_epoch(const PublicKey& robot_key) const override;
   void record_epoch(const PublicKey& robot_key, Epoch epoch) override;
   /// Returns why the latest write failed, or an empty string.
-  [[nodiscard]] std::string get_error() const { return writer_.get_error(); }
+  [[nodiscard]] std::string get_error() const { return file_.get_error(); }
 
  private:
-  [[nodiscard]] std::string format_epochs() const;
-
-  mutable std::mutex mutex_;
-  Epochs epochs_;
-  log::BackgroundFileWriter writer_;  ///< Last, because its thread reads the other members.
+  log::StateFile<Epochs> file_;
 };
 
 }  // namespace mpdgram::driver

@@ -19,7 +19,6 @@ class BackgroundFileWriter {
   void request_write();
   /// Returns why the latest write failed, or an empty string.
   [[nodiscard]] std::string get_error() const;
-  [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
 
  private:
   void serve_requests(const std::stop_token& stop_token);

@@ -1,67 +1,66 @@
 #include "runtime/paths/verified_addresses.h"
 
 #include <algorithm>
-#include <sstream>
+#include <utility>
 
 #include <fmt/format.h>
-
-#include "runtime/io/text_file.h"
 
 namespace mpdgram::paths {
 namespace {
 
 constexpr std::size_t kMaxAddressFileSize = 1 << 20;
+constexpr const char* kAddressFileName = "gateway-addresses";
 
-}  // namespace
-
-VerifiedAddresses::VerifiedAddresses(const std::filesystem::path& state_directory)
-    : path_(state_directory / "gateway-addresses") {
-  const std::string text = read_optional_text_file(path_, kMaxAddressFileSize).value_or("");
-  for (const TextLine& line : split_content_lines(text)) {
-    std::istringstream fields{std::string{line.text}};
+VerifiedAddresses::Addresses read_addresses(const std::filesystem::path& path) {
+  VerifiedAddresses::Addresses addresses;
+  const auto parse_line = [&](std::istream& fields) {
     std::string destination;
     std::string address_text;
     fields >> destination >> address_text;
-    if (const auto address = parse_socket_address(address_text)) {
-      addresses_[destination].insert(*address);
+    const auto address = parse_socket_address(address_text);
+    if (address) {
+      addresses[destination].insert(*address);
     }
-  }
+    return address.has_value();
+  };
+  static_cast<void>(
+      log::read_state_lines(path, kMaxAddressFileSize, "HOST:PORT ADDRESS", parse_line));
+  return addresses;
 }
 
-std::set<SocketAddress> VerifiedAddresses::get_addresses(const std::string& destination) const {
-  const std::scoped_lock lock{mutex_};
-  const auto entry = addresses_.find(destination);
-  return entry == addresses_.end() ? std::set<SocketAddress>{} : entry->second;
-}
-
-void VerifiedAddresses::update_addresses(const std::string& destination,
-                                         std::set<SocketAddress> addresses) {
-  const std::set<SocketAddress> previous_addresses = get_addresses(destination);
-  std::set<SocketAddress> retained_addresses = previous_addresses;
-  std::erase_if(retained_addresses, [&](const SocketAddress& address) {
-    return std::ranges::count(addresses, address.family, &SocketAddress::family) != 0;
-  });
-  addresses.merge(retained_addresses);
-  if (addresses == previous_addresses) {
-    return;
-  }
-  if (!writer_) {
-    writer_.emplace(path_, [this] { return format_addresses(); });
-  }
-  const std::scoped_lock lock{mutex_};
-  addresses_[destination] = std::move(addresses);
-  writer_->request_write();
-}
-
-std::string VerifiedAddresses::format_addresses() const {
-  const std::scoped_lock lock{mutex_};
+std::string format_addresses(const VerifiedAddresses::Addresses& destinations) {
   std::string text = "# HOST:PORT ADDRESS: where each gateway has last answered.\n";
-  for (const auto& [destination, addresses] : addresses_) {
+  for (const auto& [destination, addresses] : destinations) {
     for (const SocketAddress& address : addresses) {
       fmt::format_to(std::back_inserter(text), "{} {}\n", destination, to_string(address));
     }
   }
   return text;
+}
+
+}  // namespace
+
+VerifiedAddresses::VerifiedAddresses(const std::filesystem::path& state_directory)
+    : file_(state_directory / kAddressFileName, read_addresses(state_directory / kAddressFileName),
+            format_addresses) {}
+
+std::set<SocketAddress> VerifiedAddresses::get_addresses(const std::string& destination) const {
+  return file_.read_content([&](const Addresses& addresses) {
+    const auto entry = addresses.find(destination);
+    return entry == addresses.end() ? std::set<SocketAddress>{} : entry->second;
+  });
+}
+
+void VerifiedAddresses::update_addresses(const std::string& destination,
+                                         std::set<SocketAddress> addresses) {
+  std::set<SocketAddress> retained_addresses = get_addresses(destination);
+  std::erase_if(retained_addresses, [&](const SocketAddress& address) {
+    return std::ranges::count(addresses, address.family, &SocketAddress::family) != 0;
+  });
+  addresses.merge(retained_addresses);
+  file_.modify_content([&](Addresses& destinations) {
+    return std::exchange(destinations[destination], addresses) != addresses;
+  });
 }
 
 }  // namespace mpdgram::paths

@@ -2,13 +2,11 @@
 
 #include <filesystem>
 #include <map>
-#include <mutex>
-#include <optional>
 #include <set>
 #include <string>
 
 #include "mpdgram/address.h"
-#include "runtime/log/background_file_writer.h"
+#include "runtime/log/state_file.h"
 
 namespace mpdgram::paths {
 
@@ -16,6 +14,8 @@ namespace mpdgram::paths {
 /// cached in a file, so that a restarted robot connects without a working name server.
 class VerifiedAddresses {
  public:
+  using Addresses = std::map<std::string, std::set<SocketAddress>>;
+
   /// Skips what it cannot read of the file, because DNS supplies the addresses again.
   explicit VerifiedAddresses(const std::filesystem::path& state_directory);
 
@@ -24,12 +24,7 @@ class VerifiedAddresses {
   void update_addresses(const std::string& destination, std::set<SocketAddress> addresses);
 
  private:
-  [[nodiscard]] std::string format_addresses() const;
-
-  std::filesystem::path path_;
-  mutable std::mutex mutex_;
-  std::map<std::string, std::set<SocketAddress>> addresses_;
-  std::optional<log::BackgroundFileWriter> writer_;  ///< Started by the first change.
+  log::StateFile<Addresses> file_;
 };
 
 }  // namespace mpdgram::paths
