@@ -20,8 +20,8 @@ TEST_F(PeerFileTest, AcceptsByteOrderMarkCrlfTabsAndComments) {
 TEST_F(PeerFileTest, SeparatesRobotAndOperatorWithOneName) {
   const auto peers =
       load_peers(write_file("robots", make_line("x")), write_file("operators", make_line("x")));
-  EXPECT_EQ(get_operator_name(peers.value().at(0)), std::nullopt);
-  EXPECT_EQ(get_operator_name(peers.value().at(1)), "x");
+  EXPECT_EQ(get_qualified_name(peers.value().at(0)), "x");
+  EXPECT_EQ(get_qualified_name(peers.value().at(1)), "operator/x");
 }
 
 TEST_F(PeerFileTest, ReadsSupervisorFieldOfOperatorsOnly) {
@@ -30,9 +30,9 @@ TEST_F(PeerFileTest, ReadsSupervisorFieldOfOperatorsOnly) {
   };
   const std::string line = "x " + make_public_key() + " \tsupervisor\r\n";
   const auto peers = load_operators(line + make_line("supervisor")).value();
-  EXPECT_EQ(get_operator_name(peers.at(0)), "x");
-  EXPECT_TRUE(is_supervisor(peers.at(0)));
-  EXPECT_FALSE(is_supervisor(peers.at(1)));
+  EXPECT_EQ(peers.at(0).name, "x");
+  EXPECT_EQ(peers.at(0).role, PeerRole::supervisor);
+  EXPECT_EQ(peers.at(1).role, PeerRole::operator_station);
   EXPECT_THAT(get_error(load_operators(line + make_line("x"))), HasSubstr("already listed"));
   EXPECT_THAT(get_error(load_operators("x " + make_public_key() + " admin")),
               HasSubstr("operators:1: expected NAME PUBLIC_KEY, or NAME PUBLIC_KEY supervisor"));
@@ -53,7 +53,7 @@ TEST_F(PeerFileTest, ErrorNamesFileLineAndCause) {
       {make_line("a"), "robots:2: the name a is already listed"},
       {make_line("operator/alice"), "robots:2: the name \"operator/alice\" must have"},
       {make_line("\x1b[2J"), R"(robots:2: the name "\x1b[2J" must have)"},
-      {make_line(std::string(kMaxNameSize + 1, 'x')), "must have 1 to 64"}};
+      {make_line(std::string(kMaxPeerNameSize + 1, 'x')), "must have 1 to 64"}};
   for (const auto& [line, expected_error] : cases) {
     EXPECT_THAT(get_error(load_peers(write_file("robots", make_line("a") + line), {})),
                 HasSubstr(expected_error));

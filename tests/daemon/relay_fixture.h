@@ -83,8 +83,11 @@ class FakeGateway final : public Gateway, public api::StandbyView {
   SendId next_send_id = 0;
 
  private:
-  std::vector<Peer> peers_{
-      {"r1"}, {"r2"}, {"operator/alice"}, {"operator/bob"}, {"supervisor/sue"}};
+  std::vector<Peer> peers_{{"r1"},
+                           {"r2"},
+                           {"alice", {}, PeerRole::operator_station},
+                           {"bob", {}, PeerRole::operator_station},
+                           {"sue", {}, PeerRole::supervisor}};
 };
 
 /// The operators are on worker 0, and the robots on worker 1.

@@ -2,6 +2,8 @@
 
 #include "core/subflow/sequence_state.h"
 
+#include "base/peer_name.h"
+
 namespace mpdgram::gateway {
 namespace {
 
@@ -257,7 +259,7 @@ void Listener::accept_request(const Input& input, const AuthenticatedRequest& re
                                subflow,
                                identity.public_key,
                                request.key.key_pair.get_public_key(),
-                               identity.name,
+                               get_qualified_name(identity),
                                payload.software_version};
   setup.uses_previous_key = &request.key != &keys_.front();
   send_response(

@@ -3,17 +3,20 @@
 #include <set>
 #include <utility>
 
+#include "base/peer_name.h"
+
 namespace mpdgram::gateway {
 namespace {
 
 Result<void> validate_robots(const std::vector<Peer>& robots) {
-  std::set<std::string_view> names;
+  std::set<std::string> names;
   std::map<PublicKey, std::string_view> names_by_key;
-  for (const auto& [name, key] : robots) {
+  for (const Peer& robot : robots) {
+    const auto& [name, key, role] = robot;
     if (name.empty()) {
       return make_error("the robot with the public key {} has no name", to_string(key));
     }
-    if (!names.insert(name).second) {
+    if (!names.insert(get_qualified_name(robot)).second) {
       return make_error("the robot name '{}' is repeated", name);
     }
     if (const auto [entry, is_new] = names_by_key.emplace(key, name); !is_new) {
@@ -35,7 +38,7 @@ Result<std::vector<PeerId>> RobotRegistry::set_robots(const std::vector<Peer>& r
     (*this)[id].is_authorized = false;
   }
   for (const Peer& robot : robots) {
-    authorized_ids_by_name_.emplace(robot.name, authorize_robot(robot));
+    authorized_ids_by_name_.emplace(get_qualified_name(robot), authorize_robot(robot));
   }
   std::vector<PeerId> revoked_ids;
   for (const auto& [name, id] : previous_ids) {

@@ -253,7 +253,7 @@ Result<void> validate_config(const RobotCoreConfig& config) {
                       handshake::kMaxEpoch);
   }
   std::set<PublicKey> public_keys;
-  for (const auto& [name, public_key] : config.gateways) {
+  for (const auto& [name, public_key, role] : config.gateways) {
     if (crypto::has_small_order(public_key)) {
       return make_error(ErrorCode::invalid_key, "gateway {}: {} is not a valid public key", name,
                         to_string(public_key));

@@ -95,7 +95,7 @@ void PortRegistry::assign_ports(std::span<const Peer> peers,
   std::vector<Owner> owners;
   for (const Peer& peer : peers) {
     for (const ChannelConfig& config : channels) {
-      if (!get_operator_name(peer)) {
+      if (peer.role == PeerRole::robot) {
         owners.emplace_back(peer.name, config.send_options.channel);
       }
     }

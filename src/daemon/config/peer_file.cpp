@@ -14,34 +14,26 @@ namespace mpdgram::daemon {
 namespace {
 
 constexpr std::size_t kMaxPeerFileSize = 16 << 20;
-constexpr std::string_view kOperatorPrefix = "operator/";
-constexpr std::string_view kSupervisorPrefix = "supervisor/";
 constexpr std::string_view kSupervisorField = "supervisor";
 constexpr std::string_view kSeparators = " \t";
-
-bool is_name_character(char character) {
-  return (character >= 'a' && character <= 'z') || (character >= 'A' && character <= 'Z') ||
-         (character >= '0' && character <= '9') ||
-         std::string_view{"._-:@"}.find(character) != std::string_view::npos;
-}
 
 enum class PeerFileKind : std::uint8_t { robots, operators };
 
 Result<Peer> parse_peer(std::string_view line, PeerFileKind kind) {
   std::vector<std::string> fields;
   boost::split(fields, line, boost::is_any_of(kSeparators), boost::token_compress_on);
-  std::string_view prefix;
+  PeerRole role = PeerRole::robot;
   if (kind == PeerFileKind::operators) {
     if (fields.size() != 2 && (fields.size() != 3 || fields.back() != kSupervisorField)) {
       return make_error("expected NAME PUBLIC_KEY, or NAME PUBLIC_KEY {}", kSupervisorField);
     }
-    prefix = fields.size() == 3 ? kSupervisorPrefix : kOperatorPrefix;
+    role = fields.size() == 3 ? PeerRole::supervisor : PeerRole::operator_station;
   } else if (fields.size() != 2) {
     return make_error("expected the two fields NAME PUBLIC_KEY");
   }
   return parse_peer_name(fields[0]).and_then([&](const std::string& name) {
     return parse_public_key(fields[1]).map([&](const PublicKey& key) {
-      return Peer{fmt::format("{}{}", prefix, name), key};
+      return Peer{name, key, role};
     });
   });
 }
@@ -70,7 +62,7 @@ class PeerListBuilder {
     if (!peer) {
       return tl::unexpected{peer.error()};
     }
-    const std::string name{get_operator_name(*peer).value_or(peer->name)};
+    const std::string& name = peer->name;
     if (const auto [first, is_new] = name_locations_.emplace(std::pair{kind, name}, location);
         !is_new) {
       return make_error("the name {} is already listed at {}", name, first->second);
@@ -89,15 +81,10 @@ class PeerListBuilder {
 
 }  // namespace
 
-bool is_peer_name(std::string_view text) {
-  return !text.empty() && text.size() <= kMaxNameSize &&
-         std::ranges::all_of(text, is_name_character);
-}
-
 Result<std::string> parse_peer_name(std::string_view text) {
   if (!is_peer_name(text)) {
     return make_error("the name {} must have 1 to {} ASCII letters, digits or any of \"._-:@\"",
-                      quote_text(text.substr(0, 2 * kMaxNameSize)), kMaxNameSize);
+                      quote_text(text.substr(0, 2 * kMaxPeerNameSize)), kMaxPeerNameSize);
   }
   return std::string{text};
 }
@@ -112,18 +99,8 @@ Result<std::vector<Peer>> load_peers(const std::filesystem::path& robots_path,
   return result.map([&] { return builder.take_peers(); });
 }
 
-std::optional<std::string_view> get_operator_name(const Peer& peer) {
-  if (!peer.name.starts_with(kOperatorPrefix) && !is_supervisor(peer)) {
-    return std::nullopt;
-  }
-  return std::string_view{peer.name}.substr(peer.name.find('/') + 1);
-}
-
-bool is_supervisor(const Peer& peer) { return peer.name.starts_with(kSupervisorPrefix); }
-
 std::size_t count_robots(const std::vector<Peer>& peers) {
-  return static_cast<std::size_t>(
-      std::ranges::count_if(peers, [](const Peer& peer) { return !get_operator_name(peer); }));
+  return static_cast<std::size_t>(std::ranges::count(peers, PeerRole::robot, &Peer::role));
 }
 
 }  // namespace mpdgram::daemon

@@ -1,8 +1,8 @@
 #include "daemon/services/gateway_service.h"
 
 #include "base/error.h"
+#include "base/peer_name.h"
 #include "daemon/common/logging.h"
-#include "daemon/config/peer_file.h"
 
 namespace mpdgram::daemon {
 namespace {
@@ -50,7 +50,7 @@ void GatewayService::set_peers(const std::vector<Peer>& peers) {
   handle_readable(kGatewayToken);
   // A name with a new key is a new peer, which needs the ports of the old one at once.
   remove_sessions([&](PeerId peer, const Session& session) {
-    return gateway_->find_robot(session.identity.name).value_or(peer) != peer;
+    return gateway_->find_robot(session.name).value_or(peer) != peer;
   });
 }
 
@@ -91,7 +91,7 @@ Snapshot GatewayService::get_snapshot(TimePoint now) const {
   for (const auto& [peer, session] : sessions_) {
     const auto entry = connection_index.find({peer, session.state.epoch});
     snapshot.peers.push_back(
-        {session.identity.name, session.state,
+        {session.name, session.state,
          entry != connection_index.end() ? std::move(*entry->second) : ConnectionStatistics{},
          ports_.copy_counters(peer), std::string{relay_.get_lease_holder(peer)}});
     snapshot.peers.back().takeover = relay_.get_diagnosis(now, peer);
@@ -116,18 +116,18 @@ void GatewayService::handle_delivery(const Delivery& delivery) {
   // A channel may be meant for the lease holder only.
   if (delivery.channel != kControlChannel &&
       (!is_leased || ports_.has_channel(delivery.peer, delivery.channel))) {
-    ports_.write_delivery(delivery, session.identity.name);
+    ports_.write_delivery(delivery, session.name);
   }
 }
 
 void GatewayService::handle_event(const Event& event) {
   Session& session = find_or_create_session(event.peer);
-  session.state.handle_event(event, session.identity.name);
+  session.state.handle_event(event, session.name);
   if (session.is_operator) {
     relay_.handle_operator_event(event);
   } else {
     relay_.handle_robot_event(event);
-    ports_.handle_event(event, session.identity.name);
+    ports_.handle_event(event, session.name);
   }
 }
 
@@ -141,8 +141,9 @@ GatewayService::Session& GatewayService::find_or_create_session(PeerId peer) {
   const auto [entry, is_new] = sessions_.try_emplace(peer);
   Session& session = entry->second;
   if (is_new) {
-    session.identity = *gateway_->get_peer(peer);
-    session.is_operator = get_operator_name(session.identity).has_value();
+    const Peer& identity = *gateway_->get_peer(peer);
+    session.name = get_qualified_name(identity);
+    session.is_operator = identity.role != PeerRole::robot;
   }
   return session;
 }

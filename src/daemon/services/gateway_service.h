@@ -49,7 +49,7 @@ class GatewayService final : public Service, public PeerSender {
  private:
   /// A peer that is connected, or was a short time ago.
   struct Session {
-    Peer identity;
+    std::string name;  ///< From get_qualified_name.
     bool is_operator = false;
     ConnectionSnapshot state;
   };

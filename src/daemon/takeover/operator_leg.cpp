@@ -58,7 +58,7 @@ void OperatorLeg::handle_request(const Delivery& delivery, LeaseRequest request)
     exchange_.send_message(delivery.peer, GatewayAnswer{RequestProgress::unknown_robot});
     return;
   }
-  request.is_supervisor = is_supervisor(*gateway.get_peer(delivery.peer));
+  request.is_supervisor = gateway.get_peer(delivery.peer)->role == PeerRole::supervisor;
   request.operator_rate = gateway.get_send_rate(delivery.peer);
   const RelayBatch batch{{encode_control_message(request)},
                          delivery.get_relay_options(kControlChannel, Priority::high)};
@@ -78,7 +78,7 @@ void OperatorLeg::post_commands(PeerId peer, Epoch epoch, const RelayBatch& batc
 
 bool OperatorLeg::post_to_robot_leg(std::size_t worker_index, PeerId peer, Epoch epoch,
                                     const RelayBatch& batch) {
-  const std::string name{*get_operator_name(*exchange_.get_gateway().get_peer(peer))};
+  const std::string& name = exchange_.get_gateway().get_peer(peer)->name;
   return exchange_.post_message(
       worker_index, ToRobotLeg{{exchange_.get_worker_index(), peer, epoch}, name, batch});
 }
