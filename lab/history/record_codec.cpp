@@ -1,53 +1,14 @@
 #include "lab/history/record_codec.h"
 
-#include <tuple>
 #include <type_traits>
 
 #include <boost/mp11/algorithm.hpp>
 
+#include "base/reflection.h"
 #include "runtime/log/varint.h"
 
 namespace mpdgram::history {
 namespace {
-
-auto tie_members(ProcessId& id) { return std::tie(id.role, id.index, id.incarnation); }
-auto tie_members(ConnectionKey& key) { return std::tie(key.epoch, key.gateway); }
-auto tie_members(DatagramId& id) { return std::tie(id.sender, id.robot, id.offer_index); }
-auto tie_members(Gap& gap) { return std::tie(gap.first_sequence, gap.count); }
-auto tie_members(OutcomeReport& report) {
-  return std::tie(report.first_send_id, report.count, report.outcome, report.first_sequence,
-                  report.refusal_reason);
-}
-auto tie_members(OfferRecord& record) {
-  return std::tie(record.flow, record.count, record.first_offer_index);
-}
-auto tie_members(SendResultRecord& record) {
-  return std::tie(record.first_send_id, record.is_refused, record.refusal_reason);
-}
-auto tie_members(DeliveryRecord& record) {
-  return std::tie(record.connection, record.sequence, record.call_duration, record.is_intact,
-                  record.datagram);
-}
-auto tie_members(ConnectedRecord& record) { return std::tie(record.connection); }
-auto tie_members(ResetRecord& record) { return std::tie(record.connection, record.reason); }
-auto tie_members(GapRecord& record) { return std::tie(record.connection, record.gap); }
-auto tie_members(OutcomeRecord& record) { return std::tie(record.connection, record.report); }
-auto tie_members(PathTableRecord& record) { return std::tie(record.connection, record.digest); }
-auto tie_members(StatisticsRecord& record) {
-  return std::tie(record.path_count, record.shared_bottleneck_path_count, record.expired_count);
-}
-auto tie_members(LogRangeRecord& record) {
-  return std::tie(record.connection, record.kind, record.first_sequence, record.count);
-}
-auto tie_members(TransmissionRecord& record) {
-  return std::tie(record.sender_role, record.connection_id, record.first_sequence, record.count);
-}
-auto tie_members(LifecycleRecord& record) { return std::tie(record.process, record.transition); }
-auto tie_members(TrafficStartRecord& /*record*/) { return std::tie(); }
-auto tie_members(SkippedOfferRecord& record) { return std::tie(record.count); }
-auto tie_members(DelayedPacketRecord& record) {
-  return std::tie(record.receiver_role, record.gateway, record.transit_time);
-}
 
 /// Calls `visitor` for each integer, boolean and enumeration in `value`. It may assign to them.
 template <typename Value, typename Visitor>
@@ -59,8 +20,7 @@ void visit_scalars(Value& value, Visitor& visitor) {
     visitor(count);
     value = Duration{count};
   } else {
-    std::apply([&](auto&... members) { (visit_scalars(members, visitor), ...); },
-               tie_members(value));
+    visit_members(value, [&](auto& member) { visit_scalars(member, visitor); });
   }
 }
 

@@ -47,6 +47,14 @@ class RingQueue {
     return element;
   }
 
+  /// Removes the element at `index`, in time proportional to `index`.
+  Element extract(std::size_t index) {
+    for (; index > 0; --index) {
+      std::swap((*this)[index], (*this)[index - 1]);
+    }
+    return pop_front();
+  }
+
  private:
   void double_capacity() {
     std::vector<Element> elements(std::max<std::size_t>(4, 2 * capacity_));

@@ -2,7 +2,7 @@
 
 #include <cstdint>
 
-#include "core/endpoint/rate_limiter.h"
+#include "base/rate_limiter.h"
 
 namespace mpdgram::endpoint {
 

@@ -4,7 +4,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "core/endpoint/rate_limiter.h"
+#include "base/rate_limiter.h"
 #include "core/endpoint/session.h"
 #include "core/handshake/handshake_packets.h"
 
@@ -24,7 +24,7 @@ struct HalfOpenHandshake {
   handshake::NoiseResponse response{};
   Freshness freshness = Freshness::fresh;
   TimePoint expiry_time;
-  endpoint::RateLimiter packet_limiter;
+  RateLimiter packet_limiter;
   bool is_confirmed = false;
 };
 

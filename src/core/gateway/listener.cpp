@@ -11,11 +11,10 @@ using wire::PacketType;
 using wire::ResetCode;
 
 /// Stateless resets and unauthenticated rejections together.
-constexpr endpoint::RateLimit kUnauthenticatedReplyLimit{.events_per_second = 20'000,
-                                                         .burst_size = 512};
+constexpr RateLimit kUnauthenticatedReplyLimit{.events_per_second = 20'000, .burst_size = 512};
 /// Enough for the rounds of FailoverEvidence on every path.
-constexpr endpoint::RateLimit kHalfOpenPacketLimit{.events_per_second = 500, .burst_size = 128};
-constexpr endpoint::RateLimit kRobotHandshakeLimit{.events_per_second = 10, .burst_size = 10};
+constexpr RateLimit kHalfOpenPacketLimit{.events_per_second = 500, .burst_size = 128};
+constexpr RateLimit kRobotHandshakeLimit{.events_per_second = 10, .burst_size = 10};
 
 /// A Request ends with the MAC under the header key, and then the one under the gateway's MAC key.
 bool has_authentic_header(const crypto::Secret& header_key, crypto::ByteView request) {
@@ -208,7 +207,7 @@ std::optional<DropReason> Listener::admit_robot(const Input& input,
   }
   const Freshness freshness =
       payload.epoch > record.highest_requested_epoch ? Freshness::fresh : Freshness::overtaken;
-  endpoint::RateLimiter& limiter = record.handshake_limiters[static_cast<std::size_t>(freshness)];
+  RateLimiter& limiter = record.handshake_limiters[static_cast<std::size_t>(freshness)];
   if (!limiter.take_token(input.now, kRobotHandshakeLimit)) {
     return DropReason::rate_limited;
   }

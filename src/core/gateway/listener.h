@@ -79,7 +79,7 @@ class Listener {
   bool is_accepting_ = true;
   handshake::CookieIssuer cookies_;
   HalfOpenTable half_open_;
-  endpoint::RateLimiter reply_limiter_;
+  RateLimiter reply_limiter_;
   handshake::ReplyQueue replies_;
 };
 

@@ -17,7 +17,7 @@ struct RobotRecord {
   /// The greatest epoch of an answered Request since the latest confirmation. It proves nothing,
   /// and only decides a Request's Freshness.
   Epoch highest_requested_epoch = 0;
-  std::array<endpoint::RateLimiter, 2> handshake_limiters;  ///< Indexed by Freshness.
+  std::array<RateLimiter, 2> handshake_limiters;  ///< Indexed by Freshness.
   endpoint::Destination destination;
   /// The connection that replaces that of `destination` if the robot activates it.
   ConnectionId standby_id{};

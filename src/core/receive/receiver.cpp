@@ -105,6 +105,7 @@ std::optional<Datagram> Receiver::take_datagram(TimePoint now) {
   }
   const SequenceNumber sequence = buffer_.get_next_sequence() - 1;
   report_gap_until(sequence);
+  gaps_.add_delivery(sequence);
   ledger_.append_unsettled(1);
   context_.endpoint.delivered_payload = std::move(datagram->payload);
   const Duration remaining_lifetime = datagram->deadline - now;
@@ -134,10 +135,11 @@ void Receiver::discard_if_stopped() {
 
 void Receiver::report_gap_until(SequenceNumber end) {
   reassembler_.discard_before(buffer_.get_next_sequence());
-  if (const Gap gap{ledger_.get_end(), end - ledger_.get_end()}; gap.count > 0) {
-    ledger_.append_range(gap.count, false);
-    context_.counters.missed += gap.count;
-    context_.emit_event(gap);
+  gaps_.skip_to(end);
+  if (const auto gap = gaps_.pop_gap()) {
+    ledger_.append_range(gap->count, false);
+    context_.counters.missed += gap->count;
+    context_.emit_event(*gap);
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/gap_accumulator.h"
 #include "core/path/connection_context.h"
 #include "core/path/packets.h"
 #include "core/receive/delivery_ledger.h"
@@ -54,6 +55,7 @@ class Receiver {
 
   path::ConnectionContext& context_;
   DeliveryLedger& ledger_;
+  GapAccumulator gaps_{ledger_.get_end()};
   bool is_stopped_ = false;
   bool is_overloaded_ = false;
   reorder::ReorderBuffer buffer_;

@@ -37,12 +37,10 @@ spdlog::logger& get_logger() {
 }  // namespace
 
 std::optional<std::uint64_t> LogRateLimiter::admit_message(TimePoint now) {
-  const TimePoint refill_time = std::max(refill_time_, now) + kInterval;
-  if (refill_time > now + kBurstSize * kInterval) {
+  if (!limiter_.take_token(now, kLimit)) {
     ++suppressed_count_;
     return std::nullopt;
   }
-  refill_time_ = refill_time;
   return std::exchange(suppressed_count_, 0);
 }
 

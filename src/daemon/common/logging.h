@@ -9,7 +9,7 @@
 
 #include <fmt/format.h>
 
-#include "mpdgram/clock.h"
+#include "base/rate_limiter.h"
 #include "runtime/log/diagnostics.h"
 
 namespace mpdgram::daemon {
@@ -20,14 +20,14 @@ using LogLevel = log::Severity;
 class LogRateLimiter {
  public:
   static constexpr int kBurstSize = 20;
-  static constexpr Duration kInterval = std::chrono::seconds{1};
+  static constexpr RateLimit kLimit{.events_per_second = 1, .burst_size = kBurstSize};
 
   /// Returns nothing if the message must be suppressed, and otherwise how many messages were
   /// suppressed since the last admitted one.
   [[nodiscard]] std::optional<std::uint64_t> admit_message(TimePoint now);
 
  private:
-  TimePoint refill_time_ = TimePoint::min();  ///< When a whole burst is available again.
+  RateLimiter limiter_;
   std::uint64_t suppressed_count_ = 0;
 };
 

@@ -1,7 +1,6 @@
 #pragma once
 
-// A message is the index of its type followed by its members, in host byte order. A sequence starts
-// with its length.
+// core/wire/serializer.h describes the encoding of a message.
 
 #include <optional>
 #include <span>

@@ -16,7 +16,7 @@
 namespace mpdgram::ipc {
 
 /// Changes with the encoding of any message, the public types inside them included.
-inline constexpr std::uint32_t kProtocolVersion = 1;
+inline constexpr std::uint32_t kProtocolVersion = 2;
 
 /// A client's first message.
 struct Subscription {

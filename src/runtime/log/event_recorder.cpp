@@ -5,7 +5,7 @@
 namespace mpdgram::log {
 namespace {
 
-constexpr endpoint::RateLimit kRecordLimit{.events_per_second = 1, .burst_size = 20};
+constexpr RateLimit kRecordLimit{.events_per_second = 1, .burst_size = 20};
 /// `suspect` is usually a false alarm. It counts after this silence, or in two successive samples.
 constexpr Duration kSuspectSilence = std::chrono::milliseconds{100};
 constexpr std::string_view kWorkingStatus = "up";

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/log_record.h"
-#include "core/endpoint/rate_limiter.h"
+#include "base/rate_limiter.h"
 #include "mpdgram/statistics.h"
 
 namespace mpdgram::log {
@@ -25,7 +25,7 @@ class EventRecorder {
   /// How much of a counter has been recorded.
   struct RecordedCount {
     std::uint64_t value = 0;
-    endpoint::RateLimiter limiter;
+    RateLimiter limiter;
   };
   struct PathHistory {
     std::uint16_t subflow_id = 0;
@@ -33,7 +33,7 @@ class EventRecorder {
     std::string_view sampled_status;
     /// The changes of `sampled_status` since the last record of it.
     std::uint64_t change_count = 0;
-    endpoint::RateLimiter limiter;
+    RateLimiter limiter;
     RecordedCount lost_packets;
   };
 

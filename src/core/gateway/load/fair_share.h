@@ -1,11 +1,10 @@
 #pragma once
 
-#include <limits>
 #include <span>
 
-namespace mpdgram::load {
+#include "base/max_min_share.h"
 
-inline constexpr double kUnlimitedShare = std::numeric_limits<double>::infinity();
+namespace mpdgram::load {
 
 struct RobotLoad {
   double rate = 0;  ///< kUnlimitedShare if the peer would take whatever it gets.

@@ -9,11 +9,11 @@ namespace {
 
 constexpr int kTotalRate = RequestPacer::kLimit.events_per_second;
 /// The burst covers the failover of a whole gateway, which then needs no round trip for a cookie.
-constexpr endpoint::RateLimit kOverloadThreshold{kTotalRate, RequestPacer::kCapacity * 3 / 4};
+constexpr RateLimit kOverloadThreshold{kTotalRate, RequestPacer::kCapacity * 3 / 4};
 constexpr Duration kOverloadDuration = std::chrono::seconds{1};
 /// A carrier's NAT may put a whole fleet behind one address, so one host gets most of the budget.
-constexpr endpoint::RateLimit kHostLimit{kTotalRate * 3 / 4, RequestPacer::kCapacity / 16};
-constexpr endpoint::RateLimit kSocketLimit{.events_per_second = 10, .burst_size = 4};
+constexpr RateLimit kHostLimit{kTotalRate * 3 / 4, RequestPacer::kCapacity / 16};
+constexpr RateLimit kSocketLimit{.events_per_second = 10, .burst_size = 4};
 constexpr std::size_t kLimiterCount = 4096;
 constexpr std::size_t kIpv6PrefixSize = 8;
 
@@ -50,8 +50,8 @@ std::size_t HandshakeBudget::compute_limiter_index(const SocketAddress& address)
 bool HandshakeBudget::take_source_tokens(TimePoint now, const SocketAddress& source) {
   socket_limiters_.resize(kLimiterCount);
   host_limiters_.resize(kLimiterCount);
-  endpoint::RateLimiter& socket_limiter = socket_limiters_[compute_limiter_index(source)];
-  endpoint::RateLimiter& host_limiter = host_limiters_[compute_limiter_index(get_host(source))];
+  RateLimiter& socket_limiter = socket_limiters_[compute_limiter_index(source)];
+  RateLimiter& host_limiter = host_limiters_[compute_limiter_index(get_host(source))];
   return socket_limiter.has_token(now, kSocketLimit) && host_limiter.take_token(now, kHostLimit) &&
          socket_limiter.take_token(now, kSocketLimit);
 }

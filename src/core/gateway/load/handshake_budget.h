@@ -3,8 +3,8 @@
 #include <vector>
 
 #include "base/random_source.h"
+#include "base/rate_limiter.h"
 #include "core/crypto/secret.h"
-#include "core/endpoint/rate_limiter.h"
 #include "mpdgram/address.h"
 
 namespace mpdgram::load {
@@ -27,11 +27,11 @@ class HandshakeBudget {
   [[nodiscard]] bool take_source_tokens(TimePoint now, const SocketAddress& source);
 
   crypto::Secret hash_key_;
-  endpoint::RateLimiter arrival_limiter_;
+  RateLimiter arrival_limiter_;
   TimePoint overload_end_time_ = TimePoint::min();
   /// Indexed by a keyed hash. Allocated at the first overload.
-  std::vector<endpoint::RateLimiter> socket_limiters_;
-  std::vector<endpoint::RateLimiter> host_limiters_;
+  std::vector<RateLimiter> socket_limiters_;
+  std::vector<RateLimiter> host_limiters_;
 };
 
 }  // namespace mpdgram::load

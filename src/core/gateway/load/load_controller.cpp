@@ -111,7 +111,7 @@ void LoadController::update_shares(TimePoint now, const endpoint::LoadSample& sa
 }
 
 void LoadController::apply_limits() {
-  constexpr endpoint::RateLimit kMax = endpoint::PeerLoad::kMaxPacketLimit;
+  constexpr RateLimit kMax = endpoint::PeerLoad::kMaxPacketLimit;
   sessions_.visit_loads([&](endpoint::Session& session, endpoint::PeerLoad& load) {
     const double limit = std::ceil(shares_.get_limit(make_demand(session, 0)));
     session.get_connection().get_transfer().set_receive_limit(

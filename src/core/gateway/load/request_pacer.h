@@ -4,8 +4,8 @@
 #include <vector>
 
 #include "base/packet_io.h"
+#include "base/rate_limiter.h"
 #include "base/ring_queue.h"
-#include "core/endpoint/rate_limiter.h"
 
 namespace mpdgram::load {
 
@@ -14,7 +14,7 @@ namespace mpdgram::load {
 class RequestPacer {
  public:
   /// At 0.2 ms per handshake: 40% of a worker's time, and under 2 ms without interruption.
-  static constexpr endpoint::RateLimit kLimit{.events_per_second = 2000, .burst_size = 8};
+  static constexpr RateLimit kLimit{.events_per_second = 2000, .burst_size = 8};
   static constexpr std::size_t kCapacity = 1024;
   /// A packet that waited longer in the socket shows that the worker is saturated. Until
   /// kLagTimeout after such a packet, handshakes run kLagSlowdown times slower.
@@ -60,7 +60,7 @@ class RequestPacer {
   }
 
  private:
-  endpoint::RateLimiter limiter_;
+  RateLimiter limiter_;
   TimePoint lag_end_time_ = TimePoint::min();
   RingQueue<DeferredRequest> requests_;
 };

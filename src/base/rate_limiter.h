@@ -4,7 +4,7 @@
 
 #include "mpdgram/clock.h"
 
-namespace mpdgram::endpoint {
+namespace mpdgram {
 
 struct RateLimit {
   int events_per_second = 1;
@@ -45,4 +45,4 @@ class RateLimiter {
   TimePoint refill_time_ = TimePoint::min();
 };
 
-}  // namespace mpdgram::endpoint
+}  // namespace mpdgram

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <algorithm>
+#include <limits>
+#include <optional>
+#include <vector>
+
+#include "mpdgram/events.h"
+
+namespace mpdgram {
+
+/// Collects the sequence numbers of one connection that an application does not get, as sorted and
+/// maximal gaps, until they can be reported.
+class GapAccumulator {
+ public:
+  /// `next_sequence` is the first number that skip_to and add_delivery account for. Beyond
+  /// `max_gap_count` gaps, the last two merge and so also cover the numbers between them.
+  explicit GapAccumulator(SequenceNumber next_sequence = 0,
+                          std::size_t max_gap_count = std::numeric_limits<std::size_t>::max())
+      : next_sequence_(next_sequence), max_gap_count_(max_gap_count) {}
+
+  /// Gaps may come in any order, and may overlap.
+  void add_gap(Gap gap);
+  /// Makes a gap of the numbers before `end` that follow the latest delivery or gap.
+  void skip_to(SequenceNumber end) {
+    if (end > next_sequence_) {
+      add_gap({next_sequence_, end - next_sequence_});
+    }
+  }
+  /// Like skip_to, and notes that `sequence` itself is no gap.
+  void add_delivery(SequenceNumber sequence) {
+    skip_to(sequence);
+    next_sequence_ = std::max(next_sequence_, sequence + 1);
+  }
+  /// Removes and returns the gap with the lowest numbers.
+  [[nodiscard]] std::optional<Gap> pop_gap() {
+    if (gaps_.empty()) {
+      return std::nullopt;
+    }
+    const Gap gap = gaps_.front();
+    gaps_.erase(gaps_.begin());
+    return gap;
+  }
+
+  [[nodiscard]] bool empty() const { return gaps_.empty(); }
+  /// Returns the number after the latest delivery or gap.
+  [[nodiscard]] SequenceNumber get_next_sequence() const { return next_sequence_; }
+
+ private:
+  SequenceNumber next_sequence_;
+  std::size_t max_gap_count_;
+  std::vector<Gap> gaps_;
+};
+
+}  // namespace mpdgram
