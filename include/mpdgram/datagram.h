@@ -20,6 +20,7 @@ using SequenceNumber = Ordinal<struct SequenceNumberTag>;
 /// Numbers the datagrams passed to send, refused ones too, consecutively from 0. A robot has one
 /// counter, and a gateway has one per robot. Counters continue across reconnects.
 using SendId = Ordinal<struct SendIdTag>;
+using SendToken = std::uint64_t;
 /// An application-defined label. All channels of a connection share one sequence.
 using ChannelId = std::uint8_t;
 
@@ -49,7 +50,19 @@ struct SendOptions {
   Duration lifetime = kDefaultLifetime;
   /// When the datagram's age starts, on the endpoint's clock. Default: the time of the call.
   std::optional<TimePoint> capture_time;
+  /// A value of the caller's that OutcomeReport and LossHint return, or 0 for none. The datagrams
+  /// of a batch have consecutive tokens from this one, which must not wrap around. It is not sent.
+  SendToken token = 0;
+  /// A channel keeps the order of its send calls, whatever their priorities. A caller that tunnels
+  /// independent streams through one channel gives each a subchannel, and only those keep their
+  /// order. It is not sent.
+  std::uint16_t subchannel = 0;
 };
+
+/// Returns the token of the datagram at `index` in a batch or range that starts with `first_token`.
+[[nodiscard]] constexpr SendToken advance_token(SendToken first_token, std::uint64_t index) {
+  return first_token == 0 ? 0 : first_token + index;
+}
 
 /// Why no byte of a datagram was transmitted.
 enum class RefusalReason : std::uint8_t {
@@ -59,7 +72,7 @@ enum class RefusalReason : std::uint8_t {
   paths_too_slow,    ///< On no path could the receiver prove the datagram to be on time.
   expired,           ///< The lifetime ended before transmission.
   too_large,         ///< A payload exceeds kMaxMessageSize, or the batch kMaxBatchBytes.
-  invalid_argument,  ///< The batch size, lifetime, priority, capture time or peer is invalid.
+  invalid_argument,  ///< The batch size, peer or a member of SendOptions is invalid.
   not_lease_holder,  ///< For a Client: the robot's lease does not let this daemon command it.
 };
 inline constexpr std::size_t kRefusalReasonCount = 8;

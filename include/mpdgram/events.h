@@ -70,6 +70,7 @@ struct OutcomeReport {
   Outcome outcome = Outcome::unknown;
   SequenceNumber first_sequence = 0;                      ///< Unless `outcome` is refused.
   RefusalReason refusal_reason = RefusalReason::expired;  ///< If `outcome` is refused.
+  SendToken first_token = 0;                              ///< See SendOptions::token.
   friend bool operator==(const OutcomeReport&, const OutcomeReport&) = default;
 };
 
@@ -109,6 +110,7 @@ struct LossHint {
   SendId first_send_id = 0;
   std::uint64_t count = 0;
   SequenceNumber first_sequence = 0;
+  SendToken first_token = 0;  ///< See SendOptions::token.
   friend bool operator==(const LossHint&, const LossHint&) = default;
 };
 

@@ -280,11 +280,15 @@ typedef struct mpdgram_send_options {
   mpdgram_priority priority;
   int64_t lifetime_ns;      ///< From 1 ms to 2 s.
   int64_t capture_time_ns;  ///< Optional: when the age starts. Default: the time of the call.
+  /// Returned as mpdgram_event::first_token, or 0 for none. A batch has consecutive tokens.
+  uint64_t token;
+  /// If it differs, a datagram may overtake an earlier one of the same channel.
+  uint16_t subchannel;
 } mpdgram_send_options;
 #define MPDGRAM_SEND_OPTIONS_INIT                                                          \
   {                                                                                        \
     sizeof(mpdgram_send_options), 0, MPDGRAM_PRIORITY_NORMAL, MPDGRAM_DEFAULT_LIFETIME_NS, \
-        MPDGRAM_UNSET                                                                      \
+        MPDGRAM_UNSET, 0, 0                                                                \
   }
 
 typedef struct mpdgram_send_result {
@@ -350,9 +354,10 @@ typedef struct mpdgram_event {
   const mpdgram_path_table* path_table;
   /// LEASE_CHANGE. Empty if nobody holds the lease. Valid as long as `path_table`.
   const char* operator_name;
+  uint64_t first_token;  ///< OUTCOME and LOSS_HINT. See mpdgram_send_options::token.
 } mpdgram_event;
 #define MPDGRAM_EVENT_INIT \
-  { sizeof(mpdgram_event), 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, false, NULL, NULL }
+  { sizeof(mpdgram_event), 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, false, NULL, NULL, 0 }
 
 // Statistics, which the library allocates. mpdgram/statistics.h describes the members.
 

@@ -54,9 +54,10 @@ def test_layouts_and_constants_match_c_header(include_directory):
 
 
 def test_packed_send_options_match_c_structure():
-    options = _structs.mpdgram_send_options.from_buffer_copy(encode_send_options(7, 2, 0.5, 3))
+    packed_options = encode_send_options(7, 2, 0.5, 3, 9, 4)
+    options = _structs.mpdgram_send_options.from_buffer_copy(packed_options)
     values = [getattr(options, name) for name, _ in options._fields_]
-    assert values == [ctypes.sizeof(options), 7, 2, 500_000_000, 3_000_000_000]
+    assert values == [ctypes.sizeof(options), 7, 2, 500_000_000, 3_000_000_000, 9, 4]
 
 
 @pytest.mark.parametrize("enumeration, noun", [(entry[0], entry[2]) for entry in ENUMERATIONS])

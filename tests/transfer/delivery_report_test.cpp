@@ -197,6 +197,23 @@ TEST_F(DeliveryReportTest, OutcomesAndLogRecordsMapSequenceNumbersToSendIds) {
                           RangeRecord{{}, RangeKind::refused, RefusalReason::expired, 0, 13, 2}));
 }
 
+TEST_F(DeliveryReportTest, OutcomesAndHintsReturnTokens) {
+  for (SendId id = 0; const SendToken token : {70, 71, 72, 5, 0, 0}) {
+    tracker.record_transmission(now, id++, token);
+  }
+  tracker.report_loss(2, 2);
+  EXPECT_EQ(endpoint.events.pop_front().detail, EventDetail(LossHint{2, 1, 2, 72}));
+  EXPECT_EQ(endpoint.events.pop_front().detail, EventDetail(LossHint{3, 1, 3, 5}));
+  tracker.handle_report({0, {1, 5}});
+  tracker.record_refusal(6, RefusalReason::expired, 9);
+  using testing::FieldsAre, testing::_;
+  EXPECT_THAT(take_outcomes(), ElementsAre(FieldsAre(0U, 1U, Outcome::delivered, _, _, 70U),
+                                           FieldsAre(1U, 2U, Outcome::unknown, _, _, 71U),
+                                           FieldsAre(3U, 1U, Outcome::unknown, _, _, 5U),
+                                           FieldsAre(4U, 2U, Outcome::unknown, _, _, 0U),
+                                           FieldsAre(6U, 1U, Outcome::refused, _, _, 9U)));
+}
+
 TEST_F(DeliveryReportTest, ReceiverContinuesAcrossWrapOfTruncatedSequenceNumbers) {
   receive::Receiver receiver{context, ledger};
   const auto receive_datagram = [&](SequenceNumber sequence) {

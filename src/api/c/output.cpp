@@ -69,6 +69,7 @@ struct EventDetailWriter {
     output.count = report.count;
     output.first_sequence = report.first_sequence;
     output.first_send_id = report.first_send_id;
+    output.first_token = report.first_token;
     output.outcome = static_cast<mpdgram_outcome>(report.outcome);
     output.refusal_reason = static_cast<mpdgram_refusal_reason>(report.refusal_reason);
   }
@@ -77,6 +78,7 @@ struct EventDetailWriter {
     output.count = hint.count;
     output.first_sequence = hint.first_sequence;
     output.first_send_id = hint.first_send_id;
+    output.first_token = hint.first_token;
   }
   void operator()(const PathTable& table) const {
     output.type = MPDGRAM_EVENT_PATH_TABLE;

@@ -35,6 +35,8 @@ SendOptions read_send_options(const mpdgram_send_options* caller_options) {
       .lifetime = Duration{input.lifetime_ns},
       .capture_time =
           std::optional<TimePoint>{read_optional_duration<Duration>(input.capture_time_ns)},
+      .token = input.token,
+      .subchannel = input.subchannel,
   };
 }
 

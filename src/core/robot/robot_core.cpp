@@ -230,7 +230,8 @@ class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
                                 OutcomeReport{.first_send_id = held->first_send_id,
                                               .count = batch.size(),
                                               .outcome = Outcome::refused,
-                                              .refusal_reason = *reason}});
+                                              .refusal_reason = *reason,
+                                              .first_token = held->options.token}});
       }
     }
   }

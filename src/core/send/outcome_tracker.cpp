@@ -23,11 +23,15 @@ bool is_continuation(const RangeRecord& previous, const RangeRecord& next) {
 
 }  // namespace
 
-SequenceNumber OutcomeTracker::record_transmission(TimePoint now, SendId send_id) {
+SequenceNumber OutcomeTracker::record_transmission(TimePoint now, SendId send_id, SendToken token) {
   if (resolved_run_count_ == runs_.size() || now - runs_.back().send_time > kMaxRunDuration ||
-      runs_.back().get_send_id(next_sequence_) != send_id) {
+      runs_.back().get_send_id(next_sequence_) != send_id ||
+      runs_.back().get_token(next_sequence_) != token) {
     discard_old_runs(now);
-    runs_.push_back({.first_sequence = next_sequence_, .first_send_id = send_id, .send_time = now});
+    runs_.push_back({.first_sequence = next_sequence_,
+                     .first_send_id = send_id,
+                     .first_token = token,
+                     .send_time = now});
   }
   ++runs_.back().count;
   ++context_.counters.sent;
@@ -38,12 +42,15 @@ SequenceNumber OutcomeTracker::record_transmission(TimePoint now, SendId send_id
   return next_sequence_++;
 }
 
-void OutcomeTracker::record_refusal(SendId send_id, RefusalReason reason) {
+void OutcomeTracker::record_refusal(SendId send_id, RefusalReason reason, SendToken token) {
   ++context_.counters.refused[static_cast<std::size_t>(reason)];
   append_log_record(
       {.kind = RangeKind::refused, .refusal_reason = reason, .first_send_id = send_id, .count = 1});
-  context_.emit_event(OutcomeReport{
-      .first_send_id = send_id, .count = 1, .outcome = Outcome::refused, .refusal_reason = reason});
+  context_.emit_event(OutcomeReport{.first_send_id = send_id,
+                                    .count = 1,
+                                    .outcome = Outcome::refused,
+                                    .refusal_reason = reason,
+                                    .first_token = token});
 }
 
 void OutcomeTracker::report_loss(SequenceNumber first_sequence, std::uint64_t count) {
@@ -59,24 +66,27 @@ void OutcomeTracker::report_loss(SequenceNumber first_sequence, std::uint64_t co
         return;
       }
       if (hinted_sequences_.insert(sequence).second) {
-        emit_hint(run.get_send_id(sequence), sequence);
+        emit_hint(run, sequence);
       }
     }
   }
 }
 
-void OutcomeTracker::emit_hint(SendId send_id, SequenceNumber sequence) {
+void OutcomeTracker::emit_hint(const Run& run, SequenceNumber sequence) {
+  const SendId send_id = run.get_send_id(sequence);
+  const SendToken token = run.get_token(sequence);
   RingQueue<Event>& events = context_.endpoint.events;
   if (!events.empty() && events.back().peer == context_.config.peer &&
       events.back().epoch == context_.config.epoch) {
     auto* const hint = std::get_if<LossHint>(&events.back().detail);
     if (hint != nullptr && hint->first_send_id + hint->count == send_id &&
-        hint->first_sequence + hint->count == sequence) {
+        hint->first_sequence + hint->count == sequence &&
+        advance_token(hint->first_token, hint->count) == token) {
       ++hint->count;
       return;
     }
   }
-  context_.emit_event(LossHint{send_id, 1, sequence});
+  context_.emit_event(LossHint{send_id, 1, sequence, token});
 }
 
 void OutcomeTracker::discard_old_runs(TimePoint now) {
@@ -134,7 +144,8 @@ void OutcomeTracker::resolve_until(SequenceNumber end, Outcome outcome) {
     context_.emit_event(OutcomeReport{.first_send_id = run.get_send_id(first_unresolved_),
                                       .count = count,
                                       .outcome = outcome,
-                                      .first_sequence = first_unresolved_});
+                                      .first_sequence = first_unresolved_,
+                                      .first_token = run.get_token(first_unresolved_)});
     first_unresolved_ += count;
     if (first_unresolved_ == run.get_end()) {
       ++resolved_run_count_;

@@ -22,9 +22,9 @@ class OutcomeTracker {
         reported_end_(first_sequence) {}
 
   /// Returns the sequence number of the datagram `send_id`, which is transmitted at `now`.
-  SequenceNumber record_transmission(TimePoint now, SendId send_id);
+  SequenceNumber record_transmission(TimePoint now, SendId send_id, SendToken token = 0);
   /// Refuses an accepted datagram that was never transmitted.
-  void record_refusal(SendId send_id, RefusalReason reason);
+  void record_refusal(SendId send_id, RefusalReason reason, SendToken token = 0);
   /// Emits LossHint events for those of the `count` datagrams from `first_sequence` that were
   /// transmitted recently and have had none.
   void report_loss(SequenceNumber first_sequence, std::uint64_t count);
@@ -45,21 +45,26 @@ class OutcomeTracker {
   [[nodiscard]] bool is_fully_reported() const { return reported_end_ == next_sequence_; }
 
  private:
-  /// Datagrams with consecutive sequence numbers and send identifiers, sent at about one time.
+  /// Datagrams with consecutive sequence numbers, send identifiers and tokens, sent at about one
+  /// time.
   struct Run {
     [[nodiscard]] SequenceNumber get_end() const { return first_sequence + count; }
     [[nodiscard]] SendId get_send_id(SequenceNumber sequence) const {
       return first_send_id + (sequence - first_sequence);
     }
+    [[nodiscard]] SendToken get_token(SequenceNumber sequence) const {
+      return advance_token(first_token, sequence - first_sequence);
+    }
 
     SequenceNumber first_sequence = 0;
     SendId first_send_id = 0;
+    SendToken first_token = 0;
     std::uint64_t count = 0;
     TimePoint send_time;
   };
 
   void resolve_until(SequenceNumber end, Outcome outcome);
-  void emit_hint(SendId send_id, SequenceNumber sequence);
+  void emit_hint(const Run& run, SequenceNumber sequence);
   void discard_old_runs(TimePoint now);
   void append_log_record(RangeRecord record);
 

@@ -35,6 +35,7 @@ PayloadPool::Handle SendQueue::pop_payload(Priority priority) {
   subtract_bytes(priority, count_packet_bytes(get_remaining_payload(priority).size()));
   QueuedBatch& batch = levels_[level].batches.front();
   ++batch.next_send_id;
+  batch.next_token = advance_token(batch.next_token, 1);
   batch.is_first_datagram = false;
   batch.offset = 0;
   if (--batch.remaining_count == 0) {

@@ -25,6 +25,7 @@ struct QueuedBatch {
   [[nodiscard]] bool has_started() const { return paced_slots.any(); }
 
   SendId next_send_id = 0;
+  SendToken next_token = 0;
   std::size_t remaining_count = 0;
   std::size_t packet_count = 0;  ///< Of the whole batch, by count_packets.
   std::size_t max_payload_size = 0;

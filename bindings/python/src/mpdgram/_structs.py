@@ -155,6 +155,8 @@ class mpdgram_send_options(Structure):
         ("priority", c_uint32),
         ("lifetime_ns", c_int64),
         ("capture_time_ns", c_int64),
+        ("token", c_uint64),
+        ("subchannel", c_uint16),
     ]
 
 
@@ -228,6 +230,7 @@ class mpdgram_event(Structure):
         ("is_reachable", c_bool),
         ("path_table", POINTER(mpdgram_path_table)),
         ("operator_name", c_char_p),
+        ("first_token", c_uint64),
     ]
 
 

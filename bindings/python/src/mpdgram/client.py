@@ -53,11 +53,13 @@ class Client(Endpoint):
         priority: Priority = Priority.NORMAL,
         lifetime: float = DEFAULT_LIFETIME,
         capture_time: float | None = None,
+        token: int = 0,
+        subchannel: int = 0,
     ) -> int:
         """Send to `peer`, as in Robot.send."""
         check_uint32(peer, "peer")
         data = encode_payload(payload)
-        options = encode_send_options(channel, priority, lifetime, capture_time)
+        options = encode_send_options(channel, priority, lifetime, capture_time, token, subchannel)
         return self._call_send(library.mpdgram_client_send, peer, data, len(data), options)
 
     def send_batch(
@@ -69,11 +71,13 @@ class Client(Endpoint):
         priority: Priority = Priority.NORMAL,
         lifetime: float = DEFAULT_LIFETIME,
         capture_time: float | None = None,
+        token: int = 0,
+        subchannel: int = 0,
     ) -> int:
         """Send to `peer`, as in Robot.send_batch."""
         check_uint32(peer, "peer")
         batch, count = encode_batch(payloads)
-        options = encode_send_options(channel, priority, lifetime, capture_time)
+        options = encode_send_options(channel, priority, lifetime, capture_time, token, subchannel)
         return self._call_send(library.mpdgram_client_send_batch, peer, batch, count, options)
 
     def get_send_rate(self, *, peer: int = DEFAULT_PEER) -> SendRate:

@@ -15,7 +15,7 @@ Payload = bytes | bytearray | memoryview
 DEFAULT_LIFETIME = DEFAULT_LIFETIME_NS / NANOSECONDS_PER_SECOND
 
 # mpdgram_send_options. Unlike ctypes, the struct module checks the range of each member.
-SEND_OPTIONS_LAYOUT = struct.Struct("NBIqq")
+SEND_OPTIONS_LAYOUT = struct.Struct("NBIqqQH0Q")
 
 
 class Datagram(NamedTuple):
@@ -53,7 +53,12 @@ def encode_batch(payloads: Iterable[Payload]) -> tuple[object, int]:
 
 
 def encode_send_options(
-    channel: int, priority: int, lifetime: float, capture_time: float | None
+    channel: int,
+    priority: int,
+    lifetime: float,
+    capture_time: float | None,
+    token: int,
+    subchannel: int,
 ) -> bytes:
     try:
         return SEND_OPTIONS_LAYOUT.pack(
@@ -62,8 +67,11 @@ def encode_send_options(
             priority,
             round(lifetime * NANOSECONDS_PER_SECOND),
             encode_duration(capture_time, NANOSECONDS_PER_SECOND, "capture_time"),
+            token,
+            subchannel,
         )
     except (struct.error, ValueError, OverflowError):
         raise InvalidArgumentError(
-            f"a send option is out of range: {channel=}, {priority=}, {lifetime=}, {capture_time=}"
+            f"a send option is out of range: {channel=}, {priority=}, {lifetime=}, "
+            f"{capture_time=}, {token=}, {subchannel=}"
         ) from None

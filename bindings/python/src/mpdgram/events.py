@@ -56,6 +56,7 @@ class OutcomeReport(Event):
     """The one outcome of each of the `count` accepted datagrams from `first_send_id`.
 
     Refused datagrams have a `refusal_reason`, and the others have a `first_sequence`.
+    Their tokens are consecutive from `first_token`, which is 0 if they were sent without one.
     """
 
     first_send_id: int
@@ -63,6 +64,7 @@ class OutcomeReport(Event):
     outcome: Outcome
     first_sequence: int | None
     refusal_reason: RefusalReason | None
+    first_token: int = 0
 
 
 @dataclass(slots=True)
@@ -101,6 +103,7 @@ class LossHint(Event):
     first_send_id: int
     count: int
     first_sequence: int
+    first_token: int = 0
 
 
 def _decode_outcome_report(event: mpdgram_event) -> tuple[object, ...]:
@@ -111,7 +114,12 @@ def _decode_outcome_report(event: mpdgram_event) -> tuple[object, ...]:
         Outcome(event.outcome),
         None if is_refused else event.first_sequence,
         RefusalReason(event.refusal_reason) if is_refused else None,
+        event.first_token,
     )
+
+
+def _decode_loss_hint(event: mpdgram_event) -> tuple[object, ...]:
+    return (event.first_send_id, event.count, event.first_sequence, event.first_token)
 
 
 def _decode_path_table(event: mpdgram_event) -> tuple[object, ...]:
@@ -135,7 +143,7 @@ _EVENT_DECODERS: list[tuple[Callable[..., Event], Callable[[mpdgram_event], tupl
     (Writable, lambda event: ()),
     (PathTable, _decode_path_table),
     (LeaseChange, lambda event: (decode_text(event.operator_name),)),
-    (LossHint, lambda event: (event.first_send_id, event.count, event.first_sequence)),
+    (LossHint, _decode_loss_hint),
 ]
 
 

@@ -25,11 +25,13 @@ class Gateway(Endpoint):
         priority: Priority = Priority.NORMAL,
         lifetime: float = DEFAULT_LIFETIME,
         capture_time: float | None = None,
+        token: int = 0,
+        subchannel: int = 0,
     ) -> int:
         """Send to `robot`, as in Robot.send."""
         check_uint32(robot, "robot")
         data = encode_payload(payload)
-        options = encode_send_options(channel, priority, lifetime, capture_time)
+        options = encode_send_options(channel, priority, lifetime, capture_time, token, subchannel)
         return self._call_send(library.mpdgram_gateway_send, robot, data, len(data), options)
 
     def send_batch(
@@ -41,11 +43,13 @@ class Gateway(Endpoint):
         priority: Priority = Priority.NORMAL,
         lifetime: float = DEFAULT_LIFETIME,
         capture_time: float | None = None,
+        token: int = 0,
+        subchannel: int = 0,
     ) -> int:
         """Send to `robot`, as in Robot.send_batch."""
         check_uint32(robot, "robot")
         batch, count = encode_batch(payloads)
-        options = encode_send_options(channel, priority, lifetime, capture_time)
+        options = encode_send_options(channel, priority, lifetime, capture_time, token, subchannel)
         return self._call_send(library.mpdgram_gateway_send_batch, robot, batch, count, options)
 
     def get_send_rate(self, robot: int) -> SendRate:

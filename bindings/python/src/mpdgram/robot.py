@@ -23,13 +23,15 @@ class Robot(Endpoint):
         priority: Priority = Priority.NORMAL,
         lifetime: float = DEFAULT_LIFETIME,
         capture_time: float | None = None,
+        token: int = 0,
+        subchannel: int = 0,
     ) -> int:
         """Return the send identifier of the accepted datagram, or raise RefusedError.
 
         It is never delivered later than `lifetime` seconds after `capture_time` (default: now).
         """
         data = encode_payload(payload)
-        options = encode_send_options(channel, priority, lifetime, capture_time)
+        options = encode_send_options(channel, priority, lifetime, capture_time, token, subchannel)
         return self._call_send(library.mpdgram_robot_send, data, len(data), options)
 
     def send_batch(
@@ -40,9 +42,11 @@ class Robot(Endpoint):
         priority: Priority = Priority.NORMAL,
         lifetime: float = DEFAULT_LIFETIME,
         capture_time: float | None = None,
+        token: int = 0,
+        subchannel: int = 0,
     ) -> int:
         """Send all `payloads` or none, and return the first of their consecutive identifiers."""
-        options = encode_send_options(channel, priority, lifetime, capture_time)
+        options = encode_send_options(channel, priority, lifetime, capture_time, token, subchannel)
         return self._call_send(library.mpdgram_robot_send_batch, *encode_batch(payloads), options)
 
     def get_send_rate(self) -> SendRate:
