@@ -2,19 +2,15 @@
 
 #include <utility>
 
-#include "api/event_log.h"
-#include "api/forwarding_receiver.h"
-#include "api/loss_reporter.h"
-#include "api/standby_view.h"
 #include "core/crypto/aead.h"
 #include "runtime/membership/gateway_list_text.h"
 
 namespace mpdgram::api {
 namespace {
 
-/// Implements the Endpoint part of `Interface`, which is Robot or Gateway.
+/// Implements the Endpoint part of `Interface`, which is InternalRobot or InternalGateway.
 template <typename Interface, typename Core>
-class EndpointAdapter : public Interface, public ForwardingReceiver, public EventLog {
+class EndpointAdapter : public Interface {
  public:
   EndpointAdapter(Core& core, std::unique_ptr<driver::Driver> driver)
       : core_(core), driver_(std::move(driver)) {
@@ -105,7 +101,7 @@ class EndpointAdapter : public Interface, public ForwardingReceiver, public Even
   bool is_flush_due_ = false;
 };
 
-class RobotAdapter final : public EndpointAdapter<Robot, robot::RobotCore>, public LossReporter {
+class RobotAdapter final : public EndpointAdapter<InternalRobot, robot::RobotCore> {
  public:
   RobotAdapter(robot::RobotCore& core, paths::PathRegistry& paths,
                std::unique_ptr<driver::Driver> driver)
@@ -140,8 +136,7 @@ class RobotAdapter final : public EndpointAdapter<Robot, robot::RobotCore>, publ
   paths::PathRegistry& paths_;
 };
 
-class GatewayAdapter final : public EndpointAdapter<Gateway, gateway::GatewayCore>,
-                             public StandbyView {
+class GatewayAdapter final : public EndpointAdapter<InternalGateway, gateway::GatewayCore> {
  public:
   GatewayAdapter(gateway::GatewayCore& core, const SocketAddress& listen_address,
                  std::unique_ptr<driver::Driver> driver)
@@ -185,14 +180,15 @@ class GatewayAdapter final : public EndpointAdapter<Gateway, gateway::GatewayCor
 
 }  // namespace
 
-std::unique_ptr<Robot> make_robot_adapter(robot::RobotCore& core, paths::PathRegistry& paths,
-                                          std::unique_ptr<driver::Driver> driver) {
+std::unique_ptr<InternalRobot> make_robot_adapter(robot::RobotCore& core,
+                                                  paths::PathRegistry& paths,
+                                                  std::unique_ptr<driver::Driver> driver) {
   return std::make_unique<RobotAdapter>(core, paths, std::move(driver));
 }
 
-std::unique_ptr<Gateway> make_gateway_adapter(gateway::GatewayCore& core,
-                                              const SocketAddress& listen_address,
-                                              std::unique_ptr<driver::Driver> driver) {
+std::unique_ptr<InternalGateway> make_gateway_adapter(gateway::GatewayCore& core,
+                                                      const SocketAddress& listen_address,
+                                                      std::unique_ptr<driver::Driver> driver) {
   return std::make_unique<GatewayAdapter>(core, listen_address, std::move(driver));
 }
 

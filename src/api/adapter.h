@@ -7,21 +7,19 @@
 
 #include <memory>
 
+#include "api/internal_endpoint.h"
 #include "core/gateway/gateway_core.h"
 #include "core/robot/robot_core.h"
-#include "mpdgram/gateway.h"
-#include "mpdgram/robot.h"
 #include "runtime/driver/driver.h"
 #include "runtime/paths/path_registry.h"
 
 namespace mpdgram::api {
 
-[[nodiscard]] std::unique_ptr<Robot> make_robot_adapter(robot::RobotCore& core,
-                                                        paths::PathRegistry& paths,
-                                                        std::unique_ptr<driver::Driver> driver);
+[[nodiscard]] std::unique_ptr<InternalRobot> make_robot_adapter(
+    robot::RobotCore& core, paths::PathRegistry& paths, std::unique_ptr<driver::Driver> driver);
 
-[[nodiscard]] std::unique_ptr<Gateway> make_gateway_adapter(gateway::GatewayCore& core,
-                                                            const SocketAddress& listen_address,
-                                                            std::unique_ptr<driver::Driver> driver);
+[[nodiscard]] std::unique_ptr<InternalGateway> make_gateway_adapter(
+    gateway::GatewayCore& core, const SocketAddress& listen_address,
+    std::unique_ptr<driver::Driver> driver);
 
 }  // namespace mpdgram::api

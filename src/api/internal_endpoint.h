@@ -1,12 +1,15 @@
 #pragma once
 
+// What the daemons need of a Robot or a Gateway beyond the public API.
+
 #include "base/disposition.h"
-#include "mpdgram/endpoint.h"
+#include "mpdgram/gateway.h"
+#include "mpdgram/robot.h"
 
 namespace mpdgram::api {
 
 /// Replaces Endpoint::receive for a program that passes datagrams on, and so learns only later
-/// whether an application got them. Every Robot and Gateway of this library implements it.
+/// whether an application got them.
 class ForwardingReceiver {
  public:
   virtual ~ForwardingReceiver() = default;
@@ -19,8 +22,28 @@ class ForwardingReceiver {
   virtual void settle_datagram(const DeliveryId& id, Disposition disposition) = 0;
 };
 
-[[nodiscard]] inline ForwardingReceiver& get_forwarding_receiver(Endpoint& endpoint) {
-  return dynamic_cast<ForwardingReceiver&>(endpoint);
-}
+/// `Interface` is Robot or Gateway.
+template <typename Interface>
+class InternalEndpoint : public Interface, public ForwardingReceiver {
+ public:
+  /// Adds `record` to the log. Sets its time, and its connection to the newest one with `peer`, or
+  /// with any peer.
+  virtual void record_event(std::optional<PeerId> peer, const EventRecord& record) = 0;
+};
+
+class InternalRobot : public InternalEndpoint<Robot> {
+ public:
+  /// Takes losses that a relay has observed beyond the gateway: causes LossHint events for the
+  /// `count` datagrams from `first_sequence` that this robot sent on the connection `epoch`.
+  /// Ignores those that already had a hint, were never sent or are older than kMaxLifetime, and
+  /// every connection but the current one.
+  virtual void report_loss(Epoch epoch, SequenceNumber first_sequence, std::uint64_t count) = 0;
+};
+
+class InternalGateway : public InternalEndpoint<Gateway> {
+ public:
+  /// Returns true if `robot` has completed a handshake, and has not yet decided to move here.
+  [[nodiscard]] virtual bool has_standby(PeerId robot) const = 0;
+};
 
 }  // namespace mpdgram::api

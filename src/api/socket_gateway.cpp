@@ -41,10 +41,10 @@ Result<std::vector<io::FileDescriptor>> duplicate_descriptors(
   return duplicates;
 }
 
-Result<std::unique_ptr<Gateway>> open_worker(const GatewayConfig& config,
-                                             const gateway::GatewayCoreConfig& core_config,
-                                             const driver::SharedFiles& files, io::UdpSocket socket,
-                                             const io::Clock& clock) {
+Result<std::unique_ptr<InternalGateway>> open_worker(const GatewayConfig& config,
+                                                     const gateway::GatewayCoreConfig& core_config,
+                                                     const driver::SharedFiles& files,
+                                                     io::UdpSocket socket, const io::Clock& clock) {
   auto random = std::make_unique<driver::SystemRandomSource>();
   auto core_owner = gateway::make_gateway_core(clock.get_time(), core_config, *random);
   auto resources = driver::open_driver_resources(files, {.state_directory = config.state_directory,
@@ -71,9 +71,8 @@ Result<std::unique_ptr<Gateway>> open_worker(const GatewayConfig& config,
 
 }  // namespace
 
-Result<std::vector<std::unique_ptr<Gateway>>> open_socket_gateways(const GatewayConfig& config,
-                                                                   std::size_t worker_count,
-                                                                   const io::Clock& clock) {
+Result<std::vector<std::unique_ptr<InternalGateway>>> open_socket_gateways(
+    const GatewayConfig& config, std::size_t worker_count, const io::Clock& clock) {
   auto sockets = io::resolve_address(config.listen).and_then([&](const SocketAddress& address) {
     return driver::open_worker_sockets(address, worker_count, config.policy.dscp);
   });
@@ -95,7 +94,7 @@ Result<std::vector<std::unique_ptr<Gateway>>> open_socket_gateways(const Gateway
   files->worker_sockets = std::make_shared<std::vector<io::FileDescriptor>>(std::move(*duplicates));
   core_config->worker_count = worker_count;
   core_config->robot_count = std::make_shared<std::atomic<std::uint32_t>>();
-  std::vector<std::unique_ptr<Gateway>> workers;
+  std::vector<std::unique_ptr<InternalGateway>> workers;
   for (io::UdpSocket& socket : *sockets) {
     core_config->worker_index = workers.size();
     auto worker = open_worker(config, *core_config, *files, std::move(socket), clock);
@@ -111,7 +110,10 @@ Result<std::vector<std::unique_ptr<Gateway>>> open_socket_gateways(const Gateway
 
 Result<std::vector<std::unique_ptr<Gateway>>> open_gateway_workers(const GatewayConfig& config,
                                                                    std::size_t worker_count) {
-  return api::open_socket_gateways(config, worker_count, io::Clock{});
+  return api::open_socket_gateways(config, worker_count, io::Clock{}).map([](auto workers) {
+    return std::vector<std::unique_ptr<Gateway>>{std::move_iterator{workers.begin()},
+                                                 std::move_iterator{workers.end()}};
+  });
 }
 
 Result<std::unique_ptr<Gateway>> open_gateway(const GatewayConfig& config) {

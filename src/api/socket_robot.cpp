@@ -125,8 +125,9 @@ robot::RobotCoreConfig make_core_config(const RobotConfig& config, Epoch first_e
 
 }  // namespace
 
-Result<std::unique_ptr<Robot>> open_socket_robot(const RobotConfig& config, const io::Clock& clock,
-                                                 membership::MembershipOptions membership) {
+Result<std::unique_ptr<InternalRobot>> open_socket_robot(const RobotConfig& config,
+                                                         const io::Clock& clock,
+                                                         membership::MembershipOptions membership) {
   auto selectors = paths::make_path_selectors(config);
   if (!selectors) {
     return tl::unexpected{selectors.error()};

@@ -40,7 +40,7 @@ struct SentDatagram {
   }
 };
 
-class FakeGateway final : public Gateway, public api::StandbyView {
+class FakeGateway final : public api::InternalGateway {
  public:
   [[nodiscard]] bool has_standby(PeerId robot) const override { return robot == standby_robot; }
   SendResult send_batch(PeerId peer, Batch batch, const SendOptions& options) override {
@@ -61,6 +61,10 @@ class FakeGateway final : public Gateway, public api::StandbyView {
   }
   [[nodiscard]] TimePoint get_time() const override { return kStart; }
 
+  void record_event(std::optional<PeerId> /*peer*/, const EventRecord& /*record*/) override {}
+
+  MOCK_METHOD(std::optional<TakenDatagram>, take_datagram, (), (override));
+  MOCK_METHOD(void, settle_datagram, (const DeliveryId&, Disposition), (override));
   MOCK_METHOD(int, get_descriptor, (), (const, override));
   MOCK_METHOD(TimePoint, get_next_timeout, (), (const, override));
   MOCK_METHOD(void, process, (), (override));

@@ -28,28 +28,27 @@ struct Delivery {
 
 /// Runs `endpoint` once, and passes its output to the handlers. A connection's Connected event
 /// precedes its deliveries. A delivery becomes a gap unless its receipt is confirmed.
-template <typename DeliveryHandler, typename EventHandler>
-void process_endpoint(Endpoint& endpoint, DeliveryHandler handle_delivery,
+template <typename Interface, typename DeliveryHandler, typename EventHandler>
+void process_endpoint(api::InternalEndpoint<Interface>& endpoint, DeliveryHandler handle_delivery,
                       EventHandler handle_event) {
   const auto poll_events = [&] {
     while (const auto event = endpoint.poll_event()) {
       handle_event(*event);
     }
   };
-  api::ForwardingReceiver& receiver = api::get_forwarding_receiver(endpoint);
   endpoint.process();
   poll_events();
   while (true) {
     // The clock is read first, so that a pause between the two calls cannot extend the deadline.
     const TimePoint now = endpoint.get_time();
-    const auto taken = receiver.take_datagram();
+    const auto taken = endpoint.take_datagram();
     if (!taken) {
       break;
     }
     const Datagram& datagram = taken->datagram;
     handle_delivery(Delivery{datagram.peer, datagram.epoch, datagram.sequence, datagram.channel,
                              now - datagram.age_bound, now + datagram.remaining_lifetime,
-                             datagram.payload, Receipt{receiver, taken->id}, datagram.priority,
+                             datagram.payload, Receipt{endpoint, taken->id}, datagram.priority,
                              datagram.starts_batch, datagram.ends_batch});
   }
   poll_events();

@@ -5,7 +5,7 @@
 #include <boost/smart_ptr/intrusive_ptr.hpp>
 #include <boost/smart_ptr/intrusive_ref_counter.hpp>
 
-#include "api/forwarding_receiver.h"
+#include "api/internal_endpoint.h"
 
 namespace mpdgram::daemon {
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "api/socket_endpoints.h"
 #include "base/error.h"
 #include "daemon/common/logging.h"
 #include "daemon/config/gateway_list_file.h"
@@ -48,7 +49,7 @@ class GatewayDaemon {
         list_reloader_(config.gateways_path, config.gateway_list),
         supervisor_(std::move(supervisor)) {}
 
-  Result<void> run_workers(std::vector<std::unique_ptr<Gateway>> gateways) {
+  Result<void> run_workers(std::vector<std::unique_ptr<api::InternalGateway>> gateways) {
     const GatewayServiceConfig& config = context_.config;
     const SocketAddress listen_address = gateways.front()->get_listen_address();
     Result<void> result;
@@ -75,7 +76,7 @@ class GatewayDaemon {
         .map([this](auto listener) { context_.clients = std::move(listener); });
   }
 
-  Result<void> add_service(std::unique_ptr<Gateway> gateway) {
+  Result<void> add_service(std::unique_ptr<api::InternalGateway> gateway) {
     return Mailbox<RelayMessage>::open(kRelayMailboxCapacity).and_then([&](auto mailbox) {
       context_.mailboxes.push_back(std::move(mailbox));
       Worker& worker = supervisor_.get_worker(services_.size());
@@ -122,7 +123,9 @@ class GatewayDaemon {
 Result<void> run_gateway(const GatewayServiceConfig& config) {
   return Supervisor::open(config.worker_count).and_then([&](Supervisor supervisor) {
     return check_descriptor_limit(config, config.endpoint.robots)
-        .and_then([&] { return open_gateway_workers(config.endpoint, config.worker_count); })
+        .and_then([&] {
+          return api::open_socket_gateways(config.endpoint, config.worker_count, io::Clock{});
+        })
         .and_then([&](auto gateways) {
           return GatewayDaemon{config, std::move(supervisor)}.run_workers(std::move(gateways));
         });

@@ -19,7 +19,7 @@ constexpr Duration kSweepInterval = 1s;
 }  // namespace
 
 GatewayService::GatewayService(GatewayContext& context, std::size_t worker_index,
-                               std::unique_ptr<Gateway> gateway, io::Poller& poller)
+                               std::unique_ptr<api::InternalGateway> gateway, io::Poller& poller)
     : context_(context),
       worker_index_(worker_index),
       gateway_(std::move(gateway)),

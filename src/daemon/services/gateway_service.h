@@ -27,7 +27,7 @@ struct GatewayContext {
 class GatewayService final : public Service, public PeerSender {
  public:
   GatewayService(GatewayContext& context, std::size_t worker_index,
-                 std::unique_ptr<Gateway> gateway, io::Poller& poller);
+                 std::unique_ptr<api::InternalGateway> gateway, io::Poller& poller);
 
   /// Adds the endpoint, the mailbox and the application ports to the poller.
   [[nodiscard]] Result<void> add_descriptors();
@@ -61,7 +61,7 @@ class GatewayService final : public Service, public PeerSender {
 
   GatewayContext& context_;
   std::size_t worker_index_;
-  std::unique_ptr<Gateway> gateway_;
+  std::unique_ptr<api::InternalGateway> gateway_;
   io::Poller& poller_;
   absl::node_hash_map<PeerId, Session> sessions_;
   /// The counts of removed sessions and of the relay.

@@ -1,3 +1,4 @@
+#include "api/socket_endpoints.h"
 #include "base/error.h"
 #include "daemon/channels/udp_port.h"
 #include "daemon/clients/client_port.h"
@@ -16,7 +17,7 @@ constexpr Duration kPathLogInterval = std::chrono::seconds{1};
 class RobotService final : public Service, public PeerSender {
  public:
   RobotService(const RobotServiceConfig& config, const RobotIdentity& identity,
-               std::unique_ptr<Robot> robot, io::Poller& poller)
+               std::unique_ptr<api::InternalRobot> robot, io::Poller& poller)
       : config_(config),
         robot_(std::move(robot)),
         ports_(*this, poller, PortSet::Peers::single),
@@ -85,7 +86,7 @@ class RobotService final : public Service, public PeerSender {
   }
 
   const RobotServiceConfig& config_;
-  std::unique_ptr<Robot> robot_;
+  std::unique_ptr<api::InternalRobot> robot_;
   PortSet ports_;
   ConnectionSnapshot state_;
   std::string gateway_name_ = "-";  ///< Of the latest connection.
@@ -98,7 +99,7 @@ class RobotService final : public Service, public PeerSender {
 
 Result<void> run_robot(const RobotServiceConfig& config) {
   auto supervisor = Supervisor::open(1);
-  auto robot = open_robot(config.endpoint);
+  auto robot = api::open_socket_robot(config.endpoint, io::Clock{});
   return check_all(supervisor, robot)
       .and_then([&] { return make_robot_identity(config.endpoint.state_directory); })
       .and_then([&](const RobotIdentity& identity) {

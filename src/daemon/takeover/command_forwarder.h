@@ -3,7 +3,7 @@
 #include <set>
 #include <vector>
 
-#include "api/standby_view.h"
+#include "api/internal_endpoint.h"
 #include "daemon/takeover/takeover_table.h"
 
 namespace mpdgram::daemon {
@@ -15,9 +15,7 @@ namespace mpdgram::daemon {
 class CommandForwarder {
  public:
   CommandForwarder(RelayExchange& exchange, const TakeoverTable& table)
-      : exchange_(exchange),
-        table_(table),
-        standbys_(api::get_standby_view(exchange.get_gateway())) {}
+      : exchange_(exchange), table_(table) {}
 
   void forward_commands(const ToRobotLeg& message);
   /// Forwards or drops the commands that need not wait any longer.
@@ -33,12 +31,11 @@ class CommandForwarder {
  private:
   [[nodiscard]] bool may_command(const TakeoverTable::Request& request) const;
   [[nodiscard]] bool is_moving_here(PeerId robot) const {
-    return table_.find_connection(robot) == nullptr && standbys_.has_standby(robot);
+    return table_.find_connection(robot) == nullptr && exchange_.get_gateway().has_standby(robot);
   }
 
   RelayExchange& exchange_;
   const TakeoverTable& table_;
-  const api::StandbyView& standbys_;
   std::vector<ToRobotLeg> waiting_commands_;
   std::set<PeerId> robots_with_pending_gap_;
   TimePoint announcement_time_;

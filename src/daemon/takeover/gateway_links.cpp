@@ -124,7 +124,7 @@ Result<void> GatewayLinks::add_link(RobotConfig config) {
                                                    return groups_.assign_group(gateway) == group;
                                                  }};
   return api::open_socket_robot(config, io::Clock{}, membership)
-      .and_then([&](std::unique_ptr<Robot> endpoint) {
+      .and_then([&](std::unique_ptr<api::InternalRobot> endpoint) {
         return poller_.add_descriptor(endpoint->get_descriptor(), next_token_).map([&] {
           links_[next_token_++] = {.endpoint = std::move(endpoint),
                                    .name = config.gateways.front().address,

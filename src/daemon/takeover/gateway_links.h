@@ -5,10 +5,10 @@
 #include <optional>
 #include <string>
 
+#include "api/internal_endpoint.h"
 #include "daemon/status/snapshot.h"
 #include "daemon/takeover/control_message.h"
 #include "daemon/takeover/send_map.h"
-#include "mpdgram/robot.h"
 #include "runtime/io/poller.h"
 #include "runtime/membership/gateway_groups.h"
 #include "runtime/membership/gateway_store.h"
@@ -17,7 +17,7 @@ namespace mpdgram::daemon {
 
 /// An operator's connection to one gateway.
 struct GatewayLink {
-  std::unique_ptr<Robot> endpoint;
+  std::unique_ptr<api::InternalRobot> endpoint;
   std::string name;
   ConnectionSnapshot state;
   /// The latest answer on the current connection.

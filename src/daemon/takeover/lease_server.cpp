@@ -2,8 +2,7 @@
 
 #include <algorithm>
 
-#include "api/event_log.h"
-#include "api/loss_reporter.h"
+#include "api/internal_endpoint.h"
 
 namespace mpdgram::daemon {
 namespace {
@@ -22,7 +21,7 @@ std::chrono::milliseconds find_min_lifetime(std::span<const ChannelConfig> chann
 }  // namespace
 
 LeaseServer::LeaseServer(const RobotServiceConfig& config, const RobotIdentity& identity,
-                         Robot& robot, PortSet& ports)
+                         api::InternalRobot& robot, PortSet& ports)
     : config_(config),
       robot_(robot),
       ports_(ports),
@@ -32,7 +31,7 @@ LeaseServer::LeaseServer(const RobotServiceConfig& config, const RobotIdentity& 
           [this](const LeaseChange& change) {
             ports_.handle_event({kOnlyPeer, epoch_, change}, change.operator_name);
           },
-          [this](const EventRecord& record) { api::record_event(robot_, std::nullopt, record); }) {}
+          [this](const EventRecord& record) { robot_.record_event(std::nullopt, record); }) {}
 
 void LeaseServer::handle_delivery(const Delivery& delivery) {
   const TimePoint now = robot_.get_time();
@@ -59,7 +58,7 @@ void LeaseServer::handle_delivery(const Delivery& delivery) {
   if (const auto* request = std::get_if<LeaseRequest>(&*message)) {
     handle_request(now, delivery.capture_time, *request);
   } else if (const auto* loss = std::get_if<RelayedLoss>(&*message)) {
-    api::get_loss_reporter(robot_).report_loss(loss->epoch, loss->first_sequence, loss->count);
+    robot_.report_loss(loss->epoch, loss->first_sequence, loss->count);
   } else if (std::holds_alternative<RelayedGap>(*message)) {
     ports_.handle_event({delivery.peer, delivery.epoch, Gap{delivery.sequence, 1}}, gateway_name);
   }

@@ -13,8 +13,8 @@ namespace mpdgram::daemon {
 /// drops.
 class LeaseServer {
  public:
-  LeaseServer(const RobotServiceConfig& config, const RobotIdentity& identity, Robot& robot,
-              PortSet& ports);
+  LeaseServer(const RobotServiceConfig& config, const RobotIdentity& identity,
+              api::InternalRobot& robot, PortSet& ports);
 
   void handle_delivery(const Delivery& delivery);
   void handle_event(const Event& event);
@@ -40,7 +40,7 @@ class LeaseServer {
   bool send_message(const ControlMessage& message);
 
   const RobotServiceConfig& config_;
-  Robot& robot_;
+  api::InternalRobot& robot_;
   PortSet& ports_;
   Lease lease_;
   LeaseView view_;

@@ -11,8 +11,9 @@ namespace mpdgram::daemon {
 /// their lease, so a gateway relays as soon as a leased robot connects to it.
 class OperatorRelay {
  public:
-  OperatorRelay(Gateway& gateway, const RelayMailboxes& mailboxes, std::size_t worker_index,
-                ChannelCounters& counters, RobotEventHandler handle_lease_change)
+  OperatorRelay(api::InternalGateway& gateway, const RelayMailboxes& mailboxes,
+                std::size_t worker_index, ChannelCounters& counters,
+                RobotEventHandler handle_lease_change)
       : exchange_(gateway, mailboxes, worker_index, counters),
         table_(gateway, std::move(handle_lease_change)) {}
 

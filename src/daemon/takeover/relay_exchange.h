@@ -7,12 +7,12 @@
 
 #include <absl/container/btree_map.h>
 
+#include "api/internal_endpoint.h"
 #include "daemon/channels/channel_counters.h"
 #include "daemon/channels/delivery.h"
 #include "daemon/common/mailbox.h"
 #include "daemon/takeover/control_message.h"
 #include "daemon/takeover/send_map.h"
-#include "mpdgram/gateway.h"
 
 namespace mpdgram::daemon {
 
@@ -69,8 +69,8 @@ using RelayMailboxes = std::vector<std::unique_ptr<Mailbox<RelayMessage>>>;
 /// on its second.
 class RelayExchange {
  public:
-  RelayExchange(Gateway& gateway, const RelayMailboxes& mailboxes, std::size_t worker_index,
-                ChannelCounters& counters)
+  RelayExchange(api::InternalGateway& gateway, const RelayMailboxes& mailboxes,
+                std::size_t worker_index, ChannelCounters& counters)
       : gateway_(gateway),
         mailboxes_(mailboxes),
         worker_index_(worker_index),
@@ -109,7 +109,7 @@ class RelayExchange {
   std::uint32_t handle_outcome(PeerId peer, const OutcomeReport& report);
   void handle_loss_hint(PeerId peer, const LossHint& hint);
 
-  [[nodiscard]] Gateway& get_gateway() const { return gateway_; }
+  [[nodiscard]] api::InternalGateway& get_gateway() const { return gateway_; }
   [[nodiscard]] std::size_t get_worker_index() const { return worker_index_; }
   [[nodiscard]] std::size_t get_worker_count() const { return mailboxes_.size(); }
   [[nodiscard]] ChannelCounters& get_counters() { return counters_; }
@@ -125,7 +125,7 @@ class RelayExchange {
 
   void report_outcome(const ReceiptId& id, Outcome outcome);
 
-  Gateway& gateway_;
+  api::InternalGateway& gateway_;
   const RelayMailboxes& mailboxes_;
   std::size_t worker_index_;
   ChannelCounters& counters_;

@@ -1,6 +1,6 @@
 #include "daemon/takeover/robot_leg.h"
 
-#include "api/event_log.h"
+#include "api/internal_endpoint.h"
 
 namespace mpdgram::daemon {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "api/loss_reporter.h"
+#include "api/internal_endpoint.h"
 #include "daemon/common/logging.h"
 
 namespace mpdgram::daemon {
@@ -55,8 +55,7 @@ void TakeoverClient::handle_delivery(GatewayLink& link, const Delivery& delivery
   } else if (const auto* report = std::get_if<DropReport>(&*message)) {
     handle_drop_report(*report, link.name);
   } else if (const auto* loss = std::get_if<RelayedLoss>(&*message)) {
-    api::get_loss_reporter(*link.endpoint)
-        .report_loss(loss->epoch, loss->first_sequence, loss->count);
+    link.endpoint->report_loss(loss->epoch, loss->first_sequence, loss->count);
   } else if (const auto* unsupported = std::get_if<Unsupported>(&*message)) {
     incompatibility_ = describe_unsupported(*unsupported, "gateway " + link.name);
   }

@@ -1,6 +1,6 @@
 #include "daemon/takeover/takeover_table.h"
 
-#include "api/event_log.h"
+#include "api/internal_endpoint.h"
 
 namespace mpdgram::daemon {
 namespace {
@@ -89,7 +89,7 @@ TakeoverTable::Takeover& TakeoverTable::find_or_create_takeover(PeerId robot) {
     handle_lease_change_({robot, connection != nullptr ? connection->epoch : Epoch{}, change});
   };
   const auto handle_record = [this, robot](const EventRecord& record) {
-    api::record_event(gateway_, robot, record);
+    gateway_.record_event(robot, record);
   };
   const std::string& name = gateway_.get_peer(robot)->name;
   return takeovers_

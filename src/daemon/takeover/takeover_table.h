@@ -39,7 +39,7 @@ class TakeoverTable {
     HealthReporter health;
   };
 
-  TakeoverTable(Gateway& gateway, RobotEventHandler handle_lease_change)
+  TakeoverTable(api::InternalGateway& gateway, RobotEventHandler handle_lease_change)
       : gateway_(gateway), handle_lease_change_(std::move(handle_lease_change)) {}
 
   void set_request(const std::string& operator_name, const Request& request) {
@@ -63,7 +63,7 @@ class TakeoverTable {
  private:
   void end_takeover(PeerId robot);
 
-  Gateway& gateway_;
+  api::InternalGateway& gateway_;
   RobotEventHandler handle_lease_change_;
   Requests requests_;
   absl::flat_hash_map<PeerId, Connection> connections_;

@@ -25,7 +25,7 @@ class Driver {
   virtual void flush() = 0;
   /// Fills in the socket and log members of `statistics`.
   virtual void complete_statistics(Statistics& /*statistics*/) const {}
-  /// Implements api::EventLog::record_event. A flush must follow.
+  /// Implements api::InternalEndpoint::record_event. A flush must follow.
   virtual void record_event(std::optional<PeerId> /*peer*/, const EventRecord& /*record*/) {}
 };
 
