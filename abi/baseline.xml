@@ -1,69 +1,68 @@
 <abi-corpus version='2.1'>
   <elf-variable-symbols>
-    <elf-symbol name='mpdgram_client_find_peer_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
-    <elf-symbol name='mpdgram_client_is_gateway_client_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
-    <elf-symbol name='mpdgram_client_request_rate_share_sized_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
-    <elf-symbol name='mpdgram_client_send_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
-    <elf-symbol name='mpdgram_client_send_batch_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
-    <elf-symbol name='mpdgram_close_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
-    <elf-symbol name='mpdgram_derive_public_key_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
-    <elf-symbol name='mpdgram_destroy_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
-    <elf-symbol name='mpdgram_format_public_key_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
-    <elf-symbol name='mpdgram_gateway_find_robot_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
-    <elf-symbol name='mpdgram_gateway_get_listen_address_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
-    <elf-symbol name='mpdgram_gateway_get_send_rate_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
-    <elf-symbol name='mpdgram_gateway_get_send_rate_sized_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
-    <elf-symbol name='mpdgram_gateway_send_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
-    <elf-symbol name='mpdgram_gateway_send_batch_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
-    <elf-symbol name='mpdgram_gateway_set_gateway_list_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
-    <elf-symbol name='mpdgram_gateway_set_profile_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
-    <elf-symbol name='mpdgram_gateway_set_robots_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
-    <elf-symbol name='mpdgram_gateway_set_weight_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
-    <elf-symbol name='mpdgram_generate_private_key_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
-    <elf-symbol name='mpdgram_get_congestion_name_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
-    <elf-symbol name='mpdgram_get_descriptor_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
-    <elf-symbol name='mpdgram_get_drop_reason_name_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
-    <elf-symbol name='mpdgram_get_error_code_name_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
-    <elf-symbol name='mpdgram_get_last_error_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
-    <elf-symbol name='mpdgram_get_last_error_code_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
-    <elf-symbol name='mpdgram_get_next_timeout_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
-    <elf-symbol name='mpdgram_get_outcome_name_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
-    <elf-symbol name='mpdgram_get_path_status_name_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
-    <elf-symbol name='mpdgram_get_peer_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
-    <elf-symbol name='mpdgram_get_priority_name_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
-    <elf-symbol name='mpdgram_get_profile_name_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
-    <elf-symbol name='mpdgram_get_refusal_reason_name_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
-    <elf-symbol name='mpdgram_get_rejection_reason_name_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
-    <elf-symbol name='mpdgram_get_reorder_name_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
-    <elf-symbol name='mpdgram_get_reset_reason_name_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
-    <elf-symbol name='mpdgram_get_scheduler_name_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
-    <elf-symbol name='mpdgram_get_statistics_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
-    <elf-symbol name='mpdgram_get_time_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
-    <elf-symbol name='mpdgram_get_version_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
-    <elf-symbol name='mpdgram_is_closed_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
-    <elf-symbol name='mpdgram_load_private_key_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
-    <elf-symbol name='mpdgram_open_client_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
-    <elf-symbol name='mpdgram_open_gateway_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
-    <elf-symbol name='mpdgram_open_gateway_workers_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
-    <elf-symbol name='mpdgram_open_robot_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
-    <elf-symbol name='mpdgram_parse_congestion_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
-    <elf-symbol name='mpdgram_parse_priority_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
-    <elf-symbol name='mpdgram_parse_profile_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
-    <elf-symbol name='mpdgram_parse_public_key_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
-    <elf-symbol name='mpdgram_parse_reorder_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
-    <elf-symbol name='mpdgram_parse_scheduler_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
-    <elf-symbol name='mpdgram_poll_event_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
-    <elf-symbol name='mpdgram_process_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
-    <elf-symbol name='mpdgram_receive_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
-    <elf-symbol name='mpdgram_robot_get_send_rate_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
-    <elf-symbol name='mpdgram_robot_get_send_rate_sized_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
-    <elf-symbol name='mpdgram_robot_send_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
-    <elf-symbol name='mpdgram_robot_send_batch_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
-    <elf-symbol name='mpdgram_robot_set_path_available_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
-    <elf-symbol name='mpdgram_robot_set_path_priority_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
-    <elf-symbol name='mpdgram_robot_set_profile_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
-    <elf-symbol name='mpdgram_robot_set_weight_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
-    <elf-symbol name='mpdgram_save_private_key_MPDGRAM_1' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_client_check_attachment_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_client_find_peer_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_client_is_gateway_client_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_client_request_rate_share_sized_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_client_send_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_client_send_batch_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_close_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_derive_public_key_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_destroy_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_format_public_key_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_gateway_find_robot_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_gateway_get_listen_address_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_gateway_get_send_rate_sized_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_gateway_send_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_gateway_send_batch_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_gateway_set_gateway_list_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_gateway_set_profile_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_gateway_set_robots_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_gateway_set_weight_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_generate_private_key_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_get_congestion_name_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_get_descriptor_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_get_drop_reason_name_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_get_error_code_name_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_get_last_error_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_get_last_error_code_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_get_next_timeout_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_get_outcome_name_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_get_path_status_name_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_get_peer_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_get_priority_name_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_get_profile_name_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_get_refusal_reason_name_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_get_rejection_reason_name_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_get_reorder_name_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_get_reset_reason_name_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_get_scheduler_name_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_get_statistics_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_get_time_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_get_version_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_is_closed_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_load_private_key_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_open_client_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_open_gateway_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_open_gateway_workers_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_open_robot_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_parse_congestion_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_parse_priority_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_parse_profile_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_parse_public_key_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_parse_reorder_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_parse_scheduler_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_poll_event_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_process_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_receive_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_robot_get_send_rate_sized_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_robot_send_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_robot_send_batch_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_robot_set_path_available_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_robot_set_path_priority_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_robot_set_profile_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_robot_set_weight_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_save_private_key_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='value_of_MPDGRAM_CODE_ADDRESS_IN_USE' size='133' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='value_of_MPDGRAM_CODE_ADDRESS_UNAVAILABLE' size='134' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='value_of_MPDGRAM_CODE_ALREADY_EXISTS' size='131' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
@@ -106,6 +105,13 @@
     <elf-symbol name='value_of_MPDGRAM_EVENT_REJECTED' size='130' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='value_of_MPDGRAM_EVENT_RESET' size='129' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='value_of_MPDGRAM_EVENT_WRITABLE' size='134' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='value_of_MPDGRAM_KEY_SIZE' size='160' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='value_of_MPDGRAM_KEY_TEXT_SIZE' size='173' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='value_of_MPDGRAM_MAX_BATCH_BYTES' size='2097280' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='value_of_MPDGRAM_MAX_BATCH_SIZE' size='1152' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='value_of_MPDGRAM_MAX_FRAGMENT_SIZE' size='1528' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='value_of_MPDGRAM_MAX_MESSAGE_SIZE' size='262336' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='value_of_MPDGRAM_MAX_PAYLOAD_SIZE' size='262336' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='value_of_MPDGRAM_OK' size='128' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='value_of_MPDGRAM_OUTCOME_DELIVERED' size='128' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='value_of_MPDGRAM_OUTCOME_REFUSED' size='129' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
@@ -145,6 +151,7 @@
     <elf-symbol name='value_of_MPDGRAM_REORDER_NONE' size='130' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='value_of_MPDGRAM_RESET_CLOSED' size='128' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='value_of_MPDGRAM_RESET_CLOSED_BY_PEER' size='129' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='value_of_MPDGRAM_RESET_DAEMON_LOST' size='137' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='value_of_MPDGRAM_RESET_DRAINED' size='134' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='value_of_MPDGRAM_RESET_GATEWAY_FAILED' size='131' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='value_of_MPDGRAM_RESET_PEER_RESTARTED' size='132' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
@@ -159,6 +166,9 @@
   <abi-instr address-size='64' path='probe.c' language='LANG_C11'>
     <type-decl name='bool' size-in-bits='8' id='c894953d'/>
     <type-decl name='char' size-in-bits='8' id='a84c031d'/>
+    <array-type-def dimensions='1' type-id='a84c031d' size-in-bits='9216' id='96364e86'>
+      <subrange length='1152' type-id='f0981eeb' id='f3e4eafe'/>
+    </array-type-def>
     <array-type-def dimensions='1' type-id='a84c031d' size-in-bits='992' id='23161a86'>
       <subrange length='124' type-id='f0981eeb' id='5ece4f4e'/>
     </array-type-def>
@@ -210,6 +220,21 @@
     <array-type-def dimensions='1' type-id='a84c031d' size-in-bits='1120' id='b83b48c8'>
       <subrange length='140' type-id='f0981eeb' id='353116d0'/>
     </array-type-def>
+    <array-type-def dimensions='1' type-id='a84c031d' size-in-bits='12224' id='9b274189'>
+      <subrange length='1528' type-id='f0981eeb' id='d62175b1'/>
+    </array-type-def>
+    <array-type-def dimensions='1' type-id='a84c031d' size-in-bits='1280' id='96a7173e'>
+      <subrange length='160' type-id='f0981eeb' id='d20f9a26'/>
+    </array-type-def>
+    <array-type-def dimensions='1' type-id='a84c031d' size-in-bits='1384' id='6a0df392'>
+      <subrange length='173' type-id='f0981eeb' id='657611ba'/>
+    </array-type-def>
+    <array-type-def dimensions='1' type-id='a84c031d' size-in-bits='16778240' id='623c9675'>
+      <subrange length='2097280' type-id='f0981eeb' id='9fd9793d'/>
+    </array-type-def>
+    <array-type-def dimensions='1' type-id='a84c031d' size-in-bits='2098688' id='8fc14c3f'>
+      <subrange length='262336' type-id='f0981eeb' id='faf9d2d7'/>
+    </array-type-def>
     <type-decl name='double' size-in-bits='64' id='a0eb0f08'/>
     <type-decl name='int' size-in-bits='32' id='95e97e5e'/>
     <type-decl name='long int' size-in-bits='64' id='95e97e5f'/>
@@ -221,7 +246,7 @@
         <var-decl name='address' type-id='80f4b756' visibility='default'/>
       </data-member>
     </class-decl>
-    <class-decl name='mpdgram_client_config' size-in-bits='448' is-struct='yes' visibility='default' id='b25c0a8e'>
+    <class-decl name='mpdgram_client_config' size-in-bits='512' is-struct='yes' visibility='default' id='b25c0a8e'>
       <data-member access='public' layout-offset-in-bits='0'>
         <var-decl name='struct_size' type-id='b59d7dce' visibility='default'/>
       </data-member>
@@ -242,6 +267,9 @@
       </data-member>
       <data-member access='public' layout-offset-in-bits='384'>
         <var-decl name='reply_timeout_ns' type-id='9da381c4' visibility='default'/>
+      </data-member>
+      <data-member access='public' layout-offset-in-bits='448'>
+        <var-decl name='allows_absent_daemon' type-id='c894953d' visibility='default'/>
       </data-member>
     </class-decl>
     <class-decl name='mpdgram_connection_statistics' size-in-bits='832' is-struct='yes' visibility='default' id='5022635a'>
@@ -352,7 +380,7 @@
         <var-decl name='drop_reason_count' type-id='b59d7dce' visibility='default'/>
       </data-member>
     </class-decl>
-    <class-decl name='mpdgram_event' size-in-bits='704' is-struct='yes' visibility='default' id='b28eb118'>
+    <class-decl name='mpdgram_event' size-in-bits='768' is-struct='yes' visibility='default' id='b28eb118'>
       <data-member access='public' layout-offset-in-bits='0'>
         <var-decl name='struct_size' type-id='b59d7dce' visibility='default'/>
       </data-member>
@@ -394,6 +422,9 @@
       </data-member>
       <data-member access='public' layout-offset-in-bits='640'>
         <var-decl name='operator_name' type-id='80f4b756' visibility='default'/>
+      </data-member>
+      <data-member access='public' layout-offset-in-bits='704'>
+        <var-decl name='first_token' type-id='9c313c2d' visibility='default'/>
       </data-member>
     </class-decl>
     <class-decl name='mpdgram_gateway_address' size-in-bits='320' is-struct='yes' visibility='default' id='ba0581d1'>
@@ -663,7 +694,7 @@
         <var-decl name='gateway_size' type-id='b59d7dce' visibility='default'/>
       </data-member>
     </class-decl>
-    <class-decl name='mpdgram_send_options' size-in-bits='256' is-struct='yes' visibility='default' id='5d1f82e7'>
+    <class-decl name='mpdgram_send_options' size-in-bits='384' is-struct='yes' visibility='default' id='5d1f82e7'>
       <data-member access='public' layout-offset-in-bits='0'>
         <var-decl name='struct_size' type-id='b59d7dce' visibility='default'/>
       </data-member>
@@ -678,6 +709,12 @@
       </data-member>
       <data-member access='public' layout-offset-in-bits='192'>
         <var-decl name='capture_time_ns' type-id='9da381c4' visibility='default'/>
+      </data-member>
+      <data-member access='public' layout-offset-in-bits='256'>
+        <var-decl name='token' type-id='9c313c2d' visibility='default'/>
+      </data-member>
+      <data-member access='public' layout-offset-in-bits='320'>
+        <var-decl name='subchannel' type-id='149c6638' visibility='default'/>
       </data-member>
     </class-decl>
     <class-decl name='mpdgram_send_rate' size-in-bits='128' is-struct='yes' visibility='default' id='21bb7799'>
@@ -882,7 +919,6 @@
     <pointer-type-def type-id='c3b7ba7d' size-in-bits='64' id='713a56f5'/>
     <qualified-type-def type-id='b96825af' const='yes' id='2b61797f'/>
     <pointer-type-def type-id='2b61797f' size-in-bits='64' id='9f7200cf'/>
-    <pointer-type-def type-id='99294582' size-in-bits='64' id='06d3d5c4'/>
     <pointer-type-def type-id='1817eb15' size-in-bits='64' id='22729b98'/>
     <pointer-type-def type-id='b4de30ee' size-in-bits='64' id='4c90872b'/>
     <pointer-type-def type-id='ef3db3ac' size-in-bits='64' id='2d0147d9'/>
@@ -898,7 +934,7 @@
     <pointer-type-def type-id='e53c6a45' size-in-bits='64' id='1093514e'/>
     <pointer-type-def type-id='08f16222' size-in-bits='64' id='aae7b301'/>
     <pointer-type-def type-id='4c6790f9' size-in-bits='64' id='98cd4778'/>
-    <pointer-type-def type-id='99294583' size-in-bits='64' id='06d3d5c5'/>
+    <pointer-type-def type-id='99294582' size-in-bits='64' id='06d3d5c4'/>
     <pointer-type-def type-id='ae2eaa42' size-in-bits='64' id='0838a534'/>
     <pointer-type-def type-id='472a2793' size-in-bits='64' id='abd72aaf'/>
     <pointer-type-def type-id='2ebf83a1' size-in-bits='64' id='fc986e35'/>
@@ -909,12 +945,11 @@
     <pointer-type-def type-id='08a271ed' size-in-bits='64' id='0d7f5f59'/>
     <pointer-type-def type-id='aa1d1f57' size-in-bits='64' id='6132e143'/>
     <pointer-type-def type-id='ecb3d711' size-in-bits='64' id='ad1c5cfd'/>
+    <pointer-type-def type-id='99294583' size-in-bits='64' id='06d3d5c5'/>
     <pointer-type-def type-id='162c66e2' size-in-bits='64' id='6bbfc57c'/>
     <pointer-type-def type-id='fa656d99' size-in-bits='64' id='4c1763a5'/>
     <pointer-type-def type-id='e73d05ce' size-in-bits='64' id='a0624f50'/>
-    <pointer-type-def type-id='8b163efa' size-in-bits='64' id='3743c2cc'/>
     <pointer-type-def type-id='e608fe0c' size-in-bits='64' id='35af0626'/>
-    <pointer-type-def type-id='756ea5b4' size-in-bits='64' id='45d1a8de'/>
     <pointer-type-def type-id='bd87df8a' size-in-bits='64' id='128748dc'/>
     <pointer-type-def type-id='47658576' size-in-bits='64' id='dc9a3678'/>
     <pointer-type-def type-id='67eb6e18' size-in-bits='64' id='91c98bd2'/>
@@ -942,70 +977,69 @@
     <pointer-type-def type-id='48b5725f' size-in-bits='64' id='eaa32e2f'/>
     <class-decl name='mpdgram_endpoint' is-struct='yes' visibility='default' is-declaration-only='yes' id='4f38bd61'/>
     <type-decl name='void' id='48b5725f'/>
-    <var-decl name='mpdgram_client_find_peer_MPDGRAM_1' type-id='a0624f50' mangled-name='mpdgram_client_find_peer_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_client_find_peer_MPDGRAM_1'/>
-    <var-decl name='mpdgram_client_is_gateway_client_MPDGRAM_1' type-id='6bbfc57c' mangled-name='mpdgram_client_is_gateway_client_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_client_is_gateway_client_MPDGRAM_1'/>
-    <var-decl name='mpdgram_client_request_rate_share_sized_MPDGRAM_1' type-id='4364de5d' mangled-name='mpdgram_client_request_rate_share_sized_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_client_request_rate_share_sized_MPDGRAM_1'/>
-    <var-decl name='mpdgram_client_send_MPDGRAM_1' type-id='c1394fa9' mangled-name='mpdgram_client_send_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_client_send_MPDGRAM_1'/>
-    <var-decl name='mpdgram_client_send_batch_MPDGRAM_1' type-id='e9ec249d' mangled-name='mpdgram_client_send_batch_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_client_send_batch_MPDGRAM_1'/>
-    <var-decl name='mpdgram_close_MPDGRAM_1' type-id='d2f87eb7' mangled-name='mpdgram_close_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_close_MPDGRAM_1'/>
-    <var-decl name='mpdgram_derive_public_key_MPDGRAM_1' type-id='8d11ee0a' mangled-name='mpdgram_derive_public_key_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_derive_public_key_MPDGRAM_1'/>
-    <var-decl name='mpdgram_destroy_MPDGRAM_1' type-id='9351252c' mangled-name='mpdgram_destroy_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_destroy_MPDGRAM_1'/>
-    <var-decl name='mpdgram_format_public_key_MPDGRAM_1' type-id='14ea738c' mangled-name='mpdgram_format_public_key_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_format_public_key_MPDGRAM_1'/>
-    <var-decl name='mpdgram_gateway_find_robot_MPDGRAM_1' type-id='a0624f50' mangled-name='mpdgram_gateway_find_robot_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_gateway_find_robot_MPDGRAM_1'/>
-    <var-decl name='mpdgram_gateway_get_listen_address_MPDGRAM_1' type-id='4c1763a5' mangled-name='mpdgram_gateway_get_listen_address_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_gateway_get_listen_address_MPDGRAM_1'/>
-    <var-decl name='mpdgram_gateway_get_send_rate_MPDGRAM_1' type-id='45d1a8de' mangled-name='mpdgram_gateway_get_send_rate_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_gateway_get_send_rate_MPDGRAM_1'/>
-    <var-decl name='mpdgram_gateway_get_send_rate_sized_MPDGRAM_1' type-id='128748dc' mangled-name='mpdgram_gateway_get_send_rate_sized_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_gateway_get_send_rate_sized_MPDGRAM_1'/>
-    <var-decl name='mpdgram_gateway_send_MPDGRAM_1' type-id='c1394fa9' mangled-name='mpdgram_gateway_send_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_gateway_send_MPDGRAM_1'/>
-    <var-decl name='mpdgram_gateway_send_batch_MPDGRAM_1' type-id='e9ec249d' mangled-name='mpdgram_gateway_send_batch_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_gateway_send_batch_MPDGRAM_1'/>
-    <var-decl name='mpdgram_gateway_set_gateway_list_MPDGRAM_1' type-id='84bad4f8' mangled-name='mpdgram_gateway_set_gateway_list_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_gateway_set_gateway_list_MPDGRAM_1'/>
-    <var-decl name='mpdgram_gateway_set_profile_MPDGRAM_1' type-id='2d5b6c0f' mangled-name='mpdgram_gateway_set_profile_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_gateway_set_profile_MPDGRAM_1'/>
-    <var-decl name='mpdgram_gateway_set_robots_MPDGRAM_1' type-id='5c2d84af' mangled-name='mpdgram_gateway_set_robots_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_gateway_set_robots_MPDGRAM_1'/>
-    <var-decl name='mpdgram_gateway_set_weight_MPDGRAM_1' type-id='2d5b6c0f' mangled-name='mpdgram_gateway_set_weight_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_gateway_set_weight_MPDGRAM_1'/>
-    <var-decl name='mpdgram_generate_private_key_MPDGRAM_1' type-id='008e56d3' mangled-name='mpdgram_generate_private_key_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_generate_private_key_MPDGRAM_1'/>
-    <var-decl name='mpdgram_get_congestion_name_MPDGRAM_1' type-id='8f576f9b' mangled-name='mpdgram_get_congestion_name_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_get_congestion_name_MPDGRAM_1'/>
-    <var-decl name='mpdgram_get_descriptor_MPDGRAM_1' type-id='06d3d5c4' mangled-name='mpdgram_get_descriptor_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_get_descriptor_MPDGRAM_1'/>
-    <var-decl name='mpdgram_get_drop_reason_name_MPDGRAM_1' type-id='8f576f9b' mangled-name='mpdgram_get_drop_reason_name_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_get_drop_reason_name_MPDGRAM_1'/>
-    <var-decl name='mpdgram_get_error_code_name_MPDGRAM_1' type-id='8f576f9b' mangled-name='mpdgram_get_error_code_name_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_get_error_code_name_MPDGRAM_1'/>
-    <var-decl name='mpdgram_get_last_error_MPDGRAM_1' type-id='e5f872ed' mangled-name='mpdgram_get_last_error_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_get_last_error_MPDGRAM_1'/>
-    <var-decl name='mpdgram_get_last_error_code_MPDGRAM_1' type-id='0838a534' mangled-name='mpdgram_get_last_error_code_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_get_last_error_code_MPDGRAM_1'/>
-    <var-decl name='mpdgram_get_next_timeout_MPDGRAM_1' type-id='06d3d5c5' mangled-name='mpdgram_get_next_timeout_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_get_next_timeout_MPDGRAM_1'/>
-    <var-decl name='mpdgram_get_outcome_name_MPDGRAM_1' type-id='8f576f9b' mangled-name='mpdgram_get_outcome_name_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_get_outcome_name_MPDGRAM_1'/>
-    <var-decl name='mpdgram_get_path_status_name_MPDGRAM_1' type-id='8f576f9b' mangled-name='mpdgram_get_path_status_name_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_get_path_status_name_MPDGRAM_1'/>
-    <var-decl name='mpdgram_get_peer_MPDGRAM_1' type-id='40b79fc0' mangled-name='mpdgram_get_peer_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_get_peer_MPDGRAM_1'/>
-    <var-decl name='mpdgram_get_priority_name_MPDGRAM_1' type-id='8f576f9b' mangled-name='mpdgram_get_priority_name_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_get_priority_name_MPDGRAM_1'/>
-    <var-decl name='mpdgram_get_profile_name_MPDGRAM_1' type-id='8f576f9b' mangled-name='mpdgram_get_profile_name_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_get_profile_name_MPDGRAM_1'/>
-    <var-decl name='mpdgram_get_refusal_reason_name_MPDGRAM_1' type-id='8f576f9b' mangled-name='mpdgram_get_refusal_reason_name_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_get_refusal_reason_name_MPDGRAM_1'/>
-    <var-decl name='mpdgram_get_rejection_reason_name_MPDGRAM_1' type-id='8f576f9b' mangled-name='mpdgram_get_rejection_reason_name_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_get_rejection_reason_name_MPDGRAM_1'/>
-    <var-decl name='mpdgram_get_reorder_name_MPDGRAM_1' type-id='8f576f9b' mangled-name='mpdgram_get_reorder_name_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_get_reorder_name_MPDGRAM_1'/>
-    <var-decl name='mpdgram_get_reset_reason_name_MPDGRAM_1' type-id='8f576f9b' mangled-name='mpdgram_get_reset_reason_name_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_get_reset_reason_name_MPDGRAM_1'/>
-    <var-decl name='mpdgram_get_scheduler_name_MPDGRAM_1' type-id='8f576f9b' mangled-name='mpdgram_get_scheduler_name_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_get_scheduler_name_MPDGRAM_1'/>
-    <var-decl name='mpdgram_get_statistics_MPDGRAM_1' type-id='a7609e38' mangled-name='mpdgram_get_statistics_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_get_statistics_MPDGRAM_1'/>
-    <var-decl name='mpdgram_get_time_MPDGRAM_1' type-id='06d3d5c5' mangled-name='mpdgram_get_time_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_get_time_MPDGRAM_1'/>
-    <var-decl name='mpdgram_get_version_MPDGRAM_1' type-id='e5f872ed' mangled-name='mpdgram_get_version_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_get_version_MPDGRAM_1'/>
-    <var-decl name='mpdgram_is_closed_MPDGRAM_1' type-id='5cc002a9' mangled-name='mpdgram_is_closed_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_is_closed_MPDGRAM_1'/>
-    <var-decl name='mpdgram_load_private_key_MPDGRAM_1' type-id='824d10ae' mangled-name='mpdgram_load_private_key_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_load_private_key_MPDGRAM_1'/>
-    <var-decl name='mpdgram_open_client_MPDGRAM_1' type-id='ad1c5cfd' mangled-name='mpdgram_open_client_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_open_client_MPDGRAM_1'/>
-    <var-decl name='mpdgram_open_gateway_MPDGRAM_1' type-id='dc9a3678' mangled-name='mpdgram_open_gateway_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_open_gateway_MPDGRAM_1'/>
-    <var-decl name='mpdgram_open_gateway_workers_MPDGRAM_1' type-id='91c98bd2' mangled-name='mpdgram_open_gateway_workers_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_open_gateway_workers_MPDGRAM_1'/>
-    <var-decl name='mpdgram_open_robot_MPDGRAM_1' type-id='da1badca' mangled-name='mpdgram_open_robot_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_open_robot_MPDGRAM_1'/>
-    <var-decl name='mpdgram_parse_congestion_MPDGRAM_1' type-id='fc986e35' mangled-name='mpdgram_parse_congestion_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_parse_congestion_MPDGRAM_1'/>
-    <var-decl name='mpdgram_parse_priority_MPDGRAM_1' type-id='b276dcbf' mangled-name='mpdgram_parse_priority_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_parse_priority_MPDGRAM_1'/>
-    <var-decl name='mpdgram_parse_profile_MPDGRAM_1' type-id='a9cefb90' mangled-name='mpdgram_parse_profile_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_parse_profile_MPDGRAM_1'/>
-    <var-decl name='mpdgram_parse_public_key_MPDGRAM_1' type-id='f0a48134' mangled-name='mpdgram_parse_public_key_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_parse_public_key_MPDGRAM_1'/>
-    <var-decl name='mpdgram_parse_reorder_MPDGRAM_1' type-id='0d7f5f59' mangled-name='mpdgram_parse_reorder_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_parse_reorder_MPDGRAM_1'/>
-    <var-decl name='mpdgram_parse_scheduler_MPDGRAM_1' type-id='6132e143' mangled-name='mpdgram_parse_scheduler_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_parse_scheduler_MPDGRAM_1'/>
-    <var-decl name='mpdgram_poll_event_MPDGRAM_1' type-id='8ccbf7f4' mangled-name='mpdgram_poll_event_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_poll_event_MPDGRAM_1'/>
-    <var-decl name='mpdgram_process_MPDGRAM_1' type-id='d2f87eb7' mangled-name='mpdgram_process_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_process_MPDGRAM_1'/>
-    <var-decl name='mpdgram_receive_MPDGRAM_1' type-id='901b257b' mangled-name='mpdgram_receive_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_receive_MPDGRAM_1'/>
-    <var-decl name='mpdgram_robot_get_send_rate_MPDGRAM_1' type-id='3743c2cc' mangled-name='mpdgram_robot_get_send_rate_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_robot_get_send_rate_MPDGRAM_1'/>
-    <var-decl name='mpdgram_robot_get_send_rate_sized_MPDGRAM_1' type-id='35af0626' mangled-name='mpdgram_robot_get_send_rate_sized_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_robot_get_send_rate_sized_MPDGRAM_1'/>
-    <var-decl name='mpdgram_robot_send_MPDGRAM_1' type-id='d2d408c3' mangled-name='mpdgram_robot_send_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_robot_send_MPDGRAM_1'/>
-    <var-decl name='mpdgram_robot_send_batch_MPDGRAM_1' type-id='cee7d48b' mangled-name='mpdgram_robot_send_batch_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_robot_send_batch_MPDGRAM_1'/>
-    <var-decl name='mpdgram_robot_set_path_available_MPDGRAM_1' type-id='27443dba' mangled-name='mpdgram_robot_set_path_available_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_robot_set_path_available_MPDGRAM_1'/>
-    <var-decl name='mpdgram_robot_set_path_priority_MPDGRAM_1' type-id='dac647dc' mangled-name='mpdgram_robot_set_path_priority_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_robot_set_path_priority_MPDGRAM_1'/>
-    <var-decl name='mpdgram_robot_set_profile_MPDGRAM_1' type-id='792ccbed' mangled-name='mpdgram_robot_set_profile_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_robot_set_profile_MPDGRAM_1'/>
-    <var-decl name='mpdgram_robot_set_weight_MPDGRAM_1' type-id='792ccbed' mangled-name='mpdgram_robot_set_weight_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_robot_set_weight_MPDGRAM_1'/>
-    <var-decl name='mpdgram_save_private_key_MPDGRAM_1' type-id='abd72aaf' mangled-name='mpdgram_save_private_key_MPDGRAM_1' visibility='default' elf-symbol-id='mpdgram_save_private_key_MPDGRAM_1'/>
+    <var-decl name='mpdgram_client_check_attachment_MPDGRAM_2' type-id='06d3d5c5' mangled-name='mpdgram_client_check_attachment_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_client_check_attachment_MPDGRAM_2'/>
+    <var-decl name='mpdgram_client_find_peer_MPDGRAM_2' type-id='a0624f50' mangled-name='mpdgram_client_find_peer_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_client_find_peer_MPDGRAM_2'/>
+    <var-decl name='mpdgram_client_is_gateway_client_MPDGRAM_2' type-id='6bbfc57c' mangled-name='mpdgram_client_is_gateway_client_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_client_is_gateway_client_MPDGRAM_2'/>
+    <var-decl name='mpdgram_client_request_rate_share_sized_MPDGRAM_2' type-id='4364de5d' mangled-name='mpdgram_client_request_rate_share_sized_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_client_request_rate_share_sized_MPDGRAM_2'/>
+    <var-decl name='mpdgram_client_send_MPDGRAM_2' type-id='c1394fa9' mangled-name='mpdgram_client_send_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_client_send_MPDGRAM_2'/>
+    <var-decl name='mpdgram_client_send_batch_MPDGRAM_2' type-id='e9ec249d' mangled-name='mpdgram_client_send_batch_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_client_send_batch_MPDGRAM_2'/>
+    <var-decl name='mpdgram_close_MPDGRAM_2' type-id='d2f87eb7' mangled-name='mpdgram_close_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_close_MPDGRAM_2'/>
+    <var-decl name='mpdgram_derive_public_key_MPDGRAM_2' type-id='8d11ee0a' mangled-name='mpdgram_derive_public_key_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_derive_public_key_MPDGRAM_2'/>
+    <var-decl name='mpdgram_destroy_MPDGRAM_2' type-id='9351252c' mangled-name='mpdgram_destroy_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_destroy_MPDGRAM_2'/>
+    <var-decl name='mpdgram_format_public_key_MPDGRAM_2' type-id='14ea738c' mangled-name='mpdgram_format_public_key_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_format_public_key_MPDGRAM_2'/>
+    <var-decl name='mpdgram_gateway_find_robot_MPDGRAM_2' type-id='a0624f50' mangled-name='mpdgram_gateway_find_robot_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_gateway_find_robot_MPDGRAM_2'/>
+    <var-decl name='mpdgram_gateway_get_listen_address_MPDGRAM_2' type-id='4c1763a5' mangled-name='mpdgram_gateway_get_listen_address_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_gateway_get_listen_address_MPDGRAM_2'/>
+    <var-decl name='mpdgram_gateway_get_send_rate_sized_MPDGRAM_2' type-id='128748dc' mangled-name='mpdgram_gateway_get_send_rate_sized_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_gateway_get_send_rate_sized_MPDGRAM_2'/>
+    <var-decl name='mpdgram_gateway_send_MPDGRAM_2' type-id='c1394fa9' mangled-name='mpdgram_gateway_send_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_gateway_send_MPDGRAM_2'/>
+    <var-decl name='mpdgram_gateway_send_batch_MPDGRAM_2' type-id='e9ec249d' mangled-name='mpdgram_gateway_send_batch_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_gateway_send_batch_MPDGRAM_2'/>
+    <var-decl name='mpdgram_gateway_set_gateway_list_MPDGRAM_2' type-id='84bad4f8' mangled-name='mpdgram_gateway_set_gateway_list_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_gateway_set_gateway_list_MPDGRAM_2'/>
+    <var-decl name='mpdgram_gateway_set_profile_MPDGRAM_2' type-id='2d5b6c0f' mangled-name='mpdgram_gateway_set_profile_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_gateway_set_profile_MPDGRAM_2'/>
+    <var-decl name='mpdgram_gateway_set_robots_MPDGRAM_2' type-id='5c2d84af' mangled-name='mpdgram_gateway_set_robots_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_gateway_set_robots_MPDGRAM_2'/>
+    <var-decl name='mpdgram_gateway_set_weight_MPDGRAM_2' type-id='2d5b6c0f' mangled-name='mpdgram_gateway_set_weight_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_gateway_set_weight_MPDGRAM_2'/>
+    <var-decl name='mpdgram_generate_private_key_MPDGRAM_2' type-id='008e56d3' mangled-name='mpdgram_generate_private_key_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_generate_private_key_MPDGRAM_2'/>
+    <var-decl name='mpdgram_get_congestion_name_MPDGRAM_2' type-id='8f576f9b' mangled-name='mpdgram_get_congestion_name_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_get_congestion_name_MPDGRAM_2'/>
+    <var-decl name='mpdgram_get_descriptor_MPDGRAM_2' type-id='06d3d5c5' mangled-name='mpdgram_get_descriptor_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_get_descriptor_MPDGRAM_2'/>
+    <var-decl name='mpdgram_get_drop_reason_name_MPDGRAM_2' type-id='8f576f9b' mangled-name='mpdgram_get_drop_reason_name_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_get_drop_reason_name_MPDGRAM_2'/>
+    <var-decl name='mpdgram_get_error_code_name_MPDGRAM_2' type-id='8f576f9b' mangled-name='mpdgram_get_error_code_name_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_get_error_code_name_MPDGRAM_2'/>
+    <var-decl name='mpdgram_get_last_error_MPDGRAM_2' type-id='e5f872ed' mangled-name='mpdgram_get_last_error_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_get_last_error_MPDGRAM_2'/>
+    <var-decl name='mpdgram_get_last_error_code_MPDGRAM_2' type-id='0838a534' mangled-name='mpdgram_get_last_error_code_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_get_last_error_code_MPDGRAM_2'/>
+    <var-decl name='mpdgram_get_next_timeout_MPDGRAM_2' type-id='06d3d5c4' mangled-name='mpdgram_get_next_timeout_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_get_next_timeout_MPDGRAM_2'/>
+    <var-decl name='mpdgram_get_outcome_name_MPDGRAM_2' type-id='8f576f9b' mangled-name='mpdgram_get_outcome_name_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_get_outcome_name_MPDGRAM_2'/>
+    <var-decl name='mpdgram_get_path_status_name_MPDGRAM_2' type-id='8f576f9b' mangled-name='mpdgram_get_path_status_name_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_get_path_status_name_MPDGRAM_2'/>
+    <var-decl name='mpdgram_get_peer_MPDGRAM_2' type-id='40b79fc0' mangled-name='mpdgram_get_peer_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_get_peer_MPDGRAM_2'/>
+    <var-decl name='mpdgram_get_priority_name_MPDGRAM_2' type-id='8f576f9b' mangled-name='mpdgram_get_priority_name_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_get_priority_name_MPDGRAM_2'/>
+    <var-decl name='mpdgram_get_profile_name_MPDGRAM_2' type-id='8f576f9b' mangled-name='mpdgram_get_profile_name_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_get_profile_name_MPDGRAM_2'/>
+    <var-decl name='mpdgram_get_refusal_reason_name_MPDGRAM_2' type-id='8f576f9b' mangled-name='mpdgram_get_refusal_reason_name_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_get_refusal_reason_name_MPDGRAM_2'/>
+    <var-decl name='mpdgram_get_rejection_reason_name_MPDGRAM_2' type-id='8f576f9b' mangled-name='mpdgram_get_rejection_reason_name_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_get_rejection_reason_name_MPDGRAM_2'/>
+    <var-decl name='mpdgram_get_reorder_name_MPDGRAM_2' type-id='8f576f9b' mangled-name='mpdgram_get_reorder_name_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_get_reorder_name_MPDGRAM_2'/>
+    <var-decl name='mpdgram_get_reset_reason_name_MPDGRAM_2' type-id='8f576f9b' mangled-name='mpdgram_get_reset_reason_name_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_get_reset_reason_name_MPDGRAM_2'/>
+    <var-decl name='mpdgram_get_scheduler_name_MPDGRAM_2' type-id='8f576f9b' mangled-name='mpdgram_get_scheduler_name_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_get_scheduler_name_MPDGRAM_2'/>
+    <var-decl name='mpdgram_get_statistics_MPDGRAM_2' type-id='a7609e38' mangled-name='mpdgram_get_statistics_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_get_statistics_MPDGRAM_2'/>
+    <var-decl name='mpdgram_get_time_MPDGRAM_2' type-id='06d3d5c4' mangled-name='mpdgram_get_time_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_get_time_MPDGRAM_2'/>
+    <var-decl name='mpdgram_get_version_MPDGRAM_2' type-id='e5f872ed' mangled-name='mpdgram_get_version_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_get_version_MPDGRAM_2'/>
+    <var-decl name='mpdgram_is_closed_MPDGRAM_2' type-id='5cc002a9' mangled-name='mpdgram_is_closed_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_is_closed_MPDGRAM_2'/>
+    <var-decl name='mpdgram_load_private_key_MPDGRAM_2' type-id='824d10ae' mangled-name='mpdgram_load_private_key_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_load_private_key_MPDGRAM_2'/>
+    <var-decl name='mpdgram_open_client_MPDGRAM_2' type-id='ad1c5cfd' mangled-name='mpdgram_open_client_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_open_client_MPDGRAM_2'/>
+    <var-decl name='mpdgram_open_gateway_MPDGRAM_2' type-id='dc9a3678' mangled-name='mpdgram_open_gateway_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_open_gateway_MPDGRAM_2'/>
+    <var-decl name='mpdgram_open_gateway_workers_MPDGRAM_2' type-id='91c98bd2' mangled-name='mpdgram_open_gateway_workers_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_open_gateway_workers_MPDGRAM_2'/>
+    <var-decl name='mpdgram_open_robot_MPDGRAM_2' type-id='da1badca' mangled-name='mpdgram_open_robot_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_open_robot_MPDGRAM_2'/>
+    <var-decl name='mpdgram_parse_congestion_MPDGRAM_2' type-id='fc986e35' mangled-name='mpdgram_parse_congestion_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_parse_congestion_MPDGRAM_2'/>
+    <var-decl name='mpdgram_parse_priority_MPDGRAM_2' type-id='b276dcbf' mangled-name='mpdgram_parse_priority_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_parse_priority_MPDGRAM_2'/>
+    <var-decl name='mpdgram_parse_profile_MPDGRAM_2' type-id='a9cefb90' mangled-name='mpdgram_parse_profile_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_parse_profile_MPDGRAM_2'/>
+    <var-decl name='mpdgram_parse_public_key_MPDGRAM_2' type-id='f0a48134' mangled-name='mpdgram_parse_public_key_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_parse_public_key_MPDGRAM_2'/>
+    <var-decl name='mpdgram_parse_reorder_MPDGRAM_2' type-id='0d7f5f59' mangled-name='mpdgram_parse_reorder_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_parse_reorder_MPDGRAM_2'/>
+    <var-decl name='mpdgram_parse_scheduler_MPDGRAM_2' type-id='6132e143' mangled-name='mpdgram_parse_scheduler_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_parse_scheduler_MPDGRAM_2'/>
+    <var-decl name='mpdgram_poll_event_MPDGRAM_2' type-id='8ccbf7f4' mangled-name='mpdgram_poll_event_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_poll_event_MPDGRAM_2'/>
+    <var-decl name='mpdgram_process_MPDGRAM_2' type-id='d2f87eb7' mangled-name='mpdgram_process_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_process_MPDGRAM_2'/>
+    <var-decl name='mpdgram_receive_MPDGRAM_2' type-id='901b257b' mangled-name='mpdgram_receive_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_receive_MPDGRAM_2'/>
+    <var-decl name='mpdgram_robot_get_send_rate_sized_MPDGRAM_2' type-id='35af0626' mangled-name='mpdgram_robot_get_send_rate_sized_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_robot_get_send_rate_sized_MPDGRAM_2'/>
+    <var-decl name='mpdgram_robot_send_MPDGRAM_2' type-id='d2d408c3' mangled-name='mpdgram_robot_send_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_robot_send_MPDGRAM_2'/>
+    <var-decl name='mpdgram_robot_send_batch_MPDGRAM_2' type-id='cee7d48b' mangled-name='mpdgram_robot_send_batch_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_robot_send_batch_MPDGRAM_2'/>
+    <var-decl name='mpdgram_robot_set_path_available_MPDGRAM_2' type-id='27443dba' mangled-name='mpdgram_robot_set_path_available_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_robot_set_path_available_MPDGRAM_2'/>
+    <var-decl name='mpdgram_robot_set_path_priority_MPDGRAM_2' type-id='dac647dc' mangled-name='mpdgram_robot_set_path_priority_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_robot_set_path_priority_MPDGRAM_2'/>
+    <var-decl name='mpdgram_robot_set_profile_MPDGRAM_2' type-id='792ccbed' mangled-name='mpdgram_robot_set_profile_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_robot_set_profile_MPDGRAM_2'/>
+    <var-decl name='mpdgram_robot_set_weight_MPDGRAM_2' type-id='792ccbed' mangled-name='mpdgram_robot_set_weight_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_robot_set_weight_MPDGRAM_2'/>
+    <var-decl name='mpdgram_save_private_key_MPDGRAM_2' type-id='abd72aaf' mangled-name='mpdgram_save_private_key_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_save_private_key_MPDGRAM_2'/>
     <var-decl name='value_of_MPDGRAM_CODE_ADDRESS_IN_USE' type-id='b584821e' mangled-name='value_of_MPDGRAM_CODE_ADDRESS_IN_USE' visibility='default' elf-symbol-id='value_of_MPDGRAM_CODE_ADDRESS_IN_USE'/>
     <var-decl name='value_of_MPDGRAM_CODE_ADDRESS_UNAVAILABLE' type-id='b57dc659' mangled-name='value_of_MPDGRAM_CODE_ADDRESS_UNAVAILABLE' visibility='default' elf-symbol-id='value_of_MPDGRAM_CODE_ADDRESS_UNAVAILABLE'/>
     <var-decl name='value_of_MPDGRAM_CODE_ALREADY_EXISTS' type-id='718a2740' mangled-name='value_of_MPDGRAM_CODE_ALREADY_EXISTS' visibility='default' elf-symbol-id='value_of_MPDGRAM_CODE_ALREADY_EXISTS'/>
@@ -1048,6 +1082,13 @@
     <var-decl name='value_of_MPDGRAM_EVENT_REJECTED' type-id='7587eef5' mangled-name='value_of_MPDGRAM_EVENT_REJECTED' visibility='default' elf-symbol-id='value_of_MPDGRAM_EVENT_REJECTED'/>
     <var-decl name='value_of_MPDGRAM_EVENT_RESET' type-id='1f1e62ff' mangled-name='value_of_MPDGRAM_EVENT_RESET' visibility='default' elf-symbol-id='value_of_MPDGRAM_EVENT_RESET'/>
     <var-decl name='value_of_MPDGRAM_EVENT_WRITABLE' type-id='b57dc659' mangled-name='value_of_MPDGRAM_EVENT_WRITABLE' visibility='default' elf-symbol-id='value_of_MPDGRAM_EVENT_WRITABLE'/>
+    <var-decl name='value_of_MPDGRAM_KEY_SIZE' type-id='96a7173e' mangled-name='value_of_MPDGRAM_KEY_SIZE' visibility='default' elf-symbol-id='value_of_MPDGRAM_KEY_SIZE'/>
+    <var-decl name='value_of_MPDGRAM_KEY_TEXT_SIZE' type-id='6a0df392' mangled-name='value_of_MPDGRAM_KEY_TEXT_SIZE' visibility='default' elf-symbol-id='value_of_MPDGRAM_KEY_TEXT_SIZE'/>
+    <var-decl name='value_of_MPDGRAM_MAX_BATCH_BYTES' type-id='623c9675' mangled-name='value_of_MPDGRAM_MAX_BATCH_BYTES' visibility='default' elf-symbol-id='value_of_MPDGRAM_MAX_BATCH_BYTES'/>
+    <var-decl name='value_of_MPDGRAM_MAX_BATCH_SIZE' type-id='96364e86' mangled-name='value_of_MPDGRAM_MAX_BATCH_SIZE' visibility='default' elf-symbol-id='value_of_MPDGRAM_MAX_BATCH_SIZE'/>
+    <var-decl name='value_of_MPDGRAM_MAX_FRAGMENT_SIZE' type-id='9b274189' mangled-name='value_of_MPDGRAM_MAX_FRAGMENT_SIZE' visibility='default' elf-symbol-id='value_of_MPDGRAM_MAX_FRAGMENT_SIZE'/>
+    <var-decl name='value_of_MPDGRAM_MAX_MESSAGE_SIZE' type-id='8fc14c3f' mangled-name='value_of_MPDGRAM_MAX_MESSAGE_SIZE' visibility='default' elf-symbol-id='value_of_MPDGRAM_MAX_MESSAGE_SIZE'/>
+    <var-decl name='value_of_MPDGRAM_MAX_PAYLOAD_SIZE' type-id='8fc14c3f' mangled-name='value_of_MPDGRAM_MAX_PAYLOAD_SIZE' visibility='default' elf-symbol-id='value_of_MPDGRAM_MAX_PAYLOAD_SIZE'/>
     <var-decl name='value_of_MPDGRAM_OK' type-id='e3204322' mangled-name='value_of_MPDGRAM_OK' visibility='default' elf-symbol-id='value_of_MPDGRAM_OK'/>
     <var-decl name='value_of_MPDGRAM_OUTCOME_DELIVERED' type-id='e3204322' mangled-name='value_of_MPDGRAM_OUTCOME_DELIVERED' visibility='default' elf-symbol-id='value_of_MPDGRAM_OUTCOME_DELIVERED'/>
     <var-decl name='value_of_MPDGRAM_OUTCOME_REFUSED' type-id='1f1e62ff' mangled-name='value_of_MPDGRAM_OUTCOME_REFUSED' visibility='default' elf-symbol-id='value_of_MPDGRAM_OUTCOME_REFUSED'/>
@@ -1087,6 +1128,7 @@
     <var-decl name='value_of_MPDGRAM_REORDER_NONE' type-id='7587eef5' mangled-name='value_of_MPDGRAM_REORDER_NONE' visibility='default' elf-symbol-id='value_of_MPDGRAM_REORDER_NONE'/>
     <var-decl name='value_of_MPDGRAM_RESET_CLOSED' type-id='e3204322' mangled-name='value_of_MPDGRAM_RESET_CLOSED' visibility='default' elf-symbol-id='value_of_MPDGRAM_RESET_CLOSED'/>
     <var-decl name='value_of_MPDGRAM_RESET_CLOSED_BY_PEER' type-id='1f1e62ff' mangled-name='value_of_MPDGRAM_RESET_CLOSED_BY_PEER' visibility='default' elf-symbol-id='value_of_MPDGRAM_RESET_CLOSED_BY_PEER'/>
+    <var-decl name='value_of_MPDGRAM_RESET_DAEMON_LOST' type-id='b57b87c2' mangled-name='value_of_MPDGRAM_RESET_DAEMON_LOST' visibility='default' elf-symbol-id='value_of_MPDGRAM_RESET_DAEMON_LOST'/>
     <var-decl name='value_of_MPDGRAM_RESET_DRAINED' type-id='b57dc659' mangled-name='value_of_MPDGRAM_RESET_DRAINED' visibility='default' elf-symbol-id='value_of_MPDGRAM_RESET_DRAINED'/>
     <var-decl name='value_of_MPDGRAM_RESET_GATEWAY_FAILED' type-id='718a2740' mangled-name='value_of_MPDGRAM_RESET_GATEWAY_FAILED' visibility='default' elf-symbol-id='value_of_MPDGRAM_RESET_GATEWAY_FAILED'/>
     <var-decl name='value_of_MPDGRAM_RESET_PEER_RESTARTED' type-id='b1823d3b' mangled-name='value_of_MPDGRAM_RESET_PEER_RESTARTED' visibility='default' elf-symbol-id='value_of_MPDGRAM_RESET_PEER_RESTARTED'/>
@@ -1155,11 +1197,11 @@
     </function-type>
     <function-type size-in-bits='64' id='99294582'>
       <parameter type-id='3eb1da42'/>
-      <return type-id='95e97e5e'/>
+      <return type-id='9da381c4'/>
     </function-type>
     <function-type size-in-bits='64' id='99294583'>
       <parameter type-id='3eb1da42'/>
-      <return type-id='9da381c4'/>
+      <return type-id='1ff8fdff'/>
     </function-type>
     <function-type size-in-bits='64' id='162c66e2'>
       <parameter type-id='3eb1da42'/>
@@ -1177,21 +1219,10 @@
       <parameter type-id='b5041622'/>
       <return type-id='1ff8fdff'/>
     </function-type>
-    <function-type size-in-bits='64' id='8b163efa'>
-      <parameter type-id='3eb1da42'/>
-      <parameter type-id='aae7b301'/>
-      <return type-id='1ff8fdff'/>
-    </function-type>
     <function-type size-in-bits='64' id='e608fe0c'>
       <parameter type-id='3eb1da42'/>
       <parameter type-id='aae7b301'/>
       <parameter type-id='b59d7dce'/>
-      <return type-id='1ff8fdff'/>
-    </function-type>
-    <function-type size-in-bits='64' id='756ea5b4'>
-      <parameter type-id='3eb1da42'/>
-      <parameter type-id='a464a5df'/>
-      <parameter type-id='aae7b301'/>
       <return type-id='1ff8fdff'/>
     </function-type>
     <function-type size-in-bits='64' id='bd87df8a'>

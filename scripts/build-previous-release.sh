@@ -4,7 +4,7 @@
 set -euo pipefail
 source "$(dirname "$0")/common.sh"
 
-readonly release_commit=4c8784b91be6162bec4d16299aafed098a5ef6fd # 0.1.0
+readonly release_commit=449e8c09bba5e1fcd6d24bb5ff529cfea8cb2191 # 0.2.0
 readonly directory=$PWD/build-previous
 
 install_packages build

@@ -16,13 +16,16 @@ trap 'rm -r "$probe_directory"' EXIT
 
 # abidiff compares the debug information of exported symbols, which for the library would be mostly
 # C++ internals, and would lack the constants. It gets this C file instead: a pointer to each
-# exported function, and for each enumerator an array whose length encodes the value.
+# exported function, and for each enumerator and size limit an array whose length encodes the value.
+# A program allocates buffers by the limits, so raising one breaks it.
 write_probe_source() {
   echo '#include <mpdgram/mpdgram.h>'
   nm --dynamic --defined-only "$library" |
     sed -En 's/.* T (mpdgram_\w+)@@(\w+)$/__typeof__(\1)* \1_\2;/p'
-  cc -E -P -I "$include_directory" "$include_directory/mpdgram/mpdgram.h" -w |
-    grep -Eo '\bMPDGRAM_\w+' | sort -u | sed -E 's/.*/char value_of_&[128 + &];/'
+  {
+    cc -E -P -I "$include_directory" "$include_directory/mpdgram/mpdgram.h" -w
+    grep -Eoh '^#define MPDGRAM_(MAX|KEY)_\w+' "$include_directory"/mpdgram/mpdgram*.h
+  } | grep -Eo '\bMPDGRAM_\w+' | sort -u | sed -E 's/.*/char value_of_&[128 + &];/'
 }
 
 # Filters a report of abidiff. Its own suppression for appended members would also hide reordered

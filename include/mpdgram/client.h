@@ -28,6 +28,9 @@ struct ClientConfig {
   /// How long a send or a rate query waits for the daemon's reply. A send without a reply counts as
   /// accepted, and its refusal becomes an OutcomeReport. A rate query returns the previous reply.
   Duration reply_timeout = kDefaultReplyTimeout;
+  /// If true, open_client succeeds although no daemon listens yet. The client then behaves as it
+  /// does while its daemon restarts.
+  bool allows_absent_daemon = false;
 };
 
 /// Uses the connections of a robot, gateway or operator daemon on the same host.
@@ -59,7 +62,10 @@ class Client : public Endpoint {
   [[nodiscard]] virtual SendRate request_rate_share(PeerId peer,
                                                     std::uint64_t max_bits_per_second) = 0;
 
-  /// Whether the daemon is a gateway, which has no default peer.
+  /// Fails while the client is not attached, with the cause of the latest failure. The code is
+  /// `not_connected` if the daemon is merely not running.
+  [[nodiscard]] virtual Result<void> check_attachment() const = 0;
+  /// Whether the daemon is a gateway, which has no default peer. False before the first attachment.
   [[nodiscard]] virtual bool is_gateway_client() const = 0;
   /// Returns the peer with `name`, if the daemon has told this client about it.
   [[nodiscard]] virtual std::optional<PeerId> find_peer(std::string_view name) const = 0;

@@ -26,8 +26,9 @@ enum class ResetReason : std::uint8_t {
   drained,         ///< The gateway is shutting down, or had too many robots.
   revoked,         ///< The robot's key is no longer authorized.
   protocol_error,  ///< An authenticated packet violated the protocol.
+  daemon_lost,     ///< For a Client: its daemon crashed, or detached it.
 };
-inline constexpr std::size_t kResetReasonCount = 9;
+inline constexpr std::size_t kResetReasonCount = 10;
 
 /// The last event of a connection. Every datagram sent on it has had its OutcomeReport.
 struct Reset {

@@ -1,4 +1,4 @@
-// The C API of mpdgram. A program built against this header runs with every later libmpdgram.so.1.
+// The C API of mpdgram. A program built against this header runs with every later libmpdgram.so.2.
 //
 // One thread at a time may use an endpoint. Only opening and destroying one can block. The
 // application's event loop drives it:
@@ -32,7 +32,7 @@ enum {
 /// A robot, a gateway or a client. A function with one of those in its prefix takes that kind only.
 typedef struct mpdgram_endpoint mpdgram_endpoint;
 
-/// Returns the version of the loaded library, such as "0.1.0".
+/// Returns the version of the loaded library, such as "0.3.0".
 const char* mpdgram_get_version(void);
 /// Returns the message of the calling thread's latest error. Valid until its next error.
 const char* mpdgram_get_last_error(void);
@@ -78,7 +78,8 @@ int64_t mpdgram_get_time(const mpdgram_endpoint* endpoint);
 int64_t mpdgram_get_next_timeout(const mpdgram_endpoint* endpoint);
 /// Reads the sockets, runs the expired timers and transmits.
 mpdgram_status mpdgram_process(mpdgram_endpoint* endpoint);
-/// Takes the next datagram that is provably on time, or returns MPDGRAM_EMPTY.
+/// Takes the next datagram that is provably on time, or returns MPDGRAM_EMPTY. Its payload has up
+/// to MPDGRAM_MAX_PAYLOAD_SIZE bytes.
 mpdgram_status mpdgram_receive(mpdgram_endpoint* endpoint, mpdgram_datagram* datagram);
 /// Takes the next event, or returns MPDGRAM_EMPTY.
 mpdgram_status mpdgram_poll_event(mpdgram_endpoint* endpoint, mpdgram_event* event);
@@ -97,7 +98,6 @@ mpdgram_status mpdgram_robot_send(mpdgram_endpoint* robot, const void* data, siz
 mpdgram_status mpdgram_robot_send_batch(mpdgram_endpoint* robot, const mpdgram_payload* payloads,
                                         size_t payload_count, const mpdgram_send_options* options,
                                         mpdgram_send_result* result);
-mpdgram_status mpdgram_robot_get_send_rate(const mpdgram_endpoint* robot, mpdgram_send_rate* rate);
 /// These settings apply to the current connection and to later ones.
 mpdgram_status mpdgram_robot_set_profile(mpdgram_endpoint* robot, mpdgram_profile profile);
 mpdgram_status mpdgram_robot_set_weight(mpdgram_endpoint* robot, uint32_t weight);
@@ -117,8 +117,6 @@ mpdgram_status mpdgram_gateway_send_batch(mpdgram_endpoint* gateway, mpdgram_pee
                                           const mpdgram_payload* payloads, size_t payload_count,
                                           const mpdgram_send_options* options,
                                           mpdgram_send_result* result);
-mpdgram_status mpdgram_gateway_get_send_rate(const mpdgram_endpoint* gateway, mpdgram_peer_id robot,
-                                             mpdgram_send_rate* rate);
 mpdgram_status mpdgram_gateway_find_robot(const mpdgram_endpoint* gateway, const char* name,
                                           mpdgram_peer_id* robot);
 /// Sets `*address` to "IP_ADDRESS:PORT", which is valid until `gateway` is destroyed.
@@ -154,10 +152,11 @@ mpdgram_status mpdgram_client_request_rate_share_sized(mpdgram_endpoint* client,
                                                        mpdgram_send_rate* rate, size_t rate_size);
 mpdgram_status mpdgram_client_find_peer(const mpdgram_endpoint* client, const char* name,
                                         mpdgram_peer_id* peer);
+/// Fails while `client` is not attached to its daemon, with the cause of the latest failure.
+mpdgram_status mpdgram_client_check_attachment(const mpdgram_endpoint* client);
 mpdgram_status mpdgram_client_is_gateway_client(const mpdgram_endpoint* client, bool* result);
 
-// mpdgram_send_rate can grow, so these macros pass the caller's size of it. The functions with the
-// macros' names fill in only its first two members.
+// mpdgram_send_rate can grow, so call these through the macros, which pass the caller's size of it.
 
 mpdgram_status mpdgram_robot_get_send_rate_sized(const mpdgram_endpoint* robot,
                                                  mpdgram_send_rate* rate, size_t rate_size);

@@ -3,7 +3,7 @@
 // A structure that starts with `struct_size` must be initialized with its MPDGRAM_*_INIT macro.
 // Later versions append members to such structures, to those that the library allocates, and to
 // mpdgram_gateway_address and mpdgram_send_rate. They also append values to the enumerations. All
-// other layouts and values are final.
+// other layouts and values are final, and so are the sizes that a program may allocate by.
 
 #pragma once
 
@@ -14,10 +14,12 @@
 #define MPDGRAM_KEY_SIZE 32
 /// The size of a public key in base64, with the terminating null character.
 #define MPDGRAM_KEY_TEXT_SIZE 45
+/// The largest payload, sent or received. One that exceeds a packet is split, and delivered whole
+/// or not at all.
+#define MPDGRAM_MAX_PAYLOAD_SIZE 262208
+#define MPDGRAM_MAX_MESSAGE_SIZE MPDGRAM_MAX_PAYLOAD_SIZE
 /// No packet carries more. mpdgram_connection_statistics has the current limit.
-#define MPDGRAM_MAX_PAYLOAD_SIZE 1400
-/// The largest payload. One that exceeds a packet is split, and delivered whole or not at all.
-#define MPDGRAM_MAX_MESSAGE_SIZE 262208
+#define MPDGRAM_MAX_FRAGMENT_SIZE 1400
 /// The most datagrams in one batch, and the most bytes in all of their payloads.
 #define MPDGRAM_MAX_BATCH_SIZE 1024
 #define MPDGRAM_MAX_BATCH_BYTES 2097152
@@ -91,6 +93,7 @@ enum {
   MPDGRAM_RESET_DRAINED,
   MPDGRAM_RESET_REVOKED,
   MPDGRAM_RESET_PROTOCOL_ERROR,
+  MPDGRAM_RESET_DAEMON_LOST,
 };
 
 typedef uint32_t mpdgram_rejection_reason;
@@ -262,10 +265,11 @@ typedef struct mpdgram_client_config {
   size_t channel_count;
   const char* const* robots;  ///< For a gateway daemon, the only robots to see. None: all.
   size_t robot_count;
-  int64_t reply_timeout_ns;  ///< How long a send or a rate query waits for the daemon's reply.
+  int64_t reply_timeout_ns;   ///< How long a send or a rate query waits for the daemon's reply.
+  bool allows_absent_daemon;  ///< Opening succeeds without a daemon, and the client attaches later.
 } mpdgram_client_config;
 #define MPDGRAM_CLIENT_CONFIG_INIT \
-  { sizeof(mpdgram_client_config), NULL, NULL, 0, NULL, 0, MPDGRAM_DEFAULT_REPLY_TIMEOUT_NS }
+  { sizeof(mpdgram_client_config), NULL, NULL, 0, NULL, 0, MPDGRAM_DEFAULT_REPLY_TIMEOUT_NS, false }
 
 // Datagrams and events. Times are in nanoseconds on the clock of mpdgram_get_time.
 

@@ -24,6 +24,9 @@ ErrorCode to_error_code(int error_number) {
     case EAFNOSUPPORT:
     case ENODEV:
       return ErrorCode::address_unavailable;
+    case ECONNREFUSED:
+    case ECONNRESET:
+      return ErrorCode::not_connected;
     case EAGAIN:
     case EDQUOT:
     case EMFILE:

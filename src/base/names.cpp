@@ -25,7 +25,7 @@ constexpr Names<kRefusalReasonCount> kRefusalReasonNames{
     "expired",     "too_large",     "invalid_argument", "not_lease_holder"};
 constexpr Names<kResetReasonCount> kResetReasonNames{
     "closed",     "closed_by_peer", "timeout", "gateway_failed", "peer_restarted",
-    "superseded", "drained",        "revoked", "protocol_error"};
+    "superseded", "drained",        "revoked", "protocol_error", "daemon_lost"};
 constexpr Names<4> kRejectionReasonNames{"unauthorized", "full", "draining", "unsupported_version"};
 constexpr Names<3> kOutcomeNames{"delivered", "refused", "unknown"};
 constexpr Names<3> kProfileNames{"resilient", "low-latency", "economy"};

@@ -93,7 +93,7 @@ TEST_F(CEndpointTest, WritesOnlyTheCallersVersionOfSendRate) {
             MPDGRAM_OK);
   EXPECT_EQ(rate.bits_per_second, 0U);
   EXPECT_FALSE(rate.is_application_limited);
-  ASSERT_EQ((mpdgram_robot_get_send_rate)(robot_, &rate), MPDGRAM_OK);
+  ASSERT_EQ(mpdgram_robot_get_send_rate(robot_, &rate), MPDGRAM_OK);
   EXPECT_TRUE(rate.is_application_limited);
   EXPECT_EQ(mpdgram_robot_get_send_rate_sized(robot_, &rate, 2 * sizeof(rate)),
             MPDGRAM_ERROR_INVALID_ARGUMENT);

@@ -1,5 +1,6 @@
 """Local clients of robot, gateway and operator daemons."""
 
+import concurrent.futures
 import contextlib
 import os
 import signal
@@ -223,6 +224,14 @@ def test_paused_daemon_blocks_no_send_and_freshens_no_datagram(link, clients):
     assert receiver.datagrams == []
 
 
+def test_other_threads_run_while_a_send_waits_for_the_daemon(link, clients):
+    sender = clients.attach_client(link.robot, reply_timeout=20)
+    with concurrent.futures.ThreadPoolExecutor() as executor, link.robot.pause():
+        send = executor.submit(sender.client.send, b"waits")
+        time.sleep(0.2)
+        assert not send.done()
+
+
 def test_client_survives_a_restart_of_its_daemon(link, clients):
     receiver, sender = clients.attach_client(link.gateway, [7]), clients.attach_client(link.robot)
     receiver.is_receiving = False
@@ -232,13 +241,28 @@ def test_client_survives_a_restart_of_its_daemon(link, clients):
 
     clients.wait_until(lambda: sender.get_events(mpdgram.Reset), "a Reset arrives")
     assert sender.get_outcomes() == [(send_ids[0], UNKNOWN)]
-    assert isinstance(sender.events[-1], mpdgram.Reset)
+    assert sender.events[-1].reason == mpdgram.ResetReason.DAEMON_LOST
+    clients.attach_client(link.robot, allows_absent_daemon=True)  # The socket file is stale.
     assert get_refusal_reason(sender.client.send, b"meanwhile") == Reason.NOT_CONNECTED
     link.robot.start()
     receiver.is_receiving = True
     clients.send_until_received(sender, [receiver], b"again", channel=7)
     first, second = sender.get_events(mpdgram.Connected)
     assert first.epoch < second.epoch
+
+
+def test_client_may_open_before_its_daemon(link, clients, tmp_path):
+    directory = tmp_path / "created-later"
+    early = clients.attach_client(link.robot, socket_path=directory, allows_absent_daemon=True)
+    with pytest.raises(mpdgram.Error, match="created-later") as failure:
+        early.client.check_attachment()
+    assert failure.value.code == mpdgram.ErrorCode.NOT_CONNECTED
+    assert get_refusal_reason(early.client.send, b"early") == Reason.NOT_CONNECTED
+
+    directory.symlink_to(link.robot.state_directory)
+    receiver = clients.attach_client(link.gateway, [7])
+    clients.send_until_received(early, [receiver], b"attached", channel=7)
+    early.client.check_attachment()
 
 
 def test_largest_message_reaches_the_operator(fleet, clients):

@@ -81,7 +81,8 @@ def test_classes_have_the_members_of_the_cpp_structures(include_directory, heade
 
 def test_library_exports_exactly_the_functions_of_the_public_headers(include_directory):
     headers = "".join(path.read_text() for path in include_directory.glob("mpdgram/*.h"))
-    declared_names = set(re.findall(r"^(?!inline|template)[\w\[][^=(\n]* (\w+)\(", headers, re.M))
+    pattern = r"^(?!inline|template|.*constexpr)[\w\[][^=(\n]* (\w+)\("
+    declared_names = set(re.findall(pattern, headers, re.M))
     symbols = subprocess.check_output(
         ["nm", "--dynamic", "--defined-only", "--demangle", os.environ["MPDGRAM_LIBRARY"]],
         text=True,

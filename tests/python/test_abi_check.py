@@ -21,6 +21,7 @@ import pytest
         ("int64_t min_rtt_ns;", "double min_rtt_ns;", False),
         ("uint64_t sent;\n  uint64_t acknowledged;", "uint64_t acknowledged, sent;", False),
         ("MPDGRAM_RESET_TIMEOUT,", "MPDGRAM_RESET_EXTRA, MPDGRAM_RESET_TIMEOUT,", False),
+        ("MPDGRAM_MAX_PAYLOAD_SIZE 262208", "MPDGRAM_MAX_PAYLOAD_SIZE 524288", False),
         ("int mpdgram_get_descriptor(", "int mpdgram_get_descriptor(int extra, ", False),
     ],
 )

@@ -57,11 +57,7 @@ std::vector<PathConfig> read_paths(const mpdgram_path_config* element, std::size
 
 std::vector<GatewayAddress> read_gateways(const mpdgram_gateway_address* elements,
                                           std::size_t gateway_count, std::size_t gateway_size) {
-  // A caller that states no size has the first version of the structure.
-  constexpr std::size_t kFirstSize =
-      offsetof(mpdgram_gateway_address, address) + sizeof(const char*);
-  const std::size_t stride = require_size<mpdgram_gateway_address>(
-      gateway_size == 0 ? kFirstSize : gateway_size, "gateways");
+  const std::size_t stride = require_size<mpdgram_gateway_address>(gateway_size, "gateways");
   const auto* bytes =
       reinterpret_cast<const std::byte*>(require_array(elements, gateway_count, "gateways").data());
   std::vector<GatewayAddress> gateways;
@@ -89,9 +85,7 @@ Config read_common_config(const CallerConfig& config) {
 }  // namespace
 
 RobotConfig read_robot_config(const mpdgram_robot_config* caller_config) {
-  mpdgram_robot_config defaults = MPDGRAM_ROBOT_CONFIG_INIT;
-  defaults.gateway_size = 0;
-  const auto input = read_versioned(caller_config, defaults, "config");
+  const auto input = read_versioned(caller_config, MPDGRAM_ROBOT_CONFIG_INIT, "config");
   auto config = read_common_config<RobotConfig>(input);
   config.gateways = read_gateways(input.gateways, input.gateway_count, input.gateway_size);
   config.paths = read_paths(input.paths, input.path_count);
@@ -121,6 +115,7 @@ ClientConfig read_client_config(const mpdgram_client_config* caller_config) {
       .channels = {channels.begin(), channels.end()},
       .robots = read_array(input.robots, input.robot_count, "robots", read_string),
       .reply_timeout = Duration{input.reply_timeout_ns},
+      .allows_absent_daemon = input.allows_absent_daemon,
   };
 }
 

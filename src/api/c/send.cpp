@@ -7,8 +7,8 @@
 namespace mpdgram::api::c {
 namespace {
 
-static_assert(MPDGRAM_MAX_PAYLOAD_SIZE == kMaxPayloadSize);
-static_assert(MPDGRAM_MAX_MESSAGE_SIZE == kMaxMessageSize);
+static_assert(MPDGRAM_MAX_FRAGMENT_SIZE == kMaxPayloadSize);
+static_assert(MPDGRAM_MAX_PAYLOAD_SIZE == kMaxMessageSize);
 static_assert(MPDGRAM_MAX_BATCH_BYTES == kMaxBatchBytes);
 static_assert(PeerId{MPDGRAM_DEFAULT_PEER} == kDefaultPeer);
 static_assert(MPDGRAM_MAX_BATCH_SIZE == kMaxBatchSize);
@@ -50,9 +50,6 @@ mpdgram_status write_send_result(const SendResult& result, mpdgram_send_result* 
   return result ? MPDGRAM_OK : MPDGRAM_REFUSED;
 }
 
-/// The size of mpdgram_send_rate for a caller that states none.
-constexpr std::size_t kFirstSendRateSize = sizeof(mpdgram_connection_statistics::send_rate);
-
 void write_send_rate(const SendRate& rate, mpdgram_send_rate* output, std::size_t output_size) {
   const mpdgram_send_rate value = convert_send_rate(rate);
   std::memcpy(require_pointer(output, "rate"), &value,
@@ -86,11 +83,6 @@ mpdgram_status mpdgram_robot_get_send_rate_sized(const mpdgram_endpoint* robot,
       [&] { write_send_rate(require_robot(robot).get_send_rate(), rate, rate_size); });
 }
 
-mpdgram_status(mpdgram_robot_get_send_rate)(const mpdgram_endpoint* robot,
-                                            mpdgram_send_rate* rate) {
-  return mpdgram_robot_get_send_rate_sized(robot, rate, kFirstSendRateSize);
-}
-
 mpdgram_status mpdgram_gateway_send(mpdgram_endpoint* gateway, mpdgram_peer_id robot,
                                     const void* data, size_t size,
                                     const mpdgram_send_options* options,
@@ -117,11 +109,6 @@ mpdgram_status mpdgram_gateway_get_send_rate_sized(const mpdgram_endpoint* gatew
   return guard_call([&] {
     write_send_rate(require_gateway(gateway).get_send_rate(PeerId{robot}), rate, rate_size);
   });
-}
-
-mpdgram_status(mpdgram_gateway_get_send_rate)(const mpdgram_endpoint* gateway,
-                                              mpdgram_peer_id robot, mpdgram_send_rate* rate) {
-  return mpdgram_gateway_get_send_rate_sized(gateway, robot, rate, kFirstSendRateSize);
 }
 
 mpdgram_status mpdgram_client_send(mpdgram_endpoint* client, mpdgram_peer_id peer, const void* data,

@@ -91,6 +91,10 @@ mpdgram_status mpdgram_client_find_peer(const mpdgram_endpoint* client, const ch
   });
 }
 
+mpdgram_status mpdgram_client_check_attachment(const mpdgram_endpoint* client) {
+  return guard_call([&] { unwrap_result(require_client(client).check_attachment()); });
+}
+
 mpdgram_status mpdgram_client_is_gateway_client(const mpdgram_endpoint* client, bool* result) {
   return guard_call(
       [&] { *require_pointer(result, "result") = require_client(client).is_gateway_client(); });

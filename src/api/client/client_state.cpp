@@ -86,13 +86,13 @@ void ClientState::discard_expired_datagrams(TimePoint now) {
   }
 }
 
-void ClientState::reset_connections() {
+void ClientState::reset_connections(ResetReason reason) {
   for (const auto& [peer, epoch] : std::exchange(leased_peers_, {})) {
     add_event({peer, epoch, LeaseChange{}});
   }
   while (!connections_.empty()) {
     const auto [peer, epoch] = connections_.begin()->first;
-    add_event({peer, epoch, Reset{ResetReason::closed}});
+    add_event({peer, epoch, Reset{reason}});
   }
 }
 

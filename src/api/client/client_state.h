@@ -26,8 +26,8 @@ class ClientState {
   void count_refusals(RefusalReason reason, std::uint64_t count);
   /// Bounds the memory of an application that does not call receive_datagram.
   void discard_expired_datagrams(TimePoint now);
-  /// Reports the end of every lease and connection, for a daemon that has gone.
-  void reset_connections();
+  /// Reports the end of every lease and connection, when the client leaves its daemon.
+  void reset_connections(ResetReason reason);
 
   [[nodiscard]] std::optional<Datagram> receive_datagram();
   [[nodiscard]] std::optional<Event> poll_event();

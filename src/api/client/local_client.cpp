@@ -23,6 +23,11 @@ constexpr Duration kAttachInterval = 100ms;
 constexpr Duration kClientCloseTimeout = 5s;
 constexpr Duration kBacklogRetryInterval = 1ms;
 
+/// Returns true if `error` means that the daemon has not started, or has ended.
+bool is_absence(const Error& error) {
+  return error.code == ErrorCode::not_found || error.code == ErrorCode::not_connected;
+}
+
 class LocalClient final : public Client {
  public:
   LocalClient(ClientConfig config, io::Poller poller, io::Timer timer, io::Notifier notifier)
@@ -36,13 +41,16 @@ class LocalClient final : public Client {
     auto result = check_all(poller_.add_descriptor(timer_.get_descriptor(), kOtherToken),
                             poller_.add_descriptor(notifier_.get_descriptor(), kOtherToken),
                             connect_to_daemon());
-    while (result && (links_.empty() || !std::ranges::all_of(links_, &WorkerLink::is_subscribed))) {
+    while (result && !is_attached()) {
       if (get_time() >= deadline) {
         return make_error(ErrorCode::not_connected,
                           "{}: no reply within {} s; the daemon may be paused",
                           describe_attachment(), kAttachTimeout / 1s);
       }
       result = read_descriptors(io::get_timeout(get_time(), deadline));
+    }
+    if (!result && config_.allows_absent_daemon && is_absence(result.error())) {
+      handle_attachment_failure(std::exchange(result, {}).error());
     }
     update_descriptor();
     return result;
@@ -53,23 +61,23 @@ class LocalClient final : public Client {
   [[nodiscard]] TimePoint get_time() const override { return io::read_host_time(); }
 
   void process() override {
+    const auto handle_failure = [this](const Error& error) { handle_attachment_failure(error); };
     for (WorkerLink& link : links_) {
       if (link.has_backlog()) {
         link.exchange_messages();
       }
     }
-    if (!read_descriptors(Duration::zero())) {
-      detach_from_daemon();
-    }
+    read_descriptors(Duration::zero()).or_else(handle_failure);
     const TimePoint now = get_time();
     state_.discard_expired_datagrams(now);
     if (close_deadline_ == kNever) {
-      if (now >= attach_time_ && !connect_to_daemon()) {
-        detach_from_daemon();
+      if (now >= attach_time_) {
+        connect_to_daemon().or_else(handle_failure);
       }
     } else if (now >= close_deadline_ ||
                std::ranges::none_of(links_, &WorkerLink::has_outstanding_outcomes)) {
-      detach_from_daemon();
+      attachment_error_ = {"the client is closed", ErrorCode::not_connected};
+      detach_from_daemon(ResetReason::closed);
     }
     update_descriptor();
   }
@@ -109,6 +117,9 @@ class LocalClient final : public Client {
     return rate;
   }
 
+  [[nodiscard]] Result<void> check_attachment() const override {
+    return is_attached() ? Result<void>{} : tl::unexpected{attachment_error_};
+  }
   [[nodiscard]] bool is_gateway_client() const override { return is_gateway_client_; }
   [[nodiscard]] const Peer* get_peer(PeerId peer) const override { return state_.get_peer(peer); }
   [[nodiscard]] std::optional<PeerId> find_peer(std::string_view name) const override {
@@ -129,14 +140,26 @@ class LocalClient final : public Client {
   static constexpr std::uint64_t kOtherToken = ~std::uint64_t{0};
   static constexpr std::uint64_t kAttachResponseToken = kOtherToken - 1;
 
+  [[nodiscard]] bool is_attached() const {
+    return !links_.empty() && std::ranges::all_of(links_, &WorkerLink::is_subscribed);
+  }
+
+  /// The directory may be created only when the daemon starts.
+  [[nodiscard]] std::filesystem::path get_socket_path() const {
+    std::error_code ignored_error;
+    return std::filesystem::is_directory(config_.socket_path, ignored_error)
+               ? config_.socket_path / ipc::kClientSocketName
+               : config_.socket_path;
+  }
+
   [[nodiscard]] std::string describe_attachment() const {
-    return "cannot attach to " + config_.socket_path.string();
+    return "cannot attach to " + get_socket_path().string();
   }
 
   Result<void> connect_to_daemon() {
     attach_time_ = kNever;
     connect_time_ = get_time();
-    return io::connect_to_path(config_.socket_path, describe_attachment())
+    return io::connect_to_path(get_socket_path(), describe_attachment())
         .and_then([this](io::FileDescriptor connection) {
           connection_ = std::move(connection);
           return poller_.add_descriptor(connection_.get(), kAttachResponseToken);
@@ -189,7 +212,12 @@ class LocalClient final : public Client {
     connection_ = {};
   }
 
-  void detach_from_daemon() {
+  void handle_attachment_failure(const Error& error) {
+    attachment_error_ = {error.message, is_absence(error) ? ErrorCode::not_connected : error.code};
+    detach_from_daemon(ResetReason::daemon_lost);
+  }
+
+  void detach_from_daemon(ResetReason reason) {
     close_connection();
     for (WorkerLink& link : links_) {
       link.exchange_messages();
@@ -197,7 +225,7 @@ class LocalClient final : public Client {
       poller_.remove_descriptor(link.get_descriptor());
     }
     links_.clear();
-    state_.reset_connections();
+    state_.reset_connections(reason);
     attach_time_ = get_time() + kAttachInterval;
   }
 
@@ -213,7 +241,7 @@ class LocalClient final : public Client {
 
   std::optional<RefusalReason> offer_batch(PeerId peer, SendId first_send_id, Batch batch,
                                            const SendOptions& options) {
-    if (get_peer(peer) == nullptr || batch.empty()) {
+    if (batch.empty() || (get_peer(peer) == nullptr && is_attached())) {
       return RefusalReason::invalid_argument;
     }
     WorkerLink* const link = find_link(peer);
@@ -253,6 +281,7 @@ class LocalClient final : public Client {
   ClientState state_;
   io::FileDescriptor connection_;  ///< Open until the attach response has arrived.
   std::deque<WorkerLink> links_;   ///< Empty while the client is not attached.
+  Error attachment_error_;
   SendId next_send_id_ = 0;
   TimePoint connect_time_;
   TimePoint attach_time_ = kNever;  ///< When to try to attach again.
@@ -281,9 +310,6 @@ Result<std::unique_ptr<Client>> open_client(const ClientConfig& config) {
   ClientConfig resolved = config;
   std::error_code ignored_error;
   resolved.socket_path = std::filesystem::absolute(config.socket_path, ignored_error);
-  if (std::filesystem::is_directory(resolved.socket_path, ignored_error)) {
-    resolved.socket_path /= ipc::kClientSocketName;
-  }
   auto poller = io::Poller::open();
   auto timer = io::Timer::open();
   auto notifier = io::Notifier::open();

@@ -74,7 +74,8 @@ void write_fields(const CloseReason& option, ByteWriter& writer) {
 }
 bool read_fields(CloseReason& option, ByteReader& reader) {
   option.reason = reader.read_integer<ResetReason>();
-  return static_cast<std::size_t>(option.reason) < kResetReasonCount;
+  return static_cast<std::size_t>(option.reason) < kResetReasonCount &&
+         option.reason != ResetReason::daemon_lost;
 }
 
 void write_fields(const GatewayListVersion& option, ByteWriter& writer) {

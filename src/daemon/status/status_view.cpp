@@ -177,8 +177,7 @@ std::string format_text(const Json& status, const StatusViewOptions& options) {
   const auto peers = all_peers.first(std::min(all_peers.size(), options.max_peer_count));
 
   std::string text = format_summary(status);
-  // A daemon of release 0.1.0 may still be running after an upgrade.
-  text += format_membership(status.value("gateway_list", Json::object()), options.max_peer_count);
+  text += format_membership(status.at("gateway_list"), options.max_peer_count);
   if (is_fleet_view) {
     text += format_fleet_summary(status.at("peers"));
   }

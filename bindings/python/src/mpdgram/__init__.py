@@ -1,7 +1,8 @@
 """Deadline-aware multipath datagram transport. Start with `open_robot` or `open_gateway`."""
 
 from ._library import library as _library_functions
-from ._structs import MAX_BATCH_BYTES, MAX_BATCH_SIZE, MAX_MESSAGE_SIZE, MAX_PAYLOAD_SIZE
+from ._structs import MAX_BATCH_BYTES, MAX_BATCH_SIZE, MAX_MESSAGE_SIZE
+from ._structs import MAX_FRAGMENT_SIZE as MAX_PAYLOAD_SIZE
 from .async_driver import AsyncDriver
 from .client import Client, ClientConfig, open_client
 from .config import (

@@ -36,6 +36,10 @@ _BLOCKING_PROTOTYPES: _Prototypes = {
     "mpdgram_open_gateway_workers": (_STATUS, _POINTER, c_size_t, _POINTER),
     "mpdgram_open_client": (_STATUS, _POINTER, _POINTER),
     "mpdgram_destroy": (None, _POINTER),
+    "mpdgram_client_send": (_STATUS, _POINTER, c_uint32, *_SEND_PARAMETERS),
+    "mpdgram_client_send_batch": (_STATUS, _POINTER, c_uint32, *_SEND_PARAMETERS),
+    "mpdgram_client_request_rate_share_sized":
+        (_STATUS, _POINTER, c_uint32, ctypes.c_uint64, _POINTER, c_size_t),
 }
 
 _NONBLOCKING_PROTOTYPES: _Prototypes = {
@@ -63,10 +67,7 @@ _NONBLOCKING_PROTOTYPES: _Prototypes = {
     "mpdgram_robot_set_weight": (_STATUS, _POINTER, c_uint32),
     "mpdgram_robot_set_path_priority": (_STATUS, _POINTER, c_char_p, c_uint32),
     "mpdgram_robot_set_path_available": (_STATUS, _POINTER, c_char_p, c_bool),
-    "mpdgram_client_send": (_STATUS, _POINTER, c_uint32, *_SEND_PARAMETERS),
-    "mpdgram_client_send_batch": (_STATUS, _POINTER, c_uint32, *_SEND_PARAMETERS),
-    "mpdgram_client_request_rate_share_sized":
-        (_STATUS, _POINTER, c_uint32, ctypes.c_uint64, _POINTER, c_size_t),
+    "mpdgram_client_check_attachment": (_STATUS, _POINTER),
     "mpdgram_client_find_peer": (_STATUS, _POINTER, c_char_p, _POINTER),
     "mpdgram_client_is_gateway_client": (_STATUS, _POINTER, _POINTER),
     "mpdgram_gateway_send": (_STATUS, _POINTER, c_uint32, *_SEND_PARAMETERS),
@@ -83,7 +84,7 @@ _NONBLOCKING_PROTOTYPES: _Prototypes = {
 
 def _load_library(loader: type[ctypes.CDLL], prototypes: _Prototypes) -> ctypes.CDLL:
     try:
-        loaded_library = loader(os.environ.get("MPDGRAM_LIBRARY") or "libmpdgram.so.1")
+        loaded_library = loader(os.environ.get("MPDGRAM_LIBRARY") or "libmpdgram.so.2")
     except OSError as error:
         raise ImportError(
             f"{error}; install libmpdgram or set MPDGRAM_LIBRARY to its path"

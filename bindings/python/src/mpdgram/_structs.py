@@ -17,7 +17,7 @@ from ctypes import (
 
 KEY_SIZE = 32
 KEY_TEXT_SIZE = 45
-MAX_PAYLOAD_SIZE = 1400
+MAX_FRAGMENT_SIZE = 1400
 MAX_MESSAGE_SIZE = 256 * 1024 + 64
 MAX_BATCH_SIZE = 1024
 MAX_BATCH_BYTES = 2 << 20
@@ -138,6 +138,7 @@ class mpdgram_client_config(Structure):
         ("robots", POINTER(c_char_p)),
         ("robot_count", c_size_t),
         ("reply_timeout_ns", c_int64),
+        ("allows_absent_daemon", c_bool),
     ]
 
 

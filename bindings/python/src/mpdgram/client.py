@@ -28,13 +28,15 @@ class ClientConfig:
     """The argument of `open_client`. `socket_path` is a daemon's client socket or its directory.
 
     The client receives `channels`. On a gateway it sees only the names in `robots`, if any.
-    A send or a rate query waits up to `reply_timeout` seconds for the daemon's reply.
+    A send or a rate query waits up to `reply_timeout` seconds for the daemon's reply. With
+    `allows_absent_daemon`, the client opens without a daemon, and attaches when one starts.
     """
 
     socket_path: FilePath
     channels: Sequence[int] = ()
     robots: Sequence[str] = ()
     reply_timeout: float = DEFAULT_REPLY_TIMEOUT_NS / NANOSECONDS_PER_SECOND
+    allows_absent_daemon: bool = False
 
 
 class Client(Endpoint):
@@ -60,7 +62,7 @@ class Client(Endpoint):
         check_uint32(peer, "peer")
         data = encode_payload(payload)
         options = encode_send_options(channel, priority, lifetime, capture_time, token, subchannel)
-        return self._call_send(library.mpdgram_client_send, peer, data, len(data), options)
+        return self._call_send(blocking_library.mpdgram_client_send, peer, data, len(data), options)
 
     def send_batch(
         self,
@@ -78,7 +80,8 @@ class Client(Endpoint):
         check_uint32(peer, "peer")
         batch, count = encode_batch(payloads)
         options = encode_send_options(channel, priority, lifetime, capture_time, token, subchannel)
-        return self._call_send(library.mpdgram_client_send_batch, peer, batch, count, options)
+        function = blocking_library.mpdgram_client_send_batch
+        return self._call_send(function, peer, batch, count, options)
 
     def get_send_rate(self, *, peer: int = DEFAULT_PEER) -> SendRate:
         """Return the rate for all applications of the connection together."""
@@ -88,8 +91,12 @@ class Client(Endpoint):
         """Return this client's max-min fair share of the rate. The request lasts for a second."""
         if not 0 <= max_bits_per_second < 2**64:
             raise InvalidArgumentError(f"{max_bits_per_second=} is out of range")
-        function = library.mpdgram_client_request_rate_share_sized
+        function = blocking_library.mpdgram_client_request_rate_share_sized
         return self._query_send_rate(function, check_uint32(peer, "peer"), max_bits_per_second)
+
+    def check_attachment(self) -> None:
+        """Raise Error with the cause of the latest failure, unless the client is attached."""
+        self._call(library.mpdgram_client_check_attachment)
 
     @property
     def is_gateway_client(self) -> bool:
@@ -119,6 +126,7 @@ def open_client(config: ClientConfig) -> Client:
         reply_timeout_ns=encode_duration(
             config.reply_timeout, NANOSECONDS_PER_SECOND, "reply_timeout"
         ),
+        allows_absent_daemon=config.allows_absent_daemon,
     )
     handle = c_void_p()
     check_status(blocking_library.mpdgram_open_client(byref(encoded_config), byref(handle)))

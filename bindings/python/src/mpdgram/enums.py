@@ -107,6 +107,7 @@ class ResetReason(_OpenEnum):
     DRAINED = 6
     REVOKED = 7
     PROTOCOL_ERROR = 8
+    DAEMON_LOST = 9
 
 
 class RejectionReason(_OpenEnum):
