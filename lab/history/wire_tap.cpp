@@ -7,6 +7,8 @@
 namespace mpdgram::history {
 namespace {
 
+constexpr std::size_t kMaxMessageCount = 16;
+
 std::optional<wire::Fragment> find_fragment(const wire::PacketView& packet) {
   wire::TransferOptions options;
   wire::OptionReader reader{packet.options};
@@ -21,23 +23,30 @@ std::optional<wire::Fragment> find_fragment(const wire::PacketView& packet) {
 void WireTap::observe_packet(std::uint32_t robot, ProcessRole sender_role,
                              std::span<const std::byte> packet) {
   const std::optional<wire::PacketView> view = wire::parse_packet(packet);
-  const auto sequence = view ? wire::find_datagram_sequence(*view) : std::nullopt;
+  auto sequence = view ? wire::find_datagram_sequence(*view) : std::nullopt;
   if (!sequence) {
     return;
   }
-  auto& [range, next_offset] = senders_[{robot, sender_role, view->header.connection_id}];
-  const auto fragment = find_fragment(*view);
-  const bool continues_message = fragment && next_offset > 0 && fragment->offset >= next_offset;
-  next_offset = fragment ? fragment->offset + packet.size() - wire::kDataPacketOverhead -
-                               wire::kFragmentOverhead
-                         : 0;
+  auto& [range, message_bytes] = senders_[{robot, sender_role, view->header.connection_id}];
+  if (const auto fragment = find_fragment(*view)) {
+    if (message_bytes.size() > kMaxMessageCount) {
+      message_bytes.erase(message_bytes.begin());
+    }
+    auto& seen_bytes = message_bytes[fragment->message_number];
+    const auto bytes = boost::icl::interval<std::size_t>::right_open(
+        fragment->offset,
+        fragment->offset + packet.size() - wire::kDataPacketOverhead - wire::kFragmentOverhead);
+    const bool is_repeated = boost::icl::intersects(seen_bytes, bytes);
+    seen_bytes.add(bytes);
+    if (fragment->offset > 0 && !is_repeated) {
+      return;
+    }
+    sequence = kFirstMessageNumber + fragment->message_number;
+  }
   if (range.count > 0) {
     const SequenceNumber end = range.first_sequence + range.count;
     if (end == *sequence) {
       ++range.count;
-      return;
-    }
-    if (continues_message && end == *sequence + 1) {
       return;
     }
     recorder_.append_record({{}, robot, range});

@@ -20,8 +20,8 @@ namespace mpdgram {
 /// reordering any channel.
 ///
 /// A batch passes its priority and its deadline on to the batches before it on its channel, if
-/// theirs are lower or later. So the first batch that has a given priority or is due by a given
-/// time is always the oldest of its channel.
+/// theirs are lower or later. So the first batch that has at least a given priority, or is due by a
+/// given time, is always the oldest of its channel.
 template <typename Value>
 class DeadlineQueue {
  public:

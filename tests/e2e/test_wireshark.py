@@ -137,8 +137,9 @@ OPTION_FIELDS = {
     "7b0b 05 62 0067 01 0004 00c0": {
         "feedback.slot": "3", "feedback.ack": "103", "feedback.ack_vector": "00c0",
     },
-    "7918 00000064 000000c8 0bb8 07 002a 0a 4b 000570 001770 03": {
+    "791c 00000064 000000c8 0bb8 07 002a 0a 4b 000570 001770 03 00000009": {
         "fragment.offset": "1392", "fragment.message_size": "6000", "fragment.slots": "3",
+        "fragment.message_number": "9",
     },
     "7b0f 00 00000009 00000008 00000007": {"progress.next": "9", "progress.unresolved": "7"},
     "7b09 01 00000005 0003": {"delivery.first": "5", "delivery.run": "3"},

@@ -47,13 +47,15 @@ TEST(WireTapTest, RecordsRangesOfDatagramsOnly) {
 TEST(WireTapTest, CountsMessageOnceUnlessFragmentsOverlap) {
   ListRecorder recorder;
   WireTap tap{recorder};
-  for (const std::uint32_t offset : {0, 300, 600, 899}) {
-    tap.observe_packet(kRobot, ProcessRole::robot,
-                       make_packet(wire::PacketType::data, 0, wire::Fragment{offset, 2000}));
+  for (SequenceNumber sequence = 0; const std::uint32_t offset : {0, 600, 300, 899}) {
+    tap.observe_packet(
+        kRobot, ProcessRole::robot,
+        make_packet(wire::PacketType::data, sequence++, wire::Fragment{offset, 2000, 1, 7}));
   }
   tap.flush_ranges();
-  EXPECT_EQ(recorder.details, std::vector<RecordDetail>(
-                                  2, TransmissionRecord{ProcessRole::robot, kConnectionId, 0, 1}));
+  EXPECT_EQ(recorder.details,
+            std::vector<RecordDetail>(2, TransmissionRecord{ProcessRole::robot, kConnectionId,
+                                                            WireTap::kFirstMessageNumber + 7, 1}));
 }
 
 TEST(LogTapTest, RecordsCloseAsGapWithoutEnd) {

@@ -5,19 +5,42 @@
 namespace mpdgram::send {
 namespace {
 
+using testing::ElementsAre;
+
+constexpr SendOptions kControl{.channel = 1, .priority = Priority::high};
+constexpr SendOptions kSensor{.channel = 2};
+constexpr SendOptions kVideo{.channel = 3, .priority = Priority::low};
+
 class SendQueueTest : public testing::Test {
  protected:
   /// Each payload byte is its offset, modulo 256.
-  void push_batch(SendId send_id, Priority priority, const std::vector<std::size_t>& sizes) {
+  void push_batch(SendId send_id, const SendOptions& options,
+                  const std::vector<std::size_t>& sizes = {100}) {
     std::vector<std::byte> bytes(std::ranges::max(sizes));
     std::ranges::generate(bytes,
                           [offset = 0U]() mutable { return static_cast<std::byte>(offset++); });
     std::vector<Payload> payloads(sizes.size());
     std::ranges::transform(sizes, payloads.begin(),
                            [&](std::size_t size) { return Payload{bytes}.first(size); });
-    queue.push_batch(
-        {.next_send_id = send_id, .remaining_count = sizes.size(), .priority = priority}, payloads,
-        pool);
+    queue.push_batch({},
+                     {.next_send_id = send_id,
+                      .remaining_count = sizes.size(),
+                      .deadline = TimePoint{options.lifetime},
+                      .channel = options.channel,
+                      .subchannel = options.subchannel,
+                      .priority = options.priority},
+                     payloads, pool);
+  }
+
+  QueuedBatch& get_next_batch() { return *queue.list_next_batches().at(0); }
+
+  std::vector<SendId> pop_all() {
+    std::vector<SendId> ids;
+    while (!queue.empty()) {
+      ids.push_back(get_next_batch().next_send_id);
+      queue.pop_payload(get_next_batch());
+    }
+    return ids;
   }
 
   PayloadPool pool;
@@ -25,45 +48,83 @@ class SendQueueTest : public testing::Test {
 };
 
 TEST_F(SendQueueTest, BatchesOfOnePriorityLeaveInOrder) {
-  push_batch(10, Priority::low, {100, 200});
-  push_batch(20, Priority::low, {300});
-  EXPECT_EQ(queue.find_batch(Priority::normal), nullptr);
+  push_batch(10, kVideo, {100, 200});
+  push_batch(20, {.channel = 4, .priority = Priority::low}, {300});
   for (const auto& [send_id, size] : {std::pair{10U, 100U}, {11U, 200U}, {20U, 300U}}) {
-    const QueuedBatch* const batch = queue.find_batch(Priority::low);
-    ASSERT_NE(batch, nullptr);
-    EXPECT_EQ(batch->next_send_id, send_id);
-    EXPECT_EQ(batch->is_first_datagram, send_id != 11);
-    EXPECT_EQ(queue.pop_payload(Priority::low)->get_payload().size(), size);
+    ASSERT_EQ(queue.list_next_batches().size(), 1U);
+    EXPECT_EQ(get_next_batch().next_send_id, send_id);
+    EXPECT_EQ(get_next_batch().is_first_datagram, send_id != 11);
+    EXPECT_EQ(queue.pop_payload(get_next_batch())->get_payload().size(), size);
   }
-  EXPECT_EQ(queue.find_batch(Priority::low), nullptr);
   EXPECT_TRUE(queue.empty());
 }
 
+TEST_F(SendQueueTest, ChannelsLeaveByPriorityAndThenByDeadline) {
+  push_batch(0, kVideo);
+  push_batch(1, {.channel = 4, .lifetime = kMaxLifetime});
+  push_batch(2, kSensor);
+  push_batch(3, kControl);
+  EXPECT_THAT(pop_all(), ElementsAre(3U, 2U, 1U, 0U));
+}
+
+TEST_F(SendQueueTest, BatchPassesNoEarlierOneOfItsSubchannel) {
+  push_batch(0, kSensor);
+  push_batch(1, {.channel = 1, .priority = Priority::low, .subchannel = 1});
+  push_batch(2, {.channel = 1, .priority = Priority::low, .lifetime = kMaxLifetime});
+  push_batch(3, kControl);
+  EXPECT_EQ(queue.find_first_to_preempt().next_send_id, 2U);
+  EXPECT_EQ(queue.find_first_to_preempt().preemption_time, TimePoint{kDefaultLifetime / 3});
+  EXPECT_THAT(pop_all(), ElementsAre(2U, 3U, 0U, 1U));
+}
+
+TEST_F(SendQueueTest, LowerPriorityIsNotOfferedWhileItsChannelWaits) {
+  push_batch(0, kControl);
+  push_batch(1, {.channel = 1});
+  EXPECT_EQ(queue.list_next_batches().size(), 1U);
+  EXPECT_EQ(queue.find_first_to_preempt().preemption_time, kNever);
+}
+
+TEST_F(SendQueueTest, OnlyAnotherPriorityComesBetweenDatagramsOfBatch) {
+  push_batch(0, {.channel = 4, .lifetime = kMaxLifetime}, {100, 100});
+  queue.pop_payload(get_next_batch());
+  push_batch(2, kSensor);
+  push_batch(3, kControl);
+  EXPECT_THAT(pop_all(), ElementsAre(3U, 1U, 2U));
+}
+
 TEST_F(SendQueueTest, ByteCountIncludesHigherPriorities) {
-  push_batch(0, Priority::low, {1000});
-  push_batch(1, Priority::normal, {100});
+  push_batch(0, kVideo, {1000});
+  push_batch(1, kSensor);
   EXPECT_EQ(queue.get_bytes(Priority::high), 0);
   EXPECT_EQ(queue.get_bytes(Priority::normal), 100 + wire::kDataPacketOverhead);
   EXPECT_EQ(queue.get_bytes(Priority::low), 1100 + 2 * wire::kDataPacketOverhead);
-  queue.pop_payload(Priority::normal);
+  queue.pop_payload(get_next_batch());
   EXPECT_EQ(queue.get_bytes(Priority::normal), 0);
   EXPECT_EQ(queue.get_bytes(Priority::low), 1000 + wire::kDataPacketOverhead);
 }
 
+TEST_F(SendQueueTest, LaterDeadlineIsAheadOnlyOnTheSameChannel) {
+  push_batch(0, {.channel = 4, .lifetime = kMaxLifetime});
+  EXPECT_EQ(queue.get_bytes_ahead(kSensor, TimePoint{kDefaultLifetime}), 0U);
+  EXPECT_EQ(queue.get_bytes_ahead(kSensor, TimePoint{kMaxLifetime}), count_packet_bytes(100));
+  EXPECT_EQ(queue.get_bytes_ahead({.channel = 4}, {}), count_packet_bytes(100));
+}
+
 TEST_F(SendQueueTest, EmptyPayloadKeepsQueueNonEmpty) {
-  push_batch(0, Priority::high, {0});
+  push_batch(0, kControl, {0});
   EXPECT_FALSE(queue.empty());
 }
 
 TEST_F(SendQueueTest, FragmentsConsumeMessageFromItsStart) {
-  push_batch(0, Priority::normal, {2500, 50});
-  queue.advance_offset(Priority::normal, 1000);
-  queue.advance_offset(Priority::normal, 1000);
-  EXPECT_EQ(queue.get_remaining_payload(Priority::normal).size(), 500);
-  EXPECT_EQ(queue.get_remaining_payload(Priority::normal).front(), std::byte{2000 % 256});
+  push_batch(0, kSensor, {2500, 50});
+  QueuedBatch& batch = get_next_batch();
+  queue.advance_offset(batch, 1000);
+  queue.advance_offset(batch, 1000);
+  EXPECT_EQ(queue.get_remaining_payload(batch).size(), 500);
+  EXPECT_EQ(queue.get_remaining_payload(batch).front(), std::byte{2000 % 256});
   EXPECT_EQ(queue.get_bytes(Priority::low), 550 + 2 * wire::kDataPacketOverhead);
-  queue.pop_payload(Priority::normal);
-  EXPECT_EQ(queue.get_remaining_payload(Priority::normal).size(), 50);
+  queue.pop_payload(batch);
+  EXPECT_EQ(queue.get_remaining_payload(batch).size(), 50);
   EXPECT_EQ(queue.get_bytes(Priority::low), 50 + wire::kDataPacketOverhead);
 }
 

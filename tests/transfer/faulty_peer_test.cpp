@@ -42,6 +42,7 @@ void falsify_fields(wire::TransferOptionGenerator& generator, unsigned probabili
       replace_field(fragment.offset, generator.draw_fragment().offset);
       replace_field(fragment.message_size, generator.draw_fragment().message_size);
       replace_field(fragment.slots, generator.draw_fragment().slots);
+      replace_field(fragment.message_number, generator.draw_fragment().message_number);
     }
     replace_field(options.datagram, generator.draw_datagram());
     replace_field(packet.datagram_sequence,

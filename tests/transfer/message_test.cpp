@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <rapidcheck/gtest.h>
 
 #include "transfer/transfer_pair.h"
 
@@ -7,6 +6,7 @@ namespace mpdgram::connection {
 namespace {
 
 using testing::ElementsAre;
+using testing::IsEmpty;
 
 constexpr Load kScan{.interval = 33ms, .payload_size = 6000};
 constexpr Load kLargest{.payload_size = kMaxMessageSize, .priority = Priority::low, .lifetime = 2s};
@@ -15,13 +15,19 @@ std::optional<wire::Fragment> find_fragment(const path::OutgoingPacket& packet) 
   return packet.options.datagram.value_or(wire::DatagramOption{}).fragment;
 }
 
+std::vector<SendId> list_delivered_ids(const Host& host) {
+  std::vector<SendId> ids;
+  std::ranges::transform(host.deliveries, std::back_inserter(ids), &Delivery::send_id);
+  return ids;
+}
+
 class MessageTest : public testing::Test, public TransferPair {
  protected:
   MessageTest() { advance_time(200ms); }
 };
 
 TEST_F(MessageTest, HasOneSequenceNumberAndOneOutcomeAtEverySize) {
-  for (const std::size_t size : {1400, 1401, 2784, 2785, 65'536}) {
+  for (const std::size_t size : {1400, 1401, 2776, 2777, 65'536}) {
     ASSERT_EQ(send_batch(robot, {.payload_size = size, .lifetime = 2s}), std::nullopt);
     advance_time(200ms);
   }
@@ -89,6 +95,21 @@ TEST_F(MessageTest, LossOfAnyFragmentIsOneGapThatDelaysNoLaterMessage) {
   }
 }
 
+TEST_F(MessageTest, ChannelKeepsOrderOfSendCallsWhateverThePriorities) {
+  for (int round = 0; round < 100; ++round) {
+    for (const Priority priority : {Priority::low, Priority::normal, Priority::high}) {
+      send_batch(
+          robot,
+          {.payload_size = round % 2 == 0 ? 100U : 3000U, .priority = priority, .channel = 1});
+      advance_time(2ms);
+    }
+    advance_time(14ms);
+  }
+  expect_complete_accounting(robot);
+  EXPECT_EQ(gateway.deliveries.size(), 300U);
+  EXPECT_TRUE(std::ranges::is_sorted(list_delivered_ids(gateway)));
+}
+
 TEST_F(MessageTest, LateFragmentsCauseGap) {
   set_delay(0, 200ms);
   set_delay(1, 200ms);
@@ -117,73 +138,60 @@ TEST_F(BlockedMessageTest, FollowsPayloadLimitThatFalls) {
   EXPECT_EQ(robot.count_outcomes(Outcome::delivered), 1U);
 }
 
-TEST_F(BlockedMessageTest, IsAbandonedForHigherPriority) {
-  ASSERT_EQ(send_batch(robot, {.payload_size = 100, .priority = Priority::high}), std::nullopt);
+TEST_F(BlockedMessageTest, IsPassedByDatagramsOfOtherChannelsWithShorterLifetimes) {
+  advance_time(100ms);
+  for (const Priority priority : {Priority::high, Priority::normal, Priority::low}) {
+    ASSERT_EQ(send_batch(robot, {.payload_size = 100, .priority = priority, .channel = 9}),
+              std::nullopt);
+  }
+  expect_complete_accounting(robot);
+  EXPECT_THAT(list_delivered_ids(gateway), ElementsAre(1U, 2U, 3U, 0U));
+  EXPECT_THAT(robot.get_events<LossHint>(), IsEmpty());
+}
+
+TEST_F(BlockedMessageTest, IsAbandonedForHigherPriorityOnItsChannel) {
+  ASSERT_EQ(send_batch(robot, {.payload_size = 100, .priority = Priority::high, .channel = 2}),
+            std::nullopt);
   expect_complete_accounting(robot);
   EXPECT_THAT(robot.get_events<LossHint>(), ElementsAre(LossHint{0, 1, 0}));
   EXPECT_THAT(gateway.get_events<Gap>(), ElementsAre(Gap{0, 1}));
-  EXPECT_EQ(robot.count_outcomes(Outcome::delivered), 1U);
+  EXPECT_EQ(robot.count_outcomes(Outcome::unknown), 1U);
+  ASSERT_THAT(list_delivered_ids(gateway), ElementsAre(1U));
+  EXPECT_LT(gateway.deliveries[0].true_age, 100ms);
+}
+
+TEST_F(BlockedMessageTest, PrecedesHigherPriorityOnItsChannelThatCanWait) {
+  ASSERT_EQ(send_batch(robot, {.priority = Priority::high, .lifetime = 2s, .channel = 2}),
+            std::nullopt);
+  expect_complete_accounting(robot);
+  EXPECT_THAT(list_delivered_ids(gateway), ElementsAre(0U, 1U));
+}
+
+TEST_F(BlockedMessageTest, EarlyLossIsHintedWithItsSequenceNumberAndFreesItsMemory) {
+  filter = [index = 0](const Host& /*sender*/, const path::OutgoingPacket& packet) mutable {
+    return !find_fragment(packet) || index++ != 20;
+  };
+  ASSERT_EQ(send_batch(robot, {.payload_size = 100, .priority = Priority::high}), std::nullopt);
+  expect_complete_accounting(robot);
+  EXPECT_THAT(robot.get_events<LossHint>(), ElementsAre(LossHint{0, 1, 1}));
+  EXPECT_THAT(gateway.get_events<Gap>(), ElementsAre(Gap{1, 1}));
+  EXPECT_EQ(gateway.context.reassembly_size, 0U);
+}
+
+TEST_F(BlockedMessageTest, FragmentsExpireWithoutFurtherPackets) {
+  advance_time(100ms);
+  filter = [](const Host& /*sender*/, const path::OutgoingPacket& /*packet*/) { return false; };
+  advance_time(100ms);
+  EXPECT_GT(gateway.context.reassembly_size, 0U);
+  advance_time(2s);
+  EXPECT_EQ(gateway.context.reassembly_size, 0U);
 }
 
 TEST_F(BlockedMessageTest, HasUnknownOutcomeWhenConnectionEnds) {
-  robot.transfer->finish();
+  robot.transfer->finish(read_clock(robot));
   advance_time(0s);
   EXPECT_THAT(robot.get_events<OutcomeReport>(),
               ElementsAre(OutcomeReport{0, 1, Outcome::unknown}));
-}
-
-class ReassemblerTest : public testing::Test {
- protected:
-  std::optional<DropReason> add_fragment(SequenceNumber sequence, wire::Fragment fragment,
-                                         std::size_t size = 1000) {
-    const auto result = reassembler.add_fragment(sequence, fragment, std::vector<std::byte>(size));
-    return result ? std::nullopt : std::optional{result.error()};
-  }
-
-  PayloadPool pool;
-  receive::Reassembler reassembler{pool};
-};
-
-TEST_F(ReassemblerTest, RejectsInconsistentFragments) {
-  ASSERT_EQ(add_fragment(0, {1000, 3000}), std::nullopt);
-  for (const wire::Fragment fragment :
-       {wire::Fragment{1000, 3000}, {1, 3000}, {1999, 3000}, {2001, 3000}, {0, 3001}}) {
-    EXPECT_EQ(add_fragment(0, fragment), DropReason::malformed) << fragment.offset;
-  }
-  EXPECT_EQ(add_fragment(0, {0, 3000}, wire::kMinFragmentSize - 1), DropReason::malformed);
-  EXPECT_EQ(add_fragment(0, {3000, 3000}, 0), DropReason::malformed);
-  EXPECT_EQ(add_fragment(1, {0, kMaxMessageSize + 1}), DropReason::malformed);
-}
-
-TEST_F(ReassemblerTest, BoundsMemory) {
-  constexpr std::size_t kCount = receive::Reassembler::kCapacity / kMaxMessageSize;
-  for (SequenceNumber sequence = 0; sequence < kCount; ++sequence) {
-    ASSERT_EQ(add_fragment(sequence, {0, kMaxMessageSize}), std::nullopt);
-  }
-  EXPECT_EQ(add_fragment(kCount, {0, kMaxMessageSize}), DropReason::buffer_full);
-  reassembler.discard_before(1);
-  EXPECT_EQ(add_fragment(kCount, {0, kMaxMessageSize}), std::nullopt);
-}
-
-RC_GTEST_FIXTURE_PROP(ReassemblerTest, CompletesExactlyWhenDisjointFragmentsCoverMessage, ()) {
-  constexpr std::uint32_t kUnit = wire::kMinFragmentSize;
-  const auto size = *rc::gen::inRange<std::uint32_t>(1, 8 * kUnit);
-  std::vector<std::byte> expected(size);
-  for (unsigned index = 1; index < 40; ++index) {
-    const auto offset = kUnit * *rc::gen::inRange<std::uint32_t>(0, (size - 1) / kUnit + 1);
-    const auto target = std::span{expected}.subspan(
-        offset, std::min(kUnit * *rc::gen::element(1U, 2U, 3U), size - offset));
-    const std::vector payload(target.size(), static_cast<std::byte>(index));
-    const auto result = reassembler.add_fragment(0, {offset, size}, payload);
-    RC_ASSERT(result.has_value() == (std::ranges::max(target) == std::byte{0}));
-    if (result) {
-      std::ranges::copy(payload, target.begin());
-      const bool is_complete = std::ranges::min(expected) != std::byte{0};
-      RC_ASSERT(static_cast<bool>(*result) == is_complete);
-      const bool is_intact = !is_complete || std::ranges::equal((*result)->get_payload(), expected);
-      RC_ASSERT(is_intact);
-    }
-  }
 }
 
 }  // namespace

@@ -118,7 +118,7 @@ TEST_P(OutcomeTest, FinishRefusesQueuedDatagramsAndMakesTransmittedOnesUnknown) 
   send_batch(sender, {.batch_size = 2});
   sender.is_suspended = true;
   send_batch(sender, {.batch_size = 3});
-  sender.transfer->finish();
+  sender.transfer->finish(read_clock(sender));
   const DatagramCounters counters = get_statistics(sender).datagrams;
   EXPECT_EQ(counters.unknown, 2U);
   EXPECT_EQ(counters.refused[static_cast<std::size_t>(RefusalReason::not_connected)], 3U);

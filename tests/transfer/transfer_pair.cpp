@@ -156,6 +156,7 @@ std::optional<RefusalReason> TransferPair::send_batch(Host& sender, const Load& 
   const std::vector<Payload> batch(buffers.begin(), buffers.end());
   const TimePoint time = read_clock(sender);
   const SendOptions options{
+      .channel = load.channel.value_or(static_cast<ChannelId>(load.priority)),
       .priority = load.priority,
       .lifetime = load.lifetime,
       .capture_time = time - scale_duration(load.capture_age, 1 + sender.clock.drift_ppm * 1e-6)};

@@ -100,6 +100,8 @@ struct Load {
   Priority priority = Priority::normal;
   Duration lifetime = kDefaultLifetime;
   Duration capture_age{};  ///< The age of a datagram at the send call.
+  /// By default, each priority has its own channel.
+  std::optional<ChannelId> channel;
 };
 
 /// Fails the running test on any delivery that is corrupt, late, out of order or older than its age

@@ -66,7 +66,8 @@ class TransferOptionGenerator {
 
   Fragment draw_fragment() {
     const unsigned bit_count = draw_flag() ? 12 : 24;
-    return {draw_bits<std::uint32_t>(bit_count), draw_bits<std::uint32_t>(bit_count), draw_bits(8)};
+    return {draw_bits<std::uint32_t>(bit_count), draw_bits<std::uint32_t>(bit_count), draw_bits(8),
+            draw_bits<std::uint32_t>(draw_flag() ? 2 : 32)};
   }
 
   AckVector draw_ack_vector() {

@@ -182,7 +182,8 @@ local parse_datagram_flags = define_bits(1,
   { "datagram.starts_batch", "First of its batch", 0x01 })
 local parse_fragment = define_sequence(define_integer("fragment.offset", "Fragment offset", 3),
   define_integer("fragment.message_size", "Message size", 3),
-  define_integer("fragment.slots", "Slots of the fragments so far (bitmap)", 1))
+  define_integer("fragment.slots", "Slots of the fragments so far (bitmap)", 1),
+  define_integer("fragment.message_number", "Message number", 4))
 local function parse_flags_and_fragment(reader, tree)
   if parse_datagram_flags(reader, tree):bitfield(4, 1) == 1 then
     parse_fragment(reader, tree)

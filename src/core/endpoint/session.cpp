@@ -230,7 +230,7 @@ void Session::end_residence() {
 }
 
 void Session::finish(TimePoint now, ResetReason reason) {
-  closed_record_ = {id_, reason, connection_.get_transfer().finish()};
+  closed_record_ = {id_, reason, connection_.get_transfer().finish(now)};
   write_last_records(now);
   end_residence();
   add_counters(get_statistics(now).datagrams, context_.totals.datagrams);

@@ -73,7 +73,7 @@ void LossMonitor::handle_arrival(const SentPacket& packet, estimation::PeerTime 
 
 void LossMonitor::handle_loss(const SentPacket& packet) {
   if (packet.is_data() && !packet.is_hint_decided) {
-    suspects_.push_back(packet.datagram_sequence);
+    suspects_.push_back(packet.send_id);
   }
 }
 

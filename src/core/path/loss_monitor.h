@@ -50,7 +50,7 @@ class LossMonitor {
     return awaited_reports_;
   }
   [[nodiscard]] TimePoint get_next_timeout(TimePoint silence_time) const;
-  /// Passes the sequence number of each packet suspected since the previous call to `handle`.
+  /// Passes the SendId of each packet suspected since the previous call to `handle`.
   template <typename Handler>
   void take_suspects(Handler handle) {
     std::ranges::for_each(suspects_, handle);
@@ -70,7 +70,7 @@ class LossMonitor {
   /// Of the Data packets that are neither acknowledged nor suspected.
   TimePoint oldest_send_time_ = kNever;
   std::array<AwaitedReport, 2> awaited_reports_;
-  std::vector<SequenceNumber> suspects_;
+  std::vector<SendId> suspects_;
 };
 
 }  // namespace mpdgram::path

@@ -56,19 +56,24 @@ std::optional<DropReason> Receiver::store_payload(TimePoint now, SequenceNumber 
     return buffer_.insert_datagram(now, sequence, std::move(datagram), hints);
   }
   const bool is_last = fragment->offset + payload.size() == fragment->message_size;
-  if (const auto drop_reason = buffer_.record_fragment(now, sequence, datagram.deadline, hints,
-                                                       is_last ? fragment->slots : 0)) {
+  if (!is_last) {
+    buffer_.record_progress(now, sequence, hints);
+    if (now > datagram.deadline || is_stopped_) {
+      return is_stopped_ ? DropReason::after_gap : DropReason::expired;
+    }
+  } else if (const auto drop_reason = buffer_.record_last_fragment(now, sequence, datagram.deadline,
+                                                                   hints, fragment->slots)) {
     return drop_reason;
   }
-  auto message = reassembler_.add_fragment(sequence, *fragment, payload);
-  if (!message) {
-    // An arrival without a payload becomes a gap, for which no later datagram waits.
-    buffer_.insert_datagram(now, sequence, std::move(datagram), hints);
-    return message.error();
+  auto message = reassembler_.add_fragment(
+      *fragment, payload, is_last ? std::optional{sequence} : std::nullopt, datagram.deadline);
+  if (!message.sequence || (!message.payload && !message.drop_reason)) {
+    return message.drop_reason;
   }
-  datagram.payload = std::move(*message);
-  return datagram.payload ? buffer_.insert_datagram(now, sequence, std::move(datagram), hints)
-                          : std::nullopt;
+  // An arrival without a payload becomes a gap, for which no later datagram waits.
+  datagram.payload = std::move(message.payload);
+  const auto drop_reason = buffer_.insert_message(now, *message.sequence, std::move(datagram));
+  return message.drop_reason ? message.drop_reason : drop_reason;
 }
 
 void Receiver::handle_progress(TimePoint now, const wire::SenderProgress& progress) {
@@ -129,6 +134,7 @@ void Receiver::stop_receiving() {
 void Receiver::discard_if_stopped() {
   if (is_stopped_) {
     buffer_.discard_all();
+    reassembler_.discard_expired(kNever);
     report_gap_until(buffer_.get_next_sequence());
   }
 }

@@ -26,7 +26,10 @@ class Receiver {
   /// While the endpoint is overloaded, the wait for a missing datagram ends earlier, so that the
   /// datagrams behind it do not expire before a late timer releases them.
   void set_overloaded(bool is_overloaded) { is_overloaded_ = is_overloaded; }
-  void handle_timeout(TimePoint now) { buffer_.handle_timeout(now); }
+  void handle_timeout(TimePoint now) {
+    buffer_.handle_timeout(now);
+    reassembler_.discard_expired(now);
+  }
   [[nodiscard]] std::optional<Datagram> receive(TimePoint now);
   /// Like receive, but the datagram is neither a delivery nor a gap until settle_datagram.
   [[nodiscard]] std::optional<Datagram> take_datagram(TimePoint now);
@@ -36,7 +39,9 @@ class Receiver {
   void stop_receiving();
 
   [[nodiscard]] bool is_readable() const { return buffer_.is_readable(); }
-  [[nodiscard]] TimePoint get_next_timeout() const { return buffer_.get_next_timeout(); }
+  [[nodiscard]] TimePoint get_next_timeout() const {
+    return std::min(buffer_.get_next_timeout(), reassembler_.get_next_timeout());
+  }
 
   [[nodiscard]] const reorder::ReorderBuffer& get_buffer() const { return buffer_; }
   void prefetch_state() const { buffer_.prefetch_state(); }
@@ -59,7 +64,7 @@ class Receiver {
   bool is_stopped_ = false;
   bool is_overloaded_ = false;
   reorder::ReorderBuffer buffer_;
-  Reassembler reassembler_{context_.endpoint.payload_pool};
+  Reassembler reassembler_{context_.endpoint.payload_pool, context_.endpoint.reassembly_size};
 };
 
 }  // namespace mpdgram::receive

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/path/path.h"
+#include "core/send/outcome_tracker.h"
 #include "core/send/send_queue.h"
 
 namespace mpdgram::send {
@@ -8,42 +9,37 @@ namespace mpdgram::send {
 /// A datagram or fragment that has left the queue.
 struct Transmission {
   PathSlot slot = 0;
+  SendId send_id = 0;
+  /// For a fragment other than the last, the next sequence number, which it does not take.
   SequenceNumber sequence = 0;
   estimation::PeerTime deadline;
   wire::DatagramOption option;
   Payload payload;  ///< Valid until the next transmission.
 };
 
-/// Takes payloads from a SendQueue, whole or in fragments that fit their paths, and records which
-/// paths the latest datagrams took.
+/// Takes payloads from a SendQueue, whole or in fragments that fit their paths. A datagram takes
+/// its sequence number with its last byte, so others can pass a message and need not wait for it.
 class Fragmenter {
  public:
-  /// The datagram of which only some fragments were transmitted. No other datagram may leave before
-  /// the rest, because the receiver infers losses from the order on each subflow.
-  struct PartialMessage {
-    SequenceNumber sequence = 0;
-    Priority priority = Priority::normal;
-    PathSlot latest_slot = 0;
-    std::bitset<kMaxSubflows> slots;
-  };
+  Fragmenter(SendQueue& queue, OutcomeTracker& outcomes) : queue_(queue), outcomes_(outcomes) {}
 
-  /// Moves as much of the next datagram of `batch` from `queue` to `transmission` as `path`
-  /// carries.
-  void take_payload(SendQueue& queue, const QueuedBatch& batch, const path::Path& path,
+  /// Moves as much of the next datagram of `batch` to `transmission` as `path` carries. Sets its
+  /// identifiers, and the fragment and the predecessors in its option. May remove `batch`.
+  void take_payload(TimePoint now, QueuedBatch& batch, const path::Path& path,
                     Transmission& transmission);
-  /// Ends the partial message, whose remainder the caller has removed from the queue.
-  void abandon_message();
-
-  [[nodiscard]] const std::optional<PartialMessage>& get_partial_message() const {
-    return partial_message_;
-  }
+  /// Removes `batch`, and refuses its datagrams for `reason`. A partly transmitted message cannot
+  /// be refused: it takes a sequence number, so it becomes a gap and its outcome is unknown.
+  void drop_batch(TimePoint now, QueuedBatch& batch, RefusalReason reason);
 
  private:
-  void record_predecessor(PathSlot slot);
+  void record_predecessor(std::optional<PathSlot> slot);
 
-  std::optional<PartialMessage> partial_message_;
+  SendQueue& queue_;
+  OutcomeTracker& outcomes_;
   PayloadPool::Handle transmitted_payload_;
-  std::array<PathSlot, wire::kPredecessorCount> predecessor_slots_{};
+  std::uint32_t next_message_number_ = 0;
+  /// The paths of the latest datagrams. An abandoned message has none.
+  std::array<std::optional<PathSlot>, wire::kPredecessorCount> predecessor_slots_{};
 };
 
 }  // namespace mpdgram::send

@@ -39,6 +39,10 @@ SequenceNumber OutcomeTracker::record_transmission(TimePoint now, SendId send_id
                      .first_sequence = next_sequence_,
                      .first_send_id = send_id,
                      .count = 1});
+  if (const auto message = partial_messages_.find(send_id); message != partial_messages_.end()) {
+    report_loss(next_sequence_, message->second ? 1 : 0);
+    partial_messages_.erase(message);
+  }
   return next_sequence_++;
 }
 
@@ -68,6 +72,19 @@ void OutcomeTracker::report_loss(SequenceNumber first_sequence, std::uint64_t co
       if (hinted_sequences_.insert(sequence).second) {
         emit_hint(run, sequence);
       }
+    }
+  }
+}
+
+void OutcomeTracker::report_packet_loss(SendId send_id) {
+  if (const auto message = partial_messages_.find(send_id); message != partial_messages_.end()) {
+    message->second = true;
+    return;
+  }
+  for (std::size_t index = runs_.size(); index-- > 0;) {
+    if (const Run& run = runs_[index]; send_id - run.first_send_id < run.count) {
+      report_loss(run.first_sequence + (send_id - run.first_send_id), 1);
+      return;
     }
   }
 }

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include <boost/container/flat_map.hpp>
 #include <boost/container/flat_set.hpp>
 
 #include "core/path/connection_context.h"
@@ -21,13 +22,17 @@ class OutcomeTracker {
         next_sequence_(first_sequence),
         reported_end_(first_sequence) {}
 
-  /// Returns the sequence number of the datagram `send_id`, which is transmitted at `now`.
+  /// Notes a message that has no sequence number until record_transmission.
+  void record_first_fragment(SendId send_id) { partial_messages_.emplace(send_id, false); }
+  /// Returns the sequence number of the datagram `send_id`, whose transmission ends at `now`.
   SequenceNumber record_transmission(TimePoint now, SendId send_id, SendToken token = 0);
   /// Refuses an accepted datagram that was never transmitted.
   void record_refusal(SendId send_id, RefusalReason reason, SendToken token = 0);
   /// Emits LossHint events for those of the `count` datagrams from `first_sequence` that were
   /// transmitted recently and have had none.
   void report_loss(SequenceNumber first_sequence, std::uint64_t count);
+  /// Likewise for the datagram `send_id`. A partial message has its hint with its sequence number.
+  void report_packet_loss(SendId send_id);
   void handle_report(const wire::DeliveryReport& report);
   void handle_timeout(TimePoint now);
   /// Makes every pending outcome unknown. No hint follows.
@@ -77,6 +82,8 @@ class OutcomeTracker {
   SequenceNumber reported_end_;
   std::vector<RangeRecord> log_records_;
   boost::container::flat_set<SequenceNumber> hinted_sequences_;
+  /// Whether each has lost a fragment.
+  boost::container::flat_map<SendId, bool> partial_messages_;
 };
 
 }  // namespace mpdgram::send

@@ -3,9 +3,11 @@
 #include <array>
 #include <bitset>
 
+#include <boost/container/static_vector.hpp>
+
+#include "base/deadline_queue.h"
 #include "base/path_slot.h"
 #include "base/payload_pool.h"
-#include "base/ring_queue.h"
 #include "core/wire/transfer_options.h"
 
 namespace mpdgram::send {
@@ -20,9 +22,17 @@ namespace mpdgram::send {
   return size + count_packets(size) * wire::kDataPacketOverhead;
 }
 
+/// What was transmitted of a message whose last fragment was not.
+struct PartialMessage {
+  std::uint32_t offset = 0;
+  std::uint32_t number = 0;
+  std::bitset<kMaxSubflows> slots;
+};
+
 /// What remains of an admitted batch.
 struct QueuedBatch {
   [[nodiscard]] bool has_started() const { return paced_slots.any(); }
+  [[nodiscard]] bool has_partial_message() const { return message.offset > 0; }
 
   SendId next_send_id = 0;
   SendToken next_token = 0;
@@ -34,43 +44,62 @@ struct QueuedBatch {
   TimePoint start_deadline;
   Duration lifetime{};
   ChannelId channel = 0;
+  std::uint16_t subchannel = 0;
   Priority priority = Priority::normal;
-  /// Whether the next datagram is the batch's first, and how many of its bytes were transmitted.
-  bool is_first_datagram = true;
-  std::uint32_t offset = 0;
   /// The paths whose pacers let the batch start, and which therefore take all of it.
   std::bitset<kMaxSubflows> paced_slots;
+
+  // SendQueue sets the members below.
+
+  /// The highest priority of this batch and those behind it on its channel.
+  Priority inherited_priority = Priority::normal;
+  /// When the batch is dropped, because one of a higher priority waits behind it on its channel.
+  TimePoint preemption_time = kNever;
+  std::size_t remaining_bytes = 0;  ///< By count_packet_bytes.
+  bool is_first_datagram = true;    ///< Whether the next datagram is the batch's first.
+  PartialMessage message;
+  std::size_t payload_index = 0;
 };
 
-/// The admitted batches that are not wholly transmitted, in order of arrival for each priority.
+/// The admitted batches that are not wholly transmitted.
+///
+/// They leave by priority, and within a priority by deadline, so that a long message delays no
+/// datagram with a shorter lifetime. There are two exceptions. A batch never passes an earlier one
+/// of its channel, which inherits its priority instead. And no datagram comes between the first and
+/// the last of another batch of the same priority.
 class SendQueue {
  public:
-  void push_batch(const QueuedBatch& description, Batch payloads, PayloadPool& pool);
-  /// Returns the oldest batch of `priority`, or null.
-  [[nodiscard]] QueuedBatch* find_batch(Priority priority);
-  /// Returns the bytes of that batch's next datagram that were not transmitted yet.
-  [[nodiscard]] Payload get_remaining_payload(Priority priority) const;
-  /// Notes the transmission of `size` of those bytes, which are not all of them.
-  void advance_offset(Priority priority, std::size_t size);
-  /// Removes the next datagram of that batch, and with its last datagram the batch.
-  PayloadPool::Handle pop_payload(Priority priority);
+  using NextBatches = boost::container::static_vector<QueuedBatch*, kPriorityCount>;
 
-  [[nodiscard]] bool empty() const { return get_bytes(Priority::low) == 0; }
+  void push_batch(TimePoint now, QueuedBatch batch, Batch payloads, PayloadPool& pool);
+  /// Returns the batches that may transmit next, at most one of each priority, the most urgent
+  /// first. They are valid until the queue changes.
+  [[nodiscard]] NextBatches list_next_batches();
+  /// Returns the batch with the earliest `preemption_time`. The queue must not be empty.
+  [[nodiscard]] QueuedBatch& find_first_to_preempt();
+  /// Returns the bytes of the next datagram of `batch` that were not transmitted yet.
+  [[nodiscard]] Payload get_remaining_payload(const QueuedBatch& batch) const;
+  /// Notes the transmission of `size` of those bytes, which are not all of them.
+  void advance_offset(QueuedBatch& batch, std::size_t size);
+  /// Removes the next datagram of `batch`, and with its last datagram the batch.
+  PayloadPool::Handle pop_payload(QueuedBatch& batch);
+
+  [[nodiscard]] bool empty() const { return batches_.empty(); }
   /// Returns the UDP payload bytes of the queued packets that have `priority` or a higher one.
   [[nodiscard]] std::size_t get_bytes(Priority priority) const {
     return bytes_[static_cast<std::size_t>(priority)];
   }
+  /// Returns those of them that would precede a new batch with `options` and `deadline`.
+  [[nodiscard]] std::size_t get_bytes_ahead(const SendOptions& options, TimePoint deadline) const;
 
  private:
-  struct Level {
-    RingQueue<QueuedBatch> batches;
-    RingQueue<PayloadPool::Handle> payloads;
-  };
-
-  void subtract_bytes(Priority priority, std::size_t byte_count);
+  void set_remaining_bytes(QueuedBatch& batch, std::size_t byte_count);
 
   std::array<std::size_t, kPriorityCount> bytes_{};
-  std::array<Level, kPriorityCount> levels_;
+  DeadlineQueue<QueuedBatch> batches_;
+  /// In order of arrival, from the index `first_payload_index_`. A popped one is null.
+  RingQueue<PayloadPool::Handle> payloads_;
+  std::size_t first_payload_index_ = 0;
 };
 
 }  // namespace mpdgram::send

@@ -26,7 +26,7 @@ struct SentPacket {
   PacketStatus status = PacketStatus::unreported;
   /// Of a Data packet: whether its loss hint is decided, its datagram, and that one's deadline.
   bool is_hint_decided = false;
-  SequenceNumber datagram_sequence = 0;
+  SendId send_id = 0;
   PeerTime deadline;
 };
 

@@ -5,9 +5,9 @@
 
 namespace mpdgram::reorder {
 
-std::optional<DropReason> ReorderBuffer::insert_datagram(TimePoint now, SequenceNumber sequence,
-                                                         BufferedDatagram datagram,
-                                                         const PathHints& hints) {
+std::optional<DropReason> ReorderBuffer::store_datagram(TimePoint now, SequenceNumber sequence,
+                                                        BufferedDatagram&& datagram,
+                                                        const PathHints* hints) {
   const bool is_expired = now > datagram.deadline;
   if (sequence < next_sequence_) {
     return is_expired ? DropReason::expired : DropReason::after_gap;
@@ -23,7 +23,9 @@ std::optional<DropReason> ReorderBuffer::insert_datagram(TimePoint now, Sequence
     drop_reason = DropReason::replayed;
   } else {
     entry.has_arrived = true;
-    record_hints(sequence, hints);
+    if (hints != nullptr) {
+      record_hints(sequence, *hints);
+    }
     if (is_expired) {
       drop_reason = DropReason::expired;
     } else {
@@ -34,9 +36,16 @@ std::optional<DropReason> ReorderBuffer::insert_datagram(TimePoint now, Sequence
   return drop_reason;
 }
 
-std::optional<DropReason> ReorderBuffer::record_fragment(TimePoint now, SequenceNumber sequence,
-                                                         TimePoint deadline, const PathHints& hints,
-                                                         std::bitset<kMaxSubflows> message_slots) {
+void ReorderBuffer::record_progress(TimePoint now, SequenceNumber end, const PathHints& hints) {
+  if (policy_.uses_path_hints && end - next_sequence_ <= kCapacity) {
+    record_path_progress(end, hints);
+    update_head(now);
+  }
+}
+
+std::optional<DropReason> ReorderBuffer::record_last_fragment(
+    TimePoint now, SequenceNumber sequence, TimePoint deadline, const PathHints& hints,
+    std::bitset<kMaxSubflows> message_slots) {
   if (sequence < next_sequence_ || (sequence - next_sequence_ < entries_.size() &&
                                     entries_[sequence - next_sequence_].has_arrived)) {
     return now > deadline ? DropReason::expired : DropReason::after_gap;
@@ -48,13 +57,12 @@ std::optional<DropReason> ReorderBuffer::record_fragment(TimePoint now, Sequence
   if (fits) {
     record_hints(sequence, hints);
   }
-  if (fits && policy_.uses_path_hints && message_slots.any()) {
+  if (fits && policy_.uses_path_hints) {
     Entry& entry = entries_[sequence - next_sequence_];
     entry.slot_mask = message_slots.to_ulong();
     entry.has_last_fragment = true;
     // Like a later datagram, the last fragment follows all other fragments on its path.
-    SequenceNumber& greatest_sequence = paths_[hints.slot].greatest_sequence;
-    greatest_sequence = std::max(greatest_sequence, sequence + 1);
+    record_path_progress(sequence + 1, hints);
   }
   update_head(now);
   return fits ? std::nullopt : std::optional{DropReason::buffer_full};
@@ -121,12 +129,16 @@ bool ReorderBuffer::limit_wait(TimePoint now, SequenceNumber end, TimePoint rele
   return fits;
 }
 
+void ReorderBuffer::record_path_progress(SequenceNumber end, const PathHints& hints) {
+  PathProgress& path = paths_[hints.slot];
+  path = {std::max(path.greatest_sequence, end), hints.reorder_tolerance};
+}
+
 void ReorderBuffer::record_hints(SequenceNumber sequence, const PathHints& hints) {
   if (!policy_.uses_path_hints) {
     return;
   }
-  PathProgress& path = paths_[hints.slot];
-  path = {std::max(path.greatest_sequence, sequence), hints.reorder_tolerance};
+  record_path_progress(sequence, hints);
   const std::size_t index = sequence - next_sequence_;
   for (std::size_t step = 0; step < std::min(index, hints.predecessor_slots.size()); ++step) {
     if (Entry& entry = entries_[index - step - 1]; !entry.has_last_fragment) {

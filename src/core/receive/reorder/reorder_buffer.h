@@ -42,13 +42,21 @@ class ReorderBuffer {
 
   /// Stores `datagram`, or returns why it was dropped.
   std::optional<DropReason> insert_datagram(TimePoint now, SequenceNumber sequence,
-                                            BufferedDatagram datagram, const PathHints& hints);
-  /// Notes a fragment of the datagram `sequence`, which stays missing until insert_datagram, or
-  /// returns why the fragment is useless. `message_slots` are the paths of all fragments if this is
-  /// the last one, and empty otherwise.
-  std::optional<DropReason> record_fragment(TimePoint now, SequenceNumber sequence,
-                                            TimePoint deadline, const PathHints& hints,
-                                            std::bitset<kMaxSubflows> message_slots);
+                                            BufferedDatagram datagram, const PathHints& hints) {
+    return store_datagram(now, sequence, std::move(datagram), &hints);
+  }
+  /// Likewise for a message, whose last fragment has supplied the hints.
+  std::optional<DropReason> insert_message(TimePoint now, SequenceNumber sequence,
+                                           BufferedDatagram datagram) {
+    return store_datagram(now, sequence, std::move(datagram), nullptr);
+  }
+  /// Notes a packet without a sequence number that was sent after every datagram before `end`.
+  void record_progress(TimePoint now, SequenceNumber end, const PathHints& hints);
+  /// Notes the last fragment of the message `sequence`, which stays missing until insert_message,
+  /// or returns why the fragment is useless. `message_slots` are the paths of all its fragments.
+  std::optional<DropReason> record_last_fragment(TimePoint now, SequenceNumber sequence,
+                                                 TimePoint deadline, const PathHints& hints,
+                                                 std::bitset<kMaxSubflows> message_slots);
   /// Notes that every datagram before `end` was sent, with no deadline after `latest_deadline`.
   void expect_datagrams(TimePoint now, SequenceNumber end, TimePoint latest_deadline);
   void prefetch_state() const { entries_.prefetch_back(); }
@@ -87,9 +95,12 @@ class ReorderBuffer {
     Duration reorder_tolerance{};
   };
 
+  std::optional<DropReason> store_datagram(TimePoint now, SequenceNumber sequence,
+                                           BufferedDatagram&& datagram, const PathHints* hints);
   /// Ends the wait for every datagram before `end` by `release_time`. Returns false, after giving
   /// up on all of them, if they exceed the capacity.
   bool limit_wait(TimePoint now, SequenceNumber end, TimePoint release_time);
+  void record_path_progress(SequenceNumber end, const PathHints& hints);
   void record_hints(SequenceNumber sequence, const PathHints& hints);
   void update_head(TimePoint now);
 
