@@ -32,6 +32,10 @@ set(MPDGRAM_PROGRAM_LAYERS
   src/runtime/reconcile
   src/runtime/timeline
   src/runtime/toml
+  src/takeover
+  src/takeover/lease
+  src/takeover/relay
+  src/takeover/operator
   src/daemon/common
   src/daemon/config
   src/daemon/channels
@@ -52,4 +56,4 @@ set(MPDGRAM_PROGRAM_LAYERS
   src/cli)
 
 # Matches the modules that must not use I/O, clocks, threads or global randomness.
-set(MPDGRAM_SANS_IO_PATTERN "^src/(base|core)")
+set(MPDGRAM_SANS_IO_PATTERN "^src/(base|core|takeover)")

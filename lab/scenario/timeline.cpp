@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <utility>
 
-#include "daemon/common/lease_policy.h"
 #include "lab/emulation/random_stream.h"
 #include "lab/scenario/event_schedule.h"
+#include "takeover/lease_policy.h"
 
 namespace mpdgram::scenario {
 namespace {
@@ -42,7 +42,7 @@ RobotSettings compute_robot_settings(const Scenario& scenario, std::uint32_t rob
     }
   }
   if (is_driven) {
-    policy = daemon::make_lease_policy(policy);
+    policy = takeover::make_lease_policy(policy);
   }
   RobotSettings settings{.profile = policy.profile, .weight = policy.weight};
   for (const Event* event : events) {

@@ -4,9 +4,9 @@
 
 #include <gmock/gmock.h>
 
-#include "daemon/common/lease_policy.h"
 #include "lab/scenario/loader.h"
 #include "lab/scenario/network_builder.h"
+#include "takeover/lease_policy.h"
 
 namespace mpdgram::scenario {
 namespace {
@@ -55,7 +55,7 @@ TEST(TimelineTest, DrivenRobotsHaveThePolicyOfTheDefaultLease) {
     group = [{robots = [0, 3], driven = true}, {robots = [1, 2], weight = 64},
              {robots = [2, 3], driven = false}])");
   EXPECT_EQ(make_robot_schedule(scenario, 0).initial.profile, Profile::resilient);
-  EXPECT_EQ(make_robot_schedule(scenario, 0).initial.weight, daemon::kDefaultLeaseWeight);
+  EXPECT_EQ(make_robot_schedule(scenario, 0).initial.weight, takeover::kDefaultLeaseWeight);
   EXPECT_EQ(make_robot_schedule(scenario, 1).initial.weight, 64);
   EXPECT_EQ(make_robot_schedule(scenario, 2).initial.profile, Profile::economy);
 }

@@ -1,11 +1,10 @@
 #pragma once
 
-#include "mpdgram/datagram.h"
+#include "takeover/control_message.h"
 
 namespace mpdgram::daemon {
 
-/// Reserved for the messages that the daemons exchange with each other.
-inline constexpr ChannelId kControlChannel = 255;
+using takeover::kControlChannel;
 inline constexpr ChannelId kMaxChannelId = kControlChannel - 1;
 
 }  // namespace mpdgram::daemon

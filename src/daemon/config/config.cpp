@@ -152,10 +152,14 @@ SettingSpecs list_settings(RobotServiceConfig& config) {
             "resilient (default), low-latency or economy, while no operator holds the robot"},
            {"weight", optional, store_integer(policy.weight, 1, kMaxWeight), "N",
             "The robot's relative share of a congested bottleneck (default: 1)"},
-           {"lease_weight", optional, store_integer(config.lease_weight, 1, kMaxWeight), "N",
-            "The weight while an operator holds the robot (default: 8)"},
-           {"lease_ms", optional, store_duration<milliseconds>(config.lease_duration, 1000, 60000),
-            "MS", "How long the lease of a silent operator lasts (default: 3000)"}}));
+           {"lease_weight", optional, store_integer(config.lease.weight, 1, kMaxWeight), "N",
+            "The weight while an operator holds the robot (default: 64)"},
+           {"lease_ms", optional, store_duration<milliseconds>(config.lease.duration, 1000, 60000),
+            "MS", "How long the lease of a silent operator lasts (default: 3000)"},
+           {"lease_exempt_channel", any_number,
+            store_value(config.lease.exempt_channels, parse_channel_id), "ID",
+            "A channel on which the gateway's applications may send while an operator holds the "
+            "robot, such as an emergency stop"}}));
 }
 
 SettingSpecs list_settings(OperatorServiceConfig& config) {

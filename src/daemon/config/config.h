@@ -6,11 +6,11 @@
 #include <string>
 #include <vector>
 
-#include "daemon/common/lease_policy.h"
 #include "daemon/config/settings.h"
 #include "mpdgram/gateway.h"
 #include "mpdgram/robot.h"
 #include "runtime/io/parallel.h"
+#include "takeover/lease_policy.h"
 
 namespace mpdgram::daemon {
 
@@ -57,9 +57,7 @@ struct GatewayServiceConfig : ServiceConfig {
 
 struct RobotServiceConfig : ServiceConfig {
   RobotConfig endpoint;
-  /// How long an operator's lease lasts after the latest request.
-  Duration lease_duration = std::chrono::seconds{3};
-  std::uint8_t lease_weight = kDefaultLeaseWeight;
+  takeover::LeaseSettings lease;
 };
 
 struct OperatorServiceConfig : ServiceConfig {

@@ -83,7 +83,7 @@ Result<Ipv4Network> parse_source_network(std::string_view text) {
 Result<void> parse_channel(const Setting& setting, SettingSpecs specs, ChannelConfig& channel,
                            const std::vector<ChannelConfig>& earlier_channels) {
   SendOptions& options = channel.send_options;
-  specs.insert(specs.begin(), {"id", required, store_integer(options.channel, 0, kMaxChannelId)});
+  specs.insert(specs.begin(), {"id", required, store_value(options.channel, parse_channel_id)});
   specs.insert(specs.end(),
                {{"priority", optional, store_value(options.priority, parse_priority)},
                 {"lifetime_ms", optional,
@@ -130,6 +130,12 @@ Result<PrivateKey> load_key_setting(const Setting& setting) {
     return make_error("expected the path of a key file, but found a key");
   }
   return parse_file_path(setting).and_then(load_private_key);
+}
+
+Result<ChannelId> parse_channel_id(std::string_view text) {
+  return parse_integer(text, 0, kMaxChannelId).map([](auto id) {
+    return static_cast<ChannelId>(id);
+  });
 }
 
 Result<GatewayAddress> parse_gateway_address(std::string_view text) {

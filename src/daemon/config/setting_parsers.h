@@ -13,6 +13,7 @@ namespace mpdgram::daemon {
 [[nodiscard]] Result<std::filesystem::path> parse_capture_path(const Setting& setting);
 /// Reads the private key in the file that `setting` names.
 [[nodiscard]] Result<PrivateKey> load_key_setting(const Setting& setting);
+[[nodiscard]] Result<ChannelId> parse_channel_id(std::string_view text);
 /// Parses "PUBLIC_KEY@HOST:PORT".
 [[nodiscard]] Result<GatewayAddress> parse_gateway_address(std::string_view text);
 

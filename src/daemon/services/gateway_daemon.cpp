@@ -77,7 +77,7 @@ class GatewayDaemon {
   }
 
   Result<void> add_service(std::unique_ptr<api::InternalGateway> gateway) {
-    return Mailbox<RelayMessage>::open(kRelayMailboxCapacity).and_then([&](auto mailbox) {
+    return RelayMailbox::open(kRelayMailboxCapacity).and_then([&](auto mailbox) {
       context_.mailboxes.push_back(std::move(mailbox));
       Worker& worker = supervisor_.get_worker(services_.size());
       auto service = std::make_unique<GatewayService>(context_, services_.size(),

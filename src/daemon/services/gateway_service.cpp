@@ -23,18 +23,14 @@ GatewayService::GatewayService(GatewayContext& context, std::size_t worker_index
     : context_(context),
       worker_index_(worker_index),
       gateway_(std::move(gateway)),
-      poller_(poller),
-      relay_(*gateway_, context.mailboxes, worker_index, other_counters_,
-             [this](const Event& event) {
-               ports_.handle_event(event, gateway_->get_peer(event.peer)->name);
-             }) {}
+      poller_(poller) {}
 
 Result<void> GatewayService::add_descriptors() {
   return check_all(
       add_udp_port(ports_, context_.config.channels, context_.ports, context_.backlogs),
       add_client_port(ports_, context_.clients, worker_index_, gateway_.get()),
       poller_.add_descriptor(gateway_->get_descriptor(), kGatewayToken),
-      poller_.add_descriptor(context_.mailboxes[worker_index_]->get_descriptor(), kMailboxToken));
+      poller_.add_descriptor(bus_.get_own_mailbox().get_descriptor(), kMailboxToken));
 }
 
 void GatewayService::set_gateway_list(const GatewayList& list) {
@@ -62,7 +58,7 @@ void GatewayService::handle_readable(std::uint64_t token) {
     relay_.send_notices();
     ports_.flush();
   } else if (token == kMailboxToken) {
-    relay_.handle_messages();
+    relay_.handle_messages(bus_.get_own_mailbox().take_messages());
   } else {
     ports_.handle_readable(token);
   }
@@ -107,15 +103,7 @@ void GatewayService::close() {
 
 void GatewayService::handle_delivery(const Delivery& delivery) {
   Session& session = find_or_create_session(delivery.peer);
-  if (session.is_operator) {
-    relay_.handle_operator_delivery(delivery);
-    return;
-  }
-  relay_.handle_robot_delivery(delivery);
-  const bool is_leased = !relay_.get_lease_holder(delivery.peer).empty();
-  // A channel may be meant for the lease holder only.
-  if (delivery.channel != kControlChannel &&
-      (!is_leased || ports_.has_channel(delivery.peer, delivery.channel))) {
+  if (relay_.handle_delivery(session.role, delivery)) {
     ports_.write_delivery(delivery, session.name);
   }
 }
@@ -123,18 +111,16 @@ void GatewayService::handle_delivery(const Delivery& delivery) {
 void GatewayService::handle_event(const Event& event) {
   Session& session = find_or_create_session(event.peer);
   session.state.handle_event(event, session.name);
-  if (session.is_operator) {
-    relay_.handle_operator_event(event);
-  } else {
-    relay_.handle_robot_event(event);
+  if (relay_.handle_event(session.role, event)) {
     ports_.handle_event(event, session.name);
   }
 }
 
 SendResult GatewayService::send_batch(PeerId robot, Batch batch, const SendOptions& options) {
   // A leased robot would discard the batch.
-  return relay_.get_lease_holder(robot).empty() ? gateway_->send_batch(robot, batch, options)
-                                                : ports_.reject_without_lease(robot, batch);
+  return relay_.is_channel_open(robot, options.channel)
+             ? gateway_->send_batch(robot, batch, options)
+             : ports_.reject_without_lease(robot, batch);
 }
 
 GatewayService::Session& GatewayService::find_or_create_session(PeerId peer) {
@@ -143,7 +129,7 @@ GatewayService::Session& GatewayService::find_or_create_session(PeerId peer) {
   if (is_new) {
     const Peer& identity = *gateway_->get_peer(peer);
     session.name = get_qualified_name(identity);
-    session.is_operator = identity.role != PeerRole::robot;
+    session.role = identity.role;
   }
   return session;
 }

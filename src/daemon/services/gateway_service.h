@@ -9,7 +9,9 @@
 #include "daemon/channels/udp_port.h"
 #include "daemon/clients/client_port.h"
 #include "daemon/services/service.h"
-#include "daemon/takeover/operator_relay.h"
+#include "daemon/takeover/mailbox_bus.h"
+#include "daemon/takeover/port_host.h"
+#include "takeover/relay/relay.h"
 
 namespace mpdgram::daemon {
 
@@ -50,7 +52,7 @@ class GatewayService final : public Service, public PeerSender {
   /// A peer that is connected, or was a short time ago.
   struct Session {
     std::string name;  ///< From get_qualified_name.
-    bool is_operator = false;
+    PeerRole role = PeerRole::robot;
     ConnectionSnapshot state;
   };
 
@@ -66,8 +68,10 @@ class GatewayService final : public Service, public PeerSender {
   absl::node_hash_map<PeerId, Session> sessions_;
   /// The counts of removed sessions and of the relay.
   ChannelCounters other_counters_;
-  OperatorRelay relay_;
   PortSet ports_{*this, poller_, PortSet::Peers::many};
+  PortHost host_{ports_, other_counters_};
+  MailboxBus bus_{context_.mailboxes, worker_index_};
+  takeover::Relay relay_{*gateway_, bus_, host_};
   TimePoint sweep_time_{};
 };
 

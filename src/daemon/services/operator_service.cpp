@@ -5,21 +5,30 @@
 #include "daemon/clients/client_port.h"
 #include "daemon/services/services.h"
 #include "daemon/services/supervisor.h"
-#include "daemon/takeover/takeover_client.h"
+#include "daemon/takeover/gateway_links.h"
+#include "daemon/takeover/port_host.h"
 #include "runtime/driver/system_random_source.h"
 #include "runtime/log/state_lock.h"
 
 namespace mpdgram::daemon {
 namespace {
 
+takeover::TakeoverConfig make_takeover_config(const OperatorServiceConfig& config) {
+  Duration max_lifetime = config.channels.empty() ? kMaxLifetime : kMinLifetime;
+  for (const ChannelConfig& channel : config.channels) {
+    max_lifetime = std::max(max_lifetime, channel.send_options.lifetime);
+  }
+  return {config.robot_name, takeover::SessionId{driver::SystemRandomSource{}.draw_integer()},
+          config.acquire_timeout, max_lifetime};
+}
+
 /// Connects an operator's applications to one robot, through whichever gateway has the robot.
 class OperatorService final : public Service, public PeerSender {
  public:
   OperatorService(const OperatorServiceConfig& config, io::Poller& poller)
-      : links_(poller, kPortTokenCount),
+      : links_(poller, kPortTokenCount, takeover_),
         ports_(*this, poller, PortSet::Peers::single),
-        takeover_(io::read_host_time(), config,
-                  SessionId{driver::SystemRandomSource{}.draw_integer()}, links_, ports_) {}
+        takeover_(io::read_host_time(), make_takeover_config(config), host_) {}
 
   [[nodiscard]] Result<void> open_sockets(const OperatorServiceConfig& config) {
     return check_all(add_udp_port(ports_, config.channels),
@@ -35,12 +44,10 @@ class OperatorService final : public Service, public PeerSender {
     GatewayLink& link = links_.get_link(token);
     process_endpoint(
         *link.endpoint,
-        [&](const Delivery& delivery) { takeover_.handle_delivery(link, delivery); },
+        [&](const Delivery& delivery) { takeover_.handle_delivery(*link.link, delivery); },
         [&](const Event& event) {
-          if (std::holds_alternative<Connected>(event.detail)) {
-            link.name = link.endpoint->get_peer(event.peer)->name;  // The gateway may have moved.
-          }
-          takeover_.handle_event(link, event);
+          takeover_.handle_event(*link.link, event);
+          link.state.handle_event(event, link.link->name);
         });
     ports_.flush();
   }
@@ -49,7 +56,7 @@ class OperatorService final : public Service, public PeerSender {
     return takeover_.send_commands(batch, options);
   }
   [[nodiscard]] SendRate get_send_rate(PeerId /*peer*/) const override {
-    return get_main_link().endpoint->get_send_rate();
+    return takeover_.get_main_link().endpoint.get_send_rate();
   }
 
   void handle_tick(TimePoint now) override {
@@ -69,9 +76,9 @@ class OperatorService final : public Service, public PeerSender {
     Snapshot snapshot{.time = now, .channel_totals = ports_.copy_counters(kOnlyPeer)};
     for (const auto& [token, link] : links_) {
       Statistics statistics = link.endpoint->get_statistics();
-      PeerSnapshot& peer =
-          snapshot.peers.emplace_back(extract_gateway_snapshot(statistics, link.name, link.state));
-      if (&link == &get_main_link()) {
+      PeerSnapshot& peer = snapshot.peers.emplace_back(
+          extract_gateway_snapshot(statistics, link.link->name, link.state));
+      if (link.link == &takeover_.get_main_link()) {
         peer.channels = snapshot.channel_totals;
         peer.operator_name = takeover_.get_lease().get_holder_name();
         peer.takeover = takeover_.get_diagnosis(now);
@@ -91,15 +98,10 @@ class OperatorService final : public Service, public PeerSender {
   [[nodiscard]] Result<void> get_result() const { return takeover_.get_lease().get_result(); }
 
  private:
-  /// Returns the robot's link, or the first one until the robot has answered.
-  [[nodiscard]] const GatewayLink& get_main_link() const {
-    const GatewayLink* const link = takeover_.get_robot_link();
-    return link != nullptr ? *link : links_.begin()->second;
-  }
-
   GatewayLinks links_;
   PortSet ports_;
-  TakeoverClient takeover_;
+  PortHost host_{ports_, ports_.get_counters(kOnlyPeer)};
+  takeover::TakeoverClient takeover_;
   bool is_closing_ = false;
 };
 

@@ -5,7 +5,9 @@
 #include "daemon/services/services.h"
 #include "daemon/services/supervisor.h"
 #include "daemon/status/path_logger.h"
-#include "daemon/takeover/lease_server.h"
+#include "daemon/takeover/port_host.h"
+#include "daemon/takeover/robot_identity.h"
+#include "takeover/lease/lease_server.h"
 
 namespace mpdgram::daemon {
 namespace {
@@ -13,16 +15,25 @@ namespace {
 constexpr std::uint64_t kRobotToken = kPortTokenCount;
 constexpr Duration kPathLogInterval = std::chrono::seconds{1};
 
+takeover::LeaseServerConfig make_lease_config(const RobotServiceConfig& config,
+                                              const takeover::RobotIdentity& identity) {
+  Duration min_lifetime = config.channels.empty() ? kDefaultLifetime : kMaxLifetime;
+  for (const ChannelConfig& channel : config.channels) {
+    min_lifetime = std::min(min_lifetime, channel.send_options.lifetime);
+  }
+  return {config.lease, identity, config.endpoint.policy, min_lifetime};
+}
+
 /// Connects a robot's UDP applications to its gateway, and enforces the operator lease.
 class RobotService final : public Service, public PeerSender {
  public:
-  RobotService(const RobotServiceConfig& config, const RobotIdentity& identity,
+  RobotService(const RobotServiceConfig& config, const takeover::RobotIdentity& identity,
                std::unique_ptr<api::InternalRobot> robot, io::Poller& poller)
       : config_(config),
         robot_(std::move(robot)),
         ports_(*this, poller, PortSet::Peers::single),
         state_{.change_time = robot_->get_time()},
-        lease_(config, identity, *robot_, ports_) {}
+        lease_(make_lease_config(config, identity), *robot_, host_) {}
 
   [[nodiscard]] Result<void> open_ports() {
     return check_all(add_udp_port(ports_, config_.channels),
@@ -61,7 +72,7 @@ class RobotService final : public Service, public PeerSender {
     PeerSnapshot& peer = snapshot.peers.emplace_back(
         extract_gateway_snapshot(snapshot.totals, gateway_name_, state_));
     peer.channels = snapshot.channel_totals;
-    peer.operator_name = lease_.get_holder_name(now);
+    peer.operator_name = lease_.get_holder_name();
     peer.connection.send_rate = lease_.get_send_rate();
     peer.takeover = lease_.get_diagnosis(now);
     return snapshot;
@@ -78,7 +89,6 @@ class RobotService final : public Service, public PeerSender {
   void handle_event(const Event& event) {
     const std::string& gateway_name = robot_->get_peer(event.peer)->name;
     state_.handle_event(event, gateway_name);
-    ports_.handle_event(event, gateway_name);
     if (std::holds_alternative<Connected>(event.detail)) {
       gateway_name_ = gateway_name;
     }
@@ -90,7 +100,8 @@ class RobotService final : public Service, public PeerSender {
   PortSet ports_;
   ConnectionSnapshot state_;
   std::string gateway_name_ = "-";  ///< Of the latest connection.
-  LeaseServer lease_;
+  PortHost host_{ports_, ports_.get_counters(kOnlyPeer)};
+  takeover::LeaseServer lease_;
   PathLogger path_logger_;
   TimePoint path_log_time_ = robot_->get_time() + kPathLogInterval;
 };
@@ -102,7 +113,7 @@ Result<void> run_robot(const RobotServiceConfig& config) {
   auto robot = api::open_socket_robot(config.endpoint, io::Clock{});
   return check_all(supervisor, robot)
       .and_then([&] { return make_robot_identity(config.endpoint.state_directory); })
-      .and_then([&](const RobotIdentity& identity) {
+      .and_then([&](const takeover::RobotIdentity& identity) {
         Worker& worker = supervisor->get_worker(0);
         const int descriptor = (*robot)->get_descriptor();
         auto service = std::make_unique<RobotService>(config, identity, std::move(*robot),

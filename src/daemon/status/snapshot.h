@@ -9,6 +9,7 @@
 
 #include "daemon/channels/channel_counters.h"
 #include "mpdgram/statistics.h"
+#include "takeover/health.h"
 
 namespace mpdgram::daemon {
 
@@ -24,12 +25,6 @@ struct ConnectionSnapshot {
   void handle_event(const Event& event, std::string_view peer_name);
 };
 
-/// What a takeover adds to a peer's health.
-struct TakeoverDiagnosis {
-  std::vector<std::string> causes;
-  bool is_down = false;
-};
-
 struct PeerSnapshot {
   std::string name;
   ConnectionSnapshot state;
@@ -38,7 +33,7 @@ struct PeerSnapshot {
   std::string operator_name;  ///< The holder of the robot's lease, if any.
   /// The names of the paths that the connection had earlier, such as that of an unplugged modem.
   std::vector<std::string> removed_paths;
-  TakeoverDiagnosis takeover;
+  takeover::TakeoverDiagnosis takeover;
 };
 
 struct Snapshot {

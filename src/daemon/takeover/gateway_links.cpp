@@ -5,9 +5,9 @@
 #include <fmt/format.h>
 
 #include "api/socket_endpoints.h"
-#include "daemon/common/lease_policy.h"
 #include "daemon/common/logging.h"
 #include "runtime/io/clock.h"
+#include "takeover/lease_policy.h"
 
 namespace mpdgram::daemon {
 namespace {
@@ -26,33 +26,7 @@ RobotConfig select_gateway(RobotConfig config, std::size_t gateway_index) {
   return config;
 }
 
-std::string describe_progress(RequestProgress progress, std::string_view gateway_name) {
-  switch (progress) {
-    case RequestProgress::not_operator:
-      return "this key is not an operator's; move it from the robots file to the operators file";
-    case RequestProgress::unknown_robot:
-      return "the name is not in the gateways' robots file";
-    case RequestProgress::standby:
-    case RequestProgress::robot_silent:
-      return fmt::format("it is connected to gateway {}, but its paths are silent or too slow",
-                         gateway_name);
-    case RequestProgress::forwarded:
-      break;
-  }
-  return fmt::format(
-      "it is connected to gateway {}, but does not answer lease requests; a robot has lease "
-      "support "
-      "only if it runs `mpdgram robot`",
-      gateway_name);
-}
-
 }  // namespace
-
-void GatewayLink::send_message(const ControlMessage& message) const {
-  if (state.is_connected) {
-    (void)endpoint->send(encode_control_message(message), kControlSendOptions);
-  }
-}
 
 Result<void> GatewayLinks::open_links(const RobotConfig& config) {
   config_ = config;
@@ -112,7 +86,8 @@ void GatewayLinks::add_learned_link(const GatewayAddress& gateway) {
 }
 
 Result<void> GatewayLinks::add_link(RobotConfig config) {
-  config.policy = make_lease_policy(config.policy);  // Both legs of a takeover have precedence.
+  config.policy =
+      takeover::make_lease_policy(config.policy);  // Both legs of a takeover have precedence.
   const std::size_t gateway_index = links_.size();
   config.state_directory /= fmt::format("gateway-{}", gateway_index);
   if (!config.capture_file.empty() && gateway_index > 0) {
@@ -126,31 +101,13 @@ Result<void> GatewayLinks::add_link(RobotConfig config) {
   return api::open_socket_robot(config, io::Clock{}, membership)
       .and_then([&](std::unique_ptr<api::InternalRobot> endpoint) {
         return poller_.add_descriptor(endpoint->get_descriptor(), next_token_).map([&] {
+          takeover::Link& link = client_.add_link(*endpoint, config.gateways.front().address);
           links_[next_token_++] = {.endpoint = std::move(endpoint),
-                                   .name = config.gateways.front().address,
+                                   .link = &link,
                                    .state = {.change_time = io::read_host_time()},
                                    .group = group};
         });
       });
-}
-
-std::string GatewayLinks::describe_silence() const {
-  // A gateway that knows the robot and is not connected to it sends no answer.
-  const auto get_rank = [](const auto& entry) {
-    const GatewayLink& link = entry.second;
-    const bool has_robot = link.answer && link.answer->progress >= RequestProgress::robot_silent;
-    return std::tuple{link.state.is_connected, has_robot, !link.answer,
-                      link.answer.value_or(GatewayAnswer{}).progress,
-                      link.state.rejection_reason == RejectionReason::unauthorized};
-  };
-  const GatewayLink& link = std::ranges::max_element(links_, {}, get_rank)->second;
-  if (link.state.is_connected) {
-    return link.answer ? describe_progress(link.answer->progress, link.name)
-                       : "it is not connected to any reachable gateway";
-  }
-  return link.state.rejection_reason == RejectionReason::unauthorized
-             ? "this key is not in the gateways' operators file, or a gateway's public key is wrong"
-             : "no gateway accepted a connection; check their addresses and public keys";
 }
 
 }  // namespace mpdgram::daemon

@@ -2,40 +2,32 @@
 
 #include <map>
 #include <memory>
-#include <optional>
 #include <string>
 
 #include "api/internal_endpoint.h"
 #include "daemon/status/snapshot.h"
-#include "daemon/takeover/control_message.h"
-#include "daemon/takeover/send_map.h"
 #include "runtime/io/poller.h"
 #include "runtime/membership/gateway_groups.h"
 #include "runtime/membership/gateway_store.h"
+#include "takeover/operator/takeover_client.h"
 
 namespace mpdgram::daemon {
 
-/// An operator's connection to one gateway.
+/// The sockets and the status of an operator's connection to one gateway.
 struct GatewayLink {
   std::unique_ptr<api::InternalRobot> endpoint;
-  std::string name;
+  takeover::Link* link = nullptr;
   ConnectionSnapshot state;
-  /// The latest answer on the current connection.
-  std::optional<GatewayAnswer> answer;
-  /// For each command, the SendId that the applications know it by.
-  SendMap<SendId> command_ids;
   std::size_t group = 0;  ///< The gateway's number in GatewayGroups.
   bool is_listed = true;  ///< False if the gateway list omits the gateway.
-
-  /// A refusal is ignored, because the operator repeats its messages.
-  void send_message(const ControlMessage& message) const;
 };
 
 /// An operator's connections to all gateways, by poller token. Their addresses are stable.
 class GatewayLinks {
  public:
-  GatewayLinks(io::Poller& poller, std::uint64_t first_token)
-      : poller_(poller), next_token_(first_token) {}
+  /// Each link is added to `client`, which is not used before open_links.
+  GatewayLinks(io::Poller& poller, std::uint64_t first_token, takeover::TakeoverClient& client)
+      : poller_(poller), client_(client), next_token_(first_token) {}
 
   /// Adds one link for each gateway of `config`, and for each that was learned earlier.
   [[nodiscard]] Result<void> open_links(const RobotConfig& config);
@@ -46,9 +38,6 @@ class GatewayLinks {
   [[nodiscard]] auto begin() const { return links_.begin(); }
   [[nodiscard]] auto end() const { return links_.end(); }
 
-  /// Returns why no robot answers, evaluated by the gateway at which requests progress furthest.
-  [[nodiscard]] std::string describe_silence() const;
-
  private:
   /// `config` has the link's gateway and paths, and the operator's state directory and capture
   /// file.
@@ -57,6 +46,7 @@ class GatewayLinks {
   [[nodiscard]] bool needs_link(std::size_t group) const;
 
   io::Poller& poller_;
+  takeover::TakeoverClient& client_;
   std::uint64_t next_token_;
   RobotConfig config_;
   std::shared_ptr<membership::GatewayStore> store_;  ///< Shared by the endpoints of all links.

@@ -13,7 +13,7 @@
 
 namespace mpdgram::daemon {
 
-Result<RobotIdentity> make_robot_identity(const std::filesystem::path& state_directory) {
+Result<takeover::RobotIdentity> make_robot_identity(const std::filesystem::path& state_directory) {
   constexpr std::size_t kMaxBootIdSize = 64;
   // Containers share the boot identifier and may use equal paths, but not the host name or the
   // parent's inode. The directory's own inode would change when the directory is created again.
@@ -30,8 +30,9 @@ Result<RobotIdentity> make_robot_identity(const std::filesystem::path& state_dir
         const crypto::Digest digest = crypto::compute_sha256(
             {crypto::to_bytes(fmt::format("{} {} {} {} {}", boot_id, std::data(system.nodename),
                                           parent.st_dev, parent.st_ino, path.string()))});
-        return RobotIdentity{InstanceId{driver::SystemRandomSource{}.draw_integer()},
-                             wire::ByteReader{digest}.read_integer<InstallationId>()};
+        return takeover::RobotIdentity{
+            takeover::InstanceId{driver::SystemRandomSource{}.draw_integer()},
+            wire::ByteReader{digest}.read_integer<takeover::InstallationId>()};
       });
 }
 

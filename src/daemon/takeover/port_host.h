@@ -1,0 +1,33 @@
+#pragma once
+
+#include "daemon/channels/port_set.h"
+#include "takeover/host.h"
+
+namespace mpdgram::daemon {
+
+/// Connects takeover logic to a worker's applications, counters and standard error.
+class PortHost final : public takeover::Host {
+ public:
+  /// `counters` receives the drops of the takeover logic itself.
+  PortHost(PortSet& ports, ChannelCounters& counters) : ports_(ports), counters_(counters) {}
+
+  [[nodiscard]] bool has_reader(PeerId peer, ChannelId channel) const override {
+    return ports_.has_channel(peer, channel);
+  }
+  void write_delivery(const Delivery& delivery, std::string_view sender_name) override {
+    ports_.write_delivery(delivery, sender_name);
+  }
+  void write_event(const Event& event, std::string_view peer_name) override {
+    ports_.handle_event(event, peer_name);
+  }
+  [[nodiscard]] std::uint64_t count_unconsumed_datagrams() const override;
+  void count_drops(takeover::HostDropReason reason, std::uint64_t count) override;
+  void write_log(takeover::LogLevel level, fmt::string_view format,
+                 fmt::format_args arguments) override;
+
+ private:
+  PortSet& ports_;
+  ChannelCounters& counters_;
+};
+
+}  // namespace mpdgram::daemon

@@ -1,0 +1,177 @@
+#pragma once
+
+// The messages of an operator's takeover. They are ordinary datagrams on kControlChannel, so the
+// transport authenticates them, and any of them may be lost. docs/internals/takeover.md has the
+// exchange.
+
+#include <cstdint>
+#include <optional>
+#include <string_view>
+#include <variant>
+#include <vector>
+
+#include "mpdgram/events.h"
+#include "takeover/health.h"
+
+namespace mpdgram::takeover {
+
+/// Reserved for the messages that the daemons exchange with each other.
+inline constexpr ChannelId kControlChannel = 255;
+/// The high four bits of each message's first byte. The low four bits are the message's type.
+inline constexpr std::uint8_t kControlVersion = 2;
+
+/// For the messages that carry no application datagram.
+inline constexpr SendOptions kControlSendOptions{.channel = kControlChannel,
+                                                 .priority = Priority::high,
+                                                 .lifetime = std::chrono::milliseconds{500}};
+
+/// The send tokens from this one are the takeover's. The daemons' applications have lower ones.
+inline constexpr SendToken kFirstTakeoverToken = SendToken{3} << 62U;
+
+/// Returns the SendOptions::subchannel of the commands on `channel`. Commands thus keep the order
+/// of their own channel, and wait neither for other channels nor for control messages.
+[[nodiscard]] constexpr std::uint16_t get_command_subchannel(ChannelId channel) {
+  return channel + 1;
+}
+
+/// A random identifier of one run of `mpdgram operator`.
+enum class SessionId : std::uint64_t {};
+/// A random identifier of one run of a robot's process.
+enum class InstanceId : std::uint64_t {};
+/// Identifies a state directory's location on one host, from its boot to its shutdown.
+enum class InstallationId : std::uint64_t {};
+
+/// Distinguishes robots that have the same key or name. Neither part is stored in a file, so a
+/// copy of a robot's disk has another identity.
+struct RobotIdentity {
+  InstanceId instance{};
+  InstallationId installation{};
+};
+
+/// The answer to a message that the receiver cannot decode. Every version has this encoding.
+struct Unsupported {
+  std::uint8_t version = kControlVersion;  ///< Of the sender of this answer.
+  std::uint8_t first_byte = 0;             ///< Of the message that was not decoded.
+};
+
+/// A robot treats `renew` as `acquire`. It tells gateways that the operator holds the lease.
+enum class LeaseAction : std::uint8_t { query, acquire, release, renew };
+
+/// Idempotent, and repeated by the operator.
+struct LeaseRequest {
+  SessionId session{};
+  LeaseAction action = LeaseAction::query;
+  /// Any other instance treats the request as a query.
+  InstanceId instance{};
+  bool is_supervisor = false;       ///< Set by the gateway.
+  std::uint64_t command_count = 0;  ///< The commands that the session has sent.
+  TakeoverHealth health;
+  SendRate operator_rate;  ///< Set by the gateway to its send rate towards the operator.
+  /// To a gateway, the robot's name. To a robot, the operator's, as authenticated by the gateway.
+  std::string_view name;
+  /// To a gateway, the channels that the operator's applications read. To a robot, empty.
+  std::vector<ChannelId> read_channels;
+};
+
+/// A robot's answer to every LeaseRequest. It also starts each connection of a leased robot.
+struct LeaseStatus {
+  RobotIdentity identity;
+  /// A robot with the same key has just displaced this one from a gateway.
+  bool has_duplicate = false;
+  SessionId session{};
+  Milliseconds remaining_time{};
+  bool is_supervisor = false;
+  /// How many commands have not arrived of those that the holder has sent during the lease.
+  std::uint64_t missed_command_count = 0;
+  /// The shortest lifetime of the robot's channels.
+  Milliseconds uplink_lifetime{};
+  std::string_view operator_name;  ///< Empty if nobody holds the lease.
+  /// The channels on which the gateway's applications may send during a lease.
+  std::vector<ChannelId> exempt_channels;
+};
+
+/// An application datagram from an operator, through a gateway, to a robot.
+struct Command {
+  SessionId session{};
+  std::uint64_t number = 0;  ///< Counts the session's commands from 0.
+  ChannelId channel = 0;
+  Payload payload;
+};
+
+/// A robot's datagram, from a gateway to an operator.
+struct RelayedDatagram {
+  Epoch epoch = 0;
+  SequenceNumber sequence = 0;
+  /// How many earlier datagrams of the connection were on channels that the operator does not
+  /// read, modulo 2^32. They are no losses.
+  std::uint32_t skipped_count = 0;
+  ChannelId channel = 0;
+  Priority priority = Priority::normal;
+  Payload payload;
+};
+
+/// Tells an operator that the robot's connection to this gateway has ended.
+struct RelayedReset {
+  Epoch epoch = 0;
+  ResetReason reason = ResetReason::closed;
+};
+
+/// What a gateway did with a LeaseRequest, in the order of the request's progress.
+enum class RequestProgress : std::uint8_t {
+  not_operator,
+  unknown_robot,
+  standby,
+  robot_silent,
+  forwarded
+};
+
+/// A gateway's answer to a LeaseRequest. The holder gets only `standby`, and none is sent for a
+/// known robot that is elsewhere.
+struct GatewayAnswer {
+  RequestProgress progress = RequestProgress::forwarded;
+  bool is_supervisor = false;  ///< The role of the request's sender.
+};
+
+/// Tells a robot that its gateway did not receive or could not forward datagrams of the lease's
+/// holder. It stands for them in the sequence numbers, so its own loss is a gap too.
+struct RelayedGap {};
+
+/// Tells an operator of datagrams that a gateway or the robot has refused or discarded.
+struct DropReport {
+  Direction direction = Direction::commands;
+  MissCause cause = MissCause::lost;
+  std::uint32_t count = 0;
+};
+
+/// Tells a robot or an operator that its datagrams were refused or probably lost on the second leg.
+struct RelayedLoss {
+  Epoch epoch = 0;
+  SequenceNumber first_sequence = 0;
+  std::uint32_t count = 0;
+};
+
+/// The index of the alternative is the message's type: append new types at the end.
+using ControlMessage =
+    std::variant<Unsupported, LeaseRequest, LeaseStatus, Command, RelayedDatagram, RelayedReset,
+                 GatewayAnswer, RelayedGap, DropReport, RelayedLoss>;
+
+using EncodedMessage = std::vector<std::byte>;
+
+[[nodiscard]] EncodedMessage encode_control_message(const ControlMessage& message);
+/// The result refers to `bytes`. For a malformed message, another version or an unknown type,
+/// returns the answer to send.
+[[nodiscard]] Result<ControlMessage, Unsupported> decode_control_message(Payload bytes);
+
+/// Returns the decoded `bytes` if they are a `Message`.
+template <typename Message>
+[[nodiscard]] std::optional<Message> decode_message_as(Payload bytes) {
+  const auto message = decode_control_message(bytes);
+  const Message* const match = message ? std::get_if<Message>(&*message) : nullptr;
+  return match != nullptr ? std::optional{*match} : std::nullopt;
+}
+
+/// Returns the cause and the remedy of an `answer` from the peer `peer_name`.
+[[nodiscard]] std::string describe_unsupported(const Unsupported& answer,
+                                               std::string_view peer_name);
+
+}  // namespace mpdgram::takeover

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include <fmt/format.h>
+
+#include "api/delivery.h"
+#include "runtime/log/diagnostics.h"
+
+namespace mpdgram::takeover {
+
+using api::Delivery;
+using LogLevel = log::Severity;
+
+/// The drops of takeover logic that a daemon counts per channel set.
+enum class HostDropReason : std::uint8_t { not_lease_holder, relay_overflow, relay_refused };
+
+/// The process around a LeaseServer, a Relay or a TakeoverClient: its applications and its log.
+/// The daemons implement it with sockets, and the simulator with test applications.
+class Host {
+ public:
+  virtual ~Host() = default;
+
+  /// Returns true if an application reads `channel` of `peer`.
+  [[nodiscard]] virtual bool has_reader(PeerId peer, ChannelId channel) const = 0;
+  /// The host confirms the receipt once an application has the datagram.
+  virtual void write_delivery(const Delivery& delivery, std::string_view sender_name) = 0;
+  virtual void write_event(const Event& event, std::string_view peer_name) = 0;
+  /// Returns how many datagrams from write_delivery have reached no application so far.
+  [[nodiscard]] virtual std::uint64_t count_unconsumed_datagrams() const = 0;
+  virtual void count_drops(HostDropReason reason, std::uint64_t count) = 0;
+  /// `format` is a literal.
+  virtual void write_log(LogLevel level, fmt::string_view format, fmt::format_args arguments) = 0;
+
+  template <typename... Arguments>
+  void log_message(LogLevel level, fmt::format_string<const Arguments&...> format,
+                   const Arguments&... arguments) {
+    write_log(level, format, fmt::make_format_args(arguments...));
+  }
+};
+
+}  // namespace mpdgram::takeover

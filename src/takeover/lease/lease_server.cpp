@@ -1,0 +1,152 @@
+#include "takeover/lease/lease_server.h"
+
+#include <algorithm>
+
+namespace mpdgram::takeover {
+namespace {
+
+/// Covers the reconnect that follows a displacement.
+constexpr Duration kDisplacementReportDuration = std::chrono::seconds{3};
+
+}  // namespace
+
+LeaseServer::LeaseServer(LeaseServerConfig config, api::InternalRobot& robot, Host& host)
+    : config_(std::move(config)),
+      robot_(robot),
+      host_(host),
+      lease_(config_.identity, config_.lease.duration),
+      view_(
+          host, "robot",
+          [this](const LeaseChange& change) {
+            host_.write_event({PeerId{}, epoch_, change}, change.operator_name);
+          },
+          [this](const EventRecord& record) { robot_.record_event(std::nullopt, record); }) {}
+
+void LeaseServer::handle_delivery(const Delivery& delivery) {
+  const TimePoint now = robot_.get_time();
+  const std::string& gateway_name = robot_.get_peer(delivery.peer)->name;
+  apply_lease_change(now);
+  if (delivery.channel != kControlChannel) {
+    const bool is_exempt = std::ranges::count(config_.lease.exempt_channels, delivery.channel) > 0;
+    write_command(is_exempt || !lease_.is_held(now), delivery, gateway_name);
+    return;
+  }
+  const auto message = decode_control_message(delivery.payload);
+  if (!message) {
+    send_message(message.error());
+    return;
+  }
+  if (const auto* command = std::get_if<Command>(&*message)) {
+    Delivery unwrapped = delivery;
+    unwrapped.channel = command->channel;
+    unwrapped.payload = command->payload;
+    write_command(lease_.admit_command(now, delivery.epoch, *command), unwrapped,
+                  get_holder_name());
+    return;
+  }
+  delivery.receipt.confirm();
+  if (const auto* request = std::get_if<LeaseRequest>(&*message)) {
+    handle_request(now, delivery.capture_time, *request);
+  } else if (const auto* loss = std::get_if<RelayedLoss>(&*message)) {
+    robot_.report_loss(loss->epoch, loss->first_sequence, loss->count);
+  } else if (std::holds_alternative<RelayedGap>(*message)) {
+    host_.write_event({delivery.peer, delivery.epoch, Gap{delivery.sequence, 1}}, gateway_name);
+  }
+}
+
+void LeaseServer::handle_event(const Event& event) {
+  host_.write_event(event, robot_.get_peer(event.peer)->name);
+  if (const auto* report = std::get_if<OutcomeReport>(&event.detail)) {
+    if (report->outcome == Outcome::refused) {
+      count_refusal(report->refusal_reason, report->count);
+    }
+    return;
+  }
+  const TimePoint now = robot_.get_time();
+  if (std::holds_alternative<Connected>(event.detail)) {
+    epoch_ = event.epoch;
+    if (lease_.is_held(now) || now < displacement_expiry_) {
+      send_status(now);
+    }
+  } else if (event.detail == EventDetail{Reset{ResetReason::superseded}} && event.epoch == epoch_) {
+    // This robot has no newer connection, so another one has authenticated with its key.
+    displacement_expiry_ = now + kDisplacementReportDuration;
+    health_.record_duplicate(now);
+  }
+}
+
+SendResult LeaseServer::send_batch(Batch batch, const SendOptions& options) {
+  SendResult result = robot_.send_batch(batch, options);
+  if (!result) {
+    count_refusal(result.error().reason, batch.size());
+  }
+  return result;
+}
+
+SendRate LeaseServer::get_send_rate() const {
+  const SendRate own_rate = robot_.get_send_rate();
+  return std::ranges::min(own_rate, operator_rate_.value_or(own_rate), {},
+                          &SendRate::bits_per_second);
+}
+
+void LeaseServer::handle_request(TimePoint now, TimePoint send_time, const LeaseRequest& request) {
+  lease_.handle_request(now, send_time, request);
+  apply_lease_change(now);
+  send_status(now);
+  if (lease_.is_held_by(now, request)) {
+    health_.update_health(now, request.health);
+    operator_rate_ = request.operator_rate;
+    drops_.count_drops(Direction::commands, MissCause::not_consumed, take_unconsumed_count());
+    drops_.flush_reports([this](const DropReport& report) { return send_message(report); });
+  } else if (request.health.has_duplicate) {
+    health_.record_duplicate(now);
+  }
+}
+
+void LeaseServer::write_command(bool is_permitted, const Delivery& delivery,
+                                std::string_view sender_name) {
+  if (is_permitted) {
+    host_.write_delivery(delivery, sender_name);
+  } else {
+    host_.count_drops(HostDropReason::not_lease_holder, 1);
+  }
+}
+
+void LeaseServer::apply_lease_change(TimePoint now) {
+  if (!view_.apply_status(now, lease_.get_status(now))) {
+    return;
+  }
+  health_.clear_health();
+  operator_rate_.reset();
+  drops_ = {};
+  (void)take_unconsumed_count();
+  const TransportPolicy policy = lease_.is_held(now)
+                                     ? make_lease_policy(config_.policy, config_.lease.weight)
+                                     : config_.policy;
+  robot_.set_profile(policy.profile);
+  (void)robot_.set_weight(policy.weight);  // The settings limit both weights to valid values.
+}
+
+void LeaseServer::count_refusal(RefusalReason reason, std::uint64_t count) {
+  drops_.count_drops(Direction::uplink, to_miss_cause(reason, MissCause::robot_link_full), count);
+}
+
+/// Returns how many commands have reached no application since the last call.
+std::uint64_t LeaseServer::take_unconsumed_count() {
+  const std::uint64_t count = host_.count_unconsumed_datagrams();
+  return count - std::exchange(unconsumed_count_, count);
+}
+
+void LeaseServer::send_status(TimePoint now) {
+  LeaseStatus status = lease_.get_status(now);
+  status.has_duplicate = now < displacement_expiry_;
+  status.uplink_lifetime = std::chrono::floor<Milliseconds>(config_.uplink_lifetime);
+  status.exempt_channels = config_.lease.exempt_channels;
+  send_message(status);  // The answer to the operator's next request replaces a refused status.
+}
+
+bool LeaseServer::send_message(const ControlMessage& message) {
+  return robot_.send(encode_control_message(message), kControlSendOptions).has_value();
+}
+
+}  // namespace mpdgram::takeover

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <vector>
+
+#include "api/internal_endpoint.h"
+#include "takeover/drop_counters.h"
+#include "takeover/lease/lease.h"
+#include "takeover/lease_policy.h"
+#include "takeover/lease_view.h"
+
+namespace mpdgram::takeover {
+
+struct LeaseServerConfig {
+  LeaseSettings lease;
+  RobotIdentity identity;
+  TransportPolicy policy;  ///< Applies while nobody holds the lease.
+  /// The shortest lifetime of the robot's channels.
+  Duration uplink_lifetime = kDefaultLifetime;
+};
+
+/// A robot's side of a takeover. It stands between the endpoint and the applications: it answers
+/// operators, passes on only the commands that the lease permits, and reports the robot's own
+/// drops.
+class LeaseServer {
+ public:
+  LeaseServer(LeaseServerConfig config, api::InternalRobot& robot, Host& host);
+
+  void handle_delivery(const Delivery& delivery);
+  /// Also passes `event` to the applications.
+  void handle_event(const Event& event);
+  void handle_tick(TimePoint now) { apply_lease_change(now); }
+
+  [[nodiscard]] SendResult send_batch(Batch batch, const SendOptions& options);
+  /// Returns the rate of the slower leg while the lease is held.
+  [[nodiscard]] SendRate get_send_rate() const;
+  /// Returns an empty string if nobody holds the lease.
+  [[nodiscard]] const std::string& get_holder_name() const { return view_.get_holder_name(); }
+  [[nodiscard]] TakeoverDiagnosis get_diagnosis(TimePoint now) const {
+    return health_.get_diagnosis(now);
+  }
+
+ private:
+  void handle_request(TimePoint now, TimePoint send_time, const LeaseRequest& request);
+  void write_command(bool is_permitted, const Delivery& delivery, std::string_view sender_name);
+  void apply_lease_change(TimePoint now);
+  void count_refusal(RefusalReason reason, std::uint64_t count);
+  [[nodiscard]] std::uint64_t take_unconsumed_count();
+  void send_status(TimePoint now);
+  bool send_message(const ControlMessage& message);
+
+  LeaseServerConfig config_;
+  api::InternalRobot& robot_;
+  Host& host_;
+  Lease lease_;
+  LeaseView view_;
+  HealthReporter health_{host_, "robot"};
+  std::optional<SendRate> operator_rate_;
+  DropCounters drops_;
+  std::uint64_t unconsumed_count_ = 0;
+  Epoch epoch_ = 0;  ///< Of the latest connection.
+  /// Until then, statuses report that another robot has displaced this one.
+  TimePoint displacement_expiry_ = TimePoint::min();
+};
+
+}  // namespace mpdgram::takeover

@@ -1,0 +1,42 @@
+#include "takeover/lease_view.h"
+
+#include <utility>
+
+namespace mpdgram::takeover {
+
+bool LeaseView::apply_status(TimePoint send_time, const LeaseStatus& status) {
+  const bool has_changed = status.operator_name != holder_name_ || status.session != session_;
+  if (has_changed && send_time >= expiry_) {
+    log_holder("expired", "lost the lease, which expired");
+  } else if (has_changed && status.is_supervisor) {
+    log_holder("preempted", "lost the lease to a supervisor");
+  } else if (has_changed) {
+    log_holder("released", "released the lease");
+  }
+  holder_name_ = status.operator_name;
+  session_ = status.session;
+  is_supervisor_ = status.is_supervisor;
+  expiry_ = send_time + status.remaining_time;
+  if (has_changed) {
+    log_holder("acquired", "acquired the lease");
+    handle_change_({holder_name_});
+  }
+  return has_changed;
+}
+
+void LeaseView::forget_lease() {
+  if (!std::exchange(holder_name_, {}).empty()) {
+    apply_status(expiry_, {});
+  }
+}
+
+void LeaseView::log_holder(std::string detail, std::string_view action) const {
+  if (!holder_name_.empty()) {
+    host_.log_message(LogLevel::info, "{}: {} {} {}", robot_name_,
+                      is_supervisor_ ? "supervisor" : "operator", holder_name_, action);
+    handle_record_(
+        {.kind = EventKind::lease, .subject = holder_name_, .detail = std::move(detail)});
+  }
+}
+
+}  // namespace mpdgram::takeover

@@ -1,0 +1,90 @@
+#include "takeover/operator/lease_client.h"
+
+#include "base/error.h"
+
+namespace mpdgram::takeover {
+namespace {
+
+/// If the robot does not confirm a release in this time, the lease is left to expire.
+constexpr Duration kReleaseTimeout = std::chrono::seconds{1};
+
+}  // namespace
+
+bool LeaseClient::start_acquiring() {
+  const bool is_querying = phase_ == Phase::querying;
+  if (is_querying) {
+    phase_ = Phase::acquiring;
+  }
+  return is_querying;
+}
+
+void LeaseClient::handle_status(TimePoint send_time, const LeaseStatus& status) {
+  const bool is_held = !status.operator_name.empty();
+  const bool is_own = is_held && status.session == session_;
+  if (phase_ == Phase::releasing || phase_ == Phase::finished) {
+    if (!is_own) {
+      phase_ = Phase::finished;
+    }
+  } else if (is_own) {
+    if (std::exchange(phase_, Phase::holding) != Phase::holding) {
+      host_.log_message(LogLevel::info, "holding the lease of {} as {}", view_.get_robot_name(),
+                        status.operator_name);
+    }
+    timeout_ = send_time + status.remaining_time;
+  } else if (is_held && !is_waiting()) {
+    fail_takeover(fmt::format(
+        "the lease of {} {} {}", view_.get_robot_name(),
+        status.is_supervisor ? "was taken by supervisor" : "expired and passed to operator",
+        status.operator_name));
+  } else if (phase_ == Phase::holding) {
+    phase_ = Phase::expired;
+    timeout_ = kNever;
+  }
+  view_.apply_status(send_time, status);
+}
+
+void LeaseClient::handle_tick(TimePoint now, std::string_view blocking_reason) {
+  view_.expire_lease(now);
+  if (now < timeout_) {
+    return;
+  }
+  timeout_ = kNever;
+  if (phase_ == Phase::holding) {
+    phase_ = Phase::expired;
+    host_.log_message(LogLevel::warning,
+                      "{} is silent and the lease has expired; requesting it again",
+                      view_.get_robot_name());
+  } else if (is_waiting()) {
+    fail_takeover(fmt::format("cannot take over {}: {}", view_.get_robot_name(), blocking_reason));
+  } else {
+    phase_ = Phase::finished;
+  }
+}
+
+void LeaseClient::release_lease(TimePoint now) {
+  if (phase_ != Phase::finished) {
+    phase_ = phase_ == Phase::querying ? Phase::finished : Phase::releasing;
+    timeout_ = now + kReleaseTimeout;
+  }
+}
+
+void LeaseClient::fail_takeover(std::string_view message) {
+  if (std::exchange(phase_, Phase::finished) != Phase::finished) {
+    result_ = make_error("{}", message);
+  }
+}
+
+std::optional<LeaseRequest> LeaseClient::get_request() const {
+  if (phase_ == Phase::finished) {
+    return std::nullopt;
+  }
+  LeaseRequest request{.session = session_, .name = view_.get_robot_name()};
+  if (phase_ == Phase::holding) {
+    request.action = LeaseAction::renew;
+  } else if (phase_ != Phase::querying) {
+    request.action = phase_ == Phase::releasing ? LeaseAction::release : LeaseAction::acquire;
+  }
+  return request;
+}
+
+}  // namespace mpdgram::takeover

@@ -1,0 +1,69 @@
+#include "takeover/operator/link.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include <fmt/format.h>
+
+namespace mpdgram::takeover {
+namespace {
+
+std::string describe_progress(RequestProgress progress, std::string_view gateway_name) {
+  switch (progress) {
+    case RequestProgress::not_operator:
+      return "this key is not an operator's; move it from the robots file to the operators file";
+    case RequestProgress::unknown_robot:
+      return "the name is not in the gateways' robots file";
+    case RequestProgress::standby:
+    case RequestProgress::robot_silent:
+      return fmt::format("it is connected to gateway {}, but its paths are silent or too slow",
+                         gateway_name);
+    case RequestProgress::forwarded:
+      break;
+  }
+  return fmt::format(
+      "it is connected to gateway {}, but does not answer lease requests; a robot has lease "
+      "support only if it runs `mpdgram robot`",
+      gateway_name);
+}
+
+}  // namespace
+
+void Link::handle_event(const Event& event) {
+  if (std::holds_alternative<Connected>(event.detail)) {
+    name = endpoint.get_peer(event.peer)->name;  // The gateway may have moved.
+    epoch = event.epoch;
+    is_connected = true;
+    is_unauthorized = false;
+    answer.reset();
+  } else if (std::holds_alternative<Reset>(event.detail) && event.epoch == epoch) {
+    is_connected = false;
+  } else if (const auto* rejected = std::get_if<Rejected>(&event.detail)) {
+    is_unauthorized = rejected->reason == RejectionReason::unauthorized;
+  }
+}
+
+void Link::send_message(const ControlMessage& message) const {
+  if (is_connected) {
+    (void)endpoint.send(encode_control_message(message), kControlSendOptions);
+  }
+}
+
+std::string describe_silence(const std::deque<Link>& links) {
+  // A gateway that knows the robot and is not connected to it sends no answer.
+  const auto get_rank = [](const Link& link) {
+    const bool has_robot = link.answer && link.answer->progress >= RequestProgress::robot_silent;
+    return std::tuple{link.is_connected, has_robot, !link.answer,
+                      link.answer.value_or(GatewayAnswer{}).progress, link.is_unauthorized};
+  };
+  const Link& link = *std::ranges::max_element(links, {}, get_rank);
+  if (link.is_connected) {
+    return link.answer ? describe_progress(link.answer->progress, link.name)
+                       : "it is not connected to any reachable gateway";
+  }
+  return link.is_unauthorized
+             ? "this key is not in the gateways' operators file, or a gateway's public key is wrong"
+             : "no gateway accepted a connection; check their addresses and public keys";
+}
+
+}  // namespace mpdgram::takeover

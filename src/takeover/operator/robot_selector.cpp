@@ -1,0 +1,77 @@
+#include "takeover/operator/robot_selector.h"
+
+#include <algorithm>
+
+namespace mpdgram::takeover {
+namespace {
+
+/// Under the request interval, so that the second answer suffices. By then a robot at another
+/// gateway has normally answered too.
+constexpr Duration kMinObservationTime = std::chrono::milliseconds{50};
+/// An instance that has missed this many requests of which another answered is not connected.
+constexpr Duration kInstanceSilence = std::chrono::milliseconds{500};
+/// Longer than the turns of two robots that displace each other at one gateway.
+constexpr Duration kReplacementSilence = std::chrono::seconds{3};
+constexpr Duration kDuplicateProofDuration = std::chrono::seconds{2};
+constexpr std::size_t kMaxInstanceCount = 16;
+
+}  // namespace
+
+bool RobotSelector::record_status(TimePoint now, TimePoint send_time, const LeaseStatus& status) {
+  const InstanceId id = status.identity.instance;
+  if (!instances_.contains(id) && instances_.size() == kMaxInstanceCount) {
+    remove_oldest_instance();
+  }
+  Instance& sender =
+      instances_.try_emplace(id, Instance{status.identity.installation, now}).first->second;
+  sender.last_send_time = send_time;
+  bool has_proof = status.has_duplicate;
+  for (auto& [other_id, other] : instances_) {
+    // Two instances overlap if each has sent a status after one of the other had arrived.
+    if (other_id != id && sender.last_send_time > other.first_arrival_time &&
+        other.last_send_time > sender.first_arrival_time) {
+      has_proof = has_proof || now < other.last_send_time + kDuplicateProofDuration;
+      sender.is_duplicate = sender.is_duplicate || other_id == selected_;
+      other.is_duplicate = other.is_duplicate || id == selected_;
+    }
+  }
+  if (has_proof) {
+    duplicate_expiry_ = now + kDuplicateProofDuration;
+  }
+  if (id == selected_ || !may_select(now, sender)) {
+    return false;
+  }
+  selected_ = id;
+  return true;
+}
+
+bool RobotSelector::may_select(TimePoint now, const Instance& candidate) const {
+  const auto is_silent = [&](const Instance& other) {
+    return candidate.last_send_time > other.last_send_time + kInstanceSilence;
+  };
+  if (selected_) {
+    const Instance& selected = instances_.at(*selected_);
+    return candidate.installation == selected.installation && !candidate.is_duplicate &&
+           is_silent(selected);
+  }
+  return !has_duplicate(now) && now >= candidate.first_arrival_time + kMinObservationTime &&
+         std::ranges::all_of(instances_, [&](const auto& entry) {
+           return &entry.second == &candidate || is_silent(entry.second);
+         });
+}
+
+bool RobotSelector::is_replaced() const {
+  return selected_ && std::ranges::any_of(instances_, [this](const auto& entry) {
+           return !entry.second.is_duplicate &&
+                  entry.second.last_send_time >
+                      instances_.at(*selected_).last_send_time + kReplacementSilence;
+         });
+}
+
+void RobotSelector::remove_oldest_instance() {
+  instances_.erase(std::ranges::min_element(instances_, {}, [this](const auto& entry) {
+    return entry.first == selected_ ? kNever : entry.second.last_send_time;
+  }));
+}
+
+}  // namespace mpdgram::takeover

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "takeover/control_message.h"
+
+namespace mpdgram::takeover {
+
+/// Decides which process an operator takes over, among all that answer to the robot's name.
+///
+/// It selects an instance that is alone in answering, and changes the selection only when that
+/// instance is succeeded by one of the same installation, which is a restart of the same robot.
+class RobotSelector {
+ public:
+  /// Records a `status` that was sent at or after `send_time`. Returns true if that makes its
+  /// sender the selected instance.
+  bool record_status(TimePoint now, TimePoint send_time, const LeaseStatus& status);
+
+  [[nodiscard]] std::optional<InstanceId> get_selected_instance() const { return selected_; }
+  /// Returns true if there is recent proof that two instances are running.
+  [[nodiscard]] bool has_duplicate(TimePoint now) const { return now < duplicate_expiry_; }
+  /// Returns true if the selected instance is silent, and a robot answers that never ran beside it.
+  [[nodiscard]] bool is_replaced() const;
+
+ private:
+  struct Instance {
+    InstallationId installation{};
+    TimePoint first_arrival_time;
+    TimePoint last_send_time;
+    bool is_duplicate = false;  ///< It has run at the same time as the selected instance.
+  };
+
+  [[nodiscard]] bool may_select(TimePoint now, const Instance& candidate) const;
+  void remove_oldest_instance();
+
+  std::map<InstanceId, Instance> instances_;
+  std::optional<InstanceId> selected_;
+  TimePoint duplicate_expiry_ = TimePoint::min();
+};
+
+}  // namespace mpdgram::takeover

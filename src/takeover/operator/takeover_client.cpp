@@ -1,0 +1,322 @@
+#include "takeover/operator/takeover_client.h"
+
+#include <algorithm>
+
+namespace mpdgram::takeover {
+namespace {
+
+/// The robot answers a request on every tick, so this is several consecutive losses.
+constexpr Duration kSilenceTimeout = std::chrono::milliseconds{400};
+/// After this silence of the robot, its standby connection shows that its gateway has failed.
+constexpr Duration kFailoverSilence = std::chrono::milliseconds{130};
+/// A blocking reason is logged once it has lasted longer than an ordinary acquisition or failover.
+constexpr Duration kBlockingReasonLogDelay = std::chrono::seconds{1};
+constexpr Duration kBlockingReasonLogInterval = std::chrono::seconds{5};
+
+}  // namespace
+
+TakeoverClient::TakeoverClient(TimePoint now, TakeoverConfig config, Host& host)
+    : config_(std::move(config)),
+      host_(host),
+      lease_(host, config_.session,
+             {host, config_.robot_name, [this](const auto& change) { write_event(change); }},
+             now + config_.acquire_timeout),
+      reporter_(host, config_.robot_name),
+      blocking_reason_log_time_(now + kBlockingReasonLogDelay) {}
+
+void TakeoverClient::handle_delivery(Link& link, const Delivery& delivery) {
+  if (delivery.channel != kControlChannel) {
+    return;
+  }
+  const auto message = decode_control_message(delivery.payload);
+  if (!message) {
+    link.send_message(message.error());
+    return;
+  }
+  if (const auto* datagram = std::get_if<RelayedDatagram>(&*message)) {
+    handle_relayed_datagram(link, delivery, *datagram);
+    return;
+  }
+  delivery.receipt.confirm();
+  if (const auto* reset = std::get_if<RelayedReset>(&*message)) {
+    receiver_.handle_reset(*reset);
+    write_stream_events();
+  } else if (const auto* answer = std::get_if<GatewayAnswer>(&*message)) {
+    link.answer = *answer;
+    if (answer->progress == RequestProgress::standby &&
+        link.endpoint.get_time() - kFailoverSilence > last_arrival_time_) {
+      command_link_ = &link;
+    }
+  } else if (const auto* report = std::get_if<DropReport>(&*message)) {
+    handle_drop_report(*report, link.name);
+  } else if (const auto* loss = std::get_if<RelayedLoss>(&*message)) {
+    link.endpoint.report_loss(loss->epoch, loss->first_sequence, loss->count);
+  } else if (const auto* unsupported = std::get_if<Unsupported>(&*message)) {
+    incompatibility_ = describe_unsupported(*unsupported, "gateway " + link.name);
+  }
+}
+
+void TakeoverClient::handle_relayed_datagram(Link& link, Delivery delivery,
+                                             const RelayedDatagram& datagram) {
+  const TimePoint now = link.endpoint.get_time();
+  // A gateway relays application datagrams only from a robot that has granted this session's lease.
+  std::optional<ControlMessage> message;
+  if (datagram.channel == kControlChannel) {
+    delivery.receipt.confirm();
+    // A message that cannot be decoded only fills its sequence number.
+    message = decode_control_message(datagram.payload).value_or(RelayedGap{});
+    if (!check_sender(now, delivery.capture_time, *message)) {
+      return;
+    }
+  }
+  const auto lost_count = receiver_.handle_datagram(datagram, delivery.capture_time);
+  if (!lost_count) {
+    return;
+  }
+  if (lease_.is_holder()) {
+    monitor_.count_offered(Direction::uplink, *lost_count + (message ? 0 : 1));
+    monitor_.count_missed(Direction::uplink, *lost_count);
+  }
+  robot_link_ = command_link_ = &link;
+  last_arrival_time_ = now;
+  write_stream_events();
+  set_reachability(true);
+  if (message) {
+    handle_robot_message(now, delivery.capture_time, *message);
+  } else if (host_.has_reader(PeerId{}, datagram.channel)) {
+    delivery.epoch = receiver_.get_stream_epoch();
+    delivery.sequence = datagram.sequence;
+    delivery.channel = datagram.channel;
+    delivery.priority = datagram.priority;
+    delivery.payload = datagram.payload;
+    host_.write_delivery(delivery, config_.robot_name);
+  }
+}
+
+bool TakeoverClient::check_sender(TimePoint now, TimePoint send_time,
+                                  const ControlMessage& message) {
+  if (const auto* status = std::get_if<LeaseStatus>(&message)) {
+    if (selector_.record_status(now, send_time, *status)) {
+      receiver_.handle_robot_restart(now);
+    }
+    return status->identity.instance == selector_.get_selected_instance();
+  }
+  if (const auto* unsupported = std::get_if<Unsupported>(&message)) {
+    incompatibility_ = describe_unsupported(*unsupported, "the robot");
+    return false;
+  }
+  return true;
+}
+
+void TakeoverClient::handle_robot_message(TimePoint now, TimePoint send_time,
+                                          const ControlMessage& message) {
+  if (const auto* status = std::get_if<LeaseStatus>(&message)) {
+    lease_.handle_status(send_time, *status);
+    monitor_.record_status(*status, now - send_time, lease_.is_holder());
+    if (lease_.is_waiting() && check_route(now).empty() && lease_.start_acquiring()) {
+      send_requests();
+    }
+  } else if (const auto* report = std::get_if<DropReport>(&message)) {
+    // These misses are in neither the sequence numbers nor the count of a status.
+    monitor_.count_missed(report->direction, report->count);
+    monitor_.count_offered(report->direction,
+                           report->direction == Direction::uplink ? report->count : 0);
+    handle_drop_report(*report, config_.robot_name);
+  }
+}
+
+void TakeoverClient::handle_drop_report(const DropReport& report, std::string_view reporter_name) {
+  monitor_.attribute_misses(report);
+  host_.count_drops(HostDropReason::relay_refused, report.count);
+  const TakeoverHealth health = monitor_.get_health();
+  if (health.get_direction(report.direction).miss_percent == 0) {
+    host_.log_message(
+        LogLevel::warning, "{}: dropped {}", reporter_name,
+        describe_drops(report.direction, report.cause, report.count, health.base_age));
+  }
+}
+
+void TakeoverClient::handle_event(Link& link, const Event& event) {
+  link.handle_event(event);
+  if (std::holds_alternative<Connected>(event.detail)) {
+    if (const auto request = make_request()) {
+      link.send_message(*request);
+    }
+  } else if (const auto* report = std::get_if<OutcomeReport>(&event.detail)) {
+    if (report->outcome == Outcome::refused && report->first_token != 0) {
+      attribute_refusal(report->refusal_reason, report->count);
+    }
+    write_feedback(*report);
+  } else if (const auto* hint = std::get_if<LossHint>(&event.detail)) {
+    write_feedback(*hint);
+  } else if (&link != robot_link_) {
+    return;
+  } else if (const auto* reset = std::get_if<Reset>(&event.detail)) {
+    receiver_.end_connection(reset->reason);
+    write_stream_events();
+  } else if (std::holds_alternative<Writable>(event.detail)) {
+    write_event(event.detail);
+  }
+}
+
+void TakeoverClient::handle_tick(TimePoint now) {
+  const std::string blocking_reason = describe_blocking_reason(now);
+  lease_.handle_tick(now, blocking_reason);
+  if (selector_.is_replaced()) {
+    lease_.fail_takeover(
+        fmt::format("the takeover has ended, because another robot answers as {}: its host has "
+                    "rebooted, or its key was copied or reassigned in the robots file",
+                    config_.robot_name));
+  }
+  if (blocking_reason.empty() || lease_.is_finished()) {
+    blocking_reason_log_time_ = now + kBlockingReasonLogDelay;
+  } else if (now >= blocking_reason_log_time_) {
+    host_.log_message(LogLevel::warning, "{}: waiting: {}", config_.robot_name, blocking_reason);
+    blocking_reason_log_time_ = now + kBlockingReasonLogInterval;
+  }
+  if (now - kSilenceTimeout > last_arrival_time_) {
+    set_reachability(false);
+  }
+  monitor_.start_interval();
+  TakeoverHealth health = monitor_.get_health();
+  health.has_duplicate = selector_.has_duplicate(now);
+  reporter_.update_health(now, health);
+  send_requests();
+}
+
+SendResult TakeoverClient::send_commands(Batch batch, SendOptions options) {
+  const SendId first_send_id = std::exchange(next_send_id_, next_send_id_ + batch.size());
+  // A supervisor's commands follow its request at once, so the robot is never without commands.
+  const bool is_preempting =
+      lease_.is_preemption_pending() && robot_link_->answer && robot_link_->answer->is_supervisor;
+  if (!lease_.is_holder() && !is_preempting) {
+    host_.count_drops(HostDropReason::not_lease_holder, batch.size());
+    return tl::unexpected{Refusal{RefusalReason::not_lease_holder, first_send_id}};
+  }
+  const ChannelId channel = std::exchange(options.channel, kControlChannel);
+  options.subchannel = get_command_subchannel(channel);
+  if (options.token == 0) {  // Each link has its own SendIds, so the token carries ours.
+    options.token = kFirstTakeoverToken + (first_send_id - SendId{0});
+  }
+  std::vector<EncodedMessage> commands;
+  for (const Payload payload : batch) {
+    commands.push_back(
+        encode_control_message(Command{config_.session, command_count_++, channel, payload}));
+  }
+  monitor_.count_offered(Direction::commands, batch.size());
+  monitor_.set_command_lifetime(options.lifetime);
+  const SendResult result = command_link_->endpoint.send_batch(
+      std::vector<Payload>{commands.begin(), commands.end()}, options);
+  if (!result) {
+    attribute_refusal(result.error().reason, batch.size());
+    return tl::unexpected{Refusal{result.error().reason, first_send_id}};
+  }
+  return first_send_id;
+}
+
+void TakeoverClient::release_lease(TimePoint now) {
+  lease_.release_lease(now);
+  send_requests();
+}
+
+TakeoverDiagnosis TakeoverClient::get_diagnosis(TimePoint now) const {
+  TakeoverDiagnosis diagnosis = reporter_.get_diagnosis(now);
+  if (const std::string blocking_reason = describe_blocking_reason(now); !blocking_reason.empty()) {
+    diagnosis.causes.push_back(
+        fmt::format("no control of {}: {}", config_.robot_name, blocking_reason));
+    diagnosis.is_down = true;
+  }
+  return diagnosis;
+}
+
+void TakeoverClient::attribute_refusal(RefusalReason reason, std::uint64_t count) {
+  monitor_.attribute_misses({Direction::commands,
+                             to_miss_cause(reason, MissCause::operator_link_full),
+                             static_cast<std::uint32_t>(count)});
+}
+
+/// Passes on an OutcomeReport or a LossHint if it concerns commands, which alone have tokens.
+template <typename Feedback>
+void TakeoverClient::write_feedback(Feedback feedback) {
+  if (feedback.first_token >= kFirstTakeoverToken) {
+    feedback.first_send_id = std::exchange(feedback.first_token, 0) - kFirstTakeoverToken;
+    write_event(feedback);
+  } else if (feedback.first_token != 0) {
+    write_event(feedback);
+  }
+}
+
+void TakeoverClient::write_stream_events() {
+  for (const Event& event : receiver_.take_events()) {
+    if (std::holds_alternative<Reset>(event.detail)) {
+      monitor_.record_reset();
+    }
+    // Without the lease only statuses are relayed, so the other sequence numbers are no losses.
+    if (lease_.is_holder() || !std::holds_alternative<Gap>(event.detail)) {
+      host_.write_event(event, config_.robot_name);
+    }
+  }
+}
+
+void TakeoverClient::write_event(const EventDetail& detail) {
+  host_.write_event({PeerId{}, receiver_.get_stream_epoch(), detail}, config_.robot_name);
+}
+
+void TakeoverClient::set_reachability(bool is_reachable) {
+  if (std::exchange(is_robot_reachable_, is_reachable) != is_reachable) {
+    write_event(Reachability{is_reachable});
+  }
+}
+
+std::optional<LeaseRequest> TakeoverClient::make_request() const {
+  auto request = lease_.get_request();
+  if (request) {
+    request->instance = selector_.get_selected_instance().value_or(InstanceId{});
+    request->command_count = command_count_;
+    request->health = reporter_.get_health();
+    for (ChannelId channel = 0; channel < kControlChannel; ++channel) {
+      if (host_.has_reader(PeerId{}, channel)) {
+        request->read_channels.push_back(channel);
+      }
+    }
+  }
+  return request;
+}
+
+void TakeoverClient::send_requests() const {
+  if (const auto request = make_request()) {
+    for (const Link& link : links_) {
+      link.send_message(*request);
+    }
+  }
+}
+
+std::string TakeoverClient::check_route(TimePoint now) const {
+  if (selector_.has_duplicate(now)) {
+    return "two running robots use its key or name; give each robot its own key";
+  }
+  if (robot_link_ == nullptr) {
+    return incompatibility_.empty() ? describe_silence(links_) : incompatibility_;
+  }
+  const Milliseconds base_age = monitor_.get_health().base_age;
+  return config_.max_lifetime < base_age ? describe_distance(base_age) : "";
+}
+
+std::string TakeoverClient::describe_blocking_reason(TimePoint now) const {
+  if (lease_.is_waiting()) {
+    if (std::string blocking_reason = check_route(now); !blocking_reason.empty()) {
+      return blocking_reason;
+    }
+  }
+  if (!is_robot_reachable_) {
+    return "it has stopped answering";
+  }
+  if (lease_.is_holder()) {
+    return {};
+  }
+  return lease_.get_holder_name().empty()
+             ? "it has not granted the lease"
+             : fmt::format("operator {} holds its lease", lease_.get_holder_name());
+}
+
+}  // namespace mpdgram::takeover

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <string>
+
+#include "takeover/operator/health_monitor.h"
+#include "takeover/operator/lease_client.h"
+#include "takeover/operator/link.h"
+#include "takeover/operator/relay_receiver.h"
+#include "takeover/operator/robot_selector.h"
+
+namespace mpdgram::takeover {
+
+struct TakeoverConfig {
+  std::string robot_name;
+  SessionId session{};
+  Duration acquire_timeout{};
+  /// The longest lifetime of the operator's channels. No lease is requested for a robot that is
+  /// too distant for it.
+  Duration max_lifetime = kMaxLifetime;
+};
+
+/// An operator's side of a takeover. It presents the links to all gateways to the applications as
+/// one connection to the robot, and sends commands on the link through which the robot last sent.
+class TakeoverClient {
+ public:
+  TakeoverClient(TimePoint now, TakeoverConfig config, Host& host);
+
+  /// Must be called at least once before the first tick. `endpoint` must outlive this object.
+  Link& add_link(api::InternalRobot& endpoint, std::string gateway_name) {
+    return links_.emplace_back(Link{endpoint, std::move(gateway_name)});
+  }
+  void handle_delivery(Link& link, const Delivery& delivery);
+  void handle_event(Link& link, const Event& event);
+  /// Repeats the request. Must be called every 100 ms.
+  void handle_tick(TimePoint now);
+  [[nodiscard]] SendResult send_commands(Batch batch, SendOptions options);
+  void release_lease(TimePoint now);
+
+  /// Returns the link through which the robot last sent, or the first one until it has answered.
+  [[nodiscard]] const Link& get_main_link() const {
+    return robot_link_ != nullptr ? *robot_link_ : links_.front();
+  }
+  [[nodiscard]] const LeaseClient& get_lease() const { return lease_; }
+  [[nodiscard]] TakeoverDiagnosis get_diagnosis(TimePoint now) const;
+
+ private:
+  void handle_relayed_datagram(Link& link, Delivery delivery, const RelayedDatagram& datagram);
+  /// Returns true if the robot's control message belongs to the selected instance's stream.
+  [[nodiscard]] bool check_sender(TimePoint now, TimePoint send_time,
+                                  const ControlMessage& message);
+  void handle_robot_message(TimePoint now, TimePoint send_time, const ControlMessage& message);
+  void handle_drop_report(const DropReport& report, std::string_view reporter_name);
+  void attribute_refusal(RefusalReason reason, std::uint64_t count);
+  template <typename Feedback>
+  void write_feedback(Feedback feedback);
+  void write_stream_events();
+  void write_event(const EventDetail& detail);
+  void set_reachability(bool is_reachable);
+  [[nodiscard]] std::optional<LeaseRequest> make_request() const;
+  void send_requests() const;
+  /// Returns why the lease may not be requested yet, or an empty string.
+  [[nodiscard]] std::string check_route(TimePoint now) const;
+  /// Returns why the lease is not held or the robot is not heard, or an empty string.
+  [[nodiscard]] std::string describe_blocking_reason(TimePoint now) const;
+
+  TakeoverConfig config_;
+  Host& host_;
+  std::deque<Link> links_;
+  Link* robot_link_ = nullptr;
+  Link* command_link_ = nullptr;  ///< Differs from `robot_link_` during a failover.
+  RobotSelector selector_;
+  LeaseClient lease_;
+  RelayReceiver receiver_;
+  HealthMonitor monitor_;
+  HealthReporter reporter_;
+  SendId next_send_id_ = 0;
+  /// The commands that were offered to links, whether or not they were accepted.
+  std::uint64_t command_count_ = 0;
+  std::string incompatibility_;  ///< Describes the latest Unsupported message.
+  TimePoint blocking_reason_log_time_;
+  TimePoint last_arrival_time_ = kNever;  ///< Of the robot's datagrams.
+  bool is_robot_reachable_ = true;
+};
+
+}  // namespace mpdgram::takeover

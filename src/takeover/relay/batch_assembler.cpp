@@ -1,0 +1,56 @@
+#include "takeover/relay/batch_assembler.h"
+
+#include <algorithm>
+
+namespace mpdgram::takeover {
+namespace {
+
+/// The flags may have been lost with their datagrams. A batch has one deadline, except for
+/// corrections of the sender's estimate of this clock.
+bool continues_batch(const Delivery& first, const Delivery& next) {
+  constexpr Duration kMaxDeadlineDifference = std::chrono::milliseconds{2};
+  return !next.starts_batch && next.epoch == first.epoch && next.channel == first.channel &&
+         next.priority == first.priority &&
+         std::chrono::abs(next.deadline - first.deadline) <= kMaxDeadlineDifference;
+}
+
+}  // namespace
+
+void BatchAssembler::add_datagram(const Delivery& delivery, EncodedMessage message) {
+  if (!deliveries_.empty() && !continues_batch(deliveries_.front(), delivery)) {
+    flush_batch();
+  }
+  deliveries_.emplace_back(delivery).payload = {};
+  messages_.push_back(std::move(message));
+  if (delivery.ends_batch || messages_.size() == kMaxBatchSize) {
+    flush_batch();
+  }
+}
+
+void BatchAssembler::handle_event(const Event& event) {
+  const auto* gap = std::get_if<Gap>(&event.detail);
+  if (std::holds_alternative<Reset>(event.detail) ||
+      (gap != nullptr && !deliveries_.empty() &&
+       gap->first_sequence > deliveries_.back().sequence)) {
+    flush_batch();
+  }
+}
+
+void BatchAssembler::flush_batch() {
+  if (deliveries_.empty()) {
+    return;
+  }
+  const std::vector<Delivery> deliveries = std::exchange(deliveries_, {});
+  Delivery earliest = deliveries.front();
+  for (const Delivery& delivery : deliveries) {
+    earliest.capture_time = std::min(earliest.capture_time, delivery.capture_time);
+    earliest.deadline = std::min(earliest.deadline, delivery.deadline);
+  }
+  RelayBatch batch{std::exchange(messages_, {}),
+                   earliest.get_relay_options(kControlChannel, earliest.priority)};
+  batch.options.subchannel = get_command_subchannel(earliest.channel);
+  batch.options.token = forwarder_.hold_receipts(deliveries);
+  forward_batch_(earliest.epoch, batch);
+}
+
+}  // namespace mpdgram::takeover

@@ -1,0 +1,129 @@
+#include "takeover/relay/forwarder.h"
+
+namespace mpdgram::takeover {
+namespace {
+
+/// The later reports of a connection wait for a held receipt, and their sender waits for 4 s.
+constexpr Duration kReceiptTimeout = std::chrono::milliseconds{2500};
+
+/// A token is kFirstTakeoverToken, the worker's index and the number of the receipt.
+constexpr unsigned kReceiptNumberBitCount = 54;
+
+std::size_t get_source_worker(SendToken token) {
+  return (token - kFirstTakeoverToken) >> kReceiptNumberBitCount;
+}
+
+}  // namespace
+
+Forwarder::Forwarder(api::InternalGateway& gateway, WorkerBus& bus, Host& host)
+    : gateway_(gateway),
+      bus_(bus),
+      host_(host),
+      next_token_(kFirstTakeoverToken | SendToken{bus.get_worker_index()}
+                                            << kReceiptNumberBitCount) {}
+
+SendToken Forwarder::hold_receipts(std::span<const Delivery> deliveries) {
+  const SendToken first_token = next_token_;
+  const TimePoint expiry = gateway_.get_time() + kReceiptTimeout;
+  for (const Delivery& delivery : deliveries) {
+    held_receipts_.emplace_hint(
+        held_receipts_.end(), next_token_++,
+        HeldReceipt{delivery.receipt, expiry, delivery.peer, delivery.epoch, delivery.sequence});
+  }
+  return first_token;
+}
+
+void Forwarder::handle_settlement(const Settlement& settlement) {
+  if (settlement.outcome == Outcome::refused) {
+    handle_loss({settlement.first_token, settlement.count});
+  }
+  const auto [first, last] = find_receipts(settlement.first_token, settlement.count);
+  for (auto entry = first; entry != last; ++entry) {
+    const api::Receipt receipt = std::exchange(entry->second.receipt, {});
+    if (settlement.outcome == Outcome::delivered) {
+      receipt.confirm();
+    } else if (settlement.outcome == Outcome::unknown) {
+      receipt.mark_unknown();
+    }
+  }
+  if (settlement.outcome != Outcome::unknown) {  // Otherwise a LossNotice may follow.
+    held_receipts_.erase(first, last);
+  }
+}
+
+void Forwarder::handle_loss(const LossNotice& notice) {
+  for (auto [entry, last] = find_receipts(notice.first_token, notice.count); entry != last;) {
+    const PeerId source = entry->second.source;
+    RelayedLoss loss{entry->second.epoch, entry->second.sequence};
+    const auto extends_loss = [&](const HeldReceipt& held) {
+      return held.source == source && held.epoch == loss.epoch &&
+             held.sequence == loss.first_sequence + loss.count;
+    };
+    for (; entry != last && extends_loss(entry->second); ++entry) {
+      ++loss.count;
+    }
+    send_message(source, loss);
+  }
+}
+
+void Forwarder::expire_receipts(TimePoint now) {
+  while (!held_receipts_.empty() && held_receipts_.begin()->second.expiry <= now) {
+    held_receipts_.begin()->second.receipt.mark_unknown();
+    held_receipts_.erase(held_receipts_.begin());
+  }
+}
+
+bool Forwarder::post_message(std::size_t worker_index, const RelayMessage& message) {
+  const bool is_posted = bus_.post_message(worker_index, message);
+  if (!is_posted) {
+    host_.count_drops(HostDropReason::relay_overflow, 1);
+  }
+  return is_posted;
+}
+
+void Forwarder::post_to_operator(const OperatorRoute& route, const RelayBatch& batch) {
+  if (!post_message(route.worker_index, StreamBatch{route, bus_.get_worker_index(), batch})) {
+    discard_batch(batch);
+  }
+}
+
+std::optional<RefusalReason> Forwarder::send_batch(PeerId peer, const RelayBatch& batch) {
+  const std::vector<Payload> payloads{batch.messages.begin(), batch.messages.end()};
+  const SendResult result = gateway_.send_batch(peer, payloads, batch.options);
+  return result ? std::nullopt : std::optional{result.error().reason};
+}
+
+bool Forwarder::send_message(PeerId peer, const ControlMessage& message,
+                             const SendOptions& options) {
+  return gateway_.send(peer, encode_control_message(message), options).has_value();
+}
+
+void Forwarder::discard_batch(const RelayBatch& batch) {
+  if (is_relay_token(batch.options.token)) {
+    post_settlement({batch.options.token, batch.messages.size(), Outcome::refused});
+  }
+}
+
+const OutcomeReport* Forwarder::handle_feedback(const Event& event) {
+  if (const auto* hint = std::get_if<LossHint>(&event.detail);
+      hint != nullptr && is_relay_token(hint->first_token)) {
+    post_message(get_source_worker(hint->first_token), LossNotice{hint->first_token, hint->count});
+  }
+  const auto* report = std::get_if<OutcomeReport>(&event.detail);
+  if (report == nullptr || !is_relay_token(report->first_token)) {
+    return nullptr;
+  }
+  post_settlement({report->first_token, report->count, report->outcome});
+  return report->outcome == Outcome::refused ? report : nullptr;
+}
+
+void Forwarder::post_settlement(const Settlement& settlement) {
+  if (const std::size_t source = get_source_worker(settlement.first_token);
+      source == bus_.get_worker_index()) {
+    handle_settlement(settlement);
+  } else {
+    post_message(source, settlement);
+  }
+}
+
+}  // namespace mpdgram::takeover

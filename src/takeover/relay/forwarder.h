@@ -1,0 +1,76 @@
+#pragma once
+
+#include <map>
+
+#include "api/internal_endpoint.h"
+#include "takeover/host.h"
+#include "takeover/relay/relay_message.h"
+
+namespace mpdgram::takeover {
+
+/// Returns true if a Forwarder has issued `token`.
+[[nodiscard]] constexpr bool is_relay_token(SendToken token) {
+  return token >= kFirstTakeoverToken;
+}
+
+/// Passes datagrams from the worker that received them to the one that sends them on, and their
+/// outcomes back. A relayed datagram is thus delivered on its first leg only once it is delivered
+/// on its second. Its send token on the second leg names the worker and the receipt of the first.
+class Forwarder {
+ public:
+  Forwarder(api::InternalGateway& gateway, WorkerBus& bus, Host& host);
+  Forwarder(const Forwarder&) = delete;
+  Forwarder& operator=(const Forwarder&) = delete;
+  ~Forwarder() { expire_receipts(kNever); }
+
+  // The first leg.
+  /// Keeps each receipt until its Settlement, and returns the first of their consecutive tokens.
+  [[nodiscard]] SendToken hold_receipts(std::span<const Delivery> deliveries);
+  void handle_settlement(const Settlement& settlement);
+  /// Tells the datagrams' source.
+  void handle_loss(const LossNotice& notice);
+  void expire_receipts(TimePoint now);
+
+  /// Returns false if the worker's queue is full.
+  bool post_message(std::size_t worker_index, const RelayMessage& message);
+  /// Discards `batch` if the worker's queue is full.
+  void post_to_operator(const OperatorRoute& route, const RelayBatch& batch);
+  void post_to_operator(const OperatorRoute& route, const ControlMessage& message) {
+    post_to_operator(route, RelayBatch{{encode_control_message(message)}});
+  }
+
+  // The second leg.
+  /// Returns the reason if `batch` is refused, which leaves its receipts unsettled.
+  [[nodiscard]] std::optional<RefusalReason> send_batch(PeerId peer, const RelayBatch& batch);
+  /// Returns true if `message` is accepted.
+  bool send_message(PeerId peer, const ControlMessage& message,
+                    const SendOptions& options = kControlSendOptions);
+  /// Makes the datagrams of `batch` a gap of their first leg.
+  void discard_batch(const RelayBatch& batch);
+  /// Passes on the outcome or loss hint in `event`, if it concerns relayed datagrams. Returns the
+  /// report if they were refused.
+  const OutcomeReport* handle_feedback(const Event& event);
+
+ private:
+  struct HeldReceipt {
+    api::Receipt receipt;
+    TimePoint expiry;
+    PeerId source{};
+    Epoch epoch = 0;
+    SequenceNumber sequence = 0;
+  };
+
+  [[nodiscard]] auto find_receipts(SendToken first_token, std::uint64_t count) {
+    return std::pair{held_receipts_.lower_bound(first_token),
+                     held_receipts_.lower_bound(first_token + count)};
+  }
+  void post_settlement(const Settlement& settlement);
+
+  api::InternalGateway& gateway_;
+  WorkerBus& bus_;
+  Host& host_;
+  std::map<SendToken, HeldReceipt> held_receipts_;
+  SendToken next_token_;
+};
+
+}  // namespace mpdgram::takeover

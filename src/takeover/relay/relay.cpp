@@ -1,0 +1,166 @@
+#include "takeover/relay/relay.h"
+
+namespace mpdgram::takeover {
+namespace {
+
+template <typename Map>
+auto* find_value(Map& map, PeerId peer) {
+  const auto entry = map.find(peer);
+  return entry == map.end() ? nullptr : &entry->second;
+}
+
+void update_connection(RobotConnection& connection, const Event& event) {
+  if (std::holds_alternative<Connected>(event.detail)) {
+    connection = {event.epoch};
+  } else if (event.epoch != connection.epoch) {
+    return;
+  } else if (std::holds_alternative<Reset>(event.detail)) {
+    connection = {};
+  } else if (const auto* reachability = std::get_if<Reachability>(&event.detail)) {
+    connection.is_reachable = reachability->is_reachable;
+  }
+}
+
+}  // namespace
+
+bool Relay::handle_delivery(PeerRole role, const Delivery& delivery) {
+  if (delivery.channel == kControlChannel) {
+    handle_control_message(role, delivery);
+    return false;
+  }
+  if (role != PeerRole::robot) {
+    return false;
+  }
+  // A channel may be meant for the lease holder only.
+  RobotLeg* const leg = find_value(robot_legs_, delivery.peer);
+  return leg == nullptr || !leg->handle_datagram(delivery) ||
+         host_.has_reader(delivery.peer, delivery.channel);
+}
+
+bool Relay::handle_event(PeerRole role, const Event& event) {
+  if (role != PeerRole::robot) {
+    get_operator_leg(event.peer).handle_event(event);
+    return false;
+  }
+  forwarder_.handle_feedback(event);
+  RobotConnection& connection = connections_[event.peer];
+  update_connection(connection, event);
+  if (RobotLeg* const leg = find_value(robot_legs_, event.peer)) {
+    leg->handle_event(event, connection);
+  }
+  const auto* report = std::get_if<OutcomeReport>(&event.detail);
+  const auto* hint = std::get_if<LossHint>(&event.detail);
+  return !(report != nullptr && is_relay_token(report->first_token)) &&
+         !(hint != nullptr && is_relay_token(hint->first_token));
+}
+
+void Relay::send_notices() {
+  for (auto& [peer, leg] : robot_legs_) {
+    leg.announce_standby();
+  }
+}
+
+void Relay::handle_messages(std::span<const RelayMessage> messages) {
+  for (const RelayMessage& message : messages) {
+    std::visit([this](const auto& content) { this->handle_message(content); }, message);
+  }
+}
+
+void Relay::remove_expired_state(TimePoint now) {
+  for (auto& [peer, leg] : robot_legs_) {
+    leg.remove_expired_state(now);
+  }
+  std::erase_if(robot_legs_, [now](const auto& entry) { return entry.second.is_idle(now); });
+  forwarder_.expire_receipts(now);
+}
+
+bool Relay::is_channel_open(PeerId robot, ChannelId channel) const {
+  const RobotLeg* const leg = find_value(robot_legs_, robot);
+  return leg == nullptr || leg->is_channel_open(channel);
+}
+
+std::string_view Relay::get_lease_holder(PeerId robot) const {
+  const RobotLeg* const leg = find_value(robot_legs_, robot);
+  return leg != nullptr ? leg->get_holder_name() : std::string_view{};
+}
+
+TakeoverDiagnosis Relay::get_diagnosis(TimePoint now, PeerId robot) const {
+  const RobotLeg* const leg = find_value(robot_legs_, robot);
+  return leg != nullptr ? leg->get_diagnosis(now) : TakeoverDiagnosis{};
+}
+
+void Relay::handle_control_message(PeerRole role, const Delivery& delivery) {
+  auto message = decode_control_message(delivery.payload);
+  if (!message) {
+    forwarder_.send_message(delivery.peer, message.error());
+    return;
+  }
+  const bool is_robot = role == PeerRole::robot;
+  if (const auto* command = std::get_if<Command>(&*message)) {
+    if (!is_robot) {
+      get_operator_leg(delivery.peer).handle_command(delivery, *command);
+    }
+    return;
+  }
+  delivery.receipt.confirm();
+  auto* const request = std::get_if<LeaseRequest>(&*message);
+  if (request != nullptr && is_robot) {
+    forwarder_.send_message(delivery.peer, GatewayAnswer{RequestProgress::not_operator});
+  } else if (request != nullptr) {
+    get_operator_leg(delivery.peer).handle_request(delivery, std::move(*request));
+  } else if (is_robot) {
+    get_robot_leg(delivery.peer).handle_control_message(delivery, *message);
+  }
+}
+
+void Relay::handle_message(const OperatorRequest& message) {
+  const auto robot = gateway_.find_robot(message.robot_name);
+  if (!robot) {
+    return;
+  }
+  RobotLeg& leg = get_robot_leg(*robot);
+  if (RobotLeg* const previous = find_requested_leg(message.operator_name);
+      previous != nullptr && previous != &leg) {
+    previous->remove_request(message.operator_name);
+  }
+  leg.handle_message(message);
+}
+
+void Relay::handle_message(const CommandBatch& message) {
+  if (RobotLeg* const leg = find_requested_leg(message.operator_name)) {
+    leg->handle_message(message);
+  } else {
+    forwarder_.discard_batch(message.batch);
+  }
+}
+
+void Relay::handle_message(const CommandGap& message) {
+  if (RobotLeg* const leg = find_requested_leg(message.operator_name)) {
+    leg->handle_message(message);
+  }
+}
+
+void Relay::handle_message(const StreamBatch& message) {
+  get_operator_leg(message.route.peer).handle_message(message);
+}
+
+void Relay::handle_message(const DropNotice& message) {
+  get_operator_leg(message.route.peer).handle_message(message);
+}
+
+OperatorLeg& Relay::get_operator_leg(PeerId peer) {
+  return operator_legs_.try_emplace(peer, peer, gateway_, bus_, forwarder_).first->second;
+}
+
+RobotLeg& Relay::get_robot_leg(PeerId peer) {
+  return robot_legs_.try_emplace(peer, peer, connections_[peer], gateway_, forwarder_, host_)
+      .first->second;
+}
+
+RobotLeg* Relay::find_requested_leg(const std::string& operator_name) {
+  const auto entry = std::ranges::find_if(
+      robot_legs_, [&](const auto& item) { return item.second.has_request(operator_name); });
+  return entry == robot_legs_.end() ? nullptr : &entry->second;
+}
+
+}  // namespace mpdgram::takeover

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <map>
+
+#include <absl/container/flat_hash_map.h>
+
+#include "takeover/relay/operator_leg.h"
+#include "takeover/relay/robot_leg.h"
+
+namespace mpdgram::takeover {
+
+/// One gateway worker's part in relaying between operators and robots. It stands between the
+/// endpoint and the gateway's applications.
+///
+/// All state is soft. Operators repeat their requests to every gateway, and robots report who holds
+/// their lease, so a gateway relays as soon as a leased robot connects to it.
+class Relay {
+ public:
+  Relay(api::InternalGateway& gateway, WorkerBus& bus, Host& host)
+      : gateway_(gateway), bus_(bus), host_(host) {}
+
+  /// Each takes the role of the peer, and returns true if the input is also for the gateway's
+  /// applications.
+  [[nodiscard]] bool handle_delivery(PeerRole role, const Delivery& delivery);
+  [[nodiscard]] bool handle_event(PeerRole role, const Event& event);
+  /// Must follow each run of the endpoint.
+  void send_notices();
+  /// Takes what workers have posted to this one.
+  void handle_messages(std::span<const RelayMessage> messages);
+  /// Must be called about every 100 ms.
+  void remove_expired_state(TimePoint now);
+
+  /// Returns false if the lease of `robot` excludes the gateway's applications from `channel`.
+  [[nodiscard]] bool is_channel_open(PeerId robot, ChannelId channel) const;
+  /// Returns the operator whom `robot` last reported as its lease's holder, or an empty string.
+  [[nodiscard]] std::string_view get_lease_holder(PeerId robot) const;
+  [[nodiscard]] TakeoverDiagnosis get_diagnosis(TimePoint now, PeerId robot) const;
+
+ private:
+  void handle_control_message(PeerRole role, const Delivery& delivery);
+  void handle_message(const OperatorRequest& message);
+  void handle_message(const CommandBatch& message);
+  void handle_message(const CommandGap& message);
+  void handle_message(const StreamBatch& message);
+  void handle_message(const DropNotice& message);
+  void handle_message(const Settlement& message) { forwarder_.handle_settlement(message); }
+  void handle_message(const LossNotice& message) { forwarder_.handle_loss(message); }
+
+  [[nodiscard]] OperatorLeg& get_operator_leg(PeerId peer);
+  [[nodiscard]] RobotLeg& get_robot_leg(PeerId peer);
+  /// Returns the leg of the robot that the operator has last requested, or null.
+  [[nodiscard]] RobotLeg* find_requested_leg(const std::string& operator_name);
+
+  api::InternalGateway& gateway_;
+  WorkerBus& bus_;
+  Host& host_;
+  Forwarder forwarder_{gateway_, bus_, host_};
+  absl::flat_hash_map<PeerId, RobotConnection> connections_;
+  std::map<PeerId, OperatorLeg> operator_legs_;
+  std::map<PeerId, RobotLeg> robot_legs_;
+};
+
+}  // namespace mpdgram::takeover

@@ -1,0 +1,91 @@
+#pragma once
+
+// What the workers of one gateway pass to each other. An operator and its robot are usually on
+// different workers, and each control message is decoded only by the worker that receives it.
+
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "takeover/control_message.h"
+
+namespace mpdgram::takeover {
+
+/// Control messages that a leg sends together or not at all.
+struct RelayBatch {
+  std::vector<EncodedMessage> messages;
+  /// If the messages carry application datagrams, the token identifies their receipts. Else 0.
+  SendOptions options = kControlSendOptions;
+};
+
+/// One connection of an operator.
+struct OperatorRoute {
+  std::size_t worker_index = 0;
+  PeerId peer{};
+  Epoch epoch = 0;
+};
+
+/// To every worker, because any may have the robot.
+struct OperatorRequest {
+  OperatorRoute route;
+  std::string operator_name;
+  std::string robot_name;
+  LeaseRequest request;  ///< Without its name.
+  SendOptions options;
+};
+
+/// To the robot's worker.
+struct CommandBatch {
+  OperatorRoute route;
+  std::string operator_name;
+  RelayBatch batch;
+};
+
+/// To the robot's worker: the operator's leg has lost datagrams.
+struct CommandGap {
+  std::string operator_name;
+};
+
+/// To the operator's worker: a part of the robot's stream, or an answer of the gateway.
+struct StreamBatch {
+  OperatorRoute route;
+  std::size_t robot_worker_index = 0;
+  RelayBatch batch;
+};
+
+/// To the operator's worker, which accumulates the drops until the operator's next request.
+struct DropNotice {
+  OperatorRoute route;
+  DropReport report;
+};
+
+/// To the worker that received `count` datagrams: their outcome on the second leg.
+struct Settlement {
+  SendToken first_token = 0;
+  std::uint64_t count = 0;
+  Outcome outcome = Outcome::unknown;
+};
+
+/// To the worker that received `count` datagrams: the second leg has probably lost them.
+struct LossNotice {
+  SendToken first_token = 0;
+  std::uint64_t count = 0;
+};
+
+using RelayMessage = std::variant<OperatorRequest, CommandBatch, CommandGap, StreamBatch,
+                                  DropNotice, Settlement, LossNotice>;
+
+/// One worker's access to all workers of its gateway, itself included. Messages between two
+/// workers keep their order.
+class WorkerBus {
+ public:
+  virtual ~WorkerBus() = default;
+
+  [[nodiscard]] virtual std::size_t get_worker_index() const = 0;
+  [[nodiscard]] virtual std::size_t get_worker_count() const = 0;
+  /// Has the worker call Relay::handle_messages. Returns false if its queue is full.
+  [[nodiscard]] virtual bool post_message(std::size_t worker_index,
+                                          const RelayMessage& message) = 0;
+};
+
+}  // namespace mpdgram::takeover

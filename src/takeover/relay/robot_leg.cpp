@@ -1,0 +1,234 @@
+#include "takeover/relay/robot_leg.h"
+
+namespace mpdgram::takeover {
+namespace {
+
+/// How long a gateway keeps an operator's request that is not repeated.
+constexpr Duration kRequestTimeout = std::chrono::seconds{3};
+constexpr Duration kAnnouncementInterval = std::chrono::milliseconds{10};
+constexpr std::size_t kMaxWaitingCommandBatchCount = 1024;
+
+}  // namespace
+
+RobotLeg::RobotLeg(PeerId peer, RobotConnection connection, api::InternalGateway& gateway,
+                   Forwarder& forwarder, Host& host)
+    : peer_(peer),
+      gateway_(gateway),
+      forwarder_(forwarder),
+      host_(host),
+      connection_(connection),
+      lease_(
+          host, gateway.get_peer(peer)->name,
+          [this](const LeaseChange& change) {
+            health_.clear_health();
+            host_.write_event({peer_, connection_.epoch, change}, lease_.get_robot_name());
+          },
+          [this](const EventRecord& record) { gateway_.record_event(peer_, record); }),
+      health_(host, lease_.get_robot_name()) {}
+
+bool RobotLeg::handle_datagram(const Delivery& delivery) {
+  const Request* const request = find_holder_request();
+  if (request == nullptr || !request->read_channels[delivery.channel]) {
+    ++skipped_count_;
+    return false;
+  }
+  uplink_.add_datagram(delivery, wrap_datagram(delivery, delivery.payload));
+  return true;
+}
+
+void RobotLeg::handle_control_message(const Delivery& delivery, const ControlMessage& message) {
+  uplink_.flush_batch();
+  EncodedMessage public_answer;  // For the operators who do not hold the lease.
+  if (const auto* status = std::get_if<LeaseStatus>(&message)) {
+    apply_status(delivery.capture_time, *status);
+    LeaseStatus public_status = *status;
+    public_status.session = {};
+    public_answer = encode_control_message(public_status);
+  } else if (std::holds_alternative<Unsupported>(message)) {
+    public_answer = encode_control_message(message);
+  }
+  const Request* const holder_request = find_holder_request();
+  const SendOptions options =
+      delivery.get_relay_options(kControlChannel, kControlSendOptions.priority);
+  for (const auto& [operator_name, request] : requests_) {
+    const Payload payload = &request == holder_request ? delivery.payload : public_answer;
+    if (!payload.empty()) {
+      forwarder_.post_to_operator(request.route, {{wrap_datagram(delivery, payload)}, options});
+    }
+  }
+}
+
+void RobotLeg::handle_event(const Event& event, RobotConnection connection) {
+  uplink_.handle_event(event);
+  if (const Request* const request = find_holder_request()) {
+    if (const auto* report = std::get_if<OutcomeReport>(&event.detail);
+        report != nullptr && report->outcome == Outcome::refused &&
+        is_relay_token(report->first_token)) {
+      report_refusal(request->route, report->refusal_reason, report->count);
+    } else if (const auto* reset = std::get_if<Reset>(&event.detail)) {
+      forwarder_.post_to_operator(request->route, RelayedReset{event.epoch, reset->reason});
+    }
+  }
+  if (connection.epoch == connection_.epoch) {
+    connection_ = connection;
+    return;
+  }
+  uplink_.flush_batch();
+  lease_.forget_lease();
+  connection_ = connection;
+  has_status_ = false;
+  skipped_count_ = 0;
+  retry_waiting_commands();
+}
+
+void RobotLeg::handle_message(const OperatorRequest& message) {
+  LeaseRequest request = message.request;
+  const TimePoint send_time = *message.options.capture_time;
+  const Request& stored_request = requests_[message.operator_name] = {
+      message.route,
+      request.session,
+      request.action,
+      request.is_supervisor,
+      make_channel_set(std::exchange(request.read_channels, {})),
+      send_time + kRequestTimeout};
+  if (connection_.epoch == 0) {
+    return;
+  }
+  request.name = message.operator_name;
+  const bool is_forwarded =
+      forwarder_.send_message(peer_, request, message.options) && connection_.is_reachable;
+  if (&stored_request == find_holder_request()) {
+    health_.update_health(send_time, request.health);
+    send_pending_gap();
+    return;
+  }
+  const auto progress = is_forwarded ? RequestProgress::forwarded : RequestProgress::robot_silent;
+  forwarder_.post_to_operator(message.route, GatewayAnswer{progress, request.is_supervisor});
+  if (request.health.has_duplicate) {
+    health_.record_duplicate(send_time);
+  }
+}
+
+void RobotLeg::handle_message(const CommandBatch& message) {
+  const RelayBatch& batch = message.batch;
+  const Request* const request = find_request(message.operator_name);
+  if (request == nullptr || !may_command(*request)) {
+    host_.count_drops(HostDropReason::not_lease_holder, batch.messages.size());
+    forwarder_.discard_batch(batch);
+    post_drops(message.route, MissCause::not_lease_holder, batch.messages.size());
+    return;
+  }
+  if (is_moving_here() && waiting_commands_.size() < kMaxWaitingCommandBatchCount &&
+      gateway_.get_time() < *batch.options.capture_time + batch.options.lifetime) {
+    waiting_commands_.push_back({message});
+    return;
+  }
+  send_pending_gap();
+  if (const auto refusal = forwarder_.send_batch(peer_, batch)) {
+    forwarder_.discard_batch(batch);
+    report_refusal(message.route, *refusal, batch.messages.size());
+  }
+}
+
+void RobotLeg::handle_message(const CommandGap& message) {
+  if (message.operator_name == get_holder_name() && find_holder_request() != nullptr) {
+    has_pending_gap_ = true;
+    send_pending_gap();
+  }
+}
+
+void RobotLeg::announce_standby() {
+  if (!is_moving_here()) {
+    return;
+  }
+  const TimePoint now = gateway_.get_time();
+  if (now < announcement_time_) {
+    return;
+  }
+  announcement_time_ = now + kAnnouncementInterval;
+  for (const auto& [operator_name, request] : requests_) {
+    if (request.action == LeaseAction::renew) {
+      forwarder_.post_to_operator(request.route,
+                                  GatewayAnswer{RequestProgress::standby, request.is_supervisor});
+    }
+  }
+}
+
+void RobotLeg::remove_expired_state(TimePoint now) {
+  std::erase_if(requests_, [now](const auto& entry) { return entry.second.expiry <= now; });
+  lease_.expire_lease(now);
+  retry_waiting_commands();
+}
+
+bool RobotLeg::is_idle(TimePoint now) const {
+  return requests_.empty() && waiting_commands_.empty() && get_holder_name().empty() &&
+         health_.get_diagnosis(now).causes.empty();
+}
+
+const RobotLeg::Request* RobotLeg::find_request(const std::string& operator_name) const {
+  const auto entry = requests_.find(operator_name);
+  return entry == requests_.end() ? nullptr : &entry->second;
+}
+
+const RobotLeg::Request* RobotLeg::find_holder_request() const {
+  const Request* const request = find_request(get_holder_name());
+  return request != nullptr && lease_.is_held_by(request->session) ? request : nullptr;
+}
+
+/// The robot checks each command's session, which no other operator is told. So commands need not
+/// wait for the status that confirms a supervisor's grant, or the lease on a new connection.
+bool RobotLeg::may_command(const Request& request) const {
+  return &request == find_holder_request() ||
+         (request.action == LeaseAction::renew && !has_status_) ||
+         (request.action == LeaseAction::acquire && request.is_supervisor);
+}
+
+EncodedMessage RobotLeg::wrap_datagram(const Delivery& delivery, Payload payload) const {
+  return encode_control_message(RelayedDatagram{delivery.epoch, delivery.sequence, skipped_count_,
+                                                delivery.channel, delivery.priority, payload});
+}
+
+void RobotLeg::apply_status(TimePoint send_time, const LeaseStatus& status) {
+  has_status_ = true;
+  exempt_channels_ = make_channel_set(status.exempt_channels);
+  lease_.apply_status(send_time, status);
+  if (status.has_duplicate) {
+    health_.record_duplicate(send_time);
+  }
+}
+
+void RobotLeg::post_uplink(Epoch /*epoch*/, const RelayBatch& batch) {
+  if (const Request* const request = find_holder_request()) {
+    forwarder_.post_to_operator(request->route, batch);
+  } else {
+    forwarder_.discard_batch(batch);
+  }
+}
+
+void RobotLeg::retry_waiting_commands() {
+  for (std::size_t count = waiting_commands_.size(); count > 0; --count) {
+    handle_message(waiting_commands_.extract(0));
+  }
+}
+
+void RobotLeg::report_refusal(const OperatorRoute& route, RefusalReason reason,
+                              std::uint64_t count) {
+  has_pending_gap_ = true;
+  // Without a status, the lifetime was spent on the move and not on the distance.
+  post_drops(
+      route,
+      has_status_ ? to_miss_cause(reason, MissCause::robot_link_full) : MissCause::disconnected,
+      count);
+}
+
+void RobotLeg::post_drops(const OperatorRoute& route, MissCause cause, std::uint64_t count) {
+  forwarder_.post_message(
+      route.worker_index,
+      DropNotice{route, {Direction::commands, cause, static_cast<std::uint32_t>(count)}});
+}
+
+void RobotLeg::send_pending_gap() {
+  has_pending_gap_ = has_pending_gap_ && !forwarder_.send_message(peer_, RelayedGap{});
+}
+
+}  // namespace mpdgram::takeover

@@ -1,0 +1,106 @@
+#pragma once
+
+#include <map>
+
+#include "base/deadline_queue.h"
+#include "takeover/channel_set.h"
+#include "takeover/lease_view.h"
+#include "takeover/relay/batch_assembler.h"
+
+namespace mpdgram::takeover {
+
+/// A robot's connection to this gateway, as its events describe it.
+struct RobotConnection {
+  Epoch epoch = 0;  ///< 0 if there is none.
+  bool is_reachable = true;
+};
+
+/// The half of the relay that faces one robot. It exists only while operators request the robot,
+/// or while the robot reports a lease.
+///
+/// A robot whose gateway is silent opens a standby connection a round trip or two before it moves.
+/// Its operator is told at once, so commands already wait here when the robot connects.
+class RobotLeg {
+ public:
+  RobotLeg(PeerId peer, RobotConnection connection, api::InternalGateway& gateway,
+           Forwarder& forwarder, Host& host);
+  RobotLeg(const RobotLeg&) = delete;
+  RobotLeg& operator=(const RobotLeg&) = delete;
+  ~RobotLeg() { uplink_.flush_batch(); }
+
+  // From the robot.
+  /// Returns true if the datagram is relayed to the holder of the lease.
+  bool handle_datagram(const Delivery& delivery);
+  void handle_control_message(const Delivery& delivery, const ControlMessage& message);
+  /// `connection` is the state after `event`.
+  void handle_event(const Event& event, RobotConnection connection);
+
+  // From the operators' legs.
+  void handle_message(const OperatorRequest& message);
+  void handle_message(const CommandBatch& message);
+  void handle_message(const CommandGap& message);
+  void remove_request(const std::string& operator_name) { requests_.erase(operator_name); }
+
+  /// Tells the operator if the robot is about to move here. Cheap enough for every wake-up.
+  void announce_standby();
+  void remove_expired_state(TimePoint now);
+
+  [[nodiscard]] bool has_request(const std::string& operator_name) const {
+    return requests_.contains(operator_name);
+  }
+  /// Returns true if the leg has no state that a new one would lack.
+  [[nodiscard]] bool is_idle(TimePoint now) const;
+  /// Returns true if the robot accepts datagrams of the gateway's applications on `channel`.
+  [[nodiscard]] bool is_channel_open(ChannelId channel) const {
+    return get_holder_name().empty() || exempt_channels_[channel];
+  }
+  [[nodiscard]] const std::string& get_holder_name() const { return lease_.get_holder_name(); }
+  [[nodiscard]] TakeoverDiagnosis get_diagnosis(TimePoint now) const {
+    return health_.get_diagnosis(now);
+  }
+
+ private:
+  /// An operator's latest LeaseRequest.
+  struct Request {
+    OperatorRoute route;
+    SessionId session{};
+    LeaseAction action = LeaseAction::query;
+    bool is_supervisor = false;
+    ChannelSet read_channels;
+    TimePoint expiry;
+  };
+
+  [[nodiscard]] const Request* find_request(const std::string& operator_name) const;
+  /// Returns null unless the holder of the lease has requested this robot.
+  [[nodiscard]] const Request* find_holder_request() const;
+  [[nodiscard]] bool may_command(const Request& request) const;
+  [[nodiscard]] bool is_moving_here() const {
+    return connection_.epoch == 0 && gateway_.has_standby(peer_);
+  }
+  [[nodiscard]] EncodedMessage wrap_datagram(const Delivery& delivery, Payload payload) const;
+  void apply_status(TimePoint send_time, const LeaseStatus& status);
+  void post_uplink(Epoch epoch, const RelayBatch& batch);
+  void retry_waiting_commands();
+  void report_refusal(const OperatorRoute& route, RefusalReason reason, std::uint64_t count);
+  void post_drops(const OperatorRoute& route, MissCause cause, std::uint64_t count);
+  void send_pending_gap();
+
+  PeerId peer_;
+  api::InternalGateway& gateway_;
+  Forwarder& forwarder_;
+  Host& host_;
+  RobotConnection connection_;
+  bool has_status_ = false;          ///< On that connection.
+  std::uint32_t skipped_count_ = 0;  ///< See RelayedDatagram.
+  /// Ends with the connection, because the next one may be that of a robot with the same key.
+  LeaseView lease_;
+  ChannelSet exempt_channels_;
+  HealthReporter health_;
+  std::map<std::string, Request> requests_;  ///< By operator name.
+  DeadlineQueue<CommandBatch> waiting_commands_;
+  bool has_pending_gap_ = false;
+  TimePoint announcement_time_ = TimePoint::min();
+  BatchAssembler uplink_{forwarder_, std::bind_front(&RobotLeg::post_uplink, this)};
+};
+
+}  // namespace mpdgram::takeover

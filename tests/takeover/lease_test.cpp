@@ -1,0 +1,166 @@
+#include "takeover/lease/lease.h"
+
+#include "takeover/operator/lease_client.h"
+#include "takeover/support.h"
+
+namespace mpdgram::takeover {
+namespace {
+
+constexpr RobotIdentity kIdentity{InstanceId{11}, InstallationId{21}};
+
+LeaseRequest make_request(std::uint64_t session, std::string_view name,
+                          LeaseAction action = LeaseAction::acquire) {
+  return {.session = SessionId{session},
+          .action = action,
+          .instance = kIdentity.instance,
+          .is_supervisor = name.starts_with("supervisor"),
+          .name = name};
+}
+
+const LeaseRequest kAliceRequest = make_request(1, "alice");
+const LeaseRequest kAliceRelease = make_request(1, "alice", LeaseAction::release);
+const LeaseRequest kBobRequest = make_request(2, "bob");
+
+class LeaseTest : public testing::Test {
+ protected:
+  /// Returns the holder after `request`, which arrives at once at `kStart + time`.
+  std::string apply_request(Duration time, const LeaseRequest& request) {
+    lease.handle_request(kStart + time, kStart + time, request);
+    return std::string{lease.get_status(kStart + time).operator_name};
+  }
+
+  Lease lease{kIdentity, 3s};
+};
+
+TEST_F(LeaseTest, ExcludesSecondOperatorUntilExpiry) {
+  EXPECT_EQ(apply_request(0s, kAliceRequest), "alice");
+  EXPECT_EQ(apply_request(2s, kAliceRequest), "alice");
+  EXPECT_EQ(apply_request(5s - 1ns, kBobRequest), "alice");
+  EXPECT_EQ(apply_request(5s, kBobRequest), "bob");
+  EXPECT_FALSE(lease.admit_command(kStart + 5s, 1, {kAliceRequest.session}));
+}
+
+TEST_F(LeaseTest, ExcludesSecondSessionOfSameOperator) {
+  apply_request(0s, kAliceRequest);
+  apply_request(1s, make_request(9, "alice"));
+  EXPECT_TRUE(lease.admit_command(kStart + 1s, 1, {kAliceRequest.session}));
+  EXPECT_FALSE(lease.is_held(kStart + 3s));
+}
+
+TEST_F(LeaseTest, OnlyHolderCanRelease) {
+  apply_request(0s, kAliceRequest);
+  EXPECT_EQ(apply_request(1s, make_request(1, "bob", LeaseAction::release)), "alice");
+  EXPECT_EQ(apply_request(1s, kAliceRelease), "");
+}
+
+TEST_F(LeaseTest, IgnoresRequestThatArrivesAfterRelease) {
+  apply_request(0s, kAliceRequest);
+  apply_request(1s, kAliceRelease);
+  EXPECT_EQ(apply_request(1s, kAliceRequest), "");
+}
+
+TEST_F(LeaseTest, RunsFromSendTimeOfRequest) {
+  lease.handle_request(kStart + 400ms, kStart, kAliceRequest);
+  EXPECT_EQ(lease.get_status(kStart + 400ms).remaining_time, 2600ms);
+}
+
+TEST_F(LeaseTest, GrantsNeitherQueryNorRequestForAnotherInstance) {
+  EXPECT_EQ(apply_request(0s, make_request(1, "alice", LeaseAction::query)), "");
+  LeaseRequest request = kAliceRequest;
+  request.instance = InstanceId{12};
+  EXPECT_EQ(apply_request(0s, request), "");
+}
+
+TEST_F(LeaseTest, SupervisorPreemptsOperatorButNoSupervisor) {
+  apply_request(0s, kAliceRequest);
+  EXPECT_EQ(apply_request(1s, make_request(3, "supervisor-1", LeaseAction::query)), "alice");
+  EXPECT_EQ(apply_request(1s, make_request(3, "supervisor-1")), "supervisor-1");
+  EXPECT_FALSE(lease.admit_command(kStart + 1s, 1, {kAliceRequest.session}));
+  EXPECT_EQ(apply_request(1s, kAliceRequest), "supervisor-1");
+  EXPECT_EQ(apply_request(1s, make_request(4, "supervisor-2")), "supervisor-1");
+}
+
+TEST_F(LeaseTest, DropsCommandThatWasOvertakenThroughPreviousGateway) {
+  apply_request(0s, kAliceRequest);
+  EXPECT_TRUE(lease.admit_command(kStart, 1, {kAliceRequest.session, 5}));
+  EXPECT_TRUE(lease.admit_command(kStart, 1, {kAliceRequest.session, 3}));  // Of a lower priority.
+  EXPECT_FALSE(lease.admit_command(kStart, 2, {kAliceRequest.session, 4}));
+  EXPECT_TRUE(lease.admit_command(kStart, 2, {kAliceRequest.session, 6}));
+}
+
+TEST_F(LeaseTest, CountsMissedCommandsFromGrant) {
+  LeaseRequest request = kAliceRequest;
+  request.command_count = 100;
+  apply_request(0s, request);
+  EXPECT_TRUE(lease.admit_command(kStart, 1, {request.session}));
+  request.command_count = 104;
+  apply_request(1s, request);
+  EXPECT_EQ(lease.get_status(kStart + 1s).missed_command_count, 3);
+}
+
+const LeaseStatus kHeldByAlice{
+    .session = kAliceRequest.session, .remaining_time = 3s, .operator_name = "alice"};
+const LeaseStatus kHeldByBob{
+    .session = kBobRequest.session, .remaining_time = 3s, .operator_name = "bob"};
+
+TEST(LeaseViewTest, ReportsEachChangeOfSessionOnce) {
+  std::vector<std::string> holders;
+  FakeHost host;
+  LeaseView view{host, "r1",
+                 [&](const LeaseChange& change) { holders.push_back(change.operator_name); }};
+  LeaseStatus second_session = kHeldByAlice;
+  second_session.session = SessionId{9};
+  for (const LeaseStatus& status :
+       {LeaseStatus{}, kHeldByAlice, kHeldByAlice, second_session, kHeldByBob}) {
+    view.apply_status(kStart, status);
+  }
+  EXPECT_FALSE(view.expire_lease(kStart + 2s));
+  EXPECT_TRUE(view.expire_lease(kStart + 3s));
+  EXPECT_THAT(holders, ElementsAre("alice", "alice", "bob", ""));
+}
+
+class LeaseClientTest : public testing::Test {
+ protected:
+  FakeHost host;
+  LeaseClient client{
+      host, kAliceRequest.session, {host, "r1", [](const LeaseChange&) {}}, kStart + 5s};
+};
+
+TEST_F(LeaseClientTest, FailsWithBlockingReasonAtAcquireDeadline) {
+  client.handle_status(kStart, kHeldByBob);
+  client.handle_tick(kStart + 4s, "held");
+  EXPECT_FALSE(client.is_finished());
+  client.handle_tick(kStart + 5s, "held");
+  EXPECT_EQ(get_error(client.get_result()), "cannot take over r1: held");
+  EXPECT_FALSE(client.get_request());
+}
+
+TEST_F(LeaseClientTest, ReacquiresLeaseAfterOutageOfAnyLength) {
+  client.handle_status(kStart, kHeldByAlice);
+  client.handle_tick(kStart + 3s, "silent");
+  EXPECT_FALSE(client.is_holder());
+  client.handle_tick(kStart + 1h, "silent");
+  client.handle_status(kStart + 1h, kHeldByAlice);
+  EXPECT_TRUE(client.is_holder());
+}
+
+TEST_F(LeaseClientTest, FailsIfLeasePassesToAnotherOperator) {
+  client.handle_status(kStart, kHeldByAlice);
+  client.handle_status(kStart + 9s, kHeldByBob);
+  EXPECT_TRUE(client.is_finished());
+  EXPECT_THAT(get_error(client.get_result()), HasSubstr("passed to operator bob"));
+}
+
+TEST_F(LeaseClientTest, RepeatsReleaseUntilRobotConfirms) {
+  client.handle_status(kStart, kHeldByAlice);
+  client.release_lease(kStart);
+  client.handle_status(kStart, kHeldByAlice);
+  EXPECT_FALSE(client.is_holder());
+  EXPECT_EQ(client.get_request().value().action, LeaseAction::release);
+  client.handle_status(kStart, {});
+  EXPECT_TRUE(client.is_finished());
+  EXPECT_TRUE(client.get_result());
+}
+
+}  // namespace
+}  // namespace mpdgram::takeover

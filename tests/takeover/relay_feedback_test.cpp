@@ -1,0 +1,111 @@
+#include "takeover/relay_fixture.h"
+
+namespace mpdgram::takeover {
+namespace {
+
+TEST_F(RelayTest, ForwardsWhatArrivesOfEachFrameAsOneBatch) {
+  grant_lease_to_alice();
+  clear_records();
+  receive_slices({0, 1, 2, 3, 4, 6, 8, 10});
+  handle_event({kRobot, 1, Gap{9, 1}});
+  run_workers();
+  EXPECT_THAT(operator_side.batch_sizes, ElementsAre(3, 2, 2));
+  handle_event({kRobot, 1, Gap{11, 1}});
+  run_workers();
+  EXPECT_THAT(operator_side.batch_sizes, ElementsAre(3, 2, 2, 1));
+}
+
+TEST_F(RelayTest, NextRequestEndsBatchOfCommandsWhoseEndWasNeverSent) {
+  grant_lease_to_alice();
+  const EncodedMessage bytes = encode_control_message(Command{kSession});
+  Delivery delivery = make_delivery(kAlice, kControlChannel, bytes);
+  delivery.ends_batch = false;
+  handle_delivery(delivery);
+  receive_message(kAlice, make_acquisition());
+  EXPECT_EQ(robot_side.sent.at(0).decode_message<Command>().session, kSession);
+}
+
+TEST_F(RelayTest, DropsLowestPriorityOnFullLinkAndTellsRobot) {
+  grant_lease_to_alice();
+  clear_records();
+  operator_side.is_refusing = true;
+  receive_slices({3, 4, 5});
+  receive_slices({6, 7, 8}, Priority::normal);
+  ASSERT_EQ(robot_side.sent.size(), 1);
+  EXPECT_THAT(robot_side.sent[0].decode_message<RelayedLoss>(), testing::FieldsAre(1, 3, 3));
+  operator_side.is_refusing = false;
+  handle_event({kAlice, 1, Writable{}});
+  ASSERT_THAT(operator_side.batch_sizes, ElementsAre(3));
+  EXPECT_EQ(operator_side.sent[0].decode_message<RelayedDatagram>().sequence, 6);
+}
+
+TEST_F(RelayTest, PassesLossHintOfOperatorLegToRobotWithoutSettling) {
+  grant_lease_to_alice();
+  clear_records();
+  receive_slices({3, 4, 5});
+  handle_event({kAlice, 1, LossHint{0, 1, 0, operator_side.sent.at(0).options.token + 1}});
+  run_workers();
+  EXPECT_THAT(robot_side.sent.at(0).decode_message<RelayedLoss>(), testing::FieldsAre(1, 4, 1));
+  EXPECT_THAT(receiver.dispositions, IsEmpty());
+}
+
+TEST_F(RelayTest, PassesLossHintThatFollowsOutcome) {
+  grant_lease_to_alice();
+  receive_uplink(kRobot, "frame");
+  const SendToken token = operator_side.sent.at(0).options.token;
+  handle_event({kAlice, 1, OutcomeReport{.count = 1, .first_token = token}});
+  handle_event({kAlice, 1, LossHint{0, 1, 0, token}});
+  run_workers();
+  EXPECT_EQ(robot_side.sent.at(0).decode_message<RelayedLoss>().first_sequence, 42);
+  EXPECT_THAT(receiver.dispositions, ElementsAre(Disposition::unknown));
+}
+
+TEST_F(RelayTest, SettlesCommandWithOutcomeOfSecondLeg) {
+  grant_lease_to_alice();
+  for (const auto& [outcome, expected_disposition] :
+       {std::pair{Outcome::delivered, Disposition::delivered},
+        {Outcome::unknown, Disposition::unknown},
+        {Outcome::refused, Disposition::dropped}}) {
+    receive_message(kAlice, Command{kSession});
+    EXPECT_THAT(receiver.dispositions, IsEmpty());
+    handle_event(
+        {kRobot, 1,
+         OutcomeReport{
+             .count = 1, .outcome = outcome, .first_token = robot_side.sent.at(0).options.token}});
+    run_workers();
+    EXPECT_THAT(receiver.dispositions, ElementsAre(expected_disposition));
+  }
+}
+
+TEST_F(RelayTest, CommandWithoutOutcomeOfSecondLegBecomesUnknown) {
+  grant_lease_to_alice();
+  receive_message(kAlice, Command{kSession});
+  operator_relay.remove_expired_state(kStart + 3s);
+  EXPECT_THAT(receiver.dispositions, ElementsAre(Disposition::unknown));
+}
+
+TEST_F(RelayTest, ReportsRefusalsOfBothLegsToOperator) {
+  grant_lease_to_alice();
+  robot_side.is_refusing = operator_side.is_refusing = true;
+  receive_message(kAlice, Command{kSession});
+  receive_uplink(kRobot, "frame");
+  receive_message(kAlice, make_acquisition());
+  operator_side.is_refusing = false;
+  receive_message(kAlice, make_acquisition());
+  ASSERT_EQ(operator_side.sent.size(), 2);
+  EXPECT_THAT(operator_side.sent[0].decode_message<DropReport>(),
+              testing::FieldsAre(Direction::commands, MissCause::robot_link_full, 1));
+  EXPECT_THAT(operator_side.sent[1].decode_message<DropReport>(),
+              testing::FieldsAre(Direction::uplink, MissCause::operator_link_full, 1));
+}
+
+TEST_F(RelayTest, CountsOverflowOfMailbox) {
+  grant_lease_to_alice();
+  for (std::size_t index = 0; index <= FakeBus::kCapacity; ++index) {
+    handle_delivery(make_delivery(kRobot, 2, {}));
+  }
+  EXPECT_EQ(host.drop_counts[HostDropReason::relay_overflow], 1);
+}
+
+}  // namespace
+}  // namespace mpdgram::takeover

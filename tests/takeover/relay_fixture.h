@@ -1,0 +1,197 @@
+#pragma once
+
+#include "takeover/relay/relay.h"
+
+#include "takeover/support.h"
+
+namespace mpdgram::takeover {
+
+inline constexpr PeerId kRobot{0};
+inline constexpr PeerId kOtherRobot{1};
+inline constexpr PeerId kAlice{2};
+inline constexpr PeerId kBob{3};
+inline constexpr PeerId kSupervisor{4};
+inline constexpr SessionId kSession{7};
+inline const LeaseStatus kGrantToAlice{
+    .session = kSession, .remaining_time = 3s, .operator_name = "alice"};
+
+inline LeaseRequest make_acquisition(SessionId session = kSession) {
+  return {.session = session, .action = LeaseAction::acquire, .name = "r1", .read_channels = {2}};
+}
+
+class FakeReceiver final : public api::ForwardingReceiver {
+ public:
+  std::optional<TakenDatagram> take_datagram() override { return std::nullopt; }
+  void settle_datagram(const DeliveryId& /*id*/, Disposition disposition) override {
+    dispositions.push_back(disposition);
+  }
+
+  std::vector<Disposition> dispositions;
+};
+
+struct SentDatagram {
+  PeerId peer{};
+  std::string bytes;
+  SendOptions options;
+
+  template <typename Message>
+  [[nodiscard]] Message decode_message() const {
+    return decode_message_as<Message>(to_payload(bytes)).value();
+  }
+};
+
+class FakeGateway : public api::InternalGateway {
+ public:
+  [[nodiscard]] bool has_standby(PeerId robot) const override { return robot == standby_robot; }
+  SendResult send_batch(PeerId peer, Batch batch, const SendOptions& options) override {
+    if (is_refusing) {
+      return tl::unexpected{Refusal{RefusalReason::would_block}};
+    }
+    batch_sizes.push_back(batch.size());
+    for (const Payload payload : batch) {
+      sent.push_back({peer, to_text(payload), options});
+    }
+    return std::exchange(next_send_id, next_send_id + batch.size());
+  }
+  [[nodiscard]] std::optional<PeerId> find_robot(std::string_view name) const override {
+    return name == "r1" ? std::optional{kRobot} : std::nullopt;
+  }
+  [[nodiscard]] const Peer* get_peer(PeerId peer) const override {
+    return &peers_.at(static_cast<std::size_t>(peer));
+  }
+  [[nodiscard]] TimePoint get_time() const override { return kStart; }
+
+  void record_event(std::optional<PeerId> /*peer*/, const EventRecord& /*record*/) override {}
+
+  MOCK_METHOD(std::optional<TakenDatagram>, take_datagram, (), (override));
+  MOCK_METHOD(void, settle_datagram, (const DeliveryId&, Disposition), (override));
+  MOCK_METHOD(int, get_descriptor, (), (const, override));
+  MOCK_METHOD(TimePoint, get_next_timeout, (), (const, override));
+  MOCK_METHOD(void, process, (), (override));
+  MOCK_METHOD(std::optional<Datagram>, receive, (), (override));
+  MOCK_METHOD(std::optional<Event>, poll_event, (), (override));
+  MOCK_METHOD(Statistics, get_statistics, (), (const, override));
+  MOCK_METHOD(void, close, (), (override));
+  MOCK_METHOD(bool, is_closed, (), (const, override));
+  MOCK_METHOD(SendRate, get_send_rate, (PeerId), (const, override));
+  MOCK_METHOD(SocketAddress, get_listen_address, (), (const, override));
+  MOCK_METHOD(Result<void>, set_profile, (PeerId, Profile), (override));
+  MOCK_METHOD(Result<void>, set_weight, (PeerId, unsigned), (override));
+  MOCK_METHOD(Result<void>, set_gateway_list, (const GatewayList&), (override));
+  MOCK_METHOD(Result<void>, set_robots, (const std::vector<Peer>&), (override));
+
+  std::vector<SentDatagram> sent;
+  std::vector<std::size_t> batch_sizes;
+  bool is_refusing = false;
+  std::optional<PeerId> standby_robot;
+  SendId next_send_id = 0;
+
+ private:
+  std::vector<Peer> peers_{{"r1"},
+                           {"r2"},
+                           {"alice", {}, PeerRole::operator_station},
+                           {"bob", {}, PeerRole::operator_station},
+                           {"sue", {}, PeerRole::supervisor}};
+};
+
+class FakeBus final : public WorkerBus {
+ public:
+  static constexpr std::size_t kCapacity = 4;
+  using Queues = std::array<std::vector<RelayMessage>, 2>;
+
+  FakeBus(Queues& queues, std::size_t index) : queues_(queues), index_(index) {}
+
+  [[nodiscard]] std::size_t get_worker_index() const override { return index_; }
+  [[nodiscard]] std::size_t get_worker_count() const override { return queues_.size(); }
+  [[nodiscard]] bool post_message(std::size_t worker_index, const RelayMessage& message) override {
+    const bool has_space = queues_.at(worker_index).size() < kCapacity;
+    if (has_space) {
+      queues_.at(worker_index).push_back(message);
+    }
+    return has_space;
+  }
+
+ private:
+  Queues& queues_;
+  std::size_t index_;
+};
+
+/// The operators are on worker 0, and the robots on worker 1.
+class RelayTest : public testing::Test {
+ protected:
+  RelayTest() { handle_event({kRobot, 1, Connected{}}); }
+
+  Relay& get_relay(PeerId peer) { return peer >= kAlice ? operator_relay : robot_relay; }
+  /// Both return true if the input is also for the gateway's applications.
+  bool handle_event(const Event& event) {
+    return get_relay(event.peer).handle_event(robot_side.get_peer(event.peer)->role, event);
+  }
+  bool handle_delivery(const Delivery& delivery) {
+    return get_relay(delivery.peer)
+        .handle_delivery(robot_side.get_peer(delivery.peer)->role, delivery);
+  }
+
+  Delivery make_delivery(PeerId peer, ChannelId channel, Payload payload) {
+    return {
+        peer,         1, 42, channel, kStart, kStart + 150ms, payload, api::Receipt{receiver, {}},
+        Priority::low};
+  }
+
+  void clear_records() {
+    operator_side.sent.clear();
+    operator_side.batch_sizes.clear();
+    robot_side.sent.clear();
+    receiver.dispositions.clear();
+  }
+
+  void run_workers() {
+    while (!queues[0].empty() || !queues[1].empty()) {
+      robot_relay.handle_messages(std::exchange(queues[1], {}));
+      operator_relay.handle_messages(std::exchange(queues[0], {}));
+    }
+  }
+
+  void receive_message(PeerId peer, const ControlMessage& message) {
+    clear_records();
+    const EncodedMessage bytes = encode_control_message(message);
+    handle_delivery(make_delivery(peer, kControlChannel, bytes));
+    run_workers();
+  }
+
+  void receive_uplink(PeerId robot, const std::string& text) {
+    clear_records();
+    handle_delivery(make_delivery(robot, 2, to_payload(text)));
+    run_workers();
+  }
+
+  /// Receives those datagrams of frames of three that have the given sequence numbers.
+  void receive_slices(std::initializer_list<std::uint64_t> sequences,
+                      Priority priority = Priority::low) {
+    for (const std::uint64_t sequence : sequences) {
+      Delivery delivery = make_delivery(kRobot, 2, {});
+      delivery.sequence = sequence;
+      delivery.priority = priority;
+      delivery.starts_batch = sequence % 3 == 0;
+      delivery.ends_batch = sequence % 3 == 2;
+      handle_delivery(delivery);
+      run_workers();
+    }
+  }
+
+  void grant_lease_to_alice() {
+    receive_message(kAlice, make_acquisition());
+    receive_message(kRobot, kGrantToAlice);
+  }
+
+  FakeReceiver receiver;
+  FakeHost host;
+  FakeBus::Queues queues;
+  FakeBus operator_bus{queues, 0};
+  FakeBus robot_bus{queues, 1};
+  testing::NiceMock<FakeGateway> operator_side;
+  testing::NiceMock<FakeGateway> robot_side;
+  Relay operator_relay{operator_side, operator_bus, host};
+  Relay robot_relay{robot_side, robot_bus, host};
+};
+
+}  // namespace mpdgram::takeover

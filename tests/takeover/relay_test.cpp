@@ -1,0 +1,184 @@
+#include "takeover/relay_fixture.h"
+
+namespace mpdgram::takeover {
+namespace {
+
+TEST_F(RelayTest, ForwardsRequestWithAuthenticatedOperatorName) {
+  receive_message(kAlice, make_acquisition());
+  EXPECT_EQ(robot_side.sent.at(0).peer, kRobot);
+  EXPECT_EQ(robot_side.sent.at(0).decode_message<LeaseRequest>().name, "alice");
+  EXPECT_EQ(operator_side.sent.at(0).decode_message<GatewayAnswer>().progress,
+            RequestProgress::forwarded);
+}
+
+TEST_F(RelayTest, CommandKeepsItsDeadlineAndPriority) {
+  grant_lease_to_alice();
+  receive_message(kAlice, Command{kSession, 0, 1, to_payload("go")});
+  const SentDatagram& sent = robot_side.sent.at(0);
+  EXPECT_EQ(to_text(sent.decode_message<Command>().payload), "go");
+  EXPECT_EQ(sent.options.capture_time, kStart);
+  EXPECT_EQ(sent.options.lifetime, 150ms);
+  EXPECT_EQ(sent.options.priority, Priority::low);
+}
+
+TEST_F(RelayTest, DropsCommandWithSessionOfAnotherOperator) {
+  receive_message(kBob, make_acquisition());
+  grant_lease_to_alice();
+  receive_message(kBob, Command{kSession, 0, 1, to_payload("go")});
+  EXPECT_THAT(robot_side.sent, IsEmpty());
+}
+
+TEST_F(RelayTest, ForwardsGapOfHolderOnly) {
+  receive_message(kBob, make_acquisition(SessionId{8}));
+  grant_lease_to_alice();
+  clear_records();
+  handle_event({kBob, 1, Gap{5, 2}});
+  handle_event({kAlice, 1, Gap{5, 2}});
+  run_workers();
+  ASSERT_EQ(robot_side.sent.size(), 1);
+  EXPECT_TRUE(decode_message_as<RelayedGap>(to_payload(robot_side.sent[0].bytes)));
+}
+
+TEST_F(RelayTest, ReportsRefusedCommandAsGapBeforeNextCommand) {
+  grant_lease_to_alice();
+  for (const bool is_refusing : {true, false}) {
+    robot_side.is_refusing = is_refusing;
+    receive_message(kAlice, Command{kSession, 0, 1, to_payload("go")});
+  }
+  ASSERT_EQ(robot_side.sent.size(), 2);
+  EXPECT_TRUE(decode_message_as<RelayedGap>(to_payload(robot_side.sent[0].bytes)));
+}
+
+TEST_F(RelayTest, RelaysUplinkToHolderOnly) {
+  receive_message(kBob, make_acquisition(SessionId{8}));
+  grant_lease_to_alice();
+  receive_uplink(kRobot, "frame");
+  ASSERT_EQ(operator_side.sent.size(), 1);
+  EXPECT_EQ(operator_side.sent[0].peer, kAlice);
+  EXPECT_EQ(operator_side.sent[0].decode_message<RelayedDatagram>().sequence, 42);
+}
+
+TEST_F(RelayTest, SkipsChannelsThatOperatorDoesNotRead) {
+  grant_lease_to_alice();
+  clear_records();
+  handle_delivery(make_delivery(kRobot, 3, {}));
+  handle_delivery(make_delivery(kRobot, 2, {}));
+  run_workers();
+  ASSERT_EQ(operator_side.sent.size(), 1);
+  EXPECT_EQ(operator_side.sent[0].decode_message<RelayedDatagram>().channel, 2);
+  EXPECT_EQ(operator_side.sent[0].decode_message<RelayedDatagram>().skipped_count, 1);
+}
+
+TEST_F(RelayTest, LeaseClosesAllButExemptChannels) {
+  EXPECT_TRUE(robot_relay.is_channel_open(kRobot, 1));
+  LeaseStatus status = kGrantToAlice;
+  status.exempt_channels = {9};
+  receive_message(kRobot, status);
+  EXPECT_FALSE(robot_relay.is_channel_open(kRobot, 1));
+  EXPECT_TRUE(robot_relay.is_channel_open(kRobot, 9));
+}
+
+TEST_F(RelayTest, OrdersCommandsByTheirOwnChannel) {
+  grant_lease_to_alice();
+  std::vector<int> subchannels{kControlSendOptions.subchannel};
+  for (const ChannelId channel : {0, 1, 0}) {
+    receive_message(kAlice, Command{kSession, 0, channel});
+    subchannels.push_back(robot_side.sent.at(0).options.subchannel);
+  }
+  EXPECT_THAT(subchannels, ElementsAre(0, 1, 2, 1));
+}
+
+TEST_F(RelayTest, IgnoresOperatorMessagesFromRobot) {
+  grant_lease_to_alice();
+  receive_message(kOtherRobot, make_acquisition());
+  ASSERT_THAT(robot_side.sent, ElementsAre(testing::Field(&SentDatagram::peer, kOtherRobot)));
+  EXPECT_EQ(robot_side.sent[0].decode_message<GatewayAnswer>().progress,
+            RequestProgress::not_operator);
+  receive_message(kOtherRobot, Command{kSession, 0, 1, to_payload("go")});
+  EXPECT_THAT(robot_side.sent, IsEmpty());
+}
+
+TEST_F(RelayTest, RobotCannotReachOperatorOfAnotherRobot) {
+  grant_lease_to_alice();
+  receive_message(kOtherRobot, kGrantToAlice);
+  receive_uplink(kOtherRobot, "frame");
+  EXPECT_THAT(operator_side.sent, IsEmpty());
+}
+
+TEST_F(RelayTest, RequestDoesNotApplyToNextConnectionOfOperator) {
+  grant_lease_to_alice();
+  handle_event({kAlice, 2, Connected{}});
+  receive_uplink(kRobot, "frame");
+  EXPECT_THAT(operator_side.sent, IsEmpty());
+}
+
+TEST_F(RelayTest, StopsRelayingWhenLeaseExpires) {
+  grant_lease_to_alice();
+  robot_relay.remove_expired_state(kStart + 3s);
+  receive_uplink(kRobot, "frame");
+  EXPECT_THAT(operator_side.sent, IsEmpty());
+  EXPECT_THAT(robot_relay.get_lease_holder(kRobot), IsEmpty());
+}
+
+TEST_F(RelayTest, RelaysNothingOnNextConnectionWithSameKeyBeforeItsStatus) {
+  grant_lease_to_alice();
+  handle_event({kRobot, 2, Connected{}});
+  receive_uplink(kRobot, "frame");
+  EXPECT_THAT(operator_side.sent, IsEmpty());
+  receive_message(kAlice, Command{kSession});
+  EXPECT_THAT(robot_side.sent, IsEmpty());
+  EXPECT_THAT(host.events,
+              ElementsAre(Event{kRobot, 1, LeaseChange{"alice"}}, Event{kRobot, 1, LeaseChange{}}));
+}
+
+TEST_F(RelayTest, CommandsWaitForRobotWithStandbyConnection) {
+  handle_event({kRobot, 1, Reset{}});
+  receive_message(kAlice,
+                  LeaseRequest{.session = kSession, .action = LeaseAction::renew, .name = "r1"});
+  robot_side.standby_robot = kRobot;
+  robot_relay.send_notices();
+  run_workers();
+  EXPECT_EQ(operator_side.sent.at(0).decode_message<GatewayAnswer>().progress,
+            RequestProgress::standby);
+  receive_message(kAlice, Command{kSession});
+  EXPECT_THAT(robot_side.sent, IsEmpty());
+  handle_event({kRobot, 2, Connected{}});
+  EXPECT_EQ(robot_side.sent.at(0).decode_message<Command>().session, kSession);
+}
+
+TEST_F(RelayTest, HidesSessionOfHolderFromOtherOperators) {
+  receive_message(kBob, make_acquisition(SessionId{8}));
+  grant_lease_to_alice();
+  ASSERT_EQ(operator_side.sent.size(), 2);
+  for (const SentDatagram& sent : operator_side.sent) {
+    const auto status =
+        decode_message_as<LeaseStatus>(sent.decode_message<RelayedDatagram>().payload);
+    EXPECT_EQ(status.value().session, sent.peer == kAlice ? kSession : SessionId{});
+  }
+}
+
+TEST_F(RelayTest, RoleOfKeyDecidesSupervisorFlag) {
+  LeaseRequest request = make_acquisition();
+  request.is_supervisor = true;
+  receive_message(kAlice, request);
+  EXPECT_FALSE(robot_side.sent.at(0).decode_message<LeaseRequest>().is_supervisor);
+  receive_message(kSupervisor, make_acquisition());
+  EXPECT_TRUE(robot_side.sent.at(0).decode_message<LeaseRequest>().is_supervisor);
+}
+
+TEST_F(RelayTest, ForwardsCommandOfSupervisorBeforeGrant) {
+  grant_lease_to_alice();
+  receive_message(kSupervisor, make_acquisition(SessionId{8}));
+  receive_message(kSupervisor, Command{SessionId{8}});
+  EXPECT_EQ(robot_side.sent.at(0).decode_message<Command>().session, SessionId{8});
+}
+
+TEST_F(RelayTest, AnswersUnknownMessageButNotTheAnswer) {
+  handle_delivery(make_delivery(kAlice, kControlChannel, to_payload("\x31")));
+  EXPECT_EQ(operator_side.sent.at(0).decode_message<Unsupported>().first_byte, 0x31);
+  receive_message(kAlice, Unsupported{});
+  EXPECT_THAT(operator_side.sent, IsEmpty());
+}
+
+}  // namespace
+}  // namespace mpdgram::takeover

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <map>
+
+#include "daemon/support.h"
+#include "takeover/channel_set.h"
+#include "takeover/host.h"
+
+namespace mpdgram::takeover {
+
+using namespace std::chrono_literals;
+using daemon::get_error;
+using daemon::kStart;
+using daemon::to_payload;
+using daemon::to_text;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class FakeHost final : public Host {
+ public:
+  [[nodiscard]] bool has_reader(PeerId /*peer*/, ChannelId channel) const override {
+    return read_channels[channel];
+  }
+  void write_delivery(const Delivery& delivery, std::string_view /*sender_name*/) override {
+    deliveries.push_back(to_text(delivery.payload));
+  }
+  void write_event(const Event& event, std::string_view /*peer_name*/) override {
+    events.push_back(event);
+  }
+  [[nodiscard]] std::uint64_t count_unconsumed_datagrams() const override { return 0; }
+  void count_drops(HostDropReason reason, std::uint64_t count) override {
+    drop_counts[reason] += count;
+  }
+  void write_log(LogLevel /*level*/, fmt::string_view format, fmt::format_args arguments) override {
+    log += fmt::vformat(format, arguments) + "\n";
+  }
+
+  ChannelSet read_channels;
+  std::vector<std::string> deliveries;
+  std::vector<Event> events;
+  std::map<HostDropReason, std::uint64_t> drop_counts;
+  std::string log;
+};
+
+}  // namespace mpdgram::takeover
