@@ -1,10 +1,16 @@
 #include "bindings/gstreamer/channel_client.h"
 
+#include "bindings/gstreamer/stall_cause.h"
+
+GST_DEBUG_CATEGORY(mpdgram_debug_category);
+
 namespace mpdgram::gstreamer {
 namespace {
 
 /// The daemons reserve channel 255.
 constexpr guint kMaxChannel = 254;
+constexpr const char* kMissingRobotText =
+    "The daemon is a gateway, so the property `robot` must name a robot.";
 
 std::string get_string(const GValue* value) {
   const gchar* const text = g_value_get_string(value);
@@ -46,7 +52,9 @@ void ChannelSettings::get_property(guint property, GValue* value) const {
 }
 
 std::unique_ptr<Client> open_channel_client(GstElement* element, const ChannelSettings& settings) {
-  ClientConfig config{.socket_path = settings.socket_path, .channels = {settings.channel}};
+  ClientConfig config{.socket_path = settings.socket_path,
+                      .channels = {settings.channel},
+                      .allows_absent_daemon = true};
   if (!settings.robot_name.empty()) {
     config.robots = {settings.robot_name};
   }
@@ -57,9 +65,7 @@ std::unique_ptr<Client> open_channel_client(GstElement* element, const ChannelSe
     return nullptr;
   }
   if ((*client)->is_gateway_client() && config.robots.empty()) {
-    GST_ELEMENT_ERROR(element, RESOURCE, SETTINGS,
-                      ("The daemon is a gateway, so the property `robot` must name a robot."),
-                      (nullptr));
+    GST_ELEMENT_ERROR(element, RESOURCE, SETTINGS, ("%s", kMissingRobotText), (nullptr));
     return nullptr;
   }
   return std::move(*client);
@@ -67,6 +73,23 @@ std::unique_ptr<Client> open_channel_client(GstElement* element, const ChannelSe
 
 std::optional<PeerId> find_channel_peer(const Client& client, const ChannelSettings& settings) {
   return settings.robot_name.empty() ? kDefaultPeer : client.find_peer(settings.robot_name);
+}
+
+std::string describe_missing_connection(const Client& client, const ChannelSettings& settings) {
+  if (const auto attachment = client.check_attachment(); !attachment) {
+    return "The element " + attachment.error().message +
+           ". The property `socket` selects the daemon.";
+  }
+  if (!client.is_gateway_client()) {
+    return describe_stall(StallCause::not_connected);
+  }
+  return settings.robot_name.empty()
+             ? kMissingRobotText
+             : "The robot " + settings.robot_name + " is not connected to this gateway.";
+}
+
+void post_warning(GstElement* element, const std::string& text) {
+  GST_ELEMENT_WARNING(element, STREAM, FAILED, ("%s", text.c_str()), (nullptr));
 }
 
 }  // namespace mpdgram::gstreamer

@@ -36,5 +36,9 @@ struct ChannelSettings {
 /// Returns nothing if the robot of `settings` has never been connected.
 [[nodiscard]] std::optional<PeerId> find_channel_peer(const Client& client,
                                                       const ChannelSettings& settings);
+/// Returns sentences that explain why `client` has no connection for the stream of `settings`.
+[[nodiscard]] std::string describe_missing_connection(const Client& client,
+                                                      const ChannelSettings& settings);
+void post_warning(GstElement* element, const std::string& text);
 
 }  // namespace mpdgram::gstreamer

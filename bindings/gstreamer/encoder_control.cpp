@@ -2,16 +2,14 @@
 
 #include <gst/video/video.h>
 
+#include <algorithm>
+#include <string>
+
 namespace mpdgram::gstreamer {
 namespace {
 
-/// Encoders differ in the unit, and state it only in the description of the property.
-std::uint64_t get_bits_per_unit(GParamSpec* property) {
-  const gchar* const description = g_param_spec_get_blurb(property);
-  const bool is_in_kilobits =
-      description != nullptr && g_regex_match_simple("kbit|kbps|kb/s|kilobit", description,
-                                                     G_REGEX_CASELESS, GRegexMatchFlags{}) != 0;
-  return is_in_kilobits ? 1000 : 1;
+GParamSpec* find_property(GstElement* element, const char* name) {
+  return g_object_class_find_property(G_OBJECT_GET_CLASS(element), name);
 }
 
 Owned<GstElement> find_upstream_encoder(GstPad* sink_pad) {
@@ -26,36 +24,126 @@ Owned<GstElement> find_upstream_encoder(GstPad* sink_pad) {
   return nullptr;
 }
 
-}  // namespace
+/// Encoders differ in the unit, and state it only in the description of the property.
+std::uint64_t guess_bits_per_unit(GParamSpec* property) {
+  const gchar* const description = g_param_spec_get_blurb(property);
+  const bool is_in_kilobits =
+      description != nullptr && g_regex_match_simple("kbit|kbps|kb/s|kilobit", description,
+                                                     G_REGEX_CASELESS, GRegexMatchFlags{}) != 0;
+  return is_in_kilobits ? 1000 : 1;
+}
 
-std::optional<EncoderControl> EncoderControl::find_upstream(GstPad* sink_pad) {
-  if (Owned<GstElement> encoder = find_upstream_encoder(sink_pad)) {
-    for (const char* name : {"bitrate", "target-bitrate"}) {
-      if (auto* property = g_object_class_find_property(G_OBJECT_GET_CLASS(encoder.get()), name)) {
-        return EncoderControl{std::move(encoder), property};
-      }
+std::optional<EncoderTraits> find_traits(GstElement* encoder) {
+  GstElementFactory* const factory = gst_element_get_factory(encoder);
+  for (const EncoderTraits& traits : kEncoderTable) {
+    if (factory != nullptr &&
+        g_pattern_match_simple(traits.factory_pattern, GST_OBJECT_NAME(factory)) != FALSE &&
+        find_property(encoder, traits.bitrate_property) != nullptr) {
+      return traits;
+    }
+  }
+  for (const char* name : {"bitrate", "target-bitrate"}) {
+    if (GParamSpec* const property = find_property(encoder, name)) {
+      return EncoderTraits{.bitrate_property = name,
+                           .bits_per_unit = guess_bits_per_unit(property)};
     }
   }
   return std::nullopt;
 }
 
-EncoderControl::EncoderControl(Owned<GstElement> encoder, GParamSpec* property)
-    : encoder_(std::move(encoder)),
-      property_(property),
-      bits_per_unit_(get_bits_per_unit(property)) {}
+void replace_placeholder(std::string& text, std::string_view placeholder, std::uint64_t value) {
+  if (const std::size_t index = text.find(placeholder); index != std::string::npos) {
+    text.replace(index, placeholder.size(), std::to_string(value));
+  }
+}
+
+}  // namespace
+
+std::optional<EncoderControl> EncoderControl::find_upstream(GstPad* sink_pad) {
+  Owned<GstElement> encoder = find_upstream_encoder(sink_pad);
+  const auto traits = encoder ? find_traits(encoder.get()) : std::nullopt;
+  return traits ? std::optional{EncoderControl{std::move(encoder), *traits}} : std::nullopt;
+}
+
+void EncoderControl::apply_default_settings(std::uint64_t max_bitrate) const {
+  if (has_started()) {
+    return;
+  }
+  std::string text{traits_.default_settings};
+  replace_placeholder(text, "{bitrate}", max_bitrate / traits_.bits_per_unit);
+  replace_placeholder(text, "{buffer}", max_bitrate / traits_.bits_per_unit / 10);
+  const Owned<GstStructure> settings{gst_structure_from_string(text.c_str(), nullptr)};
+  for (int index = 0; index < gst_structure_n_fields(settings.get()); ++index) {
+    const gchar* const name = gst_structure_nth_field_name(settings.get(), index);
+    apply_default_setting(name, gst_structure_get_value(settings.get(), name));
+  }
+}
+
+void EncoderControl::apply_default_setting(const char* name, const GValue* value) const {
+  GParamSpec* const property = find_property(encoder_.get(), name);
+  if (property == nullptr) {
+    return;  // Another version of the element.
+  }
+  GObject* const encoder = G_OBJECT(encoder_.get());
+  GValue current_value = G_VALUE_INIT;
+  g_object_get_property(encoder, name, &current_value);
+  if (g_param_value_defaults(property, &current_value) != FALSE) {
+    gst_util_set_object_arg(encoder, name, Owned<gchar>{gst_value_serialize(value)}.get());
+  }
+  g_value_unset(&current_value);
+}
+
+bool EncoderControl::disable_intra_refresh() const {
+  gboolean is_enabled = FALSE;
+  if (traits_.intra_refresh_property != nullptr && !has_started()) {
+    g_object_get(encoder_.get(), traits_.intra_refresh_property, &is_enabled, nullptr);
+  }
+  if (is_enabled != FALSE) {
+    g_object_set(encoder_.get(), traits_.intra_refresh_property, FALSE, nullptr);
+  }
+  return is_enabled != FALSE;
+}
+
+Owned<GstStructure> EncoderControl::get_controls() const {
+  GstStructure* controls = nullptr;
+  g_object_get(encoder_.get(), traits_.bitrate_property, &controls, nullptr);
+  return Owned<GstStructure>{controls != nullptr ? controls : gst_structure_new_empty("controls")};
+}
 
 // GObject converts between G_TYPE_UINT64 and the integer type of the property.
 std::uint64_t EncoderControl::get_bitrate() const {
+  if (traits_.bitrate_field != nullptr) {
+    gint bitrate = 0;
+    gst_structure_get_int(get_controls().get(), traits_.bitrate_field, &bitrate);
+    return std::max(bitrate, 0);
+  }
   GValue value = G_VALUE_INIT;
-  g_object_get_property(G_OBJECT(encoder_.get()), property_->name,
+  g_object_get_property(G_OBJECT(encoder_.get()), traits_.bitrate_property,
                         g_value_init(&value, G_TYPE_UINT64));
-  return g_value_get_uint64(&value) * bits_per_unit_;
+  return g_value_get_uint64(&value) * traits_.bits_per_unit;
 }
 
 void EncoderControl::set_bitrate(std::uint64_t bitrate) const {
+  if (traits_.bitrate_field != nullptr) {
+    const Owned<GstStructure> controls = get_controls();
+    gst_structure_set(controls.get(), traits_.bitrate_field, G_TYPE_INT, static_cast<gint>(bitrate),
+                      nullptr);
+    g_object_set(encoder_.get(), traits_.bitrate_property, controls.get(), nullptr);
+    return;
+  }
   GValue value = G_VALUE_INIT;
-  g_value_set_uint64(g_value_init(&value, G_TYPE_UINT64), bitrate / bits_per_unit_);
-  g_object_set_property(G_OBJECT(encoder_.get()), property_->name, &value);
+  g_value_set_uint64(g_value_init(&value, G_TYPE_UINT64), bitrate / traits_.bits_per_unit);
+  g_object_set_property(G_OBJECT(encoder_.get()), traits_.bitrate_property, &value);
+}
+
+// Vendors rename their elements, so the signal of any row applies to any encoder that has it.
+void EncoderControl::emit_keyframe_signal() const {
+  for (const EncoderTraits& traits : kEncoderTable) {
+    if (traits.keyframe_signal != nullptr &&
+        g_signal_lookup(traits.keyframe_signal, G_OBJECT_TYPE(encoder_.get())) != 0) {
+      g_signal_emit_by_name(encoder_.get(), traits.keyframe_signal);
+    }
+  }
 }
 
 }  // namespace mpdgram::gstreamer

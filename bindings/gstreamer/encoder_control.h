@@ -3,25 +3,41 @@
 #include <cstdint>
 #include <optional>
 
+#include "bindings/gstreamer/encoder_table.h"
 #include "bindings/gstreamer/owned_pointer.h"
 
 namespace mpdgram::gstreamer {
 
-/// The bit rate property of a video encoder. Rates are in bits per second.
+/// Controls a video encoder as its EncoderTraits say. Rates are in bits per second.
 class EncoderControl {
  public:
-  /// Returns nothing unless the nearest video encoder upstream of `sink_pad` has such a property.
+  /// Returns the nearest video encoder upstream of `sink_pad`, if it has a bit rate property.
   [[nodiscard]] static std::optional<EncoderControl> find_upstream(GstPad* sink_pad);
 
+  [[nodiscard]] const EncoderTraits& get_traits() const { return traits_; }
+  [[nodiscard]] const char* get_name() const { return GST_OBJECT_NAME(encoder_.get()); }
+
+  /// These two have no effect once the encoder has started. `max_bitrate` may be 0 if unknown.
+  void apply_default_settings(std::uint64_t max_bitrate) const;
+  /// Returns whether intra refresh was on.
+  [[nodiscard]] bool disable_intra_refresh() const;
+
+  /// Returns 0 if the encoder chooses its own.
   [[nodiscard]] std::uint64_t get_bitrate() const;
   void set_bitrate(std::uint64_t bitrate) const;
+  /// Has no effect unless the encoder has a signal for keyframes.
+  void emit_keyframe_signal() const;
 
  private:
-  EncoderControl(Owned<GstElement> encoder, GParamSpec* property);
+  EncoderControl(Owned<GstElement> encoder, const EncoderTraits& traits)
+      : encoder_(std::move(encoder)), traits_(traits) {}
+
+  [[nodiscard]] bool has_started() const { return GST_STATE(encoder_.get()) > GST_STATE_READY; }
+  void apply_default_setting(const char* name, const GValue* value) const;
+  [[nodiscard]] Owned<GstStructure> get_controls() const;
 
   Owned<GstElement> encoder_;
-  GParamSpec* property_;
-  std::uint64_t bits_per_unit_;
+  EncoderTraits traits_;
 };
 
 }  // namespace mpdgram::gstreamer

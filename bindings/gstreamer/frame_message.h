@@ -1,6 +1,6 @@
 #pragma once
 
-// The messages between mpdgramsink and mpdgramsrc. docs/guide/video.md has their layout.
+// The messages between mpdgramsink and mpdgramsrc. docs/reference/video-messages.md has the layout.
 
 #include <cstdint>
 #include <optional>
@@ -11,13 +11,30 @@
 
 namespace mpdgram::gstreamer {
 
-enum class MessageType : std::uint8_t { keyframe = 1, delta_frame = 2, keyframe_request = 3 };
+enum class MessageType : std::uint8_t {
+  keyframe = 1,
+  delta_frame = 2,
+  keyframe_request = 3,
+  stall_report = 4,
+};
 
 struct FrameMessage {
   MessageType type = MessageType::keyframe;
-  /// Consecutive unless a frame is missing. In a request, a frame that could not be decoded.
+  /// Consecutive unless a frame is missing. In a keyframe request, a frame that could not be
+  /// decoded. In a stall report, the StallCause.
   std::uint64_t frame_number = 0;
+  /// Whether later frames may depend on this one.
+  bool is_reference = true;
+  /// `frame_number` less the number of the latest reference frame before this one.
+  std::uint16_t reference_distance = 1;
+  /// The time from the capture to the start of the frame's lifetime.
+  Duration pipeline_delay{};
+  /// Running times of the sender's pipeline.
+  std::optional<Duration> presentation_time;
+  std::optional<Duration> decode_time;
   std::string_view caps;  ///< In a keyframe, the serialized GstCaps.
+  /// What must precede this keyframe at a decoder that has not had the previous frames.
+  Payload preamble;
   Payload frame;
 };
 

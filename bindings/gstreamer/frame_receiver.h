@@ -1,39 +1,51 @@
 #pragma once
 
+#include <array>
+
 #include "bindings/gstreamer/channel_client.h"
 #include "bindings/gstreamer/frame_message.h"
+#include "bindings/gstreamer/owned_pointer.h"
+#include "bindings/gstreamer/stall_cause.h"
 
 namespace mpdgram::gstreamer {
 
 struct ReceivedFrame {
   FrameMessage message;
   Duration age_bound{};
-  /// Whether frames are missing before this one, which is then a keyframe.
+  Duration lifetime{};
+  /// Whether reference frames are missing before this one, which is then a keyframe.
   bool is_discontinuous = false;
+  Owned<GstCaps> new_caps;  ///< Null unless they change with this frame.
 };
 
 /// Receives the frames that a decoder can decode, and asks the sender for a keyframe in place of
 /// the others. The picture freezes after a loss, and is never corrupted.
 class FrameReceiver {
  public:
-  FrameReceiver(std::unique_ptr<Client> client, ChannelSettings settings)
-      : client_(std::move(client)), settings_(std::move(settings)) {}
+  /// Longer than the sender takes to report a stall.
+  static constexpr Duration kStallDuration = std::chrono::seconds{3};
 
-  /// The descriptor is readable when receive_frame is due.
-  [[nodiscard]] int get_descriptor() const { return client_->get_descriptor(); }
-  /// The result is valid until the next call.
+  /// `client` must outlive the receiver.
+  FrameReceiver(Client& client, ChannelSettings settings);
+
+  /// Call it when the client's descriptor is readable. The result is valid until the next call.
   [[nodiscard]] std::optional<ReceivedFrame> receive_frame();
-  /// Whether a datagram has arrived that neither element sent.
-  [[nodiscard]] bool has_unrecognized_datagram() const { return has_unrecognized_datagram_; }
+  /// Returns the best explanation for a lack of frames in the last kStallDuration.
+  [[nodiscard]] StallCause find_stall_cause() const;
 
  private:
+  [[nodiscard]] std::optional<ReceivedFrame> handle_frame(const FrameMessage& message,
+                                                          const Datagram& datagram);
+  void record_cause(StallCause cause);
   void request_keyframe(std::uint64_t frame_number);
 
-  std::unique_ptr<Client> client_;
+  Client& client_;
   ChannelSettings settings_;
-  std::optional<std::uint64_t> expected_frame_number_;
+  std::string caps_;
+  /// Of the latest reference frame, while the decoder has all frames that later ones depend on.
+  std::optional<std::uint64_t> reference_number_;
   TimePoint next_request_time_ = TimePoint::min();
-  bool has_unrecognized_datagram_ = false;
+  std::array<TimePoint, kStallCauseCount> cause_times_;  ///< Of the latest evidence for each.
 };
 
 }  // namespace mpdgram::gstreamer

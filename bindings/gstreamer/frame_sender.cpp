@@ -1,120 +1,181 @@
 #include "bindings/gstreamer/frame_sender.h"
 
-#include <poll.h>
-
 namespace mpdgram::gstreamer {
 namespace {
 
+using namespace std::chrono_literals;
+
 /// Shorter than the time between frames.
-constexpr int kRateQueryIntervalMs = 15;
+constexpr Duration kRateQueryInterval = 15ms;
+constexpr Duration kRetryInterval = 4ms;
+/// A frame that the transport cannot take at once waits until this part of its lifetime has passed.
+constexpr double kMaxQueueingShare = 0.4;
+/// More than are sent within the longest lifetime.
+constexpr std::size_t kMaxSentFrameCount = 512;
+constexpr Duration kStallReportInterval = 500ms;
 
 }  // namespace
 
-FrameSender::FrameSender(std::unique_ptr<Client> client, SenderSettings settings,
-                         EncoderCallbacks callbacks)
-    : settings_(std::move(settings)),
-      callbacks_(std::move(callbacks)),
-      client_(std::move(client)),
+FrameSender::FrameSender(Client& client, SenderSettings settings, std::uint64_t first_frame_number)
+    : client_(client),
+      settings_(std::move(settings)),
       keyframes_(settings_.min_keyframe_interval),
-      feedback_thread_(std::bind_front(&FrameSender::run_feedback_loop, this)) {}
+      next_frame_number_(first_frame_number) {}
 
-void FrameSender::start_rate_control(const BitrateController& controller) {
-  const std::scoped_lock lock{mutex_};
-  bitrate_controller_ = controller;
-}
-
-std::optional<RefusalReason> FrameSender::send_frame(FrameMessage message, Duration age) {
-  const TimePoint capture_time = client_->get_time() - age;
-  std::unique_lock lock{mutex_};
-  if (message.type == MessageType::keyframe || !refusal_reason_) {
-    refusal_reason_ = offer_frame(message, capture_time);
-  }
-  const auto refusal_reason = refusal_reason_;
-  if (refusal_reason) {
-    keyframes_.require_keyframe();
-  }
-  control_encoder(std::move(lock), std::nullopt);
-  return refusal_reason;
-}
-
-std::optional<RefusalReason> FrameSender::offer_frame(FrameMessage message,
-                                                      TimePoint capture_time) {
-  const auto peer = find_channel_peer(*client_, settings_);
-  if (!peer) {
-    return RefusalReason::not_connected;
-  }
+void FrameSender::send_frame(FrameMessage message, Duration age) {
+  read_feedback();  // This frame may answer it.
+  const TimePoint now = client_.get_time();
+  const bool is_keyframe = message.type == MessageType::keyframe;
+  stall_detector_.handle_input(now, is_keyframe);
   message.frame_number = next_frame_number_++;
-  const SendResult result =
-      client_->send(*peer, encode_frame_message(message),
-                    {settings_.channel, settings_.priority, settings_.lifetime, capture_time});
-  GST_LOG("channel %d: frame %" G_GUINT64_FORMAT " of type %d and %zu bytes: %s", settings_.channel,
-          message.frame_number, static_cast<int>(message.type), message.frame.size(),
-          result ? "accepted" : to_string(result.error().reason).data());
-  if (!result) {
-    return result.error().reason;
+  message.reference_distance =
+      std::min<std::uint64_t>(message.frame_number - reference_number_, UINT16_MAX);
+  reference_number_ = message.is_reference ? message.frame_number : reference_number_;
+  if (is_keyframe) {
+    keyframes_.handle_keyframe(message.frame_number);
+    queue_.clear();
+    has_references_ = true;
   }
-  if (message.type == MessageType::keyframe) {
-    keyframes_.handle_sent_keyframe(message.frame_number);
+  if (!has_references_) {
+    keyframes_.require_keyframe();
+    return;
   }
-  return std::nullopt;
+  queue_.push_back({{message.frame_number, is_keyframe, message.is_reference},
+                    now - age,
+                    encode_frame_message(message)});
+  send_queued_frames();
 }
 
-void FrameSender::run_feedback_loop(const std::stop_token& stop_token) {
-  pollfd request{.fd = client_->get_descriptor(), .events = POLLIN};
-  while (!stop_token.stop_requested()) {
-    poll(&request, 1, kRateQueryIntervalMs);
-    std::unique_lock lock{mutex_};
-    read_feedback();
-    const auto bitrate = update_bitrate();
-    control_encoder(std::move(lock), bitrate);
+void FrameSender::send_queued_frames() {
+  while (!queue_.empty()) {
+    const QueuedFrame& frame = queue_.front();
+    const SendResult result = send_message(
+        frame.bytes, {.lifetime = settings_.lifetime, .capture_time = frame.start_time});
+    GST_LOG("channel %d: %s %" G_GUINT64_FORMAT " of %zu bytes: %s", settings_.channel,
+            frame.is_keyframe ? "keyframe" : "frame", frame.number, frame.bytes.size(),
+            result ? "accepted" : to_string(result.error().reason).data());
+    if (!result && result.error().reason == RefusalReason::would_block && frame.is_reference &&
+        client_.get_time() - frame.start_time < kMaxQueueingShare * settings_.lifetime) {
+      return;
+    }
+    const FrameIdentity identity = frame;
+    queue_.pop_front();
+    if (result) {
+      sent_frames_.emplace(*result, identity);
+    } else {
+      handle_refusal(identity, result.error().reason);
+    }
+    if (sent_frames_.size() > kMaxSentFrameCount) {
+      sent_frames_.erase(sent_frames_.begin());
+    }
   }
 }
 
-void FrameSender::control_encoder(std::unique_lock<std::mutex> lock,
-                                  std::optional<std::uint64_t> bitrate) {
-  const bool is_keyframe_due = keyframes_.poll_request(client_->get_time());
-  lock.unlock();
-  if (bitrate) {
-    callbacks_.set_bitrate(*bitrate);
+SendResult FrameSender::send_message(Payload bytes, SendOptions options) {
+  const auto peer = find_channel_peer(client_, settings_);
+  if (!peer) {
+    return tl::unexpected{Refusal{RefusalReason::not_connected}};
   }
-  if (is_keyframe_due) {
-    callbacks_.request_keyframe();
-  }
+  options.channel = settings_.channel;
+  options.priority = settings_.priority;
+  return client_.send(*peer, bytes, options);
 }
 
 void FrameSender::read_feedback() {
-  client_->process();
-  while (const auto datagram = client_->receive()) {
+  client_.process();
+  while (const auto datagram = client_.receive()) {
     const auto message = decode_frame_message(datagram->payload);
-    if (message && message->type == MessageType::keyframe_request) {
-      keyframes_.handle_lost_frame(message->frame_number);
+    if (message && message->type == MessageType::keyframe_request &&
+        keyframes_.handle_lost_frame(message->frame_number)) {
+      stall_detector_.handle_viewer_request(client_.get_time());
     }
   }
-  while (const auto event = client_->poll_event()) {
+  while (const auto event = client_.poll_event()) {
     handle_event(event->detail);
   }
 }
 
+EncoderRequests FrameSender::process_feedback() {
+  read_feedback();
+  send_queued_frames();
+  const TimePoint now = client_.get_time();
+  report_stall(now);
+  const bool is_keyframe_due = keyframes_.poll_request(now);
+  return {update_bitrate(is_keyframe_due), is_keyframe_due};
+}
+
+Duration FrameSender::get_poll_interval() const {
+  return queue_.empty() ? kRateQueryInterval : kRetryInterval;
+}
+
 void FrameSender::handle_event(const EventDetail& event) {
-  // The outcome `unknown` is no sign of a loss: every frame has it while nobody is watching.
-  if (const auto* report = std::get_if<OutcomeReport>(&event);
-      report != nullptr && report->outcome == Outcome::refused) {
-    keyframes_.handle_lost_frame(report->first_send_id + (report->count - 1));
+  if (const auto* report = std::get_if<OutcomeReport>(&event)) {
+    for (const auto& [send_id, frame] : find_sent_frames(report->first_send_id, report->count)) {
+      handle_outcome(frame, *report);
+    }
   } else if (const auto* hint = std::get_if<LossHint>(&event)) {
-    keyframes_.handle_lost_frame(hint->first_send_id + (hint->count - 1));
+    for (const auto& [send_id, frame] : find_sent_frames(hint->first_send_id, hint->count)) {
+      handle_loss(frame);
+    }
   } else if (std::holds_alternative<Connected>(event) || std::holds_alternative<Reset>(event) ||
              std::holds_alternative<LeaseChange>(event)) {
     keyframes_.require_keyframe();
+    keyframes_.reset_backoff();
+  } else if (std::holds_alternative<Reachability>(event)) {
+    keyframes_.reset_backoff();
   }
 }
 
-std::optional<std::uint64_t> FrameSender::update_bitrate() {
-  const auto peer = find_channel_peer(*client_, settings_);
+// The outcome `unknown` is no sign of a loss: every frame has it while nobody is watching.
+void FrameSender::handle_outcome(const FrameIdentity& frame, const OutcomeReport& report) {
+  if (report.outcome == Outcome::refused) {
+    handle_refusal(frame, report.refusal_reason);
+  } else if (report.outcome == Outcome::delivered && frame.is_keyframe) {
+    stall_detector_.handle_delivered_keyframe();
+    keyframes_.reset_backoff();
+  }
+}
+
+void FrameSender::handle_refusal(const FrameIdentity& frame, RefusalReason reason) {
+  if (!frame.is_reference || !keyframes_.handle_lost_frame(frame.number)) {
+    return;
+  }
+  has_references_ = false;
+  queue_.clear();
+  // What a keyframe might overcome explains no stall until a keyframe has failed for it.
+  if (const StallCause cause = gstreamer::get_stall_cause(reason);
+      frame.is_keyframe || cause < StallCause::frames_expired) {
+    stall_detector_.handle_failure(client_.get_time(), cause);
+  }
+}
+
+void FrameSender::handle_loss(const FrameIdentity& frame) {
+  if (frame.is_reference) {
+    keyframes_.handle_lost_frame(frame.number);
+  }
+  if (frame.is_keyframe) {
+    stall_detector_.handle_failure(client_.get_time(), StallCause::keyframes_lost);
+  }
+}
+
+void FrameSender::report_stall(TimePoint now) {
+  stall_cause_ = stall_detector_.update_cause(now, keyframes_.is_required());
+  if (stall_cause_ && now >= next_report_time_) {
+    next_report_time_ = now + kStallReportInterval;
+    const auto cause = static_cast<std::uint64_t>(*stall_cause_);
+    // The next report repeats one that is refused or lost.
+    (void)send_message(encode_frame_message({MessageType::stall_report, cause}),
+                       {.lifetime = kMaxLifetime});
+  }
+}
+
+std::optional<std::uint64_t> FrameSender::update_bitrate(bool is_keyframe_due) {
+  const auto peer = find_channel_peer(client_, settings_);
   if (!bitrate_controller_ || !peer) {
     return std::nullopt;
   }
-  const SendRate share = client_->request_rate_share(*peer, bitrate_controller_->get_demand());
-  return bitrate_controller_->handle_share(client_->get_time(), share);
+  const SendRate share = client_.request_rate_share(*peer, bitrate_controller_->get_demand());
+  return bitrate_controller_->handle_share(client_.get_time(), share, is_keyframe_due);
 }
 
 }  // namespace mpdgram::gstreamer

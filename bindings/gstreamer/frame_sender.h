@@ -1,13 +1,14 @@
 #pragma once
 
-#include <functional>
-#include <mutex>
-#include <thread>
+#include <deque>
+#include <map>
+#include <ranges>
 
 #include "bindings/gstreamer/bitrate_controller.h"
 #include "bindings/gstreamer/channel_client.h"
 #include "bindings/gstreamer/frame_message.h"
 #include "bindings/gstreamer/keyframe_scheduler.h"
+#include "bindings/gstreamer/stall_detector.h"
 
 namespace mpdgram::gstreamer {
 
@@ -17,45 +18,73 @@ struct SenderSettings : ChannelSettings {
   Duration min_keyframe_interval{};
 };
 
-/// Called from any thread, without a lock.
-struct EncoderCallbacks {
-  std::function<void()> request_keyframe;
-  std::function<void(std::uint64_t bits_per_second)> set_bitrate;
+struct EncoderRequests {
+  std::optional<std::uint64_t> bitrate;  ///< In bits per second.
+  bool is_keyframe_due = false;
 };
 
-/// Sends frames, and turns the transport's feedback into requests to the encoder. It reads the
-/// feedback on its own thread, so that a request reaches the encoder before the next frame does.
+/// Sends frames, and turns the transport's feedback into requests to the encoder. It has no thread
+/// or clock of its own.
 class FrameSender {
  public:
-  FrameSender(std::unique_ptr<Client> client, SenderSettings settings, EncoderCallbacks callbacks);
+  /// `client` must outlive the sender. `first_frame_number` should differ between
+  /// senders, so that a receiver never takes the frame of one for the reference of another's.
+  FrameSender(Client& client, SenderSettings settings, std::uint64_t first_frame_number);
 
-  /// Starts the calls of `set_bitrate`.
-  void start_rate_control(const BitrateController& controller);
-  /// Numbers and sends `message`, whose frame was captured `age` ago. After a refusal, delta frames
-  /// are useless, and get the same refusal until a keyframe is accepted.
-  [[nodiscard]] std::optional<RefusalReason> send_frame(FrameMessage message, Duration age);
+  void start_rate_control(const BitrateController& controller) { bitrate_controller_ = controller; }
+  /// Numbers and sends `message`, of whose lifetime `age` has passed. Once a reference frame is
+  /// refused, the frames up to the next keyframe are useless, and are not sent.
+  void send_frame(FrameMessage message, Duration age);
+  /// No frame is expected until the next call of send_frame.
+  void handle_pause() { stall_detector_.suspend_input_timeout(); }
+
+  /// Call it when the client's descriptor is readable, and within get_poll_interval.
+  [[nodiscard]] EncoderRequests process_feedback();
+  [[nodiscard]] Duration get_poll_interval() const;
+  /// Returns why the viewer has had no picture for some time, if so.
+  [[nodiscard]] std::optional<StallCause> get_stall_cause() const { return stall_cause_; }
+  /// Whether a keyframe was required recently, and none is known to have arrived since.
+  [[nodiscard]] bool is_recovering() const { return stall_detector_.is_recovering(); }
 
  private:
-  void run_feedback_loop(const std::stop_token& stop_token);
-  /// Releases `lock`, and then makes the callbacks that are due.
-  void control_encoder(std::unique_lock<std::mutex> lock, std::optional<std::uint64_t> bitrate);
-  // These require the lock.
+  struct FrameIdentity {
+    std::uint64_t number = 0;
+    bool is_keyframe = false;
+    bool is_reference = true;
+  };
+  /// A frame of which no byte has been transmitted.
+  struct QueuedFrame : FrameIdentity {
+    TimePoint start_time;  ///< Of the lifetime.
+    std::vector<std::byte> bytes;
+  };
+
+  void send_queued_frames();
+  [[nodiscard]] SendResult send_message(Payload bytes, SendOptions options);
+  /// Returns the frames among the `count` sends from `first_send_id`.
+  [[nodiscard]] auto find_sent_frames(SendId first_send_id, std::uint64_t count) const {
+    return std::ranges::subrange{sent_frames_.lower_bound(first_send_id),
+                                 sent_frames_.lower_bound(first_send_id + count)};
+  }
   void read_feedback();
   void handle_event(const EventDetail& event);
-  [[nodiscard]] std::optional<std::uint64_t> update_bitrate();
-  [[nodiscard]] std::optional<RefusalReason> offer_frame(FrameMessage message,
-                                                         TimePoint capture_time);
+  void handle_outcome(const FrameIdentity& frame, const OutcomeReport& report);
+  void handle_refusal(const FrameIdentity& frame, RefusalReason reason);
+  void handle_loss(const FrameIdentity& frame);
+  void report_stall(TimePoint now);
+  [[nodiscard]] std::optional<std::uint64_t> update_bitrate(bool is_keyframe_due);
 
+  Client& client_;
   SenderSettings settings_;
-  EncoderCallbacks callbacks_;
-  std::mutex mutex_;  ///< Guards the members below.
-  std::unique_ptr<Client> client_;
   KeyframeScheduler keyframes_;
+  StallDetector stall_detector_;
   std::optional<BitrateController> bitrate_controller_;
-  /// Equals the client's next SendId, so that an event names the frame that it is about.
-  std::uint64_t next_frame_number_ = 0;
-  std::optional<RefusalReason> refusal_reason_;  ///< Of the latest frame.
-  std::jthread feedback_thread_;
+  std::deque<QueuedFrame> queue_;
+  std::map<SendId, FrameIdentity> sent_frames_;  ///< The latest ones.
+  std::uint64_t next_frame_number_;
+  std::uint64_t reference_number_ = 0;
+  bool has_references_ = false;  ///< Whether the references of the next delta frame were accepted.
+  std::optional<StallCause> stall_cause_;
+  TimePoint next_report_time_ = TimePoint::min();
 };
 
 }  // namespace mpdgram::gstreamer

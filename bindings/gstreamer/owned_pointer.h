@@ -10,6 +10,7 @@ struct Releaser {
   void operator()(gpointer object) const { gst_object_unref(object); }
   void operator()(GstCaps* caps) const { gst_caps_unref(caps); }
   void operator()(GstPoll* poll) const { gst_poll_free(poll); }
+  void operator()(GstStructure* structure) const { gst_structure_free(structure); }
   void operator()(gchar* text) const { g_free(text); }
 };
 

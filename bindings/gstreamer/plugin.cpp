@@ -1,8 +1,6 @@
 #include "bindings/gstreamer/channel_client.h"
 #include "bindings/gstreamer/elements.h"
 
-GST_DEBUG_CATEGORY(mpdgram_debug_category);
-
 namespace mpdgram::gstreamer {
 namespace {
 

@@ -3,69 +3,14 @@
 import contextlib
 import signal
 import statistics
+import struct
 import time
 
-import gi
 import pytest
 
 from daemons import wait_until
-from local_clients import LIBRARY
-
-gi.require_version("Gst", "1.0")
-from gi.repository import Gst  # noqa: E402
-
-Gst.init(None)
-Gst.Plugin.load_file(str(LIBRARY.parent / "gstreamer-1.0" / "libgstmpdgram.so"))
-
-CAMERA = ("videotestsrc is-live=true pattern=snow ! "
-          "video/x-raw,format=I420,width=160,height=120,framerate=30/1")
-# Without a request, only the first frame is a keyframe.
-ENCODER = ("x264enc name=encoder tune=zerolatency speed-preset=ultrafast bitrate=1000 threads=1 "
-           "vbv-buf-capacity=100 key-int-max=100000")
-
-
-class Pipeline:
-    """Records the buffers that enter the element with the name "end"."""
-
-    def __init__(self, description):
-        self.pipeline = Gst.parse_launch(description)
-        self.frames = []
-        self.keyframe_count = 0
-        self.end_pad = self.pipeline.get_by_name("end").get_static_pad("sink")
-        self.end_pad.add_probe(Gst.PadProbeType.BUFFER, self.record_buffer)
-        self.pipeline.set_state(Gst.State.PLAYING)
-
-    def record_buffer(self, pad, info):
-        buffer = info.get_buffer()
-        self.keyframe_count += not buffer.has_flags(Gst.BufferFlags.DELTA_UNIT)
-        self.frames.append((buffer.extract_dup(0, buffer.get_size()),
-                            buffer.has_flags(Gst.BufferFlags.DELTA_UNIT)))
-        return Gst.PadProbeReturn.OK
-
-    def wait_for_frames(self, count=10):
-        expected_count = len(self.frames) + count
-        wait_until(lambda: len(self.frames) >= expected_count, f"{count} more frames")
-
-    def wait_for_message(self, message_type):
-        message = wait_until(lambda: self.pipeline.get_bus().pop_filtered(message_type), "message")
-        is_error = message_type == Gst.MessageType.ERROR
-        return (message.parse_error() if is_error else message.parse_warning())[0].message
-
-    def get_encoder_property(self, name="bitrate"):
-        return self.pipeline.get_by_name("encoder").get_property(name)
-
-    def close(self):
-        self.pipeline.set_state(Gst.State.NULL)
-
-
-class Pipelines(contextlib.ExitStack):
-    def start_sender(self, daemon, options="channel=7 lifetime=1000", encoder=ENCODER):
-        sink = f"mpdgramsink name=end socket={daemon.state_directory} {options}"
-        return self.enter_context(contextlib.closing(Pipeline(f"{CAMERA} ! {encoder} ! {sink}")))
-
-    def start_receiver(self, daemon, options="channel=7"):
-        source = f"mpdgramsrc socket={daemon.state_directory} {options}"
-        return self.enter_context(contextlib.closing(Pipeline(f"{source} ! fakesink name=end")))
+from local_clients import ClientGroup
+from pipelines import CAMERA, RAW_CAPS, Gst, Pipelines, start_emulated_robot
 
 
 @pytest.fixture
@@ -77,22 +22,16 @@ def pipelines():
 def assert_decodable(sender, receiver):
     """Every received frame was sent, and is a keyframe or follows its predecessor."""
     received_frames = list(receiver.frames)
-    indices = {frame: index for index, frame in enumerate(list(sender.frames))}
+    indices = {frame.checksum: index for index, frame in enumerate(list(sender.frames))}
     for previous, frame in zip([None, *received_frames], received_frames):
-        assert indices[frame] - 1 == indices.get(previous) or not frame[1]
-
-
-def start_emulated_robot(fleet, scenario):
-    key, gateway = fleet.authorize_robot("r1"), fleet.start_gateway()
-    emulator, paths = fleet.start_emulator(f'[[path]]\nname="a"\ndelay_ms=9\n{scenario}', [gateway])
-    return fleet.start_robot(key, [gateway], *paths), gateway, emulator
+        assert frame.is_keyframe or indices[frame.checksum] - 1 == indices[previous.checksum]
 
 
 def test_late_receiver_and_restarted_daemons_get_a_keyframe(link, pipelines):
     sender = pipelines.start_sender(link.robot)
     sender.wait_for_frames()
 
-    receiver = pipelines.start_receiver(link.gateway, "channel=7 robot=r1")
+    receiver = pipelines.start_receiver(link.gateway)
     receiver.wait_for_frames()
     for daemon in (link.gateway, link.robot):
         daemon.stop(signal.SIGKILL)
@@ -100,33 +39,47 @@ def test_late_receiver_and_restarted_daemons_get_a_keyframe(link, pipelines):
         daemon.start()
         receiver.wait_for_frames()
 
-    assert receiver.end_pad.get_current_caps().is_equal(sender.end_pad.get_current_caps())
+    assert receiver.frames.pad.get_current_caps().is_equal(sender.frames.pad.get_current_caps())
     assert_decodable(sender, receiver)
+
+
+def test_pipelines_start_before_their_daemons(link, pipelines):
+    link.robot.stop()
+    link.gateway.stop()
+    sender = pipelines.start_sender(link.robot)
+    receiver = pipelines.start_receiver(link.gateway)
+    for pipeline in (sender, receiver):
+        assert pipeline.wait_for_message("client.sock").startswith("warning: No picture")
+
+    link.gateway.start()
+    link.robot.start()
+
+    receiver.wait_for_frames()
 
 
 def test_takeover_causes_a_keyframe_and_operator_gets_video(fleet, pipelines):
     key, link = fleet.authorize_operator("alice"), fleet.start_link()
     sender = pipelines.start_sender(link.robot)
     sender.wait_for_frames()
-    keyframe_count = sender.keyframe_count
+    keyframe_count = sender.count_keyframes()
 
     operator = fleet.start_operator(key, "r1", link.gateways, "--timeout-s=30")
 
-    wait_until(lambda: sender.keyframe_count > keyframe_count, "a keyframe follows the takeover")
-    receiver = pipelines.start_receiver(operator)
+    wait_until(lambda: sender.count_keyframes() > keyframe_count, "a keyframe follows the takeover")
+    receiver = pipelines.start_receiver(operator, "")
     receiver.wait_for_frames()
     assert_decodable(sender, receiver)
 
 
 def test_losses_are_repaired_by_rate_limited_keyframes(fleet, pipelines):
     robot, gateway, _ = start_emulated_robot(fleet, "loss_percent=4\n")
-    receiver = pipelines.start_receiver(gateway, "robot=r1")
+    receiver = pipelines.start_receiver(gateway)
     start_time = time.monotonic()
     sender = pipelines.start_sender(robot, "lifetime=1000 min-keyframe-interval=1000")
 
-    wait_until(lambda: receiver.keyframe_count >= 4, "the picture recovers repeatedly")
+    wait_until(lambda: receiver.count_keyframes() >= 4, "the picture recovers repeatedly")
 
-    assert sender.keyframe_count <= time.monotonic() - start_time + 2
+    assert sender.count_keyframes() <= time.monotonic() - start_time + 2
     assert_decodable(sender, receiver)
 
 
@@ -148,28 +101,113 @@ def test_two_cameras_share_a_slow_link_and_recover(fleet, pipelines):
                "both encoders return to their own setting")
 
 
-def test_bit_rate_is_set_in_the_unit_of_the_encoder(link, pipelines):
-    encoder = "vp8enc name=encoder deadline=1 ! queue"
+def test_sink_replaces_only_default_settings_and_uses_the_encoders_unit(link, pipelines):
+    encoder = "vp8enc name=encoder deadline=1 buffer-size=200 ! queue"
     sender = pipelines.start_sender(link.robot, "max-bitrate=200", encoder)
+
     wait_until(lambda: sender.get_encoder_property("target-bitrate") == 200_000, "200,000 bit/s")
+    assert sender.get_encoder_property("buffer-size") == 200
+    assert sender.get_encoder_property("buffer-optimal-size") == 100
 
 
-def test_time_in_the_pipeline_counts_against_the_lifetime(link, pipelines):
-    receiver = pipelines.start_receiver(link.gateway, "robot=r1")
-    sender = pipelines.start_sender(link.robot, "", "x264enc speed-preset=veryfast rc-lookahead=10")
-    warning = sender.wait_for_message(Gst.MessageType.WARNING)
-    assert "expired" in warning and "tune=zerolatency" in warning
+def test_steady_pipeline_delay_is_reported_and_not_charged_to_the_lifetime(link, pipelines):
+    receiver = pipelines.start_receiver(link.gateway)
+    sender = pipelines.start_sender(link.robot, "", "x264enc speed-preset=veryfast rc-lookahead=20")
+
+    receiver.wait_for_frames()
+
+    assert "tune=zerolatency" in sender.wait_for_message("after their timestamps")
+    assert receiver.get_element("source").get_property("pipeline-delay") > 500
+
+
+def test_counted_timestamps_survive_a_pause(link, pipelines):
+    receiver = pipelines.start_receiver(link.gateway)
+    sender = pipelines.start_sender(
+        link.robot, "", camera=f"appsrc name=camera format=time caps={RAW_CAPS}")
+    frame_indices = iter(range(10**6))
+
+    def push_frame():
+        buffer = Gst.Buffer.new_wrapped(bytes(160 * 180))
+        buffer.pts = next(frame_indices) * Gst.SECOND // 30
+        sender.get_element("camera").emit("push-buffer", buffer)
+        time.sleep(0.04)
+        return len(receiver.frames)
+
+    for _ in range(2):
+        expected_count = len(receiver.frames) + 10
+        wait_until(lambda: push_frame() >= expected_count, "10 more frames")
+        time.sleep(0.5)
+
+
+def test_recording_with_b_frames_keeps_the_timestamps(link, pipelines):
+    receiver = pipelines.start_receiver(link.gateway)
+    encoder = "x264enc speed-preset=veryfast threads=1 rc-lookahead=3 bframes=2 b-adapt=false"
+    sender = pipelines.start_sender(link.robot, "lifetime=2000", f"{encoder} bitrate=300",
+                                    CAMERA.replace("snow", "ball"))
+    receiver.wait_for_frames(30)
+
+    received_frames = list(receiver.frames)
+    sent_frames = {frame.checksum: frame for frame in list(sender.frames)}
+    # The offset may change at a keyframe.
+    for previous, frame in zip(received_frames, received_frames[1:]):
+        sent_previous, sent_frame = sent_frames[previous.checksum], sent_frames[frame.checksum]
+        assert frame.pts - frame.dts == sent_frame.pts - sent_frame.dts and frame.dts > previous.dts
+        assert frame.is_keyframe or frame.pts - previous.pts == sent_frame.pts - sent_previous.pts
+    assert received_frames != sorted(received_frames, key=lambda frame: frame.pts)
+
+
+def test_both_ends_warn_of_keyframes_that_cannot_arrive(fleet, pipelines):
+    robot, gateway, _ = start_emulated_robot(fleet, "rate_mbps=1\n")
+    receiver = pipelines.start_receiver(gateway)
+    camera = CAMERA.replace("160", "640").replace("30/1", "5/1")
+    sender = pipelines.start_sender(robot, "", "jpegenc quality=90", camera)
+
+    for pipeline in (sender, receiver):
+        assert "size of keyframes" in pipeline.wait_for_message("the sink's `lifetime`")
     assert receiver.frames == []
 
 
+def test_both_ends_warn_of_an_encoder_without_keyframes_and_a_stopped_camera(link, pipelines):
+    sender = pipelines.start_sender(link.robot, camera=f"{CAMERA} ! valve name=valve")
+    sender.wait_for_frames()
+    sender.get_element("encoder").get_static_pad("src").add_probe(
+        Gst.PadProbeType.EVENT_UPSTREAM, lambda *_: Gst.PadProbeReturn.DROP)
+    sender.wait_for_frames()
+    receiver = pipelines.start_receiver(link.gateway)
+
+    for pipeline in (sender, receiver):
+        pipeline.wait_for_message("does not answer requests for a keyframe")
+    sender.get_element("valve").set_property("drop", True)
+    for pipeline in (sender, receiver):
+        pipeline.wait_for_message("no frames from its camera")
+
+
+def test_viewer_survives_nested_caps_and_reads_a_plain_client(link, pipelines):
+    receiver = pipelines.start_receiver(link.gateway)
+    clients = pipelines.enter_context(contextlib.closing(ClientGroup()))
+    client = clients.attach_client(link.robot).client
+
+    def send_keyframe(caps):
+        client.send(b"MPV\x01" + struct.pack(">IQ", len(caps), 0) + caps + b"frame", lifetime=2)
+        time.sleep(0.1)
+        return receiver.read_messages()
+
+    nested_caps = b"video/x-h264,field=" + b"{" * 16_000
+    assert "caps are malformed" in wait_until(lambda: send_keyframe(nested_caps), "a warning")[0]
+    wait_until(lambda: send_keyframe(b"image/jpeg") and receiver.frames, "a frame")
+    assert receiver.frames[0].size == len(b"frame")
+
+
 def test_wrong_settings_are_named(link, pipelines):
-    for options, message_type, expected in [
-        ("", Gst.MessageType.ERROR, "`robot` must name a robot"),
-        ("robot=r1 channel=1", Gst.MessageType.WARNING, "that mpdgramsink did not send"),
-    ]:
-        receiver = pipelines.start_receiver(link.gateway, options)
-        link.send_uplink(f"from a UDP application {options}".encode())
-        assert expected in receiver.wait_for_message(message_type)
-    link.robot.stop()
-    error = pipelines.start_sender(link.robot).wait_for_message(Gst.MessageType.ERROR)
-    assert "client.sock: Connection refused" in error
+    expected_messages = {
+        "": "error: The daemon is a gateway, so the property `robot` must name a robot",
+        "robot=r2": "The robot r2 is not connected",
+        "robot=r1 channel=2": "runs with the same `channel`",
+        "robot=r1 channel=1": "that mpdgramsink did not send",
+    }
+    receivers = {expected: pipelines.start_receiver(link.gateway, options)
+                 for options, expected in expected_messages.items()}
+    for expected, receiver in receivers.items():
+        wait_until(lambda: link.client.send_datagram(b"UDP", link.robot_address)
+                   or receiver.read_messages(), "a message")
+        assert expected in receiver.messages[0]

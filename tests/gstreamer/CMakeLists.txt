@@ -1,1 +1,4 @@
-mpdgram_add_test(gstreamer SOURCES encoder_feedback_test.cpp DEPENDS mpdgram_base)
+if(MPDGRAM_BUILD_GSTREAMER)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  mpdgram_add_test(gstreamer SOURCES ${sources} DEPENDS mpdgram_gstreamer)
+endif()

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <gst/gst.h>
+
+#include <memory>
+#include <vector>
+
+#include "mpdgram/datagram.h"
+
+namespace mpdgram::gstreamer {
+
+struct FrameDependencies {
+  /// Whether decoding can start at this frame, with every output picture exact.
+  bool is_keyframe = false;
+  /// Whether later frames may depend on this one.
+  bool is_reference = true;
+  /// What must precede a keyframe when decoding starts at it.
+  std::vector<std::byte> preamble;
+};
+
+/// Finds the dependencies of the frames of one stream in their bitstream. Buffer flags do not
+/// suffice: x264enc marks the start of an intra refresh as a keyframe, and nvv4l2h264enc marks
+/// none.
+class FrameParser {
+ public:
+  virtual ~FrameParser() = default;
+  /// Takes every frame, in decoding order.
+  [[nodiscard]] virtual FrameDependencies parse_frame(Payload frame) = 0;
+};
+
+/// Returns null unless `caps` are those of H.264, H.265, VP8, VP9 or AV1.
+[[nodiscard]] std::unique_ptr<FrameParser> make_frame_parser(const GstCaps* caps);
+
+}  // namespace mpdgram::gstreamer

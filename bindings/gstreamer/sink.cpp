@@ -1,0 +1,188 @@
+#include "bindings/gstreamer/sink.h"
+
+#include <gst/video/video.h>
+#include <poll.h>
+
+#include <functional>
+
+namespace mpdgram::gstreamer {
+namespace {
+
+using std::chrono::milliseconds;
+
+/// No camera and encoder that are fit for driving take this long.
+constexpr Duration kLongPipelineDelay = milliseconds{500};
+
+/// The decode time of a stream's first frames can be negative.
+std::optional<Duration> to_running_time(const GstSegment& segment, GstClockTime timestamp) {
+  guint64 magnitude = 0;
+  const gint sign =
+      segment.format == GST_FORMAT_TIME
+          ? gst_segment_to_running_time_full(&segment, GST_FORMAT_TIME, timestamp, &magnitude)
+          : 0;
+  return sign == 0 ? std::nullopt : std::optional{Duration{sign * static_cast<gint64>(magnitude)}};
+}
+
+Duration get_timestamp_age(GstBaseSink* element, GstClockTime timestamp) {
+  const GstClockTime now = gst_element_get_current_running_time(GST_ELEMENT(element));
+  const auto time = to_running_time(element->segment, timestamp);
+  return GST_CLOCK_TIME_IS_VALID(now) && time ? Duration{now} - *time : Duration::zero();
+}
+
+std::uint64_t draw_first_frame_number() { return (std::uint64_t{g_random_int()} + 1) << 30U; }
+
+}  // namespace
+
+Duration get_buffer_age(GstBaseSink* element, GstBuffer* buffer) {
+  return get_timestamp_age(element, GST_BUFFER_DTS_OR_PTS(buffer));
+}
+
+Sink::Sink(GstBaseSink* element, std::unique_ptr<Client> client, SinkSettings settings,
+           SinkStatus& status)
+    : element_(element),
+      settings_(std::move(settings)),
+      status_(status),
+      encoder_(EncoderControl::find_upstream(element->sinkpad)),
+      client_(std::move(client)),
+      sender_(*client_, settings_, draw_first_frame_number()) {
+  // A pipeline starts from its sinks, so the encoder still accepts every setting.
+  if (encoder_) {
+    configure_encoder();
+  }
+}
+
+Sink::~Sink() {
+  feedback_thread_ = {};
+  if (encoder_ && configured_bitrate_ > 0) {
+    encoder_->set_bitrate(configured_bitrate_);
+  }
+}
+
+void Sink::configure_encoder() const {
+  encoder_->apply_default_settings(get_max_bitrate());
+  if (encoder_->disable_intra_refresh()) {
+    post_warning(GST_ELEMENT(element_),
+                 std::string{"Turned off `intra-refresh` of "} + encoder_->get_name() +
+                     ", with which it makes no keyframe that a viewer can start from.");
+  }
+}
+
+std::uint64_t Sink::get_max_bitrate() const {
+  return settings_.max_bitrate == 0 && encoder_ ? encoder_->get_bitrate() : settings_.max_bitrate;
+}
+
+void Sink::set_caps(const GstCaps* caps) {
+  caps_ = Owned<gchar>{gst_caps_to_string(caps)}.get();
+  parser_ = make_frame_parser(caps);
+}
+
+void Sink::start_feedback() {
+  encoder_ = EncoderControl::find_upstream(element_->sinkpad);
+  configured_bitrate_ = encoder_ ? encoder_->get_bitrate() : 0;
+  if (const std::uint64_t max_bitrate = get_max_bitrate(); max_bitrate > 0) {
+    const std::scoped_lock lock{mutex_};
+    sender_.start_rate_control({settings_.min_bitrate, max_bitrate,
+                                encoder_ && encoder_->get_traits().restarts_at_change});
+  } else if (encoder_) {
+    post_warning(GST_ELEMENT(element_),
+                 std::string{"The bit rate does not follow the network, because "} +
+                     encoder_->get_name() + " has none set. Set its `" +
+                     encoder_->get_traits().bitrate_property + "`, or the sink's `max-bitrate`.");
+  }
+  feedback_thread_ = std::jthread{std::bind_front(&Sink::run_feedback_loop, this)};
+}
+
+GstFlowReturn Sink::send_buffer(GstBuffer* buffer) {
+  GstMapInfo map;
+  if (gst_buffer_map(buffer, &map, GST_MAP_READ) == FALSE) {
+    GST_ELEMENT_ERROR(element_, RESOURCE, READ, ("Cannot map a buffer."), (nullptr));
+    return GST_FLOW_ERROR;
+  }
+  const Payload frame = std::as_bytes(std::span{map.data, map.size});
+  const FrameDependencies dependencies =
+      parser_ ? parser_->parse_frame(frame)
+              : FrameDependencies{!GST_BUFFER_FLAG_IS_SET(buffer, GST_BUFFER_FLAG_DELTA_UNIT)};
+  const Duration age = std::max(get_buffer_age(element_, buffer), Duration::zero());
+  const Duration usual_age = delay_estimator_.update_delay(age);
+  const FrameMessage message{
+      .type = dependencies.is_keyframe ? MessageType::keyframe : MessageType::delta_frame,
+      .is_reference = dependencies.is_reference,
+      .pipeline_delay = get_timestamp_age(element_, GST_BUFFER_PTS(buffer)) - (age - usual_age),
+      .presentation_time = to_running_time(element_->segment, GST_BUFFER_PTS(buffer)),
+      .decode_time = to_running_time(element_->segment, GST_BUFFER_DTS(buffer)),
+      .caps = dependencies.is_keyframe ? caps_ : std::string_view{},
+      .preamble = dependencies.preamble,
+      .frame = frame};
+  {
+    const std::scoped_lock lock{mutex_};
+    sender_.send_frame(message, age - usual_age);
+  }
+  gst_buffer_unmap(buffer, &map);
+  status_.pipeline_delay = usual_age;
+  if (usual_age > kLongPipelineDelay && !std::exchange(has_warned_of_delay_, true)) {
+    post_warning(GST_ELEMENT(element_),
+                 "Frames reach the sink " + std::to_string(usual_age / milliseconds{1}) +
+                     " ms after their timestamps. The encoder holds them (x264enc does without "
+                     "tune=zerolatency), a queue is full, or the timestamps lag the clock.");
+  }
+  // The first buffer shows that the pipeline is linked, and that the encoder is running.
+  if (!feedback_thread_.joinable()) {
+    start_feedback();
+  }
+  return GST_FLOW_OK;
+}
+
+void Sink::handle_pause() {
+  const std::scoped_lock lock{mutex_};
+  sender_.handle_pause();
+}
+
+void Sink::run_feedback_loop(const std::stop_token& stop_token) {
+  pollfd request{.fd = client_->get_descriptor(), .events = POLLIN};
+  while (!stop_token.stop_requested()) {
+    poll(&request, 1, static_cast<int>(process_feedback() / milliseconds{1}));
+  }
+}
+
+Duration Sink::process_feedback() {
+  std::unique_lock lock{mutex_};
+  const EncoderRequests requests = sender_.process_feedback();
+  std::optional<std::string> warning;
+  if (const auto cause = sender_.get_stall_cause()) {
+    warning = warner_.poll_warning(*cause, *client_, settings_);
+  } else if (!sender_.is_recovering()) {
+    warner_.end_stall();
+  }
+  const Duration poll_interval = sender_.get_poll_interval();
+  lock.unlock();
+  if (requests.bitrate) {
+    set_bitrate(*requests.bitrate);
+  }
+  if (requests.is_keyframe_due) {
+    request_keyframe();
+  }
+  if (warning) {
+    post_warning(GST_ELEMENT(element_), *warning);
+  }
+  return poll_interval;
+}
+
+void Sink::request_keyframe() const {
+  GST_DEBUG_OBJECT(element_, "requesting a keyframe");
+  gst_pad_push_event(element_->sinkpad,
+                     gst_video_event_new_upstream_force_key_unit(GST_CLOCK_TIME_NONE, TRUE, 0));
+  if (encoder_) {
+    encoder_->emit_keyframe_signal();
+  }
+}
+
+void Sink::set_bitrate(std::uint64_t bitrate) const {
+  GST_DEBUG_OBJECT(element_, "setting the bit rate to %" G_GUINT64_FORMAT, bitrate);
+  if (encoder_) {
+    encoder_->set_bitrate(bitrate);
+  }
+  status_.target_bitrate = bitrate;
+  g_object_notify(G_OBJECT(element_), "target-bitrate");
+}
+
+}  // namespace mpdgram::gstreamer

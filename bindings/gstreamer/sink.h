@@ -1,0 +1,78 @@
+#pragma once
+
+#include <gst/base/gstbasesink.h>
+
+#include <atomic>
+#include <mutex>
+#include <thread>
+
+#include "bindings/gstreamer/encoder_control.h"
+#include "bindings/gstreamer/frame_parser.h"
+#include "bindings/gstreamer/frame_sender.h"
+#include "bindings/gstreamer/pipeline_delay.h"
+#include "bindings/gstreamer/stall_warner.h"
+
+namespace mpdgram::gstreamer {
+
+struct SinkSettings : SenderSettings {
+  // In bits per second.
+  std::uint64_t min_bitrate = 0;
+  std::uint64_t max_bitrate = 0;  ///< 0: the encoder's setting.
+};
+
+/// The values of the sink's read-only properties.
+struct SinkStatus {
+  std::atomic<std::uint64_t> target_bitrate = 0;
+  std::atomic<Duration> pipeline_delay{};
+};
+
+/// Returns the time since `buffer` was due at `element`, which is negative before then.
+[[nodiscard]] Duration get_buffer_age(GstBaseSink* element, GstBuffer* buffer);
+
+/// A started mpdgramsink. It connects a FrameSender to the pipeline, and reads the feedback on its
+/// own thread, so that a request reaches the encoder before the next frame does.
+class Sink {
+ public:
+  /// The referenced objects must outlive the sink.
+  Sink(GstBaseSink* element, std::unique_ptr<Client> client, SinkSettings settings,
+       SinkStatus& status);
+  Sink(const Sink&) = delete;
+  Sink& operator=(const Sink&) = delete;
+  /// Restores the encoder's bit rate, which the next start reads again.
+  ~Sink();
+
+  void set_caps(const GstCaps* caps);
+  [[nodiscard]] GstFlowReturn send_buffer(GstBuffer* buffer);
+  /// No buffer is expected until the next one comes.
+  void handle_pause();
+
+ private:
+  void configure_encoder() const;
+  void start_feedback();
+  [[nodiscard]] std::uint64_t get_max_bitrate() const;
+  void run_feedback_loop(const std::stop_token& stop_token);
+  /// Holds the lock only while it asks the sender, because the calls that follow reach the
+  /// application. Returns the poll interval.
+  Duration process_feedback();
+  void request_keyframe() const;
+  void set_bitrate(std::uint64_t bitrate) const;
+
+  GstBaseSink* element_;
+  SinkSettings settings_;
+  SinkStatus& status_;
+  std::optional<EncoderControl> encoder_;
+  std::uint64_t configured_bitrate_ = 0;  ///< The encoder's own setting.
+  // For the streaming thread.
+  std::string caps_;
+  std::unique_ptr<FrameParser> parser_;
+  PipelineDelayEstimator delay_estimator_;
+  bool has_warned_of_delay_ = false;
+
+  std::mutex mutex_;  ///< Guards the next three members.
+  std::unique_ptr<Client> client_;
+  FrameSender sender_;
+  StallWarner warner_;
+  std::jthread feedback_thread_;
+};
+
+}  // namespace mpdgram::gstreamer

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <algorithm>
+#include <optional>
+
+#include "bindings/gstreamer/frame_message.h"
+
+namespace mpdgram::gstreamer {
+
+/// Finds the offset from the sender's timestamps to the receiver's running time. It is constant, so
+/// that a recording has the sender's timing, until the two differ by more than kMaxDrift.
+class TimestampMapper {
+ public:
+  static constexpr Duration kMaxDrift = std::chrono::milliseconds{100};
+
+  /// Returns the offset for `message`, which has a presentation time. Its lifetime started at the
+  /// receiver's running time `send_time`.
+  [[nodiscard]] Duration update_offset(const FrameMessage& message, Duration send_time) {
+    const Duration presentation_time = *message.presentation_time;
+    const Duration time =
+        std::min(presentation_time, message.decode_time.value_or(presentation_time));
+    const bool is_keyframe = message.type == MessageType::keyframe;
+    const bool is_out_of_order = offset_ && presentation_time + *offset_ < min_next_time_;
+    has_reordering_ |= time != presentation_time || (is_out_of_order && !is_keyframe);
+    // Between keyframes, a new offset could swap reordered frames.
+    if (!offset_ || (is_keyframe && is_out_of_order) || time + *offset_ < Duration::zero() ||
+        ((is_keyframe || !has_reordering_) &&
+         std::chrono::abs(time + *offset_ - send_time) > kMaxDrift)) {
+      offset_ = std::max(send_time, min_next_time_) - time;
+    }
+    min_next_time_ =
+        std::max(min_next_time_,
+                 std::min(presentation_time + *offset_, send_time + kMaxLead) + kMinFrameInterval);
+    return *offset_;
+  }
+
+ private:
+  /// The resolution of Matroska's timestamps.
+  static constexpr Duration kMinFrameInterval = std::chrono::milliseconds{1};
+  /// Limits the effect of one wrong timestamp on the later frames.
+  static constexpr Duration kMaxLead = std::chrono::seconds{1};
+
+  std::optional<Duration> offset_;
+  Duration min_next_time_{};  ///< Just after every presentation time so far.
+  bool has_reordering_ = false;
+};
+
+}  // namespace mpdgram::gstreamer

@@ -1,0 +1,55 @@
+"""Every picture at a viewer equals one decoded at the sender, with each encoder and under loss."""
+
+import pytest
+
+from daemons import wait_until
+from pipelines import RAW_CAPS, Pipelines, start_emulated_robot
+
+CAMERA = f"videotestsrc is-live=true horizontal-speed=3 ! {RAW_CAPS}"
+X264 = "x264enc speed-preset=veryfast threads=1 bitrate=300"
+X265 = "x265enc speed-preset=ultrafast bitrate=300"
+H264_DECODER, H265_DECODER = "avdec_h264 max-threads=1", "avdec_h265 max-threads=1"
+# Every other frame updates no reference buffer.
+VP8_LAYERS = ("error-resilient=default temporal-scalability-layer-flags="
+              "<no-upd-golden+no-upd-alt,no-upd-last+no-upd-golden+no-upd-alt+no-upd-entropy>")
+CODECS = {
+    "x264-intra-refresh": (f"{X264} tune=zerolatency intra-refresh=true key-int-max=20",
+                           H264_DECODER),
+    "x264-b-frames": (f"{X264} rc-lookahead=2 bframes=2 b-adapt=false "
+                      "! video/x-h264,stream-format=byte-stream", H264_DECODER),
+    "x265": (f"{X265} tune=zerolatency", H265_DECODER),
+    "x265-open-gop": (f"{X265} tune=zerolatency option-string=open-gop=1", H265_DECODER),
+    "x265-leading-pictures": (
+        f"{X265} key-int-max=10 option-string=open-gop=1:rc-lookahead=4:frame-threads=1 "
+        "! h265parse ! video/x-h265,stream-format=hvc1", H265_DECODER),
+    "openh264": ("openh264enc rate-control=bitrate bitrate=300000", H264_DECODER),
+    "vp8-temporal-layers": (f"vp8enc deadline=1 {VP8_LAYERS}", "vp8dec"),
+    "vp9": ("vp9enc deadline=1 cpu-used=8 lag-in-frames=0", "vp9dec"),
+    "av1": ("av1enc usage-profile=realtime cpu-used=8", "av1dec"),
+    "theora": ("theoraenc bitrate=300", "theoradec"),
+}
+
+
+def count_recoveries(receiver):
+    return sum(frame.is_discontinuous for frame in list(receiver.frames))
+
+
+@pytest.mark.parametrize("codec", CODECS)
+def test_late_viewer_on_lossy_path_gets_exact_pictures(fleet, codec):
+    encoder, decoder = CODECS[codec]
+    robot, gateway, _ = start_emulated_robot(fleet, "loss_percent=10\n")
+    with Pipelines() as pipelines:
+        sender = pipelines.start_sender(
+            robot, "lifetime=2000", camera=CAMERA,
+            encoder=f"{encoder} ! tee name=tee ! queue ! {decoder} "
+                    "! fakesink name=display async=false tee. ! queue")
+        sender.wait_for_frames(3)
+        receiver = pipelines.start_receiver(gateway, decoder=decoder)
+
+        wait_until(lambda: count_recoveries(receiver) >= 3 and len(receiver.pictures) >= 30,
+                   "the picture recovers repeatedly")
+        checksums = {picture.checksum for picture in list(receiver.pictures)}
+        sender.wait_for_frames()
+
+        assert checksums <= {picture.checksum for picture in list(sender.pictures)}
+        assert not any(message.startswith("error") for message in receiver.read_messages())

@@ -1,0 +1,49 @@
+#include "bindings/gstreamer/stream_caps.h"
+
+#include "gstreamer/gstreamer_test.h"
+
+namespace mpdgram::gstreamer {
+namespace {
+
+using StreamCapsTest = GstreamerTest;
+
+std::string repeat_text(std::string_view text, int count) {
+  std::string result;
+  while (count-- > 0) {
+    result += text;
+  }
+  return result;
+}
+
+TEST_F(StreamCapsTest, AcceptsCapsOfEncoders) {
+  for (const char* text :
+       {"video/x-h264,stream-format=byte-stream",
+        "video/x-h264, codec_data=(buffer)0164001e, framerate=(fraction)30/1, width=(int)640, "
+        "multiview-flags=(GstVideoMultiviewFlagsSet)0:ffffffff:/right-view-first",
+        "video/x-theora, streamheader=(buffer)< 8074, 8174 >"}) {
+    EXPECT_NE(parse_untrusted_caps(text), nullptr) << text;
+  }
+}
+
+TEST_F(StreamCapsTest, RejectsNestedOversizedAndUnfixedCaps) {
+  const std::string start = "video/x-h264,field=";
+  for (const std::string& text :
+       {start + repeat_text("{", 16'000), start + repeat_text("<", 16'000),
+        start + repeat_text("[a,b=", 3000), start + repeat_text("a", 17'000),
+        start + "(structure)\"a,b=" + repeat_text("\\173", 4000) + "\"", start + "(GstSample)a",
+        start + "\xff", std::string{"ANY"}, std::string{"EMPTY"}, std::string{"a/b;c/d"}}) {
+    EXPECT_EQ(parse_untrusted_caps(text), nullptr) << text.substr(0, 40);
+  }
+}
+
+TEST_F(StreamCapsTest, NegotiatesWholeFrames) {
+  const Owned<GstCaps> offered_caps{gst_caps_from_string(
+      "video/x-h264,alignment={nal,au}; video/x-h265,alignment=nal; video/x-h265; image/jpeg")};
+  const Owned<GstCaps> expected_caps{
+      gst_caps_from_string("video/x-h264,alignment=au; video/x-h265; image/jpeg")};
+  EXPECT_TRUE(gst_caps_is_strictly_equal(restrict_to_whole_frames(offered_caps.get()).get(),
+                                         expected_caps.get()));
+}
+
+}  // namespace
+}  // namespace mpdgram::gstreamer

@@ -1,0 +1,76 @@
+#include <gtest/gtest.h>
+
+#include "bindings/gstreamer/pipeline_delay.h"
+#include "bindings/gstreamer/timestamp_mapper.h"
+
+namespace mpdgram::gstreamer {
+namespace {
+
+using namespace std::chrono_literals;
+
+class PipelineDelayTest : public testing::Test {
+ protected:
+  PipelineDelayTest() { charge_frames(20, 33ms, 0ms); }
+
+  /// Returns the part of the last frame's age that counts against its lifetime.
+  Duration charge_frames(int count, Duration first_age, Duration step) {
+    Duration charged_age{};
+    for (Duration age = first_age; count > 0; --count, age += step) {
+      charged_age = age - estimator_.update_delay(age);
+    }
+    return charged_age;
+  }
+
+  PipelineDelayEstimator estimator_;
+};
+
+TEST_F(PipelineDelayTest, ChargesOnlyTheExcessOverTheSteadyDelay) {
+  EXPECT_EQ(charge_frames(1, 33ms, 0ms), 0ms);
+  EXPECT_EQ(charge_frames(1, 233ms, 0ms), 200ms);
+  EXPECT_EQ(charge_frames(1, 33ms, 0ms), 0ms);
+}
+
+TEST_F(PipelineDelayTest, ChargesEveryFrameOfADrainingBacklog) {
+  for (Duration age = 2033ms; age > 33ms; age -= 20ms) {
+    EXPECT_EQ(charge_frames(1, age, 0ms), age - 33ms);
+  }
+}
+
+TEST_F(PipelineDelayTest, AcceptsTheLagOfCountedTimestampsAfterAPause) {
+  EXPECT_EQ(charge_frames(7, 233ms, 0ms), 200ms);
+  EXPECT_EQ(charge_frames(1, 233ms, 0ms), 0ms);
+}
+
+TEST_F(PipelineDelayTest, FollowsCountedTimestampsAtHalfTheDeclaredFrameRate) {
+  EXPECT_EQ(charge_frames(10, 66ms, 33ms), 0ms);
+  EXPECT_EQ(charge_frames(1, 66ms + 10 * 33ms + 200ms, 0ms), 200ms);
+}
+
+FrameMessage make_frame(Duration presentation_time, Duration decode_time,
+                        MessageType type = MessageType::delta_frame) {
+  return {.type = type, .presentation_time = presentation_time, .decode_time = decode_time};
+}
+
+TEST(TimestampMapperTest, KeepsOffsetThroughJitterAndFollowsDrift) {
+  TimestampMapper mapper;
+  EXPECT_EQ(mapper.update_offset(make_frame(1h, 1h, MessageType::keyframe), 1s), 1s - 1h);
+  EXPECT_EQ(mapper.update_offset(make_frame(1h + 1s, 1h + 1s), 2090ms), 1s - 1h);
+  EXPECT_EQ(mapper.update_offset(make_frame(1h + 2s, 1h + 2s), 3200ms), 1200ms - 1h);
+}
+
+TEST(TimestampMapperTest, ChangesOffsetOfReorderedFramesOnlyAtKeyframe) {
+  TimestampMapper mapper;
+  EXPECT_EQ(mapper.update_offset(make_frame(0ms, -66ms, MessageType::keyframe), 0ms), 66ms);
+  EXPECT_EQ(mapper.update_offset(make_frame(100ms, -33ms), 33ms), 66ms);
+  EXPECT_EQ(mapper.update_offset(make_frame(33ms, 33ms), 900ms), 66ms);
+  EXPECT_EQ(mapper.update_offset(make_frame(200ms, 133ms, MessageType::keyframe), 1s), 867ms);
+}
+
+TEST(TimestampMapperTest, TimestampsIncreaseAcrossRestartOfTheSender) {
+  TimestampMapper mapper;
+  EXPECT_EQ(mapper.update_offset(make_frame(50ms, 50ms, MessageType::keyframe), 5s), 4950ms);
+  EXPECT_EQ(mapper.update_offset(make_frame(0ms, 0ms, MessageType::keyframe), 5010ms), 5010ms);
+}
+
+}  // namespace
+}  // namespace mpdgram::gstreamer
