@@ -131,13 +131,10 @@ def test_lintian_reports_no_error(installed_root, repository_root):
     subprocess.run(["lintian", "--allow-root", "--fail-on=error", *packages], check=True)
 
 
-def test_kernel_settings_loosen_reverse_path_filtering(system, network):
-    setting = "net/ipv4/conf/all/rp_filter"
-    script = f"""echo 1 >/proc/sys/{setting}
-        /lib/systemd/systemd-sysctl --prefix={setting}
-        cat /proc/sys/{setting}"""
-    command = [*network.robot.prefix, *system.prefix, "sh", "-ec", script]
-    assert subprocess.check_output(command, text=True) == "2\n"
+def test_kernel_settings_raise_only_buffer_limits(system):
+    lines = system.run_command("cat", "/usr/lib/sysctl.d/05-mpdgram.conf").splitlines()
+    keys = [line.split()[0] for line in lines if line and not line.startswith("#")]
+    assert keys == ["net.core.rmem_max", "net.core.wmem_max"]
 
 
 def test_purge_removes_everything_except_keys_and_logs(system):
