@@ -32,3 +32,19 @@ the modification time every 5 s.
 
 A device with 4 KiB logical sectors rejects these writes, which then go through the page cache. Only
 fewer commits help there: at one per 550 ms the daemon writes 0.84 GB per day.
+
+## Silently buffered writes
+
+f2fs, and ext4 with `data=journal`, accept `O_DIRECT` and then use the page cache. On the latter the
+daemon wrote 7.1 GB per day, because nothing told it to slow down.
+
+| Way to notice it | Result |
+| --- | --- |
+| `statx` with `STATX_DIOALIGN` | Not tried: it needs Linux 6.1 |
+| A misaligned probe write, which a direct file rejects | Not tried: f2fs rejects it too, and still buffers aligned sectors |
+| Whether the page is cached after the write | Not tried: the kernel drops it after a buffered `O_DIRECT` write |
+| `ru_oublock` around the write | Chosen. It counts 1 sector for a direct write, and 8 for a dirtied page |
+
+Each commit then costs about 20 KB, so 550 ms would not be enough. At one per 2 s the daemon writes
+0.88 GB per day. A closing peer waits only 1 s for its outcomes, so the interval is suspended for a
+second whenever a connection opens.

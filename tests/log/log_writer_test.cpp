@@ -152,6 +152,16 @@ TEST_F(LogWriterTest, MergesBatchesWithinMinimumIntervalAndCommitsThemAtTheEnd) 
   EXPECT_THAT(committed_batches.back().ranges, SizeIs(2));
 }
 
+TEST_F(LogWriterTest, NewConnectionEndsMinimumInterval) {
+  const auto commit = [](const LogBatch& /*batch*/) { return Result<void>{}; };
+  writer = start_log_writer({}, commit, [] { return 1h; }).value();
+  submit_batch({});
+  ASSERT_TRUE(wait_for_result());
+  LogBatch opening_batch{.batch_id = 2, .opened = {{}}};
+  writer->submit_batch(opening_batch);
+  EXPECT_TRUE(wait_for_result());
+}
+
 TEST_F(LogWriterTest, ReportsBatchThatIsMergedWithEventsWithoutIdentifier) {
   start_with_stalled_disk({});
   submit_batch({});

@@ -1,6 +1,7 @@
 #include "runtime/log/append_file.h"
 
 #include <fcntl.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <boost/align/align_down.hpp>
@@ -9,6 +10,16 @@
 #include "runtime/log/durable_file.h"
 
 namespace mpdgram::log {
+namespace {
+
+/// Returns how many bytes the calling thread has written to devices or dirtied in the page cache.
+std::uint64_t read_output_size() {
+  rusage usage{};
+  ::getrusage(RUSAGE_THREAD, &usage);
+  return static_cast<std::uint64_t>(usage.ru_oublock) * AppendFile::kSectorSize;
+}
+
+}  // namespace
 
 using boost::alignment::align_down;
 using boost::alignment::align_up;
@@ -24,7 +35,12 @@ Result<void> AppendFile::append_durably(std::span<const std::byte> bytes) {
   const bool extends_file = end_offset > align_up(content_size_, kBlockSize);
   sectors_.insert(sectors_.end(), bytes.begin(), bytes.end());
   sectors_.resize(align_up(end_offset, extends_file ? kBlockSize : kSectorSize) - start_offset);
+  const std::uint64_t initial_output_size = read_output_size();
   auto result = write_at_offset(file_, path_, sectors_, start_offset);
+  if (!extends_file) {
+    const bool is_amplified = read_output_size() - initial_output_size > sectors_.size();
+    amplified_append_count_ = is_amplified ? amplified_append_count_ + 1 : 0;
+  }
   if (!result) {
     // A device with larger sectors rejects the direct write. Any other error occurs again.
     set_direct_io(false);
@@ -44,6 +60,14 @@ Result<void> AppendFile::finish_file(std::span<const std::byte> trailer) {
     return io::make_system_error("cannot truncate " + path_.string());
   }
   return write_durably(file_, path_, trailer, content_size_);
+}
+
+AppendFile::WriteUnit AppendFile::get_write_unit() const {
+  if (!is_direct_) {
+    return WriteUnit::page;
+  }
+  // A single append may also have dirtied the inode's page.
+  return amplified_append_count_ > 1 ? WriteUnit::page_with_metadata : WriteUnit::sector;
 }
 
 void AppendFile::set_direct_io(bool is_enabled) {

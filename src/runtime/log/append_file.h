@@ -23,6 +23,15 @@ class AppendFile {
   /// Fewer zeros than this follow the content.
   static constexpr std::size_t kBlockSize = 4096;
 
+  /// What an append writes to the device.
+  enum class WriteUnit : std::uint8_t {
+    sector,
+    page,  ///< O_DIRECT is rejected, as by a device with larger sectors.
+    /// O_DIRECT is accepted and ignored, by a file system that writes metadata with each page:
+    /// f2fs, or ext4 with data=journal.
+    page_with_metadata,
+  };
+
   /// `file` must be empty. Errors name `path`.
   AppendFile(io::FileDescriptor file, std::filesystem::path path);
 
@@ -33,8 +42,7 @@ class AppendFile {
 
   [[nodiscard]] std::uint64_t get_content_size() const { return content_size_; }
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
-  /// Returns false if the device or the file system makes each append write a whole page.
-  [[nodiscard]] bool is_direct() const { return is_direct_; }
+  [[nodiscard]] WriteUnit get_write_unit() const;
 
  private:
   void set_direct_io(bool is_enabled);
@@ -42,6 +50,8 @@ class AppendFile {
   io::FileDescriptor file_;
   std::filesystem::path path_;
   bool is_direct_ = false;
+  /// How many appends in a row have written more than they passed to the kernel.
+  unsigned amplified_append_count_ = 0;
   std::uint64_t content_size_ = 0;
   /// Between appends, the content of the last, partly filled sector.
   std::vector<std::byte, boost::alignment::aligned_allocator<std::byte, kBlockSize>> sectors_;

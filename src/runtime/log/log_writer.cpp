@@ -23,6 +23,10 @@ namespace {
 
 using SteadyClock = std::chrono::steady_clock;
 
+/// For this long after a connection opens, commits do not wait for the minimum interval, because
+/// the peer of the previous connection waits only briefly for its last outcomes.
+constexpr std::chrono::seconds kMoveDuration{1};
+
 void move_records(LogBatch& source, LogBatch& target) {
   target.batch_id = std::max(target.batch_id, source.batch_id);
   std::ranges::move(source.opened, std::back_inserter(target.opened));
@@ -113,19 +117,24 @@ class ThreadedLogWriter final : public LogWriter {
 
   void run_commits(const std::stop_token& stop_token) {
     LogBatch batch;
+    SteadyClock::time_point move_end_time;
     std::unique_lock lock{mutex_};
     while (backlog_changed_.wait(lock, stop_token, [this] { return has_backlog_; })) {
       std::swap(batch, backlog_);
       has_backlog_ = false;
       commit_start_time_ = SteadyClock::now();
+      move_end_time = batch.opened.empty() ? move_end_time : *commit_start_time_ + kMoveDuration;
       lock.unlock();
       const Result<void> result = commit_(batch);
       clear_records(batch);
       lock.lock();
-      const auto next_commit_time = *commit_start_time_ + get_min_interval_();
+      const auto next_commit_time =
+          *commit_start_time_ +
+          (*commit_start_time_ < move_end_time ? Duration{} : get_min_interval_());
       commit_start_time_.reset();
       complete_batches(batch.batch_id, result);
-      backlog_changed_.wait_until(lock, stop_token, next_commit_time, [] { return false; });
+      backlog_changed_.wait_until(lock, stop_token, next_commit_time,
+                                  [this] { return !backlog_.opened.empty(); });
     }
   }
 

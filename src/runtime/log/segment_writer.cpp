@@ -53,10 +53,16 @@ Result<void> SegmentWriter::commit_batch(WallTime time, const LogBatch& batch) {
 }
 
 Duration SegmentWriter::get_min_commit_interval() const {
-  // Keeps a robot that must write whole pages under 1 GB per day.
-  constexpr Duration kPageWriteInterval = std::chrono::milliseconds{550};
-  const bool writes_pages = segment_ && !segment_->file.is_direct();
-  return writes_pages && config_.role == Role::robot ? kPageWriteInterval : Duration::zero();
+  using enum AppendFile::WriteUnit;
+  const auto unit =
+      segment_ && config_.role == Role::robot ? segment_->file.get_write_unit() : sector;
+  // These keep a robot under 1 GB per day.
+  constexpr Duration kPageInterval = std::chrono::milliseconds{550};
+  constexpr Duration kPageWithMetadataInterval = std::chrono::seconds{2};
+  if (unit == sector) {
+    return Duration::zero();
+  }
+  return unit == page ? kPageInterval : kPageWithMetadataInterval;
 }
 
 Result<void> SegmentWriter::check_free_space() {
