@@ -1,5 +1,7 @@
 """A DNS server that answers every A query with the same addresses."""
 
+import contextlib
+import socket
 import socketserver
 import threading
 
@@ -8,7 +10,10 @@ import dnslib
 
 class NameServer(socketserver.UDPServer):
     def __init__(self, listen_address, addresses):
-        super().__init__((listen_address, 53), None)
+        *_, address = socket.getaddrinfo(listen_address, 53, type=socket.SOCK_DGRAM)[0]
+        self.address_family = socket.AF_INET6 if ":" in listen_address else socket.AF_INET
+        super().__init__(address, None)
+        self.delay_s = 0
         self.addresses = addresses
         self.clients = []  # The source IP address of every query so far.
         threading.Thread(target=self.serve_forever, args=[0.02], daemon=True).start()
@@ -19,7 +24,11 @@ class NameServer(socketserver.UDPServer):
         if reply.q.qtype == dnslib.QTYPE.A:
             for address in self.addresses:
                 reply.add_answer(dnslib.RR(reply.q.qname, rdata=dnslib.A(address), ttl=1))
-        self.socket.sendto(reply.pack(), client_address)
+        threading.Timer(self.delay_s, self.send_reply, [reply.pack(), client_address]).start()
+
+    def send_reply(self, payload, client_address):
+        with contextlib.suppress(OSError):  # The server may have been closed.
+            self.socket.sendto(payload, client_address)
 
     def close(self):
         self.shutdown()

@@ -96,6 +96,29 @@ def test_first_start_resolves_name_despite_dead_default_route(network, deploymen
     deployment.exchange_datagrams()
 
 
+def test_first_start_accepts_answer_after_next_lookup_has_begun(network, deployment, name_server):
+    name_server.delay_s = 3
+    network.attach_modems()
+    network.modems[0].drop_packets("")
+    deployment.start_daemons(ALL_MODEMS, host=GATEWAY_NAME)
+    deployment.exchange_datagrams()
+
+
+def test_first_start_asks_link_local_name_server(network, deployment, start_name_server, tmp_path):
+    network.attach_modems()
+    network.modems[1].run_script("ip address add fe80::53/64 dev lan")
+    start_name_server(network.modems[1], "fe80::53%lan", GATEWAY_IPV4)
+    network.robot.set_name_servers(tmp_path / "stub.conf", "127.0.0.53")
+    network.robot.run_script(
+        "mount -t tmpfs tmpfs /run",
+        "mkdir -p /run/systemd/resolve",
+        "index=$(ip -o link show wwan1 | cut -d: -f1)",
+        "echo nameserver fe80::53%$index > /run/systemd/resolve/resolv.conf",
+    )
+    deployment.start_daemons(ALL_MODEMS, host=GATEWAY_NAME)
+    deployment.exchange_datagrams()
+
+
 def test_name_resolves_behind_silent_local_stub(network, deployment, name_server, tmp_path):
     network.attach_modems()
     network.robot.set_name_servers(tmp_path / "stub.conf", "127.0.0.53")

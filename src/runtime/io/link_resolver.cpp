@@ -1,36 +1,53 @@
 #include "runtime/io/link_resolver.h"
 
 #include <ares.h>
+#include <net/if.h>
 
-#include <cstring>
+#include <array>
+#include <charconv>
+#include <sstream>
 
 #include "base/error.h"
 #include "runtime/io/native_address.h"
+#include "runtime/io/text_file.h"
 
 namespace mpdgram::io {
 namespace {
 
 constexpr std::uint16_t kDnsPort = 53;
+constexpr std::size_t kMaxResolverFileSize = 1 << 16;
 
-void read_name_servers(std::string path, std::set<SocketAddress>& name_servers) {
-  ares_options options{.resolvconf_path = path.data()};
-  ares_channel channel = nullptr;
-  if (ares_init_options(&channel, &options, ARES_OPT_RESOLVCONF) != ARES_SUCCESS) {
-    return;
-  }
-  ares_addr_node* list = nullptr;
-  ares_get_servers(channel, &list);
-  for (const ares_addr_node* entry = list; entry != nullptr; entry = entry->next) {
-    const bool is_ipv6 = entry->family == AF_INET6;
-    SocketAddress address{.port = kDnsPort,
-                          .family = is_ipv6 ? AddressFamily::ipv6 : AddressFamily::ipv4};
-    std::memcpy(address.ip.data(), &entry->addr, is_ipv6 ? sizeof(in6_addr) : sizeof(in_addr));
-    if (!is_loopback(address)) {
-      name_servers.insert(address);
+/// `scope` is the name or the index of an interface.
+std::string get_device_name(const std::string& scope) {
+  unsigned index = 0;
+  std::from_chars(scope.data(), scope.data() + scope.size(), index);
+  std::array<char, IF_NAMESIZE> name{};
+  return ::if_indextoname(index, name.data()) != nullptr ? name.data() : scope;
+}
+
+/// The parser of c-ares 1.18 skips addresses with a scope.
+void read_name_servers(const char* path, std::set<NameServer>& name_servers) {
+  const std::string text = read_optional_text_file(path, kMaxResolverFileSize).value_or("");
+  for (const TextLine& line : split_content_lines(text)) {
+    std::istringstream fields{std::string{line.text}};
+    std::string keyword;
+    std::string value;
+    fields >> keyword >> value;
+    const auto separator = value.find('%');
+    auto address = parse_ip_address(value.substr(0, separator));
+    if (keyword == "nameserver" && address && !is_loopback(*address)) {
+      address->port = kDnsPort;
+      name_servers.insert({*address, separator == std::string::npos
+                                         ? ""
+                                         : get_device_name(value.substr(separator + 1))});
     }
   }
-  ares_free_data(list);
-  ares_destroy(channel);
+}
+
+/// Since 1.24, c-ares parses the device of a name server, and ignores a link-local one without it.
+std::string format_name_server(const LinkResolverOptions& options) {
+  const bool has_device = ARES_VERSION >= 0x011800 && !options.device.empty();
+  return to_string(options.name_server) + (has_device ? '%' + options.device : "");
 }
 
 void finish_link_lookup(void* handler, int status, int /*timeout_count*/, ares_addrinfo* result) {
@@ -49,8 +66,8 @@ void finish_link_lookup(void* handler, int status, int /*timeout_count*/, ares_a
 
 }  // namespace
 
-std::set<SocketAddress> list_name_servers() {
-  std::set<SocketAddress> name_servers;
+std::set<NameServer> list_name_servers() {
+  std::set<NameServer> name_servers;
   for (const char* path : {"/etc/resolv.conf", "/run/systemd/resolve/resolv.conf",
                            "/run/NetworkManager/no-stub-resolv.conf"}) {
     read_name_servers(path, name_servers);
@@ -62,6 +79,7 @@ Result<std::unique_ptr<LinkResolver>> LinkResolver::open(const LinkResolverOptio
                                                          Poller& poller) {
   std::unique_ptr<LinkResolver> resolver{new LinkResolver{poller}};
   ares_options channel_options{
+      .timeout = static_cast<int>(std::chrono::milliseconds{kLinkLookupTimeout}.count()),
       .tries = 1,
       .sock_state_cb =
           [](void* self, int descriptor, int is_readable, int /*is_writable*/) {
@@ -71,10 +89,11 @@ Result<std::unique_ptr<LinkResolver>> LinkResolver::open(const LinkResolverOptio
   // A truncated answer has enough addresses, so TCP is not needed.
   channel_options.flags = ARES_FLAG_IGNTC;
   ares_channel& channel = resolver->channel_;
-  int status = ares_init_options(&channel, &channel_options,
-                                 ARES_OPT_FLAGS | ARES_OPT_TRIES | ARES_OPT_SOCK_STATE_CB);
+  int status = ares_init_options(
+      &channel, &channel_options,
+      ARES_OPT_FLAGS | ARES_OPT_TIMEOUTMS | ARES_OPT_TRIES | ARES_OPT_SOCK_STATE_CB);
   if (status == ARES_SUCCESS) {
-    status = ares_set_servers_ports_csv(channel, to_string(options.name_server).c_str());
+    status = ares_set_servers_ports_csv(channel, format_name_server(options).c_str());
   }
   if (status != ARES_SUCCESS) {
     return make_error("cannot use name server {}: {}", to_string(options.name_server),

@@ -2,6 +2,7 @@
 
 // DNS over one chosen link, with c-ares. The system's resolver follows the default route only.
 
+#include <chrono>
 #include <functional>
 #include <list>
 #include <memory>
@@ -16,9 +17,18 @@ struct ares_channeldata;
 
 namespace mpdgram::io {
 
+/// How long a query waits for its answer.
+inline constexpr std::chrono::seconds kLinkLookupTimeout{5};
+
+struct NameServer {
+  SocketAddress address;
+  std::string device;  ///< The scope of a link-local address. Empty: any device may reach it.
+  friend auto operator<=>(const NameServer&, const NameServer&) = default;
+};
+
 /// Returns the name servers outside this host: those of /etc/resolv.conf, and those to which the
 /// local stub of systemd-resolved or NetworkManager forwards.
-[[nodiscard]] std::set<SocketAddress> list_name_servers();
+[[nodiscard]] std::set<NameServer> list_name_servers();
 
 struct LinkResolverOptions {
   SocketAddress name_server;

@@ -6,6 +6,10 @@
 #include <sys/un.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <array>
+#include <span>
+
 #include <fmt/format.h>
 
 namespace mpdgram::io {
@@ -17,58 +21,125 @@ FileDescriptor create_unix_socket() {
   return FileDescriptor{socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)};
 }
 
-/// Creates a socket, and calls `attach` with it and the address of `path`. The address refers to
-/// the directory by descriptor, because sun_path holds only 107 characters.
-template <typename Attach>
-Result<FileDescriptor> open_unix_socket(const std::filesystem::path& path,
-                                        std::string_view operation, Attach attach) {
-  const FileDescriptor directory{
-      open(("." / path).parent_path().c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC)};
-  if (!directory.is_open()) {
+/// The two addresses at which the socket of one path may be.
+struct SocketLocation {
+  FileDescriptor directory;
+  uid_t directory_owner = 0;
+  /// Refers to `directory` by descriptor, because sun_path holds only 107 characters.
+  sockaddr_un file_address{.sun_family = AF_UNIX};
+  sockaddr_un abstract_address{.sun_family = AF_UNIX};
+};
+
+Result<SocketLocation> locate_socket(const std::filesystem::path& path,
+                                     std::string_view operation) {
+  SocketLocation location{
+      FileDescriptor{open(("." / path).parent_path().c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC)}};
+  struct stat status {};
+  if (!location.directory.is_open() || fstat(location.directory.get(), &status) != 0) {
     return make_system_error(operation);
   }
-  const std::string name =
-      fmt::format("/proc/self/fd/{}/{}", directory.get(), path.filename().string());
-  sockaddr_un address{.sun_family = AF_UNIX};
-  if (name.copy(address.sun_path, sizeof(address.sun_path) - 1) < name.size()) {
+  location.directory_owner = status.st_uid;
+  const std::string file_name = path.filename().string();
+  const std::string name = fmt::format("/proc/self/fd/{}/{}", location.directory.get(), file_name);
+  constexpr std::size_t kMaxNameSize = sizeof(sockaddr_un::sun_path) - 1;
+  if (name.copy(location.file_address.sun_path, kMaxNameSize) < name.size()) {
     return make_system_error(operation, ENAMETOOLONG);
   }
-  FileDescriptor socket = create_unix_socket();
-  if (!socket.is_open() || !attach(socket.get(), address)) {
-    return make_system_error(operation);
-  }
-  return socket;
+  fmt::format_to_n(&location.abstract_address.sun_path[1], kMaxNameSize, "mpdgram/{}/{}/{}",
+                   status.st_dev, status.st_ino, file_name);
+  return location;
 }
 
-bool connect_to_address(int descriptor, const sockaddr_un& address) {
-  return connect(descriptor, reinterpret_cast<const sockaddr*>(&address), sizeof(address)) == 0;
+bool connect_to_address(const FileDescriptor& socket, const sockaddr_un& address) {
+  return connect(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) == 0;
+}
+
+bool bind_to_address(const FileDescriptor& socket, const sockaddr_un& address) {
+  return bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) == 0;
 }
 
 bool is_stale_socket(const sockaddr_un& address) {
   std::error_code error;
   return std::filesystem::is_socket(address.sun_path, error) &&
-         !connect_to_address(create_unix_socket().get(), address) && errno != EAGAIN;
+         !connect_to_address(create_unix_socket(), address) && errno != EAGAIN;
 }
 
-bool listen_at_address(int descriptor, const sockaddr_un& address) {
+bool bind_to_file(const FileDescriptor& socket, const sockaddr_un& address) {
   return (!is_stale_socket(address) || unlink(address.sun_path) == 0) &&
-         bind(descriptor, reinterpret_cast<const sockaddr*>(&address), sizeof(address)) == 0 &&
-         chmod(address.sun_path, kUnixSocketMode) == 0 && listen(descriptor, SOMAXCONN) == 0;
+         bind_to_address(socket, address) && chmod(address.sun_path, kUnixSocketMode) == 0;
+}
+
+ucred read_peer_credentials(const FileDescriptor& socket) {
+  ucred credentials{.uid = static_cast<uid_t>(-1), .gid = static_cast<gid_t>(-1)};
+  socklen_t size = sizeof(credentials);
+  getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &credentials, &size);
+  return credentials;
+}
+
+/// Returns true if the peer could have opened a file of this process with kUnixSocketMode.
+bool is_peer_permitted(const FileDescriptor& socket) {
+  const ucred peer = read_peer_credentials(socket);
+  std::array<gid_t, 256> groups{};
+  socklen_t size = sizeof(groups);
+  if (getsockopt(socket.get(), SOL_SOCKET, SO_PEERGROUPS, groups.data(), &size) != 0) {
+    size = 0;
+  }
+  return peer.uid == 0 || peer.uid == geteuid() || peer.gid == getegid() ||
+         std::ranges::count(std::span{groups}.first(size / sizeof(gid_t)), getegid()) > 0;
+}
+
+bool has_abstract_name(const FileDescriptor& socket) {
+  sockaddr_un address{};
+  socklen_t size = sizeof(address);
+  getsockname(socket.get(), reinterpret_cast<sockaddr*>(&address), &size);
+  return address.sun_path[0] == '\0';
 }
 
 }  // namespace
 
 Result<FileDescriptor> listen_at_path(const std::filesystem::path& path) {
-  return open_unix_socket(path, "cannot create " + path.string(), listen_at_address);
+  const std::string operation = "cannot create " + path.string();
+  return locate_socket(path, operation)
+      .and_then([&](const SocketLocation& location) -> Result<FileDescriptor> {
+        FileDescriptor socket = create_unix_socket();
+        const bool is_bound =
+            socket.is_open() &&
+            (bind_to_file(socket, location.file_address) ||
+             (errno == EROFS && bind_to_address(socket, location.abstract_address)));
+        if (!is_bound || listen(socket.get(), SOMAXCONN) != 0) {
+          return make_system_error(operation);
+        }
+        return socket;
+      });
 }
 
 Result<FileDescriptor> connect_to_path(const std::filesystem::path& path,
                                        std::string_view operation) {
-  return open_unix_socket(path, operation, connect_to_address);
+  return locate_socket(path, operation)
+      .and_then([&](const SocketLocation& location) -> Result<FileDescriptor> {
+        FileDescriptor socket = create_unix_socket();
+        if (socket.is_open() && connect_to_address(socket, location.file_address)) {
+          return socket;
+        }
+        const int file_error = errno;
+        if (connect_to_address(socket, location.abstract_address)) {
+          const uid_t server = read_peer_credentials(socket).uid;
+          if (server == 0 || server == location.directory_owner) {
+            return socket;
+          }
+        }
+        return make_system_error(operation, file_error);
+      });
 }
 
 FileDescriptor accept_connection(const FileDescriptor& listener) {
-  return FileDescriptor{accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC)};
+  while (true) {
+    FileDescriptor connection{
+        accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC)};
+    if (!connection.is_open() || !has_abstract_name(listener) || is_peer_permitted(connection)) {
+      return connection;
+    }
+  }
 }
 
 }  // namespace mpdgram::io

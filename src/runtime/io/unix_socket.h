@@ -1,6 +1,9 @@
 #pragma once
 
 // Non-blocking Unix stream sockets at paths whose directories may be of any length.
+//
+// A read-only file system cannot hold a new socket. Its name is then in the abstract namespace,
+// which has no permissions, so each end checks the other's credentials instead.
 
 #include <filesystem>
 #include <string_view>
@@ -14,7 +17,7 @@ namespace mpdgram::io {
 /// The message of a failure starts with `operation`.
 [[nodiscard]] Result<FileDescriptor> connect_to_path(const std::filesystem::path& path,
                                                      std::string_view operation);
-/// Returns a closed descriptor, with errno set, if no connection can be accepted.
+/// Returns a closed descriptor, with errno set, if no permitted connection can be accepted.
 [[nodiscard]] FileDescriptor accept_connection(const FileDescriptor& listener);
 
 }  // namespace mpdgram::io

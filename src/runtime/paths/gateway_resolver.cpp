@@ -46,7 +46,9 @@ DestinationAddresses GatewayResolver::collect_addresses(TimePoint now) {
     append_new_addresses(host.get_addresses(), addresses[destination]);
   }
   for (auto& [binding, lookups] : path_lookups_) {
-    std::ranges::for_each(lookups.resolvers, &io::LinkResolver::receive_answers);
+    for (const auto& [close_time, resolver] : lookups.resolvers) {
+      resolver->receive_answers();
+    }
     for (const auto& [query, answer] : lookups.answers) {
       append_new_addresses(answer, addresses[std::get<std::string>(query)]);
     }
@@ -69,16 +71,15 @@ void GatewayResolver::update_lookups(TimePoint now, const DiscoveredPaths& paths
       }
     }
     PathLookups& lookups = path_lookups_[binding];
-    if (now >= lookups.expiry_time) {
-      lookups.resolvers.clear();
-    }
+    lookups.resolvers.erase(lookups.resolvers.begin(), lookups.resolvers.upper_bound(now));
     const std::set<std::string> destinations = list_unanswered_names(path, report);
     for (const std::string& destination : destinations) {
       hosts_.at(destination).request_lookup(now);
     }
-    if (!destinations.empty() && lookups.resolvers.empty()) {
-      lookups.expiry_time = now + kPathLookupInterval;
-      start_lookups(binding, destinations, network, lookups);
+    lookups.is_unanswered = !destinations.empty();
+    if (lookups.is_unanswered && now >= lookups.next_lookup_time) {
+      lookups.next_lookup_time = now + kPathLookupInterval;
+      start_lookups(now, binding, destinations, network, lookups);
     }
   }
   for (const auto& [destination, addresses] : responsive_addresses) {
@@ -103,30 +104,35 @@ std::set<std::string> GatewayResolver::list_unanswered_names(const DiscoveredPat
   return names;
 }
 
-void GatewayResolver::start_lookups(const PathBinding& binding,
+void GatewayResolver::start_lookups(TimePoint now, const PathBinding& binding,
                                     const std::set<std::string>& destinations,
                                     const NetworkView& network, PathLookups& lookups) {
-  const std::set<SocketAddress> name_servers = io::list_name_servers();
+  const std::set<io::NameServer> name_servers = io::list_name_servers();
   std::erase_if(lookups.answers, [&](const auto& entry) {
-    return !name_servers.contains(std::get<SocketAddress>(entry.first));
+    const auto& address = std::get<SocketAddress>(entry.first);
+    return std::ranges::count(name_servers, address, &io::NameServer::address) == 0;
   });
-  for (const SocketAddress& name_server : name_servers) {
-    const auto source = find_source_address(binding, name_server, network);
-    if (!source) {
+  for (const auto& [name_server, scope] : name_servers) {
+    const std::string& device = binding.device.empty() ? scope : binding.device;
+    // The kernel chooses the link-local source of a query that has a scope.
+    const auto source =
+        scope.empty() ? find_source_address(binding, name_server, network) : SocketAddress{};
+    if (!source || (!scope.empty() && scope != device)) {
       continue;
     }
-    auto resolver = io::LinkResolver::open({name_server, binding.device, *source}, poller_);
+    auto resolver = io::LinkResolver::open({name_server, device, *source}, poller_);
     if (!resolver) {
       continue;  // The next call tries again.
     }
     for (const std::string& destination : destinations) {
       for (const AddressFamily family : {AddressFamily::ipv4, AddressFamily::ipv6}) {
-        auto& answer = lookups.answers[{name_server, destination, family}];
-        (*resolver)->start_lookup(*split_host_port(destination), family,
-                                  [&answer](auto addresses) { answer = std::move(addresses); });
+        const std::tuple query{name_server, destination, family};
+        (*resolver)->start_lookup(
+            *split_host_port(destination), family,
+            [&lookups, query](auto addresses) { lookups.answers[query] = std::move(addresses); });
       }
     }
-    lookups.resolvers.push_back(std::move(*resolver));
+    lookups.resolvers.emplace(now + io::kLinkLookupTimeout, std::move(*resolver));
   }
 }
 
@@ -142,7 +148,8 @@ TimePoint GatewayResolver::get_next_timeout() const {
     timeout = std::min(timeout, host.get_next_timeout());
   }
   for (const auto& [binding, lookups] : path_lookups_) {
-    timeout = std::min(timeout, lookups.resolvers.empty() ? kNever : lookups.expiry_time);
+    timeout = std::min({timeout, lookups.is_unanswered ? lookups.next_lookup_time : kNever,
+                        lookups.resolvers.empty() ? kNever : lookups.resolvers.begin()->first});
   }
   return timeout;
 }

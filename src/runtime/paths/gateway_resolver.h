@@ -55,12 +55,16 @@ class GatewayResolver {
     /// The latest answers, by name server, destination and address family.
     std::map<std::tuple<SocketAddress, std::string, AddressFamily>, std::vector<SocketAddress>>
         answers;
-    std::vector<std::unique_ptr<io::LinkResolver>> resolvers;
-    TimePoint expiry_time;  ///< When `resolvers` are closed, and further lookups may start.
+    /// By the time at which each is closed. A slow answer may arrive after the next lookup has
+    /// begun.
+    std::multimap<TimePoint, std::unique_ptr<io::LinkResolver>> resolvers;
+    TimePoint next_lookup_time;
+    bool is_unanswered = false;
   };
 
-  void start_lookups(const PathBinding& binding, const std::set<std::string>& destinations,
-                     const NetworkView& network, PathLookups& lookups);
+  void start_lookups(TimePoint now, const PathBinding& binding,
+                     const std::set<std::string>& destinations, const NetworkView& network,
+                     PathLookups& lookups);
   /// Returns the host names of `path` that `report` shows to need a lookup.
   [[nodiscard]] std::set<std::string> list_unanswered_names(const DiscoveredPath& path,
                                                             const PathReport& report) const;
