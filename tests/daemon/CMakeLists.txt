@@ -1,0 +1,4 @@
+mpdgram_add_test(daemon
+  SOURCES config_test.cpp robot_identity_test.cpp
+          peer_file_test.cpp port_registry_test.cpp status_test.cpp udp_channel_test.cpp
+  DEPENDS mpdgram_daemon_services)
