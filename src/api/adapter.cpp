@@ -51,8 +51,11 @@ class EndpointAdapter : public Interface {
     return event;
   }
   void record_event(std::optional<PeerId> peer, const EventRecord& record) final {
-    driver_->record_event(peer, record);
+    core_.record_event(get_time(), peer, record);
     flush();
+  }
+  void set_event_observer(const EventObserver& observer) final {
+    driver_->set_event_observer(observer);
   }
 
   [[nodiscard]] const Peer* get_peer(PeerId peer) const final { return core_.get_peer(peer); }
@@ -70,6 +73,7 @@ class EndpointAdapter : public Interface {
 
  protected:
   [[nodiscard]] Core& get_core() const { return core_; }
+  [[nodiscard]] const driver::Driver& get_driver() const { return *driver_; }
   void flush() { driver_->flush(); }
 
   /// Returns `result`, the value of an input to the core, after flushing that input's output.
@@ -171,6 +175,19 @@ class GatewayAdapter final : public EndpointAdapter<InternalGateway, gateway::Ga
   }
   Result<void> set_robots(const std::vector<Peer>& robots) override {
     return flush_after(get_core().set_robots(get_time(), robots));
+  }
+  void change_peers(std::span<const gateway::PeerChange> changes) override {
+    get_core().change_peers(get_time(), changes);
+    flush();
+  }
+
+  std::optional<ConnectionStatistics> sample_statistics(PeerId robot) override {
+    return get_core().sample_statistics(get_time(), robot);
+  }
+  [[nodiscard]] Statistics get_sampled_totals() const override {
+    Statistics totals = get_core().get_sampled_totals();
+    get_driver().complete_statistics(totals);
+    return totals;
   }
 
  private:

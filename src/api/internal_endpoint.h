@@ -3,6 +3,7 @@
 // What the daemons need of a Robot or a Gateway beyond the public API.
 
 #include "base/disposition.h"
+#include "core/gateway/peer_changes.h"
 #include "mpdgram/gateway.h"
 #include "mpdgram/robot.h"
 
@@ -29,6 +30,8 @@ class InternalEndpoint : public Interface, public ForwardingReceiver {
   /// Adds `record` to the log. Sets its time, and its connection to the newest one with `peer`, or
   /// with any peer.
   virtual void record_event(std::optional<PeerId> peer, const EventRecord& record) = 0;
+  /// Passes each EventRecord to `observer` on its way to the log. That must not call the endpoint.
+  virtual void set_event_observer(const EventObserver& observer) = 0;
 };
 
 class InternalRobot : public InternalEndpoint<Robot> {
@@ -44,6 +47,16 @@ class InternalGateway : public InternalEndpoint<Gateway> {
  public:
   /// Returns true if `robot` has completed a handshake, and has not yet decided to move here.
   [[nodiscard]] virtual bool has_standby(PeerId robot) const = 0;
+
+  // These replace set_robots and get_statistics, whose time grows with the number of robots.
+
+  /// Applies a part of the result of gateway::list_peer_changes. The parts must come in order.
+  virtual void change_peers(std::span<const gateway::PeerChange> changes) = 0;
+  /// Returns the statistics of the current connection of `robot`, if it has one.
+  [[nodiscard]] virtual std::optional<ConnectionStatistics> sample_statistics(PeerId robot) = 0;
+  /// Returns no `connections`, and counts each one as of its latest sample_statistics or its end.
+  /// No total ever decreases.
+  [[nodiscard]] virtual Statistics get_sampled_totals() const = 0;
 };
 
 }  // namespace mpdgram::api

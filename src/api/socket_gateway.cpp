@@ -6,6 +6,7 @@
 #include "runtime/driver/socket_driver.h"
 #include "runtime/driver/system_random_source.h"
 #include "runtime/driver/worker_sockets.h"
+#include "runtime/io/cpu_quota.h"
 #include "runtime/io/resolver.h"
 
 namespace mpdgram {
@@ -55,7 +56,10 @@ Result<std::unique_ptr<InternalGateway>> open_worker(const GatewayConfig& config
     gateway::GatewayCore& core = **core_owner;
     const SocketAddress listen_address = socket.get_local_address();
     const driver::DriverOptions options{
-        .clock = clock, .needs_wall_clock = config.policy.stated_clock_error.has_value()};
+        .clock = clock,
+        .needs_wall_clock = config.policy.stated_clock_error.has_value(),
+        .cpu_quota =
+            std::min(io::read_cpu_quota() / static_cast<double>(core_config.worker_count), 1.0)};
     auto driver = std::make_unique<driver::SocketDriver>(std::move(random), std::move(*core_owner),
                                                          std::move(*resources), options);
     const auto open_send_socket = [worker_count = core_config.worker_count,

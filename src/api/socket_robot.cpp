@@ -40,7 +40,6 @@ class RobotDriver final : public driver::SocketDriver {
 
   void complete_statistics(Statistics& statistics) const override {
     driver::SocketDriver::complete_statistics(statistics);
-    binder_.complete_statistics(statistics);
     if (statistics.log_error.empty() && epoch_store_.get_error()) {
       statistics.log_error = epoch_store_.get_error()->message;
     }

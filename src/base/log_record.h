@@ -4,6 +4,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -76,8 +77,12 @@ struct EventRecord {
   std::string detail;
   std::uint64_t count = 1;
   WallTime time;
+  /// On the endpoint's clock. The core sets it, and the runtime converts it to `time`.
+  TimePoint local_time;
   friend bool operator==(const EventRecord&, const EventRecord&) = default;
 };
+
+using EventObserver = std::function<void(const EventRecord& record)>;
 
 /// The records of one group commit. They apply in the order of the members.
 struct LogBatch {
@@ -85,7 +90,7 @@ struct LogBatch {
   std::vector<ConnectionOpenedRecord> opened;
   std::vector<RangeRecord> ranges;
   std::vector<ConnectionClosedRecord> closed;
-  std::vector<EventRecord> events;  ///< Added by the runtime.
+  std::vector<EventRecord> events;
 };
 
 }  // namespace mpdgram

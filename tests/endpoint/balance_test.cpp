@@ -56,6 +56,23 @@ TEST(BalanceTest, FindsOneReturningGatewayAmongManyThatAreDown) {
   EXPECT_LE(compute_imbalance(fleet, 2), 1.3);
 }
 
+TEST(BalanceTest, OperatorsNeitherCountNorMove) {
+  constexpr std::size_t kRobotCount = 12;
+  TestFleet fleet{{.robot_count = 3 * kRobotCount, .gateway_count = 2}};
+  for (std::size_t index = kRobotCount; index < fleet.robots.size(); ++index) {
+    for (TestGateway& gateway : fleet.gateways) {
+      gateway.config.robots[index].role = PeerRole::operator_station;
+    }
+  }
+  connect_all_robots_to_first_gateway(fleet);
+  fleet.start_all(30s);
+  std::array<std::size_t, 2> second_gateway_counts{};
+  for (std::size_t index = 0; index < fleet.robots.size(); ++index) {
+    second_gateway_counts[index < kRobotCount ? 0 : 1] += fleet.robots[index].get_gateway_index();
+  }
+  EXPECT_THAT(second_gateway_counts, testing::ElementsAre(testing::AnyOf(5, 6, 7), 0));
+}
+
 TEST(BalanceTest, DrivenRobotsStayAndOthersLeave) {
   constexpr std::size_t kDrivenCount = 10;
   TestFleet fleet{{.robot_count = 40, .gateway_count = 4}};

@@ -1,3 +1,3 @@
 mpdgram_add_test(load
-  SOURCES fair_share_test.cpp load_monitor_test.cpp overload_test.cpp tick_policy_test.cpp
+  SOURCES cpu_share_test.cpp fair_share_test.cpp load_monitor_test.cpp overload_test.cpp tick_policy_test.cpp
   DEPENDS mpdgram_simulator)

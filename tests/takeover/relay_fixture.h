@@ -63,6 +63,10 @@ class FakeGateway : public api::InternalGateway {
 
   void record_event(std::optional<PeerId> /*peer*/, const EventRecord& /*record*/) override {}
 
+  MOCK_METHOD(void, set_event_observer, (const EventObserver&), (override));
+  MOCK_METHOD(void, change_peers, (std::span<const gateway::PeerChange>), (override));
+  MOCK_METHOD(std::optional<ConnectionStatistics>, sample_statistics, (PeerId), (override));
+  MOCK_METHOD(Statistics, get_sampled_totals, (), (const, override));
   MOCK_METHOD(std::optional<TakenDatagram>, take_datagram, (), (override));
   MOCK_METHOD(void, settle_datagram, (const DeliveryId&, Disposition), (override));
   MOCK_METHOD(int, get_descriptor, (), (const, override));

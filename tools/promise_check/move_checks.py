@@ -1,5 +1,6 @@
 """Timing checks of planned moves, failover and balance, in the phases with healthy paths."""
 
+import math
 from collections import Counter, defaultdict
 
 from .history import History
@@ -55,7 +56,8 @@ def measure_final_robots_per_gateway(history: History) -> Measurement:
     gateways = {event.robot: event.peer for event in history.events
                 if event.kind == "connected" and event.node == event.robot
                 and event.time < history.plan.traffic_end_time}
-    # A gateway counts its operators as robots.
-    mean_count = (len(gateways) + len(list_nodes(Role.OPERATOR))) / len(list_nodes(Role.GATEWAY))
+    mean_count = len(gateways) / len(list_nodes(Role.GATEWAY))
+    # No distribution has a smaller maximum than the mean, rounded up.
+    limit = max(MAX_LOAD_FACTOR * mean_count, math.ceil(mean_count))
     max_count = max(Counter(gateways.values()).values())
-    return Measurement(max_count, MAX_LOAD_FACTOR * mean_count, len(gateways))
+    return Measurement(max_count, limit, len(gateways))

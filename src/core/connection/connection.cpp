@@ -243,6 +243,22 @@ ConnectionStatistics Connection::get_statistics(TimePoint now) const {
                                   .weight = state_.settings.get_weight()};
   statistics.gateway_list_version = state_.gateway_list.get_robot_version().value_or(0);
   state_.transfer.fill_statistics(now, statistics);
+  fill_health(now, statistics);
+  for (const Path* path : state_.paths.list_paths()) {
+    const auto entry =
+        std::ranges::find(statistics.paths, path->identity.get_id(), &PathStatistics::subflow_id);
+    if (path->is_in_service && entry != statistics.paths.end()) {
+      entry->has_shared_bottleneck =
+          state_.transfer.has_shared_bottleneck(now, path->identity.get_slot());
+    }
+  }
+  std::ranges::sort(statistics.paths, {}, &PathStatistics::name);
+  return statistics;
+}
+
+void Connection::fill_health(TimePoint now, ConnectionStatistics& statistics) const {
+  statistics.datagrams = state_.transfer.get_counters();
+  statistics.paths.clear();
   for (std::size_t reason = 0; reason < kDropReasonCount; ++reason) {
     statistics.datagrams.dropped[reason] += drop_counts_[reason];
   }
@@ -269,8 +285,6 @@ ConnectionStatistics Connection::get_statistics(TimePoint now) const {
   if (path_manager_) {
     path_manager_->append_statistics(statistics.paths);
   }
-  std::ranges::sort(statistics.paths, {}, &PathStatistics::name);
-  return statistics;
 }
 
 }  // namespace mpdgram::connection

@@ -107,6 +107,9 @@ class Connection {
   /// Returns true if the connection has ended and has nothing more to send.
   [[nodiscard]] bool is_closed() const;
   [[nodiscard]] ConnectionStatistics get_statistics(TimePoint now) const;
+  /// The inexpensive part of get_statistics: sets `datagrams`, and `paths` in any order and without
+  /// `has_shared_bottleneck`.
+  void fill_health(TimePoint now, ConnectionStatistics& statistics) const;
 
   /// Prefetches the members that a packet with `header` needs.
   void prefetch_own_state(const wire::PacketHeader& header) const;

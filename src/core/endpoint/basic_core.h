@@ -48,7 +48,7 @@ class BasicCore : public Interface {
   }
 
   void handle_log_commit(TimePoint now, std::uint64_t batch_id, bool is_durable) final {
-    sessions_.modify_sessions(now, [&](Session& session) {
+    sessions_.visit_in_slices(now, [=](TimePoint /*now*/, Session& session) {
       session.get_connection().get_transfer().handle_log_commit(batch_id, is_durable);
     });
   }
@@ -73,17 +73,30 @@ class BasicCore : public Interface {
 
   bool poll_log_batch(TimePoint now, LogBatch& batch) final {
     LogBatcher& log = context_.log;
+    if (!is_closing_) {
+      sessions_.check_unconnected_paths(now);
+    }
     const bool has_live_sessions = sessions_.get_live_count() > 0;
     const bool is_last_batch = is_closing_ && !has_live_sessions;
     if (now < log.get_commit_time() && !is_last_batch) {
       return false;
     }
-    sessions_.collect_log_records(log.get_pending_batch(now));
+    LogBatch& pending_batch = log.get_pending_batch(now);
+    if (!sessions_.visit_slice(log_cursor_, [&](Session& session, PeerLoad& /*load*/) {
+          session.get_connection().get_transfer().collect_log_records(pending_batch);
+        })) {
+      return false;  // The commit stays due.
+    }
     const bool has_batch = log.take_batch(batch);
     if (has_live_sessions) {
       log.schedule_commit(now + LogBatcher::kCommitInterval);
     }
     return has_batch;
+  }
+
+  void record_event(TimePoint now, std::optional<PeerId> peer, EventRecord record) final {
+    record.connection_id = sessions_.find_logged_connection(now, peer);
+    context_.log.add_event(now, std::move(record));
   }
 
   std::optional<Datagram> receive(TimePoint now) final { return sessions_.receive(now); }
@@ -121,6 +134,8 @@ class BasicCore : public Interface {
   [[nodiscard]] SessionTable& get_sessions() { return sessions_; }
   [[nodiscard]] const SessionTable& get_sessions() const { return sessions_; }
   [[nodiscard]] RingQueue<Event>& get_events() { return context_.endpoint.events; }
+  /// Returns everything except the counters of the sessions that have not finished.
+  [[nodiscard]] const Statistics& get_finished_totals() const { return context_.totals; }
   [[nodiscard]] DatagramCounters& get_counters() { return context_.totals.datagrams; }
   [[nodiscard]] const ActiveSessionCount& get_active_session_count() const {
     return *context_.active_session_count;
@@ -194,6 +209,7 @@ class BasicCore : public Interface {
  private:
   SessionContext context_;
   SessionTable sessions_;
+  SessionTable::Cursor log_cursor_ = 0;
   LoadMonitor load_monitor_;
   bool is_closing_ = false;
 };

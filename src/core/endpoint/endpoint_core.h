@@ -38,6 +38,8 @@ class EndpointCore {
   virtual void handle_timeout(TimePoint now) = 0;
   /// Reports the result of committing a batch from poll_log_batch: once per batch, in order.
   virtual void handle_log_commit(TimePoint now, std::uint64_t batch_id, bool is_durable) = 0;
+  /// Adds `record` to the log, with the newest connection to `peer`, or to any peer.
+  virtual void record_event(TimePoint now, std::optional<PeerId> peer, EventRecord record) = 0;
   /// Sets the wall clock (since 1970) less the core's clock. With a stated clock error, call this
   /// before each group of inputs.
   virtual void set_wall_clock_offset(Duration offset) = 0;
@@ -62,7 +64,7 @@ class EndpointCore {
   [[nodiscard]] virtual TimePoint get_next_timeout() const = 0;
 
   [[nodiscard]] virtual const Peer* get_peer(PeerId peer) const = 0;
-  /// The runtime fills in the socket and log members.
+  /// Takes time in proportion to the connections. The runtime fills in the socket and log members.
   [[nodiscard]] virtual Statistics get_statistics(TimePoint now) const = 0;
 
   /// Starts the orderly shutdown of Endpoint::close, which ends in bounded time.

@@ -29,6 +29,7 @@ bool LoadMonitor::admit_packet(TimePoint now, TimePoint arrival_time,
   const bool is_admitted = !is_discarding_ || queue_delay_ <= kMaxQueueDelay ||
                            (queue_delay_ <= 2 * kMaxQueueDelay && !is_drop_eligible());
   ++read_packet_count_;
+  interval_.total_queue_delay += queue_delay_;
   interval_.admitted_count += is_admitted ? 1 : 0;
   return is_admitted;
 }
@@ -55,7 +56,9 @@ void LoadMonitor::finish_read(TimePoint start_time, TimePoint now, bool has_back
 void LoadMonitor::finish_interval(TimePoint now, absl::FunctionRef<HostCounters()> read_counters) {
   LoadSample sample{.length = now - interval_.start,
                     .is_saturated = !interval_.has_emptied,
-                    .queue_delay = queue_delay_};
+                    .queue_delay = queue_delay_,
+                    .mean_queue_delay = interval_.total_queue_delay /
+                                        std::max<Duration::rep>(interval_.packet_count, 1)};
   if (sample.is_saturated && interval_.admitted_count > 0) {
     const Duration arrival_span = sample.length - (queue_delay_ - interval_.initial_queue_delay);
     sample.demand_ratio =
@@ -69,8 +72,10 @@ void LoadMonitor::finish_interval(TimePoint now, absl::FunctionRef<HostCounters(
                                                      : std::optional{read_counters()});
   const bool had_overflowed = std::exchange(has_overflowed_, false);
   if (previous && counters_) {
-    sample.utilization = std::clamp(
-        to_seconds(counters_->cpu_time - previous->cpu_time) / to_seconds(sample.length), 0.0, 1.0);
+    sample.utilization =
+        std::clamp(to_seconds(counters_->cpu_time - previous->cpu_time) / to_seconds(sample.length),
+                   0.0, 1.0) /
+        counters_->cpu_quota;
     has_overflowed_ = counters_->socket_drop_count != previous->socket_drop_count;
   }
   // A small socket buffer turns delay into loss. One stall overflows it in only one interval.

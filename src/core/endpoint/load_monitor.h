@@ -15,6 +15,7 @@ namespace mpdgram::endpoint {
 struct HostCounters {
   Duration cpu_time{};  ///< Of the thread that drives the endpoint, so the application's too.
   std::uint64_t socket_drop_count = 0;
+  double cpu_quota = 1;  ///< The share of a core that the thread's control group allows it.
 };
 
 /// How well an endpoint kept up with its packets in one interval.
@@ -22,9 +23,10 @@ struct LoadSample {
   Duration length{};
   /// The sockets never became empty, or kept overflowing, so the throughput was the capacity.
   bool is_saturated = false;
-  Duration queue_delay{};   ///< Of the last packet that was read.
+  Duration queue_delay{};  ///< Of the last packet that was read.
+  Duration mean_queue_delay{};
   double demand_ratio = 1;  ///< The rate of arriving packets over that of processed ones.
-  double utilization = 0;   ///< CPU time over `length`.
+  double utilization = 0;   ///< CPU time over the quota for `length`.
 };
 
 /// Measures an endpoint's load from its driver's reads, and tells the driver when to read and what
@@ -58,6 +60,7 @@ class LoadMonitor {
   struct Interval {
     TimePoint start = kNever;
     Duration initial_queue_delay{};
+    Duration total_queue_delay{};
     bool has_emptied = true;
     std::size_t packet_count = 0;
     std::size_t admitted_count = 0;

@@ -24,9 +24,14 @@ void LogBatcher::add_refusal(TimePoint now, const RangeRecord& record, RefusalCu
   batch.ranges.push_back(record);
 }
 
+void LogBatcher::add_event(TimePoint now, EventRecord record) {
+  record.local_time = now;
+  get_pending_batch(now).events.push_back(std::move(record));
+}
+
 bool LogBatcher::has_records() const {
   return !pending_batch_.opened.empty() || !pending_batch_.ranges.empty() ||
-         !pending_batch_.closed.empty();
+         !pending_batch_.closed.empty() || !pending_batch_.events.empty();
 }
 
 bool LogBatcher::take_batch(LogBatch& batch) {
@@ -40,6 +45,7 @@ bool LogBatcher::take_batch(LogBatch& batch) {
   pending_batch_.opened.clear();
   pending_batch_.ranges.clear();
   pending_batch_.closed.clear();
+  pending_batch_.events.clear();
   return true;
 }
 

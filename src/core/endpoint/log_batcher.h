@@ -18,6 +18,7 @@ class LogBatcher {
   /// Returns the batch to append records to, and schedules its commit.
   LogBatch& get_pending_batch(TimePoint now);
   void add_refusal(TimePoint now, const RangeRecord& record, RefusalCursor& cursor);
+  void add_event(TimePoint now, EventRecord record);
 
   /// Makes the next commit due at `time` or earlier.
   void schedule_commit(TimePoint time) { commit_time_ = std::min(commit_time_, time); }

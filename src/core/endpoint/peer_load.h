@@ -14,7 +14,8 @@ struct PeerLoad {
   /// While the endpoint has other sessions, further packets are dropped before decryption.
   RateLimit packet_limit = kMaxPacketLimit;
   RateLimiter packet_limiter;
-  std::uint32_t datagram_count = 0;  ///< Since the previous LoadSample.
+  std::uint32_t update_number = 0;   ///< Of the latest SessionTable::update_loads that it has had.
+  std::uint32_t datagram_count = 0;  ///< Since `datagram_rate` was updated.
   double datagram_rate = 0;          ///< Per second, smoothed.
 };
 

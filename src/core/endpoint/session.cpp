@@ -1,8 +1,9 @@
 #include "core/endpoint/session.h"
 
 #include <algorithm>
-#include <functional>
 #include <utility>
+
+#include "base/datagram_counters.h"
 
 namespace mpdgram::endpoint {
 namespace {
@@ -20,16 +21,6 @@ constexpr Duration kMinFlushTime = 40ms;
 
 }  // namespace
 
-void add_counters(const DatagramCounters& counters, DatagramCounters& total) {
-  total.sent += counters.sent;
-  total.acknowledged += counters.acknowledged;
-  total.unknown += counters.unknown;
-  total.delivered += counters.delivered;
-  total.missed += counters.missed;
-  std::ranges::transform(total.refused, counters.refused, total.refused.begin(), std::plus{});
-  std::ranges::transform(total.dropped, counters.dropped, total.dropped.begin(), std::plus{});
-}
-
 Session::Session(TimePoint now, const SessionSetup& setup, SessionContext& context,
                  RandomSource& random)
     : context_(context),
@@ -37,6 +28,7 @@ Session::Session(TimePoint now, const SessionSetup& setup, SessionContext& conte
       peer_(setup.config.transfer.peer),
       epoch_(setup.config.transfer.epoch),
       is_robot_(setup.config.transfer.is_robot),
+      is_operator_(setup.is_operator),
       uses_previous_key_(setup.uses_previous_key),
       peer_version_(setup.peer_version),
       state_deadline_(now + kConnectTimeout +
@@ -122,7 +114,7 @@ TimePoint Session::get_next_timeout() const {
 void Session::activate(TimePoint now) {
   state_ = SessionState::connected;
   is_active_ = true;
-  ++*context_.active_session_count;
+  *context_.active_session_count += is_operator_ ? 0 : 1;
   ++context_.totals.connections_established;
   push_event(Connected{});
   connection_.enable_path_events();
@@ -168,7 +160,7 @@ ConnectionStatistics Session::get_statistics(TimePoint now) const {
   statistics.uses_previous_key = uses_previous_key_;
   statistics.peer_version = format_version(peer_version_);
   statistics.is_reachable = is_reachable_;
-  add_counters(refusals_, statistics.datagrams);
+  add_counters(statistics.datagrams, refusals_);
   return statistics;
 }
 
@@ -225,7 +217,7 @@ void Session::announce_phase(TimePoint now, wire::Phase phase) {
 
 void Session::end_residence() {
   if (std::exchange(is_active_, false)) {
-    --*context_.active_session_count;
+    *context_.active_session_count -= is_operator_ ? 0 : 1;
   }
 }
 
@@ -233,7 +225,7 @@ void Session::finish(TimePoint now, ResetReason reason) {
   closed_record_ = {id_, reason, connection_.get_transfer().finish(now)};
   write_last_records(now);
   end_residence();
-  add_counters(get_statistics(now).datagrams, context_.totals.datagrams);
+  add_counters(context_.totals.datagrams, get_statistics(now).datagrams);
   if (std::exchange(state_, SessionState::finished) > SessionState::standby) {
     ++context_.totals.resets[static_cast<std::size_t>(reason)];
     push_event(Reset{reason});

@@ -11,7 +11,7 @@
 
 namespace mpdgram::endpoint {
 
-/// The number of sessions for which Session::is_active is true.
+/// The number of sessions for which Session::is_active is true, without those of operators.
 using ActiveSessionCount = std::atomic<std::uint32_t>;
 
 /// Where the sessions of one endpoint put their output.
@@ -36,6 +36,8 @@ struct SessionSetup {
   std::optional<crypto::Tag> reset_token;
   /// On a gateway: whether `gateway_key` is not its current key.
   bool uses_previous_key = false;
+  /// On a gateway: whether the peer is an operator station, which connects to every gateway.
+  bool is_operator = false;
 };
 
 enum class SessionState : std::uint8_t {
@@ -63,6 +65,7 @@ class Session {
   [[nodiscard]] SessionState get_state() const { return state_; }
   /// Returns true from the activation until the robot leaves or the session ends.
   [[nodiscard]] bool is_active() const { return is_active_; }
+  [[nodiscard]] bool is_operator() const { return is_operator_; }
   /// A weight above the default marks a robot that an operator drives.
   [[nodiscard]] bool is_driven() const { return connection_.get_weight() > 1; }
   /// Returns true if the session is a standby that the peer has begun to use.
@@ -121,6 +124,7 @@ class Session {
   SessionState state_ = SessionState::connecting;
   wire::Phase phase_ = wire::Phase::standby;
   bool is_robot_;
+  bool is_operator_;
   bool uses_previous_key_;
   bool is_reachable_ = true;
   bool is_active_ = false;
@@ -139,7 +143,5 @@ class Session {
   /// Set from finish until the last datagram is settled.
   std::optional<ConnectionClosedRecord> closed_record_;
 };
-
-void add_counters(const DatagramCounters& counters, DatagramCounters& total);
 
 }  // namespace mpdgram::endpoint

@@ -1,8 +1,18 @@
 #include "core/endpoint/session_table.h"
 
+#include <boost/container/static_vector.hpp>
+
+#include "base/datagram_counters.h"
 #include "base/prefetch.h"
 
 namespace mpdgram::endpoint {
+namespace {
+
+/// The inputs of a session lead to at most one check for incidents in this time. A path that fails
+/// is probed more often than this, so the check needs no timer.
+constexpr Duration kIncidentCheckInterval = std::chrono::milliseconds{100};
+
+}  // namespace
 
 Session& SessionTable::create_session(TimePoint now, const SessionSetup& setup) {
   auto& entry = entries_[setup.config.transfer.connection_id];
@@ -16,7 +26,8 @@ void SessionTable::commit_session(TimePoint now, const SessionSetup& setup) {
       {config.connection_id, config.epoch, setup.robot_key, setup.gateway_key, setup.peer_name});
   Entry& entry = *entries_.at(config.connection_id);
   entry.timer = timers_.push({kNever, &entry});
-  live_entries_.push_back(entry);
+  entry.position = ++latest_position_;
+  live_entries_.emplace(entry.position, &entry);
   schedule_entry(now, entry);
 }
 
@@ -25,6 +36,55 @@ void SessionTable::discard_session(ConnectionId id) { entries_.erase(id); }
 const Session* SessionTable::find_session(ConnectionId id) const {
   const Entry* entry = find_live_entry(id);
   return entry != nullptr ? &entry->session : nullptr;
+}
+
+void SessionTable::modify_sessions(TimePoint now, absl::FunctionRef<void(Session&)> operation) {
+  const auto modify_entry = [&](Entry& entry) {
+    operation(entry.session);
+    schedule_entry(now, entry);
+  };
+  for (Cursor cursor = 0; !visit_entries(cursor, kSliceSize, modify_entry);) {
+  }
+}
+
+void SessionTable::modify_in_slices(TimePoint now, SessionOperation operation) {
+  visit_in_slices(now, [this, operation = std::move(operation)](TimePoint time, Session& session) {
+    operation(time, session);
+    schedule_entry(time, *entries_.at(session.get_id()));
+  });
+}
+
+void SessionTable::visit_in_slices(TimePoint now, SessionOperation operation) {
+  latest_input_time_ = now;
+  // A sweep must not overtake an earlier one.
+  if (Sweep sweep{std::move(operation)}; !sweeps_.empty() || !advance_sweep(now, sweep)) {
+    sweeps_.push_back(std::move(sweep));
+  }
+}
+
+bool SessionTable::advance_sweep(TimePoint now, Sweep& sweep) {
+  return visit_entries(sweep.cursor, kSliceSize,
+                       [&](Entry& entry) { sweep.operation(now, entry.session); });
+}
+
+bool SessionTable::visit_slice(Cursor& cursor,
+                               absl::FunctionRef<void(Session&, PeerLoad&)> operation,
+                               std::size_t count) {
+  return visit_entries(cursor, count, [&](Entry& entry) { operation(entry.session, entry.load); });
+}
+
+bool SessionTable::visit_entries(Cursor& cursor, std::size_t count,
+                                 absl::FunctionRef<void(Entry&)> operation) {
+  boost::container::static_vector<Entry*, kSliceSize> slice;
+  auto next = live_entries_.lower_bound(cursor);
+  for (; next != live_entries_.end() && slice.size() < std::min(count, kSliceSize); ++next) {
+    slice.push_back(next->second);
+  }
+  cursor = next == live_entries_.end() ? 0 : next->first;
+  for (Entry* entry : slice) {
+    operation(*entry);
+  }
+  return cursor == 0;
 }
 
 void SessionTable::abort_session(TimePoint now, ConnectionId id, ResetReason reason) {
@@ -40,6 +100,9 @@ const Session* SessionTable::handle_packet(TimePoint now, const ReceivedPacket& 
   Entry& entry = *iterator->second;
   connection::Connection& connection = entry.session.get_connection();
   PeerLoad& load = entry.load;
+  if (std::exchange(load.update_number, load_update_number_) != load_update_number_) {
+    update_load_(entry.session, load);
+  }
   if (live_entries_.size() > 1 && !load.packet_limiter.has_token(now, load.packet_limit)) {
     ++context_.totals.datagrams.dropped[static_cast<std::size_t>(DropReason::rate_limited)];
     return &entry.session;
@@ -49,7 +112,10 @@ const Session* SessionTable::handle_packet(TimePoint now, const ReceivedPacket& 
   } else if (!connection.handle_packet(now, packet, view)) {
     // Forged and replayed packets are not charged, or anybody could use up a peer's rate.
     load.packet_limiter.take_token(now, load.packet_limit);
-    load.datagram_count += view.header.type == wire::PacketType::data ? 1 : 0;
+    if (view.header.type == wire::PacketType::data) {
+      ++load.datagram_count;
+      ++datagram_count_;
+    }
   }
   schedule_entry(now, entry);
   return &entry.session;
@@ -91,6 +157,9 @@ void SessionTable::handle_timeout(TimePoint now) {
     entry.session.get_connection().handle_timeout(now);
     schedule_entry(now, entry);
   }
+  for (auto sweep = sweeps_.begin(); sweep != sweeps_.end();) {
+    sweep = advance_sweep(now, *sweep) ? sweeps_.erase(sweep) : std::next(sweep);
+  }
 }
 
 std::optional<Transmit> SessionTable::poll_transmit(TimePoint now, std::span<std::byte> buffer) {
@@ -102,7 +171,7 @@ std::optional<Transmit> SessionTable::poll_transmit(TimePoint now, std::span<std
       transmit_queue_.push_back(entry);
       return transmit;
     }
-    const bool is_live = entry.live_hook.is_linked();
+    const bool is_live = entry.position != 0;
     if (is_live && connection.get_reset_reason()) {
       schedule_entry(now, entry);
     } else if (!is_live && connection.is_closed() && !entry.session.has_unsettled_datagrams()) {
@@ -147,7 +216,7 @@ std::optional<TakenDatagram> SessionTable::take_datagram(TimePoint now) {
 bool SessionTable::settle_datagram(const DeliveryId& id, Disposition disposition) {
   Entry& entry = *entries_.at(id.connection_id);
   entry.session.settle_datagram(id.sequence, disposition);
-  const bool is_complete = !entry.live_hook.is_linked() && !entry.session.has_unsettled_datagrams();
+  const bool is_complete = entry.position == 0 && !entry.session.has_unsettled_datagrams();
   if (is_complete) {
     schedule_entry(latest_input_time_, entry);
   }
@@ -155,23 +224,67 @@ bool SessionTable::settle_datagram(const DeliveryId& id, Disposition disposition
 }
 
 TimePoint SessionTable::get_next_timeout() const {
-  if (!transmit_queue_.empty()) {
+  if (!transmit_queue_.empty() || !sweeps_.empty()) {
     return latest_input_time_;
   }
   return timers_.empty() ? kNever : timers_.top().expiry_time;
 }
 
-void SessionTable::collect_log_records(LogBatch& batch) {
-  for (Entry& entry : live_entries_) {
-    entry.session.get_connection().get_transfer().collect_log_records(batch);
+void SessionTable::check_incidents(TimePoint now, Entry& entry) {
+  const Session& session = entry.session;
+  if (std::exchange(entry.incident_check_time, now + kIncidentCheckInterval) == TimePoint::min()) {
+    newest_connections_[session.get_peer()] = newest_connections_[std::nullopt] = session.get_id();
   }
+  session.get_connection().fill_health(now, health_);
+  health_.is_reachable = session.is_reachable();
+  if (list_unconnected_paths_) {
+    list_unconnected_paths_(health_.paths);
+    unconnected_incidents_.reset();
+    unconnected_check_time_ = now + kIncidentCheckInterval;
+  }
+  entry.incidents.check_state(now, health_);
+}
+
+void SessionTable::check_unconnected_paths(TimePoint now) {
+  if (!list_unconnected_paths_ || now < unconnected_check_time_ ||
+      find_session(newest_connections_[std::nullopt]) != nullptr) {
+    return;
+  }
+  unconnected_check_time_ = now + kIncidentCheckInterval;
+  if (!unconnected_incidents_) {
+    unconnected_incidents_.emplace(ConnectionId{}, context_.log);
+  }
+  ConnectionStatistics state;
+  list_unconnected_paths_(state.paths);
+  unconnected_incidents_->check_state(now, state);
+}
+
+ConnectionId SessionTable::find_logged_connection(TimePoint now, std::optional<PeerId> peer) {
+  const ConnectionId id = newest_connections_[peer];
+  const auto& closed = context_.log.get_pending_batch(now).closed;
+  const bool is_logged = find_session(id) != nullptr ||
+                         std::ranges::count(closed, id, &ConnectionClosedRecord::connection_id) > 0;
+  return is_logged ? id : ConnectionId{};
+}
+
+std::optional<ConnectionStatistics> SessionTable::sample_statistics(TimePoint now,
+                                                                    ConnectionId id) {
+  Entry* entry = find_live_entry(id);
+  if (entry == nullptr) {
+    return std::nullopt;
+  }
+  ConnectionStatistics statistics = entry->session.get_statistics(now);
+  subtract_counters(sampled_counters_,
+                    std::exchange(entry->sampled_counters, statistics.datagrams));
+  add_counters(sampled_counters_, statistics.datagrams);
+  return statistics;
 }
 
 void SessionTable::collect_statistics(TimePoint now, Statistics& statistics) const {
-  for (const Entry& entry : live_entries_) {
-    ConnectionStatistics connection = entry.session.get_statistics(now);
-    add_counters(connection.datagrams, statistics.datagrams);
-    if (entry.session.get_state() > SessionState::standby) {
+  for (const auto& [position, entry] : live_entries_) {
+    ConnectionStatistics connection = entry->session.get_statistics(now);
+    add_counters(statistics.datagrams, connection.datagrams);
+    if (entry->session.get_state() > SessionState::standby) {
       statistics.connections.push_back(std::move(connection));
     }
   }
@@ -179,7 +292,7 @@ void SessionTable::collect_statistics(TimePoint now, Statistics& statistics) con
 
 SessionTable::Entry* SessionTable::find_live_entry(ConnectionId id) const {
   const auto iterator = entries_.find(id);
-  const bool is_live = iterator != entries_.end() && iterator->second->live_hook.is_linked();
+  const bool is_live = iterator != entries_.end() && iterator->second->position != 0;
   return is_live ? iterator->second.get() : nullptr;
 }
 
@@ -195,8 +308,12 @@ void SessionTable::schedule_entry(TimePoint now, Entry& entry) {
   } else if (!is_readable && entry.receive_hook.is_linked()) {
     receive_queue_.erase(receive_queue_.iterator_to(entry));
   }
-  if (entry.session.get_state() == SessionState::finished && entry.live_hook.is_linked()) {
-    live_entries_.erase(live_entries_.iterator_to(entry));
+  const SessionState state = entry.session.get_state();
+  if (state == SessionState::connected && now >= entry.incident_check_time) {
+    check_incidents(now, entry);
+  } else if (state == SessionState::finished && entry.position != 0) {
+    live_entries_.erase(std::exchange(entry.position, 0));
+    subtract_counters(sampled_counters_, entry.sampled_counters);
   }
 }
 

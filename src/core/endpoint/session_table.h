@@ -1,11 +1,16 @@
 #pragma once
 
+#include <functional>
 #include <memory>
+#include <vector>
 
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 #include <boost/heap/d_ary_heap.hpp>
 #include <boost/intrusive/list.hpp>
 
+#include "core/endpoint/incident_detector.h"
 #include "core/endpoint/peer_load.h"
 #include "core/endpoint/session.h"
 
@@ -13,11 +18,21 @@ namespace mpdgram::endpoint {
 
 /// The sessions of one endpoint, and the order in which they are served. A packet costs O(1) and a
 /// timer O(log n), without allocation. Transmission and delivery are round-robin, one packet or
-/// datagram per turn, so that a busy session cannot delay the others.
+/// datagram per turn, so that a busy session cannot delay the others. Work on all sessions is done
+/// in slices, with packets in between (journal/gateway-tail-latency.md).
 class SessionTable {
  public:
   /// The datagrams per turn of take_datagram, whose caller forwards a turn in one system call.
   static constexpr std::size_t kForwardingTurnSize = 16;
+
+  /// The sessions per slice. The most expensive operation on them takes about 0.2 ms.
+  static constexpr std::size_t kSliceSize = 128;
+
+  /// A position in the order of the sessions, oldest first. It stays valid when sessions end.
+  using Cursor = std::uint64_t;
+  using SessionOperation = std::function<void(TimePoint now, Session& session)>;
+  using LoadOperation = std::function<void(Session& session, PeerLoad& load)>;
+  using PathLister = std::function<void(std::vector<PathStatistics>& paths)>;
 
   SessionTable(SessionContext& context, RandomSource& random)
       : context_(context), random_(random) {}
@@ -47,24 +62,27 @@ class SessionTable {
     return entry != nullptr;
   }
 
-  /// Like modify_session, for each session that has not finished, oldest first.
-  template <typename Operation>
-  void modify_sessions(TimePoint now, Operation operation) {
-    for (auto iterator = live_entries_.begin(); iterator != live_entries_.end();) {
-      Entry& entry = *iterator++;
-      operation(entry.session);
-      schedule_entry(now, entry);
-    }
-  }
+  /// Like modify_session, for each session that has not finished, oldest first. Only for an
+  /// endpoint with few sessions, or one that is being destroyed.
+  void modify_sessions(TimePoint now, absl::FunctionRef<void(Session&)> operation);
+  /// Like modify_sessions, but runs only the first slice at once, and each further one in a call of
+  /// handle_timeout. Every session sees the operations in the order of these calls.
+  void modify_in_slices(TimePoint now, SessionOperation operation);
+  /// Like modify_in_slices, for an `operation` that causes no output.
+  void visit_in_slices(TimePoint now, SessionOperation operation);
+  /// Calls `operation`, which must cause no output, for up to `count` sessions from `cursor`, and
+  /// advances that. Returns true, and rewinds `cursor`, if no session is left.
+  bool visit_slice(Cursor& cursor, absl::FunctionRef<void(Session&, PeerLoad&)> operation,
+                   std::size_t count = kSliceSize);
 
-  /// Calls `operation(Session&, PeerLoad&)` for each session that has not finished. It must cause
-  /// no output.
-  template <typename Operation>
-  void visit_loads(Operation operation) {
-    for (Entry& entry : live_entries_) {
-      operation(entry.session, entry.load);
-    }
+  /// Calls `operation`, which must cause no output, for each present and future session before its
+  /// next packet. It replaces the previous operation.
+  void update_loads(LoadOperation operation) {
+    update_load_ = std::move(operation);
+    ++load_update_number_;
   }
+  /// Returns the number of Data packets that all sessions have accepted since the previous call.
+  [[nodiscard]] std::uint64_t take_datagram_count() { return std::exchange(datagram_count_, 0); }
 
   void abort_session(TimePoint now, ConnectionId id, ResetReason reason);
 
@@ -86,8 +104,23 @@ class SessionTable {
   [[nodiscard]] bool is_readable() const { return !receive_queue_.empty(); }
   [[nodiscard]] TimePoint get_next_timeout() const;
 
-  void collect_log_records(LogBatch& batch);
+  /// Robot only. `lister` appends the paths that have no subflow, so that they are logged too.
+  void set_unconnected_path_lister(PathLister lister) {
+    list_unconnected_paths_ = std::move(lister);
+  }
+  /// Logs the changes of those paths while there is no connection, which otherwise does that.
+  void check_unconnected_paths(TimePoint now);
+  /// Returns the newest connection that was reported as Connected with `peer`, or with any peer.
+  /// Returns 0 if there is none, or its last log record was already passed on.
+  [[nodiscard]] ConnectionId find_logged_connection(TimePoint now, std::optional<PeerId> peer);
+
+  /// Adds the counters and the statistics of every session.
   void collect_statistics(TimePoint now, Statistics& statistics) const;
+  /// Returns the statistics of the session `id`, and updates its part of get_sampled_counters.
+  [[nodiscard]] std::optional<ConnectionStatistics> sample_statistics(TimePoint now,
+                                                                      ConnectionId id);
+  /// Returns the sum of the latest samples of the sessions that have not finished.
+  [[nodiscard]] const DatagramCounters& get_sampled_counters() const { return sampled_counters_; }
 
  private:
   struct Entry;
@@ -103,18 +136,31 @@ class SessionTable {
 
   struct Entry {
     Entry(TimePoint now, const SessionSetup& setup, SessionContext& context, RandomSource& random)
-        : session(now, setup, context, random) {}
-    Hook live_hook;
+        : session(now, setup, context, random), incidents(session.get_id(), context.log) {}
+    Cursor position = 0;  ///< In `live_entries_`, or 0 if the session is not there.
     Hook transmit_hook;
     Hook receive_hook;
     TimerHeap::handle_type timer;
     PeerLoad load;
+    TimePoint incident_check_time = TimePoint::min();
     Session session;
+    IncidentDetector incidents;
+    DatagramCounters sampled_counters;
   };
   template <Hook Entry::*Member>
   using EntryList =
       boost::intrusive::list<Entry, boost::intrusive::member_hook<Entry, Hook, Member>>;
 
+  struct Sweep {
+    SessionOperation operation;
+    Cursor cursor = 0;
+  };
+
+  /// Implements visit_slice. `operation` may finish the session that it gets.
+  bool visit_entries(Cursor& cursor, std::size_t count, absl::FunctionRef<void(Entry&)> operation);
+  /// Runs the next slice of `sweep`, and returns true if that was the last one.
+  bool advance_sweep(TimePoint now, Sweep& sweep);
+  void check_incidents(TimePoint now, Entry& entry);
   [[nodiscard]] Entry* find_live_entry(ConnectionId id) const;
   /// Returns the first datagram that `read` gets from the readable sessions, in turns of at most
   /// `turn_size` datagrams.
@@ -129,13 +175,25 @@ class SessionTable {
   SessionContext& context_;
   RandomSource& random_;
   absl::flat_hash_map<ConnectionId, std::unique_ptr<Entry>> entries_;
-  EntryList<&Entry::live_hook> live_entries_;
+  absl::btree_map<Cursor, Entry*> live_entries_;
+  Cursor latest_position_ = 0;
+  std::vector<Sweep> sweeps_;
   EntryList<&Entry::transmit_hook> transmit_queue_;
   EntryList<&Entry::receive_hook> receive_queue_;
   std::size_t turn_datagram_count_ = 0;  ///< Of the first session in `receive_queue_`.
   TimerHeap timers_;
   TimePoint latest_input_time_;
   wire::PacketHeader prefetched_header_;
+  std::uint64_t datagram_count_ = 0;
+  std::uint32_t load_update_number_ = 0;
+  LoadOperation update_load_;
+  DatagramCounters sampled_counters_;
+
+  PathLister list_unconnected_paths_;
+  std::optional<IncidentDetector> unconnected_incidents_;
+  TimePoint unconnected_check_time_ = TimePoint::min();
+  ConnectionStatistics health_;  ///< Reused by each check, which therefore allocates nothing.
+  absl::flat_hash_map<std::optional<PeerId>, ConnectionId> newest_connections_;
 };
 
 }  // namespace mpdgram::endpoint

@@ -1,5 +1,6 @@
 #include "core/gateway/gateway_core.h"
 
+#include "base/datagram_counters.h"
 #include "core/endpoint/basic_core.h"
 #include "core/gateway/gateway_list_publisher.h"
 #include "core/gateway/listener.h"
@@ -16,8 +17,7 @@ class GatewayCoreImpl final : public endpoint::BasicCore<GatewayCore> {
       : BasicCore(random, config.robot_count),
         publisher_(derive_public_key(config.private_keys.front())),
         load_(get_load_monitor(), get_sessions(), random),
-        rebalancer_(robots_, get_sessions(), load_, get_active_session_count(),
-                    config.worker_count),
+        rebalancer_(get_sessions(), load_, get_active_session_count(), config.worker_count),
         listener_(config, robots_, get_sessions(), load_, rebalancer_, random) {}
 
   void handle_packet(TimePoint now, const ReceivedPacket& packet) override {
@@ -47,8 +47,9 @@ class GatewayCoreImpl final : public endpoint::BasicCore<GatewayCore> {
       rebalancer_.handle_timeout(now);
     } else if (now >= drain_deadline_) {
       drain_deadline_ = kNever;
-      get_sessions().modify_sessions(
-          now, [&](endpoint::Session& session) { session.close(now, ResetReason::drained); });
+      get_sessions().modify_in_slices(now, [](TimePoint time, endpoint::Session& session) {
+        session.close(time, ResetReason::drained);
+      });
     }
   }
 
@@ -104,28 +105,53 @@ class GatewayCoreImpl final : public endpoint::BasicCore<GatewayCore> {
   }
 
   Result<void> set_robots(TimePoint now, const std::vector<Peer>& robots) override {
-    return robots_.set_robots(robots).map([&](const std::vector<PeerId>& revoked_robots) {
-      for (const PeerId robot : revoked_robots) {
+    return robots_.list_changes(robots).map(
+        [&](const std::vector<PeerChange>& changes) { change_peers(now, changes); });
+  }
+
+  void change_peers(TimePoint now, std::span<const PeerChange> changes) override {
+    for (const PeerChange& change : changes) {
+      const PeerId robot = robots_.apply_change(change);
+      if (!change.is_authorized) {
         listener_.cancel_handshake(robot);
         for (const ConnectionId id :
              {robots_[robot].destination.connection_id, robots_[robot].standby_id}) {
           get_sessions().abort_session(now, id, ResetReason::revoked);
         }
       }
-    });
+    }
   }
 
   void publish_gateway_list(TimePoint now, const GatewayList& list, std::string text) override {
     publisher_.set_list(list, std::move(text));
-    get_sessions().modify_sessions(
-        now, [&](endpoint::Session& session) { publisher_.offer_list(session); });
+    get_sessions().modify_in_slices(now, [this](TimePoint /*now*/, endpoint::Session& session) {
+      publisher_.offer_list(session);
+    });
   }
 
   [[nodiscard]] Statistics get_statistics(TimePoint now) const override {
     Statistics statistics = BasicCore::get_statistics(now);
-    publisher_.complete_statistics(statistics);
-    statistics.throttled_connections = load_.get_throttled_count();
+    complete_totals(statistics);
+    for (ConnectionStatistics& connection : statistics.connections) {
+      publisher_.complete_statistics(connection);
+    }
     return statistics;
+  }
+
+  std::optional<ConnectionStatistics> sample_statistics(TimePoint now, PeerId robot) override {
+    auto statistics =
+        get_sessions().sample_statistics(now, robots_[robot].destination.connection_id);
+    if (statistics) {
+      publisher_.complete_statistics(*statistics);
+    }
+    return statistics;
+  }
+
+  [[nodiscard]] Statistics get_sampled_totals() const override {
+    Statistics totals = get_finished_totals();
+    add_counters(totals.datagrams, get_sessions().get_sampled_counters());
+    complete_totals(totals);
+    return totals;
   }
 
   void close(TimePoint now) override {
@@ -135,8 +161,8 @@ class GatewayCoreImpl final : public endpoint::BasicCore<GatewayCore> {
     begin_closing();
     listener_.stop_accepting();
     drain_deadline_ = now + kDrainTimeout;
-    get_sessions().modify_sessions(now, [&](endpoint::Session& session) {
-      session.get_connection().send_message(now, wire::MoveRequest{wire::MoveCause::drain});
+    get_sessions().modify_in_slices(now, [](TimePoint time, endpoint::Session& session) {
+      session.get_connection().send_message(time, wire::MoveRequest{wire::MoveCause::drain});
     });
   }
 
@@ -147,6 +173,11 @@ class GatewayCoreImpl final : public endpoint::BasicCore<GatewayCore> {
   }
 
  private:
+  void complete_totals(Statistics& totals) const {
+    totals.gateway_list_version = publisher_.get_version();
+    totals.throttled_connections = load_.get_throttled_count();
+  }
+
   void activate_standby(TimePoint now, RobotRecord& robot) {
     const ConnectionId id = std::exchange(robot.standby_id, {});
     get_sessions().abort_session(now, std::exchange(robot.destination.connection_id, id),

@@ -9,6 +9,7 @@
 #include "base/random_source.h"
 #include "core/endpoint/endpoint_core.h"
 #include "core/gateway/epoch_history.h"
+#include "core/gateway/peer_changes.h"
 #include "mpdgram/gateway.h"
 
 namespace mpdgram::gateway {
@@ -45,6 +46,11 @@ class GatewayCore : public endpoint::EndpointCore {
   [[nodiscard]] virtual Result<void> set_profile(TimePoint now, PeerId robot, Profile profile) = 0;
   [[nodiscard]] virtual Result<void> set_weight(TimePoint now, PeerId robot, unsigned weight) = 0;
   [[nodiscard]] virtual Result<void> set_robots(TimePoint now, const std::vector<Peer>& robots) = 0;
+  /// See api::InternalGateway.
+  virtual void change_peers(TimePoint now, std::span<const PeerChange> changes) = 0;
+  [[nodiscard]] virtual std::optional<ConnectionStatistics> sample_statistics(TimePoint now,
+                                                                              PeerId robot) = 0;
+  [[nodiscard]] virtual Statistics get_sampled_totals() const = 0;
   /// Sends `text`, the encoding of `list`, to each robot that has or connects with an older list.
   virtual void publish_gateway_list(TimePoint now, const GatewayList& list, std::string text) = 0;
 };

@@ -23,13 +23,12 @@ class GatewayListPublisher {
     session.get_connection().offer_gateway_list(list_);
   }
 
-  /// Sets the version, and clears `uses_previous_key` for robots that have learned the current key.
-  void complete_statistics(Statistics& statistics) const {
-    statistics.gateway_list_version = list_ ? list_->version : 0;
-    for (ConnectionStatistics& connection : statistics.connections) {
-      if (has_current_key_ && connection.gateway_list_version == statistics.gateway_list_version) {
-        connection.uses_previous_key = false;
-      }
+  [[nodiscard]] std::uint64_t get_version() const { return list_ ? list_->version : 0; }
+
+  /// Clears `uses_previous_key` if the robot has learned the current key.
+  void complete_statistics(ConnectionStatistics& connection) const {
+    if (has_current_key_ && connection.gateway_list_version == get_version()) {
+      connection.uses_previous_key = false;
     }
   }
 

@@ -261,6 +261,7 @@ void Listener::accept_request(const Input& input, const AuthenticatedRequest& re
                                get_qualified_name(identity),
                                payload.software_version};
   setup.uses_previous_key = &request.key != &keys_.front();
+  setup.is_operator = identity.role != PeerRole::robot;
   send_response(
       input, half_open_.add_handshake(input.now, {header.connection_id, setup, payload.header_key,
                                                   response, freshness}));

@@ -55,17 +55,22 @@ void Rebalancer::handle_timeout(TimePoint now) {
 }
 
 void Rebalancer::offer_migration_to_next_robot(TimePoint now, wire::MoveCause cause) {
-  for (std::size_t step = 0; step < robots_.size(); ++step) {
-    const auto robot = static_cast<PeerId>(next_robot_index_++ % robots_.size());
-    const endpoint::Session* session =
-        sessions_.find_session(robots_[robot].destination.connection_id);
-    if (session != nullptr && session->is_active() && !session->is_driven()) {
-      sessions_.modify_session(now, session->get_id(), [&](endpoint::Session& recipient) {
-        recipient.get_connection().send_message(now, wire::MoveRequest{cause, robot_count_.load()});
-      });
-      return;
+  std::optional<ConnectionId> recipient_id;
+  const auto select_recipient = [&](const endpoint::Session& session,
+                                    endpoint::PeerLoad& /*load*/) {
+    if (session.is_active() && !session.is_driven() && !session.is_operator()) {
+      recipient_id = session.get_id();
     }
+  };
+  const std::size_t step_count =
+      std::min(sessions_.get_live_count(), endpoint::SessionTable::kSliceSize);
+  for (std::size_t step = 0; step <= step_count && !recipient_id; ++step) {
+    sessions_.visit_slice(cursor_, select_recipient, 1);
   }
+  sessions_.modify_session(
+      now, recipient_id.value_or(ConnectionId{}), [&](endpoint::Session& session) {
+        session.get_connection().send_message(now, wire::MoveRequest{cause, robot_count_.load()});
+      });
 }
 
 }  // namespace mpdgram::gateway

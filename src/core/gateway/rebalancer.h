@@ -1,13 +1,12 @@
 #pragma once
 
 #include "core/gateway/load/load_controller.h"
-#include "core/gateway/robot_registry.h"
 #include "core/handshake/handshake_payloads.h"
 
 namespace mpdgram::gateway {
 
 /// Spreads robots evenly over gateways that know nothing of each other. A gateway offers migration
-/// to its robots in turn to move, and tells each its robot count. The robot passes that count to
+/// to its robots in turn, and tells each its robot count. The robot passes that count to
 /// another gateway, which accepts it only if it has clearly fewer (journal/gateway-balance.md).
 ///
 /// Load overrides the counts: only a gateway with room accepts, and any such gateway accepts the
@@ -15,16 +14,12 @@ namespace mpdgram::gateway {
 class Rebalancer {
  public:
   /// The references must outlive the rebalancer. `robot_count` covers all `worker_count` workers.
-  Rebalancer(const RobotRegistry& robots, endpoint::SessionTable& sessions,
-             const load::LoadController& load, const endpoint::ActiveSessionCount& robot_count,
-             std::size_t worker_count)
-      : robots_(robots),
-        sessions_(sessions),
-        load_(load),
-        robot_count_(robot_count),
-        worker_count_(worker_count) {}
+  Rebalancer(endpoint::SessionTable& sessions, const load::LoadController& load,
+             const endpoint::ActiveSessionCount& robot_count, std::size_t worker_count)
+      : sessions_(sessions), load_(load), robot_count_(robot_count), worker_count_(worker_count) {}
 
-  /// Returns true if this gateway should take a robot that another one has sent `migration offer`.
+  /// Returns true if this gateway should take a robot to which another one has sent
+  /// `migration_offer`.
   [[nodiscard]] bool should_accept(const handshake::MigrationOffer& migration_offer) const;
 
   void handle_timeout(TimePoint now);
@@ -36,12 +31,11 @@ class Rebalancer {
   /// Sends a migration offer with `cause` to the next robot that is connected and not driven.
   void offer_migration_to_next_robot(TimePoint now, wire::MoveCause cause);
 
-  const RobotRegistry& robots_;
   endpoint::SessionTable& sessions_;
   const load::LoadController& load_;
   const endpoint::ActiveSessionCount& robot_count_;
   std::size_t worker_count_;
-  std::size_t next_robot_index_ = 0;
+  endpoint::SessionTable::Cursor cursor_ = 0;
   std::uint32_t previous_robot_count_ = 0;
   TimePoint turn_time_;
   TimePoint change_time_;

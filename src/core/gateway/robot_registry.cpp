@@ -29,24 +29,25 @@ Result<void> validate_robots(const std::vector<Peer>& robots) {
 
 }  // namespace
 
-Result<std::vector<PeerId>> RobotRegistry::set_robots(const std::vector<Peer>& robots) {
-  if (auto result = validate_robots(robots); !result) {
-    return tl::unexpected{result.error()};
-  }
-  const auto previous_ids = std::exchange(authorized_ids_by_name_, {});
-  for (const auto& [name, id] : previous_ids) {
-    (*this)[id].is_authorized = false;
-  }
-  for (const Peer& robot : robots) {
-    authorized_ids_by_name_.emplace(get_qualified_name(robot), authorize_robot(robot));
-  }
-  std::vector<PeerId> revoked_ids;
-  for (const auto& [name, id] : previous_ids) {
-    if (!(*this)[id].is_authorized) {
-      revoked_ids.push_back(id);
+Result<std::vector<PeerChange>> RobotRegistry::list_changes(const std::vector<Peer>& robots) const {
+  return validate_robots(robots).map([&] {
+    std::vector<Peer> authorized_robots;
+    for (const auto& [name, id] : authorized_ids_by_name_) {
+      authorized_robots.push_back((*this)[id].identity);
     }
+    return list_peer_changes(authorized_robots, robots);
+  });
+}
+
+PeerId RobotRegistry::apply_change(const PeerChange& change) {
+  const PeerId id = find_or_create_record(change.peer);
+  (*this)[id].is_authorized = change.is_authorized;
+  if (change.is_authorized) {
+    authorized_ids_by_name_.emplace(get_qualified_name(change.peer), id);
+  } else {
+    authorized_ids_by_name_.erase(get_qualified_name(change.peer));
   }
-  return revoked_ids;
+  return id;
 }
 
 std::optional<PeerId> RobotRegistry::find_by_key(const PublicKey& key) const {
@@ -62,12 +63,11 @@ std::optional<PeerId> RobotRegistry::find_by_name(std::string_view name) const {
   return entry != authorized_ids_by_name_.end() ? std::optional{entry->second} : std::nullopt;
 }
 
-PeerId RobotRegistry::authorize_robot(const Peer& robot) {
+PeerId RobotRegistry::find_or_create_record(const Peer& robot) {
   Epoch highest_epoch = 0;
   if (const auto entry = ids_by_key_.find(robot.public_key); entry != ids_by_key_.end()) {
     RobotRecord& record = (*this)[entry->second];
     if (record.identity == robot) {
-      record.is_authorized = true;
       return entry->second;
     }
     highest_epoch = record.highest_epoch;

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "core/endpoint/basic_core.h"
+#include "core/gateway/peer_changes.h"
 
 namespace mpdgram::gateway {
 
@@ -27,9 +28,10 @@ struct RobotRecord {
 /// keeps it across a revocation, and gets a new one if either changes.
 class RobotRegistry {
  public:
-  /// Authorizes exactly `robots`, and returns those that are no longer authorized. A list with an
-  /// empty or repeated name or a repeated key is an error and changes nothing.
-  [[nodiscard]] Result<std::vector<PeerId>> set_robots(const std::vector<Peer>& robots);
+  /// Returns the changes after which exactly `robots` are authorized. A list with an empty or
+  /// repeated name or a repeated key is an error.
+  [[nodiscard]] Result<std::vector<PeerChange>> list_changes(const std::vector<Peer>& robots) const;
+  PeerId apply_change(const PeerChange& change);
 
   /// These two find only authorized robots.
   [[nodiscard]] std::optional<PeerId> find_by_key(const PublicKey& key) const;
@@ -46,7 +48,7 @@ class RobotRegistry {
   }
 
  private:
-  PeerId authorize_robot(const Peer& robot);
+  PeerId find_or_create_record(const Peer& robot);
 
   std::deque<RobotRecord> records_;
   /// The latest record of each key, authorized or not.

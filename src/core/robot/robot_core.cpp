@@ -18,7 +18,10 @@ class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
   RobotCoreImpl(TimePoint now, RobotCoreConfig config, RandomSource& random)
       : BasicCore(random),
         config_(std::move(config)),
-        connector_(now, config_, paths_, get_sessions(), get_events(), random) {}
+        connector_(now, config_, paths_, get_sessions(), get_events(), random) {
+    get_sessions().set_unconnected_path_lister(
+        [this](std::vector<PathStatistics>& paths) { append_unconnected_paths(paths); });
+  }
 
   void handle_packet(TimePoint now, const ReceivedPacket& packet) override {
     const auto view = wire::parse_packet(packet.bytes);
@@ -137,20 +140,7 @@ class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
   [[nodiscard]] Statistics get_statistics(TimePoint now) const override {
     Statistics statistics = BasicCore::get_statistics(now);
     statistics.gateway_list_version = gateway_list_version_.value_or(0);
-    const endpoint::Session* current = find_current_session();
-    for (const auto& [path_id, path] : paths_) {
-      if (current != nullptr && find_gateway_address(path, current->get_peer())) {
-        continue;
-      }
-      PathStatus status = PathStatus::no_route;
-      if (path.link_state == LinkState::down) {
-        status = PathStatus::link_down;
-      } else if (path.link_state == LinkState::up && current == nullptr) {
-        status = PathStatus::joining;
-      }
-      statistics.unconnected_paths.push_back(
-          {.name = path.name, .status = status, .priority = path.priority});
-    }
+    append_unconnected_paths(statistics.unconnected_paths);
     return statistics;
   }
 
@@ -168,6 +158,27 @@ class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
  private:
   [[nodiscard]] const endpoint::Session* find_current_session() const {
     return get_sessions().find_session(destination_.connection_id);
+  }
+
+  void append_unconnected_paths(std::vector<PathStatistics>& paths) const {
+    const endpoint::Session* current = find_current_session();
+    for (const auto& [path_id, path] : paths_) {
+      if (current != nullptr && find_gateway_address(path, current->get_peer())) {
+        continue;
+      }
+      PathStatus status = PathStatus::no_route;
+      if (!path.socket_error.empty()) {
+        status = PathStatus::socket_error;
+      } else if (path.link_state == LinkState::down) {
+        status = PathStatus::link_down;
+      } else if (path.link_state == LinkState::up && current == nullptr) {
+        status = PathStatus::joining;
+      }
+      paths.push_back({.name = path.name,
+                       .status = status,
+                       .priority = path.priority,
+                       .socket_error = path.socket_error});
+    }
   }
 
   [[nodiscard]] Duration get_transit_time() const {

@@ -35,6 +35,7 @@ struct LocalPath {
   /// If true, `gateway_addresses` are relays, and addresses from MP_ADDADDR are not tried.
   bool is_relayed = false;
   std::size_t mtu = kMaxMtu;  ///< The MTU of the interface.
+  std::string socket_error;  ///< Why the path's socket cannot be opened, if that is why it is down.
   friend bool operator==(const LocalPath&, const LocalPath&) = default;
 };
 

@@ -94,10 +94,15 @@ class GatewayDaemon {
   FileErrors maintain_files(bool is_reload_requested) {
     if (auto peers = reloader_.poll_peers(is_reload_requested)) {
       context_.ports.assign_ports(*peers, context_.config.channels);
-      const auto shared_peers = std::make_shared<const std::vector<Peer>>(std::move(*peers));
+      const auto changes = std::make_shared<const std::vector<gateway::PeerChange>>(
+          gateway::list_peer_changes(peers_, *peers));
+      peers_ = std::move(*peers);
       for (std::size_t index = 0; index < services_.size(); ++index) {
-        supervisor_.get_worker(index).post_task(
-            [service = services_[index], shared_peers] { service->set_peers(*shared_peers); });
+        supervisor_.get_worker(index).post_sliced_task(
+            [service = services_[index], changes, rest = std::span{*changes}]() mutable {
+              rest = service->change_peers(rest);
+              return rest.empty();
+            });
       }
     }
     if (const auto list = list_reloader_.poll_list(is_reload_requested)) {
@@ -112,6 +117,7 @@ class GatewayDaemon {
   }
 
   GatewayContext context_;
+  std::vector<Peer> peers_ = context_.config.endpoint.robots;  ///< As posted to the workers.
   PeerReloader reloader_;
   GatewayListReloader list_reloader_;
   Supervisor supervisor_;

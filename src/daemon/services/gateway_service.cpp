@@ -12,9 +12,11 @@ using namespace std::chrono_literals;
 constexpr std::uint64_t kGatewayToken = kPortTokenCount;
 constexpr std::uint64_t kMailboxToken = kGatewayToken + 1;
 
-/// How long a disconnected robot keeps its sockets and its row in the status.
+/// How long a disconnected robot keeps its sockets and its row in the status. The next snapshot,
+/// which is taken every few seconds, removes it.
 constexpr Duration kSessionTimeout = 60s;
-constexpr Duration kSweepInterval = 1s;
+/// A peer takes up to 10 microseconds to sample, authorize, revoke or remove.
+constexpr std::size_t kPeersPerSlice = 32;
 
 }  // namespace
 
@@ -39,15 +41,21 @@ void GatewayService::set_gateway_list(const GatewayList& list) {
   }
 }
 
-void GatewayService::set_peers(const std::vector<Peer>& peers) {
-  if (const auto result = gateway_->set_robots(peers); !result) {
-    log_message(LogLevel::error, "cannot apply the reloaded keys: {}", result.error().message);
-  }
+std::span<const gateway::PeerChange> GatewayService::change_peers(
+    std::span<const gateway::PeerChange> changes) {
+  const auto slice = changes.first(std::min(changes.size(), kPeersPerSlice));
+  gateway_->change_peers(slice);
   handle_readable(kGatewayToken);
-  // A name with a new key is a new peer, which needs the ports of the old one at once.
-  remove_sessions([&](PeerId peer, const Session& session) {
-    return gateway_->find_robot(session.name).value_or(peer) != peer;
-  });
+  for (const gateway::PeerChange& change : slice) {
+    // A name with a new key is a new peer, which needs the ports of the old one at once.
+    const std::string name = get_qualified_name(change.peer);
+    const std::optional<PeerId> peer = gateway_->find_robot(name);
+    auto entry = session_order_.lower_bound({name, PeerId{}});
+    if (peer && entry != session_order_.end() && entry->first == name && entry->second != peer) {
+      remove_session(entry);
+    }
+  }
+  return changes.subspan(slice.size());
 }
 
 void GatewayService::handle_readable(std::uint64_t token) {
@@ -67,33 +75,37 @@ void GatewayService::handle_readable(std::uint64_t token) {
 void GatewayService::handle_tick(TimePoint now) {
   relay_.remove_expired_state(now);
   ports_.flush();
-  if (now < sweep_time_) {
-    return;
-  }
-  sweep_time_ = now + kSweepInterval;
-  remove_sessions([&](PeerId /*peer*/, const Session& session) {
-    return !session.state.is_connected && now > session.state.change_time + kSessionTimeout;
-  });
 }
 
-Snapshot GatewayService::get_snapshot(TimePoint now) const {
-  Snapshot snapshot{now, gateway_->get_statistics(), other_counters_};
-  auto connections = std::exchange(snapshot.totals.connections, {});
-  absl::flat_hash_map<std::pair<PeerId, Epoch>, ConnectionStatistics*> connection_index;
-  for (ConnectionStatistics& connection : connections) {
-    connection_index[{connection.peer, connection.epoch}] = &connection;
+std::optional<Snapshot> GatewayService::poll_snapshot(TimePoint now) {
+  if (snapshot_.peers.empty()) {
+    snapshot_.time = now;
+    snapshot_.peers.reserve(sessions_.size() + sessions_.size() / 4);
   }
-  snapshot.peers.reserve(sessions_.size());
-  for (const auto& [peer, session] : sessions_) {
-    const auto entry = connection_index.find({peer, session.state.epoch});
-    snapshot.peers.push_back(
-        {session.name, session.state,
-         entry != connection_index.end() ? std::move(*entry->second) : ConnectionStatistics{},
-         ports_.copy_counters(peer), std::string{relay_.get_lease_holder(peer)}});
-    snapshot.peers.back().takeover = relay_.get_diagnosis(now, peer);
-    add_counters(snapshot.channel_totals, snapshot.peers.back().channels);
+  auto entry = session_order_.lower_bound(snapshot_cursor_);
+  for (std::size_t count = 0; count < kPeersPerSlice && entry != session_order_.end(); ++count) {
+    const PeerId peer = entry->second;
+    const Session& session = sessions_.at(peer);
+    if (!session.state.is_connected && now > session.state.change_time + kSessionTimeout) {
+      entry = remove_session(entry);
+      continue;
+    }
+    snapshot_.peers.push_back({session.name, session.state,
+                               gateway_->sample_statistics(peer).value_or(ConnectionStatistics{}),
+                               ports_.copy_counters(peer),
+                               std::string{relay_.get_lease_holder(peer)}});
+    snapshot_.peers.back().takeover = relay_.get_diagnosis(now, peer);
+    add_counters(snapshot_.channel_totals, snapshot_.peers.back().channels);
+    ++entry;
   }
-  return snapshot;
+  if (entry != session_order_.end()) {
+    snapshot_cursor_ = *entry;
+    return std::nullopt;
+  }
+  snapshot_cursor_ = {};
+  snapshot_.totals = gateway_->get_sampled_totals();
+  add_counters(snapshot_.channel_totals, other_counters_);
+  return std::exchange(snapshot_, {});
 }
 
 void GatewayService::close() {
@@ -130,18 +142,16 @@ GatewayService::Session& GatewayService::find_or_create_session(PeerId peer) {
     const Peer& identity = *gateway_->get_peer(peer);
     session.name = get_qualified_name(identity);
     session.role = identity.role;
+    session_order_.emplace(session.name, peer);
   }
   return session;
 }
 
-void GatewayService::remove_sessions(absl::FunctionRef<bool(PeerId, const Session&)> predicate) {
-  absl::erase_if(sessions_, [&](const auto& entry) {
-    const bool is_removed = predicate(entry.first, entry.second);
-    if (is_removed) {
-      add_counters(other_counters_, ports_.remove_peer(entry.first));
-    }
-    return is_removed;
-  });
+GatewayService::SessionOrder::iterator GatewayService::remove_session(
+    SessionOrder::iterator entry) {
+  add_counters(other_counters_, ports_.remove_peer(entry->second));
+  sessions_.erase(entry->second);
+  return session_order_.erase(entry);
 }
 
 }  // namespace mpdgram::daemon

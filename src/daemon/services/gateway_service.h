@@ -1,6 +1,8 @@
 #pragma once
 
 #include <memory>
+#include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -33,13 +35,14 @@ class GatewayService final : public Service, public PeerSender {
 
   /// Adds the endpoint, the mailbox and the application ports to the poller.
   [[nodiscard]] Result<void> add_descriptors();
-  /// Replaces the authorized robots and operators with the result of load_peers.
-  void set_peers(const std::vector<Peer>& peers);
+  /// Applies up to one slice of `changes` to the authorized robots and operators. Returns the rest.
+  [[nodiscard]] std::span<const gateway::PeerChange> change_peers(
+      std::span<const gateway::PeerChange> changes);
   void set_gateway_list(const GatewayList& list);
 
   void handle_readable(std::uint64_t token) override;
   void handle_tick(TimePoint now) override;
-  [[nodiscard]] Snapshot get_snapshot(TimePoint now) const override;
+  std::optional<Snapshot> poll_snapshot(TimePoint now) override;
   void close() override;
   [[nodiscard]] bool is_closed() const override { return gateway_->is_closed(); }
 
@@ -56,23 +59,29 @@ class GatewayService final : public Service, public PeerSender {
     ConnectionSnapshot state;
   };
 
+  using SessionOrder = std::set<std::pair<std::string, PeerId>>;
+
   void handle_delivery(const Delivery& delivery);
   void handle_event(const Event& event);
   Session& find_or_create_session(PeerId peer);
-  void remove_sessions(absl::FunctionRef<bool(PeerId, const Session&)> predicate);
+  /// Returns the entry after `entry`.
+  SessionOrder::iterator remove_session(SessionOrder::iterator entry);
 
   GatewayContext& context_;
   std::size_t worker_index_;
   std::unique_ptr<api::InternalGateway> gateway_;
   io::Poller& poller_;
   absl::node_hash_map<PeerId, Session> sessions_;
+  SessionOrder session_order_;  ///< By name.
+  /// The incomplete snapshot, and the first entry of `session_order_` that it may lack.
+  Snapshot snapshot_;
+  SessionOrder::value_type snapshot_cursor_;
   /// The counts of removed sessions and of the relay.
   ChannelCounters other_counters_;
   PortSet ports_{*this, poller_, PortSet::Peers::many};
   PortHost host_{ports_, other_counters_};
   MailboxBus bus_{context_.mailboxes, worker_index_};
   takeover::Relay relay_{*gateway_, bus_, host_};
-  TimePoint sweep_time_{};
 };
 
 }  // namespace mpdgram::daemon

@@ -72,7 +72,7 @@ class OperatorService final : public Service, public PeerSender {
     }
   }
 
-  [[nodiscard]] Snapshot get_snapshot(TimePoint now) const override {
+  std::optional<Snapshot> poll_snapshot(TimePoint now) override {
     Snapshot snapshot{.time = now, .channel_totals = ports_.copy_counters(kOnlyPeer)};
     for (const auto& [token, link] : links_) {
       Statistics statistics = link.endpoint->get_statistics();

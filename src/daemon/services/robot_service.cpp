@@ -13,7 +13,6 @@ namespace mpdgram::daemon {
 namespace {
 
 constexpr std::uint64_t kRobotToken = kPortTokenCount;
-constexpr Duration kPathLogInterval = std::chrono::seconds{1};
 
 takeover::LeaseServerConfig make_lease_config(const RobotServiceConfig& config,
                                               const takeover::RobotIdentity& identity) {
@@ -33,7 +32,9 @@ class RobotService final : public Service, public PeerSender {
         robot_(std::move(robot)),
         ports_(*this, poller, PortSet::Peers::single),
         state_{.change_time = robot_->get_time()},
-        lease_(make_lease_config(config, identity), *robot_, host_) {}
+        lease_(make_lease_config(config, identity), *robot_, host_) {
+    robot_->set_event_observer(PathLogger{});
+  }
 
   [[nodiscard]] Result<void> open_ports() {
     return check_all(add_udp_port(ports_, config_.channels),
@@ -61,13 +62,9 @@ class RobotService final : public Service, public PeerSender {
   void handle_tick(TimePoint now) override {
     lease_.handle_tick(now);
     ports_.flush();
-    if (now >= path_log_time_) {
-      path_logger_.log_changes(get_snapshot(now).peers.front().connection.paths);
-      path_log_time_ = now + kPathLogInterval;
-    }
   }
 
-  [[nodiscard]] Snapshot get_snapshot(TimePoint now) const override {
+  std::optional<Snapshot> poll_snapshot(TimePoint now) override {
     Snapshot snapshot{now, robot_->get_statistics(), ports_.copy_counters(kOnlyPeer)};
     PeerSnapshot& peer = snapshot.peers.emplace_back(
         extract_gateway_snapshot(snapshot.totals, gateway_name_, state_));
@@ -79,7 +76,6 @@ class RobotService final : public Service, public PeerSender {
   }
 
   void close() override {
-    path_log_time_ = TimePoint::max();
     robot_->close();
     handle_readable(kRobotToken);
   }
@@ -102,8 +98,6 @@ class RobotService final : public Service, public PeerSender {
   std::string gateway_name_ = "-";  ///< Of the latest connection.
   PortHost host_{ports_, ports_.get_counters(kOnlyPeer)};
   takeover::LeaseServer lease_;
-  PathLogger path_logger_;
-  TimePoint path_log_time_ = robot_->get_time() + kPathLogInterval;
 };
 
 }  // namespace

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "daemon/status/snapshot.h"
 
@@ -17,7 +18,9 @@ class Service {
   virtual void handle_readable(std::uint64_t token) = 0;
   /// Called every kTickInterval. No handle_readable call is pending, so it may close descriptors.
   virtual void handle_tick(TimePoint now) = 0;
-  [[nodiscard]] virtual Snapshot get_snapshot(TimePoint now) const = 0;
+  /// Takes a slice of the next snapshot, and returns that once it is complete. It may close
+  /// descriptors, like handle_tick.
+  [[nodiscard]] virtual std::optional<Snapshot> poll_snapshot(TimePoint now) = 0;
 
   /// Starts an orderly shutdown, which ends in bounded time.
   virtual void close() = 0;

@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "daemon/common/logging.h"
+#include "daemon/services/snapshot_collector.h"
 #include "daemon/status/metrics.h"
 #include "daemon/status/status_json.h"
 #include "daemon/status/status_socket.h"
@@ -15,15 +16,14 @@ namespace mpdgram::daemon {
 namespace {
 
 constexpr Duration kMaintenanceInterval = std::chrono::milliseconds{500};
-constexpr Duration kSnapshotTimeout = std::chrono::seconds{1};
 /// Scrapes are unauthenticated, so their rate must not determine the workers' load.
 constexpr Duration kMaxMetricsAge = std::chrono::milliseconds{500};
 
 /// Builds status reports for the main thread and the metrics thread.
 class Reporter {
  public:
-  Reporter(const DaemonIdentity& identity, std::span<const std::unique_ptr<Worker>> workers)
-      : identity_(identity), workers_(workers) {}
+  Reporter(const DaemonIdentity& identity, SnapshotCollector& snapshots)
+      : identity_(identity), snapshots_(snapshots) {}
 
   void set_file_errors(FileErrors errors) {
     const std::scoped_lock lock{mutex_};
@@ -32,15 +32,7 @@ class Reporter {
 
   /// Asks each worker whose snapshot is older than `max_age` for a new one.
   [[nodiscard]] StatusReport get_report(Duration max_age) const {
-    const TimePoint min_time = io::read_host_time() - max_age;
-    for (const auto& worker : workers_) {
-      worker->request_snapshot(min_time);
-    }
-    const auto deadline = std::chrono::steady_clock::now() + kSnapshotTimeout;
-    std::vector<SnapshotWindow> windows;
-    for (const auto& worker : workers_) {
-      windows.push_back(worker->wait_for_snapshot(min_time, deadline));
-    }
+    const std::vector<SnapshotWindow> windows = snapshots_.collect_windows(max_age);
     const std::scoped_lock lock{mutex_};
     const TimePoint now = io::read_host_time();
     StatusReport report = build_status_report(now, identity_, windows, file_errors_);
@@ -50,7 +42,7 @@ class Reporter {
 
  private:
   DaemonIdentity identity_;
-  std::span<const std::unique_ptr<Worker>> workers_;
+  SnapshotCollector& snapshots_;
   TimePoint start_time_ = io::read_host_time();
   mutable std::mutex mutex_;
   FileErrors file_errors_;
@@ -81,7 +73,8 @@ Result<Supervisor> Supervisor::open(std::size_t worker_count) {
 }
 
 Result<void> Supervisor::run_workers(const SupervisorOptions& options) {
-  Reporter reporter{options.identity, workers_};
+  SnapshotCollector snapshots{workers_};
+  Reporter reporter{options.identity, snapshots};
   const auto metrics =
       options.metrics_address
           ? open_metrics_server(*options.metrics_address,
@@ -113,15 +106,19 @@ Result<void> Supervisor::run_workers(const SupervisorOptions& options) {
   }
 
   TimePoint maintenance_time = io::read_host_time();
+  TimePoint snapshot_time = maintenance_time + SnapshotHistory::kBaselineInterval;
   for (Requests requests; running_count > 0 && requests.stop_count < 2;) {
-    (void)poller_.wait_for_events(options.maintain_files
-                                      ? io::get_timeout(io::read_host_time(), maintenance_time)
-                                      : io::kNoTimeout);
+    (void)poller_.wait_for_events(io::get_timeout(
+        io::read_host_time(), options.maintain_files ? maintenance_time : snapshot_time));
     read_signals(options.identity.role, requests);
     const TimePoint now = io::read_host_time();
     if (options.maintain_files && (requests.has_reload || now >= maintenance_time)) {
       reporter.set_file_errors(options.maintain_files(std::exchange(requests.has_reload, false)));
       maintenance_time = now + kMaintenanceInterval;
+    }
+    if (now >= snapshot_time) {
+      snapshots.collect_windows(Duration::zero());
+      snapshot_time = io::read_host_time() + SnapshotHistory::kBaselineInterval;
     }
     status_server->serve_client(
         [&] { return format_status_json(reporter.get_report(Duration::zero())); });

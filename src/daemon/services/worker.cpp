@@ -6,20 +6,15 @@
 namespace mpdgram::daemon {
 namespace {
 
-using namespace std::chrono_literals;
-
 constexpr std::uint64_t kTimerToken = std::uint64_t{1} << 63U;
 constexpr std::uint64_t kTaskToken = kTimerToken + 1;
-
-/// A SnapshotWindow spans between one and two of these intervals.
-constexpr Duration kBaselineInterval = 5s;
 
 }  // namespace
 
 Result<std::unique_ptr<Worker>> Worker::open() {
   auto poller = io::Poller::open();
   auto timer = io::Timer::open();
-  auto tasks = Mailbox<Task>::open();
+  auto tasks = Mailbox<SlicedTask>::open();
   return check_all(poller, timer, tasks)
       .and_then([&] {
         return check_all(poller->add_descriptor(timer->get_descriptor(), kTimerToken),
@@ -30,13 +25,12 @@ Result<std::unique_ptr<Worker>> Worker::open() {
       });
 }
 
-Worker::Worker(io::Poller poller, io::Timer timer, std::unique_ptr<Mailbox<Task>> tasks)
-    : poller_(std::move(poller)), timer_(std::move(timer)), tasks_(std::move(tasks)) {}
+Worker::Worker(io::Poller poller, io::Timer timer, std::unique_ptr<Mailbox<SlicedTask>> mailbox)
+    : poller_(std::move(poller)), timer_(std::move(timer)), mailbox_(std::move(mailbox)) {}
 
-void Worker::set_service(std::unique_ptr<Service> service) {
-  service_ = std::move(service);
-  next_baseline_ = std::make_shared<const Snapshot>(service_->get_snapshot(io::read_host_time()));
-  window_ = {next_baseline_, next_baseline_};
+Snapshot Worker::take_first_snapshot() {
+  // A service has no connection yet, so one slice covers it.
+  return service_->poll_snapshot(io::read_host_time()).value();
 }
 
 void Worker::run_loop(const std::stop_token& stop_token, Task handle_closed) {
@@ -52,13 +46,12 @@ void Worker::run_loop(const std::stop_token& stop_token, Task handle_closed) {
 
 void Worker::handle_events() {
   bool is_tick_due = false;
-  for (const std::uint64_t token : poller_.wait_for_events(io::kNoTimeout)) {
+  for (const std::uint64_t token :
+       poller_.wait_for_events(tasks_.empty() ? io::kNoTimeout : Duration::zero())) {
     if (token == kTimerToken) {
       is_tick_due = true;
     } else if (token == kTaskToken) {
-      for (const Task& task : tasks_->take_messages()) {
-        task();
-      }
+      std::ranges::copy(mailbox_->take_messages(), std::back_inserter(tasks_));
     } else {
       service_->handle_readable(token);
     }
@@ -66,46 +59,40 @@ void Worker::handle_events() {
   if (is_tick_due) {
     handle_tick();
   }
+  if (!tasks_.empty() && tasks_.front()()) {
+    tasks_.pop_front();
+  }
+}
+
+void Worker::post_task(const Task& task) {
+  post_sliced_task([task] {
+    task();
+    return true;
+  });
 }
 
 void Worker::request_close() {
   post_task([this] { service_->close(); });
 }
 
-void Worker::request_snapshot(TimePoint min_time) {
-  post_task([this, min_time] {
-    if (window_.latest->time < min_time) {
-      publish_snapshot(io::read_host_time());
+std::future<Snapshot> Worker::request_snapshot() {
+  const auto promise = std::make_shared<std::promise<Snapshot>>();
+  std::future<Snapshot> future = promise->get_future();
+  post_sliced_task([this, promise] {
+    std::optional<Snapshot> snapshot = service_->poll_snapshot(io::read_host_time());
+    const bool is_complete = snapshot.has_value();
+    if (is_complete) {
+      promise->set_value(std::move(*snapshot));
     }
+    return is_complete;
   });
-}
-
-SnapshotWindow Worker::wait_for_snapshot(TimePoint min_time,
-                                         std::chrono::steady_clock::time_point deadline) {
-  std::unique_lock lock{window_mutex_};
-  window_changed_.wait_until(lock, deadline, [&] { return window_.latest->time >= min_time; });
-  return window_;
+  return future;
 }
 
 void Worker::handle_tick() {
   const TimePoint now = io::read_host_time();
   timer_.set_expiry(now, now + Service::kTickInterval);
   service_->handle_tick(now);
-  if (now >= next_baseline_->time + kBaselineInterval) {
-    publish_snapshot(now);
-  }
-}
-
-void Worker::publish_snapshot(TimePoint now) {
-  Snapshot snapshot = service_->get_snapshot(now);
-  track_removed_paths(*window_.latest, snapshot);
-  SnapshotWindow window{window_.baseline, std::make_shared<const Snapshot>(std::move(snapshot))};
-  if (now >= next_baseline_->time + kBaselineInterval) {
-    window.baseline = std::exchange(next_baseline_, window.latest);
-  }
-  const std::scoped_lock lock{window_mutex_};
-  std::swap(window_, window);
-  window_changed_.notify_all();
 }
 
 }  // namespace mpdgram::daemon

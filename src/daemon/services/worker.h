@@ -1,9 +1,9 @@
 #pragma once
 
-#include <condition_variable>
+#include <deque>
 #include <functional>
+#include <future>
 #include <memory>
-#include <mutex>
 #include <stop_token>
 
 #include "daemon/common/mailbox.h"
@@ -12,43 +12,40 @@
 
 namespace mpdgram::daemon {
 
-/// The event loop of one packet thread. Other threads only post tasks and read published
-/// snapshots, so they never touch the service.
+/// The event loop of one packet thread. Other threads only post tasks, so they never touch the
+/// service.
 class Worker {
  public:
+  /// Does a slice of some work, in about 0.3 ms at most, and returns true if that completes it.
+  using SlicedTask = std::function<bool()>;
   using Task = std::function<void()>;
 
   [[nodiscard]] static Result<std::unique_ptr<Worker>> open();
-  Worker(io::Poller poller, io::Timer timer, std::unique_ptr<Mailbox<Task>> tasks);
+  Worker(io::Poller poller, io::Timer timer, std::unique_ptr<Mailbox<SlicedTask>> mailbox);
 
   [[nodiscard]] io::Poller& get_poller() { return poller_; }
   /// Must be called once, before the other functions below.
-  void set_service(std::unique_ptr<Service> service);
+  void set_service(std::unique_ptr<Service> service) { service_ = std::move(service); }
+  /// Only before run_loop.
+  [[nodiscard]] Snapshot take_first_snapshot();
   /// Runs until a request through `stop_token`. Calls `handle_closed` when the service has closed.
   void run_loop(const std::stop_token& stop_token, Task handle_closed);
 
-  // Thread-safe.
-  void post_task(const Task& task) { tasks_->post_message(task); }
+  // Thread-safe. Tasks run one after another, with the service's inputs between their slices.
+  void post_sliced_task(const SlicedTask& task) { mailbox_->post_message(task); }
+  void post_task(const Task& task);
   void request_close();
-  /// Makes the worker publish a snapshot, unless it has one from `min_time` or later.
-  void request_snapshot(TimePoint min_time);
-  /// Returns an older snapshot if the worker has published none from `min_time` by `deadline`.
-  [[nodiscard]] SnapshotWindow wait_for_snapshot(TimePoint min_time,
-                                                 std::chrono::steady_clock::time_point deadline);
+  [[nodiscard]] std::future<Snapshot> request_snapshot();
 
  private:
   void handle_events();
   void handle_tick();
-  void publish_snapshot(TimePoint now);
 
   io::Poller poller_;
   io::Timer timer_;
-  std::unique_ptr<Mailbox<Task>> tasks_;
+  std::unique_ptr<Mailbox<SlicedTask>> mailbox_;
+  std::deque<SlicedTask> tasks_;
   std::unique_ptr<Service> service_;
-  std::shared_ptr<const Snapshot> next_baseline_;
-  std::mutex window_mutex_;
-  std::condition_variable window_changed_;
-  SnapshotWindow window_;  ///< Written by the worker's thread only.
 };
 
 }  // namespace mpdgram::daemon

@@ -1,30 +1,28 @@
 #include "daemon/status/path_logger.h"
 
-#include <utility>
-
+#include "core/endpoint/incident_detector.h"
 #include "daemon/common/logging.h"
-#include "daemon/status/status_report.h"
 
 namespace mpdgram::daemon {
 
-void PathLogger::log_changes(std::span<const PathStatistics> paths) {
-  auto previous_outages = std::exchange(outages_, {});
-  for (const PathStatistics& path : paths) {
-    outages_.emplace(path.name, describe_outage(path));
+void PathLogger::operator()(const EventRecord& record) {
+  const auto has_status = [&](PathStatus status) { return record.detail == to_string(status); };
+  if (record.kind != EventKind::path || has_status(PathStatus::suspect) ||
+      has_status(PathStatus::joining)) {
+    return;
   }
-  for (const auto& [name, outage] : outages_) {
-    const auto previous = previous_outages.extract(name);
-    if (previous && previous.mapped() == outage) {
-      continue;
+  if (record.detail == endpoint::kWorkingPathDetail || has_status(PathStatus::slow) ||
+      has_status(PathStatus::lossy) || has_status(PathStatus::disabled)) {
+    if (working_paths_.insert(record.subject).second) {
+      log_message(LogLevel::info, "path {} works", record.subject);
     }
-    if (outage.empty()) {
-      log_message(LogLevel::info, "path {} works", name);
-    } else {
-      log_message(LogLevel::warning, "path {} {}", name, outage);
-    }
+    return;
   }
-  for (const auto& [name, outage] : previous_outages) {
-    log_message(LogLevel::info, "path {} was removed", name);
+  working_paths_.erase(record.subject);
+  if (record.detail == endpoint::kRemovedPathDetail) {
+    log_message(LogLevel::info, "path {} was removed", record.subject);
+  } else {
+    log_message(LogLevel::warning, "path {} {}", record.subject, record.detail);
   }
 }
 

@@ -1,21 +1,20 @@
 #pragma once
 
-#include <map>
-#include <span>
+#include <set>
 #include <string>
 
-#include "mpdgram/statistics.h"
+#include "base/log_record.h"
 
 namespace mpdgram::daemon {
 
-/// Logs when a path stops or resumes working, so that a robot's log explains an outage afterwards.
+/// An EventObserver that logs the events in which a path stops or resumes working, so that a
+/// robot's log explains an outage. It omits the frequent ones in which a path only gets worse.
 class PathLogger {
  public:
-  /// Logs each of `paths` whose outage differs from that in the previous call.
-  void log_changes(std::span<const PathStatistics> paths);
+  void operator()(const EventRecord& record);
 
  private:
-  std::map<std::string, std::string> outages_;  ///< By path name; empty for a working path.
+  std::set<std::string> working_paths_;
 };
 
 }  // namespace mpdgram::daemon

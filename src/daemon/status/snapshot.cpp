@@ -11,32 +11,11 @@
 namespace mpdgram::daemon {
 namespace {
 
-template <typename Array, typename Operation>
-void combine_arrays(Array& target, const Array& source, Operation operation) {
-  std::ranges::transform(target, source, target.begin(), operation);
-}
-
-template <typename Operation>
-void combine_counters(DatagramCounters& target, const DatagramCounters& source,
-                      Operation operation) {
-  for (const auto member :
-       {&DatagramCounters::sent, &DatagramCounters::acknowledged, &DatagramCounters::unknown,
-        &DatagramCounters::delivered, &DatagramCounters::missed}) {
-    target.*member = operation(target.*member, source.*member);
-  }
-  combine_arrays(target.refused, source.refused, operation);
-  combine_arrays(target.dropped, source.dropped, operation);
-}
-
 template <typename Operation>
 void combine_counters(ChannelCounters& target, const ChannelCounters& source, Operation operation) {
   target.received = operation(target.received, source.received);
   target.forwarded = operation(target.forwarded, source.forwarded);
-  combine_arrays(target.dropped, source.dropped, operation);
-}
-
-std::uint64_t subtract_saturating(std::uint64_t later, std::uint64_t earlier) {
-  return later - std::min(later, earlier);
+  std::ranges::transform(target.dropped, source.dropped, target.dropped.begin(), operation);
 }
 
 std::vector<std::string> list_removed_paths(const PeerSnapshot& previous,
@@ -55,6 +34,18 @@ std::vector<std::string> list_removed_paths(const PeerSnapshot& previous,
 }
 
 }  // namespace
+
+SnapshotHistory::SnapshotHistory(Snapshot first)
+    : next_baseline_(std::make_shared<const Snapshot>(std::move(first))),
+      window_{next_baseline_, next_baseline_} {}
+
+void SnapshotHistory::add_snapshot(Snapshot snapshot) {
+  track_removed_paths(*window_.latest, snapshot);
+  window_.latest = std::make_shared<const Snapshot>(std::move(snapshot));
+  if (window_.latest->time >= next_baseline_->time + kBaselineInterval) {
+    window_.baseline = std::exchange(next_baseline_, window_.latest);
+  }
+}
 
 void track_removed_paths(const Snapshot& previous, Snapshot& latest) {
   absl::flat_hash_map<std::pair<std::string_view, Epoch>, const PeerSnapshot*> connections;
@@ -115,8 +106,8 @@ PeerSnapshot extract_gateway_snapshot(Statistics& statistics, std::string name,
 }
 
 void add_totals(Statistics& sum, const Statistics& part) {
-  combine_counters(sum.datagrams, part.datagrams, std::plus{});
-  combine_arrays(sum.resets, part.resets, std::plus{});
+  mpdgram::add_counters(sum.datagrams, part.datagrams);
+  std::ranges::transform(sum.resets, part.resets, sum.resets.begin(), std::plus{});
   sum.connections_established += part.connections_established;
   sum.socket_receive_drops += part.socket_receive_drops;
   sum.socket_send_errors += part.socket_send_errors;
@@ -134,10 +125,6 @@ void add_counters(ChannelCounters& sum, const ChannelCounters& part) {
 }
 
 void subtract_counters(ChannelCounters& later, const ChannelCounters& earlier) {
-  combine_counters(later, earlier, subtract_saturating);
-}
-
-void subtract_counters(DatagramCounters& later, const DatagramCounters& earlier) {
   combine_counters(later, earlier, subtract_saturating);
 }
 

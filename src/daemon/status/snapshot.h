@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/datagram_counters.h"
 #include "daemon/channels/channel_counters.h"
 #include "mpdgram/statistics.h"
 #include "takeover/health.h"
@@ -49,6 +50,22 @@ struct SnapshotWindow {
   std::shared_ptr<const Snapshot> latest;
 };
 
+/// Keeps the SnapshotWindow of one worker, on a thread other than the worker's.
+class SnapshotHistory {
+ public:
+  /// A window spans between one and two of these intervals, if it gets a snapshot as often.
+  static constexpr Duration kBaselineInterval = std::chrono::seconds{5};
+
+  explicit SnapshotHistory(Snapshot first);
+
+  void add_snapshot(Snapshot snapshot);
+  [[nodiscard]] const SnapshotWindow& get_window() const { return window_; }
+
+ private:
+  std::shared_ptr<const Snapshot> next_baseline_;
+  SnapshotWindow window_;
+};
+
 /// Returns the snapshot of a robot's or an operator's endpoint, and moves its connection and paths
 /// out of `statistics`.
 [[nodiscard]] PeerSnapshot extract_gateway_snapshot(Statistics& statistics, std::string name,
@@ -62,7 +79,6 @@ void track_removed_paths(const Snapshot& previous, Snapshot& latest);
 void add_totals(Statistics& sum, const Statistics& part);
 void add_counters(ChannelCounters& sum, const ChannelCounters& part);
 void subtract_counters(ChannelCounters& later, const ChannelCounters& earlier);
-void subtract_counters(DatagramCounters& later, const DatagramCounters& earlier);
 
 /// Returns the name of `reason`, followed by its causes if it has several.
 [[nodiscard]] std::string_view describe_rejection(RejectionReason reason);

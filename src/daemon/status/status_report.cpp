@@ -16,7 +16,6 @@ using Messages = std::vector<std::string>;
 /// The share of datagrams that a healthy connection may miss.
 constexpr double kMaxHealthyMissRatio = 0.01;
 /// Each end probes every path at least every 5 s.
-constexpr Duration kMaxHealthySilence = 6s;
 constexpr Duration kMaxHealthyLogDelay = 1s;
 constexpr Duration kMaxHealthySnapshotAge = 1s;
 /// The payload that fits IPv6's minimum MTU of 1,280 bytes. A smaller MTU is a misconfiguration.
@@ -45,7 +44,7 @@ std::string format_reasons(const Counts& counts) {
 
 void diagnose_paths(std::span<const PathStatistics> paths, Messages& causes) {
   for (const PathStatistics& path : paths) {
-    if (path.receive_silence > kMaxHealthySilence) {
+    if (path.receive_silence > endpoint::kMaxPathSilence) {
       causes.push_back(fmt::format("path {} failed (nothing received for {} s)", path.name,
                                    path.receive_silence / 1s));
     } else if (path.status == PathStatus::lossy) {
@@ -227,10 +226,6 @@ StatusReport build_status_report(TimePoint now, const DaemonIdentity& identity,
 double get_miss_ratio(const DatagramCounters& counters) {
   return get_ratio(sum_counts(counters.refused) + counters.unknown + counters.missed,
                    counters.acknowledged + counters.delivered);
-}
-
-PathStatus get_two_way_status(const PathStatistics& path) {
-  return path.receive_silence > kMaxHealthySilence ? PathStatus::failed : path.status;
 }
 
 bool is_faulty(const PathStatistics& path) {

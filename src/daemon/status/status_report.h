@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "core/endpoint/incident_detector.h"
 #include "daemon/status/snapshot.h"
 
 namespace mpdgram::daemon {
@@ -61,8 +62,7 @@ struct StatusReport {
 
 /// Returns the share of the datagrams of both directions that were refused, unconfirmed or missed.
 [[nodiscard]] double get_miss_ratio(const DatagramCounters& counters);
-/// Returns `path.status`, or `failed` if the path works in the sending direction only.
-[[nodiscard]] PathStatus get_two_way_status(const PathStatistics& path);
+using endpoint::get_two_way_status;
 /// Returns true if `path` cannot carry its share of the traffic in both directions.
 [[nodiscard]] bool is_faulty(const PathStatistics& path);
 /// Returns the status and its cause if `path` cannot carry the datagrams, or else an empty string.

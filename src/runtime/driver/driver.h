@@ -1,7 +1,5 @@
 #pragma once
 
-#include <optional>
-
 #include "base/log_record.h"
 #include "mpdgram/statistics.h"
 
@@ -25,8 +23,8 @@ class Driver {
   virtual void flush() = 0;
   /// Fills in the socket and log members of `statistics`.
   virtual void complete_statistics(Statistics& /*statistics*/) const {}
-  /// Implements api::InternalEndpoint::record_event. A flush must follow.
-  virtual void record_event(std::optional<PeerId> /*peer*/, const EventRecord& /*record*/) {}
+  /// Implements api::InternalEndpoint::set_event_observer.
+  virtual void set_event_observer(const EventObserver& /*observer*/) {}
 };
 
 }  // namespace mpdgram::driver

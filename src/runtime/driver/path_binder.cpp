@@ -45,10 +45,9 @@ Result<void> PathBinder::update_paths(TimePoint now, const paths::DiscoveredPath
     }
     path.discovered = discovered_path;
     robot::LocalPath properties = discovered_path.properties;
-    path.socket_error.clear();
     if (!path.has_socket && properties.link_state != robot::LinkState::down) {
       if (const auto opened = open_socket(now, binding, path); !opened) {
-        path.socket_error = opened.error().message;
+        properties.socket_error = opened.error().message;
         result = make_error(opened.error().code, "path {}: {}", quote_text(binding.path_name),
                             opened.error().message);
         properties.link_state = robot::LinkState::down;
@@ -118,17 +117,6 @@ bool PathBinder::check_path(TimePoint now, const paths::PathBinding& binding, Bo
     return false;
   }
   return std::exchange(path.report, report) != report;
-}
-
-void PathBinder::complete_statistics(Statistics& statistics) const {
-  for (const auto& [binding, path] : paths_) {
-    const auto entry =
-        std::ranges::find(statistics.unconnected_paths, binding.path_name, &PathStatistics::name);
-    if (!path.socket_error.empty() && entry != statistics.unconnected_paths.end()) {
-      entry->status = PathStatus::socket_error;
-      entry->socket_error = path.socket_error;
-    }
-  }
 }
 
 }  // namespace mpdgram::driver

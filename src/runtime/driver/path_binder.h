@@ -28,15 +28,12 @@ class PathBinder {
   /// Changes the source port of each path that has been silent for too long. Returns the paths'
   /// reports if one has changed.
   [[nodiscard]] std::optional<paths::PathReports> check_reachability(TimePoint now);
-  /// Sets the status and the cause of each path whose socket cannot be opened.
-  void complete_statistics(Statistics& statistics) const;
 
  private:
   struct BoundPath {
     PathId path_id{};
     paths::DiscoveredPath discovered;
     bool has_socket = false;
-    std::string socket_error;
     TimePoint socket_open_time;
     bool is_silent = false;     ///< Whether the path can send, and its gateway does not answer.
     TimePoint transition_time;  ///< When `is_silent` last changed.

@@ -78,7 +78,7 @@ void SocketDriver::process() {
   const TimePoint now = get_time();
   core_->get_load_monitor().finish_read(start_time, now, sockets_.has_backlog(), [this] {
     return endpoint::HostCounters{io::read_system_clock(CLOCK_THREAD_CPUTIME_ID),
-                                  sockets_.count_receive_drops()};
+                                  sockets_.count_receive_drops(), options_.cpu_quota};
   });
   sockets_.set_wakeups_enabled(get_next_timeout() == kNever);
   if (has_log_commits) {
@@ -96,8 +96,22 @@ void SocketDriver::process() {
 void SocketDriver::flush() {
   const TimePoint now = get_time();
   sockets_.transmit_packets(*core_, now);
-  log_feeder_.submit_batches(get_time());
+  submit_log_batches();
   update_descriptor();
+}
+
+void SocketDriver::submit_log_batches() {
+  const TimePoint now = get_time();
+  while (core_->poll_log_batch(now, log_batch_)) {
+    const WallTime wall_time = log::read_wall_time();
+    for (EventRecord& record : log_batch_.events) {
+      record.time = wall_time - std::chrono::floor<WallTime::duration>(now - record.local_time);
+      if (event_observer_) {
+        event_observer_(record);
+      }
+    }
+    resources_.log_writer->submit_batch(log_batch_);
+  }
 }
 
 void SocketDriver::update_descriptor() {

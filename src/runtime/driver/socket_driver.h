@@ -5,7 +5,6 @@
 #include "base/random_source.h"
 #include "runtime/driver/driver.h"
 #include "runtime/driver/epoch_history_file.h"
-#include "runtime/driver/log_feeder.h"
 #include "runtime/driver/socket_table.h"
 #include "runtime/io/event_sources.h"
 #include "runtime/log/log_writer.h"
@@ -44,6 +43,7 @@ struct DriverOptions {
   std::size_t batch_capacity = io::kDefaultBatchCapacity;
   bool needs_wall_clock = false;
   std::uint8_t dscp = 0;  ///< For the sockets that the driver opens.
+  double cpu_quota = 1;   ///< See endpoint::HostCounters.
 };
 
 /// Drives a core over UDP sockets, the host's clock and a log on disk.
@@ -65,9 +65,7 @@ class SocketDriver : public Driver {
   }
   void process() final;
   void flush() final;
-  void record_event(std::optional<PeerId> peer, const EventRecord& record) final {
-    log_feeder_.record_event(peer, record);
-  }
+  void set_event_observer(const EventObserver& observer) final { event_observer_ = observer; }
   void complete_statistics(Statistics& statistics) const override;
 
  protected:
@@ -77,6 +75,7 @@ class SocketDriver : public Driver {
   virtual void process_extra_inputs(TimePoint /*now*/, bool /*is_readable*/) {}
 
  private:
+  void submit_log_batches();
   void update_descriptor();
 
   DriverOptions options_;
@@ -84,7 +83,8 @@ class SocketDriver : public Driver {
   std::unique_ptr<RandomSource> random_;
   std::unique_ptr<endpoint::EndpointCore> core_;
   SocketTable sockets_;
-  LogFeeder log_feeder_{*core_, *resources_.log_writer};
+  LogBatch log_batch_;
+  EventObserver event_observer_;
   TimePoint timer_expiry_ = kNever;
   bool has_timer_expired_ = false;
   bool is_work_notified_ = false;

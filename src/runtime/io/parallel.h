@@ -4,18 +4,24 @@
 
 #include <algorithm>
 #include <atomic>
+#include <cmath>
 #include <functional>
 #include <future>
 #include <vector>
 
+#include "runtime/io/cpu_quota.h"
+
 namespace mpdgram {
 
-/// Returns the number of processors on which the calling thread may run.
+/// Returns the number of processors on which the calling thread may run, but no more than
+/// the CPU quota of the process can keep busy.
 [[nodiscard]] inline std::size_t count_usable_processors() {
   cpu_set_t processors{};
   // The call fails only on a machine with more processors than the set can hold.
-  return sched_getaffinity(0, sizeof(processors), &processors) == 0 ? CPU_COUNT(&processors)
-                                                                    : CPU_SETSIZE;
+  const int count = sched_getaffinity(0, sizeof(processors), &processors) == 0
+                        ? CPU_COUNT(&processors)
+                        : CPU_SETSIZE;
+  return static_cast<std::size_t>(std::min<double>(count, std::ceil(io::read_cpu_quota())));
 }
 
 /// Calls `task` with each index below `task_count`, on `thread_count` threads (0: one per

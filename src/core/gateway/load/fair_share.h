@@ -6,10 +6,12 @@
 
 namespace mpdgram::load {
 
+/// The demand of one peer, or the sum of several with about the same rate per weight.
 struct RobotLoad {
   double rate = 0;  ///< kUnlimitedShare if the peer would take whatever it gets.
   double weight = 1;
   bool is_driven = false;
+  std::size_t peer_count = 1;
 };
 
 /// The rates that peers may send per unit of weight.

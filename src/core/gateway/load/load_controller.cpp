@@ -30,7 +30,8 @@ constexpr Duration kOverloadTime = std::chrono::seconds{1};
 /// A worker sheds robots down to the first share of its capacity, and takes them up to the second.
 constexpr double kSheddingLoad = 0.9;
 constexpr double kSpareCapacityLoad = 0.8;
-constexpr Duration kCapacityLifetime = std::chrono::minutes{5};
+/// Measuring a peer takes far less time than the operations that a slice is sized for.
+constexpr int kSlicesPerStep = 4;
 
 RobotLoad make_demand(const endpoint::Session& session, double rate) {
   return {rate, static_cast<double>(session.get_connection().get_weight()), session.is_driven()};
@@ -46,73 +47,89 @@ double approach_share(double previous, double target, double max_rate, Duration 
 }  // namespace
 
 void LoadController::handle_timeout(TimePoint now) {
-  const std::optional<endpoint::LoadSample> sample = monitor_.poll_sample();
-  if (!sample) {
+  if (const std::optional<endpoint::LoadSample> sample = monitor_.poll_sample()) {
+    sample_ = *sample;
+    sample_rate_ =
+        static_cast<double>(sessions_.take_datagram_count()) / to_seconds(sample_.length);
+    budget_.handle_sample(sample_, sample_rate_, is_limiting());
+    utilization_ +=
+        compute_gain(sample_.length, kRateTimeConstant) * (sample_.utilization - utilization_);
+    cpu_share_.handle_sample(now, sample_, utilization_);
+    unswept_time_ += sample_.length;
+    if (!sweep_) {
+      // A short queue starts no limits unless it grows fast, since most are bursts.
+      const bool has_long_queue =
+          sample_.queue_delay * sample_.demand_ratio >= endpoint::LoadMonitor::kMaxQueueDelay / 2;
+      sweep_ = {now, std::exchange(unswept_time_, {}),
+                is_limiting() || (sample_.is_saturated && has_long_queue)};
+    }
+  }
+  if (!sweep_ || !measure_rates()) {
     return;
   }
-  const double rate = measure_rates(*sample);
-  budget_.handle_sample(*sample, rate, is_limiting());
-  // A short queue starts no limits unless it grows fast, since most are bursts.
-  const bool has_long_queue =
-      sample->queue_delay * sample->demand_ratio >= endpoint::LoadMonitor::kMaxQueueDelay / 2;
-  if (is_limiting() || (sample->is_saturated && has_long_queue)) {
-    update_shares(now, *sample, rate);
+  smoothed_rate_ = sweep_->total_rate;
+  if (sweep_->needs_demands) {
+    update_shares(now);
     apply_limits();
   }
-  update_placement(now, *sample);
+  update_placement(now);
+  sweep_.reset();
 }
 
-double LoadController::measure_rates(const endpoint::LoadSample& sample) {
-  const double gain = compute_gain(sample.length, kRateTimeConstant);
-  double total_rate = 0;
-  smoothed_rate_ = 0;
-  sessions_.visit_loads([&](const endpoint::Session& /*session*/, endpoint::PeerLoad& load) {
-    const double rate = std::exchange(load.datagram_count, 0) / to_seconds(sample.length);
+bool LoadController::measure_rates() {
+  const double gain = compute_gain(sweep_->interval, kRateTimeConstant);
+  const auto measure_rate = [&](const endpoint::Session& session, endpoint::PeerLoad& load) {
+    const double rate = std::exchange(load.datagram_count, 0) / to_seconds(sweep_->interval);
     load.datagram_rate += gain * (rate - load.datagram_rate);
-    total_rate += rate;
-    smoothed_rate_ += load.datagram_rate;
-  });
-  utilization_ += gain * (sample.utilization - utilization_);
-  return total_rate;
+    sweep_->total_rate += load.datagram_rate;
+    if (sweep_->needs_demands && load.datagram_rate >= 1) {
+      demands_.add_demand(make_demand(session, load.datagram_rate));
+    }
+  };
+  for (int count = 0; count < kSlicesPerStep; ++count) {
+    if (sessions_.visit_slice(sweep_->cursor, measure_rate)) {
+      return true;
+    }
+  }
+  return false;
 }
 
-void LoadController::update_shares(TimePoint now, const endpoint::LoadSample& sample, double rate) {
+void LoadController::update_shares(TimePoint now) {
   // The smoothed rates lag a sudden overload, and omit the packets that wait or were discarded.
-  const double demand_scale = smoothed_rate_ > 0 ? sample.demand_ratio * rate / smoothed_rate_ : 1;
-  demands_.clear();
+  const double demand_scale =
+      smoothed_rate_ > 0 ? sample_.demand_ratio * sample_rate_ / smoothed_rate_ : 1;
+  const std::span<RobotLoad> demands = demands_.take_demands();
+  sender_count_ = 0;
   throttled_count_ = 0;
   double max_rate = 0;
-  sessions_.visit_loads([&](const endpoint::Session& session, const endpoint::PeerLoad& load) {
-    if (load.datagram_rate < 1) {
-      return;
-    }
-    RobotLoad& demand =
-        demands_.emplace_back(make_demand(session, demand_scale * load.datagram_rate));
+  for (RobotLoad& demand : demands) {
+    demand.rate *= demand_scale;
+    sender_count_ += demand.peer_count;
     max_rate = std::max(max_rate, demand.rate / demand.weight);
     if (demand.rate >= kThrottledRatio * shares_.get_limit(demand)) {
       demand.rate = kUnlimitedShare;
-      ++throttled_count_;
+      throttled_count_ += demand.peer_count;
     }
-  });
+  }
   if (throttled_count_ > 0) {
     release_time_ = now + kReleaseDelay;
   }
-  Shares target = divide_budget(budget_.get_rate(), demands_);
+  Shares target = divide_budget(budget_.get_rate(), demands);
   // A limit that refuses nothing still thins the feedback. That may be what makes the load fit, and
   // the probes of idle peers can sustain an overload by themselves.
   const bool is_near_capacity =
-      sample.utilization > 0 && smoothed_rate_ > kThinningLoad * budget_.get_capacity();
-  if ((sample.demand_ratio > 1 || is_near_capacity || now < release_time_) &&
+      sample_.utilization > 0 && smoothed_rate_ > kThinningLoad * budget_.get_capacity();
+  if ((sample_.demand_ratio > 1 || is_near_capacity || now < release_time_) &&
       target.ordinary == kUnlimitedShare) {
     target.ordinary = std::max(kReleaseRatio * max_rate, kIdleShare);
   }
-  shares_ = {approach_share(shares_.driven, target.driven, max_rate, sample.length),
-             approach_share(shares_.ordinary, target.ordinary, max_rate, sample.length)};
+  shares_ = {approach_share(shares_.driven, target.driven, max_rate, sweep_->interval),
+             approach_share(shares_.ordinary, target.ordinary, max_rate, sweep_->interval)};
 }
 
 void LoadController::apply_limits() {
-  constexpr RateLimit kMax = endpoint::PeerLoad::kMaxPacketLimit;
-  sessions_.visit_loads([&](endpoint::Session& session, endpoint::PeerLoad& load) {
+  static constexpr RateLimit kMax = endpoint::PeerLoad::kMaxPacketLimit;
+  sessions_.update_loads([this](endpoint::Session& session, endpoint::PeerLoad& load) {
     const double limit = std::ceil(shares_.get_limit(make_demand(session, 0)));
     session.get_connection().get_transfer().set_receive_limit(
         limit <= UINT32_MAX ? std::optional{static_cast<std::uint32_t>(limit)} : std::nullopt);
@@ -122,19 +139,20 @@ void LoadController::apply_limits() {
   });
 }
 
-void LoadController::update_placement(TimePoint now, const endpoint::LoadSample& sample) {
-  const bool is_short = throttled_count_ > 1 && throttled_count_ > kOverloadRatio * demands_.size();
+void LoadController::update_placement(TimePoint now) {
+  const bool is_short = throttled_count_ > 1 && throttled_count_ > kOverloadRatio * sender_count_;
   overload_start_ = is_short ? std::min(overload_start_, now) : kNever;
-  if (sample.is_saturated && overload_start_ <= now - kOverloadTime) {
-    proven_capacity_ = budget_.get_capacity();
-    capacity_expiry_ = now + kCapacityLifetime;
+  if (sample_.is_saturated && overload_start_ <= now - kOverloadTime) {
+    overload_capacity_ = budget_.get_capacity();
+    cpu_share_.handle_overload(now, utilization_);
     should_shed_load_ = true;
   }
-  // CPU time alone underestimates the load of a worker that shares its core.
-  const double load = now < capacity_expiry_ ? smoothed_rate_ / proven_capacity_ : 0;
+  const bool is_near_capacity = smoothed_rate_ > kSheddingLoad * overload_capacity_ &&
+                                utilization_ > kSheddingLoad * cpu_share_.get_value();
   should_shed_load_ =
-      should_shed_load_ && (is_short || (load > kSheddingLoad && throttled_count_ == 0));
-  has_spare_capacity_ = !should_shed_load_ && std::max(load, utilization_) < kSpareCapacityLoad;
+      should_shed_load_ && (is_short || (is_near_capacity && throttled_count_ == 0));
+  has_spare_capacity_ =
+      !should_shed_load_ && utilization_ < kSpareCapacityLoad * cpu_share_.get_value();
 }
 
 }  // namespace mpdgram::load

@@ -1,9 +1,8 @@
 #pragma once
 
-#include <vector>
-
 #include "core/endpoint/session_table.h"
-#include "core/gateway/load/fair_share.h"
+#include "core/gateway/load/cpu_share.h"
+#include "core/gateway/load/demand_histogram.h"
 #include "core/gateway/load/handshake_budget.h"
 #include "core/gateway/load/receive_budget.h"
 #include "core/gateway/load/request_pacer.h"
@@ -23,7 +22,9 @@ class LoadController {
       : monitor_(monitor), sessions_(sessions), handshake_budget_(random) {}
 
   void handle_timeout(TimePoint now);
-  [[nodiscard]] TimePoint get_next_timeout() const { return monitor_.get_sample_time(); }
+  [[nodiscard]] TimePoint get_next_timeout() const {
+    return std::min(monitor_.get_sample_time(), sweep_ ? sweep_->start_time : kNever);
+  }
 
   /// Returns true if the worker can take more robots.
   [[nodiscard]] bool has_spare_capacity() const { return has_spare_capacity_; }
@@ -43,33 +44,45 @@ class LoadController {
   }
 
  private:
+  /// A measurement of every peer's rate, which follows a sample.
+  struct Sweep {
+    TimePoint start_time;
+    Duration interval{};  ///< Since the start of the previous one.
+    bool needs_demands = false;
+    endpoint::SessionTable::Cursor cursor = 0;
+    double total_rate = 0;
+  };
+
   [[nodiscard]] bool is_limiting() const {
     return std::min(shares_.driven, shares_.ordinary) != kUnlimitedShare;
   }
-  /// Updates the smoothed rates, and returns the total rate during `sample`.
-  double measure_rates(const endpoint::LoadSample& sample);
-  /// `rate` is the result of measure_rates.
-  void update_shares(TimePoint now, const endpoint::LoadSample& sample, double rate);
+  /// Updates the smoothed rates of the next peers. Returns true if that completes the sweep.
+  bool measure_rates();
+  void update_shares(TimePoint now);
   void apply_limits();
-  void update_placement(TimePoint now, const endpoint::LoadSample& sample);
+  void update_placement(TimePoint now);
 
   endpoint::LoadMonitor& monitor_;
   endpoint::SessionTable& sessions_;
   HandshakeBudget handshake_budget_;
   RequestPacer request_pacer_;
 
+  endpoint::LoadSample sample_;  ///< The latest one.
+  double sample_rate_ = 0;       ///< The datagrams per second during `sample_`.
+  Duration unswept_time_{};
+  std::optional<Sweep> sweep_;
   ReceiveBudget budget_;
   Shares shares_;
-  std::vector<RobotLoad> demands_;
+  DemandHistogram demands_;
+  std::size_t sender_count_ = 0;
   std::size_t throttled_count_ = 0;
   TimePoint release_time_ = TimePoint::min();  ///< The limits do not end before this.
   double smoothed_rate_ = 0;
   double utilization_ = 0;
 
   TimePoint overload_start_ = kNever;
-  /// The capacity during the latest persistent overload, which is trusted until `capacity_expiry_`.
-  double proven_capacity_ = 0;
-  TimePoint capacity_expiry_ = TimePoint::min();
+  double overload_capacity_ = 0;  ///< The capacity during the latest persistent overload.
+  CpuShare cpu_share_;
   bool has_spare_capacity_ = true;
   bool should_shed_load_ = false;
 };

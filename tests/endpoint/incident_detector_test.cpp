@@ -1,18 +1,18 @@
-#include "runtime/log/event_recorder.h"
+#include "core/endpoint/incident_detector.h"
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
-namespace mpdgram::log {
+namespace mpdgram::endpoint {
 namespace {
 
 using namespace std::chrono_literals;
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-class EventRecorderTest : public testing::Test {
+class IncidentDetectorTest : public testing::Test {
  public:
-  EventRecorderTest() { EXPECT_THAT(add_sample(PathStatus::active), ElementsAre("lte/up/1")); }
+  IncidentDetectorTest() { EXPECT_THAT(add_sample(PathStatus::active), ElementsAre("lte/up/1")); }
 
   /// Returns each new record as "SUBJECT/DETAIL/COUNT".
   std::vector<std::string> add_sample(PathStatus status = PathStatus::active) {
@@ -20,7 +20,9 @@ class EventRecorderTest : public testing::Test {
       sample.paths.front().status = status;
     }
     std::vector<std::string> descriptions;
-    for (const EventRecord& record : recorder.add_sample(now += 250ms, sample)) {
+    detector.check_state(now += 250ms, sample);
+    for (const EventRecord& record : std::exchange(log.get_pending_batch(now).events, {})) {
+      EXPECT_EQ(record.local_time, now);
       descriptions.push_back(fmt::format("{}/{}/{}", record.subject, record.detail, record.count));
       totals[record.kind] += record.count;
     }
@@ -29,31 +31,32 @@ class EventRecorderTest : public testing::Test {
 
   TimePoint now;
   ConnectionStatistics sample{.paths = {{.name = "lte"}}};
-  EventRecorder recorder{ConnectionId{1}};
+  LogBatcher log;
+  IncidentDetector detector{ConnectionId{1}, log};
   std::map<EventKind, std::uint64_t> totals;
 };
 
-TEST_F(EventRecorderTest, IgnoresStandbyAndBriefSuspicion) {
+TEST_F(IncidentDetectorTest, IgnoresStandbyAndBriefSuspicion) {
   for (const auto status : {PathStatus::standby, PathStatus::suspect, PathStatus::active}) {
     EXPECT_THAT(add_sample(status), IsEmpty());
   }
 }
 
-TEST_F(EventRecorderTest, RecordsOutageThatOneSampleSees) {
+TEST_F(IncidentDetectorTest, RecordsOutageThatOneSampleSees) {
   sample.paths.front().receive_silence = 150ms;
   EXPECT_THAT(add_sample(PathStatus::suspect), ElementsAre("lte/suspect/1"));
   sample.paths.front().packets_lost = 7;
   EXPECT_THAT(add_sample(), ElementsAre("lte/up/1", "lte//7"));
 }
 
-TEST_F(EventRecorderTest, RecordsRemovedPathUnreachablePeerAndDrops) {
+TEST_F(IncidentDetectorTest, RecordsRemovedPathUnreachablePeerAndDrops) {
   sample = {.is_reachable = false};
   sample.datagrams.dropped[static_cast<std::size_t>(DropReason::expired)] = 3;
   EXPECT_THAT(add_sample(), ElementsAre("lte/removed/1", "/unreachable/1", "expired//3"));
   EXPECT_THAT(add_sample(), IsEmpty());
 }
 
-TEST_F(EventRecorderTest, FollowsTheNewerSubflowOfAPath) {
+TEST_F(IncidentDetectorTest, FollowsTheNewerSubflowOfAPath) {
   sample.paths.front().packets_lost = 7;
   add_sample();
   sample.paths.push_back(
@@ -61,7 +64,7 @@ TEST_F(EventRecorderTest, FollowsTheNewerSubflowOfAPath) {
   EXPECT_THAT(add_sample(PathStatus::failed), ElementsAre("lte//2"));
 }
 
-TEST_F(EventRecorderTest, BoundsRecordsOfFlappingPathAndKeepsTotalsAndFinalStatus) {
+TEST_F(IncidentDetectorTest, BoundsRecordsOfFlappingPathAndKeepsTotalsAndFinalStatus) {
   constexpr std::size_t kDurationSeconds = 1000;
   std::size_t record_count = 0;
   for (std::size_t index = 0; index < 4 * kDurationSeconds; ++index) {
@@ -77,4 +80,4 @@ TEST_F(EventRecorderTest, BoundsRecordsOfFlappingPathAndKeepsTotalsAndFinalStatu
 }
 
 }  // namespace
-}  // namespace mpdgram::log
+}  // namespace mpdgram::endpoint

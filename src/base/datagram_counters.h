@@ -1,0 +1,34 @@
+#pragma once
+
+#include <algorithm>
+#include <functional>
+
+#include "mpdgram/statistics.h"
+
+namespace mpdgram {
+
+[[nodiscard]] constexpr std::uint64_t subtract_saturating(std::uint64_t later,
+                                                          std::uint64_t earlier) {
+  return later - std::min(later, earlier);
+}
+
+/// Replaces each count of `target` with `operation` of it and that of `source`.
+void combine_counters(DatagramCounters& target, const DatagramCounters& source, auto operation) {
+  for (const auto member :
+       {&DatagramCounters::sent, &DatagramCounters::acknowledged, &DatagramCounters::unknown,
+        &DatagramCounters::delivered, &DatagramCounters::missed}) {
+    target.*member = operation(target.*member, source.*member);
+  }
+  std::ranges::transform(target.refused, source.refused, target.refused.begin(), operation);
+  std::ranges::transform(target.dropped, source.dropped, target.dropped.begin(), operation);
+}
+
+inline void add_counters(DatagramCounters& sum, const DatagramCounters& part) {
+  combine_counters(sum, part, std::plus{});
+}
+
+inline void subtract_counters(DatagramCounters& later, const DatagramCounters& earlier) {
+  combine_counters(later, earlier, subtract_saturating);
+}
+
+}  // namespace mpdgram
