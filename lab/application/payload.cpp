@@ -53,7 +53,7 @@ void write_payload(const history::DatagramId& id, std::uint32_t flow, std::span<
 
 std::optional<history::DatagramId> verify_payload(Payload payload, ChannelId channel,
                                                   std::span<const scenario::Traffic> flows) {
-  if (payload.size() < kMinTestPayloadSize || channel >= flows.size()) {
+  if (payload.size() < kMinTestPayloadSize) {
     return std::nullopt;
   }
   PayloadHeader header{};
@@ -64,16 +64,18 @@ std::optional<history::DatagramId> verify_payload(Payload payload, ChannelId cha
           : history::ProcessId{history::ProcessRole::gateway, header.sender - 1U,
                                header.incarnation};
   const history::DatagramId id{sender, header.robot, header.offer_index};
-  if (payload.size() != get_payload_size(id, flows[channel])) {
-    return std::nullopt;
-  }
   boost::container::small_vector<std::byte, kMaxPayloadSize> expected(
       payload.size(), boost::container::default_init);
-  write_payload(id, channel, {expected.data(), expected.size()});
-  if (std::memcmp(payload.data(), expected.data(), payload.size()) != 0) {
-    return std::nullopt;
+  for (std::uint32_t flow = 0; flow < flows.size(); ++flow) {
+    if (scenario::get_channel(flows, flow) == channel &&
+        payload.size() == get_payload_size(id, flows[flow])) {
+      write_payload(id, flow, {expected.data(), expected.size()});
+      if (std::memcmp(payload.data(), expected.data(), payload.size()) == 0) {
+        return id;
+      }
+    }
   }
-  return id;
+  return std::nullopt;
 }
 
 }  // namespace mpdgram::application

@@ -19,10 +19,11 @@ inline constexpr std::size_t kMinTestPayloadSize = 16;
 [[nodiscard]] std::size_t get_payload_size(const history::DatagramId& id,
                                            const scenario::Traffic& traffic);
 
-/// Fills `output`, which has get_payload_size bytes. The flow index is also the channel.
+/// Fills `output`, which has get_payload_size bytes.
 void write_payload(const history::DatagramId& id, std::uint32_t flow, std::span<std::byte> output);
 
-/// Returns the identifier in `payload` if write_payload produced exactly these bytes for `channel`.
+/// Returns the identifier in `payload` if write_payload produced exactly these bytes for a flow on
+/// `channel`.
 [[nodiscard]] std::optional<history::DatagramId> verify_payload(
     Payload payload, ChannelId channel, std::span<const scenario::Traffic> flows);
 

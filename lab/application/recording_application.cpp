@@ -192,9 +192,9 @@ void RecordingApplication::make_offer(const ScheduledOffer& offer) {
   const Batch batch = build_batch({context_.process, offer.robot, offered_count}, offer, traffic);
   // The capture time is read before the record's time. Preemption between the two then shortens the
   // age that the checker sees, and cannot make a correct delivery look late.
-  const SendOptions options{.channel = static_cast<ChannelId>(offer.flow),
+  const SendOptions options{.channel = scenario::get_channel(context_.scenario.traffic, offer.flow),
                             .priority = traffic.priority,
-                            .lifetime = context_.scenario.deadline,
+                            .lifetime = context_.scenario.get_lifetime(offer.flow),
                             .capture_time = endpoint_.get_time()};
   record_now(offer.robot, history::OfferRecord{offer.flow, offer.count, offered_count});
   offered_count += offer.count;

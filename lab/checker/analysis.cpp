@@ -20,7 +20,7 @@ struct AnalysisInput {
   const Lifecycle& lifecycle;
   const emulation::NetworkConfig& network;
   std::vector<std::vector<const emulation::LinkConfig*>> links_by_robot;
-  Duration max_age{};
+  Duration clock_error{};
   bool is_simulated =
       false;  ///< Real processes also stall at times that the scenario does not list.
 };
@@ -39,7 +39,7 @@ Result<RobotAnalysis> analyze_robots(const AnalysisInput& input, scenario::Robot
                                  traffic_start};
     analysis.violations.merge_with(find_violations(*history, input.lifecycle, outages,
                                                    input.is_simulated ? &promise : nullptr,
-                                                   input.max_age));
+                                                   input.scenario, input.clock_error));
     analysis.connections.merge_with(measure_connections(*history, input.lifecycle, outages));
     analysis.robots.push_back(
         measure_traffic(input.scenario, *history, promise, traffic_start, analysis.totals));
@@ -110,13 +110,8 @@ Result<Analysis> analyze_history(const scenario::Scenario& scenario,
     return make_error("the history has no record of the start of traffic");
   }
   const emulation::NetworkConfig network = scenario::make_network_config(scenario);
-  AnalysisInput input{scenario,
-                      *streams,
-                      lifecycle,
-                      network,
-                      {},
-                      scenario.deadline + options.clock_error,
-                      options.mode == "sim"};
+  AnalysisInput input{
+      scenario, *streams, lifecycle, network, {}, options.clock_error, options.mode == "sim"};
   input.links_by_robot.resize(scenario.robot_count);
   for (const emulation::LinkConfig& link : network.links) {
     input.links_by_robot[link.robot].push_back(&link);

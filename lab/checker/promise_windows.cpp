@@ -35,10 +35,11 @@ PromiseWindows::PromiseWindows(const scenario::Scenario& scenario,
                                RobotLinks links, history::TrueTime traffic_start)
     : traffic_start_(traffic_start),
       deadline_(scenario.deadline),
-      is_traffic_covered_(deadline_ >= kDefaultLifetime &&
-                          std::ranges::all_of(scenario.traffic,
-                                              [](const scenario::Traffic& flow) {
-                                                return flow.size_bytes.max <= kMaxCoveredSize;
+      is_traffic_covered_(std::ranges::all_of(scenario.traffic,
+                                              [&](const scenario::Traffic& flow) {
+                                                return flow.lifetime.value_or(deadline_) >=
+                                                           kDefaultLifetime &&
+                                                       flow.size_bytes.max <= kMaxCoveredSize;
                                               })),
       settings_(scenario::make_robot_schedule(scenario, robot)) {
   ChangeTimes change_times = collect_change_times(links);

@@ -88,7 +88,7 @@ class StreamReader {
       datagram.refusal_reason = report.refusal_reason;
       datagram.outcome_sequence = report.first_sequence + (id - report.first_send_id);
       if (report.outcome == Outcome::unknown) {
-        get_end(connection).unknown_offer_times[datagram.outcome_sequence] = datagram.offer_time;
+        get_end(connection).unknown_datagrams[datagram.outcome_sequence] = datagram;
       }
     }
     return end - std::min(first, end);

@@ -98,8 +98,8 @@ struct ConnectionEnd {
 
   SequenceSet sent;          ///< With the outcome `delivered` or `unknown`.
   SequenceSet acknowledged;  ///< With the outcome `delivered`, in an event or in the log.
-  /// When each datagram with the outcome `unknown` was offered.
-  std::map<SequenceNumber, history::TrueTime> unknown_offer_times;
+  /// The datagrams with the outcome `unknown`, as the sender saw them.
+  std::map<SequenceNumber, DatagramHistory> unknown_datagrams;
 };
 
 using ConnectionHistory = PerRole<ConnectionEnd>;

@@ -4,6 +4,7 @@
 #include <tuple>
 #include <utility>
 
+#include <absl/container/flat_hash_map.h>
 #include <fmt/format.h>
 
 #include "base/duration_math.h"
@@ -18,56 +19,47 @@ std::string describe_end(const history::ConnectionKey& key, history::ProcessRole
                      key.gateway);
 }
 
-/// Detects deliveries of one receiver that go back in (epoch, sequence number), or in the order in
-/// which one flow was offered. The second test does not depend on the transport's numbering.
-class OrderTracker {
- public:
-  [[nodiscard]] bool accept_delivery(const Delivery& delivery) {
-    const history::DeliveryRecord& record = delivery.record;
-    const std::pair position{record.connection.epoch, record.sequence};
-    if (last_position_ && position <= *last_position_) {
-      return false;
-    }
-    if (last_position_ && position.first != last_position_->first) {
-      last_offer_indices_.clear();
-    }
-    last_position_ = position;
-    if (delivery.datagram == nullptr) {
-      return true;
-    }
-    const std::uint32_t offer_index = record.datagram.offer_index;
-    return std::exchange(last_offer_indices_[delivery.datagram->flow], offer_index) <= offer_index;
-  }
-
- private:
-  std::optional<std::pair<Epoch, SequenceNumber>> last_position_;
-  std::map<std::uint32_t, std::uint32_t> last_offer_indices_;  ///< By flow.
-};
+using Position = std::pair<Epoch, SequenceNumber>;
 
 class RobotChecker {
  public:
-  RobotChecker(const RobotHistory& history, const Lifecycle& lifecycle,
+  RobotChecker(const scenario::Scenario& scenario, Duration clock_error,
+               const RobotHistory& history, const Lifecycle& lifecycle,
                std::span<const TimeSpan> outages, Violations& violations)
-      : history_(history), lifecycle_(lifecycle), outages_(outages), violations_(violations) {}
+      : scenario_(scenario),
+        clock_error_(clock_error),
+        history_(history),
+        lifecycle_(lifecycle),
+        outages_(outages),
+        violations_(violations) {}
 
-  void check_deliveries(Duration max_age) {
-    std::map<std::pair<history::ProcessRole, std::uint32_t>, OrderTracker> trackers;
+  void check_deliveries() {
+    std::map<std::pair<history::ProcessRole, std::uint32_t>, std::optional<Position>>
+        last_positions;
     for (const Delivery& delivery : history_.deliveries) {
       if (!delivery.record.is_intact) {
         report_delivery(Violation::corrupt, delivery);
       } else if (delivery.datagram == nullptr) {
         report_delivery(Violation::unauthenticated, delivery);
-      } else if (delivery.call_time - delivery.datagram->offer_time > max_age) {
+      } else if (delivery.call_time - delivery.datagram->offer_time >
+                 get_max_age(*delivery.datagram)) {
         report_delivery(Violation::late, delivery);
       }
-      if (!trackers[{delivery.receiver.role, delivery.receiver.index}].accept_delivery(delivery)) {
+      auto& last_position = last_positions[{delivery.receiver.role, delivery.receiver.index}];
+      const Position position{delivery.record.connection.epoch, delivery.record.sequence};
+      if (position <= last_position) {
         report_delivery(Violation::out_of_order, delivery);
+      } else {
+        last_position = position;
+        ordered_positions_.emplace(delivery.datagram, position);
       }
     }
   }
 
+  /// Requires check_deliveries.
   void check_sender(history::ProcessId process, const SenderHistory& sender) {
     const bool is_finished = lifecycle_.get_lifetime(process).is_finished();
+    std::map<ChannelId, Position> channel_positions;
     for (const DatagramHistory& datagram : sender.datagrams) {
       const auto report_datagram = [&](Violation kind, std::uint64_t count,
                                        std::string_view cause) {
@@ -77,6 +69,14 @@ class RobotChecker {
       };
       if (datagram.delivery_count > 1) {
         report_datagram(Violation::duplicate, datagram.delivery_count - 1, "was received again");
+      }
+      if (const auto entry = ordered_positions_.find(&datagram);
+          entry != ordered_positions_.end()) {
+        Position& previous =
+            channel_positions[scenario::get_channel(scenario_.traffic, datagram.flow)];
+        report_datagram(Violation::out_of_order, entry->second < previous ? 1 : 0,
+                        "has passed an earlier one of its channel");
+        previous = entry->second;
       }
       if (datagram.outcome_count == 0 && is_finished) {
         report_datagram(Violation::missing_outcome, 1, "has no outcome");
@@ -122,12 +122,13 @@ class RobotChecker {
   }
 
   void check_gap_times(const history::ConnectionKey& key, const ConnectionHistory& connection,
-                       history::ProcessRole role, const PromiseWindows& promise, Duration max_age) {
-    const auto& offer_times = connection[get_peer_role(role)].unknown_offer_times;
+                       history::ProcessRole role, const PromiseWindows& promise) {
+    const auto& datagrams = connection[get_peer_role(role)].unknown_datagrams;
     for (const auto& [time, gap] : connection[role].gap_events) {
-      const auto offer = offer_times.find(gap.first_sequence);
-      if (offer != offer_times.end() &&
-          promise.measure_healthy_time({offer->second + max_age, time}) > kMaxGapDelay) {
+      const auto entry = datagrams.find(gap.first_sequence);
+      if (entry != datagrams.end() &&
+          promise.measure_healthy_time(
+              {entry->second.offer_time + get_max_age(entry->second), time}) > kMaxGapDelay) {
         report_sequences(Violation::unreported_gap, gap.count, describe_end(key, role),
                          fmt::format("had no gap until {:.6f} s", to_scenario_seconds(time)));
       }
@@ -202,6 +203,10 @@ class RobotChecker {
   }
 
  private:
+  [[nodiscard]] Duration get_max_age(const DatagramHistory& datagram) const {
+    return scenario_.get_lifetime(datagram.flow) + clock_error_;
+  }
+
   static std::string_view find_contradiction(const DatagramHistory& datagram) {
     if (datagram.outcome_count > 1) {
       return "has several outcomes";
@@ -281,10 +286,14 @@ class RobotChecker {
                      origin);
   }
 
+  const scenario::Scenario& scenario_;
+  Duration clock_error_;
   const RobotHistory& history_;
   const Lifecycle& lifecycle_;
   std::span<const TimeSpan> outages_;
   Violations& violations_;
+  /// Of the deliveries that increased the position of their receiver.
+  absl::flat_hash_map<const DatagramHistory*, Position> ordered_positions_;
 };
 
 }  // namespace
@@ -300,10 +309,10 @@ void Violations::merge_with(const Violations& other) {
 
 Violations find_violations(const RobotHistory& history, const Lifecycle& lifecycle,
                            std::span<const TimeSpan> outages, const PromiseWindows* promise,
-                           Duration max_age) {
+                           const scenario::Scenario& scenario, Duration clock_error) {
   Violations violations;
-  RobotChecker checker{history, lifecycle, outages, violations};
-  checker.check_deliveries(max_age);
+  RobotChecker checker{scenario, clock_error, history, lifecycle, outages, violations};
+  checker.check_deliveries();
   for (const auto& [process, sender] : history.senders) {
     checker.check_sender(process, sender);
   }
@@ -311,7 +320,7 @@ Violations find_violations(const RobotHistory& history, const Lifecycle& lifecyc
     for (const auto& [key, connection] : history.connections) {
       checker.check_gaps(key, connection, role);
       if (promise != nullptr) {
-        checker.check_gap_times(key, connection, role, *promise, max_age);
+        checker.check_gap_times(key, connection, role, *promise);
       }
       checker.check_log(key, connection, role);
       checker.check_reset(key, connection, role);

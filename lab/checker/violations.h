@@ -48,11 +48,12 @@ struct Violations {
   void merge_with(const Violations& other);
 };
 
-/// Returns the broken guarantees in `history`. A delivery is late if its age exceeds `max_age`.
-/// `outages` is the result of find_outages for the robot. Without `promise`, gaps have no time
-/// limit.
+/// Returns the broken guarantees in `history`. A delivery is late if its age exceeds the lifetime
+/// of its flow in `scenario` by more than `clock_error`. `outages` is the result of find_outages
+/// for the robot. Without `promise`, gaps have no time limit.
 [[nodiscard]] Violations find_violations(const RobotHistory& history, const Lifecycle& lifecycle,
                                          std::span<const TimeSpan> outages,
-                                         const PromiseWindows* promise, Duration max_age);
+                                         const PromiseWindows* promise,
+                                         const scenario::Scenario& scenario, Duration clock_error);
 
 }  // namespace mpdgram::checker

@@ -60,6 +60,10 @@ Interval<std::uint32_t> read_count_interval(TableReader& table, std::string_view
   return {static_cast<std::uint32_t>(interval->min), static_cast<std::uint32_t>(interval->max)};
 }
 
+std::optional<Duration> read_lifetime(TableReader& table, std::string_view key) {
+  return table.read_duration(key, {to_milliseconds(kMinLifetime), to_milliseconds(kMaxLifetime)});
+}
+
 Traffic read_traffic(TableReader& table, const LoadContext& context, const Scenario& scenario) {
   Traffic traffic;
   traffic.name =
@@ -67,6 +71,8 @@ Traffic read_traffic(TableReader& table, const LoadContext& context, const Scena
   traffic.direction =
       table.read_enum<Direction>("direction", {"up", "down"}).value_or(traffic.direction);
   traffic.priority = table.read_parsed("priority", parse_priority).value_or(traffic.priority);
+  traffic.lifetime = read_lifetime(table, "lifetime_ms");
+  traffic.channel = table.read_count("channel", 0, kMaxTrafficCount - 1);
   traffic.rate_pps = table.read_number("rate_pps", {0, 100'000}).value_or(traffic.rate_pps);
   traffic.size_bytes =
       read_count_interval(table, "size_bytes", kMaxMessageSize, traffic.size_bytes);
@@ -169,9 +175,7 @@ Scenario read_top_level(TableReader& root, const std::filesystem::path& path) {
   scenario.gateway_worker_count = root.read_count("gateway_workers", 1, kMaxGatewayWorkerCount);
   scenario.gateway_capacity_pps = root.read_number("gateway_capacity_pps", kCapacityLimitsPps)
                                       .value_or(scenario.gateway_capacity_pps);
-  scenario.deadline = root.read_duration("deadline_ms", {to_milliseconds(kMinLifetime),
-                                                         to_milliseconds(kMaxLifetime)})
-                          .value_or(scenario.deadline);
+  scenario.deadline = read_lifetime(root, "deadline_ms").value_or(scenario.deadline);
   scenario.clock_offset = root.read_duration("clock_offset_ms", {0, 1e11}).value_or(Duration{});
   scenario.clock_drift_ppm = root.read_number("clock_drift_ppm", {0, 100'000}).value_or(0);
   scenario.stated_clock_error = root.read_duration("stated_clock_error_ms", {0, 1000});

@@ -7,6 +7,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -39,8 +40,15 @@ struct Traffic {
   std::uint32_t keyframe_burst = 0;
   RobotRange robots;
   Duration start{};
-  Duration stop{};  ///< At most Scenario::duration.
+  Duration stop{};                   ///< At most Scenario::duration.
+  std::optional<Duration> lifetime;  ///< See Scenario::get_lifetime.
+  std::optional<ChannelId> channel;  ///< See get_channel.
 };
+
+/// Returns the channel of the flow at `index`, which by default is that index.
+[[nodiscard]] inline ChannelId get_channel(std::span<const Traffic> flows, std::size_t index) {
+  return flows[index].channel.value_or(static_cast<ChannelId>(index));
+}
 
 /// Settings for a range of robots. A later group overrides an earlier one.
 struct Group {
@@ -148,6 +156,10 @@ struct Event {
 };
 
 struct Scenario {
+  [[nodiscard]] Duration get_lifetime(std::size_t flow) const {
+    return traffic[flow].lifetime.value_or(deadline);
+  }
+
   std::string name;
   Duration duration{};
   Duration warmup{};

@@ -36,6 +36,9 @@ class FaultScenarioWriter : ScenarioWriter {
     for (std::uint32_t count = draw_count(1, 10); count > 0; --count) {
       write_event();
     }
+    for (int count = 0; count < 2 && !is_recovery_expected_ && draw_chance(0.5); ++count) {
+      write_mixed_traffic();
+    }
     // Without a reorder buffer, a receiver drops what a faster path has overtaken. An MTU that has
     // risen again is found only by a periodic probe.
     const bool can_recover =
@@ -74,20 +77,29 @@ class FaultScenarioWriter : ScenarioWriter {
     }
   }
 
-  void write_traffic() {
+  void begin_traffic() {
     begin_table("traffic");
     write_string("direction", draw_element({"up", "up", "down"}));
     write_string("priority", draw_element({"high", "normal", "low"}));
+  }
+
+  /// The flow's largest size is at least `min_size_limit`.
+  void write_messages(double min_size_limit) {
+    const double max_size = draw_magnitude(min_size_limit, kMaxMessageSize);
+    write_number("rate_pps", draw_magnitude(1, 1e6 / max_size));
+    write_interval("size_bytes", 16, static_cast<std::uint32_t>(max_size));
+    write_interval("burst", 1, 3);
+  }
+
+  void write_traffic() {
+    begin_traffic();
     if (is_recovery_expected_) {
       write_number("rate_pps", draw_magnitude(20, 100));
       write_interval("size_bytes", 16, 1200);
       return;
     }
     if (draw_chance(0.25)) {
-      const double max_size = draw_magnitude(kMaxPayloadSize, kMaxMessageSize);
-      write_number("rate_pps", draw_magnitude(1, 1e6 / max_size));
-      write_interval("size_bytes", 16, static_cast<std::uint32_t>(max_size));
-      write_interval("burst", 1, 3);
+      write_messages(kMaxPayloadSize);
       return;
     }
     write_number("rate_pps", draw_magnitude(1, 600));
@@ -104,6 +116,16 @@ class FaultScenarioWriter : ScenarioWriter {
       write_number("start_s", start_s);
       write_number("stop_s", start_s + draw_magnitude(0.1, 10));
     }
+  }
+
+  /// A flow with a lifetime of its own, mostly of messages, which may share another flow's channel.
+  void write_mixed_traffic() {
+    begin_traffic();
+    write_number("lifetime_ms", draw_magnitude(draw_chance(0.7) ? 500 : 10, 2000));
+    if (draw_chance(0.5)) {
+      write_number("channel", draw_count(0, 1));
+    }
+    write_messages(draw_chance(0.7) ? kMaxMessageSize / 8 : kMaxPayloadSize);
   }
 
   void write_group() {

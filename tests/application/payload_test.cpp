@@ -14,6 +14,12 @@ class PayloadTest : public testing::Test {
   std::vector<std::byte> payload{get_payload_size(id, flows[0])};
 };
 
+TEST_F(PayloadTest, BelongsToChannelOfItsFlow) {
+  flows[0].channel = 1;
+  EXPECT_EQ(verify_payload(payload, 1, flows), id);
+  EXPECT_EQ(verify_payload(payload, 0, flows), std::nullopt);
+}
+
 TEST_F(PayloadTest, YieldsItsIdentifier) { EXPECT_EQ(verify_payload(payload, 0, flows), id); }
 
 TEST_F(PayloadTest, DetectsChangeOfAnyByte) {

@@ -96,6 +96,28 @@ TEST_P(ViolationTest, CountsFlowReorderedBeforeNumberingAsOutOfOrder) {
   expect_violations({{"out_of_order", 1}});
 }
 
+TEST_P(ViolationTest, CountsReorderedFlowsOnlyIfTheyShareChannel) {
+  offer_batch(1s);
+  flow = 1;
+  offer_batch(1s);
+  for (const std::uint32_t index : {1, 0}) {
+    add_record(receiver, 1020ms,
+               history::DeliveryRecord{connection, 1 - index, 0s, true, {sender, 0, index}});
+    add_record(sender, 2s,
+               history::OutcomeRecord{connection, {index, 1, Outcome::unknown, 1 - index}});
+  }
+  expect_violations({});
+  scenario.traffic[1].channel = 0;
+  expect_violations({{"out_of_order", 1}});
+}
+
+TEST_P(ViolationTest, JudgesAgeByLifetimeOfFlow) {
+  scenario.traffic[0].lifetime = 1s;
+  complete_delivery(offer_batch(1s), 2s);
+  complete_delivery(offer_batch(2s), 3s + 1ns);
+  expect_violations({{"late", 1}});
+}
+
 TEST_P(ViolationTest, CountsLateDeliveryDuringWarmup) {
   scenario.warmup = 2s;
   complete_delivery(offer_batch(1s), 1150ms + 1ns);

@@ -58,10 +58,13 @@ def check_encryption(history: History) -> Iterator[str]:
 
 
 def check_no_retransmission(history: History) -> Iterator[str]:
-    """No two packets have a byte of one datagram in common."""
-    for first, second in itertools.pairwise(sorted(history.packets)):
-        is_same_datagram = first[:3] == second[:3]
-        if is_same_datagram and (second.offset < first.end or second == first):
+    """No two datagrams have one sequence number, and no two fragments a byte in common."""
+    ends = sorted(packet[:3] for packet in history.packets if packet.ends_datagram)
+    yield from (f"{end} is repeated" for end, other in itertools.pairwise(ends) if end == other)
+    fragments = sorted(((*packet[:2], packet.message_number), packet.offset, packet.end)
+                       for packet in history.packets if packet.message_number is not None)
+    for first, second in itertools.pairwise(fragments):
+        if first[0] == second[0] and second[1] < first[2]:
             yield f"{second} repeats {first}"
 
 

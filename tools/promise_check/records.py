@@ -88,6 +88,9 @@ class DataPacket(NamedTuple):
     offset: int
     end: int
     has_plaintext: bool
+    message_number: int | None
+    # Otherwise, `sequence` is the number that the next datagram to end will take.
+    ends_datagram: bool
 
 
 class AppliedFault(NamedTuple):

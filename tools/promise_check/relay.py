@@ -23,6 +23,8 @@ MP_SEQ_BYTES = slice(29, 35)
 DATAGRAM_FLAGS_BYTE = 51
 FRAGMENT_FLAG = 0x08
 FRAGMENT_OFFSET_BYTES = slice(52, 55)
+MESSAGE_SIZE_BYTES = slice(55, 58)
+MESSAGE_NUMBER_BYTES = slice(59, 63)
 HEADER_WORD_COUNT_BYTE = 4
 TAG_SIZE = 16
 
@@ -49,9 +51,11 @@ def parse_data_packet(packet: bytes, is_uplink: bool) -> DataPacket:
     is_fragment = packet[DATAGRAM_FLAGS_BYTE] & FRAGMENT_FLAG
     offset = int.from_bytes(packet[FRAGMENT_OFFSET_BYTES], "big") if is_fragment else 0
     size = len(packet) - 4 * packet[HEADER_WORD_COUNT_BYTE] - TAG_SIZE
+    message_number = int.from_bytes(packet[MESSAGE_NUMBER_BYTES], "big") if is_fragment else None
+    message_size = int.from_bytes(packet[MESSAGE_SIZE_BYTES], "big") if is_fragment else size
     return DataPacket(int.from_bytes(packet[CONNECTION_ID_BYTES], "big"), is_uplink,
                       int.from_bytes(packet[MP_SEQ_BYTES], "big"), offset, offset + size,
-                      PLAINTEXT_MARKER in packet)
+                      PLAINTEXT_MARKER in packet, message_number, offset + size == message_size)
 
 
 def open_socket(address: Address) -> socket.socket:
