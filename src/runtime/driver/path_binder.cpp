@@ -82,6 +82,7 @@ std::optional<paths::PathReports> PathBinder::check_reachability(TimePoint now) 
     return std::nullopt;
   }
   next_check_time_ = now + kLivenessCheckInterval;
+  check_throttling(now);
   bool has_changed = false;
   for (auto& [binding, path] : paths_) {
     has_changed |= check_path(now, binding, path);
@@ -96,6 +97,34 @@ std::optional<paths::PathReports> PathBinder::check_reachability(TimePoint now) 
   return reports;
 }
 
+void PathBinder::change_source_port(TimePoint now, const paths::PathBinding& binding,
+                                    BoundPath& path) {
+  if (binding.address.port == 0) {
+    // After a failure, the current socket stays in use.
+    static_cast<void>(open_socket(now, binding, path));
+  }
+}
+
+void PathBinder::check_throttling(TimePoint now) {
+  if (now < next_throttle_check_time_) {
+    return;
+  }
+  next_throttle_check_time_ = now + ThrottleDetector::kSampleInterval;
+  const Statistics statistics = core_.get_statistics(now);
+  if (statistics.connections.empty()) {
+    return;
+  }
+  const ConnectionStatistics& connection = statistics.connections.back();
+  for (auto& [binding, path] : paths_) {
+    const auto entry =
+        std::ranges::find(connection.paths, binding.path_name, &PathStatistics::name);
+    if (entry != connection.paths.end() && path.has_socket && !path.is_silent &&
+        path.throttle_detector.check_path(now, connection, *entry)) {
+      change_source_port(now, binding, path);
+    }
+  }
+}
+
 bool PathBinder::check_path(TimePoint now, const paths::PathBinding& binding, BoundPath& path) {
   const paths::PathReport report{core_.get_path_reachability(now, path.path_id),
                                  registry_.is_available(path.path_id)};
@@ -105,13 +134,12 @@ bool PathBinder::check_path(TimePoint now, const paths::PathBinding& binding, Bo
   if (std::exchange(path.is_silent, is_silent) != is_silent) {
     path.transition_time = now;
   }
-  if (!is_silent && now - path.transition_time >= kPreviousPortTimeout) {
+  const Duration port_age = now - std::max(path.transition_time, path.socket_open_time);
+  if (!is_silent && port_age >= kPreviousPortTimeout) {
     sockets_.remove_previous_sockets(path.path_id);
   }
-  if (is_silent && binding.address.port == 0 &&
-      now - std::max(path.transition_time, path.socket_open_time) >= kSourcePortTimeout) {
-    // After a failure, the current socket stays in use.
-    static_cast<void>(open_socket(now, binding, path));
+  if (is_silent && port_age >= kSourcePortTimeout) {
+    change_source_port(now, binding, path);
   }
   if (is_silent && now - path.transition_time < kSilenceReportDelay) {
     return false;

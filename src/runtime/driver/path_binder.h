@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "runtime/driver/socket_table.h"
+#include "runtime/driver/throttle_detector.h"
 #include "runtime/paths/gateway_resolver.h"
 #include "runtime/paths/path_registry.h"
 
@@ -11,7 +12,8 @@ namespace mpdgram::driver {
 
 inline constexpr int kPathReceiveBufferSize = 1 << 20;
 
-/// Gives each discovered path of a robot a PathId and a socket, and a silent path a new socket.
+/// Gives each discovered path of a robot a PathId and a socket, and a silent or throttled path a
+/// new socket.
 ///
 /// A NAT, firewall or load balancer creates a flow's entry on its first packet, and each retry
 /// refreshes that entry, even a wrong one. A new source port gets a new one (RFC 6773 section 3.8).
@@ -25,8 +27,8 @@ class PathBinder {
   /// later call opens it, and the result is that failure.
   Result<void> update_paths(TimePoint now, const paths::DiscoveredPaths& discovered);
 
-  /// Changes the source port of each path that has been silent for too long. Returns the paths'
-  /// reports if one has changed.
+  /// Changes the source port of each path that has been silent or throttled for too long. Returns
+  /// the paths' reports if one has changed.
   [[nodiscard]] std::optional<paths::PathReports> check_reachability(TimePoint now);
 
  private:
@@ -38,9 +40,12 @@ class PathBinder {
     bool is_silent = false;     ///< Whether the path can send, and its gateway does not answer.
     TimePoint transition_time;  ///< When `is_silent` last changed.
     paths::PathReport report;
+    ThrottleDetector throttle_detector;
   };
 
   Result<void> open_socket(TimePoint now, const paths::PathBinding& binding, BoundPath& path);
+  void change_source_port(TimePoint now, const paths::PathBinding& binding, BoundPath& path);
+  void check_throttling(TimePoint now);
   /// Returns true if `path.report` has changed.
   bool check_path(TimePoint now, const paths::PathBinding& binding, BoundPath& path);
 
@@ -51,6 +56,7 @@ class PathBinder {
   std::map<paths::PathBinding, BoundPath> paths_;
   std::uint32_t next_path_id_ = 0;
   TimePoint next_check_time_ = TimePoint::min();
+  TimePoint next_throttle_check_time_ = TimePoint::min();
 };
 
 }  // namespace mpdgram::driver

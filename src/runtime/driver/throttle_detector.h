@@ -1,0 +1,63 @@
+#pragma once
+
+#include <algorithm>
+#include <utility>
+
+#include "mpdgram/statistics.h"
+
+namespace mpdgram::driver {
+
+/// Decides when a path that answers, but carries too little, tries a new source port. A carrier may
+/// police or shape one flow, which looks like a slow link. So the attempts back off exponentially.
+class ThrottleDetector {
+ public:
+  static constexpr Duration kSampleInterval = std::chrono::seconds{2};
+
+  /// Call it every kSampleInterval. Returns true if `path` should change its source port now.
+  [[nodiscard]] bool check_path(TimePoint now, const ConnectionStatistics& connection,
+                                const PathStatistics& path) {
+    const std::uint64_t refused_count = count_capacity_refusals(connection.datagrams);
+    const Sample sample{connection.epoch, path.subflow_id, path.datagrams_sent + refused_count,
+                        path.packets_lost + refused_count};
+    const Sample previous = std::exchange(sample_, sample);
+    const std::uint64_t missed_count = sample.missed_count - previous.missed_count;
+    const bool is_throttled =
+        sample.epoch == previous.epoch && sample.subflow_id == previous.subflow_id &&
+        missed_count >= kMinMissedCount &&
+        100 * missed_count >= kMinMissedPercent * (sample.offered_count - previous.offered_count);
+    // A single sample may cover a handover or the failure of another path.
+    if (!std::exchange(is_throttled_, is_throttled) || !is_throttled ||
+        now < change_time_ + retry_delay_) {
+      return false;
+    }
+    const bool has_recovered = now >= change_time_ + retry_delay_ + kMaxRetryDelay;
+    retry_delay_ = has_recovered ? kMinRetryDelay : std::min(2 * retry_delay_, kMaxRetryDelay);
+    change_time_ = now;
+    return true;
+  }
+
+ private:
+  struct Sample {
+    Epoch epoch = 0;
+    std::uint16_t subflow_id = 0;
+    std::uint64_t offered_count = 0;
+    std::uint64_t missed_count = 0;
+  };
+
+  static constexpr std::uint64_t kMinMissedCount = 4;
+  static constexpr std::uint64_t kMinMissedPercent = 5;
+  static constexpr Duration kMinRetryDelay = std::chrono::seconds{6};
+  static constexpr Duration kMaxRetryDelay = std::chrono::seconds{60};
+
+  [[nodiscard]] static std::uint64_t count_capacity_refusals(const DatagramCounters& counters) {
+    return counters.refused[static_cast<std::size_t>(RefusalReason::would_block)] +
+           counters.refused[static_cast<std::size_t>(RefusalReason::expired)];
+  }
+
+  Sample sample_;
+  bool is_throttled_ = false;
+  TimePoint change_time_ = TimePoint::min();
+  Duration retry_delay_ = kMinRetryDelay;
+};
+
+}  // namespace mpdgram::driver
