@@ -46,7 +46,31 @@ void expect_no_reset(const TestFleet& fleet) {
   }
 }
 
-enum class GatewayFault { kill, pause, partition };
+enum class GatewayFault { kill, pause, partition, inbound_partition, outbound_partition };
+const auto kGatewayFaults =
+    testing::Values(GatewayFault::kill, GatewayFault::pause, GatewayFault::partition,
+                    GatewayFault::inbound_partition, GatewayFault::outbound_partition);
+
+void apply_fault(TestFleet& fleet, GatewayFault fault, std::size_t gateway_index) {
+  if (fault == GatewayFault::kill) {
+    fleet.gateways[gateway_index].core.reset();
+  } else if (fault == GatewayFault::pause) {
+    fleet.gateways[gateway_index].is_paused = true;
+  } else {
+    fleet.filter = [=](const TestPacket& packet) {
+      return packet.get_gateway_index() != gateway_index ||
+             fault == (packet.is_uplink() ? GatewayFault::outbound_partition
+                                          : GatewayFault::inbound_partition);
+    };
+  }
+}
+
+void make_robots_driven(TestFleet& fleet) {
+  for (TestRobot& robot : fleet.robots) {
+    robot.config.policy.weight = kMaxWeight;
+  }
+}
+
 class GatewayFaultTest : public testing::TestWithParam<GatewayFault> {};
 
 TEST_P(GatewayFaultTest, RobotsAreResetAndDeliverElsewhereWithinOneSecond) {
@@ -55,13 +79,7 @@ TEST_P(GatewayFaultTest, RobotsAreResetAndDeliverElsewhereWithinOneSecond) {
   fleet.start_traffic(20ms);
   fleet.run_for(300ms);
   const TimePoint fault_time = fleet.get_time();
-  if (GetParam() == GatewayFault::kill) {
-    fleet.gateways[0].core.reset();
-  } else if (GetParam() == GatewayFault::pause) {
-    fleet.gateways[0].is_paused = true;
-  } else {
-    fleet.filter = [](const TestPacket& packet) { return packet.get_gateway_index() != 0; };
-  }
+  apply_fault(fleet, GetParam(), 0);
   fleet.run_for(1s);
 
   for (std::size_t index = 0; index < fleet.robots.size(); ++index) {
@@ -76,9 +94,151 @@ TEST_P(GatewayFaultTest, RobotsAreResetAndDeliverElsewhereWithinOneSecond) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Faults, GatewayFaultTest,
-                         testing::Values(GatewayFault::kill, GatewayFault::pause,
-                                         GatewayFault::partition));
+TEST_P(GatewayFaultTest, DrivenRobotsGetCommandsAgainWithin150Milliseconds) {
+  TestFleet fleet{{.robot_count = 30, .gateway_count = 3, .path_delays = {20ms, 35ms}}};
+  make_robots_driven(fleet);
+  fleet.start_all();
+  fleet.start_traffic(10ms);
+  fleet.run_for(2s);
+  const std::size_t first_index = fleet.robots[0].deliveries.size();
+  const std::size_t gateway_index = fleet.robots[0].get_gateway_index();
+  apply_fault(fleet, GetParam(), gateway_index);
+  fleet.run_for(1s);
+  EXPECT_THAT(fleet.robots[0].get_reset_reasons(), ElementsAre(ResetReason::gateway_failed));
+  for (const TestRobot& robot : fleet.robots) {
+    EXPECT_NE(robot.get_gateway_index(), gateway_index);
+    for (std::size_t index = first_index; index < robot.deliveries.size(); ++index) {
+      ASSERT_LE((robot.deliveries[index].time - robot.deliveries[index - 1].time) / 1ms, 150);
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Faults, GatewayFaultTest, kGatewayFaults);
+
+/// One driven robot with traffic, which has a permanent standby.
+class PermanentStandbyTest : public testing::Test {
+ public:
+  void SetUp() override {
+    make_robots_driven(fleet);
+    fleet.start_traffic(10ms);
+    fleet.start_all(2s);
+    const auto ranking =
+        robot::rank_gateways(derive_public_key(robot.config.private_key), robot.config.gateways);
+    std::ranges::transform(ranking, std::back_inserter(order),
+                           [](PeerId gateway) { return static_cast<std::size_t>(gateway); });
+  }
+
+  /// Returns the time from the crash of the robot's gateway to the next Connected event, in ms.
+  [[nodiscard]] auto measure_failover() {
+    const TimePoint fault_time = fleet.get_time();
+    fleet.gateways[robot.get_gateway_index()].core.reset();
+    fleet.run_for(1s);
+    EXPECT_THAT(robot.get_reset_reasons(), ElementsAre(ResetReason::gateway_failed));
+    return (robot.find_events<Connected>().back().time - fault_time) / 1ms;
+  }
+
+  /// A failover with a handshake takes 170 ms on these paths.
+  TestFleet fleet{{.gateway_count = 3, .path_delays = {25ms, 35ms}}};
+  TestRobot& robot = fleet.robots[0];
+  std::vector<std::size_t> order;
+};
+
+TEST_F(PermanentStandbyTest, IsReplacedWhenItsGatewayCrashes) {
+  fleet.gateways[order[1]].core.reset();
+  fleet.run_for(2s);
+  EXPECT_LE(measure_failover(), 130);
+  EXPECT_EQ(robot.get_gateway_index(), order[2]);
+}
+
+TEST_F(PermanentStandbyTest, DoesNotDelayDrainOfItsGateway) {
+  fleet.gateways[order[1]].core->close(fleet.get_time());
+  fleet.flush_node(fleet.gateways[order[1]]);
+  fleet.run_for(1s);
+  EXPECT_TRUE(fleet.gateways[order[1]].core->is_closed());
+  EXPECT_LE(measure_failover(), 130);
+}
+
+TEST_F(PermanentStandbyTest, RobotFindsThirdGatewayIfBothCrashAtOnce) {
+  fleet.gateways[order[1]].core.reset();
+  EXPECT_LE(measure_failover(), 350);
+  EXPECT_EQ(robot.get_gateway_index(), order[2]);
+}
+
+TEST_F(PermanentStandbyTest, IsAnnouncedOnlyWhileOwnGatewayIsSilent) {
+  const gateway::GatewayCore& standby_gateway = fleet.gateways[order[1]].get_core();
+  EXPECT_FALSE(standby_gateway.has_standby(PeerId{0}));
+  fleet.gateways[order[0]].is_paused = true;
+  fleet.run_for(45ms);
+  fleet.resume_node(fleet.gateways[order[0]]);
+  fleet.run_for(40ms);
+  EXPECT_TRUE(standby_gateway.has_standby(PeerId{0}));
+  fleet.run_for(100ms);
+  EXPECT_FALSE(standby_gateway.has_standby(PeerId{0}));
+  EXPECT_THAT(robot.get_reset_reasons(), IsEmpty());
+}
+
+TEST_F(PermanentStandbyTest, EndsWithoutLogRecordWhenRobotIsNoLongerDriven) {
+  ASSERT_TRUE(robot.get_core().set_weight(fleet.get_time(), 1));
+  fleet.flush_node(robot);
+  fleet.run_for(1s);
+  fleet.filter = [this](const TestPacket& packet) {
+    EXPECT_EQ(packet.get_gateway_index(), order[0]);
+    return true;
+  };
+  fleet.run_for(1s);
+  for (const LogBatch& batch : fleet.gateways[order[1]].log_batches) {
+    EXPECT_THAT(batch.opened, IsEmpty());
+  }
+  for (const LogBatch& batch : robot.log_batches) {
+    EXPECT_THAT(batch.closed, IsEmpty());
+  }
+}
+
+TEST(FailoverTest, RobotsOfStalledGatewayMoveOnceAndOthersRestoreBalance) {
+  TestFleet fleet{{.robot_count = 40, .gateway_count = 2}};
+  start_balanced_fleet(fleet);
+  fleet.start_traffic(40ms);
+  fleet.run_for(1s);
+  fleet.gateways[0].is_paused = true;
+  fleet.run_for(400ms);
+  fleet.resume_node(fleet.gateways[0]);
+  fleet.run_for(14s);
+  for (const TestRobot& robot : fleet.robots) {
+    EXPECT_LE(robot.find_events<Connected>().size(), 1U);
+  }
+  EXPECT_GE(fleet.gateways[0].core->get_statistics(fleet.get_time()).connections.size(), 14U);
+}
+
+TEST(FailoverTest, HandshakeSurvivesChangeOfSourcePortBeforeAck) {
+  TestFleet fleet;
+  fleet.filter = [](TestPacket& packet) {
+    if (packet.is_uplink() && !packet.has_type(wire::PacketType::request)) {
+      ++packet.source.port;
+    }
+    return true;
+  };
+  fleet.start_all(200ms);
+  EXPECT_THAT(fleet.gateways[0].find_events<Connected>(), SizeIs(1));
+}
+
+TEST(FailoverTest, SilentFallbacksDoNotDelayMembers) {
+  TestFleet fleet{{.robot_count = 6, .gateway_count = 100}};
+  std::vector<robot::KnownGateway> table;
+  for (const Peer& gateway : fleet.robots[0].config.gateways) {
+    table.push_back({gateway, table.size() < 3 ? robot::MembershipState::member
+                                               : robot::MembershipState::fallback});
+  }
+  fleet.filter = [](const TestPacket& /*packet*/) { return false; };
+  for (std::size_t index = 0; index < fleet.robots.size(); ++index) {
+    fleet.robots[index].config.gateways.resize(3);
+    fleet.start_robot(index);
+    fleet.robots[index].get_core().set_gateways(fleet.get_time(), table);
+  }
+  fleet.start_all(6s);
+  fleet.filter = [](const TestPacket& packet) { return packet.get_gateway_index() == 2; };
+  fleet.run_for(600ms);
+  EXPECT_THAT(fleet.gateways[2].find_events<Connected>(), SizeIs(6));
+}
 
 TEST(FailoverTest, CrashCostsAtMost300MillisecondsAnd45DatagramsEvenIfAnotherGatewayIsDown) {
   TestFleet fleet{{.robot_count = 60, .gateway_count = 4, .loss_ratio = 0.002}};
@@ -103,9 +263,7 @@ TEST(FailoverTest, CrashCostsAtMost300MillisecondsAnd45DatagramsEvenIfAnotherGat
 
 TEST(FailoverTest, DrivenRobotWithLightTrafficReconnectsWithin250Milliseconds) {
   TestFleet fleet{{.robot_count = 40, .gateway_count = 2}};
-  for (TestRobot& robot : fleet.robots) {
-    robot.config.policy.weight = kMaxWeight;
-  }
+  make_robots_driven(fleet);
   fleet.start_all();
   fleet.start_traffic(100ms);
   fleet.run_for(3s);
@@ -290,12 +448,13 @@ TEST(FailoverTest, IdleRobotsOnOneLossyLinkNeverMove) {
   expect_no_reset(fleet);
 }
 
-/// The parameters are the robots' profile, and whether they send datagrams.
-class CoverageTest : public testing::TestWithParam<std::tuple<Profile, bool>> {
+/// The parameters are the robots' profile, whether they send datagrams, and their weight.
+class CoverageTest : public testing::TestWithParam<std::tuple<Profile, bool, std::uint8_t>> {
  public:
   void SetUp() override {
     for (TestRobot& robot : fleet.robots) {
       robot.config.policy.profile = std::get<Profile>(GetParam());
+      robot.config.policy.weight = std::get<std::uint8_t>(GetParam());
     }
     start_balanced_fleet(fleet);
     if (std::get<bool>(GetParam())) {
@@ -366,7 +525,7 @@ TEST_P(CoverageTest, DelayJumpOnEveryPathCausesNoReset) {
 
 INSTANTIATE_TEST_SUITE_P(Traffic, CoverageTest,
                          testing::Combine(testing::Values(Profile::resilient, Profile::economy),
-                                          testing::Bool()));
+                                          testing::Bool(), testing::Values(1, kMaxWeight)));
 
 }  // namespace
 }  // namespace mpdgram::endpoint

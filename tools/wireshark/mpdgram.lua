@@ -269,6 +269,7 @@ option_parsers[125] = define_suboptions({
     define_integer("list_fragment.last", "Last", 1),
     define_bytes("list_fragment.data", "Encrypted data")),
   define_option("unsupported", "Unsupported Message", define_integer("unsupported.subtype", "Subtype", 1)),
+  define_option("move_intent", "Move Intent", define_integer("move_intent.is_moving", "Moving", 1)),
 })
 
 option_parsers[126] = define_option("handshake", "Handshake", define_bytes("handshake.data", "Data"))

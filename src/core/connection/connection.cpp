@@ -36,6 +36,7 @@ Connection::Connection(TimePoint now, const ConnectionConfig& config,
                        path::EndpointContext& context, RandomSource& random)
     : last_receive_time_(now),
       last_transfer_receive_time_(now),
+      last_control_reply_time_(now),
       control_deadline_(now),
       state_(now, config, secret, context, random),
       context_(context) {
@@ -196,6 +197,12 @@ RttRange Connection::get_rtt_range() const {
     }
   }
   return {std::min(range.min, range.max), range.max};
+}
+
+TimePoint Connection::get_last_answer_time() const {
+  return state_.is_robot()
+             ? std::max(last_control_reply_time_, state_.transfer.get_acknowledgement_time())
+             : last_receive_time_;
 }
 
 std::size_t Connection::count_responsive_paths(TimePoint now) const {

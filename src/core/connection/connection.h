@@ -93,11 +93,15 @@ class Connection {
     return state_.move_request;
   }
   void clear_move_request() { state_.move_request.reset(); }
+  [[nodiscard]] bool has_move_intent() const { return state_.move_intent.is_moving; }
   [[nodiscard]] const wire::PhaseNotice& get_peer_phase() const { return state_.peer_phase; }
   /// Returns the range of the open subflows' smoothed round-trip times, or zeros without any.
   [[nodiscard]] RttRange get_rtt_range() const;
   [[nodiscard]] std::size_t count_responsive_paths(TimePoint now) const;
   [[nodiscard]] TimePoint get_last_receive_time() const { return last_receive_time_; }
+  /// Returns when the peer last answered, in the sense of Transfer::get_unanswered_since. That
+  /// includes its replies to the packets of path management.
+  [[nodiscard]] TimePoint get_last_answer_time() const;
   /// Robot only: returns the gateway's address on `path_id`, if the subflow works in both
   /// directions.
   [[nodiscard]] std::optional<SocketAddress> find_responsive_address(TimePoint now,
@@ -134,6 +138,7 @@ class Connection {
 
   TimePoint last_receive_time_;
   TimePoint last_transfer_receive_time_;
+  TimePoint last_control_reply_time_;
   /// The per-packet functions do control-plane work only if one of these two says so.
   TimePoint control_deadline_;
   bool has_control_output_ = true;

@@ -113,6 +113,9 @@ std::optional<DropReason> Connection::process_packet(TimePoint now, Path& path,
   if (!is_for_transfer || scanned.has_other_options || !path.is_in_service) [[unlikely]] {
     const bool is_valid =
         handle_control_packet(now, state_, path, packet, scanned.multipath_sequence);
+    if (type == PacketType::response || type == PacketType::sync_ack) {
+      last_control_reply_time_ = now;
+    }
     // Path management may destroy `path`, so it runs when the outputs are polled.
     control_deadline_ = now;
     report_path_table();

@@ -49,6 +49,7 @@ struct ConnectionState {
   AddressTable gateway_addresses;
   SharedSettings settings;
   std::optional<wire::MoveRequest> move_request;
+  wire::MoveIntent move_intent;
   wire::PhaseNotice peer_phase;
   GatewayListExchange gateway_list{secret, outbox};
 };

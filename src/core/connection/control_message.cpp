@@ -19,6 +19,7 @@ struct SubjectVisitor {
     return {Subject::Kind::setting, static_cast<std::uint8_t>(message.kind)};
   }
   Subject operator()(const wire::MoveRequest& /*message*/) const { return {Subject::Kind::move}; }
+  Subject operator()(const wire::MoveIntent& /*message*/) const { return {Subject::Kind::move}; }
   Subject operator()(const wire::PhaseNotice& /*message*/) const { return {Subject::Kind::phase}; }
   Subject operator()(const wire::GatewayListVersion& /*message*/) const {
     return {Subject::Kind::gateway_list};

@@ -17,9 +17,10 @@ struct PriorityUpdate {
   std::uint8_t priority = 0;
 };
 
-using ControlMessage = std::variant<wire::MpAddAddress, wire::MpRemoveAddress, PriorityUpdate,
-                                    wire::Setting, wire::MoveRequest, wire::PhaseNotice,
-                                    wire::GatewayListVersion, wire::GatewayListFragment>;
+using ControlMessage =
+    std::variant<wire::MpAddAddress, wire::MpRemoveAddress, PriorityUpdate, wire::Setting,
+                 wire::MoveRequest, wire::PhaseNotice, wire::GatewayListVersion,
+                 wire::GatewayListFragment, wire::MoveIntent>;
 
 /// What a message is about. It supersedes earlier messages with an equal subject.
 struct Subject {

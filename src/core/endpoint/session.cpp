@@ -34,7 +34,8 @@ Session::Session(TimePoint now, const SessionSetup& setup, SessionContext& conte
       state_deadline_(now + kConnectTimeout +
                       kConnectRoundTripCount * (now - setup.first_subflow.send_time)),
       connection_(now, setup.config, setup.secret, setup.first_subflow, context.endpoint, random),
-      reset_token_(setup.reset_token) {}
+      reset_token_(setup.reset_token),
+      opened_record_{id_, epoch_, setup.robot_key, setup.gateway_key, setup.peer_name} {}
 
 bool Session::is_activated_by_peer() const {
   // A datagram implies the notice, which may have been lost.
@@ -113,6 +114,7 @@ TimePoint Session::get_next_timeout() const {
 
 void Session::activate(TimePoint now) {
   state_ = SessionState::connected;
+  context_.log.get_pending_batch(now).opened.push_back(std::move(opened_record_));
   is_active_ = true;
   *context_.active_session_count += is_operator_ ? 0 : 1;
   ++context_.totals.connections_established;
@@ -134,7 +136,7 @@ std::optional<RefusalReason> Session::send_batch(TimePoint now, SendId first_sen
 }
 
 void Session::probe_peer(TimePoint now) {
-  if (probe_time_ <= connection_.get_last_receive_time()) {
+  if (probe_time_ <= connection_.get_last_answer_time()) {
     probe_time_ = now;
   }
   connection_.get_transfer().request_probes(now);
@@ -166,9 +168,17 @@ ConnectionStatistics Session::get_statistics(TimePoint now) const {
 
 TimePoint Session::get_silence_start() const {
   // The data plane does not see the packets of path management.
-  const TimePoint receive_time = connection_.get_last_receive_time();
-  const TimePoint start = std::max(connection_.get_transfer().get_unanswered_since(), receive_time);
-  return probe_time_ > receive_time ? std::min(start, probe_time_) : start;
+  const TimePoint answer_time = connection_.get_last_answer_time();
+  const TimePoint start = std::max(connection_.get_transfer().get_unanswered_since(), answer_time);
+  return probe_time_ > answer_time ? std::min(start, probe_time_) : start;
+}
+
+TimePoint Session::get_answer_due_time() const {
+  // A path that was already overdue at the latest answer has failed by itself.
+  const TimePoint due_time =
+      connection_.get_transfer().find_feedback_due_time(connection_.get_last_answer_time());
+  const TimePoint start = get_silence_start();
+  return start == kNever ? due_time : std::min(due_time, start + connection_.get_rtt_range().max);
 }
 
 TimePoint Session::get_silence_deadline() const {
@@ -222,11 +232,12 @@ void Session::end_residence() {
 }
 
 void Session::finish(TimePoint now, ResetReason reason) {
-  closed_record_ = {id_, reason, connection_.get_transfer().finish(now)};
-  write_last_records(now);
+  const SequenceNumber first_undelivered_sequence = connection_.get_transfer().finish(now);
   end_residence();
   add_counters(context_.totals.datagrams, get_statistics(now).datagrams);
   if (std::exchange(state_, SessionState::finished) > SessionState::standby) {
+    closed_record_ = {id_, reason, first_undelivered_sequence};
+    write_last_records(now);
     ++context_.totals.resets[static_cast<std::size_t>(reason)];
     push_event(Reset{reason});
   }

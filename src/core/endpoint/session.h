@@ -77,8 +77,10 @@ class Session {
   [[nodiscard]] TimePoint get_latest_send_deadline() const { return latest_send_deadline_; }
   [[nodiscard]] bool is_reachable() const { return is_reachable_; }
   [[nodiscard]] bool is_readable() const;
-  /// Returns since when this end has waited for any packet from the peer, or kNever.
+  /// Returns since when this end has waited for an answer from the peer, or kNever.
   [[nodiscard]] TimePoint get_silence_start() const;
+  /// Returns when the peer's next answer should arrive on some path, or kNever.
+  [[nodiscard]] TimePoint get_answer_due_time() const;
   [[nodiscard]] bool is_stateless_reset(const wire::PacketView& view) const;
 
   [[nodiscard]] std::optional<TakenDatagram> take_datagram(TimePoint now);
@@ -140,6 +142,8 @@ class Session {
   connection::Connection connection_;
   std::optional<crypto::Tag> reset_token_;
   DatagramCounters refusals_;
+  /// Written at the activation, so that the log has no record of a cancelled standby.
+  ConnectionOpenedRecord opened_record_;
   /// Set from finish until the last datagram is settled.
   std::optional<ConnectionClosedRecord> closed_record_;
 };

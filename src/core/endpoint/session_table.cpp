@@ -20,11 +20,10 @@ Session& SessionTable::create_session(TimePoint now, const SessionSetup& setup) 
   return entry->session;
 }
 
-void SessionTable::commit_session(TimePoint now, const SessionSetup& setup) {
-  const path::TransferConfig& config = setup.config.transfer;
-  context_.log.get_pending_batch(now).opened.push_back(
-      {config.connection_id, config.epoch, setup.robot_key, setup.gateway_key, setup.peer_name});
-  Entry& entry = *entries_.at(config.connection_id);
+void SessionTable::commit_session(TimePoint now, ConnectionId id) {
+  // Commits are periodic while any session is live.
+  context_.log.schedule_commit(now + LogBatcher::kCommitInterval);
+  Entry& entry = *entries_.at(id);
   entry.timer = timers_.push({kNever, &entry});
   entry.position = ++latest_position_;
   live_entries_.emplace(entry.position, &entry);

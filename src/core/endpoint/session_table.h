@@ -39,7 +39,7 @@ class SessionTable {
 
   /// Adds a session, which must have a new identifier. Call commit_session or discard_session next.
   [[nodiscard]] Session& create_session(TimePoint now, const SessionSetup& setup);
-  void commit_session(TimePoint now, const SessionSetup& setup);
+  void commit_session(TimePoint now, ConnectionId id);
   /// Removes the session without an event or a log record.
   void discard_session(ConnectionId id);
 

@@ -40,6 +40,8 @@ class FeedbackExchange {
                      wire::TransferOptions& options);
   void set_receive_limit(std::optional<std::uint32_t> limit) { receive_limit_ = limit; }
   [[nodiscard]] std::optional<std::uint32_t> get_receive_limit() const { return receive_limit_; }
+  /// Returns when feedback last acknowledged a packet for the first time.
+  [[nodiscard]] TimePoint get_progress_time() const { return progress_time_; }
 
  private:
   void request_report(TimePoint now, const path::Path& path, Duration delay);

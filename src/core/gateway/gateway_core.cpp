@@ -78,8 +78,9 @@ class GatewayCoreImpl final : public endpoint::BasicCore<GatewayCore> {
   }
 
   [[nodiscard]] bool has_standby(PeerId robot) const override {
-    return robots_.contains(robot) &&
-           get_sessions().find_session(robots_[robot].standby_id) != nullptr;
+    const endpoint::Session* standby =
+        robots_.contains(robot) ? get_sessions().find_session(robots_[robot].standby_id) : nullptr;
+    return standby != nullptr && standby->get_connection().has_move_intent();
   }
 
   [[nodiscard]] std::optional<PeerId> find_robot(std::string_view name) const override {

@@ -39,7 +39,7 @@ class GatewayCore : public endpoint::EndpointCore {
   [[nodiscard]] virtual SendResult send_batch(TimePoint now, PeerId robot, Batch batch,
                                               const SendOptions& options) = 0;
   [[nodiscard]] virtual SendRate get_send_rate(TimePoint now, PeerId robot) const = 0;
-  /// Returns true if `robot` has a connection that it has not activated.
+  /// Returns true if `robot` has a standby connection that it is about to activate.
   [[nodiscard]] virtual bool has_standby(PeerId robot) const = 0;
   [[nodiscard]] virtual std::optional<PeerId> find_robot(std::string_view name) const = 0;
 

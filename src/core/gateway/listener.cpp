@@ -21,6 +21,14 @@ bool has_authentic_header(const crypto::Secret& header_key, crypto::ByteView req
   return handshake::has_valid_mac(header_key, request.first(request.size() - crypto::kTagSize));
 }
 
+/// Returns the address that the cookie of a Response proves. It has no port, because the robot or a
+/// NAT may change that before the Ack.
+SocketAddress get_source_host(const ReceivedPacket& packet) {
+  SocketAddress address = packet.route.remote;
+  address.port = 0;
+  return address;
+}
+
 }  // namespace
 
 Listener::Listener(const GatewayCoreConfig& config, RobotRegistry& robots,
@@ -270,7 +278,8 @@ void Listener::accept_request(const Input& input, const AuthenticatedRequest& re
 void Listener::send_response(const Input& input, const HalfOpenHandshake& handshake) {
   const ConnectionId id = handshake.setup.config.transfer.connection_id;
   const connection::FirstSubflow& subflow = handshake.setup.first_subflow;
-  const handshake::Cookie cookie = cookies_.make_cookie(input.now, input.packet.route.remote, id);
+  const handshake::Cookie cookie =
+      cookies_.make_cookie(input.now, get_source_host(input.packet), id);
   auto reply = handshake::encode_response(
       input.view.header, subflow.greatest_sent, subflow.features,
       {handshake::get_multipath_identifier(id), handshake.response, cookie});
@@ -281,7 +290,7 @@ void Listener::send_response(const Input& input, const HalfOpenHandshake& handsh
 std::optional<DropReason> Listener::handle_confirmation(const Input& input,
                                                         HalfOpenHandshake& handshake) {
   const TimePoint now = input.now;
-  const auto response_time = cookies_.verify_cookie(now, input.packet.route.remote, input.view);
+  const auto response_time = cookies_.verify_cookie(now, get_source_host(input.packet), input.view);
   if (!response_time) {
     return DropReason::unauthenticated;
   }
@@ -304,7 +313,7 @@ std::optional<DropReason> Listener::handle_confirmation(const Input& input,
   record_epoch(robot, setup.config.transfer.epoch);
   sessions_.abort_session(now, std::exchange(robot.standby_id, id), ResetReason::superseded);
   connection.advertise_addresses(now, advertised_addresses_);
-  sessions_.commit_session(now, setup);
+  sessions_.commit_session(now, id);
   half_open_.confirm_handshake(handshake);
   return std::nullopt;
 }

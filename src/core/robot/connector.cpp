@@ -50,6 +50,7 @@ Connector::Connector(TimePoint now, const RobotCoreConfig& config, const LocalPa
       random_(random),
       policy_(now),
       handover_(sessions),
+      permanent_standby_(sessions),
       search_(config, paths, events, random) {
   search_.start(now, {cause_});
 }
@@ -61,7 +62,7 @@ std::optional<DropReason> Connector::handle_packet(TimePoint now, const Received
     return setup.error();
   }
   if (*setup && !sessions_.contains((*setup)->config.transfer.connection_id)) {
-    open_standby(now, **setup);
+    open_session(now, **setup);
   }
   return std::nullopt;
 }
@@ -84,7 +85,8 @@ void Connector::handle_timeout(TimePoint now) {
     });
   }
   update_state(now);
-  if ((search_.is_active() && search_.handle_timeout(now)) || policy_.is_probe_due(now)) {
+  const bool has_begun_search_round = search_.is_active() && search_.handle_timeout(now);
+  if (has_begun_search_round || permanent_standby_.handle_timeout(now) || policy_.poll_probe(now)) {
     sessions_.modify_session(now, current_id_,
                              [&](endpoint::Session& session) { session.probe_peer(now); });
   }
@@ -101,6 +103,8 @@ void Connector::update_state(TimePoint now) {
   if (const SearchCause cause = determine_cause(now); cause != cause_) {
     change_cause(now, cause);
   }
+  activation_time_ = kNever;
+  update_permanent_standby(now);
   if (!standby_id_) {
     return;
   }
@@ -123,19 +127,20 @@ void Connector::stop(TimePoint now) {
   is_stopped_ = true;
   hold_end_time_ = kNever;
   change_cause(now, SearchCause::none);
+  permanent_standby_.abort_session(now);
   handover_.finish(now);
 }
 
 TimePoint Connector::get_next_timeout() const {
   const bool has_session = !is_stopped_ && cause_ != SearchCause::disconnected;
   return std::min({search_.get_next_timeout(), handover_.get_next_timeout(), activation_time_,
-                   departure_time_, hold_end_time_,
+                   departure_time_, hold_end_time_, permanent_standby_.get_next_timeout(),
                    has_session ? policy_.get_next_timeout() : kNever});
 }
 
 bool Connector::is_moving() const {
   return handover_.is_holding_uplink() || (cause_ == SearchCause::silence && standby_id_) ||
-         hold_end_time_ != kNever;
+         permanent_standby_.is_answering() || hold_end_time_ != kNever;
 }
 
 SearchCause Connector::determine_cause(TimePoint now) {
@@ -149,7 +154,12 @@ SearchCause Connector::determine_cause(TimePoint now) {
       session.get_connection().clear_move_request();
     });
   }
-  return policy_.update_cause(now, *current, handover_.is_active());
+  const bool has_permanent_standby = permanent_standby_.find_session() != nullptr;
+  const SearchCause cause =
+      policy_.update_cause(now, *current, {handover_.is_active(), has_permanent_standby});
+  const bool needs_permanent_standby =
+      current->is_driven() && !has_permanent_standby && get_gateways().size() > 1;
+  return cause == SearchCause::none && needs_permanent_standby ? SearchCause::precaution : cause;
 }
 
 void Connector::change_cause(TimePoint now, SearchCause cause) {
@@ -159,7 +169,7 @@ void Connector::change_cause(TimePoint now, SearchCause cause) {
   if (!is_certain) {
     abort_standby(now);
   }
-  if (!is_certain || cause_ == SearchCause::migration_offer) {
+  if (!is_certain || cause_ >= SearchCause::migration_offer) {
     search_.stop();
   }
   cause_ = cause;
@@ -171,7 +181,10 @@ void Connector::change_cause(TimePoint now, SearchCause cause) {
       search_.defer_gateway(now, latest_gateway_, kFailedGatewayDelay);
     }
   }
-  if (cause != SearchCause::none && !standby_id_) {
+  // A permanent standby makes a search unnecessary, unless update_permanent_standby finds
+  // otherwise.
+  if (cause != SearchCause::none && !standby_id_ &&
+      (cause == SearchCause::migration_offer || permanent_standby_.find_session() == nullptr)) {
     start_search(now);
   }
 }
@@ -180,7 +193,8 @@ void Connector::start_search(TimePoint now) {
   const endpoint::Session* current = sessions_.find_session(current_id_);
   if (current == nullptr) {
     search_.start(now + random_.draw_duration(kReconnectJitter), {cause_});
-  } else if (!get_gateways().list_all(current->get_peer()).empty()) {
+  } else if (!get_gateways().list_members(current->get_peer()).empty() ||
+             !get_gateways().list_fallbacks(current->get_peer()).empty()) {
     const Duration delay = cause_ == SearchCause::drain ? random_.draw_duration(kDrainJitter) : 0s;
     search_.start(now + delay, {cause_, current->get_peer(), policy_.get_migration_offer()});
   } else if (cause_ == SearchCause::drain) {
@@ -188,8 +202,9 @@ void Connector::start_search(TimePoint now) {
   }
 }
 
-void Connector::open_standby(TimePoint now, const endpoint::SessionSetup& setup) {
+void Connector::open_session(TimePoint now, const endpoint::SessionSetup& setup) {
   abort_standby(now);
+  permanent_standby_.abort_session(now);
   if (cause_ != SearchCause::silence) {
     search_.stop();
   }
@@ -204,11 +219,66 @@ void Connector::open_standby(TimePoint now, const endpoint::SessionSetup& setup)
   if (setup.config.transfer.policy.weight != config_.policy.weight) {
     session.get_connection().set_weight(now, config_.policy.weight);
   }
-  standby_id_ = session.get_id();
-  latest_gateway_ = session.get_peer();
+  const ConnectionId id = session.get_id();
+  sessions_.commit_session(now, id);
+  if (sessions_.find_session(id) == nullptr) {
+    search_.stop();
+    start_search(now);
+  } else if (cause_ == SearchCause::precaution) {
+    permanent_standby_.adopt_session(now, id);
+  } else {
+    expected_rtt_ = now - setup.first_subflow.send_time;
+    set_standby(now, id);
+  }
+}
+
+void Connector::update_permanent_standby(TimePoint now) {
+  const endpoint::Session* current = sessions_.find_session(current_id_);
+  const bool is_alarmed = cause_ == SearchCause::silence && !policy_.is_draining();
+  if (const auto gateway = permanent_standby_.update_state(now, is_alarmed)) {
+    search_.defer_gateway(now, *gateway, kFailedGatewayDelay);
+    change_cause(now, determine_cause(now));
+  }
+  const endpoint::Session* standby = permanent_standby_.find_session();
+  if (standby == nullptr) {
+    return;
+  }
+  if (current != nullptr && !current->is_driven()) {
+    permanent_standby_.abort_session(now);
+    change_cause(now, determine_cause(now));
+  } else if (is_alarmed) {
+    expected_rtt_ = standby->get_connection().get_rtt_range().min;
+    activation_time_ =
+        policy_.get_failure_time(*current, permanent_standby_.get_evidence(), cause_time_);
+    if (now >= activation_time_) {
+      set_standby(now, *permanent_standby_.release_session());
+      activate_standby(now);
+    } else if (permanent_standby_.is_collecting()) {
+      search_.stop();
+    } else if (!search_.is_active()) {
+      start_search(now);  // The standby's gateway may have failed too.
+    }
+  } else if (cause_ == SearchCause::disconnected ||
+             (policy_.is_draining() && cause_ != SearchCause::none)) {
+    if (standby->get_answer_due_time() > now) {
+      search_.stop();
+      set_standby(now, *permanent_standby_.release_session());
+    } else {
+      permanent_standby_.abort_session(now);
+      start_search(now);
+    }
+  }
+}
+
+void Connector::set_standby(TimePoint now, ConnectionId id) {
+  standby_id_ = id;
   latest_open_time_ = now;
-  expected_rtt_ = now - setup.first_subflow.send_time;
-  sessions_.commit_session(now, setup);
+  sessions_.modify_session(now, id, [&](endpoint::Session& session) {
+    latest_gateway_ = session.get_peer();
+    if (cause_ != SearchCause::disconnected) {
+      session.get_connection().send_message(now, wire::MoveIntent{.is_moving = true});
+    }
+  });
 }
 
 void Connector::abort_standby(TimePoint now) {
@@ -232,11 +302,12 @@ TimePoint Connector::get_activation_time(TimePoint now, const endpoint::Session&
 }
 
 void Connector::activate_standby(TimePoint now) {
+  const bool is_failover = cause_ == SearchCause::silence && !policy_.is_draining();
   hold_end_time_ = is_moving() ? now + kConnectedReactionTime : kNever;
   handover_.finish(now);
   const ConnectionId old_id = std::exchange(current_id_, *standby_id_);
   standby_id_.reset();
-  if (cause_ == SearchCause::silence && !policy_.is_draining()) {
+  if (is_failover) {
     sessions_.abort_session(now, old_id, ResetReason::gateway_failed);
   }
   sessions_.modify_session(now, current_id_,
@@ -244,7 +315,7 @@ void Connector::activate_standby(TimePoint now) {
   if (sessions_.find_session(old_id) != nullptr) {
     handover_.start(now, old_id, current_id_);
   }
-  policy_ = MovePolicy{now};
+  policy_ = MovePolicy{now, is_failover};
   change_cause(now, SearchCause::none);
 }
 

@@ -2,12 +2,14 @@
 
 #include "core/robot/handover.h"
 #include "core/robot/move_policy.h"
+#include "core/robot/permanent_standby.h"
 
 namespace mpdgram::robot {
 
 /// Keeps a robot connected. The robot has at most one session that takes datagrams (the current
 /// one), and one that is prepared to replace it (the standby), which no application knows of.
 /// MovePolicy says when a standby is needed, GatewaySearch finds it, and Handover switches to it.
+/// A driven robot also keeps a PermanentStandby, which becomes the standby when one is needed.
 class Connector {
  public:
   /// The references must outlive the connector, which sees later changes to `config` and `paths`.
@@ -46,7 +48,9 @@ class Connector {
   [[nodiscard]] SearchCause determine_cause(TimePoint now);
   void change_cause(TimePoint now, SearchCause cause);
   void start_search(TimePoint now);
-  void open_standby(TimePoint now, const endpoint::SessionSetup& setup);
+  void open_session(TimePoint now, const endpoint::SessionSetup& setup);
+  void update_permanent_standby(TimePoint now);
+  void set_standby(TimePoint now, ConnectionId id);
   void abort_standby(TimePoint now);
   [[nodiscard]] TimePoint get_activation_time(TimePoint now,
                                               const endpoint::Session& standby) const;
@@ -70,6 +74,7 @@ class Connector {
   Duration expected_rtt_{};
   MovePolicy policy_;
   Handover handover_;
+  PermanentStandby permanent_standby_;
   GatewaySearch search_;
 };
 

@@ -8,30 +8,36 @@ namespace mpdgram::robot {
 
 /// Distinguishes a failed gateway from a failed network. Once a candidate gateway has answered, the
 /// robot probes it and the silent gateway together, in rounds. On any network that treats them
-/// alike, the candidate is unlikely to answer kRequiredRoundCount rounds before the silent gateway
+/// alike, the candidate is unlikely to answer all required rounds before the silent gateway
 /// answers one (journal/failover-rule.md).
 class FailoverEvidence {
  public:
-  static constexpr unsigned kRequiredRoundCount = 12;
-  /// The first rounds form a train, which has two more than the required ones in case of loss.
-  static constexpr Duration kTrainInterval = std::chrono::milliseconds{2};
-  static constexpr unsigned kTrainLength = kRequiredRoundCount + 2;
+  struct Schedule {
+    unsigned required_round_count = 0;
+    /// The first rounds form a train, which has more than the required ones in case of loss.
+    unsigned train_length = 0;
+    Duration train_interval{};
+  };
+  /// Between the rounds after the train.
   static constexpr Duration kRoundInterval = std::chrono::milliseconds{20};
   /// A longer time without an answer shows that coverage is intermittent, and restarts the count.
   static constexpr Duration kMaxAnswerInterval = std::chrono::milliseconds{150};
 
+  explicit FailoverEvidence(Schedule schedule) : schedule_(schedule) {}
+
   /// Counts a round that is sent after the first answer, and returns the time until the next one.
   [[nodiscard]] Duration start_round() {
-    return ++sent_round_count_ < kTrainLength ? kTrainInterval : kRoundInterval;
+    return ++sent_round_count_ < schedule_.train_length ? schedule_.train_interval : kRoundInterval;
   }
 
   /// Records the candidate's answer to `round`, which was sent at `send_time`.
   void add_answer(TimePoint now, unsigned round, TimePoint send_time) {
     if (!has_answer() || send_time > latest_answer_time_ + kMaxAnswerInterval) {
       first_answer_time_ = now;
+      first_send_time_ = send_time;
       answered_round_count_ = 0;
     } else if (send_time >= first_answer_time_ && round > latest_round_ &&
-               ++answered_round_count_ == kRequiredRoundCount) {
+               ++answered_round_count_ == schedule_.required_round_count) {
       decisive_send_time_ = send_time;
     }
     latest_round_ = std::max(latest_round_, round);
@@ -41,13 +47,18 @@ class FailoverEvidence {
   [[nodiscard]] bool has_answer() const { return first_answer_time_ != kNever; }
   /// Returns since when the candidate has answered without interruption.
   [[nodiscard]] TimePoint get_first_answer_time() const { return first_answer_time_; }
+  /// Returns when the packet with that first answer was sent.
+  [[nodiscard]] TimePoint get_first_send_time() const { return first_send_time_; }
+  [[nodiscard]] TimePoint get_latest_answer_time() const { return latest_answer_time_; }
   /// Returns when the last of the required rounds was sent, or kNever until all are answered.
   [[nodiscard]] TimePoint get_decisive_send_time() const {
-    return answered_round_count_ >= kRequiredRoundCount ? decisive_send_time_ : kNever;
+    return answered_round_count_ >= schedule_.required_round_count ? decisive_send_time_ : kNever;
   }
 
  private:
+  Schedule schedule_;
   TimePoint first_answer_time_ = kNever;
+  TimePoint first_send_time_;
   TimePoint latest_answer_time_;
   TimePoint decisive_send_time_;
   unsigned latest_round_ = 0;

@@ -9,10 +9,13 @@ namespace {
 using namespace std::chrono_literals;
 
 /// Candidates that have hinted at a rejection do not count.
-constexpr std::ptrdiff_t kMaxCandidateCount = 4;
+constexpr std::ptrdiff_t kMaxMemberCount = 4;
+constexpr std::ptrdiff_t kMaxFallbackCount = 2;
 /// How long a gateway may be silent, or busy, before the next one is contacted too.
 constexpr Duration kSilentCandidateDelay = 200ms;
 constexpr Duration kBusyCandidateDelay = 1s;
+/// The members have this long to answer before the first fallback is contacted.
+constexpr Duration kFallbackDelay = 2 * kSilentCandidateDelay;
 /// A failover has no time to wait for a lost Request or a candidate that is down too. After this
 /// time it repeats its first Request and contacts a second gateway.
 constexpr Duration kFailoverHedgeDelay = 20ms;
@@ -54,16 +57,21 @@ GatewaySearch::GatewaySearch(const RobotCoreConfig& config, const LocalPaths& pa
 
 void GatewaySearch::start(TimePoint start_time, const SearchGoal& goal) {
   goal_ = goal;
-  update_order();
+  update_cycles();
+  if (goal.migration_offer) {
+    members_.next_index = next_migration_offer_index_;
+  }
   start_time_ = std::min(start_time_, start_time);
-  next_candidate_time_ = std::min(next_candidate_time_, start_time);
+  members_.next_time = std::min(members_.next_time, start_time);
+  const Duration fallback_delay = members_.gateways.empty() ? 0s : kFallbackDelay;
+  fallbacks_.next_time = std::min(fallbacks_.next_time, start_time + fallback_delay);
 }
 
 void GatewaySearch::stop() {
   candidates_.clear();
   start_time_ = kNever;
-  next_candidate_time_ = kNever;
-  next_rank_ = 0;
+  members_ = {};
+  fallbacks_ = {};
 }
 
 void GatewaySearch::defer_gateway(TimePoint now, PeerId gateway, Duration delay) {
@@ -76,8 +84,8 @@ void GatewaySearch::handle_path_change(TimePoint now) {
   }
   start_time_ = now;
   if (candidates_.empty()) {
-    next_candidate_time_ = now;
-    next_rank_ = 0;
+    members_.next_time = now;
+    members_.next_index = 0;
   }
   for (Candidate& candidate : candidates_) {
     candidate.round_time = now;
@@ -86,7 +94,7 @@ void GatewaySearch::handle_path_change(TimePoint now) {
 
 void GatewaySearch::set_gateways(std::span<const KnownGateway> gateways) {
   gateways_.set_gateways(gateways);
-  update_order();
+  update_cycles();
 }
 
 Result<std::optional<endpoint::SessionSetup>, DropReason> GatewaySearch::handle_packet(
@@ -119,18 +127,22 @@ Result<std::optional<endpoint::SessionSetup>, DropReason> GatewaySearch::handle_
   } else if (const auto* hint = std::get_if<HandshakeAttempt::RejectionHint>(&reply)) {
     // The hint may be forged, so this attempt continues beside the next gateway's.
     if (!std::exchange(candidate->hinted_reason, hint->reason) && !candidate->has_reply) {
-      next_candidate_time_ = now;
+      members_.next_time = now;
     }
   } else if (!std::exchange(candidate->has_reply, true)) {
-    next_candidate_time_ = now + kBusyCandidateDelay;
+    postpone_candidates(now + kBusyCandidateDelay);
   }
   return std::nullopt;
 }
 
 bool GatewaySearch::handle_timeout(TimePoint now) {
   remove_expired_candidates(now);
-  if (now >= next_candidate_time_) {
-    add_candidate(now);
+  if (now >= members_.next_time) {
+    add_member(now);
+  }
+  if (now >= fallbacks_.next_time) {
+    fallbacks_.next_time = now + kSilentCandidateDelay;
+    add_candidate(now, fallbacks_, kMaxFallbackCount);
   }
   bool has_begun_evidence_round = false;
   for (Candidate& candidate : candidates_) {
@@ -154,16 +166,23 @@ std::optional<Transmit> GatewaySearch::poll_transmit(TimePoint now, std::span<st
 }
 
 TimePoint GatewaySearch::get_next_timeout() const {
-  TimePoint timeout = next_candidate_time_;
+  TimePoint timeout =
+      std::min(members_.next_time, fallbacks_.gateways.empty() ? kNever : fallbacks_.next_time);
   for (const Candidate& candidate : candidates_) {
     timeout = std::min({timeout, candidate.round_time, candidate.get_expiry_time()});
   }
   return timeout;
 }
 
-void GatewaySearch::update_order() {
-  order_ = goal_.migration_offer ? gateways_.list_members(goal_.current_gateway)
-                                 : gateways_.list_all(goal_.current_gateway);
+void GatewaySearch::update_cycles() {
+  members_.gateways = gateways_.list_members(goal_.current_gateway);
+  fallbacks_.gateways =
+      is_optional() ? std::vector<PeerId>{} : gateways_.list_fallbacks(goal_.current_gateway);
+}
+
+void GatewaySearch::postpone_candidates(TimePoint time) {
+  members_.next_time = time;
+  fallbacks_.next_time = time;
 }
 
 bool GatewaySearch::is_eligible(TimePoint now, PeerId gateway) const {
@@ -185,23 +204,33 @@ std::optional<handshake::MigrationOffer> GatewaySearch::make_migration_offer() c
   }
   return handshake::MigrationOffer{
       goal_.migration_offer->cause, goal_.migration_offer->robot_count,
-      static_cast<std::uint8_t>(std::min<std::size_t>(order_.size() + 1, UINT8_MAX))};
+      static_cast<std::uint8_t>(std::min<std::size_t>(members_.gateways.size() + 1, UINT8_MAX))};
 }
 
-void GatewaySearch::add_candidate(TimePoint now) {
+void GatewaySearch::add_member(TimePoint now) {
   if (goal_.migration_offer && now - start_time_ > kMaxMigrationOfferAge) {
-    next_candidate_time_ = kNever;
+    members_.next_time = kNever;
     return;
   }
-  const bool is_hedging = goal_.cause == SearchCause::silence && next_rank_ == 0;
-  next_candidate_time_ = now + (is_hedging ? kFailoverHedgeDelay : kSilentCandidateDelay);
-  const auto has_no_hint = [](const Candidate& candidate) { return !candidate.hinted_reason; };
-  if (std::ranges::count_if(candidates_, has_no_hint) == kMaxCandidateCount) {
+  const bool is_hedging =
+      goal_.cause == SearchCause::silence && members_.next_index == 0 && !members_.gateways.empty();
+  members_.next_time = now + (is_hedging ? kFailoverHedgeDelay : kSilentCandidateDelay);
+  add_candidate(now, members_, kMaxMemberCount);
+  if (goal_.migration_offer) {
+    next_migration_offer_index_ = members_.next_index;
+  }
+}
+
+void GatewaySearch::add_candidate(TimePoint now, Cycle& cycle, std::ptrdiff_t max_count) {
+  const auto is_pending = [&](const Candidate& candidate) {
+    return !candidate.hinted_reason &&
+           std::ranges::count(cycle.gateways, candidate.attempt.get_gateway()) != 0;
+  };
+  if (std::ranges::count_if(candidates_, is_pending) >= max_count) {
     return;
   }
-  std::size_t& rank = goal_.migration_offer ? next_migration_offer_rank_ : next_rank_;
-  for (std::size_t step = 0; step < order_.size(); ++step) {
-    const PeerId gateway = order_[rank++ % order_.size()];
+  for (std::size_t step = 0; step < cycle.gateways.size(); ++step) {
+    const PeerId gateway = cycle.gateways[cycle.next_index++ % cycle.gateways.size()];
     if (!is_eligible(now, gateway)) {
       continue;
     }
@@ -231,8 +260,7 @@ void GatewaySearch::remove_expired_candidates(TimePoint now) {
     if (candidate->hinted_reason && !candidate->evidence.has_answer()) {
       reject_candidate(now, candidate, *candidate->hinted_reason);
     } else {
-      candidates_.erase(candidate);
-      next_candidate_time_ = now;
+      remove_candidate(now, candidate);
     }
   }
 }
@@ -240,12 +268,17 @@ void GatewaySearch::remove_expired_candidates(TimePoint now) {
 void GatewaySearch::reject_candidate(TimePoint now, CandidateIterator candidate,
                                      RejectionReason reason) {
   const PeerId gateway = candidate->attempt.get_gateway();
-  if (!goal_.migration_offer) {
+  if (!is_optional()) {
     events_.push_back({gateway, candidate->attempt.get_epoch(), Rejected{reason}});
   }
   defer_gateway(now, gateway, get_retry_delay(reason));
+  remove_candidate(now, candidate);
+}
+
+void GatewaySearch::remove_candidate(TimePoint now, CandidateIterator candidate) {
   candidates_.erase(candidate);
-  next_candidate_time_ = now;
+  members_.next_time = now;
+  fallbacks_.next_time = std::min(fallbacks_.next_time, now + kFallbackDelay);
 }
 
 void GatewaySearch::handle_rejection(TimePoint now, CandidateIterator candidate,
@@ -273,9 +306,14 @@ void GatewaySearch::handle_rejection(TimePoint now, CandidateIterator candidate,
     case handshake::RejectionCode::stale_epoch:
       // The robot has lost its counter, so the epochs of all its handshakes are suspect.
       next_epoch_ = std::max(next_epoch_, rejection.highest_epoch + 1);
-      next_rank_ = std::ranges::find(order_, candidate->attempt.get_gateway()) - order_.begin();
+      for (Cycle* cycle : {&members_, &fallbacks_}) {
+        if (const auto entry = std::ranges::find(cycle->gateways, candidate->attempt.get_gateway());
+            entry != cycle->gateways.end()) {
+          cycle->next_index = entry - cycle->gateways.begin();
+          cycle->next_time = now;
+        }
+      }
       candidates_.clear();
-      next_candidate_time_ = now;
       break;
   }
 }
@@ -290,7 +328,7 @@ std::optional<endpoint::SessionSetup> GatewaySearch::handle_acceptance(
   candidate->has_reply = true;
   candidate->round_time = now;
   candidates_.remove_if([&](const Candidate& other) { return &other != &*candidate; });
-  next_candidate_time_ = kNever;
+  postpone_candidates(kNever);
   return acceptance.setup;
 }
 

@@ -12,8 +12,8 @@ enum class SearchCause : std::uint8_t {
   disconnected,
   silence,          ///< The gateway's answer is overdue.
   drain,            ///< The gateway requires the robot to leave.
-  migration_offer,  ///< The gateway would like the robot to leave, if another one has spare
-                    ///< capacity.
+  migration_offer,  ///< The robot may leave, if another gateway would serve it better.
+  precaution,       ///< The robot is driven, and lacks its permanent standby.
 };
 
 struct SearchGoal {
@@ -22,10 +22,11 @@ struct SearchGoal {
   std::optional<wire::MoveRequest> migration_offer;
 };
 
-/// Finds a gateway that accepts the robot. It contacts the gateways in the order of the
+/// Finds a gateway that accepts the robot. It contacts the members in the order of the
 /// GatewayTable, each a little after the previous one unless that has answered, and repeats the
-/// order indefinitely. A migration offer is passed on only until one gateway has answered it. Every
-/// handshake has a new, greater epoch.
+/// order indefinitely. A robot that must move also contacts the fallbacks, in a cycle of their own,
+/// so that no number of them delays a member. A migration offer is passed on only until one gateway
+/// has answered it. Every handshake has a new, greater epoch.
 class GatewaySearch {
  public:
   /// The references must outlive the search, which sees later changes to `config` and `paths`.
@@ -56,27 +57,45 @@ class GatewaySearch {
   [[nodiscard]] TimePoint get_next_timeout() const;
   [[nodiscard]] Epoch get_latest_epoch() const { return next_epoch_ - 1; }
   [[nodiscard]] FailoverEvidence get_evidence() const {
-    return candidates_.empty() ? FailoverEvidence{} : candidates_.front().evidence;
+    return candidates_.empty() ? FailoverEvidence{kSchedule} : candidates_.front().evidence;
   }
 
  private:
+  static constexpr FailoverEvidence::Schedule kSchedule{
+      .required_round_count = 12,
+      .train_length = 14,
+      .train_interval = std::chrono::microseconds{1500}};
+
   struct Candidate {
     HandshakeAttempt attempt;
     TimePoint start_time;
     TimePoint round_time;
     bool has_reply = false;
-    FailoverEvidence evidence;
+    FailoverEvidence evidence{kSchedule};
     std::optional<RejectionReason> hinted_reason;
 
     [[nodiscard]] TimePoint get_expiry_time() const;
   };
+  /// Gateways that are contacted in turn.
+  struct Cycle {
+    std::vector<PeerId> gateways;
+    std::size_t next_index = 0;  ///< Modulo the size of `gateways`.
+    TimePoint next_time = kNever;
+  };
   using CandidateIterator = std::list<Candidate>::iterator;
 
-  void update_order();
+  void update_cycles();
+  /// Returns true if the search only makes the robot's situation better than it has to be.
+  [[nodiscard]] bool is_optional() const { return goal_.cause >= SearchCause::migration_offer; }
+  /// Contacts no further gateway before `time`.
+  void postpone_candidates(TimePoint time);
   [[nodiscard]] bool is_eligible(TimePoint now, PeerId gateway) const;
   [[nodiscard]] std::optional<handshake::MigrationOffer> make_migration_offer() const;
-  void add_candidate(TimePoint now);
+  void add_member(TimePoint now);
+  /// Contacts the next eligible gateway of `cycle`, unless `max_count` of them are being contacted.
+  void add_candidate(TimePoint now, Cycle& cycle, std::ptrdiff_t max_count);
   void remove_expired_candidates(TimePoint now);
+  void remove_candidate(TimePoint now, CandidateIterator candidate);
   void reject_candidate(TimePoint now, CandidateIterator candidate, RejectionReason reason);
   void handle_rejection(TimePoint now, CandidateIterator candidate,
                         const handshake::Rejection& rejection);
@@ -85,7 +104,6 @@ class GatewaySearch {
   [[nodiscard]] Duration draw_round_interval(TimePoint now, const Candidate& candidate);
 
   TimePoint start_time_ = kNever;
-  TimePoint next_candidate_time_ = kNever;
   std::list<Candidate> candidates_;
   const RobotCoreConfig& config_;
   const LocalPaths& paths_;
@@ -94,10 +112,10 @@ class GatewaySearch {
   crypto::KeyPair key_pair_;
   GatewayTable gateways_;
   SearchGoal goal_;
-  std::vector<PeerId> order_;
-  /// Positions in `order_`. Each migration offer continues where the previous one ended.
-  std::size_t next_rank_ = 0;
-  std::size_t next_migration_offer_rank_ = 0;
+  Cycle members_;
+  Cycle fallbacks_;
+  /// Each migration offer continues in `members_` where the previous one ended.
+  std::size_t next_migration_offer_index_ = 0;
   std::map<PeerId, TimePoint> retry_times_;
   Epoch next_epoch_;
 };

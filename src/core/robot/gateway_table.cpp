@@ -55,16 +55,10 @@ std::vector<PeerId> GatewayTable::list_members(std::optional<PeerId> current_gat
   return members;
 }
 
-std::vector<PeerId> GatewayTable::list_all(std::optional<PeerId> current_gateway) const {
-  std::vector<PeerId> gateways = list_members(current_gateway);
-  std::ptrdiff_t index = 0;
-  for (const PeerId fallback : fallbacks_) {
-    if (fallback != current_gateway) {
-      index = std::min(index + 2, std::ssize(gateways));
-      gateways.insert(gateways.begin() + index, fallback);
-    }
-  }
-  return gateways;
+std::vector<PeerId> GatewayTable::list_fallbacks(std::optional<PeerId> current_gateway) const {
+  std::vector<PeerId> fallbacks = fallbacks_;
+  std::erase(fallbacks, current_gateway);
+  return fallbacks;
 }
 
 }  // namespace mpdgram::robot

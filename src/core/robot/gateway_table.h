@@ -39,9 +39,8 @@ class GatewayTable {
   [[nodiscard]] const Peer* find_identity(PeerId gateway) const;
   /// Returns the members in rendezvous order, but starting after `current_gateway` and without it.
   [[nodiscard]] std::vector<PeerId> list_members(std::optional<PeerId> current_gateway) const;
-  /// Like list_members, but from the third on, every other entry is a fallback. A list of silent
-  /// members therefore does not delay the fallbacks by much.
-  [[nodiscard]] std::vector<PeerId> list_all(std::optional<PeerId> current_gateway) const;
+  /// Returns the fallbacks in rendezvous order, without `current_gateway`.
+  [[nodiscard]] std::vector<PeerId> list_fallbacks(std::optional<PeerId> current_gateway) const;
 
  private:
   PublicKey robot_key_;

@@ -7,11 +7,23 @@ using namespace std::chrono_literals;
 
 /// A robot declines migration offers for this long after it has connected, while counts settle.
 constexpr Duration kMinDwellTime = 3s;
+/// A robot that has just been reset leaves it to the others to restore the balance.
+constexpr Duration kFailoverDwellTime = 15s;
 constexpr Duration kMigrationOfferLifetime = 3s;
-/// A gateway that stalls for less than this keeps its robots, which then lose next to nothing.
-constexpr Duration kMaxToleratedStall = 115ms;
+/// A gateway whose answer is less late than this keeps its robots, which then lose next to nothing.
+constexpr Duration kMaxToleratedStall = 105ms;
+/// For a driven robot, the round trip counts against that, down to this minimum.
+constexpr Duration kMinToleratedStall = 50ms;
+/// A false alarm costs a handshake, or with a permanent standby only some probes.
+constexpr SilenceDetector::Sensitivity kHandshakeSensitivity{.margin = 20ms, .min_silence = 45ms};
+constexpr SilenceDetector::Sensitivity kProbeSensitivity{.margin = 5ms, .min_silence = 25ms};
 /// A driven robot that sends too little to get this much feedback asks for it.
 constexpr Duration kDrivenFeedbackInterval = 50ms;
+/// With a permanent standby it asks this often, even before the previous answer.
+constexpr Duration kStandbyFeedbackInterval = 35ms;
+/// If the silent gateway is farther than the candidate by more than this, the candidate must still
+/// answer when the silent gateway's answers are due.
+constexpr Duration kMaxRttDifference = 10ms;
 /// After a coverage gap or a change of paths, the subflows may have to join again before the
 /// gateway can answer. This covers several attempts.
 constexpr Duration kRejoinTime = 400ms;
@@ -19,23 +31,22 @@ constexpr Duration kRejoinTime = 400ms;
 }  // namespace
 
 void MovePolicy::handle_move_request(TimePoint now, const wire::MoveRequest& request) {
+  const bool is_second_move = is_failover_ && request.cause == wire::MoveCause::imbalance;
+  const Duration dwell_time = is_second_move ? kFailoverDwellTime : kMinDwellTime;
   if (request.cause == wire::MoveCause::drain) {
     is_draining_ = true;
-  } else if (now - connect_time_ >= kMinDwellTime && !migration_offer_) {
+  } else if (now - connect_time_ >= dwell_time && !migration_offer_) {
     migration_offer_ = request;
     migration_offer_expiry_time_ = now + kMigrationOfferLifetime;
   }
 }
 
 SearchCause MovePolicy::update_cause(TimePoint now, const endpoint::Session& session,
-                                     bool is_busy) {
-  silence_.observe_session(now, session);
-  const TimePoint probe_time =
-      session.get_connection().get_last_receive_time() + kDrivenFeedbackInterval;
-  const bool needs_probe = session.is_driven() && probe_time < session.get_latest_send_deadline() &&
-                           probe_time < silence_.get_silence_start() &&
-                           now < silence_.get_silence_start();
-  probe_time_ = needs_probe ? probe_time : kNever;
+                                     Circumstances circumstances) {
+  const auto [is_busy, has_permanent_standby] = circumstances;
+  silence_.observe_session(now, session,
+                           has_permanent_standby ? kProbeSensitivity : kHandshakeSensitivity);
+  probe_time_ = session.is_driven() ? find_probe_time(now, session, has_permanent_standby) : kNever;
   if (silence_.is_silent() || is_draining_ || is_busy || now >= migration_offer_expiry_time_ ||
       session.is_driven()) {
     migration_offer_.reset();
@@ -56,12 +67,41 @@ TimePoint MovePolicy::get_failure_time(const endpoint::Session& session,
     return kNever;
   }
   const Duration rtt = session.get_connection().get_rtt_range().min;
-  // The longer the candidate took to answer, the more likely the network was down.
-  const TimePoint answer_time = evidence.get_first_answer_time();
-  return std::max({evidence.get_decisive_send_time() + rtt,
-                   silence_.get_silence_start() + kMaxToleratedStall + rtt,
-                   answer_time + std::min(answer_time - search_time, kRejoinTime),
+  const TimePoint decisive_due_time = evidence.get_decisive_send_time() + rtt;
+  if (evidence.get_latest_answer_time() + kMaxRttDifference < decisive_due_time) {
+    return kNever;
+  }
+  const Duration tolerance = session.is_driven()
+                                 ? std::max(kMaxToleratedStall - rtt, kMinToleratedStall)
+                                 : kMaxToleratedStall;
+  // The longer the candidate left packets unanswered, the more likely the network was down.
+  const Duration outage = evidence.get_first_send_time() - search_time;
+  return std::max({decisive_due_time,
+                   silence_.get_due_time() + tolerance + 2 * silence_.get_lateness(),
+                   evidence.get_first_answer_time() + std::min(outage, kRejoinTime),
                    path_change_time_ + kRejoinTime});
+}
+
+TimePoint MovePolicy::find_probe_time(TimePoint now, const endpoint::Session& session,
+                                      bool has_permanent_standby) const {
+  const connection::Connection& connection = session.get_connection();
+  TimePoint probe_time = connection.get_last_receive_time() + kDrivenFeedbackInterval;
+  if (has_permanent_standby && !silence_.is_silent()) {
+    probe_time = std::max(connection.get_transfer().get_latest_request_time(), latest_probe_time_) +
+                 kStandbyFeedbackInterval;
+  } else if (std::max(now, probe_time) >= session.get_silence_start()) {
+    return kNever;
+  }
+  return probe_time < session.get_latest_send_deadline() ? probe_time : kNever;
+}
+
+bool MovePolicy::poll_probe(TimePoint now) {
+  if (now < probe_time_) {
+    return false;
+  }
+  probe_time_ = kNever;
+  latest_probe_time_ = now;
+  return true;
 }
 
 TimePoint MovePolicy::get_next_timeout() const {

@@ -9,15 +9,22 @@ namespace mpdgram::robot {
 /// docs/internals/failover.md describes the rules.
 class MovePolicy {
  public:
-  /// `connect_time` is when the session became the robot's current one.
-  explicit MovePolicy(TimePoint connect_time) : connect_time_(connect_time) {}
+  /// `connect_time` is when the session became the robot's current one. `is_failover` tells whether
+  /// it replaced that of a silent gateway.
+  explicit MovePolicy(TimePoint connect_time, bool is_failover = false)
+      : connect_time_(connect_time), is_failover_(is_failover) {}
+
+  /// What the robot does besides using the session.
+  struct Circumstances {
+    bool is_busy = false;  ///< Postpones a drain and declines a migration offer.
+    bool has_permanent_standby = false;
+  };
 
   void handle_move_request(TimePoint now, const wire::MoveRequest& request);
   void handle_path_change(TimePoint now) { path_change_time_ = now; }
   /// Returns why the robot needs another gateway. Call it after every input to `session`.
-  /// `is_busy` postpones a drain and declines a migration offer.
   [[nodiscard]] SearchCause update_cause(TimePoint now, const endpoint::Session& session,
-                                         bool is_busy);
+                                         Circumstances circumstances);
 
   /// Returns when the silent gateway of `session` counts as failed, or kNever. `evidence` is from a
   /// search that began at `search_time`.
@@ -25,19 +32,24 @@ class MovePolicy {
                                            const FailoverEvidence& evidence,
                                            TimePoint search_time) const;
   /// Returns true if the gateway should be probed, so that its failure is noticed in time.
-  [[nodiscard]] bool is_probe_due(TimePoint now) const { return now >= probe_time_; }
+  [[nodiscard]] bool poll_probe(TimePoint now);
   [[nodiscard]] bool is_draining() const { return is_draining_; }
   [[nodiscard]] const std::optional<wire::MoveRequest>& get_migration_offer() const {
     return migration_offer_;
   }
   [[nodiscard]] TimePoint get_connect_time() const { return connect_time_; }
-  /// Returns when update_cause or is_probe_due may have another result without any input.
+  /// Returns when update_cause or poll_probe may have another result without any input.
   [[nodiscard]] TimePoint get_next_timeout() const;
 
  private:
+  [[nodiscard]] TimePoint find_probe_time(TimePoint now, const endpoint::Session& session,
+                                          bool has_permanent_standby) const;
+
   TimePoint connect_time_;
+  bool is_failover_;
   TimePoint path_change_time_ = TimePoint::min();
   TimePoint probe_time_ = kNever;
+  TimePoint latest_probe_time_ = kDistantPast;
   SilenceDetector silence_;
   bool is_draining_ = false;
   /// A request to move that the robot need not follow.

@@ -7,48 +7,51 @@
 
 namespace mpdgram::robot {
 
-/// Notices when a gateway's answer is overdue on all paths. The timeout follows the longest of the
-/// recent waits for an answer, so it adapts to the paths, their jitter and the rate of feedback.
+/// Notices when a gateway's answer is overdue and none has come on any other path. The margin
+/// follows the latest of the recent answers, so it adapts to the jitter of the paths.
 class SilenceDetector {
  public:
+  /// How eagerly a silence is reported, which depends on the cost of a false alarm.
+  struct Sensitivity {
+    Duration margin{};       ///< Beyond the due time and the recent lateness.
+    Duration min_silence{};  ///< Since the latest answer.
+  };
+
   /// Call it after every input to `session`.
-  void observe_session(TimePoint now, const endpoint::Session& session) {
-    const TimePoint receive_time = session.get_connection().get_last_receive_time();
-    if (receive_time > silence_start_) {
-      // An outage counts as no more than the timeout, and so lengthens it by only kMargin.
-      const Duration wait = std::min(receive_time - silence_start_, get_timeout());
-      longest_wait_ = std::max(wait, longest_wait_ - (longest_wait_ - wait) / kDecayDivisor);
+  void observe_session(TimePoint now, const endpoint::Session& session, Sensitivity sensitivity) {
+    const TimePoint answer_time = session.get_connection().get_last_answer_time();
+    if (std::exchange(answer_time_, answer_time) != answer_time) {
+      const Duration lateness =
+          answer_time > due_time_ ? std::min(answer_time - due_time_, kMaxLateness) : Duration{};
+      lateness_ = std::max(lateness, lateness_ - (lateness_ - lateness) / kDecayDivisor);
+      is_silent_ = false;
     }
-    longest_wait_ = std::max(longest_wait_, session.get_connection().get_rtt_range().min);
-    silence_start_ = session.get_silence_start();
-    const std::size_t path_count = session.get_connection().count_responsive_paths(now);
-    if (std::exchange(receive_time_, receive_time) != receive_time) {
-      responsive_path_count_ = path_count;
+    if (is_silent_) {
+      return;
     }
-    // The only unanswered packet may be on a slow path, and not be overdue there.
-    has_timed_out_ = silence_start_ != kNever && now >= silence_start_ + get_timeout();
-    is_silent_ = has_timed_out_ && (path_count == 0 || path_count < responsive_path_count_);
+    due_time_ = session.get_answer_due_time();
+    alarm_time_ = due_time_ == kNever ? kNever
+                                      : std::max(due_time_ + lateness_ + sensitivity.margin,
+                                                 answer_time + sensitivity.min_silence);
+    is_silent_ = now >= alarm_time_;
   }
 
-  /// Returns since when the robot has waited for an answer, or kNever.
-  [[nodiscard]] TimePoint get_silence_start() const { return silence_start_; }
+  /// Returns when the first missing answer should have arrived, or kNever.
+  [[nodiscard]] TimePoint get_due_time() const { return due_time_; }
+  /// Returns how late the latest of the recent answers were. It is long on lossy paths.
+  [[nodiscard]] Duration get_lateness() const { return lateness_; }
   [[nodiscard]] bool is_silent() const { return is_silent_; }
-  [[nodiscard]] TimePoint get_next_timeout() const {
-    return silence_start_ == kNever || has_timed_out_ ? kNever : silence_start_ + get_timeout();
-  }
+  [[nodiscard]] TimePoint get_next_timeout() const { return is_silent_ ? kNever : alarm_time_; }
 
  private:
-  static constexpr Duration kMargin = std::chrono::milliseconds{15};
+  /// An outage counts as no more than this.
+  static constexpr Duration kMaxLateness = std::chrono::milliseconds{80};
   static constexpr int kDecayDivisor = 16;
 
-  [[nodiscard]] Duration get_timeout() const { return longest_wait_ + kMargin; }
-
-  TimePoint silence_start_ = kNever;
-  Duration longest_wait_{};
-  /// The latest packet's arrival, and how many paths were responsive then.
-  TimePoint receive_time_;
-  std::size_t responsive_path_count_ = 0;
-  bool has_timed_out_ = false;
+  TimePoint answer_time_;
+  TimePoint due_time_ = kNever;
+  TimePoint alarm_time_ = kNever;
+  Duration lateness_{};
   bool is_silent_ = false;
 };
 

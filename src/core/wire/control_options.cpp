@@ -106,6 +106,15 @@ bool read_fields(UnsupportedMessage& option, ByteReader& reader) {
   return true;
 }
 
+void write_fields(const MoveIntent& option, ByteWriter& writer) {
+  writer.write_integer<1>(option.is_moving ? 1 : 0);
+}
+bool read_fields(MoveIntent& option, ByteReader& reader) {
+  const auto flag = reader.read_integer<unsigned, 1>();
+  option.is_moving = flag == 1;
+  return flag <= 1;
+}
+
 }  // namespace
 
 void encode_option(const ControlOption& option, ByteWriter& writer) {

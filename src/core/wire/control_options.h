@@ -101,10 +101,16 @@ struct UnsupportedMessage {
   friend bool operator==(const UnsupportedMessage&, const UnsupportedMessage&) = default;
 };
 
+/// Whether the robot is about to activate this standby connection, or only keeps it ready.
+struct MoveIntent {
+  bool is_moving = false;
+  friend bool operator==(const MoveIntent&, const MoveIntent&) = default;
+};
+
 /// The index of each alternative is its subtype.
-using ControlOption =
-    std::variant<SubflowNumber, PathInfo, AddressChallenge, Setting, MoveRequest, CloseReason,
-                 PhaseNotice, GatewayListVersion, GatewayListFragment, UnsupportedMessage>;
+using ControlOption = std::variant<SubflowNumber, PathInfo, AddressChallenge, Setting, MoveRequest,
+                                   CloseReason, PhaseNotice, GatewayListVersion,
+                                   GatewayListFragment, UnsupportedMessage, MoveIntent>;
 
 void encode_option(const ControlOption& option, ByteWriter& writer);
 /// Returns nothing if `option` has another type, an unknown subtype or an invalid value.

@@ -1,0 +1,120 @@
+#include "core/robot/permanent_standby.h"
+
+#include <utility>
+
+namespace mpdgram::robot {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Probes that arrive together get one answer, so there are many more than the required answers.
+constexpr FailoverEvidence::Schedule kProbeSchedule{
+    .required_round_count = 8, .train_length = 16, .train_interval = 2ms};
+/// An alarm this soon after a false one indicates lossy paths, and needs twice the answers.
+constexpr Duration kRepeatedAlarmInterval = 1s;
+/// An answer that takes this much longer than a round trip may have waited in a modem, from which
+/// the answers of both gateways come in an arbitrary order.
+constexpr Duration kMaxAnswerDelay = FailoverEvidence::kRoundInterval + 10ms;
+/// A standby whose answer is this late, while the robot's own gateway answers, is replaced.
+constexpr Duration kSilenceTimeout = 600ms;
+
+}  // namespace
+
+PermanentStandby::PermanentStandby(endpoint::SessionTable& sessions)
+    : sessions_(sessions), evidence_(kProbeSchedule) {}
+
+void PermanentStandby::adopt_session(TimePoint now, ConnectionId id) {
+  abort_session(now);
+  id_ = id;
+  acknowledged_send_time_ = kDistantPast;
+  gateway_ = find_session()->get_peer();
+}
+
+std::optional<ConnectionId> PermanentStandby::release_session() {
+  is_alarmed_ = false;
+  discard_evidence();
+  return std::exchange(id_, std::nullopt);
+}
+
+void PermanentStandby::abort_session(TimePoint now) {
+  if (const auto id = release_session()) {
+    sessions_.abort_session(now, *id, ResetReason::closed);
+  }
+}
+
+std::optional<PeerId> PermanentStandby::update_state(TimePoint now, bool is_alarmed) {
+  if (!id_) {
+    return std::nullopt;
+  }
+  const endpoint::Session* session = find_session();
+  // A gateway sends a standby no MoveRequest other than a drain.
+  if (session == nullptr || session->get_connection().get_move_request()) {
+    abort_session(now);
+    return gateway_;
+  }
+  const bool has_changed = std::exchange(is_alarmed_, is_alarmed) != is_alarmed;
+  if (is_alarmed) {
+    collect_evidence(now, *session, has_changed);
+  } else {
+    discard_evidence();
+    alarm_end_time_ = has_changed ? now : alarm_end_time_;
+    const TimePoint due_time = std::max(session->get_answer_due_time(), alarm_end_time_);
+    expiry_time_ = due_time == kNever ? kNever : due_time + kSilenceTimeout;
+    if (now >= expiry_time_) {
+      abort_session(now);
+      return gateway_;
+    }
+  }
+  if (has_changed) {
+    sessions_.modify_session(now, *id_, [&](endpoint::Session& standby) {
+      standby.get_connection().send_message(now, wire::MoveIntent{is_alarmed});
+    });
+  }
+  return std::nullopt;
+}
+
+bool PermanentStandby::handle_timeout(TimePoint now) {
+  if (now < round_time_) {
+    return false;
+  }
+  round_time_ = now + evidence_.start_round();
+  return sessions_.modify_session(now, *id_,
+                                  [&](endpoint::Session& session) { session.probe_peer(now); });
+}
+
+void PermanentStandby::collect_evidence(TimePoint now, const endpoint::Session& session,
+                                        bool is_new_alarm) {
+  const connection::Connection& connection = session.get_connection();
+  const TimePoint send_time = connection.get_transfer().get_acknowledged_send_time();
+  const bool is_new_answer = std::exchange(acknowledged_send_time_, send_time) < send_time;
+  if (is_new_alarm) {
+    is_alarm_repeated_ = now < alarm_end_time_ + kRepeatedAlarmInterval;
+  }
+  if (is_new_alarm || now >= expiry_time_) {
+    discard_evidence();
+  }
+  if (!is_new_alarm && !is_new_answer) {
+    return;
+  }
+  if (is_collecting()) {
+    const Duration offset = std::max(send_time - evidence_.get_first_answer_time(), Duration{});
+    evidence_.add_answer(now, static_cast<unsigned>(1 + offset / kProbeSchedule.train_interval),
+                         send_time);
+  } else {
+    // The session has answered before the alarm, so the train need not wait for a first answer.
+    evidence_.add_answer(now, 0, now);
+    round_time_ = now;
+  }
+  expiry_time_ = std::max(send_time, evidence_.get_first_answer_time()) +
+                 connection.get_rtt_range().max + kMaxAnswerDelay;
+}
+
+void PermanentStandby::discard_evidence() {
+  FailoverEvidence::Schedule schedule = kProbeSchedule;
+  schedule.required_round_count *= is_alarm_repeated_ ? 2 : 1;
+  evidence_ = FailoverEvidence{schedule};
+  round_time_ = kNever;
+  expiry_time_ = kNever;
+}
+
+}  // namespace mpdgram::robot
