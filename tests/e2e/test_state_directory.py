@@ -10,13 +10,13 @@ import pytest
 from daemons import wait_for_record, wait_until
 
 
-@pytest.fixture
-def release_files(tmp_path):
-    """Keys, configuration and state of a robot and a gateway of release 0.1.0.
+@pytest.fixture(params=["0.1.0", "0.2.0"])
+def release_files(request, tmp_path):
+    """Keys, configuration and state of a robot and a gateway of an earlier release.
 
     Its program ran twice, ending with SIGTERM and then SIGKILL, and wrote reconcile.json.
     """
-    source = Path(__file__).parent / "fixtures" / "release-0.1.0"
+    source = Path(__file__).parent / "fixtures" / f"release-{request.param}"
     directory = shutil.copytree(source, tmp_path / "release")
     for path in directory.glob("*.key"):
         path.chmod(0o600)
@@ -40,13 +40,13 @@ def send_until_acknowledged(link):
     wait_until(is_acknowledged, "a new datagram is acknowledged")
 
 
-def test_logs_of_first_release_reconcile_as_they_did(fleet, release_files):
+def test_logs_of_earlier_release_reconcile_as_they_did(fleet, release_files):
     expected_report = json.loads((release_files / "reconcile.json").read_text())
 
     assert run_reconcile(fleet, release_files) == expected_report
 
 
-def test_daemons_continue_from_files_of_first_release(fleet, release_files):
+def test_daemons_continue_from_files_of_earlier_release(fleet, release_files):
     client, server = fleet.open_application(), fleet.open_application()
     addresses = {7000: fleet.allocate_address(), 6000: server.address,
                  5000: fleet.allocate_address()}
@@ -56,8 +56,11 @@ def test_daemons_continue_from_files_of_first_release(fleet, release_files):
     daemons = []
     for role in ("gateway", "robot"):
         config = release_files / f"{role}.toml"
+        # The stored gateway list has a checksum, so a relay setting replaces its address.
+        text = config.read_text().replace('"lte-a"', '"lte-a"\nvia = ["127.0.0.1:7000"]')
         for port, address in addresses.items():
-            config.write_text(config.read_text().replace(f'127.0.0.1:{port}"', f'{address}"'))
+            text = text.replace(f'"127.0.0.1:{port}"', f'"{address}"')
+        config.write_text(text)
         daemons.append(fleet.start_process(role, fleet.binary, role, "--config", config))
         daemons[-1].wait_for_log("started with public key")
 
@@ -70,11 +73,28 @@ def test_daemons_continue_from_files_of_first_release(fleet, release_files):
     for daemon in reversed(daemons):
         assert daemon.stop() == 0
         assert "damaged" not in daemon.read_log()
-    assert {path: path.read_bytes() for path in old_segments} == old_segments
+    for path, content in old_segments.items():
+        # Recovery appends a trailer to the padded segment that a killed process has left.
+        size = len(content) if content.endswith(bytes(64)) else None
+        assert path.read_bytes()[:size] == content
     summary = run_reconcile(fleet, release_files)["summary"]
     assert summary["segments"] == old_summary["segments"] + 2
     assert summary["connections"] > old_summary["connections"]
     assert summary["acknowledged"]["unverified"] == 0
+
+
+@pytest.mark.parametrize("release_files", ["0.2.0"], indirect=True)
+def test_robot_keeps_gateway_list_of_earlier_release(fleet, release_files):
+    config = release_files / "robot.toml"
+    text = config.read_text().replace("127.0.0.1:5000", str(fleet.allocate_address()))
+    config.write_text(text.replace('"lte-a"', f'"lte-a"\nvia = ["{fleet.allocate_address()}"]'))
+
+    robot = fleet.start_process("robot", fleet.binary, "robot", "--config", config)
+    robot.wait_for_log("started with public key")
+
+    status = fleet.run_command("status", "--json", release_files / "robot-state")
+    assert json.loads(status.stdout)["gateway_list"]["version"] == 7
+    assert "damaged" not in robot.read_log()
 
 
 @pytest.mark.parametrize("is_restored", [True, False], ids=["restored_backup", "lost_writes"])
