@@ -1,5 +1,7 @@
 #include "core/receive/reassembler.h"
 
+#include <cstring>
+
 namespace mpdgram::receive {
 
 Reassembler::Progress Reassembler::add_fragment(const wire::Fragment& fragment, Payload payload,
@@ -71,7 +73,8 @@ std::optional<DropReason> Reassembler::store_fragment(Message& message,
 PayloadPool::Handle Reassembler::join_fragments(Message& message) {
   PayloadPool::Handle payload = pool_.allocate_buffer(message.size);
   for (const auto& [offset, fragment] : std::exchange(message.fragments, {})) {
-    std::ranges::copy(fragment->get_payload(), payload->get_bytes().subspan(offset).begin());
+    const Payload bytes = fragment->get_payload();
+    std::memcpy(&payload->get_bytes()[offset], bytes.data(), bytes.size());
   }
   set_memory_size(message, std::min(message.memory_size, message.size + kFragmentCost));
   return payload;
