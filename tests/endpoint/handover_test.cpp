@@ -88,5 +88,49 @@ INSTANTIATE_TEST_SUITE_P(Distances, HandoverTest,
                                          Distances{0ms, 55ms}, Distances{45ms, 45ms},
                                          Distances{55ms, 30ms}));
 
+/// Sends a `normal` message on channel 1 just before a move, and 4 bytes with `options` just after.
+/// Returns the sizes that the gateways deliver. The window of CCID 2 keeps the message queued.
+std::vector<std::size_t> send_across_move(const SendOptions& options) {
+  TestFleet fleet{{.gateway_count = 2, .path_delays = {30ms}}};
+  TestRobot& robot = fleet.robots[0];
+  robot.config.policy.congestion = CongestionKind::ccid2;
+  fleet.start_gateway(0);
+  fleet.start_robot(0);
+  fleet.run_for(2s);
+  fleet.start_gateway(1);
+  std::vector<std::size_t> sizes;
+  fleet.delivery_observer = [&](TestNode& /*node*/, const Datagram& datagram) {
+    sizes.push_back(datagram.payload.size());
+  };
+  const auto send_when = [&](std::size_t size, const SendOptions& send_options, auto is_due) {
+    for (int step = 0; step < 2000 && !is_due(); ++step) {
+      fleet.run_for(1ms);
+    }
+    const std::vector<std::byte> bytes(size);
+    EXPECT_TRUE(
+        robot.get_core().send_batch(fleet.get_time(), std::array{Payload{bytes}}, send_options));
+    fleet.flush_node(robot);
+  };
+  bool is_moving = false;
+  fleet.filter = [&](const TestPacket& packet) {
+    is_moving |= packet.get_gateway_index() == 1;
+    return true;
+  };
+  fleet.gateways[0].core->close(fleet.get_time());
+  fleet.flush_node(fleet.gateways[0]);
+  send_when(kMaxMessageSize, {.channel = 1, .lifetime = 2s}, [&] { return is_moving; });
+  send_when(4, options, [&] { return robot.get_gateway_index() == 1; });
+  fleet.run_for(2s);
+  return sizes;
+}
+
+TEST(MessageHandoverTest, DatagramOvertakesQueuedMessageOnlyOnAnotherChannel) {
+  using testing::ElementsAre;
+  EXPECT_THAT(send_across_move({.channel = 2}), ElementsAre(4U, kMaxMessageSize));
+  EXPECT_THAT(send_across_move({.channel = 1, .lifetime = 2s}), ElementsAre(kMaxMessageSize, 4U));
+  EXPECT_THAT(send_across_move({.channel = 1}), ElementsAre(kMaxMessageSize));
+  EXPECT_THAT(send_across_move({.channel = 1, .priority = Priority::high}), ElementsAre(4U));
+}
+
 }  // namespace
 }  // namespace mpdgram::endpoint

@@ -164,11 +164,12 @@ class BasicCore : public Interface {
     return first_send_id;
   }
 
-  /// Like send_to, for a batch that is already numbered.
+  /// Like send_to, for a batch that is already numbered. If `refusal` is set, only records that.
   std::optional<RefusalReason> offer_batch(TimePoint now, Destination& destination,
                                            SendId first_send_id, Batch batch,
-                                           const SendOptions& options) {
-    auto reason = send::validate_batch(now, batch, options);
+                                           const SendOptions& options,
+                                           std::optional<RefusalReason> refusal = std::nullopt) {
+    auto reason = refusal ? refusal : send::validate_batch(now, batch, options);
     const bool has_session =
         sessions_.modify_session(now, destination.connection_id, [&](Session& session) {
           if (!reason) {

@@ -223,6 +223,17 @@ class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
     release_batches(now);
   }
 
+  /// Returns a refusal if a batch with `options` would overtake one that an old session still
+  /// queues.
+  std::optional<RefusalReason> preempt_old_sessions(TimePoint now, const SendOptions& options) {
+    bool is_channel_empty = true;
+    get_sessions().modify_sessions(now, [&](endpoint::Session& session) {
+      is_channel_empty &= session.get_id() == destination_.connection_id ||
+                          session.get_connection().get_transfer().preempt_channel(now, options);
+    });
+    return is_channel_empty ? std::nullopt : std::optional{RefusalReason::expired};
+  }
+
   /// Offers the held batches to the current session: all of them, or during a move those that can
   /// wait no longer.
   void release_batches(TimePoint now) {
@@ -233,7 +244,8 @@ class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
     const TimePoint horizon = connector_.is_moving() ? now + get_transit_time() : kNever;
     while (const auto held = held_.pop_due_batch(horizon)) {
       const std::vector<Payload> batch{held->payloads.begin(), held->payloads.end()};
-      const auto reason = offer_batch(now, destination_, held->first_send_id, batch, held->options);
+      const auto reason = offer_batch(now, destination_, held->first_send_id, batch, held->options,
+                                      preempt_old_sessions(now, held->options));
       if (reason) {
         const endpoint::Session* session = find_current_session();
         get_events().push_back({session != nullptr ? session->get_peer() : PeerId{},

@@ -71,6 +71,12 @@ SendQueue::NextBatches SendQueue::list_next_batches() {
   return batches;
 }
 
+QueuedBatch* SendQueue::find_predecessor(const SendOptions& options) {
+  const auto index = batches_.find_first(
+      [&](const auto& entry) { return entry.channel == make_channel_key(options); });
+  return index ? &batches_.get_value(*index) : nullptr;
+}
+
 QueuedBatch& SendQueue::find_first_to_preempt() {
   return batches_.get_value(std::ranges::min(
       std::views::iota(std::size_t{0}, batches_.size()), {},

@@ -75,6 +75,8 @@ class SendQueue {
   /// Returns the batches that may transmit next, at most one of each priority, the most urgent
   /// first. They are valid until the queue changes.
   [[nodiscard]] NextBatches list_next_batches();
+  /// Returns the oldest batch on the channel of `options`, or null.
+  [[nodiscard]] QueuedBatch* find_predecessor(const SendOptions& options);
   /// Returns the batch with the earliest `preemption_time`. The queue must not be empty.
   [[nodiscard]] QueuedBatch& find_first_to_preempt();
   /// Returns the bytes of the next datagram of `batch` that were not transmitted yet.
