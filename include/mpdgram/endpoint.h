@@ -14,6 +14,8 @@ namespace mpdgram {
 ///     wait until get_descriptor() is readable
 ///     process()
 ///     receive() and then poll_event(), each until it returns nothing
+///
+/// A forked child may close and destroy an inherited endpoint, which does not affect the parent.
 class Endpoint {
  public:
   Endpoint() = default;

@@ -1,8 +1,10 @@
 #include "api/adapter.h"
 
+#include <new>
 #include <utility>
 
 #include "core/crypto/aead.h"
+#include "runtime/io/process_owner.h"
 #include "runtime/membership/gateway_list_text.h"
 
 namespace mpdgram::api {
@@ -20,6 +22,16 @@ class EndpointAdapter : public Interface {
   ~EndpointAdapter() override {
     core_.abort(driver_->get_time());
     driver_->flush();
+  }
+
+  /// A forked child leaks its copy: the destructor would reset the parent's connections, and wait
+  /// for threads that the child does not have.
+  // NOLINTNEXTLINE(misc-new-delete-overloads,cert-dcl54-cpp): the global operator new matches.
+  static void operator delete(EndpointAdapter* adapter, std::destroying_delete_t /*tag*/) {
+    if (!adapter->owner_.is_inherited()) {
+      adapter->~EndpointAdapter();
+      ::operator delete(adapter);
+    }
   }
 
   [[nodiscard]] int get_descriptor() const final { return driver_->get_descriptor(); }
@@ -66,10 +78,13 @@ class EndpointAdapter : public Interface {
   }
 
   void close() final {
-    core_.close(get_time());
-    flush();
+    is_left_to_owner_ = owner_.is_inherited();
+    if (!is_left_to_owner_) {
+      core_.close(get_time());
+      flush();
+    }
   }
-  [[nodiscard]] bool is_closed() const final { return core_.is_closed(); }
+  [[nodiscard]] bool is_closed() const final { return is_left_to_owner_ || core_.is_closed(); }
 
  protected:
   [[nodiscard]] Core& get_core() const { return core_; }
@@ -103,6 +118,8 @@ class EndpointAdapter : public Interface {
   Core& core_;
   std::unique_ptr<driver::Driver> driver_;
   bool is_flush_due_ = false;
+  io::ProcessOwner owner_;
+  bool is_left_to_owner_ = false;
 };
 
 class RobotAdapter final : public EndpointAdapter<InternalRobot, robot::RobotCore> {

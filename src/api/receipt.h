@@ -26,9 +26,9 @@ class Receipt {
     }
   }
   /// States that an application may have got the datagram, so that it is not logged as a gap.
-  void mark_unknown() const {
+  void mark_unknown(Disposition disposition = Disposition::unknown) const {
     if (state_) {
-      state_->unconfirmed_disposition = Disposition::unknown;
+      state_->unconfirmed_disposition = disposition;
     }
   }
 

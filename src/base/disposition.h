@@ -3,15 +3,23 @@
 #include <cstdint>
 
 #include "base/log_record.h"
+#include "mpdgram/statistics.h"
 
 namespace mpdgram {
 
 /// What became of a datagram that a forwarding receiver took.
 enum class Disposition : std::uint8_t {
-  delivered,  ///< An application got it.
-  dropped,    ///< No application got it. The log records a gap.
-  unknown,    ///< Neither can be proved. The log records nothing, and it counts as missed.
+  delivered,   ///< An application got it.
+  dropped,     ///< No application got it. The log records a gap.
+  unknown,     ///< Neither can be proved. The log records nothing, and it counts as missed.
+  unobserved,  ///< Sent to another host without any error. Like `unknown`, but it is not missed.
 };
+
+inline void count_disposition(Disposition disposition, DatagramCounters& counters) {
+  if (disposition != Disposition::unobserved) {
+    ++(disposition == Disposition::delivered ? counters.delivered : counters.missed);
+  }
+}
 
 /// Identifies a taken datagram, also after its connection has ended.
 struct DeliveryId {

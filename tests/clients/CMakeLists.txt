@@ -1,2 +1,4 @@
-mpdgram_add_test(clients SOURCES message_codec_test.cpp rate_allocator_test.cpp
-                 send_registry_test.cpp DEPENDS mpdgram_daemon_clients)
+mpdgram_add_test(clients
+  SOURCES client_session_test.cpp client_state_test.cpp message_codec_test.cpp
+          rate_allocator_test.cpp
+  DEPENDS mpdgram_client mpdgram_daemon_clients)

@@ -1,4 +1,7 @@
 mpdgram_add_test(daemon
   SOURCES config_test.cpp robot_identity_test.cpp
-          peer_file_test.cpp port_registry_test.cpp status_test.cpp udp_channel_test.cpp
+          peer_file_test.cpp port_registry_test.cpp status_test.cpp
+  DEPENDS mpdgram_daemon_services)
+mpdgram_add_test(channels
+  SOURCES consumer_queue_test.cpp socket_inspector_test.cpp udp_channel_test.cpp
   DEPENDS mpdgram_daemon_services)

@@ -1,10 +1,14 @@
 // UDP channels between real application sockets and a mock of the transport.
 
+#include <libmnl/libmnl.h>
+#include <linux/inet_diag.h>
+
 #include <map>
 #include <thread>
 
 #include "daemon/channels/delivery_batch.h"
 #include "daemon/channels/forward_host.h"
+#include "daemon/channels/port_token.h"
 #include "daemon/channels/udp_port.h"
 #include "daemon/support.h"
 
@@ -12,6 +16,19 @@ namespace mpdgram::daemon {
 namespace {
 
 using testing::Each;
+
+bool has_udp_diag = true;
+
+/// Replaces libmnl's function. The kernel answers a request for a protocol without a sock_diag
+/// handler as it answers one for UDP without udp_diag.
+extern "C" ssize_t mnl_socket_sendto(const mnl_socket* socket, const void* request, size_t size) {
+  std::vector<char> bytes{static_cast<const char*>(request),
+                          static_cast<const char*>(request) + size};
+  if (!has_udp_diag) {
+    bytes.at(NLMSG_HDRLEN + offsetof(inet_diag_req_v2, sdiag_protocol)) = 61;
+  }
+  return send(mnl_socket_get_fd(socket), bytes.data(), size, 0);
+}
 
 io::UdpSocket open_application(io::UdpSocketOptions options = {}) {
   if (options.local_address.family == AddressFamily::unspecified) {
@@ -22,10 +39,11 @@ io::UdpSocket open_application(io::UdpSocketOptions options = {}) {
 
 class UdpChannelTest : public testing::Test, public PeerSender, public api::ForwardingReceiver {
  public:
-  SendResult send_batch(PeerId /*peer*/, Batch batch, const SendOptions& /*options*/) override {
+  SendResult send_batch(PeerId /*peer*/, Batch batch, const SendOptions& options) override {
     if (refusal_reason) {
       return tl::unexpected{Refusal{*refusal_reason}};
     }
+    accepted_token = options.token;
     std::ranges::transform(batch, std::back_inserter(sent_texts), to_text);
     return SendId{sent_texts.size() - batch.size()};
   }
@@ -40,9 +58,16 @@ class UdpChannelTest : public testing::Test, public PeerSender, public api::Forw
   SocketAddress open_channel() {
     config.forward = config.forward.value_or(application.get_local_address());
     EXPECT_EQ(get_error(add_udp_port(ports, {&config, 1})), "");
-    write_channel("first");
-    list_dispositions();
-    const SocketAddress address = application.receive(storage).front().route.remote;
+    SocketAddress address;
+    for (int count = 0; count < 10; ++count) {  // Shows that the application reads promptly.
+      write_channel("first");
+      run_until([&] {
+        const auto packets = application.receive(storage);
+        address = packets.empty() ? address : packets.front().route.remote;
+        return !packets.empty();
+      });
+      list_dispositions();
+    }
     dispositions.clear();
     next_sequence = 0;
     return address;
@@ -103,6 +128,7 @@ class UdpChannelTest : public testing::Test, public PeerSender, public api::Forw
   Duration lifetime = 1h;
   std::optional<RefusalReason> refusal_reason;
   std::vector<std::string> sent_texts;
+  SendToken accepted_token = 0;
   std::uint64_t next_sequence = 0;
   std::map<std::uint64_t, Disposition> dispositions;
   io::ReceiveBatch storage{256};
@@ -115,9 +141,9 @@ TEST_F(UdpChannelTest, DatagramThatExpiresBeforeHandOverIsGap) {
   write_channel("a");
   write_channel("b", -1ns);
   write_channel("c");
+  EXPECT_THAT(read_application(2), ElementsAre("a", "c"));
   EXPECT_THAT(list_dispositions(),
               ElementsAre(Disposition::delivered, Disposition::dropped, Disposition::delivered));
-  EXPECT_THAT(read_application(2), ElementsAre("a", "c"));
   EXPECT_EQ(get_drop_count(ChannelDropReason::expired), 1);
 }
 
@@ -134,9 +160,10 @@ TEST_F(UdpChannelTest, ExactlyTheDatagramsThatFitReceiveBufferAreDelivered) {
   for (int index = 0; index < 100; ++index) {
     write_channel(std::string(1200, 'x'));
   }
+  const std::size_t read_count = read_application(1).size();
   const auto delivered_count = std::ranges::count(list_dispositions(), Disposition::delivered);
   EXPECT_GE(delivered_count, 10);
-  EXPECT_EQ(read_application(0).size(), delivered_count);
+  EXPECT_EQ(read_count, delivered_count);
   EXPECT_EQ(get_drop_count(ChannelDropReason::application_overflow), 100 - delivered_count);
   EXPECT_EQ(application.get_receive_drop_count(), 0);
 }
@@ -163,14 +190,16 @@ TEST_F(UdpChannelTest, StopsDuringStallAndReportsGapAfterwards) {
   write_channel("b");
   dispositions[next_sequence++] = Disposition::delivered;  // On another channel.
   write_channel("c");
-  EXPECT_EQ(std::ranges::count(list_dispositions(), Disposition::dropped), 3);
+  ports.flush();
   EXPECT_EQ(get_drop_count(ChannelDropReason::application_stalled), 3);
 
   EXPECT_THAT(read_application(3),
               ElementsAre(HasSubstr("unread"),
                           encode_notice({.type = RecordType::gap, .count = 2, .sequence = 1}),
                           encode_notice({.type = RecordType::gap, .count = 1, .sequence = 4})));
+  EXPECT_EQ(std::ranges::count(list_dispositions(), Disposition::dropped), 3);
   write_channel("resumed");
+  read_application(1);
   EXPECT_EQ(list_dispositions().back(), Disposition::delivered);
 }
 
@@ -181,15 +210,24 @@ TEST_F(UdpChannelTest, StopsForApplicationWithLargeBufferThatHasNeverRead) {
   ASSERT_EQ(get_error(add_udp_port(ports, {&config, 1})), "");
   write_channel("unread");
   ports.flush();
-  std::this_thread::sleep_for(100ms);
+  std::this_thread::sleep_for(kInitialStallTimeout);
   write_channel("stale");
-  EXPECT_THAT(list_dispositions(), ElementsAre(Disposition::delivered, Disposition::dropped));
+  EXPECT_THAT(list_dispositions(), ElementsAre(Disposition::unknown, Disposition::dropped));
+}
+
+TEST_F(UdpChannelTest, DatagramIsUnknownIfApplicationExitsWithoutReadingIt) {
+  open_channel();
+  write_channel("unread");
+  const TimePoint exit_time = io::read_host_time() + 20ms;
+  run_until([&] { return io::read_host_time() > exit_time; });
+  application = open_application();
+  EXPECT_THAT(list_dispositions(), ElementsAre(Disposition::unknown));
 }
 
 TEST_F(UdpChannelTest, StallAppliesToOtherWorkerAfterFirstFlowIsRemoved) {
   const auto backlogs = std::make_shared<BacklogRegistry>();
-  EgressTracker first{SocketInspector::open().value(), backlogs};
-  EgressTracker second{SocketInspector::open().value(), backlogs};
+  EgressTracker first{open_socket_inspector().value(), backlogs};
+  EgressTracker second{open_socket_inspector().value(), backlogs};
   const SocketAddress address = application.get_local_address();
   ChannelCounters counters;
   EgressFlow flow = make_egress_flow(address, address, counters);
@@ -219,7 +257,60 @@ TEST_F(UdpChannelTest, UnreadNoticesAreNoStall) {
   ports.handle_event({.detail = Connected{}}, "r1");
   std::this_thread::sleep_for(100ms);
   write_channel("fresh");
+  read_application(3);
   EXPECT_THAT(list_dispositions(), ElementsAre(Disposition::dropped, Disposition::delivered));
+}
+
+class WithoutUdpDiagTest : public UdpChannelTest {
+ protected:
+  void SetUp() override {
+    has_udp_diag = false;
+    ASSERT_FALSE(open_sock_diag_inspector());
+  }
+  void TearDown() override { has_udp_diag = true; }
+};
+
+TEST_F(WithoutUdpDiagTest, ConfirmsOnlyWhatApplicationReads) {
+  application = open_application({.receive_buffer_size = 16'000});
+  open_channel();
+  write_channel("read");
+  read_application(1);
+  EXPECT_THAT(list_dispositions(), ElementsAre(Disposition::delivered));
+  for (int index = 0; index < 100; ++index) {
+    write_channel(std::string(1200, 'x'));
+  }
+  const std::size_t read_count = 1 + read_application(1).size();
+  EXPECT_LT(read_count, 100);
+  EXPECT_LE(std::ranges::count(list_dispositions(), Disposition::delivered), read_count);
+}
+
+TEST_F(WithoutUdpDiagTest, StopsDuringStall) {
+  lifetime = kDefaultLifetime;
+  open_channel();
+  write_channel("unread");
+  EXPECT_THAT(list_dispositions(), ElementsAre(Disposition::unknown));
+  write_channel("stale");
+  EXPECT_EQ(list_dispositions().back(), Disposition::dropped);
+}
+
+TEST_F(WithoutUdpDiagTest, SecondSenderGetsChannelOnlyAfterFirstHasExited) {
+  config.listen = open_application({.local_address = parse_ip_address("127.0.7.5").value()})
+                      .get_local_address();
+  ASSERT_EQ(get_error(add_udp_port(ports, {&config, 1})), "");
+  const auto send_from = [&](io::UdpSocket& sender) {
+    sender.send_to(*config.listen, to_payload("request"));
+    run_until([&, count = sent_texts.size()] { return sent_texts.size() > count; });
+  };
+  io::UdpSocket second = open_application();
+  send_from(application);
+  send_from(second);
+  write_channel("for the first");
+  EXPECT_THAT(read_application(1), ElementsAre("for the first"));
+
+  application = open_application();
+  send_from(application);
+  write_channel("for the new one");
+  EXPECT_THAT(read_application(1), ElementsAre("for the new one"));
 }
 
 class ClosedPortTest : public UdpChannelTest, public testing::WithParamInterface<bool> {};
@@ -243,6 +334,7 @@ TEST_P(ClosedPortTest, DatagramsAreGapsUntilApplicationReturns) {
 
   application = open_application({.local_address = *config.forward});
   write_channel("resumed");
+  read_application(1);
   EXPECT_EQ(list_dispositions().back(), Disposition::delivered);
 }
 
@@ -255,8 +347,8 @@ TEST_F(UdpChannelTest, BatchArrivesAsSeparateDatagramsInOrder) {
   for (const std::string& text : texts) {
     write_channel(text);
   }
-  EXPECT_THAT(list_dispositions(), Each(Disposition::delivered));
   EXPECT_EQ(read_application(texts.size()), texts);
+  EXPECT_THAT(list_dispositions(), Each(Disposition::delivered));
 }
 
 TEST_F(UdpChannelTest, EachDatagramOfBatchHasHeader) {
@@ -271,7 +363,7 @@ TEST_F(UdpChannelTest, EachDatagramOfBatchHasHeader) {
 
 TEST_F(UdpChannelTest, SendsBatchIfKernelRefusesSegmentation) {
   config.forward = application.get_local_address();
-  EgressTracker tracker{SocketInspector::open().value(), std::make_shared<BacklogRegistry>()};
+  EgressTracker tracker{open_socket_inspector().value(), std::make_shared<BacklogRegistry>()};
   HeaderEncoder encoder;
   ChannelContext context{kOnlyPeer, "r1", ports, ports.get_counters(kOnlyPeer), tracker, encoder};
   UdpChannel channel{context, config, open_channel_socket(config).value()};
@@ -306,9 +398,25 @@ TEST_F(UdpChannelTest, ReportsImmediateAndLaterRefusals) {
       .type = RecordType::refused, .count = 1, .payload = to_payload("would_block")};
   EXPECT_THAT(read_application(1), ElementsAre(encode_notice(expected)));
 
-  ports.handle_event({.detail = OutcomeReport{.count = 5, .outcome = Outcome::refused}}, "r1");
+  OutcomeReport report{.count = 5, .outcome = Outcome::refused};
+  report.first_token = encode_token({PortKind::client});
+  ports.handle_event({.detail = report}, "r1");
+  report.count = 1;
+  report.first_token = accepted_token;
+  ports.handle_event({.detail = report}, "r1");
   expected.payload = to_payload("expired");
   EXPECT_THAT(read_application(1), ElementsAre(encode_notice(expected)));
+}
+
+TEST(PortTokenTest, RestoresIndexAcrossWrapAround) {
+  const std::uint64_t index = 3 * PortToken::kIndexModulus - 1;
+  const SendToken first_token =
+      encode_token({PortKind::client, PortToken::kSenderCount - 1, index});
+  const PortToken token = decode_token(advance_token(first_token, 2), index + 1000);
+  EXPECT_EQ(token.kind, PortKind::client);
+  EXPECT_EQ(token.sender, PortToken::kSenderCount - 1);
+  EXPECT_EQ(token.index, index + 2);
+  EXPECT_EQ(decode_token(first_token, index + 1000).index, index);
 }
 
 TEST(DeliveryBatchTest, HasOnePeerAndChannel) {
@@ -368,40 +476,6 @@ TEST(BurstTest, RefusalCoversRestOfFrameOnly) {
   EXPECT_TRUE(assembler.pop_burst().follows_refusal);
   EXPECT_TRUE(assembler.pop_burst().follows_refusal);
   EXPECT_FALSE(assembler.pop_burst().follows_refusal);
-}
-
-TEST(ConsumerQueueTest, MeasuresDelayOfSlowReaderButNotOfBusyOne) {
-  ConsumerQueue slow{kStart, {}};
-  ConsumerQueue busy{kStart, {}};
-  for (std::size_t step = 1; step <= 100; ++step) {
-    slow.handle_send({2, 1000});
-    slow.handle_sample(kStart + step * 10ms, {.queue_size = step * 1280});
-    busy.handle_send({2, 1000});
-    busy.handle_sample(kStart + step * 10ms, {.queue_size = 1280});
-  }
-  EXPECT_GE(slow.get_delay(), 500ms);
-  EXPECT_LE(busy.get_delay(), 10ms);
-}
-
-TEST(ConsumerQueueTest, WorkersMeasureDelayOfSlowReaderButNotOfBusyOne) {
-  const auto measure_delay = [](std::size_t growth_per_step) {
-    const auto backlog = std::make_shared<ConsumerBacklog>();
-    std::array<ConsumerQueue, 2> queues{{{kStart, {}, backlog}, {kStart, {}, backlog}}};
-    for (std::size_t step = 1; step <= 100; ++step) {
-      ConsumerQueue& queue = queues.at(step % 2);
-      queue.handle_send({2, 1000});
-      queue.handle_sample(kStart + step * 10ms, {.queue_size = 1280 + step * growth_per_step});
-    }
-    return queues[0].get_delay();
-  };
-  EXPECT_GE(measure_delay(1280), 500ms);
-  EXPECT_LE(measure_delay(0), 30ms);
-}
-
-TEST(ConsumerQueueTest, NoticesAndOtherSendersCauseNoDelay) {
-  ConsumerQueue queue{kStart, {.queue_size = 832}};
-  queue.handle_sample(kStart + 1s, {.queue_size = 832});
-  EXPECT_EQ(queue.get_delay(), 0s);
 }
 
 TEST(ForwardHostTest, LeavesOnlyAddressThatFailsOrIsNoLongerListed) {

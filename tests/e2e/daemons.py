@@ -86,6 +86,22 @@ def send_until_received(sender, address, receiver, payload):
     return wait_until(send_once, f"{payload[:40]!r} arrives at {receiver.address}")
 
 
+def check_lossless(sender, address, receiver, payloads):
+    """Sends each of `payloads` once, and expects exactly those, in order.
+
+    The channel must have carried a datagram, and needs lifetime_ms=2000 on a busy machine.
+    """
+    stale_payloads = set(receiver.history)  # send_until_received may have left copies in flight.
+    assert stale_payloads.isdisjoint(payloads)
+    for payload in payloads:
+        sender.send_datagram(payload, address)
+    received = []
+    while len(received) < len(payloads) and (datagram := receiver.receive_datagram(5)):
+        if datagram[0] not in stale_payloads:
+            received.append(datagram[0])
+    assert received == payloads
+
+
 def wait_for_record(receiver, record_type, repeat_action=lambda: None):
     """Returns the next record of `record_type` at `receiver`, calling `repeat_action` meanwhile."""
 
@@ -284,8 +300,8 @@ class Fleet:
         return emulator, emulator.read_log().split()[2:]
 
     def start_link(self, gateway_count=1, gateway_arguments=(), robot_arguments=(),
-                   gateway_fields=""):
-        """Returns a connected Link. `gateway_fields` are appended to the gateways' channel."""
+                   gateway_fields="", robot_fields=""):
+        """Returns a connected Link. The `*_fields` are appended to the daemons' channel."""
         key = self.authorize_robot("r1")
         server, address = self.open_application(), self.allocate_address()
         channel = f"--channel=id=1,forward={server.address}{gateway_fields}"
@@ -293,7 +309,7 @@ class Fleet:
             self.start_gateway(channel, *gateway_arguments, name=f"gateway-{index}")
             for index in range(gateway_count)
         ]
-        channel = f"--channel=id=1,listen={address}"
+        channel = f"--channel=id=1,listen={address}{robot_fields}"
         robot = self.start_robot(key, gateways, channel, *robot_arguments)
         return Link(self.open_application(), address, robot, gateways, server)
 

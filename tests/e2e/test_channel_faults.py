@@ -39,7 +39,8 @@ def test_logs_confirm_exactly_what_a_stalled_application_got(fleet, link):
     summary = reconcile_logs(fleet, link.robot, link.gateway)
     link.server.receive_payloads()
     logged_count = summary["acknowledged"]["confirmed"] + summary["unknown"]["delivered"]
-    assert logged_count == len(link.server.history)
+    unread_count = summary["unknown"]["indeterminate"]  # Not read within 1.25 s.
+    assert logged_count + unread_count == len(link.server.history)
     assert summary["unknown"]["not_delivered"] >= 3
 
 
@@ -112,7 +113,8 @@ def test_reply_to_an_address_that_differs_by_port_only_must_name_the_robot(fleet
     assert get_drop_count(gateway, "unidentified_robot") >= 2
 
 
-def test_application_on_another_host_moves_replies_and_exits(fleet, network, tmp_path):
+@pytest.mark.parametrize("is_trusted", [False, True])
+def test_application_on_another_host_moves_replies_and_exits(fleet, network, tmp_path, is_trusted):
     host, application_host, hosts_path = network.gateway, network.robot, tmp_path / "hosts"
     hosts_path.write_text("10.5.0.2 application.test\n")
     host.run_script(
@@ -137,9 +139,14 @@ def test_application_on_another_host_moves_replies_and_exits(fleet, network, tmp
         client = fleet.open_application()
     key, address = fleet.authorize_robot("r1"), "127.0.0.1:5000"
     channel = "--channel=id=1,forward=application.test:6000,source_network=10.64.0.0/10"
-    gateway = fleet.start_gateway(channel, prefix=host.prefix)
+    gateway = fleet.start_gateway(f"{channel},trust_network={str(is_trusted).lower()}",
+                                  prefix=host.prefix)
     fleet.start_robot(key, [gateway], f"--channel=id=1,listen={address}", prefix=host.prefix)
     reply_address = send_until_received(client, address, server, b"before")
+    status = gateway.wait_for_status(lambda status: status["channels"]["forwarded"], "forwarded")
+    assert (status["datagrams"]["delivered"] > 0) == is_trusted
+    if not is_trusted:
+        return
 
     set_application_address("10.5.0.3")
     hosts_path.write_text("10.5.0.3 application.test\n")

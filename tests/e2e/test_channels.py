@@ -7,13 +7,24 @@ import time
 
 import pytest
 
-from daemons import parse_record, send_until_received, wait_for_record
+from daemons import check_lossless, parse_record, send_until_received, wait_for_record
+
+LONG_LIFETIME = ",lifetime_ms=2000"
 
 
-def test_carries_requests_and_replies(link):
-    for size in [0, 1, 1200, 1316]:
-        reply_address = link.send_uplink(os.urandom(size))
-        link.send_downlink(reply_address, os.urandom(size))
+def check_both_directions(fleet, bursts):
+    """Sends each of `bursts`, a list of payload sizes, up and down without any repetition."""
+    link = fleet.start_link(gateway_fields=LONG_LIFETIME, robot_fields=LONG_LIFETIME)
+    reply_address = link.send_uplink(b"request")
+    link.send_downlink(reply_address, b"reply")
+    for sizes in bursts:
+        payloads = [os.urandom(size) for size in sizes]
+        check_lossless(link.client, link.robot_address, link.server, payloads)
+        check_lossless(link.server, reply_address, link.client, payloads)
+
+
+def test_carries_every_request_and_reply(fleet):
+    check_both_directions(fleet, [[0, 1, 1200, 1316], *[[1200] * 10 + [300]] * 20])
 
 
 @pytest.mark.parametrize("worker_count", [1, 3])
@@ -22,7 +33,8 @@ def test_reply_reaches_only_the_robot_and_channel_of_its_port(fleet, worker_coun
     server = fleet.open_application()
     gateway = fleet.start_gateway(
         f"--workers={worker_count}",
-        *[f"--channel=id={channel},forward={server.address}" for channel in (0, 254)],
+        *[f"--channel=id={channel},forward={server.address}{LONG_LIFETIME}"
+          for channel in (0, 254)],
     )
     clients = {}
     for key in keys:
@@ -35,9 +47,9 @@ def test_reply_reaches_only_the_robot_and_channel_of_its_port(fleet, worker_coun
 
     assert len(clients) == 8
     for reply_address, client in clients.items():
-        send_until_received(server, reply_address, client, reply_address.encode())
-    for reply_address, client in clients.items():
-        assert set(client.receive_payloads()) <= {reply_address.encode()}
+        check_lossless(server, reply_address, client, [reply_address.encode()])
+    for client in clients.values():
+        assert client.receive_payloads() == []
 
 
 def test_simultaneous_frames_keep_their_source_boundaries_and_order(fleet):
@@ -81,10 +93,21 @@ def test_robot_forwards_commands_to_application_that_never_sends(fleet):
     send_until_received(server, reply_address, actuator, b"stop")
 
 
-def test_datagrams_above_the_mtu_arrive_whole(link):
-    for size in (1472, 6000, 30000, 65000):
-        reply_address = link.send_uplink(os.urandom(size))
-        link.send_downlink(reply_address, os.urandom(size))
+def test_datagrams_above_the_mtu_arrive_whole(fleet):
+    check_both_directions(fleet, [[1472], [6000], [30000], [65000]])
+
+
+def test_application_that_reads_five_times_per_second_loses_nothing(link):
+    link.send_uplink(b"first")
+    for _ in range(6):
+        for _ in range(10):
+            link.client.send_datagram(b"polled", link.robot_address)
+            time.sleep(0.02)
+        link.server.receive_payloads()
+
+    assert link.gateway.stop() == 0
+    assert "application_stalled" not in link.gateway.read_log()
+    assert link.server.history.count(b"polled") > 40
 
 
 @pytest.mark.parametrize("paused_daemon", ["robot", "gateway"])

@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import contextlib
+import multiprocessing
 import os
 import signal
 import socket
@@ -96,6 +97,23 @@ def test_gateway_client_reaches_the_robots_of_every_worker(fleet, clients):
     assert get_refusal_reason(server.client.send, b"to whom?") == Reason.INVALID_ARGUMENT
 
 
+def test_gateway_client_follows_a_robot_to_another_worker(fleet, clients):
+    key, previous_keys = fleet.authorize_robot("r1"), [fleet.create_key(name) for name in "ab"]
+    gateway = fleet.start_gateway(
+        "--workers=8", *[f"--previous-key={previous.path}" for previous in previous_keys])
+    server = clients.attach_client(gateway)
+
+    for gateway_key in [*previous_keys, gateway.key]:  # The gateway's key selects the worker.
+        gateway.contact = f"{gateway_key.public_key}@{gateway.address}"
+        robot = fleet.start_robot(key, [gateway])
+        receiver = clients.attach_client(robot, [1])
+        clients.wait_until(lambda: server.get_events(mpdgram.Connected), "r1 is known")
+        clients.send_until_received(server, [receiver], b"command", channel=1,
+                                    peer=server.client.find_peer("r1"))
+        clients.members.remove(receiver)
+        assert robot.stop() == 0
+
+
 def test_datagram_that_expires_before_receive_is_a_gap_and_not_delivered(link, clients):
     sender, receiver = clients.attach_client(link.robot), clients.attach_client(link.gateway, [7])
     bystander = clients.attach_client(link.gateway, [8])
@@ -149,6 +167,12 @@ def test_stalled_client_harms_no_other_and_recovers_with_exact_gaps(link, client
         healthy.client.wait_until_readable(0.005)
         healthy.poll()
     time.sleep(1)
+    entries = link.gateway.wait_for_status(
+        lambda status: [entry["state"] for entry in status["clients"]] == ["ok", "stalled"],
+        "the second client is stalled")["clients"]
+    assert [(entry["pid"], entry["channels"], entry["delivered"] > 0) for entry in entries] == [
+        (os.getpid(), [7], True), (os.getpid(), [7], False)]
+    assert "stalled" in link.gateway.run_status().partition("CLIENT PID")[2]
 
     clients.send_until_received(sender, [healthy, stalled], b"fresh", channel=7)
 
@@ -156,6 +180,31 @@ def test_stalled_client_harms_no_other_and_recovers_with_exact_gaps(link, client
     assert len(healthy.get_gap_sequences()) < 900
     first_sequence = stalled.datagrams[0].sequence
     assert sorted(stalled.get_gap_sequences())[:first_sequence] == list(range(first_sequence))
+
+
+def test_outcomes_return_the_tokens_of_the_caller(link, clients):
+    sender = clients.attach_client(link.robot)
+    clients.attach_client(link.gateway, [7])
+    expected = {}
+    for token in (2**64 - 3, 0, 500):
+        send_ids = send_until_accepted(clients, sender, [b"x"] * 3, channel=7, token=token)
+        expected |= {send_id: token and token + index for index, send_id in enumerate(send_ids)}
+
+    wait_for_outcomes(clients, sender, expected)
+    assert expected == {
+        report.first_send_id + offset: report.first_token and report.first_token + offset
+        for report in sender.get_events(mpdgram.OutcomeReport) for offset in range(report.count)}
+
+
+def test_forked_child_closes_only_its_copy_of_a_client(link, clients):
+    sender, receiver = clients.attach_client(link.robot), clients.attach_client(link.gateway, [7])
+    child = multiprocessing.get_context("fork").Process(target=receiver.client.close)
+    child.start()
+    child.join()
+
+    assert child.exitcode == 0
+    clients.send_until_received(sender, [receiver], b"after the fork", channel=7)
+    assert not receiver.get_events(mpdgram.Reset)
 
 
 def test_messages_arrive_whole_in_both_directions(link, clients):
@@ -345,6 +394,8 @@ def test_c_example_echoes_through_a_configured_socket(fleet, clients, tmp_path):
 
 
 def check_invalid_sends(client):
+    assert get_refusal_reason(client.send_batch, [b"x"] * 2,
+                              token=2**64 - 1) == Reason.INVALID_ARGUMENT
     assert get_refusal_reason(client.send, bytes(1 << 19)) == Reason.TOO_LARGE
     assert get_refusal_reason(client.send, bytes(1 << 23)) == Reason.TOO_LARGE
     for batch in ([], [b"x"] * (mpdgram.MAX_BATCH_SIZE + 1)):

@@ -1,6 +1,7 @@
 import array
 import concurrent.futures
 import math
+import multiprocessing
 
 import pytest
 
@@ -22,6 +23,18 @@ def test_datagram_arrives_with_payload_channel_and_identity(pair, payload):
     assert datagram.epoch == get_connection(pair.robot).epoch
     expected_peer = mpdgram.Peer("robot-1", pair.robot_key.derive_public_key())
     assert pair.gateway.get_peer(datagram.peer) == expected_peer
+
+
+@pytest.mark.parametrize("kind", ["robot", "gateway"])
+def test_forked_child_closes_only_its_copy(pair, kind):
+    child = multiprocessing.get_context("fork").Process(target=getattr(pair, kind).close,
+                                                        daemon=True)
+    child.start()
+    assert pair.drive_until(lambda: child.exitcode) == 0
+
+    pair.send_until_accepted(pair.robot.send, b"after the fork")
+    assert pair.wait_for_datagrams(pair.gateway, 1)[0].payload == b"after the fork"
+    assert not any(isinstance(event, mpdgram.Reset) for event in sum(pair.events.values(), []))
 
 
 def test_age_starts_at_capture_time(pair):

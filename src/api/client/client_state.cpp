@@ -57,6 +57,7 @@ void ClientState::apply_event(const Event& event) {
     ++totals_.connections_established;
   } else if (const auto* reset = std::get_if<Reset>(&event.detail)) {
     connections_.erase(key);
+    unpolled_resets_.insert(key);
     ++totals_.resets.at(static_cast<std::size_t>(reset->reason));
   } else if (const auto* reachability = std::get_if<Reachability>(&event.detail)) {
     if (const auto connection = connections_.find(key); connection != connections_.end()) {
@@ -82,7 +83,8 @@ void ClientState::apply_event(const Event& event) {
 
 void ClientState::discard_expired_datagrams(TimePoint now) {
   while (!datagrams_.empty() && now > datagrams_.front().offer.deadline) {
-    discard_datagram(datagrams_.pop_front());
+    discard_datagram(datagrams_.front());
+    datagrams_.pop_front();
   }
 }
 
@@ -115,33 +117,58 @@ std::optional<Datagram> ClientState::receive_datagram() {
                       .starts_batch = offer.source.position.starts_batch,
                       .ends_batch = offer.source.position.ends_batch};
     }
-    discard_datagram(std::move(datagram));
+    discard_datagram(datagram);
   }
   return std::nullopt;
 }
 
-void ClientState::discard_datagram(QueuedDatagram datagram) {
+void ClientState::discard_datagram(QueuedDatagram& datagram) {
+  if (std::exchange(datagram.claims, nullptr) == nullptr) {
+    return;
+  }
   free_payloads_.push_back(std::move(datagram.payload));
   const ipc::DatagramSource& source = datagram.offer.source;
   // No event follows a connection's Reset.
-  if (connections_.contains({source.peer, source.epoch})) {
+  if (const ConnectionKey key{source.peer, source.epoch};
+      connections_.contains(key) || unpolled_resets_.contains(key)) {
     ++totals_.datagrams.dropped[static_cast<std::size_t>(DropReason::expired)];
-    add_event({source.peer, source.epoch, Gap{source.sequence, 1}});
+    ++totals_.datagrams.missed;
+    pending_gaps_[key].add_gap({source.sequence, 1});
+  }
+}
+
+void ClientState::discard_datagrams(ConnectionKey connection) {
+  for (std::size_t index = 0; index < datagrams_.size(); ++index) {
+    const ipc::DatagramSource& source = datagrams_[index].offer.source;
+    if (ConnectionKey{source.peer, source.epoch} == connection) {
+      discard_datagram(datagrams_[index]);
+    }
   }
 }
 
 std::optional<Event> ClientState::poll_event() {
+  // A pending gap waits for the queued events, because one may be its connection's Connected.
   if (events_.empty()) {
-    return std::nullopt;
+    return pending_gaps_.empty() ? std::nullopt : std::optional{pop_gap(pending_gaps_.begin())};
   }
-  Event event = events_.pop_front();
-  if (std::holds_alternative<Reset>(event.detail)) {
-    for (std::size_t index = 0; index < datagrams_.size(); ++index) {
-      const ipc::DatagramSource& source = datagrams_[index].offer.source;
-      if (source.peer == event.peer && source.epoch == event.epoch) {
-        datagrams_[index].claims.reset();
-      }
+  if (const Event& next = events_.front(); std::holds_alternative<Reset>(next.detail)) {
+    const ConnectionKey key{next.peer, next.epoch};
+    if (!pending_gaps_.contains(key)) {
+      discard_datagrams(key);
     }
+    if (const auto pending = pending_gaps_.find(key); pending != pending_gaps_.end()) {
+      return pop_gap(pending);
+    }
+    unpolled_resets_.erase(unpolled_resets_.find(key));
+  }
+  return events_.pop_front();
+}
+
+Event ClientState::pop_gap(std::map<ConnectionKey, GapAccumulator>::iterator pending) {
+  Event event{pending->first.first, pending->first.second,
+              pending->second.pop_gap().value_or(Gap{})};
+  if (pending->second.empty()) {
+    pending_gaps_.erase(pending);
   }
   return event;
 }

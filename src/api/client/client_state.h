@@ -4,8 +4,10 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 
+#include "base/gap_accumulator.h"
 #include "base/ring_queue.h"
 #include "mpdgram/statistics.h"
 #include "runtime/ipc/messages.h"
@@ -31,26 +33,35 @@ class ClientState {
 
   [[nodiscard]] std::optional<Datagram> receive_datagram();
   [[nodiscard]] std::optional<Event> poll_event();
-  [[nodiscard]] bool has_output() const { return !datagrams_.empty() || !events_.empty(); }
+  [[nodiscard]] bool has_output() const {
+    return !datagrams_.empty() || !events_.empty() || !pending_gaps_.empty();
+  }
 
   [[nodiscard]] const Peer* get_peer(PeerId peer) const;
   [[nodiscard]] std::optional<PeerId> find_peer(std::string_view name) const;
   [[nodiscard]] Statistics get_statistics() const;
 
  private:
+  using ConnectionKey = std::pair<PeerId, Epoch>;
+
   struct QueuedDatagram {
     ipc::DatagramOffer offer;
     std::vector<std::byte> payload;
-    std::shared_ptr<ipc::ClaimTable> claims;  ///< Null once the connection's Reset was polled.
+    std::shared_ptr<ipc::ClaimTable> claims;  ///< Null once the datagram is discarded.
   };
 
-  /// Reports `datagram` in a Gap.
-  void discard_datagram(QueuedDatagram datagram);
+  /// Reports `datagram` in a Gap, unless it was discarded before.
+  void discard_datagram(QueuedDatagram& datagram);
+  void discard_datagrams(ConnectionKey connection);
+  [[nodiscard]] Event pop_gap(std::map<ConnectionKey, GapAccumulator>::iterator pending);
   void apply_event(const Event& event);
 
   std::deque<Peer> peers_;  ///< Indexed by PeerId.
   std::multimap<std::string, PeerId, std::less<>> peer_ids_;
-  std::map<std::pair<PeerId, Epoch>, ConnectionStatistics> connections_;
+  std::map<ConnectionKey, ConnectionStatistics> connections_;
+  std::multiset<ConnectionKey> unpolled_resets_;
+  std::map<ConnectionKey, GapAccumulator>
+      pending_gaps_;                      ///< Of discarded datagrams. None is empty.
   std::map<PeerId, Epoch> leased_peers_;  ///< With the epoch of the latest LeaseChange.
   RingQueue<QueuedDatagram> datagrams_;
   RingQueue<Event> events_;

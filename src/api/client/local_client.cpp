@@ -8,6 +8,7 @@
 #include "runtime/io/clock.h"
 #include "runtime/io/event_sources.h"
 #include "runtime/io/poller.h"
+#include "runtime/io/process_owner.h"
 #include "runtime/io/unix_socket.h"
 #include "runtime/ipc/attach_response.h"
 
@@ -61,6 +62,9 @@ class LocalClient final : public Client {
   [[nodiscard]] TimePoint get_time() const override { return io::read_host_time(); }
 
   void process() override {
+    if (is_left_to_owner_) {
+      return;
+    }
     const auto handle_failure = [this](const Error& error) { handle_attachment_failure(error); };
     for (WorkerLink& link : links_) {
       if (link.has_backlog()) {
@@ -128,6 +132,9 @@ class LocalClient final : public Client {
   [[nodiscard]] Statistics get_statistics() const override { return state_.get_statistics(); }
 
   void close() override {
+    if (owner_.is_inherited()) {
+      leave_to_owner();
+    }
     close_deadline_ = std::min(close_deadline_, get_time() + kClientCloseTimeout);
     process();
   }
@@ -212,6 +219,16 @@ class LocalClient final : public Client {
     connection_ = {};
   }
 
+  /// Closes this process's copy without changing the epoll instance, the sockets or the claims.
+  void leave_to_owner() {
+    is_left_to_owner_ = true;
+    close_deadline_ = get_time();
+    timer_expiry_ = kNever;
+    is_notified_ = false;
+    links_.clear();
+    state_ = {};
+  }
+
   void handle_attachment_failure(const Error& error) {
     attachment_error_ = {error.message, is_absence(error) ? ErrorCode::not_connected : error.code};
     detach_from_daemon(ResetReason::daemon_lost);
@@ -234,14 +251,15 @@ class LocalClient final : public Client {
   }
 
   WorkerLink* find_link(PeerId peer) {
-    const auto link =
-        std::ranges::find_if(links_, [&](const auto& entry) { return entry.has_peer(peer); });
-    return link == links_.end() || link->is_broken() ? nullptr : &*link;
+    const auto link = std::ranges::max_element(
+        links_, {}, [&](const WorkerLink& entry) { return entry.rank_route(peer); });
+    return link == links_.end() || !link->rank_route(peer) || link->is_broken() ? nullptr : &*link;
   }
 
   std::optional<RefusalReason> offer_batch(PeerId peer, SendId first_send_id, Batch batch,
                                            const SendOptions& options) {
-    if (batch.empty() || (get_peer(peer) == nullptr && is_attached())) {
+    if (batch.empty() || advance_token(options.token, batch.size() - 1) < options.token ||
+        (get_peer(peer) == nullptr && is_attached())) {
       return RefusalReason::invalid_argument;
     }
     WorkerLink* const link = find_link(peer);
@@ -253,6 +271,9 @@ class LocalClient final : public Client {
 
   /// Makes the descriptor readable exactly when the application has work.
   void update_descriptor() {
+    if (is_left_to_owner_) {
+      return;
+    }
     TimePoint expiry = is_closed() ? kNever : std::min(attach_time_, close_deadline_);
     if (std::ranges::any_of(links_, &WorkerLink::has_backlog)) {
       expiry = get_time() + kBacklogRetryInterval;
@@ -289,6 +310,8 @@ class LocalClient final : public Client {
   TimePoint timer_expiry_ = kNever;
   bool is_gateway_client_ = false;
   bool is_notified_ = false;
+  io::ProcessOwner owner_;
+  bool is_left_to_owner_ = false;
 };
 
 }  // namespace

@@ -7,6 +7,8 @@ namespace {
 
 /// Enough for a worker's largest backlog, so that a slow client does not fall behind for good.
 constexpr int kMaxReadCount = 128;
+/// A LossHint can follow the outcome.
+constexpr Duration kMinTokenRetention = 2 * kMaxLifetime;
 
 }  // namespace
 
@@ -19,6 +21,14 @@ WorkerLink::WorkerLink(io::FileDescriptor socket, ipc::ClaimTable claims,
       state_(state) {
   stream_.append_message<ipc::ClientMessage>(ipc::Subscription{config.channels, config.robots});
   stream_.flush_output();
+}
+
+std::optional<std::pair<bool, Epoch>> WorkerLink::rank_route(PeerId peer) const {
+  const auto route = routes_.find(peer);
+  if (route == routes_.end()) {
+    return std::nullopt;
+  }
+  return std::pair{route->second.is_connected, route->second.epoch};
 }
 
 void WorkerLink::exchange_messages() {
@@ -40,17 +50,19 @@ std::optional<RefusalReason> WorkerLink::send_batch(PeerId peer, SendId first_se
     blocked_peers_.insert(peer);
     return RefusalReason::would_block;
   }
-  const TimePoint capture_time = options.capture_time.value_or(io::read_host_time());
+  const TimePoint now = io::read_host_time();
   if (!stream_.append_message<ipc::ClientMessage>(
           ipc::SendRequest{routes_.at(peer).worker_peer,
                            first_send_id,
-                           {options.channel, options.priority, options.lifetime, capture_time},
+                           {options.channel, options.priority, options.lifetime,
+                            options.capture_time.value_or(now), options.subchannel},
                            {batch.begin(), batch.end()}})) {
     return RefusalReason::too_large;
   }
   for (std::size_t index = 0; index < batch.size(); ++index) {
     outstanding_sends_.emplace_hint(outstanding_sends_.end(), first_send_id + index, peer);
   }
+  add_tokens(now, first_send_id, batch.size(), options.token);
   wait_for_reply();
   return std::exchange(awaited_refusal_, std::nullopt);
 }
@@ -90,12 +102,44 @@ void WorkerLink::wait_for_reply() {
 
 void WorkerLink::abandon_sends() {
   for (const auto& [send_id, peer] : std::exchange(outstanding_sends_, {})) {
-    add_event(peer, OutcomeReport{send_id, 1, Outcome::unknown});
+    add_range_events(peer, routes_.at(peer).epoch, OutcomeReport{send_id, 1, Outcome::unknown});
   }
 }
 
 void WorkerLink::add_event(PeerId peer, EventDetail detail) {
   state_.add_event({peer, routes_.at(peer).epoch, std::move(detail)});
+}
+
+template <typename Detail>
+void WorkerLink::add_range_events(PeerId peer, Epoch epoch, Detail detail) {
+  while (detail.count > 0) {
+    Detail part = detail;
+    if (const auto next = tokens_.upper_bound(part.first_send_id); next != tokens_.end()) {
+      const TokenRange& range = next->second;
+      const bool has_token = range.first_send_id <= part.first_send_id;
+      const SendId end = has_token ? next->first : range.first_send_id;
+      part.count = std::min<std::uint64_t>(part.count, end - part.first_send_id);
+      part.first_token =
+          has_token ? advance_token(range.first_token, part.first_send_id - range.first_send_id)
+                    : 0;
+    }
+    state_.add_event({peer, epoch, part});
+    detail.first_send_id += part.count;
+    detail.first_sequence += part.count;
+    detail.count -= part.count;
+  }
+}
+
+void WorkerLink::add_tokens(TimePoint now, SendId first_send_id, std::size_t count,
+                            SendToken first_token) {
+  while (!tokens_.empty() && tokens_.begin()->first <= outstanding_sends_.begin()->first &&
+         now > tokens_.begin()->second.send_time + kMinTokenRetention) {
+    tokens_.erase(tokens_.begin());
+  }
+  if (first_token != 0) {
+    tokens_.emplace_hint(tokens_.end(), first_send_id + count,
+                         TokenRange{first_send_id, first_token, now});
+  }
 }
 
 void WorkerLink::remove_outstanding_sends(SendId first_send_id, std::uint64_t count) {
@@ -113,11 +157,12 @@ void WorkerLink::handle_message(const ipc::SendReply& reply) {
   if (is_awaited) {
     awaited_refusal_ = reply.refusal_reason;
   } else {
-    add_event(outstanding_sends_.at(reply.first_send_id),
-              OutcomeReport{.first_send_id = reply.first_send_id,
-                            .count = reply.count,
-                            .outcome = Outcome::refused,
-                            .refusal_reason = reply.refusal_reason});
+    const PeerId peer = outstanding_sends_.at(reply.first_send_id);
+    add_range_events(peer, routes_.at(peer).epoch,
+                     OutcomeReport{.first_send_id = reply.first_send_id,
+                                   .count = reply.count,
+                                   .outcome = Outcome::refused,
+                                   .refusal_reason = reply.refusal_reason});
   }
   remove_outstanding_sends(reply.first_send_id, reply.count);
 }
@@ -142,8 +187,19 @@ void WorkerLink::handle_message(Event event) {
   event.peer = client_peers_.at(event.peer);
   if (const auto* report = std::get_if<OutcomeReport>(&event.detail)) {
     remove_outstanding_sends(report->first_send_id, report->count);
-  } else if (std::holds_alternative<Connected>(event.detail)) {
-    routes_.at(event.peer).epoch = event.epoch;
+    add_range_events(event.peer, event.epoch, *report);
+    return;
+  }
+  if (const auto* hint = std::get_if<LossHint>(&event.detail)) {
+    add_range_events(event.peer, event.epoch, *hint);
+    return;
+  }
+  Route& route = routes_.at(event.peer);
+  if (std::holds_alternative<Connected>(event.detail)) {
+    route.epoch = event.epoch;
+    route.is_connected = true;
+  } else if (std::holds_alternative<Reset>(event.detail) && event.epoch == route.epoch) {
+    route.is_connected = false;
   }
   state_.add_event(std::move(event));
 }

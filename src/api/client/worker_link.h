@@ -27,10 +27,12 @@ class WorkerLink {
   /// Whether exchange_messages is due again soon, although the descriptor may not become readable.
   [[nodiscard]] bool has_backlog() const { return stream_.get_backlog_size() > 0; }
   [[nodiscard]] bool has_outstanding_outcomes() const { return !outstanding_sends_.empty(); }
-  [[nodiscard]] bool has_peer(PeerId peer) const { return routes_.contains(peer); }
+  /// Returns nothing unless the worker knows `peer`. Of the workers that do, as after a change of
+  /// the gateway's key, the one with the greatest result serves it now.
+  [[nodiscard]] std::optional<std::pair<bool, Epoch>> rank_route(PeerId peer) const;
 
   void exchange_messages();
-  // These require has_peer.
+  // These require that the worker knows `peer`.
   [[nodiscard]] std::optional<RefusalReason> send_batch(PeerId peer, SendId first_send_id,
                                                         Batch batch, const SendOptions& options);
   [[nodiscard]] SendRate request_rate_share(PeerId peer, std::uint64_t max_bits_per_second);
@@ -41,11 +43,22 @@ class WorkerLink {
   struct Route {
     PeerId worker_peer{};
     Epoch epoch{};  ///< Of the latest connection.
+    bool is_connected = false;
+  };
+  /// An accepted batch for which the application gave a token.
+  struct TokenRange {
+    SendId first_send_id{};
+    SendToken first_token = 0;
+    TimePoint send_time;
   };
 
   /// Sends the request that was just appended, and handles messages until its reply or the timeout.
   void wait_for_reply();
   void add_event(PeerId peer, EventDetail detail);
+  /// Adds the events for `detail`, a range of SendId values, with the application's tokens.
+  template <typename Detail>
+  void add_range_events(PeerId peer, Epoch epoch, Detail detail);
+  void add_tokens(TimePoint now, SendId first_send_id, std::size_t count, SendToken first_token);
   void remove_outstanding_sends(SendId first_send_id, std::uint64_t count);
 
   void handle_message(const ipc::SubscriptionReply& reply);
@@ -63,6 +76,7 @@ class WorkerLink {
   absl::flat_hash_map<PeerId, Route> routes_;
   absl::flat_hash_map<PeerId, PeerId> client_peers_;  ///< By the worker's PeerId.
   absl::btree_map<SendId, PeerId> outstanding_sends_;
+  absl::btree_map<SendId, TokenRange> tokens_;  ///< By the SendId after the batch.
   /// The latest replies, by the worker's PeerId and by whether they are a share.
   absl::flat_hash_map<std::pair<PeerId, bool>, SendRate> rates_;
   /// The peers whose sends were refused because of the backlog.

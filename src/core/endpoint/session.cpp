@@ -67,8 +67,7 @@ std::optional<TakenDatagram> Session::take_datagram(TimePoint now) {
 void Session::settle_datagram(SequenceNumber sequence, Disposition disposition) {
   connection_.get_transfer().get_receiver().settle_datagram(sequence, disposition);
   if (state_ == SessionState::finished) {  // Its counters are already in the totals.
-    DatagramCounters& totals = context_.totals.datagrams;
-    ++(disposition == Disposition::delivered ? totals.delivered : totals.missed);
+    count_disposition(disposition, context_.totals.datagrams);
   }
 }
 

@@ -95,9 +95,9 @@ std::optional<Datagram> Receiver::receive(TimePoint now) {
 }
 
 void Receiver::settle_datagram(SequenceNumber sequence, Disposition disposition) {
-  ledger_.settle_range(sequence, disposition);
-  DatagramCounters& counters = context_.counters;
-  ++(disposition == Disposition::delivered ? counters.delivered : counters.missed);
+  ledger_.settle_range(sequence,
+                       disposition == Disposition::unobserved ? Disposition::unknown : disposition);
+  count_disposition(disposition, context_.counters);
 }
 
 std::optional<Datagram> Receiver::take_datagram(TimePoint now) {

@@ -1,10 +1,14 @@
 #pragma once
 
+#include <bitset>
 #include <string_view>
 
+#include "daemon/channels/channel_counters.h"
 #include "daemon/channels/delivery.h"
 
 namespace mpdgram::daemon {
+
+using ChannelSet = std::bitset<256>;  ///< Indexed by ChannelId.
 
 /// One way for applications to attach to a worker, such as UDP channels, for all of its peers.
 /// A port sends through its PortSet. A robot and an operator have one peer, which is kOnlyPeer.
@@ -16,8 +20,9 @@ class ApplicationPort {
   [[nodiscard]] virtual int get_descriptor() const = 0;
   virtual void handle_readable() = 0;
 
-  [[nodiscard]] virtual bool has_channel(PeerId peer, ChannelId channel) const = 0;
-  /// Called if has_channel. The payload is valid during the call only. The port confirms the
+  /// Returns the channels on which an application receives from `peer`.
+  [[nodiscard]] virtual ChannelSet get_read_channels(PeerId peer) const = 0;
+  /// Called for those. The payload is valid during the call only. The port confirms the
   /// receipt once an application has the datagram, and reports its own drops to its applications.
   virtual void write_delivery(const Delivery& delivery, std::string_view peer_name) = 0;
   /// Receives every event of a peer.
@@ -26,6 +31,7 @@ class ApplicationPort {
   virtual void flush() = 0;
   /// Releases the resources of a peer that is no longer connected. It may connect again.
   virtual void remove_peer(PeerId peer) = 0;
+  virtual void append_clients(std::vector<ClientSnapshot>& /*clients*/) const {}
 };
 
 inline constexpr PeerId kOnlyPeer{};

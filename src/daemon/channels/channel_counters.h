@@ -3,6 +3,9 @@
 #include <array>
 #include <cstdint>
 #include <string_view>
+#include <vector>
+
+#include "mpdgram/datagram.h"
 
 namespace mpdgram::daemon {
 
@@ -17,9 +20,9 @@ enum class ChannelDropReason : std::uint8_t {
   not_lease_holder,      ///< The sender may not command the robot under its current lease.
   relay_overflow,        ///< The queue to another worker was full.
   relay_refused,         ///< At an operator: the gateway or the robot has reported the drop.
-  application_stalled,   ///< The application had not read its earlier datagrams in time.
+  application_stalled,   ///< The application has stopped reading, or is falling behind.
   application_overflow,  ///< The application's receive buffer was full.
-  unconfirmed,           ///< Sent to the application, which may not have got it.
+  unconfirmed,           ///< Sent to the application, which may not have read it.
   frame_refused,         ///< The start of the datagram's frame was refused.
   unidentified_robot,    ///< Neither the address nor the header of a reply identifies the robot.
 };
@@ -42,6 +45,17 @@ struct ChannelCounters {
   void count_drops(ChannelDropReason reason, std::uint64_t count = 1) {
     dropped[static_cast<std::size_t>(reason)] += count;
   }
+};
+
+/// One local client. The counts are of datagrams, over all workers.
+struct ClientSnapshot {
+  std::int64_t process_id = 0;
+  std::int64_t user_id = 0;
+  std::vector<ChannelId> channels;
+  bool is_stalled = false;
+  std::uint64_t sent = 0;
+  std::uint64_t delivered = 0;
+  std::uint64_t expired = 0;
 };
 
 }  // namespace mpdgram::daemon

@@ -6,8 +6,9 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "base/duration_math.h"
 #include "base/ring_queue.h"
-#include "mpdgram/clock.h"
+#include "daemon/channels/stall_timeout.h"
 
 namespace mpdgram::daemon {
 
@@ -24,6 +25,10 @@ struct ConsumerBacklog {
   std::uint64_t read_offset = 0;
   std::uint64_t write_offset = 0;
   RingQueue<Entry> entries;
+  TimePoint sample_time = kDistantPast;
+  TimePoint read_time = kDistantPast;  ///< When `read_offset` last grew.
+  bool has_caught_up = true;           ///< Whether that read left only fresh datagrams.
+  StallTimeoutEstimator stall_timeout;
 };
 
 /// Gives all workers the same ConsumerBacklog for a socket. Thread-safe.

@@ -9,6 +9,10 @@ namespace {
 
 /// Between two samples, one sender fills at most this fraction of the free space.
 constexpr std::size_t kFreeSpaceDivisor = 4;
+/// An application has caught up if no datagram has waited longer than this.
+constexpr Duration kMaxCaughtUpDelay = 20ms;
+/// A read is dated to the previous sample, but not further back, since the daemon may have paused.
+constexpr Duration kMaxReadBackdating = 10ms;
 
 // The kernel charges a datagram for its sk_buff and for a buffer rounded up to a power of two.
 // With UDP_GRO, the datagrams of one send call share the sk_buff.
@@ -20,22 +24,59 @@ std::size_t get_max_charge(const SendSize& size) {
 }  // namespace
 
 void ConsumerQueue::handle_sample(TimePoint now, const SocketSample& sample) {
-  // Each term is a lower bound on the memory that has entered the queue.
-  write_offset_ = std::max({write_offset_ + std::exchange(min_sent_charge_, 0),
-                            backlog_->write_offset, backlog_->read_offset + sample.queue_size});
-  backlog_->write_offset = write_offset_;
-  backlog_->read_offset = write_offset_ - sample.queue_size;
-  auto& entries = backlog_->entries;
-  while (!entries.empty() && entries.front().end_offset <= backlog_->read_offset) {
+  ConsumerBacklog& backlog = *backlog_;
+  auto& entries = backlog.entries;
+  const auto measure_wait = [&](TimePoint end_time, TimePoint min_start_time) {
+    const TimePoint start_time =
+        entries.empty() ? end_time : std::max(entries.front().time, min_start_time);
+    return std::max(end_time - start_time, Duration::zero());
+  };
+  const std::uint64_t previous_read_offset = backlog.read_offset;
+  update_offsets(sample);
+  const bool has_sent = sent_.datagram_count > 0;
+  const bool has_read = read_offset_ > previous_read_offset && (has_sent || !entries.empty());
+  // The waits of an application that is behind are its backlog, not its read interval.
+  if (has_read && backlog.has_caught_up) {
+    backlog.stall_timeout.add_read(now, measure_wait(backlog.sample_time, backlog.read_time));
+  }
+  while (!entries.empty() && entries.front().end_offset <= read_offset_) {
     entries.pop_front();
   }
-  if (sent_.datagram_count > 0 && sample.queue_size > 0) {
+  if (has_sent && sample.queue_size > 0) {
     entries.push_back({sample_time_, write_offset_});
   }
-  delay_ = entries.empty() ? Duration::zero() : now - std::min(now, entries.front().time);
+  delay_ = measure_wait(now, kDistantPast);
+  if (has_read) {
+    backlog.read_time = std::max(backlog.sample_time, now - kMaxReadBackdating);
+    backlog.has_caught_up = delay_ <= kMaxCaughtUpDelay;
+  }
+  idle_time_ = measure_wait(now, backlog.read_time);
+  stall_timeout_ = backlog.stall_timeout.get_timeout();
+  backlog.sample_time = now;
   sample_ = sample;
   sample_time_ = now;
   sent_ = {};
+}
+
+void ConsumerQueue::update_offsets(const SocketSample& sample) {
+  const std::size_t sent_charge = std::exchange(min_sent_charge_, 0);
+  const bool is_lossless = sample.drop_count == sample_.drop_count;
+  // Each term is a lower bound on the memory that has entered the queue.
+  write_offset_ = std::max({write_offset_ + (is_lossless ? sent_charge : 0), backlog_->write_offset,
+                            backlog_->read_offset + sample.queue_size});
+  backlog_->write_offset = write_offset_;
+  // The sockets of a group are not one FIFO, so only an empty group proves a read.
+  if (!sample.is_group || sample.queue_size == 0) {
+    backlog_->read_offset = write_offset_ - sample.queue_size;
+  }
+  read_offset_ = backlog_->read_offset;
+}
+
+bool ConsumerQueue::is_stalled(Duration min_timeout) const {
+  const Duration timeout = std::max(min_timeout, stall_timeout_);
+  // The kernel frees the memory of a backlog only when all of it has been read, so `delay_` can be
+  // twice the true age of the oldest datagram.
+  return idle_time_ + kMinSampleInterval >= timeout || delay_ >= 2 * timeout;
 }
 
 void ConsumerQueue::handle_send(const SendSize& size) {
@@ -47,7 +88,7 @@ void ConsumerQueue::handle_send(const SendSize& size) {
 bool ConsumerQueue::has_capacity(const SendSize& size) const {
   const std::size_t used_size = sample_.queue_size + kFreeSpaceDivisor * get_max_charge(sent_);
   // An empty queue takes one datagram of any size.
-  return used_size + get_max_charge(size) <= sample_.max_queue_size ||
+  return !sample_.max_queue_size || used_size + get_max_charge(size) <= *sample_.max_queue_size ||
          (used_size == 0 && size.datagram_count == 1);
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "daemon/common/logging.h"
 #include "runtime/io/udp_socket.h"
 
 namespace mpdgram::daemon {
@@ -11,18 +12,16 @@ struct ObservedSocket {
   SocketAddress source;
   SocketAddress destination;
   ConsumerQueue queue;
-  std::vector<EgressTracker::SentDatagram> unsettled;  ///< Sent since the latest sample.
+  std::vector<EgressTracker::SentDatagram> unsampled;  ///< Sent since the latest sample.
+  RingQueue<EgressTracker::SentDatagram> unread;       ///< Known to have entered the socket.
   bool is_closed = false;
   bool is_active = false;
 };
 
 namespace {
 
-constexpr Duration kSampleInterval = 2ms;
-/// For the timeouts that no datagram on an observed socket waits for.
+/// The interval of timeouts and samples while nothing is sent.
 constexpr Duration kCoarseInterval = 10ms;
-/// An application is stalled once a datagram has waited this long and 2/3 of the lifetime.
-constexpr Duration kMinStallDelay = 100ms;
 constexpr Duration kLookupInterval = 1s;
 /// A closed local port gets a datagram this often, because NAT may lead it to an unobserved socket.
 constexpr Duration kClosedPortProbeInterval = 100ms;
@@ -33,20 +32,38 @@ constexpr Duration kIcmpErrorValidity = 4s;
 
 void confirm_sent(const EgressTracker::SentDatagram& datagram) {
   datagram.receipt.confirm();
-  ++datagram.flow->counters->forwarded;
+  if (datagram.flow != nullptr) {
+    ++datagram.flow->counters->forwarded;
+  }
 }
 
-void abandon_sent(const EgressTracker::SentDatagram& datagram, ChannelDropReason reason) {
+void abandon_sent(const EgressTracker::SentDatagram& datagram) {
   datagram.receipt.mark_unknown();
-  datagram.flow->counters->count_drops(reason);
+  if (datagram.flow != nullptr) {
+    datagram.flow->counters->count_drops(ChannelDropReason::unconfirmed);
+  }
+}
+
+/// Settles the datagrams that the application has read, or that it has left unread for too long.
+void settle_unread(TimePoint now, ObservedSocket& socket) {
+  while (!socket.unread.empty()) {
+    const EgressTracker::SentDatagram& datagram = socket.unread.front();
+    const bool is_read = datagram.end_offset <= socket.queue.get_read_offset();
+    if (!is_read && !socket.is_closed && now < datagram.send_time + kMaxStallTimeout) {
+      return;
+    }
+    // An ICMP error shows that the sampled socket may not have been the receiver.
+    if (is_read && (datagram.flow == nullptr || datagram.flow->error_time < datagram.send_time)) {
+      confirm_sent(datagram);
+    } else {
+      abandon_sent(datagram);
+    }
+    socket.unread.pop_front();
+  }
 }
 
 bool has_backlog(const ObservedSocket& socket) {
   return !socket.is_closed && socket.queue.get_delay() > 0s;
-}
-
-bool is_stalled(const ConsumerQueue& queue, Duration lifetime) {
-  return queue.get_delay() + kSampleInterval >= std::max(kMinStallDelay, lifetime * 2 / 3);
 }
 
 bool is_on_this_host(const SocketAddress& address) {
@@ -72,21 +89,28 @@ EgressFlow make_egress_flow(SocketAddress source, const SocketAddress& destinati
 std::optional<ChannelDropReason> EgressTracker::check_send(TimePoint now, EgressFlow& flow,
                                                            const SendSize& size,
                                                            Duration lifetime) {
-  if (ObservedSocket* socket = flow.socket.get();
-      socket != nullptr && !socket->is_closed &&
-      (now >= socket->queue.get_sample_time() + kSampleInterval ||
-       !socket->queue.has_capacity(size))) {
-    sample_socket(now, *socket);
-  }
-  const bool is_refused = flow.is_local && now < flow.error_time + kClosedPortProbeInterval;
+  const Duration interval = inspector_->get_sample_interval();
+  const auto refresh_sample = [&] {
+    if (ObservedSocket* socket = flow.socket.get();
+        socket != nullptr && !socket->is_closed &&
+        (now >= socket->queue.get_sample_time() + interval || !socket->queue.has_capacity(size))) {
+      sample_socket(now, *socket);
+    }
+  };
+  refresh_sample();
   const bool is_lookup_due =
-      now >= flow.lookup_time + kLookupInterval ||
-      (flow.socket ? flow.socket->is_closed : now < flow.error_time + kIcmpErrorValidity);
-  if (!(is_lookup_due ? look_up_socket(now, flow) : flow.socket != nullptr)) {
+      flow.socket ? flow.socket->is_closed || now >= flow.lookup_time + kLookupInterval
+                  : now < flow.error_time + kIcmpErrorValidity ||
+                        now >= flow.lookup_time + kClosedPortProbeInterval;
+  if (is_lookup_due && look_up_socket(now, flow, interval)) {
+    refresh_sample();  // The socket may already be stalled.
+  }
+  if (!flow.socket) {
+    const bool is_refused = flow.is_local && now < flow.error_time + kClosedPortProbeInterval;
     return is_refused ? std::optional{ChannelDropReason::port_unreachable} : std::nullopt;
   }
   const ConsumerQueue& queue = flow.socket->queue;
-  if (is_stalled(queue, lifetime)) {
+  if (queue.is_stalled(std::max(lifetime * 2 / 3, 2 * interval))) {
     return ChannelDropReason::application_stalled;
   }
   return queue.has_capacity(size) ? std::nullopt
@@ -104,16 +128,18 @@ void EgressTracker::handle_send(TimePoint send_time, EgressFlow& flow, const Sen
   }
   flow.socket->queue.handle_send(size);
   for (const Delivery& delivery : deliveries) {
-    flow.socket->unsettled.push_back({delivery.receipt, &flow, send_time});
+    flow.socket->unsampled.push_back({delivery.receipt, &flow, send_time});
   }
   if (!std::exchange(flow.socket->is_active, true)) {
     active_sockets_.push_back(flow.socket);
   }
-  next_timeout_ = std::min(next_timeout_, send_time + kSampleInterval);
+  next_timeout_ = std::min(next_timeout_, send_time + inspector_->get_sample_interval());
 }
 
 void EgressTracker::prepare_notice(TimePoint now, const EgressFlow& flow) {
-  if (flow.socket && !flow.socket->is_closed) {
+  const Duration min_interval = inspector_->get_sample_interval() - kMinSampleInterval;
+  if (flow.socket && !flow.socket->is_closed &&
+      now >= flow.socket->queue.get_sample_time() + min_interval) {
     sample_socket(now, *flow.socket);
   }
 }
@@ -133,22 +159,27 @@ TimePoint EgressTracker::get_error_time(const SocketAddress& destination) const 
 }
 
 void EgressTracker::remove_flow(EgressFlow& flow) {
+  // The receipts are still settled later.
+  const auto detach_datagrams = [&](auto& datagrams) {
+    for (std::size_t index = 0; index < datagrams.size(); ++index) {
+      if (datagrams[index].flow == &flow) {
+        datagrams[index].flow = nullptr;
+        ++flow.counters->forwarded;
+      }
+    }
+  };
   for (const auto& socket : active_sockets_) {
-    if (!socket->unsettled.empty()) {
-      sample_socket(io::read_host_time(), *socket);
-    }
+    detach_datagrams(socket->unsampled);
+    detach_datagrams(socket->unread);
   }
-  for (std::size_t index = 0; index < unobserved_.size(); ++index) {
-    if (SentDatagram& datagram = unobserved_[index]; datagram.flow == &flow) {
-      abandon_sent(std::exchange(datagram, {}), ChannelDropReason::unconfirmed);
-    }
-  }
+  detach_datagrams(unobserved_);
 }
 
-bool EgressTracker::look_up_socket(TimePoint now, EgressFlow& flow) {
+bool EgressTracker::look_up_socket(TimePoint now, EgressFlow& flow, Duration max_age) {
   flow.lookup_time = now;
-  const auto sample =
-      flow.is_local ? inspector_.find_socket(flow.source, flow.destination) : std::nullopt;
+  const auto sample = flow.is_local
+                          ? inspector_->find_socket(flow.source, flow.destination, max_age)
+                          : std::nullopt;
   if (!sample) {
     flow.socket = nullptr;
     return false;
@@ -158,10 +189,9 @@ bool EgressTracker::look_up_socket(TimePoint now, EgressFlow& flow) {
     socket = std::make_shared<ObservedSocket>(ObservedSocket{
         flow.source, flow.destination,
         ConsumerQueue{now, *sample, backlogs_->find_or_create_backlog(sample->cookie)}});
+    sample_socket(now, *socket);
   }
-  if (std::exchange(flow.socket, socket) != socket) {
-    sample_socket(now, *socket);  // The socket may already be stalled.
-  }
+  flow.socket = socket;
   return true;
 }
 
@@ -186,18 +216,21 @@ void EgressTracker::handle_timeout(TimePoint now) {
   }
   std::erase_if(active_sockets_, [&](const std::shared_ptr<ObservedSocket>& socket) {
     sample_socket(now, *socket);
-    socket->is_active = has_backlog(*socket) && socket->queue.get_delay() <= kMaxLifetime;
+    settle_unread(now, *socket);
+    socket->is_active = !socket->unread.empty() ||
+                        (has_backlog(*socket) && socket->queue.get_delay() <= kMaxLifetime);
     return !socket->is_active;
   });
   while (!unobserved_.empty() && now >= unobserved_.front().send_time + kIcmpTimeout) {
     settle_unobserved(unobserved_.pop_front());
   }
-  next_timeout_ = active_sockets_.empty() && unobserved_.empty() ? kNever : now + kCoarseInterval;
+  const Duration interval = std::max(kCoarseInterval, inspector_->get_sample_interval());
+  next_timeout_ = active_sockets_.empty() && unobserved_.empty() ? kNever : now + interval;
 }
 
 void EgressTracker::sample_socket(TimePoint now, ObservedSocket& socket) {
   auto lock = socket.queue.lock_backlog();
-  const auto sample = inspector_.find_socket(socket.source, socket.destination);
+  const auto sample = inspector_->find_socket(socket.source, socket.destination, {});
   const SocketSample& previous = socket.queue.get_sample();
   socket.is_closed = !sample || sample->cookie != previous.cookie;
   const bool is_lossless = !socket.is_closed && sample->drop_count == previous.drop_count;
@@ -205,30 +238,39 @@ void EgressTracker::sample_socket(TimePoint now, ObservedSocket& socket) {
     socket.queue.handle_sample(now, *sample);
   }
   lock.unlock();
-  for (const SentDatagram& datagram : socket.unsettled) {
+  for (SentDatagram& datagram : socket.unsampled) {
     if (is_lossless) {
-      confirm_sent(datagram);
+      datagram.end_offset = socket.queue.get_write_offset();
+      socket.unread.push_back(std::move(datagram));
     } else {
-      abandon_sent(datagram, ChannelDropReason::unconfirmed);
+      abandon_sent(datagram);
     }
   }
-  socket.unsettled.clear();
+  socket.unsampled.clear();
 }
 
-void EgressTracker::settle_unobserved(const SentDatagram& datagram) const {
+void EgressTracker::settle_unobserved(const SentDatagram& datagram) {
   const EgressFlow* const flow = datagram.flow;
-  if (flow == nullptr) {
-    return;
-  }
-  if (flow->error_time >= datagram.send_time) {
+  if (flow != nullptr && flow->error_time >= datagram.send_time) {
     flow->counters->count_drops(ChannelDropReason::port_unreachable);
     if (!flow->is_local) {
       datagram.receipt.mark_unknown();  // The error may concern another datagram.
     }
-  } else if (get_error_time(flow->destination) + kIcmpErrorValidity > datagram.send_time) {
-    abandon_sent(datagram, ChannelDropReason::unconfirmed);
-  } else {
+  } else if (flow == nullptr ||
+             get_error_time(flow->destination) + kIcmpErrorValidity > datagram.send_time) {
+    abandon_sent(datagram);
+  } else if (flow->trusts_network) {
     confirm_sent(datagram);
+  } else {
+    datagram.receipt.mark_unknown(Disposition::unobserved);
+    ++flow->counters->forwarded;
+    if (!std::exchange(has_logged_unobserved_, true)) {
+      log_message(
+          LogLevel::warning,
+          "{} is not a socket of this network namespace, so the outcome of datagrams for it "
+          "is unknown; with trust_network=true they count as delivered",
+          to_string(flow->destination));
+    }
   }
 }
 

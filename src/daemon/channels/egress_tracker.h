@@ -3,9 +3,10 @@
 // Decides whether the datagrams sent to UDP applications have reached them, which the result of a
 // send call does not show.
 //
-// A socket in this network namespace is sampled before and after the sends. Its datagrams are
-// delivered if it still exists and has dropped nothing, and none is sent while it is full or
-// stalled. Any other destination is unobserved: a datagram is delivered unless ICMP errors follow.
+// A socket in this network namespace is sampled before and after the sends. A datagram is delivered
+// once the socket has dropped nothing and the application has read it. None is sent while the
+// socket is full or stalled. Any other destination is unobserved, and confirms nothing unless it is
+// trusted.
 
 #include <memory>
 #include <span>
@@ -28,6 +29,7 @@ struct EgressFlow {
   SocketAddress destination;
   bool is_local = false;
   ChannelCounters* counters = nullptr;
+  bool trusts_network = false;  ///< See ChannelConfig.
   /// Flows to one address reach different sockets with SO_REUSEPORT or connect(2).
   std::shared_ptr<ObservedSocket> socket;
   TimePoint lookup_time = kDistantPast;
@@ -44,11 +46,13 @@ class EgressTracker {
     Receipt receipt;
     EgressFlow* flow = nullptr;  ///< Null after remove_flow.
     TimePoint send_time;
+    std::uint64_t end_offset = 0;  ///< In the ConsumerQueue of an observed socket.
   };
 
   /// The workers of a daemon share `backlogs`, so that each detects a stall from the datagrams of
   /// all.
-  EgressTracker(SocketInspector inspector, std::shared_ptr<BacklogRegistry> backlogs)
+  EgressTracker(std::unique_ptr<SocketInspector> inspector,
+                std::shared_ptr<BacklogRegistry> backlogs)
       : inspector_(std::move(inspector)), backlogs_(std::move(backlogs)) {}
 
   /// Returns why datagrams of `size` and `lifetime` must not be sent now.
@@ -64,8 +68,9 @@ class EgressTracker {
   /// Must precede the destruction of `flow`.
   void remove_flow(EgressFlow& flow);
 
-  /// Returns true if a socket in this network namespace receives `flow`.
-  [[nodiscard]] bool look_up_socket(TimePoint now, EgressFlow& flow);
+  /// Returns true if a socket in this network namespace receives `flow`, or did so within
+  /// `max_age`.
+  [[nodiscard]] bool look_up_socket(TimePoint now, EgressFlow& flow, Duration max_age = {});
   /// Returns when any flow to `destination` last got an ICMP error, if that was recent.
   [[nodiscard]] TimePoint get_error_time(const SocketAddress& destination) const;
 
@@ -76,9 +81,9 @@ class EgressTracker {
  private:
   void sample_socket(TimePoint now, ObservedSocket& socket);
   void sweep_sockets(TimePoint now);
-  void settle_unobserved(const SentDatagram& datagram) const;
+  void settle_unobserved(const SentDatagram& datagram);
 
-  SocketInspector inspector_;
+  std::unique_ptr<SocketInspector> inspector_;
   std::shared_ptr<BacklogRegistry> backlogs_;
   absl::flat_hash_map<std::uint64_t, std::shared_ptr<ObservedSocket>> sockets_;  ///< By cookie.
   /// The sockets with unsettled or unread datagrams.
@@ -87,6 +92,7 @@ class EgressTracker {
   std::vector<std::pair<SocketAddress, TimePoint>> error_times_;
   TimePoint next_timeout_ = kNever;
   TimePoint sweep_time_ = kDistantPast;
+  bool has_logged_unobserved_ = false;
 };
 
 }  // namespace mpdgram::daemon

@@ -1,7 +1,5 @@
 #include "daemon/channels/port_set.h"
 
-#include <algorithm>
-
 #include "daemon/common/logging.h"
 
 namespace mpdgram::daemon {
@@ -12,16 +10,19 @@ Result<void> PortSet::add_port(std::unique_ptr<ApplicationPort> port) {
   });
 }
 
-bool PortSet::has_channel(PeerId peer, ChannelId channel) const {
-  return std::ranges::any_of(
-      ports_, [&](const auto& port) { return port->has_channel(to_port_peer(peer), channel); });
+ChannelSet PortSet::get_read_channels(PeerId peer) const {
+  ChannelSet channels;
+  for (const auto& port : ports_) {
+    channels |= port->get_read_channels(to_port_peer(peer));
+  }
+  return channels;
 }
 
 void PortSet::write_delivery(Delivery delivery, std::string_view peer_name) {
   delivery.peer = to_port_peer(delivery.peer);
   bool has_port = false;
   for (const auto& port : ports_) {
-    if (port->has_channel(delivery.peer, delivery.channel)) {
+    if (port->get_read_channels(delivery.peer)[delivery.channel]) {
       port->write_delivery(delivery, peer_name);
       has_port = true;
     }
@@ -63,6 +64,14 @@ SendResult PortSet::reject_without_lease(PeerId peer, Batch batch) {
 ChannelCounters PortSet::copy_counters(PeerId peer) const {
   const auto entry = peers_.find(peer);
   return entry == peers_.end() ? ChannelCounters{} : entry->second.counters;
+}
+
+std::vector<ClientSnapshot> PortSet::list_clients() const {
+  std::vector<ClientSnapshot> clients;
+  for (const auto& port : ports_) {
+    port->append_clients(clients);
+  }
+  return clients;
 }
 
 SendResult PortSet::send_batch(PeerId peer, Batch batch, const SendOptions& options) {

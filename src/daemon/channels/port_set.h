@@ -27,7 +27,10 @@ class PortSet {
 
   // Called by the service.
   void handle_readable(std::uint64_t token) { ports_[token]->handle_readable(); }
-  [[nodiscard]] bool has_channel(PeerId peer, ChannelId channel) const;
+  [[nodiscard]] ChannelSet get_read_channels(PeerId peer) const;
+  [[nodiscard]] bool has_channel(PeerId peer, ChannelId channel) const {
+    return get_read_channels(peer)[channel];
+  }
   /// Passes `delivery` to each port that has its channel, or counts a drop if there is none.
   void write_delivery(Delivery delivery, std::string_view peer_name);
   void handle_event(Event event, std::string_view peer_name);
@@ -38,6 +41,7 @@ class PortSet {
   /// Counts `batch` as dropped because of the robot's lease. Returns a result for a PeerSender.
   SendResult reject_without_lease(PeerId peer, Batch batch);
   [[nodiscard]] ChannelCounters copy_counters(PeerId peer) const;
+  [[nodiscard]] std::vector<ClientSnapshot> list_clients() const;
 
   // Called by the ports.
   [[nodiscard]] SendResult send_batch(PeerId peer, Batch batch, const SendOptions& options);

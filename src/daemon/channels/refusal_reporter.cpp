@@ -1,7 +1,5 @@
 #include "daemon/channels/refusal_reporter.h"
 
-#include <algorithm>
-
 #include "daemon/common/logging.h"
 
 namespace mpdgram::daemon {
@@ -19,26 +17,10 @@ void RefusalReporter::add_refusals(TimePoint now, std::string_view reason, std::
   write_reports(now);
 }
 
-void RefusalReporter::add_accepted_batch(TimePoint now, SendId first_send_id, std::size_t count) {
-  while (!accepted_.empty() && accepted_.back().time > accepted_.front().time + kMaxLifetime) {
-    accepted_.pop_front();
-  }
-  accepted_.push_back({first_send_id, count, now});
-}
-
 void RefusalReporter::handle_report(TimePoint now, const OutcomeReport& report) {
-  std::uint64_t count = 0;
-  for (std::size_t index = accepted_.size(); index-- > 0;) {
-    const AcceptedBatch& batch = accepted_[index];
-    const SendId batch_end = batch.first_send_id + batch.count;
-    if (batch_end <= report.first_send_id) {
-      break;
-    }
-    const SendId first = std::max(batch.first_send_id, report.first_send_id);
-    count += std::clamp(report.first_send_id + report.count, first, batch_end) - first;
-  }
-  if (count > 0) {
-    add_refusals(now, to_string(report.refusal_reason), std::min(count, report.count));
+  if (const PortToken token = decode_token(report.first_token);
+      token.kind == PortKind::udp && token.sender == channel_) {
+    add_refusals(now, to_string(report.refusal_reason), report.count);
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "daemon/channels/port_token.h"
 #include "daemon/channels/udp_egress.h"
 
 namespace mpdgram::daemon {
@@ -15,19 +16,16 @@ class RefusalReporter {
 
   /// `reason` must have static storage.
   void add_refusals(TimePoint now, std::string_view reason, std::uint64_t count);
-  /// Notes a batch that the endpoint has accepted, and may still refuse in an OutcomeReport.
-  void add_accepted_batch(TimePoint now, SendId first_send_id, std::size_t count);
+  /// Returns the SendOptions::token for the channel's next batch of `count` datagrams.
+  [[nodiscard]] SendToken allocate_tokens(std::size_t count) {
+    return encode_token({PortKind::udp, channel_, std::exchange(next_index_, next_index_ + count)});
+  }
   /// `report` is a refusal, and may concern other channels.
   void handle_report(TimePoint now, const OutcomeReport& report);
   /// Writes the sums that are due.
   void write_reports(TimePoint now);
 
  private:
-  struct AcceptedBatch {
-    SendId first_send_id = 0;
-    std::size_t count = 0;
-    TimePoint time;
-  };
   struct PendingReport {
     std::map<std::string_view, std::uint64_t> counts;  ///< By reason.
     TimePoint due_time = kDistantPast;
@@ -39,7 +37,7 @@ class RefusalReporter {
   ChannelContext& context_;
   ChannelId channel_;
   UdpEgress& egress_;
-  RingQueue<AcceptedBatch> accepted_;
+  std::uint64_t next_index_ = 0;
   PendingReport notice_;
   PendingReport message_;
 };

@@ -143,6 +143,7 @@ void UdpChannel::offer_burst(TimePoint now) {
   const BurstAssembler::Burst burst = bursts_.pop_burst();
   SendOptions options = config_.send_options;
   options.capture_time = burst.capture_time;
+  options.token = refusals_.allocate_tokens(burst.batch.size());
   if (burst.follows_refusal) {
     drop_datagrams(now, ChannelDropReason::frame_refused, burst.batch.size());
   } else {
@@ -153,7 +154,6 @@ void UdpChannel::offer_burst(TimePoint now) {
 void UdpChannel::send_batch(TimePoint now, Batch batch, const SendOptions& options) {
   const SendResult result = context_.ports.send_batch(context_.peer, batch, options);
   if (result) {
-    refusals_.add_accepted_batch(now, *result, batch.size());
     return;
   }
   const RefusalReason reason = result.error().reason;

@@ -17,6 +17,7 @@ constexpr std::size_t kMaxGapBurstSize = 32;
 void UdpEgress::set_destination(const SocketAddress& destination) {
   remove_flow();
   flow_ = make_egress_flow(socket_.get_local_address(), destination, context_.counters);
+  flow_->trusts_network = config_.trusts_network;
 }
 
 void UdpEgress::remove_flow() {
@@ -97,14 +98,8 @@ void UdpEgress::handle_drop(const Delivery& delivery, ChannelDropReason reason) 
   if (!config_.has_header) {
     return;
   }
-  PendingGap* const last = pending_gaps_.empty() ? nullptr : &pending_gaps_.back();
-  if (last != nullptr && last->epoch == delivery.epoch &&
-      (last->end == delivery.sequence ||
-       (last->end < delivery.sequence && pending_gaps_.size() >= kMaxPendingGapCount))) {
-    last->end = delivery.sequence + 1;
-  } else {
-    pending_gaps_.push_back({delivery.epoch, delivery.sequence, delivery.sequence + 1});
-  }
+  pending_gaps_.try_emplace(delivery.epoch, 0, kMaxPendingGapCount)
+      .first->second.add_gap({delivery.sequence, 1});
   if (reason == ChannelDropReason::expired) {
     write_pending_gaps(io::read_host_time());
   }
@@ -121,8 +116,12 @@ void UdpEgress::write_pending_gaps(TimePoint now) {
 }
 
 void UdpEgress::write_oldest_gap() {
-  const PendingGap gap = pending_gaps_.pop_front();
-  write_notice({RecordType::gap, gap.end - gap.first, gap.epoch, gap.first});
+  const auto oldest = pending_gaps_.begin();
+  const Gap gap = oldest->second.pop_gap().value_or(Gap{});
+  write_notice({RecordType::gap, gap.count, oldest->first, gap.first_sequence});
+  if (oldest->second.empty()) {
+    pending_gaps_.erase(oldest);
+  }
 }
 
 void UdpEgress::write_event(const Event& event) {

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 
+#include "base/gap_accumulator.h"
 #include "daemon/channels/channel_header.h"
 #include "daemon/channels/egress_tracker.h"
 #include "daemon/channels/port_set.h"
@@ -47,12 +49,6 @@ class UdpEgress {
   void read_errors();
 
  private:
-  struct PendingGap {
-    Epoch epoch = 0;
-    SequenceNumber first = 0;
-    SequenceNumber end = 0;
-  };
-
   void remove_flow();
   void write_oldest_gap();
   [[nodiscard]] std::optional<ChannelDropReason> try_send(std::span<const Delivery> deliveries);
@@ -66,7 +62,7 @@ class UdpEgress {
   std::optional<EgressFlow> flow_;
   int send_error_number_ = 0;
   std::optional<ChannelDropReason> logged_drop_reason_;  ///< Since the latest successful send.
-  RingQueue<PendingGap> pending_gaps_;                   ///< Empty without `flow_`.
+  std::map<Epoch, GapAccumulator> pending_gaps_;         ///< None is empty. Empty without `flow_`.
 };
 
 }  // namespace mpdgram::daemon

@@ -24,7 +24,7 @@ struct UdpPortResources {
   io::Poller poller;
   io::Timer timer;
   io::Notifier lookup_notifier;
-  SocketInspector inspector;
+  std::unique_ptr<SocketInspector> inspector;
   std::shared_ptr<BacklogRegistry> backlogs;
 };
 
@@ -41,6 +41,7 @@ class UdpPort final : public ApplicationPort {
         tracker_(std::move(resources.inspector), std::move(resources.backlogs)) {
     const auto notifier = std::make_shared<io::Notifier>(std::move(resources.lookup_notifier));
     for (std::size_t index = 0; index < configs_.size(); ++index) {
+      channels_.set(configs_[index].send_options.channel);
       if (const std::string& host = configs_[index].forward_host; !host.empty()) {
         forward_hosts_.emplace_back(index, io::TrackedHost{host, notifier});
       }
@@ -87,9 +88,7 @@ class UdpPort final : public ApplicationPort {
     update_timer();
   }
 
-  [[nodiscard]] bool has_channel(PeerId /*peer*/, ChannelId channel) const override {
-    return find_channel_index(channel) < configs_.size();
-  }
+  [[nodiscard]] ChannelSet get_read_channels(PeerId /*peer*/) const override { return channels_; }
 
   void write_delivery(const Delivery& delivery, std::string_view peer_name) override {
     PeerChannels& peer = find_or_add_peer(delivery.peer, peer_name);
@@ -251,6 +250,7 @@ class UdpPort final : public ApplicationPort {
   PortSet& ports_;
   std::vector<ChannelConfig> configs_;  ///< With the current `forward` addresses.
   std::vector<std::pair<std::size_t, io::TrackedHost>> forward_hosts_;  ///< By channel index.
+  ChannelSet channels_;
   SocketOpener open_socket_;
   io::Poller poller_;
   io::Timer timer_;
@@ -271,7 +271,7 @@ Result<std::unique_ptr<UdpPort>> open_udp_port(PortSet& ports,
   auto poller = io::Poller::open();
   auto timer = io::Timer::open();
   auto notifier = io::Notifier::open();
-  auto inspector = SocketInspector::open();
+  auto inspector = open_socket_inspector();
   return check_all(poller, timer, notifier, inspector)
       .and_then([&] { return poller->add_descriptor(timer->get_descriptor(), kTimerToken); })
       .map([&] {

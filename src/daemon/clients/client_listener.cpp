@@ -16,11 +16,15 @@ namespace {
 /// Without a free descriptor, accept fails while the socket stays readable.
 constexpr Duration kAcceptRetryInterval = std::chrono::milliseconds{10};
 
-std::string get_client_name(const io::FileDescriptor& connection) {
+std::shared_ptr<ClientRecord> make_client_record(const io::FileDescriptor& connection) {
   ucred credentials{};
   socklen_t size = sizeof(credentials);
   getsockopt(connection.get(), SOL_SOCKET, SO_PEERCRED, &credentials, &size);
-  return fmt::format("client (pid {}, uid {})", credentials.pid, credentials.uid);
+  auto record = std::make_shared<ClientRecord>();
+  record->process_id = credentials.pid;
+  record->user_id = credentials.uid;
+  record->name = fmt::format("client (pid {}, uid {})", credentials.pid, credentials.uid);
+  return record;
 }
 
 }  // namespace
@@ -60,18 +64,18 @@ void ClientListener::accept_clients(const std::stop_token& stop_token) {
       std::this_thread::sleep_for(kAcceptRetryInterval);
       continue;
     }
-    const std::string name = get_client_name(connection);
-    if (const auto result = attach_client(connection, name); !result) {
+    const auto record = make_client_record(connection);
+    if (const auto result = attach_client(connection, record); !result) {
       ipc::send_rejection(connection, result.error().message);
-      log_message(LogLevel::warning, "{}: rejected: {}", name, result.error().message);
+      log_message(LogLevel::warning, "{}: rejected: {}", record->name, result.error().message);
     }
   }
 }
 
 Result<void> ClientListener::attach_client(const io::FileDescriptor& connection,
-                                           const std::string& name) {
-  std::erase_if(client_names_, [](const auto& entry) { return entry.expired(); });
-  if (client_names_.size() >= kMaxClientCount) {
+                                           const std::shared_ptr<ClientRecord>& record) {
+  std::erase_if(records_, [](const auto& entry) { return entry.expired(); });
+  if (records_.size() >= kMaxClientCount) {
     return make_error("{} clients are attached, which is the limit", kMaxClientCount);
   }
   ipc::AttachResponse attach_response{has_default_peer_};
@@ -85,16 +89,15 @@ Result<void> ClientListener::attach_client(const io::FileDescriptor& connection,
     attach_response.links.push_back(std::move(ends->second));
   }
   return ipc::send_attach_response(connection, attach_response).map([&] {
-    log_message(LogLevel::info, "{}: attached", name);
-    const std::shared_ptr<const std::string> shared_name{
-        new std::string{name}, [](const std::string* last_reference) {
-          log_message(LogLevel::info, "{}: detached", *last_reference);
-          delete last_reference;
-        }};
-    client_names_.push_back(shared_name);
+    log_message(LogLevel::info, "{}: attached", record->name);
+    const std::shared_ptr<ClientRecord> shared_record{record.get(), [record](const ClientRecord*) {
+                                                        log_message(LogLevel::info, "{}: detached",
+                                                                    record->name);
+                                                      }};
+    records_.push_back(shared_record);
     for (std::size_t index = 0; index < mailboxes_.size(); ++index) {
       mailboxes_[index]->post_message(
-          std::make_shared<ClientLink>(ClientLink{std::move(worker_ends[index]), shared_name}));
+          std::make_shared<ClientLink>(ClientLink{std::move(worker_ends[index]), shared_record}));
     }
   });
 }

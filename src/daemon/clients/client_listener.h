@@ -6,6 +6,7 @@
 #include <thread>
 #include <vector>
 
+#include "daemon/clients/client_record.h"
 #include "daemon/common/mailbox.h"
 #include "runtime/ipc/attach_response.h"
 
@@ -16,8 +17,8 @@ inline constexpr std::size_t kMaxClientCount = 128;
 /// A worker's end of the link to a new client.
 struct ClientLink {
   ipc::LinkDescriptors descriptors;
-  /// For messages. The client counts towards kMaxClientCount while any worker has this pointer.
-  std::shared_ptr<const std::string> name;
+  /// The client counts towards kMaxClientCount while any worker has this pointer.
+  std::shared_ptr<ClientRecord> record;
 };
 
 using ClientMailbox = Mailbox<std::shared_ptr<ClientLink>>;
@@ -38,12 +39,13 @@ class ClientListener {
 
  private:
   void accept_clients(const std::stop_token& stop_token);
-  Result<void> attach_client(const io::FileDescriptor& connection, const std::string& name);
+  Result<void> attach_client(const io::FileDescriptor& connection,
+                             const std::shared_ptr<ClientRecord>& record);
 
   io::FileDescriptor socket_;
   std::vector<std::unique_ptr<ClientMailbox>> mailboxes_;
   bool has_default_peer_;
-  std::vector<std::weak_ptr<const std::string>> client_names_;
+  std::vector<std::weak_ptr<ClientRecord>> records_;
   std::jthread thread_;
 };
 

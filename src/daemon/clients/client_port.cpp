@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "daemon/channels/port_token.h"
 #include "daemon/clients/client_session.h"
 #include "daemon/clients/peer_summary.h"
 #include "daemon/clients/rate_allocator.h"
@@ -16,6 +17,8 @@ namespace {
 /// How often a worker looks for taken claims and for space in a socket. Notifications from the
 /// client would double the worker's wake-ups, and a confirmation waits longer for the log anyway.
 constexpr Duration kSessionPollInterval = std::chrono::milliseconds{4};
+/// On a gateway, each worker would otherwise wake each client at every pass of its event loop.
+constexpr Duration kGatewayWriteInterval = std::chrono::milliseconds{2};
 
 class ClientPort final : public ApplicationPort {
  public:
@@ -25,7 +28,8 @@ class ClientPort final : public ApplicationPort {
         mailbox_(std::move(mailbox)),
         gateway_(gateway),
         poller_(std::move(poller)),
-        timer_(std::move(timer)) {
+        timer_(std::move(timer)),
+        context_{ports, gateway != nullptr ? kGatewayWriteInterval : Duration::zero()} {
     if (gateway_ == nullptr) {
       peers_.try_emplace(kOnlyPeer);
     }
@@ -54,17 +58,22 @@ class ClientPort final : public ApplicationPort {
     flush();
   }
 
-  [[nodiscard]] bool has_channel(PeerId peer, ChannelId channel) const override {
-    return std::ranges::any_of(
-        sessions_, [&](const auto& entry) { return entry.second.has_channel(peer, channel); });
+  [[nodiscard]] ChannelSet get_read_channels(PeerId peer) const override {
+    const Routes* const routes = find_routes(peer);
+    return routes != nullptr ? routes->channels : ChannelSet{};
   }
 
   void write_delivery(const Delivery& delivery, std::string_view /*peer_name*/) override {
-    for (auto& [client, session] : sessions_) {
-      if (session.has_channel(delivery.peer, delivery.channel)) {
-        session.write_delivery(delivery);
+    const Routes& routes = *find_routes(delivery.peer);
+    if (routes.suspended_channels[delivery.channel]) {
+      ports_.get_counters(delivery.peer).count_drops(ChannelDropReason::application_stalled);
+    }
+    for (ClientSession* session : routes.receivers) {
+      if (session->get_channels()[delivery.channel]) {
+        session->write_delivery(delivery);
       }
     }
+    advance_position(delivery.peer, delivery.epoch, delivery.sequence + 1);
   }
 
   void handle_event(const Event& event, std::string_view peer_name) override {
@@ -75,19 +84,24 @@ class ClientPort final : public ApplicationPort {
       for (auto& [client, session] : sessions_) {
         session.add_peer(event.peer, peer.identity);
       }
+      peer.routes.version = 0;
     }
     if (const auto* report = std::get_if<OutcomeReport>(&event.detail)) {
-      write_to_senders(peer.sends, event, *report);
-      peer.sends.mark_reported(report->first_send_id, report->count);
+      write_to_sender(event, *report);
       return;
     }
     if (const auto* hint = std::get_if<LossHint>(&event.detail)) {
-      write_to_senders(peer.sends, event, *hint);
+      write_to_sender(event, *hint);
       return;
     }
     peer.summary.handle_event(event);
     for (auto& [client, session] : sessions_) {
       session.write_event(event);
+    }
+    if (const auto* gap = std::get_if<Gap>(&event.detail)) {
+      advance_position(event.peer, event.epoch, gap->first_sequence + gap->count);
+    } else if (std::holds_alternative<Reset>(event.detail)) {
+      context_.positions.erase({event.peer, event.epoch});
     }
   }
 
@@ -113,6 +127,12 @@ class ClientPort final : public ApplicationPort {
     }
   }
 
+  void append_clients(std::vector<ClientSnapshot>& clients) const override {
+    for (const auto& [client, session] : sessions_) {
+      clients.push_back(session.get_snapshot());
+    }
+  }
+
  private:
   // A greater token is a ClientId.
   static constexpr std::uint64_t kAttachToken = 0;
@@ -120,51 +140,97 @@ class ClientPort final : public ApplicationPort {
 
   enum class TimerState : std::uint8_t { idle, armed, expired };
 
+  /// Where the datagrams of one peer go.
+  struct Routes {
+    std::uint64_t version = 0;              ///< SessionContext::routing_version when it was built.
+    ChannelSet channels;                    ///< Of all sessions that see the peer.
+    ChannelSet suspended_channels;          ///< Of those that are suspended.
+    std::vector<ClientSession*> receivers;  ///< Those that are not.
+  };
+
   struct PeerState {
+    mutable Routes routes;
     Peer identity;
     PeerSummary summary;
-    SendRegistry sends;
     RateAllocator rates;
   };
 
+  [[nodiscard]] const Routes* find_routes(PeerId peer) const {
+    const auto entry = sessions_.empty() ? peers_.end() : peers_.find(peer);
+    if (entry == peers_.end()) {
+      return nullptr;
+    }
+    Routes& routes = entry->second.routes;
+    if (routes.version != context_.routing_version) {
+      routes = {context_.routing_version};
+      for (auto& [client, session] : sessions_) {
+        const ChannelSet channels = session.has_peer(peer) ? session.get_channels() : ChannelSet{};
+        routes.channels |= channels;
+        if (session.is_suspended()) {
+          routes.suspended_channels |= channels;
+        } else if (channels.any()) {
+          routes.receivers.push_back(&session);
+        }
+      }
+    }
+    return &routes;
+  }
+
+  void advance_position(PeerId peer, Epoch epoch, SequenceNumber end) {
+    SequenceNumber& position = context_.positions[{peer, epoch}];
+    position = std::max(position, end);
+  }
+
+  /// Reuses an identifier only after all others, when no outcome of its last owner can remain.
+  ClientId allocate_client_id() {
+    do {
+      latest_client_ = std::max((latest_client_ + 1) % PortToken::kSenderCount, kPollToken + 1);
+    } while (sessions_.contains(latest_client_));
+    return latest_client_;
+  }
+
   void add_session(ClientLink link) {
-    const auto name = link.name;
-    const ClientId client = next_client_++;
+    const auto record = link.record;
+    const ClientId client = allocate_client_id();
     auto claims = ipc::ClaimTable::map_memory(link.descriptors.claim_memory);
     const auto result =
         check_all(claims, poller_.add_descriptor(link.descriptors.socket.get(), client));
     if (result) {
-      sessions_.try_emplace(client, std::move(link), std::move(*claims), ports_);
+      sessions_.try_emplace(client, std::move(link), std::move(*claims), context_);
     } else {
-      log_message(LogLevel::error, "{}: {}", *name, result.error().message);
+      log_message(LogLevel::error, "{}: {}", record->name, result.error().message);
     }
   }
 
   void handle_request(ClientId /*client*/, ClientSession& session,
                       const ipc::Subscription& subscription) {
-    session.set_subscription(subscription);
+    if (!session.set_subscription(subscription)) {
+      return;
+    }
     for (const auto& [peer, state] : peers_) {
       session.add_peer(peer, state.identity);
       for (const Event& event : state.summary.get_events()) {
         session.write_event(event);
       }
     }
-    session.write_message(ipc::SubscriptionReply{});
+    session.write_reply(ipc::SubscriptionReply{});
   }
 
   void handle_request(ClientId client, ClientSession& session, const ipc::SendRequest& request) {
+    session.set_latest_send_id(request.first_send_id);
     const auto refusal_reason =
         session.has_peer(request.peer) ? send_batch(client, request) : RefusalReason::not_connected;
-    if (refusal_reason == RefusalReason::would_block) {
+    if (!refusal_reason) {
+      session.get_record()->sent_count += request.payloads.size();
+    } else if (refusal_reason == RefusalReason::would_block) {
       session.await_writable(request.peer);
     }
-    session.write_message(ipc::SendReply{request.first_send_id, request.payloads.size(),
-                                         !refusal_reason,
-                                         refusal_reason.value_or(RefusalReason{})});
+    session.write_reply(ipc::SendReply{request.first_send_id, request.payloads.size(),
+                                       !refusal_reason, refusal_reason.value_or(RefusalReason{})});
   }
 
   void handle_request(ClientId client, ClientSession& session, const ipc::RateRequest& request) {
-    session.write_message(ipc::RateReply{
+    session.write_reply(ipc::RateReply{
         request, session.has_peer(request.peer) ? allocate_rate(client, request) : SendRate{}});
   }
 
@@ -177,14 +243,13 @@ class ClientPort final : public ApplicationPort {
     const std::uint64_t previous_byte_count = ports_.get_sent_byte_count(request.peer);
     const SendResult result = ports_.send_batch(
         request.peer, request.payloads,
-        {options.channel, options.priority, options.lifetime, options.capture_time});
+        {options.channel, options.priority, options.lifetime, options.capture_time,
+         encode_token({PortKind::client, client, request.first_send_id}), options.subchannel});
     if (!result) {
       return result.error().reason;
     }
-    PeerState& peer = peers_.at(request.peer);
-    peer.sends.add_sends(io::read_host_time(),
-                         {client, request.first_send_id, *result, request.payloads.size()});
-    peer.rates.count_sent_bytes(client,
+    peers_.at(request.peer)
+        .rates.count_sent_bytes(client,
                                 ports_.get_sent_byte_count(request.peer) - previous_byte_count);
     return std::nullopt;
   }
@@ -201,18 +266,17 @@ class ClientPort final : public ApplicationPort {
     return rate;
   }
 
-  /// Gives each client the part of `detail`, a range of SendId values, that it has sent.
+  /// Passes `detail`, a range of datagrams, to the client that sent them, with its SendId values.
   template <typename Detail>
-  void write_to_senders(const SendRegistry& sends, const Event& event, const Detail& detail) {
-    sends.visit_sends(detail.first_send_id, detail.count, [&](const ClientSends& part) {
-      Detail client_detail = detail;
-      client_detail.first_send_id = part.first_client_id;
-      client_detail.count = part.count;
-      client_detail.first_sequence += part.first_endpoint_id - detail.first_send_id;
-      if (const auto session = sessions_.find(part.client); session != sessions_.end()) {
-        session->second.write_event({event.peer, event.epoch, client_detail});
-      }
-    });
+  void write_to_sender(const Event& event, Detail detail) {
+    const PortToken token = decode_token(detail.first_token);
+    const auto entry = sessions_.find(token.sender);
+    if (token.kind == PortKind::client && entry != sessions_.end()) {
+      ClientSession& session = entry->second;
+      detail.first_send_id =
+          decode_token(std::exchange(detail.first_token, 0), session.get_latest_send_id()).index;
+      session.write_event({event.peer, event.epoch, detail});
+    }
   }
 
   PortSet& ports_;
@@ -222,8 +286,9 @@ class ClientPort final : public ApplicationPort {
   io::Timer timer_;
   TimerState timer_state_ = TimerState::idle;
   absl::node_hash_map<PeerId, PeerState> peers_;
-  std::map<ClientId, ClientSession> sessions_;
-  ClientId next_client_ = kPollToken + 1;
+  SessionContext context_;
+  mutable std::map<ClientId, ClientSession> sessions_;  ///< Mutable for the cache of `Routes`.
+  ClientId latest_client_ = 0;
 };
 
 }  // namespace

@@ -1,11 +1,12 @@
 #pragma once
 
-#include <bitset>
-#include <map>
+#include <optional>
 #include <set>
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include "base/duration_math.h"
 #include "base/ring_queue.h"
 #include "daemon/channels/port_set.h"
 #include "daemon/clients/client_listener.h"
@@ -13,39 +14,62 @@
 
 namespace mpdgram::daemon {
 
-/// What one worker sends to one local client. It never waits for the client, and its memory is
-/// bounded: a client that falls behind gets gaps in place of datagrams.
+/// For each connection, the sequence number after its latest delivery or gap.
+using ConnectionPositions = absl::flat_hash_map<std::pair<PeerId, Epoch>, SequenceNumber>;
+
+/// What the sessions of one worker share. It outlives them.
+struct SessionContext {
+  PortSet& ports;
+  /// The least time between two writes to a client, unless a message is urgent.
+  Duration write_interval{};
+  std::size_t session_count = 0;
+  /// Increases whenever a session's peers, channels or suspension change.
+  std::uint64_t routing_version = 1;
+  ConnectionPositions positions;
+};
+
+/// What one worker sends to one local client. It never waits for the client. One that falls behind
+/// is suspended: it costs no work per datagram, and gets one gap per connection when it reads
+/// again.
 class ClientSession {
  public:
-  ClientSession(ClientLink link, ipc::ClaimTable claims, PortSet& ports);
+  ClientSession(ClientLink link, ipc::ClaimTable claims, SessionContext& context);
   ClientSession(const ClientSession&) = delete;
   ClientSession& operator=(const ClientSession&) = delete;
-  ~ClientSession() { settle_claims(kNever); }
+  ~ClientSession();
 
   [[nodiscard]] ipc::MessageStream& get_stream() { return stream_; }
+  [[nodiscard]] const std::shared_ptr<ClientRecord>& get_record() const { return record_; }
+  [[nodiscard]] ClientSnapshot get_snapshot() const;
   /// Whether the client has gone, has broken the protocol or has left too many events unread.
-  [[nodiscard]] bool has_ended() const { return stream_.is_broken() || has_overflowed_; }
+  [[nodiscard]] bool has_ended() const { return stream_.is_broken(); }
+  [[nodiscard]] bool is_suspended() const { return suspension_.has_value(); }
   /// Whether flush is due again, although the client may send nothing.
   [[nodiscard]] bool is_waiting() const {
-    return !open_claims_.empty() || stream_.get_backlog_size() > 0;
+    return !open_claims_.empty() || stream_.get_backlog_size() > 0 || is_suspended();
   }
 
-  void set_subscription(const ipc::Subscription& subscription);
+  /// Returns false, and ends the session, if the client has subscribed before.
+  [[nodiscard]] bool set_subscription(const ipc::Subscription& subscription);
   /// Tells the client about `peer` if the subscription includes it.
   void add_peer(PeerId peer, const Peer& identity);
   void remove_peer(PeerId peer) { peers_.erase(peer); }
   [[nodiscard]] bool has_peer(PeerId peer) const { return peers_.contains(peer); }
-  [[nodiscard]] bool has_channel(PeerId peer, ChannelId channel) const {
-    return channels_[channel] && has_peer(peer);
-  }
+  [[nodiscard]] const ChannelSet& get_channels() const { return channels_; }
+  /// Notes the identifier of the client's latest send, from which decode_token restores others.
+  void set_latest_send_id(SendId send_id) { latest_send_id_ = send_id; }
+  [[nodiscard]] SendId get_latest_send_id() const { return latest_send_id_; }
 
+  // These two must precede the update of SessionContext::positions.
+  /// Must not be called while the session is suspended.
   void write_delivery(const Delivery& delivery);
   /// Ignores an event of a peer that the client does not see, and a Writable that it does not
   /// await.
   void write_event(const Event& event);
-  void write_message(const ipc::DaemonMessage& message) { stream_.append_message(message); }
+  void write_reply(const ipc::DaemonMessage& message);
   void await_writable(PeerId peer) { blocked_peers_.insert(peer); }
-  /// Sends what was written, and settles the datagrams that the client has taken or has missed.
+  /// If a write is due, sends what was written, and settles the datagrams that the client has taken
+  /// or has missed.
   void flush(TimePoint now);
 
  private:
@@ -55,23 +79,33 @@ class ClientSession {
     TimePoint deadline;
   };
 
-  void settle_claims(TimePoint now);
-  void write_pending_gaps();
+  /// Returns this client's part of the worker's memory for unsent messages, in bytes.
+  [[nodiscard]] std::size_t get_backlog_limit() const;
+  /// Returns true if a claim has expired.
+  bool settle_claims(TimePoint now);
+  void suspend_deliveries();
+  void resume_deliveries();
+  /// Replaces the unsent datagrams with gaps.
+  void withdraw_datagrams();
+  /// Returns the first sequence number of `connection` in the current suspension.
+  [[nodiscard]] SequenceNumber get_suspension_start(std::pair<PeerId, Epoch> connection) const;
+  void write_suspension_gap(std::pair<PeerId, Epoch> connection, SequenceNumber end);
+  void write_message(const ipc::DaemonMessage& message) { stream_.append_message(message); }
 
-  std::shared_ptr<const std::string> name_;
+  std::shared_ptr<ClientRecord> record_;
   ipc::MessageStream stream_;
   ipc::ClaimTable claims_;
-  PortSet& ports_;
+  SessionContext& context_;
   bool is_subscribed_ = false;
-  bool has_overflowed_ = false;
-  std::bitset<256> channels_;
+  ChannelSet channels_;
   std::set<std::string> robot_names_;
   absl::flat_hash_set<PeerId> peers_;
   absl::flat_hash_set<PeerId> blocked_peers_;
   RingQueue<OpenClaim> open_claims_;
   ipc::ClaimNumber first_open_claim_ = 1;
-  /// While it is not empty, every datagram extends the one range of its connection.
-  std::map<std::pair<PeerId, Epoch>, Gap> pending_gaps_;
+  SendId latest_send_id_ = 0;
+  TimePoint write_due_time_ = kDistantPast;
+  std::optional<ConnectionPositions> suspension_;  ///< With the positions at its start.
 };
 
 }  // namespace mpdgram::daemon

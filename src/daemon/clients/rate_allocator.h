@@ -3,9 +3,12 @@
 #include <cstdint>
 #include <vector>
 
-#include "daemon/clients/send_registry.h"
+#include "base/rate_meter.h"
 
 namespace mpdgram::daemon {
+
+/// Identifies a client on one worker.
+using ClientId = std::uint64_t;
 
 /// Divides one connection's send rate among the clients that adapt to it. The traffic of all other
 /// applications is measured and subtracted first. Rates are in bits per second.
@@ -22,15 +25,18 @@ class RateAllocator {
   [[nodiscard]] std::uint64_t get_share(ClientId client, std::uint64_t connection_rate) const;
 
  private:
+  static constexpr Duration kAveragingTime = std::chrono::milliseconds{500};
+
   struct Demand {
     ClientId client = 0;
-    std::uint64_t max_rate = 0;
+    double rate = 0;
     TimePoint expiry;
+    double weight = 1;
   };
 
-  std::vector<Demand> demands_;  ///< Sorted by `max_rate`.
-  double other_rate_ = 0;
-  TimePoint sample_time_ = TimePoint::min();
+  std::vector<Demand> demands_;  ///< Sorted by `rate`.
+  RateMeter other_rate_{kAveragingTime};
+  TimePoint sample_time_ = kDistantPast;
   /// The total at `sample_time_`, plus what the clients with a demand have sent since.
   std::uint64_t attributed_byte_count_ = 0;
 };

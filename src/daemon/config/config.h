@@ -37,6 +37,10 @@ struct ChannelConfig {
   bool has_header = false;
   /// Whether datagrams that arrive back to back are admitted together or not at all.
   bool batches_bursts = true;
+  /// Whether a datagram for another host or container is `delivered` unless an ICMP error follows.
+  /// Off by default, because loss on the way is invisible. Turn it on if outcomes are needed and
+  /// that loss is negligible; see journal/egress-confirmation.md.
+  bool trusts_network = false;
 };
 
 struct ServiceConfig {

@@ -90,7 +90,8 @@ Result<void> parse_channel(const Setting& setting, SettingSpecs specs, ChannelCo
                  store_duration<milliseconds>(options.lifetime, kMinLifetime / milliseconds{1},
                                               kMaxLifetime / milliseconds{1})},
                 {"header", optional, store_value(channel.has_header, parse_boolean)},
-                {"batch", optional, store_value(channel.batches_bursts, parse_boolean)}});
+                {"batch", optional, store_value(channel.batches_bursts, parse_boolean)},
+                {"trust_network", optional, store_value(channel.trusts_network, parse_boolean)}});
   if (auto result = apply_fields(specs, setting); !result) {
     return result;
   }

@@ -80,6 +80,7 @@ void GatewayService::handle_tick(TimePoint now) {
 std::optional<Snapshot> GatewayService::poll_snapshot(TimePoint now) {
   if (snapshot_.peers.empty()) {
     snapshot_.time = now;
+    snapshot_.clients = ports_.list_clients();
     snapshot_.peers.reserve(sessions_.size() + sessions_.size() / 4);
   }
   auto entry = session_order_.lower_bound(snapshot_cursor_);

@@ -74,6 +74,7 @@ class OperatorService final : public Service, public PeerSender {
 
   std::optional<Snapshot> poll_snapshot(TimePoint now) override {
     Snapshot snapshot{.time = now, .channel_totals = ports_.copy_counters(kOnlyPeer)};
+    snapshot.clients = ports_.list_clients();
     for (const auto& [token, link] : links_) {
       Statistics statistics = link.endpoint->get_statistics();
       PeerSnapshot& peer = snapshot.peers.emplace_back(

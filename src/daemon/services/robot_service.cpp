@@ -72,6 +72,7 @@ class RobotService final : public Service, public PeerSender {
     peer.operator_name = lease_.get_holder_name();
     peer.connection.send_rate = lease_.get_send_rate();
     peer.takeover = lease_.get_diagnosis(now);
+    snapshot.clients = ports_.list_clients();
     return snapshot;
   }
 

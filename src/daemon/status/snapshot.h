@@ -42,6 +42,7 @@ struct Snapshot {
   Statistics totals;  ///< The connections and paths are in `peers` instead.
   ChannelCounters channel_totals;
   std::vector<PeerSnapshot> peers;
+  std::vector<ClientSnapshot> clients;  ///< Every worker has all of them.
 };
 
 /// A worker's latest snapshot, and an earlier one from which to compute recent rates.

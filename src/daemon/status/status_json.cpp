@@ -101,6 +101,20 @@ Json convert_peer(const PeerReport& peer) {
           {"removed_paths", snapshot.removed_paths}};
 }
 
+Json convert_clients(const std::vector<ClientSnapshot>& clients) {
+  Json entries = Json::array();
+  for (const ClientSnapshot& client : clients) {
+    entries.push_back({{"pid", client.process_id},
+                       {"uid", client.user_id},
+                       {"channels", client.channels},
+                       {"state", client.is_stalled ? "stalled" : "ok"},
+                       {"sent", client.sent},
+                       {"delivered", client.delivered},
+                       {"expired", client.expired}});
+  }
+  return entries;
+}
+
 Json convert_membership(const StatusReport& report) {
   const MembershipReport membership = build_membership_report(report);
   return {{"version", report.totals.gateway_list_version},
@@ -137,6 +151,7 @@ std::string format_status_json(const StatusReport& report) {
                       {"throttled_connections", totals.throttled_connections},
                       {"datagrams", convert_counters(totals.datagrams)},
                       {"channels", convert_counters(report.channel_totals)},
+                      {"clients", convert_clients(report.clients)},
                       {"peers", std::move(peers)}};
   // A path name comes from the robot, and may be invalid UTF-8.
   return document.dump(-1, ' ', true, Json::error_handler_t::replace);

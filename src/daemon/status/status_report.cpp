@@ -213,6 +213,7 @@ StatusReport build_status_report(TimePoint now, const DaemonIdentity& identity,
     add_totals(baseline_totals, window.baseline->totals);
     add_counters(report.channel_totals, window.latest->channel_totals);
     append_peers(now, window, report);
+    report.clients = window.latest->clients;
   }
   std::ranges::sort(report.peers, {}, [](const PeerReport& peer) {
     const double miss_ratio =

@@ -54,6 +54,7 @@ struct StatusReport {
   ChannelCounters channel_totals;
   std::vector<std::string> problems;  ///< Faults of the daemon or its host.
   std::vector<PeerReport> peers;      ///< By health, then by miss ratio, then by name.
+  std::vector<ClientSnapshot> clients;
 };
 
 [[nodiscard]] StatusReport build_status_report(TimePoint now, const DaemonIdentity& identity,

@@ -161,6 +161,16 @@ std::string format_paths(std::span<const Json> peers, const std::string& peer_ti
   return format_table(rows);
 }
 
+std::string format_clients(const Json& clients) {
+  std::vector<Row> rows{{"CLIENT PID", "UID", "STATE", "SENT", "DELIVERED", "EXPIRED", "CHANNELS"}};
+  for (const Json& client : clients) {
+    rows.push_back({client.at("pid").dump(), client.at("uid").dump(), get_text(client, "state"),
+                    client.at("sent").dump(), client.at("delivered").dump(),
+                    client.at("expired").dump(), client.at("channels").dump()});
+  }
+  return clients.empty() ? "" : format_table(rows);
+}
+
 /// `channel_owner` and `datagram_owner` are objects with the keys "channels" and "datagrams".
 std::string format_totals(const Json& datagram_owner, const Json& channel_owner) {
   return fmt::format(
@@ -191,7 +201,7 @@ std::string format_text(const Json& status, const StatusViewOptions& options) {
   if (!options.robot_name.empty()) {
     return text + format_totals(all_peers.front().at("connection"), all_peers.front());
   }
-  return text + format_totals(status, status) +
+  return text + format_clients(status.at("clients")) + format_totals(status, status) +
          fmt::format("resets: {}\n", format_counters(status.at("resets")));
 }
 

@@ -20,6 +20,7 @@ class MessageStream {
   [[nodiscard]] int get_descriptor() const { return socket_.get(); }
   /// Whether the other end has closed the socket or has sent a malformed message.
   [[nodiscard]] bool is_broken() const { return is_broken_; }
+  void mark_broken() { is_broken_ = true; }
   /// Returns the number of appended bytes that the socket has not accepted yet.
   [[nodiscard]] std::size_t get_backlog_size() const { return output_.size(); }
 
@@ -34,6 +35,17 @@ class MessageStream {
   }
   /// Writes as much of the backlog as the socket accepts.
   void flush_output();
+  /// Removes the messages of which the socket has taken no byte, and frees their memory. Passes
+  /// each to `handle_message`, which may append it again.
+  template <typename Message, typename Handler>
+  void withdraw_backlog(Handler handle_message) {
+    boost::beast::flat_buffer frames = take_unsent_frames();
+    while (const auto frame = take_frame(frames)) {
+      if (const auto message = decode_message<Message>(*frame)) {
+        handle_message(*message);
+      }
+    }
+  }
   /// Waits for at most `timeout` until read_messages or flush_output can make progress.
   void wait_until_ready(Duration timeout) const;
 
@@ -42,7 +54,7 @@ class MessageStream {
   template <typename Message, typename Handler>
   bool read_messages(Handler handle_message) {
     const bool has_more = read_input();
-    while (const auto frame = take_frame()) {
+    while (const auto frame = take_frame(input_)) {
       const auto message = decode_message<Message>(*frame);
       if (!message) {
         is_broken_ = true;
@@ -58,12 +70,14 @@ class MessageStream {
 
   std::span<std::byte> append_frame(std::size_t size);
   bool read_input();
-  /// The result is valid until the next call of read_input.
-  std::optional<std::span<const std::byte>> take_frame();
+  boost::beast::flat_buffer take_unsent_frames();
+  /// The result is valid until `buffer` grows.
+  std::optional<std::span<const std::byte>> take_frame(boost::beast::flat_buffer& buffer);
 
   io::FileDescriptor socket_;
   boost::beast::flat_buffer input_;
   boost::beast::flat_buffer output_;
+  std::size_t frame_remainder_ = 0;  ///< The unsent bytes of a frame that was sent in part.
   bool is_broken_ = false;
 };
 

@@ -18,7 +18,7 @@ namespace mpdgram::ipc {
 /// Changes with the encoding of any message, the public types inside them included.
 inline constexpr std::uint32_t kProtocolVersion = 2;
 
-/// A client's first message.
+/// A client's first message, which it sends once.
 struct Subscription {
   std::vector<ChannelId> channels;
   std::vector<std::string> robots;
@@ -30,6 +30,7 @@ struct BatchOptions {
   Priority priority = Priority::normal;
   Duration lifetime{};
   TimePoint capture_time;
+  std::uint16_t subchannel = 0;
 };
 
 struct SendRequest {

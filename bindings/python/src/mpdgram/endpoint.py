@@ -31,11 +31,16 @@ _Self = TypeVar("_Self", bound="Endpoint")
 # The time in seconds between calls of `process` while unread output keeps the descriptor readable.
 PROCESS_INTERVAL = 0.001
 
+_endpoints: "weakref.WeakSet[Endpoint]" = weakref.WeakSet()
 
-def _destroy_handle(handle: c_void_p, owner_process_id: int) -> None:
-    # A forked child shares the sockets, and must not reset its parent's connections when it exits.
-    if os.getpid() == owner_process_id:
-        blocking_library.mpdgram_destroy(handle)
+
+def _replace_locks() -> None:
+    """A forked child lacks the threads that may have held the locks."""
+    for endpoint in _endpoints:
+        endpoint._lock = threading.RLock()
+
+
+os.register_at_fork(after_in_child=_replace_locks)
 
 
 class Endpoint:
@@ -51,13 +56,14 @@ class Endpoint:
 
     def __init__(self, handle: c_void_p) -> None:
         self._handle: c_void_p | None = handle
-        self._finalizer = weakref.finalize(self, _destroy_handle, handle, os.getpid())
+        self._finalizer = weakref.finalize(self, blocking_library.mpdgram_destroy, handle)
         self._shutdown_callbacks: list[Callable[[], object]] = []
         # Guards the handle, the reusable structures below and the memory that the library lends.
         self._lock = threading.RLock()
         self._datagram = structs.mpdgram_datagram(struct_size=sizeof(structs.mpdgram_datagram))
         self._event = structs.mpdgram_event(struct_size=sizeof(structs.mpdgram_event))
         self._send_result = structs.mpdgram_send_result()
+        _endpoints.add(self)
 
     def __enter__(self: _Self) -> _Self:
         return self

@@ -1,13 +1,14 @@
-#include "daemon/channels/socket_inspector.h"
-
 #include <libmnl/libmnl.h>
 #include <linux/inet_diag.h>
 #include <linux/sock_diag.h>
 
 #include <cstring>
 
-#include "runtime/io/file_descriptor.h"
+#include "base/error.h"
+#include "daemon/channels/socket_inspector.h"
 #include "runtime/io/native_address.h"
+#include "runtime/io/network_state.h"
+#include "runtime/io/udp_socket.h"
 
 namespace mpdgram::daemon {
 namespace {
@@ -25,19 +26,22 @@ int read_memory_attribute(const nlattr* attribute, void* output) {
   return MNL_CB_OK;
 }
 
-}  // namespace
+class SockDiagInspector final : public SocketInspector {
+ public:
+  explicit SockDiagInspector(io::NetlinkSocket socket) : socket_(std::move(socket)) {}
 
-Result<SocketInspector> SocketInspector::open() {
-  io::NetlinkSocket socket{mnl_socket_open2(NETLINK_SOCK_DIAG, SOCK_CLOEXEC | SOCK_NONBLOCK),
-                           mnl_socket_close};
-  if (!socket) {
-    return io::make_system_error("cannot open a sock_diag netlink socket");
-  }
-  return SocketInspector{std::move(socket)};
-}
+  std::optional<SocketSample> find_socket(const SocketAddress& source,
+                                          const SocketAddress& destination,
+                                          Duration max_age) override;
+  [[nodiscard]] Duration get_sample_interval() const override { return kMinSampleInterval; }
 
-std::optional<SocketSample> SocketInspector::find_socket(const SocketAddress& source,
-                                                         const SocketAddress& destination) {
+ private:
+  io::NetlinkSocket socket_;
+};
+
+std::optional<SocketSample> SockDiagInspector::find_socket(const SocketAddress& source,
+                                                           const SocketAddress& destination,
+                                                           Duration /*max_age*/) {
   std::array<std::uint32_t, 256> buffer{};
   nlmsghdr* const message = mnl_nlmsg_put_header(buffer.data());
   message->nlmsg_type = SOCK_DIAG_BY_FAMILY;
@@ -66,6 +70,24 @@ std::optional<SocketSample> SocketInspector::find_socket(const SocketAddress& so
   std::memcpy(&sample.cookie, answer.id.idiag_cookie, sizeof(sample.cookie));
   mnl_attr_parse(message, sizeof(answer), read_memory_attribute, &sample);
   return sample;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<SocketInspector>> open_sock_diag_inspector() {
+  io::NetlinkSocket socket{mnl_socket_open2(NETLINK_SOCK_DIAG, SOCK_CLOEXEC | SOCK_NONBLOCK),
+                           mnl_socket_close};
+  if (!socket) {
+    return io::make_system_error("cannot open a sock_diag netlink socket");
+  }
+  auto inspector = std::make_unique<SockDiagInspector>(std::move(socket));
+  // The answer of a kernel without udp_diag is that no such socket exists.
+  const auto probe = io::UdpSocket::open({.local_address = *parse_ip_address("127.0.0.1")});
+  if (!probe ||
+      !inspector->find_socket(probe->get_local_address(), probe->get_local_address(), {})) {
+    return make_error(ErrorCode::system, "sock_diag does not report UDP sockets");
+  }
+  return inspector;
 }
 
 }  // namespace mpdgram::daemon

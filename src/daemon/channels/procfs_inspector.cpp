@@ -1,0 +1,146 @@
+#include <arpa/inet.h>
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <fstream>
+#include <sstream>
+#include <string>
+
+#include <absl/container/btree_map.h>
+
+#include "base/duration_math.h"
+#include "daemon/channels/socket_inspector.h"
+#include "runtime/io/clock.h"
+#include "runtime/io/file_descriptor.h"
+#include "runtime/io/udp_socket.h"
+
+namespace mpdgram::daemon {
+namespace {
+
+constexpr const char* kIpv4TablePath = "/proc/thread-self/net/udp";
+constexpr const char* kIpv6TablePath = "/proc/thread-self/net/udp6";
+/// Keeps the samples of one socket under about a tenth of the time.
+constexpr Duration kSampleIntervalPerSocket = 60us;
+
+/// Reads "ADDRESS:PORT" in hexadecimal. ADDRESS is one or four 32-bit words in host byte order.
+SocketAddress read_address(std::istream& fields) {
+  constexpr std::size_t kWordDigitCount = 8;
+  std::string digits;
+  SocketAddress address;
+  std::getline(fields >> std::ws, digits, ':') >> std::hex >> address.port;
+  std::array<std::uint32_t, 4> words{};
+  for (std::size_t index = 0; index < std::min(words.size(), digits.size() / kWordDigitCount);
+       ++index) {
+    words[index] = static_cast<std::uint32_t>(
+        std::stoul(digits.substr(index * kWordDigitCount, kWordDigitCount), nullptr, 16));
+  }
+  const bool is_mapped = words[0] == 0 && words[1] == 0 && words[2] == htonl(0xffff);
+  address.ip = std::bit_cast<decltype(address.ip)>(is_mapped ? decltype(words){words[3]} : words);
+  address.family =
+      is_mapped || digits.size() == kWordDigitCount ? AddressFamily::ipv4 : AddressFamily::ipv6;
+  return address;
+}
+
+struct TableEntry {
+  SocketAddress local;
+  SocketAddress remote;  ///< With port 0 unless the socket is connected.
+  SocketSample sample;
+
+  /// The table has neither IPV6_V6ONLY, nor the bound device, nor the choice of SO_REUSEPORT.
+  [[nodiscard]] bool may_receive(const SocketAddress& source,
+                                 const SocketAddress& destination) const {
+    const bool has_family =
+        local.family == destination.family || local.family == AddressFamily::ipv6;
+    return (local == destination || (io::is_wildcard(local) && has_family)) &&
+           (remote.port == 0 || remote == source);
+  }
+};
+
+std::optional<TableEntry> parse_entry(const std::string& line) {
+  std::istringstream fields{line};
+  const auto skip_fields = [&](int count) {
+    for (std::string field; count > 0; --count) {
+      fields >> field;
+    }
+  };
+  skip_fields(1);  // sl
+  TableEntry entry{read_address(fields), read_address(fields)};
+  skip_fields(1);  // st
+  fields.ignore(std::ssize(line), ':') >> std::hex >> entry.sample.queue_size;
+  skip_fields(4);  // tr:tm->when, retrnsmt, uid, timeout
+  fields >> std::dec >> entry.sample.cookie;
+  skip_fields(2);  // ref, pointer
+  fields >> entry.sample.drop_count;
+  return fields ? std::optional{entry} : std::nullopt;
+}
+
+class ProcfsInspector final : public SocketInspector {
+ public:
+  std::optional<SocketSample> find_socket(const SocketAddress& source,
+                                          const SocketAddress& destination,
+                                          Duration max_age) override {
+    if (io::read_host_time() < read_time_ + max_age) {
+      return sum_entries(source, destination);
+    }
+    read_tables();
+    if (const auto sample = sum_entries(source, destination)) {
+      return sample;
+    }
+    read_tables();  // The kernel skips a line if an earlier socket closes during the read.
+    return sum_entries(source, destination);
+  }
+
+  [[nodiscard]] Duration get_sample_interval() const override {
+    return kMinSampleInterval + kSampleIntervalPerSocket * std::ssize(entries_);
+  }
+
+ private:
+  void read_tables() {
+    entries_.clear();
+    for (const char* path : {kIpv4TablePath, kIpv6TablePath}) {
+      std::ifstream file{path};
+      std::string line;
+      std::getline(file, line);  // The column titles.
+      while (std::getline(file, line)) {
+        if (const auto entry = parse_entry(line)) {
+          entries_[{entry->local.port, entry->sample.cookie}] = *entry;
+        }
+      }
+    }
+    read_time_ = io::read_host_time();
+  }
+
+  [[nodiscard]] std::optional<SocketSample> sum_entries(const SocketAddress& source,
+                                                        const SocketAddress& destination) const {
+    std::optional<SocketSample> sum;
+    for (auto position = entries_.lower_bound({destination.port, 0});
+         position != entries_.end() && position->first.first == destination.port; ++position) {
+      const TableEntry& entry = position->second;
+      if (!entry.may_receive(source, destination)) {
+        continue;
+      }
+      const SocketSample others = sum.value_or(SocketSample{});
+      sum = SocketSample{.cookie = others.cookie + entry.sample.cookie,
+                         .queue_size = others.queue_size + entry.sample.queue_size,
+                         .drop_count = others.drop_count + entry.sample.drop_count,
+                         .is_group = sum.has_value()};
+    }
+    return sum;
+  }
+
+  /// By local port and inode, because the kernel repeats a line if a socket opens during the read.
+  absl::btree_map<std::pair<std::uint16_t, std::uint64_t>, TableEntry> entries_;
+  TimePoint read_time_ = kDistantPast;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<SocketInspector>> open_procfs_inspector() {
+  if (!std::ifstream{kIpv4TablePath}) {
+    return io::make_system_error(std::string{"cannot read "} + kIpv4TablePath);
+  }
+  return std::make_unique<ProcfsInspector>();
+}
+
+}  // namespace mpdgram::daemon

@@ -1,0 +1,151 @@
+// A worker's sessions and their clients, on one thread.
+
+#include <deque>
+
+#include <gmock/gmock.h>
+
+#include "api/client/worker_link.h"
+#include "daemon/clients/client_session.h"
+#include "runtime/io/clock.h"
+
+namespace mpdgram::daemon {
+namespace {
+
+constexpr std::size_t kPayloadSize = 10'000;
+
+struct AttachedClient {
+  AttachedClient(std::pair<ipc::LinkDescriptors, ipc::LinkDescriptors> ends,
+                 SessionContext& context)
+      : link(std::move(ends.first.socket),
+             ipc::ClaimTable::map_memory(ends.first.claim_memory).value(), {}, true, state),
+        session({{std::move(ends.second.socket)}, std::make_shared<ClientRecord>()},
+                ipc::ClaimTable::map_memory(ends.second.claim_memory).value(), context) {
+    EXPECT_TRUE(session.set_subscription({.channels = {0}}));
+    session.add_peer(kOnlyPeer, {});
+    session.write_event({.detail = Connected{}});
+  }
+
+  /// Counts how often each sequence number is received or is in a gap.
+  void read_output() {
+    link.exchange_messages();
+    while (const auto datagram = state.receive_datagram()) {
+      ++report_counts[datagram->sequence];
+    }
+    while (const auto event = state.poll_event()) {
+      EXPECT_FALSE(std::exchange(is_reset, std::holds_alternative<Reset>(event->detail)));
+      const auto* gap = std::get_if<Gap>(&event->detail);
+      for (std::uint64_t offset = 0; gap != nullptr && offset < gap->count; ++offset) {
+        ++report_counts[gap->first_sequence + offset];
+      }
+    }
+  }
+
+  api::ClientState state;
+  api::WorkerLink link;
+  ClientSession session;
+  std::map<std::uint64_t, int> report_counts;
+  bool is_reset = false;
+};
+
+class ClientSessionTest : public testing::Test, public PeerSender {
+ public:
+  SendResult send_batch(PeerId /*peer*/, Batch /*batch*/, const SendOptions& /*options*/) override {
+    return SendId{};
+  }
+  [[nodiscard]] SendRate get_send_rate(PeerId /*peer*/) const override { return {}; }
+
+ protected:
+  AttachedClient& attach_client() {
+    return clients.emplace_back(ipc::create_link().value(), context);
+  }
+
+  /// Every tenth sequence number is lost in the network.
+  void write_datagram(Priority priority = Priority::normal) {
+    SequenceNumber& position = context.positions[{kOnlyPeer, 0}];
+    for (AttachedClient& client : clients) {
+      if (position % 10 == 9) {
+        client.session.write_event({.detail = Gap{position, 1}});
+      } else if (!client.session.is_suspended()) {
+        client.session.write_delivery(
+            {.sequence = position, .deadline = now + 1h, .payload = payload, .priority = priority});
+      }
+      client.session.flush(now);
+    }
+    position += 1;
+  }
+
+  void read_backlog(AttachedClient& client) {
+    for (int round = 0; round < 100; ++round) {
+      client.session.flush(now += 100ms);
+      client.read_output();
+    }
+  }
+
+  io::Poller poller = io::Poller::open().value();
+  PortSet ports{*this, poller, PortSet::Peers::single};
+  SessionContext context{ports};
+  std::deque<AttachedClient> clients;
+  std::vector<std::byte> payload = std::vector<std::byte>(kPayloadSize);
+  TimePoint now = io::read_host_time();
+};
+
+TEST_F(ClientSessionTest, StalledClientsShareOneBudgetAndReleaseIt) {
+  for (int count = 0; count < 40; ++count) {
+    attach_client();
+  }
+  std::size_t total_size = 0;
+  for (int count = 0; count < 1000; ++count) {
+    write_datagram();
+    total_size = 0;
+    for (AttachedClient& client : clients) {
+      total_size += client.session.get_stream().get_backlog_size();
+    }
+    ASSERT_LT(total_size, 33 << 20);
+  }
+  EXPECT_LT(total_size, 1 << 20);
+  EXPECT_TRUE(std::ranges::all_of(clients, &ClientSession::is_suspended, &AttachedClient::session));
+}
+
+TEST_F(ClientSessionTest, ReportsEverySequenceNumberOnceAcrossSuspensions) {
+  AttachedClient& client = attach_client();
+  for (const bool ends_in_reset : {false, true}) {
+    for (int count = 0; count < 2000; ++count) {
+      write_datagram();
+    }
+    ASSERT_TRUE(client.session.is_suspended());
+    if (ends_in_reset) {
+      client.session.write_event({.detail = Reset{}});
+      context.positions.clear();
+    }
+    read_backlog(client);
+    EXPECT_FALSE(client.session.is_suspended());
+  }
+  EXPECT_TRUE(client.is_reset);
+  EXPECT_EQ(client.report_counts.size(), 4000);
+  EXPECT_THAT(client.report_counts, testing::Each(testing::Pair(testing::Lt(4000), 1)));
+}
+
+TEST_F(ClientSessionTest, CoalescesWritesExceptForHighPriority) {
+  context.write_interval = 2ms;
+  AttachedClient& client = attach_client();
+  const auto count_received_after = [&](Priority priority) {
+    write_datagram(priority);
+    client.read_output();
+    return client.report_counts.size();
+  };
+  EXPECT_EQ(count_received_after(Priority::normal), 1);
+  EXPECT_EQ(count_received_after(Priority::normal), 1);
+  EXPECT_EQ(count_received_after(Priority::high), 3);
+  EXPECT_EQ(count_received_after(Priority::low), 3);
+  now += 2ms;
+  EXPECT_EQ(count_received_after(Priority::low), 5);
+}
+
+TEST_F(ClientSessionTest, SecondSubscriptionEndsSession) {
+  ClientSession& session = attach_client().session;
+  EXPECT_FALSE(session.set_subscription({}));
+  EXPECT_TRUE(session.has_ended());
+}
+
+}  // namespace
+}  // namespace mpdgram::daemon

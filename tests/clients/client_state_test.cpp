@@ -1,0 +1,47 @@
+#include "api/client/client_state.h"
+
+#include <gmock/gmock.h>
+
+namespace mpdgram::api {
+namespace {
+
+class ClientStateTest : public testing::Test {
+ protected:
+  ClientStateTest() { state.add_event({.detail = Connected{}}); }
+
+  void add_datagram(SequenceNumber sequence, TimePoint deadline) {
+    claims->open_claim(sequence + 1);
+    state.add_datagram(
+        {}, {.claim = sequence + 1, .source = {.sequence = sequence}, .deadline = deadline},
+        claims);
+  }
+
+  std::vector<EventDetail> poll_events() {
+    std::vector<EventDetail> details;
+    while (const auto event = state.poll_event()) {
+      details.push_back(event->detail);
+    }
+    return details;
+  }
+
+  std::shared_ptr<ipc::ClaimTable> claims = std::make_shared<ipc::ClaimTable>(
+      ipc::ClaimTable::map_memory(ipc::ClaimTable::create_memory().value()).value());
+  ClientState state;
+};
+
+TEST_F(ClientStateTest, ReportsEveryDiscardedDatagramBeforeQueuedReset) {
+  add_datagram(0, {});
+  add_datagram(1, {});
+  add_datagram(2, kNever);
+  add_datagram(3, kNever);
+  state.add_event({.detail = Reset{}});
+
+  EXPECT_EQ(state.receive_datagram().value().sequence, 2);
+  EXPECT_EQ(poll_events(), (std::vector<EventDetail>{Connected{}, Gap{0, 2}, Gap{3, 1}, Reset{}}));
+  EXPECT_FALSE(state.receive_datagram());
+  EXPECT_FALSE(state.has_output());
+  EXPECT_EQ(state.get_statistics().datagrams.missed, 3);
+}
+
+}  // namespace
+}  // namespace mpdgram::api

@@ -1,0 +1,67 @@
+#include "daemon/channels/socket_inspector.h"
+
+#include "daemon/support.h"
+#include "runtime/io/poller.h"
+#include "runtime/io/udp_socket.h"
+
+namespace mpdgram::daemon {
+namespace {
+
+io::UdpSocket open_socket(std::string_view ip_address, io::UdpSocketOptions options = {}) {
+  options.local_address = parse_ip_address(ip_address).value();
+  return io::UdpSocket::open(options).value();
+}
+
+using Opener = Result<std::unique_ptr<SocketInspector>> (*)();
+
+class SocketInspectorTest : public testing::TestWithParam<Opener> {
+ protected:
+  std::optional<SocketSample> find_socket(const io::UdpSocket& source,
+                                          const SocketAddress& destination) {
+    return inspector->find_socket(source.get_local_address(), destination, {});
+  }
+
+  std::unique_ptr<SocketInspector> inspector = GetParam()().value();
+};
+
+TEST_P(SocketInspectorTest, ReportsQueueAndDropsOfEveryKindOfBinding) {
+  for (const auto& [bound, reached] : {std::pair{"127.0.7.3", "127.0.7.3"},
+                                       {"0.0.0.0", "127.0.7.3"},
+                                       {"::", "127.0.7.3"},
+                                       {"::", "::1"},
+                                       {"::1", "::1"}}) {
+    SCOPED_TRACE(std::string{bound} + " from " + reached);
+    io::UdpSocket sender = open_socket(reached);
+    const io::UdpSocket receiver = open_socket(bound, {.receive_buffer_size = 16'000});
+    SocketAddress destination = sender.get_local_address();
+    destination.port = receiver.get_local_address().port;
+    const SocketSample empty = find_socket(sender, destination).value();
+    EXPECT_EQ(empty.queue_size, 0);
+
+    while (receiver.get_receive_drop_count() < 20) {
+      sender.send_to(destination, to_payload("a"));
+    }
+    const SocketSample full = find_socket(sender, destination).value();
+    EXPECT_EQ(full.cookie, empty.cookie);
+    EXPECT_NEAR(full.queue_size, 32'000, 2000);
+    EXPECT_GE(full.drop_count, 20);
+  }
+}
+
+TEST_P(SocketInspectorTest, IgnoresSocketThatIsClosedOrConnectedElsewhere) {
+  const io::UdpSocket peer = open_socket("127.0.7.4");
+  const io::UdpSocket other = open_socket("127.0.7.4");
+  std::optional<io::UdpSocket> receiver = open_socket("127.0.7.4");
+  const SocketAddress destination = receiver->get_local_address();
+  ASSERT_EQ(get_error(receiver->connect(peer.get_local_address())), "");
+  EXPECT_TRUE(find_socket(peer, destination));
+  EXPECT_FALSE(find_socket(other, destination));
+  receiver.reset();
+  EXPECT_FALSE(find_socket(peer, destination));
+}
+
+INSTANTIATE_TEST_SUITE_P(DefaultAndProcfs, SocketInspectorTest,
+                         testing::Values(open_socket_inspector, open_procfs_inspector));
+
+}  // namespace
+}  // namespace mpdgram::daemon
