@@ -36,7 +36,7 @@ class FaultScenarioWriter : ScenarioWriter {
     for (std::uint32_t count = draw_count(1, 10); count > 0; --count) {
       write_event();
     }
-    for (int count = 0; count < 2 && !is_recovery_expected_ && draw_chance(0.5); ++count) {
+    if (!is_recovery_expected_ && draw_chance(0.6)) {
       write_mixed_traffic();
     }
     // Without a reorder buffer, a receiver drops what a faster path has overtaken. An MTU that has
@@ -77,9 +77,11 @@ class FaultScenarioWriter : ScenarioWriter {
     }
   }
 
-  void begin_traffic() {
+  std::string_view draw_direction() { return draw_element({"up", "up", "down"}); }
+
+  void begin_traffic(std::string_view direction) {
     begin_table("traffic");
-    write_string("direction", draw_element({"up", "up", "down"}));
+    write_string("direction", direction);
     write_string("priority", draw_element({"high", "normal", "low"}));
   }
 
@@ -92,7 +94,7 @@ class FaultScenarioWriter : ScenarioWriter {
   }
 
   void write_traffic() {
-    begin_traffic();
+    begin_traffic(draw_direction());
     if (is_recovery_expected_) {
       write_number("rate_pps", draw_magnitude(20, 100));
       write_interval("size_bytes", 16, 1200);
@@ -118,14 +120,19 @@ class FaultScenarioWriter : ScenarioWriter {
     }
   }
 
-  /// A flow with a lifetime of its own, mostly of messages, which may share another flow's channel.
+  /// Two flows in one direction, which may share a channel: short datagrams, and messages with a
+  /// lifetime of their own.
   void write_mixed_traffic() {
-    begin_traffic();
+    const std::string_view direction = draw_direction();
+    const std::uint32_t channel = draw_count(0, 8);
+    begin_traffic(direction);
+    write_number("channel", channel);
+    write_number("rate_pps", draw_magnitude(20, 200));
+    write_interval("size_bytes", 16, kMaxPayloadSize);
+    begin_traffic(direction);
+    write_number("channel", draw_chance(0.6) ? channel : channel + 1);
     write_number("lifetime_ms", draw_magnitude(draw_chance(0.7) ? 500 : 10, 2000));
-    if (draw_chance(0.5)) {
-      write_number("channel", draw_count(0, 1));
-    }
-    write_messages(draw_chance(0.7) ? kMaxMessageSize / 8 : kMaxPayloadSize);
+    write_messages(draw_chance(0.6) ? kMaxMessageSize / 8 : kMaxPayloadSize);
   }
 
   void write_group() {
