@@ -6,6 +6,7 @@
 
 #include "lab/history/log_tap.h"
 #include "lab/history/record.h"
+#include "lab/scenario/scenario.h"
 #include "mpdgram/peer.h"
 
 namespace mpdgram::application {
@@ -19,6 +20,10 @@ namespace mpdgram::application {
 /// applications require endpoints that list their peers in this order.
 [[nodiscard]] std::vector<Peer> make_test_peers(std::uint64_t seed, history::ProcessRole role,
                                                 std::size_t count);
+
+/// Returns the peers of a gateway: `robots`, followed by the operators of `scenario`.
+[[nodiscard]] std::vector<Peer> append_operators(std::vector<Peer> robots,
+                                                 const scenario::Scenario& scenario);
 
 [[nodiscard]] history::KeyIndex make_key_index(const std::vector<Peer>& robots,
                                                const std::vector<Peer>& gateways);

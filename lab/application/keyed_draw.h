@@ -21,6 +21,7 @@ enum class DrawPurpose : std::uint8_t {
   core_seed,
   commit_latency,
   scenario,
+  takeover_id,
 };
 
 /// Returns the stream of `purpose` that `keys`, which are integers or enumerators, select.

@@ -16,13 +16,30 @@ Duration get_burst_period(const scenario::Traffic& traffic) {
   return from_seconds(std::clamp(mean_burst / traffic.rate_pps, kMinSeconds, kMaxSeconds));
 }
 
+/// Returns the role at the end of `flow` to which an uplink or a downlink leads.
+history::ProcessRole get_destination(const scenario::Traffic& flow, bool is_uplink) {
+  if (!is_uplink) {
+    return history::ProcessRole::robot;
+  }
+  return flow.peer == scenario::TrafficPeer::gateway ? history::ProcessRole::gateway
+                                                     : history::ProcessRole::operator_station;
+}
+
 }  // namespace
+
+bool is_sender(history::ProcessRole role, const scenario::Traffic& flow) {
+  return role == get_destination(flow, flow.direction != scenario::Direction::up);
+}
+
+bool is_receiver(history::ProcessRole role, const scenario::Traffic& flow) {
+  return role == get_destination(flow, flow.direction == scenario::Direction::up);
+}
 
 void OfferSchedule::add_robot(std::uint32_t robot, Duration first_time) {
   for (std::size_t index = 0; index < scenario_.traffic.size(); ++index) {
     const scenario::Traffic& traffic = scenario_.traffic[index];
     const auto flow = static_cast<std::uint16_t>(index);
-    if (traffic.direction != direction_ || !traffic.robots.contains(robot)) {
+    if (!is_sender(role_, traffic) || !traffic.robots.contains(robot)) {
       continue;
     }
     if (traffic.rate_pps > 0) {

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "lab/history/record.h"
 #include "lab/scenario/scenario.h"
 
 namespace mpdgram::application {
@@ -16,12 +17,16 @@ struct ScheduledOffer {
   std::uint32_t count = 0;
 };
 
-/// The bursts and keyframes of one direction, for a changing set of robots. A robot's times and
+/// Each returns true if the processes with `role` are at that end of `flow`.
+[[nodiscard]] bool is_sender(history::ProcessRole role, const scenario::Traffic& flow);
+[[nodiscard]] bool is_receiver(history::ProcessRole role, const scenario::Traffic& flow);
+
+/// The bursts and keyframes of one role, for a changing set of robots. A robot's times and
 /// burst sizes depend only on the scenario, so they continue across restarts and gateways.
 class OfferSchedule {
  public:
-  OfferSchedule(const scenario::Scenario& scenario, scenario::Direction direction)
-      : scenario_(scenario), direction_(direction) {}
+  OfferSchedule(const scenario::Scenario& scenario, history::ProcessRole role)
+      : scenario_(scenario), role_(role) {}
 
   /// Adds the offers of `robot` that are due at `first_time` or later.
   void add_robot(std::uint32_t robot, Duration first_time);
@@ -49,7 +54,7 @@ class OfferSchedule {
   void push_source(const Source& source);
 
   const scenario::Scenario& scenario_;
-  scenario::Direction direction_;
+  history::ProcessRole role_;
   std::vector<Source> sources_;  ///< A min-heap.
 };
 

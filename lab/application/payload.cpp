@@ -15,8 +15,30 @@ struct PayloadHeader {
   std::uint32_t robot;
   std::uint32_t offer_index;
   std::uint16_t incarnation;
-  std::uint16_t sender;  ///< 0 for the robot, or 1 plus the gateway's index.
+  std::uint16_t sender;  ///< 0 for the robot, or the code of a gateway or an operator.
 };
+
+constexpr std::uint32_t kFirstGatewayCode = 1;
+constexpr std::uint32_t kFirstOperatorCode = 0x8000;
+
+std::uint32_t encode_sender(history::ProcessId sender) {
+  if (sender.role == history::ProcessRole::robot) {
+    return 0;
+  }
+  return sender.index +
+         (sender.role == history::ProcessRole::gateway ? kFirstGatewayCode : kFirstOperatorCode);
+}
+
+history::ProcessId decode_sender(const PayloadHeader& header) {
+  using enum history::ProcessRole;
+  if (header.sender == 0) {
+    return {robot, header.robot, header.incarnation};
+  }
+  return header.sender < kFirstOperatorCode
+             ? history::ProcessId{gateway, header.sender - kFirstGatewayCode, header.incarnation}
+             : history::ProcessId{operator_station, header.sender - kFirstOperatorCode,
+                                  header.incarnation};
+}
 
 emulation::RandomStream make_payload_stream(const history::DatagramId& id) {
   return make_stream(DrawPurpose::payload, id.sender.role, id.sender.index, id.sender.incarnation,
@@ -35,11 +57,9 @@ std::size_t get_payload_size(const history::DatagramId& id, const scenario::Traf
 }
 
 void write_payload(const history::DatagramId& id, std::uint32_t flow, std::span<std::byte> output) {
-  const std::uint32_t sender =
-      id.sender.role == history::ProcessRole::robot ? 0 : id.sender.index + 1;
   const PayloadHeader header{id.robot, id.offer_index,
                              static_cast<std::uint16_t>(id.sender.incarnation),
-                             static_cast<std::uint16_t>(sender)};
+                             static_cast<std::uint16_t>(encode_sender(id.sender))};
   std::memcpy(output.data(), &header, sizeof header);
 
   const std::uint64_t step = make_payload_stream(id).draw_integer() + flow;
@@ -58,12 +78,7 @@ std::optional<history::DatagramId> verify_payload(Payload payload, ChannelId cha
   }
   PayloadHeader header{};
   std::memcpy(&header, payload.data(), sizeof header);
-  const history::ProcessId sender =
-      header.sender == 0
-          ? history::ProcessId{history::ProcessRole::robot, header.robot, header.incarnation}
-          : history::ProcessId{history::ProcessRole::gateway, header.sender - 1U,
-                               header.incarnation};
-  const history::DatagramId id{sender, header.robot, header.offer_index};
+  const history::DatagramId id{decode_sender(header), header.robot, header.offer_index};
   boost::container::small_vector<std::byte, kMaxPayloadSize> expected(
       payload.size(), boost::container::default_init);
   for (std::uint32_t flow = 0; flow < flows.size(); ++flow) {

@@ -46,10 +46,7 @@ Batch build_batch(history::DatagramId id, const ScheduledOffer& offer,
 }  // namespace
 
 RecordingApplication::RecordingApplication(const ApplicationContext& context, Endpoint& endpoint)
-    : context_(context),
-      endpoint_(endpoint),
-      schedule_(context.scenario,
-                is_robot() ? scenario::Direction::up : scenario::Direction::down) {
+    : context_(context), endpoint_(endpoint), schedule_(context.scenario, context.process.role) {
   next_sample_time_ =
       make_stream(DrawPurpose::statistics_phase, context.process.role, context.process.index)
           .draw_duration(history::kStatisticsInterval);
@@ -59,8 +56,8 @@ void RecordingApplication::start_traffic(history::TrueTime start_time) {
   start_time_ = start_time;
   context_.recorder.append_record({start_time, history::kNoRobot, history::TrafficStartRecord{}});
   const Duration scenario_time = context_.clock.get_true_time() - start_time;
-  if (is_robot()) {
-    schedule_.add_robot(context_.process.index, scenario_time);
+  if (!is_gateway()) {
+    schedule_.add_robot(get_robot({}), scenario_time);
     return;
   }
   for (const auto& [robot, state] : robots_) {  // The schedule sorts, so any order is equivalent.
@@ -71,12 +68,10 @@ void RecordingApplication::start_traffic(history::TrueTime start_time) {
 }
 
 void RecordingApplication::run_once() {
-  endpoint_.process();
-  receive_datagrams();
-  poll_events();
-  if (const history::TrueTime now = context_.clock.get_true_time(); now >= get_next_timeout()) {
+  poll_endpoint();
+  if (const history::TrueTime now = context_.clock.get_true_time();
+      now >= RecordingApplication::get_next_timeout()) {
     run_timers(now);
-    poll_events();
   }
 }
 
@@ -95,58 +90,66 @@ void RecordingApplication::finish_run() {
 }
 
 std::uint32_t RecordingApplication::get_robot(PeerId peer) const {
-  return is_robot() ? context_.process.index : static_cast<std::uint32_t>(peer);
+  if (context_.process.role == history::ProcessRole::operator_station) {
+    return context_.scenario.operators[context_.process.index].robot;
+  }
+  return is_gateway() ? static_cast<std::uint32_t>(peer) : context_.process.index;
 }
 
 history::ConnectionKey RecordingApplication::get_connection(PeerId peer, Epoch epoch) const {
-  return {epoch, is_robot() ? static_cast<std::uint32_t>(peer) : context_.process.index};
+  return {epoch, is_gateway() ? context_.process.index : static_cast<std::uint32_t>(peer)};
 }
 
 void RecordingApplication::record_now(std::uint32_t robot, const history::RecordDetail& detail) {
   context_.recorder.append_record({context_.clock.get_true_time(), robot, detail});
 }
 
-void RecordingApplication::receive_datagrams() {
+void RecordingApplication::poll_endpoint() {
+  endpoint_.process();
   while (true) {
     const history::TrueTime call_time = context_.clock.get_true_time();
     const std::optional<Datagram> datagram = endpoint_.receive();
     if (!datagram) {
-      return;
+      break;
     }
-    const Duration call_duration = context_.clock.get_true_time() - call_time;
-    const auto id = verify_payload(datagram->payload, datagram->channel, context_.scenario.traffic);
-    context_.recorder.append_record(
-        {call_time, get_robot(datagram->peer),
-         history::DeliveryRecord{get_connection(datagram->peer, datagram->epoch),
-                                 datagram->sequence, call_duration, id.has_value(),
-                                 id.value_or(history::DatagramId{})}});
+    record_delivery(*datagram, call_time);
+  }
+  while (const std::optional<Event> event = endpoint_.poll_event()) {
+    record_event(*event);
   }
 }
 
-void RecordingApplication::poll_events() {
-  while (const std::optional<Event> event = endpoint_.poll_event()) {
-    const std::uint32_t robot = get_robot(event->peer);
-    const history::ConnectionKey connection = get_connection(event->peer, event->epoch);
-    if (const auto* report = std::get_if<OutcomeReport>(&event->detail)) {
-      record_now(robot, history::OutcomeRecord{connection, *report});
-    } else if (const auto* gap = std::get_if<Gap>(&event->detail)) {
-      record_now(robot, history::GapRecord{connection, *gap});
-    } else if (const auto* table = std::get_if<PathTable>(&event->detail)) {
-      record_now(robot, history::PathTableRecord{connection, compute_digest(*table)});
-    } else if (const auto* reset = std::get_if<Reset>(&event->detail)) {
-      record_now(robot, history::ResetRecord{connection, reset->reason});
-      handle_reset(robot);
-    } else if (std::holds_alternative<Connected>(event->detail)) {
-      record_now(robot, history::ConnectedRecord{connection});
-      handle_connected(robot);
-    }
+void RecordingApplication::record_delivery(const Datagram& datagram, history::TrueTime call_time) {
+  const Duration call_duration = context_.clock.get_true_time() - call_time;
+  const auto id = verify_payload(datagram.payload, datagram.channel, context_.scenario.traffic);
+  context_.recorder.append_record(
+      {call_time, get_robot(datagram.peer),
+       history::DeliveryRecord{get_connection(datagram.peer, datagram.epoch), datagram.sequence,
+                               call_duration, id.has_value(), id.value_or(history::DatagramId{})}});
+}
+
+void RecordingApplication::record_event(const Event& event) {
+  const std::uint32_t robot = get_robot(event.peer);
+  const history::ConnectionKey connection = get_connection(event.peer, event.epoch);
+  if (const auto* report = std::get_if<OutcomeReport>(&event.detail)) {
+    record_now(robot, history::OutcomeRecord{connection, *report});
+  } else if (const auto* gap = std::get_if<Gap>(&event.detail)) {
+    record_now(robot, history::GapRecord{connection, *gap});
+  } else if (const auto* table = std::get_if<PathTable>(&event.detail)) {
+    record_now(robot, history::PathTableRecord{connection, compute_digest(*table)});
+  } else if (const auto* reset = std::get_if<Reset>(&event.detail)) {
+    record_now(robot, history::ResetRecord{connection, reset->reason});
+    handle_reset(robot);
+  } else if (std::holds_alternative<Connected>(event.detail)) {
+    record_now(robot, history::ConnectedRecord{connection});
+    handle_connected(robot);
   }
 }
 
 // A robot offers with or without a connection. A gateway offers only to the robots that it holds.
 void RecordingApplication::handle_connected(std::uint32_t robot) {
   ++connection_count_;
-  if (++robots_[robot].connection_count == 1 && !is_robot() && start_time_) {
+  if (++robots_[robot].connection_count == 1 && is_gateway() && start_time_) {
     schedule_.add_robot(robot, context_.clock.get_true_time() - *start_time_);
   }
 }
@@ -157,7 +160,7 @@ void RecordingApplication::handle_reset(std::uint32_t robot) {
     return;
   }
   --connection_count_;
-  if (--state.connection_count == 0 && !is_robot()) {
+  if (--state.connection_count == 0 && is_gateway()) {
     schedule_.remove_robot(robot);
   }
 }
@@ -190,13 +193,16 @@ void RecordingApplication::make_offer(const ScheduledOffer& offer) {
   const scenario::Traffic& traffic = context_.scenario.traffic[offer.flow];
   std::uint32_t& offered_count = robots_[offer.robot].offered_count;
   const Batch batch = build_batch({context_.process, offer.robot, offered_count}, offer, traffic);
+  const history::OfferRecord record{offer.flow, offer.count, offered_count};
   // The capture time is read before the record's time. Preemption between the two then shortens the
   // age that the checker sees, and cannot make a correct delivery look late.
-  const SendOptions options{.channel = scenario::get_channel(context_.scenario.traffic, offer.flow),
-                            .priority = traffic.priority,
-                            .lifetime = context_.scenario.get_lifetime(offer.flow),
-                            .capture_time = endpoint_.get_time()};
-  record_now(offer.robot, history::OfferRecord{offer.flow, offer.count, offered_count});
+  const SendOptions options{
+      .channel = scenario::get_channel(context_.scenario.traffic, offer.flow),
+      .priority = traffic.priority,
+      .lifetime = context_.scenario.get_lifetime(offer.flow),
+      .capture_time = endpoint_.get_time(),
+      .token = context_.scenario.operators.empty() ? 0 : record.get_first_token()};
+  record_now(offer.robot, record);
   offered_count += offer.count;
   const SendResult result = send_batch(offer.robot, batch, options);
   record_now(offer.robot, result ? history::SendResultRecord{*result}
@@ -205,6 +211,9 @@ void RecordingApplication::make_offer(const ScheduledOffer& offer) {
 }
 
 void RecordingApplication::sample_statistics() {
+  if (context_.process.role == history::ProcessRole::operator_station) {
+    return;
+  }
   const Statistics statistics = endpoint_.get_statistics();
   history::StatisticsRecord sample;
   for (const ConnectionStatistics& connection : statistics.connections) {

@@ -12,17 +12,24 @@
 
 namespace mpdgram::application {
 
-/// The part of a TestApplication that a robot and a gateway have in common.
+/// The part of a TestApplication that robots, gateways and operators have in common.
 class RecordingApplication : public TestApplication {
  public:
   RecordingApplication(const ApplicationContext& context, Endpoint& endpoint);
 
   void start_traffic(history::TrueTime start_time) final;
-  void run_once() final;
-  [[nodiscard]] history::TrueTime get_next_timeout() const final;
+  void run_once() override;
+  [[nodiscard]] history::TrueTime get_next_timeout() const override;
   [[nodiscard]] bool has_connection() const final { return connection_count_ > 0; }
   void handle_resume() final { resume_time_ = context_.clock.get_true_time(); }
   void finish_run() final;
+
+ protected:
+  [[nodiscard]] const ApplicationContext& get_context() const { return context_; }
+  void record_now(std::uint32_t robot, const history::RecordDetail& detail);
+  /// `call_time` is the start of the call that has returned `datagram`.
+  void record_delivery(const Datagram& datagram, history::TrueTime call_time);
+  void record_event(const Event& event);
 
  private:
   struct RobotState {
@@ -32,18 +39,17 @@ class RecordingApplication : public TestApplication {
 
   [[nodiscard]] virtual SendResult send_batch(std::uint32_t robot, Batch batch,
                                               const SendOptions& options) = 0;
+  /// Runs the endpoint, and records its output.
+  virtual void poll_endpoint();
   /// Applies the scenario's settings for `scenario_time`. Returns the time of their next change.
   virtual Duration apply_settings(Duration /*scenario_time*/) { return Duration::max(); }
 
-  [[nodiscard]] bool is_robot() const {
-    return context_.process.role == history::ProcessRole::robot;
+  [[nodiscard]] bool is_gateway() const {
+    return context_.process.role == history::ProcessRole::gateway;
   }
   [[nodiscard]] std::uint32_t get_robot(PeerId peer) const;
   [[nodiscard]] history::ConnectionKey get_connection(PeerId peer, Epoch epoch) const;
-  void record_now(std::uint32_t robot, const history::RecordDetail& detail);
 
-  void receive_datagrams();
-  void poll_events();
   void handle_connected(std::uint32_t robot);
   void handle_reset(std::uint32_t robot);
   void run_timers(history::TrueTime now);

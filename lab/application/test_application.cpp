@@ -1,8 +1,7 @@
 #include "lab/application/test_application.h"
 
-#include "base/error.h"
 #include "lab/application/recording_application.h"
-#include "lab/scenario/timeline.h"
+#include "lab/application/robot_configurator.h"
 
 namespace mpdgram::application {
 namespace {
@@ -11,11 +10,8 @@ class RobotApplication final : public RecordingApplication {
  public:
   RobotApplication(const ApplicationContext& context, Robot& robot)
       : RecordingApplication(context, robot),
-        scenario_(context.scenario),
         robot_(robot),
-        settings_(scenario::make_robot_schedule(context.scenario, context.process.index)) {
-    change_settings(nullptr, settings_.initial);
-  }
+        configurator_(context.scenario, context.process.index, robot) {}
 
  private:
   SendResult send_batch(std::uint32_t /*robot*/, Batch batch, const SendOptions& options) override {
@@ -23,42 +19,11 @@ class RobotApplication final : public RecordingApplication {
   }
 
   Duration apply_settings(Duration scenario_time) override {
-    const auto& changes = settings_.changes;
-    const scenario::RobotSettings& previous = get_current_settings();
-    while (applied_count_ < changes.size() && changes[applied_count_].time <= scenario_time) {
-      ++applied_count_;
-    }
-    change_settings(&previous, get_current_settings());
-    return applied_count_ < changes.size() ? changes[applied_count_].time : Duration::max();
+    return configurator_.apply_settings(scenario_time);
   }
 
-  [[nodiscard]] const scenario::RobotSettings& get_current_settings() const {
-    return applied_count_ == 0 ? settings_.initial : settings_.changes[applied_count_ - 1].value;
-  }
-
-  /// Applies the members of `next` that differ from `previous`, or all if `previous` is null.
-  void change_settings(const scenario::RobotSettings* previous,
-                       const scenario::RobotSettings& next) {
-    if (previous == nullptr || previous->profile != next.profile) {
-      robot_.set_profile(next.profile);
-    }
-    if (previous == nullptr || previous->weight != next.weight) {
-      get_or_throw(robot_.set_weight(next.weight));
-    }
-    for (std::size_t index = 0; index < next.paths.size(); ++index) {
-      const auto& path = next.paths[index];
-      if (previous == nullptr || previous->paths[index] != path) {
-        const std::string& name = scenario_.paths[path.path].name;
-        get_or_throw(robot_.set_path_available(name, path.is_available));
-        get_or_throw(robot_.set_path_priority(name, path.priority));
-      }
-    }
-  }
-
-  const scenario::Scenario& scenario_;
   Robot& robot_;
-  emulation::Schedule<scenario::RobotSettings> settings_;
-  std::size_t applied_count_ = 0;
+  RobotConfigurator configurator_;
 };
 
 class GatewayApplication final : public RecordingApplication {

@@ -47,6 +47,8 @@ class TestApplication {
   [[nodiscard]] virtual history::TrueTime get_next_timeout() const = 0;
   [[nodiscard]] virtual bool has_connection() const = 0;
 
+  /// Starts an orderly shutdown, which is complete when `endpoint` is closed.
+  virtual void start_shutdown(Endpoint& endpoint) { endpoint.close(); }
   /// Drops the offers that became due during a pause. Without this call, run_once drops those that
   /// are more than 100 ms overdue, and the report counts them as `skipped_offers`.
   virtual void handle_resume() = 0;

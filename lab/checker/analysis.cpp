@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "lab/checker/outages.h"
+#include "lab/checker/takeover_violations.h"
 #include "lab/scenario/network_builder.h"
 
 namespace mpdgram::checker {
@@ -29,8 +30,14 @@ Result<RobotAnalysis> analyze_robots(const AnalysisInput& input, scenario::Robot
   const history::TrueTime traffic_start = input.lifecycle.get_traffic_start().value();
   RobotAnalysis analysis{input.scenario};
   for (std::uint32_t robot = robots.begin; robot < robots.end; ++robot) {
-    const auto history =
-        read_robot_history(robot, input.streams.by_robot[robot], input.scenario.traffic.size());
+    std::vector<const history::RecordStream*> streams = input.streams.by_robot[robot];
+    if (input.scenario.has_operator(robot)) {
+      const TakeoverHistory takeover = read_takeover_history(robot, std::exchange(streams, {}));
+      analysis.violations.merge_with(
+          find_takeover_violations(takeover, input.lifecycle, input.scenario));
+      analysis.takeovers.add_robot(takeover, input.lifecycle, input.scenario);
+    }
+    const auto history = read_robot_history(robot, streams, input.scenario.traffic.size());
     if (!history) {
       return tl::unexpected{history.error()};
     }
@@ -66,6 +73,7 @@ Result<RobotAnalysis> analyze_fleet(const AnalysisInput& input, std::size_t max_
       return part;
     }
     fleet.violations.merge_with(part->violations);
+    fleet.takeovers.merge_with(part->takeovers);
     fleet.totals.merge_with(part->totals);
     fleet.balance.merge_with(part->balance);
     fleet.connections.merge_with(part->connections);
@@ -101,7 +109,7 @@ SampledStatistics sum_statistics(const AnalysisInput& input) {
 
 Result<Analysis> analyze_history(const scenario::Scenario& scenario,
                                  const history::History& history, const ReportOptions& options) {
-  const Result<history::StreamIndex> streams = history.index_streams(scenario.robot_count);
+  const Result<history::StreamIndex> streams = history.index_streams(scenario.get_client_count());
   if (!streams) {
     return tl::unexpected{streams.error()};
   }
@@ -112,7 +120,7 @@ Result<Analysis> analyze_history(const scenario::Scenario& scenario,
   const emulation::NetworkConfig network = scenario::make_network_config(scenario);
   AnalysisInput input{
       scenario, *streams, lifecycle, network, {}, options.clock_error, options.mode == "sim"};
-  input.links_by_robot.resize(scenario.robot_count);
+  input.links_by_robot.resize(scenario.get_client_count());
   for (const emulation::LinkConfig& link : network.links) {
     input.links_by_robot[link.robot].push_back(&link);
   }

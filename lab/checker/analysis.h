@@ -6,6 +6,7 @@
 #include "lab/checker/connection_metrics.h"
 #include "lab/checker/gateway_balance.h"
 #include "lab/checker/report.h"
+#include "lab/checker/takeover_metrics.h"
 #include "lab/checker/traffic_metrics.h"
 #include "lab/checker/violations.h"
 
@@ -18,6 +19,7 @@ struct RobotAnalysis {
   Violations violations;
   TrafficTotals totals;
   ConnectionMetrics connections;
+  TakeoverMetrics takeovers;
   std::vector<RobotTraffic> robots;
   GatewayBalance balance;  ///< When the traffic ends.
 };

@@ -96,6 +96,26 @@ std::string format_totals(const Json& report) {
   return text;
 }
 
+std::string format_takeovers(const Json& report) {
+  if (!report.contains("takeovers")) {
+    return {};
+  }
+  const Json& takeovers = report.at("takeovers");
+  std::string text =
+      fmt::format("\ntakeovers     {} robots, {} grants, {} planned moves\n",
+                  format_count(takeovers.at("robots")), format_count(takeovers.at("grants")),
+                  format_count(takeovers.at("planned_moves")));
+  for (const char* name : {"commands", "uplink"}) {
+    const Json& flow = takeovers.at(name);
+    text +=
+        fmt::format("{:<14}{} of {} on time; longest gap p50 {}, max {} ms\n", name,
+                    format_percent(flow.at("on_time_ratio"), 3), format_count(flow.at("offered")),
+                    format_number(flow.at("longest_gap_ms").at("p50")),
+                    format_number(flow.at("longest_gap_ms").at("max")));
+  }
+  return text;
+}
+
 std::string format_traffic(const Json& traffic) {
   constexpr std::string_view kRow = "{:<14}{:>11}{:>10}{:>14}{:>9}{:>9}\n";
   std::string text =
@@ -154,7 +174,7 @@ std::string format_violations(const Json& report) {
 
 std::string format_summary(const Json& report) {
   return format_heading(report) + format_totals(report) + format_traffic(report.at("traffic")) +
-         format_events(report.at("events")) + format_violations(report);
+         format_takeovers(report) + format_events(report.at("events")) + format_violations(report);
 }
 
 }  // namespace mpdgram::checker

@@ -57,6 +57,12 @@ std::string describe_detail(const LifecycleRecord& record) {
   return kNames.at(static_cast<std::size_t>(record.transition));
 }
 
+std::string describe_detail(const LeaseRecord& record) {
+  constexpr std::array kNames{"free", "held", "released", "abandoned"};
+  return fmt::format("lease {} operator={}", kNames.at(static_cast<std::size_t>(record.state)),
+                     record.operator_index);
+}
+
 /// The other records are not listed.
 std::string describe_detail(const auto& /*record*/) { return {}; }
 
@@ -74,7 +80,7 @@ std::string list_robot_history(const StreamIndex& streams, std::uint32_t robot,
       const ProcessId process = lifecycle == nullptr ? stream->get_process() : lifecycle->process;
       const std::string text =
           std::visit([](const auto& detail) { return describe_detail(detail); }, record.detail);
-      if (!text.empty() && (process.role == ProcessRole::gateway || process.index == robot)) {
+      if (!text.empty() && (process.role != ProcessRole::robot || process.index == robot)) {
         const double seconds = to_seconds(record.time - traffic_start);
         lines[record.time] +=
             fmt::format("{:10.6f} {}: {}\n", seconds, describe_process(process), text);

@@ -18,12 +18,12 @@ namespace mpdgram::history {
 using TrueTime = Duration;
 inline constexpr TrueTime kEndOfTime = TrueTime::max();
 
-enum class ProcessRole : std::uint8_t { robot, gateway, harness };
+enum class ProcessRole : std::uint8_t { robot, gateway, harness, operator_station };
 
-/// One run of a robot or a gateway, from its start to its exit.
+/// One run of a robot, a gateway or an operator, from its start to its exit.
 struct ProcessId {
   ProcessRole role = ProcessRole::harness;
-  std::uint32_t index = 0;        ///< The index of the robot or gateway in the scenario.
+  std::uint32_t index = 0;        ///< Its index among those of its role in the scenario.
   std::uint32_t incarnation = 0;  ///< 0 at first, and 1 more after each restart.
   friend auto operator<=>(const ProcessId&, const ProcessId&) = default;
 };
@@ -54,6 +54,8 @@ struct OfferRecord {
   std::uint32_t count = 0;
   /// The transport's identifier of the first datagram is in the SendResultRecord that follows.
   std::uint32_t first_offer_index = 0;
+  /// In a scenario with operators, outcomes name the datagrams by these send tokens.
+  [[nodiscard]] SendToken get_first_token() const { return SendToken{first_offer_index} + 1; }
   friend bool operator==(const OfferRecord&, const OfferRecord&) = default;
 };
 
@@ -170,12 +172,22 @@ struct DelayedPacketRecord {
   friend bool operator==(const DelayedPacketRecord&, const DelayedPacketRecord&) = default;
 };
 
+/// Only an operator's takeover ends: `released` on request, or `abandoned` with an error.
+enum class LeaseState : std::uint8_t { free, held, released, abandoned };
+
+/// From a robot, its lease's new holder. From an operator, a change of what it believes.
+struct LeaseRecord {
+  LeaseState state = LeaseState::free;
+  std::uint32_t operator_index = 0;  ///< Unless a robot's lease is free.
+  friend bool operator==(const LeaseRecord&, const LeaseRecord&) = default;
+};
+
 /// The index of an alternative is its type code in history files.
 using RecordDetail =
     std::variant<OfferRecord, SendResultRecord, DeliveryRecord, ConnectedRecord, ResetRecord,
                  GapRecord, OutcomeRecord, PathTableRecord, StatisticsRecord, LogRangeRecord,
                  TransmissionRecord, LifecycleRecord, TrafficStartRecord, SkippedOfferRecord,
-                 DelayedPacketRecord>;
+                 DelayedPacketRecord, LeaseRecord>;
 
 /// Record::robot of a LifecycleRecord, a TrafficStartRecord and a StatisticsRecord.
 inline constexpr std::uint32_t kNoRobot = std::numeric_limits<std::uint32_t>::max();

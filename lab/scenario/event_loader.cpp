@@ -21,6 +21,15 @@ void read_times(TableReader& table, const Scenario& scenario, Event& event) {
 /// Reads what the event acts on, and returns a description of that.
 std::string read_target(TableReader& table, const LoadContext& context, const Scenario& scenario,
                         Event& event) {
+  if (const auto name = table.read_string("operator")) {
+    std::vector<std::string> names = get_names(scenario.paths);
+    const std::size_t first_path =
+        scenario.operators.empty() ? names.size() : scenario.operators.front().path;
+    names.erase(names.begin(), names.begin() + static_cast<std::ptrdiff_t>(first_path));
+    event.path = first_path + table.find_name("operator", *name, names);
+    event.robots = scenario.paths[*event.path].robots;
+    return *name;
+  }
   event.robots = context.read_robots(table);
   std::string name;
   if (const auto path = table.read_string("path")) {
@@ -88,6 +97,7 @@ void read_action_arguments(TableReader& table, Event& event) {
     }
   };
   const bool is_on_process = !event.path && !event.bottleneck;
+  const bool is_on_operator = table.read_string("operator").has_value();
   switch (event.kind) {
     case EventKind::rebind:
       require_target(event.path.has_value(), "a path");
@@ -104,11 +114,8 @@ void read_action_arguments(TableReader& table, Event& event) {
       require_target(is_on_process && !event.gateway, "robots");
       event.value = table.require_value("value", table.read_count("value", 1, kMaxWeight));
       break;
-    case EventKind::drain:
-      require_target(event.gateway.has_value(), "a gateway");
-      break;
     default:
-      require_target(is_on_process, "a gateway or robots");
+      require_target(is_on_process || is_on_operator, "a gateway, an operator or robots");
   }
 }
 

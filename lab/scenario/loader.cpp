@@ -18,6 +18,7 @@ constexpr std::size_t kMaxFileSize = std::size_t{4} << 20U;
 /// The limit of open_robot for a path's name.
 constexpr std::size_t kMaxNameSize = 48;
 constexpr std::size_t kMaxGroupCount = 1000;
+constexpr std::size_t kMaxOperatorCount = 1000;
 constexpr std::size_t kMaxBottleneckCount = 64;
 constexpr std::size_t kMaxEventCount = 10'000;
 /// Limits the sum over events of the robots in their ranges, and thereby the schedules' memory.
@@ -70,6 +71,9 @@ Traffic read_traffic(TableReader& table, const LoadContext& context, const Scena
       read_name(table, scenario.traffic, fmt::format("traffic-{}", scenario.traffic.size()));
   traffic.direction =
       table.read_enum<Direction>("direction", {"up", "down"}).value_or(traffic.direction);
+  traffic.peer =
+      table.read_enum<TrafficPeer>("peer", {"gateway", "operator"}).value_or(traffic.peer);
+  traffic.is_lease_exempt = table.read_boolean("lease_exempt").value_or(false);
   traffic.priority = table.read_parsed("priority", parse_priority).value_or(traffic.priority);
   traffic.lifetime = read_lifetime(table, "lifetime_ms");
   traffic.channel = table.read_count("channel", 0, kMaxTrafficCount - 1);
@@ -85,6 +89,12 @@ Traffic read_traffic(TableReader& table, const LoadContext& context, const Scena
     traffic.keyframe_burst = table.require_value("keyframe_burst", keyframe_burst);
   }
   traffic.robots = context.read_robots(table);
+  for (std::uint32_t robot = traffic.robots.begin;
+       traffic.peer == TrafficPeer::operator_station && robot < traffic.robots.end; ++robot) {
+    if (!scenario.has_operator(robot)) {
+      table.reject_key("peer", fmt::format("robot {} has no [[operator]]", robot));
+    }
+  }
   traffic.start = table.read_duration("start_s", kTimeLimitsSeconds).value_or(Duration{});
   const auto stop = table.read_duration("stop_s", kTimeLimitsSeconds);
   if (stop && *stop <= traffic.start) {
@@ -137,6 +147,18 @@ std::size_t count_paths_per_robot(const std::vector<PathSpec>& paths,
   return max_count;
 }
 
+void read_link(TableReader& table, LoadContext& context, PathSpec& path) {
+  context.read_link_settings(table, path.link.up);
+  path.link.down = path.link.up;
+  path.link.down.trace = nullptr;
+  for (const Direction direction : emulation::kDirections) {
+    if (auto overrides = table.read_table(direction == Direction::up ? "up" : "down")) {
+      context.read_link_settings(*overrides, path.link[direction]);
+      overrides->reject_unread_keys();
+    }
+  }
+}
+
 PathSpec read_path(TableReader& table, LoadContext& context, const Scenario& scenario) {
   PathSpec path{.name = read_name(table, scenario.paths), .robots = context.read_robots(table)};
   if (count_paths_per_robot(scenario.paths, path.robots) >= kMaxSubflows) {
@@ -149,15 +171,32 @@ PathSpec read_path(TableReader& table, LoadContext& context, const Scenario& sce
     }
     path.via.push_back(index);
   }
-  context.read_link_settings(table, path.link.up);
-  path.link.down = path.link.up;
-  path.link.down.trace = nullptr;
-  for (const Direction direction : emulation::kDirections) {
-    if (auto overrides = table.read_table(direction == Direction::up ? "up" : "down")) {
-      context.read_link_settings(*overrides, path.link[direction]);
-      overrides->reject_unread_keys();
-    }
+  read_link(table, context, path);
+  return path;
+}
+
+/// Adds one operator for each robot of the table, and returns the path that they have.
+PathSpec read_operators(TableReader& table, LoadContext& context, Scenario& scenario) {
+  PathSpec path{.name = read_name(table, scenario.paths)};
+  const RobotRange robots = context.read_robots(table);
+  if (scenario.operators.size() + robots.size() > kMaxOperatorCount) {
+    table.reject_key("robots",
+                     fmt::format("a scenario can have at most {} operators", kMaxOperatorCount));
   }
+  Operator entry{.is_supervisor = table.read_boolean("supervisor").value_or(false),
+                 .start = table.read_duration("start_s", kTimeLimitsSeconds),
+                 .path = scenario.paths.size()};
+  entry.acquire_timeout =
+      table.read_duration("timeout_s", kTimeLimitsSeconds).value_or(entry.acquire_timeout);
+  path.robots.begin = scenario.get_client_count();
+  for (entry.robot = robots.begin; entry.robot < robots.end; ++entry.robot) {
+    entry.name = fmt::format("operator-{}", scenario.operators.size());
+    entry.clients = {scenario.get_client_count(),
+                     scenario.get_client_count() + scenario.gateway_count};
+    scenario.operators.push_back(entry);
+  }
+  path.robots.end = scenario.get_client_count();
+  read_link(table, context, path);
   return path;
 }
 
@@ -201,7 +240,7 @@ Scenario read_scenario(TableReader root, const std::filesystem::path& path,
                        const Overrides& overrides) {
   Scenario scenario = read_top_level(root, path);
   // A misspelt key is reported before the errors that its absence would cause.
-  root.accept_keys({"group", "traffic", "bottleneck", "path", "event"});
+  root.accept_keys({"group", "traffic", "bottleneck", "path", "operator", "event"});
   root.reject_unread_keys();
   if (scenario.duration == Duration{}) {
     root.reject_key("duration_s", "this key is required");
@@ -217,8 +256,6 @@ Scenario read_scenario(TableReader root, const std::filesystem::path& path,
   LoadContext context{path.parent_path(), file_robot_count, scenario.robot_count};
   read_elements(root, "group", kMaxGroupCount, scenario.groups,
                 [&](TableReader& table) { return read_group(table, context); });
-  read_elements(root, "traffic", kMaxTrafficCount, scenario.traffic,
-                [&](TableReader& table) { return read_traffic(table, context, scenario); });
   read_elements(root, "bottleneck", kMaxBottleneckCount, scenario.bottlenecks,
                 [&](TableReader& table) { return read_bottleneck(table, context, scenario); });
   read_elements(root, "path", emulation::kMaxPathCount, scenario.paths,
@@ -226,6 +263,13 @@ Scenario read_scenario(TableReader root, const std::filesystem::path& path,
   if (scenario.paths.empty()) {
     root.reject_key("path", "at least one [[path]] table is required");
   }
+  read_elements(root, "operator", emulation::kMaxPathCount - scenario.paths.size(), scenario.paths,
+                [&](TableReader& table) { return read_operators(table, context, scenario); });
+  if (!scenario.operators.empty() && !overrides.allows_operators) {
+    root.reject_key("operator", "only `mpdgram sim` runs operators");
+  }
+  read_elements(root, "traffic", kMaxTrafficCount, scenario.traffic,
+                [&](TableReader& table) { return read_traffic(table, context, scenario); });
   if (scenario.traffic.empty()) {
     scenario.traffic.push_back(
         {.name = "default", .robots = {0, scenario.robot_count}, .stop = scenario.duration});

@@ -211,7 +211,7 @@ emulation::BottleneckConfig make_bottleneck_config(const Scenario& scenario, std
 
 emulation::NetworkConfig make_network_config(const Scenario& scenario) {
   emulation::NetworkConfig config{.seed = scenario.seed,
-                                  .robot_count = scenario.robot_count,
+                                  .robot_count = scenario.get_client_count(),
                                   .warmup = scenario.warmup,
                                   .duration = scenario.duration};
   for (std::size_t index = 0; index < scenario.bottlenecks.size(); ++index) {

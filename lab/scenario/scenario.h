@@ -2,6 +2,7 @@
 
 // A validated scenario file. docs/reference/scenarios.md describes each key.
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <map>
@@ -29,6 +30,9 @@ struct Interval {
   friend bool operator==(const Interval&, const Interval&) = default;
 };
 
+/// The application at the other end from the robot.
+enum class TrafficPeer : std::uint8_t { gateway, operator_station };
+
 struct Traffic {
   std::string name;
   Direction direction = Direction::up;
@@ -43,6 +47,8 @@ struct Traffic {
   Duration stop{};                   ///< At most Scenario::duration.
   std::optional<Duration> lifetime;  ///< See Scenario::get_lifetime.
   std::optional<ChannelId> channel;  ///< See get_channel.
+  TrafficPeer peer = TrafficPeer::gateway;
+  bool is_lease_exempt = false;
 };
 
 /// Returns the channel of the flow at `index`, which by default is that index.
@@ -108,6 +114,18 @@ struct PathSpec {
   PerDirection<LinkSettings> link;
 };
 
+/// The operator of one robot. In the network it is one client for each gateway, like a robot with
+/// a single path, so that each gateway can be at another distance.
+struct Operator {
+  std::string name;
+  std::uint32_t robot = 0;
+  bool is_supervisor = false;
+  std::optional<Duration> start;  ///< Nothing: before the traffic.
+  Duration acquire_timeout = std::chrono::seconds{5};
+  std::size_t path = 0;  ///< Index into Scenario::paths.
+  RobotRange clients;    ///< By gateway. They are numbered after the robots.
+};
+
 struct Bottleneck {
   std::string name;
   double rate_mbps = 0;
@@ -144,7 +162,7 @@ struct Event {
   Duration at{};
   std::optional<Duration> until;
   Duration spread{};
-  RobotRange robots;
+  RobotRange robots;                       ///< Or the clients of operators.
   std::optional<std::size_t> path;         ///< Index into Scenario::paths.
   std::optional<std::size_t> bottleneck;   ///< Index into Scenario::bottlenecks.
   std::optional<std::uint32_t> gateway;    ///< If empty, kill and pause act on `robots`.
@@ -158,6 +176,14 @@ struct Event {
 struct Scenario {
   [[nodiscard]] Duration get_lifetime(std::size_t flow) const {
     return traffic[flow].lifetime.value_or(deadline);
+  }
+
+  /// Returns the number of robots and operators' clients in the network.
+  [[nodiscard]] std::uint32_t get_client_count() const {
+    return operators.empty() ? robot_count : operators.back().clients.end;
+  }
+  [[nodiscard]] bool has_operator(std::uint32_t robot) const {
+    return std::ranges::count(operators, robot, &Operator::robot) > 0;
   }
 
   std::string name;
@@ -176,7 +202,8 @@ struct Scenario {
   std::vector<Group> groups;
   std::vector<Traffic> traffic;  ///< Never empty.
   std::vector<Bottleneck> bottlenecks;
-  std::vector<PathSpec> paths;
+  std::vector<PathSpec> paths;  ///< Those of the robots, and then one per [[operator]] table.
+  std::vector<Operator> operators;
   std::vector<Event> events;  ///< In file order.
 };
 

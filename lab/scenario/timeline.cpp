@@ -78,7 +78,10 @@ ProcessState get_process_state(const Event& event) {
 
 emulation::Schedule<ProcessState> make_process_schedule(const Scenario& scenario, ProcessRole role,
                                                         std::uint32_t index) {
-  const bool is_robot = role == ProcessRole::robot;
+  const bool is_robot = role != ProcessRole::gateway;
+  if (role == ProcessRole::operator_station) {  // Events name it by its clients, like robots.
+    index = scenario.operators[index].clients.begin;
+  }
   auto schedule = make_event_schedule(
       scenario, index,
       [&](const Event& event) {
@@ -166,6 +169,11 @@ std::optional<Duration> get_late_start(const Scenario& scenario, std::uint32_t r
       start = group.start;
     }
   }
+  for (const Operator& entry : scenario.operators) {
+    if (entry.clients.contains(robot)) {
+      start = entry.start;
+    }
+  }
   return start;
 }
 
@@ -183,8 +191,11 @@ emulation::Schedule<double> make_capacity_schedule(const Scenario& scenario,
 
 std::vector<ProcessAction> make_process_actions(const Scenario& scenario) {
   std::vector<ProcessAction> actions;
-  for (const auto& [role, count] : {std::pair{ProcessRole::gateway, scenario.gateway_count},
-                                    std::pair{ProcessRole::robot, scenario.robot_count}}) {
+  for (const auto& [role, count] :
+       {std::pair{ProcessRole::gateway, scenario.gateway_count},
+        std::pair{ProcessRole::robot, scenario.robot_count},
+        std::pair{ProcessRole::operator_station,
+                  static_cast<std::uint32_t>(scenario.operators.size())}}) {
     for (std::uint32_t index = 0; index < count; ++index) {
       const auto schedule = make_process_schedule(scenario, role, index);
       ProcessState previous = schedule.initial;

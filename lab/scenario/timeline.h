@@ -45,14 +45,15 @@ struct RobotSettings {
 [[nodiscard]] emulation::Schedule<RobotSettings> make_robot_schedule(const Scenario& scenario,
                                                                      std::uint32_t robot);
 
-/// Returns when the process of `robot` starts, or nothing if it starts before the traffic.
+/// Returns when the process of `robot`, or of an operator's client, starts, or nothing if it starts
+/// before the traffic.
 [[nodiscard]] std::optional<Duration> get_late_start(const Scenario& scenario, std::uint32_t robot);
 
 /// Returns the packets per second that the processor of `gateway` can receive and send, over time.
 [[nodiscard]] emulation::Schedule<double> make_capacity_schedule(const Scenario& scenario,
                                                                  std::uint32_t gateway);
 
-enum class ProcessRole : std::uint8_t { robot, gateway };
+enum class ProcessRole : std::uint8_t { robot, gateway, operator_station };
 
 enum class ProcessActionKind : std::uint8_t {
   start,   ///< A delayed first start, or a restart. Kill a process that is still draining.

@@ -5,6 +5,7 @@
 
 #include "lab/simulator/promise_scenario.h"
 #include "lab/simulator/scenario_writer.h"
+#include "lab/simulator/takeover_scenario.h"
 #include "mpdgram/datagram.h"
 
 namespace mpdgram::simulator {
@@ -43,7 +44,7 @@ class FaultScenarioWriter : ScenarioWriter {
     // risen again is found only by a periodic probe.
     const bool can_recover =
         policy.reorder != ReorderKind::none && get_text().find("mtu_bytes") == std::string::npos;
-    return {get_text(), policy, is_recovery_expected_ && can_recover};
+    return {get_text(), policy, is_recovery_expected_ && can_recover, fault_end_s_};
   }
 
  private:
@@ -251,11 +252,18 @@ class FaultScenarioWriter : ScenarioWriter {
 
 }  // namespace
 
-GeneratedScenario generate_scenario(std::uint64_t seed) {
+GeneratedScenario generate_fault_scenario(std::uint64_t seed) {
+  return FaultScenarioWriter{seed}.write_scenario();
+}
+
+GeneratedScenario generate_scenario(std::uint64_t seed, bool has_operators) {
+  if (has_operators) {
+    return generate_takeover_scenario(seed);
+  }
   if (seed % kPromiseSeedInterval == 0) {
     return {.text = generate_promise_scenario(seed)};
   }
-  return FaultScenarioWriter{seed}.write_scenario();
+  return generate_fault_scenario(seed);
 }
 
 }  // namespace mpdgram::simulator

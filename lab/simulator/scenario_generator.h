@@ -12,9 +12,13 @@ struct GeneratedScenario {
   TransportPolicy policy;
   /// If true, every fault ends well before the run does, and the paths can carry the traffic.
   bool is_recovery_expected = false;
+  std::uint32_t fault_end_s = 0;  ///< No event starts later.
 };
 
 /// Returns a small scenario with random traffic, links, clocks, policies and faults.
-[[nodiscard]] GeneratedScenario generate_scenario(std::uint64_t seed);
+[[nodiscard]] GeneratedScenario generate_fault_scenario(std::uint64_t seed);
+
+/// Returns the search's scenario for `seed`.
+[[nodiscard]] GeneratedScenario generate_scenario(std::uint64_t seed, bool has_operators = false);
 
 }  // namespace mpdgram::simulator

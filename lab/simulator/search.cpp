@@ -44,7 +44,17 @@ std::string describe_failure(const Json& report, bool is_recovery_expected) {
     offered_count += interval.at("offered").get<double>();
     delivered_count += interval.at("delivered").get<double>();
   });
-  if (is_recovery_expected && delivered_count <= kMinRecoveredRatio * offered_count) {
+  if (report.contains("takeovers")) {
+    const DeliveryCounts counts = read_counts(report.at("takeovers").at("last_second"));
+    if (is_recovery_expected && counts.delivered < kMinRecoveredRatio * counts.offered) {
+      return fmt::format(
+          "no recovery of the takeover: {} of {} datagrams were delivered in the last second",
+          counts.delivered, counts.offered);
+    }
+  }
+  const bool has_only_takeovers = report.contains("takeovers") && offered_count == 0;
+  if (is_recovery_expected && !has_only_takeovers &&
+      delivered_count <= kMinRecoveredRatio * offered_count) {
     return fmt::format("no recovery: {} of {} datagrams were delivered in the last second",
                        delivered_count, offered_count);
   }
@@ -63,8 +73,8 @@ std::string check_on_time_ratio(std::string_view phase_name, const DeliveryCount
                      counts.delivered, counts.offered);
 }
 
-SearchResult simulate_generated_scenario(std::uint64_t seed) {
-  const GeneratedScenario generated = generate_scenario(seed);
+SearchResult simulate_generated_scenario(std::uint64_t seed, bool has_operators) {
+  const GeneratedScenario generated = generate_scenario(seed, has_operators);
   const Result<Json> report =
       scenario::parse_scenario(generated.text, "generated.toml")
           .and_then([&](const auto& scenario) {
@@ -93,7 +103,8 @@ void search_scenarios(const SearchOptions& options,
                       const std::function<void(const SearchResult&)>& handle_result) {
   std::mutex result_mutex;
   const auto run_scenario = [&](std::size_t index) {
-    const SearchResult result = simulate_generated_scenario(options.first_seed + index);
+    const SearchResult result =
+        simulate_generated_scenario(options.first_seed + index, options.has_operators);
     const std::scoped_lock lock{result_mutex};
     handle_result(result);
   };

@@ -33,6 +33,7 @@ struct SearchOptions {
   std::uint64_t first_seed = 1;
   std::uint64_t scenario_count = 1000;
   std::size_t thread_count = 0;  ///< 0: one per processor.
+  bool has_operators = false;
 };
 
 /// Describes how `counts`, of the phase `phase_name`, are below 99% by more than chance explains.
@@ -40,7 +41,8 @@ struct SearchOptions {
 [[nodiscard]] std::string check_on_time_ratio(std::string_view phase_name,
                                               const DeliveryCounts& counts);
 
-[[nodiscard]] SearchResult simulate_generated_scenario(std::uint64_t seed);
+[[nodiscard]] SearchResult simulate_generated_scenario(std::uint64_t seed,
+                                                       bool has_operators = false);
 
 /// Simulates the scenarios of consecutive seeds. Calls `handle_result` for each as it completes,
 /// from one thread at a time.

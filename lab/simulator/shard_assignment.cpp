@@ -38,6 +38,9 @@ emulation::ShardAssignment assign_shards(const scenario::Scenario& scenario,
   assignment.gateway_shards = assign_hosts(
       scenario.gateway_count, static_cast<double>(scenario.robot_count) / scenario.gateway_count);
   assignment.robot_shards = assign_hosts(scenario.robot_count, 1);
+  for (const std::uint16_t shard : assign_hosts(scenario.operators.size(), 1)) {
+    assignment.robot_shards.insert(assignment.robot_shards.end(), scenario.gateway_count, shard);
+  }
   return assignment;
 }
 

@@ -21,7 +21,7 @@ SimulatedHost::SimulatedHost(history::ProcessId id, std::vector<ProcessAction> a
       fleet_(fleet),
       shard_(shard),
       is_initial_start_due_(id.role == history::ProcessRole::gateway ||
-                            !scenario::get_late_start(fleet.scenario, id.index)),
+                            !scenario::get_late_start(fleet.scenario, fleet.get_client(id))),
       actions_(std::move(actions)) {
   for (std::size_t index = 0; index < fleet.get_worker_count(id.role); ++index) {
     disks_.emplace_back(application::make_stream(application::DrawPurpose::commit_latency,
@@ -89,7 +89,9 @@ void SimulatedHost::handle_arrival(emulation::Packet& packet) {
   if (workers_.empty()) {
     return;
   }
-  SimulatedWorker& worker = workers_[driver::select_worker(packet.bytes, workers_.size())];
+  SimulatedWorker& worker = workers_[id_.role == history::ProcessRole::operator_station
+                                         ? packet.flow.gateway
+                                         : driver::select_worker(packet.bytes, workers_.size())];
   if (worker.is_finished()) {
     return;
   }
@@ -159,7 +161,7 @@ void SimulatedHost::start_process() {
   for (SimulatedDisk& disk : disks_) {
     SimulatedWorker& worker = workers_.emplace_back(
         id_, WorkerEnvironment{fleet_, shard_, disk, *recorders_[id_.incarnation],
-                               latest_epoch_ + 1, workers_.size(), robot_count});
+                               latest_epoch_ + 1, workers_.size(), robot_count, takeover_});
     if (traffic_start_) {
       worker.get_application().start_traffic(*traffic_start_);
     }
@@ -173,6 +175,11 @@ void SimulatedHost::run_workers() {
                      : history::kEndOfTime;
   for (SimulatedWorker& worker : workers_) {
     worker.run_if_due(end_time);
+  }
+  for (SimulatedWorker& worker : workers_) {
+    if (!fleet_.scenario.operators.empty()) {
+      worker.advance_wake_time();
+    }
     wake_time_ = std::min(wake_time_, worker.get_wake_time());
   }
   if (std::ranges::all_of(workers_, &SimulatedWorker::is_finished)) {
@@ -182,8 +189,10 @@ void SimulatedHost::run_workers() {
 }
 
 void SimulatedHost::end_process() {
-  latest_epoch_ = std::max(latest_epoch_, workers_.front().get_latest_epoch());
-  workers_.clear();
+  for (; !workers_.empty(); workers_.pop_front()) {  // See make_operator_application.
+    latest_epoch_ = std::max(latest_epoch_, workers_.front().get_latest_epoch());
+  }
+  takeover_ = {};
   std::ranges::for_each(disks_, &SimulatedDisk::discard_pending_batches);
   if (id_.role == history::ProcessRole::robot) {
     shard_.network.reset_mappings(id_.index);

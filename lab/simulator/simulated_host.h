@@ -10,8 +10,8 @@
 
 namespace mpdgram::simulator {
 
-/// The machine of one robot or gateway. It starts, kills, pauses and drains its process as the
-/// scenario says, and steers each packet to one of the process's workers.
+/// The machine of one robot, gateway or operator. It starts, kills, pauses and drains its process
+/// as the scenario says, and steers each packet to one of the process's workers.
 class SimulatedHost {
  public:
   /// `id` names the first process, and `actions` are this host's own, in order of time.
@@ -29,7 +29,7 @@ class SimulatedHost {
   /// `now`.
   void record_delay(const emulation::Packet& packet, history::TrueTime now);
 
-  /// Robot only: returns true if its process runs and has no connection.
+  /// Not for a gateway: returns true if its process runs and has no connection.
   [[nodiscard]] bool is_connecting() const {
     return !workers_.empty() && !workers_.front().get_application().has_connection();
   }
@@ -46,7 +46,8 @@ class SimulatedHost {
   history::ProcessId id_;
   const FleetDefinition& fleet_;
   ShardContext& shard_;
-  std::deque<SimulatedDisk> disks_;      ///< Each worker has a log of its own.
+  std::deque<SimulatedDisk> disks_;  ///< Each worker has a log of its own.
+  application::TakeoverProcess takeover_;
   std::deque<SimulatedWorker> workers_;  ///< Empty while no process runs.
   std::vector<emulation::Packet*> arrivals_;
   history::TrueTime wake_time_ = history::kEndOfTime;

@@ -12,6 +12,7 @@
 #include "lab/application/keyed_draw.h"
 #include "lab/emulation/virtual_address.h"
 #include "lab/scenario/timeline.h"
+#include "takeover/lease_policy.h"
 
 namespace mpdgram::simulator {
 namespace {
@@ -39,7 +40,8 @@ FleetDefinition::FleetDefinition(const scenario::Scenario& simulated_scenario,
                                           scenario.robot_count)),
       gateways(application::make_test_peers(scenario.seed, history::ProcessRole::gateway,
                                             scenario.gateway_count)),
-      key_index(application::make_key_index(robots, gateways)) {}
+      key_index(application::make_key_index(robots, gateways)),
+      gateway_peers(application::append_operators(robots, scenario)) {}
 
 SimulatedWorker::SimulatedWorker(history::ProcessId id, const WorkerEnvironment& environment)
     : id_(id),
@@ -54,6 +56,8 @@ SimulatedWorker::SimulatedWorker(history::ProcessId id, const WorkerEnvironment&
   const SimulatedClock clock{application::draw_clock_error(environment.fleet.scenario, id)};
   if (id.role == history::ProcessRole::robot) {
     open_robot(environment, clock);
+  } else if (id.role == history::ProcessRole::operator_station) {
+    open_operator_link(environment, clock);
   } else {
     open_gateway(environment, clock);
   }
@@ -74,11 +78,10 @@ void SimulatedWorker::run_if_due(history::TrueTime end_time) {
     return;
   }
   if (std::exchange(is_close_due_, false)) {
-    endpoint_->close();
-    is_draining_ = true;
+    application_->start_shutdown(*endpoint_);
   }
   application_->run_once();
-  if (shard_.now >= end_time || (is_draining_ && endpoint_->is_closed())) {
+  if (shard_.now >= end_time || endpoint_->is_closed()) {
     is_finished_ = true;
     wake_time_ = history::kEndOfTime;
     return;
@@ -91,6 +94,14 @@ void SimulatedWorker::run_if_due(history::TrueTime end_time) {
         fmt::format("{} is in a busy loop {:.6f} s after the simulation began: its timeout stays "
                     "expired",
                     history::describe_process(id_), to_seconds(shard_.now))};
+  }
+}
+
+void SimulatedWorker::advance_wake_time() {
+  if (!is_finished_) {
+    const history::TrueTime due_time =
+        std::min(driver_->get_wake_time(), application_->get_next_timeout());
+    wake_time_ = std::min(wake_time_, std::max({due_time, shard_.now, driver_->get_idle_time()}));
   }
 }
 
@@ -109,29 +120,52 @@ Epoch SimulatedWorker::get_latest_epoch() const {
 void SimulatedWorker::open_robot(const WorkerEnvironment& environment,
                                  const SimulatedClock& clock) {
   const scenario::Scenario& scenario = environment.fleet.scenario;
+  api::InternalRobot& robot =
+      open_client(environment, clock, {0, scenario.gateway_count}, environment.fleet.policy);
+  const application::ApplicationContext context{scenario, id_, shard_, environment.recorder};
+  application_ = scenario.has_operator(id_.index)
+                     ? application::make_operated_robot_application(context, robot)
+                     : application::make_robot_application(context, robot);
+}
+
+void SimulatedWorker::open_operator_link(const WorkerEnvironment& environment,
+                                         const SimulatedClock& clock) {
+  const auto gateway = static_cast<std::uint32_t>(environment.worker_index);
+  api::InternalRobot& link = open_client(environment, clock, {gateway, gateway + 1},
+                                         takeover::make_lease_policy(environment.fleet.policy));
+  application_ = application::make_operator_application(
+      {environment.fleet.scenario, id_, shard_, environment.recorder}, link, environment.takeover);
+}
+
+api::InternalRobot& SimulatedWorker::open_client(const WorkerEnvironment& environment,
+                                                 const SimulatedClock& clock,
+                                                 scenario::RobotRange gateways,
+                                                 const TransportPolicy& policy) {
+  const scenario::Scenario& scenario = environment.fleet.scenario;
   const TimePoint now = clock.to_local_time(environment.shard.now);
   const robot::RobotCoreConfig config{
       .private_key = application::derive_test_key(scenario.seed, id_.role, id_.index),
-      .gateways = environment.fleet.gateways,
+      .gateways = {environment.fleet.gateways.begin() + gateways.begin,
+                   environment.fleet.gateways.begin() + gateways.end},
       .first_epoch = environment.first_epoch,
-      .policy = environment.fleet.policy};
+      .policy = policy};
   robot::RobotCore& core = adopt_core(robot::make_robot_core(now, config, random_), core_);
 
   robot::LocalPath path;
-  for (std::uint32_t gateway = 0; gateway < scenario.gateway_count; ++gateway) {
+  for (std::uint32_t gateway = gateways.begin; gateway < gateways.end; ++gateway) {
     path.gateway_addresses.push_back({emulation::get_gateway_address(gateway)});
   }
   paths_.emplace(core);
-  const auto schedule = scenario::make_robot_schedule(scenario, id_.index);
+  const auto schedule = scenario::make_robot_schedule(scenario, environment.fleet.get_client(id_));
   for (const scenario::RobotSettings::PathSettings& settings : schedule.initial.paths) {
     path.name = scenario.paths[settings.path].name;
     paths_->set_path(now, static_cast<PathId>(settings.path), path);
   }
 
   auto robot = api::make_robot_adapter(core, *paths_, make_driver(environment, clock));
-  application_ = application::make_robot_application(
-      {scenario, id_, environment.shard, environment.recorder}, *robot);
+  api::InternalRobot& result = *robot;
   endpoint_ = std::move(robot);
+  return result;
 }
 
 void SimulatedWorker::open_gateway(const WorkerEnvironment& environment,
@@ -140,7 +174,7 @@ void SimulatedWorker::open_gateway(const WorkerEnvironment& environment,
   const TimePoint now = clock.to_local_time(environment.shard.now);
   const gateway::GatewayCoreConfig config{
       .private_keys = {application::derive_test_key(scenario.seed, id_.role, id_.index)},
-      .robots = environment.fleet.robots,
+      .robots = environment.fleet.gateway_peers,
       .policy = environment.fleet.policy,
       .worker_index = environment.worker_index,
       .worker_count = environment.fleet.get_worker_count(id_.role),
@@ -149,16 +183,24 @@ void SimulatedWorker::open_gateway(const WorkerEnvironment& environment,
 
   auto gateway = api::make_gateway_adapter(core, emulation::get_gateway_address(id_.index),
                                            make_driver(environment, clock));
-  application_ = application::make_gateway_application(
-      {scenario, id_, environment.shard, environment.recorder}, *gateway);
+  const application::ApplicationContext context{scenario, id_, shard_, environment.recorder};
+  application_ = scenario.operators.empty()
+                     ? application::make_gateway_application(context, *gateway)
+                     : application::make_relay_application(context, *gateway, environment.takeover);
   endpoint_ = std::move(gateway);
 }
 
 std::unique_ptr<driver::Driver> SimulatedWorker::make_driver(const WorkerEnvironment& environment,
                                                              const SimulatedClock& clock) {
   core_->set_mechanisms(environment.fleet.mechanisms);
-  auto driver =
-      std::make_unique<SimulatedDriver>(id_, clock, *core_, environment.disk, environment.shard);
+  // To the network, an operator's link is a robot.
+  const history::ProcessId network_id =
+      id_.role == history::ProcessRole::operator_station
+          ? history::ProcessId{history::ProcessRole::robot,
+                               environment.fleet.get_client(id_, environment.worker_index)}
+          : id_;
+  auto driver = std::make_unique<SimulatedDriver>(network_id, clock, *core_, environment.disk,
+                                                  environment.shard);
   driver_ = driver.get();
   return driver;
 }

@@ -6,6 +6,7 @@
 
 #include "base/random_source.h"
 #include "core/gateway/gateway_core.h"
+#include "lab/application/takeover_application.h"
 #include "lab/simulator/simulated_driver.h"
 #include "runtime/paths/path_registry.h"
 
@@ -16,9 +17,18 @@ struct FleetDefinition {
   FleetDefinition(const scenario::Scenario& simulated_scenario,
                   const TransportPolicy& transport_policy);
 
-  /// Returns the number of threads of a process with `role`.
+  /// Returns the number of endpoints of a process with `role`. An operator has one per gateway.
   [[nodiscard]] std::size_t get_worker_count(history::ProcessRole role) const {
+    if (role == history::ProcessRole::operator_station) {
+      return scenario.gateway_count;
+    }
     return role == history::ProcessRole::gateway ? scenario.gateway_worker_count.value_or(1) : 1;
+  }
+  /// Returns the index in the network of a robot, or of an operator's link to `gateway`.
+  [[nodiscard]] std::uint32_t get_client(history::ProcessId id, std::uint32_t gateway = 0) const {
+    return id.role == history::ProcessRole::robot
+               ? id.index
+               : scenario.operators[id.index].clients.begin + gateway;
   }
 
   const scenario::Scenario& scenario;
@@ -27,6 +37,7 @@ struct FleetDefinition {
   std::vector<Peer> robots;
   std::vector<Peer> gateways;
   history::KeyIndex key_index;
+  std::vector<Peer> gateway_peers;  ///< The robots and the operators.
 };
 
 /// What a new worker gets from its host and its process. The references must outlive it.
@@ -39,6 +50,7 @@ struct WorkerEnvironment {
   std::size_t worker_index = 0;
   /// Shared by the workers of a gateway.
   std::shared_ptr<std::atomic<std::uint32_t>> robot_count;
+  application::TakeoverProcess& takeover;
 };
 
 /// One thread of a process: a test application on the public API, over a core with a
@@ -53,7 +65,7 @@ class SimulatedWorker {
 
   [[nodiscard]] SimulatedDriver& get_driver() { return *driver_; }
   [[nodiscard]] application::TestApplication& get_application() const { return *application_; }
-  /// Returns the greatest epoch that a robot has used, and 0 for a gateway.
+  /// Returns the greatest epoch that a robot or an operator has used, and 0 for a gateway.
   [[nodiscard]] Epoch get_latest_epoch() const;
 
   /// Makes the next call of run_if_due run the application.
@@ -63,6 +75,8 @@ class SimulatedWorker {
   /// Runs the application once if its wake time has come, and finishes it at `end_time`. Throws
   /// std::runtime_error if it keeps reporting work without any time passing.
   void run_if_due(history::TrueTime end_time);
+  /// Takes account of work that another worker of the process has caused.
+  void advance_wake_time();
   [[nodiscard]] history::TrueTime get_wake_time() const { return wake_time_; }
   [[nodiscard]] bool is_finished() const { return is_finished_; }
   /// Records the orderly end of the process, once all its workers have finished.
@@ -70,6 +84,12 @@ class SimulatedWorker {
 
  private:
   void open_robot(const WorkerEnvironment& environment, const SimulatedClock& clock);
+  void open_operator_link(const WorkerEnvironment& environment, const SimulatedClock& clock);
+  /// Opens the endpoint of a robot, or of an operator's link, which knows only `gateways`.
+  [[nodiscard]] api::InternalRobot& open_client(const WorkerEnvironment& environment,
+                                                const SimulatedClock& clock,
+                                                scenario::RobotRange gateways,
+                                                const TransportPolicy& policy);
   void open_gateway(const WorkerEnvironment& environment, const SimulatedClock& clock);
   [[nodiscard]] std::unique_ptr<driver::Driver> make_driver(const WorkerEnvironment& environment,
                                                             const SimulatedClock& clock);
@@ -80,7 +100,6 @@ class SimulatedWorker {
   history::TrueTime wake_time_;
   std::size_t immediate_wake_count_ = 0;
   bool is_close_due_ = false;
-  bool is_draining_ = false;
   bool is_finished_ = false;
 
   SeededRandomSource random_;

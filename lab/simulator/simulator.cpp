@@ -84,10 +84,9 @@ class Simulation {
   void add_hosts(const emulation::ShardAssignment& assignment, history::History& history) {
     std::map<history::ProcessId, std::vector<scenario::ProcessAction>> actions;
     for (const scenario::ProcessAction& action : scenario::make_process_actions(fleet_.scenario)) {
-      const bool is_robot = action.role == scenario::ProcessRole::robot;
-      actions[{is_robot ? history::ProcessRole::robot : history::ProcessRole::gateway,
-               action.index}]
-          .push_back(action);
+      using enum history::ProcessRole;
+      constexpr std::array kRoles{robot, gateway, operator_station};
+      actions[{kRoles.at(static_cast<std::size_t>(action.role)), action.index}].push_back(action);
     }
     const auto add_role = [&](history::ProcessRole role,
                               std::span<const std::uint16_t> shard_indices) {
@@ -99,7 +98,16 @@ class Simulation {
       return hosts;
     };
     destinations_.up = add_role(history::ProcessRole::gateway, assignment.gateway_shards);
-    destinations_.down = add_role(history::ProcessRole::robot, assignment.robot_shards);
+    destinations_.down =
+        add_role(history::ProcessRole::robot,
+                 std::span{assignment.robot_shards}.first(fleet_.scenario.robot_count));
+    std::vector<std::uint16_t> operator_shards;
+    for (const scenario::Operator& entry : fleet_.scenario.operators) {
+      operator_shards.push_back(assignment.robot_shards[entry.clients.begin]);
+    }
+    for (SimulatedHost* host : add_role(history::ProcessRole::operator_station, operator_shards)) {
+      destinations_.down.insert(destinations_.down.end(), fleet_.scenario.gateway_count, host);
+    }
   }
 
   SimulatedHost& get_destination(const emulation::Flow& flow) {
@@ -189,7 +197,7 @@ class Simulation {
   FleetDefinition fleet_;
   std::unique_ptr<emulation::VirtualNetwork> network_;
   std::deque<Shard> shards_;
-  /// The gateways for the uplink and the robots for the downlink, by index.
+  /// The gateways for the uplink and the robots and operators' clients for the downlink, by index.
   emulation::PerDirection<std::vector<SimulatedHost*>> destinations_;
   Duration window_{};
   history::TrueTime step_start_{};
@@ -237,7 +245,7 @@ Result<nlohmann::ordered_json> simulate_scenario(const scenario::Scenario& scena
   }
   if (report && options.listed_robot) {
     options.listing_callback(
-        history::list_robot_history(history.index_streams(scenario.robot_count).value(),
+        history::list_robot_history(history.index_streams(scenario.get_client_count()).value(),
                                     *options.listed_robot, simulation.get_traffic_start()));
   }
   return report;

@@ -20,7 +20,7 @@ int run_search(const SearchArguments& arguments) {
   constexpr std::uint64_t kProgressInterval = 1000;
   const simulator::SearchOptions& options = arguments.options;
   if (arguments.is_print_only) {
-    fmt::print("{}", simulator::generate_scenario(options.first_seed).text);
+    fmt::print("{}", simulator::generate_scenario(options.first_seed, options.has_operators).text);
     return kExitSuccess;
   }
   simulator::SearchResult total;
@@ -54,7 +54,7 @@ int run_search(const SearchArguments& arguments) {
     }
     return failure.empty() ? kExitSuccess : report_error({failure}, kExitFailure);
   }
-  fmt::print("{}", simulator::generate_scenario(*failed_seeds.begin()).text);
+  fmt::print("{}", simulator::generate_scenario(*failed_seeds.begin(), options.has_operators).text);
   return kExitFailure;
 }
 
@@ -74,6 +74,8 @@ void add_search_command(CLI::App& app, int& exit_status) {
       ->capture_default_str();
   command->add_option("--threads", options.thread_count, "Default: one per processor")
       ->check(CLI::Range(std::size_t{1}, simulator::kMaxSimulatorThreads).description(""));
+  command->add_flag("--operators", options.has_operators,
+                    "Search scenarios with operators and supervisors");
   command->add_flag("--print", arguments->is_print_only, "Only print the scenario of --seed");
   command->footer(
       "Each failure is listed on standard error. The failing scenario with the lowest seed goes "

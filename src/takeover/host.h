@@ -13,6 +13,9 @@ namespace mpdgram::takeover {
 using api::Delivery;
 using LogLevel = log::Severity;
 
+/// How often a host calls handle_tick or remove_expired_state.
+inline constexpr Duration kTickInterval = std::chrono::milliseconds{100};
+
 /// The drops of takeover logic that a daemon counts per channel set.
 enum class HostDropReason : std::uint8_t { not_lease_holder, relay_overflow, relay_refused };
 

@@ -14,7 +14,7 @@ class OfferScheduleTest : public testing::Test {
   /// Returns the burst sizes of `robot` from `first_time` on, by time.
   [[nodiscard]] std::map<Duration, std::uint32_t> list_offers(std::uint32_t robot,
                                                               Duration first_time = {}) const {
-    OfferSchedule schedule{scenario, scenario::Direction::up};
+    OfferSchedule schedule{scenario, history::ProcessRole::robot};
     schedule.add_robot(robot, first_time);
     std::map<Duration, std::uint32_t> offers;
     while (schedule.get_next_time() != Duration::max()) {

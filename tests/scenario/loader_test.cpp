@@ -108,7 +108,8 @@ TEST(LoaderTest, NamesFileLineAndKeyOfAnError) {
       {"[[bottleneck]]\nname = 'b'\nrate_mbps = 0", R"(7: "rate_mbps": must be greater than 0)"},
       {"[[event]]\nat_s = 5\nuntil_s = 5", R"(7: "until_s": must be greater than at_s)"},
       {"[[event]]\nat_s = 5\ngateway = 1", R"(7: "gateway": expected an integer from 0 to 0)"},
-      {"[[event]]\nat_s = 5\naction = 'drain'", R"(7: "action": this action applies only to a)"},
+      {"[[event]]\nat_s = 5\naction = 'drain'\npath = 'p'",
+       R"(7: "action": this action applies only to a)"},
       {"[[event]]\nat_s = 5\ndelay_ms = 9", R"(7: "delay_ms": unknown key)"},
       {"[[event]]\nat_s = 5\npath = 'p'\ngateway = 0", R"(8: "gateway": unknown key)"},
   };

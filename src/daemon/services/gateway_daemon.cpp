@@ -17,8 +17,6 @@
 namespace mpdgram::daemon {
 namespace {
 
-/// 50 ms of the traffic of 40 driven robots at 2,000 datagrams/s.
-constexpr std::size_t kRelayMailboxCapacity = 4096;
 /// For everything but the channels' sockets.
 constexpr std::size_t kReservedDescriptorCount = 32;
 constexpr std::size_t kReservedDescriptorsPerWorker = 16;
@@ -77,7 +75,7 @@ class GatewayDaemon {
   }
 
   Result<void> add_service(std::unique_ptr<api::InternalGateway> gateway) {
-    return RelayMailbox::open(kRelayMailboxCapacity).and_then([&](auto mailbox) {
+    return RelayMailbox::open(takeover::kWorkerQueueCapacity).and_then([&](auto mailbox) {
       context_.mailboxes.push_back(std::move(mailbox));
       Worker& worker = supervisor_.get_worker(services_.size());
       auto service = std::make_unique<GatewayService>(context_, services_.size(),

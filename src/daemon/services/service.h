@@ -11,7 +11,7 @@ namespace mpdgram::daemon {
 /// its descriptors to the worker's poller, with tokens below 2^63.
 class Service {
  public:
-  static constexpr Duration kTickInterval = std::chrono::milliseconds{100};
+  static constexpr Duration kTickInterval = takeover::kTickInterval;
 
   virtual ~Service() = default;
 

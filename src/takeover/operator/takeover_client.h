@@ -31,7 +31,7 @@ class TakeoverClient {
   }
   void handle_delivery(Link& link, const Delivery& delivery);
   void handle_event(Link& link, const Event& event);
-  /// Repeats the request. Must be called every 100 ms.
+  /// Repeats the request. Must be called every kTickInterval.
   void handle_tick(TimePoint now);
   [[nodiscard]] SendResult send_commands(Batch batch, SendOptions options);
   void release_lease(TimePoint now);

@@ -27,7 +27,7 @@ class Relay {
   void send_notices();
   /// Takes what workers have posted to this one.
   void handle_messages(std::span<const RelayMessage> messages);
-  /// Must be called about every 100 ms.
+  /// Must be called every kTickInterval.
   void remove_expired_state(TimePoint now);
 
   /// Returns false if the lease of `robot` excludes the gateway's applications from `channel`.

@@ -75,6 +75,9 @@ struct LossNotice {
 using RelayMessage = std::variant<OperatorRequest, CommandBatch, CommandGap, StreamBatch,
                                   DropNotice, Settlement, LossNotice>;
 
+/// 50 ms of the traffic of 40 driven robots at 2,000 datagrams/s.
+inline constexpr std::size_t kWorkerQueueCapacity = 4096;
+
 /// One worker's access to all workers of its gateway, itself included. Messages between two
 /// workers keep their order.
 class WorkerBus {

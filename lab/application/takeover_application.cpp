@@ -1,0 +1,301 @@
+#include "lab/application/takeover_application.h"
+
+#include <algorithm>
+
+#include "lab/application/keyed_draw.h"
+#include "lab/application/recording_application.h"
+#include "lab/application/robot_configurator.h"
+#include "takeover/channel_set.h"
+#include "takeover/lease/lease_server.h"
+#include "takeover/operator/takeover_client.h"
+#include "takeover/relay/relay.h"
+
+namespace mpdgram::application {
+namespace {
+
+using api::Delivery;
+using history::LeaseState;
+
+/// Returns the channels of the flows that satisfy `predicate`.
+std::vector<ChannelId> list_channels(const scenario::Scenario& scenario, const auto& predicate) {
+  std::vector<ChannelId> channels;
+  for (std::size_t flow = 0; flow < scenario.traffic.size(); ++flow) {
+    if (predicate(scenario.traffic[flow])) {
+      channels.push_back(scenario::get_channel(scenario.traffic, flow));
+    }
+  }
+  return channels;
+}
+
+std::uint64_t draw_process_id(const ApplicationContext& context) {
+  const auto [role, index, incarnation] = context.process;
+  return make_stream(DrawPurpose::takeover_id, role, index, incarnation).draw_integer();
+}
+
+/// Records what takeover logic passes to the applications, and gives it the daemons' ticks.
+class HostApplication : public RecordingApplication, protected takeover::Host {
+ public:
+  HostApplication(const ApplicationContext& context, Endpoint& endpoint)
+      : RecordingApplication(context, endpoint),
+        endpoint_(endpoint),
+        read_channels_(takeover::make_channel_set(list_channels(
+            context.scenario,
+            [&](const auto& flow) { return is_receiver(context.process.role, flow); }))),
+        tick_time_(context.clock.get_true_time()) {}
+
+  void run_once() override {
+    RecordingApplication::run_once();
+    if (const history::TrueTime now = get_context().clock.get_true_time(); now >= tick_time_) {
+      tick_time_ = now + takeover::kTickInterval;
+      handle_tick(endpoint_.get_time());
+    }
+  }
+  [[nodiscard]] history::TrueTime get_next_timeout() const override {
+    return std::min(RecordingApplication::get_next_timeout(), tick_time_);
+  }
+
+ protected:
+  virtual void handle_tick(TimePoint now) = 0;
+
+  [[nodiscard]] bool has_reader(PeerId /*peer*/, ChannelId channel) const final {
+    return read_channels_[channel];
+  }
+  void write_delivery(const Delivery& delivery, std::string_view /*sender_name*/) final {
+    if (has_reader(delivery.peer, delivery.channel) && endpoint_.get_time() <= delivery.deadline) {
+      record_delivery({delivery.peer,
+                       delivery.epoch,
+                       delivery.sequence,
+                       delivery.channel,
+                       {},
+                       {},
+                       delivery.payload},
+                      get_context().clock.get_true_time());
+      delivery.receipt.confirm();
+    }
+  }
+  void write_event(const Event& event, std::string_view /*peer_name*/) override {
+    record_event(event);
+  }
+  [[nodiscard]] std::uint64_t count_unconsumed_datagrams() const final { return 0; }
+  void count_drops(takeover::HostDropReason /*reason*/, std::uint64_t /*count*/) final {}
+  void write_log(takeover::LogLevel /*level*/, fmt::string_view /*format*/,
+                 fmt::format_args /*arguments*/) final {}
+
+ private:
+  Endpoint& endpoint_;
+  takeover::ChannelSet read_channels_;
+  history::TrueTime tick_time_;
+};
+
+class OperatedRobotApplication final : public HostApplication {
+ public:
+  OperatedRobotApplication(const ApplicationContext& context, api::InternalRobot& robot)
+      : HostApplication(context, robot),
+        robot_(robot),
+        configurator_(context.scenario, context.process.index, robot),
+        server_(make_config(context), robot, *this) {}
+
+ private:
+  static takeover::LeaseServerConfig make_config(const ApplicationContext& context) {
+    const auto is_exempt = [](const scenario::Traffic& flow) { return flow.is_lease_exempt; };
+    return {.lease = {.exempt_channels = list_channels(context.scenario, is_exempt)},
+            .identity = {takeover::InstanceId{draw_process_id(context)},
+                         takeover::InstallationId{context.process.index}},
+            .policy = apply_scenario_policy({}, context.scenario),
+            .uplink_lifetime = context.scenario.deadline};
+  }
+
+  void poll_endpoint() override {
+    api::process_endpoint(
+        robot_, [this](const Delivery& delivery) { server_.handle_delivery(delivery); },
+        [this](const Event& event) { server_.handle_event(event); });
+  }
+  void handle_tick(TimePoint now) override { server_.handle_tick(now); }
+  SendResult send_batch(std::uint32_t /*robot*/, Batch batch, const SendOptions& options) override {
+    return server_.send_batch(batch, options);
+  }
+  Duration apply_settings(Duration scenario_time) override {
+    return configurator_.apply_settings(scenario_time);
+  }
+
+  void write_event(const Event& event, std::string_view peer_name) override {
+    HostApplication::write_event(event, peer_name);
+    if (const auto* change = std::get_if<LeaseChange>(&event.detail)) {
+      const auto& operators = get_context().scenario.operators;
+      const auto holder =
+          std::ranges::find(operators, change->operator_name, &scenario::Operator::name);
+      record_now(
+          get_context().process.index,
+          history::LeaseRecord{holder == operators.end() ? LeaseState::free : LeaseState::held,
+                               static_cast<std::uint32_t>(holder - operators.begin())});
+    }
+  }
+
+  api::InternalRobot& robot_;
+  RobotConfigurator configurator_;
+  takeover::LeaseServer server_;
+};
+
+class RelayApplication final : public HostApplication, takeover::WorkerBus {
+ public:
+  RelayApplication(const ApplicationContext& context, api::InternalGateway& gateway,
+                   TakeoverProcess& process)
+      : HostApplication(context, gateway),
+        gateway_(gateway),
+        queues_(process.relay_queues),
+        worker_index_(queues_.size()) {
+    queues_.emplace_back();
+  }
+
+  [[nodiscard]] history::TrueTime get_next_timeout() const override {
+    return queues_[worker_index_].empty() ? HostApplication::get_next_timeout()
+                                          : history::TrueTime::min();
+  }
+
+ private:
+  void poll_endpoint() override {
+    api::process_endpoint(
+        gateway_,
+        [this](const Delivery& delivery) {
+          if (relay_.handle_delivery(gateway_.get_peer(delivery.peer)->role, delivery)) {
+            write_delivery(delivery, {});
+          }
+        },
+        [this](const Event& event) {
+          if (relay_.handle_event(gateway_.get_peer(event.peer)->role, event)) {
+            write_event(event, {});
+          }
+        });
+    relay_.send_notices();
+    relay_.handle_messages(std::exchange(queues_[worker_index_], {}));
+  }
+  void handle_tick(TimePoint now) override { relay_.remove_expired_state(now); }
+  SendResult send_batch(std::uint32_t robot, Batch batch, const SendOptions& options) override {
+    if (!relay_.is_channel_open(PeerId{robot}, options.channel)) {
+      return tl::unexpected{Refusal{RefusalReason::not_lease_holder}};
+    }
+    return gateway_.send_batch(PeerId{robot}, batch, options);
+  }
+
+  [[nodiscard]] std::size_t get_worker_index() const override { return worker_index_; }
+  [[nodiscard]] std::size_t get_worker_count() const override { return queues_.size(); }
+  [[nodiscard]] bool post_message(std::size_t worker_index,
+                                  const takeover::RelayMessage& message) override {
+    const bool has_space = queues_[worker_index].size() < takeover::kWorkerQueueCapacity;
+    if (has_space) {
+      queues_[worker_index].push_back(message);
+    }
+    return has_space;
+  }
+
+  api::InternalGateway& gateway_;
+  std::vector<std::vector<takeover::RelayMessage>>& queues_;
+  std::size_t worker_index_;
+  takeover::Relay relay_{gateway_, *this, *this};
+};
+
+class OperatorApplication final : public HostApplication {
+ public:
+  OperatorApplication(const ApplicationContext& context, api::InternalRobot& first_link)
+      : HostApplication(context, first_link),
+        definition_(context.scenario.operators[context.process.index]),
+        client_(first_link.get_time(),
+                {fmt::format("robot-{}", definition_.robot),
+                 takeover::SessionId{draw_process_id(context)}, definition_.acquire_timeout},
+                *this) {
+    add_link(first_link);
+  }
+
+  takeover::Link& add_link(api::InternalRobot& endpoint) {
+    return *links_.emplace_back(&client_.add_link(endpoint, {}));
+  }
+  void process_link(takeover::Link& link) {
+    api::process_endpoint(
+        link.endpoint, [&](const Delivery& delivery) { client_.handle_delivery(link, delivery); },
+        [&](const Event& event) { client_.handle_event(link, event); });
+    record_lease_state();
+  }
+  void start_shutdown(Endpoint& endpoint) override {
+    client_.release_lease(endpoint.get_time());
+    record_lease_state();
+  }
+
+ private:
+  void poll_endpoint() override { process_link(*links_.front()); }
+  void handle_tick(TimePoint now) override {
+    client_.handle_tick(now);
+    record_lease_state();
+    if (client_.get_lease().is_finished() && !std::exchange(is_closing_, true)) {
+      for (takeover::Link* link : links_) {
+        link->endpoint.close();
+      }
+    }
+  }
+  SendResult send_batch(std::uint32_t /*robot*/, Batch batch, const SendOptions& options) override {
+    return client_.send_commands(batch, options);
+  }
+
+  void record_lease_state() {
+    const takeover::LeaseClient& lease = client_.get_lease();
+    LeaseState state = lease.is_holder() ? LeaseState::held : LeaseState::free;
+    if (lease.is_finished()) {
+      state = lease.get_result() ? LeaseState::released : LeaseState::abandoned;
+    }
+    if (std::exchange(lease_state_, state) != state) {
+      record_now(definition_.robot, history::LeaseRecord{state, get_context().process.index});
+    }
+  }
+
+  const scenario::Operator& definition_;
+  takeover::TakeoverClient client_;
+  std::vector<takeover::Link*> links_;
+  LeaseState lease_state_ = LeaseState::free;
+  bool is_closing_ = false;
+};
+
+/// Passes the input of one of its further links to an operator.
+class LinkApplication final : public TestApplication {
+ public:
+  LinkApplication(OperatorApplication& owner, api::InternalRobot& endpoint)
+      : owner_(owner), link_(owner.add_link(endpoint)) {}
+
+  void run_once() override { owner_.process_link(link_); }
+  [[nodiscard]] bool has_connection() const override { return link_.is_connected; }
+  [[nodiscard]] history::TrueTime get_next_timeout() const override { return history::kEndOfTime; }
+  void start_traffic(history::TrueTime /*start_time*/) override {}
+  void start_shutdown(Endpoint& /*endpoint*/) override {}
+  void handle_resume() override {}
+  void finish_run() override {}
+
+ private:
+  OperatorApplication& owner_;
+  takeover::Link& link_;
+};
+
+}  // namespace
+
+std::unique_ptr<TestApplication> make_operated_robot_application(const ApplicationContext& context,
+                                                                 api::InternalRobot& robot) {
+  return std::make_unique<OperatedRobotApplication>(context, robot);
+}
+
+std::unique_ptr<TestApplication> make_relay_application(const ApplicationContext& context,
+                                                        api::InternalGateway& gateway,
+                                                        TakeoverProcess& process) {
+  return std::make_unique<RelayApplication>(context, gateway, process);
+}
+
+std::unique_ptr<TestApplication> make_operator_application(const ApplicationContext& context,
+                                                           api::InternalRobot& link,
+                                                           TakeoverProcess& process) {
+  if (process.add_link) {
+    return process.add_link(link);
+  }
+  auto application = std::make_unique<OperatorApplication>(context, link);
+  process.add_link = [&owner = *application](api::InternalRobot& endpoint) {
+    return std::make_unique<LinkApplication>(owner, endpoint);
+  };
+  return application;
+}
+
+}  // namespace mpdgram::application

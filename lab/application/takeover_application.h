@@ -1,0 +1,34 @@
+#pragma once
+
+// The test applications of a scenario with operators. They run the takeover logic of the daemons,
+// and are its takeover::Host.
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "api/internal_endpoint.h"
+#include "lab/application/test_application.h"
+#include "takeover/relay/relay_message.h"
+
+namespace mpdgram::application {
+
+/// What the workers of one gateway or operator process share. It must outlive their applications.
+struct TakeoverProcess {
+  /// Of a gateway, by worker.
+  std::vector<std::vector<takeover::RelayMessage>> relay_queues;
+  /// Of an operator: creates the application for its next link.
+  std::function<std::unique_ptr<TestApplication>(api::InternalRobot&)> add_link;
+};
+
+[[nodiscard]] std::unique_ptr<TestApplication> make_operated_robot_application(
+    const ApplicationContext& context, api::InternalRobot& robot);
+/// Must be called for the workers in the order of their indices.
+[[nodiscard]] std::unique_ptr<TestApplication> make_relay_application(
+    const ApplicationContext& context, api::InternalGateway& gateway, TakeoverProcess& process);
+/// Returns the application of an operator's link to one gateway. The first one is the operator
+/// itself: it must be destroyed before the others and before all endpoints.
+[[nodiscard]] std::unique_ptr<TestApplication> make_operator_application(
+    const ApplicationContext& context, api::InternalRobot& link, TakeoverProcess& process);
+
+}  // namespace mpdgram::application

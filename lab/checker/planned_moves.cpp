@@ -1,0 +1,99 @@
+#include "lab/checker/planned_moves.h"
+
+#include <algorithm>
+
+namespace mpdgram::checker {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Offers in this span around the robot's new connection can be affected by the move.
+constexpr Duration kMoveLead = 500ms;
+constexpr Duration kMoveTail = 1500ms;
+/// For this long before and after that span, a flow must miss nothing to be judged.
+constexpr Duration kBaselineDuration = 700ms;
+/// How long the transport may need to recover from an event.
+constexpr Duration kEventRecoveryTime = 1s;
+
+bool is_lossless(const scenario::PathSpec& path) {
+  return path.via.empty() && std::ranges::all_of(emulation::kDirections, [&](auto direction) {
+           const scenario::LinkSettings& link = path.link[direction];
+           return !link.trace && !link.state &&
+                  std::ranges::all_of(link.numbers, [](const auto& entry) {
+                    using enum scenario::LinkKey;
+                    return entry.first == delay_ms || entry.first == jitter_ms ||
+                           entry.first == rate_mbps;
+                  });
+         });
+}
+
+/// `span` counts from the start of traffic. The drain that causes the move is no disturbance.
+bool has_disturbance(const scenario::Scenario& scenario, TimeSpan span, Duration move_time) {
+  std::size_t cause_count = 0;
+  for (const scenario::Event& event : scenario.events) {
+    const Duration end =
+        event.until ? *event.until + event.spread + kEventRecoveryTime : history::kEndOfTime;
+    if (event.at >= span.end || end <= span.begin) {
+      continue;
+    }
+    const bool is_cause = event.kind == scenario::EventKind::drain && event.gateway &&
+                          event.at <= move_time &&
+                          event.until.value_or(history::kEndOfTime) >= move_time + kMoveTail;
+    if (!is_cause || ++cause_count > 1) {
+      return true;
+    }
+  }
+  return false;
+}
+
+/// A gateway's application learns of the move from the old gateway's refusal.
+bool is_missed(history::ProcessId sender, const TakeoverHistory::Datagram& datagram) {
+  const bool is_redirected = sender.role == history::ProcessRole::gateway &&
+                             datagram.outcome == Outcome::refused &&
+                             datagram.refusal_reason == RefusalReason::not_connected;
+  return !datagram.is_received && !is_redirected;
+}
+
+}  // namespace
+
+std::vector<PlannedMoveLoss> find_planned_move_losses(const TakeoverHistory& history,
+                                                      const Lifecycle& lifecycle,
+                                                      const scenario::Scenario& scenario) {
+  std::vector<PlannedMoveLoss> losses;
+  if (scenario.gateway_capacity_pps != emulation::kUnlimitedRate ||
+      !std::ranges::all_of(scenario.paths, is_lossless)) {
+    return losses;
+  }
+  const history::TrueTime start = *lifecycle.get_traffic_start();
+  for (const history::TrueTime move_time : history.planned_move_times) {
+    const TimeSpan move{move_time - kMoveLead, move_time + kMoveTail};
+    const TimeSpan judged{move.begin - kBaselineDuration, move.end + kBaselineDuration};
+    if (judged.begin < start || judged.end > start + scenario.duration ||
+        has_disturbance(scenario, {judged.begin - start, judged.end - start}, move_time - start) ||
+        std::ranges::any_of(history.grants,
+                            [&](const auto& grant) { return judged.contains(grant.time); })) {
+      continue;
+    }
+    // By flow and operator. The gateways are one sender, because the move passes between them.
+    std::map<std::pair<std::uint32_t, history::ProcessId>, std::vector<PlannedMoveLoss>> misses;
+    for (const auto& [sender, datagrams] : history.senders) {
+      const bool is_gateway = sender.role == history::ProcessRole::gateway;
+      for (const TakeoverHistory::Datagram& datagram : datagrams) {
+        if (judged.contains(datagram.offer_time) && is_missed(sender, datagram)) {
+          misses[{datagram.flow, is_gateway ? history::ProcessId{} : sender}].push_back(
+              {sender, &datagram});
+        }
+      }
+    }
+    for (const auto& [key, flow_misses] : misses) {
+      if (std::ranges::all_of(flow_misses, [&](const PlannedMoveLoss& miss) {
+            return move.contains(miss.datagram->offer_time);
+          })) {
+        losses.insert(losses.end(), flow_misses.begin(), flow_misses.end());
+      }
+    }
+  }
+  return losses;
+}
+
+}  // namespace mpdgram::checker

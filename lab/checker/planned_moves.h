@@ -1,0 +1,20 @@
+#pragma once
+
+#include <vector>
+
+#include "lab/checker/takeover_history.h"
+#include "lab/scenario/scenario.h"
+
+namespace mpdgram::checker {
+
+struct PlannedMoveLoss {
+  history::ProcessId sender;
+  const TakeoverHistory::Datagram* datagram = nullptr;
+};
+
+/// Returns the misses that nothing but a planned move explains: the links are lossless, no other
+/// event and no change of the lease is near, and the flow misses nothing before and after the move.
+[[nodiscard]] std::vector<PlannedMoveLoss> find_planned_move_losses(
+    const TakeoverHistory& history, const Lifecycle& lifecycle, const scenario::Scenario& scenario);
+
+}  // namespace mpdgram::checker

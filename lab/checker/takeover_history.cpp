@@ -1,0 +1,121 @@
+#include "lab/checker/takeover_history.h"
+
+#include <algorithm>
+
+namespace mpdgram::checker {
+namespace {
+
+/// Adds the records of one stream to a TakeoverHistory.
+class TakeoverReader {
+ public:
+  TakeoverReader(TakeoverHistory& history, history::ProcessId process)
+      : history_(history), process_(process) {}
+
+  void read_record(const history::Record& record) {
+    std::visit([&](const auto& detail) { read_detail(record.time, detail); }, record.detail);
+  }
+
+ private:
+  void read_detail(history::TrueTime /*time*/, const auto& /*detail*/) {}
+
+  void read_detail(history::TrueTime time, const history::OfferRecord& offer) {
+    auto& datagrams = history_.senders[process_];
+    datagrams.insert(datagrams.end(), offer.count, {time, offer.flow});
+    latest_offer_ = offer;
+  }
+
+  void read_detail(history::TrueTime time, const history::SendResultRecord& result) {
+    if (result.is_refused) {
+      read_detail(
+          time, history::OutcomeRecord{.report = {.count = latest_offer_.count,
+                                                  .outcome = Outcome::refused,
+                                                  .refusal_reason = result.refusal_reason,
+                                                  .first_token = latest_offer_.get_first_token()}});
+    }
+  }
+
+  void read_detail(history::TrueTime /*time*/, const history::OutcomeRecord& record) {
+    const OutcomeReport& report = record.report;
+    for (std::uint64_t index = 0; report.first_token != 0 && index < report.count; ++index) {
+      auto& datagram = history_.senders[process_].at(report.first_token - 1 + index);
+      ++datagram.outcome_count;
+      datagram.outcome = report.outcome;
+      datagram.refusal_reason = report.refusal_reason;
+    }
+  }
+
+  void read_detail(history::TrueTime time, const history::DeliveryRecord& record) {
+    history_.deliveries.push_back({time, process_, record});
+  }
+
+  void read_detail(history::TrueTime time, const history::ConnectedRecord& record) {
+    if (process_.role == history::ProcessRole::robot &&
+        std::exchange(open_connection_, record.connection)) {
+      history_.planned_move_times.push_back(time);
+    }
+  }
+
+  void read_detail(history::TrueTime /*time*/, const history::ResetRecord& record) {
+    if (open_connection_ == record.connection) {
+      open_connection_.reset();
+    }
+  }
+
+  void read_detail(history::TrueTime time, const history::LeaseRecord& record) {
+    const bool is_held = record.state == history::LeaseState::held;
+    if (process_.role == history::ProcessRole::robot) {
+      history_.grants.push_back(
+          {time, is_held ? std::optional{record.operator_index} : std::nullopt});
+      return;
+    }
+    TakeoverHistory::Session& session = history_.sessions[process_];
+    if (is_held) {
+      session.holding_spans.push_back({time});
+    } else if (!session.holding_spans.empty()) {
+      session.holding_spans.back().end = std::min(session.holding_spans.back().end, time);
+    }
+    if (record.state >= history::LeaseState::released) {
+      session.end_time = time;
+      session.is_abandoned = record.state == history::LeaseState::abandoned;
+    }
+  }
+
+  TakeoverHistory& history_;
+  history::ProcessId process_;
+  history::OfferRecord latest_offer_;
+  std::optional<history::ConnectionKey> open_connection_;
+};
+
+}  // namespace
+
+bool TakeoverHistory::Session::is_holder(history::TrueTime time) const {
+  return std::ranges::any_of(holding_spans, [time](TimeSpan span) { return span.contains(time); });
+}
+
+const TakeoverHistory::Datagram* TakeoverHistory::find_datagram(
+    const history::DatagramId& id) const {
+  const auto sender = senders.find(id.sender);
+  return id.robot == robot && sender != senders.end() && id.offer_index < sender->second.size()
+             ? &sender->second[id.offer_index]
+             : nullptr;
+}
+
+TakeoverHistory read_takeover_history(std::uint32_t robot,
+                                      std::span<const history::RecordStream* const> streams) {
+  TakeoverHistory history{robot};
+  for (const history::RecordStream* stream : streams) {
+    TakeoverReader reader{history, stream->get_process()};
+    stream->visit_records([&](const history::Record& record) { reader.read_record(record); });
+  }
+  std::ranges::stable_sort(history.deliveries, {}, &TakeoverHistory::Delivery::time);
+  std::ranges::stable_sort(history.grants, {}, &TakeoverHistory::Grant::time);
+  for (const TakeoverHistory::Delivery& delivery : history.deliveries) {
+    const history::DatagramId& id = delivery.record.datagram;
+    if (delivery.record.is_intact && history.find_datagram(id) != nullptr) {
+      history.senders[id.sender][id.offer_index].is_received = true;
+    }
+  }
+  return history;
+}
+
+}  // namespace mpdgram::checker

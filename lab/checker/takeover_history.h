@@ -1,0 +1,57 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "lab/checker/lifecycle.h"
+
+namespace mpdgram::checker {
+
+/// What the applications of one operated robot, its operators and the gateways have observed. The
+/// transport's sequence numbers also count control messages there, so everything is end to end.
+struct TakeoverHistory {
+  struct Datagram {
+    history::TrueTime offer_time{};
+    std::uint32_t flow = 0;
+    std::uint32_t outcome_count = 0;
+    Outcome outcome = Outcome::unknown;
+    RefusalReason refusal_reason{};  ///< If `outcome` is refused.
+    bool is_received = false;
+  };
+  struct Delivery {
+    history::TrueTime time{};
+    history::ProcessId receiver;
+    history::DeliveryRecord record;
+  };
+  /// A change of the lease's holder at the robot.
+  struct Grant {
+    history::TrueTime time{};
+    std::optional<std::uint32_t> operator_index;
+  };
+  /// What one operator process has believed.
+  struct Session {
+    [[nodiscard]] bool is_holder(history::TrueTime time) const;
+
+    std::vector<TimeSpan> holding_spans;
+    history::TrueTime end_time = history::kEndOfTime;
+    bool is_abandoned = false;  ///< It has ended without being asked to.
+  };
+
+  /// Returns null if nobody has offered the datagram.
+  [[nodiscard]] const Datagram* find_datagram(const history::DatagramId& id) const;
+
+  std::uint32_t robot = 0;
+  std::map<history::ProcessId, std::vector<Datagram>> senders;  ///< By offer index.
+  std::vector<Delivery> deliveries;                             ///< In order of time.
+  std::vector<Grant> grants;                                    ///< In order of time.
+  std::map<history::ProcessId, Session> sessions;
+  /// When the robot connected to a gateway while its connection to another was still open.
+  std::vector<history::TrueTime> planned_move_times;
+};
+
+[[nodiscard]] TakeoverHistory read_takeover_history(
+    std::uint32_t robot, std::span<const history::RecordStream* const> streams);
+
+}  // namespace mpdgram::checker

@@ -1,0 +1,107 @@
+#include "lab/checker/takeover_metrics.h"
+
+#include <algorithm>
+
+#include <nlohmann/json.hpp>
+
+#include "lab/checker/json_statistics.h"
+
+namespace mpdgram::checker {
+
+void TakeoverMetrics::add_robot(const TakeoverHistory& history, const Lifecycle& lifecycle,
+                                const scenario::Scenario& scenario) {
+  const history::TrueTime start_time = *lifecycle.get_traffic_start() + scenario.warmup;
+  const history::TrueTime end_time = *lifecycle.get_traffic_start() + scenario.duration;
+  RobotMetrics& metrics = robots_.emplace_back();
+  for (const auto& [process, session] : history.sessions) {
+    if (session.holding_spans.empty()) {
+      continue;
+    }
+    const TimeSpan span{std::max(start_time, session.holding_spans.front().begin),
+                        std::min(session.end_time, lifecycle.get_lifetime(process).get_end_time())};
+    const bool lasts_to_end = span.begin < end_time - std::chrono::seconds{2} &&
+                              span.end >= end_time + std::chrono::seconds{1};
+    for (const auto& [sender, datagrams] : history.senders) {
+      const bool is_robot = sender.role == history::ProcessRole::robot;
+      for (const TakeoverHistory::Datagram& datagram : datagrams) {
+        if ((!is_robot && sender != process) || !span.contains(datagram.offer_time) ||
+            scenario.traffic[datagram.flow].peer != scenario::TrafficPeer::operator_station) {
+          continue;
+        }
+        const auto count_datagram = [&](Counts& counts) {
+          ++counts.offered;
+          counts.delivered += datagram.is_received ? 1 : 0;
+        };
+        count_datagram(is_robot ? metrics.uplink : metrics.commands);
+        if (lasts_to_end && datagram.offer_time >= end_time - std::chrono::seconds{1}) {
+          count_datagram(metrics.last_second);
+        }
+      }
+    }
+  }
+  measure_gaps(history, start_time, metrics);
+  metrics.grant_count = std::ranges::count_if(
+      history.grants, [](const auto& grant) { return grant.operator_index.has_value(); });
+  metrics.planned_move_count = history.planned_move_times.size();
+}
+
+/// Commands count whoever sends them, and the uplink whoever reads it.
+void TakeoverMetrics::measure_gaps(const TakeoverHistory& history, history::TrueTime start_time,
+                                   RobotMetrics& metrics) {
+  std::optional<history::TrueTime> command_time;
+  std::optional<history::TrueTime> uplink_time;
+  for (const auto& [time, receiver, record] : history.deliveries) {
+    const bool is_uplink = receiver.role == history::ProcessRole::operator_station;
+    if (time < start_time ||
+        (!is_uplink && record.datagram.sender.role != history::ProcessRole::operator_station)) {
+      continue;
+    }
+    auto& longest_gap = is_uplink ? metrics.longest_uplink_gap : metrics.longest_command_gap;
+    if (const auto previous_time = std::exchange(is_uplink ? uplink_time : command_time, time)) {
+      longest_gap = std::max(longest_gap.value_or(Duration{}), time - *previous_time);
+    }
+  }
+}
+
+void TakeoverMetrics::merge_with(const TakeoverMetrics& other) {
+  robots_.insert(robots_.end(), other.robots_.begin(), other.robots_.end());
+}
+
+nlohmann::ordered_json TakeoverMetrics::describe() const {
+  const auto describe_counts = [this](Counts RobotMetrics::*member) {
+    Counts sum;
+    for (const RobotMetrics& robot : robots_) {
+      sum.offered += (robot.*member).offered;
+      sum.delivered += (robot.*member).delivered;
+    }
+    return nlohmann::ordered_json{{"offered", sum.offered},
+                                  {"delivered", sum.delivered},
+                                  {"on_time_ratio", compute_ratio(sum.delivered, sum.offered)}};
+  };
+  const auto describe_gaps = [this](std::optional<Duration> RobotMetrics::*member) {
+    std::vector<double> gaps;
+    for (const RobotMetrics& robot : robots_) {
+      if (robot.*member) {
+        gaps.push_back(describe_milliseconds(robot.*member));
+      }
+    }
+    return describe_quantiles(gaps, {{"p50", 0.5}, {"p99", 0.99}, {"max", 1}});
+  };
+  std::size_t grant_count = 0;
+  std::size_t planned_move_count = 0;
+  for (const RobotMetrics& robot : robots_) {
+    grant_count += robot.grant_count;
+    planned_move_count += robot.planned_move_count;
+  }
+  nlohmann::ordered_json result{{"robots", robots_.size()},
+                                {"grants", grant_count},
+                                {"planned_moves", planned_move_count},
+                                {"commands", describe_counts(&RobotMetrics::commands)},
+                                {"uplink", describe_counts(&RobotMetrics::uplink)},
+                                {"last_second", describe_counts(&RobotMetrics::last_second)}};
+  result["commands"]["longest_gap_ms"] = describe_gaps(&RobotMetrics::longest_command_gap);
+  result["uplink"]["longest_gap_ms"] = describe_gaps(&RobotMetrics::longest_uplink_gap);
+  return result;
+}
+
+}  // namespace mpdgram::checker

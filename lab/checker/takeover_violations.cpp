@@ -1,0 +1,199 @@
+#include "lab/checker/takeover_violations.h"
+
+#include <algorithm>
+#include <set>
+
+#include <fmt/format.h>
+
+#include "base/duration_math.h"
+#include "lab/checker/planned_moves.h"
+
+namespace mpdgram::checker {
+namespace {
+
+using history::describe_process;
+using history::ProcessId;
+using history::ProcessRole;
+using history::TrueTime;
+
+/// An operator notices the expiry of its lease at its next tick.
+constexpr Duration kMaxExpiryNoticeDelay = std::chrono::milliseconds{150};
+
+class TakeoverChecker {
+ public:
+  TakeoverChecker(const TakeoverHistory& history, const Lifecycle& lifecycle,
+                  const scenario::Scenario& scenario)
+      : history_(history), lifecycle_(lifecycle), scenario_(scenario) {}
+
+  Violations find_violations() {
+    for (const TakeoverHistory::Delivery& delivery : history_.deliveries) {
+      check_delivery(delivery);
+    }
+    for (const auto& [sender, datagrams] : history_.senders) {
+      for (const TakeoverHistory::Datagram& datagram : datagrams) {
+        check_outcome(sender, datagram);
+      }
+    }
+    for (const auto& [process, session] : history_.sessions) {
+      check_end(process, session);
+    }
+    for (const auto& [sender, datagram] :
+         find_planned_move_losses(history_, lifecycle_, scenario_)) {
+      report(Violation::planned_move_loss, datagram->offer_time,
+             "a planned move lost a datagram of {} from {}", scenario_.traffic[datagram->flow].name,
+             describe_process(sender));
+    }
+    return violations_;
+  }
+
+ private:
+  template <typename... Arguments>
+  void report(Violation violation, TrueTime time, fmt::format_string<const Arguments&...> format,
+              const Arguments&... arguments) {
+    Violations::Entry& entry = violations_.entries[static_cast<std::size_t>(violation)];
+    if (entry.count++ == 0) {
+      entry.first_example = fmt::format("robot {} at {:.6f} s: {}", history_.robot,
+                                        to_seconds(time - *lifecycle_.get_traffic_start()),
+                                        fmt::format(format, arguments...));
+    }
+  }
+
+  void check_delivery(const TakeoverHistory::Delivery& delivery) {
+    const auto& [time, receiver, record] = delivery;
+    const history::DatagramId& id = record.datagram;
+    const TakeoverHistory::Datagram* const datagram = history_.find_datagram(id);
+    const std::string receiver_name = describe_process(receiver);
+    if (!record.is_intact || datagram == nullptr) {
+      report(record.is_intact ? Violation::unauthenticated : Violation::corrupt, time,
+             "{} received a datagram that nobody offered", receiver_name);
+      return;
+    }
+    const std::string& flow_name = scenario_.traffic[datagram->flow].name;
+    if (time - datagram->offer_time > scenario_.get_lifetime(datagram->flow)) {
+      report(Violation::late, time, "{} received {} after {:.3f} ms", receiver_name, flow_name,
+             to_milliseconds(time - datagram->offer_time));
+    }
+    const ChannelId channel = scenario::get_channel(scenario_.traffic, datagram->flow);
+    std::uint32_t& next_index = next_offer_indices_[{receiver, id.sender, channel}];
+    if (!received_.emplace(receiver.role, datagram).second) {
+      report(Violation::duplicate, time, "{} received {} twice", receiver_name, flow_name);
+    } else if (id.offer_index < next_index) {
+      report(Violation::out_of_order, time, "{} received {} after a later datagram of its channel",
+             receiver_name, flow_name);
+    }
+    next_index = std::max(next_index, id.offer_index + 1);
+    if (receiver.role == ProcessRole::robot && !is_exempt(channel)) {
+      check_exclusion(time, id.sender);
+    }
+    if (id.sender.role == ProcessRole::operator_station) {
+      check_finality(time, id.sender, *datagram);
+    }
+  }
+
+  [[nodiscard]] bool is_exempt(ChannelId channel) const {
+    for (std::size_t flow = 0; flow < scenario_.traffic.size(); ++flow) {
+      if (scenario_.traffic[flow].is_lease_exempt &&
+          scenario::get_channel(scenario_.traffic, flow) == channel) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /// Returns true if the robot has granted its lease in `span` to an operator that satisfies
+  /// `predicate`.
+  [[nodiscard]] bool has_grant(TimeSpan span, const auto& predicate) const {
+    return std::ranges::any_of(history_.grants, [&](const TakeoverHistory::Grant& grant) {
+      return span.contains(grant.time) && grant.operator_index && predicate(*grant.operator_index);
+    });
+  }
+
+  /// Returns when the robot last granted its lease to `process` before that learned of it.
+  [[nodiscard]] TrueTime find_first_grant_time(ProcessId process) const {
+    TrueTime time{};
+    for (const TakeoverHistory::Grant& grant : history_.grants) {
+      if (grant.operator_index == process.index &&
+          grant.time <= history_.sessions.at(process).holding_spans.front().begin) {
+        time = grant.time;
+      }
+    }
+    return time;
+  }
+
+  /// While the robot obeys `driver`, only a preempted operator may believe that it holds the lease.
+  void check_exclusion(TrueTime time, ProcessId driver) {
+    const TimeSpan span{time, time + kMaxExpiryNoticeDelay};
+    for (const auto& [process, session] : history_.sessions) {
+      if (process == driver || !session.is_holder(span.begin) || !session.is_holder(span.end) ||
+          lifecycle_.measure_running_time(process, span) < kMaxExpiryNoticeDelay) {
+        continue;
+      }
+      const auto is_supervisor = [this](std::uint32_t index) {
+        return scenario_.operators[index].is_supervisor;
+      };
+      if (is_supervisor(process.index) ||
+          !has_grant({find_first_grant_time(process), time + Duration{1}}, is_supervisor)) {
+        report(Violation::second_driver, time, "it obeyed {} while {} held the lease",
+               describe_process(driver), describe_process(process));
+      }
+    }
+  }
+
+  /// An operator that has driven never drives again after another one has had the lease.
+  void check_finality(TrueTime time, ProcessId driver, const TakeoverHistory::Datagram& command) {
+    const auto session = history_.sessions.find(driver);
+    if (session == history_.sessions.end() || !session->second.is_holder(command.offer_time)) {
+      return;  // A supervisor's first commands precede the answer to its request.
+    }
+    const TrueTime start_time = driving_start_times_.try_emplace(driver, time).first->second;
+    if (has_grant({start_time + Duration{1}, time},
+                  [&](std::uint32_t index) { return index != driver.index; })) {
+      report(Violation::preemption_undone, time,
+             "it obeyed {} again, after another operator had held the lease",
+             describe_process(driver));
+    }
+  }
+
+  /// A takeover ends by itself only if another operator has had the lease.
+  void check_end(ProcessId process, const TakeoverHistory::Session& session) {
+    if (session.is_abandoned && !session.holding_spans.empty() &&
+        !has_grant({find_first_grant_time(process), session.end_time},
+                   [&](std::uint32_t index) { return index != process.index; })) {
+      report(Violation::abandoned_takeover, session.end_time,
+             "{} gave up the lease, which no other operator had taken", describe_process(process));
+    }
+  }
+
+  void check_outcome(ProcessId sender, const TakeoverHistory::Datagram& datagram) {
+    const std::string& flow_name = scenario_.traffic[datagram.flow].name;
+    if (datagram.outcome_count == 0 && lifecycle_.get_lifetime(sender).is_finished()) {
+      report(Violation::missing_outcome, datagram.offer_time, "{} got no outcome for {}",
+             describe_process(sender), flow_name);
+    }
+    if (datagram.outcome_count > 1 ||
+        datagram.outcome == (datagram.is_received ? Outcome::refused : Outcome::delivered)) {
+      report(Violation::outcome_contradiction, datagram.offer_time,
+             "{} got {} outcomes for {}, the last one {}, and it was {}received",
+             describe_process(sender), datagram.outcome_count, flow_name,
+             to_string(datagram.outcome), datagram.is_received ? "" : "not ");
+    }
+  }
+
+  const TakeoverHistory& history_;
+  const Lifecycle& lifecycle_;
+  const scenario::Scenario& scenario_;
+  Violations violations_;
+  std::set<std::pair<ProcessRole, const TakeoverHistory::Datagram*>> received_;
+  /// By receiver, sender and channel.
+  std::map<std::tuple<ProcessId, ProcessId, ChannelId>, std::uint32_t> next_offer_indices_;
+  std::map<ProcessId, TrueTime> driving_start_times_;
+};
+
+}  // namespace
+
+Violations find_takeover_violations(const TakeoverHistory& history, const Lifecycle& lifecycle,
+                                    const scenario::Scenario& scenario) {
+  return TakeoverChecker{history, lifecycle, scenario}.find_violations();
+}
+
+}  // namespace mpdgram::checker

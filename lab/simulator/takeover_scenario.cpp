@@ -1,0 +1,175 @@
+#include "lab/simulator/takeover_scenario.h"
+
+#include <fmt/format.h>
+
+#include "lab/simulator/scenario_writer.h"
+#include "mpdgram/datagram.h"
+
+namespace mpdgram::simulator {
+namespace {
+
+/// Every seed that is a multiple of this is a rolling restart.
+constexpr std::uint64_t kRollingRestartSeedInterval = 4;
+
+/// Writes the tables that add operators to robot 0 of a fault scenario.
+class OperatorFaultWriter : ScenarioWriter {
+ public:
+  /// The draws are independent of those of `base`, which has the same seed.
+  OperatorFaultWriter(std::uint64_t seed, const GeneratedScenario& base)
+      : ScenarioWriter(~seed), base_(base) {}
+
+  std::string write_tables() {
+    write_flow("down", "operator");
+    write_flow("up", "operator");
+    if (draw_chance(0.5)) {  // Of another priority, and on the channel of the other commands.
+      write_flow("down", "operator");
+    }
+    write_flow("down", "gateway");
+    write_line(draw_element({"lease_exempt = true", "lease_exempt = false"}));
+    for (std::uint32_t index = 0; index < operator_count_; ++index) {
+      write_operator(index);
+    }
+    for (std::uint32_t count = draw_count(1, 6); count > 0; --count) {
+      write_event();
+    }
+    return get_text();
+  }
+
+ private:
+  double draw_time() { return draw_count(0, (base_.fault_end_s * 1000) - 1) / 1000.0; }
+
+  void write_flow(std::string_view direction, std::string_view peer) {
+    constexpr int kFirstChannel = 20;
+    begin_table("traffic");
+    write_line("robots = [0, 1]");
+    write_string("direction", direction);
+    write_string("peer", peer);
+    write_number("channel", kFirstChannel + (peer == "gateway" ? 1 : 0));
+    write_string("priority", draw_element({"high", "high", "normal", "low"}));
+    write_number("rate_pps", draw_magnitude(10, 100));
+    if (base_.is_recovery_expected) {
+      write_number("lifetime_ms", draw_magnitude(300, 2000));
+      write_interval("size_bytes", 16, 1200);
+      return;
+    }
+    write_number("lifetime_ms", draw_magnitude(100, 2000));
+    write_interval("size_bytes", 16, draw_element({100, 1400, 10'000}));
+    write_interval("burst", 1, 4);
+  }
+
+  void write_operator(std::uint32_t index) {
+    begin_table("operator");
+    write_string("name", fmt::format("operator-{}", index));
+    write_line("robots = [0, 1]");
+    write_line(draw_chance(index == 0 ? 0.25 : 0.5) ? "supervisor = true" : "supervisor = false");
+    if (index > 0) {
+      write_number("start_s", draw_time());
+    }
+    write_number("timeout_s", draw_element({5, 60}));
+    write_interval("delay_ms", 1, base_.is_recovery_expected ? 30 : 60);
+    if (!base_.is_recovery_expected) {
+      write_link_faults(0.05);
+    }
+  }
+
+  void write_event() {
+    begin_table("event");
+    const double at_s = draw_time();
+    write_number("at_s", at_s);
+    const double until_s = at_s + draw_magnitude(0.05, 8);
+    if (draw_chance(0.3)) {
+      write_line("robots = [0, 1]");
+      write_string("action", draw_element({"kill", "drain", "pause"}));
+    } else {
+      write_string("operator", fmt::format("operator-{}", draw_count(0, operator_count_ - 1)));
+      if (draw_chance(0.5)) {
+        write_string("action", draw_element({"kill", "drain", "drain", "pause"}));
+        if (!base_.is_recovery_expected && draw_chance(0.5)) {
+          return;
+        }
+      } else if (base_.is_recovery_expected || draw_chance(0.5)) {
+        write_string("direction", draw_element({"both", "both", "up", "down"}));
+        write_string("state", "blackhole");
+      } else {
+        write_link_change();
+      }
+    }
+    write_number("until_s", std::min<double>(until_s, base_.fault_end_s));
+  }
+
+  const GeneratedScenario& base_;
+  std::uint32_t operator_count_ = draw_count(1, 3);
+};
+
+/// Drains the gateways in turn, far enough apart for the checker to judge each move.
+class RollingRestartWriter : ScenarioWriter {
+ public:
+  using ScenarioWriter::ScenarioWriter;
+
+  std::string write_scenario() {
+    constexpr int kDrainIntervalSeconds = 6;
+    const std::uint32_t gateway_count = draw_count(2, 3);
+    write_preamble({});
+    write_number("duration_s", 2 + (kDrainIntervalSeconds * gateway_count));
+    write_number("gateways", gateway_count);
+    write_number("gateway_workers", draw_count(1, 3));
+    for (std::uint32_t path = draw_count(1, 2); path-- > 0;) {
+      begin_table("path");
+      write_path_name("name", path);
+      write_interval("delay_ms", 2, 35);
+      write_number("jitter_ms", draw_count(0, 3));
+      write_number("rate_mbps", draw_magnitude(20, 100));
+    }
+    const bool is_driven = draw_chance(0.7);
+    begin_table("operator");
+    write_string("name", "driver");
+    write_interval("delay_ms", 1, 35);
+    if (!is_driven) {  // The robot is checked end to end, although the operator comes too late.
+      write_number("start_s", 1000);
+    }
+    write_traffic(is_driven ? "operator" : "gateway");
+    for (std::uint32_t gateway = 0; gateway < gateway_count; ++gateway) {
+      const double at_s = 2.5 + (kDrainIntervalSeconds * gateway) + draw_magnitude(0.001, 0.2);
+      begin_table("event");
+      write_number("at_s", at_s);
+      write_number("until_s", at_s + 3);
+      write_number("gateway", gateway);
+      write_string("action", "drain");
+    }
+    return get_text();
+  }
+
+ private:
+  void write_traffic(std::string_view peer) {
+    for (const std::string_view direction : {"down", "up"}) {
+      begin_table("traffic");
+      write_string("direction", direction);
+      write_string("peer", peer);
+      write_string("priority", draw_element({"high", "normal"}));
+      write_number("rate_pps", draw_magnitude(20, 300));
+      write_interval("size_bytes", 16, 1200);
+      write_number("burst", direction == "up" ? draw_count(1, 6) : 1);
+    }
+    if (draw_chance(0.4)) {
+      begin_table("traffic");
+      write_string("direction", "down");
+      write_string("peer", peer);
+      write_number("lifetime_ms", draw_magnitude(500, 2000));
+      write_number("rate_pps", draw_magnitude(1, 4));
+      write_number("size_bytes", draw_magnitude(10'000, 200'000));
+    }
+  }
+};
+
+}  // namespace
+
+GeneratedScenario generate_takeover_scenario(std::uint64_t seed) {
+  if (seed % kRollingRestartSeedInterval == 0) {
+    return {.text = RollingRestartWriter{seed}.write_scenario()};
+  }
+  GeneratedScenario scenario = generate_fault_scenario(seed);
+  scenario.text += OperatorFaultWriter{seed, scenario}.write_tables();
+  return scenario;
+}
+
+}  // namespace mpdgram::simulator
