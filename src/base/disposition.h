@@ -25,6 +25,7 @@ inline void count_disposition(Disposition disposition, DatagramCounters& counter
 struct DeliveryId {
   ConnectionId connection_id{};
   SequenceNumber sequence = 0;
+  ChannelId channel = 0;
 };
 
 /// A received datagram that has neither a log record nor an outcome until it is settled.

@@ -102,7 +102,7 @@ class Client:
     def send_request(self):
         header_key = os.urandom(32)
         message = bytearray()
-        fields = struct.pack(">QBB32sBIB3B", EPOCH, 0, 1, header_key, 0, 0, 0, 9, 8, 7)
+        fields = struct.pack(">QBB32sBIBQ3B", EPOCH, 0, 1, header_key, 0, 0, 0, 0, 9, 8, 7)
         self.noise.write_message(fields, message)
         key_prefix = bytes([MP_KEY, 0, *self.request_id[4:], EXPERIMENTAL_KEY_TYPE])
         options = [

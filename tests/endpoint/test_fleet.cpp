@@ -189,7 +189,9 @@ void TestFleet::flush_node(TestNode& node) {
   read_application_output(node);
   for (LogBatch batch; node.core->poll_log_batch(now_, batch);) {
     node.log_batches.push_back(batch);
-    node.core->handle_log_commit(now_, batch.batch_id, true);
+    if (node.is_log_durable) {
+      node.core->handle_log_commit(now_, batch.batch_id, *node.is_log_durable);
+    }
   }
   std::array<std::byte, kMaxPacketSize> buffer{};
   while (const auto transmit = node.core->poll_transmit(now_, buffer)) {
@@ -242,7 +244,8 @@ void TestFleet::send_traffic(std::size_t robot_index, Duration interval) {
       robot.payload_sizes[robot.offered_count % robot.payload_sizes.size()]);
   const std::array<Payload, 1> batch{bytes};
   if (robot.core && !robot.is_paused) {
-    (void)robot.get_core().send_batch(now_, batch, {});
+    (void)robot.get_core().send_batch(
+        now_, batch, {.channel = robot.channels[robot.offered_count % robot.channels.size()]});
     ++robot.offered_count;
     flush_node(robot);
   }
@@ -256,8 +259,23 @@ void TestFleet::send_traffic(std::size_t robot_index, Duration interval) {
   }
 }
 
+std::optional<Datagram> TestFleet::read_datagram(TestNode& node) const {
+  if (node.unread_channels.empty()) {
+    return node.is_reading ? node.core->receive(now_) : std::nullopt;
+  }
+  while (const auto taken = node.core->take_datagram(now_)) {
+    const bool is_read = !node.unread_channels.contains(taken->datagram.channel);
+    (void)node.core->settle_datagram(taken->id,
+                                     is_read ? Disposition::delivered : Disposition::dropped);
+    if (is_read) {
+      return taken->datagram;
+    }
+  }
+  return std::nullopt;
+}
+
 void TestFleet::read_application_output(TestNode& node) {
-  while (const auto datagram = node.is_reading ? node.core->receive(now_) : std::nullopt) {
+  while (const auto datagram = read_datagram(node)) {
     const std::pair position{datagram->epoch, datagram->sequence};
     auto& latest_position = latest_deliveries_[{&node, is_robot(node) ? PeerId{} : datagram->peer}];
     if (std::exchange(latest_position, position) >= position) {

@@ -5,6 +5,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "core/crypto/connection_secret.h"
@@ -51,6 +52,9 @@ struct TestNode {
   std::vector<LogBatch> log_batches;
   std::size_t offered_count = 0;
   bool is_reading = true;
+  std::set<ChannelId> unread_channels;  ///< Their datagrams are taken and dropped.
+  /// Whether log commits succeed. If empty, they never complete.
+  std::optional<bool> is_log_durable = true;
   bool is_paused = false;
   std::vector<TestPacket> socket_buffer;  ///< What arrived during a pause.
   Duration socket_delay{};                ///< How long each packet appears to have waited.
@@ -75,6 +79,7 @@ struct TestRobot : TestNode {
   std::vector<robot::LocalPath> paths;
   /// The sizes that TestFleet::start_traffic cycles through, in both directions.
   std::vector<std::size_t> payload_sizes{100};
+  std::vector<ChannelId> channels{0};  ///< Likewise, for the uplink.
   [[nodiscard]] robot::RobotCore& get_core() const { return static_cast<robot::RobotCore&>(*core); }
   /// Returns the gateway of the latest Connected event.
   [[nodiscard]] std::size_t get_gateway_index() const;
@@ -150,6 +155,7 @@ class TestFleet {
  private:
   void send_packet(TestPacket packet);
   void send_traffic(std::size_t robot_index, Duration interval);
+  [[nodiscard]] std::optional<Datagram> read_datagram(TestNode& node) const;
   void read_application_output(TestNode& node);
   void arm_timer(TestNode& node);
   [[nodiscard]] bool is_robot(const TestNode& node) const;

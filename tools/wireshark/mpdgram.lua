@@ -270,6 +270,9 @@ option_parsers[125] = define_suboptions({
     define_bytes("list_fragment.data", "Encrypted data")),
   define_option("unsupported", "Unsupported Message", define_integer("unsupported.subtype", "Subtype", 1)),
   define_option("move_intent", "Move Intent", define_integer("move_intent.is_moving", "Moving", 1)),
+  define_option("services", "Service Notice",
+    define_integer("services.working", "Working", 4),
+    define_integer("services.failing", "Failing", 4)),
 })
 
 option_parsers[126] = define_option("handshake", "Handshake", define_bytes("handshake.data", "Data"))

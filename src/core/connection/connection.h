@@ -94,6 +94,7 @@ class Connection {
   }
   void clear_move_request() { state_.move_request.reset(); }
   [[nodiscard]] bool has_move_intent() const { return state_.move_intent.is_moving; }
+  [[nodiscard]] wire::ServiceNotice get_service_notice() const { return state_.service_notice; }
   [[nodiscard]] const wire::PhaseNotice& get_peer_phase() const { return state_.peer_phase; }
   /// Returns the range of the open subflows' smoothed round-trip times, or zeros without any.
   [[nodiscard]] RttRange get_rtt_range() const;

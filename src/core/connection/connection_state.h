@@ -50,6 +50,7 @@ struct ConnectionState {
   SharedSettings settings;
   std::optional<wire::MoveRequest> move_request;
   wire::MoveIntent move_intent;
+  wire::ServiceNotice service_notice;
   wire::PhaseNotice peer_phase;
   GatewayListExchange gateway_list{secret, outbox};
 };

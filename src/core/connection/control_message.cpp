@@ -20,6 +20,9 @@ struct SubjectVisitor {
   }
   Subject operator()(const wire::MoveRequest& /*message*/) const { return {Subject::Kind::move}; }
   Subject operator()(const wire::MoveIntent& /*message*/) const { return {Subject::Kind::move}; }
+  Subject operator()(const wire::ServiceNotice& /*message*/) const {
+    return {Subject::Kind::service};
+  }
   Subject operator()(const wire::PhaseNotice& /*message*/) const { return {Subject::Kind::phase}; }
   Subject operator()(const wire::GatewayListVersion& /*message*/) const {
     return {Subject::Kind::gateway_list};

@@ -20,11 +20,11 @@ struct PriorityUpdate {
 using ControlMessage =
     std::variant<wire::MpAddAddress, wire::MpRemoveAddress, PriorityUpdate, wire::Setting,
                  wire::MoveRequest, wire::PhaseNotice, wire::GatewayListVersion,
-                 wire::GatewayListFragment, wire::MoveIntent>;
+                 wire::GatewayListFragment, wire::MoveIntent, wire::ServiceNotice>;
 
 /// What a message is about. It supersedes earlier messages with an equal subject.
 struct Subject {
-  enum class Kind : std::uint8_t { address, priority, setting, move, phase, gateway_list };
+  enum class Kind : std::uint8_t { address, priority, setting, move, phase, service, gateway_list };
 
   Kind kind = Kind::address;
   std::uint8_t index = 0;  ///< The Address ID, PathSlot or SettingKind.

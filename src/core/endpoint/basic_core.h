@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "core/endpoint/commit_monitor.h"
 #include "core/endpoint/endpoint_core.h"
 #include "core/endpoint/session_table.h"
 
@@ -48,6 +49,7 @@ class BasicCore : public Interface {
   }
 
   void handle_log_commit(TimePoint now, std::uint64_t batch_id, bool is_durable) final {
+    commit_monitor_.handle_commit(now, batch_id, is_durable);
     sessions_.visit_in_slices(now, [=](TimePoint /*now*/, Session& session) {
       session.get_connection().get_transfer().handle_log_commit(batch_id, is_durable);
     });
@@ -88,6 +90,9 @@ class BasicCore : public Interface {
       return false;  // The commit stays due.
     }
     const bool has_batch = log.take_batch(batch);
+    if (has_batch) {
+      commit_monitor_.handle_submission(now, batch.batch_id);
+    }
     if (has_live_sessions) {
       log.schedule_commit(now + LogBatcher::kCommitInterval);
     }
@@ -140,6 +145,7 @@ class BasicCore : public Interface {
   [[nodiscard]] const ActiveSessionCount& get_active_session_count() const {
     return *context_.active_session_count;
   }
+  [[nodiscard]] bool is_log_failing(TimePoint now) const { return commit_monitor_.is_failing(now); }
   [[nodiscard]] bool is_closing() const { return is_closing_; }
   void begin_closing() { is_closing_ = true; }
 
@@ -212,6 +218,7 @@ class BasicCore : public Interface {
   SessionTable sessions_;
   SessionTable::Cursor log_cursor_ = 0;
   LoadMonitor load_monitor_;
+  CommitMonitor commit_monitor_;
   bool is_closing_ = false;
 };
 

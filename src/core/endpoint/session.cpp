@@ -57,15 +57,26 @@ bool Session::is_stateless_reset(const wire::PacketView& view) const {
   return token && crypto::is_equal_in_constant_time(*token, *reset_token_);
 }
 
+std::optional<Datagram> Session::receive(TimePoint now) {
+  auto datagram = connection_.receive(now);
+  if (datagram) {
+    service_meter_.count_arrival();
+    service_meter_.record_disposition(datagram->channel, Disposition::delivered);
+  }
+  return datagram;
+}
+
 std::optional<TakenDatagram> Session::take_datagram(TimePoint now) {
   if (const auto datagram = connection_.get_transfer().get_receiver().take_datagram(now)) {
-    return TakenDatagram{*datagram, {id_, datagram->sequence}};
+    service_meter_.count_arrival();
+    return TakenDatagram{*datagram, {id_, datagram->sequence, datagram->channel}};
   }
   return std::nullopt;
 }
 
-void Session::settle_datagram(SequenceNumber sequence, Disposition disposition) {
-  connection_.get_transfer().get_receiver().settle_datagram(sequence, disposition);
+void Session::settle_datagram(const DeliveryId& id, Disposition disposition) {
+  service_meter_.record_disposition(id.channel, disposition);
+  connection_.get_transfer().get_receiver().settle_datagram(id.sequence, disposition);
   if (state_ == SessionState::finished) {  // Its counters are already in the totals.
     count_disposition(disposition, context_.totals.datagrams);
   }
@@ -225,6 +236,7 @@ void Session::announce_phase(TimePoint now, wire::Phase phase) {
 }
 
 void Session::end_residence() {
+  service_meter_.withdraw();
   if (std::exchange(is_active_, false)) {
     *context_.active_session_count -= is_operator_ ? 0 : 1;
   }

@@ -8,6 +8,7 @@
 #include "core/connection/connection.h"
 #include "core/crypto/connection_secret.h"
 #include "core/endpoint/log_batcher.h"
+#include "core/endpoint/service_meter.h"
 
 namespace mpdgram::endpoint {
 
@@ -83,9 +84,13 @@ class Session {
   [[nodiscard]] TimePoint get_answer_due_time() const;
   [[nodiscard]] bool is_stateless_reset(const wire::PacketView& view) const;
 
+  [[nodiscard]] ServiceMeter& get_service_meter() { return service_meter_; }
+  [[nodiscard]] const ServiceMeter& get_service_meter() const { return service_meter_; }
+
+  [[nodiscard]] std::optional<Datagram> receive(TimePoint now);
   [[nodiscard]] std::optional<TakenDatagram> take_datagram(TimePoint now);
   /// Also possible in the state `finished`, whose last log records wait for it.
-  void settle_datagram(SequenceNumber sequence, Disposition disposition);
+  void settle_datagram(const DeliveryId& id, Disposition disposition);
   [[nodiscard]] bool has_unsettled_datagrams();
 
   /// Reports what has changed. Call it after every input to the connection, and at its timeouts.
@@ -139,6 +144,7 @@ class Session {
   TimePoint probe_time_ = TimePoint::min();
   TimePoint latest_send_deadline_ = TimePoint::min();
   Duration silence_timeout_ = kSilenceTimeout;
+  ServiceMeter service_meter_;
   connection::Connection connection_;
   std::optional<crypto::Tag> reset_token_;
   DatagramCounters refusals_;

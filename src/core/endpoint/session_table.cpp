@@ -203,8 +203,7 @@ std::invoke_result_t<Read, Session&> SessionTable::read_next_session(TimePoint n
 }
 
 std::optional<Datagram> SessionTable::receive(TimePoint now) {
-  return read_next_session(now, 1,
-                           [&](Session& session) { return session.get_connection().receive(now); });
+  return read_next_session(now, 1, [&](Session& session) { return session.receive(now); });
 }
 
 std::optional<TakenDatagram> SessionTable::take_datagram(TimePoint now) {
@@ -214,7 +213,7 @@ std::optional<TakenDatagram> SessionTable::take_datagram(TimePoint now) {
 
 bool SessionTable::settle_datagram(const DeliveryId& id, Disposition disposition) {
   Entry& entry = *entries_.at(id.connection_id);
-  entry.session.settle_datagram(id.sequence, disposition);
+  entry.session.settle_datagram(id, disposition);
   const bool is_complete = entry.position == 0 && !entry.session.has_unsettled_datagrams();
   if (is_complete) {
     schedule_entry(latest_input_time_, entry);

@@ -18,7 +18,9 @@ class GatewayCoreImpl final : public endpoint::BasicCore<GatewayCore> {
         publisher_(derive_public_key(config.private_keys.front())),
         load_(get_load_monitor(), get_sessions(), random),
         rebalancer_(get_sessions(), load_, get_active_session_count(), config.worker_count),
-        listener_(config, robots_, get_sessions(), load_, rebalancer_, random) {}
+        services_(config.service_monitor ? config.service_monitor
+                                         : std::make_shared<ServiceMonitor>()),
+        listener_(config, robots_, get_sessions(), load_, rebalancer_, *services_, random) {}
 
   void handle_packet(TimePoint now, const ReceivedPacket& packet) override {
     load_.sample_socket_delay(now, packet.arrival_time);
@@ -30,6 +32,11 @@ class GatewayCoreImpl final : public endpoint::BasicCore<GatewayCore> {
       count_drop(listener_.handle_packet(now, packet, *view));
     } else if (session->is_activated_by_peer()) {
       activate_standby(now, robots_[session->get_peer()]);
+    } else if (session->get_service_meter().is_update_due(now) && session->is_active() &&
+               !session->is_operator()) {
+      get_sessions().modify_session(now, session->get_id(), [&](endpoint::Session& robot_session) {
+        services_->assess_session(now, robot_session, is_log_failing(now));
+      });
     }
   }
 
@@ -206,6 +213,7 @@ class GatewayCoreImpl final : public endpoint::BasicCore<GatewayCore> {
   RobotRegistry robots_;
   load::LoadController load_;
   Rebalancer rebalancer_;
+  std::shared_ptr<ServiceMonitor> services_;
   Listener listener_;
   TimePoint drain_deadline_ = kNever;
 };

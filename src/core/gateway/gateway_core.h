@@ -10,6 +10,7 @@
 #include "core/endpoint/endpoint_core.h"
 #include "core/gateway/epoch_history.h"
 #include "core/gateway/peer_changes.h"
+#include "core/gateway/service_monitor.h"
 #include "mpdgram/gateway.h"
 
 namespace mpdgram::gateway {
@@ -31,6 +32,8 @@ struct GatewayCoreConfig {
   EpochHistory* epoch_history = nullptr;
   /// Counts the robots of all workers of one gateway. If null, the core counts only its own.
   std::shared_ptr<std::atomic<std::uint32_t>> robot_count;
+  /// Shared by all workers of one gateway. If null, the core has its own.
+  std::shared_ptr<ServiceMonitor> service_monitor;
 };
 
 /// The core of mpdgram::Gateway, which documents the operations.

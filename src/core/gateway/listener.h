@@ -18,7 +18,8 @@ class Listener {
  public:
   /// All but `config` must outlive the listener.
   Listener(const GatewayCoreConfig& config, RobotRegistry& robots, endpoint::SessionTable& sessions,
-           load::LoadController& load, const Rebalancer& rebalancer, RandomSource& random);
+           load::LoadController& load, const Rebalancer& rebalancer, ServiceMonitor& services,
+           RandomSource& random);
 
   [[nodiscard]] std::optional<DropReason> handle_packet(TimePoint now, const ReceivedPacket& packet,
                                                         const wire::PacketView& view);
@@ -68,6 +69,7 @@ class Listener {
   endpoint::SessionTable& sessions_;
   load::LoadController& load_;
   const Rebalancer& rebalancer_;
+  ServiceMonitor& services_;
   RandomSource& random_;
   EpochHistory* epoch_history_;
   std::vector<handshake::GatewayKey> keys_;

@@ -19,7 +19,7 @@ constexpr Duration kSheddingSweepDuration = std::chrono::seconds{3};
 }  // namespace
 
 bool Rebalancer::should_accept(const handshake::MigrationOffer& migration_offer) const {
-  if (!load_.has_spare_capacity() || migration_offer.cause == wire::MoveCause::overload) {
+  if (!load_.has_spare_capacity() || migration_offer.cause != wire::MoveCause::imbalance) {
     return load_.has_spare_capacity();
   }
   // Assumes that every gateway but the offering one has as many robots as this one.

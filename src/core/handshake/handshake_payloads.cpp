@@ -20,7 +20,7 @@ SoftwareVersion read_software_version(wire::ByteReader& reader) {
 
 bool RequestPayload::is_supported() const {
   return epoch <= kMaxEpoch && profile <= Profile::economy && weight >= 1 && weight <= kMaxWeight &&
-         (!migration_offer || migration_offer->cause <= wire::MoveCause::overload);
+         (!migration_offer || migration_offer->cause <= wire::MoveCause::fault);
 }
 
 std::array<std::byte, 16> make_prologue(ConnectionId request_id) {
@@ -42,6 +42,8 @@ NoiseRequest seal_request(crypto::NoiseInitiator& noise, const RequestPayload& p
   writer.write_integer<1>(static_cast<std::uint8_t>(move.cause));
   writer.write_integer<4>(move.robot_count);
   writer.write_integer<1>(move.gateway_count);
+  writer.write_integer<4>(move.services.working);
+  writer.write_integer<4>(move.services.failing);
   writer.write_bytes(std::as_bytes(std::span{payload.software_version}));
   NoiseRequest message{};
   [[maybe_unused]] const bool is_key_valid = noise.write_request(plaintext, message);
@@ -59,9 +61,11 @@ std::optional<OpenedRequest> open_request(crypto::NoiseResponder& noise,
                          .profile = reader.read_integer<Profile>(),
                          .weight = reader.read_integer<std::uint8_t>()};
   std::ranges::copy(reader.read_bytes(crypto::kSecretSize), payload.header_key.bytes.begin());
-  const MigrationOffer move{reader.read_integer<wire::MoveCause>(),
-                            reader.read_integer<std::uint32_t>(),
-                            reader.read_integer<std::uint8_t>()};
+  const MigrationOffer move{
+      reader.read_integer<wire::MoveCause>(),
+      reader.read_integer<std::uint32_t>(),
+      reader.read_integer<std::uint8_t>(),
+      {reader.read_integer<wire::ServiceSet>(), reader.read_integer<wire::ServiceSet>()}};
   if (move.cause != wire::MoveCause::drain) {
     payload.migration_offer = move;
   }

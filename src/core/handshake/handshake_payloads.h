@@ -23,10 +23,11 @@ struct MigrationOffer {
   wire::MoveCause cause = wire::MoveCause::drain;
   std::uint32_t robot_count = 0;   ///< How many robots the offering gateway has.
   std::uint8_t gateway_count = 0;  ///< How many gateways the robot knows, both of these included.
+  wire::ServiceNotice services;    ///< The offering gateway's latest notice.
 };
 
 struct RequestPayload {
-  static constexpr std::size_t kSize = 19 + crypto::kSecretSize;
+  static constexpr std::size_t kSize = 27 + crypto::kSecretSize;
   Epoch epoch = 0;
   Profile profile = Profile::resilient;
   std::uint8_t weight = 1;

@@ -100,6 +100,9 @@ void Connector::update_state(TimePoint now) {
     hold_end_time_ = kNever;
   }
   handover_.update_state(now);
+  if (cause_ == SearchCause::migration_offer && !search_.is_active() && !standby_id_) {
+    policy_.handle_declined_offer();
+  }
   if (const SearchCause cause = determine_cause(now); cause != cause_) {
     change_cause(now, cause);
   }
@@ -154,6 +157,7 @@ SearchCause Connector::determine_cause(TimePoint now) {
       session.get_connection().clear_move_request();
     });
   }
+  policy_.handle_service_notice(now, current->get_connection().get_service_notice(), random_);
   const bool has_permanent_standby = permanent_standby_.find_session() != nullptr;
   const SearchCause cause =
       policy_.update_cause(now, *current, {handover_.is_active(), has_permanent_standby});
@@ -196,7 +200,8 @@ void Connector::start_search(TimePoint now) {
   } else if (!get_gateways().list_members(current->get_peer()).empty() ||
              !get_gateways().list_fallbacks(current->get_peer()).empty()) {
     const Duration delay = cause_ == SearchCause::drain ? random_.draw_duration(kDrainJitter) : 0s;
-    search_.start(now + delay, {cause_, current->get_peer(), policy_.get_migration_offer()});
+    search_.start(now + delay, {cause_, current->get_peer(), policy_.get_migration_offer(),
+                                current->get_connection().get_service_notice()});
   } else if (cause_ == SearchCause::drain) {
     departure_time_ = std::min(departure_time_, now + kSoleGatewayDrainTime);
   }

@@ -204,12 +204,16 @@ std::optional<handshake::MigrationOffer> GatewaySearch::make_migration_offer() c
   }
   return handshake::MigrationOffer{
       goal_.migration_offer->cause, goal_.migration_offer->robot_count,
-      static_cast<std::uint8_t>(std::min<std::size_t>(members_.gateways.size() + 1, UINT8_MAX))};
+      static_cast<std::uint8_t>(std::min<std::size_t>(members_.gateways.size() + 1, UINT8_MAX)),
+      goal_.services};
 }
 
 void GatewaySearch::add_member(TimePoint now) {
   if (goal_.migration_offer && now - start_time_ > kMaxMigrationOfferAge) {
     members_.next_time = kNever;
+    if (candidates_.empty()) {
+      stop();
+    }
     return;
   }
   const bool is_hedging =

@@ -20,6 +20,7 @@ struct SearchGoal {
   SearchCause cause = SearchCause::none;
   std::optional<PeerId> current_gateway;
   std::optional<wire::MoveRequest> migration_offer;
+  wire::ServiceNotice services;  ///< Of `current_gateway`.
 };
 
 /// Finds a gateway that accepts the robot. It contacts the members in the order of the

@@ -10,6 +10,9 @@ constexpr Duration kMinDwellTime = 3s;
 /// A robot that has just been reset leaves it to the others to restore the balance.
 constexpr Duration kFailoverDwellTime = 15s;
 constexpr Duration kMigrationOfferLifetime = 3s;
+/// The limits of the backoff between migration offers for a fault, which all gateways may have.
+constexpr Duration kMinFaultOfferInterval = 500ms;
+constexpr Duration kMaxFaultOfferInterval = 16s;
 /// A gateway whose answer is less late than this keeps its robots, which then lose next to nothing.
 constexpr Duration kMaxToleratedStall = 105ms;
 /// For a driven robot, the round trip counts against that, down to this minimum.
@@ -41,6 +44,24 @@ void MovePolicy::handle_move_request(TimePoint now, const wire::MoveRequest& req
   }
 }
 
+void MovePolicy::handle_service_notice(TimePoint now, wire::ServiceNotice notice,
+                                       RandomSource& random) {
+  if ((notice.failing & ~std::exchange(failing_services_, notice.failing)) != 0) {
+    fault_offer_interval_ = kMinFaultOfferInterval;
+    fault_offer_time_ = now + random.draw_duration(fault_offer_interval_);
+  }
+  if (notice.failing == 0) {
+    fault_offer_time_ = kNever;
+  } else if (now >= fault_offer_time_) {
+    fault_offer_time_ = now + fault_offer_interval_ + random.draw_duration(fault_offer_interval_);
+    fault_offer_interval_ = std::min(2 * fault_offer_interval_, kMaxFaultOfferInterval);
+    if (!migration_offer_) {
+      migration_offer_ = {wire::MoveCause::fault};
+      migration_offer_expiry_time_ = now + kMigrationOfferLifetime;
+    }
+  }
+}
+
 SearchCause MovePolicy::update_cause(TimePoint now, const endpoint::Session& session,
                                      Circumstances circumstances) {
   const auto [is_busy, has_permanent_standby] = circumstances;
@@ -48,7 +69,8 @@ SearchCause MovePolicy::update_cause(TimePoint now, const endpoint::Session& ses
                            has_permanent_standby ? kProbeSensitivity : kHandshakeSensitivity);
   probe_time_ = session.is_driven() ? find_probe_time(now, session, has_permanent_standby) : kNever;
   if (silence_.is_silent() || is_draining_ || is_busy || now >= migration_offer_expiry_time_ ||
-      session.is_driven()) {
+      (session.is_driven() && migration_offer_ &&
+       migration_offer_->cause != wire::MoveCause::fault)) {
     migration_offer_.reset();
   }
   if (silence_.is_silent()) {
@@ -105,7 +127,7 @@ bool MovePolicy::poll_probe(TimePoint now) {
 }
 
 TimePoint MovePolicy::get_next_timeout() const {
-  return std::min({silence_.get_next_timeout(), probe_time_,
+  return std::min({silence_.get_next_timeout(), probe_time_, fault_offer_time_,
                    migration_offer_ ? migration_offer_expiry_time_ : kNever});
 }
 

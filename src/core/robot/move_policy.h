@@ -21,6 +21,9 @@ class MovePolicy {
   };
 
   void handle_move_request(TimePoint now, const wire::MoveRequest& request);
+  /// While `notice` has a failing service, the robot makes migration offers, with a backoff.
+  void handle_service_notice(TimePoint now, wire::ServiceNotice notice, RandomSource& random);
+  void handle_declined_offer() { migration_offer_.reset(); }
   void handle_path_change(TimePoint now) { path_change_time_ = now; }
   /// Returns why the robot needs another gateway. Call it after every input to `session`.
   [[nodiscard]] SearchCause update_cause(TimePoint now, const endpoint::Session& session,
@@ -55,6 +58,9 @@ class MovePolicy {
   /// A request to move that the robot need not follow.
   std::optional<wire::MoveRequest> migration_offer_;
   TimePoint migration_offer_expiry_time_;
+  wire::ServiceSet failing_services_ = 0;
+  TimePoint fault_offer_time_ = kNever;
+  Duration fault_offer_interval_{};
 };
 
 }  // namespace mpdgram::robot

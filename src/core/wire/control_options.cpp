@@ -115,6 +115,15 @@ bool read_fields(MoveIntent& option, ByteReader& reader) {
   return flag <= 1;
 }
 
+void write_fields(const ServiceNotice& option, ByteWriter& writer) {
+  writer.write_integer<4>(option.working);
+  writer.write_integer<4>(option.failing);
+}
+bool read_fields(ServiceNotice& option, ByteReader& reader) {
+  option = {reader.read_integer<ServiceSet>(), reader.read_integer<ServiceSet>()};
+  return true;
+}
+
 }  // namespace
 
 void encode_option(const ControlOption& option, ByteWriter& writer) {

@@ -48,8 +48,9 @@ struct Setting {
   friend bool operator==(const Setting&, const Setting&) = default;
 };
 
-/// A robot must follow a `drain`. The other causes are migration offers.
-enum class MoveCause : std::uint8_t { drain, imbalance, overload };
+/// A robot must follow a `drain`. The other causes are migration offers. The robot makes an
+/// offer with the cause `fault` by itself, after a ServiceNotice.
+enum class MoveCause : std::uint8_t { drain, imbalance, overload, fault };
 
 /// The gateway asks the robot to connect to another one.
 struct MoveRequest {
@@ -107,10 +108,27 @@ struct MoveIntent {
   friend bool operator==(const MoveIntent&, const MoveIntent&) = default;
 };
 
+/// A set of the services that a gateway provides, one per bit.
+using ServiceSet = std::uint32_t;
+inline constexpr ServiceSet kLogService = 1U << 31U;
+inline constexpr ServiceSet kUplinkService = 1U << 30U;
+inline constexpr ServiceSet kDownlinkService = 1U << 29U;
+/// The lower bits stand for the applications, by their channel modulo this number.
+inline constexpr unsigned kChannelServiceCount = 29;
+inline constexpr ServiceSet kChannelServices = (1U << kChannelServiceCount) - 1;
+
+/// Which of the services that the robot uses work at its gateway, and which fail.
+struct ServiceNotice {
+  ServiceSet working = 0;
+  ServiceSet failing = 0;
+  friend bool operator==(const ServiceNotice&, const ServiceNotice&) = default;
+};
+
 /// The index of each alternative is its subtype.
-using ControlOption = std::variant<SubflowNumber, PathInfo, AddressChallenge, Setting, MoveRequest,
-                                   CloseReason, PhaseNotice, GatewayListVersion,
-                                   GatewayListFragment, UnsupportedMessage, MoveIntent>;
+using ControlOption =
+    std::variant<SubflowNumber, PathInfo, AddressChallenge, Setting, MoveRequest, CloseReason,
+                 PhaseNotice, GatewayListVersion, GatewayListFragment, UnsupportedMessage,
+                 MoveIntent, ServiceNotice>;
 
 void encode_option(const ControlOption& option, ByteWriter& writer);
 /// Returns nothing if `option` has another type, an unknown subtype or an invalid value.

@@ -1,0 +1,109 @@
+#include "core/endpoint/service_meter.h"
+
+#include <algorithm>
+#include <bit>
+#include <utility>
+
+namespace mpdgram::endpoint {
+namespace {
+
+constexpr Duration kChannelTimeout = std::chrono::seconds{5};
+/// The weight of the previous intervals, which gives the loss average a memory of 2.5 s.
+constexpr double kLossDecay = 0.8;
+/// One interval counts with at most this share lost, so that a single outage is no lasting fault.
+constexpr double kMaxIntervalLossRatio = 0.25;
+/// A direction between these two shares neither works nor fails, so that gateways which lose
+/// equally much never look different.
+constexpr double kWorkingLossRatio = 0.02;
+constexpr double kFailingLossRatio = 0.06;
+constexpr double kMinFailingLostCount = 2;
+constexpr double kMinMeasuredCount = 8;
+
+void update_bit_counts(wire::ServiceSet previous, wire::ServiceSet current,
+                       ServiceCounts::Counts& counts) {
+  for (wire::ServiceSet changed = previous ^ current; changed != 0; changed &= changed - 1) {
+    const auto index = static_cast<unsigned>(std::countr_zero(changed));
+    counts[index] += ((current >> index) & 1U) != 0 ? 1 : -1;
+  }
+}
+
+}  // namespace
+
+void ServiceMeter::LossAverage::add_interval(std::uint64_t total_count,
+                                             std::uint64_t success_count) {
+  const auto count = static_cast<double>(total_count - std::exchange(total_count_, total_count));
+  const double lost_count =
+      count - static_cast<double>(success_count - std::exchange(success_count_, success_count));
+  recent_count_ = kLossDecay * recent_count_ + count;
+  recent_lost_count_ = kLossDecay * recent_lost_count_ +
+                       std::clamp(lost_count, 0.0, kMaxIntervalLossRatio * count + 1);
+}
+
+void ServiceMeter::LossAverage::set_standing(wire::ServiceSet service, Standing& standing) const {
+  if (recent_count_ < kMinMeasuredCount) {
+    return;
+  }
+  standing.used |= service;
+  if (recent_lost_count_ <= kWorkingLossRatio * recent_count_) {
+    standing.working |= service;
+  } else if (recent_lost_count_ >=
+             std::max(kFailingLossRatio * recent_count_, kMinFailingLostCount)) {
+    standing.failing |= service;
+  }
+}
+
+void ServiceMeter::record_disposition(ChannelId channel, Disposition disposition) {
+  const wire::ServiceSet service = 1U << (channel % wire::kChannelServiceCount);
+  seen_ |= service;
+  if (disposition == Disposition::delivered) {
+    delivered_ |= service;
+  } else if (disposition == Disposition::dropped || disposition == Disposition::unknown) {
+    missed_ |= service;
+  }
+}
+
+void ServiceMeter::update_counts(TimePoint now, const connection::Transfer& transfer,
+                                 Conditions conditions, ServiceCounts& counts) {
+  update_time_ = now + kInterval;
+  counts_ = &counts;
+  update_channels(now);
+  standing_.used |= wire::kLogService;
+  (conditions.is_log_failing ? standing_.failing : standing_.working) |= wire::kLogService;
+
+  const DatagramCounters& counters = transfer.get_counters();
+  uplink_.add_interval(transfer.get_next_receive_sequence(), arrival_count_);
+  downlink_.add_interval(counters.acknowledged + counters.unknown, counters.acknowledged);
+  // An overloaded gateway loses datagrams too, but should lose only its surplus of robots.
+  if (!transfer.has_receive_limit()) {
+    uplink_.set_standing(wire::kUplinkService, standing_);
+    downlink_.set_standing(wire::kDownlinkService, standing_);
+  }
+
+  const wire::ServiceSet hidden =
+      conditions.is_driven ? standing_.working & wire::kChannelServices : 0;
+  publish_standing({standing_.used & ~hidden, standing_.working & ~hidden, standing_.failing});
+}
+
+void ServiceMeter::update_channels(TimePoint now) {
+  const wire::ServiceSet seen = std::exchange(seen_, 0);
+  const wire::ServiceSet failing = std::exchange(missed_, 0) & ~std::exchange(delivered_, 0);
+  recent_ |= seen;
+  standing_.used = (standing_.used & wire::kChannelServices) | seen;
+  if (now >= expiry_time_) {
+    expiry_time_ = now + kChannelTimeout;
+    standing_.used = std::exchange(recent_, 0);
+  }
+  standing_.failing = ((standing_.failing & ~seen) | failing) & standing_.used;
+  standing_.working = standing_.used & ~standing_.failing;
+}
+
+void ServiceMeter::publish_standing(const Standing& standing) {
+  if (counts_ != nullptr) {
+    const Standing previous = std::exchange(published_, standing);
+    update_bit_counts(previous.used, standing.used, counts_->used);
+    update_bit_counts(previous.working, standing.working, counts_->working);
+    update_bit_counts(previous.failing, standing.failing, counts_->failing);
+  }
+}
+
+}  // namespace mpdgram::endpoint

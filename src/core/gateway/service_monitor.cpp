@@ -1,0 +1,94 @@
+#include "core/gateway/service_monitor.h"
+
+namespace mpdgram::gateway {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kUpdateInterval = 100ms;
+/// A service must be bad or good for this long, by when a change that affects all gateways has
+/// reached the meters of each.
+constexpr Duration kConfirmationTime = 2 * endpoint::ServiceMeter::kInterval;
+/// Fewer robots that lose packets may all have bad links, and fewer robots that send on an unread
+/// channel may have cameras that nobody watches.
+constexpr int kMinWidespreadCount = 4;
+constexpr Duration kTrialInterval = 15s;
+constexpr wire::ServiceSet kNetworkServices = wire::kUplinkService | wire::kDownlinkService;
+
+void assign_service(std::atomic<wire::ServiceSet>& set, wire::ServiceSet service, bool is_member) {
+  set = is_member ? set | service : set & ~service;
+}
+
+}  // namespace
+
+void ServiceMonitor::assess_session(TimePoint now, endpoint::Session& session,
+                                    bool is_log_failing) {
+  endpoint::ServiceMeter& meter = session.get_service_meter();
+  connection::Connection& connection = session.get_connection();
+  meter.update_counts(now, connection.get_transfer(), {is_log_failing, session.is_driven()},
+                      counts_);
+  update_verdicts(now);
+
+  const endpoint::ServiceMeter::Standing& standing = meter.get_standing();
+  wire::ServiceNotice notice{.working = working_ & standing.used,
+                             .failing = failing_ & standing.failing};
+  if ((standing.working & wire::kChannelServices) != 0) {
+    notice.failing &= widespread_ | ~wire::kChannelServices;
+  }
+  if (std::exchange(meter.notice, notice) != notice) {
+    connection.send_message(now, notice);
+  }
+}
+
+bool ServiceMonitor::admit_offer(TimePoint now, const handshake::MigrationOffer& offer) {
+  const bool is_worse = (offer.services.working & suspect_) != 0;
+  if (offer.cause == wire::MoveCause::fault) {
+    return !is_worse && (offer.services.failing & working_) != 0;
+  }
+  TimePoint trial_time = trial_time_;
+  return !is_worse || (now >= trial_time &&
+                       trial_time_.compare_exchange_strong(trial_time, now + kTrialInterval));
+}
+
+void ServiceMonitor::update_verdicts(TimePoint now) {
+  TimePoint update_time = update_time_;
+  if (now < update_time || !update_time_.compare_exchange_strong(update_time, kNever)) {
+    return;
+  }
+  for (std::size_t index = 0; index < trends_.size(); ++index) {
+    update_verdict(now, index);
+  }
+  update_time_ = now + kUpdateInterval;
+}
+
+void ServiceMonitor::update_verdict(TimePoint now, std::size_t index) {
+  const int used_count = counts_.used[index];
+  const int failing_count = counts_.failing[index];
+  if (used_count == 0) {
+    return;
+  }
+  const wire::ServiceSet service = 1U << index;
+  const bool is_widespread = failing_count >= kMinWidespreadCount;
+  const bool is_bad =
+      4 * failing_count >= 3 * used_count && (is_widespread || (service & kNetworkServices) == 0);
+  const bool is_good = 2 * counts_.working[index] > used_count;
+  Trend& trend = trends_[index];
+  trend.bad_since = is_bad ? std::min(trend.bad_since, now) : kNever;
+  trend.good_since = is_good ? std::min(trend.good_since, now) : kNever;
+
+  // Only success ends a failure. Fewer failures may just mean that their robots have left.
+  const bool is_failing =
+      trend.bad_since <= now - kConfirmationTime || ((failing_ & service) != 0 && !is_good);
+  const bool is_working =
+      trend.good_since <= now - kConfirmationTime || ((working_ & service) != 0 && is_good);
+  if (is_bad && (suspect_ & service) == 0) {
+    trial_time_ = now + kTrialInterval;
+  }
+  assign_service(working_, service, is_working);
+  assign_service(failing_, service, is_failing);
+  assign_service(suspect_, service, is_failing || is_bad);
+  assign_service(widespread_, service,
+                 (is_failing || is_bad) && (is_widespread || (widespread_ & service) != 0));
+}
+
+}  // namespace mpdgram::gateway

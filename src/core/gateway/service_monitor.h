@@ -1,0 +1,48 @@
+#pragma once
+
+#include "core/endpoint/session.h"
+#include "core/handshake/handshake_payloads.h"
+
+namespace mpdgram::gateway {
+
+/// Decides which of a gateway's services fail for most of its robots: an application, the log, or
+/// the network in either direction. The workers of a gateway share one, and it takes no lock.
+///
+/// A failure alone moves no robot, because every gateway may have it, or the robots may cause it.
+/// The gateway tells its robots, they pass that on in migration offers, and another gateway accepts
+/// only if the service works there (journal/faulty-gateways.md).
+class ServiceMonitor {
+ public:
+  /// Call it when the ServiceMeter of `session`, an active robot's, is due. It sends the robot a
+  /// ServiceNotice if that has changed.
+  void assess_session(TimePoint now, endpoint::Session& session, bool is_log_failing);
+  /// Returns true if this gateway would serve the robot no worse than the offering one does, and
+  /// better if the cause is a fault. A failing gateway also takes an occasional robot for balance,
+  /// without which it could not notice its recovery.
+  [[nodiscard]] bool admit_offer(TimePoint now, const handshake::MigrationOffer& offer);
+
+ private:
+  /// Since when the counts of one service have been good or bad without interruption.
+  struct Trend {
+    TimePoint good_since = kNever;
+    TimePoint bad_since = kNever;
+  };
+
+  void update_verdicts(TimePoint now);
+  void update_verdict(TimePoint now, std::size_t index);
+
+  endpoint::ServiceCounts counts_;
+  /// A service that no robot uses keeps its verdict. A gateway starts by writing its log.
+  std::atomic<wire::ServiceSet> working_ = wire::kLogService;
+  std::atomic<wire::ServiceSet> failing_ = 0;
+  /// The failing services, and those that have been bad for too short a time to tell.
+  std::atomic<wire::ServiceSet> suspect_ = 0;
+  /// The failing services that have failed for several robots.
+  std::atomic<wire::ServiceSet> widespread_ = 0;
+  std::atomic<TimePoint> trial_time_ = kNever;
+  /// The worker that changes this to kNever has `trends_` and the verdicts to itself.
+  std::atomic<TimePoint> update_time_ = TimePoint::min();
+  std::array<Trend, 32> trends_;
+};
+
+}  // namespace mpdgram::gateway

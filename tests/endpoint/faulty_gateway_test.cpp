@@ -1,0 +1,151 @@
+// Robots leave a gateway that answers but cannot deliver, and only such a gateway.
+
+#include <gmock/gmock.h>
+
+#include "endpoint/test_fleet.h"
+
+namespace mpdgram::endpoint {
+namespace {
+
+constexpr ChannelId kControlChannel = 1;
+constexpr ChannelId kVideoChannel = 2;
+
+enum class ServiceFault {
+  no_application,
+  no_video_application,
+  inbound_loss,
+  outbound_loss,
+  full_disk,
+  stalled_disk
+};
+
+/// 24 robots that send on two channels. The first of them is driven.
+class FaultyGatewayTest : public testing::TestWithParam<ServiceFault> {
+ public:
+  void SetUp() override {
+    for (TestRobot& robot : fleet.robots) {
+      robot.channels = {kControlChannel, kVideoChannel};
+    }
+    fleet.robots[0].config.policy.weight = kMaxWeight;
+    fleet.start_all(15s);
+    fleet.start_traffic(20ms);
+    fleet.run_for(3s);
+    fleet.filter = [this](const TestPacket& packet) {
+      const bool is_lossy =
+          (packet.is_uplink() ? inbound_lossy : outbound_lossy)
+              .contains(packet.get_gateway_index()) ||
+          lossy_robots.contains((packet.is_uplink() ? packet.source : packet.destination).ip[3]);
+      return !is_lossy || fleet.random.draw_integer() % 5 != 0;
+    };
+    initial_connection_count_ = count_connections();
+  }
+
+  void set_fault(std::size_t index, std::optional<ServiceFault> fault) {
+    TestGateway& gateway = fleet.gateways[index];
+    gateway.unread_channels.clear();
+    gateway.is_log_durable = fault == ServiceFault::stalled_disk
+                                 ? std::nullopt
+                                 : std::optional{fault != ServiceFault::full_disk};
+    inbound_lossy.erase(index);
+    outbound_lossy.erase(index);
+    if (fault == ServiceFault::no_application) {
+      gateway.unread_channels = {kControlChannel, kVideoChannel};
+    } else if (fault == ServiceFault::no_video_application) {
+      gateway.unread_channels = {kVideoChannel};
+    } else if (fault == ServiceFault::inbound_loss) {
+      inbound_lossy.insert(index);
+    } else if (fault == ServiceFault::outbound_loss) {
+      outbound_lossy.insert(index);
+    }
+  }
+
+  [[nodiscard]] std::ptrdiff_t count_robots(std::size_t gateway_index) const {
+    return std::ranges::count(fleet.robots, gateway_index, &TestRobot::get_gateway_index);
+  }
+  [[nodiscard]] std::size_t count_moves() const {
+    return count_connections() - initial_connection_count_;
+  }
+
+  TestFleet fleet{{.robot_count = 24, .gateway_count = 3, .loss_ratio = 0.002}};
+  std::set<std::size_t> inbound_lossy;
+  std::set<std::size_t> outbound_lossy;
+  std::set<std::size_t> lossy_robots;
+
+ private:
+  [[nodiscard]] std::size_t count_connections() const {
+    std::size_t count = 0;
+    for (const TestRobot& robot : fleet.robots) {
+      count += robot.find_events<Connected>().size();
+    }
+    return count;
+  }
+
+  std::size_t initial_connection_count_ = 0;
+};
+
+TEST_P(FaultyGatewayTest, LosesItsRobotsWithinFiveSecondsAndRegainsThemAfterRepair) {
+  const std::size_t index = fleet.robots[0].get_gateway_index();
+  const auto robot_count = static_cast<std::size_t>(count_robots(index));
+  set_fault(index, GetParam());
+  fleet.run_for(5s);
+  EXPECT_EQ(count_robots(index), 0);
+  fleet.run_for(20s);
+  EXPECT_LE(count_moves(), robot_count + 2);  // One robot has tried the gateway again.
+  set_fault(index, std::nullopt);
+  fleet.run_for(25s);
+  EXPECT_GE(count_robots(index), 5);
+}
+
+TEST_P(FaultyGatewayTest, NobodyMovesIfAllGatewaysHaveTheFault) {
+  for (const std::optional<ServiceFault> fault :
+       {std::optional{GetParam()}, std::optional<ServiceFault>{}}) {
+    for (std::size_t index = 0; index < fleet.gateways.size(); ++index) {
+      set_fault(index, fault);
+    }
+    fleet.run_for(10s);
+  }
+  EXPECT_EQ(count_moves(), 0U);
+}
+
+INSTANTIATE_TEST_SUITE_P(Faults, FaultyGatewayTest,
+                         testing::Values(ServiceFault::no_application,
+                                         ServiceFault::no_video_application,
+                                         ServiceFault::inbound_loss, ServiceFault::outbound_loss,
+                                         ServiceFault::full_disk, ServiceFault::stalled_disk));
+
+TEST_F(FaultyGatewayTest, RobotsWithLossyLinksStay) {
+  for (std::size_t index = 0; index < fleet.robots.size(); index += 2) {
+    lossy_robots.insert(index);
+  }
+  fleet.run_for(20s);
+  EXPECT_EQ(count_moves(), 0U);
+}
+
+TEST_F(FaultyGatewayTest, RobotWithUnwatchedCameraStaysAlthoughAnotherGatewayHasViewer) {
+  constexpr ChannelId kCameraChannel = 3;
+  TestRobot& unwatched = fleet.robots[1];
+  fleet.gateways[unwatched.get_gateway_index()].unread_channels = {kCameraChannel};
+  for (TestRobot& robot : fleet.robots) {
+    if (&robot == &unwatched || robot.get_gateway_index() != unwatched.get_gateway_index()) {
+      robot.channels.push_back(kCameraChannel);
+    }
+  }
+  fleet.run_for(10s);
+  EXPECT_EQ(count_moves(), 0U);
+}
+
+TEST_F(FaultyGatewayTest, ChannelThatNobodyReadsPreventsNeitherBalanceNorEscape) {
+  for (std::size_t index = 0; index < fleet.gateways.size(); ++index) {
+    set_fault(index, ServiceFault::no_video_application);
+  }
+  fleet.run_for(10s);
+  fleet.gateways[0].is_log_durable = false;
+  fleet.run_for(5s);
+  EXPECT_EQ(count_robots(0), 0);
+  fleet.gateways[0].is_log_durable = true;
+  fleet.run_for(25s);
+  EXPECT_GE(count_robots(0), 5);
+}
+
+}  // namespace
+}  // namespace mpdgram::endpoint
