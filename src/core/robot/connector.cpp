@@ -18,6 +18,8 @@ constexpr Duration kMinConnectionDuration = 2s;
 constexpr Duration kFailedGatewayDelay = 200ms;
 /// How long a planned move waits for the standby's other paths to join.
 constexpr Duration kStandbyJoinTimeout = 300ms;
+/// How much longer it waits for a moment at which the send queue is empty.
+constexpr Duration kQueueFlushTimeout = 50ms;
 /// A robot that has not reconnected by this time after a reset is in an outage, not in a move.
 constexpr Duration kMaxReconnectTime = 500ms;
 /// Held datagrams wait this long after Connected, so that a high-priority datagram with which the
@@ -300,6 +302,10 @@ TimePoint Connector::get_activation_time(TimePoint now, const endpoint::Session&
   }
   if (cause_ == SearchCause::silence && !policy_.is_draining()) {
     return policy_.get_failure_time(*current, search_.get_evidence(), cause_time_);
+  }
+  // A batch that waits in the old queue would block its channel on the new connection.
+  if (current->get_connection().get_transfer().has_queued_datagrams()) {
+    return latest_open_time_ + kStandbyJoinTimeout + kQueueFlushTimeout;
   }
   const bool has_all_paths = standby.get_connection().count_responsive_paths(now) >=
                              current->get_connection().count_responsive_paths(now);
