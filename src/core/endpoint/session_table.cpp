@@ -11,6 +11,8 @@ namespace {
 /// The inputs of a session lead to at most one check for incidents in this time. A path that fails
 /// is probed more often than this, so the check needs no timer.
 constexpr Duration kIncidentCheckInterval = std::chrono::milliseconds{100};
+/// While all its paths answer, the check reads the rest of a session's state only this often.
+constexpr Duration kHealthyCheckInterval = std::chrono::seconds{1};
 
 }  // namespace
 
@@ -233,6 +235,11 @@ void SessionTable::check_incidents(TimePoint now, Entry& entry) {
   if (std::exchange(entry.incident_check_time, now + kIncidentCheckInterval) == TimePoint::min()) {
     newest_connections_[session.get_peer()] = newest_connections_[std::nullopt] = session.get_id();
   }
+  const std::size_t responsive_count = session.get_connection().count_responsive_paths(now);
+  if (now < entry.healthy_check_time && responsive_count == entry.path_count &&
+      session.is_reachable()) {
+    return;
+  }
   session.get_connection().fill_health(now, health_);
   health_.is_reachable = session.is_reachable();
   if (list_unconnected_paths_) {
@@ -241,6 +248,9 @@ void SessionTable::check_incidents(TimePoint now, Entry& entry) {
     unconnected_check_time_ = now + kIncidentCheckInterval;
   }
   entry.incidents.check_state(now, health_);
+  entry.path_count = health_.paths.size();
+  const bool is_healthy = responsive_count == entry.path_count && session.is_reachable();
+  entry.healthy_check_time = is_healthy ? now + kHealthyCheckInterval : now;
 }
 
 void SessionTable::check_unconnected_paths(TimePoint now) {

@@ -143,6 +143,8 @@ class SessionTable {
     TimerHeap::handle_type timer;
     PeerLoad load;
     TimePoint incident_check_time = TimePoint::min();
+    TimePoint healthy_check_time;
+    std::size_t path_count = 0;  ///< At the latest complete check for incidents.
     Session session;
     IncidentDetector incidents;
     DatagramCounters sampled_counters;
