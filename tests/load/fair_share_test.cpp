@@ -13,7 +13,7 @@ Shares divide_thousand(std::vector<RobotLoad> demands) { return divide_budget(10
 
 TEST(FairShareTest, LimitsNobodyWhileTheDemandsFit) {
   EXPECT_THAT(divide_thousand({{700}, {300, 8, true}}),
-              FieldsAre(kUnlimitedShare, kUnlimitedShare));
+              FieldsAre(kUnlimitedShare, kUnlimitedShare, kUnlimitedShare));
   EXPECT_EQ(divide_thousand({}).ordinary, kUnlimitedShare);
 }
 
@@ -24,14 +24,23 @@ TEST(FairShareTest, HeavyPeersShareWhatLightOnesLeave) {
 TEST(FairShareTest, DrivenPeerComesFirstEvenBeyondItsWeight) {
   std::vector<RobotLoad> demands(100, {200});
   demands.push_back({400, 2, true});
-  EXPECT_THAT(divide_thousand(demands), FieldsAre(kUnlimitedShare, 6));
+  EXPECT_THAT(divide_thousand(demands), FieldsAre(kUnlimitedShare, 6, kUnlimitedShare));
+}
+
+TEST(FairShareTest, HighPriorityIsLimitedOnlyIfItExceedsWhatDrivenPeersLeave) {
+  for (const auto& [rate, expected_share] :
+       {std::pair{6.0, kUnlimitedShare}, std::pair{20.0, 6.0}}) {
+    std::vector<RobotLoad> demands{{20'000, 100}, {400, 2, true}};
+    std::vector<RobotLoad> high_priority_demands{{100 * rate, 100}};
+    EXPECT_EQ(divide_budget(1000, demands, high_priority_demands).high_priority, expected_share);
+  }
 }
 
 TEST(FairShareTest, FloodingDrivenPeersLeaveHalfToManyOthers) {
   std::vector<RobotLoad> demands(100, {200});
   demands.push_back({kUnlimitedShare, 2, true});
   demands.push_back({kUnlimitedShare, 8, true});
-  EXPECT_THAT(divide_thousand(demands), FieldsAre(50, 5));
+  EXPECT_THAT(divide_thousand(demands), FieldsAre(50, 5, kUnlimitedShare));
 }
 
 }  // namespace

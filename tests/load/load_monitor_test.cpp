@@ -19,7 +19,7 @@ class LoadMonitorTest : public testing::Test {
       counters.cpu_time += 400us;
       counters.socket_drop_count += is_overflowing ? 1 : 0;
       discarded_count +=
-          monitor.admit_packet(now, now - queue_delay, [this] { return is_drop_eligible; }) ? 0 : 1;
+          monitor.admit_packet(now, now - queue_delay, [this] { return importance; }) ? 0 : 1;
       monitor.finish_read(now, now, queue_delay > 0ms, [this] { return counters; });
     }
     return discarded_count;
@@ -29,7 +29,7 @@ class LoadMonitorTest : public testing::Test {
   Duration queue_delay{};
   endpoint::HostCounters counters;
   bool is_overflowing = false;
-  bool is_drop_eligible = true;
+  endpoint::Importance importance = endpoint::Importance::ordinary;
   endpoint::LoadMonitor monitor;
 };
 
@@ -66,10 +66,14 @@ TEST_F(LoadMonitorTest, DiscardsOldPacketsUntilPersistentBacklogEnds) {
 
 TEST_F(LoadMonitorTest, KeepsImportantPacketsForLonger) {
   read_packets(300ms, 500us);
-  is_drop_eligible = false;
-  EXPECT_EQ(read_packets(10ms), 10);
-  queue_delay = 2 * endpoint::LoadMonitor::kMaxQueueDelay;
-  EXPECT_EQ(read_packets(10ms), 0);
+  for (const auto& [value, max_delay] : {std::pair{endpoint::Importance::driven, 100ms},
+                                         std::pair{endpoint::Importance::control, 75ms}}) {
+    importance = value;
+    queue_delay = max_delay + 1ms;
+    EXPECT_EQ(read_packets(10ms), 10);
+    queue_delay = max_delay;
+    EXPECT_EQ(read_packets(10ms), 0);
+  }
 }
 
 TEST_F(LoadMonitorTest, OnlyRepeatedOverflowOfSmallBufferIsSaturation) {

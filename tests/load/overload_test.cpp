@@ -16,11 +16,13 @@ using Json = nlohmann::ordered_json;
 struct FleetOptions {
   std::string_view keys;
   int peak_video_pps = 180;
+  int peak_control_pps = 20;
 };
 
 /// 15 robots send 200 datagrams per second throughout, and the others from 1 s to 8 s.
 Json simulate_fleet(int robot_count, const FleetOptions& options = {}) {
-  const std::string text = fmt::format(R"(
+  const std::string text =
+      fmt::format(R"(
     duration_s = 10
     warmup_s = 3
     robots = {0}
@@ -30,11 +32,11 @@ Json simulate_fleet(int robot_count, const FleetOptions& options = {}) {
     traffic = [
       {{name = "control", priority = "high", rate_pps = 20, robots = [0, 15]}},
       {{name = "video", priority = "low", rate_pps = 180, burst = 6, robots = [0, 15]}},
-      {{priority = "high", rate_pps = 20, robots = [15, {0}], start_s = 1, stop_s = 8}},
+      {{name = "peak-control", priority = "high", rate_pps = {3}, robots = [15, {0}], start_s = 1, stop_s = 8}},
       {{priority = "low", rate_pps = {1}, burst = 6, robots = [15, {0}], start_s = 1, stop_s = 8}},
     ]
     {2})",
-                                       robot_count, options.peak_video_pps, options.keys);
+                  robot_count, options.peak_video_pps, options.keys, options.peak_control_pps);
   Json report = simulate_scenario(scenario::parse_scenario(text, "overload.toml").value(),
                                   {.thread_count = 1})
                     .value();
@@ -77,6 +79,16 @@ TEST(GatewayLoadTest, FloodingRobotDoesNotHurtTheOthers) {
   Json report = simulate_fleet(16, {.peak_video_pps = 20'000});
   EXPECT_GE(report["traffic"]["control"]["on_time_ratio"], 0.99);
   EXPECT_GE(report["traffic"]["video"]["on_time_ratio"], 0.99);
+  EXPECT_GE(report["traffic"]["peak-control"]["on_time_ratio"], 0.99);
+}
+
+TEST(GatewayLoadTest, DrivenRobotsComeFirstIfControlAloneExceedsTheCapacity) {
+  Json report = simulate_fleet(65, {.peak_control_pps = 300});
+  EXPECT_GE(report["groups"][0]["on_time_ratio"], 0.99);
+  // These robots send less control than the fair share.
+  EXPECT_GE(report["traffic"]["control"]["on_time_ratio"], 0.99);
+  EXPECT_GE(get_rate(report, "delivered", 4, 8), 3500);
+  EXPECT_GE(get_rate(report, "delivered", 9, 10), 0.99 * get_rate(report, "offered", 9, 10));
 }
 
 TEST(GatewayLoadTest, SlowGatewayShedsRobotsToOneWithSpareCapacity) {

@@ -112,7 +112,7 @@ class TransferOptionGenerator {
       options.latest_wall_time = draw_bits<Duration>(64);
     }
     if (draw_flag()) {
-      options.receive_limit = draw_bits<std::uint32_t>(32);
+      options.receive_limit = {draw_bits<std::uint32_t>(32), draw_bits<std::uint16_t>(16)};
     }
     if (draw_flag()) {
       options.surge_rate_percent = draw_bits<std::uint8_t>(8);

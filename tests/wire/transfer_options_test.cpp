@@ -95,7 +95,7 @@ TEST(TransferOptionTest, LargestFeedbackFitsSizeLimit) {
   options.other_paths.resize(kMaxOtherPathReports, {.ack_vector = alternating,
                                                     .arrival_ages = ArrivalAges(kMaxArrivalAges)});
   options.feedback->arrival_ages.resize(kMaxArrivalAges);
-  options.receive_limit = 1;
+  options.receive_limit = {1, 1};
   options.delivery_report.run_lengths.resize(kMaxDeliveryRuns);
   EXPECT_LE(encode_to_bytes(options).size(), kMaxTransferOptionsSize);
   EXPECT_EQ(reencode_options(options).other_paths.size(), kMaxOtherPathReports);
@@ -108,7 +108,8 @@ TEST(TransferOptionTest, TruncatedOptionIsRejectedAndNotStored) {
         TransferOptions{.other_paths = {{.ack_vector = {0, 1}}}},
         TransferOptions{.progress = SenderProgress{}},
         TransferOptions{.delivery_report = {0, {1, 2}}}, TransferOptions{.latest_wall_time = 1s},
-        TransferOptions{.surge_rate_percent = 50}, TransferOptions{.receive_limit = 50}}) {
+        TransferOptions{.surge_rate_percent = 50},
+        TransferOptions{.receive_limit = ReceiveLimit{50, 20}}}) {
     const Bytes bytes = encode_to_bytes(original);
     TransferOptions options;
     EXPECT_FALSE(decode_transfer_option(std::to_integer<std::uint8_t>(bytes[0]),

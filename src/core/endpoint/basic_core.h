@@ -45,7 +45,7 @@ class BasicCore : public Interface {
   [[nodiscard]] LoadMonitor& get_load_monitor() final { return load_monitor_; }
   [[nodiscard]] bool admit_packet(TimePoint now, const ReceivedPacket& packet) final {
     return load_monitor_.admit_packet(now, packet.arrival_time,
-                                      [&] { return sessions_.is_drop_eligible(packet.bytes); });
+                                      [&] { return sessions_.get_importance(packet.bytes); });
   }
 
   void handle_log_commit(TimePoint now, std::uint64_t batch_id, bool is_durable) final {

@@ -15,7 +15,7 @@ constexpr std::size_t kMinBusyPacketCount = 16;
 }  // namespace
 
 bool LoadMonitor::admit_packet(TimePoint now, TimePoint arrival_time,
-                               absl::FunctionRef<bool()> is_drop_eligible) {
+                               absl::FunctionRef<Importance()> get_importance) {
   queue_delay_ = now - arrival_time;
   if (queue_delay_ < kMaxQueueDelay / 2) {
     check_time_ = kNever;
@@ -26,8 +26,12 @@ bool LoadMonitor::admit_packet(TimePoint now, TimePoint arrival_time,
     check_time_ = now + kQueueCheckInterval;
     checked_delay_ = queue_delay_;
   }
-  const bool is_admitted = !is_discarding_ || queue_delay_ <= kMaxQueueDelay ||
-                           (queue_delay_ <= 2 * kMaxQueueDelay && !is_drop_eligible());
+  const auto is_within_limit = [this](Importance importance) {
+    return queue_delay_ <= kMaxQueueDelay * (2 + static_cast<int>(importance)) / 2;
+  };
+  const bool is_admitted =
+      !is_discarding_ || is_within_limit(Importance::ordinary) ||
+      (is_within_limit(Importance::driven) && is_within_limit(get_importance()));
   ++read_packet_count_;
   interval_.total_queue_delay += queue_delay_;
   interval_.admitted_count += is_admitted ? 1 : 0;
@@ -56,6 +60,7 @@ void LoadMonitor::finish_read(TimePoint start_time, TimePoint now, bool has_back
 void LoadMonitor::finish_interval(TimePoint now, absl::FunctionRef<HostCounters()> read_counters) {
   LoadSample sample{.length = now - interval_.start,
                     .is_saturated = !interval_.has_emptied,
+                    .has_discards = interval_.admitted_count < interval_.packet_count,
                     .queue_delay = queue_delay_,
                     .mean_queue_delay = interval_.total_queue_delay /
                                         std::max<Duration::rep>(interval_.packet_count, 1)};

@@ -18,11 +18,19 @@ struct HostCounters {
   double cpu_quota = 1;  ///< The share of a core that the thread's control group allows it.
 };
 
+/// The order in which an overloaded endpoint discards packets.
+enum class Importance : std::uint8_t {
+  ordinary,
+  control,  ///< A datagram of high priority, or a packet without a datagram.
+  driven,   ///< Any packet of a driven robot.
+};
+
 /// How well an endpoint kept up with its packets in one interval.
 struct LoadSample {
   Duration length{};
   /// The sockets never became empty, or kept overflowing, so the throughput was the capacity.
   bool is_saturated = false;
+  bool has_discards = false;
   Duration queue_delay{};  ///< Of the last packet that was read.
   Duration mean_queue_delay{};
   double demand_ratio = 1;  ///< The rate of arriving packets over that of processed ones.
@@ -34,15 +42,15 @@ struct LoadSample {
 class LoadMonitor {
  public:
   static constexpr Duration kSampleInterval = std::chrono::milliseconds{50};
-  /// A queue that stays longer than this, and does not shrink, loses its drop-eligible packets. The
-  /// others may wait twice as long.
+  /// A queue that stays longer than this, and does not shrink, loses its ordinary packets. Each
+  /// higher Importance may wait half of this time longer.
   static constexpr Duration kMaxQueueDelay = std::chrono::milliseconds{50};
 
   /// Call it for each packet that is read. Returns false if the packet must be discarded, because
   /// the endpoint would otherwise spend all its time on datagrams that have expired.
-  /// `is_drop_eligible` is called only then.
+  /// `get_importance` is called only then.
   [[nodiscard]] bool admit_packet(TimePoint now, TimePoint arrival_time,
-                                  absl::FunctionRef<bool()> is_drop_eligible);
+                                  absl::FunctionRef<Importance()> get_importance);
   /// Call it after each round of reading, which began at `start_time`. `has_backlog` is false if
   /// that emptied the sockets. `read_counters` is called at most once per kSampleInterval.
   void finish_read(TimePoint start_time, TimePoint now, bool has_backlog,

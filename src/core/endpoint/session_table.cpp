@@ -14,6 +14,18 @@ constexpr Duration kIncidentCheckInterval = std::chrono::milliseconds{100};
 /// While all its paths answer, the check reads the rest of a session's state only this often.
 constexpr Duration kHealthyCheckInterval = std::chrono::seconds{1};
 
+bool is_control_packet(const wire::PacketView& view) {
+  if (view.header.type != wire::PacketType::data) {
+    return true;
+  }
+  wire::TransferOptions options;
+  wire::OptionReader reader{view.options};
+  while (const auto option = reader.read_option()) {
+    wire::decode_transfer_option(static_cast<std::uint8_t>(option->type), option->body, options);
+  }
+  return options.datagram && options.datagram->priority == Priority::high;
+}
+
 }  // namespace
 
 Session& SessionTable::create_session(TimePoint now, const SessionSetup& setup) {
@@ -104,7 +116,10 @@ const Session* SessionTable::handle_packet(TimePoint now, const ReceivedPacket& 
   if (std::exchange(load.update_number, load_update_number_) != load_update_number_) {
     update_load_(entry.session, load);
   }
-  if (live_entries_.size() > 1 && !load.packet_limiter.has_token(now, load.packet_limit)) {
+  const bool is_excess =
+      live_entries_.size() > 1 && !load.packet_limiter.has_token(now, load.packet_limit);
+  if (is_excess &&
+      !(load.control_limiter.has_token(now, PeerLoad::kControlLimit) && is_control_packet(view))) {
     ++context_.totals.datagrams.dropped[static_cast<std::size_t>(DropReason::rate_limited)];
     return &entry.session;
   }
@@ -112,9 +127,14 @@ const Session* SessionTable::handle_packet(TimePoint now, const ReceivedPacket& 
     connection.abort(now, ResetReason::peer_restarted);
   } else if (!connection.handle_packet(now, packet, view)) {
     // Forged and replayed packets are not charged, or anybody could use up a peer's rate.
-    load.packet_limiter.take_token(now, load.packet_limit);
+    if (is_excess) {
+      load.control_limiter.take_token(now, PeerLoad::kControlLimit);
+    } else {
+      load.packet_limiter.take_token(now, load.packet_limit);
+    }
     if (view.header.type == wire::PacketType::data) {
-      ++load.datagram_count;
+      ++load.datagrams.count;
+      load.high_priority_datagrams.count += load.is_limited && is_control_packet(view) ? 1 : 0;
       ++datagram_count_;
     }
   }
@@ -122,18 +142,16 @@ const Session* SessionTable::handle_packet(TimePoint now, const ReceivedPacket& 
   return &entry.session;
 }
 
-bool SessionTable::is_drop_eligible(std::span<const std::byte> packet) const {
+Importance SessionTable::get_importance(std::span<const std::byte> packet) const {
   const auto view = wire::parse_packet(packet);
   const Session* session = view ? find_session(view->header.connection_id) : nullptr;
   if (session == nullptr) {
-    return true;
+    return Importance::ordinary;
   }
-  wire::TransferOptions options;
-  wire::OptionReader reader{view->options};
-  while (const auto option = reader.read_option()) {
-    wire::decode_transfer_option(static_cast<std::uint8_t>(option->type), option->body, options);
+  if (session->is_driven()) {
+    return Importance::driven;
   }
-  return options.datagram && options.datagram->priority != Priority::high && !session->is_driven();
+  return is_control_packet(*view) ? Importance::control : Importance::ordinary;
 }
 
 void SessionTable::prefetch_state(const wire::PacketHeader& header) {

@@ -11,6 +11,7 @@
 #include <boost/intrusive/list.hpp>
 
 #include "core/endpoint/incident_detector.h"
+#include "core/endpoint/load_monitor.h"
 #include "core/endpoint/peer_load.h"
 #include "core/endpoint/session.h"
 
@@ -89,10 +90,8 @@ class SessionTable {
   /// Returns the session with the packet's connection identifier, or null if there is none.
   [[nodiscard]] const Session* handle_packet(TimePoint now, const ReceivedPacket& packet,
                                              const wire::PacketView& view);
-  /// Returns false for the packets of driven robots, for datagrams of high priority, and for a
-  /// session's packets without a datagram. It reads only the header, which is not yet
-  /// authenticated.
-  [[nodiscard]] bool is_drop_eligible(std::span<const std::byte> packet) const;
+  /// Reads only the header of `packet`, which is not yet authenticated.
+  [[nodiscard]] Importance get_importance(std::span<const std::byte> packet) const;
   /// Prefetches the session of `header`, and what the session of the previous call points to.
   void prefetch_state(const wire::PacketHeader& header);
   void handle_timeout(TimePoint now);

@@ -38,8 +38,10 @@ class FeedbackExchange {
   /// Sets all `options` of a feedback packet on `path`, except for `send_time`.
   void fill_feedback(TimePoint now, path::Path& path, bool is_probe,
                      wire::TransferOptions& options);
-  void set_receive_limit(std::optional<std::uint32_t> limit) { receive_limit_ = limit; }
-  [[nodiscard]] std::optional<std::uint32_t> get_receive_limit() const { return receive_limit_; }
+  void set_receive_limit(std::optional<wire::ReceiveLimit> limit) { receive_limit_ = limit; }
+  [[nodiscard]] std::optional<std::uint32_t> get_receive_limit() const {
+    return receive_limit_ ? std::optional{receive_limit_->rate} : std::nullopt;
+  }
   /// Returns when feedback last acknowledged a packet for the first time.
   [[nodiscard]] TimePoint get_progress_time() const { return progress_time_; }
 
@@ -64,7 +66,7 @@ class FeedbackExchange {
   receive::Receiver& receiver_;
   send::Sender& sender_;
   ArrivalPredictor arrival_predictor_;
-  std::optional<std::uint32_t> receive_limit_;
+  std::optional<wire::ReceiveLimit> receive_limit_;
   estimation::PeerTime latest_feedback_time_ = estimation::kDistantPeerPast;
   /// When feedback last acknowledged a newer packet, on any path.
   TimePoint progress_time_ = kDistantPast;

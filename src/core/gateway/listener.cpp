@@ -98,7 +98,7 @@ std::optional<DropReason> Listener::handle_request(const Input& input) {
 
 std::optional<DropReason> Listener::handle_new_request(const Input& input) {
   const wire::PacketHeader& header = input.view.header;
-  if (!input.is_deferred && load_.get_request_pacer().is_lagging(input.now)) {
+  if (!input.is_deferred && load_.should_drop_request(input.now)) {
     return DropReason::rate_limited;  // Even a cookie would take time from the sessions.
   }
   // Versions come first, because another version may authenticate differently.

@@ -4,15 +4,25 @@
 
 namespace mpdgram::send {
 
-void PeerLimiter::set_limit(TimePoint now, std::optional<std::uint32_t> limit) {
+void PeerLimiter::set_limit(TimePoint now, std::optional<wire::ReceiveLimit> limit) {
+  if (limit) {
+    const int rate = std::max<int>(limit->high_priority_rate, 1);
+    // The burst covers 250 ms.
+    high_priority_limit_ = {.events_per_second = rate, .burst_size = 1 + rate / 4};
+  }
   const double previous_rate = get_max_rate();
-  if (std::exchange(limit_, limit)) {
+  if (std::exchange(limit_, limit ? std::optional{limit->rate} : std::nullopt)) {
     pacer_.scale_waits(now, previous_rate / get_max_rate());
   }
 }
 
 void PeerLimiter::handle_batch_started(TimePoint now, Priority priority, std::size_t packet_count) {
-  // High priority is exempt from the limit, so its debt must be bounded.
+  if (limit_ && priority == Priority::high) {
+    high_priority_limiter_.charge_tokens(
+        now, high_priority_limit_,
+        std::min(static_cast<int>(packet_count), high_priority_limit_.events_per_second));
+  }
+  // High priority may exceed the limit, so its debt must be bounded.
   if (limit_ && (priority != Priority::high ||
                  pacer_.get_transmit_time(Priority::high) < now + kDefaultLifetime)) {
     // A random cost keeps the frames of peers that were limited together from arriving together.
@@ -22,7 +32,10 @@ void PeerLimiter::handle_batch_started(TimePoint now, Priority priority, std::si
 }
 
 bool PeerLimiter::is_exceeded(TimePoint now, Priority priority, double queued_bytes) const {
-  return limit_ && priority != Priority::high &&
+  if (priority == Priority::high) {
+    return limit_ && !high_priority_limiter_.has_token(now, high_priority_limit_);
+  }
+  return limit_ &&
          (limit_ == 0 || queued_bytes / congestion::kSegmentSize >=
                              *limit_ * to_seconds(pacer_.get_admissible_cost(now, priority)));
 }

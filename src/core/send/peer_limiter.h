@@ -2,18 +2,20 @@
 
 #include <optional>
 
+#include "base/rate_limiter.h"
 #include "core/path/congestion/pacer.h"
 #include "core/path/connection_context.h"
+#include "core/wire/transfer_options.h"
 
 namespace mpdgram::send {
 
-/// Keeps a sender within the datagrams per second that its peer takes. High priority is exempt.
+/// Keeps a sender within the datagrams per second that its peer takes.
 class PeerLimiter {
  public:
   /// `context` must outlive this object.
   explicit PeerLimiter(path::ConnectionContext& context) : context_(context) {}
 
-  void set_limit(TimePoint now, std::optional<std::uint32_t> limit);
+  void set_limit(TimePoint now, std::optional<wire::ReceiveLimit> limit);
   /// Charges a batch whose first packet is being transmitted.
   void handle_batch_started(TimePoint now, Priority priority, std::size_t packet_count);
 
@@ -27,6 +29,8 @@ class PeerLimiter {
   path::ConnectionContext& context_;
   std::optional<std::uint32_t> limit_;
   congestion::Pacer pacer_;
+  RateLimit high_priority_limit_;
+  RateLimiter high_priority_limiter_;
 };
 
 }  // namespace mpdgram::send

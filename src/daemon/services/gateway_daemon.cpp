@@ -21,8 +21,8 @@ namespace {
 constexpr std::size_t kReservedDescriptorCount = 32;
 constexpr std::size_t kReservedDescriptorsPerWorker = 16;
 
-Result<void> check_descriptor_limit(const GatewayServiceConfig& config,
-                                    const std::vector<Peer>& peers) {
+Result<void> reserve_descriptors(const GatewayServiceConfig& config,
+                                 const std::vector<Peer>& peers) {
   const std::size_t robot_count =
       std::min(count_robots(peers), config.endpoint.max_connections * config.worker_count);
   const std::size_t required_count = robot_count * config.channels.size() +
@@ -35,6 +35,7 @@ Result<void> check_descriptor_limit(const GatewayServiceConfig& config,
         "(ulimit -n, or LimitNOFILE in systemd) or lower --max-connections",
         robot_count, config.channels.size(), required_count, limit.rlim_cur);
   }
+  io::reserve_descriptors(required_count);
   return {};
 }
 
@@ -43,7 +44,7 @@ class GatewayDaemon {
   GatewayDaemon(const GatewayServiceConfig& config, Supervisor supervisor)
       : context_{config, PortRegistry{config.endpoint.state_directory}},
         reloader_(config.robots_path, config.operators_path, config.endpoint.robots,
-                  [&config](const auto& peers) { return check_descriptor_limit(config, peers); }),
+                  [&config](const auto& peers) { return reserve_descriptors(config, peers); }),
         list_reloader_(config.gateways_path, config.gateway_list),
         supervisor_(std::move(supervisor)) {}
 
@@ -126,7 +127,7 @@ class GatewayDaemon {
 
 Result<void> run_gateway(const GatewayServiceConfig& config) {
   return Supervisor::open(config.worker_count).and_then([&](Supervisor supervisor) {
-    return check_descriptor_limit(config, config.endpoint.robots)
+    return reserve_descriptors(config, config.endpoint.robots)
         .and_then([&] {
           return api::open_socket_gateways(config.endpoint, config.worker_count, io::Clock{});
         })

@@ -2,27 +2,38 @@
 
 #include "core/endpoint/incident_detector.h"
 #include "daemon/common/logging.h"
+#include "daemon/status/status_report.h"
 
 namespace mpdgram::daemon {
 
-void PathLogger::operator()(const EventRecord& record) {
-  const auto has_status = [&](PathStatus status) { return record.detail == to_string(status); };
-  if (record.kind != EventKind::path || has_status(PathStatus::suspect) ||
-      has_status(PathStatus::joining)) {
-    return;
-  }
-  if (record.detail == endpoint::kWorkingPathDetail || has_status(PathStatus::slow) ||
-      has_status(PathStatus::lossy) || has_status(PathStatus::disabled)) {
-    if (working_paths_.insert(record.subject).second) {
-      log_message(LogLevel::info, "path {} works", record.subject);
+namespace {
+
+/// Returns the outage that the `detail` of a path's EventRecord stands for, or an empty string.
+std::string describe_recorded_outage(const std::string& detail) {
+  for (const PathStatus status :
+       {PathStatus::link_down, PathStatus::no_route, PathStatus::failed}) {
+    if (detail == to_string(status)) {
+      return describe_outage({.status = status});
     }
+  }
+  return detail.starts_with(to_string(PathStatus::socket_error)) ? detail : "";
+}
+
+}  // namespace
+
+void PathLogger::operator()(const EventRecord& record) {
+  if (record.kind != EventKind::path) {
     return;
   }
-  working_paths_.erase(record.subject);
-  if (record.detail == endpoint::kRemovedPathDetail) {
+  if (const std::string outage = describe_recorded_outage(record.detail); !outage.empty()) {
+    working_paths_.erase(record.subject);
+    log_message(LogLevel::warning, "path {} {}", record.subject, outage);
+  } else if (record.detail == endpoint::kRemovedPathDetail) {
+    working_paths_.erase(record.subject);
     log_message(LogLevel::info, "path {} was removed", record.subject);
-  } else {
-    log_message(LogLevel::warning, "path {} {}", record.subject, record.detail);
+  } else if (record.detail == endpoint::kWorkingPathDetail &&
+             working_paths_.insert(record.subject).second) {
+    log_message(LogLevel::info, "path {} works", record.subject);
   }
 }
 

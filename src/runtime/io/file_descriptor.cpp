@@ -1,5 +1,7 @@
 #include "runtime/io/file_descriptor.h"
 
+#include <fcntl.h>
+#include <sys/eventfd.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -33,6 +35,11 @@ void raise_descriptor_limit() {
     limit.rlim_cur = limit.rlim_max;
     setrlimit(RLIMIT_NOFILE, &limit);
   }
+}
+
+void reserve_descriptors(std::size_t count) {
+  const FileDescriptor source{eventfd(0, EFD_CLOEXEC)};
+  const FileDescriptor highest{fcntl(source.get(), F_DUPFD_CLOEXEC, static_cast<int>(count) - 1)};
 }
 
 }  // namespace mpdgram::io

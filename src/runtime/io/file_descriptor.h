@@ -38,5 +38,8 @@ class FileDescriptor {
 
 /// Raises the soft limit on open descriptors to the hard limit.
 void raise_descriptor_limit();
+/// Grows the kernel's descriptor table to `count` entries. In a process with several threads, the
+/// call that makes it grow waits for an RCU grace period, which takes tens of milliseconds.
+void reserve_descriptors(std::size_t count);
 
 }  // namespace mpdgram::io

@@ -18,6 +18,7 @@ struct RobotLoad {
 struct Shares {
   double driven = kUnlimitedShare;
   double ordinary = kUnlimitedShare;
+  double high_priority = kUnlimitedShare;  ///< Of the peers that are not driven.
 
   [[nodiscard]] double get_limit(const RobotLoad& demand) const {
     return demand.weight * (demand.is_driven ? driven : ordinary);
@@ -25,7 +26,9 @@ struct Shares {
 };
 
 /// Divides `budget` by weighted max-min fairness, except that the driven peers may take half of it
-/// first. Reorders `demands`.
-[[nodiscard]] Shares divide_budget(double budget, std::span<RobotLoad> demands);
+/// first. `high_priority_demands` are the part of the other peers' `demands` that may exceed the
+/// ordinary share. Reorders both.
+[[nodiscard]] Shares divide_budget(double budget, std::span<RobotLoad> demands,
+                                   std::span<RobotLoad> high_priority_demands = {});
 
 }  // namespace mpdgram::load

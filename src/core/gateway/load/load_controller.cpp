@@ -11,9 +11,18 @@ namespace {
 constexpr Duration kRateTimeConstant = std::chrono::milliseconds{300};
 /// A peer that uses this much of its limit is assumed to have more to send.
 constexpr double kThrottledRatio = 0.5;
-/// A share grows by at most this factor per LoadMonitor::kSampleInterval, and ends at kReleaseRatio
-/// times every rate.
-constexpr double kMaxShareGrowth = 1.25;
+/// A peer needs about this long to learn a higher limit and to use it. In that time, a share grows
+/// by at most the factor that would saturate the worker.
+constexpr Duration kResponseTime = std::chrono::milliseconds{250};
+/// The bounds of that factor. An application that polls has full utilization without any load, so
+/// a queue below kIdleQueueDelay allows kIdleGrowth.
+constexpr double kMinGrowth = 1.1;
+constexpr double kIdleGrowth = 1.4;
+constexpr double kMaxGrowth = 4;
+constexpr Duration kIdleQueueDelay = std::chrono::milliseconds{1};
+/// A smaller share grows as if it had this value.
+constexpr double kMinGrowingShare = 5;
+/// A share ends at this multiple of every rate.
 constexpr double kReleaseRatio = 4;
 constexpr double kIdleShare = 50;
 /// The load is briefly low when an overload ends, until the remaining peers use their new limits.
@@ -22,8 +31,12 @@ constexpr Duration kReleaseDelay = std::chrono::seconds{1};
 constexpr double kThinningLoad = 0.65;
 /// Packets per second that a peer may send beyond its limit: feedback and high priority.
 constexpr double kPacketAllowance = 1000;
+/// A limit on high priority loses control traffic, so the excess must have lasted this long.
+constexpr Duration kHighPriorityExcessTime = std::chrono::seconds{1};
+/// Most shorter queues are bursts.
+constexpr Duration kLongQueueDelay = endpoint::LoadMonitor::kMaxQueueDelay / 2;
 
-/// A overload that throttles this share of the active peers for kOverloadTime moves robots away.
+/// An overload that throttles this share of the active peers for kOverloadTime moves robots away.
 /// One flooding robot would use up whatever capacity their departure frees.
 constexpr double kOverloadRatio = 0.25;
 constexpr Duration kOverloadTime = std::chrono::seconds{1};
@@ -38,10 +51,9 @@ RobotLoad make_demand(const endpoint::Session& session, double rate) {
 }
 
 /// Returns the share that follows `previous` on the way to `target`.
-double approach_share(double previous, double target, double max_rate, Duration length) {
-  const double growth = std::pow(kMaxShareGrowth, length / endpoint::LoadMonitor::kSampleInterval);
+double approach_share(double previous, double target, double max_rate, double growth) {
   const bool is_unused = target == kUnlimitedShare && previous > kReleaseRatio * max_rate;
-  return is_unused ? target : std::min(target, growth * (previous + 1));
+  return is_unused ? target : std::min(target, growth * std::max(previous, kMinGrowingShare));
 }
 
 }  // namespace
@@ -57,12 +69,9 @@ void LoadController::handle_timeout(TimePoint now) {
     cpu_share_.handle_sample(now, sample_, utilization_);
     unswept_time_ += sample_.length;
     if (!sweep_) {
-      // A short queue starts no limits unless it grows fast, since most are bursts.
-      const bool has_long_queue =
-          sample_.queue_delay * sample_.demand_ratio >= endpoint::LoadMonitor::kMaxQueueDelay / 2;
-      sweep_ = {now, std::exchange(unswept_time_, {}),
-                is_limiting() || (sample_.is_saturated && has_long_queue)};
+      sweep_ = {now, std::exchange(unswept_time_, {}), is_limiting() || should_start_limits()};
     }
+    session_count_ = sessions_.get_live_count();
   }
   if (!sweep_ || !measure_rates()) {
     return;
@@ -76,14 +85,29 @@ void LoadController::handle_timeout(TimePoint now) {
   sweep_.reset();
 }
 
+bool LoadController::should_start_limits() const {
+  // While robots connect, the throughput is far below the capacity, and their handshakes yield.
+  const bool has_long_queue = sessions_.get_live_count() > session_count_
+                                  ? sample_.queue_delay >= endpoint::LoadMonitor::kMaxQueueDelay
+                                  : sample_.queue_delay * sample_.demand_ratio >= kLongQueueDelay;
+  return sample_.is_saturated && has_long_queue;
+}
+
 bool LoadController::measure_rates() {
   const double gain = compute_gain(sweep_->interval, kRateTimeConstant);
+  const auto update_meter = [&](endpoint::PeerLoad::Meter& meter) {
+    const double rate = std::exchange(meter.count, 0) / to_seconds(sweep_->interval);
+    return meter.rate += static_cast<float>(gain * (rate - meter.rate));
+  };
   const auto measure_rate = [&](const endpoint::Session& session, endpoint::PeerLoad& load) {
-    const double rate = std::exchange(load.datagram_count, 0) / to_seconds(sweep_->interval);
-    load.datagram_rate += gain * (rate - load.datagram_rate);
-    sweep_->total_rate += load.datagram_rate;
-    if (sweep_->needs_demands && load.datagram_rate >= 1) {
-      demands_.add_demand(make_demand(session, load.datagram_rate));
+    const double rate = update_meter(load.datagrams);
+    const double high_priority_rate = update_meter(load.high_priority_datagrams);
+    sweep_->total_rate += rate;
+    if (sweep_->needs_demands && rate >= 1) {
+      demands_.add_demand(make_demand(session, rate));
+      if (high_priority_rate >= 1 && !session.is_driven()) {
+        high_priority_demands_.add_demand(make_demand(session, high_priority_rate));
+      }
     }
   };
   for (int count = 0; count < kSlicesPerStep; ++count) {
@@ -92,6 +116,13 @@ bool LoadController::measure_rates() {
     }
   }
   return false;
+}
+
+double LoadController::compute_max_growth() const {
+  const double utilization = std::max(sample_.utilization, 0.01) / budget_.get_max_utilization();
+  const double min_growth = sample_.mean_queue_delay < kIdleQueueDelay ? kIdleGrowth : kMinGrowth;
+  return std::pow(std::clamp(1 / utilization, min_growth, kMaxGrowth),
+                  divide_durations(sweep_->interval, kResponseTime));
 }
 
 void LoadController::update_shares(TimePoint now) {
@@ -114,7 +145,23 @@ void LoadController::update_shares(TimePoint now) {
   if (throttled_count_ > 0) {
     release_time_ = now + kReleaseDelay;
   }
-  Shares target = divide_budget(budget_.get_rate(), demands);
+  const std::span<RobotLoad> high_priority_demands = high_priority_demands_.take_demands();
+  double max_high_priority_rate = 0;
+  for (RobotLoad& demand : high_priority_demands) {
+    demand.rate *= demand_scale;
+    max_high_priority_rate = std::max(max_high_priority_rate, demand.rate / demand.weight);
+    if (demand.rate >= kThrottledRatio * demand.weight * shares_.high_priority) {
+      demand.rate = kUnlimitedShare;
+    }
+  }
+  Shares target = divide_budget(budget_.get_rate(), demands, high_priority_demands);
+  const bool has_excess =
+      target.high_priority != kUnlimitedShare && sample_.queue_delay >= kLongQueueDelay;
+  high_priority_excess_start_ = has_excess ? std::min(high_priority_excess_start_, now) : kNever;
+  if (shares_.high_priority == kUnlimitedShare &&
+      high_priority_excess_start_ > now - kHighPriorityExcessTime) {
+    target.high_priority = kUnlimitedShare;
+  }
   // A limit that refuses nothing still thins the feedback. That may be what makes the load fit, and
   // the probes of idle peers can sustain an overload by themselves.
   const bool is_near_capacity =
@@ -123,16 +170,27 @@ void LoadController::update_shares(TimePoint now) {
       target.ordinary == kUnlimitedShare) {
     target.ordinary = std::max(kReleaseRatio * max_rate, kIdleShare);
   }
-  shares_ = {approach_share(shares_.driven, target.driven, max_rate, sweep_->interval),
-             approach_share(shares_.ordinary, target.ordinary, max_rate, sweep_->interval)};
+  const double growth = compute_max_growth();
+  shares_ = {
+      approach_share(shares_.driven, target.driven, max_rate, growth),
+      approach_share(shares_.ordinary, target.ordinary, max_rate, growth),
+      approach_share(shares_.high_priority, target.high_priority, max_high_priority_rate, growth)};
 }
 
 void LoadController::apply_limits() {
   static constexpr RateLimit kMax = endpoint::PeerLoad::kMaxPacketLimit;
   sessions_.update_loads([this](endpoint::Session& session, endpoint::PeerLoad& load) {
     const double limit = std::ceil(shares_.get_limit(make_demand(session, 0)));
+    double high_priority_limit = std::min<double>(limit + kPacketAllowance / 2, UINT16_MAX);
+    if (!session.is_driven()) {
+      high_priority_limit = std::min(high_priority_limit, std::ceil(shares_.high_priority));
+    }
+    load.is_limited = limit <= UINT32_MAX;
     session.get_connection().get_transfer().set_receive_limit(
-        limit <= UINT32_MAX ? std::optional{static_cast<std::uint32_t>(limit)} : std::nullopt);
+        load.is_limited
+            ? std::optional{wire::ReceiveLimit{static_cast<std::uint32_t>(limit),
+                                               static_cast<std::uint16_t>(high_priority_limit)}}
+            : std::nullopt);
     const double ratio = std::min((limit + kPacketAllowance) / kMax.events_per_second, 1.0);
     load.packet_limit = {static_cast<int>(ratio * kMax.events_per_second),
                          static_cast<int>(ratio * kMax.burst_size)};

@@ -36,14 +36,23 @@ class LoadController {
   [[nodiscard]] HandshakeBudget& get_handshake_budget() { return handshake_budget_; }
   [[nodiscard]] RequestPacer& get_request_pacer() { return request_pacer_; }
   /// Call it for every packet, so that handshakes yield to the sessions of a saturated worker.
-  /// Those of a failover are too few to overload the budget, and never yield.
   void sample_socket_delay(TimePoint now, TimePoint arrival_time) {
-    if (handshake_budget_.is_overloaded(now)) {
-      request_pacer_.sample_socket_delay(now, arrival_time);
+    if (now - arrival_time >
+        (handshake_budget_.is_overloaded(now) ? kMaxFloodDelay : kMaxBurstDelay)) {
+      request_pacer_.handle_lag(now);
     }
+  }
+  /// Returns true if the worker has no time even to demand a cookie for a new Request.
+  [[nodiscard]] bool should_drop_request(TimePoint now) const {
+    return request_pacer_.is_lagging(now) && handshake_budget_.is_overloaded(now);
   }
 
  private:
+  /// Handshakes slow down while packets wait longer than this: during a flood of Requests, and
+  /// during a burst such as that of a failover.
+  static constexpr Duration kMaxFloodDelay = std::chrono::milliseconds{5};
+  static constexpr Duration kMaxBurstDelay = std::chrono::milliseconds{12};
+
   /// A measurement of every peer's rate, which follows a sample.
   struct Sweep {
     TimePoint start_time;
@@ -58,6 +67,9 @@ class LoadController {
   }
   /// Updates the smoothed rates of the next peers. Returns true if that completes the sweep.
   bool measure_rates();
+  [[nodiscard]] bool should_start_limits() const;
+  /// Returns the factor by which a share may grow in the current sweep.
+  [[nodiscard]] double compute_max_growth() const;
   void update_shares(TimePoint now);
   void apply_limits();
   void update_placement(TimePoint now);
@@ -74,6 +86,10 @@ class LoadController {
   ReceiveBudget budget_;
   Shares shares_;
   DemandHistogram demands_;
+  DemandHistogram high_priority_demands_;
+  /// Since when high priority alone has kept the queue long, or kNever.
+  TimePoint high_priority_excess_start_ = kNever;
+  std::size_t session_count_ = 0;  ///< At the latest sample.
   std::size_t sender_count_ = 0;
   std::size_t throttled_count_ = 0;
   TimePoint release_time_ = TimePoint::min();  ///< The limits do not end before this.

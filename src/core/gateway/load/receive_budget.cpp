@@ -15,6 +15,8 @@ constexpr Duration kQueueDrainTime = std::chrono::milliseconds{500};
 constexpr Duration kIntegralTime = 4 * kQueueDrainTime;
 constexpr double kMaxCorrection = 1.25;
 constexpr Duration kCapacityTimeConstant = std::chrono::milliseconds{250};
+/// The throughput of a worker that discards understates what it can do under limits.
+constexpr Duration kDiscardingTimeConstant = std::chrono::seconds{1};
 /// Without saturation, the budget grows by exp((time / kGrowthTime)^3), up to kMaxProbeRatio times
 /// the capacity or to what a whole core could process.
 constexpr Duration kGrowthTime = std::chrono::seconds{1};
@@ -31,8 +33,9 @@ void ReceiveBudget::handle_sample(const endpoint::LoadSample& sample, double dat
   unsaturated_time_ = std::min(unsaturated_time_ + sample.length, 4 * kGrowthTime);
   if (sample.is_saturated) {
     // Without limits the estimate is not kept up to date, so an old one has no weight.
-    const double gain =
-        compute_gain(is_limiting ? sample.length : unsaturated_time_, kCapacityTimeConstant);
+    const double gain = compute_gain(
+        is_limiting ? sample.length : unsaturated_time_,
+        is_limiting && sample.has_discards ? kDiscardingTimeConstant : kCapacityTimeConstant);
     capacity_ += gain * (std::max(datagram_rate, 1.0) - capacity_);
     max_utilization_ += gain * (sample.utilization - max_utilization_);
     unsaturated_time_ = {};

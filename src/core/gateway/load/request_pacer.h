@@ -16,9 +16,7 @@ class RequestPacer {
   /// At 0.2 ms per handshake: 40% of a worker's time, and under 2 ms without interruption.
   static constexpr RateLimit kLimit{.events_per_second = 2000, .burst_size = 8};
   static constexpr std::size_t kCapacity = 1024;
-  /// A packet that waited longer in the socket shows that the worker is saturated. Until
-  /// kLagTimeout after such a packet, handshakes run kLagSlowdown times slower.
-  static constexpr Duration kMaxSocketDelay = std::chrono::milliseconds{5};
+  /// Until kLagTimeout after handle_lag, handshakes run kLagSlowdown times slower.
   static constexpr Duration kLagTimeout = std::chrono::milliseconds{20};
   static constexpr int kLagSlowdown = 8;
 
@@ -36,11 +34,7 @@ class RequestPacer {
   }
 
   [[nodiscard]] bool is_lagging(TimePoint now) const { return now < lag_end_time_; }
-  void sample_socket_delay(TimePoint now, TimePoint arrival_time) {
-    if (now - arrival_time > kMaxSocketDelay) {
-      lag_end_time_ = now + kLagTimeout;
-    }
-  }
+  void handle_lag(TimePoint now) { lag_end_time_ = now + kLagTimeout; }
 
   /// Returns false if the queue is full.
   [[nodiscard]] bool defer_request(const ReceivedPacket& packet) {
