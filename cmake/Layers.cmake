@@ -3,6 +3,7 @@ set(MPDGRAM_LIBRARY_LAYERS
   src/base
   src/core/crypto
   src/core/wire
+  src/core/membership
   src/core/subflow
   src/core/path/estimation
   src/core/path/congestion
@@ -22,7 +23,6 @@ set(MPDGRAM_LIBRARY_LAYERS
   src/runtime/ipc
   src/runtime/log
   src/runtime/paths
-  src/runtime/membership
   src/runtime/driver
   src/api
   src/api/client

@@ -29,10 +29,34 @@ One run of 120 idle robot processes on loopback, on a loaded machine. No robot w
 | The new key is added to the file | It names none after 2 s, with unchanged counts |
 | It restarts without the previous key | It has 26 robots again when checked after 28 s |
 
+## One gateway must not decide
+
+At 449e8c0 a robot believed any gateway. One that listed itself and revoked the others stranded every robot that heard it,
+for good: the revocations applied as soon as a listed gateway authenticated, and the sender was one. Only deleting
+`learned-gateways` on the unreachable robot helped. A stolen key could do the same on purpose. The rule "apply a
+revocation once a listed gateway has authenticated" had been designed against typing errors only.
+
+These were decided by their failure cases. Only the last was built.
+
+| Option | Why not |
+| --- | --- |
+| Lists signed by an offline fleet key, if one is configured | A fleet with default settings would stay exposed |
+| Mandatory signatures | Every robot needs a new setting before it learns anything, and that is the change that lists exist to avoid. A signed list can be as wrong as any other, so robots would still have to ask revoked gateways for a correction |
+| A fleet key that robots pin on first use | In a fleet that has none yet, one stolen gateway key pins the thief's, which is worse than before |
+| A list never revokes a configured key | The key that most needs revoking is usually a configured one |
+| A list may revoke only a minority | Two lists in a row revoke everything |
+| Contact revoked gateways when nothing else answers, and believe their newer list | A revoked key then reinstates itself |
+| A list applies only once two gateways publish it | A fleet of two that loses one machine could never learn its replacement. Confirming by a timeout would let an attacker on the path make a list final |
+| **Two gateways confirm a list; silence lets it apply, but only until a dispute** | Chosen. It needs no setting, and a stolen key gains nothing that outlasts its control of the robot's paths |
+
+The question costs one Request with the epoch 0, and the gateway keeps no state. The answer is an ordinary authenticated
+rejection with the list's version and digest. The sender of the list is the first witness, so a change normally costs one
+query per robot. The same digest lets a gateway notice that its file was edited without a new version.
+
+A key that the list revokes is no witness for it. Otherwise one wrong file on all gateways, which revokes all but one of
+them, would be final, and could be corrected only through that one.
+
 ## What remains
 
-A robot tries fallbacks in rendezvous order between the members, not by how recently they answered. The test with two
-lists of 12 wrong gateways each takes 5 s, most of it to find the one fallback that works.
-
-Every gateway is trusted with the list, as it is with the robots' commands. A list signed by an offline key would
-remove that trust, but needs a new setting on each robot.
+With two gateways, a thief's list and the administrator's cannot be told apart. A newer version then wins the dispute, so that
+a wrong list can always be repaired, and the robot falls back to its last confirmed list, which may have the stolen key.

@@ -24,7 +24,7 @@ enum class ResetReason : std::uint8_t {
   peer_restarted,  ///< The peer no longer has the connection's state.
   superseded,      ///< The robot has a connection with a newer epoch.
   drained,         ///< The gateway is shutting down, or had too many robots.
-  revoked,         ///< The robot's key is no longer authorized.
+  revoked,         ///< The robot's or the gateway's key is no longer authorized.
   protocol_error,  ///< An authenticated packet violated the protocol.
   daemon_lost,     ///< For a Client: its daemon crashed, or detached it.
 };

@@ -420,6 +420,7 @@ typedef struct mpdgram_connection_statistics {
   uint64_t gateway_list_version;
   bool uses_previous_key;
   const char* peer_version;  ///< The peer's release of mpdgram, such as "0.2.0".
+  bool has_conflicting_gateway_list;
 } mpdgram_connection_statistics;
 
 typedef struct mpdgram_statistics {

@@ -105,6 +105,8 @@ struct ConnectionStatistics {
   std::uint64_t gateway_list_version = 0;  ///< Of the robot's list. 0: it has none.
   /// On a gateway: the robot connected to a previous key, and has not learned the current one.
   bool uses_previous_key = false;
+  /// On a gateway: the robot's list has the version of this gateway's, but other content.
+  bool has_conflicting_gateway_list = false;
   std::string peer_version;  ///< The peer's release of mpdgram, such as "0.2.0".
 };
 

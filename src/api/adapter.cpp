@@ -4,8 +4,8 @@
 #include <utility>
 
 #include "core/crypto/aead.h"
+#include "core/membership/gateway_list_text.h"
 #include "runtime/io/process_owner.h"
-#include "runtime/membership/gateway_list_text.h"
 
 namespace mpdgram::api {
 namespace {
@@ -186,7 +186,7 @@ class GatewayAdapter final : public EndpointAdapter<InternalGateway, gateway::Ga
   Result<void> set_gateway_list(const GatewayList& list) override {
     return membership::validate_successor(list, gateway_list_).map([&] {
       gateway_list_ = list;
-      get_core().publish_gateway_list(get_time(), list, membership::format_gateway_list(list));
+      get_core().publish_gateway_list(get_time(), list);
       flush();
     });
   }

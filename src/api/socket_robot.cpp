@@ -13,18 +13,18 @@ namespace mpdgram {
 namespace api {
 namespace {
 
-/// Adds a robot's changing paths and its stored epoch to the runtime::SocketDriver.
+/// Adds a robot's changing paths and its stored epoch to the driver::SocketDriver.
 class RobotDriver final : public driver::SocketDriver {
  public:
   RobotDriver(std::unique_ptr<RandomSource> random, robot::RobotCore& core,
               std::unique_ptr<endpoint::EndpointCore> core_owner, driver::DriverResources resources,
               const driver::DriverOptions& options, log::EpochStore epoch_store,
-              membership::GatewayLearner learner)
+              std::shared_ptr<driver::GatewayStore> gateway_store)
       : driver::SocketDriver(std::move(random), std::move(core_owner), std::move(resources),
                              options),
         core_(core),
         epoch_store_(std::move(epoch_store)),
-        learner_(std::move(learner)),
+        gateway_store_(std::move(gateway_store)),
         registry_(core),
         binder_(core, get_sockets(), registry_, options.dscp) {}
 
@@ -34,7 +34,7 @@ class RobotDriver final : public driver::SocketDriver {
                                          const std::filesystem::path& state_directory) {
     configured_selectors_ = std::move(selectors);
     state_directory_ = state_directory;
-    static_cast<void>(learner_.update_gateways(get_time()));
+    static_cast<void>(collect_new_gateways());
     return apply_selectors();
   }
 
@@ -44,14 +44,23 @@ class RobotDriver final : public driver::SocketDriver {
       statistics.log_error = epoch_store_.get_error()->message;
     }
     if (statistics.log_error.empty()) {
-      statistics.log_error = learner_.get_store().get_error();
+      statistics.log_error = gateway_store_->get_error();
     }
   }
 
  private:
+  /// Returns true if the core has gained a gateway, whose addresses the paths must now find.
+  [[nodiscard]] bool collect_new_gateways() {
+    const std::size_t previous_count = gateways_.size();
+    while (const Peer* gateway = core_.get_peer(static_cast<PeerId>(gateways_.size()))) {
+      gateways_.push_back({gateway->public_key, gateway->name});
+    }
+    return gateways_.size() > previous_count;
+  }
+
   /// Passes the destinations of all known gateways to the paths. Working subflows are not affected.
   [[nodiscard]] Result<void> apply_selectors() {
-    auto selectors = learner_.extend_selectors(configured_selectors_);
+    auto selectors = paths::extend_selectors(configured_selectors_, gateways_);
     if (monitor_) {
       monitor_->set_selectors(std::move(selectors));
       return {};
@@ -73,7 +82,8 @@ class RobotDriver final : public driver::SocketDriver {
   }
 
   void process_extra_inputs(TimePoint now, bool is_readable) override {
-    if (learner_.update_gateways(now)) {
+    gateway_store_->save_changes();
+    if (collect_new_gateways()) {
       if (const auto result = apply_selectors(); !result) {
         log::report_diagnostic(log::Severity::warning, result.error().message);
       }
@@ -90,7 +100,8 @@ class RobotDriver final : public driver::SocketDriver {
 
   robot::RobotCore& core_;
   log::EpochStore epoch_store_;
-  membership::GatewayLearner learner_;
+  std::shared_ptr<driver::GatewayStore> gateway_store_;
+  std::vector<GatewayAddress> gateways_;  ///< Indexed by PeerId.
   std::vector<paths::PathSelector> configured_selectors_;
   std::filesystem::path state_directory_;
   paths::PathRegistry registry_;
@@ -111,11 +122,14 @@ bool has_aes_instructions() {
 #endif
 }
 
-robot::RobotCoreConfig make_core_config(const RobotConfig& config, Epoch first_epoch) {
+robot::RobotCoreConfig make_core_config(const RobotConfig& config, Epoch first_epoch,
+                                        const MembershipOptions& membership) {
   robot::RobotCoreConfig core_config{.private_key = config.private_key,
                                      .first_epoch = first_epoch,
                                      .policy = config.policy,
-                                     .has_aes_instructions = has_aes_instructions()};
+                                     .has_aes_instructions = has_aes_instructions(),
+                                     .membership = membership.store->get_membership(),
+                                     .is_in_scope = membership.is_in_scope};
   for (const GatewayAddress& gateway : config.gateways) {
     core_config.gateways.push_back({gateway.address, gateway.public_key});
   }
@@ -126,7 +140,7 @@ robot::RobotCoreConfig make_core_config(const RobotConfig& config, Epoch first_e
 
 Result<std::unique_ptr<InternalRobot>> open_socket_robot(const RobotConfig& config,
                                                          const io::Clock& clock,
-                                                         membership::MembershipOptions membership) {
+                                                         MembershipOptions membership) {
   auto selectors = paths::make_path_selectors(config);
   if (!selectors) {
     return tl::unexpected{selectors.error()};
@@ -141,23 +155,23 @@ Result<std::unique_ptr<InternalRobot>> open_socket_robot(const RobotConfig& conf
   if (!resources) {
     return tl::unexpected{resources.error()};
   }
+  if (!membership.store) {
+    membership.store = std::make_shared<driver::GatewayStore>(config);
+  }
   log::EpochStore epoch_store{config.state_directory};
   auto random = std::make_unique<driver::SystemRandomSource>();
   auto core_owner = robot::make_robot_core(
-      clock.get_time(), make_core_config(config, epoch_store.get_first_epoch()), *random);
+      clock.get_time(), make_core_config(config, epoch_store.get_first_epoch(), membership),
+      *random);
   if (!core_owner) {
     return tl::unexpected{core_owner.error()};
   }
   robot::RobotCore& core = **core_owner;
   const driver::DriverOptions options{
       clock, kBatchCapacity, config.policy.stated_clock_error.has_value(), config.policy.dscp};
-  if (!membership.store) {
-    membership.store = std::make_shared<membership::GatewayStore>(config.state_directory);
-  }
-  auto driver = std::make_unique<RobotDriver>(
-      std::move(random), core, std::move(*core_owner), std::move(*resources), options,
-      std::move(epoch_store),
-      membership::GatewayLearner{core, config.gateways, std::move(membership)});
+  auto driver = std::make_unique<RobotDriver>(std::move(random), core, std::move(*core_owner),
+                                              std::move(*resources), options,
+                                              std::move(epoch_store), std::move(membership.store));
   return driver->start_paths(std::move(*selectors), config.state_directory).map([&] {
     driver->process();
     paths::PathRegistry& registry = driver->get_registry();

@@ -88,12 +88,25 @@ TEST_F(MembershipTest, BadListsStrandNoRobot) {
                                "127.0.0." + std::to_string(host) + ":" +
                                    std::to_string(first.get_gateway().get_listen_address().port)});
     }
+    ASSERT_TRUE(second.get_gateway().set_gateway_list(list));
     publish_list(first, list);
   }
   EXPECT_EQ(robot->endpoint->get_statistics().connections_established, 1U);
   first.stop_gateway();
   restart_robot();
   publish_list(second, {4, {second.get_entry()}});
+}
+
+TEST_F(MembershipTest, ShowsListThatChangedWithoutNewVersion) {
+  publish_list(first, {1, {first.get_entry()}});
+  first.stop_gateway();
+  first.config.previous_private_keys = {
+      std::exchange(first.config.private_key, generate_private_key())};
+  start_site(first);
+  publish_list(first, {1, {first.get_entry()}});
+  const ConnectionStatistics connection = first.get_gateway().get_statistics().connections.at(0);
+  EXPECT_TRUE(connection.has_conflicting_gateway_list);
+  EXPECT_TRUE(connection.uses_previous_key);
 }
 
 TEST_F(MembershipTest, FollowsReplacedKeyAndShowsWhoNeedsThePreviousOne) {

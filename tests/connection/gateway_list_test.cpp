@@ -7,7 +7,7 @@ namespace {
 
 void offer_list(ConnectionPair& pair, std::uint64_t version, const std::string& text) {
   pair.gateway.connection->offer_gateway_list(
-      std::make_shared<PublishedGatewayList>(PublishedGatewayList{version, text}));
+      std::make_shared<PublishedGatewayList>(PublishedGatewayList{{version}, text}));
 }
 
 TEST(GatewayListExchangeTest, LatestListArrivesEncryptedDespiteLossAndReordering) {
@@ -23,7 +23,7 @@ TEST(GatewayListExchangeTest, LatestListArrivesEncryptedDespiteLossAndReordering
       EXPECT_TRUE(std::ranges::search_n(packet.bytes, 8, std::byte{'b'}).empty());
       return true;
     };
-    pair.robot.connection->announce_gateway_list_version(pair.now, 0);
+    pair.robot.connection->announce_gateway_list(pair.now, {0});
     offer_list(pair, 1, std::string(2000, 'a'));
     pair.advance_time(400ms);
     offer_list(pair, 2, expected_text);
@@ -38,7 +38,7 @@ TEST(GatewayListExchangeTest, LatestListArrivesEncryptedDespiteLossAndReordering
 TEST(GatewayListExchangeTest, DeliversNeitherOldNorOversizedList) {
   ConnectionPair pair;
   pair.open_paths(1);
-  pair.robot.connection->announce_gateway_list_version(pair.now, 5);
+  pair.robot.connection->announce_gateway_list(pair.now, {5});
   offer_list(pair, 5, "old");
   pair.advance_time(1s);
   offer_list(pair, 6, std::string(kMaxGatewayListTextSize + 1000, 'a'));

@@ -96,6 +96,34 @@ def test_invalid_or_unversioned_change_is_reported_and_not_published(fleet, link
     assert result.returncode != 0 and "gateways.txt:3" in result.stderr
 
 
+def test_one_wrong_gateway_redirects_nobody_and_is_corrected(fleet):
+    key, server = fleet.authorize_robot("r1"), fleet.open_application()
+    paths = [fleet.directory / f"list-{index}.txt" for index in range(3)]
+    gateways = []
+    for index, path in enumerate(paths):
+        path.write_text(f"version 1\n{make_unused_entry(fleet, f'unused-{index}')}")
+        arguments = [f"--gateways={path}", f"--channel=id=1,forward={server.address}"]
+        gateways.append(fleet.start_gateway(*arguments, name=f"gateway-{index}"))
+    *correct_gateways, wrong_gateway = gateways
+    revocations = [f"revoked {gateway.key.public_key}" for gateway in correct_gateways]
+    paths[2].write_text("\n".join(["version 1000", wrong_gateway.contact, *revocations]))
+    wait_for_list(wrong_gateway, version=1000)
+    for gateway, path in zip(correct_gateways, paths):
+        assert gateway.stop() == 0
+        path.write_text("\n".join(["version 2", *(each.contact for each in correct_gateways)]))
+
+    client, address = fleet.open_application(), fleet.allocate_address()
+    robot = fleet.start_robot(key, gateways, f"--channel=id=1,listen={address}")
+    robot.wait_for_log(f"it revokes {correct_gateways[0].contact}")
+    wait_for_list(robot, version=1000)
+    for gateway in correct_gateways:
+        gateway.start()
+    robot.wait_for_log("version 1000 of the gateway list is not used")
+    wrong_gateway.stop(signal.SIGKILL)
+    wait_for_list(robot, version=2)
+    send_until_received(client, address, server, b"through a correct gateway")
+
+
 def test_operator_follows_added_gateway_and_its_new_key(fleet, link, operator_key):
     first, second = link.gateways
     console, address = fleet.open_application(), fleet.allocate_address()

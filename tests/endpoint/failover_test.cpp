@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "core/membership/gateway_list_text.h"
 #include "core/robot/gateway_table.h"
 #include "endpoint/test_fleet.h"
 
@@ -72,6 +73,27 @@ void make_robots_driven(TestFleet& fleet) {
 }
 
 class GatewayFaultTest : public testing::TestWithParam<GatewayFault> {};
+
+/// The gateways of `config` that are neither members nor revoked become fallbacks.
+void set_confirmed_list(robot::RobotCoreConfig& config,
+                        const std::vector<std::size_t>& member_indexes,
+                        const std::vector<std::size_t>& revoked_indexes) {
+  std::vector<GatewayAddress> gateways;
+  gateways.reserve(config.gateways.size());
+  for (const Peer& gateway : config.gateways) {
+    gateways.push_back({gateway.public_key, gateway.name});
+  }
+  GatewayList list{.version = 1};
+  for (const std::size_t index : member_indexes) {
+    list.gateways.push_back(gateways[index]);
+  }
+  for (const std::size_t index : revoked_indexes) {
+    list.revoked_keys.push_back(gateways[index].public_key);
+  }
+  config.membership = std::make_shared<membership::Membership>(PublicKey{}, gateways);
+  config.membership->handle_list({}, list.gateways[0], membership::format_gateway_list(list));
+  config.membership->handle_answer({}, list.gateways[1], membership::compute_list_id(list));
+}
 
 TEST_P(GatewayFaultTest, RobotsAreResetAndDeliverElsewhereWithinOneSecond) {
   TestFleet fleet{{.robot_count = 240, .gateway_count = 3, .loss_ratio = 0.02}};
@@ -223,16 +245,10 @@ TEST(FailoverTest, HandshakeSurvivesChangeOfSourcePortBeforeAck) {
 
 TEST(FailoverTest, SilentFallbacksDoNotDelayMembers) {
   TestFleet fleet{{.robot_count = 6, .gateway_count = 100}};
-  std::vector<robot::KnownGateway> table;
-  for (const Peer& gateway : fleet.robots[0].config.gateways) {
-    table.push_back({gateway, table.size() < 3 ? robot::MembershipState::member
-                                               : robot::MembershipState::fallback});
-  }
   fleet.filter = [](const TestPacket& /*packet*/) { return false; };
   for (std::size_t index = 0; index < fleet.robots.size(); ++index) {
-    fleet.robots[index].config.gateways.resize(3);
+    set_confirmed_list(fleet.robots[index].config, {0, 1, 2}, {});
     fleet.start_robot(index);
-    fleet.robots[index].get_core().set_gateways(fleet.get_time(), table);
   }
   fleet.start_all(6s);
   fleet.filter = [](const TestPacket& packet) { return packet.get_gateway_index() == 2; };
@@ -291,17 +307,9 @@ TEST(FailoverTest, GatewayThatStallsFor100MillisecondsKeepsItsRobots) {
 TEST(FailoverTest, ReachesFallbackSoonAndNeverContactsRetiredGateway) {
   TestFleet fleet{{.gateway_count = 12}};
   TestRobot& robot = fleet.robots[0];
-  std::vector<robot::KnownGateway> table;
-  table.reserve(fleet.gateways.size());
-  for (const Peer& gateway : robot.config.gateways) {
-    table.push_back({gateway});
-  }
-  table[1].membership_state = robot::MembershipState::retired;
-  table[2].membership_state = robot::MembershipState::fallback;
-  robot.config.gateways.resize(1);
+  set_confirmed_list(robot.config, {0, 3, 4, 5, 6, 7, 8, 9, 10, 11}, {1});
   fleet.start_traffic(5ms);
   fleet.start_all();
-  robot.get_core().set_gateways(fleet.get_time(), table);
   fleet.filter = [](const TestPacket& packet) {
     EXPECT_NE(packet.get_gateway_index(), 1U);
     return packet.get_gateway_index() == 2;

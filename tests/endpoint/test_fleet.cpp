@@ -87,7 +87,7 @@ TestFleet::TestFleet(FleetOptions fleet_options)
   std::vector<std::vector<SocketAddress>> addresses;
   for (TestGateway& gateway : gateways) {
     gateway.config.private_keys = {crypto::draw_private_key(random)};
-    gateway_peers.push_back({fmt::format("gateway-{}", addresses.size()),
+    gateway_peers.push_back({fmt::format("gateway-{}:7000", addresses.size()),
                              derive_public_key(gateway.config.private_keys[0])});
     addresses.push_back({get_gateway_address(addresses.size())});
   }

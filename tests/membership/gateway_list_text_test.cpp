@@ -1,4 +1,4 @@
-#include "runtime/membership/gateway_list_text.h"
+#include "core/membership/gateway_list_text.h"
 
 #include <gmock/gmock.h>
 

@@ -102,7 +102,8 @@ TEST(OptionsTest, ControlSuboptionsHaveTheDocumentedLayout) {
       {MoveIntent{true}, "7d04 0a 01"},
       {PhaseNotice{Phase::leaving, 258}, "7d0a 06 02 000000000102"},
       {UnsupportedMessage{200}, "7d04 09 c8"},
-      {GatewayListVersion{258}, "7d0b 07 0000000000000102"},
+      {GatewayListId{258, {std::byte{9}}},
+       "7d1b 07 0000000000000102 09000000000000000000000000000000"},
       {GatewayListFragment{true, {std::byte{9}}}, "7d05 08 01 09"},
       {CloseReason{ResetReason::drained}, "7d04 05 06"}};
   for (const auto& [option, text] : vectors) {

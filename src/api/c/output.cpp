@@ -155,6 +155,7 @@ const mpdgram_connection_statistics* convert_connection(Arena& arena,
       .gateway_list_version = connection.gateway_list_version,
       .uses_previous_key = connection.uses_previous_key,
       .peer_version = store_string(arena, connection.peer_version),
+      .has_conflicting_gateway_list = connection.has_conflicting_gateway_list,
   };
   return store_struct(arena, output);
 }

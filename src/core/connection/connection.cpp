@@ -157,8 +157,8 @@ void Connection::offer_gateway_list(std::shared_ptr<const PublishedGatewayList> 
   state_.gateway_list.offer_list(std::move(list));
 }
 
-void Connection::announce_gateway_list_version(TimePoint now, std::uint64_t version) {
-  state_.gateway_list.announce_version(version);
+void Connection::announce_gateway_list(TimePoint now, const wire::GatewayListId& list_id) {
+  state_.gateway_list.announce_list(list_id);
   run_control_plane(now);
 }
 
@@ -248,7 +248,9 @@ ConnectionStatistics Connection::get_statistics(TimePoint now) const {
                                   .epoch = state_.config.transfer.epoch,
                                   .profile = state_.settings.get_profile(),
                                   .weight = state_.settings.get_weight()};
-  statistics.gateway_list_version = state_.gateway_list.get_robot_version().value_or(0);
+  statistics.gateway_list_version =
+      state_.gateway_list.get_robot_list_id().value_or(wire::GatewayListId{}).version;
+  statistics.has_conflicting_gateway_list = state_.gateway_list.has_conflict();
   state_.transfer.fill_statistics(now, statistics);
   fill_health(now, statistics);
   for (const Path* path : state_.paths.list_paths()) {

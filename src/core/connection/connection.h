@@ -66,7 +66,7 @@ class Connection {
   void send_message(TimePoint now, const ControlMessage& message);
   /// See GatewayListExchange. A gateway offers its list; the other calls are a robot's.
   void offer_gateway_list(std::shared_ptr<const PublishedGatewayList> list);
-  void announce_gateway_list_version(TimePoint now, std::uint64_t version);
+  void announce_gateway_list(TimePoint now, const wire::GatewayListId& list_id);
   [[nodiscard]] std::optional<std::string> poll_gateway_list() {
     return state_.gateway_list.poll_list();
   }

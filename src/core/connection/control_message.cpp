@@ -24,7 +24,7 @@ struct SubjectVisitor {
     return {Subject::Kind::service};
   }
   Subject operator()(const wire::PhaseNotice& /*message*/) const { return {Subject::Kind::phase}; }
-  Subject operator()(const wire::GatewayListVersion& /*message*/) const {
+  Subject operator()(const wire::GatewayListId& /*message*/) const {
     return {Subject::Kind::gateway_list};
   }
   Subject operator()(const wire::GatewayListFragment& /*message*/) const {

@@ -19,7 +19,7 @@ struct PriorityUpdate {
 
 using ControlMessage =
     std::variant<wire::MpAddAddress, wire::MpRemoveAddress, PriorityUpdate, wire::Setting,
-                 wire::MoveRequest, wire::PhaseNotice, wire::GatewayListVersion,
+                 wire::MoveRequest, wire::PhaseNotice, wire::GatewayListId,
                  wire::GatewayListFragment, wire::MoveIntent, wire::ServiceNotice>;
 
 /// What a message is about. It supersedes earlier messages with an equal subject.

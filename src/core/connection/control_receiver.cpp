@@ -54,9 +54,9 @@ struct MessageHandler {
   void operator()(const wire::ServiceNotice& message) const { state.service_notice = message; }
   void operator()(const wire::PhaseNotice& message) const { state.peer_phase = message; }
 
-  void operator()(const wire::GatewayListVersion& message) const {
+  void operator()(const wire::GatewayListId& message) const {
     if (!state.is_robot()) {
-      state.gateway_list.handle_version(message.version);
+      state.gateway_list.handle_list_id(message);
     }
   }
 

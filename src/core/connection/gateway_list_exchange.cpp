@@ -5,6 +5,7 @@
 
 #include "core/crypto/aead.h"
 #include "core/crypto/hash.h"
+#include "core/membership/gateway_list_text.h"
 
 namespace mpdgram::connection {
 namespace {
@@ -16,10 +17,20 @@ crypto::Aead derive_list_key(const crypto::ConnectionSecret& secret, std::uint64
 
 }  // namespace
 
-void GatewayListExchange::announce_version(std::uint64_t version) {
-  if (std::exchange(robot_version_, version) != version) {
-    outbox_.queue_message(wire::GatewayListVersion{version});
+bool GatewayListExchange::has_conflict() const {
+  return offer_ && robot_list_id_ && offer_->id.version == robot_list_id_->version &&
+         offer_->id != *robot_list_id_;
+}
+
+void GatewayListExchange::announce_list(const wire::GatewayListId& list_id) {
+  if (std::exchange(robot_list_id_, list_id) != list_id) {
+    outbox_.queue_message(list_id);
   }
+}
+
+void GatewayListExchange::offer_list(std::shared_ptr<const PublishedGatewayList> list) {
+  offer_ = std::move(list);
+  is_offer_sealed_ = false;
 }
 
 void GatewayListExchange::handle_fragment(const wire::GatewayListFragment& fragment) {
@@ -42,7 +53,9 @@ std::optional<std::string> GatewayListExchange::poll_list() {
 }
 
 void GatewayListExchange::queue_fragment() {
-  if (unsent_bytes_.empty() && offer_ && robot_version_) {
+  // The robot's version falls if it finds its list disputed.
+  if (unsent_bytes_.empty() && offer_ && !is_offer_sealed_ && robot_list_id_ &&
+      membership::is_newer_version(offer_->id.version, robot_list_id_->version)) {
     seal_offer();
   }
   if (unsent_bytes_.empty() || outbox_.is_unconfirmed({Subject::Kind::gateway_list})) {
@@ -56,12 +69,10 @@ void GatewayListExchange::queue_fragment() {
 }
 
 void GatewayListExchange::seal_offer() {
-  const auto list = std::exchange(offer_, nullptr);
-  if (is_newer_version(list->version, *robot_version_)) {
-    unsent_bytes_.resize(list->text.size() + crypto::kTagSize);
-    std::ranges::copy(crypto::to_bytes(list->text), unsent_bytes_.begin());
-    derive_list_key(secret_, list_count_++).seal(0, {}, unsent_bytes_);
-  }
+  is_offer_sealed_ = true;
+  unsent_bytes_.resize(offer_->text.size() + crypto::kTagSize);
+  std::ranges::copy(crypto::to_bytes(offer_->text), unsent_bytes_.begin());
+  derive_list_key(secret_, list_count_++).seal(0, {}, unsent_bytes_);
 }
 
 }  // namespace mpdgram::connection

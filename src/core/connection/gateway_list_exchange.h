@@ -11,19 +11,13 @@ namespace mpdgram::connection {
 
 inline constexpr std::size_t kMaxGatewayListTextSize = 1 << 16;
 
-/// Compares as serial numbers (RFC 1982), so that a mistaken version always has a successor. The
-/// version 0 stands for no list.
-[[nodiscard]] constexpr bool is_newer_version(std::uint64_t version, std::uint64_t reference) {
-  return version != 0 && (reference == 0 || static_cast<std::int64_t>(version - reference) > 0);
-}
-
 /// A gateway list, which the core does not interpret.
 struct PublishedGatewayList {
-  std::uint64_t version = 0;
+  wire::GatewayListId id;
   std::string text;
 };
 
-/// Transfers a gateway list over one connection. The robot states the version that it has. If the
+/// Transfers a gateway list over one connection. The robot states which list it has. If the
 /// gateway's is newer, it sends that list, one fragment per round trip. Options are readable on the
 /// wire, so the list is encrypted as a whole.
 class GatewayListExchange {
@@ -32,19 +26,23 @@ class GatewayListExchange {
   GatewayListExchange(const crypto::ConnectionSecret& secret, ControlOutbox& outbox)
       : secret_(secret), outbox_(outbox) {}
 
-  /// Returns the version of the robot's list, if the robot has stated it.
-  [[nodiscard]] std::optional<std::uint64_t> get_robot_version() const { return robot_version_; }
+  /// Identifies the robot's list, if the robot has stated it.
+  [[nodiscard]] const std::optional<wire::GatewayListId>& get_robot_list_id() const {
+    return robot_list_id_;
+  }
+  /// Returns true on a gateway whose list has the version of the robot's, but other content.
+  [[nodiscard]] bool has_conflict() const;
 
   // On a robot.
-  void announce_version(std::uint64_t version);
+  void announce_list(const wire::GatewayListId& list_id);
   void handle_fragment(const wire::GatewayListFragment& fragment);
   [[nodiscard]] bool has_list() const { return received_text_.has_value(); }
   /// Returns the text of a list once, when it is complete.
   [[nodiscard]] std::optional<std::string> poll_list();
 
   // On a gateway.
-  void offer_list(std::shared_ptr<const PublishedGatewayList> list) { offer_ = std::move(list); }
-  void handle_version(std::uint64_t version) { robot_version_ = version; }
+  void offer_list(std::shared_ptr<const PublishedGatewayList> list);
+  void handle_list_id(const wire::GatewayListId& list_id) { robot_list_id_ = list_id; }
   /// Queues the next fragment, if there is one and the robot has confirmed the previous one.
   void queue_fragment();
 
@@ -53,8 +51,9 @@ class GatewayListExchange {
 
   const crypto::ConnectionSecret& secret_;
   ControlOutbox& outbox_;
-  std::optional<std::uint64_t> robot_version_;
-  std::shared_ptr<const PublishedGatewayList> offer_;  ///< Null once it is sealed or not needed.
+  std::optional<wire::GatewayListId> robot_list_id_;
+  std::shared_ptr<const PublishedGatewayList> offer_;
+  bool is_offer_sealed_ = false;
   /// Counts the lists of this connection. Each has a key of its own.
   std::uint64_t list_count_ = 0;
   std::vector<std::byte> unsent_bytes_;

@@ -130,8 +130,9 @@ class GatewayCoreImpl final : public endpoint::BasicCore<GatewayCore> {
     }
   }
 
-  void publish_gateway_list(TimePoint now, const GatewayList& list, std::string text) override {
-    publisher_.set_list(list, std::move(text));
+  void publish_gateway_list(TimePoint now, const GatewayList& list) override {
+    publisher_.set_list(list);
+    listener_.set_list_id(publisher_.get_list_id());
     get_sessions().modify_in_slices(now, [this](TimePoint /*now*/, endpoint::Session& session) {
       publisher_.offer_list(session);
     });
@@ -182,7 +183,7 @@ class GatewayCoreImpl final : public endpoint::BasicCore<GatewayCore> {
 
  private:
   void complete_totals(Statistics& totals) const {
-    totals.gateway_list_version = publisher_.get_version();
+    totals.gateway_list_version = publisher_.get_list_id().version;
     totals.throttled_connections = load_.get_throttled_count();
   }
 

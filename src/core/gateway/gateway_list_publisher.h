@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "core/endpoint/session.h"
-#include "mpdgram/gateway_list.h"
+#include "core/membership/gateway_list_text.h"
 
 namespace mpdgram::gateway {
 
@@ -12,9 +12,10 @@ class GatewayListPublisher {
  public:
   explicit GatewayListPublisher(const PublicKey& current_key) : current_key_(current_key) {}
 
-  void set_list(const GatewayList& list, std::string text) {
-    list_ = std::make_shared<const connection::PublishedGatewayList>(
-        connection::PublishedGatewayList{list.version, std::move(text)});
+  void set_list(const GatewayList& list) {
+    list_ =
+        std::make_shared<const connection::PublishedGatewayList>(connection::PublishedGatewayList{
+            membership::compute_list_id(list), membership::format_gateway_list(list)});
     has_current_key_ =
         std::ranges::count(list.gateways, current_key_, &GatewayAddress::public_key) > 0;
   }
@@ -23,11 +24,14 @@ class GatewayListPublisher {
     session.get_connection().offer_gateway_list(list_);
   }
 
-  [[nodiscard]] std::uint64_t get_version() const { return list_ ? list_->version : 0; }
+  [[nodiscard]] wire::GatewayListId get_list_id() const {
+    return list_ ? list_->id : wire::GatewayListId{};
+  }
 
   /// Clears `uses_previous_key` if the robot has learned the current key.
   void complete_statistics(ConnectionStatistics& connection) const {
-    if (has_current_key_ && connection.gateway_list_version == get_version()) {
+    if (has_current_key_ && connection.gateway_list_version == get_list_id().version &&
+        !connection.has_conflicting_gateway_list) {
       connection.uses_previous_key = false;
     }
   }

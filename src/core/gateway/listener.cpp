@@ -195,6 +195,10 @@ std::optional<DropReason> Listener::admit_robot(const Input& input,
     send_rejection({handshake::RejectionCode::unsupported});
     return DropReason::unsupported_version;
   }
+  if (payload.epoch == handshake::kListQueryEpoch) {
+    send_rejection({.code = handshake::RejectionCode::list_query, .list_id = list_id_});
+    return std::nullopt;
+  }
   const bool can_accept = is_accepting_ && has_capacity(*robot);
   if (payload.migration_offer &&
       !(can_accept && rebalancer_.should_accept(*payload.migration_offer) &&

@@ -30,6 +30,8 @@ class Listener {
     return replies_.poll_transmit(buffer);
   }
 
+  /// Sets the answer to queries for the gateway list.
+  void set_list_id(const wire::GatewayListId& list_id) { list_id_ = list_id; }
   void cancel_handshake(PeerId robot) { half_open_.remove_handshakes(robot); }
   /// Cancels all handshakes, and rejects later ones as `draining`.
   void stop_accepting();
@@ -78,6 +80,7 @@ class Listener {
   std::size_t max_connections_;
   std::size_t worker_index_;
   std::size_t worker_count_;
+  wire::GatewayListId list_id_;
   bool is_accepting_ = true;
   handshake::CookieIssuer cookies_;
   HalfOpenTable half_open_;

@@ -8,7 +8,7 @@ namespace {
 using wire::OptionType;
 using wire::PacketType;
 
-constexpr std::size_t kRejectionSize = 9;
+constexpr std::size_t kRejectionSize = 33;
 
 template <typename WriteOptions>
 HandshakePacket encode_packet(const wire::PacketHeader& header, WriteOptions write_options) {
@@ -116,6 +116,8 @@ HandshakePacket encode_rejection(const wire::PacketHeader& request, const Reject
   wire::ByteWriter writer{body};
   writer.write_integer<1>(static_cast<std::uint8_t>(rejection.code));
   writer.write_integer<8>(rejection.highest_epoch);
+  writer.write_integer<8>(rejection.list_id.version);
+  writer.write_bytes(rejection.list_id.digest);
   const auto code = rejection.code == RejectionCode::full ? wire::ResetCode::too_busy
                                                           : wire::ResetCode::connection_refused;
   return encode_reset(request, {code}, {.type = OptionType::handshake, .body = body});
@@ -149,8 +151,12 @@ std::optional<Rejection> decode_rejection(const wire::PacketView& view) {
     return std::nullopt;
   }
   wire::ByteReader reader{*body};
-  const Rejection rejection{reader.read_integer<RejectionCode>(), reader.read_integer<Epoch>()};
-  if (rejection.code > RejectionCode::declined || rejection.highest_epoch > kMaxRememberedEpoch) {
+  Rejection rejection{reader.read_integer<RejectionCode>(),
+                      reader.read_integer<Epoch>(),
+                      {reader.read_integer<std::uint64_t>()}};
+  auto& digest = rejection.list_id.digest;
+  std::ranges::copy(reader.read_bytes(digest.size()), digest.begin());
+  if (rejection.code > RejectionCode::list_query || rejection.highest_epoch > kMaxRememberedEpoch) {
     return std::nullopt;
   }
   return rejection;

@@ -37,11 +37,13 @@ enum class RejectionCode : std::uint8_t {
   stale_epoch,
   unsupported,  ///< The Request's payload has a value that the gateway does not know.
   declined,     ///< The robot follows a migration offer, and this gateway is no better.
+  list_query,   ///< The answer to a Request with kListQueryEpoch.
 };
 
 struct Rejection {
   RejectionCode code = RejectionCode::unauthorized;
-  Epoch highest_epoch = 0;  ///< For `stale_epoch`: the robot must exceed it.
+  Epoch highest_epoch = 0;      ///< For `stale_epoch`: the robot must exceed it.
+  wire::GatewayListId list_id;  ///< For `list_query`: the list that the gateway publishes.
 };
 
 /// Returns the MP_KEY option whose key data is the start of `noise_message`.

@@ -18,6 +18,9 @@ inline constexpr Epoch kMaxEpoch = Epoch{1} << 62U;
 /// gateway therefore remembers no greater one: it could not tell the robot to exceed it.
 inline constexpr Epoch kMaxRememberedEpoch = kMaxEpoch / 2;
 
+/// A Request with this epoch opens no connection. It asks which gateway list the gateway publishes.
+inline constexpr Epoch kListQueryEpoch = 0;
+
 /// A MoveRequest that the robot need not follow, as it passes it on to another gateway.
 struct MigrationOffer {
   wire::MoveCause cause = wire::MoveCause::drain;

@@ -243,13 +243,11 @@ void GatewaySearch::add_candidate(TimePoint now, Cycle& cycle, std::ptrdiff_t ma
                                       .is_robot = true,
                                       .policy = config_.policy,
                                       .random_seed = random_.draw_integer()};
-    const auto cipher = config_.has_aes_instructions ? crypto::Cipher::aes_256_gcm
-                                                     : crypto::Cipher::chacha20_poly1305;
     const Peer& identity = *gateways_.find_identity(gateway);
-    candidates_.push_back(
-        {.attempt{key_pair_, identity, cipher, config, random_, make_migration_offer()},
-         .start_time = now,
-         .round_time = now});
+    candidates_.push_back({.attempt{key_pair_, identity, config_.get_cipher(), config, random_,
+                                    make_migration_offer()},
+                           .start_time = now,
+                           .round_time = now});
     return;
   }
 }
@@ -298,6 +296,7 @@ void GatewaySearch::handle_rejection(TimePoint now, CandidateIterator candidate,
       reject_candidate(now, candidate, RejectionReason::draining);
       break;
     case handshake::RejectionCode::unsupported:
+    case handshake::RejectionCode::list_query:
       reject_candidate(now, candidate, RejectionReason::unsupported_version);
       break;
     case handshake::RejectionCode::declined:

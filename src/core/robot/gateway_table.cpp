@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "core/crypto/hash.h"
+#include "core/membership/rendezvous.h"
 
 namespace mpdgram::robot {
 
@@ -11,8 +11,7 @@ std::vector<PeerId> rank_gateways(const PublicKey& robot_key, std::span<const Pe
   std::vector<PeerId> ranking;
   for (const Peer& gateway : gateways) {
     ranking.push_back(static_cast<PeerId>(scores.size()));
-    scores.push_back(crypto::compute_sha256(
-        {crypto::to_bytes("mpdgram rendezvous"), robot_key.bytes, gateway.public_key.bytes}));
+    scores.push_back(membership::compute_rendezvous_score(robot_key, gateway.public_key));
   }
   std::ranges::stable_sort(ranking, std::greater{}, [&](PeerId gateway) {
     return scores[static_cast<std::size_t>(gateway)];

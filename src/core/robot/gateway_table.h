@@ -5,15 +5,12 @@
 #include <span>
 #include <vector>
 
+#include "core/membership/gateway_directory.h"
 #include "mpdgram/peer.h"
 
 namespace mpdgram::robot {
 
-enum class MembershipState : std::uint8_t {
-  member,
-  fallback,  ///< Contacted after members, and only by a robot that must move.
-  retired,   ///< Never contacted.
-};
+using membership::MembershipState;
 
 struct KnownGateway {
   Peer identity;

@@ -5,6 +5,7 @@
 #include "base/duration_math.h"
 #include "core/endpoint/basic_core.h"
 #include "core/robot/connector.h"
+#include "core/robot/gateway_learner.h"
 #include "core/robot/hold_queue.h"
 
 namespace mpdgram::robot {
@@ -18,7 +19,9 @@ class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
   RobotCoreImpl(TimePoint now, RobotCoreConfig config, RandomSource& random)
       : BasicCore(random),
         config_(std::move(config)),
-        connector_(now, config_, paths_, get_sessions(), get_events(), random) {
+        connector_(now, config_, paths_, get_sessions(), get_events(), random),
+        learner_(config_, paths_, get_sessions(), random) {
+    update_gateways(now);
     get_sessions().set_unconnected_path_lister(
         [this](std::vector<PathStatistics>& paths) { append_unconnected_paths(paths); });
   }
@@ -27,7 +30,8 @@ class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
     const auto view = wire::parse_packet(packet.bytes);
     if (!view) {
       count_drop(DropReason::malformed);
-    } else if (get_sessions().handle_packet(now, packet, *view) == nullptr) {
+    } else if (get_sessions().handle_packet(now, packet, *view) == nullptr &&
+               !learner_.handle_packet(now, packet, *view)) {
       count_drop(connector_.handle_packet(now, packet, *view));
     }
     update_state(now);
@@ -36,6 +40,7 @@ class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
   void handle_timeout(TimePoint now) override {
     get_sessions().handle_timeout(now);
     connector_.handle_timeout(now);
+    learner_.handle_timeout(now);
     release_batches(now);
   }
 
@@ -46,11 +51,13 @@ class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
       update_state(now);
       transmit = get_sessions().poll_transmit(now, buffer);
     }
-    return transmit ? transmit : connector_.poll_transmit(now, buffer);
+    transmit = transmit ? transmit : connector_.poll_transmit(now, buffer);
+    return transmit ? transmit : learner_.poll_transmit(now, buffer);
   }
 
   [[nodiscard]] TimePoint get_next_timeout() const override {
     return std::min({BasicCore::get_next_timeout(), connector_.get_next_timeout(),
+                     learner_.get_next_timeout(),
                      held_.empty() ? kNever : held_.get_earliest_deadline() - get_transit_time()});
   }
 
@@ -100,21 +107,6 @@ class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
     return {current->get_peer(), current->get_connection().find_responsive_address(now, path_id)};
   }
 
-  void set_gateways(TimePoint /*now*/, const std::vector<KnownGateway>& gateways) override {
-    connector_.set_gateways(gateways);
-  }
-
-  [[nodiscard]] std::optional<PeerId> get_current_gateway() const override {
-    const endpoint::Session* current = find_current_session();
-    return current == nullptr ? std::nullopt : std::optional{current->get_peer()};
-  }
-
-  void set_gateway_list_version(std::uint64_t version) override { gateway_list_version_ = version; }
-
-  std::optional<std::string> poll_gateway_list() override {
-    return std::exchange(received_gateway_list_, std::nullopt);
-  }
-
   void set_profile(TimePoint now, Profile profile) override {
     config_.policy.profile = profile;
     get_sessions().modify_sessions(now, [&](endpoint::Session& session) {
@@ -139,7 +131,7 @@ class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
 
   [[nodiscard]] Statistics get_statistics(TimePoint now) const override {
     Statistics statistics = BasicCore::get_statistics(now);
-    statistics.gateway_list_version = gateway_list_version_.value_or(0);
+    statistics.gateway_list_version = learner_.get_list_version();
     append_unconnected_paths(statistics.unconnected_paths);
     return statistics;
   }
@@ -197,24 +189,19 @@ class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
 
   void update_state(TimePoint now) {
     connector_.update_state(now);
+    if (update_gateways(now)) {
+      connector_.update_state(now);
+    }
     release_batches(now);
-    exchange_gateway_list(now);
   }
 
-  void exchange_gateway_list(TimePoint now) {
-    const endpoint::Session* current = gateway_list_version_ ? find_current_session() : nullptr;
-    if (current == nullptr) {
-      return;
+  /// Returns true if the gateways, and with them the sessions, may have changed.
+  bool update_gateways(TimePoint now) {
+    const auto gateways = learner_.update_gateways(now, connector_.get_current_id());
+    if (gateways) {
+      connector_.set_gateways(*gateways);
     }
-    const auto& exchange = current->get_connection().get_gateway_list_exchange();
-    if (exchange.has_list() || exchange.get_robot_version() != gateway_list_version_) {
-      get_sessions().modify_session(now, current->get_id(), [&](endpoint::Session& session) {
-        session.get_connection().announce_gateway_list_version(now, *gateway_list_version_);
-        if (exchange.has_list()) {
-          received_gateway_list_ = session.get_connection().poll_gateway_list();
-        }
-      });
-    }
+    return gateways.has_value();
   }
 
   void stop_connecting(TimePoint now) {
@@ -263,9 +250,8 @@ class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
   RobotCoreConfig config_;
   LocalPaths paths_;
   Connector connector_;
+  GatewayLearner learner_;
   HoldQueue held_;
-  std::optional<std::uint64_t> gateway_list_version_;
-  std::optional<std::string> received_gateway_list_;
 };
 
 Result<void> validate_config(const RobotCoreConfig& config) {

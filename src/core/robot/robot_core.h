@@ -1,11 +1,14 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
 
 #include "base/random_source.h"
+#include "core/crypto/cipher.h"
 #include "core/endpoint/endpoint_core.h"
+#include "core/membership/membership.h"
 #include "core/robot/gateway_table.h"
 #include "mpdgram/policy.h"
 
@@ -13,12 +16,22 @@ namespace mpdgram::robot {
 
 struct RobotCoreConfig {
   PrivateKey private_key;
+  /// The name of each is its address. Gateways that the robot learns get the following PeerIds.
   std::vector<Peer> gateways;
   /// Greater than every epoch that this robot is known to have used.
   Epoch first_epoch = 1;
   TransportPolicy policy;
   /// Selects AES-256-GCM if true, and ChaCha20-Poly1305 otherwise.
   bool has_aes_instructions = true;
+  /// What the robot has learned about the gateways, and goes on learning. Null: it uses only
+  /// `gateways`.
+  std::shared_ptr<membership::Membership> membership;
+  /// Selects the learned gateways that this core uses. Empty: all of them.
+  std::function<bool(const GatewayAddress&)> is_in_scope;
+
+  [[nodiscard]] crypto::Cipher get_cipher() const {
+    return has_aes_instructions ? crypto::Cipher::aes_256_gcm : crypto::Cipher::chacha20_poly1305;
+  }
 };
 
 enum class LinkState : std::uint8_t { up, down, no_route };
@@ -26,7 +39,7 @@ enum class LinkState : std::uint8_t { up, down, no_route };
 /// One local link of a robot.
 struct LocalPath {
   std::string name;
-  /// For each of RobotCoreConfig::gateways, the addresses at which it may be, in order of
+  /// For each gateway, by PeerId, the addresses at which it may be, in order of
   /// preference. Handshakes race them. Empty: the gateway is unreachable on this path.
   std::vector<std::vector<SocketAddress>> gateway_addresses;
   LinkState link_state = LinkState::up;
@@ -62,15 +75,6 @@ class RobotCore : public endpoint::EndpointCore {
   virtual void remove_path(TimePoint now, PathId path_id) = 0;
   [[nodiscard]] virtual PathReachability get_path_reachability(TimePoint now,
                                                                PathId path_id) const = 0;
-  /// Replaces the gateway table, whose index is the PeerId. `gateways` must start with the
-  /// identities that the robot already knows. The current connection continues, whatever its
-  /// gateway's membership state.
-  virtual void set_gateways(TimePoint now, const std::vector<KnownGateway>& gateways) = 0;
-  [[nodiscard]] virtual std::optional<PeerId> get_current_gateway() const = 0;
-  /// From now on, asks the current gateway for any list that is newer than `version`.
-  virtual void set_gateway_list_version(std::uint64_t version) = 0;
-  /// Returns the text of a list that the current gateway has sent.
-  [[nodiscard]] virtual std::optional<std::string> poll_gateway_list() = 0;
   virtual void set_profile(TimePoint now, Profile profile) = 0;
   [[nodiscard]] virtual Result<void> set_weight(TimePoint now, unsigned weight) = 0;
 

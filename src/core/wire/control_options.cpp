@@ -78,11 +78,13 @@ bool read_fields(CloseReason& option, ByteReader& reader) {
          option.reason != ResetReason::daemon_lost;
 }
 
-void write_fields(const GatewayListVersion& option, ByteWriter& writer) {
+void write_fields(const GatewayListId& option, ByteWriter& writer) {
   writer.write_integer<8>(option.version);
+  writer.write_bytes(option.digest);
 }
-bool read_fields(GatewayListVersion& option, ByteReader& reader) {
+bool read_fields(GatewayListId& option, ByteReader& reader) {
   option.version = reader.read_integer<std::uint64_t>();
+  std::ranges::copy(reader.read_bytes(option.digest.size()), option.digest.begin());
   return true;
 }
 

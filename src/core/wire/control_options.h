@@ -79,10 +79,11 @@ struct CloseReason {
   friend bool operator==(const CloseReason&, const CloseReason&) = default;
 };
 
-/// The version of the robot's gateway list, or 0 if it has none.
-struct GatewayListVersion {
+/// Identifies a gateway list. As an option, the robot's. All zeros: there is none.
+struct GatewayListId {
   std::uint64_t version = 0;
-  friend bool operator==(const GatewayListVersion&, const GatewayListVersion&) = default;
+  std::array<std::byte, 16> digest{};
+  friend bool operator==(const GatewayListId&, const GatewayListId&) = default;
 };
 
 /// The next bytes of an encrypted gateway list.
@@ -125,10 +126,9 @@ struct ServiceNotice {
 };
 
 /// The index of each alternative is its subtype.
-using ControlOption =
-    std::variant<SubflowNumber, PathInfo, AddressChallenge, Setting, MoveRequest, CloseReason,
-                 PhaseNotice, GatewayListVersion, GatewayListFragment, UnsupportedMessage,
-                 MoveIntent, ServiceNotice>;
+using ControlOption = std::variant<SubflowNumber, PathInfo, AddressChallenge, Setting, MoveRequest,
+                                   CloseReason, PhaseNotice, GatewayListId, GatewayListFragment,
+                                   UnsupportedMessage, MoveIntent, ServiceNotice>;
 
 void encode_option(const ControlOption& option, ByteWriter& writer);
 /// Returns nothing if `option` has another type, an unknown subtype or an invalid value.

@@ -45,7 +45,7 @@ void log_message(LogLevel level, fmt::format_string<const Arguments&...> format,
 
 /// A log::DiagnosticHandler.
 inline void log_diagnostic(LogLevel level, std::string_view message) {
-  log_message(level, "disk: {}", message);
+  log_message(level, "{}", message);
 }
 
 }  // namespace mpdgram::daemon

@@ -2,9 +2,9 @@
 
 #include <utility>
 
+#include "core/membership/gateway_list_text.h"
 #include "daemon/common/logging.h"
 #include "runtime/io/text_file.h"
-#include "runtime/membership/gateway_list_text.h"
 
 namespace mpdgram::daemon {
 

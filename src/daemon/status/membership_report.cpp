@@ -1,6 +1,6 @@
 #include "daemon/status/membership_report.h"
 
-#include "core/connection/gateway_list_exchange.h"
+#include "core/membership/gateway_list_text.h"
 
 namespace mpdgram::daemon {
 
@@ -12,7 +12,8 @@ MembershipReport build_membership_report(const StatusReport& report) {
       continue;
     }
     const std::uint64_t version = snapshot.connection.gateway_list_version;
-    if (connection::is_newer_version(report.totals.gateway_list_version, version)) {
+    if (snapshot.connection.has_conflicting_gateway_list ||
+        membership::is_newer_version(report.totals.gateway_list_version, version)) {
       membership.peers_with_older_list.push_back(snapshot.name);
     } else if (version != report.totals.gateway_list_version) {
       membership.peers_with_newer_list.push_back(snapshot.name);

@@ -180,6 +180,13 @@ void diagnose_daemon(const Statistics& baseline, StatusReport& report) {
             report.file_errors.saved_ports);
   report_if(!report.file_errors.reload.empty(), "reload failed, so the previous keys apply: {}",
             report.file_errors.reload);
+  const auto conflict_count = std::ranges::count_if(report.peers, [](const PeerReport& peer) {
+    return peer.snapshot->state.is_connected &&
+           peer.snapshot->connection.has_conflicting_gateway_list;
+  });
+  report_if(conflict_count > 0,
+            "{} peers have another gateway list with the same version; increase the version",
+            conflict_count);
   report_if(report.snapshot_age > kMaxHealthySnapshotAge,
             "a worker is stalled, and its statistics are {} s old", report.snapshot_age / 1s);
 

@@ -30,7 +30,7 @@ RobotConfig select_gateway(RobotConfig config, std::size_t gateway_index) {
 
 Result<void> GatewayLinks::open_links(const RobotConfig& config) {
   config_ = config;
-  store_ = std::make_shared<membership::GatewayStore>(config.state_directory);
+  store_ = std::make_shared<driver::GatewayStore>(config);
   groups_ = membership::GatewayGroups{config.gateways};
   Result<void> result;
   for (std::size_t index = 0; result && index < config.gateways.size(); ++index) {
@@ -40,12 +40,13 @@ Result<void> GatewayLinks::open_links(const RobotConfig& config) {
 }
 
 void GatewayLinks::update_links(TimePoint now) {
-  if (applied_revision_ == store_->get_revision() && now < next_update_time_) {
+  const membership::Membership& membership = *store_->get_membership();
+  if (applied_revision_ == membership.get_revision() && now < next_update_time_) {
     return;
   }
-  applied_revision_ = store_->get_revision();
+  applied_revision_ = membership.get_revision();
   next_update_time_ = now + kLinkUpdateInterval;
-  for (const GatewayAddress& gateway : store_->get_directory().list_gateways()) {
+  for (const GatewayAddress& gateway : membership.get_directory().list_gateways()) {
     if (needs_link(groups_.assign_group(gateway))) {
       add_learned_link(gateway);
     }
@@ -54,12 +55,12 @@ void GatewayLinks::update_links(TimePoint now) {
     return entry.second.is_listed && entry.second.state.epoch != 0;
   });
   for (auto& [token, link] : links_) {
-    const auto standing = groups_.get_membership_state(link.group, store_->get_directory());
-    link.is_listed = standing == robot::MembershipState::member;
+    link.is_listed =
+        groups_.get_membership_state(link.group, membership) == membership::MembershipState::member;
     // A gateway whose key and address have both changed has two links, which supersede each other.
     const bool is_duplicate = !link.is_listed && has_reached_listed_gateway &&
                               link.state.reset_reason == ResetReason::superseded;
-    if (is_duplicate || standing == robot::MembershipState::retired) {
+    if (is_duplicate) {
       link.endpoint->close();
     }
   }
@@ -94,10 +95,9 @@ Result<void> GatewayLinks::add_link(RobotConfig config) {
     config.capture_file += fmt::format(".{}", gateway_index);
   }
   const std::size_t group = groups_.assign_group(config.gateways.front());
-  const membership::MembershipOptions membership{store_,
-                                                 [this, group](const GatewayAddress& gateway) {
-                                                   return groups_.assign_group(gateway) == group;
-                                                 }};
+  const api::MembershipOptions membership{store_, [this, group](const GatewayAddress& gateway) {
+                                            return groups_.assign_group(gateway) == group;
+                                          }};
   return api::open_socket_robot(config, io::Clock{}, membership)
       .and_then([&](std::unique_ptr<api::InternalRobot> endpoint) {
         return poller_.add_descriptor(endpoint->get_descriptor(), next_token_).map([&] {

@@ -5,10 +5,10 @@
 #include <string>
 
 #include "api/internal_endpoint.h"
+#include "core/membership/gateway_groups.h"
 #include "daemon/status/snapshot.h"
+#include "runtime/driver/gateway_store.h"
 #include "runtime/io/poller.h"
-#include "runtime/membership/gateway_groups.h"
-#include "runtime/membership/gateway_store.h"
 #include "takeover/operator/takeover_client.h"
 
 namespace mpdgram::daemon {
@@ -31,7 +31,8 @@ class GatewayLinks {
 
   /// Adds one link for each gateway of `config`, and for each that was learned earlier.
   [[nodiscard]] Result<void> open_links(const RobotConfig& config);
-  /// Adds links to newly learned gateways, and closes those to revoked ones.
+  /// Adds links to newly learned gateways. The link to a revoked one stays open without a
+  /// connection, because it may have to ask for a correction.
   void update_links(TimePoint now);
 
   [[nodiscard]] GatewayLink& get_link(std::uint64_t token) { return links_.at(token); }
@@ -49,7 +50,7 @@ class GatewayLinks {
   takeover::TakeoverClient& client_;
   std::uint64_t next_token_;
   RobotConfig config_;
-  std::shared_ptr<membership::GatewayStore> store_;  ///< Shared by the endpoints of all links.
+  std::shared_ptr<driver::GatewayStore> store_;  ///< Shared by the endpoints of all links.
   membership::GatewayGroups groups_;
   std::uint64_t applied_revision_ = 0;
   TimePoint next_update_time_ = TimePoint::min();

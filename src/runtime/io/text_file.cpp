@@ -1,6 +1,5 @@
 #include "runtime/io/text_file.h"
 
-#include <algorithm>
 #include <array>
 #include <cerrno>
 #include <fstream>
@@ -13,7 +12,6 @@ namespace mpdgram {
 namespace {
 
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
-constexpr std::string_view kWhiteSpace = " \t\r";
 
 Result<std::string> read_normalized_text(const std::filesystem::path& path, std::size_t max_size) {
   std::ifstream stream{path, std::ios::binary};
@@ -57,19 +55,6 @@ Result<std::string> read_optional_text_file(const std::filesystem::path& path,
     return "";
   }
   return read_normalized_text(path, max_size);
-}
-
-std::vector<TextLine> split_content_lines(std::string_view text) {
-  std::vector<TextLine> lines;
-  for (std::size_t number = 1; !text.empty(); ++number) {
-    std::string_view line = text.substr(0, text.find('\n'));
-    text.remove_prefix(std::min(line.size() + 1, text.size()));
-    line = line.substr(0, line.find('#'));
-    if (const auto first = line.find_first_not_of(kWhiteSpace); first != std::string_view::npos) {
-      lines.push_back({number, line.substr(first, line.find_last_not_of(kWhiteSpace) - first + 1)});
-    }
-  }
-  return lines;
 }
 
 }  // namespace mpdgram

@@ -3,9 +3,8 @@
 #include <cstddef>
 #include <filesystem>
 #include <string>
-#include <string_view>
-#include <vector>
 
+#include "base/text_lines.h"
 #include "mpdgram/result.h"
 
 namespace mpdgram {
@@ -19,13 +18,5 @@ namespace mpdgram {
 /// failing disk leaves, only make their line invalid.
 [[nodiscard]] Result<std::string> read_optional_text_file(const std::filesystem::path& path,
                                                           std::size_t max_size);
-
-struct TextLine {
-  std::size_t number = 0;  ///< From 1.
-  std::string_view text;   ///< Without surrounding white space.
-};
-
-/// Returns the lines of `text` that are not blank once "#" comments are removed.
-[[nodiscard]] std::vector<TextLine> split_content_lines(std::string_view text);
 
 }  // namespace mpdgram

@@ -198,4 +198,23 @@ DiscoveredPaths discover_paths(const std::vector<PathSelector>& selectors,
   return paths;
 }
 
+std::vector<PathSelector> extend_selectors(std::vector<PathSelector> selectors,
+                                           std::span<const GatewayAddress> gateways) {
+  for (PathSelector& selector : selectors) {
+    std::vector<std::string>& destinations = selector.destinations;
+    const std::vector<std::string>& relays = selector.config.via;
+    while (destinations.size() < gateways.size()) {
+      const GatewayAddress& gateway = gateways[destinations.size()];
+      if (relays.size() <= 1) {
+        destinations.push_back(relays.empty() ? gateway.address : relays.front());
+      } else {
+        const auto index =
+            membership::find_same_gateway(gateways.first(destinations.size()), gateway);
+        destinations.push_back(index ? destinations[*index] : "");
+      }
+    }
+  }
+  return selectors;
+}
+
 }  // namespace mpdgram::paths

@@ -25,6 +25,11 @@ struct PathSelector {
 /// Validates the paths and the gateway addresses of `config`.
 [[nodiscard]] Result<std::vector<PathSelector>> make_path_selectors(const RobotConfig& config);
 
+/// Appends the destinations of the learned gateways, which follow the configured ones in
+/// `gateways`.
+[[nodiscard]] std::vector<PathSelector> extend_selectors(std::vector<PathSelector> selectors,
+                                                         std::span<const GatewayAddress> gateways);
+
 /// The addresses of each of PathSelector::destinations.
 using DestinationAddresses = std::map<std::string, std::vector<SocketAddress>>;
 

@@ -291,6 +291,7 @@ class mpdgram_connection_statistics(Structure):
         ("gateway_list_version", c_uint64),
         ("uses_previous_key", c_bool),
         ("peer_version", c_char_p),
+        ("has_conflicting_gateway_list", c_bool),
     ]
 
 

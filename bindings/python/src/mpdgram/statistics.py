@@ -71,6 +71,7 @@ class ConnectionStatistics:
     gateway_list_version: int
     uses_previous_key: bool
     peer_version: str
+    has_conflicting_gateway_list: bool
 
 
 @dataclass(frozen=True)

@@ -1,13 +1,10 @@
-#include "runtime/membership/gateway_directory.h"
+#include "core/membership/gateway_directory.h"
 
 #include <algorithm>
 
 #include <fmt/format.h>
 
-#include "base/checksum.h"
-#include "core/connection/gateway_list_exchange.h"
-#include "runtime/io/text_file.h"
-#include "runtime/membership/gateway_list_text.h"
+#include "core/membership/gateway_list_text.h"
 
 namespace mpdgram::membership {
 namespace {
@@ -17,10 +14,6 @@ void move_to_front(std::vector<Element>& elements, const Element& element) {
   std::erase(elements, element);
   elements.insert(elements.begin(), element);
   elements.resize(std::min(elements.size(), kMaxGatewayListSize));
-}
-
-std::string format_checksum_line(std::string_view text) {
-  return fmt::format("checksum {:08x}\n", compute_checksum(text));
 }
 
 }  // namespace
@@ -35,31 +28,27 @@ std::optional<std::size_t> find_same_gateway(std::span<const GatewayAddress> ent
                                 : std::optional<std::size_t>{match - entries.begin()};
 }
 
-GatewayDirectory GatewayDirectory::parse_text(std::string_view text) {
-  GatewayDirectory directory;
+void GatewayDirectory::parse_line(std::string_view line) {
   const auto append_valid = [](auto& elements, const auto& result) {
     if (result) {
       elements.push_back(*result);
     }
   };
-  for (const TextLine& line : split_content_lines(text)) {
-    const auto [keyword, value] = split_keyword(line.text);
-    if (keyword == "former") {
-      append_valid(directory.former_gateways_, parse_gateway_entry(value));
-    } else if (keyword == "verified") {
-      append_valid(directory.verified_gateways_, parse_gateway_entry(value));
-    } else if (keyword == "retired") {
-      append_valid(directory.retired_keys_, parse_public_key(value));
-    } else {
-      static_cast<void>(parse_gateway_list_line(line.text, directory.list_));
-    }
+  const auto [keyword, value] = split_keyword(line);
+  if (keyword == "former") {
+    append_valid(former_gateways_, parse_gateway_entry(value));
+  } else if (keyword == "verified") {
+    append_valid(verified_gateways_, parse_gateway_entry(value));
+  } else if (keyword == "retired") {
+    append_valid(retired_keys_, parse_public_key(value));
+  } else {
+    static_cast<void>(parse_gateway_list_line(line, list_));
   }
-  // With the version 0, the next gateway sends its list again.
-  if (!text.starts_with(format_checksum_line(text.substr(text.find('\n') + 1)))) {
-    directory.list_.version = 0;
-    directory.list_.revoked_keys.clear();
-  }
-  return directory;
+}
+
+void GatewayDirectory::clear_version() {
+  list_.version = 0;
+  list_.revoked_keys.clear();
 }
 
 std::string GatewayDirectory::format_text() const {
@@ -73,13 +62,10 @@ std::string GatewayDirectory::format_text() const {
   for (const PublicKey& key : retired_keys_) {
     text += fmt::format("retired {}\n", to_string(key));
   }
-  return format_checksum_line(text) + text;
+  return text;
 }
 
 void GatewayDirectory::adopt_list(const GatewayList& list) {
-  if (!connection::is_newer_version(list.version, list_.version)) {
-    return;
-  }
   for (const GatewayAddress& gateway : list.gateways) {
     std::erase(former_gateways_, gateway);
     std::erase(retired_keys_, gateway.public_key);
@@ -92,11 +78,11 @@ void GatewayDirectory::adopt_list(const GatewayList& list) {
 }
 
 void GatewayDirectory::record_connection(const GatewayAddress& gateway) {
-  if (list_.version == 0 || std::ranges::count(list_gateways(), gateway) == 0) {
-    return;  // Only the configuration names it, and deleting it there must take effect.
+  // A gateway that only the configuration names is not kept: deleting it there must take effect.
+  if (has_gateway(gateway)) {
+    move_to_front(verified_gateways_, gateway);
   }
-  move_to_front(verified_gateways_, gateway);
-  if (get_membership_state(gateway) != robot::MembershipState::member) {
+  if (std::ranges::count(list_.gateways, gateway.public_key, &GatewayAddress::public_key) == 0) {
     return;
   }
   for (const PublicKey& key : list_.revoked_keys) {
@@ -107,6 +93,12 @@ void GatewayDirectory::record_connection(const GatewayAddress& gateway) {
   }
 }
 
+bool GatewayDirectory::has_gateway(const GatewayAddress& gateway) const {
+  return std::ranges::count(list_.gateways, gateway) > 0 ||
+         std::ranges::count(verified_gateways_, gateway) > 0 ||
+         std::ranges::count(former_gateways_, gateway) > 0;
+}
+
 std::vector<GatewayAddress> GatewayDirectory::list_gateways() const {
   std::vector<GatewayAddress> gateways = list_.gateways;
   gateways.insert(gateways.end(), verified_gateways_.begin(), verified_gateways_.end());
@@ -114,8 +106,8 @@ std::vector<GatewayAddress> GatewayDirectory::list_gateways() const {
   return gateways;
 }
 
-robot::MembershipState GatewayDirectory::get_membership_state(const GatewayAddress& gateway) const {
-  using enum robot::MembershipState;
+MembershipState GatewayDirectory::get_membership_state(const GatewayAddress& gateway) const {
+  using enum MembershipState;
   if (std::ranges::count(retired_keys_, gateway.public_key) > 0) {
     return retired;
   }

@@ -1,4 +1,4 @@
-#include "runtime/membership/gateway_groups.h"
+#include "core/membership/gateway_groups.h"
 
 #include <algorithm>
 #include <numeric>
@@ -22,13 +22,13 @@ std::size_t GatewayGroups::assign_group(const GatewayAddress& gateway) {
   return groups_.back();
 }
 
-robot::MembershipState GatewayGroups::get_membership_state(
-    std::size_t group, const GatewayDirectory& directory) const {
-  auto membership_state = robot::MembershipState::retired;
+MembershipState GatewayGroups::get_membership_state(std::size_t group,
+                                                    const Membership& membership) const {
+  auto membership_state = MembershipState::retired;
   for (std::size_t index = 0; index < entries_.size(); ++index) {
     if (groups_[index] == group) {
       membership_state =
-          std::min(membership_state, directory.get_membership_state(entries_[index]));
+          std::min(membership_state, membership.get_membership_state(entries_[index]));
     }
   }
   return membership_state;

@@ -1,14 +1,14 @@
-#include "runtime/membership/gateway_list_text.h"
+#include "core/membership/gateway_list_text.h"
 
 #include <algorithm>
 #include <charconv>
 
 #include "base/error.h"
 #include "base/quote.h"
-#include "core/connection/gateway_list_exchange.h"
+#include "base/text_lines.h"
+#include "core/crypto/hash.h"
 #include "core/crypto/key_pair.h"
-#include "runtime/io/native_address.h"
-#include "runtime/io/text_file.h"
+#include "mpdgram/address.h"
 
 namespace mpdgram::membership {
 namespace {
@@ -30,7 +30,7 @@ Result<void> validate_entry(const GatewayAddress& gateway) {
   }
   return split_host_port(address).and_then([&](const HostPort& parts) -> Result<void> {
     if (const auto ip_address = parse_ip_address(parts.host);
-        parts.port == 0 || (ip_address && io::is_wildcard(*ip_address))) {
+        parts.port == 0 || (ip_address && ip_address->ip == SocketAddress{}.ip)) {
       return make_error("{} is not an address that robots can send to", address);
     }
     return {};
@@ -116,8 +116,7 @@ Result<void> validate_gateway_list(const GatewayList& list) {
 
 Result<void> validate_successor(const GatewayList& list, const GatewayList& previous_list) {
   return validate_gateway_list(list).and_then([&]() -> Result<void> {
-    if (list != previous_list &&
-        !connection::is_newer_version(list.version, previous_list.version)) {
+    if (list != previous_list && !is_newer_version(list.version, previous_list.version)) {
       return make_error("the gateway list has changed, but its version {} is not newer than {}",
                         list.version, previous_list.version);
     }
@@ -148,6 +147,17 @@ std::string format_gateway_list(const GatewayList& list) {
     text += fmt::format("revoked {}\n", to_string(key));
   }
   return text;
+}
+
+wire::GatewayListId compute_list_id(GatewayList list) {
+  wire::GatewayListId list_id{.version = list.version};
+  if (list.version != 0) {
+    std::ranges::sort(list.gateways, {}, &GatewayAddress::public_key);
+    std::ranges::sort(list.revoked_keys);
+    const auto digest = crypto::compute_sha256({crypto::to_bytes(format_gateway_list(list))});
+    std::copy_n(digest.begin(), list_id.digest.size(), list_id.digest.begin());
+  }
+  return list_id;
 }
 
 }  // namespace mpdgram::membership

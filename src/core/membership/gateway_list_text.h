@@ -9,9 +9,16 @@
 #include <string_view>
 #include <utility>
 
+#include "core/wire/control_options.h"
 #include "mpdgram/gateway_list.h"
 
 namespace mpdgram::membership {
+
+/// Compares as serial numbers (RFC 1982), so that a mistaken version always has a successor. The
+/// version 0 stands for no list.
+[[nodiscard]] constexpr bool is_newer_version(std::uint64_t version, std::uint64_t reference) {
+  return version != 0 && (reference == 0 || static_cast<std::int64_t>(version - reference) > 0);
+}
 
 /// Parses "PUBLIC_KEY@HOST:PORT".
 [[nodiscard]] Result<GatewayAddress> parse_gateway_entry(std::string_view text);
@@ -31,5 +38,7 @@ namespace mpdgram::membership {
 [[nodiscard]] Result<GatewayList> parse_gateway_list(std::string_view text,
                                                      std::string_view source_name);
 [[nodiscard]] std::string format_gateway_list(const GatewayList& list);
+/// Lists that differ only in the order of their lines have the same identifier.
+[[nodiscard]] wire::GatewayListId compute_list_id(GatewayList list);
 
 }  // namespace mpdgram::membership

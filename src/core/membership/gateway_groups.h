@@ -1,6 +1,6 @@
 #pragma once
 
-#include "runtime/membership/gateway_directory.h"
+#include "core/membership/membership.h"
 
 namespace mpdgram::membership {
 
@@ -14,8 +14,8 @@ class GatewayGroups {
   /// Returns the group of `gateway`: that of an entry with its key or address, or else a new one.
   std::size_t assign_group(const GatewayAddress& gateway);
   /// Returns the best membership state of an entry of `group`.
-  [[nodiscard]] robot::MembershipState get_membership_state(
-      std::size_t group, const GatewayDirectory& directory) const;
+  [[nodiscard]] MembershipState get_membership_state(std::size_t group,
+                                                     const Membership& membership) const;
 
  private:
   std::vector<GatewayAddress> entries_;

@@ -4,40 +4,46 @@
 #include <span>
 #include <string_view>
 
-#include "core/robot/gateway_table.h"
 #include "mpdgram/gateway_list.h"
 
 namespace mpdgram::membership {
+
+enum class MembershipState : std::uint8_t {
+  member,
+  fallback,  ///< Contacted after members, and only by a robot that must move.
+  retired,   ///< Never contacted.
+};
 
 /// Returns the index of the first of `entries` with the key of `gateway`, or else with its address.
 /// That is presumably the same gateway, which has moved or has replaced its key.
 [[nodiscard]] std::optional<std::size_t> find_same_gateway(std::span<const GatewayAddress> entries,
                                                            const GatewayAddress& gateway);
 
-/// What a robot or an operator has learned about the fleet's gateways.
+/// The gateways that a series of lists has named.
 ///
-/// A list cannot be verified when it arrives, so it only sets preferences: the gateways that it
-/// omits remain as fallbacks. Its revocations apply once one of its gateways has authenticated
-/// itself, which proves that the list leaves a way to connect (journal/membership.md).
+/// Even a list that all gateways publish may have typing errors, so it only sets preferences: the
+/// gateways that it omits remain as fallbacks. Its revocations apply once one of its keys has
+/// authenticated itself, which proves that the list leaves a way to connect.
 class GatewayDirectory {
  public:
-  /// Reverses format_text. A damaged text yields its readable gateways, and the version 0.
-  [[nodiscard]] static GatewayDirectory parse_text(std::string_view text);
+  /// Takes one line of format_text, and ignores an invalid one.
+  void parse_line(std::string_view line);
   [[nodiscard]] std::string format_text() const;
+  /// Keeps the gateways, but makes every list newer than the present one.
+  void clear_version();
 
-  /// Ignores a `list` that is not newer than the present one.
   void adopt_list(const GatewayList& list);
   /// Records that `gateway` has authenticated itself.
   void record_connection(const GatewayAddress& gateway);
 
-  /// Returns 0 if there is no list.
-  [[nodiscard]] std::uint64_t get_version() const { return list_.version; }
+  /// The version is 0 if there is no list.
+  [[nodiscard]] const GatewayList& get_list() const { return list_; }
+  /// Returns true if list_gateways has `gateway`.
+  [[nodiscard]] bool has_gateway(const GatewayAddress& gateway) const;
   /// Returns the members and then the fallbacks, with possible repetitions.
   [[nodiscard]] std::vector<GatewayAddress> list_gateways() const;
   /// Without a list, every gateway is a member.
-  [[nodiscard]] robot::MembershipState get_membership_state(const GatewayAddress& gateway) const;
-
-  friend bool operator==(const GatewayDirectory&, const GatewayDirectory&) = default;
+  [[nodiscard]] MembershipState get_membership_state(const GatewayAddress& gateway) const;
 
  private:
   GatewayList list_;

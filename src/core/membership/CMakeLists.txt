@@ -1,0 +1,1 @@
+mpdgram_add_module(membership DEPENDS mpdgram_crypto mpdgram_wire)

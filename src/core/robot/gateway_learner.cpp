@@ -1,0 +1,194 @@
+#include "core/robot/gateway_learner.h"
+
+#include <algorithm>
+
+#include "core/membership/gateway_list_text.h"
+
+namespace mpdgram::robot {
+namespace {
+
+/// Bounds the memory that lists can take. A restart reclaims the PeerIds of forgotten gateways.
+constexpr std::size_t kMaxPeerCount = 8 * kMaxGatewayListSize;
+/// The pause between two passes over the witnesses doubles from the first value to the second.
+constexpr Duration kMinPassInterval = std::chrono::seconds{1};
+constexpr Duration kMaxPassInterval = std::chrono::seconds{60};
+
+}  // namespace
+
+GatewayLearner::GatewayLearner(const RobotCoreConfig& config, const LocalPaths& paths,
+                               endpoint::SessionTable& sessions, RandomSource& random)
+    : config_(config),
+      paths_(paths),
+      sessions_(sessions),
+      random_(random),
+      membership_(config.membership) {
+  for (const Peer& gateway : config.gateways) {
+    gateways_.push_back({gateway.public_key, gateway.name});
+  }
+}
+
+std::optional<std::vector<KnownGateway>> GatewayLearner::update_gateways(TimePoint now,
+                                                                         ConnectionId current_id) {
+  if (!membership_) {
+    return std::nullopt;
+  }
+  const endpoint::Session* current = sessions_.find_session(current_id);
+  const auto previous_gateway = std::exchange(current_gateway_, std::nullopt);
+  if (current != nullptr) {
+    current_gateway_ = current->get_peer();
+    if (current_gateway_ != previous_gateway) {
+      membership_->handle_connection(get_gateway(*current_gateway_));
+    }
+    exchange_list(now, *current);
+  }
+  if (current_gateway_ == previous_gateway && applied_revision_ == membership_->get_revision()) {
+    return std::nullopt;
+  }
+  applied_revision_ = membership_->get_revision();
+  const membership::GatewayDirectory& directory = membership_->get_directory();
+  list_id_ = membership::compute_list_id(directory.get_list());
+  for (const GatewayAddress& gateway : directory.list_gateways()) {
+    if (gateways_.size() < kMaxPeerCount && std::ranges::count(gateways_, gateway) == 0 &&
+        (!config_.is_in_scope || config_.is_in_scope(gateway))) {
+      gateways_.push_back(gateway);
+    }
+  }
+  schedule_queries(now);
+  if (current != nullptr) {
+    exchange_list(now, *current);
+  }
+  std::vector<KnownGateway> table = make_table();
+  std::vector<ConnectionId> retired_ids;
+  sessions_.modify_sessions(now, [&](const endpoint::Session& session) {
+    if (table[static_cast<std::size_t>(session.get_peer())].membership_state ==
+        MembershipState::retired) {
+      retired_ids.push_back(session.get_id());
+    }
+  });
+  for (const ConnectionId id : retired_ids) {
+    sessions_.abort_session(now, id, ResetReason::revoked);
+  }
+  return table;
+}
+
+void GatewayLearner::exchange_list(TimePoint now, const endpoint::Session& current) {
+  const auto& exchange = current.get_connection().get_gateway_list_exchange();
+  if (!exchange.has_list() && exchange.get_robot_list_id() == list_id_) {
+    return;
+  }
+  sessions_.modify_session(now, current.get_id(), [&](endpoint::Session& session) {
+    session.get_connection().announce_gateway_list(now, list_id_);
+    if (const auto text = session.get_connection().poll_gateway_list()) {
+      membership_->handle_list(now, get_gateway(session.get_peer()), *text);
+    }
+  });
+}
+
+std::vector<KnownGateway> GatewayLearner::make_table() const {
+  std::vector<KnownGateway> table;
+  table.reserve(gateways_.size());
+  for (const GatewayAddress& gateway : gateways_) {
+    const Peer identity{gateway.address, gateway.public_key};
+    table.push_back({identity, membership_->get_membership_state(gateway)});
+  }
+  if (!current_gateway_) {
+    return table;
+  }
+  // A member may be the current gateway under a new key or address. The connection then represents
+  // it, because a second one would be no standby, and would supersede the first.
+  const auto current_index = static_cast<std::size_t>(*current_gateway_);
+  for (std::size_t index = 0; index < table.size(); ++index) {
+    if (table[current_index].membership_state == MembershipState::fallback &&
+        table[index].membership_state == MembershipState::member &&
+        membership::find_same_gateway({&gateways_[index], 1}, gateways_[current_index])) {
+      std::swap(table[index].membership_state, table[current_index].membership_state);
+    }
+  }
+  return table;
+}
+
+void GatewayLearner::schedule_queries(TimePoint now) {
+  const auto list_id = membership_->get_queried_list();
+  if (std::exchange(queried_list_, list_id) != list_id) {
+    queries_.clear();
+    due_witnesses_.clear();
+    pass_interval_ = kMinPassInterval;
+    // The whole fleet receives a list at once.
+    query_time_ = list_id ? now + random_.draw_duration(membership::kQueryInterval) : kNever;
+  }
+}
+
+void GatewayLearner::handle_timeout(TimePoint now) {
+  if (membership_) {
+    membership_->handle_timeout(now);
+  }
+  if (now < query_time_) {
+    return;
+  }
+  const bool is_new_pass = due_witnesses_.empty() && queries_.empty();
+  if (is_new_pass) {
+    due_witnesses_ = membership_->list_due_witnesses();
+    std::erase_if(due_witnesses_, [&](const GatewayAddress& witness) {
+      return std::ranges::count(gateways_, witness) == 0;
+    });
+    std::ranges::reverse(due_witnesses_);
+  }
+  std::erase_if(queries_, [](const HandshakeAttempt& query) {
+    return query.get_round_count() == membership::kQueryRoundCount;
+  });
+  if (!due_witnesses_.empty()) {
+    start_query(due_witnesses_.back());
+    due_witnesses_.pop_back();
+  }
+  for (HandshakeAttempt& query : queries_) {
+    query.start_round(paths_);
+  }
+  query_time_ = now + membership::kQueryInterval;
+  if (queries_.empty()) {
+    pause_queries(now);
+  }
+}
+
+void GatewayLearner::pause_queries(TimePoint now) {
+  query_time_ = now + pass_interval_;
+  pass_interval_ = std::min(2 * pass_interval_, kMaxPassInterval);
+}
+
+void GatewayLearner::start_query(const GatewayAddress& witness) {
+  const auto peer = static_cast<PeerId>(std::ranges::find(gateways_, witness) - gateways_.begin());
+  queries_.emplace_back(crypto::KeyPair{config_.private_key},
+                        Peer{witness.address, witness.public_key}, config_.get_cipher(),
+                        path::TransferConfig{.peer = peer, .epoch = handshake::kListQueryEpoch},
+                        random_);
+}
+
+bool GatewayLearner::handle_packet(TimePoint now, const ReceivedPacket& packet,
+                                   const wire::PacketView& view) {
+  const auto query =
+      std::ranges::find(queries_, view.header.connection_id, &HandshakeAttempt::get_request_id);
+  if (query == queries_.end()) {
+    return false;
+  }
+  const auto reply = query->handle_packet(packet, view);
+  if (const auto* rejection = std::get_if<handshake::Rejection>(&reply)) {
+    if (rejection->code == handshake::RejectionCode::list_query) {
+      membership_->handle_answer(now, get_gateway(query->get_gateway()), rejection->list_id);
+    }
+    queries_.erase(query);
+    if (queries_.empty() && due_witnesses_.empty()) {
+      pause_queries(now);
+    }
+  }
+  return true;
+}
+
+std::optional<Transmit> GatewayLearner::poll_transmit(TimePoint now, std::span<std::byte> buffer) {
+  for (HandshakeAttempt& query : queries_) {
+    if (auto transmit = query.poll_transmit(now, buffer)) {
+      return transmit;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace mpdgram::robot

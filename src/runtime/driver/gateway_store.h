@@ -1,0 +1,30 @@
+#pragma once
+
+#include <memory>
+
+#include "core/membership/membership.h"
+#include "mpdgram/robot.h"
+#include "runtime/log/state_file.h"
+
+namespace mpdgram::driver {
+
+/// A Membership that is kept in a state directory. The endpoints of one thread may share it.
+class GatewayStore {
+ public:
+  explicit GatewayStore(const RobotConfig& config);
+
+  [[nodiscard]] const std::shared_ptr<membership::Membership>& get_membership() const {
+    return membership_;
+  }
+  /// Logs what the membership has learned since the last call, and saves it in the background.
+  void save_changes();
+  /// Returns why the latest write failed, or an empty string.
+  [[nodiscard]] std::string get_error() const { return file_.get_error(); }
+
+ private:
+  std::shared_ptr<membership::Membership> membership_;
+  std::uint64_t saved_revision_ = 0;
+  log::StateFile<std::string> file_;
+};
+
+}  // namespace mpdgram::driver

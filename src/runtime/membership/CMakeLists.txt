@@ -1,1 +1,0 @@
-mpdgram_add_module(membership DEPENDS mpdgram_log mpdgram_paths)

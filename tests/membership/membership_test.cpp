@@ -1,0 +1,215 @@
+#include "core/membership/membership.h"
+
+#include <gmock/gmock.h>
+
+#include "core/membership/gateway_groups.h"
+#include "core/membership/gateway_list_text.h"
+#include "membership/test_gateways.h"
+
+namespace mpdgram::membership {
+namespace {
+
+using enum MembershipState;
+using testing::Contains;
+using testing::HasSubstr;
+
+GatewayList make_list(std::uint64_t version, const std::vector<unsigned>& gateway_numbers,
+                      const std::vector<unsigned>& revoked_numbers = {}) {
+  GatewayList list{.version = version};
+  std::ranges::transform(gateway_numbers, std::back_inserter(list.gateways), make_gateway);
+  for (const unsigned number : revoked_numbers) {
+    list.revoked_keys.push_back(make_gateway(number).public_key);
+  }
+  return list;
+}
+
+/// A robot that is configured with the gateways 0, 1 and 2.
+class MembershipTest : public testing::Test {
+ protected:
+  void restart_robot(const std::vector<unsigned>& configured_numbers = {0, 1, 2}) {
+    membership = {{}, make_list(0, configured_numbers).gateways, membership.format_text()};
+  }
+  void receive_list(unsigned source, const GatewayList& list) {
+    membership.handle_list(now, make_gateway(source), format_gateway_list(list));
+  }
+  void receive_answer(unsigned witness, const GatewayList& list) {
+    membership.handle_answer(now, make_gateway(witness), compute_list_id(list));
+  }
+  void confirm_list(const GatewayList& list) {
+    receive_list(0, list);
+    receive_answer(1, list);
+  }
+  void wait_for_decision() {
+    now += std::chrono::minutes{2};
+    membership.handle_timeout(now);
+  }
+  [[nodiscard]] MembershipState get_state(unsigned number) const {
+    return membership.get_membership_state(make_gateway(number));
+  }
+  [[nodiscard]] std::uint64_t get_version() const {
+    return membership.get_directory().get_list().version;
+  }
+
+  TimePoint now;
+  Membership membership{{}, make_list(0, {0, 1, 2}).gateways};
+};
+
+TEST_F(MembershipTest, ListAppliesOnceSecondGatewayPublishesItInAnyOrder) {
+  receive_list(0, make_list(1, {0, 1, 7}));
+  EXPECT_EQ(get_state(7), retired);
+  EXPECT_THAT(membership.list_due_witnesses(),
+              testing::UnorderedElementsAre(make_gateway(1), make_gateway(2)));
+  receive_answer(1, make_list(1, {7, 1, 0}));
+  EXPECT_EQ(get_state(7), member);
+  EXPECT_EQ(get_state(2), fallback);
+  EXPECT_FALSE(membership.get_queried_list());
+}
+
+TEST_F(MembershipTest, SoleGatewayNeedsNoWitness) {
+  restart_robot({0});
+  receive_list(0, make_list(1, {0, 1}));
+  EXPECT_EQ(get_state(1), member);
+  EXPECT_FALSE(membership.get_queried_list());
+  receive_list(0, make_list(2, {0, 7}));
+  EXPECT_EQ(get_state(7), retired);
+}
+
+TEST_F(MembershipTest, IgnoresListThatIsNotNewer) {
+  confirm_list(make_list(5, {0, 1}));
+  for (const std::uint64_t version : {4UL, 5UL, UINT64_MAX}) {
+    confirm_list(make_list(version, {7}));
+    wait_for_decision();
+    EXPECT_EQ(get_state(7), retired) << version;
+  }
+}
+
+TEST_F(MembershipTest, GreatestVersionHasSuccessor) {
+  confirm_list(make_list(UINT64_MAX, {0, 1}));
+  confirm_list(make_list(1, {0, 1, 7}));
+  EXPECT_EQ(get_state(7), member);
+}
+
+TEST_F(MembershipTest, OneKeyCannotRedirectWhileAnotherGatewayAnswers) {
+  for (const GatewayList& fleet_list : {GatewayList{}, make_list(1, {0, 1, 2})}) {
+    if (fleet_list.version != 0) {
+      confirm_list(fleet_list);
+    }
+    const GatewayList list = make_list(1ULL << 62U, {2, 7, 8}, {0, 1});
+    receive_list(2, list);
+    receive_answer(7, list);
+    receive_answer(8, list);
+    receive_answer(0, fleet_list);
+    wait_for_decision();
+    EXPECT_THAT(membership.take_notices().back().text, HasSubstr(make_gateway(0).address));
+    EXPECT_EQ(get_version(), fleet_list.version);
+    EXPECT_EQ(get_state(0), member);
+    EXPECT_EQ(get_state(7), retired);
+  }
+}
+
+TEST_F(MembershipTest, PreviousKeyOfOneGatewayIsNoSecondWitness) {
+  const GatewayAddress renewed{make_gateway(7).public_key, make_gateway(2).address};
+  confirm_list({1, {make_gateway(0), make_gateway(1), renewed}});
+  const GatewayList list = make_list(2, {8});
+  receive_list(2, list);
+  membership.handle_answer(now, renewed, compute_list_id(list));
+  EXPECT_EQ(get_state(8), retired);
+}
+
+TEST_F(MembershipTest, UndisputedListAppliesUntilGatewaysReturnAlsoAfterRestart) {
+  receive_list(2, make_list(9, {2, 7}, {0, 1}));
+  wait_for_decision();
+  EXPECT_THAT(membership.take_notices().back().text, HasSubstr(make_gateway(1).address));
+  restart_robot();
+  EXPECT_EQ(get_state(0), retired);
+  EXPECT_EQ(get_state(7), member);
+  EXPECT_THAT(membership.list_due_witnesses(), Contains(make_gateway(0)));
+
+  receive_answer(0, make_list(3, {0, 1}, {2}));
+  EXPECT_EQ(get_state(0), member);
+  EXPECT_EQ(get_state(7), retired);
+  confirm_list(make_list(3, {0, 1}, {2}));
+  EXPECT_EQ(get_state(2), retired);
+}
+
+TEST_F(MembershipTest, NewerListRepairsWrongRevocationThatAllGatewaysPublished) {
+  const GatewayList wrong_list = make_list(2, {2}, {0, 1});
+  confirm_list(wrong_list);
+  receive_answer(2, wrong_list);
+  wait_for_decision();
+  ASSERT_EQ(get_state(0), retired);
+  receive_answer(0, make_list(3, {0, 1}));
+  EXPECT_EQ(get_state(0), member);
+}
+
+TEST_F(MembershipTest, ConfirmedRevocationIsFinalUntilKeyIsListed) {
+  confirm_list(make_list(1, {0, 1}, {2}));
+  receive_answer(2, make_list(9, {2}));
+  confirm_list(make_list(2, {0, 1}));
+  restart_robot();
+  EXPECT_EQ(get_state(2), retired);
+  confirm_list(make_list(3, {0, 1, 2}));
+  EXPECT_EQ(get_state(2), member);
+}
+
+TEST_F(MembershipTest, RevokedGatewayCannotVetoWithOldList) {
+  restart_robot({0, 1});
+  receive_list(0, make_list(2, {0}, {1}));
+  receive_answer(1, make_list(1, {0, 1}));
+  wait_for_decision();
+  EXPECT_EQ(get_state(1), retired);
+}
+
+TEST_F(MembershipTest, RevocationAppliesHoweverAddressesAreSpelled) {
+  GatewayList list = make_list(1, {0, 1}, {2});
+  list.gateways[0].address = "192.0.2.1:7000";
+  list.gateways[1].address = "192.0.2.2:7000";
+  confirm_list(list);
+  EXPECT_EQ(get_state(2), retired);
+}
+
+TEST_F(MembershipTest, NoSeriesOfBadListsDisplacesVerifiedGateway) {
+  restart_robot({0});
+  receive_list(0, make_list(1, {1}));
+  membership.handle_connection(make_gateway(1));
+  for (unsigned version = 2; version < 300; ++version) {
+    receive_list(0, make_list(version, {version}, {1}));
+  }
+  EXPECT_EQ(get_version(), 299U);
+  EXPECT_EQ(get_state(1), fallback);
+  EXPECT_EQ(membership.get_directory().list_gateways().size(), kMaxGatewayListSize + 2);
+}
+
+TEST_F(MembershipTest, TextRoundTripsAndAnyDamageVoidsOnlyTheVersion) {
+  confirm_list(make_list(1, {0, 1, 4}));
+  confirm_list(make_list(2, {0, 3}, {2}));
+  membership.handle_connection(make_gateway(3));
+  receive_list(0, make_list(3, {0, 3, 5}));
+  wait_for_decision();
+  const std::string text = membership.format_text();
+  restart_robot();
+  EXPECT_EQ(membership.format_text(), text);
+  EXPECT_EQ(get_version(), 3U);
+  for (std::size_t index = 0; index < text.size(); ++index) {
+    std::string damaged_text = text;
+    ++damaged_text[index];
+    membership = {{}, {}, damaged_text};
+    EXPECT_EQ(get_version(), 0U);
+    EXPECT_THAT(membership.get_directory().list_gateways(), Contains(make_gateway(3)));
+  }
+}
+
+TEST(GatewayGroupsTest, FollowsChangesOfKeyAndAddressDespiteSwappedAddresses) {
+  const auto combine_parts = [](unsigned key_number, unsigned address_number) {
+    return GatewayAddress{make_gateway(key_number).public_key,
+                          make_gateway(address_number).address};
+  };
+  GatewayGroups groups{std::array{make_gateway(0), make_gateway(1)}};
+  EXPECT_EQ(groups.assign_group(combine_parts(0, 1)), 0U);
+  EXPECT_EQ(groups.assign_group(combine_parts(7, 1)), 1U);
+  EXPECT_EQ(groups.assign_group(combine_parts(7, 8)), 1U);
+  EXPECT_EQ(groups.assign_group(make_gateway(9)), 2U);
+}
+
+}  // namespace
+}  // namespace mpdgram::membership
