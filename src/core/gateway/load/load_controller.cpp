@@ -33,7 +33,9 @@ constexpr double kThinningLoad = 0.65;
 constexpr double kPacketAllowance = 1000;
 /// A limit on high priority loses control traffic, so the excess must have lasted this long.
 constexpr Duration kHighPriorityExcessTime = std::chrono::seconds{1};
-/// Most shorter queues are bursts.
+/// A growing queue thins the feedback from the first of these delays, and throttles peers from the
+/// second. Most shorter queues are bursts.
+constexpr Duration kThinningQueueDelay = std::chrono::milliseconds{10};
 constexpr Duration kLongQueueDelay = endpoint::LoadMonitor::kMaxQueueDelay / 2;
 
 /// An overload that throttles this share of the active peers for kOverloadTime moves robots away.
@@ -69,7 +71,11 @@ void LoadController::handle_timeout(TimePoint now) {
     cpu_share_.handle_sample(now, sample_, utilization_);
     unswept_time_ += sample_.length;
     if (!sweep_) {
-      sweep_ = {now, std::exchange(unswept_time_, {}), is_limiting() || should_start_limits()};
+      may_throttle_ = (may_throttle_ && is_limiting()) || has_long_queue();
+      const bool is_falling_behind = sample_.is_saturated && sample_.demand_ratio > 1 &&
+                                     sample_.queue_delay >= kThinningQueueDelay;
+      sweep_ = {now, std::exchange(unswept_time_, {}),
+                is_limiting() || may_throttle_ || is_falling_behind};
     }
     session_count_ = sessions_.get_live_count();
   }
@@ -85,12 +91,12 @@ void LoadController::handle_timeout(TimePoint now) {
   sweep_.reset();
 }
 
-bool LoadController::should_start_limits() const {
+bool LoadController::has_long_queue() const {
   // While robots connect, the throughput is far below the capacity, and their handshakes yield.
-  const bool has_long_queue = sessions_.get_live_count() > session_count_
-                                  ? sample_.queue_delay >= endpoint::LoadMonitor::kMaxQueueDelay
-                                  : sample_.queue_delay * sample_.demand_ratio >= kLongQueueDelay;
-  return sample_.is_saturated && has_long_queue;
+  const bool is_long = sessions_.get_live_count() > session_count_
+                           ? sample_.queue_delay >= endpoint::LoadMonitor::kMaxQueueDelay
+                           : sample_.queue_delay * sample_.demand_ratio >= kLongQueueDelay;
+  return sample_.is_saturated && is_long;
 }
 
 bool LoadController::measure_rates() {
@@ -154,7 +160,9 @@ void LoadController::update_shares(TimePoint now) {
       demand.rate = kUnlimitedShare;
     }
   }
-  Shares target = divide_budget(budget_.get_rate(), demands, high_priority_demands);
+  may_throttle_ = may_throttle_ && (sample_.is_saturated || now < release_time_);
+  Shares target =
+      may_throttle_ ? divide_budget(budget_.get_rate(), demands, high_priority_demands) : Shares{};
   const bool has_excess =
       target.high_priority != kUnlimitedShare && sample_.queue_delay >= kLongQueueDelay;
   high_priority_excess_start_ = has_excess ? std::min(high_priority_excess_start_, now) : kNever;

@@ -67,7 +67,7 @@ class LoadController {
   }
   /// Updates the smoothed rates of the next peers. Returns true if that completes the sweep.
   bool measure_rates();
-  [[nodiscard]] bool should_start_limits() const;
+  [[nodiscard]] bool has_long_queue() const;
   /// Returns the factor by which a share may grow in the current sweep.
   [[nodiscard]] double compute_max_growth() const;
   void update_shares(TimePoint now);
@@ -85,6 +85,7 @@ class LoadController {
   std::optional<Sweep> sweep_;
   ReceiveBudget budget_;
   Shares shares_;
+  bool may_throttle_ = false;  ///< If false, the shares only thin the feedback.
   DemandHistogram demands_;
   DemandHistogram high_priority_demands_;
   /// Since when high priority alone has kept the queue long, or kNever.
