@@ -244,5 +244,24 @@ TEST(LifecycleTest, RejectsInvalidRobotConfiguration) {
               HasSubstr("repeated"));
 }
 
+TEST(LifecycleTest, WaitInTheSocketDoesNotDelayTheTimeout) {
+  TestFleet fleet;
+  TestGateway& gateway = fleet.gateways[0];
+  fleet.start_all();
+  fleet.start_traffic(10ms);
+  fleet.run_for(1s);
+  const TimePoint crash_time = fleet.get_time() + 100ms;
+  gateway.is_paused = true;
+  fleet.run_for(100ms);
+  fleet.stop_traffic();
+  fleet.robots[0].core.reset();
+  fleet.run_for(2s);
+  gateway.socket_delay = 2s;
+  fleet.resume_node(gateway);
+  fleet.run_for(5s);
+  ASSERT_THAT(gateway.get_reset_reasons(), testing::ElementsAre(ResetReason::timeout));
+  EXPECT_LT(gateway.find_events<Reset>()[0].time, crash_time + 5s);
+}
+
 }  // namespace
 }  // namespace mpdgram::endpoint

@@ -62,7 +62,7 @@ std::optional<DropReason> Connection::authenticate_packet(TimePoint now,
     }
     const auto drop_reason = accept_join(now, state_, received, view);
     if (!drop_reason) {
-      last_receive_time_ = now;
+      last_receive_time_ = std::max(last_receive_time_, received.arrival_time);
       run_control_plane(now);
     }
     return drop_reason;
@@ -101,7 +101,8 @@ std::optional<DropReason> Connection::process_packet(TimePoint now, Path& path,
     has_control_output_ = true;
     return DropReason::sequence_invalid;
   }
-  last_receive_time_ = now;
+  // A packet that has waited in the socket shows only that the peer was alive when it arrived.
+  last_receive_time_ = std::max(last_receive_time_, received.arrival_time);
   path.last_receive_time = now;
   path.received.count_packet(received.route, received.bytes.size());
 
@@ -127,7 +128,7 @@ std::optional<DropReason> Connection::process_packet(TimePoint now, Path& path,
     return DropReason::malformed;
   }
   if (is_for_transfer && path.is_in_service) {
-    last_transfer_receive_time_ = now;
+    last_transfer_receive_time_ = std::max(last_transfer_receive_time_, received.arrival_time);
     path::IncomingPacket incoming{path.identity.get_slot(), received.arrival_time, number};
     if (wire::has_acknowledgement(type)) {
       incoming.acknowledgement_number = acknowledgement_number;
