@@ -125,9 +125,12 @@ bool LoadController::measure_rates() {
 }
 
 double LoadController::compute_max_growth() const {
-  const double utilization = std::max(sample_.utilization, 0.01) / budget_.get_max_utilization();
+  // The utilization includes feedback, which does not grow with the shares.
+  const double headroom =
+      std::max(budget_.get_max_utilization() / std::max(sample_.utilization, 0.01),
+               budget_.get_capacity() / std::max({smoothed_rate_, sample_rate_, 1.0}));
   const double min_growth = sample_.mean_queue_delay < kIdleQueueDelay ? kIdleGrowth : kMinGrowth;
-  return std::pow(std::clamp(1 / utilization, min_growth, kMaxGrowth),
+  return std::pow(std::clamp(headroom, min_growth, kMaxGrowth),
                   divide_durations(sweep_->interval, kResponseTime));
 }
 

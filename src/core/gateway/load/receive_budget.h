@@ -19,7 +19,7 @@ class ReceiveBudget {
   /// Both are 0 until the first saturated sample.
   [[nodiscard]] double get_rate() const { return rate_; }
   [[nodiscard]] double get_capacity() const { return capacity_; }
-  [[nodiscard]] double get_max_utilization() const { return std::max(max_utilization_, 0.01); }
+  [[nodiscard]] double get_max_utilization() const { return max_utilization_; }
 
  private:
   double rate_ = 0;
