@@ -21,6 +21,8 @@ TEST(DrainTest, RobotConnectsElsewhereBeforeItLeaves) {
   const std::size_t old_index = robot.get_gateway_index();
   close_gateway(fleet, old_index);
   fleet.run_for(2s);
+  fleet.stop_traffic();
+  fleet.run_for(kDefaultLifetime);  // The last datagram may wait for a confirmation.
 
   EXPECT_TRUE(fleet.gateways[old_index].core->is_closed());
   ASSERT_THAT(robot.get_reset_reasons(), ElementsAre(ResetReason::drained));

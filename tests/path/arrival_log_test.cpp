@@ -57,7 +57,9 @@ TEST_F(ArrivalLogTest, EarliestRequestSetsDueTimeUntilReport) {
     log.request_report(kNow, delay);
   }
   EXPECT_EQ(log.get_due_time(), kNow + 20ms);
-  log.handle_report_sent();
+  log.handle_report_sent();  // On another subflow, which does not confirm this one.
+  EXPECT_EQ(log.get_due_time(), kNow + 20ms);
+  log.cancel_report();
   EXPECT_EQ(log.get_due_time(), kNever);
 }
 

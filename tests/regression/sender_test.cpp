@@ -213,6 +213,45 @@ TEST(DrivenRobotTest, DefaultLeaseKeepsVideoOnOverloadedBackhaul) {
   EXPECT_GT(on_time_count, kSeedCount / 2);
 }
 
+TEST(DrivenRobotTest, ControlHasMedianLatencyOfFastestPath) {
+  const auto measure_median_ms = [](std::string_view paths) {
+    return simulate_parts({kSmallFleet, "group = [{driven = true}]", kVideoTraffic, paths})
+        .get_number("/traffic/control/latency_ms/p50");
+  };
+  EXPECT_LE(
+      measure_median_ms(kTwoPaths),
+      1 + measure_median_ms("path = [{delay_ms = 12, jitter_ms = 3, rate_mbps = 10, name = 'a'}]"));
+}
+
+/// Expects the promise in the first 500 ms after the faster path dies silently, whether the other
+/// path is a primary or a standby.
+void expect_promise_after_path_death(std::string_view fleet) {
+  for (const int priority : {3, 1}) {
+    const Report report = simulate_parts({"duration_s = 4.6", fleet, kTwoPaths,
+                                          fmt::format(R"(
+      event = [{{at_s = 3, spread_s = 1, path = "a", state = "blackhole"}},
+               {{at_s = 0, path = "b", action = "set_priority", value = {}}}])",
+                                                      priority)});
+    EXPECT_GE(report.get_number("/events/0/first_500ms_on_time_ratio"), kPromisedRatio) << priority;
+  }
+}
+
+TEST(DrivenRobotTest, SparseCommandsSurvivePathDeath) {
+  expect_promise_after_path_death(R"(
+    robots = 200
+    group = [{driven = true}]
+    traffic = [{direction = "down", priority = "high", rate_pps = 10, size_bytes = 100}])");
+}
+
+TEST(DrivenRobotTest, VideoSurvivesPathDeath) {
+  expect_promise_after_path_death(
+      fmt::format("robots = 40\ngroup = [{{driven = true}}]{}", kVideoTraffic));
+}
+
+TEST(LightTrafficTest, TelemetrySurvivesPathDeathWithoutProbes) {
+  expect_promise_after_path_death("robots = 200\ntraffic = [{rate_pps = 10, size_bytes = 200}]");
+}
+
 TEST(KeyframeTest, KeyframeThatFitsItsDeadlineIsNeverRefused) {
   for (const std::string_view paths : {kOnePath, kTwoPaths}) {
     SCOPED_TRACE(paths);

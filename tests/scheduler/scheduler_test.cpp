@@ -47,14 +47,30 @@ TEST_F(SchedulerTest, HealthyPathsShareTraffic) {
 }
 
 TEST_F(SchedulerTest, EarliestArrivalWinsWithoutSplitting) {
-  requirements.should_split = false;
+  requirements.split = path::Split::none;
   EXPECT_THAT(count_selections(), ElementsAre(100, 0));
   fast.predicted_delay = 60ms;
   EXPECT_THAT(count_selections(), ElementsAre(0, 100));
 }
 
+TEST_F(SchedulerTest, EqualDelaySplitSharesOnlyWithinJitter) {
+  requirements.split = path::Split::equal_delay;
+  EXPECT_THAT(count_selections(), ElementsAre(100, 0));
+  fast.jitter = slow.jitter = 8ms;
+  EXPECT_THAT(count_selections(), testing::Each(testing::Ge(30)));
+}
+
 TEST_F(SchedulerTest, AvoidsPathWithOverdueFeedback) {
   fast.overdue_time = 10ms;
+  EXPECT_THAT(count_selections(), ElementsAre(0, 100));
+}
+
+TEST_F(SchedulerTest, TimeoutMovesTrafficToJitteryOrStandbyPathAtOnce) {
+  fast.overdue_time = 1us;
+  fast.jitter = slow.jitter = 15ms;
+  requirements.remaining_lifetime = 105ms;
+  EXPECT_THAT(count_selections(), ElementsAre(0, 100));
+  slow.priority = kStandbyPriority;
   EXPECT_THAT(count_selections(), ElementsAre(0, 100));
 }
 
@@ -123,7 +139,7 @@ RC_GTEST_PROP(SchedulerProperty, SelectsRemainingCandidateForAnyEstimates, ()) {
     }
   }
   const SendRequirements requirements{.remaining_lifetime = draw_duration(),
-                                      .should_split = *rc::gen::arbitrary<bool>()};
+                                      .split = static_cast<path::Split>(*rc::gen::inRange(0, 3))};
   for (const SchedulerKind kind : kKinds) {
     const auto scheduler = make_scheduler(kind);
     PathEstimates estimates = paths;

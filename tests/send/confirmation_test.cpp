@@ -72,26 +72,38 @@ TEST_F(ConfirmationPlannerTest, AnswerArrivesJustBeforeFrameThatCannotWait) {
   EXPECT_GT(latest_answer_time, frame_time - 5ms);
 }
 
-TEST_F(ConfirmationPlannerTest, WaitCoversOnlyConfirmationThatIsNearAndNotOverdue) {
-  EXPECT_EQ(planner.find_wait_end(now, now + 1s), std::nullopt);
+TEST_F(ConfirmationPlannerTest, FindsOnlyConfirmationThatIsNearAndHasNotTimedOut) {
+  constexpr ConfirmationPlanner::Slots kBothSlots{0b11};
+  EXPECT_FALSE(planner.find_confirmation(now, now + 1s, kBothSlots));
   send_probe();
-  EXPECT_EQ(planner.find_wait_end(now, now + 29ms), std::nullopt);
-  const TimePoint wait_end = planner.find_wait_end(now, now + 30ms).value();
-  EXPECT_GT(wait_end, now + 30ms);
-  EXPECT_EQ(planner.find_wait_end(wait_end, now + 1s), std::nullopt);
+  EXPECT_FALSE(planner.find_confirmation(now, now + 30ms, kBothSlots));
+  EXPECT_FALSE(planner.find_confirmation(now, now + 1s, 0b10));
+  const TimePoint timeout = planner.find_confirmation(now, now + 35ms, kBothSlots).value().timeout;
+  EXPECT_EQ(timeout, paths[0]->get_liveness().predict_timeout(now, 0s));
+  EXPECT_FALSE(planner.find_confirmation(timeout, now + 1s, kBothSlots));
 }
 
 TEST_F(ConfirmationPlannerTest, FeedbackThatDoesNotAcknowledgeProbeIsNoConfirmation) {
   send_probe();
-  EXPECT_FALSE(planner.handle_feedback(now + 30ms, *paths[0]));
+  EXPECT_FALSE(planner.handle_feedback(*paths[0]));
 }
 
-TEST_F(ConfirmationPlannerTest, ClosedPathIsNeitherProbedNorAwaited) {
+TEST_F(ConfirmationPlannerTest, ClosedPathIsNotProbed) {
   planner.plan_probe(now, estimates, timing);
   paths.erase(paths.begin());
   EXPECT_EQ(planner.poll_probe(now), nullptr);
   EXPECT_EQ(planner.get_probe_time(), kNever);
-  EXPECT_EQ(planner.find_wait_end(now, now + 1s), std::nullopt);
+}
+
+TEST_F(ConfirmationPlannerTest, ProbeOnSlowPathLeavesNoGapOnFastPath) {
+  const scheduler::PathEstimates fast{estimates.front()};
+  const TimePoint start = now;
+  planner.plan_probe(now, {estimates.back()}, timing);
+  planner.plan_probe(now, fast, timing);
+  now += 15ms;
+  EXPECT_THAT((std::array{planner.poll_probe(now), planner.poll_probe(now)}),
+              testing::UnorderedElementsAre(paths[0].get(), paths[1].get()));
+  EXPECT_LT(planner.get_plan_time(), start + timing.interval);
 }
 
 TEST_F(ConfirmationPlannerTest, PacketsOfBurstRequestOneAcknowledgement) {
@@ -137,16 +149,19 @@ TEST_F(PathGateTest, HoldLeavesTimeForSlowerPath) {
   EXPECT_LT(max_hold + estimates.back().predicted_delay, kDefaultLifetime);
 }
 
-TEST_F(PathGateTest, HighPriorityIsNeverHeld) {
-  EXPECT_EQ(measure_max_hold({Priority::high}), 0ms);
+TEST_F(PathGateTest, HighPriorityIsNeverHeldBesideLowerPriority) {
   EXPECT_GT(measure_max_hold({Priority::low, Priority::high}), 0ms);
   EXPECT_EQ(measure_max_hold({Priority::high, Priority::low}), 0ms);
 }
 
-TEST_F(PathGateTest, WeightAboveOneIsProbedButNeverHeld) {
-  ASSERT_GT(measure_max_hold(), 0ms);
+TEST_F(PathGateTest, HighPriorityAloneIsHeldForAtMost8Milliseconds) {
+  EXPECT_THAT(measure_max_hold({Priority::high}),
+              testing::AllOf(testing::Gt(0ms), testing::Le(8ms)));
+}
+
+TEST_F(PathGateTest, DrivenRobotIsHeldForAtMost8Milliseconds) {
   context.config.policy.weight = 2;
-  EXPECT_EQ(measure_max_hold(), 0ms);
+  EXPECT_THAT(measure_max_hold(), testing::AllOf(testing::Gt(0ms), testing::Le(8ms)));
   EXPECT_GT(probe_count, 0);
 }
 
@@ -203,10 +218,10 @@ int count_held_datagrams(Priority priority, std::uint8_t weight) {
   return held_count;
 }
 
-TEST(HoldTest, HighPriorityAndDrivenRobotsAreTransmittedDuringSendCall) {
+TEST(HoldTest, HighPriorityBesideVideoIsTransmittedDuringSendCall) {
   EXPECT_GT(count_held_datagrams(Priority::normal, 1), 0);
   EXPECT_EQ(count_held_datagrams(Priority::high, 1), 0);
-  EXPECT_EQ(count_held_datagrams(Priority::normal, 2), 0);
+  EXPECT_EQ(count_held_datagrams(Priority::high, 2), 0);
 }
 
 }  // namespace

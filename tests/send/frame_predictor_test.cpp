@@ -65,6 +65,15 @@ TEST_F(FramePredictorTest, FollowsOneOfTwoCameras) {
   EXPECT_THAT(predictor.predict_frame(now - 15ms).value(), testing::AnyOf(now, now + 9ms));
 }
 
+TEST_F(FramePredictorTest, UnpredictedFrameMakesSourceAperiodicForOneSecond) {
+  offer_periods({{0ms, 5}});
+  EXPECT_TRUE(predictor.is_periodic(now));
+  offer_periods({{0ms, 5}, {20ms, 5}}, 1);
+  EXPECT_FALSE(predictor.is_periodic(now));
+  offer_periods({{0ms, 5}});
+  EXPECT_TRUE(predictor.is_periodic(now));
+}
+
 TEST_F(FramePredictorTest, AperiodicFramesAreNotPredicted) {
   for (Duration interval = 2ms; interval < 500ms; interval = interval * 5 / 4) {
     now += interval;

@@ -68,7 +68,7 @@ class Session {
   [[nodiscard]] bool is_active() const { return is_active_; }
   [[nodiscard]] bool is_operator() const { return is_operator_; }
   /// A weight above the default marks a robot that an operator drives.
-  [[nodiscard]] bool is_driven() const { return connection_.get_weight() > 1; }
+  [[nodiscard]] bool is_driven() const { return path::is_driven(connection_.get_weight()); }
   /// Returns true if the session is a standby that the peer has begun to use.
   [[nodiscard]] bool is_activated_by_peer() const;
   /// Returns true once the peer has delivered or given up every datagram from before `leave`.

@@ -2,7 +2,6 @@
 
 #include <optional>
 
-#include "core/feedback/arrival_predictor.h"
 #include "core/receive/receiver.h"
 #include "core/send/sender.h"
 
@@ -29,12 +28,15 @@ class FeedbackExchange {
   /// Applies a feedback packet that the peer sent on `path` at `send_time`.
   void handle_feedback(TimePoint now, path::Path& path, PacketNumber acknowledgement_number,
                        estimation::PeerTime send_time, const wire::TransferOptions& options);
-  /// Schedules a report if the next burst of a periodic sender is overdue.
+  /// Schedules a report if the next frame of a sparse, periodic sender is overdue. It reveals the
+  /// loss of a frame that no other packet follows.
   void handle_timeout(TimePoint now);
-  [[nodiscard]] TimePoint get_next_timeout() const { return arrival_predictor_.get_overdue_time(); }
-  /// Returns when two of the peer's reports are overdue. One alone is no evidence of a loss,
-  /// because a report is lost as often as a datagram.
-  [[nodiscard]] TimePoint find_silence_time() const;
+  [[nodiscard]] TimePoint get_next_timeout() const { return frame_timeout_; }
+  /// Returns the earliest of the paths' acknowledgement timeouts after `start`, or kNever.
+  [[nodiscard]] TimePoint find_first_timeout(TimePoint start) const;
+  /// Returns when two consecutive reports have timed out, or an earlier time after `now` at which
+  /// to ask again. One is no evidence of a loss, because a report is lost as often as a datagram.
+  [[nodiscard]] TimePoint find_silence_time(TimePoint now) const;
   /// Sets all `options` of a feedback packet on `path`, except for `send_time`.
   void fill_feedback(TimePoint now, path::Path& path, bool is_probe,
                      wire::TransferOptions& options);
@@ -46,6 +48,7 @@ class FeedbackExchange {
   [[nodiscard]] TimePoint get_progress_time() const { return progress_time_; }
 
  private:
+  void predict_next_frame(estimation::PeerTime send_time);
   void request_report(TimePoint now, const path::Path& path, Duration delay);
   void sample_peer_clock(TimePoint now, const path::Path& path, estimation::PeerTime send_time,
                          std::optional<Duration> latest_wall_time);
@@ -65,7 +68,10 @@ class FeedbackExchange {
   receive::DeliveryLedger& ledger_;
   receive::Receiver& receiver_;
   send::Sender& sender_;
-  ArrivalPredictor arrival_predictor_;
+  /// Of the peer's frames. Both take readings of the peer's clock.
+  send::FramePredictor frames_;
+  TimePoint frame_end_ = kDistantPast;
+  TimePoint frame_timeout_ = kNever;
   std::optional<wire::ReceiveLimit> receive_limit_;
   estimation::PeerTime latest_feedback_time_ = estimation::kDistantPeerPast;
   /// When feedback last acknowledged a newer packet, on any path.

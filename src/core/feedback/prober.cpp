@@ -15,17 +15,16 @@ constexpr Duration kKeepaliveInterval = 300ms;
 constexpr Duration kMinRetryInterval = 40ms;
 constexpr Duration kMaxRetryInterval = 2s;
 constexpr int kMaxBackoffFactor = 5;
-/// All paths are probed once the peer's answer is this much later than a round trip.
-constexpr Duration kSilenceMargin = 70ms;
-/// Those probes back off once the silence outlasts a gateway failover, because they would keep an
-/// overloaded peer overloaded. The limit bounds how late the end of a coverage gap is noticed.
+/// All paths are probed while the peer is silent after a timeout. Those probes back off once the
+/// silence outlasts a gateway failover, because they would keep an overloaded peer overloaded. The
+/// limit bounds how late the end of a coverage gap is noticed.
 constexpr Duration kFullAlarmDuration = 400ms;
 constexpr Duration kMaxAlarmInterval = 250ms;
 
 }  // namespace
 
 void Prober::handle_packet_received(TimePoint now, bool is_data) {
-  unanswered_since_ = kNever;
+  unanswered_since_ = alarm_time_ = kNever;
   if (is_data) {
     latest_data_arrival_ = now;
   }
@@ -40,12 +39,16 @@ void Prober::handle_ack_eliciting_sent(TimePoint now, const path::Path& path, Du
     }
   }
   latest_send_time_ = now;
-  unanswered_since_ = std::min(unanswered_since_, now + delay);
+  if (now + delay < unanswered_since_) {
+    const path::PathLiveness& liveness = path.get_liveness();
+    unanswered_since_ = now + delay;
+    alarm_time_ = liveness.add_grace_period(liveness.predict_timeout(now, delay));
+  }
 }
 
 void Prober::handle_path_closed(TimePoint now) {
   if (paths_.empty()) {
-    unanswered_since_ = std::min(unanswered_since_, now);
+    alarm_time_ = unanswered_since_ = std::min(unanswered_since_, now);
   }
 }
 
@@ -57,8 +60,12 @@ TimePoint Prober::get_probe_time(TimePoint now, const path::Path& path,
   }
   const Duration regular_interval = get_regular_interval(now, path, idle_interval);
   TimePoint probe_time = send_time + regular_interval;
-  if (const TimePoint deadline = path.get_liveness().get_acknowledgement_deadline();
-      deadline != kNever) {
+  // An end that only receives sends its regular probe as the next timed acknowledgement.
+  if (const TimePoint report_time = path.arrival_log.get_due_time();
+      report_time != kNever && !idle_interval) {
+    probe_time = std::max(probe_time, report_time);
+  }
+  if (const TimePoint deadline = path.get_liveness().get_unresponsive_time(); deadline != kNever) {
     // A path on which the peer is heard may work again in this direction too.
     const Duration max_interval =
         path.arrivals.get_latest_time() > send_time ? kMaxAlarmInterval : kMaxRetryInterval;
@@ -70,14 +77,12 @@ TimePoint Prober::get_probe_time(TimePoint now, const path::Path& path,
         send_time >= deadline ? retry_time : std::min(probe_time, std::max(deadline, retry_time));
   }
   if (unanswered_since_ != kNever) {
-    const TimePoint alarm_time =
-        unanswered_since_ + path.get_liveness().get_smoothed_rtt() + kSilenceMargin;
     const Duration interval =
         context_.config.is_robot || idle_interval
             ? std::clamp((send_time - unanswered_since_ - kFullAlarmDuration) / 3,
                          kMinRetryInterval, kMaxAlarmInterval)
             : kMaxAlarmInterval;
-    probe_time = std::min(probe_time, std::max(alarm_time, send_time + interval));
+    probe_time = std::min(probe_time, std::max(alarm_time_, send_time + interval));
   }
   if (const TimePoint keepalive_time = latest_send_time_ + kKeepaliveInterval;
       context_.config.is_robot && keepalive_time < probe_time &&
@@ -96,7 +101,7 @@ Duration Prober::get_min_interval(std::optional<std::uint32_t> limit) {
 bool Prober::depends_on_data_arrivals(TimePoint now) const {
   return now - latest_data_arrival_ >= kSparseInterval ||
          std::ranges::any_of(paths_, [](const auto& path) {
-           return path->get_liveness().get_acknowledgement_deadline() != kNever;
+           return path->get_liveness().get_unresponsive_time() != kNever;
          });
 }
 

@@ -37,7 +37,7 @@ wire::ArrivalAges ArrivalLog::make_ages(TimePoint now, PacketNumber greatest_rec
 
 void ArrivalLog::handle_report_sent() {
   first_unrepeated_ = std::exchange(first_unreported_, end_);
-  cancel_report();
+  request_count_ = 0;
 }
 
 }  // namespace mpdgram::path

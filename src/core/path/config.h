@@ -5,6 +5,9 @@
 
 namespace mpdgram::path {
 
+/// A weight above 1 marks a robot that an operator drives. This is the only test of that.
+[[nodiscard]] constexpr bool is_driven(std::uint8_t weight) { return weight > 1; }
+
 struct TransferConfig {
   PeerId peer{};
   Epoch epoch = 0;

@@ -1,13 +1,27 @@
 #include "core/path/profile.h"
 
+#include "core/path/config.h"
+
 namespace mpdgram::path {
 namespace {
 
 constexpr ProfileParameters kResilient{.confirmation_interval = 30ms,
                                        .min_probing_rate = 25,
-                                       .max_hold_time = 20ms,
-                                       .should_split = true,
+                                       .max_hold_time = 28ms,
+                                       .split = Split::all,
                                        .datagrams_per_idle_probe = 20};
+/// These two replace kResilient, and pay with feedback instead of latency.
+constexpr ProfileParameters kHighPriority{.confirmation_interval = 10ms,
+                                          .min_probing_rate = 15,
+                                          .max_hold_time = 8ms,
+                                          .split = Split::all,
+                                          .datagrams_per_idle_probe = 10};
+constexpr ProfileParameters kDriven{.confirmation_interval = 10ms,
+                                    .min_probing_rate = 0,
+                                    .probes_continuously = true,
+                                    .max_hold_time = 8ms,
+                                    .split = Split::equal_delay,
+                                    .datagrams_per_idle_probe = 10};
 constexpr ProfileParameters kLowLatency{
     .confirmation_interval = 10ms, .min_probing_rate = 15, .datagrams_per_idle_probe = 10};
 constexpr ProfileParameters kEconomy{.confirmation_interval = 80ms,
@@ -19,17 +33,19 @@ constexpr ProfileParameters kReference{.confirmation_interval = 10ms,
 
 }  // namespace
 
-ProfileParameters get_profile_parameters(const TransportPolicy& policy, bool may_wait) {
+ProfileParameters get_profile_parameters(const TransportPolicy& policy, bool is_high_priority) {
   if (policy.scheduler != SchedulerKind::deadline || policy.congestion == CongestionKind::ccid2) {
     return kReference;
   }
   if (policy.profile != Profile::resilient) {
     return policy.profile == Profile::economy ? kEconomy : kLowLatency;
   }
-  // A weight above 1 marks a driven robot, which pays with feedback instead of latency.
-  ProfileParameters parameters = may_wait && policy.weight == 1 ? kResilient : kLowLatency;
-  // Without a reorder buffer, the receiver would drop the slower path's share.
-  parameters.should_split = policy.reorder != ReorderKind::none;
+  ProfileParameters parameters = is_driven(policy.weight) ? kDriven
+                                 : is_high_priority       ? kHighPriority
+                                                          : kResilient;
+  if (policy.reorder == ReorderKind::none) {
+    parameters.split = Split::none;  // The receiver would drop the slower path's share.
+  }
   return parameters;
 }
 

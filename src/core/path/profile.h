@@ -7,6 +7,13 @@
 
 namespace mpdgram::path {
 
+/// Which of the equally safe paths take turns with the fastest one.
+enum class Split : std::uint8_t {
+  none,
+  equal_delay,  ///< Those whose extra delay is within the jitter, and so adds little latency.
+  all,
+};
+
 /// Everything in which the profiles differ.
 struct ProfileParameters {
   /// The time between two confirmations of a path by the peer.
@@ -15,17 +22,19 @@ struct ProfileParameters {
   /// From this many datagrams per second, probes request the confirmations. With less traffic, the
   /// acknowledgements of data have to suffice.
   double min_probing_rate = std::numeric_limits<double>::infinity();
-  /// How far ahead a confirmation may be for a batch to wait for it.
+  /// Whether probes keep `confirmation_interval` for sparse traffic whose frames are unpredictable.
+  /// Otherwise, there is at most one probe per datagram.
+  bool probes_continuously = false;
+  /// The longest that a batch waits for a confirmation.
   Duration max_hold_time{};
-  /// Whether equally safe paths take turns, instead of the fastest one taking everything.
-  bool should_split = false;
+  Split split = Split::none;
   /// An unused path is probed once per this many datagrams.
   double datagrams_per_idle_probe = 0;
 };
 
-/// Returns the parameters of `policy.profile`, adapted to the rest of `policy` and to whether
-/// any of the traffic `may_wait` for a confirmation.
+/// Returns the parameters of `policy.profile`, adapted to the rest of `policy` and to whether all
+/// traffic `is_high_priority`.
 [[nodiscard]] ProfileParameters get_profile_parameters(const TransportPolicy& policy,
-                                                       bool may_wait);
+                                                       bool is_high_priority);
 
 }  // namespace mpdgram::path

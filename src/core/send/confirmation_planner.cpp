@@ -12,12 +12,14 @@ constexpr Duration kShareOffset = 200ms;
 constexpr Duration kExcessScale = 10ms;
 /// An awaited confirmation is planned this many RTT margins after its frame.
 constexpr double kAwaitedLag = 0.15;
+/// A confirmation is planned so that a hold can outlast its expected time by the first share of the
+/// RTT margin. With less than the second share, most timeouts of the hold would be spurious.
+constexpr double kPlannedMarginShare = 0.7;
+constexpr double kMinMarginShare = 0.4;
 /// The report of a marker is planned this many RTT margins before the confirmation.
 constexpr double kReportLead = 0.5;
 /// A marker must reach the peer this many RTT margins before the probe that requests its report.
 constexpr double kMarkerLead = 0.7;
-/// Feedback that is due this much later than planned belongs to a later request.
-constexpr Duration kMaxPlanError = 20ms;
 /// A marker costs three packets, so it must make the evidence this much more recent.
 constexpr Duration kMinMarkerGain = 7ms;
 /// A shorter acknowledgement delay might end before the rest of the burst has arrived.
@@ -25,21 +27,11 @@ constexpr Duration kMinAcknowledgementDelay = 7ms;
 
 }  // namespace
 
-bool ConfirmationPlanner::handle_feedback(TimePoint now, const path::Path& path) {
-  const TimePoint acknowledged_time = path.sender.get_acknowledged_send_time();
-  bool is_confirmation = false;
-  std::erase_if(pending_, [&](const Confirmation& confirmation) {
-    // Other feedback may acknowledge a Data packet long before the time that it asks for.
-    const Duration tolerance =
-        confirmation.overdue_time - confirmation.time + kMinAcknowledgementDelay;
-    const bool is_answered =
-        confirmation.slot == path.slot && confirmation.is_requested &&
-        confirmation.request_time <= acknowledged_time &&
-        (confirmation.request == Request::probe || confirmation.time - now < tolerance);
-    is_confirmation = is_confirmation || is_answered;
-    return is_answered;
-  });
-  return is_confirmation;
+bool ConfirmationPlanner::handle_feedback(const path::Path& path) {
+  return std::erase_if(pending_, [&](const Confirmation& confirmation) {
+           return confirmation.slot == path.slot &&
+                  confirmation.request_time <= path.sender.get_acknowledged_send_time();
+         }) > 0;
 }
 
 void ConfirmationPlanner::plan_probe(TimePoint now, const scheduler::PathEstimates& estimates,
@@ -55,49 +47,60 @@ void ConfirmationPlanner::plan_probe(TimePoint now, const scheduler::PathEstimat
                      1 + std::pow(divide_durations(next.mean_excess_delay, kExcessScale), 2));
 
   const path::Path& path = *path::find_path(paths_, next.slot);
-  latest_time_ = select_time(now + path.get_liveness().predict_rtt(), path, timing);
-  add_confirmation(now, path, latest_time_, Request::probe);
+  const Duration rtt = path.get_liveness().predict_rtt();
+  // A path that takes all traffic continues its own schedule after a detour over a slower one.
+  if (estimates.size() == 1) {
+    latest_time_ = std::max(latest_times_[path.slot], std::min(latest_time_, now));
+  }
+  latest_time_ = latest_times_[path.slot] = select_time(now + rtt, path, timing);
+  probes_.push_back({.slot = path.slot, .send_time = latest_time_ - rtt});
+  add_confirmation(now, path, latest_time_ - rtt, 0s);
   if (timing.uses_markers) {
     const auto fastest = std::ranges::min_element(estimates, {}, &path::PathEstimate::smoothed_rtt);
-    plan_marker(now, path, *path::find_path(paths_, fastest->slot), latest_time_);
+    plan_marker(path, *path::find_path(paths_, fastest->slot));
   }
   const Duration max_rtt =
       std::ranges::max(estimates, {}, &path::PathEstimate::smoothed_rtt).smoothed_rtt;
   plan_time_ = latest_time_ + timing.interval / 2 - std::min(max_rtt, kDefaultLifetime);
 }
 
-void ConfirmationPlanner::plan_marker(TimePoint now, const path::Path& path,
-                                      const path::Path& fastest, TimePoint time) {
+void ConfirmationPlanner::plan_marker(const path::Path& path, const path::Path& fastest) {
   if (!path.arrivals.has_arrivals() || !fastest.arrivals.has_arrivals()) {
     return;
   }
-  const TimePoint report_time =
-      time - scale_duration(fastest.get_liveness().get_rtt_margin(), kReportLead);
+  const Duration lead = scale_duration(fastest.get_liveness().get_rtt_margin(), kReportLead);
   const Duration gain = path.arrivals.get_delay().get_mean() -
-                        fastest.arrivals.get_delay().get_mean() - (time - report_time) -
+                        fastest.arrivals.get_delay().get_mean() - lead -
                         scale_duration(path.get_liveness().get_rtt_margin(), kMarkerLead);
   if (gain > kMinMarkerGain) {
-    add_confirmation(now, path, time + gain, Request::marker);
-    add_confirmation(now, fastest, report_time, Request::marker_probe);
+    probes_.push_back({path.slot, true, latest_time_ + gain - path.get_liveness().predict_rtt()});
+    probes_.push_back(
+        {fastest.slot, false, latest_time_ - lead - fastest.get_liveness().predict_rtt()});
+  }
+}
+
+void ConfirmationPlanner::request_probe(TimePoint now, PathSlot slot) {
+  if (std::ranges::count(probes_, slot, &Probe::slot) == 0) {
+    probes_.push_back({.slot = slot, .send_time = now});
   }
 }
 
 path::Path* ConfirmationPlanner::poll_probe(TimePoint now) {
-  const auto is_due = [now](const Confirmation& confirmation) {
-    return !confirmation.is_requested && confirmation.request_time <= now;
-  };
-  for (auto due = std::ranges::find_if(pending_, is_due); due != pending_.end();
-       due = std::ranges::find_if(pending_, is_due)) {
-    path::Path* const path = path::find_path(paths_, due->slot);
-    const Request request = due->request;
-    if (request == Request::probe) {
-      due->is_requested = true;
-    } else {
-      pending_.erase(due);  // No batch waits for it.
-    }
-    if (path != nullptr && request == Request::marker) {
+  while (get_probe_time() <= now) {
+    const auto due = std::ranges::min_element(probes_, {}, &Probe::send_time);
+    const Probe probe = *due;
+    probes_.erase(due);
+    path::Path* const path = path::find_path(paths_, probe.slot);
+    if (path != nullptr && probe.is_marker) {
       path->is_feedback_due = true;
     } else if (path != nullptr) {
+      // The path's delay and backlog may have changed since the plan was made.
+      for (Confirmation& confirmation : pending_) {
+        if (confirmation.slot == probe.slot && confirmation.request_time == probe.send_time) {
+          const TimePoint timeout = path->get_liveness().predict_timeout(now, 0s);
+          confirmation.expected_time += timeout - std::exchange(confirmation.timeout, timeout);
+        }
+      }
       return path;
     }
   }
@@ -110,7 +113,8 @@ Duration ConfirmationPlanner::plan_acknowledgement(TimePoint now, const path::Pa
   if (const TimePoint earliest = immediate_time + kMinAcknowledgementDelay;
       latest_time_ < earliest) {
     latest_time_ = std::min(select_time(earliest, path, timing), immediate_time + max_delay);
-    add_confirmation(now, path, latest_time_, Request::data);
+    add_confirmation(now, path, now,
+                     std::chrono::round<std::chrono::milliseconds>(latest_time_ - immediate_time));
   }
   return std::chrono::round<std::chrono::milliseconds>(
       std::min(latest_time_ - immediate_time, max_delay));
@@ -119,8 +123,12 @@ Duration ConfirmationPlanner::plan_acknowledgement(TimePoint now, const path::Pa
 TimePoint ConfirmationPlanner::select_time(TimePoint earliest, const path::Path& path,
                                            const Timing& timing) const {
   // Evidence ages if it arrives before its frame, and is of no use after a frame that cannot wait.
-  const Duration offset = scale_duration(path.get_liveness().get_rtt_margin() + 1ms,
-                                         timing.is_awaited ? kAwaitedLag : -1);
+  const Duration margin = path.get_liveness().get_rtt_margin() + 1ms;
+  const Duration offset =
+      timing.max_hold_time > 0s
+          ? std::min(scale_duration(margin, kAwaitedLag),
+                     timing.max_hold_time - scale_duration(margin, kPlannedMarginShare))
+          : -margin;
   const TimePoint regular_time = latest_time_ + timing.interval;
   const auto frame_time = frames_.predict_frame(std::max(earliest, regular_time - 1ms) - offset);
   if (!frame_time) {
@@ -133,43 +141,26 @@ TimePoint ConfirmationPlanner::select_time(TimePoint earliest, const path::Path&
   return regular_time >= earliest && time >= earliest ? time : *frame_time + offset;
 }
 
-void ConfirmationPlanner::add_confirmation(TimePoint now, const path::Path& path, TimePoint time,
-                                           Request request) {
-  std::erase_if(pending_, [now](const Confirmation& old) {
-    return old.overdue_time + kDefaultLifetime < now;
-  });
-  const path::PathLiveness& liveness = path.get_liveness();
-  pending_.push_back(
-      {.slot = path.slot,
-       .request = request,
-       .is_requested = request == Request::data,
-       .request_time = request == Request::data ? now : time - liveness.predict_rtt(),
-       .time = time,
-       .overdue_time = time + liveness.get_rtt_margin() + 1ms});
+void ConfirmationPlanner::add_confirmation(TimePoint now, const path::Path& path,
+                                           TimePoint request_time, Duration delay) {
+  std::erase_if(pending_,
+                [now](const Confirmation& old) { return old.timeout + kDefaultLifetime < now; });
+  pending_.push_back({.slot = path.slot,
+                      .request_time = request_time,
+                      .expected_time = latest_time_,
+                      .timeout = path.get_liveness().predict_timeout(request_time, delay)});
 }
 
-std::optional<TimePoint> ConfirmationPlanner::find_wait_end(TimePoint now,
-                                                            TimePoint latest_time) const {
+std::optional<ConfirmationPlanner::Confirmation> ConfirmationPlanner::find_confirmation(
+    TimePoint now, TimePoint hold_end, Slots slots) const {
   for (const Confirmation& confirmation : pending_) {
-    const path::Path* const path = path::find_path(paths_, confirmation.slot);
-    if (confirmation.overdue_time > now && confirmation.time <= latest_time && path != nullptr &&
-        path->get_liveness().is_responsive(now)) {
-      // The delay may have risen since the plan was made.
-      const TimePoint due_time = path->get_liveness().get_due_time();
-      return due_time - confirmation.overdue_time < kMaxPlanError
-                 ? std::max(confirmation.overdue_time, due_time + 1ms)
-                 : confirmation.overdue_time;
+    const Duration margin = confirmation.timeout - confirmation.expected_time;
+    if (slots[confirmation.slot] && confirmation.timeout > now &&
+        confirmation.expected_time + scale_duration(margin, kMinMarginShare) <= hold_end) {
+      return confirmation;
     }
   }
   return std::nullopt;
-}
-
-TimePoint ConfirmationPlanner::get_probe_time() const {
-  TimePoint time = kNever;
-  for (const Confirmation& confirmation : pending_) {
-    time = confirmation.is_requested ? time : std::min(time, confirmation.request_time);
-  }
-  return time;
 }
 
 }  // namespace mpdgram::send

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <bitset>
+
 #include "core/path/path.h"
 #include "core/send/frame_predictor.h"
 #include "core/send/scheduler/scheduler.h"
@@ -13,11 +15,20 @@ namespace mpdgram::send {
 /// times that matter, with one packet per frame.
 class ConfirmationPlanner {
  public:
+  using Slots = std::bitset<kMaxSubflows>;
+
   struct Timing {
     Duration interval{};
-    /// Whether frames wait for their confirmation. If not, it must arrive before them.
-    bool is_awaited = false;
+    /// How long frames wait for their confirmation. If zero, it must arrive before them.
+    Duration max_hold_time{};
     bool uses_markers = false;
+  };
+
+  struct Confirmation {
+    PathSlot slot = 0;
+    TimePoint request_time = kDistantPast;
+    TimePoint expected_time = kDistantPast;
+    TimePoint timeout = kDistantPast;  ///< The acknowledgement timeout of the request.
   };
 
   explicit ConfirmationPlanner(const path::Paths& paths) : paths_(paths) {}
@@ -26,10 +37,12 @@ class ConfirmationPlanner {
     frames_.handle_offer(now, batch_size);
   }
   /// Returns true if the feedback that has just arrived on `path` is a planned confirmation.
-  bool handle_feedback(TimePoint now, const path::Path& path);
+  bool handle_feedback(const path::Path& path);
 
   /// Plans a probe on the one of `estimates` whose turn it is.
   void plan_probe(TimePoint now, const scheduler::PathEstimates& estimates, const Timing& timing);
+  /// Adds a probe that no batch waits for, unless `slot` has a planned one.
+  void request_probe(TimePoint now, PathSlot slot);
   /// Returns the path of a planned probe that is due, or null.
   [[nodiscard]] path::Path* poll_probe(TimePoint now);
   /// Returns the delay after which the acknowledgement of a packet sent now on `path` is the next
@@ -37,39 +50,36 @@ class ConfirmationPlanner {
   [[nodiscard]] Duration plan_acknowledgement(TimePoint now, const path::Path& path,
                                               const Timing& timing, Duration max_delay);
 
-  /// Returns when the next confirmation is overdue, if it is expected by `latest_time`.
-  [[nodiscard]] std::optional<TimePoint> find_wait_end(TimePoint now, TimePoint latest_time) const;
+  /// Returns the next confirmation on one of `slots` that is likely to arrive by `hold_end`.
+  [[nodiscard]] std::optional<Confirmation> find_confirmation(TimePoint now, TimePoint hold_end,
+                                                              Slots slots) const;
+  [[nodiscard]] bool is_periodic(TimePoint now) const { return frames_.is_periodic(now); }
   [[nodiscard]] TimePoint get_plan_time() const { return plan_time_; }
-  [[nodiscard]] TimePoint get_probe_time() const;
+  [[nodiscard]] TimePoint get_probe_time() const {
+    return probes_.empty() ? kNever : std::ranges::min(probes_, {}, &Probe::send_time).send_time;
+  }
 
  private:
-  enum class Request : std::uint8_t {
-    data,  ///< A Data packet with a timed acknowledgement.
-    probe,
-    /// These two prove a slow path's forward direction until later than its own feedback can: a
-    /// packet on that path, and a probe on a faster one, whose answer reports the packet.
-    marker,
-    marker_probe,
-  };
-
-  struct Confirmation {
+  /// A marker proves a slow path's forward direction until later than its own feedback can. It is a
+  /// packet that requests no answer, because the answer to a probe on a faster path reports it.
+  struct Probe {
     PathSlot slot = 0;
-    Request request = Request::data;
-    bool is_requested = false;
-    TimePoint request_time;
-    TimePoint time;
-    TimePoint overdue_time;
+    bool is_marker = false;
+    TimePoint send_time;
   };
 
   [[nodiscard]] TimePoint select_time(TimePoint earliest, const path::Path& path,
                                       const Timing& timing) const;
-  void add_confirmation(TimePoint now, const path::Path& path, TimePoint time, Request request);
-  void plan_marker(TimePoint now, const path::Path& path, const path::Path& fastest,
-                   TimePoint time);
+  void add_confirmation(TimePoint now, const path::Path& path, TimePoint request_time,
+                        Duration delay);
+  void plan_marker(const path::Path& path, const path::Path& fastest);
 
   const path::Paths& paths_;
-  std::vector<Confirmation> pending_;  ///< In order of `time`.
+  std::vector<Probe> probes_;
+  std::vector<Confirmation> pending_;  ///< In the order of planning.
+  /// The expected time of the latest planned confirmation, on any path and on each one.
   TimePoint latest_time_ = kDistantPast;
+  std::array<TimePoint, kMaxSubflows> latest_times_{};
   TimePoint plan_time_ = kDistantPast;
   /// For stride scheduling: the path with the least value has the next turn.
   std::array<Duration, kMaxSubflows> passes_{};

@@ -6,19 +6,25 @@ namespace mpdgram::send {
 namespace {
 
 constexpr std::size_t kMaxSourceCount = 4;
-/// A fit outlasts an extra or a missing frame, which spoils the next kIntervalCount fits.
-constexpr Duration kFitLifetime = 1s;
+/// How long a batch, a misprediction, and at least a fit are remembered.
+constexpr Duration kMemoryTime = 1s;
+/// A frame that is further from its predicted time misses its confirmation.
+constexpr Duration kMaxPredictionError = 4ms;
 
 }  // namespace
 
 void FramePredictor::handle_offer(TimePoint now, std::size_t batch_size) {
   if (batch_size > 1) {
     latest_batch_time_ = now;
-  } else if (now - latest_batch_time_ < kFitLifetime) {
+  } else if (now - latest_batch_time_ < kMemoryTime) {
     return;
   }
   if (frame_count_ > 0 && now - frame_times_.front() < 1ms) {
     return;  // The application offers a frame in several calls.
+  }
+  if (frame_count_ > kIntervalCount &&
+      predict_frame(now - kMaxPredictionError).value_or(kNever) > now + kMaxPredictionError) {
+    misprediction_time_ = now;
   }
   std::shift_right(frame_times_.begin(), frame_times_.end(), 1);
   frame_times_.front() = now;
@@ -52,8 +58,13 @@ bool FramePredictor::fit_frames(std::size_t stride) {
   return true;
 }
 
+bool FramePredictor::is_periodic(TimePoint now) const {
+  return now - misprediction_time_ > kMemoryTime;
+}
+
 std::optional<TimePoint> FramePredictor::predict_frame(TimePoint earliest) const {
-  if (earliest - phase_ > kFitLifetime) {
+  // A fit outlasts an extra or a missing frame, which spoils the next kIntervalCount fits.
+  if (earliest - phase_ > std::max<Duration>(kMemoryTime, 2 * int{kIntervalCount} * period_)) {
     return std::nullopt;
   }
   return phase_ + (earliest - phase_ + period_ - 1ns) / period_ * period_;

@@ -15,6 +15,9 @@ class FramePredictor {
   void handle_offer(TimePoint now, std::size_t batch_size);
   /// Returns the first frame time from `earliest` on, unless the frames are irregular.
   [[nodiscard]] std::optional<TimePoint> predict_frame(TimePoint earliest) const;
+  /// Returns false for a while after a frame whose time was not predicted.
+  [[nodiscard]] bool is_periodic(TimePoint now) const;
+  [[nodiscard]] Duration get_period() const { return period_; }
 
  private:
   /// Divisible by every number of interleaved sources.
@@ -26,6 +29,7 @@ class FramePredictor {
   std::array<TimePoint, kIntervalCount + 1> frame_times_{};  ///< Latest first.
   std::size_t frame_count_ = 0;
   TimePoint latest_batch_time_ = kDistantPast;
+  TimePoint misprediction_time_ = kDistantPast;
   TimePoint phase_ = kDistantPast;
   Duration period_{};
 };
