@@ -62,6 +62,16 @@ class FaultyGatewayTest : public testing::TestWithParam<ServiceFault> {
   [[nodiscard]] std::ptrdiff_t count_robots(std::size_t gateway_index) const {
     return std::ranges::count(fleet.robots, gateway_index, &TestRobot::get_gateway_index);
   }
+  /// Counts the connections so far, to `gateway_index` or to any gateway.
+  [[nodiscard]] std::size_t count_connections(std::optional<std::size_t> gateway_index = {}) const {
+    std::size_t count = 0;
+    for (const TestRobot& robot : fleet.robots) {
+      count += std::ranges::count_if(robot.find_events<Connected>(), [&](const auto& event) {
+        return !gateway_index || *gateway_index == static_cast<std::size_t>(event.peer);
+      });
+    }
+    return count;
+  }
   [[nodiscard]] std::size_t count_moves() const {
     return count_connections() - initial_connection_count_;
   }
@@ -72,25 +82,21 @@ class FaultyGatewayTest : public testing::TestWithParam<ServiceFault> {
   std::set<std::size_t> lossy_robots;
 
  private:
-  [[nodiscard]] std::size_t count_connections() const {
-    std::size_t count = 0;
-    for (const TestRobot& robot : fleet.robots) {
-      count += robot.find_events<Connected>().size();
-    }
-    return count;
-  }
-
   std::size_t initial_connection_count_ = 0;
 };
 
 TEST_P(FaultyGatewayTest, LosesItsRobotsWithinFiveSecondsAndRegainsThemAfterRepair) {
   const std::size_t index = fleet.robots[0].get_gateway_index();
   const auto robot_count = static_cast<std::size_t>(count_robots(index));
+  const std::size_t connection_count = count_connections(index);
   set_fault(index, GetParam());
   fleet.run_for(5s);
   EXPECT_EQ(count_robots(index), 0);
   fleet.run_for(20s);
-  EXPECT_LE(count_moves(), robot_count + 2);  // One robot has tried the gateway again.
+  // One robot has tried the gateway again, and one may have balanced the other two gateways.
+  const std::size_t retry_count = count_connections(index) - connection_count;
+  EXPECT_LE(retry_count, 1);
+  EXPECT_LE(count_moves(), robot_count + (2 * retry_count) + 1);
   set_fault(index, std::nullopt);
   fleet.run_for(25s);
   EXPECT_GE(count_robots(index), 5);
