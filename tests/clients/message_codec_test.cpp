@@ -44,6 +44,11 @@ TEST(MessageCodecTest, AcceptsOnlyTheExactLength) {
   }
 }
 
+TEST(MessageCodecTest, RejectsUnknownEnumeratorFromDaemon) {
+  const Event event{.detail = Reset{static_cast<ResetReason>(kResetReasonCount)}};
+  EXPECT_FALSE(decode_message<DaemonMessage>(encode_to_vector<DaemonMessage>(event)));
+}
+
 TEST(MessageCodecTest, RejectsSequenceLengthBeyondTheMessage) {
   auto bytes = encode_to_vector<ClientMessage>(Subscription{});
   std::fill(bytes.end() - 4, bytes.end(), std::byte{0xFF});

@@ -6,6 +6,7 @@
 
 #include "core/connection/packet_options.h"
 #include "core/connection/path_name.h"
+#include "core/handshake/handshake_packets.h"
 #include "core/subflow/feature_negotiation.h"
 #include "wire/wire_test_support.h"
 
@@ -51,6 +52,9 @@ void check_packet(std::span<const std::byte> bytes) {
   if (const auto view = parse_packet(bytes)) {
     require_condition(parse_packet(encode_header(view->header)).value().header == view->header);
     check_options(*view);
+    std::ignore = handshake::decode_request(*view);
+    std::ignore = handshake::decode_response(*view);
+    std::ignore = handshake::decode_rejection(*view);
   } else {
     check_options({.header = {.type = PacketType::ack}, .options = bytes});
   }

@@ -132,6 +132,7 @@ void WorkerLink::add_range_events(PeerId peer, Epoch epoch, Detail detail) {
 
 void WorkerLink::add_tokens(TimePoint now, SendId first_send_id, std::size_t count,
                             SendToken first_token) {
+  // `outstanding_sends_` has at least the new batch.
   while (!tokens_.empty() && tokens_.begin()->first <= outstanding_sends_.begin()->first &&
          now > tokens_.begin()->second.send_time + kMinTokenRetention) {
     tokens_.erase(tokens_.begin());
@@ -143,8 +144,19 @@ void WorkerLink::add_tokens(TimePoint now, SendId first_send_id, std::size_t cou
 }
 
 void WorkerLink::remove_outstanding_sends(SendId first_send_id, std::uint64_t count) {
-  outstanding_sends_.erase(outstanding_sends_.lower_bound(first_send_id),
-                           outstanding_sends_.lower_bound(first_send_id + count));
+  auto entry = outstanding_sends_.lower_bound(first_send_id);
+  while (entry != outstanding_sends_.end() && entry->first - first_send_id < count) {
+    entry = outstanding_sends_.erase(entry);
+  }
+}
+
+std::optional<PeerId> WorkerLink::find_client_peer(PeerId worker_peer) {
+  const auto entry = client_peers_.find(worker_peer);
+  if (entry == client_peers_.end()) {
+    stream_.mark_broken();
+    return std::nullopt;
+  }
+  return entry->second;
 }
 
 void WorkerLink::handle_message(const ipc::SubscriptionReply& /*reply*/) { ++reply_count_; }
@@ -156,8 +168,9 @@ void WorkerLink::handle_message(const ipc::SendReply& reply) {
   }
   if (is_awaited) {
     awaited_refusal_ = reply.refusal_reason;
-  } else {
-    const PeerId peer = outstanding_sends_.at(reply.first_send_id);
+  } else if (const auto send = outstanding_sends_.find(reply.first_send_id);
+             send != outstanding_sends_.end()) {
+    const PeerId peer = send->second;
     add_range_events(peer, routes_.at(peer).epoch,
                      OutcomeReport{.first_send_id = reply.first_send_id,
                                    .count = reply.count,
@@ -180,11 +193,17 @@ void WorkerLink::handle_message(const ipc::PeerIdentity& message) {
 }
 
 void WorkerLink::handle_message(const ipc::DatagramOffer& offer) {
-  state_.add_datagram(client_peers_.at(offer.source.peer), offer, claims_);
+  if (const auto peer = find_client_peer(offer.source.peer)) {
+    state_.add_datagram(*peer, offer, claims_);
+  }
 }
 
 void WorkerLink::handle_message(Event event) {
-  event.peer = client_peers_.at(event.peer);
+  const auto peer = find_client_peer(event.peer);
+  if (!peer) {
+    return;
+  }
+  event.peer = *peer;
   if (const auto* report = std::get_if<OutcomeReport>(&event.detail)) {
     remove_outstanding_sends(report->first_send_id, report->count);
     add_range_events(event.peer, event.epoch, *report);

@@ -54,6 +54,8 @@ class WorkerLink {
 
   /// Sends the request that was just appended, and handles messages until its reply or the timeout.
   void wait_for_reply();
+  /// Breaks the link if the worker has not announced `worker_peer`.
+  [[nodiscard]] std::optional<PeerId> find_client_peer(PeerId worker_peer);
   void add_event(PeerId peer, EventDetail detail);
   /// Adds the events for `detail`, a range of SendId values, with the application's tokens.
   template <typename Detail>

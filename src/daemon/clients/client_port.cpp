@@ -301,13 +301,17 @@ Result<void> add_client_port(PortSet& ports, const std::filesystem::path& socket
 
 Result<void> add_client_port(PortSet& ports, std::shared_ptr<ClientListener> listener,
                              std::size_t worker_index, const Endpoint* gateway) {
+  ClientMailbox* const mailbox = &listener->get_mailbox(worker_index);
+  return add_client_port(ports, {std::move(listener), mailbox}, gateway);
+}
+
+Result<void> add_client_port(PortSet& ports, std::shared_ptr<ClientMailbox> mailbox,
+                             const Endpoint* gateway) {
   auto poller = io::Poller::open();
   auto timer = io::Timer::open();
   return check_all(poller, timer).and_then([&] {
-    ClientMailbox* const mailbox = &listener->get_mailbox(worker_index);
-    auto port = std::make_unique<ClientPort>(
-        ports, std::shared_ptr<ClientMailbox>{std::move(listener), mailbox}, gateway,
-        std::move(*poller), std::move(*timer));
+    auto port = std::make_unique<ClientPort>(ports, std::move(mailbox), gateway, std::move(*poller),
+                                             std::move(*timer));
     return port->add_descriptors().and_then([&] { return ports.add_port(std::move(port)); });
   });
 }

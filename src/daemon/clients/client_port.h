@@ -22,4 +22,8 @@ template <typename Config>
 [[nodiscard]] Result<void> add_client_port(PortSet& ports, std::shared_ptr<ClientListener> listener,
                                            std::size_t worker_index, const Endpoint* gateway);
 
+/// Adds the clients whose links arrive in `mailbox`. `gateway` is null for a robot or an operator.
+[[nodiscard]] Result<void> add_client_port(PortSet& ports, std::shared_ptr<ClientMailbox> mailbox,
+                                           const Endpoint* gateway);
+
 }  // namespace mpdgram::daemon

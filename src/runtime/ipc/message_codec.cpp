@@ -17,7 +17,16 @@ void encode_message(const Message& message, std::span<std::byte> output) {
 
 template <typename Message>
 std::optional<Message> decode_message(std::span<const std::byte> bytes) {
-  return wire::deserialize_value<Message>(bytes);
+  // A request with an invalid priority is well-formed, and gets a refusal.
+  const auto is_valid = []<typename Field>(const Field& field) {
+    if constexpr (std::is_same_v<Message, DaemonMessage> && std::is_enum_v<Field> &&
+                  requires { to_string(field); }) {
+      return to_string(field) != "invalid";
+    } else {
+      return true;
+    }
+  };
+  return wire::deserialize_value<Message>(bytes, is_valid);
 }
 
 template std::size_t get_encoded_size(const ClientMessage&);
