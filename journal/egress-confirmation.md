@@ -53,3 +53,41 @@ average of 20. The second column includes other changes of this release, so it i
 
 In a profile, no netlink function reaches 0.6% of the worker. The new time is spread over the first access to each
 robot's state in the port, the channel and the ledger, at 1 to 1.4% each.
+
+## Kernels without udp_diag
+
+On such a kernel every socket was unobserved: 744 of 1,000 commands that overflowed a stalled socket were `delivered`, and
+any second sender took over a channel. We wanted one source for all kernels.
+
+| Source | Result |
+| --- | --- |
+| `/proc/net/udp` alone | It has the queue and the drops. One reading took 0.12 ms with 5 sockets, 0.7 ms with 250, 17 ms with 3,000 and 52 ms with 6,000, because each page restarts the kernel's walk. A gateway has a socket per robot and channel, and samples every 2 ms |
+| The sender's `SIOCOUTQ` or zero-copy completions | Not built: loopback releases the sender's memory before the receiver is found |
+| `RcvbufErrors` of the namespace | Not built: it names no socket, and shows no stall |
+| `pidfd_getfd`, or BPF | Not built: they need privileges and recent kernels |
+| One tracker with two sources (chosen, b25ac9a) | `sock_diag` if it finds a probe socket at the start, else `/proc/net/udp` at an interval that grows with the table |
+
+The table lacks the buffer's size, so an overflow is detected afterwards and is `unknown`. It also lacks the choice of `SO_REUSEPORT`,
+so all candidate sockets count as one, which proves a read only when it is empty.
+
+## Confirming reads
+
+`delivered` still covered datagrams that were queued for an application that then died, and all that were lost towards another host.
+The option rejected above does work: the kernel frees memory late but never early, so the lower bound on the bytes read is a proof. A datagram now waits for it, for at most 1.25 s.
+An unobserved destination confirms nothing. `trust_network` restores the old meaning, for sites that need outcomes and accept that.
+
+## Regular readers
+
+The age of the backlog was the wrong signal in two ways. Linux moves all waiting datagrams to a reader queue and frees them only
+when that is empty, so a reader that was 71 ms behind looked 142 ms behind, and lost 186 of 1,000. And an application that empties its socket five times per second lost half.
+
+| Option | Result |
+| --- | --- |
+| Keep forwarding, and report `unknown` | Not built: a stalled application reads a whole buffer of old commands, 256 instead of 20 |
+| One longer timeout | Not built: 200 ms for the poller means 40 old commands after every stall |
+| Time without a read, and twice that for the backlog's age | The reader that is behind loses nothing, because it frees memory every 71 ms |
+| Also learn the interval (chosen) | The poller gets 200 of 200, and a stall still queues 20 |
+
+Only the first wait after the application had caught up is learned. Otherwise a reader that is too slow would raise its own timeout
+with its backlog. The second longest recent wait counts, so one stall teaches nothing. The first version allowed 1.25 s until it had seen 8 reads,
+and an application that never read got 250 commands; 300 ms still covers five reads per second from the first datagram.

@@ -48,3 +48,43 @@ With `low-latency` at nice -10, the median p99 of five runs was 0.57 ms for the 
 and 1.14 at both, but the library alone ranged from 0.34 to 2.2. With real-time priority it was 0.33, 0.69 and 0.70 ms.
 Two of those five runs with two clients still had 2.2 and 24 ms, for a cause that was not found. The medians are
 steady: 0.17, 0.28 and 0.35 ms.
+
+## Stalled clients
+
+At 449e8c0 each client had 8 MiB of backlog per worker, kept it after expiry, and cost a map update per datagram. 200 robots
+used a gateway on one core, beside a healthy UDP application; one run each.
+
+| 120 stalled clients | Resident set, MiB | On time while 88 of them attach | On time afterwards |
+| --- | --- | --- | --- |
+| 449e8c0 | 1,388 | 29 to 33% | 77 to 83% |
+| Shared budget and suspension (b25ac9a) | 76 | 53% | 99.96% |
+
+The two changes were not measured separately. A suspended client is in no routing list. The worker keeps one position per
+connection for all clients, and a suspension copies those positions, so the gap is a difference of two numbers. The
+price is that this gap also spans other channels. A fixed part of the budget without withdrawing the backlog was rejected: clients that
+attach and stall one by one keep the large parts that they had, about 140 MiB in all.
+
+The onset remains. Until a socket is full, a stalled client cannot be told from a healthy one, and 88 healthy clients
+of all traffic overload that core too. A small first allowance for new clients was not built.
+
+## Coalescing writes
+
+Every worker woke every client at each pass of its event loop. A session now writes at once if its last write is 2 ms old, and otherwise at
+the first pass after that, with the 4 ms poll timer as the bound. Sparse traffic therefore waits for nothing, and there is no new timer. High priority, a
+near deadline and replies write at once, so a client that gets high priority at every pass gains nothing. Robots and operators do not
+coalesce: they have one worker, and little to save.
+
+CPU µs per datagram of daemon and clients, three alternating runs on an idle 32-core machine:
+
+| | 449e8c0 | b25ac9a without coalescing | b25ac9a |
+| --- | --- | --- | --- |
+| 1,000 robots, 8 workers, 8 clients | 23.4, 22.6, 24.0 | 22.8, 22.5, 24.4 | 17.2, 18.1, 17.6 |
+| 250 robots, 1 worker, 1 client | 8.8, 9.1, 9.5 | 8.2, 9.2, 10.1 | 7.6, 8.0, 8.6 |
+
+The median latency rose from 1.8 to 2.7 ms. Two runs with 8 workers were not all on time: 99.5% with coalescing and 98.0% without.
+
+## Send identifiers
+
+The worker no longer keeps a table from its identifiers to the clients'. The send token holds the client and the low 39 bits of the
+client's identifier, and the client's latest identifier restores the others. The application's own token does not fit beside them, so
+the client keeps a table of those, only for sends that have one.
