@@ -2,14 +2,15 @@
 # Streams H.264 over RTP from ffmpeg to ffmpeg while a path dies, through mpdgram on both paths and
 # as plain UDP on the first. A frame is damaged unless it decodes exactly as in the source.
 #
-# Usage: compare.sh OUTPUT_DIRECTORY [FIRST_PORT]
+# Usage: compare.sh OUTPUT_DIRECTORY [FIRST_PORT [LIFETIME_MS]]
 # It uses six UDP ports on loopback from FIRST_PORT. $MPDGRAM_BINARY selects the program.
 set -euo pipefail
 
 scenario=$(realpath "$(dirname "$0")/network.toml")
 mpdgram=$(realpath "${MPDGRAM_BINARY:-$(command -v mpdgram || echo build/mpdgram)}")
-output_directory=${1:?usage: compare.sh OUTPUT_DIRECTORY [FIRST_PORT]}
+output_directory=${1:?usage: compare.sh OUTPUT_DIRECTORY [FIRST_PORT [LIFETIME_MS]]}
 first_port=${2:-15004}
+lifetime_ms=${3:-150}
 mpdgram_port=$first_port # An RTP receiver also binds the next port, for RTCP.
 plain_port=$((first_port + 2))
 gateway_address=127.0.0.1:$((first_port + 4))
@@ -65,7 +66,9 @@ gateway_key=$("$mpdgram" keygen gateway.key)
   --state-dir gateway-state --channel "id=1,forward=127.0.0.1:$mpdgram_port" 2>gateway.log &
 start_emulator mpdgram "$gateway_address"
 "$mpdgram" robot --key robot.key --state-dir robot-state --gateway "$gateway_key@$gateway_address" \
-  "${path_arguments[@]}" --channel "id=1,listen=$camera_address,priority=low" 2>robot.log &
+  "${path_arguments[@]}" \
+  --channel "id=1,listen=$camera_address,priority=low,lifetime_ms=$lifetime_ms" \
+  2>robot.log &
 start_decoder mpdgram "$mpdgram_port"
 
 start_emulator plain "127.0.0.1:$plain_port"
