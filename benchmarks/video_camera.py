@@ -3,7 +3,7 @@
 import subprocess
 import time
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import gi  # type: ignore[import]
 
@@ -35,15 +35,22 @@ def decode_checksums(frames: list[bytes]) -> list[str]:
     return [line.split()[-1] for line in output.splitlines() if not line.startswith("#")]
 
 
-def record_buffers(pipeline: Any, element_name: str, pad_name: str) -> list[tuple[float, bytes]]:
-    """Return a list that receives the time and, unless it is raw video, the data of each buffer."""
+class Record(NamedTuple):
+    time: float
+    frame_index: int  # Only in the sending pipeline.
+    data: bytes  # Empty for raw video.
+
+
+def record_buffers(pipeline: Any, element_name: str, pad_name: str) -> list[Record]:
+    """Return a list that receives a record of each buffer."""
     records = []
-    is_raw = (element_name, pad_name) == ("encoder", "sink")
 
     def record_buffer(pad: Any, info: Any) -> Any:
         buffer = info.get_buffer()
-        data = b"" if is_raw else buffer.extract_dup(0, buffer.get_size())
-        records.append((time.monotonic(), data))
+        data = b"" if element_name == "camera" else buffer.extract_dup(0, buffer.get_size())
+        segment = pad.get_sticky_event(Gst.EventType.SEGMENT, 0).parse_segment()
+        frame_index = round((buffer.pts - segment.start) * FRAME_RATE / Gst.SECOND)
+        records.append(Record(time.monotonic(), frame_index, data))
         return Gst.PadProbeReturn.OK
 
     pad = pipeline.get_by_name(element_name).get_static_pad(pad_name)
@@ -52,16 +59,20 @@ def record_buffers(pipeline: Any, element_name: str, pad_name: str) -> list[tupl
 
 
 class Camera:
-    """Encodes `clip` in real time into the elements `sink`, and receives it from `source`."""
+    """Encodes `clip` in real time into the elements `sink`, and receives it from `source`.
 
-    def __init__(self, clip: Path, sink: str, source: str) -> None:
+    A frame reaches the encoder `delay_ms` after its timestamp.
+    """
+
+    def __init__(self, clip: Path, delay_ms: int, sink: str, source: str) -> None:
         Gst.init(None)
         self.sender = Gst.parse_launch(
             f'filesrc location="{clip}" blocksize=345600 ! rawvideoparse width=640 height=360 '
-            f"framerate={FRAME_RATE}/1 ! identity sync=true ! {ENCODER} ! {FRAME_CAPS} ! {sink}")
+            f"framerate={FRAME_RATE}/1 ! identity name=camera sync=true "
+            f"ts-offset={delay_ms * Gst.MSECOND} ! {ENCODER} ! {FRAME_CAPS} ! {sink}")
         self.receiver = Gst.parse_launch(
             f"{source} ! {FRAME_CAPS} ! fakesink name=output async=false")
-        self.captures = record_buffers(self.sender, "encoder", "sink")
+        self.captures = record_buffers(self.sender, "camera", "src")
         self.sent_frames = record_buffers(self.sender, "encoder", "src")
         self.received_frames = record_buffers(self.receiver, "output", "sink")
         self.receiver.set_state(Gst.State.PLAYING)
@@ -78,22 +89,24 @@ class Camera:
         if any(errors):
             raise RuntimeError([error.parse_error() for error in errors if error])
 
-    def find_damaged_frames(self) -> list[bool]:
-        """Return for each sent frame whether it is missing or decodes differently."""
-        received = set(decode_checksums([data for _, data in self.received_frames]))
-        expected = decode_checksums([data for _, data in self.sent_frames])
+    def find_intact_frames(self) -> set[int]:
+        """Return the indices of the frames that arrived, and decode as they do at the sender."""
+        received = set(decode_checksums([frame.data for frame in self.received_frames]))
+        expected = decode_checksums([frame.data for frame in self.sent_frames])
         if not 0 < len(expected) == len(self.sent_frames):
             raise RuntimeError(f"ffmpeg decoded {len(expected)} of {len(self.sent_frames)} frames")
-        return [checksum not in received for checksum in expected]
+        return {frame.frame_index for frame, checksum in zip(self.sent_frames, expected)
+                if checksum in received}
 
     def get_delays(self) -> list[float]:
         """Return the seconds from the encoder's input to the arrival of each frame's end."""
-        capture_times = {data[-FRAME_KEY_SIZE:]: capture_time
-                         for (capture_time, _), (_, data) in zip(self.captures, self.sent_frames)}
-        return [arrival_time - capture_times[key] for arrival_time, data in self.received_frames
-                if (key := data[-FRAME_KEY_SIZE:]) in capture_times]
+        input_times = {frame.data[-FRAME_KEY_SIZE:]: self.captures[frame.frame_index].time
+                       for frame in self.sent_frames}
+        return [frame.time - input_times[key] for frame in self.received_frames
+                if (key := frame.data[-FRAME_KEY_SIZE:]) in input_times]
 
     def get_bit_rate(self, start_s: float, end_s: float) -> float:
         """Return the encoder's output in bits per second, between two times of the clip."""
-        frames = self.sent_frames[round(start_s * FRAME_RATE):round(end_s * FRAME_RATE)]
-        return 8 * sum(len(data) for _, data in frames) / (end_s - start_s)
+        sizes = [len(frame.data) for frame in self.sent_frames
+                 if start_s <= frame.frame_index / FRAME_RATE < end_s]
+        return 8 * sum(sizes) / (end_s - start_s)

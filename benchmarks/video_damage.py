@@ -61,12 +61,15 @@ def find_intervals(flags: list[bool]) -> list[tuple[int, int]]:
 
 
 def run_case(
-    binary: Path, clip: Path, scenario: Scenario, transport_name: str, seed: int
+    arguments: argparse.Namespace, clip: Path, scenario: Scenario, transport_name: str, seed: int
 ) -> list[CameraResult]:
-    with TRANSPORTS[transport_name](binary) as transport:
+    with TRANSPORTS[transport_name](arguments.build_dir.resolve() / "mpdgram") as transport:
+        if isinstance(transport, Mpdgram):
+            transport.operator_delay_ms = arguments.operator_delay_ms
         transport.connect(scenario.path, seed)
         cameras = [
-            transport.enter_context(contextlib.closing(Camera(clip, *elements)))
+            transport.enter_context(
+                contextlib.closing(Camera(clip, arguments.camera_delay_ms, *elements)))
             for elements in map(transport.get_elements, range(CAMERA_COUNT))]
         transport.run_until(time.monotonic() + SETUP_DURATION_S)
         transport.emulator.send_signal(signal.SIGUSR1)
@@ -84,8 +87,8 @@ def run_case(
     results = []
     for camera in cameras:
         frame_count = round(scenario.duration_s * FRAME_RATE)
-        # A sink that blocks keeps the last frames from the encoder.
-        flags = (camera.find_damaged_frames() + [True] * frame_count)[:frame_count]
+        intact_indices = camera.find_intact_frames()
+        flags = [index not in intact_indices for index in range(frame_count)]
         bit_rate = camera.get_bit_rate(scenario.fault_start_s, scenario.fault_end_s)
         results.append(CameraResult(
             case=scenario.path.stem,
@@ -123,6 +126,9 @@ def parse_arguments() -> argparse.Namespace:
         default=sorted(REPOSITORY_ROOT.glob("scenarios/video/*.toml")))
     parser.add_argument("--build-dir", type=Path, default=REPOSITORY_ROOT / "build")
     parser.add_argument("--transport", action="append", choices=TRANSPORTS, help="default: all")
+    parser.add_argument("--camera-delay-ms", type=int, default=0)
+    parser.add_argument("--operator-delay-ms", type=int, default=0,
+                        help="one way, between mpdgram's gateways and its operator")
     parser.add_argument("--first-seed", type=int, default=1)
     parser.add_argument("--seed-count", type=int, default=5)
     parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 4),
@@ -147,7 +153,7 @@ def main() -> None:
         create_clip(clip, max(scenario.duration_s for scenario in scenarios))
         pool = ProcessPoolExecutor(arguments.jobs)
         stack.callback(pool.shutdown, cancel_futures=True)
-        runs = [pool.submit(run_case, build_directory / "mpdgram", clip, *case) for case in cases]
+        runs = [pool.submit(run_case, arguments, clip, *case) for case in cases]
         results = [result for run in runs for result in run.result()]
     if arguments.json:
         print(*(json.dumps(dataclasses.asdict(result)) for result in results), sep="\n")

@@ -19,15 +19,22 @@ class Transport(ProcessGroup):
     emulator: "subprocess.Popen[str]"
 
     def start_emulator(self, scenario: Path, seed: int) -> list[str]:
-        """Return the robot's --path arguments. The gateways have the ports 7000 and 7001."""
-        self.emulator = self.start_process(
+        """Return the robot's --path arguments."""
+        self.emulator, path_arguments = self.launch_emulator(scenario, seed)
+        return path_arguments
+
+    def launch_emulator(
+        self, scenario: Path, seed: int
+    ) -> tuple["subprocess.Popen[str]", list[str]]:
+        """Return an emulator, and the --path arguments that lead to the ports 7000 and 7001."""
+        emulator = self.start_process(
             "emulator", str(scenario), f"--seed={seed}", "--wait-for-signal",
             f"--gateway={self.host}:7000", f"--gateway={self.host}:7001")
-        assert self.emulator.stdout
-        path_arguments = self.emulator.stdout.readline().split()[2:]
+        assert emulator.stdout
+        path_arguments = emulator.stdout.readline().split()[2:]
         if not path_arguments:
             raise RuntimeError(f"the emulator did not start:\n{self.read_log()}")
-        return path_arguments
+        return emulator, path_arguments
 
     def open_socket(self, port: int = 0) -> socket.socket:
         udp_socket = self.enter_context(socket.socket(type=socket.SOCK_DGRAM))
@@ -54,6 +61,17 @@ class Transport(ProcessGroup):
 class Mpdgram(Transport):
     """A robot on both paths, two gateways and an operator."""
 
+    operator_delay_ms = 0
+
+    def start_operator_link(self, seed: int) -> list[str]:
+        """Return the operator's --path arguments."""
+        if self.operator_delay_ms == 0:
+            return []
+        scenario = self.directory / "operator.toml"
+        scenario.write_text('duration_s = 3600\ngateways = 2\n[[path]]\nname = "office"\n'
+                            f"delay_ms = {self.operator_delay_ms}\nrate_mbps = 100\n")
+        return self.launch_emulator(scenario, seed)[1]
+
     def connect(self, scenario: Path, seed: int) -> None:
         import mpdgram  # The caller first selects the library.
 
@@ -70,7 +88,7 @@ class Mpdgram(Transport):
         self.start_process("robot", "--key=robot.key", "--state-dir=robot", *contacts,
                            *self.start_emulator(scenario, seed))
         self.start_process("operator", "robot", "--key=operator.key", "--state-dir=operator",
-                           f"--timeout-s={TIMEOUT_S}", *contacts)
+                           f"--timeout-s={TIMEOUT_S}", *contacts, *self.start_operator_link(seed))
         deadline = time.monotonic() + TIMEOUT_S
         while "acquired the lease" not in self.read_log():
             if time.monotonic() > deadline:
