@@ -1,9 +1,8 @@
 #include "bindings/gstreamer/frame_message.h"
 
-#include <gst/base/gstbytereader.h>
-
 #include <algorithm>
 #include <limits>
+#include <utility>
 
 namespace mpdgram::gstreamer {
 namespace {
@@ -35,33 +34,37 @@ void append_attributes(std::vector<std::byte>& bytes, const FrameMessage& messag
   append_integer(bytes, message.is_reference ? 0 : kNonReferenceFlag, 1);
   append_integer(bytes, message.reference_distance, 2);
   append_integer(
-      bytes, std::clamp<std::int64_t>(message.pipeline_delay / microseconds{1}, 0, G_MAXUINT32), 4);
+      bytes, std::clamp<std::int64_t>(message.pipeline_delay / microseconds{1}, 0, UINT32_MAX), 4);
   for (const auto& time : {message.presentation_time, message.decode_time}) {
     append_integer(bytes, time ? time->count() : kNoTimestamp, 8);
   }
   append_bytes(bytes, message.preamble);
 }
 
-GstByteReader make_reader(Payload bytes) {
-  return GST_BYTE_READER_INIT(reinterpret_cast<const guint8*>(bytes.data()),
-                              static_cast<guint>(bytes.size()));
+/// Removes an integer from the start of `bytes`. GstByteReader would make unaligned loads.
+std::uint64_t take_integer(Payload& bytes, std::size_t size) {
+  std::uint64_t value = 0;
+  for (const std::byte byte : std::exchange(bytes, bytes.subspan(size)).first(size)) {
+    value = value << 8U | std::to_integer<std::uint64_t>(byte);
+  }
+  return value;
 }
 
-std::optional<Duration> read_timestamp(GstByteReader& reader) {
-  const std::int64_t value = gst_byte_reader_get_int64_be_unchecked(&reader);
+std::optional<Duration> take_timestamp(Payload& bytes) {
+  const auto value = static_cast<std::int64_t>(take_integer(bytes, 8));
   return value >= -kMaxTimestamp && value <= kMaxTimestamp ? std::optional{Duration{value}}
                                                            : std::nullopt;
 }
 
 /// `bytes` has at least kAttributesSize bytes.
 void read_attributes(Payload bytes, FrameMessage& message) {
-  GstByteReader reader = make_reader(bytes.subspan(1));
-  message.is_reference = (gst_byte_reader_get_uint8_unchecked(&reader) & kNonReferenceFlag) == 0;
-  message.reference_distance = gst_byte_reader_get_uint16_be_unchecked(&reader);
-  message.pipeline_delay = microseconds{gst_byte_reader_get_uint32_be_unchecked(&reader)};
-  message.presentation_time = read_timestamp(reader);
-  message.decode_time = read_timestamp(reader);
-  message.preamble = bytes.subspan(kAttributesSize);
+  bytes = bytes.subspan(1);
+  message.is_reference = (take_integer(bytes, 1) & kNonReferenceFlag) == 0;
+  message.reference_distance = take_integer(bytes, 2);
+  message.pipeline_delay = microseconds{take_integer(bytes, 4)};
+  message.presentation_time = take_timestamp(bytes);
+  message.decode_time = take_timestamp(bytes);
+  message.preamble = bytes;
 }
 
 }  // namespace
@@ -85,19 +88,17 @@ std::vector<std::byte> encode_frame_message(const FrameMessage& message) {
 }
 
 std::optional<FrameMessage> decode_frame_message(Payload bytes) {
-  GstByteReader reader = make_reader(bytes);
-  if (bytes.size() < kHeaderSize ||
-      gst_byte_reader_get_uint24_be_unchecked(&reader) != kMagicNumber) {
+  if (bytes.size() < kHeaderSize || take_integer(bytes, 3) != kMagicNumber) {
     return std::nullopt;
   }
-  FrameMessage message{.type = MessageType{gst_byte_reader_get_uint8_unchecked(&reader)}};
-  const std::size_t metadata_size = gst_byte_reader_get_uint32_be_unchecked(&reader);
-  message.frame_number = gst_byte_reader_get_uint64_be_unchecked(&reader);
+  FrameMessage message{.type = static_cast<MessageType>(take_integer(bytes, 1))};
+  const std::size_t metadata_size = take_integer(bytes, 4);
+  message.frame_number = take_integer(bytes, 8);
   if (message.type < MessageType::keyframe || message.type > MessageType::stall_report ||
-      metadata_size > bytes.size() - kHeaderSize) {
+      metadata_size > bytes.size()) {
     return std::nullopt;
   }
-  const Payload metadata = bytes.subspan(kHeaderSize, metadata_size);
+  const Payload metadata = bytes.first(metadata_size);
   const Payload attributes{std::ranges::find(metadata, std::byte{}), metadata.end()};
   if (attributes.size() >= kAttributesSize) {
     read_attributes(attributes, message);
@@ -106,7 +107,7 @@ std::optional<FrameMessage> decode_frame_message(Payload bytes) {
   }
   message.caps = {reinterpret_cast<const char*>(metadata.data()),
                   metadata.size() - attributes.size()};
-  message.frame = bytes.subspan(kHeaderSize + metadata_size);
+  message.frame = bytes.subspan(metadata_size);
   return message;
 }
 

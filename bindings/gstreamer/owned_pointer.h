@@ -11,6 +11,7 @@ struct Releaser {
   void operator()(GstCaps* caps) const { gst_caps_unref(caps); }
   void operator()(GstPoll* poll) const { gst_poll_free(poll); }
   void operator()(GstStructure* structure) const { gst_structure_free(structure); }
+  void operator()(GMatchInfo* match) const { g_match_info_unref(match); }
   void operator()(gchar* text) const { g_free(text); }
 };
 

@@ -2,8 +2,7 @@
 
 #include <gst/video/video.h>
 
-#include <algorithm>
-#include <array>
+#include <atomic>
 #include <string>
 
 namespace mpdgram::gstreamer {
@@ -11,17 +10,46 @@ namespace {
 
 /// Theora's caps, which contain its stream headers, have about 7 KB.
 constexpr std::size_t kMaxCapsSize = std::size_t{16} * 1024;
-constexpr int kMaxArrayCount = 8;
-constexpr auto kAllowedTypes = std::to_array<std::string_view>(
-    {"(string)", "(int)", "(uint)", "(gint64)", "(guint64)", "(boolean)", "(float)", "(double)",
-     "(fraction)", "(bitmask)", "(buffer)", "(GstVideoMultiviewFlagsSet)"});
+/// One structure. Its arrays must be well-formed, because GStreamer leaks the others.
+constexpr const char* kCapsPattern = R"regex(
+  \A [A-Za-z] [\w/.+-]{0,63}+
+  (?: , \ * [A-Za-z] [\w.+-]{0,63}+ =
+      (?: \(buffer\) < \ ? ((?:[[:xdigit:]]{2})++) (?: , \ ? (?1) )*+ \ ? >
+        | \(int\) < \ ? (-?[1-9]\d{0,8} | 0) (?: , \ ? (?2) )*+ \ ? >
+        | (?: \( (?: string | u?int | gu?int64 | boolean | float | double | fraction | bitmask
+                   | buffer | GstVideoMultiviewFlagsSet ) \) )?
+          (?: [\w/.:+-]++ | " (?: [^"\\] | \\. )*+ " ) )
+  )*+ \z)regex";
 
-bool has_only_allowed_types(std::string_view text) {
-  for (auto index = text.find('('); index != text.npos; index = text.find('(', index + 1)) {
-    if (std::ranges::none_of(kAllowedTypes, [&](std::string_view type) {
-          return text.substr(index).starts_with(type);
-        })) {
-      return false;
+constexpr const char* kNamePattern = R"(\A [^,]+ | [\w.+-]{1,64} (?= =))";
+/// GLib never frees the name of a structure or a field, so the process accepts few new ones.
+constexpr int kMaxNewNameCount = 256;
+
+GRegex* compile_pattern(const char* pattern) {
+  constexpr auto kFlags = static_cast<GRegexCompileFlags>(G_REGEX_EXTENDED | G_REGEX_RAW);
+  return g_regex_new(pattern, kFlags, GRegexMatchFlags{}, nullptr);
+}
+
+bool matches_caps_pattern(const std::string& text) {
+  static GRegex* const pattern = compile_pattern(kCapsPattern);
+  return g_regex_match(pattern, text.c_str(), GRegexMatchFlags{}, nullptr) != FALSE;
+}
+
+/// Returns false if `text` has more new names than are left.
+bool intern_names(const std::string& text) {
+  static GRegex* const pattern = compile_pattern(kNamePattern);
+  static std::atomic<int> new_name_count = 0;
+  GMatchInfo* match = nullptr;
+  g_regex_match(pattern, text.c_str(), GRegexMatchFlags{}, &match);
+  const Owned<GMatchInfo> owner{match};
+  for (; g_match_info_matches(match) != FALSE; g_match_info_next(match, nullptr)) {
+    if (const Owned<gchar> name{g_match_info_fetch(match, 0)};
+        g_quark_try_string(name.get()) == 0) {
+      if (new_name_count >= kMaxNewNameCount) {
+        return false;
+      }
+      ++new_name_count;
+      g_quark_from_string(name.get());
     }
   }
   return true;
@@ -56,13 +84,16 @@ Owned<GstCaps> restrict_to_whole_frames(const GstCaps* caps) {
 }
 
 Owned<GstCaps> parse_untrusted_caps(std::string_view text) {
-  if (text.size() > kMaxCapsSize || text.find_first_of("{[;") != text.npos ||
-      std::ranges::count(text, '<') > kMaxArrayCount || !has_only_allowed_types(text) ||
+  if (text.size() > kMaxCapsSize ||
       g_utf8_validate_len(text.data(), text.size(), nullptr) == FALSE) {
     return nullptr;
   }
+  const std::string terminated_text{text};
+  if (!matches_caps_pattern(terminated_text) || !intern_names(terminated_text)) {
+    return nullptr;
+  }
   g_type_ensure(GST_TYPE_VIDEO_MULTIVIEW_FLAGSET);
-  Owned<GstCaps> caps{gst_caps_from_string(std::string{text}.c_str())};
+  Owned<GstCaps> caps{gst_caps_from_string(terminated_text.c_str())};
   return caps && gst_caps_is_fixed(caps.get()) != FALSE ? std::move(caps) : nullptr;
 }
 

@@ -20,7 +20,8 @@ TEST_F(StreamCapsTest, AcceptsCapsOfEncoders) {
        {"video/x-h264,stream-format=byte-stream",
         "video/x-h264, codec_data=(buffer)0164001e, framerate=(fraction)30/1, width=(int)640, "
         "multiview-flags=(GstVideoMultiviewFlagsSet)0:ffffffff:/right-view-first",
-        "video/x-theora, streamheader=(buffer)< 8074, 8174 >"}) {
+        "video/x-theora, streamheader=(buffer)< 8074, 8174 >",
+        "audio/x-opus, channel-mapping=(int)< 0, 1 >, title=(string)\"a\\ \\(b\\)\""}) {
     EXPECT_NE(parse_untrusted_caps(text), nullptr) << text;
   }
 }
@@ -31,9 +32,22 @@ TEST_F(StreamCapsTest, RejectsNestedOversizedAndUnfixedCaps) {
        {start + repeat_text("{", 16'000), start + repeat_text("<", 16'000),
         start + repeat_text("[a,b=", 3000), start + repeat_text("a", 17'000),
         start + "(structure)\"a,b=" + repeat_text("\\173", 4000) + "\"", start + "(GstSample)a",
-        start + "\xff", std::string{"ANY"}, std::string{"EMPTY"}, std::string{"a/b;c/d"}}) {
+        start + "(buffer)< 80, 8", start + "\xff", std::string{"ANY"}, std::string{"EMPTY"},
+        std::string{"a/b;c/d"}}) {
     EXPECT_EQ(parse_untrusted_caps(text), nullptr) << text.substr(0, 40);
   }
+}
+
+// In a child process, because the limit is that of the process.
+TEST_F(StreamCapsTest, LimitsTheNamesThatGlibKeepsForEver) {
+  const auto count_accepted_names = [] {
+    int count = 0;
+    while (count < 1000 && parse_untrusted_caps("a/b,field" + std::to_string(count) + "=1")) {
+      ++count;
+    }
+    _exit(count > 200 && count <= 256 && parse_untrusted_caps("a/b,field0=2") ? 0 : 1);
+  };
+  EXPECT_EXIT(count_accepted_names(), testing::ExitedWithCode(0), "");
 }
 
 TEST_F(StreamCapsTest, NegotiatesWholeFrames) {
