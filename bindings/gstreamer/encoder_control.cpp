@@ -1,7 +1,5 @@
 #include "bindings/gstreamer/encoder_control.h"
 
-#include <gst/video/video.h>
-
 #include <algorithm>
 #include <string>
 
@@ -136,8 +134,35 @@ void EncoderControl::set_bitrate(std::uint64_t bitrate) const {
   g_object_set_property(G_OBJECT(encoder_.get()), traits_.bitrate_property, &value);
 }
 
-// Vendors rename their elements, so the signal of any row applies to any encoder that has it.
-void EncoderControl::emit_keyframe_signal() const {
+void EncoderControl::suspend_keyframe_interval() const {
+  struct SavedInterval {
+    const char* property;
+    gint frame_count = 0;
+  } saved{traits_.keyframe_interval_property};
+  g_object_get(encoder_.get(), saved.property, &saved.frame_count, nullptr);
+  if (saved.frame_count == 0) {
+    return;  // The previous request is pending.
+  }
+  g_object_set(encoder_.get(), saved.property, 0, nullptr);
+  // The probe runs before the encoder takes its next frame.
+  gst_pad_add_probe(
+      GST_VIDEO_ENCODER_SRC_PAD(encoder_.get()), GST_PAD_PROBE_TYPE_BUFFER,
+      [](GstPad* pad, GstPadProbeInfo* info, gpointer data) {
+        if (GST_BUFFER_FLAG_IS_SET(info->data, GST_BUFFER_FLAG_DELTA_UNIT)) {
+          return GST_PAD_PROBE_OK;
+        }
+        const auto& interval = *static_cast<SavedInterval*>(data);
+        g_object_set(GST_PAD_PARENT(pad), interval.property, interval.frame_count, nullptr);
+        return GST_PAD_PROBE_REMOVE;
+      },
+      new SavedInterval{saved}, [](gpointer data) { delete static_cast<SavedInterval*>(data); });
+}
+
+void EncoderControl::request_keyframe() const {
+  if (traits_.keyframe_interval_property != nullptr) {
+    suspend_keyframe_interval();
+  }
+  // Vendors rename their elements, so the signal of any row applies to any encoder that has it.
   for (const EncoderTraits& traits : kEncoderTable) {
     if (traits.keyframe_signal != nullptr &&
         g_signal_lookup(traits.keyframe_signal, G_OBJECT_TYPE(encoder_.get())) != 0) {

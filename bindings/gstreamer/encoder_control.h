@@ -1,5 +1,7 @@
 #pragma once
 
+#include <gst/video/video.h>
+
 #include <cstdint>
 #include <optional>
 
@@ -16,6 +18,7 @@ class EncoderControl {
 
   [[nodiscard]] const EncoderTraits& get_traits() const { return traits_; }
   [[nodiscard]] const char* get_name() const { return GST_OBJECT_NAME(encoder_.get()); }
+  [[nodiscard]] GstPad* get_input_pad() const { return GST_VIDEO_ENCODER_SINK_PAD(encoder_.get()); }
 
   /// These two have no effect once the encoder has started. `max_bitrate` may be 0 if unknown.
   void apply_default_settings(std::uint64_t max_bitrate) const;
@@ -25,8 +28,8 @@ class EncoderControl {
   /// Returns 0 if the encoder chooses its own.
   [[nodiscard]] std::uint64_t get_bitrate() const;
   void set_bitrate(std::uint64_t bitrate) const;
-  /// Has no effect unless the encoder has a signal for keyframes.
-  void emit_keyframe_signal() const;
+  /// Supplements a force-key-unit event, for the encoders that ignore it.
+  void request_keyframe() const;
 
  private:
   EncoderControl(Owned<GstElement> encoder, const EncoderTraits& traits)
@@ -34,6 +37,7 @@ class EncoderControl {
 
   [[nodiscard]] bool has_started() const { return GST_STATE(encoder_.get()) > GST_STATE_READY; }
   void apply_default_setting(const char* name, const GValue* value) const;
+  void suspend_keyframe_interval() const;
   [[nodiscard]] Owned<GstStructure> get_controls() const;
 
   Owned<GstElement> encoder_;

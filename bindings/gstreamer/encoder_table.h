@@ -18,6 +18,8 @@ struct EncoderTraits {
   bool restarts_at_change = false;
   /// An action signal that requests a keyframe, for an encoder that ignores force-key-unit events.
   const char* keyframe_signal = nullptr;
+  /// For another such encoder: a property whose value 0 makes the next frame a keyframe.
+  const char* keyframe_interval_property = nullptr;
   /// A serialized GstStructure. Its fields limit the size of keyframes, and replace the default
   /// values of properties. "{bitrate}" is the encoder's setting, and "{buffer}" is 100 ms of it.
   std::string_view default_settings = "settings";
@@ -42,15 +44,18 @@ inline constexpr auto kEncoderTable = std::to_array<EncoderTraits>({
      .restarts_at_change = true,
      .default_settings = "settings, option-string=\"open-gop=0:ipratio=1:vbv-maxrate={bitrate}:"
                          "vbv-bufsize={buffer}\""},
-    {.factory_pattern = "openh264enc", .bitrate_property = "bitrate", .restarts_at_change = true},
+    {.factory_pattern = "openh264enc",
+     .bitrate_property = "bitrate",
+     .default_settings = "settings, rate-control=bitrate"},
     {.factory_pattern = "vp?enc",
      .bitrate_property = "target-bitrate",
      .default_settings = kVpxSettings},
     {.factory_pattern = "av1enc",
      .bitrate_property = "target-bitrate",
      .bits_per_unit = 1000,
+     .keyframe_interval_property = "keyframe-max-dist",
      .default_settings = "settings, end-usage=cbr, max-quantizer=63, buf-sz=150, "
-                         "buf-initial-sz=100, buf-optimal-sz=100"},
+                         "buf-initial-sz=100, buf-optimal-sz=100, keyframe-max-dist=300"},
     // Tested only with models of the elements' properties and signals.
     {.factory_pattern = "nvv4l2*enc",
      .bitrate_property = "bitrate",

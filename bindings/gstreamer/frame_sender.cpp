@@ -59,9 +59,11 @@ void FrameSender::send_queued_frames() {
       return;
     }
     const FrameIdentity identity = frame;
+    const std::size_t size = frame.bytes.size();
     queue_.pop_front();
     if (result) {
       sent_frames_.emplace(*result, identity);
+      output_meter_.add_frame(size);
     } else {
       handle_refusal(identity, result.error().reason);
     }
@@ -108,6 +110,11 @@ Duration FrameSender::get_poll_interval() const {
   return queue_.empty() ? kRateQueryInterval : kRetryInterval;
 }
 
+Duration FrameSender::get_skip_duration() const {
+  return std::max(output_meter_.get_excess_time(client_.get_time()),
+                  queue_.empty() ? 0s : 2 * kRateQueryInterval);
+}
+
 void FrameSender::handle_event(const EventDetail& event) {
   if (const auto* report = std::get_if<OutcomeReport>(&event)) {
     for (const auto& [send_id, frame] : find_sent_frames(report->first_send_id, report->count)) {
@@ -144,8 +151,10 @@ void FrameSender::handle_refusal(const FrameIdentity& frame, RefusalReason reaso
   queue_.clear();
   // What a keyframe might overcome explains no stall until a keyframe has failed for it.
   if (const StallCause cause = gstreamer::get_stall_cause(reason);
-      frame.is_keyframe || cause < StallCause::frames_expired) {
+      cause < StallCause::frames_expired) {
     stall_detector_.handle_failure(client_.get_time(), cause);
+  } else if (frame.is_keyframe) {
+    handle_failed_keyframe(cause);
   }
 }
 
@@ -154,7 +163,14 @@ void FrameSender::handle_loss(const FrameIdentity& frame) {
     keyframes_.handle_lost_frame(frame.number);
   }
   if (frame.is_keyframe) {
-    stall_detector_.handle_failure(client_.get_time(), StallCause::keyframes_lost);
+    handle_failed_keyframe(StallCause::keyframes_lost);
+  }
+}
+
+void FrameSender::handle_failed_keyframe(StallCause cause) {
+  stall_detector_.handle_failure(client_.get_time(), cause);
+  if (bitrate_controller_) {
+    bitrate_controller_->handle_failed_keyframe();
   }
 }
 
@@ -175,6 +191,8 @@ std::optional<std::uint64_t> FrameSender::update_bitrate(bool is_keyframe_due) {
     return std::nullopt;
   }
   const SendRate share = client_.request_rate_share(*peer, bitrate_controller_->get_demand());
+  const bool is_limited = share.bits_per_second < bitrate_controller_->get_demand();
+  output_meter_.update_rate(client_.get_time(), is_limited ? share.bits_per_second : 0);
   return bitrate_controller_->handle_share(client_.get_time(), share, is_keyframe_due);
 }
 

@@ -8,6 +8,7 @@
 #include "bindings/gstreamer/channel_client.h"
 #include "bindings/gstreamer/frame_message.h"
 #include "bindings/gstreamer/keyframe_scheduler.h"
+#include "bindings/gstreamer/output_meter.h"
 #include "bindings/gstreamer/stall_detector.h"
 
 namespace mpdgram::gstreamer {
@@ -41,6 +42,8 @@ class FrameSender {
   /// Call it when the client's descriptor is readable, and within get_poll_interval.
   [[nodiscard]] EncoderRequests process_feedback();
   [[nodiscard]] Duration get_poll_interval() const;
+  /// Returns for how long the encoder should get no input, if positive.
+  [[nodiscard]] Duration get_skip_duration() const;
   /// Returns why the viewer has had no picture for some time, if so.
   [[nodiscard]] std::optional<StallCause> get_stall_cause() const { return stall_cause_; }
   /// Whether a keyframe was required recently, and none is known to have arrived since.
@@ -70,12 +73,14 @@ class FrameSender {
   void handle_outcome(const FrameIdentity& frame, const OutcomeReport& report);
   void handle_refusal(const FrameIdentity& frame, RefusalReason reason);
   void handle_loss(const FrameIdentity& frame);
+  void handle_failed_keyframe(StallCause cause);
   void report_stall(TimePoint now);
   [[nodiscard]] std::optional<std::uint64_t> update_bitrate(bool is_keyframe_due);
 
   Client& client_;
   SenderSettings settings_;
   KeyframeScheduler keyframes_;
+  OutputMeter output_meter_;
   StallDetector stall_detector_;
   std::optional<BitrateController> bitrate_controller_;
   std::deque<QueuedFrame> queue_;

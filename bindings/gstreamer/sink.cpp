@@ -78,7 +78,10 @@ void Sink::set_caps(const GstCaps* caps) {
 
 void Sink::start_feedback() {
   encoder_ = EncoderControl::find_upstream(element_->sinkpad);
-  configured_bitrate_ = encoder_ ? encoder_->get_bitrate() : 0;
+  if (encoder_) {
+    configured_bitrate_ = encoder_->get_bitrate();
+    input_gate_.emplace(encoder_->get_input_pad());
+  }
   if (const std::uint64_t max_bitrate = get_max_bitrate(); max_bitrate > 0) {
     const std::scoped_lock lock{mutex_};
     sender_.start_rate_control({settings_.min_bitrate, max_bitrate,
@@ -116,6 +119,7 @@ GstFlowReturn Sink::send_buffer(GstBuffer* buffer) {
   {
     const std::scoped_lock lock{mutex_};
     sender_.send_frame(message, age - usual_age);
+    update_input_gate();
   }
   gst_buffer_unmap(buffer, &map);
   status_.pipeline_delay = usual_age;
@@ -147,6 +151,7 @@ void Sink::run_feedback_loop(const std::stop_token& stop_token) {
 Duration Sink::process_feedback() {
   std::unique_lock lock{mutex_};
   const EncoderRequests requests = sender_.process_feedback();
+  update_input_gate();
   std::optional<std::string> warning;
   if (const auto cause = sender_.get_stall_cause()) {
     warning = warner_.poll_warning(*cause, *client_, settings_);
@@ -167,12 +172,18 @@ Duration Sink::process_feedback() {
   return poll_interval;
 }
 
+void Sink::update_input_gate() const {
+  if (input_gate_) {
+    input_gate_->drop_frames_for(sender_.get_skip_duration());
+  }
+}
+
 void Sink::request_keyframe() const {
   GST_DEBUG_OBJECT(element_, "requesting a keyframe");
   gst_pad_push_event(element_->sinkpad,
                      gst_video_event_new_upstream_force_key_unit(GST_CLOCK_TIME_NONE, TRUE, 0));
   if (encoder_) {
-    encoder_->emit_keyframe_signal();
+    encoder_->request_keyframe();
   }
 }
 

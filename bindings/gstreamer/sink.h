@@ -9,6 +9,7 @@
 #include "bindings/gstreamer/encoder_control.h"
 #include "bindings/gstreamer/frame_parser.h"
 #include "bindings/gstreamer/frame_sender.h"
+#include "bindings/gstreamer/input_gate.h"
 #include "bindings/gstreamer/pipeline_delay.h"
 #include "bindings/gstreamer/stall_warner.h"
 
@@ -54,6 +55,8 @@ class Sink {
   /// Holds the lock only while it asks the sender, because the calls that follow reach the
   /// application. Returns the poll interval.
   Duration process_feedback();
+  /// Requires the lock.
+  void update_input_gate() const;
   void request_keyframe() const;
   void set_bitrate(std::uint64_t bitrate) const;
 
@@ -61,6 +64,7 @@ class Sink {
   SinkSettings settings_;
   SinkStatus& status_;
   std::optional<EncoderControl> encoder_;
+  std::optional<InputGate> input_gate_;
   std::uint64_t configured_bitrate_ = 0;  ///< The encoder's own setting.
   // For the streaming thread.
   std::string caps_;

@@ -22,10 +22,10 @@ CODECS = {
     "x265-leading-pictures": (
         f"{X265} key-int-max=10 option-string=open-gop=1:rc-lookahead=4:frame-threads=1 "
         "! h265parse ! video/x-h265,stream-format=hvc1", H265_DECODER),
-    "openh264": ("openh264enc rate-control=bitrate bitrate=300000", H264_DECODER),
+    "openh264": ("openh264enc bitrate=300000", H264_DECODER),
     "vp8-temporal-layers": (f"vp8enc deadline=1 {VP8_LAYERS}", "vp8dec"),
     "vp9": ("vp9enc deadline=1 cpu-used=8 lag-in-frames=0", "vp9dec"),
-    "av1": ("av1enc usage-profile=realtime cpu-used=8", "av1dec"),
+    "av1": ("av1enc usage-profile=realtime cpu-used=8 keyframe-max-dist=9999", "av1dec"),
     "theora": ("theoraenc bitrate=300", "theoradec"),
 }
 

@@ -28,6 +28,11 @@ def test_find_package_builds_installed_examples(prefix, fleet, network, tmp_path
     check_video_survives_each_modem(fleet, build_directory, network)
 
 
+def test_gstreamer_plugin_finds_the_library_of_its_prefix(prefix):
+    plugin = prefix / "lib/gstreamer-1.0/libgstmpdgram.so"
+    assert f"=> {plugin.parent}/../libmpdgram.so" in run_command("ldd", plugin)
+
+
 def test_pkg_config_builds_c_and_cpp_programs(prefix, fleet, tmp_path, monkeypatch):
     monkeypatch.setenv("PKG_CONFIG_PATH", str(prefix / "lib/pkgconfig"))
     monkeypatch.setenv("LD_LIBRARY_PATH", str(prefix / "lib"))

@@ -83,7 +83,7 @@ TEST_P(EncoderControlTest, UsesTheEncodersPropertyUnitAndSignal) {
   EXPECT_EQ(control->get_bitrate(), 0);
 
   control->set_bitrate(800'000);
-  control->emit_keyframe_signal();
+  control->request_keyframe();
 
   const Owned<gchar> value{gst_value_serialize(get_stored_value(G_OBJECT(encoder.get())))};
   EXPECT_STREQ(value.get(), GetParam().expected_value);

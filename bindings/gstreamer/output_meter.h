@@ -1,0 +1,40 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "mpdgram/clock.h"
+
+namespace mpdgram::gstreamer {
+
+/// A leaky bucket that compares the encoder's output with its share of the network. An encoder
+/// exceeds its bit rate after a keyframe, after a decrease, and always at its lowest quality.
+class OutputMeter {
+ public:
+  void add_frame(std::size_t size) { backlog_bits_ += 8.0 * static_cast<double>(size); }
+  /// A `bits_per_second` of 0 means that the network sets no limit.
+  void update_rate(TimePoint now, std::uint64_t bits_per_second) {
+    backlog_bits_ -= rate_ * Seconds{now - update_time_}.count();
+    update_time_ = now;
+    rate_ = static_cast<double>(bits_per_second);
+    backlog_bits_ = std::clamp(backlog_bits_, 0.0, rate_ * kMaxBacklog.count());
+  }
+
+  /// Returns for how long from `now` a further frame would make the backlog too long.
+  [[nodiscard]] Duration get_excess_time(TimePoint now) const {
+    const Seconds backlog{rate_ > 0 ? backlog_bits_ / rate_ : 0};
+    return std::chrono::duration_cast<Duration>(backlog - kToleratedBacklog) - (now - update_time_);
+  }
+
+ private:
+  using Seconds = std::chrono::duration<double>;
+  /// A keyframe of x264, which has twice the size of a frame, stays below this.
+  static constexpr Seconds kToleratedBacklog{0.045};
+  static constexpr Seconds kMaxBacklog{0.25};
+
+  double rate_ = 0;
+  double backlog_bits_ = 0;
+  TimePoint update_time_;
+};
+
+}  // namespace mpdgram::gstreamer
