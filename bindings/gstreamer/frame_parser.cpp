@@ -173,10 +173,11 @@ class H265Parser final : public NalUnitParser {
     if (unit.type == GST_H265_NAL_SPS || unit.type == GST_H265_NAL_PPS) {
       return Role::parameter_set;
     }
+    if (unit.type == GST_H265_NAL_SLICE_CRA_NUT) {
+      return Role::open_key_slice;
+    }
     if (unit.type >= GST_H265_NAL_SLICE_BLA_W_LP) {
-      return unit.type < GST_H265_NAL_SLICE_CRA_NUT    ? Role::key_slice
-             : unit.type == GST_H265_NAL_SLICE_CRA_NUT ? Role::open_key_slice
-                                                       : Role::other;
+      return unit.type < GST_H265_NAL_SLICE_CRA_NUT ? Role::key_slice : Role::other;
     }
     // An even type is unreferenced only within its own sub-layer.
     const bool is_top_layer = parser_->last_vps != nullptr &&

@@ -16,9 +16,10 @@ constexpr Duration kStallReportInterval = 500ms;
 
 }  // namespace
 
-FrameSender::FrameSender(Client& client, SenderSettings settings, std::uint64_t first_frame_number)
+FrameSender::FrameSender(Client& client, const SenderSettings& settings,
+                         std::uint64_t first_frame_number)
     : client_(client),
-      settings_(std::move(settings)),
+      settings_(settings),
       keyframes_(settings_.min_keyframe_interval),
       next_frame_number_(first_frame_number) {}
 
@@ -49,17 +50,17 @@ void FrameSender::send_frame(FrameMessage message, Duration age) {
 void FrameSender::send_queued_frames() {
   while (!queue_.empty()) {
     const QueuedFrame& frame = queue_.front();
+    const FrameIdentity identity = frame.identity;
+    const std::size_t size = frame.bytes.size();
     const SendResult result = send_message(
         frame.bytes, {.lifetime = settings_.lifetime, .capture_time = frame.start_time});
     GST_LOG("channel %d: %s %" G_GUINT64_FORMAT " of %zu bytes: %s", settings_.channel,
-            frame.is_keyframe ? "keyframe" : "frame", frame.number, frame.bytes.size(),
+            identity.is_keyframe ? "keyframe" : "frame", identity.number, size,
             result ? "accepted" : to_string(result.error().reason).data());
-    if (!result && result.error().reason == RefusalReason::would_block && frame.is_reference &&
+    if (!result && result.error().reason == RefusalReason::would_block && identity.is_reference &&
         client_.get_time() - frame.start_time < kMaxQueueingShare * settings_.lifetime) {
       return;
     }
-    const FrameIdentity identity = frame;
-    const std::size_t size = frame.bytes.size();
     queue_.pop_front();
     if (result) {
       sent_frames_.emplace(*result, identity);

@@ -30,7 +30,7 @@ class FrameSender {
  public:
   /// `client` must outlive the sender. `first_frame_number` should differ between
   /// senders, so that a receiver never takes the frame of one for the reference of another's.
-  FrameSender(Client& client, SenderSettings settings, std::uint64_t first_frame_number);
+  FrameSender(Client& client, const SenderSettings& settings, std::uint64_t first_frame_number);
 
   void start_rate_control(const BitrateController& controller) { bitrate_controller_ = controller; }
   /// Numbers and sends `message`, of whose lifetime `age` has passed. Once a reference frame is
@@ -56,7 +56,8 @@ class FrameSender {
     bool is_reference = true;
   };
   /// A frame of which no byte has been transmitted.
-  struct QueuedFrame : FrameIdentity {
+  struct QueuedFrame {
+    FrameIdentity identity;
     TimePoint start_time;  ///< Of the lifetime.
     std::vector<std::byte> bytes;
   };
