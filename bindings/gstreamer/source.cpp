@@ -9,12 +9,16 @@ constexpr Duration kStallCheckInterval = 250ms;
 /// The sum of a datagram's age bound and remaining lifetime varies by less than this.
 constexpr Duration kLifetimeTolerance = 5ms;
 
+/// A sink that waits for a buffer's timestamp plus the latency also blocks the source. The drift
+/// and the latency together are one lifetime, so that the next frame does not expire meanwhile.
+Duration get_max_drift(Duration lifetime) { return lifetime / 3; }
+
 }  // namespace
 
 Duration Source::get_latency() const {
   return gst_base_src_get_do_timestamp(element_) != FALSE
              ? Duration::zero()
-             : lifetime_.load() + TimestampMapper::kMaxDrift;
+             : lifetime_.load() - get_max_drift(lifetime_);
 }
 
 bool Source::start_receiver() {
@@ -88,7 +92,8 @@ void Source::set_timestamps(GstBuffer* buffer, const ReceivedFrame& frame) {
   if (!message.presentation_time) {
     message.presentation_time = message.decode_time.value_or(now);
   }
-  const Duration offset = timestamps_.update_offset(message, now - frame.age_bound);
+  const Duration offset =
+      timestamps_.update_offset(message, now - frame.age_bound, get_max_drift(frame.lifetime));
   GST_BUFFER_PTS(buffer) = (*message.presentation_time + offset).count();
   if (message.decode_time) {
     GST_BUFFER_DTS(buffer) = (*message.decode_time + offset).count();

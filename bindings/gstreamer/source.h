@@ -17,7 +17,7 @@ class Source {
 
   [[nodiscard]] ChannelSettings& get_settings() { return settings_; }
   [[nodiscard]] Duration get_pipeline_delay() const { return pipeline_delay_; }
-  /// Returns the most time by which a buffer can follow its timestamp.
+  /// Returns how long after its timestamp a synchronized sink should show a buffer.
   [[nodiscard]] Duration get_latency() const;
 
   [[nodiscard]] bool start_receiver();

@@ -8,14 +8,13 @@
 namespace mpdgram::gstreamer {
 
 /// Finds the offset from the sender's timestamps to the receiver's running time. It is constant, so
-/// that a recording has the sender's timing, until the two differ by more than kMaxDrift.
+/// that a recording has the sender's timing, until the two differ by more than a limit.
 class TimestampMapper {
  public:
-  static constexpr Duration kMaxDrift = std::chrono::milliseconds{100};
-
   /// Returns the offset for `message`, which has a presentation time. Its lifetime started at the
   /// receiver's running time `send_time`.
-  [[nodiscard]] Duration update_offset(const FrameMessage& message, Duration send_time) {
+  [[nodiscard]] Duration update_offset(const FrameMessage& message, Duration send_time,
+                                       Duration max_drift) {
     const Duration presentation_time = *message.presentation_time;
     const Duration time =
         std::min(presentation_time, message.decode_time.value_or(presentation_time));
@@ -25,7 +24,7 @@ class TimestampMapper {
     // Between keyframes, a new offset could swap reordered frames.
     if (!offset_ || (is_keyframe && is_out_of_order) || time + *offset_ < Duration::zero() ||
         ((is_keyframe || !has_reordering_) &&
-         std::chrono::abs(time + *offset_ - send_time) > kMaxDrift)) {
+         std::chrono::abs(time + *offset_ - send_time) > max_drift)) {
       offset_ = std::max(send_time, min_next_time_) - time;
     }
     min_next_time_ =

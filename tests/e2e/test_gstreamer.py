@@ -156,6 +156,19 @@ def test_recording_with_b_frames_keeps_the_timestamps(link, pipelines):
     assert received_frames != sorted(received_frames, key=lambda frame: frame.pts)
 
 
+def test_display_that_waits_for_timestamps_loses_no_frames(link, pipelines):
+    receiver = pipelines.start_pipeline(
+        f"mpdgramsrc socket={link.gateway.state_directory} robot=r1 ! fakesink name=end sync=true")
+    pipelines.start_sender(link.robot, "lifetime=600")
+
+    def get_frame_count():
+        receiver.pipeline.recalculate_latency()  # An application does so on a latency message.
+        return len(receiver.frames)
+
+    wait_until(lambda: get_frame_count() >= 45, "45 frames")
+    assert sum(frame.is_discontinuous for frame in list(receiver.frames)) == 1
+
+
 def test_both_ends_warn_of_keyframes_that_cannot_arrive(fleet, pipelines):
     robot, gateway, _ = start_emulated_robot(fleet, "rate_mbps=1\n")
     receiver = pipelines.start_receiver(gateway)

@@ -20,7 +20,7 @@ void check_round_trip(const FrameMessage& message) {
 }
 
 void check_timestamps(const FrameMessage& message, Duration send_time, TimestampMapper& mapper) {
-  const Duration offset = mapper.update_offset(message, send_time);
+  const Duration offset = mapper.update_offset(message, send_time, kDefaultLifetime);
   if (*message.presentation_time + offset < Duration::zero() ||
       message.decode_time.value_or(-offset) + offset < Duration::zero()) {
     std::abort();

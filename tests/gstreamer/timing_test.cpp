@@ -53,23 +53,25 @@ FrameMessage make_frame(Duration presentation_time, Duration decode_time,
 
 TEST(TimestampMapperTest, KeepsOffsetThroughJitterAndFollowsDrift) {
   TimestampMapper mapper;
-  EXPECT_EQ(mapper.update_offset(make_frame(1h, 1h, MessageType::keyframe), 1s), 1s - 1h);
-  EXPECT_EQ(mapper.update_offset(make_frame(1h + 1s, 1h + 1s), 2090ms), 1s - 1h);
-  EXPECT_EQ(mapper.update_offset(make_frame(1h + 2s, 1h + 2s), 3200ms), 1200ms - 1h);
+  EXPECT_EQ(mapper.update_offset(make_frame(1h, 1h, MessageType::keyframe), 1s, 100ms), 1s - 1h);
+  EXPECT_EQ(mapper.update_offset(make_frame(1h + 1s, 1h + 1s), 2090ms, 100ms), 1s - 1h);
+  EXPECT_EQ(mapper.update_offset(make_frame(1h + 2s, 1h + 2s), 3200ms, 100ms), 1200ms - 1h);
 }
 
 TEST(TimestampMapperTest, ChangesOffsetOfReorderedFramesOnlyAtKeyframe) {
   TimestampMapper mapper;
-  EXPECT_EQ(mapper.update_offset(make_frame(0ms, -66ms, MessageType::keyframe), 0ms), 66ms);
-  EXPECT_EQ(mapper.update_offset(make_frame(100ms, -33ms), 33ms), 66ms);
-  EXPECT_EQ(mapper.update_offset(make_frame(33ms, 33ms), 900ms), 66ms);
-  EXPECT_EQ(mapper.update_offset(make_frame(200ms, 133ms, MessageType::keyframe), 1s), 867ms);
+  EXPECT_EQ(mapper.update_offset(make_frame(0ms, -66ms, MessageType::keyframe), 0ms, 100ms), 66ms);
+  EXPECT_EQ(mapper.update_offset(make_frame(100ms, -33ms), 33ms, 100ms), 66ms);
+  EXPECT_EQ(mapper.update_offset(make_frame(33ms, 33ms), 900ms, 100ms), 66ms);
+  EXPECT_EQ(mapper.update_offset(make_frame(200ms, 133ms, MessageType::keyframe), 1s, 100ms),
+            867ms);
 }
 
 TEST(TimestampMapperTest, TimestampsIncreaseAcrossRestartOfTheSender) {
   TimestampMapper mapper;
-  EXPECT_EQ(mapper.update_offset(make_frame(50ms, 50ms, MessageType::keyframe), 5s), 4950ms);
-  EXPECT_EQ(mapper.update_offset(make_frame(0ms, 0ms, MessageType::keyframe), 5010ms), 5010ms);
+  EXPECT_EQ(mapper.update_offset(make_frame(50ms, 50ms, MessageType::keyframe), 5s, 100ms), 4950ms);
+  EXPECT_EQ(mapper.update_offset(make_frame(0ms, 0ms, MessageType::keyframe), 5010ms, 100ms),
+            5010ms);
 }
 
 }  // namespace
