@@ -7,8 +7,13 @@ namespace {
 
 /// The robot answers a request on every tick, so this is several consecutive losses.
 constexpr Duration kSilenceTimeout = std::chrono::milliseconds{400};
-/// After this silence of the robot, its standby connection shows that its gateway has failed.
-constexpr Duration kFailoverSilence = std::chrono::milliseconds{130};
+/// A robot that prepares a move has lost its gateway if its silence exceeds the longest recent one
+/// by this margin. Otherwise it may only have missed some feedback.
+constexpr Duration kFailoverMargin = std::chrono::milliseconds{25};
+/// The robot sends at least one status per tick, so any longer interval is an outage.
+constexpr Duration kMaxArrivalInterval = std::chrono::milliseconds{105};
+/// The longest recent interval shrinks by the elapsed time divided by this.
+constexpr int kIntervalDecayDivisor = 16;
 /// A blocking reason is logged once it has lasted longer than an ordinary acquisition or failover.
 constexpr Duration kBlockingReasonLogDelay = std::chrono::seconds{1};
 constexpr Duration kBlockingReasonLogInterval = std::chrono::seconds{5};
@@ -44,7 +49,7 @@ void TakeoverClient::handle_delivery(Link& link, const Delivery& delivery) {
   } else if (const auto* answer = std::get_if<GatewayAnswer>(&*message)) {
     link.answer = *answer;
     if (answer->progress == RequestProgress::standby &&
-        link.endpoint.get_time() - kFailoverSilence > last_arrival_time_) {
+        link.endpoint.get_time() - longest_arrival_interval_ - kFailoverMargin > last_arrival_time_) {
       command_link_ = &link;
     }
   } else if (const auto* report = std::get_if<DropReport>(&*message)) {
@@ -78,7 +83,10 @@ void TakeoverClient::handle_relayed_datagram(Link& link, Delivery delivery,
     monitor_.count_missed(Direction::uplink, *lost_count);
   }
   robot_link_ = command_link_ = &link;
-  last_arrival_time_ = now;
+  const Duration interval =
+      std::min(now - std::min(now, std::exchange(last_arrival_time_, now)), kMaxArrivalInterval);
+  longest_arrival_interval_ =
+      std::max(interval, longest_arrival_interval_ - interval / kIntervalDecayDivisor);
   write_stream_events();
   set_reachability(true);
   if (message) {

@@ -79,6 +79,7 @@ class TakeoverClient {
   std::string incompatibility_;  ///< Describes the latest Unsupported message.
   TimePoint blocking_reason_log_time_;
   TimePoint last_arrival_time_ = kNever;  ///< Of the robot's datagrams.
+  Duration longest_arrival_interval_{};   ///< Among the recent ones.
   bool is_robot_reachable_ = true;
 };
 

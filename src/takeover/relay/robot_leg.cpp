@@ -5,7 +5,7 @@ namespace {
 
 /// How long a gateway keeps an operator's request that is not repeated.
 constexpr Duration kRequestTimeout = std::chrono::seconds{3};
-constexpr Duration kAnnouncementInterval = std::chrono::milliseconds{10};
+constexpr Duration kAnnouncementInterval = std::chrono::milliseconds{5};
 constexpr std::size_t kMaxWaitingCommandBatchCount = 1024;
 
 }  // namespace
