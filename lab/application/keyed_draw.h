@@ -22,6 +22,7 @@ enum class DrawPurpose : std::uint8_t {
   commit_latency,
   scenario,
   takeover_id,
+  gateway_loss,
 };
 
 /// Returns the stream of `purpose` that `keys`, which are integers or enumerators, select.

@@ -142,6 +142,7 @@ class RelayApplication final : public HostApplication, takeover::WorkerBus {
                    TakeoverProcess& process)
       : HostApplication(context, gateway),
         gateway_(gateway),
+        application_state_(process.application_state),
         queues_(process.relay_queues),
         worker_index_(queues_.size()) {
     queues_.emplace_back();
@@ -158,7 +159,7 @@ class RelayApplication final : public HostApplication, takeover::WorkerBus {
         gateway_,
         [this](const Delivery& delivery) {
           if (relay_.handle_delivery(gateway_.get_peer(delivery.peer)->role, delivery)) {
-            write_delivery(delivery, {});
+            forward_delivery(delivery);
           }
         },
         [this](const Event& event) {
@@ -168,6 +169,16 @@ class RelayApplication final : public HostApplication, takeover::WorkerBus {
         });
     relay_.send_notices();
     relay_.handle_messages(std::exchange(queues_[worker_index_], {}));
+  }
+  void forward_delivery(const Delivery& delivery) {
+    if (application_state_ == scenario::ApplicationState::reading) {
+      write_delivery(delivery, {});
+    } else if (has_reader(delivery.peer, delivery.channel)) {
+      record_event({delivery.peer, delivery.epoch, Gap{delivery.sequence, 1}});
+      if (application_state_ == scenario::ApplicationState::stalled) {
+        delivery.receipt.mark_unknown();
+      }
+    }
   }
   void handle_tick(TimePoint now) override { relay_.remove_expired_state(now); }
   SendResult send_batch(std::uint32_t robot, Batch batch, const SendOptions& options) override {
@@ -189,6 +200,7 @@ class RelayApplication final : public HostApplication, takeover::WorkerBus {
   }
 
   api::InternalGateway& gateway_;
+  const scenario::ApplicationState& application_state_;
   std::vector<std::vector<takeover::RelayMessage>>& queues_;
   std::size_t worker_index_;
   takeover::Relay relay_{gateway_, *this, *this};

@@ -15,6 +15,7 @@ namespace mpdgram::application {
 
 /// What the workers of one gateway or operator process share. It must outlive their applications.
 struct TakeoverProcess {
+  scenario::ApplicationState application_state = scenario::ApplicationState::reading;
   /// Of a gateway, by worker.
   std::vector<std::vector<takeover::RelayMessage>> relay_queues;
   /// Of an operator: creates the application for its next link.

@@ -83,9 +83,18 @@ void read_changes(TableReader& table, LoadContext& context, const Scenario& scen
         context.read_bottleneck_settings(table, scenario.bottlenecks[*event.bottleneck]);
     restrict_direction(table, event.bottleneck_settings.rate_mbps);
   } else if (event.gateway) {
-    if (const auto capacity = table.read_number("capacity_pps", kCapacityLimitsPps)) {
+    GatewaySettings& settings = event.gateway_settings;
+    settings.capacity_pps = table.read_number("capacity_pps", kCapacityLimitsPps);
+    settings.application =
+        table.read_enum<ApplicationState>("application", {"reading", "absent", "stalled"});
+    settings.is_disk_full = table.read_enum<bool>("disk", {"working", "full"});
+    const auto loss_percent = table.read_number("loss_percent", {0, 100});
+    if (loss_percent) {
+      settings.loss_percent = {loss_percent, loss_percent};
+      restrict_direction(table, settings.loss_percent);
+    }
+    if (settings.capacity_pps || settings.application || settings.is_disk_full || loss_percent) {
       event.kind = EventKind::change_gateway;
-      event.capacity_pps = *capacity;
     }
   }
 }

@@ -156,6 +156,17 @@ enum class EventKind : std::uint8_t {
   drain,
 };
 
+/// What a gateway's application does with the datagrams for it.
+enum class ApplicationState : std::uint8_t { reading, absent, stalled };
+
+/// The keys of an event on a gateway's machine.
+struct GatewaySettings {
+  std::optional<double> capacity_pps;
+  PerDirection<std::optional<double>> loss_percent;
+  std::optional<ApplicationState> application;
+  std::optional<bool> is_disk_full;
+};
+
 struct Event {
   EventKind kind = EventKind::marker;
   std::string description;  ///< For reports, such as "lte-a: state = blackhole".
@@ -168,7 +179,7 @@ struct Event {
   std::optional<std::uint32_t> gateway;    ///< If empty, kill and pause act on `robots`.
   PerDirection<LinkSettings> link;         ///< For change_path.
   BottleneckSettings bottleneck_settings;  ///< For change_bottleneck.
-  double capacity_pps = 0;                 ///< For change_gateway.
+  GatewaySettings gateway_settings;        ///< For change_gateway.
   std::uint8_t value = 0;                  ///< For set_priority and set_weight.
   Profile profile = Profile::resilient;    ///< For set_profile.
 };

@@ -177,15 +177,27 @@ std::optional<Duration> get_late_start(const Scenario& scenario, std::uint32_t r
   return start;
 }
 
-emulation::Schedule<double> make_capacity_schedule(const Scenario& scenario,
-                                                   std::uint32_t gateway) {
+emulation::Schedule<GatewayConditions> make_gateway_schedule(const Scenario& scenario,
+                                                             std::uint32_t gateway) {
   return make_event_schedule(
       scenario, gateway,
       [&](const Event& event) {
         return event.kind == EventKind::change_gateway && event.gateway == gateway;
       },
       [&](ActiveEvents events) {
-        return events.empty() ? scenario.gateway_capacity_pps : events.back()->capacity_pps;
+        GatewayConditions conditions{.capacity_pps = scenario.gateway_capacity_pps};
+        for (const Event* event : events) {
+          const GatewaySettings& settings = event->gateway_settings;
+          conditions.capacity_pps = settings.capacity_pps.value_or(conditions.capacity_pps);
+          conditions.application = settings.application.value_or(conditions.application);
+          conditions.is_disk_full = settings.is_disk_full.value_or(conditions.is_disk_full);
+          for (const Direction direction : emulation::kDirections) {
+            if (const auto loss_percent = settings.loss_percent[direction]) {
+              conditions.loss_ratio[direction] = *loss_percent / 100;
+            }
+          }
+        }
+        return conditions;
       });
 }
 

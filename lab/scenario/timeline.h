@@ -49,9 +49,16 @@ struct RobotSettings {
 /// before the traffic.
 [[nodiscard]] std::optional<Duration> get_late_start(const Scenario& scenario, std::uint32_t robot);
 
-/// Returns the packets per second that the processor of `gateway` can receive and send, over time.
-[[nodiscard]] emulation::Schedule<double> make_capacity_schedule(const Scenario& scenario,
-                                                                 std::uint32_t gateway);
+/// The state of a gateway's machine at one time.
+struct GatewayConditions {
+  double capacity_pps = emulation::kUnlimitedRate;  ///< Of each worker.
+  PerDirection<double> loss_ratio{};
+  ApplicationState application = ApplicationState::reading;
+  bool is_disk_full = false;
+};
+
+[[nodiscard]] emulation::Schedule<GatewayConditions> make_gateway_schedule(const Scenario& scenario,
+                                                                           std::uint32_t gateway);
 
 enum class ProcessRole : std::uint8_t { robot, gateway, operator_station };
 

@@ -195,6 +195,13 @@ class FaultScenarioWriter : ScenarioWriter {
       write_number("gateway", draw_count(0, gateway_count_ - 1));
       if (draw_chance(0.25)) {
         write_number("capacity_pps", draw_magnitude(50, 2000));
+      } else if (draw_chance(0.15)) {
+        write_number("loss_percent", draw_element({10, 30, 100, 100}));
+        write_string("direction", draw_element({"both", "up", "down"}));
+      } else if (draw_chance(0.1)) {
+        write_string("application", draw_element({"absent", "stalled"}));
+      } else if (draw_chance(0.1)) {
+        write_string("disk", "full");
       } else {
         write_string("action", draw_element({"kill", "pause", "drain"}));
       }

@@ -16,9 +16,11 @@ void SimulatedDisk::submit_batch(history::TrueTime now, const LogBatch& batch) {
   }
 }
 
-std::uint64_t SimulatedDisk::complete_commit() {
+std::uint64_t SimulatedDisk::complete_commit(bool is_durable) {
   const std::uint64_t batch_id = pending_batches_.front().batch_id;
-  tap_.observe_batch(pending_batches_.front());
+  // After a failure, the real log repeats the first record of each connection.
+  tap_.observe_batch(is_durable ? pending_batches_.front()
+                                : LogBatch{.opened = pending_batches_.front().opened});
   pending_batches_.erase(pending_batches_.begin());
   if (pending_batches_.empty()) {
     next_commit_time_ = history::kEndOfTime;

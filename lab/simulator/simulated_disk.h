@@ -20,8 +20,8 @@ class SimulatedDisk {
   void submit_batch(history::TrueTime now, const LogBatch& batch);
   /// Returns when the oldest pending commit completes, or kEndOfTime.
   [[nodiscard]] history::TrueTime get_next_commit_time() const { return next_commit_time_; }
-  /// Makes the oldest pending batch durable, and returns its `batch_id`.
-  std::uint64_t complete_commit();
+  /// Makes the oldest pending batch durable or loses it, and returns its `batch_id`.
+  std::uint64_t complete_commit(bool is_durable = true);
   /// Loses the pending batches, as a crash does.
   void discard_pending_batches();
 

@@ -27,7 +27,8 @@ void SimulatedDriver::process() {
   update_wall_clock();
   read_packets(now);
   while (disk_.get_next_commit_time() <= shard_.now) {
-    core_.handle_log_commit(now, disk_.complete_commit(), true);
+    const bool is_durable = !conditions_.is_disk_full;
+    core_.handle_log_commit(now, disk_.complete_commit(is_durable), is_durable);
   }
   if (core_.get_next_timeout() <= now) {
     core_.handle_timeout(now);
@@ -49,13 +50,18 @@ void SimulatedDriver::flush() {
 }
 
 void SimulatedDriver::enqueue_packet(emulation::Packet& packet, bool is_paused) {
+  if (loss_stream_.draw_bernoulli(conditions_.loss_ratio.up)) {
+    last_drop_time_ = shard_.now;
+    return;
+  }
   QueuedPacket queued{{emulation::get_arrival_route(packet),
                        clock_.to_local_time(packet.time.time_since_epoch()), packet.bytes}};
-  if (is_paused || capacity_pps_ != emulation::kUnlimitedRate || idle_time_ > shard_.now) {
-    const double buffer_size =
-        process_.role == history::ProcessRole::robot
-            ? driver::kPathReceiveBufferSize
-            : driver::kWorkerReceiveBufferSize * std::min(capacity_pps_ / kRealCapacityPps, 1.0);
+  if (is_paused || conditions_.capacity_pps != emulation::kUnlimitedRate ||
+      idle_time_ > shard_.now) {
+    const double buffer_size = process_.role == history::ProcessRole::robot
+                                   ? driver::kPathReceiveBufferSize
+                                   : driver::kWorkerReceiveBufferSize *
+                                         std::min(conditions_.capacity_pps / kRealCapacityPps, 1.0);
     if ((receive_buffer_.size() + 1) * kPacketMemorySize > 2 * buffer_size) {
       count_drop();
       return;
@@ -78,8 +84,8 @@ void SimulatedDriver::update_wall_clock() {
 }
 
 void SimulatedDriver::read_packets(TimePoint now) {
-  for (std::size_t count = 0; count < kReadSeconds * capacity_pps_ && !receive_buffer_.empty();
-       ++count) {
+  for (std::size_t count = 0;
+       count < kReadSeconds * conditions_.capacity_pps && !receive_buffer_.empty(); ++count) {
     const QueuedPacket queued = receive_buffer_.pop_front();
     if (core_.admit_packet(now, queued.packet)) {
       core_.handle_packet(now, queued.packet);
@@ -99,7 +105,7 @@ void SimulatedDriver::count_drop() {
 }
 
 void SimulatedDriver::charge_processor(double cost) {
-  const Duration duration = from_seconds(cost / capacity_pps_);
+  const Duration duration = from_seconds(cost / conditions_.capacity_pps);
   idle_time_ = std::max(idle_time_, shard_.now) + duration;
   counters_.cpu_time += duration;
 }
@@ -113,7 +119,9 @@ void SimulatedDriver::send_packet(const Transmit& transmit) {
     charge_processor(1);
     const auto bytes = std::span{shard_.packet_buffer}.first(transmit.size);
     shard_.wire_tap.observe_packet(flow->robot, process_.role, bytes);
-    shard_.network.send(TimePoint{shard_.now}, *flow, bytes);
+    if (!loss_stream_.draw_bernoulli(conditions_.loss_ratio.down)) {
+      shard_.network.send(TimePoint{shard_.now}, *flow, bytes);
+    }
   }
 }
 

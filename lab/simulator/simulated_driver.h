@@ -6,9 +6,11 @@
 
 #include "base/ring_queue.h"
 #include "core/endpoint/endpoint_core.h"
+#include "lab/application/keyed_draw.h"
 #include "lab/application/test_application.h"
 #include "lab/emulation/virtual_network.h"
 #include "lab/history/wire_tap.h"
+#include "lab/scenario/timeline.h"
 #include "lab/simulator/simulated_clock.h"
 #include "lab/simulator/simulated_disk.h"
 #include "runtime/driver/driver.h"
@@ -43,8 +45,7 @@ class SimulatedDriver final : public driver::Driver {
   void process() override;
   void flush() override;
 
-  /// Sets the packets per second that the processor can receive and send.
-  void set_capacity(double capacity_pps) { capacity_pps_ = capacity_pps; }
+  void set_conditions(const scenario::GatewayConditions& conditions) { conditions_ = conditions; }
   /// Returns when the processor has finished the work so far. The process must not run before.
   [[nodiscard]] history::TrueTime get_idle_time() const { return idle_time_; }
 
@@ -78,7 +79,9 @@ class SimulatedDriver final : public driver::Driver {
   ShardContext& shard_;
   bool is_connected_ = true;
   RingQueue<QueuedPacket> receive_buffer_;
-  double capacity_pps_ = emulation::kUnlimitedRate;
+  scenario::GatewayConditions conditions_;
+  emulation::RandomStream loss_stream_ = application::make_stream(
+      application::DrawPurpose::gateway_loss, process_.index, shard_.now.count());
   history::TrueTime idle_time_{};
   history::TrueTime last_drop_time_ = history::TrueTime::min();
   endpoint::HostCounters counters_;

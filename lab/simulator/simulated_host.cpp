@@ -29,7 +29,7 @@ SimulatedHost::SimulatedHost(history::ProcessId id, std::vector<ProcessAction> a
                         fleet.key_index, history.add_recorder(id));
   }
   if (id.role == history::ProcessRole::gateway) {
-    capacity_pps_ = scenario::make_capacity_schedule(fleet.scenario, id.index);
+    conditions_ = scenario::make_gateway_schedule(fleet.scenario, id.index);
   }
   // Recorders cannot be added once several threads run.
   const auto start_count =
@@ -69,10 +69,9 @@ void SimulatedHost::run_window(history::TrueTime window_end) {
     for (; next_action_time_ == shard_.now; next_action_time_ = get_next_action_time()) {
       apply_action(actions_[applied_action_count_++].kind);
     }
-    for (SimulatedWorker& worker : workers_) {
-      worker.get_driver().set_capacity(traffic_start_
-                                           ? capacity_pps_.get_value(shard_.now - *traffic_start_)
-                                           : capacity_pps_.initial);
+    if (id_.role == history::ProcessRole::gateway) {
+      apply_conditions(traffic_start_ ? conditions_.get_value(shard_.now - *traffic_start_)
+                                      : conditions_.initial);
     }
     for (; get_arrival_time() == shard_.now; ++arrival) {
       handle_arrival(**arrival);
@@ -83,6 +82,13 @@ void SimulatedHost::run_window(history::TrueTime window_end) {
     }
   }
   arrivals_.clear();
+}
+
+void SimulatedHost::apply_conditions(const scenario::GatewayConditions& conditions) {
+  for (SimulatedWorker& worker : workers_) {
+    worker.get_driver().set_conditions(conditions);
+  }
+  takeover_.application_state = conditions.application;
 }
 
 void SimulatedHost::handle_arrival(emulation::Packet& packet) {
@@ -158,10 +164,14 @@ void SimulatedHost::record_transition(history::Transition transition) {
 void SimulatedHost::start_process() {
   id_.incarnation = started_process_count_++;
   const auto robot_count = std::make_shared<std::atomic<std::uint32_t>>();
+  const auto service_monitor = id_.role == history::ProcessRole::gateway
+                                   ? std::make_shared<gateway::ServiceMonitor>()
+                                   : nullptr;
   for (SimulatedDisk& disk : disks_) {
     SimulatedWorker& worker = workers_.emplace_back(
-        id_, WorkerEnvironment{fleet_, shard_, disk, *recorders_[id_.incarnation],
-                               latest_epoch_ + 1, workers_.size(), robot_count, takeover_});
+        id_,
+        WorkerEnvironment{fleet_, shard_, disk, *recorders_[id_.incarnation], latest_epoch_ + 1,
+                          workers_.size(), robot_count, service_monitor, takeover_});
     if (traffic_start_) {
       worker.get_application().start_traffic(*traffic_start_);
     }

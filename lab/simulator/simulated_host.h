@@ -35,6 +35,7 @@ class SimulatedHost {
   }
 
  private:
+  void apply_conditions(const scenario::GatewayConditions& conditions);
   void handle_arrival(emulation::Packet& packet);
   [[nodiscard]] history::TrueTime get_next_action_time() const;
   void apply_action(scenario::ProcessActionKind kind);
@@ -56,7 +57,7 @@ class SimulatedHost {
   bool is_paused_ = false;
 
   std::optional<history::TrueTime> traffic_start_;
-  emulation::Schedule<double> capacity_pps_{emulation::kUnlimitedRate};
+  emulation::Schedule<scenario::GatewayConditions> conditions_;
   std::vector<scenario::ProcessAction> actions_;
   std::size_t applied_action_count_ = 0;
   std::vector<history::Recorder*> recorders_;  ///< Indexed by incarnation.

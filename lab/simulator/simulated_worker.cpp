@@ -178,13 +178,18 @@ void SimulatedWorker::open_gateway(const WorkerEnvironment& environment,
       .policy = environment.fleet.policy,
       .worker_index = environment.worker_index,
       .worker_count = environment.fleet.get_worker_count(id_.role),
-      .robot_count = environment.robot_count};
+      .robot_count = environment.robot_count,
+      .service_monitor = environment.service_monitor};
   gateway::GatewayCore& core = adopt_core(gateway::make_gateway_core(now, config, random_), core_);
 
   auto gateway = api::make_gateway_adapter(core, emulation::get_gateway_address(id_.index),
                                            make_driver(environment, clock));
   const application::ApplicationContext context{scenario, id_, shard_, environment.recorder};
-  application_ = scenario.operators.empty()
+  // Only a relay can leave a datagram unconfirmed.
+  const bool has_application_fault = std::ranges::any_of(scenario.events, [](const auto& event) {
+    return event.gateway_settings.application.has_value();
+  });
+  application_ = scenario.operators.empty() && !has_application_fault
                      ? application::make_gateway_application(context, *gateway)
                      : application::make_relay_application(context, *gateway, environment.takeover);
   endpoint_ = std::move(gateway);

@@ -50,6 +50,7 @@ struct WorkerEnvironment {
   std::size_t worker_index = 0;
   /// Shared by the workers of a gateway.
   std::shared_ptr<std::atomic<std::uint32_t>> robot_count;
+  std::shared_ptr<gateway::ServiceMonitor> service_monitor;
   application::TakeoverProcess& takeover;
 };
 

@@ -145,7 +145,7 @@ TimePoint Connector::get_next_timeout() const {
 
 bool Connector::is_moving() const {
   return handover_.is_holding_uplink() || (cause_ == SearchCause::silence && standby_id_) ||
-         permanent_standby_.is_answering() || hold_end_time_ != kNever;
+         permanent_standby_.is_move_likely() || hold_end_time_ != kNever;
 }
 
 SearchCause Connector::determine_cause(TimePoint now) {

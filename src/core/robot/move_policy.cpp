@@ -11,7 +11,7 @@ constexpr Duration kMinDwellTime = 3s;
 constexpr Duration kFailoverDwellTime = 15s;
 constexpr Duration kMigrationOfferLifetime = 3s;
 /// The limits of the backoff between migration offers for a fault, which all gateways may have.
-constexpr Duration kMinFaultOfferInterval = 500ms;
+constexpr Duration kMinFaultOfferInterval = 200ms;
 constexpr Duration kMaxFaultOfferInterval = 16s;
 /// A gateway whose answer is less late than this keeps its robots, which then lose next to nothing.
 constexpr Duration kMaxToleratedStall = 105ms;

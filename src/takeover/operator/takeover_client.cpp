@@ -49,7 +49,8 @@ void TakeoverClient::handle_delivery(Link& link, const Delivery& delivery) {
   } else if (const auto* answer = std::get_if<GatewayAnswer>(&*message)) {
     link.answer = *answer;
     if (answer->progress == RequestProgress::standby &&
-        link.endpoint.get_time() - longest_arrival_interval_ - kFailoverMargin > last_arrival_time_) {
+        link.endpoint.get_time() - longest_arrival_interval_ - kFailoverMargin >
+            last_arrival_time_) {
       command_link_ = &link;
     }
   } else if (const auto* report = std::get_if<DropReport>(&*message)) {
