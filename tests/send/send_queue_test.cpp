@@ -26,6 +26,7 @@ class SendQueueTest : public testing::Test {
                      {.next_send_id = send_id,
                       .remaining_count = sizes.size(),
                       .deadline = TimePoint{options.lifetime},
+                      .lifetime = options.lifetime,
                       .channel = options.channel,
                       .subchannel = options.subchannel,
                       .priority = options.priority},
@@ -108,6 +109,16 @@ TEST_F(SendQueueTest, LaterDeadlineIsAheadOnlyOnTheSameChannel) {
   EXPECT_EQ(queue.get_bytes_ahead(kSensor, TimePoint{kDefaultLifetime}), 0U);
   EXPECT_EQ(queue.get_bytes_ahead(kSensor, TimePoint{kMaxLifetime}), count_packet_bytes(100));
   EXPECT_EQ(queue.get_bytes_ahead({.channel = 4}, {}), count_packet_bytes(100));
+}
+
+TEST_F(SendQueueTest, LongLifetimeExpectsRecentTrafficToContinue) {
+  push_batch(0, kSensor, {1000});
+  pop_all();
+  const TimePoint deadline{kMaxLifetime};
+  EXPECT_GT(queue.get_bytes_ahead({.lifetime = kMaxLifetime}, deadline), 1000U);
+  EXPECT_EQ(queue.get_bytes_ahead({.priority = Priority::high, .lifetime = kMaxLifetime}, deadline),
+            0U);
+  EXPECT_EQ(queue.get_bytes_ahead({}, TimePoint{kDefaultLifetime}), 0U);
 }
 
 TEST_F(SendQueueTest, EmptyPayloadKeepsQueueNonEmpty) {

@@ -10,6 +10,7 @@ namespace {
 
 /// A batch waits for this share of its remaining lifetime behind lower priorities of its channel.
 constexpr int kPreemptionWaitDivisor = 3;
+constexpr Duration kMaxShortLifetime = 2 * kDefaultLifetime;
 
 using ChannelSet = boost::container::flat_set<std::uint64_t, std::less<>,
                                               boost::container::small_vector<std::uint64_t, 16>>;
@@ -41,6 +42,10 @@ void SendQueue::push_batch(TimePoint now, QueuedBatch batch, Batch payloads, Pay
     byte_count += count_packet_bytes(payload.size());
   }
   set_remaining_bytes(batch, byte_count);
+  if (batch.lifetime <= kMaxShortLifetime) {
+    short_rates_[static_cast<std::size_t>(batch.priority)].add_amount(
+        now, static_cast<double>(byte_count));
+  }
   batches_.push_back({.value = batch, .channel = channel, .priority = batch.priority});
 }
 
@@ -90,6 +95,13 @@ std::size_t SendQueue::get_bytes_ahead(const SendOptions& options, TimePoint dea
         batch.priority == options.priority && batch.deadline > deadline &&
         batch.is_first_datagram && batches_[index].channel != make_channel_key(options)) {
       byte_count -= batch.remaining_bytes;
+    }
+  }
+  if (options.lifetime > kMaxShortLifetime) {
+    for (const RateMeter& meter :
+         std::span{short_rates_}.first(static_cast<std::size_t>(options.priority) + 1)) {
+      byte_count += static_cast<std::size_t>(meter.get_rate(deadline - options.lifetime) *
+                                             to_seconds(options.lifetime - kDefaultLifetime));
     }
   }
   return byte_count;

@@ -8,6 +8,7 @@
 #include "base/deadline_queue.h"
 #include "base/path_slot.h"
 #include "base/payload_pool.h"
+#include "base/rate_meter.h"
 #include "core/wire/transfer_options.h"
 
 namespace mpdgram::send {
@@ -91,13 +92,19 @@ class SendQueue {
   [[nodiscard]] std::size_t get_bytes(Priority priority) const {
     return bytes_[static_cast<std::size_t>(priority)];
   }
-  /// Returns those of them that would precede a new batch with `options` and `deadline`.
+  /// Returns those of them that would precede a new batch with `options` and `deadline`. For a long
+  /// lifetime, adds the bytes that are expected to arrive meanwhile and pass the batch.
   [[nodiscard]] std::size_t get_bytes_ahead(const SendOptions& options, TimePoint deadline) const;
 
  private:
+  static constexpr Duration kRateTime = std::chrono::seconds{1};
+
   void set_remaining_bytes(QueuedBatch& batch, std::size_t byte_count);
 
   std::array<std::size_t, kPriorityCount> bytes_{};
+  /// The bytes per second of the batches with short lifetimes, by priority.
+  std::array<RateMeter, kPriorityCount> short_rates_{RateMeter{kRateTime}, RateMeter{kRateTime},
+                                                     RateMeter{kRateTime}};
   DeadlineQueue<QueuedBatch> batches_;
   /// In order of arrival, from the index `first_payload_index_`. A popped one is null.
   RingQueue<PayloadPool::Handle> payloads_;
