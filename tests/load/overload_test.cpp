@@ -82,6 +82,23 @@ TEST(GatewayLoadTest, FloodingRobotDoesNotHurtTheOthers) {
   EXPECT_GE(report["traffic"]["peak-control"]["on_time_ratio"], 0.99);
 }
 
+TEST(GatewayLoadTest, RobotOverItsPacketLimitKeepsItsControlTrafficWithoutOverload) {
+  const auto parsed = scenario::parse_scenario(R"(
+    duration_s = 2
+    warmup_s = 1
+    robots = 2
+    path = [{name = "a", delay_ms = 1}]
+    traffic = [
+      {name = "control", priority = "high", rate_pps = 1000, size_bytes = 100},
+      {name = "flood", priority = "low", rate_pps = 60000, burst = 10, size_bytes = 100, robots = [0, 1]},
+    ])",
+                                               "flood.toml");
+  Json report = simulate_scenario(parsed.value(), {.thread_count = 1}).value();
+  EXPECT_GE(report["traffic"]["control"]["on_time_ratio"], 0.999);
+  EXPECT_GE(report["sent_on_time_ratio"], 0.999);
+  EXPECT_GE(report["traffic"]["flood"]["on_time_ratio"], 0.3);
+}
+
 TEST(GatewayLoadTest, DrivenRobotsComeFirstIfControlAloneExceedsTheCapacity) {
   Json report = simulate_fleet(65, {.peak_control_pps = 300});
   EXPECT_GE(report["groups"][0]["on_time_ratio"], 0.99);

@@ -25,6 +25,7 @@ struct PeerLoad {
   RateLimiter control_limiter;
   std::uint32_t update_number = 0;  ///< Of the latest SessionTable::update_loads that it has had.
   bool is_limited = false;
+  bool is_flooding = false;
   Meter datagrams;
   Meter high_priority_datagrams;  ///< Counted only while `is_limited`.
 };

@@ -31,6 +31,11 @@ constexpr Duration kReleaseDelay = std::chrono::seconds{1};
 constexpr double kThinningLoad = 0.65;
 /// Packets per second that a peer may send beyond its limit: feedback and high priority.
 constexpr double kPacketAllowance = 1000;
+/// A faster peer gets this limit even without an overload, so that it refuses datagrams by priority
+/// before PeerLoad::kMaxPacketLimit drops them. That ends below the second rate.
+constexpr double kMaxPeerRate =
+    endpoint::PeerLoad::kMaxPacketLimit.events_per_second - kPacketAllowance;
+constexpr double kFloodEndRate = 1000;
 /// A limit on high priority loses control traffic, so the excess must have lasted this long.
 constexpr Duration kHighPriorityExcessTime = std::chrono::seconds{1};
 /// A growing queue thins the feedback from the first of these delays, and throttles peers from the
@@ -85,7 +90,9 @@ void LoadController::handle_timeout(TimePoint now) {
   smoothed_rate_ = sweep_->total_rate;
   if (sweep_->needs_demands) {
     update_shares(now);
-    apply_limits();
+    sessions_.update_loads([this](endpoint::Session& session, endpoint::PeerLoad& load) {
+      apply_limit(session, load);
+    });
   }
   update_placement(now);
   sweep_.reset();
@@ -105,8 +112,15 @@ bool LoadController::measure_rates() {
     const double rate = std::exchange(meter.count, 0) / to_seconds(sweep_->interval);
     return meter.rate += static_cast<float>(gain * (rate - meter.rate));
   };
-  const auto measure_rate = [&](const endpoint::Session& session, endpoint::PeerLoad& load) {
+  const auto measure_rate = [&](endpoint::Session& session, endpoint::PeerLoad& load) {
+    const double latest_rate = load.datagrams.count / to_seconds(sweep_->interval);
     const double rate = update_meter(load.datagrams);
+    const bool is_flooding =
+        sessions_.get_live_count() > 1 &&
+        (latest_rate > kMaxPeerRate || (load.is_flooding && rate > kFloodEndRate));
+    if (std::exchange(load.is_flooding, is_flooding) != is_flooding) {
+      apply_limit(session, load);
+    }
     const double high_priority_rate = update_meter(load.high_priority_datagrams);
     sweep_->total_rate += rate;
     if (sweep_->needs_demands && rate >= 1) {
@@ -188,24 +202,23 @@ void LoadController::update_shares(TimePoint now) {
       approach_share(shares_.high_priority, target.high_priority, max_high_priority_rate, growth)};
 }
 
-void LoadController::apply_limits() {
-  static constexpr RateLimit kMax = endpoint::PeerLoad::kMaxPacketLimit;
-  sessions_.update_loads([this](endpoint::Session& session, endpoint::PeerLoad& load) {
-    const double limit = std::ceil(shares_.get_limit(make_demand(session, 0)));
-    double high_priority_limit = std::min<double>(limit + kPacketAllowance / 2, UINT16_MAX);
-    if (!session.is_driven()) {
-      high_priority_limit = std::min(high_priority_limit, std::ceil(shares_.high_priority));
-    }
-    load.is_limited = limit <= UINT32_MAX;
-    session.get_connection().get_transfer().set_receive_limit(
-        load.is_limited
-            ? std::optional{wire::ReceiveLimit{static_cast<std::uint32_t>(limit),
-                                               static_cast<std::uint16_t>(high_priority_limit)}}
-            : std::nullopt);
-    const double ratio = std::min((limit + kPacketAllowance) / kMax.events_per_second, 1.0);
-    load.packet_limit = {static_cast<int>(ratio * kMax.events_per_second),
-                         static_cast<int>(ratio * kMax.burst_size)};
-  });
+void LoadController::apply_limit(endpoint::Session& session, endpoint::PeerLoad& load) const {
+  constexpr RateLimit kMax = endpoint::PeerLoad::kMaxPacketLimit;
+  const double limit = std::min(std::ceil(shares_.get_limit(make_demand(session, 0))),
+                                load.is_flooding ? kMaxPeerRate : kUnlimitedShare);
+  double high_priority_limit = std::min<double>(limit + kPacketAllowance / 2, UINT16_MAX);
+  if (!session.is_driven()) {
+    high_priority_limit = std::min(high_priority_limit, std::ceil(shares_.high_priority));
+  }
+  load.is_limited = limit <= UINT32_MAX;
+  session.get_connection().get_transfer().set_receive_limit(
+      load.is_limited
+          ? std::optional{wire::ReceiveLimit{static_cast<std::uint32_t>(limit),
+                                             static_cast<std::uint16_t>(high_priority_limit)}}
+          : std::nullopt);
+  const double ratio = std::min((limit + kPacketAllowance) / kMax.events_per_second, 1.0);
+  load.packet_limit = {static_cast<int>(ratio * kMax.events_per_second),
+                       static_cast<int>(ratio * kMax.burst_size)};
 }
 
 void LoadController::update_placement(TimePoint now) {

@@ -71,7 +71,7 @@ class LoadController {
   /// Returns the factor by which a share may grow in the current sweep.
   [[nodiscard]] double compute_max_growth() const;
   void update_shares(TimePoint now);
-  void apply_limits();
+  void apply_limit(endpoint::Session& session, endpoint::PeerLoad& load) const;
   void update_placement(TimePoint now);
 
   endpoint::LoadMonitor& monitor_;
