@@ -21,6 +21,7 @@ bool has_udp_diag = true;
 
 /// Replaces libmnl's function. The kernel answers a request for a protocol without a sock_diag
 /// handler as it answers one for UDP without udp_diag.
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
 extern "C" ssize_t mnl_socket_sendto(const mnl_socket* socket, const void* request, size_t size) {
   std::vector<char> bytes{static_cast<const char*>(request),
                           static_cast<const char*>(request) + size};

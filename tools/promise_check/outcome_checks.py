@@ -3,11 +3,14 @@
 from collections import Counter
 from collections.abc import Iterator
 
-from . import log_reader
+from . import log_reader, records
 from .delivery_checks import find_repetitions
 from .history import (History, get_incoming_stream, get_outgoing_stream, is_operator,
                       sees_whole_connections)
 from .plan import LEASED_ROBOT, NODES
+
+MAX_READ_DELAY_S = 0.05  # Of an application that is running.
+READ_TIMEOUT_S = 1.25 - MAX_READ_DELAY_S  # A daemon waits 1.25 s for a read.
 
 
 def check_one_outcome(history: History) -> Iterator[str]:
@@ -76,6 +79,14 @@ def check_log_is_accurate(history: History) -> Iterator[str]:
             yield f"{stream}: {sequence} was logged, and not delivered"
 
 
+def is_read_too_late(history: History, delivery: records.Delivery) -> bool:
+    """Return whether `delivery` entered the socket of a UDP application that stayed paused."""
+    return NODES[delivery.node].has_udp_channels() and any(
+        fault.node == delivery.node and fault.kind == "PAUSE_APPLICATION"
+        and fault.start_time - MAX_READ_DELAY_S < delivery.time < fault.end_time - READ_TIMEOUT_S
+        for fault in history.faults)
+
+
 def check_log_is_complete(history: History) -> Iterator[str]:
     """A process that exits in order, and whose disk worked, has logged all of its deliveries."""
     streams = set()
@@ -86,7 +97,8 @@ def check_log_is_complete(history: History) -> Iterator[str]:
             streams.add(stream)
     logged = history.get_logged_positions(log_reader.DELIVERED)
     for position in history.deliveries_by_position.keys() - logged:
-        if position[0] in streams:
+        if position[0] in streams and not is_read_too_late(
+                history, history.deliveries_by_position[position]):
             yield f"{position} was delivered, and not logged"
 
 
