@@ -12,6 +12,8 @@ The alternatives below were rejected by reasoning, and not built.
 | The last fragment names all of the message's paths | A predecessor value for "several paths" | That costs every datagram one of its five hints, and a spread message always waits for its deadline |
 | Nothing is sent between two fragments | Higher priorities interleave | In-order delivery would hold them anyway, and "a later datagram on this path" would stop proving a loss |
 
+The last row was reversed later: see [channel-order-and-long-messages.md](channel-order-and-long-messages.md).
+
 ## Loss hints
 
 Method: the two endpoints of `tests/transfer` in virtual time for 600 s, one seed; one-way delays of 15 and

@@ -2,9 +2,6 @@
 
 #include <ranges>
 
-#include <boost/container/flat_set.hpp>
-#include <boost/container/small_vector.hpp>
-
 namespace mpdgram::send {
 namespace {
 
@@ -12,52 +9,46 @@ namespace {
 constexpr int kPreemptionWaitDivisor = 3;
 constexpr Duration kMaxShortLifetime = 2 * kDefaultLifetime;
 
-using ChannelSet = boost::container::flat_set<std::uint64_t, std::less<>,
-                                              boost::container::small_vector<std::uint64_t, 16>>;
-
 /// The batch that leaves next among those of one priority, and the urgency of all of them.
 struct Candidate {
   std::pair<Priority, TimePoint> rank{Priority::low, kNever};
   QueuedBatch* batch = nullptr;
 };
 
+std::uint64_t get_channel_key(const QueuedBatch& batch) {
+  return make_channel_key({.channel = batch.channel, .subchannel = batch.subchannel});
+}
+
 }  // namespace
 
 void SendQueue::push_batch(TimePoint now, QueuedBatch batch, Batch payloads, PayloadPool& pool) {
-  const std::uint64_t channel =
-      make_channel_key({.channel = batch.channel, .subchannel = batch.subchannel});
-  if (get_bytes(Priority::low) > get_bytes(batch.priority)) {
-    const TimePoint preemption_time = now + (batch.deadline - now) / kPreemptionWaitDivisor;
-    for (std::size_t index = 0; index < batches_.size(); ++index) {
-      if (QueuedBatch& earlier = batches_.get_value(index);
-          batches_[index].channel == channel && earlier.priority > batch.priority) {
-        earlier.preemption_time = std::min(earlier.preemption_time, preemption_time);
-      }
-    }
-  }
-  batch.payload_index = first_payload_index_ + payloads_.size();
+  const std::size_t index = find_channel(get_channel_key(batch));
+  active_count_ = std::max(active_count_, index + 1);
+  Channel& channel = index < channels_.size() ? channels_[index] : channels_.emplace_back();
+  channel.key = get_channel_key(batch);
   std::size_t byte_count = 0;
   for (const Payload payload : payloads) {
-    payloads_.push_back(pool.copy_payload(payload));
+    channel.payloads.push_back(pool.copy_payload(payload));
     byte_count += count_packet_bytes(payload.size());
   }
-  set_remaining_bytes(batch, byte_count);
+  set_remaining_bytes(channel, batch, byte_count);
+  const auto level = static_cast<std::size_t>(batch.priority);
   if (batch.lifetime <= kMaxShortLifetime) {
-    short_rates_[static_cast<std::size_t>(batch.priority)].add_amount(
-        now, static_cast<double>(byte_count));
+    short_rates_[level].add_amount(now, static_cast<double>(byte_count));
   }
-  batches_.push_back({.value = batch, .channel = channel, .priority = batch.priority});
+  const bool follows_lower_priority = std::ranges::any_of(
+      std::span{channel.bytes}.subspan(level + 1), [](std::size_t bytes) { return bytes > 0; });
+  channel.batches.push_back({.value = batch,
+                             .priority = batch.priority,
+                             .deadline = follows_lower_priority
+                                             ? now + (batch.deadline - now) / kPreemptionWaitDivisor
+                                             : kNever});
 }
 
 SendQueue::NextBatches SendQueue::list_next_batches() {
   std::array<Candidate, kPriorityCount> candidates;
-  ChannelSet channels;
-  for (std::size_t index = 0; index < batches_.size(); ++index) {
-    if (!channels.insert(batches_[index].channel).second) {
-      continue;
-    }
-    QueuedBatch& batch = batches_.get_value(index);
-    batch.inherited_priority = batches_[index].priority;
+  for (std::size_t index = 0; index < active_count_; ++index) {
+    QueuedBatch& batch = update_oldest_batch(index);
     const std::pair rank{batch.inherited_priority, batch.deadline};
     Candidate& best = candidates[static_cast<std::size_t>(batch.priority)];
     if (best.batch == nullptr || !batch.is_first_datagram ||
@@ -77,29 +68,28 @@ SendQueue::NextBatches SendQueue::list_next_batches() {
 }
 
 QueuedBatch* SendQueue::find_predecessor(const SendOptions& options) {
-  const auto index = batches_.find_first(
-      [&](const auto& entry) { return entry.channel == make_channel_key(options); });
-  return index ? &batches_.get_value(*index) : nullptr;
+  const std::size_t index = find_channel(make_channel_key(options));
+  return index < active_count_ ? &update_oldest_batch(index) : nullptr;
 }
 
 QueuedBatch& SendQueue::find_first_to_preempt() {
-  return batches_.get_value(std::ranges::min(
-      std::views::iota(std::size_t{0}, batches_.size()), {},
-      [this](std::size_t index) { return batches_[index].value.preemption_time; }));
+  return update_oldest_batch(std::ranges::min(
+      std::views::iota(std::size_t{0}, active_count_), {},
+      [this](std::size_t index) { return update_oldest_batch(index).preemption_time; }));
 }
 
 std::size_t SendQueue::get_bytes_ahead(const SendOptions& options, TimePoint deadline) const {
-  std::size_t byte_count = get_bytes(options.priority);
-  for (std::size_t index = 0; index < batches_.size(); ++index) {
-    if (const QueuedBatch& batch = batches_[index].value;
-        batch.priority == options.priority && batch.deadline > deadline &&
-        batch.is_first_datagram && batches_[index].channel != make_channel_key(options)) {
-      byte_count -= batch.remaining_bytes;
+  const auto level = static_cast<std::size_t>(options.priority);
+  std::size_t byte_count = bytes_[level];
+  for (const Channel& channel : std::span{channels_}.first(active_count_)) {
+    if (const QueuedBatch& oldest = channel.batches[0].value;
+        oldest.deadline > deadline && oldest.is_first_datagram &&
+        channel.key != make_channel_key(options)) {
+      byte_count -= channel.bytes[level];
     }
   }
   if (options.lifetime > kMaxShortLifetime) {
-    for (const RateMeter& meter :
-         std::span{short_rates_}.first(static_cast<std::size_t>(options.priority) + 1)) {
+    for (const RateMeter& meter : std::span{short_rates_}.first(level + 1)) {
       byte_count += static_cast<std::size_t>(meter.get_rate(deadline - options.lifetime) *
                                              to_seconds(options.lifetime - kDefaultLifetime));
     }
@@ -108,40 +98,60 @@ std::size_t SendQueue::get_bytes_ahead(const SendOptions& options, TimePoint dea
 }
 
 Payload SendQueue::get_remaining_payload(const QueuedBatch& batch) const {
-  return payloads_[batch.payload_index - first_payload_index_]->get_payload().subspan(
-      batch.message.offset);
+  const Channel& channel = channels_[find_channel(get_channel_key(batch))];
+  return channel.payloads.front()->get_payload().subspan(batch.message.offset);
 }
 
 void SendQueue::advance_offset(QueuedBatch& batch, std::size_t size) {
   const std::size_t remaining_size = get_remaining_payload(batch).size();
-  set_remaining_bytes(batch, batch.remaining_bytes - count_packet_bytes(remaining_size) +
-                                 count_packet_bytes(remaining_size - size));
+  set_remaining_bytes(channels_[find_channel(get_channel_key(batch))], batch,
+                      batch.remaining_bytes - count_packet_bytes(remaining_size) +
+                          count_packet_bytes(remaining_size - size));
   batch.message.offset += size;
 }
 
 PayloadPool::Handle SendQueue::pop_payload(QueuedBatch& batch) {
-  set_remaining_bytes(
-      batch, batch.remaining_bytes - count_packet_bytes(get_remaining_payload(batch).size()));
-  PayloadPool::Handle payload = std::move(payloads_[batch.payload_index++ - first_payload_index_]);
-  for (; !payloads_.empty() && !payloads_.front(); ++first_payload_index_) {
-    payloads_.pop_front();
-  }
+  const std::size_t index = find_channel(get_channel_key(batch));
+  Channel& channel = channels_[index];
+  PayloadPool::Handle payload = channel.payloads.pop_front();
+  set_remaining_bytes(channel, batch,
+                      batch.remaining_bytes -
+                          count_packet_bytes(payload->get_payload().size() - batch.message.offset));
   ++batch.next_send_id;
   batch.next_token = advance_token(batch.next_token, 1);
   batch.is_first_datagram = false;
   batch.message = {};
   if (--batch.remaining_count == 0) {
-    batches_.extract(
-        *batches_.find_first([&](const auto& entry) { return &entry.value == &batch; }));
+    channel.batches.extract(0);
+  }
+  if (channel.batches.empty()) {
+    const auto later_channels = std::span{channels_}.first(active_count_--).subspan(index);
+    std::ranges::rotate(later_channels, later_channels.begin() + 1);
   }
   return payload;
 }
 
-void SendQueue::set_remaining_bytes(QueuedBatch& batch, std::size_t byte_count) {
-  for (std::size_t& bytes : std::span{bytes_}.subspan(static_cast<std::size_t>(batch.priority))) {
-    bytes = bytes - batch.remaining_bytes + byte_count;
+std::size_t SendQueue::find_channel(std::uint64_t key) const {
+  const auto channels = std::span{channels_}.first(active_count_);
+  return std::ranges::find(channels, key, &Channel::key) - channels.begin();
+}
+
+QueuedBatch& SendQueue::update_oldest_batch(std::size_t channel_index) {
+  DeadlineQueue<QueuedBatch>& batches = channels_[channel_index].batches;
+  QueuedBatch& batch = batches.get_value(0);
+  batch.inherited_priority = batches[0].priority;
+  batch.preemption_time = batch.inherited_priority < batch.priority ? batches[0].deadline : kNever;
+  return batch;
+}
+
+void SendQueue::set_remaining_bytes(Channel& channel, QueuedBatch& batch, std::size_t byte_count) {
+  const auto level = static_cast<std::size_t>(batch.priority);
+  const std::size_t change =
+      byte_count - std::exchange(batch.remaining_bytes, byte_count);  // Modulo 2^64.
+  channel.bytes[level] += change;
+  for (std::size_t& bytes : std::span{bytes_}.subspan(level)) {
+    bytes += change;
   }
-  batch.remaining_bytes = byte_count;
 }
 
 }  // namespace mpdgram::send

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <bitset>
+#include <vector>
 
 #include <boost/container/static_vector.hpp>
 
@@ -50,7 +51,7 @@ struct QueuedBatch {
   /// The paths whose pacers let the batch start, and which therefore take all of it.
   std::bitset<kMaxSubflows> paced_slots;
 
-  // SendQueue sets the members below.
+  // SendQueue sets the members below, the first two when it returns the batch.
 
   /// The highest priority of this batch and those behind it on its channel.
   Priority inherited_priority = Priority::normal;
@@ -59,7 +60,6 @@ struct QueuedBatch {
   std::size_t remaining_bytes = 0;  ///< By count_packet_bytes.
   bool is_first_datagram = true;    ///< Whether the next datagram is the batch's first.
   PartialMessage message;
-  std::size_t payload_index = 0;
 };
 
 /// The admitted batches that are not wholly transmitted.
@@ -68,6 +68,9 @@ struct QueuedBatch {
 /// datagram with a shorter lifetime. There are two exceptions. A batch never passes an earlier one
 /// of its channel, which inherits its priority instead. And no datagram comes between the first and
 /// the last of another batch of the same priority.
+///
+/// An operation takes time proportional to the number of channels with batches, however long they
+/// are.
 class SendQueue {
  public:
   using NextBatches = boost::container::static_vector<QueuedBatch*, kPriorityCount>;
@@ -87,7 +90,7 @@ class SendQueue {
   /// Removes the next datagram of `batch`, and with its last datagram the batch.
   PayloadPool::Handle pop_payload(QueuedBatch& batch);
 
-  [[nodiscard]] bool empty() const { return batches_.empty(); }
+  [[nodiscard]] bool empty() const { return active_count_ == 0; }
   /// Returns the UDP payload bytes of the queued packets that have `priority` or a higher one.
   [[nodiscard]] std::size_t get_bytes(Priority priority) const {
     return bytes_[static_cast<std::size_t>(priority)];
@@ -99,16 +102,26 @@ class SendQueue {
  private:
   static constexpr Duration kRateTime = std::chrono::seconds{1};
 
-  void set_remaining_bytes(QueuedBatch& batch, std::size_t byte_count);
+  struct Channel {
+    std::uint64_t key = 0;
+    std::array<std::size_t, kPriorityCount> bytes{};  ///< Of each priority by itself.
+    /// The deadline of an entry ends its wait behind lower priorities.
+    DeadlineQueue<QueuedBatch> batches;
+    RingQueue<PayloadPool::Handle> payloads;
+  };
+
+  /// Returns the index of the channel with `key`, or `active_count_`.
+  [[nodiscard]] std::size_t find_channel(std::uint64_t key) const;
+  [[nodiscard]] QueuedBatch& update_oldest_batch(std::size_t channel_index);
+  void set_remaining_bytes(Channel& channel, QueuedBatch& batch, std::size_t byte_count);
 
   std::array<std::size_t, kPriorityCount> bytes_{};
   /// The bytes per second of the batches with short lifetimes, by priority.
   std::array<RateMeter, kPriorityCount> short_rates_{RateMeter{kRateTime}, RateMeter{kRateTime},
                                                      RateMeter{kRateTime}};
-  DeadlineQueue<QueuedBatch> batches_;
-  /// In order of arrival, from the index `first_payload_index_`. A popped one is null.
-  RingQueue<PayloadPool::Handle> payloads_;
-  std::size_t first_payload_index_ = 0;
+  /// The first `active_count_` have batches, in order of arrival. The others keep their storage.
+  std::vector<Channel> channels_;
+  std::size_t active_count_ = 0;
 };
 
 }  // namespace mpdgram::send
