@@ -89,20 +89,24 @@ class HostApplication : public RecordingApplication, protected takeover::Host {
 
 class OperatedRobotApplication final : public HostApplication {
  public:
-  OperatedRobotApplication(const ApplicationContext& context, api::InternalRobot& robot)
+  OperatedRobotApplication(const ApplicationContext& context, api::InternalRobot& robot,
+                           std::optional<takeover::StoredGrant>& stored_grant)
       : HostApplication(context, robot),
         robot_(robot),
         configurator_(context.scenario, context.process.index, robot),
-        server_(make_config(context), robot, *this) {}
+        server_(make_config(context, stored_grant), robot, *this) {}
 
  private:
-  static takeover::LeaseServerConfig make_config(const ApplicationContext& context) {
+  static takeover::LeaseServerConfig make_config(
+      const ApplicationContext& context, std::optional<takeover::StoredGrant>& stored_grant) {
     const auto is_exempt = [](const scenario::Traffic& flow) { return flow.is_lease_exempt; };
     return {.lease = {.exempt_channels = list_channels(context.scenario, is_exempt)},
             .identity = {takeover::InstanceId{draw_process_id(context)},
                          takeover::InstallationId{context.process.index}},
             .policy = apply_scenario_policy({}, context.scenario),
-            .uplink_lifetime = context.scenario.deadline};
+            .uplink_lifetime = context.scenario.deadline,
+            .previous_grant = stored_grant,
+            .store_grant = [&stored_grant](const auto& grant) { stored_grant = grant; }};
   }
 
   void poll_endpoint() override {
@@ -286,9 +290,10 @@ class LinkApplication final : public TestApplication {
 
 }  // namespace
 
-std::unique_ptr<TestApplication> make_operated_robot_application(const ApplicationContext& context,
-                                                                 api::InternalRobot& robot) {
-  return std::make_unique<OperatedRobotApplication>(context, robot);
+std::unique_ptr<TestApplication> make_operated_robot_application(
+    const ApplicationContext& context, api::InternalRobot& robot,
+    std::optional<takeover::StoredGrant>& stored_grant) {
+  return std::make_unique<OperatedRobotApplication>(context, robot, stored_grant);
 }
 
 std::unique_ptr<TestApplication> make_relay_application(const ApplicationContext& context,

@@ -9,6 +9,7 @@
 
 #include "api/internal_endpoint.h"
 #include "lab/application/test_application.h"
+#include "takeover/lease/lease.h"
 #include "takeover/relay/relay_message.h"
 
 namespace mpdgram::application {
@@ -22,8 +23,10 @@ struct TakeoverProcess {
   std::function<std::unique_ptr<TestApplication>(api::InternalRobot&)> add_link;
 };
 
+/// `stored_grant` must outlive the processes of the robot's host.
 [[nodiscard]] std::unique_ptr<TestApplication> make_operated_robot_application(
-    const ApplicationContext& context, api::InternalRobot& robot);
+    const ApplicationContext& context, api::InternalRobot& robot,
+    std::optional<takeover::StoredGrant>& stored_grant);
 /// Must be called for the workers in the order of their indices.
 [[nodiscard]] std::unique_ptr<TestApplication> make_relay_application(
     const ApplicationContext& context, api::InternalGateway& gateway, TakeoverProcess& process);

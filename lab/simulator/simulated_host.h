@@ -47,7 +47,8 @@ class SimulatedHost {
   history::ProcessId id_;
   const FleetDefinition& fleet_;
   ShardContext& shard_;
-  std::deque<SimulatedDisk> disks_;  ///< Each worker has a log of its own.
+  std::deque<SimulatedDisk> disks_;                    ///< Each worker has a log of its own.
+  std::optional<takeover::StoredGrant> stored_grant_;  ///< A robot's shared memory.
   application::TakeoverProcess takeover_;
   std::deque<SimulatedWorker> workers_;  ///< Empty while no process runs.
   std::vector<emulation::Packet*> arrivals_;

@@ -123,9 +123,10 @@ void SimulatedWorker::open_robot(const WorkerEnvironment& environment,
   api::InternalRobot& robot =
       open_client(environment, clock, {0, scenario.gateway_count}, environment.fleet.policy);
   const application::ApplicationContext context{scenario, id_, shard_, environment.recorder};
-  application_ = scenario.has_operator(id_.index)
-                     ? application::make_operated_robot_application(context, robot)
-                     : application::make_robot_application(context, robot);
+  application_ =
+      scenario.has_operator(id_.index)
+          ? application::make_operated_robot_application(context, robot, environment.stored_grant)
+          : application::make_robot_application(context, robot);
 }
 
 void SimulatedWorker::open_operator_link(const WorkerEnvironment& environment,

@@ -52,6 +52,7 @@ struct WorkerEnvironment {
   std::shared_ptr<std::atomic<std::uint32_t>> robot_count;
   std::shared_ptr<gateway::ServiceMonitor> service_monitor;
   application::TakeoverProcess& takeover;
+  std::optional<mpdgram::takeover::StoredGrant>& stored_grant;
 };
 
 /// One thread of a process: a test application on the public API, over a core with a

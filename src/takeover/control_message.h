@@ -54,15 +54,16 @@ struct Unsupported {
   std::uint8_t first_byte = 0;             ///< Of the message that was not decoded.
 };
 
-/// A robot treats `renew` as `acquire`. It tells gateways that the operator holds the lease.
+/// An operator that has once held the lease sends only `renew` and `release`.
 enum class LeaseAction : std::uint8_t { query, acquire, release, renew };
 
 /// Idempotent, and repeated by the operator.
 struct LeaseRequest {
   SessionId session{};
   LeaseAction action = LeaseAction::query;
-  /// Any other instance treats the request as a query.
+  /// From the latest status. `acquire` has no effect unless both are still the robot's.
   InstanceId instance{};
+  std::uint32_t term = 0;
   bool is_supervisor = false;       ///< Set by the gateway.
   std::uint64_t command_count = 0;  ///< The commands that the session has sent.
   TakeoverHealth health;
@@ -74,18 +75,22 @@ struct LeaseRequest {
 };
 
 /// A robot's answer to every LeaseRequest. It also starts each connection of a leased robot.
+/// It describes the latest grant, even if that has ended.
 struct LeaseStatus {
+  [[nodiscard]] bool is_held() const { return remaining_time.count() > 0; }
+
   RobotIdentity identity;
   /// A robot with the same key has just displaced this one from a gateway.
   bool has_duplicate = false;
-  SessionId session{};
+  std::uint32_t term = 0;  ///< How many times the instance has granted the lease.
+  SessionId session{};     ///< 0 after a release, and for every other session.
   Milliseconds remaining_time{};
   bool is_supervisor = false;
   /// How many commands have not arrived of those that the holder has sent during the lease.
   std::uint64_t missed_command_count = 0;
   /// The shortest lifetime of the robot's channels.
   Milliseconds uplink_lifetime{};
-  std::string_view operator_name;  ///< Empty if nobody holds the lease.
+  std::string_view operator_name;  ///< Empty if the robot knows of no grant.
   /// The channels on which the gateway's applications may send during a lease.
   std::vector<ChannelId> exempt_channels;
 };

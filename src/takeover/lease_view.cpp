@@ -5,17 +5,20 @@
 namespace mpdgram::takeover {
 
 bool LeaseView::apply_status(TimePoint send_time, const LeaseStatus& status) {
-  const bool has_changed = status.operator_name != holder_name_ || status.session != session_;
+  const std::string_view holder_name = status.is_held() ? status.operator_name : "";
+  const SessionId session = status.is_held() ? status.session : SessionId{};
+  const bool is_supervisor = status.is_held() && status.is_supervisor;
+  const bool has_changed = holder_name != holder_name_ || session != session_;
   if (has_changed && send_time >= expiry_) {
     log_holder("expired", "lost the lease, which expired");
-  } else if (has_changed && status.is_supervisor) {
+  } else if (has_changed && is_supervisor) {
     log_holder("preempted", "lost the lease to a supervisor");
   } else if (has_changed) {
     log_holder("released", "released the lease");
   }
-  holder_name_ = status.operator_name;
-  session_ = status.session;
-  is_supervisor_ = status.is_supervisor;
+  holder_name_ = holder_name;
+  session_ = session;
+  is_supervisor_ = is_supervisor;
   expiry_ = send_time + status.remaining_time;
   if (has_changed) {
     log_holder("acquired", "acquired the lease");

@@ -97,7 +97,7 @@ TEST(RelayReceiverTest, DropsPreviousGatewayAfterNewerEpoch) {
 TEST(RelayReceiverTest, ContinuesWithGreaterEpochAfterRobotLostItsEpoch) {
   RelayReceiver receiver;
   EXPECT_TRUE(receiver.handle_datagram({.epoch = 100}, kStart));
-  receiver.handle_robot_restart(kStart + 1s);
+  receiver.handle_robot_restart(kStart + 1s, 5);
   EXPECT_TRUE(receiver.handle_datagram({.epoch = 5}, kStart + 1s));
   EXPECT_TRUE(receiver.handle_datagram({.epoch = 6}, kStart + 1100ms));
   const Reset reset{ResetReason::superseded};
@@ -117,7 +117,7 @@ TEST(RelayReceiverTest, DropsDelayedOlderEpochAfterSilence) {
 TEST(RelayReceiverTest, DropsDelayedDatagramFromBeforeRobotLostItsEpoch) {
   RelayReceiver receiver;
   EXPECT_TRUE(receiver.handle_datagram({.epoch = 100}, kStart));
-  receiver.handle_robot_restart(kStart + 1s);
+  receiver.handle_robot_restart(kStart + 1s, 5);
   EXPECT_TRUE(receiver.handle_datagram({.epoch = 5}, kStart + 1s));
   EXPECT_FALSE(receiver.handle_datagram({.epoch = 100, .sequence = 1}, kStart));
 }

@@ -19,14 +19,20 @@ LeaseRequest make_request(std::uint64_t session, std::string_view name,
 
 const LeaseRequest kAliceRequest = make_request(1, "alice");
 const LeaseRequest kAliceRelease = make_request(1, "alice", LeaseAction::release);
+const LeaseRequest kAliceRenewal = make_request(1, "alice", LeaseAction::renew);
+const LeaseRequest kSupervisorRequest = make_request(3, "supervisor-1");
 const LeaseRequest kBobRequest = make_request(2, "bob");
 
 class LeaseTest : public testing::Test {
  protected:
-  /// Returns the holder after `request`, which arrives at once at `kStart + time`.
-  std::string apply_request(Duration time, const LeaseRequest& request) {
+  /// Returns the holder after `request`, which arrives at once at `kStart + time`. By default it
+  /// names the current term.
+  std::string apply_request(Duration time, LeaseRequest request,
+                            std::optional<std::uint32_t> term = {}) {
+    request.term = term.value_or(lease.get_status(kStart + time).term);
     lease.handle_request(kStart + time, kStart + time, request);
-    return std::string{lease.get_status(kStart + time).operator_name};
+    const LeaseStatus status = lease.get_status(kStart + time);
+    return std::string{status.is_held() ? status.operator_name : ""};
   }
 
   Lease lease{kIdentity, 3s};
@@ -56,7 +62,44 @@ TEST_F(LeaseTest, OnlyHolderCanRelease) {
 TEST_F(LeaseTest, IgnoresRequestThatArrivesAfterRelease) {
   apply_request(0s, kAliceRequest);
   apply_request(1s, kAliceRelease);
-  EXPECT_EQ(apply_request(1s, kAliceRequest), "");
+  EXPECT_EQ(apply_request(1s, kAliceRequest, 0), "");
+  EXPECT_EQ(apply_request(1s, kAliceRenewal), "");
+}
+
+TEST_F(LeaseTest, PreemptionOutlastsSupervisor) {
+  apply_request(0s, kAliceRequest);
+  apply_request(1s, kSupervisorRequest);
+  apply_request(1s, make_request(3, "supervisor-1", LeaseAction::release));
+  EXPECT_EQ(apply_request(1s, kAliceRenewal), "");
+  EXPECT_EQ(apply_request(1s, kAliceRequest, 0), "");
+  EXPECT_EQ(lease.get_status(kStart + 1s).operator_name, "supervisor-1");
+  EXPECT_EQ(lease.get_stored_grant(kStart + 1s), std::nullopt);
+}
+
+TEST_F(LeaseTest, RenewsExpiredLeaseUnlessAnotherSessionHasHeldIt) {
+  apply_request(0s, kAliceRequest);
+  EXPECT_EQ(apply_request(10s, kAliceRenewal), "alice");
+  apply_request(20s, kBobRequest);
+  EXPECT_EQ(apply_request(30s, kAliceRenewal), "");
+}
+
+TEST_F(LeaseTest, LatestHolderComesFirstAfterOutageOfRobot) {
+  apply_request(0s, kSupervisorRequest);
+  lease.handle_reconnect(kStart + 10s);
+  EXPECT_EQ(apply_request(10s, kBobRequest), "");
+  EXPECT_EQ(apply_request(11s, kBobRequest), "bob");
+}
+
+TEST_F(LeaseTest, NextProcessContinuesOnlyLatestGrant) {
+  apply_request(0s, kAliceRequest);
+  apply_request(1s, kSupervisorRequest);
+  const StoredGrant grant = lease.get_stored_grant(kStart + 1s).value();
+  lease = {kIdentity, 3s};
+  EXPECT_EQ(apply_request(2s, kAliceRenewal), "");
+  lease.restore_grant(kStart + 2s, grant);
+  EXPECT_TRUE(lease.admit_command(kStart + 2s, 1, {kSupervisorRequest.session}));
+  EXPECT_EQ(apply_request(2s, kBobRequest), "supervisor-1");
+  EXPECT_EQ(apply_request(9s, kAliceRenewal), "");
 }
 
 TEST_F(LeaseTest, RunsFromSendTimeOfRequest) {
@@ -149,6 +192,14 @@ TEST_F(LeaseClientTest, FailsIfLeasePassesToAnotherOperator) {
   client.handle_status(kStart + 9s, kHeldByBob);
   EXPECT_TRUE(client.is_finished());
   EXPECT_THAT(get_error(client.get_result()), HasSubstr("passed to operator bob"));
+}
+
+TEST_F(LeaseClientTest, FailsIfSupervisorHasComeAndGone) {
+  client.handle_status(kStart, kHeldByAlice);
+  client.handle_tick(kStart + 3s, "silent");
+  EXPECT_EQ(client.get_request().value().action, LeaseAction::renew);
+  client.handle_status(kStart + 9s, {.is_supervisor = true, .operator_name = "sue"});
+  EXPECT_THAT(get_error(client.get_result()), HasSubstr("was taken by supervisor sue"));
 }
 
 TEST_F(LeaseClientTest, RepeatsReleaseUntilRobotConfirms) {

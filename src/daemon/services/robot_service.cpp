@@ -5,6 +5,7 @@
 #include "daemon/services/services.h"
 #include "daemon/services/supervisor.h"
 #include "daemon/status/path_logger.h"
+#include "daemon/takeover/grant_memory.h"
 #include "daemon/takeover/port_host.h"
 #include "daemon/takeover/robot_identity.h"
 #include "takeover/lease/lease_server.h"
@@ -20,7 +21,10 @@ takeover::LeaseServerConfig make_lease_config(const RobotServiceConfig& config,
   for (const ChannelConfig& channel : config.channels) {
     min_lifetime = std::min(min_lifetime, channel.send_options.lifetime);
   }
-  return {config.lease, identity, config.endpoint.policy, min_lifetime};
+  const GrantMemory memory{identity.installation};
+  return {config.lease,           identity,
+          config.endpoint.policy, min_lifetime,
+          memory.load_grant(),    std::bind_front(&GrantMemory::store_grant, memory)};
 }
 
 /// Connects a robot's UDP applications to its gateway, and enforces the operator lease.

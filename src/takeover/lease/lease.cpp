@@ -4,33 +4,46 @@
 #include <utility>
 
 namespace mpdgram::takeover {
+namespace {
+
+/// Ten requests of the latest holder, which may also have to learn of the robot's new gateway.
+constexpr Duration kReservationDuration = std::chrono::seconds{1};
+
+}  // namespace
+
+void Lease::restore_grant(TimePoint now, const StoredGrant& grant) {
+  grant_ = {grant.session, grant.operator_name, grant.is_supervisor,
+            grant.is_held ? now + duration_ : TimePoint::min()};
+}
+
+std::optional<StoredGrant> Lease::get_stored_grant(TimePoint now) const {
+  if (!grant_.session) {
+    return std::nullopt;
+  }
+  return StoredGrant{*grant_.session, grant_.operator_name, grant_.is_supervisor, is_held(now)};
+}
 
 void Lease::handle_request(TimePoint now, TimePoint send_time, const LeaseRequest& request) {
-  if (request.action == LeaseAction::query || request.instance != identity_.instance ||
-      request.session == released_session_ || request.name.empty()) {
+  if (may_acquire(now, request)) {
+    ++term_;
+    grant_ = {request.session, std::string{request.name}};
+  }
+  if (request.action == LeaseAction::query || !is_granted_to(request)) {
     return;
   }
   if (request.action == LeaseAction::release) {
-    if (is_held_by(now, request)) {
-      released_session_ = grant_.session;
-      grant_ = {};
-    }
+    grant_.session.reset();
+    grant_.expiry = TimePoint::min();
     return;
-  }
-  if (!is_held_by(now, request)) {
-    const bool may_preempt = request.is_supervisor && !grant_.is_supervisor;
-    if (is_held(now) && !may_preempt) {
-      return;
-    }
-    grant_ = {.session = request.session,
-              .operator_name = std::string{request.name},
-              .command_count = request.command_count};
   }
   grant_.is_supervisor = request.is_supervisor;
   grant_.expiry = std::max(grant_.expiry, send_time + duration_);
+  grant_.command_count = grant_.command_count.value_or(request.command_count);
   grant_.missed_command_count =
-      request.command_count - std::min(request.command_count, grant_.command_count);
+      request.command_count - std::min(request.command_count, *grant_.command_count);
 }
+
+void Lease::handle_reconnect(TimePoint now) { reservation_end_ = now + kReservationDuration; }
 
 bool Lease::admit_command(TimePoint now, Epoch epoch, const Command& command) {
   if (!is_held(now) || command.session != grant_.session) {
@@ -43,20 +56,27 @@ bool Lease::admit_command(TimePoint now, Epoch epoch, const Command& command) {
     return false;
   }
   grant_.max_command_number = std::max(grant_.max_command_number, command.number);
-  ++grant_.command_count;
+  if (grant_.command_count) {
+    ++*grant_.command_count;
+  }
   return true;
 }
 
 LeaseStatus Lease::get_status(TimePoint now) const {
-  if (!is_held(now)) {
-    return {.identity = identity_};
-  }
   return {.identity = identity_,
-          .session = grant_.session,
-          .remaining_time = std::chrono::ceil<Milliseconds>(grant_.expiry - now),
+          .term = term_,
+          .session = grant_.session.value_or(SessionId{}),
+          .remaining_time = std::chrono::ceil<Milliseconds>(std::max(grant_.expiry, now) - now),
           .is_supervisor = grant_.is_supervisor,
           .missed_command_count = grant_.missed_command_count,
           .operator_name = grant_.operator_name};
+}
+
+bool Lease::may_acquire(TimePoint now, const LeaseRequest& request) const {
+  const bool is_taken = is_held(now) || (grant_.session && now < reservation_end_);
+  return request.action == LeaseAction::acquire && request.instance == identity_.instance &&
+         request.term == term_ && !request.name.empty() && !is_granted_to(request) &&
+         (!is_taken || (request.is_supervisor && !grant_.is_supervisor));
 }
 
 }  // namespace mpdgram::takeover

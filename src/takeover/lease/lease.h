@@ -7,17 +7,37 @@
 
 namespace mpdgram::takeover {
 
+/// The latest grant of a lease. A robot's next process needs it to tell the session that may
+/// continue from one that was preempted.
+struct StoredGrant {
+  SessionId session{};
+  std::string operator_name;
+  bool is_supervisor = false;
+  bool is_held = false;  ///< False if the lease has expired.
+  friend bool operator==(const StoredGrant&, const StoredGrant&) = default;
+};
+
 /// The exclusive right to command a robot. The robot holds the only authoritative copy and
 /// evaluates it on its own clock, so exclusion needs no agreement between gateways.
+///
+/// Only the session of the latest grant can renew the lease, also after its expiry. Every other
+/// session must acquire it by naming the current term, so no delayed request can undo a later one.
 class Lease {
  public:
   Lease(const RobotIdentity& identity, Duration duration)
       : identity_(identity), duration_(duration) {}
 
+  /// Continues with the grant of the robot's previous process.
+  void restore_grant(TimePoint now, const StoredGrant& grant);
+  /// Returns nothing unless some session can renew the lease.
+  [[nodiscard]] std::optional<StoredGrant> get_stored_grant(TimePoint now) const;
+
   /// Applies `request`, which the operator sent at or after `send_time`. The lease runs from
   /// `send_time`, so a delayed request cannot prolong it. A supervisor preempts any holder that is
   /// not a supervisor.
   void handle_request(TimePoint now, TimePoint send_time, const LeaseRequest& request);
+  /// Gives the latest holder time to renew a lease that expired while no request could arrive.
+  void handle_reconnect(TimePoint now);
   /// Returns true, and counts `command`, if its session holds the lease and no later command has
   /// arrived on a connection before that with `epoch`.
   [[nodiscard]] bool admit_command(TimePoint now, Epoch epoch, const Command& command);
@@ -26,29 +46,34 @@ class Lease {
   [[nodiscard]] LeaseStatus get_status(TimePoint now) const;
   [[nodiscard]] bool is_held(TimePoint now) const { return now < grant_.expiry; }
   [[nodiscard]] bool is_held_by(TimePoint now, const LeaseRequest& request) const {
-    return is_held(now) && request.session == grant_.session &&
-           request.name == grant_.operator_name;
+    return is_held(now) && is_granted_to(request);
   }
 
  private:
   struct Grant {
-    SessionId session{};
+    std::optional<SessionId> session;  ///< Nothing after a release.
     std::string operator_name;
     bool is_supervisor = false;
     TimePoint expiry = TimePoint::min();
-    /// The session's commands that have arrived, or that preceded this grant.
-    std::uint64_t command_count = 0;
+    /// The session's commands that have arrived, or that preceded its first request to this
+    /// process.
+    std::optional<std::uint64_t> command_count;
     std::uint64_t missed_command_count = 0;
     Epoch epoch = 0;  ///< Of the latest command.
     std::uint64_t min_command_number = 0;
     std::uint64_t max_command_number = 0;
   };
 
+  [[nodiscard]] bool is_granted_to(const LeaseRequest& request) const {
+    return request.session == grant_.session && request.name == grant_.operator_name;
+  }
+  [[nodiscard]] bool may_acquire(TimePoint now, const LeaseRequest& request) const;
+
   RobotIdentity identity_;
   Duration duration_;
   Grant grant_;
-  /// A request that another gateway delayed past the release must not renew this session's lease.
-  std::optional<SessionId> released_session_;
+  std::uint32_t term_ = 0;  ///< Counts the grants of this process.
+  TimePoint reservation_end_ = TimePoint::min();
 };
 
 }  // namespace mpdgram::takeover

@@ -20,7 +20,11 @@ LeaseServer::LeaseServer(LeaseServerConfig config, api::InternalRobot& robot, Ho
           [this](const LeaseChange& change) {
             host_.write_event({PeerId{}, epoch_, change}, change.operator_name);
           },
-          [this](const EventRecord& record) { robot_.record_event(std::nullopt, record); }) {}
+          [this](const EventRecord& record) { robot_.record_event(std::nullopt, record); }) {
+  if (stored_grant_) {
+    lease_.restore_grant(robot_.get_time(), *stored_grant_);
+  }
+}
 
 void LeaseServer::handle_delivery(const Delivery& delivery) {
   const TimePoint now = robot_.get_time();
@@ -63,8 +67,12 @@ void LeaseServer::handle_event(const Event& event) {
     return;
   }
   const TimePoint now = robot_.get_time();
-  if (std::holds_alternative<Connected>(event.detail)) {
+  if (event.detail == EventDetail{Reachability{true}}) {
+    lease_.handle_reconnect(now);
+  } else if (std::holds_alternative<Connected>(event.detail)) {
     epoch_ = event.epoch;
+    lease_.handle_reconnect(now);
+    apply_lease_change(now);
     if (lease_.is_held(now) || now < displacement_expiry_) {
       send_status(now);
     }
@@ -113,6 +121,10 @@ void LeaseServer::write_command(bool is_permitted, const Delivery& delivery,
 }
 
 void LeaseServer::apply_lease_change(TimePoint now) {
+  if (auto grant = lease_.get_stored_grant(now); grant != stored_grant_) {
+    stored_grant_ = std::move(grant);
+    config_.store_grant(stored_grant_);
+  }
   if (!view_.apply_status(now, lease_.get_status(now))) {
     return;
   }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <vector>
+#include <functional>
 
 #include "api/internal_endpoint.h"
 #include "takeover/drop_counters.h"
@@ -16,6 +16,10 @@ struct LeaseServerConfig {
   TransportPolicy policy;  ///< Applies while nobody holds the lease.
   /// The shortest lifetime of the robot's channels.
   Duration uplink_lifetime = kDefaultLifetime;
+  /// What the robot's previous process has last passed to `store_grant`.
+  std::optional<StoredGrant> previous_grant;
+  /// Called before each change of the lease takes effect.
+  std::function<void(const std::optional<StoredGrant>&)> store_grant;
 };
 
 /// A robot's side of a takeover. It stands between the endpoint and the applications: it answers
@@ -52,6 +56,7 @@ class LeaseServer {
   api::InternalRobot& robot_;
   Host& host_;
   Lease lease_;
+  std::optional<StoredGrant> stored_grant_ = config_.previous_grant;
   LeaseView view_;
   HealthReporter health_{host_, "robot"};
   std::optional<SendRate> operator_rate_;

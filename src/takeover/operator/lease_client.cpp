@@ -8,6 +8,16 @@ namespace {
 /// If the robot does not confirm a release in this time, the lease is left to expire.
 constexpr Duration kReleaseTimeout = std::chrono::seconds{1};
 
+/// `status` names another session than the one that has held the lease.
+std::string describe_loss(const LeaseStatus& status) {
+  if (status.operator_name.empty()) {
+    return "has ended: the robot's daemon has restarted, and has no record of this takeover";
+  }
+  return fmt::format(
+      "{} {}", status.is_supervisor ? "was taken by supervisor" : "expired and passed to operator",
+      status.operator_name);
+}
+
 }  // namespace
 
 bool LeaseClient::start_acquiring() {
@@ -19,23 +29,20 @@ bool LeaseClient::start_acquiring() {
 }
 
 void LeaseClient::handle_status(TimePoint send_time, const LeaseStatus& status) {
-  const bool is_held = !status.operator_name.empty();
-  const bool is_own = is_held && status.session == session_;
+  const bool is_own = status.session == session_ && !status.operator_name.empty();
+  term_ = status.term;
   if (phase_ == Phase::releasing || phase_ == Phase::finished) {
     if (!is_own) {
       phase_ = Phase::finished;
     }
-  } else if (is_own) {
+  } else if (is_own && status.is_held()) {
     if (std::exchange(phase_, Phase::holding) != Phase::holding) {
       host_.log_message(LogLevel::info, "holding the lease of {} as {}", view_.get_robot_name(),
                         status.operator_name);
     }
     timeout_ = send_time + status.remaining_time;
-  } else if (is_held && !is_waiting()) {
-    fail_takeover(fmt::format(
-        "the lease of {} {} {}", view_.get_robot_name(),
-        status.is_supervisor ? "was taken by supervisor" : "expired and passed to operator",
-        status.operator_name));
+  } else if (!is_own && !is_waiting()) {
+    fail_takeover(fmt::format("the lease of {} {}", view_.get_robot_name(), describe_loss(status)));
   } else if (phase_ == Phase::holding) {
     phase_ = Phase::expired;
     timeout_ = kNever;
@@ -78,8 +85,8 @@ std::optional<LeaseRequest> LeaseClient::get_request() const {
   if (phase_ == Phase::finished) {
     return std::nullopt;
   }
-  LeaseRequest request{.session = session_, .name = view_.get_robot_name()};
-  if (phase_ == Phase::holding) {
+  LeaseRequest request{.session = session_, .term = term_, .name = view_.get_robot_name()};
+  if (phase_ == Phase::holding || phase_ == Phase::expired) {
     request.action = LeaseAction::renew;
   } else if (phase_ != Phase::querying) {
     request.action = phase_ == Phase::releasing ? LeaseAction::release : LeaseAction::acquire;

@@ -40,14 +40,15 @@ class LeaseClient {
   [[nodiscard]] const Result<void>& get_result() const { return result_; }
 
  private:
-  /// In `expired`, the lease was held and has ended, and requests continue.
+  /// In `expired`, the lease was held, and can be renewed unless another session has acquired it.
   enum class Phase : std::uint8_t { querying, acquiring, holding, expired, releasing, finished };
 
   Host& host_;
   SessionId session_;
   LeaseView view_;
   Phase phase_ = Phase::querying;
-  TimePoint timeout_;  ///< When the current phase ends without a status.
+  std::uint32_t term_ = 0;  ///< Of the latest status.
+  TimePoint timeout_;       ///< When the current phase ends without a status.
   Result<void> result_;
 };
 

@@ -25,8 +25,9 @@ std::optional<std::uint64_t> RelayReceiver::handle_datagram(const RelayedDatagra
   return gap->count - skipped_count;
 }
 
-void RelayReceiver::handle_robot_restart(TimePoint now) {
-  if (std::exchange(epoch_, 0) != 0) {
+void RelayReceiver::handle_robot_restart(TimePoint now, Epoch epoch) {
+  if (epoch <= epoch_) {
+    epoch_ = 0;
     restart_time_ = now;
   }
 }

@@ -14,10 +14,9 @@ class RelayReceiver {
   /// Returns how many datagrams were lost just before `datagram`, or nothing if it is out of order.
   [[nodiscard]] std::optional<std::uint64_t> handle_datagram(const RelayedDatagram& datagram,
                                                              TimePoint capture_time);
-  /// Accepts any epoch again, but no datagram from before `now`. A restarted robot that has lost
-  /// its disk and its clock can have a lower epoch, and the stream then continues with a greater
-  /// one.
-  void handle_robot_restart(TimePoint now);
+  /// A restarted robot that has lost its disk and its clock can have an `epoch` that is not new.
+  /// The stream then continues with a greater one, and with no datagram from before `now`.
+  void handle_robot_restart(TimePoint now, Epoch epoch);
   void handle_reset(const RelayedReset& reset);
   /// For a reset of the operator's leg. If the robot's connection outlives it, the stream continues
   /// with a greater epoch.

@@ -17,7 +17,8 @@ constexpr std::size_t kMaxInstanceCount = 16;
 
 }  // namespace
 
-bool RobotSelector::record_status(TimePoint now, TimePoint send_time, const LeaseStatus& status) {
+bool RobotSelector::record_status(TimePoint now, TimePoint send_time, const LeaseStatus& status,
+                                  bool is_own_session) {
   const InstanceId id = status.identity.instance;
   if (!instances_.contains(id) && instances_.size() == kMaxInstanceCount) {
     remove_oldest_instance();
@@ -38,21 +39,25 @@ bool RobotSelector::record_status(TimePoint now, TimePoint send_time, const Leas
   if (has_proof) {
     duplicate_expiry_ = now + kDuplicateProofDuration;
   }
-  if (id == selected_ || !may_select(now, sender)) {
+  if (id == selected_ || !may_select(now, sender, is_own_session)) {
     return false;
   }
   selected_ = id;
   return true;
 }
 
-bool RobotSelector::may_select(TimePoint now, const Instance& candidate) const {
+bool RobotSelector::may_select(TimePoint now, const Instance& candidate,
+                               bool is_own_session) const {
   const auto is_silent = [&](const Instance& other) {
     return candidate.last_send_time > other.last_send_time + kInstanceSilence;
   };
   if (selected_) {
     const Instance& selected = instances_.at(*selected_);
+    // Only a successor can have got the session from the selected instance.
+    const bool is_successor =
+        is_own_session && candidate.first_arrival_time > selected.first_arrival_time;
     return candidate.installation == selected.installation && !candidate.is_duplicate &&
-           is_silent(selected);
+           (is_successor || is_silent(selected));
   }
   return !has_duplicate(now) && now >= candidate.first_arrival_time + kMinObservationTime &&
          std::ranges::all_of(instances_, [&](const auto& entry) {

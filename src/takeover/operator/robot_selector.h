@@ -14,8 +14,9 @@ namespace mpdgram::takeover {
 class RobotSelector {
  public:
   /// Records a `status` that was sent at or after `send_time`. Returns true if that makes its
-  /// sender the selected instance.
-  bool record_status(TimePoint now, TimePoint send_time, const LeaseStatus& status);
+  /// sender the selected instance. `is_own_session` is true if it names the operator's session.
+  bool record_status(TimePoint now, TimePoint send_time, const LeaseStatus& status,
+                     bool is_own_session = false);
 
   [[nodiscard]] std::optional<InstanceId> get_selected_instance() const { return selected_; }
   /// Returns true if there is recent proof that two instances are running.
@@ -31,7 +32,8 @@ class RobotSelector {
     bool is_duplicate = false;  ///< It has run at the same time as the selected instance.
   };
 
-  [[nodiscard]] bool may_select(TimePoint now, const Instance& candidate) const;
+  [[nodiscard]] bool may_select(TimePoint now, const Instance& candidate,
+                                bool is_own_session) const;
   void remove_oldest_instance();
 
   std::map<InstanceId, Instance> instances_;

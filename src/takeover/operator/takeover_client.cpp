@@ -71,7 +71,7 @@ void TakeoverClient::handle_relayed_datagram(Link& link, Delivery delivery,
     delivery.receipt.confirm();
     // A message that cannot be decoded only fills its sequence number.
     message = decode_control_message(datagram.payload).value_or(RelayedGap{});
-    if (!check_sender(now, delivery.capture_time, *message)) {
+    if (!check_sender(now, delivery.capture_time, datagram.epoch, *message)) {
       return;
     }
   }
@@ -102,11 +102,11 @@ void TakeoverClient::handle_relayed_datagram(Link& link, Delivery delivery,
   }
 }
 
-bool TakeoverClient::check_sender(TimePoint now, TimePoint send_time,
+bool TakeoverClient::check_sender(TimePoint now, TimePoint send_time, Epoch epoch,
                                   const ControlMessage& message) {
   if (const auto* status = std::get_if<LeaseStatus>(&message)) {
-    if (selector_.record_status(now, send_time, *status)) {
-      receiver_.handle_robot_restart(now);
+    if (selector_.record_status(now, send_time, *status, status->session == config_.session)) {
+      receiver_.handle_robot_restart(now, epoch);
     }
     return status->identity.instance == selector_.get_selected_instance();
   }
@@ -151,13 +151,15 @@ void TakeoverClient::handle_event(Link& link, const Event& event) {
     if (const auto request = make_request()) {
       link.send_message(*request);
     }
-  } else if (const auto* report = std::get_if<OutcomeReport>(&event.detail)) {
-    if (report->outcome == Outcome::refused && report->first_token != 0) {
+  } else if (const auto* report = std::get_if<OutcomeReport>(&event.detail);
+             report != nullptr && report->first_token != 0) {
+    if (report->outcome == Outcome::refused) {
       attribute_refusal(report->refusal_reason, report->count);
     }
-    write_feedback(*report);
-  } else if (const auto* hint = std::get_if<LossHint>(&event.detail)) {
-    write_feedback(*hint);
+    write_event(*report);
+  } else if (const auto* hint = std::get_if<LossHint>(&event.detail);
+             hint != nullptr && hint->first_token != 0) {
+    write_event(*hint);
   } else if (&link != robot_link_) {
     return;
   } else if (const auto* reset = std::get_if<Reset>(&event.detail)) {
@@ -194,19 +196,15 @@ void TakeoverClient::handle_tick(TimePoint now) {
 }
 
 SendResult TakeoverClient::send_commands(Batch batch, SendOptions options) {
-  const SendId first_send_id = std::exchange(next_send_id_, next_send_id_ + batch.size());
   // A supervisor's commands follow its request at once, so the robot is never without commands.
   const bool is_preempting =
       lease_.is_preemption_pending() && robot_link_->answer && robot_link_->answer->is_supervisor;
   if (!lease_.is_holder() && !is_preempting) {
     host_.count_drops(HostDropReason::not_lease_holder, batch.size());
-    return tl::unexpected{Refusal{RefusalReason::not_lease_holder, first_send_id}};
+    return tl::unexpected{Refusal{RefusalReason::not_lease_holder}};
   }
   const ChannelId channel = std::exchange(options.channel, kControlChannel);
   options.subchannel = get_command_subchannel(channel);
-  if (options.token == 0) {  // Each link has its own SendIds, so the token carries ours.
-    options.token = kFirstTakeoverToken + (first_send_id - SendId{0});
-  }
   std::vector<EncodedMessage> commands;
   for (const Payload payload : batch) {
     commands.push_back(
@@ -214,13 +212,12 @@ SendResult TakeoverClient::send_commands(Batch batch, SendOptions options) {
   }
   monitor_.count_offered(Direction::commands, batch.size());
   monitor_.set_command_lifetime(options.lifetime);
-  const SendResult result = command_link_->endpoint.send_batch(
+  SendResult result = command_link_->endpoint.send_batch(
       std::vector<Payload>{commands.begin(), commands.end()}, options);
   if (!result) {
     attribute_refusal(result.error().reason, batch.size());
-    return tl::unexpected{Refusal{result.error().reason, first_send_id}};
   }
-  return first_send_id;
+  return result;
 }
 
 void TakeoverClient::release_lease(TimePoint now) {
@@ -242,17 +239,6 @@ void TakeoverClient::attribute_refusal(RefusalReason reason, std::uint64_t count
   monitor_.attribute_misses({Direction::commands,
                              to_miss_cause(reason, MissCause::operator_link_full),
                              static_cast<std::uint32_t>(count)});
-}
-
-/// Passes on an OutcomeReport or a LossHint if it concerns commands, which alone have tokens.
-template <typename Feedback>
-void TakeoverClient::write_feedback(Feedback feedback) {
-  if (feedback.first_token >= kFirstTakeoverToken) {
-    feedback.first_send_id = std::exchange(feedback.first_token, 0) - kFirstTakeoverToken;
-    write_event(feedback);
-  } else if (feedback.first_token != 0) {
-    write_event(feedback);
-  }
 }
 
 void TakeoverClient::write_stream_events() {

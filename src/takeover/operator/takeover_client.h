@@ -33,6 +33,7 @@ class TakeoverClient {
   void handle_event(Link& link, const Event& event);
   /// Repeats the request. Must be called every kTickInterval.
   void handle_tick(TimePoint now);
+  /// Each link has its own SendIds, so `options` needs a token, which the outcomes return.
   [[nodiscard]] SendResult send_commands(Batch batch, SendOptions options);
   void release_lease(TimePoint now);
 
@@ -46,13 +47,11 @@ class TakeoverClient {
  private:
   void handle_relayed_datagram(Link& link, Delivery delivery, const RelayedDatagram& datagram);
   /// Returns true if the robot's control message belongs to the selected instance's stream.
-  [[nodiscard]] bool check_sender(TimePoint now, TimePoint send_time,
+  [[nodiscard]] bool check_sender(TimePoint now, TimePoint send_time, Epoch epoch,
                                   const ControlMessage& message);
   void handle_robot_message(TimePoint now, TimePoint send_time, const ControlMessage& message);
   void handle_drop_report(const DropReport& report, std::string_view reporter_name);
   void attribute_refusal(RefusalReason reason, std::uint64_t count);
-  template <typename Feedback>
-  void write_feedback(Feedback feedback);
   void write_stream_events();
   void write_event(const EventDetail& detail);
   void set_reachability(bool is_reachable);
@@ -73,7 +72,6 @@ class TakeoverClient {
   RelayReceiver receiver_;
   HealthMonitor monitor_;
   HealthReporter reporter_;
-  SendId next_send_id_ = 0;
   /// The commands that were offered to links, whether or not they were accepted.
   std::uint64_t command_count_ = 0;
   std::string incompatibility_;  ///< Describes the latest Unsupported message.

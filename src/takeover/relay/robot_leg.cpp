@@ -38,8 +38,9 @@ bool RobotLeg::handle_datagram(const Delivery& delivery) {
 
 void RobotLeg::handle_control_message(const Delivery& delivery, const ControlMessage& message) {
   uplink_.flush_batch();
-  EncodedMessage public_answer;  // For the operators who do not hold the lease.
-  if (const auto* status = std::get_if<LeaseStatus>(&message)) {
+  EncodedMessage public_answer;  // For the operators to whom the lease was not granted.
+  const auto* const status = std::get_if<LeaseStatus>(&message);
+  if (status != nullptr) {
     apply_status(delivery.capture_time, *status);
     LeaseStatus public_status = *status;
     public_status.session = {};
@@ -51,7 +52,10 @@ void RobotLeg::handle_control_message(const Delivery& delivery, const ControlMes
   const SendOptions options =
       delivery.get_relay_options(kControlChannel, kControlSendOptions.priority);
   for (const auto& [operator_name, request] : requests_) {
-    const Payload payload = &request == holder_request ? delivery.payload : public_answer;
+    const bool is_own = status == nullptr ? &request == holder_request
+                                          : request.session == status->session &&
+                                                operator_name == status->operator_name;
+    const Payload payload = is_own ? delivery.payload : public_answer;
     if (!payload.empty()) {
       forwarder_.post_to_operator(request.route, {{wrap_datagram(delivery, payload)}, options});
     }
