@@ -1,5 +1,6 @@
 // A robot that moves only while fresh commands arrive. It stops when its link is lost, when its
-// connection is reset, and when the operator falls silent on a working link.
+// connection is reset, and when the operator falls silent on a working link. A planned move to
+// another gateway does not stop it.
 
 #include <poll.h>
 #include <stdio.h>
@@ -67,7 +68,7 @@ static void apply_commands(mpdgram_endpoint* robot, Motors* motors) {
 static void handle_events(mpdgram_endpoint* robot, Motors* motors) {
   mpdgram_event event = MPDGRAM_EVENT_INIT;
   while (check_status(mpdgram_poll_event(robot, &event)) == MPDGRAM_OK) {
-    if (event.type == MPDGRAM_EVENT_RESET) {
+    if (event.type == MPDGRAM_EVENT_RESET && !event.is_planned_move) {
       stop_motors(motors, mpdgram_get_reset_reason_name(event.reset_reason));
     } else if (event.type == MPDGRAM_EVENT_REACHABILITY && !event.is_reachable) {
       stop_motors(motors, "unreachable");

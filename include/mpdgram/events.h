@@ -33,6 +33,8 @@ inline constexpr std::size_t kResetReasonCount = 10;
 /// The last event of a connection. Every datagram sent on it has had its OutcomeReport.
 struct Reset {
   ResetReason reason = ResetReason::closed;
+  /// The robot had already moved to another gateway, so its traffic was not interrupted.
+  bool is_planned_move = false;
   friend bool operator==(const Reset&, const Reset&) = default;
 };
 

@@ -359,9 +359,11 @@ typedef struct mpdgram_event {
   /// LEASE_CHANGE. Empty if nobody holds the lease. Valid as long as `path_table`.
   const char* operator_name;
   uint64_t first_token;  ///< OUTCOME and LOSS_HINT. See mpdgram_send_options::token.
+  /// RESET. The robot had already moved to another gateway, so its traffic was not interrupted.
+  bool is_planned_move;
 } mpdgram_event;
 #define MPDGRAM_EVENT_INIT \
-  { sizeof(mpdgram_event), 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, false, NULL, NULL, 0 }
+  { sizeof(mpdgram_event), 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, false, NULL, NULL, 0, false }
 
 // Statistics, which the library allocates. mpdgram/statistics.h describes the members.
 

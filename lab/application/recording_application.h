@@ -30,6 +30,8 @@ class RecordingApplication : public TestApplication {
   /// `call_time` is the start of the call that has returned `datagram`.
   void record_delivery(const Datagram& datagram, history::TrueTime call_time);
   void record_event(const Event& event);
+  /// Runs the endpoint, and records its output.
+  virtual void poll_endpoint();
 
  private:
   struct RobotState {
@@ -39,8 +41,6 @@ class RecordingApplication : public TestApplication {
 
   [[nodiscard]] virtual SendResult send_batch(std::uint32_t robot, Batch batch,
                                               const SendOptions& options) = 0;
-  /// Runs the endpoint, and records its output.
-  virtual void poll_endpoint();
   /// Applies the scenario's settings for `scenario_time`. Returns the time of their next change.
   virtual Duration apply_settings(Duration /*scenario_time*/) { return Duration::max(); }
 

@@ -48,6 +48,7 @@ class HostApplication : public RecordingApplication, protected takeover::Host {
     if (const history::TrueTime now = get_context().clock.get_true_time(); now >= tick_time_) {
       tick_time_ = now + takeover::kTickInterval;
       handle_tick(endpoint_.get_time());
+      poll_endpoint();  // The tick may have closed the endpoint, whose last events are due.
     }
   }
   [[nodiscard]] history::TrueTime get_next_timeout() const override {
@@ -95,6 +96,8 @@ class OperatedRobotApplication final : public HostApplication {
         robot_(robot),
         configurator_(context.scenario, context.process.index, robot),
         server_(make_config(context, stored_grant), robot, *this) {}
+
+  void start_shutdown(Endpoint& /*endpoint*/) override { server_.start_shutdown(); }
 
  private:
   static takeover::LeaseServerConfig make_config(
@@ -231,19 +234,30 @@ class OperatorApplication final : public HostApplication {
         [&](const Event& event) { client_.handle_event(link, event); });
     record_lease_state();
   }
+  [[nodiscard]] history::TrueTime get_next_timeout() const override {
+    const TimePoint timeout = client_.get_next_timeout();
+    return std::min(HostApplication::get_next_timeout(),
+                    timeout == kNever ? history::kEndOfTime
+                                      : get_context().clock.get_true_time() +
+                                            (timeout - links_.front()->endpoint.get_time()));
+  }
   void start_shutdown(Endpoint& endpoint) override {
     client_.release_lease(endpoint.get_time());
     record_lease_state();
   }
 
  private:
-  void poll_endpoint() override { process_link(*links_.front()); }
+  void poll_endpoint() override {
+    process_link(*links_.front());
+    client_.handle_timeout(links_.front()->endpoint.get_time());
+  }
   void handle_tick(TimePoint now) override {
     client_.handle_tick(now);
     record_lease_state();
     if (client_.get_lease().is_finished() && !std::exchange(is_closing_, true)) {
       for (takeover::Link* link : links_) {
         link->endpoint.close();
+        process_link(*link);
       }
     }
   }

@@ -46,12 +46,11 @@ bool has_disturbance(const scenario::Scenario& scenario, TimeSpan span, Duration
   return false;
 }
 
-/// A gateway's application learns of the move from the old gateway's refusal.
-bool is_missed(history::ProcessId sender, const TakeoverHistory::Datagram& datagram) {
-  const bool is_redirected = sender.role == history::ProcessRole::gateway &&
-                             datagram.outcome == Outcome::refused &&
-                             datagram.refusal_reason == RefusalReason::not_connected;
-  return !datagram.is_received && !is_redirected;
+/// One application serves all gateways, and sends through the one that the robot last connected to.
+bool is_superseded(const TakeoverHistory& history, history::ProcessId sender,
+                   history::TrueTime time) {
+  const auto next = history.gateway_connections.upper_bound(time);
+  return sender.role == history::ProcessRole::gateway && std::prev(next)->second != sender;
 }
 
 }  // namespace
@@ -79,7 +78,8 @@ std::vector<PlannedMoveLoss> find_planned_move_losses(const TakeoverHistory& his
     for (const auto& [sender, datagrams] : history.senders) {
       const bool is_gateway = sender.role == history::ProcessRole::gateway;
       for (const TakeoverHistory::Datagram& datagram : datagrams) {
-        if (judged.contains(datagram.offer_time) && is_missed(sender, datagram)) {
+        if (judged.contains(datagram.offer_time) && !datagram.is_received &&
+            !is_superseded(history, sender, datagram.offer_time)) {
           misses[{datagram.flow, is_gateway ? history::ProcessId{} : sender}].push_back(
               {sender, &datagram});
         }

@@ -52,6 +52,8 @@ class TakeoverReader {
     if (process_.role == history::ProcessRole::robot &&
         std::exchange(open_connection_, record.connection)) {
       history_.planned_move_times.push_back(time);
+    } else if (process_.role == history::ProcessRole::gateway) {
+      history_.gateway_connections[time] = process_;
     }
   }
 

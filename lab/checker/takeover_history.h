@@ -47,6 +47,7 @@ struct TakeoverHistory {
   std::vector<Delivery> deliveries;                             ///< In order of time.
   std::vector<Grant> grants;                                    ///< In order of time.
   std::map<history::ProcessId, Session> sessions;
+  std::map<history::TrueTime, history::ProcessId> gateway_connections;
   /// When the robot connected to a gateway while its connection to another was still open.
   std::vector<history::TrueTime> planned_move_times;
 };

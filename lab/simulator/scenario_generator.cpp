@@ -12,8 +12,6 @@ namespace mpdgram::simulator {
 namespace {
 
 constexpr double kMaxFaultSeconds = 8;
-/// How long a scenario that expects recovery continues after its last fault can end.
-constexpr double kRecoverySeconds = 8;
 
 /// Every seed that is a multiple of this is a scenario of generate_promise_scenario.
 constexpr std::uint64_t kPromiseSeedInterval = 4;

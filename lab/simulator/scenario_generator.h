@@ -7,6 +7,9 @@
 
 namespace mpdgram::simulator {
 
+/// How long a scenario that expects recovery continues after its last fault can end.
+inline constexpr double kRecoverySeconds = 8;
+
 struct GeneratedScenario {
   std::string text;  ///< A scenario file. Its first line has the command that runs it.
   TransportPolicy policy;

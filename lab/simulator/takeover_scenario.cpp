@@ -8,9 +8,6 @@
 namespace mpdgram::simulator {
 namespace {
 
-/// Every seed that is a multiple of this is a rolling restart.
-constexpr std::uint64_t kRollingRestartSeedInterval = 4;
-
 /// Writes the tables that add operators to robot 0 of a fault scenario.
 class OperatorFaultWriter : ScenarioWriter {
  public:
@@ -29,7 +26,7 @@ class OperatorFaultWriter : ScenarioWriter {
     for (std::uint32_t index = 0; index < operator_count_; ++index) {
       write_operator(index);
     }
-    for (std::uint32_t count = draw_count(1, 6); count > 0; --count) {
+    for (std::uint32_t count = draw_count(1, 2 + base_.fault_end_s); count > 0; --count) {
       write_event();
     }
     return get_text();
@@ -76,8 +73,9 @@ class OperatorFaultWriter : ScenarioWriter {
     begin_table("event");
     const double at_s = draw_time();
     write_number("at_s", at_s);
-    const double until_s = at_s + draw_magnitude(0.05, 8);
-    if (draw_chance(0.3)) {
+    const double min_duration_s = draw_element({0.05, 2.0});
+    const double until_s = at_s + draw_magnitude(min_duration_s, 8);
+    if (draw_chance(0.2)) {
       write_line("robots = [0, 1]");
       write_string("action", draw_element({"kill", "drain", "pause"}));
     } else {
@@ -99,6 +97,38 @@ class OperatorFaultWriter : ScenarioWriter {
 
   const GeneratedScenario& base_;
   std::uint32_t operator_count_ = draw_count(1, 3);
+};
+
+/// Writes one robot on good links, long enough for leases to expire.
+class QuietFleetWriter : ScenarioWriter {
+ public:
+  using ScenarioWriter::ScenarioWriter;
+
+  GeneratedScenario write_scenario() {
+    const std::uint32_t fault_end_s = draw_count(6, 16);
+    const std::uint32_t gateway_count = draw_count(1, 3);
+    write_preamble({});
+    write_number("duration_s", fault_end_s + kRecoverySeconds);
+    write_number("gateways", gateway_count);
+    write_number("gateway_workers", draw_count(1, 3));
+    begin_table("path");
+    write_path_name("name", 0);
+    write_interval("delay_ms", 2, 45);
+    for (std::uint32_t count = draw_count(0, 2); count > 0; --count) {
+      const double at_s = draw_count(0, (fault_end_s * 1000) - 1) / 1000.0;
+      begin_table("event");
+      write_number("at_s", at_s);
+      write_number("until_s", std::min<double>(at_s + draw_magnitude(0.5, 8), fault_end_s));
+      if (draw_chance(0.3)) {
+        write_path_name("path", 0);
+        write_string("state", "blackhole");
+      } else {
+        write_number("gateway", draw_count(0, gateway_count - 1));
+        write_string("action", draw_element({"kill", "pause", "drain"}));
+      }
+    }
+    return {.text = get_text(), .is_recovery_expected = true, .fault_end_s = fault_end_s};
+  }
 };
 
 /// Drains the gateways in turn, far enough apart for the checker to judge each move.
@@ -164,10 +194,12 @@ class RollingRestartWriter : ScenarioWriter {
 }  // namespace
 
 GeneratedScenario generate_takeover_scenario(std::uint64_t seed) {
-  if (seed % kRollingRestartSeedInterval == 0) {
+  const std::uint64_t kind = seed % 4;
+  if (kind == 0) {
     return {.text = RollingRestartWriter{seed}.write_scenario()};
   }
-  GeneratedScenario scenario = generate_fault_scenario(seed);
+  GeneratedScenario scenario =
+      kind == 1 ? QuietFleetWriter{seed}.write_scenario() : generate_fault_scenario(seed);
   scenario.text += OperatorFaultWriter{seed, scenario}.write_tables();
   return scenario;
 }

@@ -4,8 +4,8 @@
 
 namespace mpdgram::simulator {
 
-/// Returns a small scenario with operators: either one of generate_fault_scenario with competing
-/// operators and their faults added, or a rolling restart over lossless links.
+/// Returns a small scenario with operators: competing operators and their faults, added to good
+/// links or to the result of generate_fault_scenario, or a rolling restart over lossless links.
 [[nodiscard]] GeneratedScenario generate_takeover_scenario(std::uint64_t seed);
 
 }  // namespace mpdgram::simulator

@@ -134,6 +134,17 @@ class RobotAdapter final : public EndpointAdapter<InternalRobot, robot::RobotCor
   [[nodiscard]] SendRate get_send_rate() const override {
     return get_core().get_send_rate(get_time());
   }
+  SendResult send_at_once(Payload payload, const SendOptions& options) override {
+    return flush_after(get_core().send_at_once(get_time(), {&payload, 1}, options));
+  }
+  void set_relay_delay(Duration delay) override { get_core().set_relay_delay(delay); }
+  [[nodiscard]] bool has_queued_datagrams() const override {
+    return get_core().has_queued_datagrams();
+  }
+  void abort() override {
+    get_core().abort(get_time());
+    flush();
+  }
   void report_loss(Epoch epoch, SequenceNumber first_sequence, std::uint64_t count) override {
     get_core().report_loss(get_time(), epoch, first_sequence, count);
     flush();
@@ -168,6 +179,11 @@ class GatewayAdapter final : public EndpointAdapter<InternalGateway, gateway::Ga
   }
   [[nodiscard]] SendRate get_send_rate(PeerId robot) const override {
     return get_core().get_send_rate(get_time(), robot);
+  }
+  [[nodiscard]] bool has_left(PeerId robot) const override { return get_core().has_left(robot); }
+  void set_downlink_source(PeerId robot, DownlinkSource source) override {
+    get_core().set_downlink_source(get_time(), robot, source);
+    flush();
   }
   [[nodiscard]] bool has_standby(PeerId robot) const override {
     return get_core().has_standby(robot);

@@ -3,6 +3,7 @@
 // What the daemons need of a Robot or a Gateway beyond the public API.
 
 #include "base/disposition.h"
+#include "base/downlink_source.h"
 #include "core/gateway/peer_changes.h"
 #include "mpdgram/gateway.h"
 #include "mpdgram/robot.h"
@@ -41,12 +42,24 @@ class InternalRobot : public InternalEndpoint<Robot> {
   /// Ignores those that already had a hint, were never sent or are older than kMaxLifetime, and
   /// every connection but the current one.
   virtual void report_loss(Epoch epoch, SequenceNumber first_sequence, std::uint64_t count) = 0;
+  /// Like send, but does not wait for the end of a move. It can overtake earlier calls of send.
+  [[nodiscard]] virtual SendResult send_at_once(Payload payload, const SendOptions& options) = 0;
+  /// Sets how much of each lifetime a relay needs, and a move may therefore not use for waiting.
+  virtual void set_relay_delay(Duration delay) = 0;
+  /// Returns true if an accepted datagram has been neither transmitted nor refused.
+  [[nodiscard]] virtual bool has_queued_datagrams() const = 0;
+  /// Like close, but resets the connections at once.
+  virtual void abort() = 0;
 };
 
 class InternalGateway : public InternalEndpoint<Gateway> {
  public:
   /// Returns true if `robot` has completed a handshake, and has not yet decided to move here.
   [[nodiscard]] virtual bool has_standby(PeerId robot) const = 0;
+  /// Returns true once the last datagram of a robot that has moved away was taken or given up.
+  [[nodiscard]] virtual bool has_left(PeerId robot) const = 0;
+  /// Applies to the current connection of `robot`, if it has one.
+  virtual void set_downlink_source(PeerId robot, DownlinkSource source) = 0;
 
   // These replace set_robots and get_statistics, whose time grows with the number of robots.
 

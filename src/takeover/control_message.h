@@ -66,6 +66,8 @@ struct LeaseRequest {
   std::uint32_t term = 0;
   bool is_supervisor = false;       ///< Set by the gateway.
   std::uint64_t command_count = 0;  ///< The commands that the session has sent.
+  bool is_command_route = false;    ///< Further commands may follow through this gateway.
+  Milliseconds operator_rtt{};      ///< The round-trip time to the operator's most distant gateway.
   TakeoverHealth health;
   SendRate operator_rate;  ///< Set by the gateway to its send rate towards the operator.
   /// To a gateway, the robot's name. To a robot, the operator's, as authenticated by the gateway.
@@ -82,6 +84,8 @@ struct LeaseStatus {
   RobotIdentity identity;
   /// A robot with the same key has just displaced this one from a gateway.
   bool has_duplicate = false;
+  /// In a planned move, the connection that the robot is leaving. Otherwise 0.
+  Epoch previous_epoch = 0;
   std::uint32_t term = 0;  ///< How many times the instance has granted the lease.
   SessionId session{};     ///< 0 after a release, and for every other session.
   Milliseconds remaining_time{};
@@ -115,10 +119,11 @@ struct RelayedDatagram {
   Payload payload;
 };
 
-/// Tells an operator that the robot's connection to this gateway has ended.
+/// Tells an operator that the robot's connection to this gateway has ended, or that no datagram of
+/// it follows because the robot has moved.
 struct RelayedReset {
   Epoch epoch = 0;
-  ResetReason reason = ResetReason::closed;
+  Reset reset;
 };
 
 /// What a gateway did with a LeaseRequest, in the order of the request's progress.

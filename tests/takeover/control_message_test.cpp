@@ -14,23 +14,35 @@ TEST(ControlMessageTest, HasDocumentedEncoding) {
       {LeaseRequest{SessionId{7},
                     LeaseAction::release,
                     InstanceId{5},
+                    4,
                     true,
                     6,
+                    true,
+                    3ms,
                     {{4, MissCause::too_slow}, {3, MissCause::robot_link_full}, 258ms, true},
                     {259, false},
                     "r",
                     {9}},
-       "\x21\0\0\0\0\0\0\0\7\2\0\0\0\0\0\0\0\5\1\0\0\0\0\0\0\0\6\4\1\3\2\0\0\1\2\1"
-       "\0\0\0\0\0\0\1\3\0\0\0\0\1r\0\0\0\1\11"sv},
-      {LeaseStatus{
-           {InstanceId{5}, InstallationId{4}}, true, SessionId{7}, 258ms, false, 6, 3ms, "o", {9}},
-       "\x22\0\0\0\0\0\0\0\5\0\0\0\0\0\0\0\4\1\0\0\0\0\0\0\0\7\0\0\1\2\0"
+       "\x21\0\0\0\0\0\0\0\7\2\0\0\0\0\0\0\0\5\0\0\0\4\1\0\0\0\0\0\0\0\6\1\0\0\0\3"
+       "\4\1\3\2\0\0\1\2\1\0\0\0\0\0\0\1\3\0\0\0\0\1r\0\0\0\1\11"sv},
+      {LeaseStatus{{InstanceId{5}, InstallationId{4}},
+                   true,
+                   2,
+                   3,
+                   SessionId{7},
+                   258ms,
+                   false,
+                   6,
+                   3ms,
+                   "o",
+                   {9}},
+       "\x22\0\0\0\0\0\0\0\5\0\0\0\0\0\0\0\4\1\0\0\0\0\0\0\0\2\0\0\0\3\0\0\0\0\0\0\0\7\0\0\1\2\0"
        "\0\0\0\0\0\0\0\6\0\0\0\3\0\0\0\1o\0\0\0\1\11"sv},
       {Command{SessionId{7}, 6, 3, to_payload("p")},
        "\x23\0\0\0\0\0\0\0\7\0\0\0\0\0\0\0\6\3\0\0\0\1p"sv},
       {RelayedDatagram{5, 6, 4, 3, Priority::low, to_payload("p")},
        "\x24\0\0\0\0\0\0\0\5\0\0\0\0\0\0\0\6\0\0\0\4\3\2\0\0\0\1p"sv},
-      {RelayedReset{5, ResetReason::timeout}, "\x25\0\0\0\0\0\0\0\5\2"sv},
+      {RelayedReset{5, {ResetReason::timeout, true}}, "\x25\0\0\0\0\0\0\0\5\2\1"sv},
       {GatewayAnswer{RequestProgress::forwarded, true}, "\x26\4\1"sv},
       {RelayedLoss{5, 6, 3}, "\x29\0\0\0\0\0\0\0\5\0\0\0\0\0\0\0\6\0\0\0\3"sv},
       {RelayedGap{}, "\x27"sv},
@@ -44,7 +56,7 @@ TEST(ControlMessageTest, HasDocumentedEncoding) {
 
 TEST(ControlMessageTest, AnswersTruncationOtherVersionUnknownTypeAndInvalidFields) {
   for (const std::string_view bytes :
-       {"\x23\0\0"sv, "\x17"sv, "\x2f"sv, "\x26\5\0"sv, "\x25\0\0\0\0\0\0\0\5\77"sv}) {
+       {"\x23\0\0"sv, "\x17"sv, "\x2f"sv, "\x26\5\0"sv, "\x25\0\0\0\0\0\0\0\5\77\0"sv}) {
     const auto message = decode_control_message(to_payload(bytes));
     ASSERT_FALSE(message) << testing::PrintToString(bytes);
     EXPECT_EQ(message.error().first_byte, bytes.front());
@@ -88,7 +100,7 @@ TEST(RelayReceiverTest, DropsPreviousGatewayAfterNewerEpoch) {
   EXPECT_TRUE(receiver.handle_datagram({.epoch = 1, .sequence = 10}, {}));
   EXPECT_TRUE(receiver.handle_datagram({.epoch = 2, .sequence = 0}, {}));
   EXPECT_FALSE(receiver.handle_datagram({.epoch = 1, .sequence = 11}, {}));
-  receiver.handle_reset({1, ResetReason::timeout});
+  receiver.handle_reset({1, {ResetReason::timeout}});
   EXPECT_THAT(receiver.take_events(),
               ElementsAre(Event{{}, 1, Connected{}}, Event{{}, 1, Reset{ResetReason::superseded}},
                           Event{{}, 2, Connected{}}));
@@ -125,7 +137,7 @@ TEST(RelayReceiverTest, DropsDelayedDatagramFromBeforeRobotLostItsEpoch) {
 TEST(RelayReceiverTest, ContinuesWithGreaterEpochAfterResetOfOperatorLeg) {
   RelayReceiver receiver;
   EXPECT_TRUE(receiver.handle_datagram({.epoch = 1, .sequence = 10}, {}));
-  receiver.end_connection(ResetReason::timeout);
+  receiver.end_connection({ResetReason::timeout});
   EXPECT_FALSE(receiver.handle_datagram({.epoch = 1, .sequence = 10}, {}));
   EXPECT_TRUE(receiver.handle_datagram({.epoch = 1, .sequence = 20}, {}));
   EXPECT_THAT(receiver.take_events(),

@@ -43,6 +43,10 @@ struct SentDatagram {
 class FakeGateway : public api::InternalGateway {
  public:
   [[nodiscard]] bool has_standby(PeerId robot) const override { return robot == standby_robot; }
+  [[nodiscard]] bool has_left(PeerId robot) const override { return robot == departed_robot; }
+  void set_downlink_source(PeerId /*robot*/, DownlinkSource source) override {
+    downlink_source = source;
+  }
   SendResult send_batch(PeerId peer, Batch batch, const SendOptions& options) override {
     if (is_refusing) {
       return tl::unexpected{Refusal{RefusalReason::would_block}};
@@ -88,6 +92,8 @@ class FakeGateway : public api::InternalGateway {
   std::vector<std::size_t> batch_sizes;
   bool is_refusing = false;
   std::optional<PeerId> standby_robot;
+  std::optional<PeerId> departed_robot;
+  DownlinkSource downlink_source = DownlinkSource::applications;
   SendId next_send_id = 0;
 
  private:

@@ -146,6 +146,31 @@ TEST_F(RelayTest, CommandsWaitForRobotWithStandbyConnection) {
   EXPECT_EQ(robot_side.sent.at(0).decode_message<Command>().session, kSession);
 }
 
+TEST_F(RelayTest, KeepsDownlinkOpenUntilOperatorHasSwitchedOrLeaseEnds) {
+  grant_lease_to_alice();
+  LeaseRequest request = make_acquisition();
+  for (const bool is_command_route : {false, true}) {
+    request.is_command_route = is_command_route;
+    receive_message(kAlice, request);
+    EXPECT_EQ(robot_side.downlink_source,
+              is_command_route ? DownlinkSource::relay : DownlinkSource::relay_finished);
+  }
+  robot_relay.remove_expired_state(kStart + 3s);
+  EXPECT_EQ(robot_side.downlink_source, DownlinkSource::applications);
+}
+
+TEST_F(RelayTest, EndsStreamOnceWhenRobotHasLeft) {
+  grant_lease_to_alice();
+  clear_records();
+  receive_slices({0});
+  robot_side.departed_robot = kRobot;
+  robot_relay.send_notices();
+  robot_relay.send_notices();
+  run_workers();
+  ASSERT_EQ(operator_side.sent.size(), 2);
+  EXPECT_TRUE(operator_side.sent[1].decode_message<RelayedReset>().reset.is_planned_move);
+}
+
 TEST_F(RelayTest, HidesSessionOfHolderFromOtherOperators) {
   receive_message(kBob, make_acquisition(SessionId{8}));
   grant_lease_to_alice();

@@ -50,6 +50,7 @@ struct EventDetailWriter {
   void operator()(const Reset& reset) const {
     output.type = MPDGRAM_EVENT_RESET;
     output.reset_reason = static_cast<mpdgram_reset_reason>(reset.reason);
+    output.is_planned_move = reset.is_planned_move;
   }
   void operator()(const Rejected& rejected) const {
     output.type = MPDGRAM_EVENT_REJECTED;

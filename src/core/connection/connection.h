@@ -96,6 +96,9 @@ class Connection {
   [[nodiscard]] bool has_move_intent() const { return state_.move_intent.is_moving; }
   [[nodiscard]] wire::ServiceNotice get_service_notice() const { return state_.service_notice; }
   [[nodiscard]] const wire::PhaseNotice& get_peer_phase() const { return state_.peer_phase; }
+  [[nodiscard]] const wire::PhaseNotice& get_peer_downlink_phase() const {
+    return state_.peer_downlink_phase;
+  }
   /// Returns the range of the open subflows' smoothed round-trip times, or zeros without any.
   [[nodiscard]] RttRange get_rtt_range() const;
   [[nodiscard]] std::size_t count_responsive_paths(TimePoint now) const;

@@ -52,6 +52,7 @@ struct ConnectionState {
   wire::MoveIntent move_intent;
   wire::ServiceNotice service_notice;
   wire::PhaseNotice peer_phase;
+  wire::PhaseNotice peer_downlink_phase;
   GatewayListExchange gateway_list{secret, outbox};
 };
 

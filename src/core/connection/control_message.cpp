@@ -23,7 +23,9 @@ struct SubjectVisitor {
   Subject operator()(const wire::ServiceNotice& /*message*/) const {
     return {Subject::Kind::service};
   }
-  Subject operator()(const wire::PhaseNotice& /*message*/) const { return {Subject::Kind::phase}; }
+  Subject operator()(const wire::PhaseNotice& message) const {
+    return {Subject::Kind::phase, static_cast<std::uint8_t>(message.is_for_downlink())};
+  }
   Subject operator()(const wire::GatewayListId& /*message*/) const {
     return {Subject::Kind::gateway_list};
   }

@@ -16,6 +16,8 @@ constexpr Duration kConnectTimeout = 1s;
 constexpr int kConnectRoundTripCount = 4;
 /// Covers a datagram's default lifetime, the peer's group commit and its delivery report.
 constexpr Duration kOutcomeTimeout = 1s;
+/// The last delivery report of a robot need not wait for the regular commit.
+constexpr Duration kClosingCommitInterval = 20ms;
 /// Datagrams may arrive this long after the notice that follows them, even on short paths.
 constexpr Duration kMinFlushTime = 40ms;
 
@@ -42,6 +44,11 @@ bool Session::is_activated_by_peer() const {
   return state_ == SessionState::standby &&
          (connection_.get_peer_phase().phase != wire::Phase::standby ||
           connection_.get_transfer().is_readable());
+}
+
+bool Session::has_received_last_datagram() const {
+  return is_downlink_ending_ && connection_.get_transfer().get_next_receive_sequence() >=
+                                    connection_.get_peer_downlink_phase().sent_count;
 }
 
 bool Session::is_readable() const {
@@ -94,11 +101,15 @@ void Session::update_state(TimePoint now) {
   if (!connection_.get_reset_reason()) {
     const connection::Transfer& transfer = connection_.get_transfer();
     update_phase(now);
+    update_downlink_phase(now);
     if (state_ == SessionState::connected) {
       update_reachability(now);
       return;
     }
     if (state_ == SessionState::closing) {
+      if (is_robot_) {
+        context_.log.schedule_commit(now + kClosingCommitInterval);
+      }
       if (now >= state_deadline_ || !transfer.has_pending_outcomes()) {
         connection_.close(now, close_reason_);
       }
@@ -137,7 +148,7 @@ void Session::activate(TimePoint now) {
 
 std::optional<RefusalReason> Session::send_batch(TimePoint now, SendId first_send_id, Batch batch,
                                                  const SendOptions& options) {
-  if (state_ != SessionState::connected) {
+  if (state_ != SessionState::connected || (is_downlink_ending_ && !is_robot_)) {
     return RefusalReason::not_connected;
   }
   latest_send_deadline_ =
@@ -160,6 +171,9 @@ void Session::close(TimePoint now, ResetReason reason) {
     state_deadline_ = now + kOutcomeTimeout;
     close_reason_ = reason;
     connection_.get_transfer().stop_receiving();
+    if (is_robot_) {  // Each further datagram would be a gap, whose report the close waits for.
+      request_downlink_end(now);
+    }
   }
 }
 
@@ -216,9 +230,7 @@ void Session::update_phase(TimePoint now) {
   if (const wire::PhaseNotice& peer = connection_.get_peer_phase();
       peer.phase == wire::Phase::leaving) {
     if (is_active_) {
-      // The robot's next datagrams cannot wait for the deadline of one that was lost.
-      transfer.limit_wait(now, peer.sent_count,
-                          now + std::max(connection_.get_rtt_range().max, kMinFlushTime));
+      limit_wait(now, peer.sent_count);
       end_residence();
     }
     if (transfer.get_next_receive_sequence() >= peer.sent_count) {
@@ -227,11 +239,34 @@ void Session::update_phase(TimePoint now) {
   }
 }
 
+void Session::update_downlink_phase(TimePoint now) {
+  const wire::PhaseNotice& peer = connection_.get_peer_downlink_phase();
+  if (is_robot_) {
+    if (peer.phase == wire::Phase::finished && !std::exchange(is_downlink_ending_, true)) {
+      limit_wait(now, peer.sent_count);
+    }
+    return;
+  }
+  const bool is_requested = peer.phase == wire::Phase::switching;
+  const bool has_left = connection_.get_peer_phase().phase == wire::Phase::leaving;
+  is_downlink_ending_ |= (is_requested && downlink_source_ != DownlinkSource::relay) ||
+                         (has_left && downlink_source_ == DownlinkSource::relay_finished);
+  if (is_downlink_ending_ && !connection_.get_transfer().has_queued_datagrams()) {
+    announce_phase(now, wire::Phase::finished);
+  }
+}
+
+/// The datagrams of the next connection cannot wait for the deadline of one that was lost.
+void Session::limit_wait(TimePoint now, SequenceNumber sent_count) {
+  connection_.get_transfer().limit_wait(
+      now, sent_count, now + std::max(connection_.get_rtt_range().max, kMinFlushTime));
+}
+
 void Session::announce_phase(TimePoint now, wire::Phase phase) {
-  if (phase > phase_) {
-    phase_ = phase;
-    connection_.send_message(
-        now, wire::PhaseNotice{phase, connection_.get_transfer().get_next_send_sequence()});
+  const wire::PhaseNotice notice{phase, connection_.get_transfer().get_next_send_sequence()};
+  if (wire::Phase& latest = notice.is_for_downlink() ? downlink_phase_ : phase_; phase > latest) {
+    latest = phase;
+    connection_.send_message(now, notice);
   }
 }
 
@@ -250,7 +285,8 @@ void Session::finish(TimePoint now, ResetReason reason) {
     closed_record_ = {id_, reason, first_undelivered_sequence};
     write_last_records(now);
     ++context_.totals.resets[static_cast<std::size_t>(reason)];
-    push_event(Reset{reason});
+    const bool has_left = is_leaving_ || connection_.get_peer_phase().phase == wire::Phase::leaving;
+    push_event(Reset{reason, has_left});
   }
 }
 

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/downlink_source.h"
 #include "base/software_version.h"
 #include "core/connection/connection.h"
 #include "core/crypto/connection_secret.h"
@@ -75,6 +76,11 @@ class Session {
   [[nodiscard]] bool is_flushed() const {
     return connection_.get_peer_phase().phase == wire::Phase::flushed;
   }
+  /// Gateway only: returns true once it has taken or given up the last datagram of a robot that has
+  /// left.
+  [[nodiscard]] bool has_flushed() const { return phase_ == wire::Phase::flushed; }
+  /// Robot only: returns true once the downlink has ended, and none of it waits.
+  [[nodiscard]] bool has_received_last_datagram() const;
   [[nodiscard]] TimePoint get_latest_send_deadline() const { return latest_send_deadline_; }
   [[nodiscard]] bool is_reachable() const { return is_reachable_; }
   [[nodiscard]] bool is_readable() const;
@@ -104,6 +110,10 @@ class Session {
                                                         Batch batch, const SendOptions& options);
   /// Robot only: tells the gateway, after the queued datagrams, that no more will follow.
   void leave() { is_leaving_ = true; }
+  /// Robot only: has the gateway refuse further datagrams, and report its last one.
+  void request_downlink_end(TimePoint now) { announce_phase(now, wire::Phase::switching); }
+  /// Gateway only.
+  void set_downlink_source(DownlinkSource source) { downlink_source_ = source; }
   /// While delivery is paused, arriving datagrams stay in the receive buffer.
   void set_delivery_paused(bool is_paused) { is_delivery_paused_ = is_paused; }
   /// Probes every open path, and counts the peer as silent until it is heard, even with no path.
@@ -118,6 +128,9 @@ class Session {
   [[nodiscard]] TimePoint get_silence_deadline() const;
   void update_reachability(TimePoint now);
   void update_phase(TimePoint now);
+  void update_downlink_phase(TimePoint now);
+  /// Gives up soon on the missing ones of the peer's `sent_count` datagrams.
+  void limit_wait(TimePoint now, SequenceNumber sent_count);
   void announce_phase(TimePoint now, wire::Phase phase);
   void end_residence();
   void finish(TimePoint now, ResetReason reason);
@@ -130,6 +143,9 @@ class Session {
   Epoch epoch_;
   SessionState state_ = SessionState::connecting;
   wire::Phase phase_ = wire::Phase::standby;
+  wire::Phase downlink_phase_ = wire::Phase::standby;
+  DownlinkSource downlink_source_ = DownlinkSource::applications;
+  bool is_downlink_ending_ = false;
   bool is_robot_;
   bool is_operator_;
   bool uses_previous_key_;

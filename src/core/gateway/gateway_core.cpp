@@ -90,6 +90,18 @@ class GatewayCoreImpl final : public endpoint::BasicCore<GatewayCore> {
     return standby != nullptr && standby->get_connection().has_move_intent();
   }
 
+  [[nodiscard]] bool has_left(PeerId robot) const override {
+    const endpoint::Session* session =
+        get_sessions().find_session(robots_[robot].destination.connection_id);
+    return session != nullptr && session->has_flushed();
+  }
+
+  void set_downlink_source(TimePoint now, PeerId robot, DownlinkSource source) override {
+    get_sessions().modify_session(
+        now, robots_[robot].destination.connection_id,
+        [&](endpoint::Session& session) { session.set_downlink_source(source); });
+  }
+
   [[nodiscard]] std::optional<PeerId> find_robot(std::string_view name) const override {
     return robots_.find_by_name(name);
   }

@@ -13,7 +13,8 @@ constexpr Duration kReadMargin = std::chrono::milliseconds{15};
 void Handover::start(TimePoint now, ConnectionId old_id, ConnectionId new_id) {
   old_id_ = old_id;
   new_id_ = new_id;
-  downlink_end_time_ = now + kDownlinkOverlap;
+  overlap_end_time_ = now + kDownlinkOverlap;
+  downlink_end_time_ = overlap_end_time_ + kMaxLifetime;
   sessions_.modify_session(now, old_id, [&](endpoint::Session& session) {
     // Without the gateway's report, the expiry of all earlier datagrams ends the wait.
     uplink_end_time_ = session.get_latest_send_deadline();
@@ -38,15 +39,20 @@ void Handover::update_state(TimePoint now) {
   if (now >= uplink_end_time_ || old_session->is_flushed()) {
     uplink_end_time_ = kNever;
   }
+  if (downlink_end_time_ == kNever) {
+    return;
+  }
   const TimePoint deadline =
       new_session->get_connection().get_transfer().get_earliest_receive_deadline();
-  if (downlink_end_time_ != kNever && deadline != kNever) {
-    // What the old gateway sent before this datagram arrives within a round trip.
-    const Duration rtt = old_session->get_connection().get_rtt_range().max;
-    downlink_end_time_ = std::min({downlink_end_time_, now + rtt, deadline - kReadMargin});
+  if (deadline != kNever) {
+    downlink_end_time_ = std::min(downlink_end_time_, deadline - kReadMargin);
   }
-  if (now >= downlink_end_time_) {
+  if (now >= downlink_end_time_ || old_session->has_received_last_datagram()) {
     switch_downlink(now);
+  } else if (overlap_end_time_ != kNever && (deadline != kNever || now >= overlap_end_time_)) {
+    overlap_end_time_ = kNever;
+    sessions_.modify_session(
+        now, old_id_, [&](endpoint::Session& session) { session.request_downlink_end(now); });
   }
 }
 
@@ -58,7 +64,7 @@ void Handover::finish(TimePoint now) {
 }
 
 void Handover::switch_downlink(TimePoint now) {
-  downlink_end_time_ = kNever;
+  overlap_end_time_ = downlink_end_time_ = kNever;
   sessions_.modify_session(
       now, old_id_, [&](endpoint::Session& session) { session.close(now, ResetReason::drained); });
   sessions_.modify_session(now, new_id_,

@@ -4,12 +4,13 @@
 
 namespace mpdgram::robot {
 
-/// Keeps the order of both directions across a planned move, for an application that both gateways
-/// serve, whatever their distances.
+/// Keeps the order of both directions across a planned move, and loses nothing, for an application
+/// that both gateways serve, whatever their distances.
 ///
 /// Uplink: new datagrams wait until the old gateway reports that it has handed over the earlier
 /// ones. Downlink: the old session keeps delivering until the application has evidently switched
-/// to the new gateway, and the new session's datagrams wait for those still in flight.
+/// to the new gateway. The robot then has the old gateway end its downlink, and the new session's
+/// datagrams wait for the last one of that. In both directions, no datagram waits until it is late.
 class Handover {
  public:
   explicit Handover(endpoint::SessionTable& sessions) : sessions_(sessions) {}
@@ -28,7 +29,7 @@ class Handover {
   }
   [[nodiscard]] bool is_active() const { return get_next_timeout() != kNever; }
   [[nodiscard]] TimePoint get_next_timeout() const {
-    return std::min(uplink_end_time_, downlink_end_time_);
+    return std::min({uplink_end_time_, overlap_end_time_, downlink_end_time_});
   }
 
  private:
@@ -39,6 +40,8 @@ class Handover {
   ConnectionId new_id_{};
   SendRate old_rate_;
   TimePoint uplink_end_time_ = kNever;
+  /// When the robot asks the old gateway to end its downlink at the latest.
+  TimePoint overlap_end_time_ = kNever;
   TimePoint downlink_end_time_ = kNever;
 };
 

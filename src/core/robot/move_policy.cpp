@@ -107,7 +107,8 @@ TimePoint MovePolicy::get_failure_time(const endpoint::Session& session,
 TimePoint MovePolicy::find_probe_time(TimePoint now, const endpoint::Session& session,
                                       bool has_permanent_standby) const {
   const connection::Connection& connection = session.get_connection();
-  TimePoint probe_time = connection.get_last_receive_time() + kDrivenFeedbackInterval;
+  TimePoint probe_time =
+      std::max(connection.get_last_receive_time(), latest_probe_time_) + kDrivenFeedbackInterval;
   if (has_permanent_standby && !silence_.is_silent()) {
     probe_time = std::max(connection.get_transfer().get_latest_request_time(), latest_probe_time_) +
                  kStandbyFeedbackInterval;

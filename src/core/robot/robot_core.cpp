@@ -71,6 +71,18 @@ class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
     return first_send_id;
   }
 
+  SendResult send_at_once(TimePoint now, Batch batch, const SendOptions& options) override {
+    return send_to(now, destination_, batch, options);
+  }
+
+  void set_relay_delay(Duration delay) override { relay_delay_ = delay; }
+
+  [[nodiscard]] bool has_queued_datagrams() const override {
+    const endpoint::Session* current = find_current_session();
+    return !held_.empty() ||
+           (current != nullptr && current->get_connection().get_transfer().has_queued_datagrams());
+  }
+
   [[nodiscard]] SendRate get_send_rate(TimePoint now) const override {
     return get_rate_to(now, destination_);
   }
@@ -174,7 +186,7 @@ class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
   }
 
   [[nodiscard]] Duration get_transit_time() const {
-    return connector_.get_expected_rtt() + kReleaseMargin;
+    return connector_.get_expected_rtt() + relay_delay_ + kReleaseMargin;
   }
 
   /// A new connection does not know its paths' capacities yet, so this assumes half the old rate.
@@ -252,6 +264,7 @@ class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
   Connector connector_;
   GatewayLearner learner_;
   HoldQueue held_;
+  Duration relay_delay_{};
 };
 
 Result<void> validate_config(const RobotCoreConfig& config) {

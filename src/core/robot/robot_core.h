@@ -66,6 +66,11 @@ class RobotCore : public endpoint::EndpointCore {
   [[nodiscard]] virtual SendResult send_batch(TimePoint now, Batch batch,
                                               const SendOptions& options) = 0;
   [[nodiscard]] virtual SendRate get_send_rate(TimePoint now) const = 0;
+  /// api::InternalRobot documents these three.
+  [[nodiscard]] virtual SendResult send_at_once(TimePoint now, Batch batch,
+                                                const SendOptions& options) = 0;
+  virtual void set_relay_delay(Duration delay) = 0;
+  [[nodiscard]] virtual bool has_queued_datagrams() const = 0;
   /// Emits LossHint events for datagrams of the current connection, if that has `epoch`.
   virtual void report_loss(TimePoint now, Epoch epoch, SequenceNumber first_sequence,
                            std::uint64_t count) = 0;

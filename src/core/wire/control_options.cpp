@@ -66,7 +66,7 @@ void write_fields(const PhaseNotice& option, ByteWriter& writer) {
 }
 bool read_fields(PhaseNotice& option, ByteReader& reader) {
   option = {reader.read_integer<Phase>(), reader.read_integer<std::uint64_t, 6>()};
-  return option.phase <= Phase::flushed;
+  return option.phase <= Phase::finished;
 }
 
 void write_fields(const CloseReason& option, ByteWriter& writer) {

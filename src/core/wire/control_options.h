@@ -59,15 +59,20 @@ struct MoveRequest {
   friend bool operator==(const MoveRequest&, const MoveRequest&) = default;
 };
 
-/// How far one end of a connection has come. It never goes back.
+/// How far one end of a connection has come. It never goes back. The phases from `switching` on
+/// concern the downlink, and are a sequence of their own.
 enum class Phase : std::uint8_t {
-  standby,  ///< The robot does not use the connection yet.
-  active,   ///< The robot uses it.
-  leaving,  ///< The robot has transmitted its last datagram on it.
-  flushed,  ///< The gateway has delivered or given up each of those datagrams.
+  standby,    ///< The robot does not use the connection yet.
+  active,     ///< The robot uses it.
+  leaving,    ///< The robot has transmitted its last datagram on it.
+  flushed,    ///< The gateway has delivered or given up each of those datagrams.
+  switching,  ///< The robot asks the gateway to accept no more datagrams for it.
+  finished,   ///< The gateway has transmitted its last datagram.
 };
 
 struct PhaseNotice {
+  [[nodiscard]] bool is_for_downlink() const { return phase >= Phase::switching; }
+
   Phase phase = Phase::standby;
   std::uint64_t sent_count = 0;  ///< 48 bits: how many datagrams the sender has transmitted.
   friend bool operator==(const PhaseNotice&, const PhaseNotice&) = default;

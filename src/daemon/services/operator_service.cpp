@@ -13,6 +13,9 @@
 namespace mpdgram::daemon {
 namespace {
 
+constexpr std::uint64_t kTakeoverTimerToken = kPortTokenCount;
+constexpr std::uint64_t kFirstLinkToken = kTakeoverTimerToken + 1;
+
 takeover::TakeoverConfig make_takeover_config(const OperatorServiceConfig& config) {
   Duration max_lifetime = config.channels.empty() ? kMaxLifetime : kMinLifetime;
   for (const ChannelConfig& channel : config.channels) {
@@ -25,13 +28,15 @@ takeover::TakeoverConfig make_takeover_config(const OperatorServiceConfig& confi
 /// Connects an operator's applications to one robot, through whichever gateway has the robot.
 class OperatorService final : public Service, public PeerSender {
  public:
-  OperatorService(const OperatorServiceConfig& config, io::Poller& poller)
-      : links_(poller, kPortTokenCount, takeover_),
+  OperatorService(const OperatorServiceConfig& config, io::Poller& poller, io::Timer timer)
+      : timer_(std::move(timer)),
+        links_(poller, kFirstLinkToken, takeover_),
         ports_(*this, poller, PortSet::Peers::single),
         takeover_(io::read_host_time(), make_takeover_config(config), host_) {}
 
-  [[nodiscard]] Result<void> open_sockets(const OperatorServiceConfig& config) {
-    return check_all(add_udp_port(ports_, config.channels),
+  [[nodiscard]] Result<void> open_sockets(const OperatorServiceConfig& config, io::Poller& poller) {
+    return check_all(poller.add_descriptor(timer_.get_descriptor(), kTakeoverTimerToken),
+                     add_udp_port(ports_, config.channels),
                      add_client_port(ports_, get_client_socket_path(config)))
         .and_then([&] { return links_.open_links(config.endpoint); });
   }
@@ -41,14 +46,15 @@ class OperatorService final : public Service, public PeerSender {
       ports_.handle_readable(token);
       return;
     }
-    GatewayLink& link = links_.get_link(token);
-    process_endpoint(
-        *link.endpoint,
-        [&](const Delivery& delivery) { takeover_.handle_delivery(*link.link, delivery); },
-        [&](const Event& event) {
-          takeover_.handle_event(*link.link, event);
-          link.state.handle_event(event, link.link->name);
-        });
+    if (token == kTakeoverTimerToken) {
+      takeover_.handle_timeout(io::read_host_time());
+    } else {
+      process_link(links_.get_link(token));
+    }
+    if (const TimePoint expiry = takeover_.get_next_timeout();
+        std::exchange(timer_expiry_, expiry) != expiry) {
+      timer_.set_expiry(io::read_host_time(), expiry);
+    }
     ports_.flush();
   }
 
@@ -68,6 +74,7 @@ class OperatorService final : public Service, public PeerSender {
     if (takeover_.get_lease().is_finished() && !std::exchange(is_closing_, true)) {
       for (const auto& [token, link] : links_) {
         link.endpoint->close();
+        handle_readable(token);  // Without a connection, it is closed with its last events unread.
       }
     }
   }
@@ -99,6 +106,18 @@ class OperatorService final : public Service, public PeerSender {
   [[nodiscard]] Result<void> get_result() const { return takeover_.get_lease().get_result(); }
 
  private:
+  void process_link(GatewayLink& link) {
+    process_endpoint(
+        *link.endpoint,
+        [&](const Delivery& delivery) { takeover_.handle_delivery(*link.link, delivery); },
+        [&](const Event& event) {
+          takeover_.handle_event(*link.link, event);
+          link.state.handle_event(event, link.link->name);
+        });
+  }
+
+  io::Timer timer_;
+  TimePoint timer_expiry_ = kNever;
   GatewayLinks links_;
   PortSet ports_;
   PortHost host_{ports_, ports_.get_counters(kOnlyPeer)};
@@ -111,12 +130,14 @@ class OperatorService final : public Service, public PeerSender {
 Result<void> run_operator(const OperatorServiceConfig& config) {
   const auto lock = log::lock_state_directory(config.endpoint.state_directory);
   auto supervisor = Supervisor::open(1);
-  return check_all(lock, supervisor).and_then([&] {
+  auto timer = io::Timer::open();
+  return check_all(lock, supervisor, timer).and_then([&] {
     Worker& worker = supervisor->get_worker(0);
-    auto service = std::make_unique<OperatorService>(config, worker.get_poller());
+    auto service =
+        std::make_unique<OperatorService>(config, worker.get_poller(), std::move(*timer));
     OperatorService& running_service = *service;
     worker.set_service(std::move(service));
-    return running_service.open_sockets(config)
+    return running_service.open_sockets(config, worker.get_poller())
         .and_then([&] {
           return supervisor->run_workers(
               make_supervisor_options(DaemonRole::operator_station, config));

@@ -65,7 +65,8 @@ class RobotService final : public Service, public PeerSender {
 
   void handle_tick(TimePoint now) override {
     lease_.handle_tick(now);
-    ports_.flush();
+    handle_readable(
+        kRobotToken);  // The tick may have closed the endpoint, whose last events are due.
   }
 
   std::optional<Snapshot> poll_snapshot(TimePoint now) override {
@@ -81,7 +82,7 @@ class RobotService final : public Service, public PeerSender {
   }
 
   void close() override {
-    robot_->close();
+    lease_.start_shutdown();
     handle_readable(kRobotToken);
   }
   [[nodiscard]] bool is_closed() const override { return robot_->is_closed(); }

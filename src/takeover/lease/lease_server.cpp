@@ -7,6 +7,8 @@ namespace {
 
 /// Covers the reconnect that follows a displacement.
 constexpr Duration kDisplacementReportDuration = std::chrono::seconds{3};
+/// Covers the group commits of a gateway and an operator, and their delivery reports.
+constexpr Duration kShutdownTimeout = std::chrono::seconds{1};
 
 }  // namespace
 
@@ -64,12 +66,21 @@ void LeaseServer::handle_event(const Event& event) {
     if (report->outcome == Outcome::refused) {
       count_refusal(report->refusal_reason, report->count);
     }
+    pending_outcome_count_ -= report->first_token != 0 ? report->count : 0;
+    if (shutdown_deadline_ != kNever) {
+      continue_shutdown(robot_.get_time());
+    }
     return;
   }
   const TimePoint now = robot_.get_time();
+  if (std::holds_alternative<Reset>(event.detail)) {
+    is_connected_ = is_connected_ && event.epoch != epoch_;
+    previous_epoch_ = 0;
+  }
   if (event.detail == EventDetail{Reachability{true}}) {
     lease_.handle_reconnect(now);
   } else if (std::holds_alternative<Connected>(event.detail)) {
+    previous_epoch_ = std::exchange(is_connected_, true) ? epoch_ : Epoch{};
     epoch_ = event.epoch;
     lease_.handle_reconnect(now);
     apply_lease_change(now);
@@ -83,9 +94,36 @@ void LeaseServer::handle_event(const Event& event) {
   }
 }
 
+void LeaseServer::handle_tick(TimePoint now) {
+  apply_lease_change(now);
+  continue_shutdown(now);
+}
+
+void LeaseServer::start_shutdown() {
+  const TimePoint now = robot_.get_time();
+  if (!lease_.is_held(now)) {
+    robot_.close();
+    return;
+  }
+  shutdown_deadline_ = now + kShutdownTimeout;
+  continue_shutdown(now);
+}
+
+void LeaseServer::continue_shutdown(TimePoint now) {
+  if (shutdown_deadline_ != kNever && (pending_outcome_count_ == 0 || now >= shutdown_deadline_)) {
+    shutdown_deadline_ = kNever;
+    robot_.abort();
+  }
+}
+
 SendResult LeaseServer::send_batch(Batch batch, const SendOptions& options) {
+  if (shutdown_deadline_ != kNever) {
+    return tl::unexpected{Refusal{RefusalReason::not_connected}};
+  }
   SendResult result = robot_.send_batch(batch, options);
-  if (!result) {
+  if (result) {
+    pending_outcome_count_ += batch.size();
+  } else {
     count_refusal(result.error().reason, batch.size());
   }
   return result;
@@ -104,6 +142,7 @@ void LeaseServer::handle_request(TimePoint now, TimePoint send_time, const Lease
   if (lease_.is_held_by(now, request)) {
     health_.update_health(now, request.health);
     operator_rate_ = request.operator_rate;
+    robot_.set_relay_delay(request.operator_rtt);
     drops_.count_drops(Direction::commands, MissCause::not_consumed, take_unconsumed_count());
     drops_.flush_reports([this](const DropReport& report) { return send_message(report); });
   } else if (request.health.has_duplicate) {
@@ -130,6 +169,7 @@ void LeaseServer::apply_lease_change(TimePoint now) {
   }
   health_.clear_health();
   operator_rate_.reset();
+  robot_.set_relay_delay({});
   drops_ = {};
   (void)take_unconsumed_count();
   const TransportPolicy policy = lease_.is_held(now)
@@ -152,13 +192,15 @@ std::uint64_t LeaseServer::take_unconsumed_count() {
 void LeaseServer::send_status(TimePoint now) {
   LeaseStatus status = lease_.get_status(now);
   status.has_duplicate = now < displacement_expiry_;
+  status.previous_epoch = previous_epoch_;
   status.uplink_lifetime = std::chrono::floor<Milliseconds>(config_.uplink_lifetime);
   status.exempt_channels = config_.lease.exempt_channels;
   send_message(status);  // The answer to the operator's next request replaces a refused status.
 }
 
 bool LeaseServer::send_message(const ControlMessage& message) {
-  return robot_.send(encode_control_message(message), kControlSendOptions).has_value();
+  // A new gateway relays nothing before the status, which must therefore precede held datagrams.
+  return robot_.send_at_once(encode_control_message(message), kControlSendOptions).has_value();
 }
 
 }  // namespace mpdgram::takeover

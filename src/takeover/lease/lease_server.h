@@ -32,8 +32,14 @@ class LeaseServer {
   void handle_delivery(const Delivery& delivery);
   /// Also passes `event` to the applications.
   void handle_event(const Event& event);
-  void handle_tick(TimePoint now) { apply_lease_change(now); }
+  void handle_tick(TimePoint now);
+  /// Starts an orderly shutdown, which is complete when the endpoint is closed.
+  ///
+  /// A driven robot obeys its operator while it collects the outcomes of its own datagrams, and
+  /// then resets the connection at once. A restart thus interrupts commands no longer than a crash.
+  void start_shutdown();
 
+  /// `options` needs a token.
   [[nodiscard]] SendResult send_batch(Batch batch, const SendOptions& options);
   /// Returns the rate of the slower leg while the lease is held.
   [[nodiscard]] SendRate get_send_rate() const;
@@ -47,6 +53,7 @@ class LeaseServer {
   void handle_request(TimePoint now, TimePoint send_time, const LeaseRequest& request);
   void write_command(bool is_permitted, const Delivery& delivery, std::string_view sender_name);
   void apply_lease_change(TimePoint now);
+  void continue_shutdown(TimePoint now);
   void count_refusal(RefusalReason reason, std::uint64_t count);
   [[nodiscard]] std::uint64_t take_unconsumed_count();
   void send_status(TimePoint now);
@@ -62,7 +69,11 @@ class LeaseServer {
   std::optional<SendRate> operator_rate_;
   DropCounters drops_;
   std::uint64_t unconsumed_count_ = 0;
-  Epoch epoch_ = 0;  ///< Of the latest connection.
+  Epoch epoch_ = 0;           ///< Of the latest connection.
+  Epoch previous_epoch_ = 0;  ///< See LeaseStatus.
+  bool is_connected_ = false;
+  std::uint64_t pending_outcome_count_ = 0;  ///< Of the applications' datagrams.
+  TimePoint shutdown_deadline_ = kNever;
   /// Until then, statuses report that another robot has displaced this one.
   TimePoint displacement_expiry_ = TimePoint::min();
 };

@@ -49,6 +49,22 @@ void Link::send_message(const ControlMessage& message) const {
   }
 }
 
+Duration measure_max_rtt(const std::deque<Link>& links) {
+  Duration max_rtt{};
+  for (const Link& link : links) {
+    for (const ConnectionStatistics& connection : link.endpoint.get_statistics().connections) {
+      std::optional<Duration> rtt;
+      for (const PathStatistics& path : connection.paths) {
+        if (path.smoothed_rtt > Duration{}) {
+          rtt = std::min(path.smoothed_rtt, rtt.value_or(Duration::max()));
+        }
+      }
+      max_rtt = std::max(max_rtt, rtt.value_or(Duration{}));
+    }
+  }
+  return max_rtt;
+}
+
 std::string describe_silence(const std::deque<Link>& links) {
   // A gateway that knows the robot and is not connected to it sends no answer.
   const auto get_rank = [](const Link& link) {

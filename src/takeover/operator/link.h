@@ -24,6 +24,8 @@ struct Link {
   void send_message(const ControlMessage& message) const;
 };
 
+/// Returns the round-trip time of the most distant connected gateway, on its fastest path.
+[[nodiscard]] Duration measure_max_rtt(const std::deque<Link>& links);
 /// Returns why no robot answers, evaluated by the gateway at which requests progress furthest.
 [[nodiscard]] std::string describe_silence(const std::deque<Link>& links);
 

@@ -33,7 +33,7 @@ void RelayReceiver::handle_robot_restart(TimePoint now, Epoch epoch) {
 }
 
 void RelayReceiver::start_connection(const RelayedDatagram& datagram) {
-  end_connection(ResetReason::superseded);
+  end_connection({ResetReason::superseded});
   epoch_ = datagram.epoch;
   stream_epoch_ = std::max(epoch_, stream_epoch_ + 1);
   is_connected_ = true;
@@ -43,13 +43,13 @@ void RelayReceiver::start_connection(const RelayedDatagram& datagram) {
 
 void RelayReceiver::handle_reset(const RelayedReset& reset) {
   if (reset.epoch == epoch_) {
-    end_connection(reset.reason);
+    end_connection(reset.reset);
   }
 }
 
-void RelayReceiver::end_connection(ResetReason reason) {
+void RelayReceiver::end_connection(const Reset& reset) {
   if (std::exchange(is_connected_, false)) {
-    events_.push_back({.epoch = stream_epoch_, .detail = Reset{reason}});
+    events_.push_back({.epoch = stream_epoch_, .detail = reset});
   }
 }
 

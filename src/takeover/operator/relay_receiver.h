@@ -20,11 +20,13 @@ class RelayReceiver {
   void handle_reset(const RelayedReset& reset);
   /// For a reset of the operator's leg. If the robot's connection outlives it, the stream continues
   /// with a greater epoch.
-  void end_connection(ResetReason reason);
+  void end_connection(const Reset& reset);
 
   /// Returns the Connected, Gap and Reset events that precede the latest datagram. A gap with a
   /// loss also covers the datagrams of unread channels around it.
   [[nodiscard]] std::vector<Event> take_events();
+  /// Returns true if more datagrams of the robot's connection with `epoch` may follow.
+  [[nodiscard]] bool is_receiving(Epoch epoch) const { return is_connected_ && epoch == epoch_; }
   /// Returns the epoch to deliver the latest datagram with. It never decreases.
   [[nodiscard]] Epoch get_stream_epoch() const { return stream_epoch_; }
 

@@ -18,6 +18,14 @@ constexpr int kIntervalDecayDivisor = 16;
 constexpr Duration kBlockingReasonLogDelay = std::chrono::seconds{1};
 constexpr Duration kBlockingReasonLogInterval = std::chrono::seconds{5};
 
+/// Returns nothing for an application's datagram. An undecodable message has no effect.
+std::optional<ControlMessage> decode_robot_message(const RelayedDatagram& datagram) {
+  if (datagram.channel != kControlChannel) {
+    return std::nullopt;
+  }
+  return decode_control_message(datagram.payload).value_or(RelayedGap{});
+}
+
 }  // namespace
 
 TakeoverClient::TakeoverClient(TimePoint now, TakeoverConfig config, Host& host)
@@ -46,6 +54,7 @@ void TakeoverClient::handle_delivery(Link& link, const Delivery& delivery) {
   if (const auto* reset = std::get_if<RelayedReset>(&*message)) {
     receiver_.handle_reset(*reset);
     write_stream_events();
+    handle_timeout(link.endpoint.get_time());
   } else if (const auto* answer = std::get_if<GatewayAnswer>(&*message)) {
     link.answer = *answer;
     if (answer->progress == RequestProgress::standby &&
@@ -62,19 +71,60 @@ void TakeoverClient::handle_delivery(Link& link, const Delivery& delivery) {
   }
 }
 
-void TakeoverClient::handle_relayed_datagram(Link& link, Delivery delivery,
+void TakeoverClient::handle_relayed_datagram(Link& link, const Delivery& delivery,
                                              const RelayedDatagram& datagram) {
-  const TimePoint now = link.endpoint.get_time();
   // A gateway relays application datagrams only from a robot that has granted this session's lease.
-  std::optional<ControlMessage> message;
-  if (datagram.channel == kControlChannel) {
+  const std::optional<ControlMessage> message = decode_robot_message(datagram);
+  if (message) {
     delivery.receipt.confirm();
-    // A message that cannot be decoded only fills its sequence number.
-    message = decode_control_message(datagram.payload).value_or(RelayedGap{});
-    if (!check_sender(now, delivery.capture_time, datagram.epoch, *message)) {
+    if (!check_sender(link.endpoint.get_time(), delivery.capture_time, datagram.epoch, *message)) {
       return;
     }
+    if (const auto* status = std::get_if<LeaseStatus>(&*message);
+        status != nullptr && status->previous_epoch != 0 && lease_.is_holder()) {
+      moving_epoch_ = datagram.epoch;
+      if (receiver_.is_receiving(status->previous_epoch)) {
+        move_buffer_.start_holding(status->previous_epoch);
+      }
+    }
   }
+  if (move_buffer_.hold_datagram(link, delivery, datagram)) {
+    route_commands(link, datagram.epoch);
+  } else {
+    append_to_stream(link, delivery, datagram, message);
+  }
+}
+
+void TakeoverClient::handle_timeout(TimePoint now) {
+  if (now < move_buffer_.get_release_time() &&
+      receiver_.is_receiving(move_buffer_.get_previous_epoch())) {
+    return;
+  }
+  receiver_.handle_reset({move_buffer_.get_previous_epoch(), {ResetReason::drained, true}});
+  while (auto held = move_buffer_.release_datagram()) {
+    held->datagram.payload = held->payload;
+    append_to_stream(*held->link, held->delivery, held->datagram,
+                     decode_robot_message(held->datagram));
+  }
+}
+
+/// In a planned move, the old link first transmits what it has queued. The request that follows
+/// tells the old gateway that the last command has passed.
+void TakeoverClient::route_commands(Link& link, Epoch epoch) {
+  const bool is_planned =
+      epoch == moving_epoch_ && command_link_ != nullptr && command_link_->is_connected;
+  if (&link == command_link_ || epoch <= move_buffer_.get_previous_epoch() ||
+      (is_planned && command_link_->endpoint.has_queued_datagrams())) {
+    return;
+  }
+  command_link_ = &link;
+  send_requests();
+}
+
+void TakeoverClient::append_to_stream(Link& link, Delivery delivery,
+                                      const RelayedDatagram& datagram,
+                                      const std::optional<ControlMessage>& message) {
+  const TimePoint now = link.endpoint.get_time();
   const auto lost_count = receiver_.handle_datagram(datagram, delivery.capture_time);
   if (!lost_count) {
     return;
@@ -83,7 +133,8 @@ void TakeoverClient::handle_relayed_datagram(Link& link, Delivery delivery,
     monitor_.count_offered(Direction::uplink, *lost_count + (message ? 0 : 1));
     monitor_.count_missed(Direction::uplink, *lost_count);
   }
-  robot_link_ = command_link_ = &link;
+  robot_link_ = &link;
+  route_commands(link, datagram.epoch);
   const Duration interval =
       std::min(now - std::min(now, std::exchange(last_arrival_time_, now)), kMaxArrivalInterval);
   longest_arrival_interval_ =
@@ -148,9 +199,7 @@ void TakeoverClient::handle_drop_report(const DropReport& report, std::string_vi
 void TakeoverClient::handle_event(Link& link, const Event& event) {
   link.handle_event(event);
   if (std::holds_alternative<Connected>(event.detail)) {
-    if (const auto request = make_request()) {
-      link.send_message(*request);
-    }
+    send_requests(&link);
   } else if (const auto* report = std::get_if<OutcomeReport>(&event.detail);
              report != nullptr && report->first_token != 0) {
     if (report->outcome == Outcome::refused) {
@@ -163,8 +212,9 @@ void TakeoverClient::handle_event(Link& link, const Event& event) {
   } else if (&link != robot_link_) {
     return;
   } else if (const auto* reset = std::get_if<Reset>(&event.detail)) {
-    receiver_.end_connection(reset->reason);
+    receiver_.end_connection({reset->reason});
     write_stream_events();
+    handle_timeout(link.endpoint.get_time());
   } else if (std::holds_alternative<Writable>(event.detail)) {
     write_event(event.detail);
   }
@@ -263,24 +313,23 @@ void TakeoverClient::set_reachability(bool is_reachable) {
   }
 }
 
-std::optional<LeaseRequest> TakeoverClient::make_request() const {
+void TakeoverClient::send_requests(const Link* only_link) const {
   auto request = lease_.get_request();
-  if (request) {
-    request->instance = selector_.get_selected_instance().value_or(InstanceId{});
-    request->command_count = command_count_;
-    request->health = reporter_.get_health();
-    for (ChannelId channel = 0; channel < kControlChannel; ++channel) {
-      if (host_.has_reader(PeerId{}, channel)) {
-        request->read_channels.push_back(channel);
-      }
+  if (!request) {
+    return;
+  }
+  request->instance = selector_.get_selected_instance().value_or(InstanceId{});
+  request->command_count = command_count_;
+  request->operator_rtt = std::chrono::ceil<Milliseconds>(measure_max_rtt(links_));
+  request->health = reporter_.get_health();
+  for (ChannelId channel = 0; channel < kControlChannel; ++channel) {
+    if (host_.has_reader(PeerId{}, channel)) {
+      request->read_channels.push_back(channel);
     }
   }
-  return request;
-}
-
-void TakeoverClient::send_requests() const {
-  if (const auto request = make_request()) {
-    for (const Link& link : links_) {
+  for (const Link& link : links_) {
+    if (only_link == nullptr || &link == only_link) {
+      request->is_command_route = &link == command_link_;
       link.send_message(*request);
     }
   }

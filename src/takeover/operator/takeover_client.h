@@ -5,6 +5,7 @@
 #include "takeover/operator/health_monitor.h"
 #include "takeover/operator/lease_client.h"
 #include "takeover/operator/link.h"
+#include "takeover/operator/move_buffer.h"
 #include "takeover/operator/relay_receiver.h"
 #include "takeover/operator/robot_selector.h"
 
@@ -33,6 +34,9 @@ class TakeoverClient {
   void handle_event(Link& link, const Event& event);
   /// Repeats the request. Must be called every kTickInterval.
   void handle_tick(TimePoint now);
+  /// Must be called at get_next_timeout, which only handle_delivery can make earlier.
+  void handle_timeout(TimePoint now);
+  [[nodiscard]] TimePoint get_next_timeout() const { return move_buffer_.get_release_time(); }
   /// Each link has its own SendIds, so `options` needs a token, which the outcomes return.
   [[nodiscard]] SendResult send_commands(Batch batch, SendOptions options);
   void release_lease(TimePoint now);
@@ -45,7 +49,12 @@ class TakeoverClient {
   [[nodiscard]] TakeoverDiagnosis get_diagnosis(TimePoint now) const;
 
  private:
-  void handle_relayed_datagram(Link& link, Delivery delivery, const RelayedDatagram& datagram);
+  void handle_relayed_datagram(Link& link, const Delivery& delivery,
+                               const RelayedDatagram& datagram);
+  /// `message` is the decoded payload of a datagram on kControlChannel.
+  void append_to_stream(Link& link, Delivery delivery, const RelayedDatagram& datagram,
+                        const std::optional<ControlMessage>& message);
+  void route_commands(Link& link, Epoch epoch);
   /// Returns true if the robot's control message belongs to the selected instance's stream.
   [[nodiscard]] bool check_sender(TimePoint now, TimePoint send_time, Epoch epoch,
                                   const ControlMessage& message);
@@ -55,8 +64,8 @@ class TakeoverClient {
   void write_stream_events();
   void write_event(const EventDetail& detail);
   void set_reachability(bool is_reachable);
-  [[nodiscard]] std::optional<LeaseRequest> make_request() const;
-  void send_requests() const;
+  /// Sends the request on all links, or only on `only_link`.
+  void send_requests(const Link* only_link = nullptr) const;
   /// Returns why the lease may not be requested yet, or an empty string.
   [[nodiscard]] std::string check_route(TimePoint now) const;
   /// Returns why the lease is not held or the robot is not heard, or an empty string.
@@ -66,7 +75,9 @@ class TakeoverClient {
   Host& host_;
   std::deque<Link> links_;
   Link* robot_link_ = nullptr;
-  Link* command_link_ = nullptr;  ///< Differs from `robot_link_` during a failover.
+  Link* command_link_ = nullptr;  ///< Differs from `robot_link_` during a move.
+  Epoch moving_epoch_ = 0;        ///< The latest connection that has begun with a planned move.
+  MoveBuffer move_buffer_;
   RobotSelector selector_;
   LeaseClient lease_;
   RelayReceiver receiver_;

@@ -56,7 +56,7 @@ bool Relay::handle_event(PeerRole role, const Event& event) {
 
 void Relay::send_notices() {
   for (auto& [peer, leg] : robot_legs_) {
-    leg.announce_standby();
+    leg.send_notices();
   }
 }
 

@@ -70,7 +70,7 @@ void RobotLeg::handle_event(const Event& event, RobotConnection connection) {
         is_relay_token(report->first_token)) {
       report_refusal(request->route, report->refusal_reason, report->count);
     } else if (const auto* reset = std::get_if<Reset>(&event.detail)) {
-      forwarder_.post_to_operator(request->route, RelayedReset{event.epoch, reset->reason});
+      forwarder_.post_to_operator(request->route, RelayedReset{event.epoch, *reset});
     }
   }
   if (connection.epoch == connection_.epoch) {
@@ -80,7 +80,8 @@ void RobotLeg::handle_event(const Event& event, RobotConnection connection) {
   uplink_.flush_batch();
   lease_.forget_lease();
   connection_ = connection;
-  has_status_ = false;
+  has_status_ = has_left_ = false;
+  downlink_source_ = DownlinkSource::applications;
   skipped_count_ = 0;
   retry_waiting_commands();
 }
@@ -93,11 +94,13 @@ void RobotLeg::handle_message(const OperatorRequest& message) {
       request.session,
       request.action,
       request.is_supervisor,
+      request.is_command_route,
       make_channel_set(std::exchange(request.read_channels, {})),
       send_time + kRequestTimeout};
   if (connection_.epoch == 0) {
     return;
   }
+  update_downlink_source();
   request.name = message.operator_name;
   const bool is_forwarded =
       forwarder_.send_message(peer_, request, message.options) && connection_.is_reachable;
@@ -141,6 +144,27 @@ void RobotLeg::handle_message(const CommandGap& message) {
   }
 }
 
+void RobotLeg::send_notices() {
+  announce_standby();
+  if (const Request* const request = find_holder_request();
+      request != nullptr && !has_left_ && gateway_.has_left(peer_)) {
+    has_left_ = true;
+    uplink_.flush_batch();
+    forwarder_.post_to_operator(request->route,
+                                RelayedReset{connection_.epoch, {ResetReason::drained, true}});
+  }
+}
+
+void RobotLeg::update_downlink_source() {
+  DownlinkSource source = DownlinkSource::applications;
+  if (const Request* const request = find_holder_request()) {
+    source = request->is_command_route ? DownlinkSource::relay : DownlinkSource::relay_finished;
+  }
+  if (std::exchange(downlink_source_, source) != source) {
+    gateway_.set_downlink_source(peer_, source);
+  }
+}
+
 void RobotLeg::announce_standby() {
   if (!is_moving_here()) {
     return;
@@ -161,6 +185,7 @@ void RobotLeg::announce_standby() {
 void RobotLeg::remove_expired_state(TimePoint now) {
   std::erase_if(requests_, [now](const auto& entry) { return entry.second.expiry <= now; });
   lease_.expire_lease(now);
+  update_downlink_source();
   retry_waiting_commands();
 }
 
@@ -196,6 +221,7 @@ void RobotLeg::apply_status(TimePoint send_time, const LeaseStatus& status) {
   has_status_ = true;
   exempt_channels_ = make_channel_set(status.exempt_channels);
   lease_.apply_status(send_time, status);
+  update_downlink_source();
   if (status.has_duplicate) {
     health_.record_duplicate(send_time);
   }

@@ -41,8 +41,9 @@ class RobotLeg {
   void handle_message(const CommandGap& message);
   void remove_request(const std::string& operator_name) { requests_.erase(operator_name); }
 
-  /// Tells the operator if the robot is about to move here. Cheap enough for every wake-up.
-  void announce_standby();
+  /// Tells the operator if the robot is about to move here, or has moved away. Cheap enough for
+  /// every wake-up.
+  void send_notices();
   void remove_expired_state(TimePoint now);
 
   [[nodiscard]] bool has_request(const std::string& operator_name) const {
@@ -66,6 +67,7 @@ class RobotLeg {
     SessionId session{};
     LeaseAction action = LeaseAction::query;
     bool is_supervisor = false;
+    bool is_command_route = false;
     ChannelSet read_channels;
     TimePoint expiry;
   };
@@ -79,6 +81,8 @@ class RobotLeg {
   }
   [[nodiscard]] EncodedMessage wrap_datagram(const Delivery& delivery, Payload payload) const;
   void apply_status(TimePoint send_time, const LeaseStatus& status);
+  void announce_standby();
+  void update_downlink_source();
   void post_uplink(Epoch epoch, const RelayBatch& batch);
   void retry_waiting_commands();
   void report_refusal(const OperatorRoute& route, RefusalReason reason, std::uint64_t count);
@@ -90,7 +94,9 @@ class RobotLeg {
   Forwarder& forwarder_;
   Host& host_;
   RobotConnection connection_;
-  bool has_status_ = false;          ///< On that connection.
+  bool has_status_ = false;  ///< On that connection.
+  bool has_left_ = false;    ///< The operator was told of the end of that connection's stream.
+  DownlinkSource downlink_source_ = DownlinkSource::applications;
   std::uint32_t skipped_count_ = 0;  ///< See RelayedDatagram.
   /// Ends with the connection, because the next one may be that of a robot with the same key.
   LeaseView lease_;

@@ -232,6 +232,7 @@ class mpdgram_event(Structure):
         ("path_table", POINTER(mpdgram_path_table)),
         ("operator_name", c_char_p),
         ("first_token", c_uint64),
+        ("is_planned_move", c_bool),
     ]
 
 

@@ -27,6 +27,8 @@ class Reset(Event):
     """The last event of a connection. Every datagram sent on it has had its OutcomeReport."""
 
     reason: ResetReason
+    is_planned_move: bool = False
+    """The robot had already moved to another gateway, so its traffic was not interrupted."""
 
 
 @dataclass(slots=True)
@@ -135,7 +137,7 @@ def _decode_path_table(event: mpdgram_event) -> tuple[object, ...]:
 # Indexed by mpdgram_event_type: the class, and a function that returns its own fields.
 _EVENT_DECODERS: list[tuple[Callable[..., Event], Callable[[mpdgram_event], tuple[Any, ...]]]] = [
     (Connected, lambda event: ()),
-    (Reset, lambda event: (ResetReason(event.reset_reason),)),
+    (Reset, lambda event: (ResetReason(event.reset_reason), event.is_planned_move)),
     (Rejected, lambda event: (RejectionReason(event.rejection_reason),)),
     (Reachability, lambda event: (event.is_reachable,)),
     (Gap, lambda event: (event.first_sequence, event.count)),
