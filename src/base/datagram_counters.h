@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <functional>
 
-#include "mpdgram/statistics.h"
+#include "base/statistics_table.h"
 
 namespace mpdgram {
 
@@ -14,11 +14,11 @@ namespace mpdgram {
 
 /// Replaces each count of `target` with `operation` of it and that of `source`.
 void combine_counters(DatagramCounters& target, const DatagramCounters& source, auto operation) {
-  for (const auto member :
-       {&DatagramCounters::sent, &DatagramCounters::acknowledged, &DatagramCounters::unknown,
-        &DatagramCounters::delivered, &DatagramCounters::missed}) {
-    target.*member = operation(target.*member, source.*member);
-  }
+  visit_datagram_statistics(
+      [&](const Statistic& /*statistic*/, std::uint64_t& count, std::uint64_t other_count) {
+        count = operation(count, other_count);
+      },
+      target, source);
   std::ranges::transform(target.refused, source.refused, target.refused.begin(), operation);
   std::ranges::transform(target.dropped, source.dropped, target.dropped.begin(), operation);
 }

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <functional>
 
+#include "base/statistics_table.h"
+
 namespace mpdgram::api::c {
 namespace {
 
@@ -17,6 +19,10 @@ const auto* store_array(Arena& arena, const Range& values, Convert convert = {})
   auto* elements = std::pmr::polymorphic_allocator<Element>{&arena}.allocate(values.size());
   std::ranges::transform(values, elements, convert);
   return elements;
+}
+
+void copy_statistic(const Statistic& /*statistic*/, std::uint64_t& output, std::uint64_t value) {
+  output = value;
 }
 
 const char* store_string(Arena& arena, const std::string& text) {
@@ -92,22 +98,18 @@ struct EventDetailWriter {
 };
 
 const mpdgram_datagram_counters* convert_counters(Arena& arena, const DatagramCounters& counters) {
-  const mpdgram_datagram_counters output{
-      .sent = counters.sent,
-      .acknowledged = counters.acknowledged,
-      .unknown = counters.unknown,
-      .delivered = counters.delivered,
-      .missed = counters.missed,
+  mpdgram_datagram_counters output{
       .refused = store_array(arena, counters.refused),
       .refusal_reason_count = counters.refused.size(),
       .dropped = store_array(arena, counters.dropped),
       .drop_reason_count = counters.dropped.size(),
   };
+  visit_datagram_statistics(copy_statistic, output, counters);
   return store_struct(arena, output);
 }
 
 const mpdgram_path_statistics* convert_path(Arena& arena, const PathStatistics& path) {
-  const mpdgram_path_statistics output{
+  mpdgram_path_statistics output{
       .name = store_string(arena, path.name),
       .remote_address = store_string(arena, to_string(path.remote_address)),
       .status = static_cast<mpdgram_path_status>(path.status),
@@ -118,18 +120,11 @@ const mpdgram_path_statistics* convert_path(Arena& arena, const PathStatistics& 
       .min_rtt_ns = path.min_rtt.count(),
       .queue_delay_ns = path.queue_delay.count(),
       .loss_ratio = path.loss_ratio,
-      .congestion_window_bytes = path.congestion_window_bytes,
-      .bytes_in_flight = path.bytes_in_flight,
       .max_payload_size = path.max_payload_size,
-      .datagrams_sent = path.datagrams_sent,
-      .packets_sent = path.packets_sent,
-      .packets_received = path.packets_received,
-      .packets_lost = path.packets_lost,
-      .bytes_sent = path.bytes_sent,
-      .bytes_received = path.bytes_received,
       .receive_silence_ns = path.receive_silence.count(),
       .socket_error = store_string(arena, path.socket_error),
   };
+  visit_path_statistics(copy_statistic, output, path);
   return store_struct(arena, output);
 }
 
@@ -189,24 +184,19 @@ mpdgram_event convert_event(Arena& arena, const Event& event) {
 }
 
 const mpdgram_statistics* convert_statistics(Arena& arena, const Statistics& statistics) {
-  const mpdgram_statistics output{
+  mpdgram_statistics output{
       .datagrams = convert_counters(arena, statistics.datagrams),
-      .connections_established = statistics.connections_established,
       .resets = store_array(arena, statistics.resets),
       .reset_reason_count = statistics.resets.size(),
-      .socket_receive_drops = statistics.socket_receive_drops,
-      .socket_send_errors = statistics.socket_send_errors,
       .log_delay_ns = statistics.log_delay.count(),
-      .log_failed_commits = statistics.log_failed_commits,
       .log_error = store_string(arena, statistics.log_error),
       .connections = store_array(arena, statistics.connections,
                                  std::bind_front(convert_connection, std::ref(arena))),
       .connection_count = statistics.connections.size(),
       .unconnected_paths = convert_paths(arena, statistics.unconnected_paths),
       .unconnected_path_count = statistics.unconnected_paths.size(),
-      .gateway_list_version = statistics.gateway_list_version,
-      .throttled_connections = statistics.throttled_connections,
   };
+  visit_endpoint_statistics(copy_statistic, output, statistics);
   return store_struct(arena, output);
 }
 

@@ -45,6 +45,15 @@ class FamilyList {
     }
   }
 
+  /// Returns a visitor of base/statistics_table.h that adds a family for each statistic.
+  auto make_statistic_writer(std::string_view prefix) {
+    return [this, prefix](const Statistic& statistic, std::uint64_t value) {
+      const std::string_view suffix = statistic.kind == Statistic::Kind::counter ? "_total" : "";
+      add_family(fmt::format("{}{}{}", prefix, statistic.name, suffix), statistic.description)
+          .add_sample(value);
+    };
+  }
+
   std::vector<prometheus::MetricFamily> take_families() { return std::move(families_); }
 
  private:
@@ -53,17 +62,9 @@ class FamilyList {
 
 void add_datagram_families(FamilyList& list, const StatusReport& report) {
   const DatagramCounters& datagrams = report.totals.datagrams;
-  list.add_family("datagrams_sent_total", "Datagrams transmitted.").add_sample(datagrams.sent);
-  list.add_family("datagrams_acknowledged_total", "Sent datagrams with confirmed delivery.")
-      .add_sample(datagrams.acknowledged);
-  list.add_family("datagrams_unknown_total", "Sent datagrams without confirmed delivery.")
-      .add_sample(datagrams.unknown);
+  visit_datagram_statistics(list.make_statistic_writer("datagrams_"), datagrams);
   list.add_family("datagrams_refused_total", "Datagrams offered but never transmitted.")
       .add_samples<RefusalReason>("reason", datagrams.refused);
-  list.add_family("datagrams_delivered_total", "Datagrams received on time.")
-      .add_sample(datagrams.delivered);
-  list.add_family("datagrams_missed_total", "Incoming datagrams that were lost or late.")
-      .add_sample(datagrams.missed);
   list.add_family("packets_dropped_total", "Received packets that were discarded.")
       .add_samples<DropReason>("reason", datagrams.dropped);
   list.add_family("channel_received_total", "Datagrams read from UDP applications.")
@@ -92,16 +93,12 @@ void add_peer_families(FamilyList& list, const StatusReport& report) {
   list.add_family("shared_bottleneck_paths", "Paths that share a congested queue.")
       .add_sample(bottleneck_count);
   list.add_family("operator_leases", "Robots that an operator holds.").add_sample(lease_count);
-  list.add_family("connections_established_total", "Completed handshakes.")
-      .add_sample(report.totals.connections_established);
   list.add_family("connection_resets_total", "Connections that ended.")
       .add_samples<ResetReason>("reason", report.totals.resets);
 }
 
 void add_membership_families(FamilyList& list, const StatusReport& report) {
   const MembershipReport membership = build_membership_report(report);
-  list.add_family("gateway_list_version", "The version of the published or learned gateway list.")
-      .add_sample(report.totals.gateway_list_version);
   list.add_family("outdated_gateway_list_peers", "Peers with an older gateway list.")
       .add_sample(membership.peers_with_older_list.size());
   list.add_family("previous_key_peers", "Peers that know this gateway only by a previous key.")
@@ -113,16 +110,9 @@ void add_host_families(FamilyList& list, const StatusReport& report) {
   list.add_family("info", "The role of the daemon.")
       .add_sample(1, {{"role", std::string{to_string(report.identity.role)}},
                       {"version", format_version(get_software_version())}});
-  list.add_family("socket_receive_drops_total", "Packets dropped at a full receive buffer.")
-      .add_sample(totals.socket_receive_drops);
-  list.add_family("socket_send_errors_total", "Packets that the kernel refused to send.")
-      .add_sample(totals.socket_send_errors);
-  list.add_family("throttled_connections", "Peers that are limited for lack of CPU time.")
-      .add_sample(totals.throttled_connections);
+  visit_endpoint_statistics(list.make_statistic_writer(""), totals);
   list.add_family("log_delay_seconds", "How long the oldest log record has waited for the disk.")
       .add_sample(to_seconds(totals.log_delay));
-  list.add_family("log_failed_commits_total", "Log commits that did not reach the disk.")
-      .add_sample(totals.log_failed_commits);
   list.add_family("reload_failed", "1 if the robots, operators or gateways file is not in use.")
       .add_sample(!report.file_errors.reload.empty());
   list.add_family("snapshot_age_seconds", "Time since the slowest worker published statistics.")

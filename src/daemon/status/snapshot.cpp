@@ -108,12 +108,11 @@ PeerSnapshot extract_gateway_snapshot(Statistics& statistics, std::string name,
 void add_totals(Statistics& sum, const Statistics& part) {
   mpdgram::add_counters(sum.datagrams, part.datagrams);
   std::ranges::transform(sum.resets, part.resets, sum.resets.begin(), std::plus{});
-  sum.connections_established += part.connections_established;
-  sum.socket_receive_drops += part.socket_receive_drops;
-  sum.socket_send_errors += part.socket_send_errors;
-  sum.throttled_connections += part.throttled_connections;
-  sum.log_failed_commits += part.log_failed_commits;
-  sum.gateway_list_version = std::max(sum.gateway_list_version, part.gateway_list_version);
+  visit_endpoint_statistics(
+      [](const Statistic& statistic, std::uint64_t& total, std::uint64_t value) {
+        total = statistic.kind == Statistic::Kind::maximum ? std::max(total, value) : total + value;
+      },
+      sum, part);
   sum.log_delay = std::max(sum.log_delay, part.log_delay);
   if (sum.log_error.empty()) {
     sum.log_error = part.log_error;

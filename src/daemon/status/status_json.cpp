@@ -29,14 +29,19 @@ Json convert_reasons(const Counts& counts) {
   return result;
 }
 
+/// Returns a visitor of base/statistics_table.h that adds each statistic to `object`.
+auto make_statistic_writer(Json& object) {
+  return [&object](const Statistic& statistic, std::uint64_t value) {
+    object[std::string{statistic.name}] = value;
+  };
+}
+
 Json convert_counters(const DatagramCounters& counters) {
-  return {{"sent", counters.sent},
-          {"acknowledged", counters.acknowledged},
-          {"unknown", counters.unknown},
-          {"delivered", counters.delivered},
-          {"missed", counters.missed},
-          {"refused", convert_reasons<RefusalReason>(counters.refused)},
-          {"dropped", convert_reasons<DropReason>(counters.dropped)}};
+  Json object;
+  visit_datagram_statistics(make_statistic_writer(object), counters);
+  object["refused"] = convert_reasons<RefusalReason>(counters.refused);
+  object["dropped"] = convert_reasons<DropReason>(counters.dropped);
+  return object;
 }
 
 Json convert_counters(const ChannelCounters& counters) {
@@ -46,25 +51,20 @@ Json convert_counters(const ChannelCounters& counters) {
 }
 
 Json convert_path(const PathStatistics& path) {
-  return {{"name", path.name},
-          {"status", to_string(get_two_way_status(path))},
-          {"is_faulty", is_faulty(path)},
-          {"remote_address", to_string(path.remote_address)},
-          {"priority", path.priority},
-          {"rtt_ms", describe_milliseconds(path.smoothed_rtt)},
-          {"min_rtt_ms", describe_milliseconds(path.min_rtt)},
-          {"queue_delay_ms", describe_milliseconds(path.queue_delay)},
-          {"receive_silence_ms", describe_milliseconds(path.receive_silence)},
-          {"loss_ratio", path.loss_ratio},
-          {"has_shared_bottleneck", path.has_shared_bottleneck},
-          {"congestion_window_bytes", path.congestion_window_bytes},
-          {"max_payload_size", path.max_payload_size},
-          {"datagrams_sent", path.datagrams_sent},
-          {"packets_sent", path.packets_sent},
-          {"packets_received", path.packets_received},
-          {"packets_lost", path.packets_lost},
-          {"bytes_sent", path.bytes_sent},
-          {"bytes_received", path.bytes_received}};
+  Json object{{"name", path.name},
+              {"status", to_string(get_two_way_status(path))},
+              {"is_faulty", is_faulty(path)},
+              {"remote_address", to_string(path.remote_address)},
+              {"priority", path.priority},
+              {"rtt_ms", describe_milliseconds(path.smoothed_rtt)},
+              {"min_rtt_ms", describe_milliseconds(path.min_rtt)},
+              {"queue_delay_ms", describe_milliseconds(path.queue_delay)},
+              {"receive_silence_ms", describe_milliseconds(path.receive_silence)},
+              {"loss_ratio", path.loss_ratio},
+              {"has_shared_bottleneck", path.has_shared_bottleneck},
+              {"max_payload_size", path.max_payload_size}};
+  visit_path_statistics(make_statistic_writer(object), path);
+  return object;
 }
 
 Json convert_connection(const ConnectionStatistics& connection) {
@@ -132,27 +132,24 @@ std::string format_status_json(const StatusReport& report) {
   }
   const Statistics& totals = report.totals;
   const auto& listen_address = report.identity.listen_address;
-  const Json document{{"role", to_string(report.identity.role)},
-                      {"public_key", to_string(report.identity.public_key)},
-                      {"listen", listen_address ? Json(to_string(*listen_address)) : Json{}},
-                      {"version", format_version(get_software_version())},
-                      {"uptime_s", report.uptime / 1s},
-                      {"workers", report.worker_count},
-                      {"problems", report.problems},
-                      {"gateway_list", convert_membership(report)},
-                      {"log",
-                       {{"delay_ms", describe_milliseconds(totals.log_delay)},
-                        {"failed_commits", totals.log_failed_commits},
-                        {"error", totals.log_error}}},
-                      {"connections_established", totals.connections_established},
-                      {"resets", convert_reasons<ResetReason>(totals.resets)},
-                      {"socket_receive_drops", totals.socket_receive_drops},
-                      {"socket_send_errors", totals.socket_send_errors},
-                      {"throttled_connections", totals.throttled_connections},
-                      {"datagrams", convert_counters(totals.datagrams)},
-                      {"channels", convert_counters(report.channel_totals)},
-                      {"clients", convert_clients(report.clients)},
-                      {"peers", std::move(peers)}};
+  Json document{{"role", to_string(report.identity.role)},
+                {"public_key", to_string(report.identity.public_key)},
+                {"listen", listen_address ? Json(to_string(*listen_address)) : Json{}},
+                {"version", format_version(get_software_version())},
+                {"uptime_s", report.uptime / 1s},
+                {"workers", report.worker_count},
+                {"problems", report.problems},
+                {"gateway_list", convert_membership(report)},
+                {"log",
+                 {{"delay_ms", describe_milliseconds(totals.log_delay)},
+                  {"failed_commits", totals.log_failed_commits},
+                  {"error", totals.log_error}}},
+                {"resets", convert_reasons<ResetReason>(totals.resets)},
+                {"datagrams", convert_counters(totals.datagrams)},
+                {"channels", convert_counters(report.channel_totals)},
+                {"clients", convert_clients(report.clients)},
+                {"peers", std::move(peers)}};
+  visit_endpoint_statistics(make_statistic_writer(document), totals);
   // A path name comes from the robot, and may be invalid UTF-8.
   return document.dump(-1, ' ', true, Json::error_handler_t::replace);
 }

@@ -90,11 +90,19 @@ class Statistics:
     gateway_list_version: int
 
 
+def _decode_member(source: Any, name: str, field_type: Any) -> object:
+    """Return the member `name` of a C struct. That of a duration has the suffix `_ns`."""
+    if not hasattr(source, name):
+        return getattr(source, f"{name}_ns") / NANOSECONDS_PER_SECOND
+    value = getattr(source, name)
+    return decode_text(value) if field_type is str else field_type(value)
+
+
 def _make_record(record_class: type[_Record], source: Any, **values: object) -> _Record:
-    """Return a dataclass with `values`, and with its other fields copied from `source`."""
+    """Return a dataclass with `values`, and with its other fields converted from `source`."""
     for field in fields(record_class):
         if field.name not in values:
-            values[field.name] = getattr(source, field.name)
+            values[field.name] = _decode_member(source, field.name, field.type)
     return record_class(**values)
 
 
@@ -112,18 +120,7 @@ def _decode_counters(counters: Any) -> DatagramCounters:
 
 
 def _decode_path(path: Any) -> PathStatistics:
-    return _make_record(
-        PathStatistics,
-        path,
-        name=decode_text(path.name),
-        remote_address=decode_text(path.remote_address),
-        status=PathStatus(path.status),
-        smoothed_rtt=path.smoothed_rtt_ns / NANOSECONDS_PER_SECOND,
-        min_rtt=path.min_rtt_ns / NANOSECONDS_PER_SECOND,
-        queue_delay=path.queue_delay_ns / NANOSECONDS_PER_SECOND,
-        receive_silence=path.receive_silence_ns / NANOSECONDS_PER_SECOND,
-        socket_error=decode_text(path.socket_error),
-    )
+    return _make_record(PathStatistics, path)
 
 
 def _decode_records(decode: Callable[[Any], _Record], pointers: Any, count: int) -> list[_Record]:
@@ -134,11 +131,9 @@ def _decode_connection(connection: Any) -> ConnectionStatistics:
     return _make_record(
         ConnectionStatistics,
         connection,
-        profile=Profile(connection.profile),
         send_rate=decode_send_rate(connection.send_rate),
         datagrams=_decode_counters(connection.datagrams.contents),
         paths=_decode_records(_decode_path, connection.paths, connection.path_count),
-        peer_version=decode_text(connection.peer_version),
     )
 
 
@@ -152,8 +147,6 @@ def decode_statistics(statistics: Any) -> Statistics:
         statistics,
         datagrams=_decode_counters(statistics.datagrams.contents),
         resets=_decode_counts(ResetReason, statistics.resets[: statistics.reset_reason_count]),
-        log_delay=statistics.log_delay_ns / NANOSECONDS_PER_SECOND,
-        log_error=decode_text(statistics.log_error),
         connections=_decode_records(
             _decode_connection, statistics.connections, statistics.connection_count
         ),
