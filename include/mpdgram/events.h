@@ -117,8 +117,16 @@ struct LossHint {
   friend bool operator==(const LossHint&, const LossHint&) = default;
 };
 
+/// For a robot: the channels that an application of the gateway, or of the operator who holds the
+/// lease, reads. A gateway daemon reports them after Connected and after each change. Until the
+/// first report, any channel may have a reader.
+struct ReadChannels {
+  std::vector<ChannelId> channels;  ///< Sorted.
+  friend bool operator==(const ReadChannels&, const ReadChannels&) = default;
+};
+
 using EventDetail = std::variant<Connected, Reset, Rejected, Reachability, Gap, OutcomeReport,
-                                 Writable, PathTable, LeaseChange, LossHint>;
+                                 Writable, PathTable, LeaseChange, LossHint, ReadChannels>;
 
 /// A notification about the connection with `epoch` to `peer`.
 struct Event {

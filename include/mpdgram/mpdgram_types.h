@@ -138,16 +138,17 @@ enum {
 
 typedef uint32_t mpdgram_event_type;
 enum {
-  MPDGRAM_EVENT_CONNECTED,     ///< A connection is established, and sending is possible.
-  MPDGRAM_EVENT_RESET,         ///< The last event of a connection.
-  MPDGRAM_EVENT_REJECTED,      ///< A gateway rejected the handshake. The robot keeps trying.
-  MPDGRAM_EVENT_REACHABILITY,  ///< The peer became silent on every path, or was heard again.
-  MPDGRAM_EVENT_GAP,           ///< Datagrams from the peer were lost or late.
-  MPDGRAM_EVENT_OUTCOME,       ///< The one outcome of accepted datagrams.
-  MPDGRAM_EVENT_WRITABLE,      ///< There is capacity again after a would-block refusal.
-  MPDGRAM_EVENT_PATH_TABLE,    ///< The path state that both ends agree on has changed.
-  MPDGRAM_EVENT_LEASE_CHANGE,  ///< For a client: the holder of a robot's lease has changed.
-  MPDGRAM_EVENT_LOSS_HINT,     ///< Sent datagrams were probably lost or late. Not an outcome.
+  MPDGRAM_EVENT_CONNECTED,      ///< A connection is established, and sending is possible.
+  MPDGRAM_EVENT_RESET,          ///< The last event of a connection.
+  MPDGRAM_EVENT_REJECTED,       ///< A gateway rejected the handshake. The robot keeps trying.
+  MPDGRAM_EVENT_REACHABILITY,   ///< The peer became silent on every path, or was heard again.
+  MPDGRAM_EVENT_GAP,            ///< Datagrams from the peer were lost or late.
+  MPDGRAM_EVENT_OUTCOME,        ///< The one outcome of accepted datagrams.
+  MPDGRAM_EVENT_WRITABLE,       ///< There is capacity again after a would-block refusal.
+  MPDGRAM_EVENT_PATH_TABLE,     ///< The path state that both ends agree on has changed.
+  MPDGRAM_EVENT_LEASE_CHANGE,   ///< For a client: the holder of a robot's lease has changed.
+  MPDGRAM_EVENT_LOSS_HINT,      ///< Sent datagrams were probably lost or late. Not an outcome.
+  MPDGRAM_EVENT_READ_CHANNELS,  ///< For a robot: the channels that anyone reads at the far end.
 };
 
 /// Initially the index into `gateways` or `robots`. Later peers get the following values.
@@ -361,9 +362,11 @@ typedef struct mpdgram_event {
   uint64_t first_token;  ///< OUTCOME and LOSS_HINT. See mpdgram_send_options::token.
   /// RESET. The robot had already moved to another gateway, so its traffic was not interrupted.
   bool is_planned_move;
+  /// READ_CHANNELS: `count` channels, sorted. Valid as long as `path_table`.
+  const uint8_t* channels;
 } mpdgram_event;
 #define MPDGRAM_EVENT_INIT \
-  { sizeof(mpdgram_event), 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, false, NULL, NULL, 0, false }
+  { sizeof(mpdgram_event), 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, false, NULL, NULL, 0, false, NULL }
 
 // Statistics, which the library allocates. mpdgram/statistics.h describes the members.
 

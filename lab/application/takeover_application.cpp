@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
+#include "base/channel_set.h"
 #include "lab/application/keyed_draw.h"
 #include "lab/application/recording_application.h"
 #include "lab/application/robot_configurator.h"
-#include "takeover/channel_set.h"
 #include "takeover/lease/lease_server.h"
 #include "takeover/operator/takeover_client.h"
 #include "takeover/relay/relay.h"
@@ -17,7 +17,8 @@ using api::Delivery;
 using history::LeaseState;
 
 /// Returns the channels of the flows that satisfy `predicate`.
-std::vector<ChannelId> list_channels(const scenario::Scenario& scenario, const auto& predicate) {
+std::vector<ChannelId> list_flow_channels(const scenario::Scenario& scenario,
+                                          const auto& predicate) {
   std::vector<ChannelId> channels;
   for (std::size_t flow = 0; flow < scenario.traffic.size(); ++flow) {
     if (predicate(scenario.traffic[flow])) {
@@ -38,7 +39,7 @@ class HostApplication : public RecordingApplication, protected takeover::Host {
   HostApplication(const ApplicationContext& context, Endpoint& endpoint)
       : RecordingApplication(context, endpoint),
         endpoint_(endpoint),
-        read_channels_(takeover::make_channel_set(list_channels(
+        read_channels_(make_channel_set(list_flow_channels(
             context.scenario,
             [&](const auto& flow) { return is_receiver(context.process.role, flow); }))),
         tick_time_(context.clock.get_true_time()) {}
@@ -58,11 +59,9 @@ class HostApplication : public RecordingApplication, protected takeover::Host {
  protected:
   virtual void handle_tick(TimePoint now) = 0;
 
-  [[nodiscard]] bool has_reader(PeerId /*peer*/, ChannelId channel) const final {
-    return read_channels_[channel];
-  }
+  [[nodiscard]] ChannelSet get_read_channels(PeerId /*peer*/) const final { return read_channels_; }
   void write_delivery(const Delivery& delivery, std::string_view /*sender_name*/) final {
-    if (has_reader(delivery.peer, delivery.channel) && endpoint_.get_time() <= delivery.deadline) {
+    if (read_channels_[delivery.channel] && endpoint_.get_time() <= delivery.deadline) {
       record_delivery({delivery.peer,
                        delivery.epoch,
                        delivery.sequence,
@@ -84,7 +83,7 @@ class HostApplication : public RecordingApplication, protected takeover::Host {
 
  private:
   Endpoint& endpoint_;
-  takeover::ChannelSet read_channels_;
+  ChannelSet read_channels_;
   history::TrueTime tick_time_;
 };
 
@@ -103,7 +102,7 @@ class OperatedRobotApplication final : public HostApplication {
   static takeover::LeaseServerConfig make_config(
       const ApplicationContext& context, std::optional<takeover::StoredGrant>& stored_grant) {
     const auto is_exempt = [](const scenario::Traffic& flow) { return flow.is_lease_exempt; };
-    return {.lease = {.exempt_channels = list_channels(context.scenario, is_exempt)},
+    return {.lease = {.exempt_channels = list_flow_channels(context.scenario, is_exempt)},
             .identity = {takeover::InstanceId{draw_process_id(context)},
                          takeover::InstallationId{context.process.index}},
             .policy = apply_scenario_policy({}, context.scenario),
@@ -170,9 +169,7 @@ class RelayApplication final : public HostApplication, takeover::WorkerBus {
           }
         },
         [this](const Event& event) {
-          if (relay_.handle_event(gateway_.get_peer(event.peer)->role, event)) {
-            write_event(event, {});
-          }
+          relay_.handle_event(gateway_.get_peer(event.peer)->role, event);
         });
     relay_.send_notices();
     relay_.handle_messages(std::exchange(queues_[worker_index_], {}));
@@ -180,14 +177,14 @@ class RelayApplication final : public HostApplication, takeover::WorkerBus {
   void forward_delivery(const Delivery& delivery) {
     if (application_state_ == scenario::ApplicationState::reading) {
       write_delivery(delivery, {});
-    } else if (has_reader(delivery.peer, delivery.channel)) {
+    } else if (get_read_channels(delivery.peer)[delivery.channel]) {
       record_event({delivery.peer, delivery.epoch, Gap{delivery.sequence, 1}});
       if (application_state_ == scenario::ApplicationState::stalled) {
         delivery.receipt.mark_unknown();
       }
     }
   }
-  void handle_tick(TimePoint now) override { relay_.remove_expired_state(now); }
+  void handle_tick(TimePoint now) override { relay_.handle_tick(now); }
   SendResult send_batch(std::uint32_t robot, Batch batch, const SendOptions& options) override {
     if (!relay_.is_channel_open(PeerId{robot}, options.channel)) {
       return tl::unexpected{Refusal{RefusalReason::not_lease_holder}};

@@ -180,6 +180,11 @@ class GatewayAdapter final : public EndpointAdapter<InternalGateway, gateway::Ga
   [[nodiscard]] SendRate get_send_rate(PeerId robot) const override {
     return get_core().get_send_rate(get_time(), robot);
   }
+  void set_read_channels(PeerId robot, const ChannelSet& channels) override {
+    if (get_core().set_read_channels(get_time(), robot, channels)) {
+      flush();
+    }
+  }
   [[nodiscard]] bool has_left(PeerId robot) const override { return get_core().has_left(robot); }
   void set_downlink_source(PeerId robot, DownlinkSource source) override {
     get_core().set_downlink_source(get_time(), robot, source);

@@ -2,6 +2,7 @@
 
 // What the daemons need of a Robot or a Gateway beyond the public API.
 
+#include "base/channel_set.h"
 #include "base/disposition.h"
 #include "base/downlink_source.h"
 #include "core/gateway/peer_changes.h"
@@ -58,7 +59,9 @@ class InternalGateway : public InternalEndpoint<Gateway> {
   [[nodiscard]] virtual bool has_standby(PeerId robot) const = 0;
   /// Returns true once the last datagram of a robot that has moved away was taken or given up.
   [[nodiscard]] virtual bool has_left(PeerId robot) const = 0;
-  /// Applies to the current connection of `robot`, if it has one.
+  /// Both apply to the current connection of `robot`, if it has one. The robot gets a ReadChannels
+  /// event if `channels` are new to that connection.
+  virtual void set_read_channels(PeerId robot, const ChannelSet& channels) = 0;
   virtual void set_downlink_source(PeerId robot, DownlinkSource source) = 0;
 
   // These replace set_robots and get_statistics, whose time grows with the number of robots.

@@ -31,6 +31,8 @@ class Receipt {
       state_->unconfirmed_disposition = disposition;
     }
   }
+  /// States that no application wants the datagram, so that it does not count as missed.
+  void mark_unread() const { mark_unknown(Disposition::unread); }
 
  private:
   struct State : boost::intrusive_ref_counter<State, boost::thread_unsafe_counter> {

@@ -13,10 +13,11 @@ enum class Disposition : std::uint8_t {
   dropped,     ///< No application got it. The log records a gap.
   unknown,     ///< Neither can be proved. The log records nothing, and it counts as missed.
   unobserved,  ///< Sent to another host without any error. Like `unknown`, but it is not missed.
+  unread,      ///< No application reads its channel. Like `dropped`, but it is not missed.
 };
 
 inline void count_disposition(Disposition disposition, DatagramCounters& counters) {
-  if (disposition != Disposition::unobserved) {
+  if (disposition != Disposition::unobserved && disposition != Disposition::unread) {
     ++(disposition == Disposition::delivered ? counters.delivered : counters.missed);
   }
 }

@@ -6,6 +6,7 @@
 #include <fmt/format.h>
 
 #include "api/delivery.h"
+#include "base/channel_set.h"
 #include "runtime/log/diagnostics.h"
 
 namespace mpdgram::takeover {
@@ -13,7 +14,7 @@ namespace mpdgram::takeover {
 using api::Delivery;
 using LogLevel = log::Severity;
 
-/// How often a host calls handle_tick or remove_expired_state.
+/// How often a host calls handle_tick.
 inline constexpr Duration kTickInterval = std::chrono::milliseconds{100};
 
 /// The drops of takeover logic that a daemon counts per channel set.
@@ -25,8 +26,10 @@ class Host {
  public:
   virtual ~Host() = default;
 
-  /// Returns true if an application reads `channel` of `peer`.
-  [[nodiscard]] virtual bool has_reader(PeerId peer, ChannelId channel) const = 0;
+  /// Returns the channels of `peer` that an application reads.
+  [[nodiscard]] virtual ChannelSet get_read_channels(PeerId peer) const = 0;
+  /// Returns a number that increases whenever those may have changed for any peer.
+  [[nodiscard]] virtual std::uint64_t get_reader_version() const { return 0; }
   /// The host confirms the receipt once an application has the datagram.
   virtual void write_delivery(const Delivery& delivery, std::string_view sender_name) = 0;
   virtual void write_event(const Event& event, std::string_view peer_name) = 0;

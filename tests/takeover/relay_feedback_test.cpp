@@ -80,7 +80,7 @@ TEST_F(RelayTest, SettlesCommandWithOutcomeOfSecondLeg) {
 TEST_F(RelayTest, CommandWithoutOutcomeOfSecondLegBecomesUnknown) {
   grant_lease_to_alice();
   receive_message(kAlice, Command{kSession});
-  operator_relay.remove_expired_state(kStart + 3s);
+  operator_relay.handle_tick(kStart + 3s);
   EXPECT_THAT(receiver.dispositions, ElementsAre(Disposition::unknown));
 }
 

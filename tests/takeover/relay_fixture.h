@@ -47,6 +47,9 @@ class FakeGateway : public api::InternalGateway {
   void set_downlink_source(PeerId /*robot*/, DownlinkSource source) override {
     downlink_source = source;
   }
+  void set_read_channels(PeerId /*robot*/, const ChannelSet& channels) override {
+    read_channels = list_channels(channels);
+  }
   SendResult send_batch(PeerId peer, Batch batch, const SendOptions& options) override {
     if (is_refusing) {
       return tl::unexpected{Refusal{RefusalReason::would_block}};
@@ -92,6 +95,7 @@ class FakeGateway : public api::InternalGateway {
   std::vector<std::size_t> batch_sizes;
   bool is_refusing = false;
   std::optional<PeerId> standby_robot;
+  std::vector<ChannelId> read_channels;
   std::optional<PeerId> departed_robot;
   DownlinkSource downlink_source = DownlinkSource::applications;
   SendId next_send_id = 0;
@@ -132,9 +136,8 @@ class RelayTest : public testing::Test {
   RelayTest() { handle_event({kRobot, 1, Connected{}}); }
 
   Relay& get_relay(PeerId peer) { return peer >= kAlice ? operator_relay : robot_relay; }
-  /// Both return true if the input is also for the gateway's applications.
-  bool handle_event(const Event& event) {
-    return get_relay(event.peer).handle_event(robot_side.get_peer(event.peer)->role, event);
+  void handle_event(const Event& event) {
+    get_relay(event.peer).handle_event(robot_side.get_peer(event.peer)->role, event);
   }
   bool handle_delivery(const Delivery& delivery) {
     return get_relay(delivery.peer)

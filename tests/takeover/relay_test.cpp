@@ -69,6 +69,18 @@ TEST_F(RelayTest, SkipsChannelsThatOperatorDoesNotRead) {
   EXPECT_EQ(operator_side.sent[0].decode_message<RelayedDatagram>().skipped_count, 1);
 }
 
+TEST_F(RelayTest, TellsRobotWhatApplicationsAndHolderRead) {
+  host.read_channels.set(5);
+  ++host.reader_version;
+  robot_relay.handle_tick(kStart);
+  receive_message(kAlice, make_acquisition());
+  EXPECT_THAT(robot_side.read_channels, ElementsAre(5));
+  receive_message(kRobot, kGrantToAlice);
+  EXPECT_THAT(robot_side.read_channels, ElementsAre(2, 5));
+  robot_relay.handle_tick(kStart + 3s);
+  EXPECT_THAT(robot_side.read_channels, ElementsAre(5));
+}
+
 TEST_F(RelayTest, LeaseClosesAllButExemptChannels) {
   EXPECT_TRUE(robot_relay.is_channel_open(kRobot, 1));
   LeaseStatus status = kGrantToAlice;
@@ -114,7 +126,7 @@ TEST_F(RelayTest, RequestDoesNotApplyToNextConnectionOfOperator) {
 
 TEST_F(RelayTest, StopsRelayingWhenLeaseExpires) {
   grant_lease_to_alice();
-  robot_relay.remove_expired_state(kStart + 3s);
+  robot_relay.handle_tick(kStart + 3s);
   receive_uplink(kRobot, "frame");
   EXPECT_THAT(operator_side.sent, IsEmpty());
   EXPECT_THAT(robot_relay.get_lease_holder(kRobot), IsEmpty());
@@ -128,7 +140,8 @@ TEST_F(RelayTest, RelaysNothingOnNextConnectionWithSameKeyBeforeItsStatus) {
   receive_message(kAlice, Command{kSession});
   EXPECT_THAT(robot_side.sent, IsEmpty());
   EXPECT_THAT(host.events,
-              ElementsAre(Event{kRobot, 1, LeaseChange{"alice"}}, Event{kRobot, 1, LeaseChange{}}));
+              ElementsAre(Event{kRobot, 1, Connected{}}, Event{kRobot, 1, LeaseChange{"alice"}},
+                          Event{kRobot, 2, Connected{}}, Event{kRobot, 1, LeaseChange{}}));
 }
 
 TEST_F(RelayTest, CommandsWaitForRobotWithStandbyConnection) {
@@ -155,7 +168,7 @@ TEST_F(RelayTest, KeepsDownlinkOpenUntilOperatorHasSwitchedOrLeaseEnds) {
     EXPECT_EQ(robot_side.downlink_source,
               is_command_route ? DownlinkSource::relay : DownlinkSource::relay_finished);
   }
-  robot_relay.remove_expired_state(kStart + 3s);
+  robot_relay.handle_tick(kStart + 3s);
   EXPECT_EQ(robot_side.downlink_source, DownlinkSource::applications);
 }
 

@@ -2,8 +2,8 @@
 
 #include <map>
 
+#include "base/channel_set.h"
 #include "daemon/support.h"
-#include "takeover/channel_set.h"
 #include "takeover/host.h"
 
 namespace mpdgram::takeover {
@@ -19,9 +19,10 @@ using testing::IsEmpty;
 
 class FakeHost final : public Host {
  public:
-  [[nodiscard]] bool has_reader(PeerId /*peer*/, ChannelId channel) const override {
-    return read_channels[channel];
+  [[nodiscard]] ChannelSet get_read_channels(PeerId /*peer*/) const override {
+    return read_channels;
   }
+  [[nodiscard]] std::uint64_t get_reader_version() const override { return reader_version; }
   void write_delivery(const Delivery& delivery, std::string_view /*sender_name*/) override {
     deliveries.push_back(to_text(delivery.payload));
   }
@@ -37,6 +38,7 @@ class FakeHost final : public Host {
   }
 
   ChannelSet read_channels;
+  std::uint64_t reader_version = 0;
   std::vector<std::string> deliveries;
   std::vector<Event> events;
   std::map<HostDropReason, std::uint64_t> drop_counts;

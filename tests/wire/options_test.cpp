@@ -98,6 +98,8 @@ TEST(OptionsTest, ControlSuboptionsHaveTheDocumentedLayout) {
       {AddressChallenge{0x0102030405060708}, "7d0b 02 0102030405060708"},
       {Setting{SettingKind::weight, 5, 64}, "7d09 03 01 00000005 40"},
       {MoveRequest{MoveCause::imbalance, 250}, "7d08 04 01 000000fa"},
+      {ReaderNotice{ChannelSet{0x201}.set(255)},
+       "7d23 0c 0102 0000000000000000000000000000 000000000000000000000000000000 80"},
       {ServiceNotice{kLogService, 2}, "7d0b 0b 80000000 00000002"},
       {MoveIntent{true}, "7d04 0a 01"},
       {PhaseNotice{Phase::leaving, 258}, "7d0a 06 02 000000000102"},

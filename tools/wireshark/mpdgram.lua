@@ -276,6 +276,7 @@ option_parsers[125] = define_suboptions({
   define_option("services", "Service Notice",
     define_integer("services.working", "Working", 4),
     define_integer("services.failing", "Failing", 4)),
+  define_option("readers", "Reader Notice", define_bytes("readers.channels", "Channels")),
 })
 
 option_parsers[126] = define_option("handshake", "Handshake", define_bytes("handshake.data", "Data"))

@@ -91,6 +91,11 @@ struct EventDetailWriter {
     output.type = MPDGRAM_EVENT_PATH_TABLE;
     output.path_table = convert_path_table(arena, table);
   }
+  void operator()(const ReadChannels& report) const {
+    output.type = MPDGRAM_EVENT_READ_CHANNELS;
+    output.count = report.channels.size();
+    output.channels = store_array(arena, report.channels);
+  }
   void operator()(const LeaseChange& change) const {
     output.type = MPDGRAM_EVENT_LEASE_CHANGE;
     output.operator_name = store_string(arena, change.operator_name);

@@ -95,6 +95,9 @@ class Connection {
   void clear_move_request() { state_.move_request.reset(); }
   [[nodiscard]] bool has_move_intent() const { return state_.move_intent.is_moving; }
   [[nodiscard]] wire::ServiceNotice get_service_notice() const { return state_.service_notice; }
+  [[nodiscard]] std::optional<wire::ReaderNotice> poll_reader_notice() {
+    return std::exchange(state_.reader_notice, std::nullopt);
+  }
   [[nodiscard]] const wire::PhaseNotice& get_peer_phase() const { return state_.peer_phase; }
   [[nodiscard]] const wire::PhaseNotice& get_peer_downlink_phase() const {
     return state_.peer_downlink_phase;

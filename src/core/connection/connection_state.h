@@ -51,6 +51,7 @@ struct ConnectionState {
   std::optional<wire::MoveRequest> move_request;
   wire::MoveIntent move_intent;
   wire::ServiceNotice service_notice;
+  std::optional<wire::ReaderNotice> reader_notice;  ///< Until it is polled.
   wire::PhaseNotice peer_phase;
   wire::PhaseNotice peer_downlink_phase;
   GatewayListExchange gateway_list{secret, outbox};

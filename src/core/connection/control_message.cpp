@@ -23,6 +23,9 @@ struct SubjectVisitor {
   Subject operator()(const wire::ServiceNotice& /*message*/) const {
     return {Subject::Kind::service};
   }
+  Subject operator()(const wire::ReaderNotice& /*message*/) const {
+    return {Subject::Kind::readers};
+  }
   Subject operator()(const wire::PhaseNotice& message) const {
     return {Subject::Kind::phase, static_cast<std::uint8_t>(message.is_for_downlink())};
   }

@@ -17,14 +17,23 @@ struct PriorityUpdate {
   std::uint8_t priority = 0;
 };
 
-using ControlMessage =
-    std::variant<wire::MpAddAddress, wire::MpRemoveAddress, PriorityUpdate, wire::Setting,
-                 wire::MoveRequest, wire::PhaseNotice, wire::GatewayListId,
-                 wire::GatewayListFragment, wire::MoveIntent, wire::ServiceNotice>;
+using ControlMessage = std::variant<wire::MpAddAddress, wire::MpRemoveAddress, PriorityUpdate,
+                                    wire::Setting, wire::MoveRequest, wire::PhaseNotice,
+                                    wire::GatewayListId, wire::GatewayListFragment,
+                                    wire::MoveIntent, wire::ServiceNotice, wire::ReaderNotice>;
 
 /// What a message is about. It supersedes earlier messages with an equal subject.
 struct Subject {
-  enum class Kind : std::uint8_t { address, priority, setting, move, phase, service, gateway_list };
+  enum class Kind : std::uint8_t {
+    address,
+    priority,
+    setting,
+    move,
+    phase,
+    service,
+    readers,
+    gateway_list
+  };
 
   Kind kind = Kind::address;
   std::uint8_t index = 0;  ///< The Address ID, PathSlot or SettingKind.

@@ -52,6 +52,7 @@ struct MessageHandler {
   void operator()(const wire::MoveRequest& message) const { state.move_request = message; }
   void operator()(const wire::MoveIntent& message) const { state.move_intent = message; }
   void operator()(const wire::ServiceNotice& message) const { state.service_notice = message; }
+  void operator()(const wire::ReaderNotice& message) const { state.reader_notice = message; }
   void operator()(const wire::PhaseNotice& message) const {
     (message.is_for_downlink() ? state.peer_downlink_phase : state.peer_phase) = message;
   }

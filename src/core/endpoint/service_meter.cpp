@@ -57,7 +57,7 @@ void ServiceMeter::record_disposition(ChannelId channel, Disposition disposition
   seen_ |= service;
   if (disposition == Disposition::delivered) {
     delivered_ |= service;
-  } else if (disposition == Disposition::dropped || disposition == Disposition::unknown) {
+  } else if (disposition != Disposition::unobserved) {
     missed_ |= service;
   }
 }

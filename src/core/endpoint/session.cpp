@@ -104,6 +104,9 @@ void Session::update_state(TimePoint now) {
     update_downlink_phase(now);
     if (state_ == SessionState::connected) {
       update_reachability(now);
+      if (const auto notice = is_robot_ ? connection_.poll_reader_notice() : std::nullopt) {
+        push_event(ReadChannels{list_channels(notice->channels)});
+      }
       return;
     }
     if (state_ == SessionState::closing) {
@@ -154,6 +157,11 @@ std::optional<RefusalReason> Session::send_batch(TimePoint now, SendId first_sen
   latest_send_deadline_ =
       std::max(latest_send_deadline_, options.capture_time.value_or(now) + options.lifetime);
   return connection_.send_batch(now, first_send_id, batch, options);
+}
+
+void Session::announce_read_channels(TimePoint now, const ChannelSet& channels) {
+  read_channels_ = channels;
+  connection_.send_message(now, wire::ReaderNotice{channels});
 }
 
 void Session::probe_peer(TimePoint now) {

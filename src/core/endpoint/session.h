@@ -114,6 +114,11 @@ class Session {
   void request_downlink_end(TimePoint now) { announce_phase(now, wire::Phase::switching); }
   /// Gateway only.
   void set_downlink_source(DownlinkSource source) { downlink_source_ = source; }
+  /// Gateway only: causes a ReadChannels event at the robot.
+  void announce_read_channels(TimePoint now, const ChannelSet& channels);
+  [[nodiscard]] const std::optional<ChannelSet>& get_read_channels() const {
+    return read_channels_;
+  }
   /// While delivery is paused, arriving datagrams stay in the receive buffer.
   void set_delivery_paused(bool is_paused) { is_delivery_paused_ = is_paused; }
   /// Probes every open path, and counts the peer as silent until it is heard, even with no path.
@@ -164,6 +169,7 @@ class Session {
   connection::Connection connection_;
   std::optional<crypto::Tag> reset_token_;
   DatagramCounters refusals_;
+  std::optional<ChannelSet> read_channels_;
   /// Written at the activation, so that the log has no record of a cancelled standby.
   ConnectionOpenedRecord opened_record_;
   /// Set from finish until the last datagram is settled.

@@ -90,6 +90,15 @@ class GatewayCoreImpl final : public endpoint::BasicCore<GatewayCore> {
     return standby != nullptr && standby->get_connection().has_move_intent();
   }
 
+  bool set_read_channels(TimePoint now, PeerId robot, const ChannelSet& channels) override {
+    const ConnectionId id = robots_[robot].destination.connection_id;
+    const endpoint::Session* current = get_sessions().find_session(id);
+    return current != nullptr && current->get_read_channels() != channels &&
+           get_sessions().modify_session(now, id, [&](endpoint::Session& session) {
+             session.announce_read_channels(now, channels);
+           });
+  }
+
   [[nodiscard]] bool has_left(PeerId robot) const override {
     const endpoint::Session* session =
         get_sessions().find_session(robots_[robot].destination.connection_id);

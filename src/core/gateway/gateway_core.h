@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/channel_set.h"
 #include "base/downlink_source.h"
 #include "base/random_source.h"
 #include "core/endpoint/endpoint_core.h"
@@ -45,7 +46,9 @@ class GatewayCore : public endpoint::EndpointCore {
   [[nodiscard]] virtual SendRate get_send_rate(TimePoint now, PeerId robot) const = 0;
   /// Returns true if `robot` has a standby connection that it is about to activate.
   [[nodiscard]] virtual bool has_standby(PeerId robot) const = 0;
-  /// api::InternalGateway documents these two.
+  /// api::InternalGateway documents these three.
+  /// Returns false if nothing has changed.
+  virtual bool set_read_channels(TimePoint now, PeerId robot, const ChannelSet& channels) = 0;
   [[nodiscard]] virtual bool has_left(PeerId robot) const = 0;
   virtual void set_downlink_source(TimePoint now, PeerId robot, DownlinkSource source) = 0;
   [[nodiscard]] virtual std::optional<PeerId> find_robot(std::string_view name) const = 0;

@@ -95,8 +95,13 @@ std::optional<Datagram> Receiver::receive(TimePoint now) {
 }
 
 void Receiver::settle_datagram(SequenceNumber sequence, Disposition disposition) {
-  ledger_.settle_range(sequence,
-                       disposition == Disposition::unobserved ? Disposition::unknown : disposition);
+  Disposition logged_disposition = disposition;
+  if (disposition == Disposition::unobserved) {
+    logged_disposition = Disposition::unknown;
+  } else if (disposition == Disposition::unread) {
+    logged_disposition = Disposition::dropped;
+  }
+  ledger_.settle_range(sequence, logged_disposition);
   count_disposition(disposition, context_.counters);
 }
 

@@ -2,6 +2,8 @@
 
 #include "core/wire/suboption_codec.h"
 
+#include <climits>
+
 namespace mpdgram::wire {
 namespace {
 
@@ -123,6 +125,18 @@ void write_fields(const ServiceNotice& option, ByteWriter& writer) {
 }
 bool read_fields(ServiceNotice& option, ByteReader& reader) {
   option = {reader.read_integer<ServiceSet>(), reader.read_integer<ServiceSet>()};
+  return true;
+}
+
+void write_fields(const ReaderNotice& option, ByteWriter& writer) {
+  for (std::size_t channel = 0; channel < option.channels.size(); channel += CHAR_BIT) {
+    writer.write_integer<1>(((option.channels >> channel) & ChannelSet{UCHAR_MAX}).to_ulong());
+  }
+}
+bool read_fields(ReaderNotice& option, ByteReader& reader) {
+  for (std::size_t channel = 0; channel < option.channels.size(); channel += CHAR_BIT) {
+    option.channels |= ChannelSet{reader.read_integer<std::uint8_t>()} << channel;
+  }
   return true;
 }
 

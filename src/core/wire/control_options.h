@@ -8,6 +8,7 @@
 
 #include <boost/container/static_vector.hpp>
 
+#include "base/channel_set.h"
 #include "core/wire/options.h"
 #include "mpdgram/events.h"
 #include "mpdgram/policy.h"
@@ -130,10 +131,16 @@ struct ServiceNotice {
   friend bool operator==(const ServiceNotice&, const ServiceNotice&) = default;
 };
 
+/// The channels that the applications behind the gateway read.
+struct ReaderNotice {
+  ChannelSet channels;
+  friend bool operator==(const ReaderNotice&, const ReaderNotice&) = default;
+};
+
 /// The index of each alternative is its subtype.
 using ControlOption = std::variant<SubflowNumber, PathInfo, AddressChallenge, Setting, MoveRequest,
                                    CloseReason, PhaseNotice, GatewayListId, GatewayListFragment,
-                                   UnsupportedMessage, MoveIntent, ServiceNotice>;
+                                   UnsupportedMessage, MoveIntent, ServiceNotice, ReaderNotice>;
 
 void encode_option(const ControlOption& option, ByteWriter& writer);
 /// Returns nothing if `option` has another type, an unknown subtype or an invalid value.

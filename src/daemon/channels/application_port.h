@@ -1,14 +1,12 @@
 #pragma once
 
-#include <bitset>
 #include <string_view>
 
+#include "base/channel_set.h"
 #include "daemon/channels/channel_counters.h"
 #include "daemon/channels/delivery.h"
 
 namespace mpdgram::daemon {
-
-using ChannelSet = std::bitset<256>;  ///< Indexed by ChannelId.
 
 /// One way for applications to attach to a worker, such as UDP channels, for all of its peers.
 /// A port sends through its PortSet. A robot and an operator have one peer, which is kOnlyPeer.
@@ -22,7 +20,9 @@ class ApplicationPort {
 
   /// Returns the channels on which an application receives from `peer`.
   [[nodiscard]] virtual ChannelSet get_read_channels(PeerId peer) const = 0;
-  /// Called for those. The payload is valid during the call only. The port confirms the
+  /// Returns a number that increases whenever those channels may have changed for any peer.
+  [[nodiscard]] virtual std::uint64_t get_reader_version() const { return 0; }
+  /// Called for those channels. The payload is valid during the call only. The port confirms the
   /// receipt once an application has the datagram, and reports its own drops to its applications.
   virtual void write_delivery(const Delivery& delivery, std::string_view peer_name) = 0;
   /// Receives every event of a peer.

@@ -18,6 +18,14 @@ ChannelSet PortSet::get_read_channels(PeerId peer) const {
   return channels;
 }
 
+std::uint64_t PortSet::get_reader_version() const {
+  std::uint64_t version = 0;
+  for (const auto& port : ports_) {
+    version += port->get_reader_version();
+  }
+  return version;
+}
+
 void PortSet::write_delivery(Delivery delivery, std::string_view peer_name) {
   delivery.peer = to_port_peer(delivery.peer);
   bool has_port = false;
@@ -28,6 +36,9 @@ void PortSet::write_delivery(Delivery delivery, std::string_view peer_name) {
     }
   }
   if (!has_port) {
+    if (!has_single_peer_) {  // An unread command is a miss, but an unwatched camera is not.
+      delivery.receipt.mark_unread();
+    }
     get_counters(delivery.peer).count_drops(ChannelDropReason::unconfigured_channel);
     log_message(LogLevel::warning, "{}: dropped a datagram, because channel {} is not configured",
                 peer_name, delivery.channel);

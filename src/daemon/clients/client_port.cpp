@@ -63,6 +63,10 @@ class ClientPort final : public ApplicationPort {
     return routes != nullptr ? routes->channels : ChannelSet{};
   }
 
+  [[nodiscard]] std::uint64_t get_reader_version() const override {
+    return context_.routing_version;
+  }
+
   void write_delivery(const Delivery& delivery, std::string_view /*peer_name*/) override {
     const Routes& routes = *find_routes(delivery.peer);
     if (routes.suspended_channels[delivery.channel]) {

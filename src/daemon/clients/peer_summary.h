@@ -15,7 +15,7 @@ class PeerSummary {
       std::erase_if(events_, [&](const Event& earlier) {
         return earlier.epoch == event.epoch && !holds_any<LeaseChange>(earlier);
       });
-    } else if (holds_any<Connected, Reachability, PathTable, LeaseChange>(event)) {
+    } else if (holds_any<Connected, Reachability, PathTable, LeaseChange, ReadChannels>(event)) {
       std::erase_if(events_, [&](const Event& earlier) {
         return earlier.detail.index() == event.detail.index() &&
                (earlier.epoch == event.epoch || !holds_any<Connected>(event));

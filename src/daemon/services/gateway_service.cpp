@@ -73,7 +73,7 @@ void GatewayService::handle_readable(std::uint64_t token) {
 }
 
 void GatewayService::handle_tick(TimePoint now) {
-  relay_.remove_expired_state(now);
+  relay_.handle_tick(now);
   ports_.flush();
 }
 
@@ -124,9 +124,7 @@ void GatewayService::handle_delivery(const Delivery& delivery) {
 void GatewayService::handle_event(const Event& event) {
   Session& session = find_or_create_session(event.peer);
   session.state.handle_event(event, session.name);
-  if (relay_.handle_event(session.role, event)) {
-    ports_.handle_event(event, session.name);
-  }
+  relay_.handle_event(session.role, event);
 }
 
 SendResult GatewayService::send_batch(PeerId robot, Batch batch, const SendOptions& options) {

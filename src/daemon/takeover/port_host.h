@@ -11,8 +11,11 @@ class PortHost final : public takeover::Host {
   /// `counters` receives the drops of the takeover logic itself.
   PortHost(PortSet& ports, ChannelCounters& counters) : ports_(ports), counters_(counters) {}
 
-  [[nodiscard]] bool has_reader(PeerId peer, ChannelId channel) const override {
-    return ports_.has_channel(peer, channel);
+  [[nodiscard]] ChannelSet get_read_channels(PeerId peer) const override {
+    return ports_.get_read_channels(peer);
+  }
+  [[nodiscard]] std::uint64_t get_reader_version() const override {
+    return ports_.get_reader_version();
   }
   void write_delivery(const Delivery& delivery, std::string_view sender_name) override {
     ports_.write_delivery(delivery, sender_name);

@@ -21,7 +21,7 @@ std::optional<std::uint64_t> RelayReceiver::handle_datagram(const RelayedDatagra
   if (!gap || gap->count <= skipped_count) {
     return 0;
   }
-  events_.push_back({.epoch = stream_epoch_, .detail = *gap});
+  add_event(*gap);
   return gap->count - skipped_count;
 }
 
@@ -38,7 +38,7 @@ void RelayReceiver::start_connection(const RelayedDatagram& datagram) {
   stream_epoch_ = std::max(epoch_, stream_epoch_ + 1);
   is_connected_ = true;
   gaps_ = GapAccumulator{datagram.sequence};
-  events_.push_back({.epoch = stream_epoch_, .detail = Connected{}});
+  add_event(Connected{});
 }
 
 void RelayReceiver::handle_reset(const RelayedReset& reset) {
@@ -49,8 +49,14 @@ void RelayReceiver::handle_reset(const RelayedReset& reset) {
 
 void RelayReceiver::end_connection(const Reset& reset) {
   if (std::exchange(is_connected_, false)) {
-    events_.push_back({.epoch = stream_epoch_, .detail = reset});
+    add_event(reset);
   }
+}
+
+void RelayReceiver::add_event(const EventDetail& detail) {
+  Event& event = events_.emplace_back();
+  event.epoch = stream_epoch_;
+  event.detail = detail;
 }
 
 std::vector<Event> RelayReceiver::take_events() { return std::exchange(events_, {}); }

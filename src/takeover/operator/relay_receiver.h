@@ -32,6 +32,7 @@ class RelayReceiver {
 
  private:
   void start_connection(const RelayedDatagram& datagram);
+  void add_event(const EventDetail& detail);
 
   Epoch epoch_ = 0;  ///< As the robot numbers it.
   Epoch stream_epoch_ = 0;

@@ -143,7 +143,7 @@ void TakeoverClient::append_to_stream(Link& link, Delivery delivery,
   set_reachability(true);
   if (message) {
     handle_robot_message(now, delivery.capture_time, *message);
-  } else if (host_.has_reader(PeerId{}, datagram.channel)) {
+  } else if (host_.get_read_channels(PeerId{})[datagram.channel]) {
     delivery.epoch = receiver_.get_stream_epoch();
     delivery.sequence = datagram.sequence;
     delivery.channel = datagram.channel;
@@ -322,11 +322,7 @@ void TakeoverClient::send_requests(const Link* only_link) const {
   request->command_count = command_count_;
   request->operator_rtt = std::chrono::ceil<Milliseconds>(measure_max_rtt(links_));
   request->health = reporter_.get_health();
-  for (ChannelId channel = 0; channel < kControlChannel; ++channel) {
-    if (host_.has_reader(PeerId{}, channel)) {
-      request->read_channels.push_back(channel);
-    }
-  }
+  request->read_channels = list_channels(host_.get_read_channels(PeerId{}));
   for (const Link& link : links_) {
     if (only_link == nullptr || &link == only_link) {
       request->is_command_route = &link == command_link_;

@@ -3,10 +3,20 @@
 namespace mpdgram::takeover {
 namespace {
 
+/// Bounds the work of one tick after an application has attached or left.
+constexpr std::size_t kMaxAnnouncementsPerTick = 128;
+
 template <typename Map>
 auto* find_value(Map& map, PeerId peer) {
   const auto entry = map.find(peer);
   return entry == map.end() ? nullptr : &entry->second;
+}
+
+bool is_relay_feedback(const Event& event) {
+  const auto* report = std::get_if<OutcomeReport>(&event.detail);
+  const auto* hint = std::get_if<LossHint>(&event.detail);
+  return (report != nullptr && is_relay_token(report->first_token)) ||
+         (hint != nullptr && is_relay_token(hint->first_token));
 }
 
 void update_connection(RobotConnection& connection, const Event& event) {
@@ -34,24 +44,26 @@ bool Relay::handle_delivery(PeerRole role, const Delivery& delivery) {
   // A channel may be meant for the lease holder only.
   RobotLeg* const leg = find_value(robot_legs_, delivery.peer);
   return leg == nullptr || !leg->handle_datagram(delivery) ||
-         host_.has_reader(delivery.peer, delivery.channel);
+         host_.get_read_channels(delivery.peer)[delivery.channel];
 }
 
-bool Relay::handle_event(PeerRole role, const Event& event) {
+void Relay::handle_event(PeerRole role, const Event& event) {
   if (role != PeerRole::robot) {
     get_operator_leg(event.peer).handle_event(event);
-    return false;
+    return;
+  }
+  if (!is_relay_feedback(event)) {
+    host_.write_event(event, gateway_.get_peer(event.peer)->name);
   }
   forwarder_.handle_feedback(event);
-  RobotConnection& connection = connections_[event.peer];
+  RobotConnection& connection = get_connection(event.peer);
   update_connection(connection, event);
   if (RobotLeg* const leg = find_value(robot_legs_, event.peer)) {
     leg->handle_event(event, connection);
   }
-  const auto* report = std::get_if<OutcomeReport>(&event.detail);
-  const auto* hint = std::get_if<LossHint>(&event.detail);
-  return !(report != nullptr && is_relay_token(report->first_token)) &&
-         !(hint != nullptr && is_relay_token(hint->first_token));
+  if (std::holds_alternative<Connected>(event.detail)) {
+    announce_readers(event.peer);
+  }
 }
 
 void Relay::send_notices() {
@@ -66,12 +78,23 @@ void Relay::handle_messages(std::span<const RelayMessage> messages) {
   }
 }
 
-void Relay::remove_expired_state(TimePoint now) {
+void Relay::handle_tick(TimePoint now) {
   for (auto& [peer, leg] : robot_legs_) {
     leg.remove_expired_state(now);
   }
   std::erase_if(robot_legs_, [now](const auto& entry) { return entry.second.is_idle(now); });
   forwarder_.expire_receipts(now);
+  // A sweep ends before the next one starts, so that frequent changes cannot starve any robot.
+  if (reader_cursor_ == 0 &&
+      std::exchange(reader_version_, host_.get_reader_version()) != host_.get_reader_version()) {
+    reader_cursor_ = connections_.size();
+  }
+  for (std::size_t count = 0; reader_cursor_ > 0 && count < kMaxAnnouncementsPerTick;) {
+    if (connections_[--reader_cursor_].epoch != 0) {
+      announce_readers(static_cast<PeerId>(reader_cursor_));
+      ++count;
+    }
+  }
 }
 
 bool Relay::is_channel_open(PeerId robot, ChannelId channel) const {
@@ -148,12 +171,24 @@ void Relay::handle_message(const DropNotice& message) {
   get_operator_leg(message.route.peer).handle_message(message);
 }
 
+void Relay::announce_readers(PeerId robot) {
+  const RobotLeg* const leg = find_value(robot_legs_, robot);
+  gateway_.set_read_channels(robot, host_.get_read_channels(robot) |
+                                        (leg != nullptr ? leg->get_read_channels() : ChannelSet{}));
+}
+
+RobotConnection& Relay::get_connection(PeerId robot) {
+  const auto index = static_cast<std::size_t>(robot);
+  connections_.resize(std::max(connections_.size(), index + 1));
+  return connections_[index];
+}
+
 OperatorLeg& Relay::get_operator_leg(PeerId peer) {
   return operator_legs_.try_emplace(peer, peer, gateway_, bus_, forwarder_).first->second;
 }
 
 RobotLeg& Relay::get_robot_leg(PeerId peer) {
-  return robot_legs_.try_emplace(peer, peer, connections_[peer], gateway_, forwarder_, host_)
+  return robot_legs_.try_emplace(peer, peer, get_connection(peer), gateway_, forwarder_, host_)
       .first->second;
 }
 

@@ -1,8 +1,7 @@
 #pragma once
 
 #include <map>
-
-#include <absl/container/flat_hash_map.h>
+#include <vector>
 
 #include "takeover/relay/operator_leg.h"
 #include "takeover/relay/robot_leg.h"
@@ -19,16 +18,17 @@ class Relay {
   Relay(api::InternalGateway& gateway, WorkerBus& bus, Host& host)
       : gateway_(gateway), bus_(bus), host_(host) {}
 
-  /// Each takes the role of the peer, and returns true if the input is also for the gateway's
+  /// Each takes the role of the peer. This one returns true if `delivery` is also for the gateway's
   /// applications.
   [[nodiscard]] bool handle_delivery(PeerRole role, const Delivery& delivery);
-  [[nodiscard]] bool handle_event(PeerRole role, const Event& event);
+  /// Passes `event` to the host too, if it concerns the applications.
+  void handle_event(PeerRole role, const Event& event);
   /// Must follow each run of the endpoint.
   void send_notices();
   /// Takes what workers have posted to this one.
   void handle_messages(std::span<const RelayMessage> messages);
   /// Must be called every kTickInterval.
-  void remove_expired_state(TimePoint now);
+  void handle_tick(TimePoint now);
 
   /// Returns false if the lease of `robot` excludes the gateway's applications from `channel`.
   [[nodiscard]] bool is_channel_open(PeerId robot, ChannelId channel) const;
@@ -46,6 +46,8 @@ class Relay {
   void handle_message(const Settlement& message) { forwarder_.handle_settlement(message); }
   void handle_message(const LossNotice& message) { forwarder_.handle_loss(message); }
 
+  void announce_readers(PeerId robot);
+  [[nodiscard]] RobotConnection& get_connection(PeerId robot);
   [[nodiscard]] OperatorLeg& get_operator_leg(PeerId peer);
   [[nodiscard]] RobotLeg& get_robot_leg(PeerId peer);
   /// Returns the leg of the robot that the operator has last requested, or null.
@@ -55,7 +57,10 @@ class Relay {
   WorkerBus& bus_;
   Host& host_;
   Forwarder forwarder_{gateway_, bus_, host_};
-  absl::flat_hash_map<PeerId, RobotConnection> connections_;
+  std::vector<RobotConnection> connections_;  ///< By PeerId.
+  std::uint64_t reader_version_ = 0;
+  /// The robots before this index may not know of the latest change of the readers.
+  std::size_t reader_cursor_ = 0;
   std::map<PeerId, OperatorLeg> operator_legs_;
   std::map<PeerId, RobotLeg> robot_legs_;
 };

@@ -100,7 +100,7 @@ void RobotLeg::handle_message(const OperatorRequest& message) {
   if (connection_.epoch == 0) {
     return;
   }
-  update_downlink_source();
+  apply_holder_request();
   request.name = message.operator_name;
   const bool is_forwarded =
       forwarder_.send_message(peer_, request, message.options) && connection_.is_reachable;
@@ -155,7 +155,7 @@ void RobotLeg::send_notices() {
   }
 }
 
-void RobotLeg::update_downlink_source() {
+void RobotLeg::apply_holder_request() {
   DownlinkSource source = DownlinkSource::applications;
   if (const Request* const request = find_holder_request()) {
     source = request->is_command_route ? DownlinkSource::relay : DownlinkSource::relay_finished;
@@ -163,6 +163,7 @@ void RobotLeg::update_downlink_source() {
   if (std::exchange(downlink_source_, source) != source) {
     gateway_.set_downlink_source(peer_, source);
   }
+  gateway_.set_read_channels(peer_, host_.get_read_channels(peer_) | get_read_channels());
 }
 
 void RobotLeg::announce_standby() {
@@ -185,13 +186,24 @@ void RobotLeg::announce_standby() {
 void RobotLeg::remove_expired_state(TimePoint now) {
   std::erase_if(requests_, [now](const auto& entry) { return entry.second.expiry <= now; });
   lease_.expire_lease(now);
-  update_downlink_source();
+  apply_holder_request();
   retry_waiting_commands();
 }
 
 bool RobotLeg::is_idle(TimePoint now) const {
   return requests_.empty() && waiting_commands_.empty() && get_holder_name().empty() &&
          health_.get_diagnosis(now).causes.empty();
+}
+
+ChannelSet RobotLeg::get_read_channels() const {
+  ChannelSet channels;
+  for (const auto& [operator_name, request] : requests_) {
+    // Before the status too, so that a move does not pause a camera.
+    if (may_command(request)) {
+      channels |= request.read_channels;
+    }
+  }
+  return channels;
 }
 
 const RobotLeg::Request* RobotLeg::find_request(const std::string& operator_name) const {
@@ -221,7 +233,7 @@ void RobotLeg::apply_status(TimePoint send_time, const LeaseStatus& status) {
   has_status_ = true;
   exempt_channels_ = make_channel_set(status.exempt_channels);
   lease_.apply_status(send_time, status);
-  update_downlink_source();
+  apply_holder_request();
   if (status.has_duplicate) {
     health_.record_duplicate(send_time);
   }

@@ -2,8 +2,8 @@
 
 #include <map>
 
+#include "base/channel_set.h"
 #include "base/deadline_queue.h"
-#include "takeover/channel_set.h"
 #include "takeover/lease_view.h"
 #include "takeover/relay/batch_assembler.h"
 
@@ -55,6 +55,8 @@ class RobotLeg {
   [[nodiscard]] bool is_channel_open(ChannelId channel) const {
     return get_holder_name().empty() || exempt_channels_[channel];
   }
+  /// Returns the channels that the holder of the lease reads.
+  [[nodiscard]] ChannelSet get_read_channels() const;
   [[nodiscard]] const std::string& get_holder_name() const { return lease_.get_holder_name(); }
   [[nodiscard]] TakeoverDiagnosis get_diagnosis(TimePoint now) const {
     return health_.get_diagnosis(now);
@@ -82,7 +84,8 @@ class RobotLeg {
   [[nodiscard]] EncodedMessage wrap_datagram(const Delivery& delivery, Payload payload) const;
   void apply_status(TimePoint send_time, const LeaseStatus& status);
   void announce_standby();
-  void update_downlink_source();
+  /// Tells the endpoint what follows from the holder's latest request.
+  void apply_holder_request();
   void post_uplink(Epoch epoch, const RelayBatch& batch);
   void retry_waiting_commands();
   void report_refusal(const OperatorRoute& route, RefusalReason reason, std::uint64_t count);

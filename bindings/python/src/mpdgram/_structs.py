@@ -233,6 +233,7 @@ class mpdgram_event(Structure):
         ("operator_name", c_char_p),
         ("first_token", c_uint64),
         ("is_planned_move", c_bool),
+        ("channels", POINTER(c_uint8)),
     ]
 
 

@@ -108,6 +108,16 @@ class LossHint(Event):
     first_token: int = 0
 
 
+@dataclass(slots=True)
+class ReadChannels(Event):
+    """For a robot: the channels that an application of the gateway or of the operator reads.
+
+    Until a connection's first such event, any channel may have a reader.
+    """
+
+    channels: frozenset[int]
+
+
 def _decode_outcome_report(event: mpdgram_event) -> tuple[object, ...]:
     is_refused = event.outcome == Outcome.REFUSED
     return (
@@ -146,6 +156,7 @@ _EVENT_DECODERS: list[tuple[Callable[..., Event], Callable[[mpdgram_event], tupl
     (PathTable, _decode_path_table),
     (LeaseChange, lambda event: (decode_text(event.operator_name),)),
     (LossHint, _decode_loss_hint),
+    (ReadChannels, lambda event: (frozenset(event.channels[: event.count]),)),
 ]
 
 

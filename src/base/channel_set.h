@@ -1,0 +1,33 @@
+#pragma once
+
+#include <bitset>
+#include <limits>
+#include <span>
+#include <vector>
+
+#include "mpdgram/datagram.h"
+
+namespace mpdgram {
+
+/// Indexed by ChannelId.
+using ChannelSet = std::bitset<std::numeric_limits<ChannelId>::max() + 1>;
+
+[[nodiscard]] inline ChannelSet make_channel_set(std::span<const ChannelId> channels) {
+  ChannelSet set;
+  for (const ChannelId channel : channels) {
+    set.set(channel);
+  }
+  return set;
+}
+
+[[nodiscard]] inline std::vector<ChannelId> list_channels(const ChannelSet& set) {
+  std::vector<ChannelId> channels;
+  for (std::size_t channel = 0; channel < set.size(); ++channel) {
+    if (set[channel]) {
+      channels.push_back(static_cast<ChannelId>(channel));
+    }
+  }
+  return channels;
+}
+
+}  // namespace mpdgram
