@@ -34,6 +34,20 @@ TEST_F(PathLivenessTest, JitterLengthensTimeout) {
   EXPECT_GT(liveness.predict_timeout(now, 0s) - now, steady_timeout + 8ms);
 }
 
+TEST_F(PathLivenessTest, PredictionIgnoresJitterButFollowsDelayStep) {
+  const auto measure_round_trip = [this](Duration rtt) {
+    send_probe(path);
+    now += rtt;
+    receive_report(path, path.greatest_sent);
+  };
+  for (int index = 0; index < 50; ++index) {
+    measure_round_trip(2 * kDelay + (index % 2 == 0 ? -4ms : 4ms));
+  }
+  EXPECT_LT(std::chrono::abs(liveness.predict_rtt() - 2 * kDelay), 1ms);
+  measure_round_trip(2 * kDelay + 80ms);
+  EXPECT_GT(liveness.predict_rtt(), 2 * kDelay + 50ms);
+}
+
 TEST_F(PathLivenessTest, SilentPathBecomesOverdueThenUnresponsiveThenFailed) {
   send_probe(path);
   const TimePoint timeout = liveness.get_timeout();

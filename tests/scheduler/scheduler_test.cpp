@@ -74,6 +74,14 @@ TEST_F(SchedulerTest, TimeoutMovesTrafficToJitteryOrStandbyPathAtOnce) {
   EXPECT_THAT(count_selections(), ElementsAre(0, 100));
 }
 
+TEST_F(SchedulerTest, TimeoutOutweighsOtherPathsOutagesOnPathThatHasThemToo) {
+  fast.overdue_time = 1us;
+  slow.outage_risk = 0.04;
+  EXPECT_THAT(count_selections(), ElementsAre(100, 0));
+  fast.outage_risk = 0.01;
+  EXPECT_THAT(count_selections(), ElementsAre(0, 100));
+}
+
 TEST_F(SchedulerTest, AvoidsLossierPath) {
   fast.loss_ratio = 0.05;
   EXPECT_THAT(count_selections(), ElementsAre(0, 100));

@@ -72,6 +72,16 @@ TEST_F(ConfirmationPlannerTest, AnswerArrivesJustBeforeFrameThatCannotWait) {
   EXPECT_GT(latest_answer_time, frame_time - 5ms);
 }
 
+TEST_F(ConfirmationPlannerTest, DistantFrameDoesNotInterruptProbes) {
+  estimates.pop_back();
+  for (int index = 20; index >= 0; --index) {
+    planner.handle_offer(now - index * 300ms, 5);
+  }
+  const TimePoint start = now;
+  send_probe();
+  EXPECT_LT(now, start + 2 * timing.interval);
+}
+
 TEST_F(ConfirmationPlannerTest, FindsOnlyConfirmationThatIsNearAndHasNotTimedOut) {
   constexpr ConfirmationPlanner::Slots kBothSlots{0b11};
   EXPECT_FALSE(planner.find_confirmation(now, now + 1s, kBothSlots));

@@ -52,7 +52,11 @@ void ConfirmationPlanner::plan_probe(TimePoint now, const scheduler::PathEstimat
   if (estimates.size() == 1) {
     latest_time_ = std::max(latest_times_[path.slot], std::min(latest_time_, now));
   }
-  latest_time_ = latest_times_[path.slot] = select_time(now + rtt, path, timing);
+  // A frame that is predicted far ahead must not interrupt the regular probes.
+  const TimePoint regular_time = std::max(now + rtt, latest_time_ + timing.interval);
+  const TimePoint time = select_time(now + rtt, path, timing);
+  latest_time_ = latest_times_[path.slot] =
+      time > regular_time + timing.interval ? regular_time : time;
   probes_.push_back({.slot = path.slot, .send_time = latest_time_ - rtt});
   add_confirmation(now, path, latest_time_ - rtt, 0s);
   if (timing.uses_markers) {
