@@ -89,14 +89,23 @@ TEST_P(FaultyGatewayTest, LosesItsRobotsWithinFiveSecondsAndRegainsThemAfterRepa
   const std::size_t index = fleet.robots[0].get_gateway_index();
   const auto robot_count = static_cast<std::size_t>(count_robots(index));
   const std::size_t connection_count = count_connections(index);
+  const TimePoint fault_time = fleet.get_time();
   set_fault(index, GetParam());
   fleet.run_for(5s);
   EXPECT_EQ(count_robots(index), 0);
   fleet.run_for(20s);
-  // One robot has tried the gateway again, and one may have balanced the other two gateways.
-  const std::size_t retry_count = count_connections(index) - connection_count;
-  EXPECT_LE(retry_count, 1);
-  EXPECT_LE(count_moves(), robot_count + (2 * retry_count) + 1);
+  // One robot has tried the gateway again. Others may have moved once, to balance the two that
+  // work.
+  EXPECT_LE(count_connections(index), connection_count + 1);
+  EXPECT_LE(std::ranges::count_if(fleet.robots,
+                                  [&](const TestRobot& robot) {
+                                    return std::ranges::count_if(robot.find_events<Connected>(),
+                                                                 [&](const auto& event) {
+                                                                   return event.time >= fault_time;
+                                                                 }) > 1;
+                                  }),
+            1);
+  EXPECT_LE(count_moves(), robot_count + 2 + (fleet.robots.size() - robot_count) / 4);
   set_fault(index, std::nullopt);
   fleet.run_for(25s);
   EXPECT_GE(count_robots(index), 5);
