@@ -64,6 +64,13 @@ def test_messages_arrive_whole_with_priority_and_batch_boundaries(pair):
     assert [datagram.ends_batch for datagram in datagrams] == [False, False, True]
 
 
+def test_outcome_returns_the_token(pair):
+    pair.send_until_accepted(pair.robot.send, b"frame", token=2**64 - 1, subchannel=7)
+    assert pair.wait_for_event(pair.robot, mpdgram.OutcomeReport).first_token == 2**64 - 1
+    with pytest.raises(mpdgram.RefusedError, match="invalid_argument"):
+        pair.robot.send_batch([b"first", b"second"], token=2**64 - 1)
+
+
 def test_outcome_and_statistics_report_a_delivery(pair):
     send_id = pair.send_until_accepted(pair.robot.send, b"frame")
     report = pair.wait_for_event(pair.robot, mpdgram.OutcomeReport)
