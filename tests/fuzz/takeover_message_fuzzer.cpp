@@ -1,33 +1,177 @@
-// Feeds length-prefixed control messages, as an authenticated peer can send them, to an operator.
+// Feeds control messages, as authenticated peers can send them, to a robot's lease, a gateway's
+// relay and an operator. Each step of the input is an action byte, a length byte and a message.
 
-#include <algorithm>
 #include <cstdlib>
 
+#include "api/adapter.h"
 #include "core/wire/byte_io.h"
-#include "takeover/operator/relay_receiver.h"
+#include "takeover/lease/lease_server.h"
+#include "takeover/operator/takeover_client.h"
+#include "takeover/relay/relay.h"
+
+namespace mpdgram::takeover {
+namespace {
+
+void require(bool condition) {
+  if (!condition) {
+    std::abort();
+  }
+}
+
+/// The endpoints have no network, so they refuse whatever the takeover logic sends.
+class OfflineDriver final : public driver::Driver {
+ public:
+  explicit OfflineDriver(const TimePoint& now) : now_(now) {}
+
+  [[nodiscard]] TimePoint get_time() const override { return now_; }
+  [[nodiscard]] int get_descriptor() const override { return -1; }
+  void process() override {}
+  void flush() override {}
+
+ private:
+  const TimePoint& now_;
+};
+
+class CheckingHost final : public Host {
+ public:
+  explicit CheckingHost(std::function<void(const Delivery&)> check_delivery)
+      : check_delivery_(std::move(check_delivery)) {}
+
+  [[nodiscard]] ChannelSet get_read_channels(PeerId /*peer*/) const override {
+    return ChannelSet{}.set();
+  }
+  void write_delivery(const Delivery& delivery, std::string_view /*sender_name*/) override {
+    check_delivery_(delivery);
+  }
+  void write_event(const Event& /*event*/, std::string_view /*peer_name*/) override {}
+  [[nodiscard]] std::uint64_t count_unconsumed_datagrams() const override { return 0; }
+  void count_drops(HostDropReason /*reason*/, std::uint64_t /*count*/) override {}
+  void write_log(LogLevel /*level*/, fmt::string_view format, fmt::format_args arguments) override {
+    require(fmt::vformat(format, arguments).find('\n') == std::string::npos);
+  }
+
+ private:
+  std::function<void(const Delivery&)> check_delivery_;
+};
+
+PrivateKey make_key(std::uint8_t seed) {
+  PrivateKey key;
+  SeededRandomSource{seed}.fill_bytes(key.bytes);
+  return key;
+}
+
+const std::vector<Peer>& get_peers() {
+  static const std::vector<Peer> peers{
+      {"r", derive_public_key(make_key(1))},
+      {"o", derive_public_key(make_key(2)), PeerRole::operator_station},
+      {"s", derive_public_key(make_key(3)), PeerRole::supervisor}};
+  return peers;
+}
+
+class Harness final : WorkerBus {
+ public:
+  void run_step(std::uint8_t action, Payload bytes) {
+    constexpr unsigned kTargetCount = 8;
+    const unsigned target = action % kTargetCount;
+    const unsigned argument = action / kTargetCount;
+    Delivery delivery{{},   epoch_, ++sequence_, kControlChannel, now_, now_ + kDefaultLifetime,
+                      bytes};
+    delivery.ends_batch = argument % 2 == 0;
+    if (target < get_peers().size()) {
+      delivery.peer = PeerId{target};
+      require(!relay_.handle_delivery(get_peers()[target].role, delivery));
+    } else if (target == 3) {
+      delivery.channel = argument;
+      (void)relay_.handle_delivery(PeerRole::robot, delivery);
+    } else if (target == 4) {
+      server_.handle_delivery(delivery);
+    } else if (target == 5) {
+      client_.handle_delivery(link_, delivery);
+      (void)client_.send_commands({&bytes, 1}, {.token = 1});
+    } else if (target == 6) {
+      reconnect_peers();
+    } else {
+      advance_time(argument * kTickInterval);
+    }
+    relay_.send_notices();
+    while (!messages_.empty()) {
+      relay_.handle_messages(std::exchange(messages_, {}));
+    }
+  }
+
+ private:
+  void reconnect_peers() {
+    const Event event{{}, ++epoch_, Connected{}};
+    server_.handle_event(event);
+    client_.handle_event(link_, event);
+    for (std::uint32_t index = 0; index < get_peers().size(); ++index) {
+      relay_.handle_event(get_peers()[index].role, {PeerId{index}, epoch_, Connected{}});
+    }
+  }
+
+  void advance_time(Duration duration) {
+    now_ += duration;
+    server_.handle_tick(now_);
+    relay_.handle_tick(now_);
+    client_.handle_timeout(now_);
+    client_.handle_tick(now_);
+  }
+
+  [[nodiscard]] std::size_t get_worker_index() const override { return 0; }
+  [[nodiscard]] std::size_t get_worker_count() const override { return 1; }
+  [[nodiscard]] bool post_message(std::size_t worker_index, const RelayMessage& message) override {
+    require(worker_index == 0);
+    messages_.push_back(message);
+    return true;
+  }
+
+  TimePoint now_{std::chrono::hours{1}};
+  Epoch epoch_ = 1;
+  SequenceNumber sequence_ = 0;
+  std::vector<RelayMessage> messages_;
+  SeededRandomSource random_{1};
+  std::unique_ptr<robot::RobotCore> robot_core_ =
+      robot::make_robot_core(now_, {make_key(1), {get_peers().back()}}, random_).value();
+  std::unique_ptr<gateway::GatewayCore> gateway_core_ =
+      gateway::make_gateway_core(now_, {{make_key(4)}, get_peers()}, random_).value();
+  paths::PathRegistry paths_{*robot_core_};
+  std::unique_ptr<api::InternalRobot> robot_ =
+      api::make_robot_adapter(*robot_core_, paths_, std::make_unique<OfflineDriver>(now_));
+  std::unique_ptr<api::InternalGateway> gateway_ =
+      api::make_gateway_adapter(*gateway_core_, {}, std::make_unique<OfflineDriver>(now_));
+
+  CheckingHost robot_host_{
+      [this](const Delivery& /*command*/) { require(!server_.get_holder_name().empty()); }};
+  CheckingHost gateway_host_{[](const Delivery& /*delivery*/) { require(false); }};
+  std::optional<std::pair<Epoch, SequenceNumber>> stream_position_;
+  CheckingHost operator_host_{[this](const Delivery& delivery) {
+    const std::pair position{delivery.epoch, delivery.sequence};
+    require(std::exchange(stream_position_, position) < position);
+  }};
+  LeaseServer server_{{.store_grant = [](const auto& /*grant*/) {}}, *robot_, robot_host_};
+  Relay relay_{*gateway_, *this, gateway_host_};
+  TakeoverClient client_{now_, {"r", SessionId{1}, std::chrono::seconds{5}}, operator_host_};
+  Link& link_ = client_.add_link(*robot_, "g");
+};
+
+void check_encoding(Payload bytes) {
+  if (const auto message = decode_control_message(bytes)) {
+    const EncodedMessage encoded = encode_control_message(*message);
+    require(encoded.size() == bytes.size() && decode_control_message(encoded));
+  }
+}
+
+}  // namespace
+}  // namespace mpdgram::takeover
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
-  using namespace mpdgram;
-  wire::ByteReader reader{std::as_bytes(std::span{data, size})};
-  takeover::RelayReceiver receiver;
-  std::optional<std::pair<Epoch, SequenceNumber>> last_position;
-  while (reader.get_remaining_size() > 0) {
-    const Payload bytes = reader.read_bytes(reader.read_integer<std::uint16_t>() % kMaxPayloadSize);
-    const auto message = takeover::decode_control_message(bytes);
-    if (!message) {
-      continue;
-    }
-    const takeover::EncodedMessage encoded = takeover::encode_control_message(*message);
-    if (encoded.size() > bytes.size() || !takeover::decode_control_message(encoded)) {
-      std::abort();
-    }
-    const auto* datagram = std::get_if<takeover::RelayedDatagram>(&*message);
-    if (datagram != nullptr && receiver.handle_datagram(*datagram, {})) {
-      const std::pair position{datagram->epoch, datagram->sequence};
-      if (std::exchange(last_position, position) >= position) {
-        std::abort();
-      }
-    }
+  mpdgram::wire::ByteReader reader{std::as_bytes(std::span{data, size})};
+  mpdgram::takeover::Harness harness;
+  while (reader.get_remaining_size() > 0 && !reader.has_failed()) {
+    const auto action = reader.read_integer<std::uint8_t>();
+    const mpdgram::Payload bytes = reader.read_bytes(reader.read_integer<std::uint8_t>());
+    mpdgram::takeover::check_encoding(bytes);
+    harness.run_step(action, bytes);
   }
   return 0;
 }

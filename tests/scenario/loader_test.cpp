@@ -110,6 +110,8 @@ TEST(LoaderTest, NamesFileLineAndKeyOfAnError) {
       {"[[event]]\nat_s = 5\ngateway = 1", R"(7: "gateway": expected an integer from 0 to 0)"},
       {"[[event]]\nat_s = 5\naction = 'drain'\npath = 'p'",
        R"(7: "action": this action applies only to a)"},
+      {"[[traffic]]\npeer = 'operator'", R"(6: "peer": robot 0 has no [[operator]])"},
+      {"[[event]]\nat_s = 5\noperator = 'p'", R"(7: "operator": )"},
       {"[[event]]\nat_s = 5\ndelay_ms = 9", R"(7: "delay_ms": unknown key)"},
       {"[[event]]\nat_s = 5\npath = 'p'\ngateway = 0", R"(8: "gateway": unknown key)"},
   };

@@ -51,5 +51,15 @@ TEST_P(SearchTest, FindsNoFailure) {
   EXPECT_EQ(check_on_time_ratio("failover", total.failover), "");
 }
 
+TEST_P(SearchTest, FindsNoFailureWithOperators) {
+  constexpr std::uint64_t kCount = 8;
+  std::uint64_t result_count = 0;
+  search_scenarios({GetParam(), kCount, 2, true}, [&](const SearchResult& result) {
+    EXPECT_EQ(result.failure, "") << "mpdgram search --operators --print --seed " << result.seed;
+    ++result_count;
+  });
+  EXPECT_EQ(result_count, kCount);
+}
+
 }  // namespace
 }  // namespace mpdgram::simulator

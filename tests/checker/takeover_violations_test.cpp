@@ -1,0 +1,119 @@
+// Each check of an operated robot fires on a faulty history, and not on the correct one beside it.
+
+#include <gmock/gmock.h>
+
+#include "checker/history_fixture.h"
+
+namespace mpdgram::checker {
+namespace {
+
+using history::LeaseState;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr history::ProcessId kAlice{history::ProcessRole::operator_station, 0};
+constexpr history::ProcessId kBob{history::ProcessRole::operator_station, 1};
+constexpr history::ProcessId kSupervisor{history::ProcessRole::operator_station, 2};
+
+class TakeoverViolationsTest : public HistoryFixture {
+ protected:
+  TakeoverViolationsTest() {
+    scenario.operators = {
+        {.clients = {1, 3}}, {.clients = {3, 5}}, {.is_supervisor = true, .clients = {5, 7}}};
+    receiver = kRobot;
+    add_transition(kAlice, 14s, history::Transition::killed);
+    grant_lease(kAlice, 0s);
+  }
+
+  void grant_lease(history::ProcessId holder, history::TrueTime time) {
+    add_record(kRobot, time, history::LeaseRecord{LeaseState::held, holder.index});
+    add_record(holder, time, history::LeaseRecord{LeaseState::held, holder.index});
+  }
+  /// Returns the command's offer index.
+  std::uint32_t send_command(history::ProcessId driver, history::TrueTime time) {
+    sender = driver;
+    const std::uint32_t index = offer_batch(time);
+    receive_datagram(index, time + 50ms);
+    return index;
+  }
+  void add_outcome(std::uint32_t index, Outcome outcome) {
+    add_record(
+        sender, 9s,
+        history::OutcomeRecord{{}, {.count = 1, .outcome = outcome, .first_token = index + 1}});
+  }
+  void move_robot(history::TrueTime time) {
+    add_record(kRobot, time, history::ConnectedRecord{kSecondConnection});
+  }
+
+  std::vector<std::string> list_violations() {
+    std::vector<std::string> names;
+    const Json report = finish_run();
+    for (const auto& [name, example] : report.at("violation_examples").items()) {
+      names.push_back(name);
+    }
+    return names;
+  }
+};
+
+TEST_F(TakeoverViolationsTest, AcceptsPreemptionAndHandOverAfterExpiry) {
+  send_command(kAlice, 1s);
+  grant_lease(kSupervisor, 2s);
+  send_command(kSupervisor, 2s);
+  add_record(kSupervisor, 3s, history::LeaseRecord{LeaseState::released});
+  grant_lease(kBob, 4s);
+  send_command(kBob, 4s);
+  add_record(kAlice, 5s, history::LeaseRecord{LeaseState::abandoned});
+  EXPECT_THAT(list_violations(), IsEmpty());
+}
+
+TEST_F(TakeoverViolationsTest, FindsSecondOperator) {
+  grant_lease(kBob, 2s);
+  send_command(kBob, 2s);
+  EXPECT_THAT(list_violations(), ElementsAre("second_driver"));
+}
+
+TEST_F(TakeoverViolationsTest, FindsGatewayCommandOnlyOnChannelThatIsNotExempt) {
+  scenario.traffic[0].is_lease_exempt = true;
+  add_outcome(send_command(kGateway, 1s), Outcome::delivered);
+  EXPECT_THAT(list_violations(), IsEmpty());
+  flow = 1;
+  add_outcome(send_command(kGateway, 2s), Outcome::delivered);
+  EXPECT_THAT(list_violations(), ElementsAre("second_driver"));
+}
+
+TEST_F(TakeoverViolationsTest, FindsPreemptedOperatorThatDrivesAgain) {
+  send_command(kAlice, 1s);
+  grant_lease(kSupervisor, 2s);
+  add_record(kSupervisor, 3s, history::LeaseRecord{LeaseState::released});
+  send_command(kAlice, 4s);
+  EXPECT_THAT(list_violations(), ElementsAre("preemption_undone"));
+}
+
+TEST_F(TakeoverViolationsTest, FindsTakeoverThatEndsWithoutCause) {
+  add_record(kAlice, 5s, history::LeaseRecord{LeaseState::abandoned});
+  EXPECT_THAT(list_violations(), ElementsAre("abandoned_takeover"));
+}
+
+TEST_F(TakeoverViolationsTest, FindsFaultsOfDatagramsEndToEnd) {
+  sender = kAlice;
+  const std::uint32_t overtaken = offer_batch(1s);
+  receive_datagram(send_command(kAlice, 1s), 1060ms);
+  receive_datagram(overtaken, 1200ms);
+  add_outcome(offer_batch(2s), Outcome::delivered);
+  sender = kRobot;
+  offer_batch(3s);
+  EXPECT_THAT(list_violations(), ElementsAre("duplicate", "out_of_order", "late",
+                                             "outcome_contradiction", "missing_outcome"));
+}
+
+TEST_F(TakeoverViolationsTest, BlamesPlannedMoveUnlessFlowAlsoMissesOutsideIt) {
+  move_robot(5s);
+  sender = kAlice;
+  offer_batch(5010ms);
+  EXPECT_THAT(list_violations(), ElementsAre("planned_move_loss"));
+  offer_batch(7s);
+  EXPECT_THAT(list_violations(), IsEmpty());
+}
+
+}  // namespace
+}  // namespace mpdgram::checker

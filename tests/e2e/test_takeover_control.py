@@ -1,0 +1,95 @@
+"""Who may command a driven robot, and what its applications learn."""
+
+import contextlib
+import re
+import signal
+import textwrap
+from pathlib import Path
+
+import pytest
+
+from local_clients import ClientGroup, mpdgram
+from takeover import Takeover, send_command
+
+STOP_CHANNEL = 9
+CAMERA_CHANNEL = 10
+
+
+@pytest.fixture
+def clients():
+    with contextlib.closing(ClientGroup()) as group:
+        yield group
+
+
+def test_exempt_channel_reaches_driven_robot(fleet, clients):
+    takeover = Takeover(fleet, 1, robot_arguments=[f"--lease-exempt-channel={STOP_CHANNEL}"])
+    link = takeover.link
+    send_command(takeover.start_operator("alice"), link, b"drive")
+    robot = clients.attach_client(link.robot, [STOP_CHANNEL, CAMERA_CHANNEL])
+    backend = clients.attach_client(link.gateway)
+    lease, = clients.wait_until(lambda: backend.get_events(mpdgram.LeaseChange), "a lease")
+
+    clients.send_until_received(backend, [robot], b"stop", channel=STOP_CHANNEL, peer=lease.peer)
+
+    with contextlib.suppress(mpdgram.RefusedError):
+        backend.client.send(b"drive", channel=CAMERA_CHANNEL, peer=lease.peer)
+    link.gateway.wait_for_status(
+        lambda status: "not_lease_holder" in status["channels"]["dropped"], "the other is refused"
+    )
+
+
+def test_supervisor_keeps_robot_through_restarts(fleet):
+    takeover = Takeover(fleet, 1)
+    link = takeover.link
+    sue = takeover.start_operator("sue")
+    send_command(sue, link, b"before")
+    takeover.start_operator("bob").wait_for_log("waiting: operator sue")
+
+    for signal_number in (signal.SIGKILL, signal.SIGTERM):
+        link.robot.stop(signal_number)
+        link.robot.start()
+        link.send_uplink(b"tells the robot where its application is")
+        send_command(sue, link, b"after %d" % signal_number)
+
+    assert "bob" not in link.robot.read_log()
+    assert sue.stop() == 0
+
+
+def test_robot_learns_which_channels_anyone_reads(fleet, clients):
+    takeover = Takeover(fleet, 1)
+    camera = clients.attach_client(takeover.link.robot)
+
+    def wait_for_readers(channels):
+        def is_reported():
+            reports = camera.get_events(mpdgram.ReadChannels)
+            return reports and reports[-1].channels == channels
+
+        clients.wait_until(is_reported, f"the channels {channels} are read")
+
+    wait_for_readers({1})
+    clients.attach_client(takeover.link.gateway, [STOP_CHANNEL])
+    wait_for_readers({1, STOP_CHANNEL})
+    alice = takeover.start_operator("alice")
+    alice.wait_for_log("holding the lease")
+    clients.attach_client(alice, [CAMERA_CHANNEL])
+    wait_for_readers({1, STOP_CHANNEL, CAMERA_CHANNEL})
+    alice.stop()
+    wait_for_readers({1, STOP_CHANNEL})
+
+
+@pytest.mark.parametrize("signal_number, is_stopped", [(signal.SIGTERM, False),
+                                                       (signal.SIGKILL, True)])
+def test_documented_handler_stops_motors_only_for_failure(fleet, clients, signal_number,
+                                                          is_stopped):
+    manual = (Path(__file__).parents[2] / "docs/reference/python.md").read_text()
+    handler = textwrap.dedent(re.search(r"^ +match event:.*?(?=^```)", manual, re.M | re.S).group())
+    link = fleet.start_link(2)
+    robot = clients.attach_client(link.robot)
+    clients.wait_until(lambda: robot.get_events(mpdgram.Connected), "a connection")
+
+    link.gateway.stop(signal_number)
+
+    stops = []
+    for event in clients.wait_until(lambda: robot.get_events(mpdgram.Reset), "a reset"):
+        exec(handler, {"mpdgram": mpdgram, "event": event, "stop_motors": lambda: stops.append(1)})
+    assert bool(stops) == is_stopped

@@ -1,0 +1,106 @@
+// Takeovers in virtual time. Report fails a test on any violation.
+
+#include <fmt/format.h>
+
+#include "lab/scenario/loader.h"
+#include "regression/simulation_report.h"
+
+namespace mpdgram::simulator {
+namespace {
+
+constexpr double kDeadManTimeoutMs = 200;
+
+/// One robot and its operator "alice" exchange 100 datagrams per second, with `tables` added.
+Report simulate_takeover(std::string_view tables, std::uint64_t seed = 1) {
+  const std::string text = fmt::format(R"(duration_s = 14
+gateways = 2
+gateway_workers = 2
+path = [{{name = "lte", delay_ms = 15}}]
+traffic = [{{direction = "down", peer = "operator", priority = "high", rate_pps = 100}},
+           {{peer = "operator", rate_pps = 100}}]
+[[operator]]
+name = "alice"
+delay_ms = [2, 45]
+{})",
+                                       tables);
+  return Report{scenario::parse_scenario(text, "takeover.toml", {seed}).value()};
+}
+
+TEST(TakeoverScenarioTest, DrainCrashAndPreemptionDoNotStopRobots) {
+  const Report report{scenario::load_scenario(MPDGRAM_SCENARIO_DIRECTORY "/takeover.toml").value()};
+  EXPECT_EQ(report.get_value("/takeovers/grants"), 5);
+  EXPECT_LT(report.get_number("/takeovers/commands/longest_gap_ms/max"), kDeadManTimeoutMs);
+}
+
+TEST(TakeoverScenarioTest, PlannedMovesLoseNothingAtAnyDistance) {
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    const Report report = simulate_takeover(R"(
+[[event]]
+at_s = 3
+until_s = 6
+gateway = 0
+action = "drain"
+[[event]]
+at_s = 9
+gateway = 1
+action = "drain")",
+                                            seed);
+    EXPECT_GE(report.get_value("/takeovers/planned_moves"), 1) << seed;
+    EXPECT_EQ(report.get_value("/takeovers/commands/on_time_ratio"), 1) << seed;
+    EXPECT_EQ(report.get_value("/takeovers/uplink/on_time_ratio"), 1) << seed;
+  }
+}
+
+TEST(TakeoverScenarioTest, PreemptedOperatorStaysOutAfterOutageAndRestartOfRobot) {
+  const Report report = simulate_takeover(R"(
+[[operator]]
+name = "sue"
+supervisor = true
+start_s = 3
+[[event]]
+at_s = 2.5
+until_s = 9
+operator = "alice"
+state = "blackhole"
+[[event]]
+at_s = 5
+operator = "sue"
+action = "drain"
+[[event]]
+at_s = 6
+until_s = 7
+action = "kill")");
+  EXPECT_EQ(report.get_value("/takeovers/grants"), 2);
+}
+
+TEST(TakeoverScenarioTest, WaitingOperatorDoesNotDisplaceHolderAfterRestartOrOutage) {
+  const Report report = simulate_takeover(R"(
+[[operator]]
+name = "nearer"
+start_s = 1
+timeout_s = 60
+[[event]]
+at_s = 2
+until_s = 2.5
+action = "kill"
+[[event]]
+at_s = 5
+until_s = 10
+path = "lte"
+state = "blackhole")");
+  EXPECT_GE(report.get_value("/takeovers/last_second/delivered"), 190);
+  // Alice's grant, its continuation in the next process, and its renewal after the outage.
+  EXPECT_EQ(report.get_value("/takeovers/grants"), 3);
+}
+
+TEST(TakeoverScenarioTest, RobotObeysUntilItsOrderlyExit) {
+  const auto measure_gap_ms = [](std::string_view action) {
+    return simulate_takeover(
+               fmt::format("[[event]]\nat_s = 5\nuntil_s = 6.2\naction = '{}'", action))
+        .get_number("/takeovers/commands/longest_gap_ms/max");
+  };
+  EXPECT_LT(measure_gap_ms("drain") + 100, measure_gap_ms("kill"));
+}
+
+}  // namespace
+}  // namespace mpdgram::simulator
