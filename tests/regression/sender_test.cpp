@@ -225,13 +225,14 @@ TEST(DrivenRobotTest, ControlHasMedianLatencyOfFastestPath) {
 
 /// Expects the promise in the first 500 ms after the faster path dies silently, whether the other
 /// path is a primary or a standby.
-void expect_promise_after_path_death(std::string_view fleet) {
+void expect_promise_after_path_death(std::string_view fleet, int death_time_s = 3) {
   for (const int priority : {3, 1}) {
-    const Report report = simulate_parts({"duration_s = 4.6", fleet, kTwoPaths,
-                                          fmt::format(R"(
-      event = [{{at_s = 3, spread_s = 1, path = "a", state = "blackhole"}},
+    const Report report =
+        simulate_parts({fmt::format("duration_s = {}.6", death_time_s + 1), fleet, kTwoPaths,
+                        fmt::format(R"(
+      event = [{{at_s = {}, spread_s = 1, path = "a", state = "blackhole"}},
                {{at_s = 0, path = "b", action = "set_priority", value = {}}}])",
-                                                      priority)});
+                                    death_time_s, priority)});
     EXPECT_GE(report.get_number("/events/0/first_500ms_on_time_ratio"), kPromisedRatio) << priority;
   }
 }
@@ -250,6 +251,14 @@ TEST(DrivenRobotTest, VideoSurvivesPathDeath) {
 
 TEST(LightTrafficTest, TelemetrySurvivesPathDeathWithoutProbes) {
   expect_promise_after_path_death("robots = 200\ntraffic = [{rate_pps = 10, size_bytes = 200}]");
+}
+
+TEST(LightTrafficTest, PeriodsBeyondAcknowledgementDelaySurvivePathDeath) {
+  for (const int rate_pps : {5, 2}) {
+    SCOPED_TRACE(rate_pps);
+    expect_promise_after_path_death(
+        fmt::format("robots = 300\ntraffic = [{{rate_pps = {}}}]", rate_pps), 9);
+  }
 }
 
 TEST(KeyframeTest, KeyframeThatFitsItsDeadlineIsNeverRefused) {

@@ -175,6 +175,12 @@ TEST_F(PathGateTest, DrivenRobotIsHeldForAtMost8Milliseconds) {
   EXPECT_GT(probe_count, 0);
 }
 
+TEST_F(PathGateTest, DrivenRobotIsHeldForAtMostHalfOfRoundTrip) {
+  context.config.policy.weight = 2;
+  estimates.front().smoothed_rtt = 200us;
+  EXPECT_LE(measure_max_hold(), 100us);
+}
+
 TEST_F(PathGateTest, BatchWithoutSlackIsNotHeld) {
   requirements.remaining_lifetime = estimates.front().predicted_delay + 5ms;
   EXPECT_EQ(measure_max_hold(), 0ms);

@@ -39,6 +39,7 @@ void Prober::handle_ack_eliciting_sent(TimePoint now, const path::Path& path, Du
     }
   }
   latest_send_time_ = now;
+  keepalive_time_ = now + delay + kKeepaliveInterval;  // A timed acknowledgement is one too.
   if (now + delay < unanswered_since_) {
     const path::PathLiveness& liveness = path.get_liveness();
     unanswered_since_ = now + delay;
@@ -84,10 +85,9 @@ TimePoint Prober::get_probe_time(TimePoint now, const path::Path& path,
             : kMaxAlarmInterval;
     probe_time = std::min(probe_time, std::max(alarm_time_, send_time + interval));
   }
-  if (const TimePoint keepalive_time = latest_send_time_ + kKeepaliveInterval;
-      context_.config.is_robot && keepalive_time < probe_time &&
+  if (context_.config.is_robot && keepalive_time_ < probe_time &&
       &select_keepalive_path(now) == &path) {
-    return keepalive_time;
+    return keepalive_time_;
   }
   return probe_time;
 }

@@ -14,12 +14,14 @@ constexpr ProfileParameters kResilient{.confirmation_interval = 30ms,
 constexpr ProfileParameters kHighPriority{.confirmation_interval = 10ms,
                                           .min_probing_rate = 15,
                                           .max_hold_time = 8ms,
+                                          .max_hold_rtt_count = 0.5,
                                           .split = Split::all,
                                           .datagrams_per_idle_probe = 10};
 constexpr ProfileParameters kDriven{.confirmation_interval = 10ms,
                                     .min_probing_rate = 0,
                                     .probes_continuously = true,
                                     .max_hold_time = 8ms,
+                                    .max_hold_rtt_count = 0.5,
                                     .split = Split::equal_delay,
                                     .datagrams_per_idle_probe = 10};
 constexpr ProfileParameters kLowLatency{

@@ -27,6 +27,8 @@ struct ProfileParameters {
   bool probes_continuously = false;
   /// The longest that a batch waits for a confirmation.
   Duration max_hold_time{};
+  /// Nor does it wait for longer than this many round trips, which matters only on a LAN.
+  double max_hold_rtt_count = 1000;
   Split split = Split::none;
   /// An unused path is probed once per this many datagrams.
   double datagrams_per_idle_probe = 0;

@@ -24,6 +24,8 @@ constexpr double kMarkerLead = 0.7;
 constexpr Duration kMinMarkerGain = 7ms;
 /// A shorter acknowledgement delay might end before the rest of the burst has arrived.
 constexpr Duration kMinAcknowledgementDelay = 7ms;
+/// The Datagram option holds 255 ms at most. A later frame gets a probe, in place of a keepalive.
+constexpr Duration kMaxAwaitedDelay = 250ms;
 
 }  // namespace
 
@@ -55,10 +57,7 @@ void ConfirmationPlanner::plan_probe(TimePoint now, const scheduler::PathEstimat
   // A frame that is predicted far ahead must not interrupt the regular probes.
   const TimePoint regular_time = std::max(now + rtt, latest_time_ + timing.interval);
   const TimePoint time = select_time(now + rtt, path, timing);
-  latest_time_ = latest_times_[path.slot] =
-      time > regular_time + timing.interval ? regular_time : time;
-  probes_.push_back({.slot = path.slot, .send_time = latest_time_ - rtt});
-  add_confirmation(now, path, latest_time_ - rtt, 0s);
+  add_probe(now, path, time > regular_time + timing.interval ? regular_time : time, rtt);
   if (timing.uses_markers) {
     const auto fastest = std::ranges::min_element(estimates, {}, &path::PathEstimate::smoothed_rtt);
     plan_marker(path, *path::find_path(paths_, fastest->slot));
@@ -66,6 +65,13 @@ void ConfirmationPlanner::plan_probe(TimePoint now, const scheduler::PathEstimat
   const Duration max_rtt =
       std::ranges::max(estimates, {}, &path::PathEstimate::smoothed_rtt).smoothed_rtt;
   plan_time_ = latest_time_ + timing.interval / 2 - std::min(max_rtt, kDefaultLifetime);
+}
+
+void ConfirmationPlanner::add_probe(TimePoint now, const path::Path& path, TimePoint answer_time,
+                                    Duration rtt) {
+  latest_time_ = latest_times_[path.slot] = answer_time;
+  probes_.push_back({.slot = path.slot, .send_time = answer_time - rtt});
+  add_confirmation(now, path, answer_time - rtt, 0s);
 }
 
 void ConfirmationPlanner::plan_marker(const path::Path& path, const path::Path& fastest) {
@@ -113,12 +119,21 @@ path::Path* ConfirmationPlanner::poll_probe(TimePoint now) {
 
 Duration ConfirmationPlanner::plan_acknowledgement(TimePoint now, const path::Path& path,
                                                    const Timing& timing, Duration max_delay) {
-  const TimePoint immediate_time = now + path.get_liveness().predict_rtt();
+  const Duration rtt = path.get_liveness().predict_rtt();
+  const TimePoint immediate_time = now + rtt;
+  const bool is_awaited = timing.max_hold_time > 0s && is_periodic(now);
+  max_delay = is_awaited ? kMaxAwaitedDelay : max_delay;
   if (const TimePoint earliest = immediate_time + kMinAcknowledgementDelay;
       latest_time_ < earliest) {
-    latest_time_ = std::min(select_time(earliest, path, timing), immediate_time + max_delay);
-    add_confirmation(now, path, now,
-                     std::chrono::round<std::chrono::milliseconds>(latest_time_ - immediate_time));
+    const TimePoint time = select_time(earliest, path, timing);
+    if (is_awaited && time > immediate_time + max_delay) {
+      add_probe(now, path, time, rtt);
+    } else {
+      latest_time_ = std::min(time, immediate_time + max_delay);
+      add_confirmation(
+          now, path, now,
+          std::chrono::round<std::chrono::milliseconds>(latest_time_ - immediate_time));
+    }
   }
   return std::chrono::round<std::chrono::milliseconds>(
       std::min(latest_time_ - immediate_time, max_delay));

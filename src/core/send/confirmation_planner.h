@@ -47,6 +47,7 @@ class ConfirmationPlanner {
   [[nodiscard]] path::Path* poll_probe(TimePoint now);
   /// Returns the delay after which the acknowledgement of a packet sent now on `path` is the next
   /// confirmation. That needs no probe, but proves only the reverse direction to be alive.
+  /// `max_delay` applies unless a periodic frame waits for the confirmation.
   [[nodiscard]] Duration plan_acknowledgement(TimePoint now, const path::Path& path,
                                               const Timing& timing, Duration max_delay);
 
@@ -72,6 +73,7 @@ class ConfirmationPlanner {
                                       const Timing& timing) const;
   void add_confirmation(TimePoint now, const path::Path& path, TimePoint request_time,
                         Duration delay);
+  void add_probe(TimePoint now, const path::Path& path, TimePoint answer_time, Duration rtt);
   void plan_marker(const path::Path& path, const path::Path& fastest);
 
   const path::Paths& paths_;
