@@ -28,7 +28,6 @@ class Prober {
   /// Returns true if the arrival of a Data packet could advance a probe.
   [[nodiscard]] bool depends_on_data_arrivals(TimePoint now) const;
   [[nodiscard]] TimePoint get_unanswered_since() const { return unanswered_since_; }
-  [[nodiscard]] TimePoint get_latest_send_time() const { return latest_send_time_; }
 
  private:
   [[nodiscard]] Duration get_regular_interval(TimePoint now, const path::Path& path,

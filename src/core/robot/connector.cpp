@@ -88,7 +88,7 @@ void Connector::handle_timeout(TimePoint now) {
   }
   update_state(now);
   const bool has_begun_search_round = search_.is_active() && search_.handle_timeout(now);
-  if (has_begun_search_round || permanent_standby_.handle_timeout(now) || policy_.poll_probe(now)) {
+  if (has_begun_search_round || permanent_standby_.handle_timeout(now)) {
     sessions_.modify_session(now, current_id_,
                              [&](endpoint::Session& session) { session.probe_peer(now); });
   }

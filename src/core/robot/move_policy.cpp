@@ -20,10 +20,6 @@ constexpr Duration kMinToleratedStall = 50ms;
 /// A false alarm costs a handshake, or with a permanent standby only some probes.
 constexpr SilenceDetector::Sensitivity kHandshakeSensitivity{.margin = 20ms, .min_silence = 45ms};
 constexpr SilenceDetector::Sensitivity kProbeSensitivity{.margin = 5ms, .min_silence = 25ms};
-/// A driven robot that sends too little to get this much feedback asks for it.
-constexpr Duration kDrivenFeedbackInterval = 50ms;
-/// With a permanent standby it asks this often, even before the previous answer.
-constexpr Duration kStandbyFeedbackInterval = 35ms;
 /// If the silent gateway is farther than the candidate by more than this, the candidate must still
 /// answer when the silent gateway's answers are due.
 constexpr Duration kMaxRttDifference = 10ms;
@@ -67,7 +63,6 @@ SearchCause MovePolicy::update_cause(TimePoint now, const endpoint::Session& ses
   const auto [is_busy, has_permanent_standby] = circumstances;
   silence_.observe_session(now, session,
                            has_permanent_standby ? kProbeSensitivity : kHandshakeSensitivity);
-  probe_time_ = session.is_driven() ? find_probe_time(now, session, has_permanent_standby) : kNever;
   if (silence_.is_silent() || is_draining_ || is_busy || now >= migration_offer_expiry_time_ ||
       (session.is_driven() && migration_offer_ &&
        migration_offer_->cause != wire::MoveCause::fault)) {
@@ -104,31 +99,8 @@ TimePoint MovePolicy::get_failure_time(const endpoint::Session& session,
                    path_change_time_ + kRejoinTime});
 }
 
-TimePoint MovePolicy::find_probe_time(TimePoint now, const endpoint::Session& session,
-                                      bool has_permanent_standby) const {
-  const connection::Connection& connection = session.get_connection();
-  TimePoint probe_time =
-      std::max(connection.get_last_receive_time(), latest_probe_time_) + kDrivenFeedbackInterval;
-  if (has_permanent_standby && !silence_.is_silent()) {
-    probe_time = std::max(connection.get_transfer().get_latest_request_time(), latest_probe_time_) +
-                 kStandbyFeedbackInterval;
-  } else if (std::max(now, probe_time) >= session.get_silence_start()) {
-    return kNever;
-  }
-  return probe_time < session.get_latest_send_deadline() ? probe_time : kNever;
-}
-
-bool MovePolicy::poll_probe(TimePoint now) {
-  if (now < probe_time_) {
-    return false;
-  }
-  probe_time_ = kNever;
-  latest_probe_time_ = now;
-  return true;
-}
-
 TimePoint MovePolicy::get_next_timeout() const {
-  return std::min({silence_.get_next_timeout(), probe_time_, fault_offer_time_,
+  return std::min({silence_.get_next_timeout(), fault_offer_time_,
                    migration_offer_ ? migration_offer_expiry_time_ : kNever});
 }
 

@@ -34,25 +34,18 @@ class MovePolicy {
   [[nodiscard]] TimePoint get_failure_time(const endpoint::Session& session,
                                            const FailoverEvidence& evidence,
                                            TimePoint search_time) const;
-  /// Returns true if the gateway should be probed, so that its failure is noticed in time.
-  [[nodiscard]] bool poll_probe(TimePoint now);
   [[nodiscard]] bool is_draining() const { return is_draining_; }
   [[nodiscard]] const std::optional<wire::MoveRequest>& get_migration_offer() const {
     return migration_offer_;
   }
   [[nodiscard]] TimePoint get_connect_time() const { return connect_time_; }
-  /// Returns when update_cause or poll_probe may have another result without any input.
+  /// Returns when update_cause may have another result without any input.
   [[nodiscard]] TimePoint get_next_timeout() const;
 
  private:
-  [[nodiscard]] TimePoint find_probe_time(TimePoint now, const endpoint::Session& session,
-                                          bool has_permanent_standby) const;
-
   TimePoint connect_time_;
   bool is_failover_;
   TimePoint path_change_time_ = TimePoint::min();
-  TimePoint probe_time_ = kNever;
-  TimePoint latest_probe_time_ = kDistantPast;
   SilenceDetector silence_;
   bool is_draining_ = false;
   /// A request to move that the robot need not follow.
