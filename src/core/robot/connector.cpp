@@ -25,6 +25,20 @@ constexpr Duration kMaxReconnectTime = 500ms;
 /// Held datagrams wait this long after Connected, so that a high-priority datagram with which the
 /// application starts each connection precedes them.
 constexpr Duration kConnectedReactionTime = 2ms;
+/// A held batch is released when its remaining lifetime is a round trip plus one of these margins.
+/// In a failover it waits longer, because it is lost if it leaves before the move.
+constexpr Duration kHandoverReleaseMargin = 25ms;
+constexpr Duration kFailoverReleaseMargin = 12ms;
+constexpr Duration kIdleTimeout = 5s;
+
+bool is_sending(TimePoint now, const endpoint::Session& current) {
+  return now - kIdleTimeout < current.get_latest_send_deadline();
+}
+
+/// A robot that sends nothing notices a failure only at a keepalive, so a standby would gain little.
+bool needs_permanent_standby(TimePoint now, const endpoint::Session& current) {
+  return current.is_driven() && is_sending(now, current);
+}
 
 void apply_path(TimePoint now, endpoint::Session& session, PathId path_id, const LocalPath& path) {
   if (const auto addresses = get_gateway_addresses(path, session.get_peer()); !addresses.empty()) {
@@ -89,8 +103,7 @@ void Connector::handle_timeout(TimePoint now) {
   update_state(now);
   const bool has_begun_search_round = search_.is_active() && search_.handle_timeout(now);
   if (has_begun_search_round || permanent_standby_.handle_timeout(now)) {
-    sessions_.modify_session(now, current_id_,
-                             [&](endpoint::Session& session) { session.probe_peer(now); });
+    probe_gateway(now);
   }
 }
 
@@ -145,7 +158,11 @@ TimePoint Connector::get_next_timeout() const {
 
 bool Connector::is_moving() const {
   return handover_.is_holding_uplink() || (cause_ == SearchCause::silence && standby_id_) ||
-         permanent_standby_.is_move_likely() || hold_end_time_ != kNever;
+         permanent_standby_.is_answering() || hold_end_time_ != kNever;
+}
+
+Duration Connector::get_transit_time() const {
+  return expected_rtt_ + (handover_.is_active() ? kHandoverReleaseMargin : kFailoverReleaseMargin);
 }
 
 SearchCause Connector::determine_cause(TimePoint now) {
@@ -163,9 +180,9 @@ SearchCause Connector::determine_cause(TimePoint now) {
   const bool has_permanent_standby = permanent_standby_.find_session() != nullptr;
   const SearchCause cause =
       policy_.update_cause(now, *current, {handover_.is_active(), has_permanent_standby});
-  const bool needs_permanent_standby =
-      current->is_driven() && !has_permanent_standby && get_gateways().size() > 1;
-  return cause == SearchCause::none && needs_permanent_standby ? SearchCause::precaution : cause;
+  const bool lacks_standby =
+      needs_permanent_standby(now, *current) && !has_permanent_standby && get_gateways().size() > 1;
+  return cause == SearchCause::none && lacks_standby ? SearchCause::precaution : cause;
 }
 
 void Connector::change_cause(TimePoint now, SearchCause cause) {
@@ -195,13 +212,23 @@ void Connector::change_cause(TimePoint now, SearchCause cause) {
   }
 }
 
+void Connector::probe_gateway(TimePoint now) {
+  sessions_.modify_session(now, current_id_,
+                           [&](endpoint::Session& session) { session.probe_peer(now); });
+}
+
 void Connector::start_search(TimePoint now) {
   const endpoint::Session* current = sessions_.find_session(current_id_);
   if (current == nullptr) {
     search_.start(now + random_.draw_duration(kReconnectJitter), {cause_});
   } else if (!get_gateways().list_members(current->get_peer()).empty() ||
              !get_gateways().list_fallbacks(current->get_peer()).empty()) {
-    const Duration delay = cause_ == SearchCause::drain ? random_.draw_duration(kDrainJitter) : 0s;
+    Duration delay = cause_ == SearchCause::drain ? random_.draw_duration(kDrainJitter) : 0s;
+    if (cause_ == SearchCause::silence && !is_sending(now, *current)) {
+      // Only one keepalive is overdue, and probes cost less than a handshake.
+      delay = current->get_connection().get_rtt_range().max * 3 / 2;
+      probe_gateway(now);
+    }
     search_.start(now + delay, {cause_, current->get_peer(), policy_.get_migration_offer(),
                                 current->get_connection().get_service_notice()});
   } else if (cause_ == SearchCause::drain) {
@@ -250,7 +277,7 @@ void Connector::update_permanent_standby(TimePoint now) {
   if (standby == nullptr) {
     return;
   }
-  if (current != nullptr && !current->is_driven()) {
+  if (current != nullptr && !needs_permanent_standby(now, *current)) {
     permanent_standby_.abort_session(now);
     change_cause(now, determine_cause(now));
   } else if (is_alarmed) {

@@ -37,8 +37,8 @@ class Connector {
   [[nodiscard]] ConnectionId get_current_id() const { return current_id_; }
   /// Returns true if datagrams should wait, as far as their lifetime allows, for a move to end.
   [[nodiscard]] bool is_moving() const;
-  /// Returns the shortest round-trip time of the newest session.
-  [[nodiscard]] Duration get_expected_rtt() const { return expected_rtt_; }
+  /// Returns the remaining lifetime at which a held batch can wait no longer.
+  [[nodiscard]] Duration get_transit_time() const;
   /// Returns the old session's send rate during a planned move, and 0 otherwise.
   [[nodiscard]] SendRate get_previous_rate() const { return handover_.get_old_rate(); }
   [[nodiscard]] const GatewayTable& get_gateways() const { return search_.get_gateways(); }
@@ -47,6 +47,7 @@ class Connector {
  private:
   [[nodiscard]] SearchCause determine_cause(TimePoint now);
   void change_cause(TimePoint now, SearchCause cause);
+  void probe_gateway(TimePoint now);
   void start_search(TimePoint now);
   void open_session(TimePoint now, const endpoint::SessionSetup& setup);
   void update_permanent_standby(TimePoint now);

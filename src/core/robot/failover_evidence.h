@@ -44,7 +44,6 @@ class FailoverEvidence {
     latest_answer_time_ = now;
   }
 
-  [[nodiscard]] unsigned get_sent_round_count() const { return sent_round_count_; }
   [[nodiscard]] bool has_answer() const { return first_answer_time_ != kNever; }
   /// Returns since when the candidate has answered without interruption.
   [[nodiscard]] TimePoint get_first_answer_time() const { return first_answer_time_; }

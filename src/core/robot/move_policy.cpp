@@ -15,11 +15,12 @@ constexpr Duration kMinFaultOfferInterval = 200ms;
 constexpr Duration kMaxFaultOfferInterval = 16s;
 /// A gateway whose answer is less late than this keeps its robots, which then lose next to nothing.
 constexpr Duration kMaxToleratedStall = 105ms;
-/// For a driven robot, the round trip counts against that, down to this minimum.
+/// For a driven robot it is the first value less the round trip, but at least the second.
+constexpr Duration kDrivenStallBudget = 95ms;
 constexpr Duration kMinToleratedStall = 50ms;
 /// A false alarm costs a handshake, or with a permanent standby only some probes.
 constexpr SilenceDetector::Sensitivity kHandshakeSensitivity{.margin = 20ms, .min_silence = 45ms};
-constexpr SilenceDetector::Sensitivity kProbeSensitivity{.margin = 5ms, .min_silence = 25ms};
+constexpr SilenceDetector::Sensitivity kProbeSensitivity{.margin = 2ms, .min_silence = 15ms};
 /// If the silent gateway is farther than the candidate by more than this, the candidate must still
 /// answer when the silent gateway's answers are due.
 constexpr Duration kMaxRttDifference = 10ms;
@@ -89,7 +90,7 @@ TimePoint MovePolicy::get_failure_time(const endpoint::Session& session,
     return kNever;
   }
   const Duration tolerance = session.is_driven()
-                                 ? std::max(kMaxToleratedStall - rtt, kMinToleratedStall)
+                                 ? std::max(kDrivenStallBudget - rtt, kMinToleratedStall)
                                  : kMaxToleratedStall;
   // The longer the candidate left packets unanswered, the more likely the network was down.
   const Duration outage = evidence.get_first_send_time() - search_time;

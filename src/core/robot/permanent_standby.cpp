@@ -9,15 +9,13 @@ using namespace std::chrono_literals;
 
 /// Probes that arrive together get one answer, so there are many more than the required answers.
 constexpr FailoverEvidence::Schedule kProbeSchedule{
-    .required_round_count = 8, .train_length = 20, .train_interval = 2ms};
+    .required_round_count = 8, .train_length = 26, .train_interval = 1500us};
 /// An alarm this soon after a false one indicates lossy paths, and needs more answers.
 constexpr Duration kRepeatedAlarmInterval = 1s;
 constexpr FailoverEvidence::Schedule kRepeatedAlarmSchedule{
     .required_round_count = 14,
-    .train_length = 32,
+    .train_length = 42,
     .train_interval = kProbeSchedule.train_interval};
-/// Most false alarms end sooner. A video frame that is held from then on is ready for the move.
-constexpr unsigned kLikelyMoveRoundCount = 12;
 /// An answer that takes this much longer than a round trip may have waited in a modem, from which
 /// the answers of both gateways come in an arbitrary order.
 constexpr Duration kMaxAnswerDelay = FailoverEvidence::kRoundInterval + 10ms;
@@ -86,11 +84,6 @@ bool PermanentStandby::handle_timeout(TimePoint now) {
   round_time_ = now + evidence_.start_round();
   return sessions_.modify_session(now, *id_,
                                   [&](endpoint::Session& session) { session.probe_peer(now); });
-}
-
-bool PermanentStandby::is_move_likely() const {
-  return is_collecting() && (evidence_.get_sent_round_count() >= kLikelyMoveRoundCount ||
-                             acknowledged_send_time_ >= evidence_.get_first_answer_time());
 }
 
 void PermanentStandby::collect_evidence(TimePoint now, const endpoint::Session& session,

@@ -30,8 +30,10 @@ class PermanentStandby {
   [[nodiscard]] const FailoverEvidence& get_evidence() const { return evidence_; }
   /// Returns true while the rounds of an alarm are answered, or their answers are not yet due.
   [[nodiscard]] bool is_collecting() const { return evidence_.has_answer(); }
-  /// Returns true if the alarm has outlasted most false ones, or the standby has answered a round.
-  [[nodiscard]] bool is_move_likely() const;
+  /// Returns true if the standby's gateway has answered one of those rounds.
+  [[nodiscard]] bool is_answering() const {
+    return is_collecting() && acknowledged_send_time_ >= evidence_.get_first_answer_time();
+  }
 
  private:
   void collect_evidence(TimePoint now, const endpoint::Session& session, bool is_new_alarm);

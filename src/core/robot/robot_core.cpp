@@ -11,9 +11,6 @@
 namespace mpdgram::robot {
 namespace {
 
-/// A held batch is released when its remaining lifetime is a round trip plus this margin.
-constexpr Duration kReleaseMargin = std::chrono::milliseconds{25};
-
 class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
  public:
   RobotCoreImpl(TimePoint now, RobotCoreConfig config, RandomSource& random)
@@ -56,9 +53,9 @@ class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
   }
 
   [[nodiscard]] TimePoint get_next_timeout() const override {
-    return std::min({BasicCore::get_next_timeout(), connector_.get_next_timeout(),
-                     learner_.get_next_timeout(),
-                     held_.empty() ? kNever : held_.get_earliest_deadline() - get_transit_time()});
+    return std::min(
+        {BasicCore::get_next_timeout(), connector_.get_next_timeout(), learner_.get_next_timeout(),
+         held_.empty() ? kNever : held_.get_earliest_deadline() - get_transit_time()});
   }
 
   SendResult send_batch(TimePoint now, Batch batch, const SendOptions& options) override {
@@ -186,7 +183,7 @@ class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
   }
 
   [[nodiscard]] Duration get_transit_time() const {
-    return connector_.get_expected_rtt() + relay_delay_ + kReleaseMargin;
+    return connector_.get_transit_time() + relay_delay_;
   }
 
   /// A new connection does not know its paths' capacities yet, so this assumes half the old rate.
