@@ -35,7 +35,8 @@ bool is_sending(TimePoint now, const endpoint::Session& current) {
   return now - kIdleTimeout < current.get_latest_send_deadline();
 }
 
-/// A robot that sends nothing notices a failure only at a keepalive, so a standby would gain little.
+/// A robot that sends nothing notices a failure only at a keepalive, so a standby would gain
+/// little.
 bool needs_permanent_standby(TimePoint now, const endpoint::Session& current) {
   return current.is_driven() && is_sending(now, current);
 }

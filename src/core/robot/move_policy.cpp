@@ -13,8 +13,10 @@ constexpr Duration kMigrationOfferLifetime = 3s;
 /// The limits of the backoff between migration offers for a fault, which all gateways may have.
 constexpr Duration kMinFaultOfferInterval = 200ms;
 constexpr Duration kMaxFaultOfferInterval = 16s;
+/// The backoff starts after this time, in which the robot tries several gateways.
+constexpr Duration kFaultOfferBurstDuration = 1500ms;
 /// A gateway whose answer is less late than this keeps its robots, which then lose next to nothing.
-constexpr Duration kMaxToleratedStall = 105ms;
+constexpr Duration kMaxToleratedStall = 120ms;
 /// For a driven robot it is the first value less the round trip, but at least the second.
 constexpr Duration kDrivenStallBudget = 95ms;
 constexpr Duration kMinToleratedStall = 50ms;
@@ -44,14 +46,15 @@ void MovePolicy::handle_move_request(TimePoint now, const wire::MoveRequest& req
 void MovePolicy::handle_service_notice(TimePoint now, wire::ServiceNotice notice,
                                        RandomSource& random) {
   if ((notice.failing & ~std::exchange(failing_services_, notice.failing)) != 0) {
-    fault_offer_interval_ = kMinFaultOfferInterval;
-    fault_offer_time_ = now + random.draw_duration(fault_offer_interval_);
+    fault_time_ = now;
+    fault_offer_time_ = now + random.draw_duration(kMinFaultOfferInterval);
   }
   if (notice.failing == 0) {
     fault_offer_time_ = kNever;
   } else if (now >= fault_offer_time_) {
-    fault_offer_time_ = now + fault_offer_interval_ + random.draw_duration(fault_offer_interval_);
-    fault_offer_interval_ = std::min(2 * fault_offer_interval_, kMaxFaultOfferInterval);
+    const Duration interval = std::clamp(now - fault_time_ - kFaultOfferBurstDuration,
+                                         kMinFaultOfferInterval, kMaxFaultOfferInterval);
+    fault_offer_time_ = now + interval + random.draw_duration(interval);
     if (!migration_offer_) {
       migration_offer_ = {wire::MoveCause::fault};
       migration_offer_expiry_time_ = now + kMigrationOfferLifetime;

@@ -53,7 +53,7 @@ class MovePolicy {
   TimePoint migration_offer_expiry_time_;
   wire::ServiceSet failing_services_ = 0;
   TimePoint fault_offer_time_ = kNever;
-  Duration fault_offer_interval_{};
+  TimePoint fault_time_;  ///< When `failing_services_` last gained a member.
 };
 
 }  // namespace mpdgram::robot

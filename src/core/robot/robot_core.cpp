@@ -53,9 +53,9 @@ class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
   }
 
   [[nodiscard]] TimePoint get_next_timeout() const override {
-    return std::min(
-        {BasicCore::get_next_timeout(), connector_.get_next_timeout(), learner_.get_next_timeout(),
-         held_.empty() ? kNever : held_.get_earliest_deadline() - get_transit_time()});
+    return std::min({BasicCore::get_next_timeout(), connector_.get_next_timeout(),
+                     learner_.get_next_timeout(),
+                     held_.empty() ? kNever : held_.get_earliest_deadline() - get_transit_time()});
   }
 
   SendResult send_batch(TimePoint now, Batch batch, const SendOptions& options) override {
