@@ -202,7 +202,7 @@ TEST(DrivenRobotTest, DefaultLeaseKeepsVideoOnOverloadedBackhaul) {
     path = [{name = "a", delay_ms = [15, 30], jitter_ms = 3, rate_mbps = 20, via = ["backhaul"]}]
     event = [{at_s = 2, bottleneck = "backhaul", rate_mbps = 24}])";
   // One seed in four has a collapse of a few frames, so the limit applies to the median.
-  constexpr int kSeedCount = 15;
+  constexpr int kSeedCount = 25;
   int on_time_count = 0;
   for (int seed = 211; seed < 211 + kSeedCount; ++seed) {
     const Report report = simulate_parts({kScenario}, seed);
