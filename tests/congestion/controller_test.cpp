@@ -78,32 +78,5 @@ TEST(DelayTargetTest, IdlePathTakesFullLoadAtOnce) {
   EXPECT_EQ(pair.measure_ratio(500ms), 1);
 }
 
-/// Returns the share of the load that is admitted just after a warning of a growing queue.
-double measure_ratio_after_surge(SinglePathPair& pair) {
-  pair.link.rate_mbps = 3.5;
-  pair.filter = [&pair, end = pair.now + 80ms](const Host& sender, path::OutgoingPacket& packet) {
-    if (&sender == &pair.gateway && pair.now < end) {
-      packet.options.surge_rate_percent = 60;
-    }
-    return true;
-  };
-  pair.offer_load(pair.robot, 100ms, kLoad);
-  pair.link.rate_mbps = 20;
-  return pair.measure_ratio(100ms);
-}
-
-TEST(DelayTargetTest, SurgeReportLowersNewLoadTemporarily) {
-  SinglePathPair pair{20};
-  pair.advance_time(10s);
-  EXPECT_LT(measure_ratio_after_surge(pair), 0.6);
-  pair.offer_load(pair.robot, 3s, kLoad);
-  EXPECT_EQ(pair.measure_ratio(), 1);
-}
-
-TEST(DelayTargetTest, SurgeReportLeavesUsualLoadAlone) {
-  SinglePathPair pair{20};
-  EXPECT_EQ(measure_ratio_after_surge(pair), 1);
-}
-
 }  // namespace
 }  // namespace mpdgram::connection

@@ -59,46 +59,6 @@ class ArrivalMeterTest : public testing::Test {
   Arrival latest{.size = 1000};
 };
 
-TEST(DispersionMeterTest, BurstsRevealLinkRate) {
-  DispersionMeter meter;
-  for (int index = 0; index < 50; ++index) {
-    EXPECT_TRUE(meter.add_pair({}, 0ms, 1ms, 1000));
-  }
-  EXPECT_NEAR(meter.get_time_per_byte({}), 1e-6, 1e-7);
-  EXPECT_LT(meter.get_time_per_byte(TimePoint{10s}), 1e-7);
-}
-
-TEST(DispersionMeterTest, LinkIsFastOnlyWithManyRecentPairs) {
-  constexpr double kRate = 10e6;
-  DispersionMeter meter;
-  meter.add_pair({}, 0ms, 0ms, 1000);
-  EXPECT_FALSE(meter.is_faster({}, kRate));
-  for (int index = 0; index < 50; ++index) {
-    meter.add_pair({}, 0ms, 0ms, 1000);
-  }
-  EXPECT_TRUE(meter.is_faster({}, kRate));
-  EXPECT_FALSE(meter.is_faster(TimePoint{1s}, kRate));
-
-  meter.add_pair({}, 0ms, 2ms, 1000);  // A shaper has started to delay whole bursts.
-  EXPECT_FALSE(meter.is_faster({}, kRate));
-}
-
-TEST(DispersionMeterTest, SparsePacketsAreNotMistakenForSlowLink) {
-  DispersionMeter meter;
-  EXPECT_FALSE(meter.add_pair({}, 40ms, 40ms, 1000));
-  EXPECT_EQ(meter.get_time_per_byte({}), 0);
-}
-
-TEST(DispersionMeterTest, RareBurstsDoNotPreserveEstimateThatTrafficDisproves) {
-  // First a link that takes 25 ms per packet, and then one without any delay.
-  DispersionMeter meter;
-  for (int index = 0; index < 500; ++index) {
-    const Duration spacing = index < 100 || index % 60 == 0 ? 0ms : 6ms;
-    meter.add_pair({}, spacing, index < 100 ? 25ms : spacing, 1000);
-  }
-  EXPECT_LE(meter.get_time_per_byte({}), 10e-6);
-}
-
 TEST_F(ArrivalMeterTest, OwnBurstIsNoPathDelay) {
   receive_bursts(3, 10);
   EXPECT_EQ(std::ranges::count(rises, std::optional<Duration>{0ms}), 3);

@@ -6,7 +6,6 @@
 #include <gmock/gmock.h>
 
 #include "core/path/estimation/black_hole_detector.h"
-#include "core/path/estimation/capacity_estimator.h"
 #include "core/path/estimation/delay_predictor.h"
 #include "core/path/estimation/loss_detector.h"
 
@@ -80,39 +79,6 @@ TEST_F(SentPacketsTest, RepeatedReportGivesOneArrivalPerPacketAndNoTimeForUnknow
   acknowledge_packets(2, "111", ages);
   acknowledge_packets(2, "111", ages);
   EXPECT_EQ(arrivals, (Arrivals{{0, std::nullopt}, {1, std::nullopt}, {2, kPeerSendTime + 30ms}}));
-}
-
-TEST_F(SentPacketsTest, PredictedArrivalIncludesQueueOfOutstandingPackets) {
-  DelayPredictor predictor;
-  predictor.add_sample(packets.get_outstanding(0), kPeerSendTime + 20ms, false);
-  acknowledge_packets(0, "1");
-  predictor.predict_outstanding(packets, kPeerSendTime + 20ms, 1e6);
-  EXPECT_EQ(predictor.predict_arrival(kSendTime, 1000, 1e6), kPeerSendTime + 24ms);
-  EXPECT_EQ(predictor.predict_arrival(kSendTime + 1s, 1000, 1e6), kPeerSendTime + 1020ms);
-}
-
-TEST(DelayPredictorTest, RecentRiseInDelayMovesLikelyArrivalButNotEarliestOne) {
-  DelayPredictor predictor;
-  predictor.add_sample({.send_time = kSendTime}, kPeerSendTime + 20ms, false);
-  predictor.add_sample({.send_time = kSendTime + 100ms}, kPeerSendTime + 160ms, false);
-  EXPECT_EQ(predictor.get_queue_delay(), 40ms);
-  EXPECT_EQ(predictor.predict_arrival(kSendTime + 200ms, 0, 1e6), kPeerSendTime + 260ms);
-  EXPECT_EQ(predictor.predict_earliest_arrival(kSendTime + 200ms, 0, 1e6), kPeerSendTime + 220ms);
-}
-
-TEST(CapacityEstimatorTest, ThroughputBoundsRateOfLinkThatReleasesPacketsTogether) {
-  CapacityEstimator estimator;
-  for (int index = 0; index < 2000; ++index) {
-    const Duration time = index / 20 * 40ms;
-    estimator.add_sample(
-        kSendTime + time,
-        {.number = static_cast<PacketNumber>(index), .send_time = kSendTime + time, .size = 1000},
-        kPeerSendTime + time);
-  }
-  // The throughput is 500,000 bytes per second.
-  EXPECT_GT(estimator.get_sustainable_rate(kSendTime + 4s), 500e3);
-  EXPECT_LT(estimator.get_sustainable_rate(kSendTime + 4s), 1000e3);
-  EXPECT_LT(estimator.get_capacity(kSendTime + 4s), 6000e3);
 }
 
 class LossDetectorTest : public testing::Test {

@@ -1,52 +1,15 @@
-#include <functional>
 #include <memory>
 #include <random>
 
 #include <gtest/gtest.h>
 
 #include "core/path/estimation/queue_correlator.h"
-#include "core/path/estimation/surge_detector.h"
 
 namespace mpdgram::estimation {
 namespace {
 
-/// Maps the time since the start of a test to a queue delay.
-using DelayCurve = std::function<Duration(Duration)>;
-
 Duration draw_jitter(std::mt19937& random, Duration maximum) {
   return scale_duration(maximum, std::uniform_real_distribution{}(random));
-}
-
-/// Feeds 20,000 samples per second for `duration`, and returns the first estimate of a surge.
-std::optional<double> find_surge(Duration duration, Duration jitter, const DelayCurve& get_delay) {
-  SurgeDetector detector;
-  std::mt19937 random{1};
-  for (Duration time{}; time < duration; time += 50us) {
-    detector.add_sample(TimePoint{time}, get_delay(time) + draw_jitter(random, jitter));
-    if (const auto share = detector.get_rate_factor(TimePoint{time})) {
-      EXPECT_EQ(detector.get_rate_factor(TimePoint{time + 1s}), std::nullopt);
-      return share;
-    }
-  }
-  return std::nullopt;
-}
-
-TEST(SurgeDetectorTest, EstimatesFittingShareBeforeQueueReachesDeadline) {
-  for (const double share : {0.3, 0.7}) {
-    const auto get_delay = [=](Duration time) {
-      return scale_duration(std::max<Duration>(time - 1s, 0s), 1 - share);
-    };
-    EXPECT_NEAR(find_surge(1080ms, 5ms, get_delay).value(), share, 0.1);
-  }
-}
-
-TEST(SurgeDetectorTest, IgnoresHeavyJitter) {
-  EXPECT_EQ(find_surge(20s, 30ms, [](Duration /*time*/) { return 0ms; }), std::nullopt);
-}
-
-TEST(SurgeDetectorTest, IgnoresStepInBaseDelay) {
-  EXPECT_EQ(find_surge(2s, 5ms, [](Duration time) { return time < 1005ms ? 0ms : 15ms; }),
-            std::nullopt);
 }
 
 class QueueCorrelatorTest : public testing::Test {
@@ -66,7 +29,11 @@ class QueueCorrelatorTest : public testing::Test {
         second->add_sample(now, second_delay + draw_jitter(random, 5ms), own_busy_time);
       }
     }
-    return correlator.is_shared(now, first);
+    return is_shared(now, first);
+  }
+
+  bool is_shared(TimePoint time, const QueueSignature& signature) const {
+    return correlator.count_partners(time, signature, 1).count > 0;
   }
 
   std::mt19937 random{1};
@@ -78,8 +45,8 @@ class QueueCorrelatorTest : public testing::Test {
 
 TEST_F(QueueCorrelatorTest, DetectsSharedQueueWithinTwoSecondsUntilSamplesAreStale) {
   EXPECT_TRUE(detect_sharing(true));
-  EXPECT_TRUE(correlator.is_shared(now, *second));
-  EXPECT_FALSE(correlator.is_shared(now + 5s, first));
+  EXPECT_TRUE(is_shared(now, *second));
+  EXPECT_FALSE(is_shared(now + 5s, first));
 }
 
 TEST_F(QueueCorrelatorTest, IndependentQueuesAreRarelyFlagged) {
@@ -97,7 +64,7 @@ TEST_F(QueueCorrelatorTest, QueuesThatOwnTrafficExplainsAreNotShared) {
 TEST_F(QueueCorrelatorTest, DestroyedSignatureIsRemoved) {
   ASSERT_TRUE(detect_sharing(true));
   second.reset();
-  EXPECT_FALSE(correlator.is_shared(now, first));
+  EXPECT_FALSE(is_shared(now, first));
 }
 
 }  // namespace

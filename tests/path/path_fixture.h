@@ -47,8 +47,9 @@ class PathFixture : public testing::Test {
   void receive_report(Path& path, PacketNumber greatest_received, std::uint64_t bitmap = ~0ULL) {
     receive_packet(path);
     const std::array ages{wire::ArrivalAgeTicks{}};
-    path.sender.handle_report(
-        now, {to_peer_time(now - kDelay), greatest_received, {bitmap, 64}, ages}, {.now = now});
+    path.sender.handle_report(now,
+                              {to_peer_time(now - kDelay), greatest_received, {bitmap, 64}, ages},
+                              {.now = now, .model = path.sender.get_model()});
   }
 
   TimePoint now{1h};

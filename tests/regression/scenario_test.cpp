@@ -71,8 +71,8 @@ TEST_P(SingleRobotTest, MeanOfTenSeedsMeetsTarget) {
   EXPECT_LE(miss_percent, GetParam().limit);
 }
 
-TEST(SurgeTest, OwnQueuesOfManyRobotsCauseNoRefusal) {
-  // With this seed, many queues grow together by chance, and the gateway reports a surge.
+TEST(OnsetTest, OwnQueuesOfManyRobotsCauseNoRefusal) {
+  // With this seed, many queues grow together by chance.
   Scenario scenario = load_named("single-robot/aggregation", 100, 12);
   scenario.traffic = load_stress("mtu-black-hole", 100).traffic;
   scenario.warmup = 2s;
@@ -96,7 +96,7 @@ TEST_P(SufficientCapacityTest, EveryTrafficClassIsOnTime) {
   }
 }
 
-TEST(SurgeWarningTest, CommonDelaySpikesKeepThePromise) {
+TEST(OnsetTest, CommonDelaySpikesKeepThePromise) {
   EXPECT_GE(Report{load_stress("delay-spikes", 60)}.get_on_time_ratio(), kPromisedRatio);
 }
 

@@ -30,7 +30,7 @@ class SchedulerTest : public testing::Test {
       PathEstimates estimates{fast, slow};
       estimates.at(index % 2).confirmation_time = TimePoint{};
       scheduler->remove_unusable(estimates, requirements);
-      remove_unless_all(estimates, std::not_fn(&path::PathEstimate::has_window));
+      remove_unless_all(estimates, [](const auto& path) { return !path.limit.has_window; });
       scheduler->keep_preferred(estimates, requirements);
       ++counts.at(scheduler->select_path(estimates, requirements));
     }
@@ -103,7 +103,7 @@ TEST_F(SchedulerTest, AvoidsPathNotValidatedForPayloadSize) {
 TEST_F(SchedulerTest, FullWindowOverflowsToSecondaryPathButNotToSilentOne) {
   slow.priority = kSecondaryPriority;
   EXPECT_THAT(count_selections(), ElementsAre(100, 0));
-  fast.has_window = false;
+  fast.limit.has_window = false;
   EXPECT_THAT(count_selections(), ElementsAre(0, 100));
   slow.overdue_time = 200ms;
   EXPECT_THAT(count_selections(), ElementsAre(100, 0));
@@ -111,7 +111,7 @@ TEST_F(SchedulerTest, FullWindowOverflowsToSecondaryPathButNotToSilentOne) {
 
 TEST_F(SchedulerTest, StandbyPathReplacesSilentPathButNotFullOne) {
   fast.priority = kStandbyPriority;
-  slow.has_window = false;
+  slow.limit.has_window = false;
   for (const SchedulerKind kind : kKinds) {
     EXPECT_THAT(count_selections(kind), ElementsAre(0, 100));
   }

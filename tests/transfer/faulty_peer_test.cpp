@@ -31,7 +31,7 @@ void falsify_fields(wire::TransferOptionGenerator& generator, unsigned probabili
   replace_field(options.delivery_report.first_sequence, arbitrary.delivery_report.first_sequence);
   replace_field(options.delivery_report.run_lengths, arbitrary.delivery_report.run_lengths);
   replace_field(options.latest_wall_time, arbitrary.latest_wall_time);
-  replace_field(options.surge_rate_percent, arbitrary.surge_rate_percent);
+  replace_field(options.shares_queue, arbitrary.shares_queue);
   for (wire::OtherPathReport& report : options.other_paths) {
     replace_field(report.ack_vector, generator.draw_ack_vector());
     replace_field(report.arrival_ages, generator.draw_arrival_ages());
@@ -134,26 +134,6 @@ TEST(FaultyPeerTest, DistantDeadlineDoesNotKeepDatagramBeyondMaxLifetime) {
   pair.advance_time(kMaxLifetime + 50ms);
   EXPECT_EQ(pair.gateway.transfer->receive(pair.read_clock(pair.gateway)), std::nullopt);
   EXPECT_EQ(pair.get_statistics(pair.gateway).datagrams.missed, 1U);
-}
-
-TEST(FaultyPeerTest, OneRobotCannotMakeGatewaySignalSurgeToOthers) {
-  TransferPair pair{{.path_delays = {1ms}}};
-  pair.should_check_age = false;
-  const Load flood{.interval = 450us, .payload_size = 50, .priority = Priority::high};
-  pair.offer_load(pair.robot, 1s, flood);
-  // A clock at half speed looks like a queue that gets twice its capacity.
-  pair.filter = [&, start = pair.now](const Host& sender, path::OutgoingPacket& packet) {
-    if (&sender == &pair.robot) {
-      packet.options.send_time =
-          path::make_timestamp(pair.read_clock(sender) - (pair.now - start) / 2);
-    }
-    return true;
-  };
-  for (int step = 0; step < 20; ++step) {
-    pair.offer_load(pair.robot, 10ms, flood);
-    ASSERT_EQ(pair.gateway.context.surge_detector.get_rate_factor(pair.read_clock(pair.gateway)),
-              std::nullopt);
-  }
 }
 
 TEST(FaultyPeerTest, PeerThatAcknowledgesNothingLeavesNoBytesInFlight) {

@@ -64,7 +64,7 @@ TEST_P(OutcomeTest, DatagramThatApplicationNeverReadsIsNotConfirmed) {
 
 TEST_P(OutcomeTest, TailLossBecomesGapWithoutFurtherDatagrams) {
   filter = [](const Host& /*host*/, const path::OutgoingPacket& packet) {
-    return packet.datagram_sequence < 7U;
+    return packet.datagram_sequence < 7U && packet.padded_size == 0;
   };
   offer_load(sender, 50ms);
   advance_time(1s);

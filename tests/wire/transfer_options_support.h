@@ -114,9 +114,7 @@ class TransferOptionGenerator {
     if (draw_flag()) {
       options.receive_limit = {draw_bits<std::uint32_t>(32), draw_bits<std::uint16_t>(16)};
     }
-    if (draw_flag()) {
-      options.surge_rate_percent = draw_bits<std::uint8_t>(8);
-    }
+    options.shares_queue = draw_flag();
     return options;
   }
 

@@ -91,7 +91,7 @@ TEST(TransferOptionTest, LargestFeedbackFitsSizeLimit) {
                           .ack_vector = alternating,
                           .progress = SenderProgress{},
                           .latest_wall_time = 1s};
-  options.surge_rate_percent = 50;
+  options.shares_queue = true;
   options.other_paths.resize(kMaxOtherPathReports, {.ack_vector = alternating,
                                                     .arrival_ages = ArrivalAges(kMaxArrivalAges)});
   options.feedback->arrival_ages.resize(kMaxArrivalAges);
@@ -108,7 +108,7 @@ TEST(TransferOptionTest, TruncatedOptionIsRejectedAndNotStored) {
         TransferOptions{.other_paths = {{.ack_vector = {0, 1}}}},
         TransferOptions{.progress = SenderProgress{}},
         TransferOptions{.delivery_report = {0, {1, 2}}}, TransferOptions{.latest_wall_time = 1s},
-        TransferOptions{.surge_rate_percent = 50},
+
         TransferOptions{.receive_limit = ReceiveLimit{50, 20}}}) {
     const Bytes bytes = encode_to_bytes(original);
     TransferOptions options;

@@ -232,7 +232,7 @@ option_parsers[123] = define_suboptions({
     define_integer("delivery.first", "First sequence number", 4),
     define_repetition(define_integer("delivery.run", "Run (delivered, unconfirmed, ...)", 2))),
   define_option("wall_time", "Wall Time", define_integer("wall_time.ns", "Since 1970 (ns)", 8)),
-  define_option("surge", "Surge", define_integer("surge.percent", "Share of the load that fits (%)", 1)),
+  define_option("shared_queue", "Shared Queue"),
   define_option("receive_limit", "Receive Limit",
     define_integer("receive_limit.rate", "Datagrams per second", 4),
     define_integer("receive_limit.high_priority_rate", "High-priority datagrams per second", 2)),

@@ -135,9 +135,9 @@ std::optional<DropReason> Connection::process_packet(TimePoint now, Path& path,
     }
     if (has_datagram) {
       incoming.datagram_sequence = scanned.multipath_sequence;
-      incoming.payload = received.bytes.first(received.bytes.size() - crypto::kTagSize)
-                             .subspan(packet.view.header_size);
     }
+    incoming.payload = received.bytes.first(received.bytes.size() - crypto::kTagSize)
+                           .subspan(packet.view.header_size);
     state_.transfer.handle_packet(now, incoming, transfer_options);
   }
   return std::nullopt;
@@ -166,7 +166,10 @@ std::optional<Transmit> Connection::poll_transfer(TimePoint now, std::span<std::
     wire::encode_option(wire::MpSeq{*packet.datagram_sequence}, builder.get_writer());
   }
   wire::encode_transfer_options(packet.options, builder.get_writer());
-  Transmit transmit = builder.finish_packet(path.routes.get_route(), packet.payload);
+  Transmit transmit =
+      packet.padded_size > 0
+          ? builder.finish_padded_packet(path.routes.get_route(), packet.padded_size)
+          : builder.finish_packet(path.routes.get_route(), packet.payload);
   transmit.may_coalesce = packet.may_coalesce;
   state_.transfer.handle_packet_sent(now, builder.get_number(), transmit.size);
   return transmit;

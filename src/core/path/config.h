@@ -14,7 +14,7 @@ struct TransferConfig {
   ConnectionId connection_id{};
   bool is_robot = false;
   TransportPolicy policy;
-  /// Seeds timer jitter and the phase of pacers.
+  /// Seeds timer jitter.
   std::uint64_t random_seed = 0;
 };
 

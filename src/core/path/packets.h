@@ -41,6 +41,8 @@ struct OutgoingPacket {
   std::optional<SequenceNumber> datagram_sequence;
   /// Valid until the next call of poll_packet.
   Payload payload;
+  /// If not 0, an Ack packet is padded to this UDP payload size.
+  std::size_t padded_size = 0;
   bool may_coalesce = false;  ///< See Transmit.
 };
 

@@ -33,7 +33,7 @@ struct PartialMessage {
 
 /// What remains of an admitted batch.
 struct QueuedBatch {
-  [[nodiscard]] bool has_started() const { return paced_slots.any(); }
+  [[nodiscard]] bool has_started() const { return !is_first_datagram || has_partial_message(); }
   [[nodiscard]] bool has_partial_message() const { return message.offset > 0; }
 
   SendId next_send_id = 0;
@@ -48,8 +48,6 @@ struct QueuedBatch {
   ChannelId channel = 0;
   std::uint16_t subchannel = 0;
   Priority priority = Priority::normal;
-  /// The paths whose pacers let the batch start, and which therefore take all of it.
-  std::bitset<kMaxSubflows> paced_slots;
 
   // SendQueue sets the members below, the first two when it returns the batch.
 

@@ -43,8 +43,9 @@ Transmit PacketBuilder::finish_packet(const Route& route, Payload payload) {
 
 Transmit PacketBuilder::finish_padded_packet(const Route& route, std::size_t packet_size) {
   const std::size_t header_size = wire::finish_header(buffer_, writer_);
-  std::ranges::fill(writer_.reserve_bytes(packet_size - header_size - crypto::kTagSize),
-                    std::byte{0});
+  std::ranges::fill(
+      writer_.reserve_bytes(packet_size - std::min(packet_size, header_size + crypto::kTagSize)),
+      std::byte{0});
   return seal_packet(route, header_size);
 }
 

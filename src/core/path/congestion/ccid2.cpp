@@ -13,8 +13,12 @@ constexpr double kQueuePackets = 32;
 
 }  // namespace
 
-void Ccid2::handle_data_sent(TimePoint now, std::size_t /*size*/, Priority /*priority*/,
-                             const estimation::SentPackets& packets) {
+void Ccid2::handle_packet_sent(const estimation::SentPacket& packet, Priority /*priority*/,
+                               const estimation::SentPackets& packets) {
+  if (!packet.is_data()) {
+    return;
+  }
+  const TimePoint now = packet.send_time;
   const auto pipe = static_cast<double>(packets.get_count_in_flight());
   if (pipe == 1) {
     // RFC 4341 section 5.1: restart slowly after an idle period.
@@ -33,9 +37,12 @@ void Ccid2::handle_data_sent(TimePoint now, std::size_t /*size*/, Priority /*pri
 }
 
 void Ccid2::handle_resolution(const PathConditions& path, const estimation::SentPacket& packet) {
+  if (!packet.is_data()) {
+    return;
+  }
   if (packet.status == estimation::PacketStatus::acknowledged) {
     timer_start_ = path.now;
-    timeout_ = path.rtt + 4 * path.jitter + kTimeoutMargin;
+    timeout_ = path.rtt + 4 * path.model.get_jitter() + kTimeoutMargin;
     if (window_limited_time_ >= packet.send_time && path.now > reduction_time_) {
       window_ += 1 / (window_ < slow_start_threshold_ ? 2 : window_);
     }
@@ -46,14 +53,11 @@ void Ccid2::handle_resolution(const PathConditions& path, const estimation::Sent
   }
 }
 
-double Ccid2::get_admissible_bytes(TimePoint /*now*/, Priority /*priority*/,
-                                   const estimation::SentPackets& packets) const {
-  return (window_ + kQueuePackets - static_cast<double>(packets.get_count_in_flight())) *
-         kSegmentSize;
-}
-
-bool Ccid2::has_window(TimePoint now, const estimation::SentPackets& packets) const {
-  return packets.get_count_in_flight() < static_cast<std::size_t>(window_) || has_timed_out(now);
+SendLimit Ccid2::get_limit(TimePoint now, Priority /*priority*/,
+                           const estimation::SentPackets& packets) const {
+  const std::size_t pipe = packets.get_count_in_flight();
+  return {.credit = (window_ + kQueuePackets - static_cast<double>(pipe)) * kSegmentSize,
+          .has_window = pipe < static_cast<std::size_t>(window_) || has_timed_out(now)};
 }
 
 }  // namespace mpdgram::congestion

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <limits>
-
 #include "core/path/congestion/controller.h"
 
 namespace mpdgram::congestion {
@@ -12,13 +10,11 @@ namespace mpdgram::congestion {
 /// compare with standard MP-DCCP; see journal/congestion-control.md.
 class Ccid2 final : public Controller {
  public:
-  void handle_data_sent(TimePoint now, std::size_t size, Priority priority,
-                        const estimation::SentPackets& packets) override;
+  void handle_packet_sent(const estimation::SentPacket& packet, Priority priority,
+                          const estimation::SentPackets& packets) override;
   void handle_resolution(const PathConditions& path, const estimation::SentPacket& packet) override;
-  [[nodiscard]] bool has_window(TimePoint now,
-                                const estimation::SentPackets& packets) const override;
-  [[nodiscard]] double get_admissible_bytes(TimePoint now, Priority priority,
-                                            const estimation::SentPackets& packets) const override;
+  [[nodiscard]] SendLimit get_limit(TimePoint now, Priority priority,
+                                    const estimation::SentPackets& packets) const override;
   [[nodiscard]] double get_rate_limit(TimePoint /*now*/, Duration rtt) const override {
     return window_ * kSegmentSize / to_seconds(rtt);
   }
@@ -29,7 +25,7 @@ class Ccid2 final : public Controller {
   [[nodiscard]] bool has_timed_out(TimePoint now) const { return now - timer_start_ >= timeout_; }
 
   double window_ = kInitialWindow;
-  double slow_start_threshold_ = std::numeric_limits<double>::infinity();
+  double slow_start_threshold_ = kUnlimited;
   Duration timeout_ = 1s;
   TimePoint timer_start_ = kDistantPast;
   TimePoint reduction_time_ = kDistantPast;

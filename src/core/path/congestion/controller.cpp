@@ -5,12 +5,11 @@
 
 namespace mpdgram::congestion {
 
-std::unique_ptr<Controller> make_controller(CongestionKind kind, double phase,
-                                            Mechanisms mechanisms) {
+std::unique_ptr<Controller> make_controller(CongestionKind kind, Mechanisms mechanisms) {
   if (kind == CongestionKind::ccid2) {
     return std::make_unique<Ccid2>();
   }
-  return std::make_unique<DelayTarget>(phase, mechanisms);
+  return std::make_unique<DelayTarget>(mechanisms);
 }
 
 }  // namespace mpdgram::congestion

@@ -6,15 +6,12 @@
 
 namespace mpdgram::congestion {
 
-/// Detects loss that the senders cause, as behind a policer or in a shallow queue.
+/// Detects loss that the senders cause, as in a shallow queue.
 ///
 /// Without a queue, only an experiment tells that from the loss of a bad radio link. The packets
 /// after a reduction show which loss remains, and that much is tolerated from then on.
 class LossTrend {
  public:
-  /// No working link loses more by itself.
-  static constexpr double kSevereLossRatio = 0.45;
-
   /// A fixed number of Data packets, starting at a loss or at an experiment.
   struct Round {
     double loss_ratio = 0;

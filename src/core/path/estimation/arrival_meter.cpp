@@ -20,17 +20,23 @@ std::optional<Duration> ArrivalMeter::handle_arrival(const Arrival& arrival) {
   }
   const Arrival previous = std::exchange(latest_, arrival);
   unsampled_bytes_ += arrival.size;
-  if (previous.size > 0 && arrival.size > 0 && arrival.number == previous.number + 1 &&
-      dispersion_.add_pair(arrival.time, arrival.send_time - previous.send_time,
-                           arrival.time - previous.time, arrival.size)) {
+  base_delay_.add_sample(arrival.time, delay);
+  if (arrival.size > 0 &&
+      link_.add_sample(
+          {.time = arrival.time,
+           .send_spacing = arrival.send_time - previous.send_time,
+           .arrival_spacing = arrival.time - previous.time,
+           .size = static_cast<double>(arrival.size),
+           .is_consecutive = previous.size > 0 && arrival.number == previous.number + 1,
+           .queue_delay = delay - base_delay_.get_value(),
+           .jitter = delay_.get_deviation()}) &&
+      previous.size > 0) {
     return std::nullopt;  // The queue that one burst builds by itself is no property of the path.
   }
   delay_.add_sample(delay);
-  base_delay_.add_sample(arrival.time, delay);
   const auto bytes = static_cast<double>(std::exchange(unsampled_bytes_, 0));
-  queue_signature_.add_sample(
-      arrival.time, delay - base_delay_.get_value(),
-      scale_duration(1s, bytes * dispersion_.get_time_per_byte(arrival.time)));
+  queue_signature_.add_sample(arrival.time, delay - base_delay_.get_value(),
+                              scale_duration(1s, bytes / link_.get_rate(arrival.time)));
   settled_delay_.add_sample(arrival.time, delay);
   return delay - settled_delay_.get_value();
 }

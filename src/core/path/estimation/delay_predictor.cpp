@@ -1,60 +1,103 @@
 #include "core/path/estimation/delay_predictor.h"
 
+#include <cassert>
+
 namespace mpdgram::estimation {
 namespace {
 
 constexpr Duration kExcessMemory = 4s;
-
-PeerTime extend_chain(PeerTime end, TimePoint send_time, Duration delay, double seconds_on_link) {
-  return std::max(to_peer_time(send_time, delay), end + scale_duration(1s, seconds_on_link));
-}
+/// A link that was busy for the first time is left idle for the second.
+constexpr Duration kMaxBusyPeriod = 400ms;
+constexpr Duration kIdlePeriod = 2ms;
+constexpr double kFullUtilization = 0.7;
+/// A link that releases packets in groups seems faster than it is. So each rate is bounded by one
+/// that needs no proof plus a multiple of the throughput. For bursts, that allows the largest
+/// message on an idle path; for a source, growth without a long queue.
+constexpr double kUnprovenBurstRate = 24e6 / 8;
+constexpr double kBurstThroughputFactor = 4;
+constexpr double kUnprovenSourceRate = 1e6 / 8;
+constexpr double kSourceThroughputFactor = 1.4;
 
 }  // namespace
 
-void DelayPredictor::add_sample(const SentPacket& packet, PeerTime arrival_time, bool has_queued) {
+bool DelayPredictor::add_sample(TimePoint now, const SentPacket& packet, PeerTime arrival_time,
+                                Duration reverse_jitter, bool is_shared) {
+  const Duration delay = subtract_clocks(arrival_time, packet.send_time);
+  const Duration interval = packet.send_time - std::exchange(latest_send_time_, packet.send_time);
+  base_delay_.add_sample(packet.send_time, delay);
+  // Either estimate of the jitter may be too high: the forward one includes changes of the rate.
+  const bool has_queued = link_.add_sample(
+      {.time = packet.send_time,
+       .send_spacing = interval,
+       .arrival_spacing = arrival_time - latest_arrival_,
+       .size = static_cast<double>(packet.wire_size),
+       .is_consecutive = packet.number == std::exchange(latest_number_, packet.number) + 1,
+       .queue_delay = delay - get_base_delay(),
+       .jitter = std::min(reverse_jitter, error_.get_deviation()),
+       .is_shared = is_shared});
   if (packet.expected_arrival != kDistantPeerPast && !has_queued) {
     // The chain itself follows a delay step, so the error statistics must not follow it as well.
     error_.add_sample(std::clamp(arrival_time - packet.expected_arrival,
                                  -DelayStatistics::kMaxError, DelayStatistics::kMaxError));
   }
   latest_arrival_ = std::max(latest_arrival_, arrival_time);
-  const Duration delay = subtract_clocks(arrival_time, packet.send_time);
-  current_delay_.add_sample(packet.send_time, delay);
-  settled_delay_.add_sample(packet.send_time, delay);
-  base_delay_.add_sample(packet.send_time, delay);
-  const Duration interval =
-      std::min<Duration>(packet.send_time - std::exchange(sample_time_, packet.send_time), 1s);
+  throughput_.add_amount(now, packet.wire_size);
+  recent_throughput_.add_amount(to_local_time(latest_arrival_, 0s), packet.wire_size);
+  cross_delay_ = std::max(delay - link_.get_own_delay(), get_base_delay());
+  current_delay_.add_sample(packet.send_time, cross_delay_);
+  settled_delay_.add_sample(packet.send_time, cross_delay_);
   mean_excess_delay_ +=
       scale_duration(std::min(get_queue_delay(), kDefaultLifetime) - mean_excess_delay_,
-                     divide_durations(interval, kExcessMemory));
+                     divide_durations(std::min<Duration>(interval, 1s), kExcessMemory));
+  assert(get_base_delay() <= cross_delay_ && cross_delay_ <= delay);
+  return has_queued;
 }
 
-void DelayPredictor::predict_outstanding(SentPackets& packets, PeerTime report_time,
-                                         double capacity) {
+void DelayPredictor::predict_outstanding(TimePoint now, SentPackets& packets,
+                                         PeerTime report_time) {
+  const double capacity = get_capacity(now);
   likely_end_ = earliest_end_ = latest_arrival_;
   for (std::size_t index = 0; index < packets.get_outstanding_count(); ++index) {
-    predict_next(packets.get_outstanding(index), capacity);
+    extend_chains(packets.get_outstanding(index), capacity);
     earliest_end_ = std::max(earliest_end_, report_time);
   }
 }
 
-void DelayPredictor::predict_next(SentPacket& packet, double capacity) {
+void DelayPredictor::predict_next(SentPacket& packet) {
+  idle_time_ = get_backlog(packet.send_time) > 0s ? idle_time_ : packet.send_time;
+  extend_chains(packet, get_capacity(packet.send_time));
+}
+
+Duration DelayPredictor::get_drain_time(TimePoint now) const {
+  return now - idle_time_ < kMaxBusyPeriod
+             ? 0s
+             : earliest_end_ + kIdlePeriod - to_peer_time(now, get_settled_delay());
+}
+
+void DelayPredictor::extend_chains(SentPacket& packet, double capacity) {
+  const Duration link_time = scale_duration(1s, packet.wire_size / capacity);
   if (has_sample()) {
     likely_end_ =
-        extend_chain(likely_end_, packet.send_time, get_current_delay(), packet.size / capacity);
+        std::max(likely_end_, to_peer_time(packet.send_time, get_current_delay())) + link_time;
   }
-  earliest_end_ = predict_earliest_arrival(packet.send_time, packet.size, capacity);
+  earliest_end_ =
+      std::max(earliest_end_, to_peer_time(packet.send_time, get_settled_delay())) + link_time;
   packet.expected_arrival = likely_end_;
 }
 
-PeerTime DelayPredictor::predict_arrival(TimePoint now, double size, double capacity) const {
-  return extend_chain(std::max(likely_end_, earliest_end_), now, get_current_delay(),
-                      size / capacity);
+bool DelayPredictor::is_link_full(TimePoint now) const {
+  return recent_throughput_.get_rate(to_local_time(latest_arrival_, 0s)) >
+         kFullUtilization * link_.get_rate(now);
 }
 
-PeerTime DelayPredictor::predict_earliest_arrival(TimePoint now, double size,
-                                                  double capacity) const {
-  return extend_chain(earliest_end_, now, get_settled_delay(), size / capacity);
+double DelayPredictor::get_capacity(TimePoint now) const {
+  return std::min(link_.get_rate(now),
+                  kUnprovenBurstRate + kBurstThroughputFactor * throughput_.get_rate(now));
+}
+
+double DelayPredictor::get_source_rate(TimePoint now) const {
+  return std::min({link_.get_rate(now), link_.get_mean_rate(),
+                   kUnprovenSourceRate + kSourceThroughputFactor * throughput_.get_rate(now)});
 }
 
 }  // namespace mpdgram::estimation

@@ -1,51 +1,81 @@
 #pragma once
 
 #include "core/path/estimation/filters.h"
+#include "core/path/estimation/link_meter.h"
 #include "core/path/estimation/sent_packets.h"
 
 namespace mpdgram::estimation {
 
 /// Predicts when the packets sent on one subflow arrive, on the peer's clock.
 ///
-/// The model is a delay, which includes other senders' queueing, in series with a first-in
-/// first-out link. A packet arrives one delay after it was sent, or one transmission time after its
-/// predecessor, whichever is later. Each report restarts that chain at a measured arrival.
+/// The model is a first-in first-out link, which holds the subflow's own queue, in series with a
+/// delay, which includes the queues of other senders. Each report restarts the chain of predictions
+/// at a measured arrival.
 class DelayPredictor {
  public:
-  /// `has_queued` tells whether `packet` waited behind its predecessor.
-  void add_sample(const SentPacket& packet, PeerTime arrival_time, bool has_queued);
+  /// Takes packets in sending order. Returns true if `packet` waited for its predecessor.
+  bool add_sample(TimePoint now, const SentPacket& packet, PeerTime arrival_time,
+                  Duration reverse_jitter, bool is_shared = false);
   /// Predicts the outstanding `packets` again. None had arrived at `report_time`.
-  void predict_outstanding(SentPackets& packets, PeerTime report_time, double capacity);
+  void predict_outstanding(TimePoint now, SentPackets& packets, PeerTime report_time);
   /// Sets the expected arrival of `packet`, which follows all packets predicted so far.
-  void predict_next(SentPacket& packet, double capacity);
+  void predict_next(SentPacket& packet);
 
-  /// Returns the likely arrival of `size` bytes that are sent at `now`.
-  [[nodiscard]] PeerTime predict_arrival(TimePoint now, double size, double capacity) const;
-  /// The same if only the subflow's own packets delay them beyond the settled delay. Refusals rest
-  /// on this, because withholding a packet relieves no other kind of delay.
-  [[nodiscard]] PeerTime predict_earliest_arrival(TimePoint now, double size,
-                                                  double capacity) const;
+  /// Returns for how long the link is busy with the subflow's own packets.
+  [[nodiscard]] Duration get_backlog(TimePoint now) const {
+    return std::max<Duration>(earliest_end_ - to_peer_time(now, get_settled_delay()), 0s);
+  }
+  /// Returns for how long to withhold packets so that the link becomes idle. It is positive only
+  /// after a long busy period, in which the own queue would otherwise pass for the path's delay.
+  [[nodiscard]] Duration get_drain_time(TimePoint now) const;
+  /// Returns the likely arrival of an empty packet that is sent at `now`.
+  [[nodiscard]] PeerTime predict_arrival(TimePoint now) const {
+    return std::max({likely_end_, earliest_end_, to_peer_time(now, get_current_delay())});
+  }
+
+  /// Returns the link's rate for one burst, and the mean rate to which a source may rise now, in
+  /// bytes per second.
+  [[nodiscard]] double get_capacity(TimePoint now) const;
+  [[nodiscard]] double get_source_rate(TimePoint now) const;
+  [[nodiscard]] const LinkMeter& get_link() const { return link_; }
+  /// Returns false until a train of large packets has arrived, and again long after the last one.
+  [[nodiscard]] bool is_measured(TimePoint now) const { return now - link_.get_test_time() < 1min; }
+  /// Returns true if the subflow's own packets keep the link busy.
+  [[nodiscard]] bool is_link_full(TimePoint now) const;
 
   [[nodiscard]] bool has_sample() const { return latest_arrival_ != kDistantPeerPast; }
-  /// The least relative delay of the latest packets, of the last second, and of the last 12 s.
+  /// The least cross delay of the latest packets, of the last second, and of the last 12 s.
   [[nodiscard]] Duration get_current_delay() const { return current_delay_.get_value(); }
   [[nodiscard]] Duration get_settled_delay() const { return settled_delay_.get_value(); }
   [[nodiscard]] Duration get_base_delay() const { return base_delay_.get_value(); }
+  /// Returns the latest packet's relative delay less the part that the subflow caused.
+  [[nodiscard]] Duration get_cross_delay() const { return cross_delay_; }
+  [[nodiscard]] Duration get_cross_queue_delay() const { return cross_delay_ - get_base_delay(); }
+  [[nodiscard]] Duration get_jitter() const { return error_.get_deviation(); }
   [[nodiscard]] Duration get_queue_delay() const { return get_current_delay() - get_base_delay(); }
   [[nodiscard]] Duration get_mean_excess_delay() const { return mean_excess_delay_; }
   /// Returns the statistics of actual less predicted arrival times.
   [[nodiscard]] const DelayStatistics& get_error() const { return error_; }
 
  private:
+  void extend_chains(SentPacket& packet, double capacity);
+
+  LinkMeter link_;
+  RateMeter throughput_{500ms};
+  RateMeter recent_throughput_{100ms};
+  /// The latest packet that arrived.
+  PacketNumber latest_number_ = 0;
+  TimePoint latest_send_time_ = kDistantPast;
   PeerTime latest_arrival_ = kDistantPeerPast;
-  /// The ends of the two chains: the likely and the earliest arrival of the latest packet.
+  /// The ends of the two chains: the likely and the earliest arrival of the latest packet sent.
   PeerTime likely_end_ = kDistantPeerPast;
   PeerTime earliest_end_ = kDistantPeerPast;
+  TimePoint idle_time_ = kDistantPast;  ///< When a packet was last sent without a backlog.
+  Duration cross_delay_{};
   WindowedMinimum<Duration, 2> current_delay_{15ms};
   WindowedMinimum<Duration, 2> settled_delay_{500ms};
   BaseDelayFilter base_delay_;
   Duration mean_excess_delay_{};
-  TimePoint sample_time_ = kDistantPast;
   DelayStatistics error_;
 };
 

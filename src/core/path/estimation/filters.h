@@ -64,7 +64,7 @@ class DelayStatistics {
     // A step in the delay moves the mean at once, and must not leave a large deviation behind.
     const Duration bounded_error = std::clamp(error, -kMaxError, kMaxError);
     mean_ += error - bounded_error + bounded_error / sample_count_;
-    deviation_ += (std::chrono::abs(bounded_error) - deviation_) / kInverseGain;
+    deviation_ += (std::chrono::abs(bounded_error) - deviation_) / std::max(sample_count_, 4);
   }
 
   [[nodiscard]] Duration get_mean() const { return mean_; }

@@ -72,27 +72,28 @@ bool QueueSignature::is_correlated(const QueueSignature& other) const {
          product_sum >= kMinCorrelation * std::sqrt(1.0 * our_square_sum * their_square_sum);
 }
 
-bool QueueCorrelator::is_shared(TimePoint now, const QueueSignature& signature,
-                                bool needs_overload) const {
+QueueCorrelator::Partners QueueCorrelator::count_partners(TimePoint now,
+                                                          const QueueSignature& signature,
+                                                          int max_count) const {
+  Partners partners;
   if (!signature.has_cross_traffic(now)) {
-    return false;
+    return partners;
   }
-  // One subflow that is limited by mistake must not spread its limit.
-  int missing_count = needs_overload ? 3 : 1;
   auto other = signatures_.iterator_to(signature);
-  for (int count = 0; count < kMaxComparisons; ++count) {
+  for (int count = 0; count < kMaxComparisons && partners.overloaded_count < max_count; ++count) {
     if (++other == signatures_.end()) {
       other = signatures_.begin();
     }
     if (&*other == &signature) {
       break;
     }
-    if ((!needs_overload || other->is_overloaded()) && other->has_cross_traffic(now) &&
-        other->is_correlated(signature) && --missing_count == 0) {
-      return true;
+    if ((partners.count < max_count || other->is_overloaded()) && other->has_cross_traffic(now) &&
+        other->is_correlated(signature)) {
+      ++partners.count;
+      partners.overloaded_count += other->is_overloaded() ? 1 : 0;
     }
   }
-  return false;
+  return partners;
 }
 
 }  // namespace mpdgram::estimation

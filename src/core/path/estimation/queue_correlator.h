@@ -45,11 +45,17 @@ class QueueSignature : public boost::intrusive::list_base_hook<
 /// Finds the subflows of one endpoint that share a congested queue in one direction.
 class QueueCorrelator {
  public:
+  struct Partners {
+    int count = 0;
+    int overloaded_count = 0;
+  };
+
   /// `signature` removes itself when it is destroyed.
   void add_signature(QueueSignature& signature) { signatures_.push_back(signature); }
-  /// With `needs_overload`, only a queue that is shared with an overloaded subflow counts.
-  [[nodiscard]] bool is_shared(TimePoint now, const QueueSignature& signature,
-                               bool needs_overload = false) const;
+  /// Counts the other subflows that share the queue of `signature`, until `max_count` of them are
+  /// overloaded.
+  [[nodiscard]] Partners count_partners(TimePoint now, const QueueSignature& signature,
+                                        int max_count) const;
 
  private:
   boost::intrusive::list<QueueSignature, boost::intrusive::constant_time_size<false>> signatures_;

@@ -22,7 +22,8 @@ struct SentPacket {
   PeerTime expected_arrival;
   /// The longest that the peer delays its acknowledgement. Unset if the packet asks for none.
   std::optional<Duration> acknowledgement_delay;
-  std::uint16_t size = 0;  ///< The IP size of a Data packet, and 0 for feedback.
+  std::uint16_t size = 0;       ///< The IP size of a Data packet, and 0 for feedback.
+  std::uint16_t wire_size = 0;  ///< The IP size of either.
   PacketStatus status = PacketStatus::unreported;
   /// Of a Data packet: whether its loss hint is decided, its datagram, and that one's deadline.
   bool is_hint_decided = false;

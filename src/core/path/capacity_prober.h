@@ -1,0 +1,47 @@
+#pragma once
+
+#include "core/path/estimation/delay_predictor.h"
+
+namespace mpdgram::path {
+
+/// Plans trains of padded feedback packets, which measure a link that gets no bursts of data. A
+/// refused batch would measure it too, but at the cost of making other traffic late.
+class CapacityProber {
+ public:
+  /// Starts a train if the rate of `model` is unknown, or if a batch `was_refused` although the
+  /// link is idle. No packet of it is larger than `max_packet_size`.
+  void request_train(TimePoint now, const estimation::DelayPredictor& model, bool was_refused,
+                     std::size_t max_packet_size) {
+    const bool is_measured = model.is_measured(now);
+    if ((is_measured && (!was_refused || model.get_backlog(now) > 0s)) ||
+        now - std::max(start_time_, model.get_link().get_test_time()) < kInterval) {
+      return;
+    }
+    start_time_ = now;
+    // A train occupies the link for a tenth of the interval.
+    const double rate = is_measured ? model.get_capacity(now) : model.get_source_rate(now);
+    const auto bytes = static_cast<std::size_t>(rate * to_seconds(kInterval / 10));
+    remaining_count_ =
+        std::clamp<std::size_t>(bytes / max_packet_size, 3, wire::kMaxArrivalAges / 2);
+    packet_size_ = std::clamp(bytes / remaining_count_, max_packet_size / 3, max_packet_size);
+  }
+
+  /// Returns the UDP payload size of the train's next packet, or 0 after its last one.
+  [[nodiscard]] std::size_t poll_packet_size() {
+    if (is_finished()) {
+      return 0;
+    }
+    --remaining_count_;
+    return packet_size_;
+  }
+  [[nodiscard]] bool is_finished() const { return remaining_count_ == 0; }
+
+ private:
+  static constexpr Duration kInterval = 280ms;
+
+  TimePoint start_time_ = kDistantPast;
+  std::size_t remaining_count_ = 0;
+  std::size_t packet_size_ = 0;
+};
+
+}  // namespace mpdgram::path

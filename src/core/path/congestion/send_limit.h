@@ -1,0 +1,34 @@
+#pragma once
+
+#include <limits>
+#include <optional>
+
+#include "base/duration_math.h"
+
+namespace mpdgram::congestion {
+
+inline constexpr double kUnlimited = std::numeric_limits<double>::infinity();
+/// The IP size of a typical Data packet, and the least rate limit in bytes per second.
+inline constexpr double kSegmentSize = 1300;
+inline constexpr double kMinRate = 8 * kSegmentSize;
+
+/// A rise of the cross delay that has not ended, and has not yet proved to be overload.
+struct DelayRise {
+  Duration height{};
+  /// It has more than one increment, so it is neither a step nor a stall.
+  bool is_sustained = false;
+};
+
+/// What a congestion controller allows the packets of one priority.
+struct SendLimit {
+  /// The bytes that may be sent now. A batch that starts with a positive credit may overdraw it.
+  double credit = kUnlimited;
+  /// If not 0, no packet may overdraw `credit`, which grows by this many bytes per second.
+  double policed_rate = 0;
+  /// False if no packet may be sent until feedback arrives.
+  bool has_window = true;
+  /// Set while the controller watches for the onset of overload.
+  std::optional<DelayRise> rise;
+};
+
+}  // namespace mpdgram::congestion

@@ -1,0 +1,88 @@
+#include "core/path/estimation/link_meter.h"
+
+#include <algorithm>
+#include <cassert>
+#include <utility>
+
+namespace mpdgram::estimation {
+namespace {
+
+/// The busy times over which the recent rate and the mean rate are averaged.
+constexpr Duration kRecentMemory = 100ms;
+constexpr Duration kMeanMemory = 1s;
+/// The ages at which the samples of the two have half their weight.
+constexpr Duration kRecentLifetime = 300ms;
+constexpr Duration kMeanLifetime = 10s;
+/// A longer spacing is a stall of the link, which says little about its rate.
+constexpr Duration kMaxSpacing = 30ms;
+/// Packets sent this close together are one train on any link.
+constexpr Duration kMaxTrainSpacing = 200us;
+/// The width of a path's jitter, as a multiple of its mean deviation.
+constexpr double kJitterRange = 3;
+/// Smaller packets are too short on the link to measure it.
+constexpr double kMinTestSize = 400;
+/// In seconds per byte: 10 Gbit/s.
+constexpr double kMinTimePerByte = 8e-10;
+
+double compute_retention(Duration age, Duration lifetime) {
+  const double ratio = divide_durations(age, lifetime);
+  return 1 / (1 + ratio * ratio);
+}
+
+}  // namespace
+
+void LinkMeter::Work::add_sample(double sample_seconds, double sample_bytes, Duration memory,
+                                 double retention) {
+  retention /= 1 + std::max(sample_seconds, 0.0) / to_seconds(memory);
+  seconds = std::max(seconds * retention + sample_seconds, 0.0);
+  bytes = bytes * retention + sample_bytes;
+}
+
+double LinkMeter::Work::get_time_per_byte(double error_seconds) const {
+  return std::max((seconds + error_seconds) / bytes, kMinTimePerByte);
+}
+
+bool LinkMeter::add_sample(const Sample& sample) {
+  assert(sample.queue_delay >= 0s && sample.size > 0);
+  const bool is_in_train = sample.send_spacing < kMaxTrainSpacing;
+  const Duration wait = sample.is_shared && !is_in_train ? 0s : own_delay_ - sample.send_spacing;
+  const bool has_queued = wait > 0s || is_in_train;
+  train_position_ = has_queued ? train_position_ + 1 : 0;
+  if (has_queued && sample.is_consecutive) {
+    measure_rate(sample, std::max<Duration>(wait, 0s));
+  }
+  // The measured delay corrects a model whose rate is too low.
+  own_delay_ = std::clamp<Duration>(wait, 0s, sample.queue_delay) +
+               scale_duration(1s, sample.size / get_rate(sample.time));
+  assert(own_delay_ >= 0s && recent_.bytes > 0 && mean_.bytes > 0);
+  return has_queued;
+}
+
+void LinkMeter::measure_rate(const Sample& sample, Duration wait) {
+  const Duration age = sample.time - std::exchange(sample_time_, sample.time);
+  test_time_ = sample.size >= kMinTestSize ? sample.time : test_time_;
+  jitter_range_ = scale_duration(sample.jitter, kJitterRange);
+  // A packet cannot overtake, so it has the greatest jitter of its train so far. That stretches the
+  // start of a train.
+  const double seconds =
+      to_seconds(std::clamp<Duration>(sample.arrival_spacing, 0s, kMaxSpacing)) -
+      to_seconds(jitter_range_) / ((train_position_ + 1) * (train_position_ + 2));
+  recent_.add_sample(seconds, sample.size, kRecentMemory, compute_retention(age, kRecentLifetime));
+  const double depth = std::min(divide_durations(wait + 1ms, 3 * jitter_range_ + 1ms), 1.0);
+  mean_.add_sample(depth * depth * seconds, depth * depth * sample.size, kMeanMemory,
+                   1 / (1 + divide_durations(age, kMeanLifetime)));
+  // A mean that is too slow would refuse the long trains that could correct it.
+  mean_.seconds = std::min(mean_.seconds, mean_.bytes / get_min_rate(sample.time));
+}
+
+double LinkMeter::get_error_seconds(TimePoint now) const {
+  return to_seconds(jitter_range_ + 1ms) / compute_retention(now - sample_time_, kRecentLifetime);
+}
+
+double LinkMeter::get_rate(TimePoint now) const {
+  const double error = get_error_seconds(now);
+  return 1 / std::clamp(mean_.get_time_per_byte(), recent_.get_time_per_byte(-error),
+                        recent_.get_time_per_byte(error));
+}
+
+}  // namespace mpdgram::estimation

@@ -1,0 +1,88 @@
+#include "core/send/placement.h"
+
+namespace mpdgram::send {
+namespace {
+
+using path::PathEstimate;
+using scheduler::remove_unless_all;
+
+/// The longest backlog that a packet of `low`, and of any other priority, joins.
+constexpr Duration kLowQueueBudget = 25ms;
+constexpr Duration kQueueBudget = 40ms;
+/// A batch that waits, for a rise to end or for a reliable path, still arrives this early.
+constexpr Duration kMinSlack = 20ms;
+/// A batch is deferred if the rise and the time by which feedback is overdue together exceed this.
+constexpr Duration kDeferralThreshold = 8ms;
+
+Duration compute_wait(const PathEstimate& path, const QueuedBatch& batch, Duration lifetime) {
+  // A large batch with time for another round trip does not rely on a rate that was not measured.
+  const bool awaits_measurement = batch.packet_count > 16 && lifetime > 2 * kDefaultLifetime;
+  const Duration backlog = awaits_measurement ? path.max_backlog : path.backlog;
+  return std::max({path.drain_time, path.get_token_wait(),
+                   backlog - (batch.priority == Priority::low ? kLowQueueBudget : kQueueBudget)});
+}
+
+Duration estimate_rise(const PathEstimate& path) {
+  return path.limit.rise ? path.limit.rise->height + std::max<Duration>(path.overdue_time, 0s) : 0s;
+}
+
+}  // namespace
+
+std::optional<Duration> compute_deferral(TimePoint now, const QueuedBatch& batch,
+                                         const scheduler::PathEstimates& estimates) {
+  const PathEstimate& path = *std::ranges::min_element(estimates, {}, estimate_rise);
+  if (estimate_rise(path) <= kDeferralThreshold || path.backlog > 2 * kDeferralThreshold) {
+    return 0s;
+  }
+  const Duration slack = batch.deadline - now - path.predicted_delay - kMinSlack -
+                         from_seconds(static_cast<double>(batch.remaining_bytes) / path.capacity);
+  if (path.limit.rise->is_sustained) {
+    return slack > kDefaultLifetime ? std::optional{slack - kDefaultLifetime} : std::nullopt;
+  }
+  return std::max<Duration>(slack, 0s);
+}
+
+std::optional<Duration> keep_ready_paths(TimePoint now, const QueuedBatch& batch,
+                                         double queued_bytes, scheduler::PathEstimates& estimates) {
+  if (batch.priority == Priority::high && batch.packet_count == 1) {
+    remove_unless_all(estimates,
+                      [](const PathEstimate& path) { return path.get_token_wait() > 0s; });
+    return 0s;
+  }
+  const Duration lifetime = batch.deadline - now;
+  if (batch.lifetime > kDefaultLifetime) {
+    // Later datagrams with the default lifetime would wait for this one at the receiver.
+    remove_unless_all(estimates, [](const PathEstimate& path) {
+      return path.predicted_delay - path.backlog > kDefaultLifetime;
+    });
+  }
+  remove_unless_all(estimates,
+                    [&](const PathEstimate& path) { return path.earliest_delay > lifetime; });
+  if (estimates.front().earliest_delay > lifetime) {
+    return std::nullopt;
+  }
+  scheduler::PathEstimates busy_paths;
+  Duration min_wait = Duration::max();
+  for (const PathEstimate& path : estimates) {
+    if (const Duration wait = compute_wait(path, batch, lifetime); wait > 0s) {
+      busy_paths.push_back(path);
+      min_wait = std::min(min_wait, wait);
+    }
+  }
+  const auto is_unneeded = [&](const PathEstimate& path) {
+    const bool is_reliable = path.loss_ratio == 0 && path.overdue_time <= 0s;
+    const Duration time = std::max(path.predicted_delay, is_reliable ? 0s : lifetime - kMinSlack);
+    double bytes = 0;
+    for (const PathEstimate& busy : busy_paths) {
+      bytes += busy.count_deliverable_bytes(time - (busy.predicted_delay - busy.earliest_delay));
+    }
+    return bytes >= queued_bytes || compute_wait(path, batch, lifetime) > 0s;
+  };
+  if (!busy_paths.empty()) {
+    estimates.erase(std::remove_if(estimates.begin(), estimates.end(), is_unneeded),
+                    estimates.end());
+  }
+  return estimates.empty() ? min_wait : 0s;
+}
+
+}  // namespace mpdgram::send

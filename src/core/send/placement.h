@@ -1,0 +1,27 @@
+#pragma once
+
+// Paces a batch packet by packet, and spreads it over the paths that can take it.
+
+#include "core/send/scheduler/scheduler.h"
+#include "core/send/send_queue.h"
+
+namespace mpdgram::send {
+
+/// Returns for how long `batch`, which has not started, waits for a rise of the delay on all
+/// `estimates` to end, or nothing if it must be refused. After a false alarm the batch is still on
+/// time, and in overload it never enters the queue that it would share with control traffic.
+[[nodiscard]] std::optional<Duration> compute_deferral(TimePoint now, const QueuedBatch& batch,
+                                                       const scheduler::PathEstimates& estimates);
+
+/// Keeps the `estimates` that may take the next packet of `batch` now, among which the scheduler
+/// chooses. Returns for how long the packet must wait if there is none, or nothing if it would be
+/// late on all of them. `queued_bytes` includes the rest of the batch.
+///
+/// A packet waits for a policer's tokens, and while a link's backlog exceeds the queue budget of
+/// its priority, so that higher priorities can overtake it. Another path takes it instead if it
+/// would arrive there before the busy paths have finished the queue (earliest completion first).
+[[nodiscard]] std::optional<Duration> keep_ready_paths(TimePoint now, const QueuedBatch& batch,
+                                                       double queued_bytes,
+                                                       scheduler::PathEstimates& estimates);
+
+}  // namespace mpdgram::send

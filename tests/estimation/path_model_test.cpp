@@ -1,0 +1,127 @@
+// The model of a path, fed with the packets of a first-in first-out link.
+
+#include <random>
+
+#include <gtest/gtest.h>
+
+#include "core/path/estimation/delay_predictor.h"
+
+namespace mpdgram::estimation {
+namespace {
+
+constexpr std::uint16_t kPacketSize = 1000;
+
+class PathModelTest : public testing::Test {
+ protected:
+  SentPacket make_packet() {
+    return {.number = next_number++, .send_time = now, .wire_size = kPacketSize};
+  }
+
+  /// Sends `train_count` trains of `length` packets, and acknowledges each packet at once.
+  void send_trains(int train_count, int length, Duration interval) {
+    for (; train_count > 0; --train_count, now += interval) {
+      for (int index = 0; index < length; ++index) {
+        SentPacket packet = make_packet();
+        model.predict_next(packet);
+        busy_end = std::max(busy_end, now) + from_seconds(kPacketSize / rate);
+        const double jitter_share = std::uniform_real_distribution{}(random);
+        arrival =
+            std::max(arrival, to_peer_time(busy_end, delay + scale_duration(jitter, jitter_share)));
+        model.add_sample(now, packet, arrival, jitter / 4);
+      }
+    }
+  }
+
+  double rate = 1e6;
+  Duration delay = 7h;  ///< Includes the clock offset.
+  Duration jitter{};
+  TimePoint now{1h};
+  TimePoint busy_end;
+  PeerTime arrival;
+  PacketNumber next_number = 0;
+  std::minstd_rand random{1};
+  DelayPredictor model;
+};
+
+TEST_F(PathModelTest, TrainsRevealLinkRateWhichOutlastsIdlePeriod) {
+  send_trains(5, 10, 40ms);
+  EXPECT_NEAR(model.get_capacity(now), rate, 0.05 * rate);
+  EXPECT_NEAR(model.get_capacity(now + 10s), rate, 0.05 * rate);
+}
+
+TEST_F(PathModelTest, JitterIsNotMistakenForSlowLink) {
+  jitter = 30ms;
+  send_trains(300, 5, 33ms);
+  EXPECT_GT(model.get_capacity(now), 0.8 * rate);
+  send_trains(10, 100, 1s);
+  EXPECT_NEAR(model.get_capacity(now), rate, 0.15 * rate);
+}
+
+TEST_F(PathModelTest, SparsePacketsAreNotMistakenForSlowLink) {
+  send_trains(100, 1, 40ms);
+  EXPECT_GT(model.get_capacity(now), rate);
+  EXPECT_EQ(model.get_link().get_test_time(), kDistantPast);
+}
+
+TEST_F(PathModelTest, RateFollowsDipAndReturnsToMeanWithoutSamples) {
+  send_trains(50, 30, 100ms);
+  rate /= 10;
+  send_trains(1, 30, 300ms);
+  EXPECT_LT(model.get_capacity(now - 300ms), 2 * rate);
+  EXPECT_GT(model.get_capacity(now + 3s), 5 * rate);
+}
+
+TEST_F(PathModelTest, EvenTrafficDisprovesRateThatIsTooLow) {
+  rate = 40e3;
+  send_trains(10, 10, 300ms);
+  rate = 100e6;
+  send_trains(100, 1, 6ms);
+  EXPECT_GT(model.get_capacity(now), 0.95 * kPacketSize / 0.006);
+}
+
+TEST_F(PathModelTest, LinkIsCertainlyFastOnlyAfterManyRecentPairs) {
+  constexpr double kFastRate = 10e6;
+  rate = 10 * kFastRate;
+  send_trains(1, 2, 0ms);
+  EXPECT_LT(model.get_link().get_min_rate(now), kFastRate);
+  send_trains(1, 50, 1ms);
+  EXPECT_GT(model.get_link().get_min_rate(now), kFastRate);
+  EXPECT_LT(model.get_link().get_min_rate(now + 1s), kFastRate);
+
+  rate = 500e3;  // A shaper has started to delay whole bursts.
+  send_trains(1, 4, 0ms);
+  EXPECT_LT(model.get_link().get_min_rate(now), kFastRate);
+}
+
+TEST_F(PathModelTest, BacklogCountsOutstandingPackets) {
+  send_trains(5, 10, 40ms);
+  SentPackets packets;
+  for (int index = 0; index < 30; ++index) {
+    packets.add_packet(make_packet());
+  }
+  model.predict_outstanding(now, packets, arrival);
+  EXPECT_NEAR(to_milliseconds(model.get_backlog(now)), 30, 2);
+  EXPECT_NEAR(to_milliseconds(model.predict_arrival(now) - to_peer_time(now, delay)), 31, 2);
+  EXPECT_EQ(model.get_backlog(now + 35ms), 0ms);
+}
+
+TEST_F(PathModelTest, OwnQueueIsNoCrossDelayButRiseOfPathDelayIs) {
+  send_trains(5, 50, 100ms);
+  EXPECT_LT(model.get_queue_delay(), 2ms);
+  delay += 40ms;
+  send_trains(2, 1, 100ms);
+  EXPECT_NEAR(to_milliseconds(model.get_queue_delay()), 40, 2);
+  EXPECT_NEAR(to_milliseconds(model.predict_arrival(now) - to_peer_time(now, delay)), 0, 2);
+  EXPECT_EQ(model.get_backlog(now), 0ms);
+}
+
+TEST_F(PathModelTest, ThroughputBoundsRateOfLinkThatReleasesPacketsTogether) {
+  rate = 1e12;
+  send_trains(100, 20, 40ms);  // 500,000 bytes per second.
+  EXPECT_GT(model.get_source_rate(now), 500e3);
+  EXPECT_LT(model.get_source_rate(now), 1000e3);
+  EXPECT_LT(model.get_capacity(now), 6000e3);
+}
+
+}  // namespace
+}  // namespace mpdgram::estimation
