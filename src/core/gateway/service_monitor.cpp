@@ -12,7 +12,10 @@ constexpr Duration kConfirmationTime = 2 * endpoint::ServiceMeter::kInterval;
 /// Fewer robots that lose packets may all have bad links, and fewer robots that send on an unread
 /// channel may have cameras that nobody watches.
 constexpr int kMinWidespreadCount = 4;
+/// A robot may try a suspect gateway this long after the service last failed a robot. If it does
+/// not arrive, because its handshake was lost, another one may try after the second time.
 constexpr Duration kTrialInterval = 15s;
+constexpr Duration kTrialTimeout = 4s;
 constexpr wire::ServiceSet kNetworkServices = wire::kUplinkService | wire::kDownlinkService;
 
 void assign_service(std::atomic<wire::ServiceSet>& set, wire::ServiceSet service, bool is_member) {
@@ -47,7 +50,7 @@ bool ServiceMonitor::admit_offer(TimePoint now, const handshake::MigrationOffer&
   }
   TimePoint trial_time = trial_time_;
   return !is_worse || (now >= trial_time &&
-                       trial_time_.compare_exchange_strong(trial_time, now + kTrialInterval));
+                       trial_time_.compare_exchange_strong(trial_time, now + kTrialTimeout));
 }
 
 void ServiceMonitor::update_verdicts(TimePoint now) {
@@ -81,7 +84,7 @@ void ServiceMonitor::update_verdict(TimePoint now, std::size_t index) {
       trend.bad_since <= now - kConfirmationTime || ((failing_ & service) != 0 && !is_good);
   const bool is_working =
       trend.good_since <= now - kConfirmationTime || ((working_ & service) != 0 && is_good);
-  if (is_bad && (suspect_ & service) == 0) {
+  if (is_bad || (is_failing && failing_count > 0)) {
     trial_time_ = now + kTrialInterval;
   }
   assign_service(working_, service, is_working);
