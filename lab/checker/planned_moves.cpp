@@ -7,7 +7,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// Offers in this span around the robot's new connection can be affected by the move.
+/// Offers in this span around the robot's new connection can be affected by the move, unless they
+/// expire before it.
 constexpr Duration kMoveLead = 500ms;
 constexpr Duration kMoveTail = 1500ms;
 /// For this long before and after that span, a flow must miss nothing to be judged.
@@ -87,7 +88,9 @@ std::vector<PlannedMoveLoss> find_planned_move_losses(const TakeoverHistory& his
     }
     for (const auto& [key, flow_misses] : misses) {
       if (std::ranges::all_of(flow_misses, [&](const PlannedMoveLoss& miss) {
-            return move.contains(miss.datagram->offer_time);
+            const history::TrueTime time = miss.datagram->offer_time;
+            return move.contains(time) &&
+                   time + scenario.get_lifetime(miss.datagram->flow) > move_time;
           })) {
         losses.insert(losses.end(), flow_misses.begin(), flow_misses.end());
       }
