@@ -13,6 +13,10 @@ namespace mpdgram {
 namespace api {
 namespace {
 
+/// A pass reads packets, answers them and delivers them. With this many, their connections are
+/// still in the L2 cache for the second and third step (journal/gateway-overload.md).
+constexpr std::size_t kMaxPacketsPerPass = 64;
+
 Result<gateway::GatewayCoreConfig> make_core_config(const GatewayConfig& config,
                                                     const SocketAddress& listen_address) {
   gateway::GatewayCoreConfig core_config{.private_keys = config.previous_private_keys,
@@ -59,7 +63,8 @@ Result<std::unique_ptr<InternalGateway>> open_worker(const GatewayConfig& config
         .clock = clock,
         .needs_wall_clock = config.policy.stated_clock_error.has_value(),
         .cpu_quota =
-            std::min(io::read_cpu_quota() / static_cast<double>(core_config.worker_count), 1.0)};
+            std::min(io::read_cpu_quota() / static_cast<double>(core_config.worker_count), 1.0),
+        .max_packets_per_pass = kMaxPacketsPerPass};
     auto driver = std::make_unique<driver::SocketDriver>(std::move(random), std::move(*core_owner),
                                                          std::move(*resources), options);
     const auto open_send_socket = [worker_count = core_config.worker_count,

@@ -73,7 +73,7 @@ void SocketDriver::process() {
   if (options_.needs_wall_clock) {
     core_->set_wall_clock_offset(io::measure_wall_clock_offset(options_.clock));
   }
-  sockets_.receive_packets(*core_);
+  sockets_.receive_packets(*core_, options_.max_packets_per_pass);
 
   const TimePoint now = get_time();
   core_->get_load_monitor().finish_read(start_time, now, sockets_.has_backlog(), [this] {

@@ -44,6 +44,9 @@ struct DriverOptions {
   bool needs_wall_clock = false;
   std::uint8_t dscp = 0;  ///< For the sockets that the driver opens.
   double cpu_quota = 1;   ///< See endpoint::HostCounters.
+  /// Bounds the reads of one process call, so that a flood cannot starve timers and the
+  /// application.
+  std::size_t max_packets_per_pass = 512;
 };
 
 /// Drives a core over UDP sockets, the host's clock and a log on disk.

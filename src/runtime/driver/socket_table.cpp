@@ -5,8 +5,6 @@
 namespace mpdgram::driver {
 namespace {
 
-/// Bounds one call of receive_packets, so that a flood cannot starve timers and the application.
-constexpr std::size_t kMaxPacketsPerRead = 512;
 constexpr std::size_t kPrefetchDistance = 2;
 
 const SocketAddress& get_local_address(const Route& route, const io::UdpSocket& socket) {
@@ -104,11 +102,11 @@ void SocketTable::mark_readable(PathId path_id) {
 
 bool SocketTable::has_backlog() const { return std::ranges::any_of(entries_, &Entry::is_readable); }
 
-void SocketTable::receive_packets(endpoint::EndpointCore& core) {
+void SocketTable::receive_packets(endpoint::EndpointCore& core, std::size_t max_packet_count) {
   for (Entry& entry : entries_) {
     entry.is_readable |= !entry.is_polled;
     std::size_t packet_count = 0;
-    while (entry.is_readable && packet_count < kMaxPacketsPerRead) {
+    while (entry.is_readable && packet_count < max_packet_count) {
       packet_count += receive_batch(core, entry);
     }
   }
