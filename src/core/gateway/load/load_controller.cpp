@@ -36,8 +36,13 @@ constexpr double kPacketAllowance = 1000;
 constexpr double kMaxPeerRate =
     endpoint::PeerLoad::kMaxPacketLimit.events_per_second - kPacketAllowance;
 constexpr double kFloodEndRate = 1000;
-/// A limit on high priority loses control traffic, so the excess must have lasted this long.
+/// A limit on high priority loses control traffic. It starts only when the queue has been this long
+/// for this time, with high priority as this share of the datagrams.
+constexpr Duration kHighPriorityExcessDelay = endpoint::LoadMonitor::kMaxQueueDelay;
 constexpr Duration kHighPriorityExcessTime = std::chrono::seconds{1};
+constexpr double kHighPriorityExcessRatio = 0.6;
+/// It admits at least this share of the recent throughput.
+constexpr double kHighPriorityBackoff = 0.9;
 /// A growing queue thins the feedback from the first of these delays, and throttles peers from the
 /// second. Most shorter queues are bursts.
 constexpr Duration kThinningQueueDelay = std::chrono::milliseconds{10};
@@ -168,25 +173,8 @@ void LoadController::update_shares(TimePoint now) {
   if (throttled_count_ > 0) {
     release_time_ = now + kReleaseDelay;
   }
-  const std::span<RobotLoad> high_priority_demands = high_priority_demands_.take_demands();
-  double max_high_priority_rate = 0;
-  for (RobotLoad& demand : high_priority_demands) {
-    demand.rate *= demand_scale;
-    max_high_priority_rate = std::max(max_high_priority_rate, demand.rate / demand.weight);
-    if (demand.rate >= kThrottledRatio * demand.weight * shares_.high_priority) {
-      demand.rate = kUnlimitedShare;
-    }
-  }
   may_throttle_ = may_throttle_ && (sample_.is_saturated || now < release_time_);
-  Shares target =
-      may_throttle_ ? divide_budget(budget_.get_rate(), demands, high_priority_demands) : Shares{};
-  const bool has_excess =
-      target.high_priority != kUnlimitedShare && sample_.queue_delay >= kLongQueueDelay;
-  high_priority_excess_start_ = has_excess ? std::min(high_priority_excess_start_, now) : kNever;
-  if (shares_.high_priority == kUnlimitedShare &&
-      high_priority_excess_start_ > now - kHighPriorityExcessTime) {
-    target.high_priority = kUnlimitedShare;
-  }
+  Shares target = may_throttle_ ? divide_budget(budget_.get_rate(), demands) : Shares{};
   // A limit that refuses nothing still thins the feedback. That may be what makes the load fit, and
   // the probes of idle peers can sustain an overload by themselves.
   const bool is_near_capacity =
@@ -196,10 +184,34 @@ void LoadController::update_shares(TimePoint now) {
     target.ordinary = std::max(kReleaseRatio * max_rate, kIdleShare);
   }
   const double growth = compute_max_growth();
-  shares_ = {
-      approach_share(shares_.driven, target.driven, max_rate, growth),
-      approach_share(shares_.ordinary, target.ordinary, max_rate, growth),
-      approach_share(shares_.high_priority, target.high_priority, max_high_priority_rate, growth)};
+  shares_ = {approach_share(shares_.driven, target.driven, max_rate, growth),
+             approach_share(shares_.ordinary, target.ordinary, max_rate, growth),
+             compute_high_priority_share(now, demands, demand_scale, growth)};
+}
+
+double LoadController::compute_high_priority_share(TimePoint now, std::span<RobotLoad> demands,
+                                                   double demand_scale, double growth) {
+  const std::span<RobotLoad> high_priority_demands = high_priority_demands_.take_demands();
+  double total_rate = 0;
+  double max_rate = 0;
+  for (RobotLoad& demand : high_priority_demands) {
+    total_rate += demand.rate;
+    demand.rate *= demand_scale;
+    max_rate = std::max(max_rate, demand.rate / demand.weight);
+  }
+  const bool has_excess = sample_.queue_delay >= kHighPriorityExcessDelay &&
+                          total_rate >= kHighPriorityExcessRatio * smoothed_rate_;
+  high_priority_excess_start_ = has_excess ? std::min(high_priority_excess_start_, now) : kNever;
+  const bool is_limited = shares_.high_priority != kUnlimitedShare;
+  // Only a long queue lowers this share. The capacity estimate is too low after discarding.
+  double target = kUnlimitedShare;
+  if (is_limited ? sample_.queue_delay >= kLongQueueDelay
+                 : high_priority_excess_start_ <= now - kHighPriorityExcessTime) {
+    const double budget = std::max(budget_.get_rate(), kHighPriorityBackoff * smoothed_rate_);
+    target = std::min(shares_.high_priority,
+                      divide_budget(budget, demands, high_priority_demands).high_priority);
+  }
+  return approach_share(shares_.high_priority, target, max_rate, growth);
 }
 
 void LoadController::apply_limit(endpoint::Session& session, endpoint::PeerLoad& load) const {

@@ -71,6 +71,9 @@ class LoadController {
   /// Returns the factor by which a share may grow in the current sweep.
   [[nodiscard]] double compute_max_growth() const;
   void update_shares(TimePoint now);
+  /// `demands` are those of all priorities, and already multiplied by `demand_scale`.
+  [[nodiscard]] double compute_high_priority_share(TimePoint now, std::span<RobotLoad> demands,
+                                                   double demand_scale, double growth);
   void apply_limit(endpoint::Session& session, endpoint::PeerLoad& load) const;
   void update_placement(TimePoint now);
 
