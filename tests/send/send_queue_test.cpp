@@ -114,11 +114,13 @@ TEST_F(SendQueueTest, LaterDeadlineIsAheadOnlyOnTheSameChannel) {
 TEST_F(SendQueueTest, LongLifetimeExpectsRecentTrafficToContinue) {
   push_batch(0, kSensor, {1000});
   pop_all();
-  const TimePoint deadline{kMaxLifetime};
-  EXPECT_GT(queue.get_bytes_ahead({.lifetime = kMaxLifetime}, deadline), 1000U);
-  EXPECT_EQ(queue.get_bytes_ahead({.priority = Priority::high, .lifetime = kMaxLifetime}, deadline),
+  EXPECT_EQ(queue.get_bytes_ahead({.lifetime = kMaxLifetime}, TimePoint{kMaxLifetime}), 0U);
+  EXPECT_GT(queue.estimate_passing_bytes({}, {.lifetime = kMaxLifetime}, 9000), 1000U);
+  EXPECT_LT(queue.estimate_passing_bytes({}, {.lifetime = kMaxLifetime}, 100), 1000U);
+  EXPECT_EQ(queue.estimate_passing_bytes({}, {.priority = Priority::high, .lifetime = kMaxLifetime},
+                                         9000),
             0U);
-  EXPECT_EQ(queue.get_bytes_ahead({}, TimePoint{kDefaultLifetime}), 0U);
+  EXPECT_EQ(queue.estimate_passing_bytes({}, {}, 9000), 0U);
 }
 
 TEST_F(SendQueueTest, EmptyPayloadKeepsQueueNonEmpty) {

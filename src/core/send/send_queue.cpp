@@ -8,6 +8,8 @@ namespace {
 /// A batch waits for this share of its remaining lifetime behind lower priorities of its channel.
 constexpr int kPreemptionWaitDivisor = 3;
 constexpr Duration kMaxShortLifetime = 2 * kDefaultLifetime;
+/// A small batch still fits a busy link, because it goes first once its deadline is the earliest.
+constexpr std::size_t kMaxPassingFactor = 4;
 
 /// The batch that leaves next among those of one priority, and the urgency of all of them.
 struct Candidate {
@@ -88,13 +90,21 @@ std::size_t SendQueue::get_bytes_ahead(const SendOptions& options, TimePoint dea
       byte_count -= channel.bytes[level];
     }
   }
-  if (options.lifetime > kMaxShortLifetime) {
-    for (const RateMeter& meter : std::span{short_rates_}.first(level + 1)) {
-      byte_count += static_cast<std::size_t>(meter.get_rate(deadline - options.lifetime) *
-                                             to_seconds(options.lifetime - kDefaultLifetime));
-    }
-  }
   return byte_count;
+}
+
+std::size_t SendQueue::estimate_passing_bytes(TimePoint now, const SendOptions& options,
+                                              std::size_t batch_bytes) const {
+  if (options.lifetime <= kMaxShortLifetime) {
+    return 0;
+  }
+  double rate = 0;
+  for (const RateMeter& meter :
+       std::span{short_rates_}.first(static_cast<std::size_t>(options.priority) + 1)) {
+    rate += meter.get_rate(now);
+  }
+  return std::min(static_cast<std::size_t>(rate * to_seconds(options.lifetime - kDefaultLifetime)),
+                  kMaxPassingFactor * batch_bytes);
 }
 
 Payload SendQueue::get_remaining_payload(const QueuedBatch& batch) const {

@@ -93,9 +93,12 @@ class SendQueue {
   [[nodiscard]] std::size_t get_bytes(Priority priority) const {
     return bytes_[static_cast<std::size_t>(priority)];
   }
-  /// Returns those of them that would precede a new batch with `options` and `deadline`. For a long
-  /// lifetime, adds the bytes that are expected to arrive meanwhile and pass the batch.
+  /// Returns those of them that would precede a new batch with `options` and `deadline`.
   [[nodiscard]] std::size_t get_bytes_ahead(const SendOptions& options, TimePoint deadline) const;
+  /// Returns how many bytes with short lifetimes are expected to arrive and to pass a new batch of
+  /// `batch_bytes` with `options`, before its deadline.
+  [[nodiscard]] std::size_t estimate_passing_bytes(TimePoint now, const SendOptions& options,
+                                                   std::size_t batch_bytes) const;
 
  private:
   static constexpr Duration kRateTime = std::chrono::seconds{1};
