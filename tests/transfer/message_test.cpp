@@ -118,6 +118,13 @@ TEST_F(MessageTest, LateFragmentsCauseGap) {
   EXPECT_THAT(gateway.get_events<Gap>(), ElementsAre(Gap{0, 1}));
 }
 
+TEST(LongLifetimeTest, ExpectedTrafficDoesNotCountAgainstCongestionWindow) {
+  TransferPair pair{{.policy = {.congestion = CongestionKind::ccid2}, .path_delays = {15ms}}};
+  pair.advance_time(200ms);
+  pair.offer_load(pair.robot, 2s);
+  EXPECT_EQ(pair.send_batch(pair.robot, {.payload_size = 500, .lifetime = 2s}), std::nullopt);
+}
+
 /// The initial window of CCID 2 blocks a message after its first fragments.
 class BlockedMessageTest : public testing::Test, public TransferPair {
  protected:
