@@ -115,6 +115,15 @@ TEST_F(LossDetectorTest, EndedOutageLeavesDecayingRiskAndNoLossRatio) {
   EXPECT_GT(detector.get_outage_risk(now, 50ms), 10 * detector.get_outage_risk(now + 10min, 50ms));
 }
 
+TEST_F(LossDetectorTest, DroppedEndOfBurstIsLossAndNoOutage) {
+  for (int index = 0; index < 10; ++index) {
+    detector.add_resolution(now, true);
+  }
+  measure_lossy_share(1, 0);
+  EXPECT_TRUE(detector.is_lossy());
+  EXPECT_EQ(detector.get_outage_risk(now, 50ms), 0);
+}
+
 TEST(BlackHoleDetectorTest, SuspectsOnceWhenOnlySmallPacketsArriveAfterLargeLosses) {
   for (const int loss_count : {1, 3, 10}) {
     BlackHoleDetector detector;
