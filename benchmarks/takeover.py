@@ -13,6 +13,7 @@ import argparse
 import itertools
 import json
 import multiprocessing
+import os
 import random
 import select
 import signal
@@ -79,8 +80,10 @@ class TakeoverDeployment(Deployment):
         addresses = [(self.host, FIRST_OTHER_ROBOT_PORT + index) for index in range(robot_count)]
         path_arguments = self.start_emulator("other", (20, 35), 1, robot_count)
         for name, paths, (host, port) in zip(names, path_arguments, addresses):
-            self.start_process("robot", *self.get_client_arguments(name), *paths,
-                               f"--channel=id=2,listen={host}:{port}")
+            robot = self.start_process("robot", *self.get_client_arguments(name), *paths,
+                                       f"--channel=id=2,listen={host}:{port}")
+            # Real robots have processors of their own, and cannot delay the measured processes.
+            os.sched_setscheduler(robot.pid, os.SCHED_IDLE, os.sched_param(0))
         sender = multiprocessing.Process(target=send_other_traffic, args=(addresses,))
         sender.start()
         self.callback(sender.kill)
