@@ -1,6 +1,8 @@
 # The failover rule
 
-The first sections describe 0.1.0. [From 700 to 300 ms](#from-700-to-300-ms) has the current rule.
+The first sections describe 0.1.0. [From 700 to 300 ms](#from-700-to-300-ms) describes 0.2.0, and
+[Silence from the due time](#silence-from-the-due-time) the current rule. [driven-failover.md](driven-failover.md) has
+the permanent standby.
 
 ## Problem
 
@@ -111,3 +113,53 @@ What failed:
   that some path is overdue by its own estimate fixed both.
 - On real processes an operator lost 47 datagrams where the gateway's application lost 30: the held video overtook
   the robot's lease announcement. Held batches now wait 2 ms after `Connected`.
+
+## Silence from the due time
+
+Three changes to the definition of silence (177b747):
+
+- Any packet ended a silence. A gateway that could send but not receive kept its robots for 4.5 s while it had commands
+  for them. Now only a new acknowledgement, a Response or a SyncAck ends it: 222 to 255 ms on real processes. That is
+  later than after a crash, probably because delayed acknowledgements of earlier packets keep coming.
+- The silence began with the first packet after the latest answer, and then lasted a round trip. In a stream, the next
+  acknowledgement is due much sooner. It now begins when some path's feedback is due.
+- The wait for a network that may have been down counted the candidate's round trip and queue. It now counts only the
+  time until the first answered packet was sent.
+
+Simulated with 240 robots at 200 datagrams/s: the slowest robot in ms, and the mean datagrams lost.
+
+| Round trips (ms) | 0.2.0 | The three changes, not separated | And a train of 1.5 ms, an alarm after 45 ms | And a release margin of 12 ms |
+| --- | --- | --- | --- | --- |
+| 30 and 70 | 235; 32.1 | 214; 26.3 | 194; 26.6 | 196; 26.5 |
+| Each from 30 to 85 | 373; 41.0 | 317; 34.4 | 313; 33.7 | 313; 33.7 |
+| Both 85 | 455; 70.3 | 390; 58.7 | 338; 58.0 | 402; 53.7 |
+
+In the last row, one robot in some runs is 60 ms later than all others, probably after a lost packet of its handshake.
+
+On eight virtual machines with 180 robots and round trips of 30 to 85 ms, 0.2.0 had 399; 46.5 in one run of four faults.
+Three runs of the new rule had 328; 37.6, 348; 37.0 and 330; 37.2. The worst robot lost 56 to 61 datagrams, against 74.
+
+**Missed: 45 datagrams for every robot.** A failover takes a round trip for the handshake and one for the evidence,
+during which the new connection gets its first clock sample. The datagrams of one more are in flight, and a held
+datagram must keep a fourth. So the mean passes 45 at a shortest round trip of about 70 ms. Tried at that round trip,
+starting from 45.5 datagrams:
+
+| Change | Lost | Decision |
+| --- | --- | --- |
+| Release held batches 12 ms instead of 25 ms before their last round trip | 42.4 | Kept |
+| 5 ms | 42.1 | No gain |
+| An earlier alarm on long paths | 42.7, and 41.9 with the first change | 50% more alarms, which cost handshakes |
+| A permanent standby for every robot, with both paths at 85 ms | 38.8 instead of 53.9 | It doubles the gateways' sessions. `weight = 2` selects it |
+
+Other findings:
+
+- A tolerance of 105 ms from the due time reset 85% of the robots after a stall of 150 ms, where 0.2.0 reset 19%. At
+  120 ms it is 76%, with about the same 10 datagrams lost.
+- After a stall of 400 ms, balancing moved the same robots back within seconds. A robot that has failed over now
+  declines for 15 s, and the receiving gateway's own robots move instead.
+- One lost keepalive made an idle robot start two handshakes. It now probes its paths first, which cut the overhead of
+  robots that only receive 10 commands/s through a path failure from 5.8 to 4.6.
+- Fallbacks shared one cycle with the members, so 125 removed gateways delayed a reconnection by 41 s. With a cycle of
+  their own, 24 of them cost 0.2 s instead of 3 to 4 s.
+- A source port that changed between Request and Ack invalidated the cookie. Sending the Ack from the old socket would
+  not cover a NAT that rebinds, so the Response's cookie now omits the port.

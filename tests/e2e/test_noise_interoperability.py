@@ -108,7 +108,7 @@ class Client:
         options = [
             (CONNECTION, self.request_id),
             (CHANGE_R, bytes([MULTIPATH_CAPABLE, 0])),
-            (CHANGE_R, bytes([EXTENSION, 2])),
+            (CHANGE_R, bytes([EXTENSION, 3])),
             (MULTIPATH, key_prefix + message[:KEY_DATA_SIZE]),
             (HANDSHAKE, bytes([self.cipher_index]) + message[KEY_DATA_SIZE:]),
         ]
