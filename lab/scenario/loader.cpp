@@ -8,6 +8,7 @@
 #include "base/quote.h"
 #include "lab/scenario/event_loader.h"
 #include "lab/scenario/load_context.h"
+#include "mpdgram/gateway_list.h"
 #include "runtime/io/text_file.h"
 #include "runtime/toml/parser.h"
 
@@ -217,6 +218,9 @@ Scenario read_top_level(TableReader& root, const std::filesystem::path& path) {
   scenario.deadline = read_lifetime(root, "deadline_ms").value_or(scenario.deadline);
   scenario.clock_offset = root.read_duration("clock_offset_ms", {0, 1e11}).value_or(Duration{});
   scenario.clock_drift_ppm = root.read_number("clock_drift_ppm", {0, 100'000}).value_or(0);
+  scenario.configured_gateway_count =
+      root.read_count("configured_gateways", 1, scenario.gateway_count)
+          .value_or(scenario.gateway_count);
   scenario.stated_clock_error = root.read_duration("stated_clock_error_ms", {0, 1000});
   scenario.profile = root.read_parsed("profile", parse_profile).value_or(scenario.profile);
   return scenario;
@@ -236,11 +240,34 @@ void read_events(TableReader& root, LoadContext& context, Scenario& scenario) {
   });
 }
 
+ListChange read_list_change(TableReader& table, const Scenario& scenario) {
+  const std::uint32_t last_gateway = scenario.gateway_count - 1;
+  ListChange change{
+      .at = table.read_duration("at_s", kTimeLimitsSeconds).value_or(Duration{}),
+      .publisher = table.read_count("gateway", 0, last_gateway),
+      .version = table.require_value("version", table.read_count("version", 1, UINT32_MAX)),
+      .members = table.read_indexes("members", last_gateway),
+      .revoked = table.read_indexes("revoked", last_gateway)};
+  if (!scenario.list_changes.empty() && change.at < scenario.list_changes.back().at) {
+    table.reject_key("at_s", "must not precede that of the previous [[gateway_list]]");
+  }
+  if (change.members.empty() ||
+      std::max(change.members.size(), change.revoked.size()) > kMaxGatewayListSize) {
+    table.reject_key(
+        "members",
+        fmt::format("a list needs 1 to {0} members, and revokes at most {0}", kMaxGatewayListSize));
+  }
+  if (std::ranges::find_first_of(change.members, change.revoked) != change.members.end()) {
+    table.reject_key("revoked", "must not name a member");
+  }
+  return change;
+}
+
 Scenario read_scenario(TableReader root, const std::filesystem::path& path,
                        const Overrides& overrides) {
   Scenario scenario = read_top_level(root, path);
   // A misspelt key is reported before the errors that its absence would cause.
-  root.accept_keys({"group", "traffic", "bottleneck", "path", "operator", "event"});
+  root.accept_keys({"group", "traffic", "bottleneck", "path", "operator", "event", "gateway_list"});
   root.reject_unread_keys();
   if (scenario.duration == Duration{}) {
     root.reject_key("duration_s", "this key is required");
@@ -265,7 +292,7 @@ Scenario read_scenario(TableReader root, const std::filesystem::path& path,
   }
   read_elements(root, "operator", emulation::kMaxPathCount - scenario.paths.size(), scenario.paths,
                 [&](TableReader& table) { return read_operators(table, context, scenario); });
-  if (!scenario.operators.empty() && !overrides.allows_operators) {
+  if (!scenario.operators.empty() && !overrides.is_simulated) {
     root.reject_key("operator", "only `mpdgram sim` runs operators");
   }
   read_elements(root, "traffic", kMaxTrafficCount, scenario.traffic,
@@ -275,6 +302,14 @@ Scenario read_scenario(TableReader root, const std::filesystem::path& path,
         {.name = "default", .robots = {0, scenario.robot_count}, .stop = scenario.duration});
   }
   read_events(root, context, scenario);
+  read_elements(root, "gateway_list", kMaxEventCount, scenario.list_changes,
+                [&](TableReader& table) { return read_list_change(table, scenario); });
+  if (scenario.list_changes.empty() && scenario.configured_gateway_count < scenario.gateway_count) {
+    root.reject_key("configured_gateways", "needs a [[gateway_list]] that names the others");
+  }
+  if (!scenario.list_changes.empty() && !overrides.is_simulated) {
+    root.reject_key("gateway_list", "only `mpdgram sim` publishes gateway lists");
+  }
   return scenario;
 }
 

@@ -23,7 +23,7 @@ struct Overrides {
   std::optional<std::uint32_t> robot_count;
   /// Replaces the top-level profile. Groups and events keep theirs.
   std::optional<Profile> profile;
-  bool allows_operators = true;  ///< False for a run on sockets.
+  bool is_simulated = true;  ///< False for a run on sockets.
 };
 
 /// Reads the scenario at `path` and its traces. An error names the file, the line and the key.

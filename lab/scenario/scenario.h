@@ -184,6 +184,15 @@ struct Event {
   Profile profile = Profile::resilient;    ///< For set_profile.
 };
 
+/// A gateway list, and who starts to publish it when.
+struct ListChange {
+  Duration at{};
+  std::optional<std::uint32_t> publisher;  ///< Empty: every gateway.
+  std::uint64_t version = 0;
+  std::vector<std::uint32_t> members;
+  std::vector<std::uint32_t> revoked;
+};
+
 struct Scenario {
   [[nodiscard]] Duration get_lifetime(std::size_t flow) const {
     return traffic[flow].lifetime.value_or(deadline);
@@ -203,6 +212,8 @@ struct Scenario {
   std::uint64_t seed = 1;
   std::uint32_t robot_count = 1;
   std::uint32_t gateway_count = 1;
+  /// With `list_changes`: robots and operators must learn the gateways from this index on.
+  std::uint32_t configured_gateway_count = 1;
   std::optional<std::uint32_t> gateway_worker_count;
   double gateway_capacity_pps = emulation::kUnlimitedRate;  ///< Of each worker.
   Duration deadline = kDefaultLifetime;
@@ -215,7 +226,8 @@ struct Scenario {
   std::vector<Bottleneck> bottlenecks;
   std::vector<PathSpec> paths;  ///< Those of the robots, and then one per [[operator]] table.
   std::vector<Operator> operators;
-  std::vector<Event> events;  ///< In file order.
+  std::vector<Event> events;             ///< In file order.
+  std::vector<ListChange> list_changes;  ///< In order of time.
 };
 
 }  // namespace mpdgram::scenario

@@ -55,6 +55,21 @@ std::optional<std::uint32_t> TableReader::read_count(std::string_view key, std::
   return read_number(key, {static_cast<double>(min), static_cast<double>(max), true});
 }
 
+std::vector<std::uint32_t> TableReader::read_indexes(std::string_view key, std::uint32_t max) {
+  std::set<std::uint32_t> indexes;
+  if (const toml::node* node = find_node(key)) {
+    const toml::array* array = node->as_array();
+    const auto insert_index = [&](const toml::node& element) {
+      const double index = convert_number(key, element, {0, static_cast<double>(max), true});
+      return indexes.insert(static_cast<std::uint32_t>(index)).second;
+    };
+    if (array == nullptr || !std::all_of(array->begin(), array->end(), insert_index)) {
+      reject_key(key, describe_mismatch("an array of distinct integers", *node));
+    }
+  }
+  return {indexes.begin(), indexes.end()};
+}
+
 std::optional<std::uint64_t> TableReader::read_seed(std::string_view key) {
   const auto number = read_number(key, {0, 0x1p63, true});
   if (const auto integer = (*table_)[key].value_exact<std::int64_t>()) {

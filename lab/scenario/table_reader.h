@@ -37,6 +37,8 @@ class TableReader {
   std::optional<double> read_number(std::string_view key, Limits limits);
   std::optional<std::uint32_t> read_count(std::string_view key, std::uint32_t min,
                                           std::uint32_t max);
+  /// Reads an array of distinct integers from 0 to `max`.
+  std::vector<std::uint32_t> read_indexes(std::string_view key, std::uint32_t max);
   /// Reads any non-negative integer without loss of precision.
   std::optional<std::uint64_t> read_seed(std::string_view key);
   /// The unit is milliseconds if `key` ends in "_ms", and seconds otherwise.

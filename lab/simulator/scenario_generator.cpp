@@ -42,7 +42,7 @@ class FaultScenarioWriter : ScenarioWriter {
     // risen again is found only by a periodic probe.
     const bool can_recover =
         policy.reorder != ReorderKind::none && get_text().find("mtu_bytes") == std::string::npos;
-    return {get_text(), policy, is_recovery_expected_ && can_recover, fault_end_s_};
+    return {get_text(), policy, is_recovery_expected_ && can_recover, fault_end_s_, gateway_count_};
   }
 
  private:

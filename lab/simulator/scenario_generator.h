@@ -16,6 +16,7 @@ struct GeneratedScenario {
   /// If true, every fault ends well before the run does, and the paths can carry the traffic.
   bool is_recovery_expected = false;
   std::uint32_t fault_end_s = 0;  ///< No event starts later.
+  std::uint32_t gateway_count = 1;
 };
 
 /// Returns a small scenario with random traffic, links, clocks, policies and faults.

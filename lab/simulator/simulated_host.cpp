@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "lab/application/fleet_identity.h"
 #include "lab/application/keyed_draw.h"
 #include "runtime/driver/worker_sockets.h"
 
@@ -72,6 +73,7 @@ void SimulatedHost::run_window(history::TrueTime window_end) {
     if (id_.role == history::ProcessRole::gateway) {
       apply_conditions(traffic_start_ ? conditions_.get_value(shard_.now - *traffic_start_)
                                       : conditions_.initial);
+      publish_due_lists();
     }
     for (; get_arrival_time() == shard_.now; ++arrival) {
       handle_arrival(**arrival);
@@ -89,6 +91,41 @@ void SimulatedHost::apply_conditions(const scenario::GatewayConditions& conditio
     worker.get_driver().set_conditions(conditions);
   }
   takeover_.application_state = conditions.application;
+}
+
+void SimulatedHost::publish_due_lists() {
+  const auto& changes = fleet_.scenario.list_changes;
+  const Duration time = traffic_start_ ? shard_.now - *traffic_start_ : Duration{};
+  const scenario::ListChange* latest_change = nullptr;
+  for (; !is_paused_ && applied_list_change_count_ < changes.size() &&
+         changes[applied_list_change_count_].at <= time;
+       ++applied_list_change_count_) {
+    const scenario::ListChange& change = changes[applied_list_change_count_];
+    latest_change = change.publisher.value_or(id_.index) == id_.index ? &change : latest_change;
+  }
+  if (latest_change == nullptr) {
+    return;
+  }
+  GatewayList list{.version = latest_change->version};
+  for (const std::uint32_t gateway : latest_change->members) {
+    list.gateways.push_back(fleet_.get_list_entry(gateway));
+  }
+  for (const std::uint32_t gateway : latest_change->revoked) {
+    list.revoked_keys.push_back(fleet_.gateways[gateway].public_key);
+  }
+  for (SimulatedWorker& worker : workers_) {
+    worker.publish_list(list);
+  }
+}
+
+void SimulatedHost::open_membership() {
+  std::vector<GatewayAddress> gateways(fleet_.scenario.configured_gateway_count);
+  for (std::uint32_t gateway = 0; gateway < gateways.size(); ++gateway) {
+    gateways[gateway] = fleet_.get_list_entry(gateway);
+  }
+  const PrivateKey key = application::derive_test_key(fleet_.scenario.seed, id_.role, id_.index);
+  membership_ = std::make_shared<membership::Membership>(
+      derive_public_key(key), gateways, membership_ ? membership_->format_text() : "");
 }
 
 void SimulatedHost::handle_arrival(emulation::Packet& packet) {
@@ -167,11 +204,15 @@ void SimulatedHost::start_process() {
   const auto service_monitor = id_.role == history::ProcessRole::gateway
                                    ? std::make_shared<gateway::ServiceMonitor>()
                                    : nullptr;
+  applied_list_change_count_ = 0;
+  if (id_.role != history::ProcessRole::gateway && !fleet_.scenario.list_changes.empty()) {
+    open_membership();
+  }
   for (SimulatedDisk& disk : disks_) {
     SimulatedWorker& worker = workers_.emplace_back(
-        id_,
-        WorkerEnvironment{fleet_, shard_, disk, *recorders_[id_.incarnation], latest_epoch_ + 1,
-                          workers_.size(), robot_count, service_monitor, takeover_, stored_grant_});
+        id_, WorkerEnvironment{fleet_, shard_, disk, *recorders_[id_.incarnation],
+                               latest_epoch_ + 1, workers_.size(), robot_count, service_monitor,
+                               takeover_, stored_grant_, membership_});
     if (traffic_start_) {
       worker.get_application().start_traffic(*traffic_start_);
     }

@@ -36,6 +36,8 @@ class SimulatedHost {
 
  private:
   void apply_conditions(const scenario::GatewayConditions& conditions);
+  void publish_due_lists();
+  void open_membership();
   void handle_arrival(emulation::Packet& packet);
   [[nodiscard]] history::TrueTime get_next_action_time() const;
   void apply_action(scenario::ProcessActionKind kind);
@@ -47,8 +49,10 @@ class SimulatedHost {
   history::ProcessId id_;
   const FleetDefinition& fleet_;
   ShardContext& shard_;
-  std::deque<SimulatedDisk> disks_;                    ///< Each worker has a log of its own.
-  std::optional<takeover::StoredGrant> stored_grant_;  ///< A robot's shared memory.
+  std::deque<SimulatedDisk> disks_;                     ///< Each worker has a log of its own.
+  std::optional<takeover::StoredGrant> stored_grant_;   ///< A robot's shared memory.
+  std::shared_ptr<membership::Membership> membership_;  ///< Its text survives a restart.
+  std::size_t applied_list_change_count_ = 0;
   application::TakeoverProcess takeover_;
   std::deque<SimulatedWorker> workers_;  ///< Empty while no process runs.
   std::vector<emulation::Packet*> arrivals_;

@@ -63,6 +63,11 @@ SimulatedWorker::SimulatedWorker(history::ProcessId id, const WorkerEnvironment&
   }
 }
 
+void SimulatedWorker::publish_list(const GatewayList& list) {
+  gateway_core_->publish_gateway_list(driver_->get_time(), list);
+  wake_up();
+}
+
 void SimulatedWorker::start_drain() {
   is_close_due_ = true;
   wake_up();
@@ -113,8 +118,7 @@ void SimulatedWorker::finish_run() {
 }
 
 Epoch SimulatedWorker::get_latest_epoch() const {
-  const auto* robot_core = dynamic_cast<const robot::RobotCore*>(core_.get());
-  return robot_core == nullptr ? Epoch{} : robot_core->get_latest_epoch();
+  return robot_core_ == nullptr ? Epoch{} : robot_core_->get_latest_epoch();
 }
 
 void SimulatedWorker::open_robot(const WorkerEnvironment& environment,
@@ -144,13 +148,23 @@ api::InternalRobot& SimulatedWorker::open_client(const WorkerEnvironment& enviro
                                                  const TransportPolicy& policy) {
   const scenario::Scenario& scenario = environment.fleet.scenario;
   const TimePoint now = clock.to_local_time(environment.shard.now);
-  const robot::RobotCoreConfig config{
+  robot::RobotCoreConfig config{
       .private_key = application::derive_test_key(scenario.seed, id_.role, id_.index),
       .gateways = {environment.fleet.gateways.begin() + gateways.begin,
                    environment.fleet.gateways.begin() + gateways.end},
       .first_epoch = environment.first_epoch,
-      .policy = policy};
+      .policy = policy,
+      .membership = environment.membership,
+      .is_in_scope = [](const GatewayAddress& /*gateway*/) { return false; }};
+  // The core has every gateway from the start, so that a PeerId is the gateway's index. It uses
+  // only those that the membership knows.
+  for (std::uint32_t gateway = gateways.begin; environment.membership && gateway < gateways.end;
+       ++gateway) {
+    config.gateways[gateway - gateways.begin].name =
+        environment.fleet.get_list_entry(gateway).address;
+  }
   robot::RobotCore& core = adopt_core(robot::make_robot_core(now, config, random_), core_);
+  robot_core_ = &core;
 
   robot::LocalPath path;
   for (std::uint32_t gateway = gateways.begin; gateway < gateways.end; ++gateway) {
@@ -182,6 +196,7 @@ void SimulatedWorker::open_gateway(const WorkerEnvironment& environment,
       .robot_count = environment.robot_count,
       .service_monitor = environment.service_monitor};
   gateway::GatewayCore& core = adopt_core(gateway::make_gateway_core(now, config, random_), core_);
+  gateway_core_ = &core;
 
   auto gateway = api::make_gateway_adapter(core, emulation::get_gateway_address(id_.index),
                                            make_driver(environment, clock));

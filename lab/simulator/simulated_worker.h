@@ -31,6 +31,11 @@ struct FleetDefinition {
                : scenario.operators[id.index].clients.begin + gateway;
   }
 
+  /// Returns the entry of `gateway` in a gateway list.
+  [[nodiscard]] GatewayAddress get_list_entry(std::uint32_t gateway) const {
+    return {gateways[gateway].public_key, gateways[gateway].name + ":7000"};
+  }
+
   const scenario::Scenario& scenario;
   TransportPolicy policy;
   Mechanisms mechanisms;
@@ -53,6 +58,8 @@ struct WorkerEnvironment {
   std::shared_ptr<gateway::ServiceMonitor> service_monitor;
   application::TakeoverProcess& takeover;
   std::optional<mpdgram::takeover::StoredGrant>& stored_grant;
+  /// Of a robot or an operator. Null if the scenario has no gateway lists.
+  std::shared_ptr<membership::Membership> membership;
 };
 
 /// One thread of a process: a test application on the public API, over a core with a
@@ -72,6 +79,8 @@ class SimulatedWorker {
 
   /// Makes the next call of run_if_due run the application.
   void wake_up() { wake_time_ = is_finished_ ? history::kEndOfTime : shard_.now; }
+  /// The worker must be a gateway's.
+  void publish_list(const GatewayList& list);
   /// Closes the endpoint at the next run. The worker finishes when that is complete.
   void start_drain();
   /// Runs the application once if its wake time has come, and finishes it at `end_time`. Throws
@@ -106,6 +115,8 @@ class SimulatedWorker {
 
   SeededRandomSource random_;
   std::unique_ptr<endpoint::EndpointCore> core_;
+  gateway::GatewayCore* gateway_core_ = nullptr;
+  const robot::RobotCore* robot_core_ = nullptr;
   std::optional<paths::PathRegistry> paths_;
   SimulatedDriver* driver_ = nullptr;  ///< Owned by `endpoint_`.
   std::unique_ptr<Endpoint> endpoint_;

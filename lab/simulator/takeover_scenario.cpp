@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "lab/simulator/list_scenario.h"
 #include "lab/simulator/scenario_writer.h"
 #include "mpdgram/datagram.h"
 
@@ -127,7 +128,10 @@ class QuietFleetWriter : ScenarioWriter {
         write_string("action", draw_element({"kill", "pause", "drain"}));
       }
     }
-    return {.text = get_text(), .is_recovery_expected = true, .fault_end_s = fault_end_s};
+    return {.text = get_text(),
+            .is_recovery_expected = true,
+            .fault_end_s = fault_end_s,
+            .gateway_count = gateway_count};
   }
 };
 
@@ -201,6 +205,9 @@ GeneratedScenario generate_takeover_scenario(std::uint64_t seed) {
   GeneratedScenario scenario =
       kind == 1 ? QuietFleetWriter{seed}.write_scenario() : generate_fault_scenario(seed);
   scenario.text += OperatorFaultWriter{seed, scenario}.write_tables();
+  if (seed % 3 == 0) {
+    scenario.text += generate_list_changes(seed, scenario.gateway_count, scenario.fault_end_s);
+  }
   return scenario;
 }
 

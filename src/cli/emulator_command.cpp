@@ -22,7 +22,7 @@ namespace {
 
 struct EmulatorArguments {
   std::filesystem::path scenario_path;
-  scenario::Overrides overrides{.allows_operators = false};
+  scenario::Overrides overrides{.is_simulated = false};
   std::filesystem::path report_path;
   std::vector<std::string> gateways;
   std::string listen = "127.0.0.1:0";

@@ -32,7 +32,7 @@ Result<runner::RunPlan> make_plan(RunArguments arguments) {
     arguments.options.state_directory = arguments.options.output_directory / "state";
   }
   const std::filesystem::path& path = arguments.scenario.scenario_path;
-  arguments.scenario.overrides.allows_operators = false;
+  arguments.scenario.overrides.is_simulated = false;
   return scenario::load_scenario(path, arguments.scenario.overrides)
       .and_then([&](const scenario::Scenario& scenario) {
         return runner::make_run_plan(scenario, path, make_policy(arguments.scenario, scenario),

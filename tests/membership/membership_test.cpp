@@ -138,6 +138,7 @@ TEST_F(MembershipTest, NewerListRepairsWrongRevocationThatAllGatewaysPublished) 
   receive_answer(2, wrong_list);
   wait_for_decision();
   ASSERT_EQ(get_state(0), retired);
+  EXPECT_THAT(membership.list_due_witnesses(), Contains(make_gateway(0)));
   receive_answer(0, make_list(3, {0, 1}));
   EXPECT_EQ(get_state(0), member);
 }

@@ -111,12 +111,14 @@ std::optional<wire::GatewayListId> Membership::get_queried_list() const {
 std::vector<GatewayAddress> Membership::list_due_witnesses() const {
   const auto list_id = get_queried_list();
   std::vector<GatewayAddress> witnesses = list_witnesses();
+  const GatewayList& list = proposed_ ? proposed_->get_list() : get_directory().get_list();
+  // A revoked gateway can send its correction only as an answer, so it is always asked again.
   std::erase_if(witnesses, [&](const GatewayAddress& witness) {
     const auto answer = answers_.find(witness.public_key);
-    return !list_id || (answer != answers_.end() && answer->second.list_id == list_id);
+    return !list_id || (answer != answers_.end() && answer->second.list_id == list_id &&
+                        std::ranges::count(list.revoked_keys, witness.public_key) == 0);
   });
   // Those that the new list omits have often been switched off.
-  const GatewayList& list = proposed_ ? proposed_->get_list() : get_directory().get_list();
   std::ranges::stable_partition(witnesses, [&](const GatewayAddress& witness) {
     return has_key(list.gateways, witness.public_key);
   });

@@ -58,7 +58,7 @@ class Membership {
   [[nodiscard]] MembershipState get_membership_state(const GatewayAddress& gateway) const;
   /// Returns the list that still needs witnesses, if there is one.
   [[nodiscard]] std::optional<wire::GatewayListId> get_queried_list() const;
-  /// Returns the witnesses that are not known to publish that list, in the order in which to ask.
+  /// Returns the witnesses to ask about that list, in order.
   [[nodiscard]] std::vector<GatewayAddress> list_due_witnesses() const;
   /// Returns a number that changes whenever another result may have.
   [[nodiscard]] std::uint64_t get_revision() const { return revision_; }

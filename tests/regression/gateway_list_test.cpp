@@ -1,0 +1,65 @@
+// Simulated fleets whose gateway list changes, while an operator drives one robot.
+
+#include <fmt/format.h>
+
+#include "lab/scenario/loader.h"
+#include "regression/simulation_report.h"
+
+namespace mpdgram::simulator {
+namespace {
+
+Report simulate_list_changes(std::string_view keys) {
+  const std::string text = fmt::format(R"(
+    robots = 12
+    gateways = 3
+    path = [{{name = "a", delay_ms = 20}}, {{name = "b", delay_ms = 35}}]
+    operator = [{{name = "alice", robots = [0, 1], delay_ms = 5}}]
+    traffic = [{{rate_pps = 20, robots = [1, 12]}},
+               {{rate_pps = 20, robots = [0, 1], direction = "down", peer = "operator"}}]
+    {})",
+                                       keys);
+  return Report{scenario::parse_scenario(text, "gateway-list.toml").value()};
+}
+
+TEST(GatewayListScenarioTest, RobotsAndOperatorsFailOverToLearnedGateways) {
+  const Report report = simulate_list_changes(R"(
+    duration_s = 6
+    warmup_s = 4
+    configured_gateways = 1
+    gateway_list = [{version = 1, members = [0, 1, 2]}]
+    event = [{at_s = 2, gateway = 0, action = "kill"}])");
+  EXPECT_EQ(report.get_on_time_ratio(), 1);
+}
+
+TEST(GatewayListScenarioTest, WrongListOfOneGatewayChangesNothing) {
+  const Report report = simulate_list_changes(R"(
+    duration_s = 12
+    warmup_s = 1
+    gateway_list = [{version = 1, members = [0, 1, 2]},
+                    {at_s = 2, gateway = 2, version = 9, members = [2], revoked = [0, 1]}])");
+  EXPECT_EQ(report.get_on_time_ratio(), 1);
+  EXPECT_EQ(report.get_number("/resets/robot/revoked"), 0);
+}
+
+TEST(GatewayListScenarioTest, NewerListRepairsWrongListOfAllGateways) {
+  const Report report = simulate_list_changes(R"(
+    duration_s = 20
+    warmup_s = 16
+    gateway_list = [{version = 1, members = [2], revoked = [0, 1]},
+                    {at_s = 7, version = 2, members = [0, 1]}]
+    event = [{at_s = 6, gateway = 2, action = "kill"}])");
+  EXPECT_EQ(report.get_on_time_ratio(), 1);
+}
+
+TEST(GatewayListScenarioTest, RobotsLeaveRevokedGateway) {
+  const Report report = simulate_list_changes(R"(
+    duration_s = 6
+    gateway_list = [{version = 1, members = [0, 1, 2]},
+                    {at_s = 2, version = 2, members = [0, 1], revoked = [2]}])");
+  EXPECT_GT(report.get_number("/gateway_connections/2"), 0);
+  EXPECT_GE(report.get_number("/resets/robot/revoked"),
+            report.get_number("/gateway_connections/2"));
+}
+
+}  // namespace
+}  // namespace mpdgram::simulator
