@@ -1,7 +1,9 @@
 #pragma once
 
 #include <algorithm>
+#include <cmath>
 #include <cstdint>
+#include <utility>
 
 #include "mpdgram/clock.h"
 
@@ -14,9 +16,9 @@ class OutputMeter {
   void add_frame(std::size_t size) { backlog_bits_ += 8.0 * static_cast<double>(size); }
   /// A `bits_per_second` of 0 means that the network sets no limit.
   void update_rate(TimePoint now, std::uint64_t bits_per_second) {
-    backlog_bits_ -= rate_ * Seconds{now - update_time_}.count();
-    update_time_ = now;
-    rate_ = static_cast<double>(bits_per_second);
+    const Seconds elapsed = now - std::exchange(update_time_, now);
+    backlog_bits_ -= rate_ * elapsed.count();
+    rate_ = bits_per_second == 0 ? 0 : std::max(static_cast<double>(bits_per_second), rate_ * std::exp(-elapsed / kRateDecayTime));
     backlog_bits_ = std::clamp(backlog_bits_, 0.0, rate_ * kMaxBacklog.count());
   }
 
@@ -30,6 +32,8 @@ class OutputMeter {
   using Seconds = std::chrono::duration<double>;
   /// A keyframe of x264, which has twice the size of a frame, stays below this.
   static constexpr Seconds kToleratedBacklog{0.045};
+  /// A short dip of the share is for the bit rate to follow.
+  static constexpr Seconds kRateDecayTime{1};
   static constexpr Seconds kMaxBacklog{0.25};
 
   double rate_ = 0;
