@@ -1,5 +1,7 @@
 #include "bindings/gstreamer/frame_sender.h"
 
+#include <utility>
+
 namespace mpdgram::gstreamer {
 namespace {
 
@@ -37,6 +39,7 @@ void FrameSender::send_frame(FrameMessage message, Duration age) {
     queue_.clear();
     has_references_ = true;
   }
+  has_references_ &= !is_suspended();
   if (!has_references_) {
     keyframes_.require_keyframe();
     return;
@@ -100,6 +103,13 @@ void FrameSender::read_feedback() {
 
 EncoderRequests FrameSender::process_feedback() {
   read_feedback();
+  if (is_suspended()) {
+    // Without requests for a share, the other cameras get this one's.
+    queue_.clear();
+    stall_detector_ = {};
+    stall_cause_.reset();
+    return {};
+  }
   send_queued_frames();
   const TimePoint now = client_.get_time();
   report_stall(now);
@@ -129,6 +139,13 @@ void FrameSender::handle_event(const EventDetail& event) {
              std::holds_alternative<LeaseChange>(event)) {
     keyframes_.require_keyframe();
     keyframes_.reset_backoff();
+  } else if (const auto* readers = std::get_if<ReadChannels>(&event)) {
+    const bool was_watched = std::exchange(
+        is_watched_, std::ranges::binary_search(readers->channels, settings_.channel));
+    if (is_watched_ && !was_watched) {
+      keyframes_.require_keyframe();
+      keyframes_.reset_backoff();
+    }
   } else if (std::holds_alternative<Reachability>(event)) {
     keyframes_.reset_backoff();
   }

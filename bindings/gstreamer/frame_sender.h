@@ -17,6 +17,7 @@ struct SenderSettings : ChannelSettings {
   Priority priority = Priority::low;
   Duration lifetime{};
   Duration min_keyframe_interval{};
+  bool sends_only_when_watched = false;
 };
 
 struct EncoderRequests {
@@ -62,6 +63,9 @@ class FrameSender {
     std::vector<std::byte> bytes;
   };
 
+  [[nodiscard]] bool is_suspended() const {
+    return settings_.sends_only_when_watched && !is_watched_;
+  }
   void send_queued_frames();
   [[nodiscard]] SendResult send_message(Payload bytes, SendOptions options);
   /// Returns the frames among the `count` sends from `first_send_id`.
@@ -89,6 +93,7 @@ class FrameSender {
   std::uint64_t next_frame_number_;
   std::uint64_t reference_number_ = 0;
   bool has_references_ = false;  ///< Whether the references of the next delta frame were accepted.
+  bool is_watched_ = true;       ///< Until the daemon knows.
   std::optional<StallCause> stall_cause_;
   TimePoint next_report_time_ = TimePoint::min();
 };

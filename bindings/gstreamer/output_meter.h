@@ -18,7 +18,9 @@ class OutputMeter {
   void update_rate(TimePoint now, std::uint64_t bits_per_second) {
     const Seconds elapsed = now - std::exchange(update_time_, now);
     backlog_bits_ -= rate_ * elapsed.count();
-    rate_ = bits_per_second == 0 ? 0 : std::max(static_cast<double>(bits_per_second), rate_ * std::exp(-elapsed / kRateDecayTime));
+    rate_ = bits_per_second == 0 ? 0
+                                 : std::max(static_cast<double>(bits_per_second),
+                                            rate_ * std::exp(-elapsed / kRateDecayTime));
     backlog_bits_ = std::clamp(backlog_bits_, 0.0, rate_ * kMaxBacklog.count());
   }
 

@@ -17,6 +17,7 @@ constexpr std::uint64_t kBitsPerKilobit = 1000;
 enum SinkProperty : guint {
   priority_property = ChannelSettings::next_property,
   lifetime_property,
+  only_when_watched_property,
   min_keyframe_interval_property,
   min_bitrate_property,
   max_bitrate_property,
@@ -35,6 +36,9 @@ struct SinkState {
         break;
       case lifetime_property:
         settings.lifetime = milliseconds{g_value_get_uint(value)};
+        break;
+      case only_when_watched_property:
+        settings.sends_only_when_watched = g_value_get_boolean(value) != FALSE;
         break;
       case min_keyframe_interval_property:
         settings.min_keyframe_interval = milliseconds{g_value_get_uint(value)};
@@ -56,6 +60,8 @@ struct SinkState {
         return g_value_set_enum(value, static_cast<gint>(settings.priority));
       case lifetime_property:
         return g_value_set_uint(value, settings.lifetime / milliseconds{1});
+      case only_when_watched_property:
+        return g_value_set_boolean(value, static_cast<gboolean>(settings.sends_only_when_watched));
       case min_keyframe_interval_property:
         return g_value_set_uint(value, settings.min_keyframe_interval / milliseconds{1});
       case min_bitrate_property:
@@ -106,6 +112,13 @@ void install_sink_properties(GObjectClass* object_class) {
                             "The time for a frame's transport, after the pipeline's delay, in ms",
                             kMinLifetime / milliseconds{1}, kMaxLifetime / milliseconds{1},
                             kDefaultLifetime / milliseconds{1}, kSettingFlags));
+  // Off by default, because a stream that nobody reads is also the only test of the camera and
+  // keeps the bit rate up for a takeover. Turn it on to save the stream's cellular data.
+  // See journal/video-plugin.md.
+  install(only_when_watched_property,
+          g_param_spec_boolean("only-when-watched", "Only when watched",
+                               "Send nothing while no program at the far end reads the channel",
+                               FALSE, kSettingFlags));
   install(min_keyframe_interval_property,
           g_param_spec_uint("min-keyframe-interval", "Minimum keyframe interval",
                             "The minimum time between keyframe requests to the encoder, in ms", 1,

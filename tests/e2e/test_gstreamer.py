@@ -71,6 +71,23 @@ def test_takeover_causes_a_keyframe_and_operator_gets_video(fleet, pipelines):
     assert_decodable(sender, receiver)
 
 
+def test_sink_can_send_only_while_it_is_watched(link, pipelines):
+    sender = pipelines.start_sender(link.robot, "lifetime=1000 only-when-watched=true")
+
+    def is_silent():
+        sent_count = link.robot.get_status()["datagrams"]["sent"]
+        sender.wait_for_frames(15)
+        return link.robot.get_status()["datagrams"]["sent"] == sent_count
+
+    for _ in range(2):
+        wait_until(is_silent, "the robot sends nothing")
+        receiver = pipelines.start_receiver(link.gateway)
+        receiver.wait_for_frames()
+        assert_decodable(sender, receiver)
+        receiver.close()
+    assert sender.read_messages() == []
+
+
 def test_losses_are_repaired_by_rate_limited_keyframes(fleet, pipelines):
     robot, gateway, _ = start_emulated_robot(fleet, "loss_percent=4\n")
     receiver = pipelines.start_receiver(gateway)
