@@ -8,11 +8,11 @@ namespace mpdgram::gstreamer {
 namespace {
 
 /// On full paths, the rest is for keyframes and for the encoder's overshoot.
-constexpr double kUtilization = 0.9;
+constexpr double kUtilization = 0.75;
 /// The time constants with which the bit rate follows a rising share, and leaves a ceiling.
-constexpr double kRiseSeconds = 0.2;
-constexpr double kCeilingSeconds = 1.5;
-constexpr double kKeyframeFailureFactor = 0.6;
+constexpr double kRiseSeconds = 0.1;
+constexpr double kCeilingSeconds = 0.6;
+constexpr double kKeyframeFailureFactor = 0.5;
 constexpr double kMinChangeRatio = 1.03;
 /// For an encoder that restarts: the least ratio of a change, and the least times since the last.
 constexpr double kMinRestartRatio = 1.2;

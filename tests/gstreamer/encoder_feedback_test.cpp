@@ -18,8 +18,8 @@ SendRate make_unfilled_share(std::uint64_t rate) { return {rate, true}; }
 TEST(BitrateControllerTest, FallsAtOnceAndRisesSmoothly) {
   BitrateController controller{100, 900, false};
   EXPECT_EQ(controller.handle_share({}, make_full_share(controller.get_demand()), false), 900);
-  EXPECT_EQ(controller.handle_share(TimePoint{10ms}, make_full_share(500), false), 450);
-  EXPECT_EQ(controller.handle_share(TimePoint{20ms}, make_full_share(490), false), std::nullopt);
+  EXPECT_EQ(controller.handle_share(TimePoint{10ms}, make_full_share(600), false), 450);
+  EXPECT_EQ(controller.handle_share(TimePoint{20ms}, make_full_share(590), false), std::nullopt);
   EXPECT_EQ(controller.handle_share(TimePoint{30ms}, make_full_share(0), false), 100);
   EXPECT_THAT(controller.handle_share(TimePoint{100ms}, make_unfilled_share(800), false),
               Optional(AllOf(Gt(100), Lt(600))));

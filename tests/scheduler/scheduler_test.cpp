@@ -60,6 +60,14 @@ TEST_F(SchedulerTest, EqualDelaySplitSharesOnlyWithinJitter) {
   EXPECT_THAT(count_selections(), testing::Each(testing::Ge(30)));
 }
 
+TEST_F(SchedulerTest, MessageLeavesPathWithLittleSlackEarlierThanDatagram) {
+  fast = make_path(0, 70ms);
+  slow = make_path(1, 110ms);
+  EXPECT_THAT(count_selections(), testing::Each(testing::Ge(30)));
+  requirements.payload_size = kMaxPayloadSize;
+  EXPECT_THAT(count_selections(), ElementsAre(100, 0));
+}
+
 TEST_F(SchedulerTest, AvoidsPathWithOverdueFeedback) {
   fast.overdue_time = 10ms;
   EXPECT_THAT(count_selections(), ElementsAre(0, 100));

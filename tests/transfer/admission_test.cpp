@@ -213,6 +213,23 @@ TEST_F(ThinPathTest, LowLoadIsFlaggedAndDoesNotLowerPublishedRate) {
   EXPECT_GE(rate.bits_per_second, 400'000U);
 }
 
+TEST_F(ThinPathTest, DelaySpikesLowerPublishedRateUntilTheyEnd) {
+  robot.links[0].rate_mbps = 8;
+  const auto measure_rate = [this](Duration spike) {
+    const Duration delay = robot.links[0].delay;
+    for (int period = 0; period < 10; ++period) {
+      robot.links[0].delay = delay + spike;
+      offer_load(robot, 60ms);
+      robot.links[0].delay = delay;
+      offer_load(robot, 340ms);
+    }
+    return get_statistics(robot).send_rate.bits_per_second;
+  };
+  const std::uint64_t steady_rate = measure_rate(0ms);
+  EXPECT_LT(measure_rate(50ms), steady_rate / 2);
+  EXPECT_GT(measure_rate(0ms), steady_rate * 9 / 10);
+}
+
 TEST_F(ThinPathTest, EncoderThatFollowsPublishedRateIsDelivered) {
   robot.links[0].rate_mbps = 4;
   const auto run_encoder = [this](int frame_count) {

@@ -1,11 +1,16 @@
 #include "core/path/estimation/delay_predictor.h"
 
 #include <cassert>
+#include <cmath>
 
 namespace mpdgram::estimation {
 namespace {
 
 constexpr Duration kExcessMemory = 4s;
+/// A rise of the cross delay counts as a spike in part from the first, and fully from the second.
+constexpr Duration kMinSpike = 16ms;
+constexpr Duration kFullSpike = 40ms;
+constexpr Duration kSpikeMemory = 600ms;
 /// A link that was busy for the first time is left idle for the second.
 constexpr Duration kMaxBusyPeriod = 400ms;
 constexpr Duration kIdlePeriod = 2ms;
@@ -49,6 +54,10 @@ bool DelayPredictor::add_sample(TimePoint now, const SentPacket& packet, PeerTim
   mean_excess_delay_ +=
       scale_duration(std::min(get_queue_delay(), kDefaultLifetime) - mean_excess_delay_,
                      divide_durations(std::min<Duration>(interval, 1s), kExcessMemory));
+  const double spike =
+      divide_durations(cross_delay_ - get_settled_delay() - kMinSpike, kFullSpike - kMinSpike);
+  spike_ratio_ = std::lerp(spike_ratio_, std::clamp(spike, 0.0, 1.0),
+                           std::clamp(divide_durations(interval, kSpikeMemory), 0.0, 1.0));
   assert(get_base_delay() <= cross_delay_ && cross_delay_ <= delay);
   return has_queued;
 }

@@ -54,6 +54,8 @@ class DelayPredictor {
   [[nodiscard]] Duration get_jitter() const { return error_.get_deviation(); }
   [[nodiscard]] Duration get_queue_delay() const { return get_current_delay() - get_base_delay(); }
   [[nodiscard]] Duration get_mean_excess_delay() const { return mean_excess_delay_; }
+  /// Returns the share of the last moments, from 0 to 1, in which the cross delay had a spike.
+  [[nodiscard]] double get_spike_ratio() const { return spike_ratio_; }
   /// Returns the statistics of actual less predicted arrival times.
   [[nodiscard]] const DelayStatistics& get_error() const { return error_; }
 
@@ -76,6 +78,7 @@ class DelayPredictor {
   WindowedMinimum<Duration, 2> settled_delay_{500ms};
   BaseDelayFilter base_delay_;
   Duration mean_excess_delay_{};
+  double spike_ratio_ = 0;
   DelayStatistics error_;
 };
 
