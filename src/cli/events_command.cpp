@@ -69,13 +69,18 @@ int run_events(const EventsArguments& arguments) {
 void add_events_command(CLI::App& app, int& exit_status) {
   const auto arguments = std::make_shared<EventsArguments>();
   CLI::App* command = app.add_subcommand(
-      "events", "List a robot's path changes, resets, leases, gaps and refusals from the logs");
+      "events", "List robots' path changes, resets, leases, gaps and refusals from the logs");
   command
       ->add_option("PATH", arguments->paths,
                    "State directories, directories that contain some, or single segments")
       ->required();
-  command->add_option("--robot", arguments->query.robot,
-                      "A name or a public key. Default: the robot whose log is given");
+  CLI::Option* robot_option =
+      command->add_option("--robot", arguments->query.robot,
+                          "A name or a public key. Default: the robot whose log is given");
+  command
+      ->add_flag("--all-robots", arguments->query.has_all_robots,
+                 "Every robot and operator in the logs")
+      ->excludes(robot_option);
   add_time_option(*command, "--since", arguments->query.since,
                   "A date and time, in UTC unless it has an offset, or an age such as 90m or 2h");
   add_time_option(*command, "--until", arguments->query.until, "Like --since");
@@ -84,6 +89,7 @@ void add_events_command(CLI::App& app, int& exit_status) {
 
 Examples:
   mpdgram events --since 10m robot-state
+  mpdgram events --all-robots --since 10m gateway-logs/
   mpdgram events --robot robot-17 --since 2027-01-08T14:03 --until 2027-01-08T14:04 collected-logs/)");
   command->callback([arguments, &exit_status] { exit_status = run_events(*arguments); });
 }

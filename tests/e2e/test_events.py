@@ -1,6 +1,7 @@
 """`mpdgram events` on the logs of running daemons."""
 
 import json
+import re
 import signal
 import time
 from datetime import datetime, timedelta
@@ -115,6 +116,13 @@ def test_robot_option_selects_one_of_several(fleet):
         assert robot.stop() == 0
 
     assert "choose one with --robot" in fleet.run_command("events", fleet.directory).stderr
+    events = list_events(fleet, gateway.state_directory, "--all-robots", "--since=1h")
+    assert {(event["robot"], event["gateway"], event["subject"])
+            for event in events if event["event"] == "path"} == {
+        (name, "gateway.state", f"modem-{name}") for name in ("r1", "r2")}
+    assert list_events(fleet, fleet.directory, "--all-robots", "--until=1h") == []
+    table = fleet.run_command("events", fleet.directory, "--all-robots").stdout
+    assert re.search(rf"gateway +r2 +{gateway.address} +connected", table)
     for selector in ("r2", keys[1].public_key):
         events = list_events(fleet, fleet.directory, f"--robot={selector}")
         assert {event["subject"] for event in events if event["event"] == "path"} == {"modem-r2"}
@@ -142,3 +150,29 @@ def test_bad_query_names_the_cause(fleet, arguments, expected_error):
 
     assert result.returncode == 2
     assert expected_error in result.stderr
+
+
+def test_fleet_timeline_tells_gateways_apart_and_lists_a_crash_once(fleet):
+    def wait_for_text(gateway, text):
+        arguments = ["events", gateway.state_directory, "--all-robots"]
+        wait_until(lambda: text in fleet.run_command(*arguments).stdout, f"{text} is logged")
+
+    robots = []
+    for index in range(2):
+        (fleet.directory / f"host-{index}").mkdir()
+        keys = [fleet.authorize_robot(f"r{index}{suffix}") for suffix in "ab"]
+        gateway = fleet.start_gateway("--workers=8", name=f"host-{index}/gateway")
+        for key in keys:
+            robots.append(fleet.start_robot(key, [gateway]))
+            wait_for_text(gateway, key.name)
+    # The logs of both robots' workers then cover a common time, as in any busy gateway.
+    assert robots[-2].stop() == 0
+    wait_for_text(gateway, "reset")
+    gateway.stop(signal.SIGKILL)
+    gateway.start()
+
+    def list_crashes():
+        events = list_events(fleet, *fleet.directory.glob("host-*"), "--all-robots")
+        return [(event["robot"], event["gateway"]) for event in events if event["event"] == "crash"]
+
+    assert wait_until(list_crashes, "the crash is listed") == [(None, "host-1/gateway.state")]

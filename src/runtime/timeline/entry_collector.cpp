@@ -19,6 +19,8 @@ bool is_counted_kind(std::string_view kind) {
 
 Result<void> EntryCollector::read_segment(const log::SegmentFile& file) {
   role_ = file.header->role;
+  const auto writer = names_.writers.find(file.path.parent_path());
+  writer_name_ = writer == names_.writers.end() ? "" : writer->second;
   connections_.clear();
   open_connection_id_ = {};
   std::optional<WallTime> last_time;
@@ -27,12 +29,37 @@ Result<void> EntryCollector::read_segment(const log::SegmentFile& file) {
     add_commit(commit);
   });
   if (last_time && file.end == log::SegmentEnd::interrupted) {
-    add_entry(open_connection_id_, {.time = *last_time, .kind = "crash"});
+    if (query_.has_all_robots && role_ == log::Role::gateway) {
+      add_gateway_crash({file.start_time.value_or(*last_time), *last_time});
+    } else {
+      add_entry(open_connection_id_, {.time = *last_time, .kind = "crash"});
+    }
   }
   return damage.map([](const log::SegmentDamage& /*reported_by_log_index*/) {});
 }
 
+void EntryCollector::add_gateway_crash(Interval segment) {
+  // Each worker has its own segment, and those of one process overlap.
+  std::vector<Interval>& crashes = gateway_crashes_[writer_name_];
+  const auto crash = std::ranges::find_if(crashes, [&](const Interval& other) {
+    return other.start_time <= segment.end_time && segment.start_time <= other.end_time;
+  });
+  if (crash == crashes.end()) {
+    crashes.push_back(segment);
+  } else {
+    *crash = {std::min(crash->start_time, segment.start_time),
+              std::max(crash->end_time, segment.end_time)};
+  }
+}
+
 std::vector<Entry> EntryCollector::take_entries() {
+  role_ = log::Role::gateway;
+  for (const auto& [gateway, crashes] : std::exchange(gateway_crashes_, {})) {
+    writer_name_ = gateway;
+    for (const Interval& crash : crashes) {
+      add_entry({}, {.time = crash.end_time, .kind = "crash"});
+    }
+  }
   std::ranges::stable_sort(entries_, {}, &Entry::time);
   runs_.clear();
   return std::exchange(entries_, {});
@@ -76,13 +103,10 @@ void EntryCollector::add_commit(const log::Commit& commit) {
 }
 
 void EntryCollector::add_opened(WallTime time, const ConnectionOpenedRecord& record) {
-  if (!robot_names_.contains(record.robot_key)) {
+  if (!robot_keys_.contains(record.robot_key)) {
     return;
   }
-  const std::string& name =
-      log_index_.connections.at(reconcile::make_connection_key(record)).names.gateway;
-  connections_[record.connection_id] = {name.empty() ? to_string(record.gateway_key) : name,
-                                        record.epoch};
+  connections_[record.connection_id] = record;
   open_connection_id_ = record.connection_id;
   if (!record.is_repeated) {
     add_entry(record.connection_id, {.time = time, .kind = "connected"});
@@ -92,16 +116,21 @@ void EntryCollector::add_opened(WallTime time, const ConnectionOpenedRecord& rec
 void EntryCollector::add_entry(ConnectionId connection_id, Entry entry) {
   const auto connection = connections_.find(connection_id);
   if (entry.time < query_.since || entry.time > query_.until ||
-      (connection == connections_.end() && role_ == log::Role::gateway)) {
+      (connection == connections_.end() && role_ == log::Role::gateway && !query_.has_all_robots)) {
     return;
   }
   entry.end_time = entry.time;
   entry.source = role_;
   if (connection != connections_.end()) {
-    std::tie(entry.gateway, entry.epoch) = connection->second;
+    entry.robot = names_.robots.at(connection->second.robot_key);
+    entry.gateway = names_.gateways.at(connection->second.gateway_key);
+    entry.epoch = connection->second.epoch;
+  } else {
+    (role_ == log::Role::robot ? entry.robot : entry.gateway) = writer_name_;
   }
   if (is_counted_kind(entry.kind)) {
-    const auto [run, is_new] = runs_.try_emplace({role_, connection_id, entry.kind, entry.subject});
+    const auto [run, is_new] =
+        runs_.try_emplace({role_, entry.robot, connection_id, entry.kind, entry.subject});
     if (!is_new &&
         std::chrono::abs(entry.time - entries_[run->second].end_time) <= kMaxRunInterval) {
       entries_[run->second].end_time = entry.time;

@@ -1,19 +1,20 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <tuple>
 
+#include "runtime/timeline/name_table.h"
 #include "runtime/timeline/timeline.h"
 
 namespace mpdgram::timeline {
 
-/// Turns the records about one robot into timeline entries.
+/// Turns the records about the selected robots into timeline entries.
 class EntryCollector {
  public:
-  /// `robot_names` has the robot's keys. The arguments must outlive the object.
-  EntryCollector(const reconcile::SegmentIndex& log_index,
-                 const std::map<PublicKey, std::string>& robot_names, const Query& query)
-      : log_index_(log_index), robot_names_(robot_names), query_(query) {}
+  /// The arguments must outlive the object.
+  EntryCollector(const NameTable& names, const std::set<PublicKey>& robot_keys, const Query& query)
+      : names_(names), robot_keys_(robot_keys), query_(query) {}
 
   /// The segments of one writer must be read in order.
   [[nodiscard]] Result<void> read_segment(const log::SegmentFile& file);
@@ -21,23 +22,33 @@ class EntryCollector {
   [[nodiscard]] std::vector<Entry> take_entries();
 
  private:
+  struct Interval {
+    WallTime start_time;
+    WallTime end_time;
+  };
+
+  /// `segment` is the time that an interrupted segment of the current gateway covers.
+  void add_gateway_crash(Interval segment);
   void add_commit(const log::Commit& commit);
   void add_opened(WallTime time, const ConnectionOpenedRecord& record);
-  /// Completes `entry`, and adds it if it is about the robot and within the time range.
+  /// Completes `entry`, and adds it if it is about a selected robot and within the time range.
   void add_entry(ConnectionId connection_id, Entry entry);
 
-  const reconcile::SegmentIndex& log_index_;
-  const std::map<PublicKey, std::string>& robot_names_;
+  const NameTable& names_;
+  const std::set<PublicKey>& robot_keys_;
   const Query& query_;
   std::vector<Entry> entries_;
-  /// The index of the latest entry of each source, connection, kind and subject.
-  std::map<std::tuple<log::Role, ConnectionId, std::string_view, std::string>, std::size_t> runs_;
+  std::map<std::string, std::vector<Interval>> gateway_crashes_;  ///< Only for all robots.
+  /// The index of the latest entry of each source, robot, connection, kind and subject.
+  std::map<std::tuple<log::Role, std::string, ConnectionId, std::string_view, std::string>,
+           std::size_t>
+      runs_;
 
   // Of the current segment.
   log::Role role_ = log::Role::robot;
   ConnectionId open_connection_id_{};
-  /// The gateway's name and the epoch of each connection of the robot.
-  std::map<ConnectionId, std::pair<std::string, Epoch>> connections_;
+  std::string writer_name_;
+  std::map<ConnectionId, ConnectionOpenedRecord> connections_;  ///< Of the selected robots.
 };
 
 }  // namespace mpdgram::timeline

@@ -37,46 +37,45 @@ std::vector<InputSegment> select_segments(const std::vector<InputSegment>& segme
   return selected;
 }
 
-/// Returns the robot's keys with its name. A robot that had no connection has none.
-Result<std::map<PublicKey, std::string>> find_robot(const SegmentIndex& log_index,
-                                                    const std::string& robot) {
+/// Returns the keys of the robots that `query` selects. A robot that had no connection has none.
+Result<std::set<PublicKey>> select_robots(const SegmentIndex& log_index, const NameTable& names,
+                                          const Query& query) {
+  const std::string& robot = query.robot;
   const std::set<PublicKey>& keys_with_log = log_index.writer_keys.robot;
-  std::map<PublicKey, std::string> names;
+  std::set<PublicKey> keys;
   for (const auto& [key, connection] : log_index.connections) {
     const bool is_match =
         robot.empty() ? keys_with_log.empty() || keys_with_log.contains(key.robot_key)
                       : robot == connection.names.robot || robot == to_string(key.robot_key);
-    if (is_match && names[key.robot_key].empty()) {
-      names[key.robot_key] = connection.names.robot;
+    if (is_match || query.has_all_robots) {
+      keys.insert(key.robot_key);
     }
   }
-  for (auto& [key, name] : names) {
-    name = name.empty() ? to_string(key) : name;
+  if (robot.empty() && !query.has_all_robots && keys.size() > 1) {
+    return make_error(
+        "the logs mention {} robots, such as {}; choose one with --robot, or use --all-robots",
+        keys.size(), quote_text(names.robots.at(*keys.begin())));
   }
-  if (robot.empty() && names.size() > 1) {
-    return make_error("the logs mention {} robots, such as {}; choose one with --robot",
-                      names.size(), quote_text(names.begin()->second));
-  }
-  if (!robot.empty() && names.empty()) {
+  if (!robot.empty() && keys.empty()) {
     return make_error(
         "the logs have no connection of the robot {} in this time range; only a gateway's log "
         "has names, and a robot's own log needs no --robot",
         quote_text(robot));
   }
-  return names;
+  return keys;
 }
 
-/// Returns the segments with connections of `robot_names`, and the robot's segments without any.
+/// Returns the segments with connections of `robot_keys`, and the robot's segments without any.
 std::set<std::size_t> find_robot_segments(const SegmentIndex& log_index,
-                                          const std::map<PublicKey, std::string>& robot_names,
-                                          bool is_only_robot) {
+                                          const std::set<PublicKey>& robot_keys,
+                                          bool has_every_robot_log) {
   std::set<std::size_t> indexes;
   std::set<std::size_t> other_indexes;
   std::set<std::filesystem::path> directories;
   for (const auto& [key, connection] : log_index.connections) {
     for (const log::Role role : reconcile::kRoles) {
       for (const reconcile::Appearance& appearance : connection.appearances[role]) {
-        (robot_names.contains(key.robot_key) ? indexes : other_indexes)
+        (robot_keys.contains(key.robot_key) ? indexes : other_indexes)
             .insert(appearance.segment_index);
       }
     }
@@ -87,7 +86,7 @@ std::set<std::size_t> find_robot_segments(const SegmentIndex& log_index,
   for (std::size_t index = 0; index < log_index.segments.size(); ++index) {
     const log::SegmentFile& file = log_index.segments[index].file;
     if (file.header && file.header->role == log::Role::robot && !other_indexes.contains(index) &&
-        (is_only_robot || directories.contains(file.path.parent_path()))) {
+        (has_every_robot_log || directories.contains(file.path.parent_path()))) {
       indexes.insert(index);
     }
   }
@@ -100,20 +99,25 @@ Result<Timeline> read_timeline(std::span<const std::filesystem::path> paths, con
   const auto log_index = reconcile::find_input_segments(paths).and_then([&](const auto& segments) {
     return reconcile::index_segments(select_segments(segments, query));
   });
-  const auto robot_names =
-      log_index.and_then([&](const SegmentIndex& each) { return find_robot(each, query.robot); });
-  if (!robot_names) {
-    return tl::unexpected{robot_names.error()};
+  if (!log_index) {
+    return tl::unexpected{log_index.error()};
   }
-  EntryCollector collector{*log_index, *robot_names, query};
+  const NameTable names = build_name_table(*log_index);
+  const auto robot_keys = select_robots(*log_index, names, query);
+  if (!robot_keys) {
+    return tl::unexpected{robot_keys.error()};
+  }
+  EntryCollector collector{names, *robot_keys, query};
   for (const std::size_t index :
-       find_robot_segments(*log_index, *robot_names, query.robot.empty())) {
+       find_robot_segments(*log_index, *robot_keys, query.robot.empty())) {
     if (const auto result = collector.read_segment(log_index->segments[index].file); !result) {
       return tl::unexpected{result.error()};
     }
   }
-  return Timeline{robot_names->empty() ? "" : robot_names->begin()->second,
-                  collector.take_entries(), log_index->input.corrupt_ranges};
+  return Timeline{
+      query.has_all_robots,
+      query.has_all_robots || robot_keys->empty() ? "" : names.robots.at(*robot_keys->begin()),
+      collector.take_entries(), log_index->input.corrupt_ranges};
 }
 
 }  // namespace mpdgram::timeline

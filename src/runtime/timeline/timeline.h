@@ -1,6 +1,6 @@
 #pragma once
 
-// What happened to one robot, from the logs of the robot and of its gateways.
+// What happened to one robot or to all, from the logs of robots and of their gateways.
 
 #include <filesystem>
 #include <optional>
@@ -15,6 +15,7 @@ namespace mpdgram::timeline {
 struct Query {
   /// A name or a public key. If empty, the only robot that has a log, or that the logs mention.
   std::string robot;
+  bool has_all_robots = false;  ///< If true, `robot` must be empty.
   WallTime since = WallTime::min();
   WallTime until = WallTime::max();  ///< Inclusive.
 };
@@ -24,6 +25,7 @@ struct Entry {
   WallTime time;
   WallTime end_time;                    ///< Of the last event of a run.
   log::Role source = log::Role::robot;  ///< The end that logged the event, by its own clock.
+  std::string robot;  ///< Its name if a gateway's log has it, or else its public key, if known.
   std::string gateway;
   std::optional<Epoch> epoch;
   std::string_view kind;
@@ -34,7 +36,8 @@ struct Entry {
 };
 
 struct Timeline {
-  std::string robot;  ///< Its name if a gateway's log has it, or else its public key, if known.
+  bool has_all_robots = false;
+  std::string robot;           ///< As in Entry. Empty if `has_all_robots`.
   std::vector<Entry> entries;  ///< In order of `time`.
   std::vector<reconcile::CorruptRange> corrupt_ranges;
 };

@@ -63,17 +63,25 @@ std::string dump_json(const Json& json) {
 }  // namespace
 
 void write_text(std::ostream& stream, const Timeline& timeline) {
-  constexpr std::string_view kRowFormat = "{:24}  {:9}  {:{}}  {}\n";
-  constexpr std::string_view kGatewayHeading = "GATEWAY";
-  std::size_t gateway_width = kGatewayHeading.size();
+  const Entry heading{.robot = "ROBOT", .gateway = "GATEWAY"};
+  std::size_t robot_width = heading.robot.size();
+  std::size_t gateway_width = heading.gateway.size();
   for (const Entry& entry : timeline.entries) {
+    robot_width = std::max(robot_width, entry.robot.size());
     gateway_width = std::max(gateway_width, entry.gateway.size());
   }
-  stream << fmt::format(kRowFormat, "TIME", "LOGGED BY", kGatewayHeading, gateway_width, "EVENT");
+  const auto format_cell = [](const std::string& name, std::size_t width) {
+    return fmt::format("{:{}}  ", name.empty() ? "-" : format_name(name), width);
+  };
+  const auto write_row = [&](std::string_view time, std::string_view source, const Entry& entry,
+                             std::string_view event) {
+    stream << fmt::format("{:24}  {:9}  {}{}{}\n", time, source,
+                          timeline.has_all_robots ? format_cell(entry.robot, robot_width) : "",
+                          format_cell(entry.gateway, gateway_width), event);
+  };
+  write_row("TIME", "LOGGED BY", heading, "EVENT");
   for (const Entry& entry : timeline.entries) {
-    stream << fmt::format(kRowFormat, format_time(entry.time), to_string(entry.source),
-                          entry.gateway.empty() ? "-" : format_name(entry.gateway), gateway_width,
-                          describe_entry(entry));
+    write_row(format_time(entry.time), to_string(entry.source), entry, describe_entry(entry));
   }
 }
 
@@ -85,6 +93,7 @@ void write_json(std::ostream& stream, const Timeline& timeline) {
            << dump_json({{"time", format_time(entry.time)},
                          {"end_time", format_time(entry.end_time)},
                          {"logged_by", to_string(entry.source)},
+                         {"robot", make_nullable(entry.robot)},
                          {"gateway", make_nullable(entry.gateway)},
                          {"epoch", make_nullable(entry.epoch)},
                          {"event", entry.kind},
