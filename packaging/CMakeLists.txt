@@ -16,7 +16,8 @@ install(FILES sysctl.conf DESTINATION lib/sysctl.d RENAME 05-mpdgram.conf)
 install(FILES sysusers.conf DESTINATION lib/sysusers.d RENAME mpdgram.conf)
 install(FILES tmpfiles.conf DESTINATION lib/tmpfiles.d RENAME mpdgram.conf)
 install(DIRECTORY config ../scenarios DESTINATION ${CMAKE_INSTALL_DATADIR}/mpdgram)
-install(FILES ../examples/monitoring/alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/mpdgram)
+install(FILES ../examples/monitoring/alerts.yml ../examples/monitoring/dashboard.json
+        DESTINATION ${CMAKE_INSTALL_DATADIR}/mpdgram)
 install(DIRECTORY ../tools/wireshark DESTINATION ${CMAKE_INSTALL_DATADIR}/mpdgram)
 
 set(CPACK_GENERATOR DEB)

@@ -71,6 +71,9 @@ class EndpointAdapter : public Interface {
   }
 
   [[nodiscard]] const Peer* get_peer(PeerId peer) const final { return core_.get_peer(peer); }
+  std::optional<LinkUsage> sample_link_usage(const LinkUsage* previous) final {
+    return core_.sample_link_usage(get_time(), previous);
+  }
   [[nodiscard]] Statistics get_statistics() const final {
     Statistics statistics = core_.get_statistics(get_time());
     driver_->complete_statistics(statistics);
@@ -221,6 +224,9 @@ class GatewayAdapter final : public EndpointAdapter<InternalGateway, gateway::Ga
 
   std::optional<ConnectionStatistics> sample_statistics(PeerId robot) override {
     return get_core().sample_statistics(get_time(), robot);
+  }
+  [[nodiscard]] wire::ServiceNotice get_service_verdicts() const override {
+    return get_core().get_service_verdicts();
   }
   [[nodiscard]] Statistics get_sampled_totals() const override {
     Statistics totals = get_core().get_sampled_totals();

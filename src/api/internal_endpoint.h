@@ -5,7 +5,9 @@
 #include "base/channel_set.h"
 #include "base/disposition.h"
 #include "base/downlink_source.h"
+#include "base/link_usage.h"
 #include "core/gateway/peer_changes.h"
+#include "core/wire/control_options.h"
 #include "mpdgram/gateway.h"
 #include "mpdgram/robot.h"
 
@@ -34,6 +36,8 @@ class InternalEndpoint : public Interface, public ForwardingReceiver {
   virtual void record_event(std::optional<PeerId> peer, const EventRecord& record) = 0;
   /// Passes each EventRecord to `observer` on its way to the log. That must not call the endpoint.
   virtual void set_event_observer(const EventObserver& observer) = 0;
+  /// See endpoint::EndpointCore::sample_link_usage.
+  [[nodiscard]] virtual std::optional<LinkUsage> sample_link_usage(const LinkUsage* previous) = 0;
 };
 
 class InternalRobot : public InternalEndpoint<Robot> {
@@ -73,6 +77,8 @@ class InternalGateway : public InternalEndpoint<Gateway> {
   /// Returns no `connections`, and counts each one as of its latest sample_statistics or its end.
   /// No total ever decreases.
   [[nodiscard]] virtual Statistics get_sampled_totals() const = 0;
+  /// See gateway::ServiceMonitor::get_verdicts.
+  [[nodiscard]] virtual wire::ServiceNotice get_service_verdicts() const = 0;
 };
 
 }  // namespace mpdgram::api

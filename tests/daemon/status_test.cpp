@@ -84,6 +84,11 @@ TEST_F(StatusTest, ReportsRemovedPathUntilAnotherReplacesIt) {
   EXPECT_THAT(get_table(), testing::ContainsRegex("r1 +ok +2/2"));
 }
 
+TEST_F(StatusTest, UnwatchedCameraIsNoFault) {
+  add_robot("r1").channels.count_drops(ChannelDropReason::unconfigured_channel);
+  EXPECT_EQ(get_report().peers.at(0).health, Health::ok);
+}
+
 TEST_F(StatusTest, ClosedForwardPortIsNoFaultWhileOperatorReceives) {
   PeerSnapshot& robot = add_robot("r1");
   robot.channels.count_drops(ChannelDropReason::port_unreachable);

@@ -290,14 +290,20 @@ class Fleet:
 
     def start_emulator(self, scenario_text, gateways):
         """Returns an emulator, whose events start on SIGUSR1, and its robot's --path arguments."""
-        path = self.directory / "scenario.toml"
-        path.write_text(f'name = "test"\nduration_s = 600\nrobots = 1\n{scenario_text}')
+        emulator, paths = self.start_fleet_emulator("emulator", scenario_text, gateways, 1)
+        return emulator, paths[0]
+
+    def start_fleet_emulator(self, name, scenario_text, gateways, robot_count):
+        """Like start_emulator, but returns a list with the --path arguments of each robot."""
+        path = self.directory / f"{name}.toml"
+        path.write_text(f'name = "test"\nduration_s = 600\nrobots = {robot_count}\n{scenario_text}')
         addresses = [f"--gateway={gateway.address}" for gateway in gateways]
         emulator = self.start_process(
-            "emulator", self.binary, "emulator", path, "--wait-for-signal", *addresses
+            name, self.binary, "emulator", path, "--wait-for-signal", *addresses
         )
-        emulator.wait_for_log("\n")
-        return emulator, emulator.read_log().split()[2:]
+        emulator.wait_for_log("\n", robot_count)
+        lines = emulator.read_log().splitlines()[:robot_count]
+        return emulator, [line.split()[2:] for line in lines]
 
     def start_link(self, gateway_count=1, gateway_arguments=(), robot_arguments=(),
                    gateway_fields="", robot_fields=""):

@@ -1,35 +1,14 @@
-"""`mpdgram status`, and the metrics as Prometheus itself reads them."""
+"""`mpdgram status`, and the metrics. test_alerts.py has the tests with Prometheus."""
 
 import json
 import re
 import signal
 import socket
-import urllib.parse
-import urllib.request
-
-import pytest
 
 from commands import run_command
 from daemons import wait_until
-
-
-@pytest.fixture
-def rules_path(repository_root):
-    return repository_root / "examples" / "monitoring" / "alerts.yml"
-
-
-def fetch_text(address, path):
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    with opener.open(f"http://{address}{path}", timeout=30) as response:
-        return response.read().decode()
-
-
-def run_promtool(*arguments, input_text=None):
-    run_command("promtool", *arguments, input=input_text)
-
-
-def list_series(metrics_text):
-    return {line.rsplit(" ", 1)[0] for line in metrics_text.splitlines() if line[0] != "#"}
+from deployment import ALL_MODEMS, get_paths
+from monitoring import fetch_text, read_metric
 
 
 def test_status_explains_missing_interface(fleet):
@@ -95,39 +74,69 @@ def test_watch_prints_json_lines_across_restart(fleet):
     assert json.loads(watch.read_log().splitlines()[-1])["listen"] == gateway.address
 
 
-def test_metrics_pass_promtool_and_cover_alert_rules(fleet, rules_path):
-    key = fleet.authorize_robot("r1")
+def test_metrics_pass_promtool_and_keep_a_path_name_as_text(fleet):
+    key, path_name = fleet.authorize_robot("r1"), 'a"} 7 b\\n<c>'
     addresses = [fleet.allocate_address(socket.SOCK_STREAM) for _ in range(2)]
     gateway = fleet.start_gateway("--metrics", addresses[0])
-    series_without_robots = list_series(fetch_text(addresses[0], "/metrics"))
-    fleet.start_robot(key, [gateway], "--metrics", addresses[1], "--path", 'name=a"b\\c')
-    gateway.wait_for_peer(lambda peer: peer["connection"], "r1 is connected")
+    fleet.start_robot(key, [gateway], "--metrics", addresses[1], "--path", f"name={path_name}")
 
-    texts = [fetch_text(address, "/metrics") for address in addresses]
-
-    for text in texts:
-        run_promtool("check", "metrics", input_text=text)
-    assert list_series(texts[0]) == series_without_robots
-    for name in re.findall(r"mpdgram_\w+", rules_path.read_text()):
-        assert f"# TYPE {name} " in texts[0]
+    for address, name in zip(addresses, ["robot_uplink_bytes_total", "path_sent_bytes_total"]):
+        wait_until(lambda: read_metric(address, name, path=path_name), f"{name} has the path")
+        run_command("promtool", "check", "metrics", input=fetch_text(address, "/metrics"))
 
 
-def test_alert_rules_fire_on_sample_series(rules_path):
-    run_promtool("test", "rules", rules_path.with_name("alerts_test.yml"))
+def test_robot_that_invents_path_names_has_bounded_series(fleet):
+    key, address = fleet.authorize_robot("r1"), fleet.allocate_address(socket.SOCK_STREAM)
+    gateway, robot = fleet.start_gateway("--metrics", address), None
+    for names in ("abcdef", "ghijkl"):
+        paths = [argument for name in names for argument in ("--path", f"name={name}")]
+        if robot:
+            assert robot.stop() == 0
+        robot = fleet.start_robot(key, [gateway], *paths)
+        wait_until(lambda: set(names) <= set(get_paths(gateway)), "every path has joined")
+
+    wait_until(lambda: read_metric(address, "robot_path_usable", path="other"), "the last paths")
+    path_names = set(re.findall(r'path="(\w+)"', fetch_text(address, "/metrics")))
+    assert len(path_names) == 9 and set("abcdef") < path_names
 
 
-def test_prometheus_scrapes_gateway(fleet, rules_path):
-    metrics_address, api_address = [fleet.allocate_address(socket.SOCK_STREAM) for _ in range(2)]
-    fleet.start_link(gateway_arguments=["--metrics", metrics_address]).send_uplink(b"counted")
-    config_path = fleet.directory / "prometheus.yml"
-    job = {"job_name": "mpdgram", "static_configs": [{"targets": [metrics_address]}]}
-    config = {"global": {"scrape_interval": "1s"}, "rule_files": [str(rules_path)]}
-    config_path.write_text(json.dumps({**config, "scrape_configs": [job]}))
-    prometheus = fleet.start_process(
-        "prometheus", "prometheus", f"--config.file={config_path}",
-        f"--storage.tsdb.path={fleet.directory / 'tsdb'}", f"--web.listen-address={api_address}"
+def test_byte_counters_match_the_kernel_after_modem_flap_and_restart(deployment, fleet, network):
+    robot_address, gateway_address = "127.0.0.1:9470", "127.0.0.1:9464"
+    network.attach_modems()
+    network.robot.run_script(
+        "nft 'add table ip usage; add chain ip usage sent { type filter hook output priority 0; }; "
+        "add rule ip usage sent oifname wwan0 udp dport 7000 counter'"
     )
-    prometheus.wait_for_log("Server is ready")
+    deployment.start_daemons(ALL_MODEMS, gateway_arguments=["--metrics", gateway_address],
+                             robot_arguments=["--metrics", robot_address])
 
-    path = "/api/v1/query?query=" + urllib.parse.quote("mpdgram_datagrams_delivered_total > 0")
-    wait_until(lambda: json.loads(fetch_text(api_address, path))["data"]["result"], "a sample")
+    def send_on_first_modem():
+        deployment.wait_for_working_paths("lte/wwan0")
+        for _ in range(3):
+            deployment.wait_for_lossless_stream()
+
+    def has_kernel_count(host, address, name, earlier_count=0):
+        rules = network.robot.run_script("nft list table ip usage")
+        kernel_count = int(re.search(r"bytes (\d+)", rules)[1])
+        with host.enter_network():
+            count = earlier_count + read_metric(address, name, path="lte/wwan0")
+        print(f"{name}: {count} of the kernel's {kernel_count}")
+        return 0.97 * kernel_count < count <= kernel_count and count
+
+    network.modems[1].detach_device()
+    send_on_first_modem()
+    network.modems[0].detach_device()
+    wait_until(lambda: "lte/wwan0" not in get_paths(deployment.robot), "the subflow is removed")
+    network.modems[0].attach_device()
+    send_on_first_modem()
+    gateway_metric = (network.gateway, gateway_address, "robot_uplink_bytes_total")
+    earlier_count = wait_until(lambda: has_kernel_count(*gateway_metric), "the gateway's count")
+    deployment.gateway.stop(signal.SIGKILL)
+    deployment.gateway.start()
+    deployment.gateway.wait_for_log("robot: connected")
+    send_on_first_modem()
+
+    wait_until(lambda: has_kernel_count(*gateway_metric, earlier_count), "the gateways' sum")
+    wait_until(lambda: has_kernel_count(network.robot, robot_address, "path_sent_bytes_total"),
+               "the robot's count")
+    assert "path  " not in deployment.robot.read_log()  # A removed path keeps its name.

@@ -2,11 +2,13 @@
 
 // What a connection takes over from the handshake on its first subflow.
 
+#include <memory>
 #include <string>
 #include <vector>
 
 #include "base/packet_io.h"
 #include "base/path_slot.h"
+#include "core/connection/link_meter.h"
 #include "core/connection/transfer.h"
 #include "core/subflow/feature_negotiation.h"
 #include "core/wire/multipath_options.h"
@@ -44,8 +46,9 @@ struct FirstSubflow {
 struct ConnectionConfig {
   /// At both ends, `transfer.policy` has the robot's initial profile and weight.
   path::TransferConfig transfer;
-  wire::MpKey local_key;  ///< The MP_KEY that this end sent.
-  wire::MpKey peer_key;   ///< The MP_KEY that the peer sent.
+  wire::MpKey local_key;                  ///< The MP_KEY that this end sent.
+  wire::MpKey peer_key;                   ///< The MP_KEY that the peer sent.
+  std::shared_ptr<LinkMeter> link_meter;  ///< If set, it counts the connection's traffic.
 };
 
 }  // namespace mpdgram::connection

@@ -12,6 +12,12 @@ constexpr Duration kFirstRttReportDelay = std::chrono::seconds{1};
 
 }  // namespace
 
+PathSet::~PathSet() {
+  for (auto& path : slots_) {
+    destroy_path(path);
+  }
+}
+
 PathSet::List PathSet::list_paths() const {
   List paths;
   for (const auto& path : slots_) {
@@ -31,6 +37,9 @@ Path& PathSet::add_path(TimePoint now, std::unique_ptr<Path> path) {
   remove_path(now, slot);
   latest_numbers_[slot] = path->identity.number;
   path->last_receive_time = now;
+  if (meter_ != nullptr) {
+    meter_->add_subflow(*path);
+  }
   slots_[slot] = std::move(path);
   return *slots_[slot];
 }
@@ -39,7 +48,14 @@ void PathSet::remove_path(TimePoint now, PathSlot slot) {
   if (slots_[slot] && slots_[slot]->is_in_service) {
     transfer_.close_path(now, slot);
   }
-  slots_[slot].reset();
+  destroy_path(slots_[slot]);
+}
+
+void PathSet::destroy_path(std::unique_ptr<Path>& path) {
+  if (path && meter_ != nullptr) {
+    meter_->remove_subflow(*path);
+  }
+  path.reset();
 }
 
 void PathSet::update_path(TimePoint now, Path& path) {

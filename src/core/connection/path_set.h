@@ -8,6 +8,7 @@
 
 #include <boost/container/static_vector.hpp>
 
+#include "core/connection/link_meter.h"
 #include "core/connection/transfer.h"
 #include "core/subflow/subflow.h"
 
@@ -42,7 +43,11 @@ class PathSet {
  public:
   using List = boost::container::static_vector<Path*, kMaxSubflows>;
 
-  explicit PathSet(Transfer& transfer) : transfer_(transfer) {}
+  /// `meter` may be null, and otherwise must outlive the object.
+  PathSet(Transfer& transfer, LinkMeter* meter) : transfer_(transfer), meter_(meter) {}
+  PathSet(const PathSet&) = delete;
+  PathSet& operator=(const PathSet&) = delete;
+  ~PathSet();
 
   /// Returns the subflow whose identifier is `subflow_id`, or null.
   [[nodiscard]] Path* find_path(std::uint16_t subflow_id) const {
@@ -72,7 +77,10 @@ class PathSet {
   [[nodiscard]] Path* select_control_path(TimePoint now, std::uint64_t attempt) const;
 
  private:
+  void destroy_path(std::unique_ptr<Path>& path);
+
   Transfer& transfer_;
+  LinkMeter* meter_;
   std::array<std::unique_ptr<Path>, kMaxSubflows> slots_;
   std::array<std::uint64_t, kMaxSubflows> latest_numbers_{};
   bool has_opened_ = false;

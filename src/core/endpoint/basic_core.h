@@ -126,6 +126,10 @@ class BasicCore : public Interface {
     return statistics;
   }
 
+  std::optional<LinkUsage> sample_link_usage(TimePoint now, const LinkUsage* previous) final {
+    return sessions_.sample_link_usage(now, previous);
+  }
+
   [[nodiscard]] bool is_closed() const final { return is_closing_ && sessions_.empty(); }
 
  protected:

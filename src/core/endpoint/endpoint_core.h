@@ -4,6 +4,7 @@
 #include <span>
 
 #include "base/disposition.h"
+#include "base/link_usage.h"
 #include "base/log_record.h"
 #include "base/mechanisms.h"
 #include "base/packet_io.h"
@@ -66,6 +67,10 @@ class EndpointCore {
   [[nodiscard]] virtual const Peer* get_peer(PeerId peer) const = 0;
   /// Takes time in proportion to the connections. The runtime fills in the socket and log members.
   [[nodiscard]] virtual Statistics get_statistics(TimePoint now) const = 0;
+  /// Returns the usage of the robot whose name follows that of `previous`, or of the first robot if
+  /// that is null. Every robot that has had a connection, even a standby, has one.
+  [[nodiscard]] virtual std::optional<LinkUsage> sample_link_usage(TimePoint now,
+                                                                   const LinkUsage* previous) = 0;
 
   /// Starts the orderly shutdown of Endpoint::close, which ends in bounded time.
   virtual void close(TimePoint now) = 0;

@@ -28,7 +28,15 @@ bool is_control_packet(const wire::PacketView& view) {
 
 }  // namespace
 
-Session& SessionTable::create_session(TimePoint now, const SessionSetup& setup) {
+Session& SessionTable::create_session(TimePoint now, SessionSetup setup) {
+  if (!setup.is_operator) {
+    const std::string robot_name = setup.config.transfer.is_robot ? "" : setup.peer_name;
+    auto& meter = link_meters_[robot_name];
+    if (!meter) {
+      meter = std::make_shared<connection::LinkMeter>(robot_name);
+    }
+    setup.config.link_meter = meter;
+  }
   auto& entry = entries_[setup.config.transfer.connection_id];
   entry = std::make_unique<Entry>(now, setup, context_, random_);
   return entry->session;
@@ -304,6 +312,12 @@ std::optional<ConnectionStatistics> SessionTable::sample_statistics(TimePoint no
                     std::exchange(entry->sampled_counters, statistics.datagrams));
   add_counters(sampled_counters_, statistics.datagrams);
   return statistics;
+}
+
+std::optional<LinkUsage> SessionTable::sample_link_usage(TimePoint now, const LinkUsage* previous) {
+  const auto next =
+      previous == nullptr ? link_meters_.begin() : link_meters_.upper_bound(previous->robot_name);
+  return next == link_meters_.end() ? std::nullopt : std::optional{next->second->sample_usage(now)};
 }
 
 void SessionTable::collect_statistics(TimePoint now, Statistics& statistics) const {

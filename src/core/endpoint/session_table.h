@@ -39,7 +39,7 @@ class SessionTable {
       : context_(context), random_(random) {}
 
   /// Adds a session, which must have a new identifier. Call commit_session or discard_session next.
-  [[nodiscard]] Session& create_session(TimePoint now, const SessionSetup& setup);
+  [[nodiscard]] Session& create_session(TimePoint now, SessionSetup setup);
   void commit_session(TimePoint now, ConnectionId id);
   /// Removes the session without an event or a log record.
   void discard_session(ConnectionId id);
@@ -118,6 +118,9 @@ class SessionTable {
   /// Returns the statistics of the session `id`, and updates its part of get_sampled_counters.
   [[nodiscard]] std::optional<ConnectionStatistics> sample_statistics(TimePoint now,
                                                                       ConnectionId id);
+  /// See EndpointCore::sample_link_usage.
+  [[nodiscard]] std::optional<LinkUsage> sample_link_usage(TimePoint now,
+                                                           const LinkUsage* previous);
   /// Returns the sum of the latest samples of the sessions that have not finished.
   [[nodiscard]] const DatagramCounters& get_sampled_counters() const { return sampled_counters_; }
 
@@ -177,6 +180,8 @@ class SessionTable {
   RandomSource& random_;
   absl::flat_hash_map<ConnectionId, std::unique_ptr<Entry>> entries_;
   absl::btree_map<Cursor, Entry*> live_entries_;
+  /// By the name of the robot, which outlasts a replacement of its key.
+  absl::btree_map<std::string, std::shared_ptr<connection::LinkMeter>> link_meters_;
   Cursor latest_position_ = 0;
   std::vector<Sweep> sweeps_;
   EntryList<&Entry::transmit_hook> transmit_queue_;

@@ -177,6 +177,10 @@ class GatewayCoreImpl final : public endpoint::BasicCore<GatewayCore> {
     return statistics;
   }
 
+  [[nodiscard]] wire::ServiceNotice get_service_verdicts() const override {
+    return services_->get_verdicts();
+  }
+
   [[nodiscard]] Statistics get_sampled_totals() const override {
     Statistics totals = get_finished_totals();
     add_counters(totals.datagrams, get_sessions().get_sampled_counters());

@@ -61,6 +61,8 @@ class GatewayCore : public endpoint::EndpointCore {
   [[nodiscard]] virtual std::optional<ConnectionStatistics> sample_statistics(TimePoint now,
                                                                               PeerId robot) = 0;
   [[nodiscard]] virtual Statistics get_sampled_totals() const = 0;
+  /// See ServiceMonitor::get_verdicts.
+  [[nodiscard]] virtual wire::ServiceNotice get_service_verdicts() const = 0;
   /// Sends `list` to each robot that has or connects with an older list.
   virtual void publish_gateway_list(TimePoint now, const GatewayList& list) = 0;
 };

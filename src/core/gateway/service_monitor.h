@@ -20,6 +20,8 @@ class ServiceMonitor {
   /// better if the cause is a fault. A failing gateway also takes an occasional robot for balance,
   /// without which it could not notice its recovery.
   [[nodiscard]] bool admit_offer(TimePoint now, const handshake::MigrationOffer& offer);
+  /// Returns the services that work and those that fail. The others have no verdict.
+  [[nodiscard]] wire::ServiceNotice get_verdicts() const { return {working_, failing_}; }
 
  private:
   /// Since when the counts of one service have been good or bad without interruption.

@@ -103,7 +103,7 @@ class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
   }
 
   void remove_path(TimePoint now, PathId path_id) override {
-    set_path(now, path_id, {.link_state = LinkState::down});
+    set_path(now, path_id, {.name = paths_[path_id].name, .link_state = LinkState::down});
     paths_.erase(path_id);
   }
 

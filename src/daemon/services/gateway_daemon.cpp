@@ -65,6 +65,7 @@ class GatewayDaemon {
     SupervisorOptions options = make_supervisor_options(DaemonRole::gateway, config);
     options.identity.listen_address = listen_address;
     options.maintain_files = [this](bool is_requested) { return maintain_files(is_requested); };
+    options.get_enrolled_peers = [this] { return peers_; };
     return supervisor_.run_workers(options);
   }
 
@@ -94,8 +95,8 @@ class GatewayDaemon {
     if (auto peers = reloader_.poll_peers(is_reload_requested)) {
       context_.ports.assign_ports(*peers, context_.config.channels);
       const auto changes = std::make_shared<const std::vector<gateway::PeerChange>>(
-          gateway::list_peer_changes(peers_, *peers));
-      peers_ = std::move(*peers);
+          gateway::list_peer_changes(*peers_, *peers));
+      peers_ = std::make_shared<const std::vector<Peer>>(std::move(*peers));
       for (std::size_t index = 0; index < services_.size(); ++index) {
         supervisor_.get_worker(index).post_sliced_task(
             [service = services_[index], changes, rest = std::span{*changes}]() mutable {
@@ -116,7 +117,9 @@ class GatewayDaemon {
   }
 
   GatewayContext context_;
-  std::vector<Peer> peers_ = context_.config.endpoint.robots;  ///< As posted to the workers.
+  /// As posted to the workers.
+  SharedPeerList peers_ =
+      std::make_shared<const std::vector<Peer>>(context_.config.endpoint.robots);
   PeerReloader reloader_;
   GatewayListReloader list_reloader_;
   Supervisor supervisor_;

@@ -78,6 +78,18 @@ void GatewayService::handle_tick(TimePoint now) {
 }
 
 std::optional<Snapshot> GatewayService::poll_snapshot(TimePoint now) {
+  is_sampling_links_ = is_sampling_links_ || sample_peers(now);
+  if (!is_sampling_links_ || !sample_links()) {
+    return std::nullopt;
+  }
+  is_sampling_links_ = false;
+  snapshot_.totals = gateway_->get_sampled_totals();
+  snapshot_.lost_datagram_count = lost_datagram_count_;
+  snapshot_.service_verdicts = gateway_->get_service_verdicts();
+  return std::exchange(snapshot_, {});
+}
+
+bool GatewayService::sample_peers(TimePoint now) {
   if (snapshot_.peers.empty()) {
     snapshot_.time = now;
     snapshot_.clients = ports_.list_clients();
@@ -101,12 +113,23 @@ std::optional<Snapshot> GatewayService::poll_snapshot(TimePoint now) {
   }
   if (entry != session_order_.end()) {
     snapshot_cursor_ = *entry;
-    return std::nullopt;
+    return false;
   }
   snapshot_cursor_ = {};
-  snapshot_.totals = gateway_->get_sampled_totals();
   add_counters(snapshot_.channel_totals, other_counters_);
-  return std::exchange(snapshot_, {});
+  return true;
+}
+
+bool GatewayService::sample_links() {
+  auto& samples = snapshot_.link_usage;
+  for (std::size_t count = 0; count < kPeersPerSlice; ++count) {
+    auto usage = gateway_->sample_link_usage(samples.empty() ? nullptr : &samples.back());
+    if (!usage) {
+      return true;
+    }
+    samples.push_back(std::move(*usage));
+  }
+  return false;
 }
 
 void GatewayService::close() {
@@ -124,6 +147,10 @@ void GatewayService::handle_delivery(const Delivery& delivery) {
 void GatewayService::handle_event(const Event& event) {
   Session& session = find_or_create_session(event.peer);
   session.state.handle_event(event, session.name);
+  if (const auto* hint = std::get_if<LossHint>(&event.detail);
+      hint != nullptr && session.role == PeerRole::robot) {
+    lost_datagram_count_ += hint->count;
+  }
   relay_.handle_event(session.role, event);
 }
 

@@ -61,6 +61,9 @@ class GatewayService final : public Service, public PeerSender {
 
   using SessionOrder = std::set<std::pair<std::string, PeerId>>;
 
+  /// These add one slice to `snapshot_`, and return true if it was the last of its kind.
+  bool sample_peers(TimePoint now);
+  bool sample_links();
   void handle_delivery(const Delivery& delivery);
   void handle_event(const Event& event);
   Session& find_or_create_session(PeerId peer);
@@ -76,6 +79,8 @@ class GatewayService final : public Service, public PeerSender {
   /// The incomplete snapshot, and the first entry of `session_order_` that it may lack.
   Snapshot snapshot_;
   SessionOrder::value_type snapshot_cursor_;
+  bool is_sampling_links_ = false;
+  std::uint64_t lost_datagram_count_ = 0;
   /// The counts of removed sessions and of the relay.
   ChannelCounters other_counters_;
   PortSet ports_{*this, poller_, PortSet::Peers::many};

@@ -78,6 +78,7 @@ class RobotService final : public Service, public PeerSender {
     peer.connection.send_rate = lease_.get_send_rate();
     peer.takeover = lease_.get_diagnosis(now);
     snapshot.clients = ports_.list_clients();
+    snapshot.link_usage = {robot_->sample_link_usage(nullptr).value_or(LinkUsage{})};
     return snapshot;
   }
 

@@ -22,12 +22,14 @@ constexpr Duration kMaxMetricsAge = std::chrono::milliseconds{500};
 /// Builds status reports for the main thread and the metrics thread.
 class Reporter {
  public:
-  Reporter(const DaemonIdentity& identity, SnapshotCollector& snapshots)
-      : identity_(identity), snapshots_(snapshots) {}
+  Reporter(const DaemonIdentity& identity, SnapshotCollector& snapshots,
+           SharedPeerList enrolled_peers)
+      : identity_(identity), snapshots_(snapshots), enrolled_peers_(std::move(enrolled_peers)) {}
 
-  void set_file_errors(FileErrors errors) {
+  void set_file_state(FileErrors errors, SharedPeerList enrolled_peers) {
     const std::scoped_lock lock{mutex_};
     file_errors_ = std::move(errors);
+    enrolled_peers_ = std::move(enrolled_peers);
   }
 
   /// Asks each worker whose snapshot is older than `max_age` for a new one.
@@ -37,6 +39,7 @@ class Reporter {
     const TimePoint now = io::read_host_time();
     StatusReport report = build_status_report(now, identity_, windows, file_errors_);
     report.uptime = now - start_time_;
+    report.enrolled_peers = enrolled_peers_;
     return report;
   }
 
@@ -46,6 +49,7 @@ class Reporter {
   TimePoint start_time_ = io::read_host_time();
   mutable std::mutex mutex_;
   FileErrors file_errors_;
+  SharedPeerList enrolled_peers_;
 };
 
 }  // namespace
@@ -74,7 +78,7 @@ Result<Supervisor> Supervisor::open(std::size_t worker_count) {
 
 Result<void> Supervisor::run_workers(const SupervisorOptions& options) {
   SnapshotCollector snapshots{workers_};
-  Reporter reporter{options.identity, snapshots};
+  Reporter reporter{options.identity, snapshots, options.get_enrolled_peers()};
   const auto metrics =
       options.metrics_address
           ? open_metrics_server(*options.metrics_address,
@@ -113,7 +117,8 @@ Result<void> Supervisor::run_workers(const SupervisorOptions& options) {
     read_signals(options.identity.role, requests);
     const TimePoint now = io::read_host_time();
     if (options.maintain_files && (requests.has_reload || now >= maintenance_time)) {
-      reporter.set_file_errors(options.maintain_files(std::exchange(requests.has_reload, false)));
+      FileErrors errors = options.maintain_files(std::exchange(requests.has_reload, false));
+      reporter.set_file_state(std::move(errors), options.get_enrolled_peers());
       maintenance_time = now + kMaintenanceInterval;
     }
     if (now >= snapshot_time) {

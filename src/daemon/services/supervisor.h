@@ -19,6 +19,8 @@ struct SupervisorOptions {
   /// If set, runs on the main thread about twice a second, and with `true` after SIGHUP. It
   /// must not write to a disk, whose stall would then delay revocations and status requests.
   std::function<FileErrors(bool is_reload_requested)> maintain_files;
+  /// Runs on the main thread at the start, and after each `maintain_files`.
+  std::function<SharedPeerList()> get_enrolled_peers = [] { return nullptr; };
 };
 
 template <typename Config>

@@ -18,6 +18,7 @@ MembershipReport build_membership_report(const StatusReport& report) {
     } else if (version != report.totals.gateway_list_version) {
       membership.peers_with_newer_list.push_back(snapshot.name);
     }
+    membership.conflict_count += snapshot.connection.has_conflicting_gateway_list ? 1 : 0;
     if (snapshot.connection.uses_previous_key) {
       membership.peers_with_previous_key.push_back(snapshot.name);
     }

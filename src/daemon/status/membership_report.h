@@ -9,6 +9,8 @@ struct MembershipReport {
   std::vector<std::string> peers_with_older_list;
   std::vector<std::string> peers_with_newer_list;
   std::vector<std::string> peers_with_previous_key;
+  /// Of `peers_with_older_list`, those with this gateway's version but other content.
+  std::size_t conflict_count = 0;
 };
 
 [[nodiscard]] MembershipReport build_membership_report(const StatusReport& report);

@@ -1,64 +1,19 @@
-// Every label value is the name of an enumerator or, on a robot, of one of its own paths. No peer
-// can add a series, and a gateway has the same series for 3 robots and for 3,000.
+// No label value in this file comes from a peer or a file. robot_metrics.cpp has the others.
 
 #include "daemon/status/metrics.h"
 
-#include <map>
-
 #include <prometheus/exposer.h>
-#include <prometheus/metric_family.h>
 
 #include "base/duration_math.h"
 #include "base/error.h"
 #include "base/software_version.h"
 #include "daemon/common/logging.h"
+#include "daemon/status/family_list.h"
 #include "daemon/status/membership_report.h"
+#include "daemon/status/robot_metrics.h"
 
 namespace mpdgram::daemon {
 namespace {
-
-using Labels = std::vector<prometheus::ClientMetric::Label>;
-
-class FamilyList {
- public:
-  /// Starts a family: a counter if `name` ends with "_total", and otherwise a gauge.
-  FamilyList& add_family(std::string_view name, std::string_view help) {
-    families_.push_back({.name = fmt::format("mpdgram_{}", name),
-                         .help = std::string{help},
-                         .type = name.ends_with("_total") ? prometheus::MetricType::Counter
-                                                          : prometheus::MetricType::Gauge});
-    return *this;
-  }
-
-  template <typename Number>
-  void add_sample(Number value, Labels labels = {}) {
-    families_.back().metric.push_back({.label = std::move(labels),
-                                       .counter = {static_cast<double>(value)},
-                                       .gauge = {static_cast<double>(value)}});
-  }
-
-  /// Adds one sample for each value of `Enum`, which indexes `counts`.
-  template <typename Enum, typename Counts>
-  void add_samples(const std::string& label, const Counts& counts) {
-    for (std::size_t index = 0; index < counts.size(); ++index) {
-      add_sample(counts[index], {{label, std::string{to_string(static_cast<Enum>(index))}}});
-    }
-  }
-
-  /// Returns a visitor of base/statistics_table.h that adds a family for each statistic.
-  auto make_statistic_writer(std::string_view prefix) {
-    return [this, prefix](const Statistic& statistic, std::uint64_t value) {
-      const std::string_view suffix = statistic.kind == Statistic::Kind::counter ? "_total" : "";
-      add_family(fmt::format("{}{}{}", prefix, statistic.name, suffix), statistic.description)
-          .add_sample(value);
-    };
-  }
-
-  std::vector<prometheus::MetricFamily> take_families() { return std::move(families_); }
-
- private:
-  std::vector<prometheus::MetricFamily> families_;
-};
 
 void add_datagram_families(FamilyList& list, const StatusReport& report) {
   const DatagramCounters& datagrams = report.totals.datagrams;
@@ -101,6 +56,10 @@ void add_membership_families(FamilyList& list, const StatusReport& report) {
   const MembershipReport membership = build_membership_report(report);
   list.add_family("outdated_gateway_list_peers", "Peers with an older gateway list.")
       .add_sample(membership.peers_with_older_list.size());
+  list.add_family("newer_gateway_list_peers", "Peers with a newer gateway list.")
+      .add_sample(membership.peers_with_newer_list.size());
+  list.add_family("conflicting_gateway_list_peers", "Peers with another list of the same version.")
+      .add_sample(membership.conflict_count);
   list.add_family("previous_key_peers", "Peers that know this gateway only by a previous key.")
       .add_sample(membership.peers_with_previous_key.size());
 }
@@ -119,25 +78,30 @@ void add_host_families(FamilyList& list, const StatusReport& report) {
       .add_sample(to_seconds(report.snapshot_age));
 }
 
-void add_path_families(FamilyList& list, std::span<const PathStatistics> paths) {
-  // While a path rejoins it can have two subflows, and a series must not appear twice.
-  std::map<std::string, const PathStatistics*> paths_by_name;
-  for (const PathStatistics& path : paths) {
-    paths_by_name.emplace(escape_text(path.name), &path);
+void add_gateway_families(FamilyList& list, const StatusReport& report) {
+  std::uint64_t lost_count = 0;
+  for (const auto& snapshot : report.snapshots) {
+    lost_count += snapshot->lost_datagram_count;
   }
-  const auto add_family = [&](std::string_view name, std::string_view help, auto get_value) {
-    list.add_family(name, help);
-    for (const auto& [path_name, path] : paths_by_name) {
-      list.add_sample(std::invoke(get_value, *path), {{"path", path_name}});
+  list.add_family("datagrams_lost_total", "Datagrams for robots that were probably lost or late.")
+      .add_sample(lost_count);
+  list.add_family("stopped_confirming_peers", "Peers that have ceased to confirm deliveries.")
+      .add_sample(std::ranges::count_if(report.peers, has_stopped_confirming));
+}
+
+void add_service_family(FamilyList& list, wire::ServiceNotice verdicts) {
+  list.add_family("service_working", "1 if a service works for most robots, and 0 if it fails.");
+  const auto add_verdict = [&](wire::ServiceSet service, std::string name) {
+    if (((verdicts.working | verdicts.failing) & service) != 0) {
+      list.add_sample((verdicts.failing & service) == 0, {{"service", std::move(name)}});
     }
   };
-  add_family("path_usable", "1 unless the path is faulty.",
-             [](const PathStatistics& path) { return !is_faulty(path); });
-  add_family("path_rtt_seconds", "Smoothed round-trip time.",
-             [](const PathStatistics& path) { return to_seconds(path.smoothed_rtt); });
-  add_family("path_loss_ratio", "Uplink packet loss.", &PathStatistics::loss_ratio);
-  add_family("path_sent_bytes_total", "IP bytes sent.", &PathStatistics::bytes_sent);
-  add_family("path_received_bytes_total", "IP bytes received.", &PathStatistics::bytes_received);
+  add_verdict(wire::kLogService, "log");
+  add_verdict(wire::kUplinkService, "uplink");
+  add_verdict(wire::kDownlinkService, "downlink");
+  for (unsigned index = 0; index < wire::kChannelServiceCount; ++index) {
+    add_verdict(1U << index, fmt::format("channel_{}", index));
+  }
 }
 
 class ReportCollectable final : public prometheus::Collectable {
@@ -153,10 +117,11 @@ class ReportCollectable final : public prometheus::Collectable {
     add_membership_families(list, report);
     add_datagram_families(list, report);
     if (report.identity.role == DaemonRole::robot) {
-      const ConnectionStatistics& connection = report.peers.front().snapshot->connection;
-      list.add_family("send_rate_bytes_per_second", "The sustainable payload rate.")
-          .add_sample(connection.send_rate.bits_per_second / 8);
-      add_path_families(list, connection.paths);
+      add_own_link_families(list, report);
+    } else if (report.identity.role == DaemonRole::gateway) {
+      add_gateway_families(list, report);
+      add_service_family(list, report.snapshots.front()->service_verdicts);
+      add_fleet_families(list, report);
     }
     return list.take_families();
   }

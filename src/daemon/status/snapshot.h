@@ -2,12 +2,15 @@
 
 // What a worker publishes for `mpdgram status` and the metrics.
 
+#include <deque>
 #include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "base/datagram_counters.h"
+#include "base/link_usage.h"
+#include "core/wire/control_options.h"
 #include "daemon/channels/channel_counters.h"
 #include "mpdgram/statistics.h"
 #include "takeover/health.h"
@@ -43,6 +46,10 @@ struct Snapshot {
   ChannelCounters channel_totals;
   std::vector<PeerSnapshot> peers;
   std::vector<ClientSnapshot> clients;  ///< Every worker has all of them.
+  std::deque<LinkUsage> link_usage;     ///< A deque grows without moving its elements.
+  // Only on a gateway:
+  std::uint64_t lost_datagram_count = 0;  ///< Sent datagrams that have had a LossHint.
+  wire::ServiceNotice service_verdicts;   ///< Every worker has the same.
 };
 
 /// A worker's latest snapshot, and an earlier one from which to compute recent rates.

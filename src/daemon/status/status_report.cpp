@@ -7,6 +7,8 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include "daemon/status/membership_report.h"
+
 namespace mpdgram::daemon {
 namespace {
 
@@ -15,7 +17,6 @@ using Messages = std::vector<std::string>;
 
 /// The share of datagrams that a healthy connection may miss.
 constexpr double kMaxHealthyMissRatio = 0.01;
-/// Each end probes every path at least every 5 s.
 constexpr Duration kMaxHealthyLogDelay = 1s;
 constexpr Duration kMaxHealthySnapshotAge = 1s;
 /// The payload that fits IPv6's minimum MTU of 1,280 bytes. A smaller MTU is a misconfiguration.
@@ -79,10 +80,15 @@ void diagnose_datagrams(const DatagramCounters& recent, Messages& causes) {
                "");
 }
 
-/// `is_relayed`: an operator receives the datagrams, so no local application needs to.
-void diagnose_channels(ChannelCounters channels, bool is_relayed, Messages& causes) {
-  if (is_relayed) {
-    channels.dropped[static_cast<std::size_t>(ChannelDropReason::port_unreachable)] = 0;
+void diagnose_channels(DaemonRole role, const PeerReport& peer, Messages& causes) {
+  ChannelCounters channels = peer.recent_channels;
+  if (role == DaemonRole::gateway) {
+    // A channel without a reader may be a camera that nobody watches.
+    channels.dropped[static_cast<std::size_t>(ChannelDropReason::unconfigured_channel)] = 0;
+    // If an operator receives the datagrams, no local application needs to.
+    if (!peer.snapshot->operator_name.empty()) {
+      channels.dropped[static_cast<std::size_t>(ChannelDropReason::port_unreachable)] = 0;
+    }
   }
   // Excluding other senders is the purpose of a lease, and no fault.
   channels.dropped[static_cast<std::size_t>(ChannelDropReason::not_lease_holder)] = 0;
@@ -131,8 +137,7 @@ void diagnose_peer(TimePoint now, DaemonRole role, PeerReport& peer) {
         fmt::format("path {} removed (its interface is down, or it cannot rejoin)", name));
   }
   diagnose_datagrams(peer.recent_datagrams, peer.causes);
-  diagnose_channels(peer.recent_channels,
-                    role == DaemonRole::gateway && !snapshot.operator_name.empty(), peer.causes);
+  diagnose_channels(role, peer, peer.causes);
   if (peer.health == Health::ok && !peer.causes.empty()) {
     peer.health = Health::degraded;
   }
@@ -180,10 +185,7 @@ void diagnose_daemon(const Statistics& baseline, StatusReport& report) {
             report.file_errors.saved_ports);
   report_if(!report.file_errors.reload.empty(), "reload failed, so the previous keys apply: {}",
             report.file_errors.reload);
-  const auto conflict_count = std::ranges::count_if(report.peers, [](const PeerReport& peer) {
-    return peer.snapshot->state.is_connected &&
-           peer.snapshot->connection.has_conflicting_gateway_list;
-  });
+  const std::size_t conflict_count = build_membership_report(report).conflict_count;
   report_if(conflict_count > 0,
             "{} peers have another gateway list with the same version; increase the version",
             conflict_count);
@@ -221,6 +223,7 @@ StatusReport build_status_report(TimePoint now, const DaemonIdentity& identity,
     add_counters(report.channel_totals, window.latest->channel_totals);
     append_peers(now, window, report);
     report.clients = window.latest->clients;
+    report.snapshots.push_back(window.latest);
   }
   std::ranges::sort(report.peers, {}, [](const PeerReport& peer) {
     const double miss_ratio =
@@ -234,6 +237,11 @@ StatusReport build_status_report(TimePoint now, const DaemonIdentity& identity,
 double get_miss_ratio(const DatagramCounters& counters) {
   return get_ratio(sum_counts(counters.refused) + counters.unknown + counters.missed,
                    counters.acknowledged + counters.delivered);
+}
+
+bool has_stopped_confirming(const PeerReport& peer) {
+  return peer.snapshot->connection.datagrams.acknowledged > 0 &&
+         peer.recent_datagrams.unknown > peer.recent_datagrams.acknowledged;
 }
 
 bool is_faulty(const PathStatistics& path) {

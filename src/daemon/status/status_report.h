@@ -26,7 +26,7 @@ struct FileErrors {
   std::string saved_ports;
 };
 
-/// In the order in which an operator needs to see them.
+/// In the order in which an operator needs to see them. The metric robot_health exports the values.
 enum class Health : std::uint8_t {
   down,      ///< Silent, or without a connection that it should have.
   degraded,  ///< Connected, but with a faulty path or more than 1% of datagrams missing.
@@ -44,6 +44,8 @@ struct PeerReport {
   std::vector<std::string> causes;  ///< Why `health` is not `ok`.
 };
 
+using SharedPeerList = std::shared_ptr<const std::vector<Peer>>;
+
 struct StatusReport {
   DaemonIdentity identity;
   Duration uptime{};
@@ -55,6 +57,8 @@ struct StatusReport {
   std::vector<std::string> problems;  ///< Faults of the daemon or its host.
   std::vector<PeerReport> peers;      ///< By health, then by miss ratio, then by name.
   std::vector<ClientSnapshot> clients;
+  std::vector<std::shared_ptr<const Snapshot>> snapshots;  ///< The latest of each worker.
+  SharedPeerList enrolled_peers;  ///< Only on a gateway: the robots and operators that it accepts.
 };
 
 [[nodiscard]] StatusReport build_status_report(TimePoint now, const DaemonIdentity& identity,
@@ -63,6 +67,9 @@ struct StatusReport {
 
 /// Returns the share of the datagrams of both directions that were refused, unconfirmed or missed.
 [[nodiscard]] double get_miss_ratio(const DatagramCounters& counters);
+/// Returns true if `peer` confirmed deliveries earlier in its connection, but few of the recent
+/// ones.
+[[nodiscard]] bool has_stopped_confirming(const PeerReport& peer);
 using endpoint::get_two_way_status;
 /// Returns true if `path` cannot carry its share of the traffic in both directions.
 [[nodiscard]] bool is_faulty(const PathStatistics& path);

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <vector>
+
+#include "base/link_usage.h"
+
+namespace mpdgram::connection {
+
+struct Path;
+
+/// Accumulates the byte counts of one robot's subflows by path name, so that they outlast subflows
+/// and connections. It does no work per packet.
+class LinkMeter {
+ public:
+  /// The number of names before kOtherPathName.
+  static constexpr std::size_t kMaxNameCount = 8;
+
+  explicit LinkMeter(std::string robot_name) : usage_{.robot_name = std::move(robot_name)} {}
+
+  /// `path` must stay valid until remove_subflow.
+  void add_subflow(const Path& path) { subflows_.push_back({&path}); }
+  void remove_subflow(const Path& path);
+  [[nodiscard]] const LinkUsage& sample_usage(TimePoint now);
+
+ private:
+  /// How much of a subflow's traffic is in `usage_`.
+  struct MeteredSubflow {
+    const Path* path = nullptr;
+    std::uint64_t bytes_sent = 0;
+    std::uint64_t bytes_received = 0;
+  };
+
+  void collect_counts(MeteredSubflow& subflow);
+  PathUsage& find_or_create_usage(std::string_view name);
+
+  std::vector<MeteredSubflow> subflows_;
+  LinkUsage usage_;
+  bool has_changed_ = false;
+};
+
+}  // namespace mpdgram::connection

@@ -1,0 +1,172 @@
+#include "daemon/status/robot_metrics.h"
+
+#include <algorithm>
+#include <map>
+
+#include "base/duration_math.h"
+#include "core/connection/path_name.h"
+
+namespace mpdgram::daemon {
+namespace {
+
+/// A robot's byte counters are exported for this long after its last packet. If it returns later,
+/// they continue from the same values.
+constexpr Duration kUsageExportDuration = std::chrono::minutes{10};
+
+/// What a gateway knows about one enrolled robot. After a replacement of the robot's key, several
+/// workers contribute.
+struct RobotRow {
+  const PeerReport* peer = nullptr;  ///< Null if the robot is not here, or has left in order.
+  std::map<std::string_view, PathUsage> usage;
+  bool has_recent_usage = false;
+};
+using RobotRows = std::map<std::string_view, RobotRow>;
+
+void add_usage(const LinkUsage& usage, bool is_recent, RobotRow& row) {
+  row.has_recent_usage = row.has_recent_usage || is_recent;
+  for (const PathUsage& path : usage.paths) {
+    PathUsage& sum = row.usage[path.name];
+    sum.bytes_sent += path.bytes_sent;
+    sum.bytes_received += path.bytes_received;
+  }
+}
+
+RobotRows build_rows(const StatusReport& report) {
+  RobotRows rows;
+  for (const Peer& peer : *report.enrolled_peers) {
+    if (peer.role == PeerRole::robot) {
+      rows.try_emplace(peer.name);
+    }
+  }
+  // The peers are in order of health, so the best one of a name remains.
+  for (const PeerReport& peer : report.peers) {
+    if (const auto row = rows.find(peer.snapshot->name);
+        row != rows.end() && peer.health != Health::closed) {
+      row->second.peer = &peer;
+    }
+  }
+  for (const auto& snapshot : report.snapshots) {
+    for (const LinkUsage& usage : snapshot->link_usage) {
+      if (const auto row = rows.find(usage.robot_name); row != rows.end()) {
+        add_usage(usage, snapshot->time < usage.change_time + kUsageExportDuration, row->second);
+      }
+    }
+  }
+  return rows;
+}
+
+/// Returns whether each path of a connected robot has a subflow that is not faulty.
+std::map<std::string_view, bool> list_usable_paths(const RobotRow& row) {
+  std::map<std::string_view, bool> paths;
+  const auto add_path = [&](std::string_view name, bool is_usable) {
+    paths[row.usage.contains(name) ? name : kOtherPathName] |= is_usable;
+  };
+  for (const PathStatistics& path : row.peer->snapshot->connection.paths) {
+    if (!path.name.empty()) {
+      add_path(path.name, !is_faulty(path));
+    }
+  }
+  for (const std::string& name : row.peer->snapshot->removed_paths) {
+    add_path(name, false);
+  }
+  return paths;
+}
+
+Labels make_labels(std::string_view robot) { return {{"robot", std::string{robot}}}; }
+
+Labels make_labels(std::string_view robot, const char* label, std::string_view value) {
+  return {{"robot", std::string{robot}}, {label, std::string{value}}};
+}
+
+void add_state_families(FamilyList& list, const RobotRows& rows) {
+  const auto add_family = [&](std::string_view name, std::string_view help, auto add_samples) {
+    list.add_family(name, help);
+    for (const auto& [robot, row] : rows) {
+      if (row.peer != nullptr) {
+        add_samples(robot, row);
+      }
+    }
+  };
+  add_family("robot_health", "0: down, 1: degraded, 2: ok. Absent if the robot is not here.",
+             [&](std::string_view robot, const RobotRow& row) {
+               list.add_sample(static_cast<int>(row.peer->health), make_labels(robot));
+             });
+  add_family("robot_miss_ratio", "The recent share of datagrams missed, refused or unconfirmed.",
+             [&](std::string_view robot, const RobotRow& row) {
+               list.add_sample(get_miss_ratio(row.peer->recent_datagrams), make_labels(robot));
+             });
+  add_family("robot_driven", "1 while the operator holds the robot's lease.",
+             [&](std::string_view robot, const RobotRow& row) {
+               if (const std::string& name = row.peer->snapshot->operator_name; !name.empty()) {
+                 list.add_sample(1, make_labels(robot, "operator", name));
+               }
+             });
+  add_family("robot_path_usable", "1 unless the path is faulty or was removed.",
+             [&](std::string_view robot, const RobotRow& row) {
+               for (const auto& [path, is_usable] : list_usable_paths(row)) {
+                 list.add_sample(is_usable, make_labels(robot, "path", path));
+               }
+             });
+}
+
+void add_usage_families(FamilyList& list, const RobotRows& rows) {
+  const auto add_family = [&](std::string_view name, std::string_view help, auto member) {
+    list.add_family(name, help);
+    for (const auto& [robot, row] : rows) {
+      if (!row.has_recent_usage) {
+        continue;
+      }
+      for (const auto& [path, usage] : row.usage) {
+        list.add_sample(usage.*member, make_labels(robot, "path", path));
+      }
+    }
+  };
+  add_family("robot_uplink_bytes_total", "IP bytes from the robot.", &PathUsage::bytes_received);
+  add_family("robot_downlink_bytes_total", "IP bytes to the robot.", &PathUsage::bytes_sent);
+}
+
+}  // namespace
+
+void add_own_link_families(FamilyList& list, const StatusReport& report) {
+  const ConnectionStatistics& connection = report.peers.front().snapshot->connection;
+  list.add_family("send_rate_bytes_per_second", "The sustainable payload rate.")
+      .add_sample(connection.send_rate.bits_per_second / 8);
+
+  // While a path rejoins it can have two subflows, and a series must not appear twice.
+  std::map<std::string, const PathStatistics*> paths_by_name;
+  for (const PathStatistics& path : connection.paths) {
+    paths_by_name.emplace(connection::sanitize_path_name(path.name), &path);
+  }
+  const auto add_gauge = [&](std::string_view name, std::string_view help, auto get_value) {
+    list.add_family(name, help);
+    for (const auto& [path_name, path] : paths_by_name) {
+      list.add_sample(std::invoke(get_value, *path), {{"path", path_name}});
+    }
+  };
+  add_gauge("path_usable", "1 unless the path is faulty.",
+            [](const PathStatistics& path) { return !is_faulty(path); });
+  add_gauge("path_rtt_seconds", "Smoothed round-trip time.",
+            [](const PathStatistics& path) { return to_seconds(path.smoothed_rtt); });
+  add_gauge("path_loss_ratio", "Uplink packet loss.", &PathStatistics::loss_ratio);
+
+  const auto add_counter = [&](std::string_view name, std::string_view help, auto member) {
+    list.add_family(name, help);
+    for (const PathUsage& path : report.snapshots.front()->link_usage.front().paths) {
+      list.add_sample(path.*member, {{"path", path.name}});
+    }
+  };
+  add_counter("path_sent_bytes_total", "IP bytes sent.", &PathUsage::bytes_sent);
+  add_counter("path_received_bytes_total", "IP bytes received.", &PathUsage::bytes_received);
+}
+
+void add_fleet_families(FamilyList& list, const StatusReport& report) {
+  const RobotRows rows = build_rows(report);
+  list.add_family("robot_enrolled", "1 for each robot in the robots file.");
+  for (const auto& [robot, row] : rows) {
+    list.add_sample(1, make_labels(robot));
+  }
+  add_state_families(list, rows);
+  add_usage_families(list, rows);
+}
+
+}  // namespace mpdgram::daemon
