@@ -120,7 +120,7 @@ class TakeoverDeployment(Deployment):
     def cut_off_gateway(self, gateway_address: str, port_field: str) -> None:
         """Start a firewall rule, without pausing the traffic for it."""
         table = f"ip mpdgram_benchmark_{self.host.replace('.', '_')}"
-        self.callback(subprocess.run, ["nft", f"delete table {table}"], check=True)
+        self.callback(subprocess.check_call, ["nft", f"delete table {table}"])
         self.enter_context(subprocess.Popen(["nft", (
             f"add table {table}; add chain {table} input {{ type filter hook input priority 0; }};"
             f"add rule {table} input ip {port_field[0]}addr {self.host} udp {port_field} "
