@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <string>
+#include <utility>
 
 namespace mpdgram::gstreamer {
 namespace {
@@ -134,33 +135,18 @@ void EncoderControl::set_bitrate(std::uint64_t bitrate) const {
   g_object_set_property(G_OBJECT(encoder_.get()), traits_.bitrate_property, &value);
 }
 
-void EncoderControl::suspend_keyframe_interval() const {
-  struct SavedInterval {
-    const char* property;
-    gint frame_count = 0;
-  } saved{traits_.keyframe_interval_property};
-  g_object_get(encoder_.get(), saved.property, &saved.frame_count, nullptr);
-  if (saved.frame_count == 0) {
-    return;  // The previous request is pending.
+void EncoderControl::prepare_frame(bool is_keyframe_due) {
+  const char* const interval_property = traits_.keyframe_interval_property;
+  if (const auto interval = std::exchange(suspended_keyframe_interval_, std::nullopt)) {
+    g_object_set(encoder_.get(), interval_property, *interval, nullptr);
   }
-  g_object_set(encoder_.get(), saved.property, 0, nullptr);
-  // The probe runs before the encoder takes its next frame.
-  gst_pad_add_probe(
-      GST_VIDEO_ENCODER_SRC_PAD(encoder_.get()), GST_PAD_PROBE_TYPE_BUFFER,
-      [](GstPad* pad, GstPadProbeInfo* info, gpointer data) {
-        if (GST_BUFFER_FLAG_IS_SET(info->data, GST_BUFFER_FLAG_DELTA_UNIT)) {
-          return GST_PAD_PROBE_OK;
-        }
-        const auto& interval = *static_cast<SavedInterval*>(data);
-        g_object_set(GST_PAD_PARENT(pad), interval.property, interval.frame_count, nullptr);
-        return GST_PAD_PROBE_REMOVE;
-      },
-      new SavedInterval{saved}, [](gpointer data) { delete static_cast<SavedInterval*>(data); });
-}
-
-void EncoderControl::request_keyframe() const {
-  if (traits_.keyframe_interval_property != nullptr) {
-    suspend_keyframe_interval();
+  if (!is_keyframe_due) {
+    return;
+  }
+  if (interval_property != nullptr) {
+    g_object_get(encoder_.get(), interval_property, &suspended_keyframe_interval_.emplace(),
+                 nullptr);
+    g_object_set(encoder_.get(), interval_property, 0, nullptr);
   }
   // Vendors rename their elements, so the signal of any row applies to any encoder that has it.
   for (const EncoderTraits& traits : kEncoderTable) {

@@ -28,8 +28,8 @@ class EncoderControl {
   /// Returns 0 if the encoder chooses its own.
   [[nodiscard]] std::uint64_t get_bitrate() const;
   void set_bitrate(std::uint64_t bitrate) const;
-  /// Supplements a force-key-unit event, for the encoders that ignore it.
-  void request_keyframe() const;
+  /// Call it before each frame. It supplements a force-key-unit event, for encoders that ignore it.
+  void prepare_frame(bool is_keyframe_due);
 
  private:
   EncoderControl(Owned<GstElement> encoder, const EncoderTraits& traits)
@@ -37,11 +37,11 @@ class EncoderControl {
 
   [[nodiscard]] bool has_started() const { return GST_STATE(encoder_.get()) > GST_STATE_READY; }
   void apply_default_setting(const char* name, const GValue* value) const;
-  void suspend_keyframe_interval() const;
   [[nodiscard]] Owned<GstStructure> get_controls() const;
 
   Owned<GstElement> encoder_;
   EncoderTraits traits_;
+  std::optional<gint> suspended_keyframe_interval_;
 };
 
 }  // namespace mpdgram::gstreamer

@@ -42,33 +42,26 @@ Sink::Sink(GstBaseSink* element, std::unique_ptr<Client> client, SinkSettings se
     : element_(element),
       settings_(std::move(settings)),
       status_(status),
-      encoder_(EncoderControl::find_upstream(element->sinkpad)),
       client_(std::move(client)),
       sender_(*client_, settings_, draw_first_frame_number()) {
   // A pipeline starts from its sinks, so the encoder still accepts every setting.
-  if (encoder_) {
-    configure_encoder();
+  if (const auto encoder = EncoderControl::find_upstream(element->sinkpad)) {
+    configure_encoder(*encoder);
   }
 }
 
-Sink::~Sink() {
-  feedback_thread_ = {};
-  if (encoder_ && configured_bitrate_ > 0) {
-    encoder_->set_bitrate(configured_bitrate_);
-  }
-}
-
-void Sink::configure_encoder() const {
-  encoder_->apply_default_settings(get_max_bitrate());
-  if (encoder_->disable_intra_refresh()) {
+void Sink::configure_encoder(const EncoderControl& encoder) const {
+  encoder.apply_default_settings(get_max_bitrate(&encoder));
+  if (encoder.disable_intra_refresh()) {
     post_warning(GST_ELEMENT(element_),
-                 std::string{"Turned off `intra-refresh` of "} + encoder_->get_name() +
+                 std::string{"Turned off `intra-refresh` of "} + encoder.get_name() +
                      ", with which it makes no keyframe that a viewer can start from.");
   }
 }
 
-std::uint64_t Sink::get_max_bitrate() const {
-  return settings_.max_bitrate == 0 && encoder_ ? encoder_->get_bitrate() : settings_.max_bitrate;
+std::uint64_t Sink::get_max_bitrate(const EncoderControl* encoder) const {
+  return settings_.max_bitrate == 0 && encoder != nullptr ? encoder->get_bitrate()
+                                                          : settings_.max_bitrate;
 }
 
 void Sink::set_caps(const GstCaps* caps) {
@@ -77,20 +70,20 @@ void Sink::set_caps(const GstCaps* caps) {
 }
 
 void Sink::start_feedback() {
-  encoder_ = EncoderControl::find_upstream(element_->sinkpad);
-  if (encoder_) {
-    configured_bitrate_ = encoder_->get_bitrate();
-    input_gate_.emplace(encoder_->get_input_pad());
-  }
-  if (const std::uint64_t max_bitrate = get_max_bitrate(); max_bitrate > 0) {
+  auto encoder = EncoderControl::find_upstream(element_->sinkpad);
+  if (const std::uint64_t max_bitrate = get_max_bitrate(encoder ? &*encoder : nullptr);
+      max_bitrate > 0) {
     const std::scoped_lock lock{mutex_};
-    sender_.start_rate_control({settings_.min_bitrate, max_bitrate,
-                                encoder_ && encoder_->get_traits().restarts_at_change});
-  } else if (encoder_) {
+    sender_.start_rate_control(
+        {settings_.min_bitrate, max_bitrate, encoder && encoder->get_traits().restarts_at_change});
+  } else if (encoder) {
     post_warning(GST_ELEMENT(element_),
                  std::string{"The bit rate does not follow the network, because "} +
-                     encoder_->get_name() + " has none set. Set its `" +
-                     encoder_->get_traits().bitrate_property + "`, or the sink's `max-bitrate`.");
+                     encoder->get_name() + " has none set. Set its `" +
+                     encoder->get_traits().bitrate_property + "`, or the sink's `max-bitrate`.");
+  }
+  if (encoder) {
+    encoder_input_.emplace(std::move(*encoder));
   }
   feedback_thread_ = std::jthread{std::bind_front(&Sink::run_feedback_loop, this)};
 }
@@ -119,7 +112,7 @@ GstFlowReturn Sink::send_buffer(GstBuffer* buffer) {
   {
     const std::scoped_lock lock{mutex_};
     sender_.send_frame(message, age - usual_age);
-    update_input_gate();
+    update_frame_skipping();
   }
   gst_buffer_unmap(buffer, &map);
   status_.pipeline_delay = usual_age;
@@ -151,7 +144,7 @@ void Sink::run_feedback_loop(const std::stop_token& stop_token) {
 Duration Sink::process_feedback() {
   std::unique_lock lock{mutex_};
   const EncoderRequests requests = sender_.process_feedback();
-  update_input_gate();
+  update_frame_skipping();
   std::optional<std::string> warning;
   if (const auto cause = sender_.get_stall_cause()) {
     warning = warner_.poll_warning(*cause, *client_, settings_);
@@ -172,9 +165,9 @@ Duration Sink::process_feedback() {
   return poll_interval;
 }
 
-void Sink::update_input_gate() const {
-  if (input_gate_) {
-    input_gate_->drop_frames_for(sender_.get_skip_duration());
+void Sink::update_frame_skipping() const {
+  if (encoder_input_) {
+    encoder_input_->drop_frames_for(sender_.get_skip_duration());
   }
 }
 
@@ -182,15 +175,15 @@ void Sink::request_keyframe() const {
   GST_DEBUG_OBJECT(element_, "requesting a keyframe");
   gst_pad_push_event(element_->sinkpad,
                      gst_video_event_new_upstream_force_key_unit(GST_CLOCK_TIME_NONE, TRUE, 0));
-  if (encoder_) {
-    encoder_->request_keyframe();
+  if (encoder_input_) {
+    encoder_input_->request_keyframe();
   }
 }
 
 void Sink::set_bitrate(std::uint64_t bitrate) const {
   GST_DEBUG_OBJECT(element_, "setting the bit rate to %" G_GUINT64_FORMAT, bitrate);
-  if (encoder_) {
-    encoder_->set_bitrate(bitrate);
+  if (encoder_input_) {
+    encoder_input_->set_bitrate(bitrate);
   }
   status_.target_bitrate = bitrate;
   g_object_notify(G_OBJECT(element_), "target-bitrate");

@@ -6,10 +6,9 @@
 #include <mutex>
 #include <thread>
 
-#include "bindings/gstreamer/encoder_control.h"
+#include "bindings/gstreamer/encoder_input.h"
 #include "bindings/gstreamer/frame_parser.h"
 #include "bindings/gstreamer/frame_sender.h"
-#include "bindings/gstreamer/input_gate.h"
 #include "bindings/gstreamer/pipeline_delay.h"
 #include "bindings/gstreamer/stall_warner.h"
 
@@ -37,10 +36,6 @@ class Sink {
   /// The referenced objects must outlive the sink.
   Sink(GstBaseSink* element, std::unique_ptr<Client> client, SinkSettings settings,
        SinkStatus& status);
-  Sink(const Sink&) = delete;
-  Sink& operator=(const Sink&) = delete;
-  /// Restores the encoder's bit rate, which the next start reads again.
-  ~Sink();
 
   void set_caps(const GstCaps* caps);
   [[nodiscard]] GstFlowReturn send_buffer(GstBuffer* buffer);
@@ -48,24 +43,22 @@ class Sink {
   void handle_pause();
 
  private:
-  void configure_encoder() const;
+  void configure_encoder(const EncoderControl& encoder) const;
   void start_feedback();
-  [[nodiscard]] std::uint64_t get_max_bitrate() const;
+  [[nodiscard]] std::uint64_t get_max_bitrate(const EncoderControl* encoder) const;
   void run_feedback_loop(const std::stop_token& stop_token);
   /// Holds the lock only while it asks the sender, because the calls that follow reach the
   /// application. Returns the poll interval.
   Duration process_feedback();
   /// Requires the lock.
-  void update_input_gate() const;
+  void update_frame_skipping() const;
   void request_keyframe() const;
   void set_bitrate(std::uint64_t bitrate) const;
 
   GstBaseSink* element_;
   SinkSettings settings_;
   SinkStatus& status_;
-  std::optional<EncoderControl> encoder_;
-  std::optional<InputGate> input_gate_;
-  std::uint64_t configured_bitrate_ = 0;  ///< The encoder's own setting.
+  std::optional<EncoderInput> encoder_input_;
   // For the streaming thread.
   std::string caps_;
   std::unique_ptr<FrameParser> parser_;

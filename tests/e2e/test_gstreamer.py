@@ -4,6 +4,7 @@ import contextlib
 import signal
 import statistics
 import struct
+import threading
 import time
 
 import pytest
@@ -125,6 +126,22 @@ def test_sink_replaces_only_default_settings_and_uses_the_encoders_unit(link, pi
     wait_until(lambda: sender.get_encoder_property("target-bitrate") == 200_000, "200,000 bit/s")
     assert sender.get_encoder_property("buffer-size") == 200
     assert sender.get_encoder_property("buffer-optimal-size") == 100
+
+
+def test_bit_rate_changes_on_the_thread_that_feeds_the_encoder(fleet, pipelines):
+    robot, _, _ = start_emulated_robot(fleet, "rate_mbps=0.5\n")
+    sender = pipelines.start_sender(robot)
+    encoder, input_threads, change_threads = sender.get_element("encoder"), set(), set()
+
+    def record_input(*_):
+        input_threads.add(threading.get_ident())
+        return Gst.PadProbeReturn.OK
+
+    encoder.get_static_pad("sink").add_probe(Gst.PadProbeType.BUFFER, record_input)
+    encoder.connect("notify::bitrate", lambda *_: change_threads.add(threading.get_ident()))
+
+    wait_until(lambda: change_threads and input_threads, "the bit rate changes")
+    assert change_threads == input_threads
 
 
 def test_steady_pipeline_delay_is_reported_and_not_charged_to_the_lifetime(link, pipelines):

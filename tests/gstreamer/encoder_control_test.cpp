@@ -78,12 +78,13 @@ TEST_P(EncoderControlTest, UsesTheEncodersPropertyUnitAndSignal) {
   const Owned<GstPad> sink_pad{gst_pad_new("sink", GST_PAD_SINK)};
   gst_pad_link_full(GST_VIDEO_ENCODER_SRC_PAD(encoder.get()), sink_pad.get(),
                     GST_PAD_LINK_CHECK_NOTHING);
-  const auto control = EncoderControl::find_upstream(sink_pad.get());
+  auto control = EncoderControl::find_upstream(sink_pad.get());
   ASSERT_TRUE(control);
   EXPECT_EQ(control->get_bitrate(), 0);
 
   control->set_bitrate(800'000);
-  control->request_keyframe();
+  control->prepare_frame(true);
+  control->prepare_frame(false);
 
   const Owned<gchar> value{gst_value_serialize(get_stored_value(G_OBJECT(encoder.get())))};
   EXPECT_STREQ(value.get(), GetParam().expected_value);

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+
+#include "bindings/gstreamer/encoder_control.h"
+#include "mpdgram/clock.h"
+
+namespace mpdgram::gstreamer {
+
+/// Takes requests from any thread, and carries them out between two frames, on the thread that
+/// feeds the encoder. av1enc corrupts its stream if its bit rate changes during a frame.
+class EncoderInput {
+ public:
+  explicit EncoderInput(EncoderControl encoder);
+  EncoderInput(const EncoderInput&) = delete;
+  EncoderInput& operator=(const EncoderInput&) = delete;
+  /// Restores the encoder's own bit rate, which the next start reads again.
+  ~EncoderInput();
+
+  void set_bitrate(std::uint64_t bitrate) const { state_->bitrate = bitrate; }
+  void request_keyframe() const { state_->is_keyframe_due = true; }
+  /// Drops raw frames, which lowers the frame rate, whereas dropping an encoded frame freezes the
+  /// picture. Replaces the previous call. At least one frame in four passes.
+  void drop_frames_for(Duration duration) const;
+
+ private:
+  /// The probe shares it, because a callback can outlast the removal of the probe.
+  struct State {
+    explicit State(EncoderControl control) : encoder(std::move(control)) {}
+    [[nodiscard]] GstPadProbeReturn handle_frame();
+
+    EncoderControl encoder;
+    std::atomic<std::uint64_t> bitrate = 0;  ///< 0: no change is pending.
+    std::atomic<bool> is_keyframe_due = false;
+    std::atomic<gint64> drop_end_time_us = 0;
+    int drop_count = 0;
+  };
+  using StatePointer = std::shared_ptr<State>;
+
+  StatePointer state_;
+  std::uint64_t configured_bitrate_;
+  gulong probe_id_;
+};
+
+}  // namespace mpdgram::gstreamer
