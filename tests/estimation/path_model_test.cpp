@@ -9,12 +9,10 @@
 namespace mpdgram::estimation {
 namespace {
 
-constexpr std::uint16_t kPacketSize = 1000;
-
 class PathModelTest : public testing::Test {
  protected:
   SentPacket make_packet() {
-    return {.number = next_number++, .send_time = now, .wire_size = kPacketSize};
+    return {.number = next_number++, .send_time = now, .wire_size = packet_size};
   }
 
   /// Sends `train_count` trains of `length` packets, and acknowledges each packet at once.
@@ -23,7 +21,7 @@ class PathModelTest : public testing::Test {
       for (int index = 0; index < length; ++index) {
         SentPacket packet = make_packet();
         model.predict_next(packet);
-        busy_end = std::max(busy_end, now) + from_seconds(kPacketSize / rate);
+        busy_end = std::max(busy_end, now) + from_seconds(packet_size / rate);
         const double jitter_share = std::uniform_real_distribution{}(random);
         arrival =
             std::max(arrival, to_peer_time(busy_end, delay + scale_duration(jitter, jitter_share)));
@@ -32,6 +30,7 @@ class PathModelTest : public testing::Test {
     }
   }
 
+  std::uint16_t packet_size = 1000;
   double rate = 1e6;
   Duration delay = 7h;  ///< Includes the clock offset.
   Duration jitter{};
@@ -63,6 +62,16 @@ TEST_F(PathModelTest, SparsePacketsAreNotMistakenForSlowLink) {
   EXPECT_EQ(model.get_link().get_test_time(), kDistantPast);
 }
 
+TEST_F(PathModelTest, JitterOfSmallPairsIsNotMistakenForSlowLink) {
+  packet_size = 100;
+  rate = 1e9;
+  send_trains(20, 1, 100ms);
+  send_trains(1, 1, 0ms);
+  delay += 3ms;
+  send_trains(1, 1, 1s);
+  EXPECT_GT(model.get_capacity(now), 1e6);
+}
+
 TEST_F(PathModelTest, RateFollowsDipAndReturnsToMeanWithoutSamples) {
   send_trains(50, 30, 100ms);
   rate /= 10;
@@ -76,7 +85,7 @@ TEST_F(PathModelTest, EvenTrafficDisprovesRateThatIsTooLow) {
   send_trains(10, 10, 300ms);
   rate = 100e6;
   send_trains(100, 1, 6ms);
-  EXPECT_GT(model.get_capacity(now), 0.95 * kPacketSize / 0.006);
+  EXPECT_GT(model.get_capacity(now), 0.95 * packet_size / 0.006);
 }
 
 TEST_F(PathModelTest, LinkIsCertainlyFastOnlyAfterManyRecentPairs) {

@@ -41,7 +41,8 @@ void OnsetDetector::add_sample(const PathConditions& path, TimePoint send_time) 
 }
 
 void OnsetDetector::handle_shared_queue(TimePoint now) {
-  shared_queue_time_ = now - std::exchange(report_time_, now) < 1200ms ? now : shared_queue_time_;
+  shared_queue_time_ =
+      now - std::exchange(report_time_, now) < kHistoryDuration ? now : shared_queue_time_;
 }
 
 std::optional<OnsetDetector::Onset> OnsetDetector::find_steep_rise(
@@ -63,7 +64,7 @@ std::optional<OnsetDetector::Onset> OnsetDetector::find_onset(const PathConditio
   // The link only seems full: a queue of its own would have drained when it was left idle.
   if (path.now - full_link_time_ < 1s &&
       path.model.get_settled_delay() - path.model.get_base_delay() >= kMaxOwnQueue) {
-    return Onset{0, path.model.get_cross_queue_delay(), true};
+    return Onset{0, path.model.get_cross_queue_delay()};
   }
   // A queue that was shared and standing under a part of the traffic cannot take all of it. A
   // longer one is not that of senders like this one, but of a loss-based flow, which would yield.

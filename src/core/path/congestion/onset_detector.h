@@ -50,7 +50,7 @@ class OnsetDetector {
   TimePoint full_link_time_ = kDistantPast;
   TimePoint spike_time_ = kDistantPast;
   bool has_risen_ = false;
-  /// When the peer last reported a shared queue, and when it last did so twice in a row.
+  /// When the peer last reported a shared queue, and when it last did so repeatedly.
   TimePoint report_time_ = kDistantPast;
   TimePoint shared_queue_time_ = kDistantPast;
 };

@@ -60,7 +60,13 @@ std::optional<PolicerDetector::Bucket> PolicerDetector::add_delivery(TimePoint s
     bucket->is_confirmed = true;
     return bucket;
   }
-  return fit_bucket(kMinEvidence);
+  bucket = fit_bucket(kMinEvidence);
+  if (!bucket && known_rate == 0 && run.ends_burst && run.length >= 4 &&
+      run.end - run.start < 30ms) {
+    // A keyframe was truncated. To wait for the next one would cost more than an error does.
+    return Bucket{send_rate, max_burst_size_.get_value(), true};
+  }
+  return bucket;
 }
 
 std::optional<PolicerDetector::Bucket> PolicerDetector::fit_bucket(int min_evidence) const {

@@ -21,7 +21,7 @@ constexpr double kReservedBytes = 900;
 PolicerModel::PolicerModel(TimePoint now, const PolicerDetector::Bucket& bucket)
     : measured_rate_(std::max(bucket.rate, kMinRate)),
       rate_(kInitialShare * measured_rate_),
-      depth_(std::max(bucket.depth, 3 * kSegmentSize)),
+      depth_(std::max(bucket.depth - kSegmentSize, 3 * kSegmentSize)),
       token_time_(now),
       doubling_bytes_(rate_ * to_seconds(bucket.is_confirmed ? kDoublingTime : kSearchTime)) {}
 

@@ -19,7 +19,7 @@ constexpr Duration kMaxSpacing = 30ms;
 constexpr Duration kMaxTrainSpacing = 200us;
 /// The width of a path's jitter, as a multiple of its mean deviation.
 constexpr double kJitterRange = 3;
-/// Smaller packets are too short on the link to measure it.
+/// Smaller packets are too short on the link to give more than a bound on its rate.
 constexpr double kMinTestSize = 400;
 /// In seconds per byte: 10 Gbit/s.
 constexpr double kMinTimePerByte = 8e-10;
@@ -60,7 +60,6 @@ bool LinkMeter::add_sample(const Sample& sample) {
 
 void LinkMeter::measure_rate(const Sample& sample, Duration wait) {
   const Duration age = sample.time - std::exchange(sample_time_, sample.time);
-  test_time_ = sample.size >= kMinTestSize ? sample.time : test_time_;
   jitter_range_ = scale_duration(sample.jitter, kJitterRange);
   // A packet cannot overtake, so it has the greatest jitter of its train so far. That stretches the
   // start of a train.
@@ -68,9 +67,13 @@ void LinkMeter::measure_rate(const Sample& sample, Duration wait) {
       to_seconds(std::clamp<Duration>(sample.arrival_spacing, 0s, kMaxSpacing)) -
       to_seconds(jitter_range_) / ((train_position_ + 1) * (train_position_ + 2));
   recent_.add_sample(seconds, sample.size, kRecentMemory, compute_retention(age, kRecentLifetime));
+  if (sample.size < kMinTestSize) {
+    return;
+  }
+  const Duration mean_age = sample.time - std::exchange(test_time_, sample.time);
   const double depth = std::min(divide_durations(wait + 1ms, 3 * jitter_range_ + 1ms), 1.0);
   mean_.add_sample(depth * depth * seconds, depth * depth * sample.size, kMeanMemory,
-                   1 / (1 + divide_durations(age, kMeanLifetime)));
+                   1 / (1 + divide_durations(mean_age, kMeanLifetime)));
   // A mean that is too slow would refuse the long trains that could correct it.
   mean_.seconds = std::min(mean_.seconds, mean_.bytes / get_min_rate(sample.time));
 }
