@@ -4,7 +4,7 @@
 
 #include <gtest/gtest.h>
 
-#include "core/path/estimation/delay_predictor.h"
+#include "core/path/estimation/path_model.h"
 
 namespace mpdgram::estimation {
 namespace {
@@ -39,7 +39,7 @@ class PathModelTest : public testing::Test {
   PeerTime arrival;
   PacketNumber next_number = 0;
   std::minstd_rand random{1};
-  DelayPredictor model;
+  PathModel model;
 };
 
 TEST_F(PathModelTest, TrainsRevealLinkRateWhichOutlastsIdlePeriod) {

@@ -6,8 +6,8 @@
 #include <gmock/gmock.h>
 
 #include "core/path/estimation/black_hole_detector.h"
-#include "core/path/estimation/delay_predictor.h"
 #include "core/path/estimation/loss_detector.h"
+#include "core/path/estimation/path_model.h"
 
 namespace mpdgram::estimation {
 namespace {

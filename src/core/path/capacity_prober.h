@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/path/estimation/delay_predictor.h"
+#include "core/path/estimation/path_model.h"
 
 namespace mpdgram::path {
 
@@ -10,7 +10,7 @@ class CapacityProber {
  public:
   /// Starts a train if the rate of `model` is unknown, or if a batch `was_refused` although the
   /// link is idle. No packet of it is larger than `max_packet_size`.
-  void request_train(TimePoint now, const estimation::DelayPredictor& model, bool was_refused,
+  void request_train(TimePoint now, const estimation::PathModel& model, bool was_refused,
                      std::size_t max_packet_size) {
     const bool is_measured = model.is_measured(now);
     if ((is_measured && (!was_refused || model.get_backlog(now) > 0s)) ||

@@ -6,14 +6,15 @@
 
 namespace mpdgram::estimation {
 
-/// Predicts when the packets sent on one subflow arrive, on the peer's clock.
+/// Measures the sending direction of one subflow, and predicts arrivals on the peer's clock.
 ///
 /// The model is a first-in first-out link, which holds the subflow's own queue, in series with a
 /// delay, which includes the queues of other senders. Each report restarts the chain of predictions
 /// at a measured arrival.
-class DelayPredictor {
+class PathModel {
  public:
-  /// Takes packets in sending order. Returns true if `packet` waited for its predecessor.
+  /// Takes packets in sending order. Returns true if `packet` waited for its predecessor. See
+  /// LinkMeter::Sample for `is_shared`.
   bool add_sample(TimePoint now, const SentPacket& packet, PeerTime arrival_time,
                   Duration reverse_jitter, bool is_shared = false);
   /// Predicts the outstanding `packets` again. None had arrived at `report_time`.

@@ -1,4 +1,4 @@
-#include "core/path/estimation/delay_predictor.h"
+#include "core/path/estimation/path_model.h"
 
 #include <cassert>
 #include <cmath>
@@ -14,6 +14,7 @@ constexpr Duration kSpikeMemory = 600ms;
 /// A link that was busy for the first time is left idle for the second.
 constexpr Duration kMaxBusyPeriod = 400ms;
 constexpr Duration kIdlePeriod = 2ms;
+/// Above this utilization, a queue is the subflow's own.
 constexpr double kFullUtilization = 0.7;
 /// A link that releases packets in groups seems faster than it is. So each rate is bounded by one
 /// that needs no proof plus a multiple of the throughput. For bursts, that allows the largest
@@ -25,8 +26,8 @@ constexpr double kSourceThroughputFactor = 1.4;
 
 }  // namespace
 
-bool DelayPredictor::add_sample(TimePoint now, const SentPacket& packet, PeerTime arrival_time,
-                                Duration reverse_jitter, bool is_shared) {
+bool PathModel::add_sample(TimePoint now, const SentPacket& packet, PeerTime arrival_time,
+                           Duration reverse_jitter, bool is_shared) {
   const Duration delay = subtract_clocks(arrival_time, packet.send_time);
   const Duration interval = packet.send_time - std::exchange(latest_send_time_, packet.send_time);
   base_delay_.add_sample(packet.send_time, delay);
@@ -62,8 +63,7 @@ bool DelayPredictor::add_sample(TimePoint now, const SentPacket& packet, PeerTim
   return has_queued;
 }
 
-void DelayPredictor::predict_outstanding(TimePoint now, SentPackets& packets,
-                                         PeerTime report_time) {
+void PathModel::predict_outstanding(TimePoint now, SentPackets& packets, PeerTime report_time) {
   const double capacity = get_capacity(now);
   likely_end_ = earliest_end_ = latest_arrival_;
   for (std::size_t index = 0; index < packets.get_outstanding_count(); ++index) {
@@ -72,18 +72,18 @@ void DelayPredictor::predict_outstanding(TimePoint now, SentPackets& packets,
   }
 }
 
-void DelayPredictor::predict_next(SentPacket& packet) {
+void PathModel::predict_next(SentPacket& packet) {
   idle_time_ = get_backlog(packet.send_time) > 0s ? idle_time_ : packet.send_time;
   extend_chains(packet, get_capacity(packet.send_time));
 }
 
-Duration DelayPredictor::get_drain_time(TimePoint now) const {
+Duration PathModel::get_drain_time(TimePoint now) const {
   return now - idle_time_ < kMaxBusyPeriod
              ? 0s
              : earliest_end_ + kIdlePeriod - to_peer_time(now, get_settled_delay());
 }
 
-void DelayPredictor::extend_chains(SentPacket& packet, double capacity) {
+void PathModel::extend_chains(SentPacket& packet, double capacity) {
   const Duration link_time = scale_duration(1s, packet.wire_size / capacity);
   if (has_sample()) {
     likely_end_ =
@@ -94,17 +94,17 @@ void DelayPredictor::extend_chains(SentPacket& packet, double capacity) {
   packet.expected_arrival = likely_end_;
 }
 
-bool DelayPredictor::is_link_full(TimePoint now) const {
+bool PathModel::is_link_full(TimePoint now) const {
   return recent_throughput_.get_rate(to_local_time(latest_arrival_, 0s)) >
          kFullUtilization * link_.get_rate(now);
 }
 
-double DelayPredictor::get_capacity(TimePoint now) const {
+double PathModel::get_capacity(TimePoint now) const {
   return std::min(link_.get_rate(now),
                   kUnprovenBurstRate + kBurstThroughputFactor * throughput_.get_rate(now));
 }
 
-double DelayPredictor::get_source_rate(TimePoint now) const {
+double PathModel::get_source_rate(TimePoint now) const {
   return std::min({link_.get_rate(now), link_.get_mean_rate(),
                    kUnprovenSourceRate + kSourceThroughputFactor * throughput_.get_rate(now)});
 }
