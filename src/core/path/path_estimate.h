@@ -42,7 +42,7 @@ struct PathEstimate {
   double packet_size = 0;
   /// 0 unless the path is significantly lossy.
   double loss_ratio = 0;
-  /// The risk that recent stalls and outages of the path repeat.
+  /// The risk that recent stalls, outages and rate dips of the path repeat.
   double outage_risk = 0;
   congestion::SendLimit limit;
 
