@@ -82,6 +82,17 @@ TEST_F(ConfirmationPlannerTest, DistantFrameDoesNotInterruptProbes) {
   EXPECT_LT(now, start + 2 * timing.interval);
 }
 
+TEST_F(ConfirmationPlannerTest, ProbeForDistantFrameDoesNotDelayProbesForNewTraffic) {
+  timing.max_hold_time = 20ms;
+  for (int index = 20; index >= 0; --index) {
+    planner.handle_offer(now - index * 10s, 1);
+  }
+  std::ignore = planner.plan_acknowledgement(now, *paths[0], timing, 100ms);
+  EXPECT_GT(planner.get_probe_time(), now + 9s);
+  planner.plan_probe(now + 1s, estimates, timing);
+  EXPECT_EQ(planner.get_probe_time(), now + 1s);
+}
+
 TEST_F(ConfirmationPlannerTest, FindsOnlyConfirmationThatIsNearAndHasNotTimedOut) {
   constexpr ConfirmationPlanner::Slots kBothSlots{0b11};
   EXPECT_FALSE(planner.find_confirmation(now, now + 1s, kBothSlots));

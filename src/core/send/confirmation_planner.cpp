@@ -57,7 +57,9 @@ void ConfirmationPlanner::plan_probe(TimePoint now, const scheduler::PathEstimat
   // A frame that is predicted far ahead must not interrupt the regular probes.
   const TimePoint regular_time = std::max(now + rtt, latest_time_ + timing.interval);
   const TimePoint time = select_time(now + rtt, path, timing);
-  add_probe(now, path, time > regular_time + timing.interval ? regular_time : time, rtt);
+  latest_time_ = latest_times_[path.slot] =
+      time > regular_time + timing.interval ? regular_time : time;
+  add_confirmation(now, path, latest_time_, true);
   if (timing.uses_markers) {
     const auto fastest = std::ranges::min_element(estimates, {}, &path::PathEstimate::smoothed_rtt);
     plan_marker(path, *path::find_path(paths_, fastest->slot));
@@ -65,13 +67,6 @@ void ConfirmationPlanner::plan_probe(TimePoint now, const scheduler::PathEstimat
   const Duration max_rtt =
       std::ranges::max(estimates, {}, &path::PathEstimate::smoothed_rtt).smoothed_rtt;
   plan_time_ = latest_time_ + timing.interval / 2 - std::min(max_rtt, kDefaultLifetime);
-}
-
-void ConfirmationPlanner::add_probe(TimePoint now, const path::Path& path, TimePoint answer_time,
-                                    Duration rtt) {
-  latest_time_ = latest_times_[path.slot] = answer_time;
-  probes_.push_back({.slot = path.slot, .send_time = answer_time - rtt});
-  add_confirmation(now, path, answer_time - rtt, 0s);
 }
 
 void ConfirmationPlanner::plan_marker(const path::Path& path, const path::Path& fastest) {
@@ -119,21 +114,15 @@ path::Path* ConfirmationPlanner::poll_probe(TimePoint now) {
 
 Duration ConfirmationPlanner::plan_acknowledgement(TimePoint now, const path::Path& path,
                                                    const Timing& timing, Duration max_delay) {
-  const Duration rtt = path.get_liveness().predict_rtt();
-  const TimePoint immediate_time = now + rtt;
+  const TimePoint immediate_time = now + path.get_liveness().predict_rtt();
   const bool is_awaited = timing.max_hold_time > 0s && is_periodic(now);
   max_delay = is_awaited ? kMaxAwaitedDelay : max_delay;
   if (const TimePoint earliest = immediate_time + kMinAcknowledgementDelay;
       latest_time_ < earliest) {
     const TimePoint time = select_time(earliest, path, timing);
-    if (is_awaited && time > immediate_time + max_delay) {
-      add_probe(now, path, time, rtt);
-    } else {
-      latest_time_ = std::min(time, immediate_time + max_delay);
-      add_confirmation(
-          now, path, now,
-          std::chrono::round<std::chrono::milliseconds>(latest_time_ - immediate_time));
-    }
+    latest_time_ = std::min(time, immediate_time + max_delay);
+    const bool needs_probe = is_awaited && time > latest_time_;
+    add_confirmation(now, path, needs_probe ? time : latest_time_, needs_probe);
   }
   return std::chrono::round<std::chrono::milliseconds>(
       std::min(latest_time_ - immediate_time, max_delay));
@@ -160,14 +149,18 @@ TimePoint ConfirmationPlanner::select_time(TimePoint earliest, const path::Path&
   return regular_time >= earliest && time >= earliest ? time : *frame_time + offset;
 }
 
-void ConfirmationPlanner::add_confirmation(TimePoint now, const path::Path& path,
-                                           TimePoint request_time, Duration delay) {
+void ConfirmationPlanner::add_confirmation(TimePoint now, const path::Path& path, TimePoint time,
+                                           bool needs_probe) {
   std::erase_if(pending_,
                 [now](const Confirmation& old) { return old.timeout + kDefaultLifetime < now; });
-  pending_.push_back({.slot = path.slot,
-                      .request_time = request_time,
-                      .expected_time = latest_time_,
-                      .timeout = path.get_liveness().predict_timeout(request_time, delay)});
+  const TimePoint probe_time = time - path.get_liveness().predict_rtt();
+  const TimePoint request_time = needs_probe ? probe_time : now;
+  pending_.push_back(
+      {path.slot, request_time, time,
+       path.get_liveness().predict_timeout(request_time, probe_time - request_time)});
+  if (needs_probe) {
+    probes_.push_back({.slot = path.slot, .send_time = probe_time});
+  }
 }
 
 std::optional<ConfirmationPlanner::Confirmation> ConfirmationPlanner::find_confirmation(

@@ -31,7 +31,9 @@ class ConfirmationPlanner {
     TimePoint timeout = kDistantPast;  ///< The acknowledgement timeout of the request.
   };
 
-  explicit ConfirmationPlanner(const path::Paths& paths) : paths_(paths) {}
+  explicit ConfirmationPlanner(const path::Paths& paths) : paths_(paths) {
+    latest_times_.fill(kDistantPast);
+  }
 
   void handle_offer(TimePoint now, std::size_t batch_size) {
     frames_.handle_offer(now, batch_size);
@@ -71,9 +73,8 @@ class ConfirmationPlanner {
 
   [[nodiscard]] TimePoint select_time(TimePoint earliest, const path::Path& path,
                                       const Timing& timing) const;
-  void add_confirmation(TimePoint now, const path::Path& path, TimePoint request_time,
-                        Duration delay);
-  void add_probe(TimePoint now, const path::Path& path, TimePoint answer_time, Duration rtt);
+  /// Expects a confirmation at `time`, for a probe or else for the Data packet that is sent `now`.
+  void add_confirmation(TimePoint now, const path::Path& path, TimePoint time, bool needs_probe);
   void plan_marker(const path::Path& path, const path::Path& fastest);
 
   const path::Paths& paths_;
