@@ -24,7 +24,7 @@ setting, and would lose the absent robots when that gateway is down.
 | --- | --- |
 | Differences between the status snapshots | Loses up to 5 s of each subflow that ends, and all standby connections. Not built |
 | Count at the socket | Exact on a robot, but a gateway's socket knows no robot. Not built |
-| One `LinkMeter` per robot name, which reads a subflow's counters when sampled and when the subflow ends (chosen) | No work per packet, and one mechanism for both ends. After a modem flap and a gateway restart: 591,952 bytes at the robot and 591,516 at the gateway, against the kernel's 592,528 and 592,360 |
+| One `UsageMeter` per robot name, which reads a subflow's counters when sampled and when the subflow ends (chosen) | No work per packet, and one mechanism for both ends. After a modem flap and a gateway restart: 591,952 bytes at the robot and 591,516 at the gateway, against the kernel's 592,528 and 592,360 |
 
 The meter's table of 8 names also bounds the `path` label, over a gateway's whole lifetime.
 
@@ -36,7 +36,7 @@ The meter's table of 8 names also bounds the `path` label, over a gateway's whol
 - `unknown` outcomes were counted as command misses. They are intended for an application in a container, so the rule now
   uses loss hints, and a separate rule covers robots that confirmed earlier in their connection.
 - A rate window as long as `for` lets one burst fire an alert. Each window is now shorter.
-- The first run against a real shared queue showed that `has_shared_bottleneck` is set for about 4 s and then clear for about 6 s.
+- The first run against a real shared queue showed that `has_shared_bottleneck` is set for about 4 s and then clear for 6 to 20 s.
   The rule `count > N for 2m` fired in one of two runs at 20 times the speed. It now takes the maximum over a window.
 
 `tests/e2e/test_alerts.py` divides every duration of the rules, and the scrape interval, by 20. The daemons' own timeouts do not

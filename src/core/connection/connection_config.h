@@ -8,8 +8,8 @@
 
 #include "base/packet_io.h"
 #include "base/path_slot.h"
-#include "core/connection/link_meter.h"
 #include "core/connection/transfer.h"
+#include "core/connection/usage_meter.h"
 #include "core/subflow/feature_negotiation.h"
 #include "core/wire/multipath_options.h"
 
@@ -46,9 +46,9 @@ struct FirstSubflow {
 struct ConnectionConfig {
   /// At both ends, `transfer.policy` has the robot's initial profile and weight.
   path::TransferConfig transfer;
-  wire::MpKey local_key;                  ///< The MP_KEY that this end sent.
-  wire::MpKey peer_key;                   ///< The MP_KEY that the peer sent.
-  std::shared_ptr<LinkMeter> link_meter;  ///< If set, it counts the connection's traffic.
+  wire::MpKey local_key;                    ///< The MP_KEY that this end sent.
+  wire::MpKey peer_key;                     ///< The MP_KEY that the peer sent.
+  std::shared_ptr<UsageMeter> usage_meter;  ///< If set, it counts the connection's traffic.
 };
 
 }  // namespace mpdgram::connection

@@ -18,7 +18,7 @@ ConnectionState::ConnectionState(TimePoint now, const ConnectionConfig& connecti
       secret(connection_secret),
       random(random_source),
       transfer(now, connection_config.transfer, context),
-      paths(transfer, config.link_meter.get()),
+      paths(transfer, config.usage_meter.get()),
       authenticator(secret, is_robot()),
       outbox(random.draw_integer()),
       settings(is_robot(), config.transfer.policy) {}

@@ -8,8 +8,8 @@
 
 #include <boost/container/static_vector.hpp>
 
-#include "core/connection/link_meter.h"
 #include "core/connection/transfer.h"
+#include "core/connection/usage_meter.h"
 #include "core/subflow/subflow.h"
 
 namespace mpdgram::connection {
@@ -44,7 +44,7 @@ class PathSet {
   using List = boost::container::static_vector<Path*, kMaxSubflows>;
 
   /// `meter` may be null, and otherwise must outlive the object.
-  PathSet(Transfer& transfer, LinkMeter* meter) : transfer_(transfer), meter_(meter) {}
+  PathSet(Transfer& transfer, UsageMeter* meter) : transfer_(transfer), meter_(meter) {}
   PathSet(const PathSet&) = delete;
   PathSet& operator=(const PathSet&) = delete;
   ~PathSet();
@@ -80,7 +80,7 @@ class PathSet {
   void destroy_path(std::unique_ptr<Path>& path);
 
   Transfer& transfer_;
-  LinkMeter* meter_;
+  UsageMeter* meter_;
   std::array<std::unique_ptr<Path>, kMaxSubflows> slots_;
   std::array<std::uint64_t, kMaxSubflows> latest_numbers_{};
   bool has_opened_ = false;

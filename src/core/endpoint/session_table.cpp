@@ -31,11 +31,11 @@ bool is_control_packet(const wire::PacketView& view) {
 Session& SessionTable::create_session(TimePoint now, SessionSetup setup) {
   if (!setup.is_operator) {
     const std::string robot_name = setup.config.transfer.is_robot ? "" : setup.peer_name;
-    auto& meter = link_meters_[robot_name];
+    auto& meter = usage_meters_[robot_name];
     if (!meter) {
-      meter = std::make_shared<connection::LinkMeter>(robot_name);
+      meter = std::make_shared<connection::UsageMeter>(robot_name);
     }
-    setup.config.link_meter = meter;
+    setup.config.usage_meter = meter;
   }
   auto& entry = entries_[setup.config.transfer.connection_id];
   entry = std::make_unique<Entry>(now, setup, context_, random_);
@@ -316,8 +316,9 @@ std::optional<ConnectionStatistics> SessionTable::sample_statistics(TimePoint no
 
 std::optional<LinkUsage> SessionTable::sample_link_usage(TimePoint now, const LinkUsage* previous) {
   const auto next =
-      previous == nullptr ? link_meters_.begin() : link_meters_.upper_bound(previous->robot_name);
-  return next == link_meters_.end() ? std::nullopt : std::optional{next->second->sample_usage(now)};
+      previous == nullptr ? usage_meters_.begin() : usage_meters_.upper_bound(previous->robot_name);
+  return next == usage_meters_.end() ? std::nullopt
+                                     : std::optional{next->second->sample_usage(now)};
 }
 
 void SessionTable::collect_statistics(TimePoint now, Statistics& statistics) const {

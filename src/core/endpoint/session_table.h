@@ -181,7 +181,7 @@ class SessionTable {
   absl::flat_hash_map<ConnectionId, std::unique_ptr<Entry>> entries_;
   absl::btree_map<Cursor, Entry*> live_entries_;
   /// By the name of the robot, which outlasts a replacement of its key.
-  absl::btree_map<std::string, std::shared_ptr<connection::LinkMeter>> link_meters_;
+  absl::btree_map<std::string, std::shared_ptr<connection::UsageMeter>> usage_meters_;
   Cursor latest_position_ = 0;
   std::vector<Sweep> sweeps_;
   EntryList<&Entry::transmit_hook> transmit_queue_;

@@ -1,4 +1,4 @@
-#include "core/connection/link_meter.h"
+#include "core/connection/usage_meter.h"
 
 #include <algorithm>
 #include <utility>
@@ -7,13 +7,13 @@
 
 namespace mpdgram::connection {
 
-void LinkMeter::remove_subflow(const Path& path) {
+void UsageMeter::remove_subflow(const Path& path) {
   const auto subflow = std::ranges::find(subflows_, &path, &MeteredSubflow::path);
   collect_counts(*subflow);
   subflows_.erase(subflow);
 }
 
-const LinkUsage& LinkMeter::sample_usage(TimePoint now) {
+const LinkUsage& UsageMeter::sample_usage(TimePoint now) {
   for (MeteredSubflow& subflow : subflows_) {
     collect_counts(subflow);
   }
@@ -23,7 +23,7 @@ const LinkUsage& LinkMeter::sample_usage(TimePoint now) {
   return usage_;
 }
 
-void LinkMeter::collect_counts(MeteredSubflow& subflow) {
+void UsageMeter::collect_counts(MeteredSubflow& subflow) {
   const Path& path = *subflow.path;
   if (path.name.empty()) {
     return;  // A gateway learns the name at the end of the subflow's handshake.
@@ -37,7 +37,7 @@ void LinkMeter::collect_counts(MeteredSubflow& subflow) {
   has_changed_ = has_changed_ || sent_increase + received_increase > 0;
 }
 
-PathUsage& LinkMeter::find_or_create_usage(std::string_view name) {
+PathUsage& UsageMeter::find_or_create_usage(std::string_view name) {
   std::vector<PathUsage>& paths = usage_.paths;
   auto usage = std::ranges::find(paths, name, &PathUsage::name);
   if (usage == paths.end() && paths.size() >= kMaxNameCount) {

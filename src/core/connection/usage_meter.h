@@ -10,12 +10,12 @@ struct Path;
 
 /// Accumulates the byte counts of one robot's subflows by path name, so that they outlast subflows
 /// and connections. It does no work per packet.
-class LinkMeter {
+class UsageMeter {
  public:
   /// The number of names before kOtherPathName.
   static constexpr std::size_t kMaxNameCount = 8;
 
-  explicit LinkMeter(std::string robot_name) : usage_{.robot_name = std::move(robot_name)} {}
+  explicit UsageMeter(std::string robot_name) : usage_{.robot_name = std::move(robot_name)} {}
 
   /// `path` must stay valid until remove_subflow.
   void add_subflow(const Path& path) { subflows_.push_back({&path}); }
