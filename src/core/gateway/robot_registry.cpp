@@ -32,6 +32,7 @@ Result<void> validate_robots(const std::vector<Peer>& robots) {
 Result<std::vector<PeerChange>> RobotRegistry::list_changes(const std::vector<Peer>& robots) const {
   return validate_robots(robots).map([&] {
     std::vector<Peer> authorized_robots;
+    authorized_robots.reserve(authorized_ids_by_name_.size());
     for (const auto& [name, id] : authorized_ids_by_name_) {
       authorized_robots.push_back((*this)[id].identity);
     }

@@ -43,6 +43,8 @@ constexpr Duration kHighPriorityExcessTime = std::chrono::seconds{1};
 constexpr double kHighPriorityExcessRatio = 0.6;
 /// It admits at least this share of the recent throughput.
 constexpr double kHighPriorityBackoff = 0.9;
+/// A new connection costs extra for this long: it joins its paths, and sends what it has held.
+constexpr Duration kSettlingTime = std::chrono::milliseconds{300};
 /// A growing queue thins the feedback from the first of these delays, and throttles peers from the
 /// second. Most shorter queues are bursts.
 constexpr Duration kThinningQueueDelay = std::chrono::milliseconds{10};
@@ -80,14 +82,17 @@ void LoadController::handle_timeout(TimePoint now) {
         compute_gain(sample_.length, kRateTimeConstant) * (sample_.utilization - utilization_);
     cpu_share_.handle_sample(now, sample_, utilization_);
     unswept_time_ += sample_.length;
+    const std::size_t session_count = sessions_.get_live_count();
+    if (std::exchange(session_count_, session_count) < session_count) {
+      settling_end_time_ = now + kSettlingTime;
+    }
     if (!sweep_) {
-      may_throttle_ = (may_throttle_ && is_limiting()) || has_long_queue();
+      may_throttle_ = (may_throttle_ && is_limiting()) || has_long_queue(now);
       const bool is_falling_behind = sample_.is_saturated && sample_.demand_ratio > 1 &&
                                      sample_.queue_delay >= kThinningQueueDelay;
       sweep_ = {now, std::exchange(unswept_time_, {}),
                 is_limiting() || may_throttle_ || is_falling_behind};
     }
-    session_count_ = sessions_.get_live_count();
   }
   if (!sweep_ || !measure_rates()) {
     return;
@@ -103,9 +108,9 @@ void LoadController::handle_timeout(TimePoint now) {
   sweep_.reset();
 }
 
-bool LoadController::has_long_queue() const {
+bool LoadController::has_long_queue(TimePoint now) const {
   // While robots connect, the throughput is far below the capacity, and their handshakes yield.
-  const bool is_long = sessions_.get_live_count() > session_count_
+  const bool is_long = now < settling_end_time_
                            ? sample_.queue_delay >= endpoint::LoadMonitor::kMaxQueueDelay
                            : sample_.queue_delay * sample_.demand_ratio >= kLongQueueDelay;
   return sample_.is_saturated && is_long;

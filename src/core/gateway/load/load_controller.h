@@ -67,7 +67,7 @@ class LoadController {
   }
   /// Updates the smoothed rates of the next peers. Returns true if that completes the sweep.
   bool measure_rates();
-  [[nodiscard]] bool has_long_queue() const;
+  [[nodiscard]] bool has_long_queue(TimePoint now) const;
   /// Returns the factor by which a share may grow in the current sweep.
   [[nodiscard]] double compute_max_growth() const;
   void update_shares(TimePoint now);
@@ -94,6 +94,7 @@ class LoadController {
   /// Since when high priority alone has kept the queue long, or kNever.
   TimePoint high_priority_excess_start_ = kNever;
   std::size_t session_count_ = 0;  ///< At the latest sample.
+  TimePoint settling_end_time_ = TimePoint::min();
   std::size_t sender_count_ = 0;
   std::size_t throttled_count_ = 0;
   TimePoint release_time_ = TimePoint::min();  ///< The limits do not end before this.
