@@ -97,3 +97,33 @@ between machines: the sender saves a third, and the receiver nothing.
 The robot daemon rose from 1.6% (1.4 to 2.0) of a core to 2.2% (2.0 to 2.4), although it woke 455 times per second
 instead of 580. Its profile is a quarter context switches, and otherwise flat. It now sets its timer about 165 times per
 second, which is costly in a virtual machine, but we did not isolate the cause.
+
+## What remains after 449e8c0
+
+Prototypes on 449e8c0, with 250 robots on one worker. One gateway alternated between variants every 100 ms, because
+separate runs varied by up to 70%. Cells are CPU ratios, as the median (range) of three runs.
+
+| Option | Interface | Ratio | Decision |
+| --- | --- | --- | --- |
+| Write to clients every 2 ms | 8 clients | 0.83 (0.80 to 0.84) | Built |
+| A tick of 2 ms instead of 0.5 | Library | 0.91 (0.86 to 0.96); with 64 packets per pass 0.87, but 0.98 over veth | Not built: it doubles the median latency, and high priority would need a second socket |
+| One socket with `UDP_SEGMENT` across robots | UDP channel | 0.81 (0.76 to 0.81) | Not built: applications would need a header, and a local client costs the same |
+| One socket with `sendmmsg` | UDP channel | 0.99 (0.99 to 1.00) | No gain |
+| A shared-memory ring | 8 clients | 0.96 (0.92 to 0.97) | Too small |
+| io_uring to receive; to send | Library; UDP channel | 1.06 (1.00 to 1.08); 1.02 (0.99 to 1.02) | No gain |
+| PGO and LTO | Library | 0.97 (0.95 to 1.00) | Too small |
+| Prefetching the whole batch; whole sessions | Library | 1.06 (0.97 to 1.10); 1.01 (1.00 to 1.10) | No gain. Without any prefetching: 1.25 |
+| AF_PACKET; AF_XDP in copy mode | A bare loop over veth | 0.81 to 0.99; 0.56 to 0.74 | Not built: 1 to 2 cores per fleet, for privileges and an own IP layer that bypasses netfilter |
+
+851056d against 449e8c0, in three alternating runs of `mpdgram bench load`, in µs per datagram:
+
+| Interface, robots | Gateway | In 449e8c0 | Robot | In 449e8c0 |
+| --- | --- | --- | --- | --- |
+| `cpp`, 250 | 6.7 (6.5 to 9.7) | 7.1 (6.1 to 7.3) | 22.9 (22.4 to 26.7) | 22.1 (20.4 to 22.6) |
+| `gateway-client`, 250 | 8.2 (8.1 to 8.4) | 8.9 (8.0 to 9.6) | 26.0 (22.9 to 26.6) | 23.2 (22.2 to 29.6) |
+| `gateway-daemon`, 250 | 15.0 (14.8 to 16.3) | 14.5 (13.0 to 15.0) | 25.3 (25.2 to 25.4) | 22.6 (20.3 to 28.0) |
+| `c`, 1 | 15.7 (14.9 to 17.6) | 15.5 (12.9 to 16.1) | 14.2 (13.9 to 16.7) | 14.4 (13.7 to 16.3) |
+| `local-client`, 1 | 23.2 (21.5 to 25.8) | 26.7 (23.1 to 28.7) | 48.9 (47.6 to 51.2) | 48.8 (43.3 to 51.1) |
+| `udp-channel`, 1 | 31.8 (29.1 to 34.2) | 29.5 (28.2 to 30.4) | 31.0 (26.6 to 38.1) | 29.0 (27.2 to 32.1) |
+
+All ranges overlap. The medians of the gateway's UDP channels were 3 to 13% higher in this series and in an earlier one.

@@ -33,3 +33,22 @@ within 30 s, without a coordinator or shared state.
 
 Comparing the counts of single workers would have avoided the one counter that workers share, but with eight workers
 and few robots, a difference of two robots per worker is too coarse.
+
+## Operators
+
+Operators connect to every gateway and counted as robots, so 4, 4, 1, 1 and 1 robots looked balanced. They no longer
+count, and get no invitations (b14bf6a). 11 robots on 5 gateways now end with at most 3 on one.
+
+## A stale capacity
+
+Five seconds of competition for a core left a capacity estimate that was trusted for five minutes. Two gateways stayed
+at 156 and 484 robots, 91% on time.
+
+| Option | Assessment |
+| --- | --- |
+| A shorter lifetime with backoff | A gateway that is really limited would be overloaded again and again. Not built |
+| Discard the estimate once the worker uses more CPU time than it had | Not enough alone: the estimate keeps the worker from getting that much load |
+| The run-queue delay in `/proc` | Omits steal time. Not built |
+| The mean wait of packets in the socket (chosen, with the second option) | Shows every kind of competition. A quota causes no wait until it is exhausted, so it is read from the cgroup, and a reset that proves wrong is not repeated |
+
+The same test now ends at 347 and 293 robots, 98.5% on time on a busy machine.

@@ -71,3 +71,33 @@ flat, and led by functions that first touch a connection's state, which suggests
 A simulated packet costs the same whether it is sent or received, and a handshake no more than other packets.
 The discard cost of a quarter is assumed. An application that polls without sleeping shows full utilization, so
 its gateway declines planned moves, although it is throttled only when it really falls behind.
+
+## Stability on real processes
+
+We had blamed cache misses for the low goodput. A trace of a library gateway with 2,500 robots showed it processing
+140,000 datagrams/s at 85% utilization. But the limits doubled in 0.3 s while robots were still following earlier ones.
+The queue then reached 100 ms, the throughput while discarding became the capacity estimate, and the cycle repeated.
+
+The roofline: a saturated worker read 290,000 to 340,000 packets/s while discarding most of them, about twice what it
+can accept. So five times the capacity cannot be discarded in user space, and the sender has to obey. A socket filter
+could discard in the kernel, but would help only in the first 0.6 s, and cannot know which robots are driven. Not built.
+
+Identical runs differ by up to a factor of two, so these are indications.
+
+| Change | Before | After |
+| --- | --- | --- |
+| A share grows only by the headroom per 250 ms, and discarding lowers the capacity slowly (ec1dade; not separated; library, 2,500 robots) | 59,000 and 64,000/s, control 93.6% | 163,000/s, 100% |
+| Headroom also from the unused capacity (1044317; simulated, on time 1 s after the end) | 98.2% | Over 99% |
+| A flooding robot is told its packet limit (4cb4bd6; its control on time) | 78% | 100% |
+| 64 packets per pass instead of 512 (library, 3,000 robots, three alternating runs) | 57,000, 110,000, 143,000/s | 84,000, 147,000, 163,000/s |
+| The same for the daemon with 2,250 robots | 53,000, 55,000, 57,000/s | 33,000, 39,000, 65,000/s |
+
+The last comparison is inconclusive. Its worst runs refused control traffic, most likely because of a mistake: the new
+limit on high priority followed the capacity estimate, which is too low after an onset. Now only a long queue lowers
+it (851056d). The daemon still misses 99% of control traffic at five times its capacity in two runs of three, where
+control alone is two thirds or more of what it can forward. Driven robots were 100% on time in all of them.
+
+At a failover, handshakes and their sequels took half of the survivor's time. The throughput of that moment became its
+capacity, and the limits cost its own robots up to 95 datagrams. Now handshakes yield beyond a queue of 12 ms, a growing
+queue first only thins the feedback, and throttling waits for a queue of 50 ms while robots connect. With 400 robots,
+about what one core could carry on that machine, the survivor's robots still lost 22 to 101 each.

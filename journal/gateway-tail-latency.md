@@ -1,0 +1,34 @@
+# Tail latency: no step of a worker grows with its connections or keys
+
+## Problem
+
+In 449e8c0, building every connection's statistics for the event log paused a worker for 10 ms four times per second
+at 2,000 connections. Handling a log commit took another 3 ms, and reloading 30,000 keys 85 to 150 ms. High priority
+had a p99 of 22 to 32 ms with 3,000 connections.
+
+## Options
+
+| Step | Chosen | Not built |
+| --- | --- | --- |
+| Collecting log records, commit results, list publication, shutdown | Slices of 128 sessions. The cursor is a serial number, so it survives the end of any session | One continuous sweep for everything: outcomes would come 250 ms later. Commit results read lazily by the ledger: a failed commit would also spoil earlier batches |
+| Incident events | Checked after a session's own inputs ([incident events](incident-events.md)) | Sampling in slices: it keeps the CPU cost |
+| Snapshots | 32 peers per step. Totals add each connection's latest sample, so they never decrease. Another thread compares and frees them | Totals read at the start or the end of the pass: they miss a connection that ends meanwhile, or count it twice |
+| Reloads | The main thread computes the difference, and workers apply 32 changes per step | A shared immutable table: each worker has its own state per robot |
+| Load measurement | 512 peers per step into a histogram. A new limit is applied at a peer's next packet | Rates updated per packet: biased for bursts |
+| Growth of the descriptor table | Done at startup and on the main thread | |
+
+The last row was not on our list. A trace of a failover showed one sample with 28 to 57% utilization at about the same
+number of connections in every run, and so a wait of 20 to 35 ms. We attribute it to the kernel, which waits for an
+RCU grace period when it doubles the descriptor table of a process with several threads.
+
+## Result
+
+The changes (b14bf6a) were measured together, not singly. In three runs on a separate machine, the p99 with 3,000
+connections was 1.1 to 3.1 ms in two. In the third, the virtual processors waited 6.4 s for the host's, against under
+0.5 s otherwise, and the p99 reached 134 ms. With 30,000 keys it was 0.8 to 1.4 ms in all three.
+
+In between, the p99 was 8.4 ms in every phase and at every size. That was no pause: driven robots had begun to hold
+datagrams for up to 8 ms, even on a path with a round trip of 0.1 ms. The hold is now at most half a round trip.
+
+Log rotation runs on the log's own thread, and was not measured. The threads that save `robot-epochs` and
+`channel-ports` still copy their table under a mutex that a handshake needs.
