@@ -123,8 +123,12 @@ class TakeoverChecker {
   /// While the robot obeys `driver`, only a preempted operator may believe that it holds the lease.
   void check_exclusion(TrueTime time, ProcessId driver) {
     const TimeSpan span{time, time + kMaxExpiryNoticeDelay};
+    // An operator may notice an expiry and renew the lease within `span`.
+    const auto covers_span = [span](TimeSpan holding_span) {
+      return holding_span.contains(span.begin) && holding_span.contains(span.end);
+    };
     for (const auto& [process, session] : history_.sessions) {
-      if (process == driver || !session.is_holder(span.begin) || !session.is_holder(span.end) ||
+      if (process == driver || std::ranges::none_of(session.holding_spans, covers_span) ||
           lifecycle_.measure_running_time(process, span) < kMaxExpiryNoticeDelay) {
         continue;
       }
