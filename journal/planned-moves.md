@@ -32,3 +32,30 @@ rolling restart of 12 gateways with 1,200 robots delivered every datagram and co
   transmitted on a connection that knew no capacities. A fixed margin of 50 ms instead of 25 left 0.3, but weakens
   the order on fast links. Subtracting each batch's transmission time at half the old rate left 0.1 to 0.2. Without any
   hold there is no loss, so the rest is the price of the order.
+
+## No loss with operators and long messages
+
+The downlink's delay of one RTT was a guess at when the old gateway had finished. It failed when an operator learned
+of the move later than that, and for a 200 kB message, which takes several round trips.
+[The search](simulated-takeover.md) found a loss in 404 of 2,000 scenarios.
+
+3682254 replaced the guess with an explicit end. The robot asks the old gateway to end its downlink. That gateway first
+waits for the operator to switch, and sends what it has accepted. The robot holds the new gateway's datagrams until the last
+one of those, or until they would be late. In the other direction the operator holds the new gateway's datagrams
+until the old one relays a reset. The robot's own hold ends earlier by the operator's round trip, because a datagram
+released at its last moment had no time left for the second leg. That left 7 of the 2,000.
+
+Order and completeness can still conflict: if a long message on the old connection outlasts the lifetime of a later
+datagram on the new one, one of them must be lost.
+
+The reset of a planned move is marked as such. Before, a dead-man handler could not tell it from a failure, and stopped the robot at each move.
+
+## Restarting a driven robot's daemon
+
+A graceful stop closed the connection in full, which took longer than recovering from a crash. A driven robot's daemon
+now waits only for the outcomes of its own datagrams. Longest time without a command, at 40 ms RTT, in five runs each:
+
+| Commit | `SIGTERM` (ms) | `SIGKILL` (ms) |
+| --- | --- | --- |
+| 449e8c0 | 1,382 to 1,439 | 574 to 644 |
+| 3682254 | 164 to 175 | 153 to 155 |
