@@ -81,6 +81,15 @@ TEST_F(TakeoverViolationsTest, FindsGatewayCommandOnlyOnChannelThatIsNotExempt) 
   EXPECT_THAT(list_violations(), ElementsAre("second_driver"));
 }
 
+TEST_F(TakeoverViolationsTest, AcceptsGatewayCommandOnlyIfHolderNoticesExpiry) {
+  add_outcome(send_command(kGateway, 1s), Outcome::delivered);
+  add_record(kAlice, 1100ms, history::LeaseRecord{LeaseState::free});
+  grant_lease(kAlice, 1150ms);
+  EXPECT_THAT(list_violations(), IsEmpty());
+  add_outcome(send_command(kGateway, 2s), Outcome::delivered);
+  EXPECT_THAT(list_violations(), ElementsAre("second_driver"));
+}
+
 TEST_F(TakeoverViolationsTest, FindsPreemptedOperatorThatDrivesAgain) {
   send_command(kAlice, 1s);
   grant_lease(kSupervisor, 2s);
