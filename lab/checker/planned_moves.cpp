@@ -54,6 +54,23 @@ bool is_superseded(const TakeoverHistory& history, history::ProcessId sender,
   return sender.role == history::ProcessRole::gateway && std::prev(next)->second != sender;
 }
 
+/// Returns the misses that were offered in `span`, by flow and sender. The gateways are one sender,
+/// because a move passes between them.
+auto group_misses(const TakeoverHistory& history, TimeSpan span) {
+  std::map<std::pair<std::uint32_t, history::ProcessId>, std::vector<PlannedMoveLoss>> misses;
+  for (const auto& [sender, datagrams] : history.senders) {
+    const bool is_gateway = sender.role == history::ProcessRole::gateway;
+    for (const TakeoverHistory::Datagram& datagram : datagrams) {
+      if (span.contains(datagram.offer_time) && !datagram.is_received &&
+          !is_superseded(history, sender, datagram.offer_time)) {
+        misses[{datagram.flow, is_gateway ? history::ProcessId{} : sender}].push_back(
+            {sender, &datagram});
+      }
+    }
+  }
+  return misses;
+}
+
 }  // namespace
 
 std::vector<PlannedMoveLoss> find_planned_move_losses(const TakeoverHistory& history,
@@ -74,19 +91,7 @@ std::vector<PlannedMoveLoss> find_planned_move_losses(const TakeoverHistory& his
                             [&](const auto& grant) { return judged.contains(grant.time); })) {
       continue;
     }
-    // By flow and operator. The gateways are one sender, because the move passes between them.
-    std::map<std::pair<std::uint32_t, history::ProcessId>, std::vector<PlannedMoveLoss>> misses;
-    for (const auto& [sender, datagrams] : history.senders) {
-      const bool is_gateway = sender.role == history::ProcessRole::gateway;
-      for (const TakeoverHistory::Datagram& datagram : datagrams) {
-        if (judged.contains(datagram.offer_time) && !datagram.is_received &&
-            !is_superseded(history, sender, datagram.offer_time)) {
-          misses[{datagram.flow, is_gateway ? history::ProcessId{} : sender}].push_back(
-              {sender, &datagram});
-        }
-      }
-    }
-    for (const auto& [key, flow_misses] : misses) {
+    for (const auto& [key, flow_misses] : group_misses(history, judged)) {
       if (std::ranges::all_of(flow_misses, [&](const PlannedMoveLoss& miss) {
             const history::TrueTime time = miss.datagram->offer_time;
             return move.contains(time) &&

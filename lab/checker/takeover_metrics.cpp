@@ -8,6 +8,17 @@
 
 namespace mpdgram::checker {
 
+void TakeoverMetrics::Counts::add_datagrams(std::span<const TakeoverHistory::Datagram> datagrams,
+                                            TimeSpan span, const scenario::Scenario& scenario) {
+  for (const TakeoverHistory::Datagram& datagram : datagrams) {
+    if (span.contains(datagram.offer_time) &&
+        scenario.traffic[datagram.flow].peer == scenario::TrafficPeer::operator_station) {
+      ++offered;
+      delivered += datagram.is_received ? 1 : 0;
+    }
+  }
+}
+
 void TakeoverMetrics::add_robot(const TakeoverHistory& history, const Lifecycle& lifecycle,
                                 const scenario::Scenario& scenario) {
   const history::TrueTime start_time = *lifecycle.get_traffic_start() + scenario.warmup;
@@ -21,21 +32,15 @@ void TakeoverMetrics::add_robot(const TakeoverHistory& history, const Lifecycle&
                         std::min(session.end_time, lifecycle.get_lifetime(process).get_end_time())};
     const bool lasts_to_end = span.begin < end_time - std::chrono::seconds{2} &&
                               span.end >= end_time + std::chrono::seconds{1};
+    const TimeSpan last_second{std::max(span.begin, end_time - std::chrono::seconds{1}), span.end};
     for (const auto& [sender, datagrams] : history.senders) {
       const bool is_robot = sender.role == history::ProcessRole::robot;
-      for (const TakeoverHistory::Datagram& datagram : datagrams) {
-        if ((!is_robot && sender != process) || !span.contains(datagram.offer_time) ||
-            scenario.traffic[datagram.flow].peer != scenario::TrafficPeer::operator_station) {
-          continue;
-        }
-        const auto count_datagram = [&](Counts& counts) {
-          ++counts.offered;
-          counts.delivered += datagram.is_received ? 1 : 0;
-        };
-        count_datagram(is_robot ? metrics.uplink : metrics.commands);
-        if (lasts_to_end && datagram.offer_time >= end_time - std::chrono::seconds{1}) {
-          count_datagram(metrics.last_second);
-        }
+      if (!is_robot && sender != process) {
+        continue;
+      }
+      (is_robot ? metrics.uplink : metrics.commands).add_datagrams(datagrams, span, scenario);
+      if (lasts_to_end) {
+        metrics.last_second.add_datagrams(datagrams, last_second, scenario);
       }
     }
   }

@@ -20,6 +20,10 @@ class TakeoverMetrics {
 
  private:
   struct Counts {
+    /// Counts the datagrams of operators' flows that were offered in `span`.
+    void add_datagrams(std::span<const TakeoverHistory::Datagram> datagrams, TimeSpan span,
+                       const scenario::Scenario& scenario);
+
     std::uint64_t offered = 0;
     std::uint64_t delivered = 0;
   };
