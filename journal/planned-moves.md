@@ -45,6 +45,12 @@ one of those, or until they would be late. In the other direction the operator h
 until the old one relays a reset. The robot's own hold ends earlier by the operator's round trip, because a datagram
 released at its last moment had no time left for the second leg. That left 7 of the 2,000.
 
+With the rebuilt sender, 10 of seeds 200,001 to 204,000 still lost a command, all beside long messages from the
+operator. A message filled the link's queue to 40 ms, and a relayed command has only about half of its lifetime left.
+A queue of at most 10 ms for large batches with long lifetimes left 2, but cost 8% of the messages on a link with 10 ms of
+jitter. Adding the jitter's range to the limit lost none of those, and left 4. Beside 200 kB messages at 8 Mbit/s, control's 99th
+percentile fell from 80 to 50 ms. On an idle link of 100 Mbit/s such a message takes 69 ms instead of 43.
+
 Order and completeness can still conflict: if a long message on the old connection outlasts the lifetime of a later
 datagram on the new one, one of them must be lost.
 

@@ -44,6 +44,12 @@ TEST(LongMessageTest, NeitherDelaysControlNorIsLostToIt) {
   }
 }
 
+TEST(LongMessageTest, LeavesTimeForControlWithShortLifetime) {
+  const Report report = simulate_messages(
+      kOneLink, "size_bytes = 200, priority = 'high', lifetime_ms = 50", "priority = 'normal'");
+  EXPECT_GE(report.get_on_time_ratio("control"), kPromisedRatio);
+}
+
 TEST(LongMessageTest, YieldsToHigherPriorityOnItsChannel) {
   const Report report =
       simulate_messages(kOneLink, "size_bytes = 200, priority = 'high'", "channel = 0");

@@ -9,6 +9,9 @@ using scheduler::remove_unless_all;
 /// The longest backlog that a packet of `low`, and of any other priority, joins.
 constexpr Duration kLowQueueBudget = 25ms;
 constexpr Duration kQueueBudget = 40ms;
+/// The same above the jitter's range, for a large batch with a long lifetime. A relayed command
+/// that follows it has spent half of its lifetime already.
+constexpr Duration kLargeBatchQueueBudget = 10ms;
 /// A batch that waits, for a rise to end or for a reliable path, still arrives this early.
 constexpr Duration kMinSlack = 20ms;
 /// A batch is deferred if the rise and the time by which feedback is overdue together exceed this.
@@ -18,8 +21,10 @@ Duration compute_wait(const PathEstimate& path, const QueuedBatch& batch, Durati
   // A large batch with time for another round trip does not rely on a rate that was not measured.
   const bool awaits_measurement = batch.packet_count > 16 && lifetime > 2 * kDefaultLifetime;
   const Duration backlog = awaits_measurement ? path.max_backlog : path.backlog;
-  return std::max({path.drain_time, path.get_token_wait(),
-                   backlog - (batch.priority == Priority::low ? kLowQueueBudget : kQueueBudget)});
+  const Duration budget = batch.priority == Priority::low ? kLowQueueBudget : kQueueBudget;
+  const Duration excess =
+      awaits_measurement ? path.backlog - kLargeBatchQueueBudget - 3 * path.jitter : 0s;
+  return std::max({path.drain_time, path.get_token_wait(), backlog - budget, excess});
 }
 
 Duration estimate_rise(const PathEstimate& path) {
