@@ -82,5 +82,18 @@ TEST(CapacityTest, ControlStaysOnTimeThroughOnsetWhateverTheWorkerCount) {
   EXPECT_GE(report.get_number("/events/0/first_500ms_on_time_ratio"), 0.5);
 }
 
+TEST(CapacityTest, GrantCyclesThatCorrelateByChanceDoNotLimitFailover) {
+  const Report report{scenario::parse_scenario(R"(
+    duration_s = 8
+    robots = 20
+    traffic = [{priority = "low", rate_pps = 210, burst = 7, start_s = 3}]
+    path = [{name = "a", delay_ms = 15, rate_mbps = 8},
+            {name = "b", delay_ms = 11, rate_mbps = 10, grant_interval_ms = 40, harq_percent = 10}]
+    event = [{at_s = 4, spread_s = 2, path = "a", state = "down"}])",
+                                               "grants.toml")
+                          .value()};
+  EXPECT_EQ(report.get_number("/refused"), 0);
+}
+
 }  // namespace
 }  // namespace mpdgram::simulator
