@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <string_view>
 
+#include "lab/simulator/capacity_scenario.h"
 #include "lab/simulator/promise_scenario.h"
 #include "lab/simulator/scenario_writer.h"
 #include "lab/simulator/takeover_scenario.h"
@@ -15,6 +16,8 @@ constexpr double kMaxFaultSeconds = 8;
 
 /// Every seed that is a multiple of this is a scenario of generate_promise_scenario.
 constexpr std::uint64_t kPromiseSeedInterval = 4;
+/// The last seed in each interval of this length is one of generate_capacity_scenario.
+constexpr std::uint64_t kCapacitySeedInterval = 8;
 
 class FaultScenarioWriter : ScenarioWriter {
  public:
@@ -267,6 +270,9 @@ GeneratedScenario generate_scenario(std::uint64_t seed, bool has_operators) {
   }
   if (seed % kPromiseSeedInterval == 0) {
     return {.text = generate_promise_scenario(seed)};
+  }
+  if ((seed + 1) % kCapacitySeedInterval == 0) {
+    return generate_capacity_scenario(seed);
   }
   return generate_fault_scenario(seed);
 }

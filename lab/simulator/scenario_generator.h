@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 
 #include "mpdgram/policy.h"
@@ -17,6 +18,9 @@ struct GeneratedScenario {
   bool is_recovery_expected = false;
   std::uint32_t fault_end_s = 0;  ///< No event starts later.
   std::uint32_t gateway_count = 1;
+  /// Set for a scenario of generate_capacity_scenario: the share of the datagrams below `high`
+  /// priority that the links can certainly deliver on time.
+  std::optional<double> fitting_ratio;
 };
 
 /// Returns a small scenario with random traffic, links, clocks, policies and faults.

@@ -49,11 +49,11 @@ double ScenarioWriter::draw_magnitude(double min, double max) {
   return value >= 10 ? std::round(value) : std::round(value * 1000) / 1000;
 }
 
-void ScenarioWriter::write_preamble(const TransportPolicy& policy) {
+void ScenarioWriter::write_preamble(const TransportPolicy& policy, double warmup_s) {
   write_line(fmt::format("# mpdgram sim FILE --scheduler {} --congestion {} --reorder {}",
                          to_string(policy.scheduler), to_string(policy.congestion),
                          to_string(policy.reorder)));
-  write_line(fmt::format("name = \"search-{0}\"\nseed = {0}\nwarmup_s = 0", seed_));
+  write_line(fmt::format("name = \"search-{0}\"\nseed = {0}\nwarmup_s = {1}", seed_, warmup_s));
   write_number("clock_offset_ms", draw_magnitude(1, 1e9));
   write_number("clock_drift_ppm", draw_element({0.0, kMaxDriftPpm, kMaxDriftPpm}));
 }

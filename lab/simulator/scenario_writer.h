@@ -31,7 +31,7 @@ class ScenarioWriter {
   double draw_magnitude(double min, double max);
 
   /// Writes the command that runs the scenario, its name and seed, and random clock errors.
-  void write_preamble(const TransportPolicy& policy);
+  void write_preamble(const TransportPolicy& policy, double warmup_s = 0);
   void begin_table(std::string_view name);
   void write_line(std::string_view line);
   void write_number(std::string_view key, double value);

@@ -9,6 +9,7 @@
 #include <nlohmann/json.hpp>
 
 #include "lab/scenario/loader.h"
+#include "lab/simulator/capacity_scenario.h"
 #include "lab/simulator/scenario_generator.h"
 #include "lab/simulator/simulator.h"
 #include "runtime/io/parallel.h"
@@ -95,6 +96,9 @@ SearchResult simulate_generated_scenario(std::uint64_t seed, bool has_operators)
   }
   if (result.failure.empty()) {
     result.failure = check_on_time_ratio("steady", result.steady);
+  }
+  if (result.failure.empty() && generated.fitting_ratio) {
+    result.failure = check_capacity_use(*report, *generated.fitting_ratio);
   }
   return result;
 }

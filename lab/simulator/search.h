@@ -25,7 +25,8 @@ struct SearchResult {
   DeliveryCounts datagrams;
   DeliveryCounts steady;    ///< What the on-time guarantee covers, like `failover`.
   DeliveryCounts failover;  ///< Guaranteed only as a mean over scenarios, so not part of `failure`.
-  /// Empty unless a guarantee was violated, the run failed, or traffic did not recover.
+  /// Empty unless a guarantee was violated, the run failed, traffic did not recover, or capacity
+  /// was misused.
   std::string failure;
 };
 

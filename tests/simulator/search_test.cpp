@@ -2,9 +2,11 @@
 
 #include <set>
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
+#include <nlohmann/json.hpp>
 
 #include "lab/scenario/loader.h"
+#include "lab/simulator/capacity_scenario.h"
 #include "lab/simulator/scenario_generator.h"
 
 namespace mpdgram::simulator {
@@ -28,6 +30,27 @@ TEST(OnTimeGuaranteeTest, AllowsForChanceInProportionToTheSampleSize) {
   EXPECT_NE(check_on_time_ratio("steady", {100'000, 98'500}), "");
   EXPECT_EQ(check_on_time_ratio("steady", {1000, 975}), "");
   EXPECT_NE(check_on_time_ratio("steady", {1000, 950}), "");
+}
+
+TEST(CapacityCheckTest, FailsWasteUnusedCapacityBrokenFramesAndLateControl) {
+  using Json = nlohmann::ordered_json;
+  // Half of `data` fits, and exactly that half is sent and delivered.
+  const Json ideal_report = Json::parse(R"({
+    "offered": 11000, "refused": 5000, "delivered": 6000,
+    "traffic": {"control": {"offered": 1000, "delivered": 1000},
+                "data": {"offered": 10000, "complete_burst_ratio": 0.5}}})");
+  const auto check_with = [&](const char* pointer, double value) {
+    Json report = ideal_report;
+    report[Json::json_pointer{pointer}] = value;
+    return check_capacity_use(report, 0.5);
+  };
+  EXPECT_EQ(check_capacity_use(ideal_report, 0.5), "");
+  EXPECT_EQ(check_with("/refused", 4900), "");
+  EXPECT_THAT(check_with("/refused", 4800), testing::StartsWith("wasted capacity"));
+  EXPECT_EQ(check_with("/traffic/data/complete_burst_ratio", 0.46), "");
+  EXPECT_THAT(check_with("/traffic/data/complete_burst_ratio", 0.44),
+              testing::StartsWith("unused capacity"));
+  EXPECT_THAT(check_with("/traffic/control/delivered", 950), testing::HasSubstr("(control)"));
 }
 
 constexpr std::uint64_t kSliceSize = 25;
