@@ -90,6 +90,15 @@ TEST_F(SchedulerTest, TimeoutOutweighsOtherPathsOutagesOnPathThatHasThemToo) {
   EXPECT_THAT(count_selections(), ElementsAre(0, 100));
 }
 
+TEST_F(SchedulerTest, AvoidsFullLinkOnlyIfItsRateVariesAndNoTimeoutHasPassed) {
+  fast.load_ratio = 1;
+  EXPECT_THAT(count_selections(), testing::Each(testing::Ge(30)));
+  fast.mean_excess_delay = 50ms;
+  EXPECT_THAT(count_selections(), ElementsAre(0, 100));
+  slow.overdue_time = 1us;
+  EXPECT_THAT(count_selections(), ElementsAre(100, 0));
+}
+
 TEST_F(SchedulerTest, AvoidsLossierPath) {
   fast.loss_ratio = 0.05;
   EXPECT_THAT(count_selections(), ElementsAre(0, 100));

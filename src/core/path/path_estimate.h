@@ -42,8 +42,10 @@ struct PathEstimate {
   double packet_size = 0;
   /// 0 unless the path is significantly lossy.
   double loss_ratio = 0;
-  /// The risk that recent stalls, outages and rate dips of the path repeat.
+  /// The risk that recent stalls and outages of the path repeat.
   double outage_risk = 0;
+  /// The share of `capacity` that all of the connection's traffic would take.
+  double load_ratio = 0;
   congestion::SendLimit limit;
 
   [[nodiscard]] bool is_policed() const { return limit.policed_rate > 0; }
