@@ -20,7 +20,7 @@ The loss hint tests passed unchanged.
   silence detector took that for a missing answer, and searched for gateways: under gateway overload, 37% were on time
   instead of 48%. A report proves that the peer is not silent, so it has a member of its own.
 - **It did not shorten the code.** The definitions and `ArrivalPredictor` went, and the mechanisms below came. The files of feedback, liveness,
-  confirmations and scheduling grew from 2,046 to about 2,150 lines, with the same 69 constants.
+  confirmations and scheduling grew from 2,046 to about 2,160 lines, and from 69 to 71 constants.
 
 ## Each change by itself
 
@@ -70,6 +70,8 @@ not the interval, is most of the evidence's age. The wait costs commands 8 to 9 
 - **Waiting for a confirmation that the hold cannot cover** gained nothing on modems, and added up to 5 ms to the command median.
 - **A prediction error of 20 packets' transmission time** gained as much on three recordings as the dip risk. It was not kept, because by
   the formula it outweighs a timeout on a thin survivor, and would delay that failover.
+- **A dip risk in proportion to the mean queue**, counted with the outage risk, raised the misses beside an upload on both modems from 0.51% to 1.20%.
+  It now saturates at a mean queue of 4 ms and is a term of its own, which gives 0.51% again.
 - **A hold of 8 ms on loopback** raised the p99 of 1,000 commands per second from 2 to 8.4 ms. It is now at most half of a round trip.
 
 ## What remains

@@ -23,6 +23,19 @@ The generator makes one direction of some paths as short as 0.1 ms, because the 
 by the reverse delay, which hides small errors. The two rarest faults show that a few hundred seeds
 are a smoke test, and that a change to deadlines or logs needs thousands.
 
+## Capacity
+
+The search never offered more than the links carry for long, and had no criterion for it, so release 0.2.0 passed it although
+43% of its transmitted datagrams were late at 1.2 times the capacity. Every eighth seed now has overload, large batches or
+policers. Only whole batches count as goodput, so neither truncating frames nor refusing everything passes.
+
+| Sender | Overload, of 18 | Large batches, of 23 | Policers, of 19 |
+| --- | --- | --- | --- |
+| 449e8c0 | 6 fail | 7 fail | 16 fail |
+| The first path model, before it was merged | 0 | 0 | 16 |
+
+The policer cases differed from those that the model had been tuned on: one path, and loads of up to 2.5 times the policed rate.
+
 ## What it found
 
 | Finding | Rate | State |
