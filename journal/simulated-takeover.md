@@ -46,6 +46,7 @@ a link rate that was estimated from pairs of small packets.
 - The simulated gateways all offer datagrams, whereas one application behind them would use only the newest
   connection. Offers at a superseded gateway are no longer counted, so the 172 above is too high.
 - A miss that had expired before the move was blamed on it.
+- An outcome was required at the end of the run, although a message with a long lifetime could time out just after it.
 - An operator that noticed an expiry and renewed within 150 ms was taken for one that had never noticed it.
 
 ## Channels that nobody reads

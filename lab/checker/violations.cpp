@@ -19,6 +19,9 @@ std::string describe_end(const history::ConnectionKey& key, history::ProcessRole
                      key.gateway);
 }
 
+/// The documented time after a transmission at which its outcome becomes `unknown`.
+constexpr Duration kReportTimeout = std::chrono::seconds{4};
+
 using Position = std::pair<Epoch, SequenceNumber>;
 
 class RobotChecker {
@@ -78,7 +81,7 @@ class RobotChecker {
                         "has passed an earlier one of its channel");
         previous = entry->second;
       }
-      if (datagram.outcome_count == 0 && is_finished) {
+      if (datagram.outcome_count == 0 && is_finished && is_outcome_due(datagram)) {
         report_datagram(Violation::missing_outcome, 1, "has no outcome");
       }
       if (const std::string_view cause = find_contradiction(datagram); !cause.empty()) {
@@ -203,6 +206,12 @@ class RobotChecker {
   }
 
  private:
+  /// Returns false if the run ends before the timeout of a datagram that left at its deadline.
+  [[nodiscard]] bool is_outcome_due(const DatagramHistory& datagram) const {
+    return datagram.offer_time + scenario_.get_lifetime(datagram.flow) + kReportTimeout <
+           *lifecycle_.get_traffic_start() + scenario_.duration + application::kDrainDuration;
+  }
+
   [[nodiscard]] Duration get_max_age(const DatagramHistory& datagram) const {
     return scenario_.get_lifetime(datagram.flow) + clock_error_;
   }
