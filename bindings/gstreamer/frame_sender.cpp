@@ -209,8 +209,8 @@ std::optional<std::uint64_t> FrameSender::update_bitrate(bool is_keyframe_due) {
     return std::nullopt;
   }
   const SendRate share = client_.request_rate_share(*peer, bitrate_controller_->get_demand());
-  const bool is_limited = share.bits_per_second < bitrate_controller_->get_demand();
-  output_meter_.update_rate(client_.get_time(), is_limited ? share.bits_per_second : 0);
+  output_meter_.update_rate(client_.get_time(), share.bits_per_second,
+                            bitrate_controller_->get_demand());
   return bitrate_controller_->handle_share(client_.get_time(), share, is_keyframe_due);
 }
 

@@ -14,13 +14,14 @@ namespace mpdgram::gstreamer {
 class OutputMeter {
  public:
   void add_frame(std::size_t size) { backlog_bits_ += 8.0 * static_cast<double>(size); }
-  /// A `bits_per_second` of 0 means that the network sets no limit.
-  void update_rate(TimePoint now, std::uint64_t bits_per_second) {
+  /// In bits per second. A `share` that meets `demand` is no limit.
+  void update_rate(TimePoint now, std::uint64_t share, std::uint64_t demand) {
     const Seconds elapsed = now - std::exchange(update_time_, now);
-    backlog_bits_ -= rate_ * elapsed.count();
-    rate_ = bits_per_second == 0 ? 0
-                                 : std::max(static_cast<double>(bits_per_second),
-                                            rate_ * std::exp(-elapsed / kRateDecayTime));
+    backlog_bits_ = share < demand ? backlog_bits_ - rate_ * elapsed.count() : 0;
+    // The encoder starts at its full rate.
+    rate_ = std::max(static_cast<double>(share), rate_ == 0
+                                                     ? static_cast<double>(demand)
+                                                     : rate_ * std::exp(-elapsed / kRateDecayTime));
     backlog_bits_ = std::clamp(backlog_bits_, 0.0, rate_ * kMaxBacklog.count());
   }
 
@@ -33,7 +34,7 @@ class OutputMeter {
  private:
   using Seconds = std::chrono::duration<double>;
   /// A keyframe of x264, which has twice the size of a frame, stays below this.
-  static constexpr Seconds kToleratedBacklog{0.045};
+  static constexpr Seconds kToleratedBacklog{0.06};
   /// A short dip of the share is for the bit rate to follow.
   static constexpr Seconds kRateDecayTime{1};
   static constexpr Seconds kMaxBacklog{0.25};

@@ -143,7 +143,9 @@ TEST_F(FrameExchangeTest, SkipsInputOnlyWhileOutputExceedsALimitedShare) {
   EXPECT_LE(sender_.get_skip_duration(), 0s);
 
   robot_.rate = 500'000;
-  send_frame();
+  send_frame({.type = MessageType::delta_frame, .frame = frame});
+  EXPECT_LE(sender_.get_skip_duration(), 0s);  // The bit rate follows first.
+  run_encoder(2s);
   send_frame({.type = MessageType::delta_frame, .frame = frame});
   EXPECT_GT(sender_.get_skip_duration(), 33ms);
 }
