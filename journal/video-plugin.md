@@ -10,8 +10,7 @@ periodic keyframe, and the bit rate never fell. Nothing may be resent or coded, 
 
 - **A 16-byte header with a frame number.** With bare frames, the source would know only of gaps, and all channels
   share one sequence: every lost telemetry datagram would freeze both cameras. The header also carries the caps in
-  keyframes, so the source needs no setting for the codec. The frame number is the client's send identifier, so a
-  hint needs no table.
+  keyframes, so the source needs no setting for the codec.
 - **Two sources of keyframe requests.** The transport's loss hint is the early one. The source's own request covers
   what no hint can: a viewer that starts late, and one that is too slow for its deadline.
 - **The outcome `unknown` causes no keyframe.** Every frame has that outcome while nobody watches.
@@ -20,7 +19,43 @@ periodic keyframe, and the bit rate never fell. Nothing may be resent or coded, 
 - **No wait for the pipeline's latency.** A sink normally renders at the timestamp plus that latency, which would
   spend lifetime. `get_times` makes only frames that are ahead of the clock wait, so files are still paced.
 
+## Recovery points (d959b07)
+
+Buffer flags corrupted 86% of x265's pictures on a lossless network and a third of x264's with intra refresh, and
+hid every keyframe of a Jetson. The sink now parses the frames.
+
+- **H.264 recovery points are not keyframes.** The pictures before the refresh completes would have to be decoded and
+  hidden, which the source cannot make a decoder do, and the freeze would last a whole refresh period. x264enc answers
+  a request with another refresh, so the sink turns that property off. A pipeline starts from its sinks, so it can.
+- **An H.265 CRA picture is a keyframe, after an end-of-sequence unit.** Without that unit ffmpeg kept stale
+  references. Accepting only IDR pictures would have left open-GOP cameras without any picture. The sink supplies the
+  unit and missing parameter sets as a preamble, so that the viewer parses no bitstream from a robot.
+- **av1enc 1.22 ignores force-key-unit events.** A keyframe interval of 0 for one frame works.
+- **Properties change only between frames** (9e354a3). Set from the feedback thread, av1enc's bit rate made its stream
+  undecodable until the next keyframe, in two of three runs.
+
+## Delay and timestamps
+
+The sink charged a frame's whole age to the lifetime. A camera with 33 ms of delay lost over 80% of its frames on
+healthy LTE, and counted timestamps lost all after one pause. The usual age is now the least of the last eight, each
+extrapolated by the median drift. It does not rise while the ages fall, so a draining backlog is dropped. A backlog
+that grows steadily looks exactly like counted timestamps at too low a frame rate: it is sent, reported and warned of.
+
+The source keeps the sender's timestamps. The first version announced a latency of the lifetime plus 100 ms. A sink
+with `sync=true` then blocked the source until the following frames had expired, and showed 24 of 180. The latency and
+the tolerated drift now add up to one lifetime.
+
+`only-when-watched` is off by default, so that a takeover finds the bit rate already up.
+
+## Caps from a robot
+
+150 KB of braces overflowed the stack of `gst_caps_from_string`. A limit on the size and the brackets was not enough:
+within seconds the fuzzer found that GStreamer leaks a malformed array, and that GLib keeps every field name for ever.
+The source now matches the text against a flat grammar first, and limits new names.
+
 ## Following the rate
+
+These are the rules of 0.2.0. [video-rate-control.md](video-rate-control.md) has the current ones.
 
 `benchmarks/video_damage.py` on a shared 32-core machine with a load average of 20 to 70. The transport had neither
 messages nor hints yet, so these runs sent each frame as a batch, and only the source requested keyframes. x264
@@ -46,7 +81,7 @@ Two seeds and two cameras each, with the last rule above. The second row also ha
 | From the source only | 3.3 | 1.9% | 0.20 to 0.23 |
 | Also from hints | 2.8 | 1.4% | 0 to 0.13 |
 
-The published series (docs/guide/video.md) is of 27477e8. It was repeated on 02d739f at a load average of up to 160, where
+0.2.0's published series is of 27477e8. It was repeated on 02d739f at a load average of up to 160, where
 13 of 25 emulators were overloaded: 1.8% at 0.2% loss, 0.06 s per path death, 0.29 s per crash and 0.42 s in the drop.
 
 ## Mistakes in the comparison

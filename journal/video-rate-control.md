@@ -1,0 +1,72 @@
+# Video on recorded LTE uplinks
+
+## Problem
+
+With 0.2.0, two 1.5 Mbit/s cameras over two recorded uplinks, with 33 ms of camera delay and an operator 10 ms
+away, were frozen for 11% (Verizon and T-Mobile) and 18% (Verizon and AT&T) of the time. The goal was 3 and 4%, at
+1.8 Mbit/s or more for both cameras. One late packet freezes a camera for 4 to 6 frames: the deadline, the feedback,
+and the next frame. So 3% allows about ten losses a minute, and the Verizon recording alone has about nine stalls.
+
+## What others do
+
+- SCReAM v2 (its Internet-Draft) sets the bit rate from a delay-controlled window and the round-trip time. It divides
+  that by 1.2, and further when its send queue is long or frames exceed their nominal size.
+- WebRTC lowers the encoder's rate by 5 or 10% per update while the data in flight exceeds a window. It measures the
+  encoder's overshoot, corrects the target by at most half, and leaves the rest to a dropper in front of the encoder.
+
+Both react to delay before loss, and compare the encoder's output with its target. Both have one path.
+
+## Method
+
+`FrameSender` and `FrameReceiver` need only a `Client`, so they ran in the simulator on 9e354a3's transport, with a
+model of x264: 86% of the target, keyframes of twice a frame, and its measured lag. The operator's leg was a reserve
+of 22 ms. That harness was throwaway code. Cells are the frozen time in % and the Mbit/s of both cameras. The first
+two have eight seeds, and the third is the mean of six pairs of excerpts. Differences under 0.4 points are noise.
+
+| Controller | Verizon, T-Mobile | Verizon, AT&T | Six pairs | Mbit/s at 0.5% random loss |
+| --- | --- | --- | --- | --- |
+| Follow the published rate, 90% of it on full paths | 6.3, 2.34 | 12.5, 2.09 | 10.5, 2.09 | 2.45 |
+| Use 70% of it | 4.7, 2.19 | 9.6, 1.72 | 7.6, 1.89 | 2.33 |
+| Halve at a loss, recover in about 1 s | 4.5, 2.16 | 7.8, 1.73 | 6.9, 1.84 | 2.12 |
+| Cut in proportion to the frame age that the viewer reports, as SCReAM does with delay | 4.0, 2.13 | 7.6, 1.74 | 5.8, 1.85 | 2.44 |
+| Lower each path's published rate by its delay spikes | 3.8, 2.19 | 6.0, 1.67 | 5.4, 1.81 | 2.46 |
+| Only: a message leaves a path earlier as its slack shrinks | 4.8, 2.37 | 9.5, 2.10 | 8.1, 2.08 | 2.46 |
+| **Both of the last two** (18d7c71) | 2.9, 2.19 | 4.6, 1.70 | 4.4, 1.82 | 2.46 |
+| Both, with half the penalty for spikes | 3.4, 2.24 | 5.9, 1.84 | 5.0, 1.91 | 2.46 |
+
+The last four rows also have the sink's final constants, which alone give 9.3% and 2.05 Mbit/s for the six pairs.
+
+The viewer's reports were the best controller inside the plugin. But the viewer cannot tell a queue from a slower
+path: with paths of 15 and 55 ms and a stronger gain, the rate fell from 2.6 to 0.8 Mbit/s without any loss. The
+sender has the delay of each path, and its published rate serves every application, so the rule went there. It
+replaced a term for the current queue, which gained nothing beside it.
+
+## The goal is missed on the AT&T pair
+
+docs/guide/video.md has the figures of real pipelines. With AT&T, every variant lay on one curve: about 4% at
+1.65 Mbit/s, or 5.5% at 1.85. For 12 s of the minute the better link has under 1 Mbit/s, and the other stalls several
+times a second. We chose the lower frozen time, because a blurred picture can be driven by and a frozen one cannot.
+
+Slack is the strongest lever. Without the operator's leg, the same code gives 1.9% on both pairs. If the robot
+subtracted that leg from its deadlines, it would give 2.3 and 3.6%. That needs the leg's delay in the robot's sender,
+and is not built.
+
+## Other attempts
+
+| Change | Six pairs, from 4.4% | Result |
+| --- | --- | --- |
+| Two temporal layers, and no keyframe for a lost top-layer frame | 3.8% | Kept. At 0.5% random loss, 4.2% in place of 6.2%. A stall usually takes both layers. Of the tested encoders only VP8 has such layers, so x264 gains nothing |
+| No halving after a failed keyframe | 4.2% | Kept all the same: it is for encoders whose keyframes are five times a frame |
+| No second offer of a frame that was refused as `would_block` | 4.2% | Kept for the same encoders |
+| No skipping of the encoder's input | 3.9% | Kept, and since made less eager. OpenH264 on two 750 kbit/s links went from 16% of its frames decoded to 86% with it, before the new sender |
+| A scheduler risk for paths with recent spikes | Worse by 0.3 to 0.9 | It keeps traffic on the better path while that one stalls |
+| An earlier release by the gateway's reorder buffer; a shorter queue budget | Within noise | |
+
+## Wrong guesses
+
+- That the bit rate was the main cause. At a third of the rate, the AT&T pair still froze for 4.6% of the time,
+  because frames were striped over a path that was about to stall.
+- That a short memory for spikes is best. 200 ms gave the most bits per freeze on the recordings, but behind a
+  token bucket the rate returned before the bucket had refilled: 85% of the frames were decoded, and 96% with 600 ms.
+- That the message rule is free. It concentrates a stream on one path, which empties that path's token bucket sooner.
+  At 95 ms it cost 12 points there; 80 ms is the compromise.
