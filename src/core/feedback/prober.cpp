@@ -38,7 +38,6 @@ void Prober::handle_ack_eliciting_sent(TimePoint now, const path::Path& path, Du
       return;
     }
   }
-  latest_send_time_ = now;
   keepalive_time_ = now + delay + kKeepaliveInterval;  // A timed acknowledgement is one too.
   if (now + delay < unanswered_since_) {
     const path::PathLiveness& liveness = path.get_liveness();

@@ -40,7 +40,6 @@ class Prober {
   TimePoint unanswered_since_ = kNever;
   /// When the acknowledgement of `unanswered_since_` has timed out, grace period included.
   TimePoint alarm_time_ = kNever;
-  TimePoint latest_send_time_ = kDistantPast;
   TimePoint keepalive_time_ = kDistantPast;
   TimePoint latest_data_arrival_ = kDistantPast;
   TimePoint request_time_ = kDistantPast;

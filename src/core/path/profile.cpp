@@ -42,9 +42,10 @@ ProfileParameters get_profile_parameters(const TransportPolicy& policy, bool is_
   if (policy.profile != Profile::resilient) {
     return policy.profile == Profile::economy ? kEconomy : kLowLatency;
   }
-  ProfileParameters parameters = is_driven(policy.weight) ? kDriven
-                                 : is_high_priority       ? kHighPriority
-                                                          : kResilient;
+  ProfileParameters parameters = is_high_priority ? kHighPriority : kResilient;
+  if (is_driven(policy.weight)) {
+    parameters = kDriven;
+  }
   if (policy.reorder == ReorderKind::none) {
     parameters.split = Split::none;  // The receiver would drop the slower path's share.
   }
