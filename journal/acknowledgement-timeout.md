@@ -72,6 +72,7 @@ not the interval, is most of the evidence's age. The wait costs commands 8 to 9 
   the formula it outweighs a timeout on a thin survivor, and would delay that failover.
 - **A dip risk in proportion to the mean queue**, counted with the outage risk, raised the misses beside an upload on both modems from 0.51% to 1.20%.
   It now saturates at a mean queue of 4 ms and is a term of its own, which gives 0.51% again.
+- **A longest hold of 28 ms** for the lower priorities raised the fleet's p99 from 66 to 70.5 ms. With 25 ms it is 68, so the limit is 26.
 - **A hold of 8 ms on loopback** raised the p99 of 1,000 commands per second from 2 to 8.4 ms. It is now at most half of a round trip.
 
 ## What remains

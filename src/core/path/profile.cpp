@@ -7,7 +7,7 @@ namespace {
 
 constexpr ProfileParameters kResilient{.confirmation_interval = 30ms,
                                        .min_probing_rate = 25,
-                                       .max_hold_time = 28ms,
+                                       .max_hold_time = 26ms,
                                        .split = Split::all,
                                        .datagrams_per_idle_probe = 20};
 /// These two replace kResilient, and pay with feedback instead of latency.
