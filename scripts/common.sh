@@ -50,7 +50,7 @@ get_job_count() {
   echo "${CMAKE_BUILD_PARALLEL_LEVEL:-$(nproc)}"
 }
 
-# Usage: build_targets BUILD_DIRECTORY TARGET...
+# Usage: build_targets BUILD_DIRECTORY TARGET... Reports the errors of all source files.
 build_targets() {
-  cmake --build "$1" --parallel "$(get_job_count)" --target "${@:2}"
+  cmake --build "$1" --parallel "$(get_job_count)" --target "${@:2}" -- -k 0
 }
