@@ -15,6 +15,8 @@
 
 namespace mpdgram::checker {
 
+struct Analysis;
+
 struct ReportOptions {
   std::string mode = "sim";  ///< "sim" or "run".
   TransportPolicy policy;
@@ -30,6 +32,12 @@ struct ReportOptions {
 [[nodiscard]] Result<nlohmann::ordered_json> make_report(
     const scenario::Scenario& scenario, const history::History& history,
     const emulation::NetworkStatistics& network, const ReportOptions& options);
+
+/// The same for a caller that also reads the result of analyze_history.
+[[nodiscard]] nlohmann::ordered_json describe_analysis(const scenario::Scenario& scenario,
+                                                       const Analysis& analysis,
+                                                       const emulation::NetworkStatistics& network,
+                                                       const ReportOptions& options);
 
 [[nodiscard]] std::uint64_t count_violations(const nlohmann::ordered_json& report);
 

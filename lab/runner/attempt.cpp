@@ -22,6 +22,8 @@ constexpr const char* kEntryFileName = "entries.jsonl";
 
 }  // namespace
 
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostPlacement, name, robots, gateways, emulated_robots)
+
 AttemptSummary summarize_attempt(const nlohmann::json& entries) {
   AttemptSummary summary;
   for (const nlohmann::json& entry : entries) {
@@ -31,6 +33,10 @@ AttemptSummary summarize_attempt(const nlohmann::json& entries) {
     if (entry.contains("clock")) {
       const auto [time, offset, error] = entry["clock"].get<std::array<Duration::rep, 3>>();
       summary.clock_samples.push_back({Duration{time}, Duration{offset}, Duration{error}});
+    } else if (entry.contains("placement")) {
+      entry["placement"].get_to(summary.placement);
+    } else if (entry.contains("load")) {
+      summary.load.merge_with(entry["load"].get<HostLoad>());
     } else if (entry.contains("process_failure")) {
       summary.process_failures.push_back(entry["process_failure"]);
     } else if (entry.contains("external_fault")) {
@@ -43,9 +49,9 @@ AttemptSummary summarize_attempt(const nlohmann::json& entries) {
   return summary;
 }
 
-void Attempt::record_start(std::uint64_t run_id) const {
+void Attempt::record_start(std::uint64_t run_id, const HostPlacement& placement) const {
   create_directories(directory_);
-  append_entry({{"run_id", run_id}});
+  append_entry({{"run_id", run_id}, {"placement", placement}});
 }
 
 void Attempt::record_traffic_start(std::chrono::system_clock::time_point wall_time) const {
@@ -57,6 +63,8 @@ void Attempt::record_clock_sample(const ClockSample& sample) const {
   append_entry(
       {{"clock", {sample.local_time.count(), sample.offset.count(), sample.error.count()}}});
 }
+
+void Attempt::record_load(const HostLoad& load) const { append_entry({{"load", load}}); }
 
 void Attempt::record_process_failure(const std::string& description) const {
   append_entry({{"process_failure", description}});

@@ -8,6 +8,7 @@
 #include <nlohmann/json_fwd.hpp>
 
 #include "lab/runner/clock_mapping.h"
+#include "lab/runner/host_load.h"
 #include "lab/runner/run_plan.h"
 
 namespace mpdgram::runner {
@@ -15,11 +16,13 @@ namespace mpdgram::runner {
 /// What an attempt recorded apart from its histories.
 struct AttemptSummary {
   std::uint64_t run_id = 0;
+  HostPlacement placement;
   /// When the traffic starts, in seconds since 1970 on this host's wall clock. 0: not known.
   double traffic_start_wall_time = 0;
   /// If false, the supervisor was killed, and its processes with it.
   bool is_complete = false;
   std::vector<ClockSample> clock_samples;
+  HostLoad load;
   /// Descriptions of processes that crashed or hung.
   std::vector<std::string> process_failures;
   /// Descriptions of kills and pauses that the scenario does not contain.
@@ -43,9 +46,10 @@ class Attempt {
   explicit Attempt(std::filesystem::path directory) : directory_(std::move(directory)) {}
 
   /// Creates the directory. Call it before the other functions that write.
-  void record_start(std::uint64_t run_id) const;
+  void record_start(std::uint64_t run_id, const HostPlacement& placement) const;
   void record_traffic_start(std::chrono::system_clock::time_point wall_time) const;
   void record_clock_sample(const ClockSample& sample) const;
+  void record_load(const HostLoad& load) const;
   void record_process_failure(const std::string& description) const;
   void record_external_fault(const std::string& description) const;
   void record_emulator_result(const emulator::EmulatorResult& result) const;

@@ -49,11 +49,15 @@ void record_host_kill(const AttemptState& attempt, MergedRun& run) {
 
 void merge_summary(const AttemptState& attempt, MergedRun& run) {
   const AttemptSummary& summary = attempt.summary;
+  HostSummary& host = run.hosts.at(attempt.archive.host_index);
+  host.placement = summary.placement;
+  host.load.merge_with(summary.load);
   std::ranges::copy(summary.process_failures, std::back_inserter(run.process_failures));
   std::ranges::copy(summary.external_faults, std::back_inserter(run.external_faults));
   for (const emulator::EmulatorResult& result : summary.emulator_results) {
     merge_statistics(run.emulator.network, result.network);
     merge_health(run.emulator.health, result.health);
+    merge_health(host.emulator_health, result.health);
     run.complete_emulator_count += attempt.archive.attempts.size() == 1 ? 1 : 0;
   }
   if (!summary.is_complete) {
@@ -79,6 +83,7 @@ Duration get_clock_error(const std::deque<AttemptState>& attempts) {
 
 MergedRun merge_archives(std::span<const HostArchive> archives) {
   MergedRun run;
+  run.hosts.resize(archives.size());
   std::deque<AttemptState> attempts;
   std::vector<UnpackTask> tasks;
   for (const HostArchive& archive : archives) {

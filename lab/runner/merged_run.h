@@ -6,12 +6,22 @@
 
 #include "lab/emulator/emulator.h"
 #include "lab/runner/host_archive.h"
+#include "lab/runner/host_load.h"
+#include "lab/runner/run_plan.h"
 
 namespace mpdgram::runner {
+
+/// The sum of all attempts of one host.
+struct HostSummary {
+  HostPlacement placement;
+  HostLoad load;
+  emulator::EmulatorHealth emulator_health;
+};
 
 /// What all hosts of a run recorded, on the clock of host 0.
 struct MergedRun {
   history::History history;
+  std::vector<HostSummary> hosts;  ///< By host index.
   emulator::EmulatorResult emulator;
   /// How many emulators ran from the start of the run to its end.
   std::size_t complete_emulator_count = 0;

@@ -20,6 +20,7 @@ namespace {
 /// Linux allocates ephemeral ports from here on, so a higher port could be taken while the gateway
 /// that owns it is down.
 constexpr std::size_t kPortLimit = 32768;
+constexpr const char* kLocalHostName = "localhost";
 constexpr std::uint16_t kFirstLoopbackPort = 20000;
 /// Datagrams per second that leave a thread headroom for bursts, with the most frequent feedback.
 constexpr double kEmulatorWorkerRate = 7'500;
@@ -121,8 +122,9 @@ SocketAddress add_to_port(SocketAddress address, std::size_t offset) {
 /// The ports of a run are those of the start barrier, the gateways, the relays and the robots.
 Result<RunPlan> place_processes(RunPlan plan) {
   const scenario::Scenario& scenario = plan.scenario;
-  const std::vector<Host> hosts =
-      plan.has_host_list() ? plan.options.hosts : std::vector{Host{"localhost", true, true, true}};
+  const std::vector<Host> hosts = plan.has_host_list()
+                                      ? plan.options.hosts
+                                      : std::vector{Host{kLocalHostName, true, true, true}};
   choose_worker_counts(plan, std::ranges::count_if(hosts, &Host::runs_emulator));
   const std::size_t worker_count = plan.options.emulator_worker_count;
   const std::size_t relay_offset = 1 + scenario.gateway_count;
@@ -168,6 +170,21 @@ Result<RunPlan> place_processes(RunPlan plan) {
 }
 
 }  // namespace
+
+HostPlacement RunPlan::get_local_placement() const {
+  const auto list_indices = [](IndexRange range) {
+    std::vector<std::uint32_t> indices(range.size());
+    std::iota(indices.begin(), indices.end(), range.begin);
+    return indices;
+  };
+  HostPlacement placement{has_host_list() ? options.hosts[options.host_index].name : kLocalHostName,
+                          list_indices(local_robots), list_indices(local_gateways),
+                          list_indices({0, scenario.robot_count})};
+  std::erase_if(placement.emulated_robots, [this](std::uint32_t robot) {
+    return get_emulator_index(robot) != local_emulator;
+  });
+  return placement;
+}
 
 Result<RunPlan> make_run_plan(const scenario::Scenario& scenario,
                               const std::filesystem::path& scenario_path,

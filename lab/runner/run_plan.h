@@ -3,6 +3,7 @@
 #include <chrono>
 #include <filesystem>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "lab/emulator/emulator.h"
@@ -32,6 +33,14 @@ struct RunOptions {
   std::chrono::system_clock::time_point earliest_start_time;
 };
 
+/// What one host runs, as indices of robots and gateways.
+struct HostPlacement {
+  std::string name;
+  std::vector<std::uint32_t> robots;
+  std::vector<std::uint32_t> gateways;
+  std::vector<std::uint32_t> emulated_robots;  ///< Those whose links its emulator carries.
+};
+
 /// Where each part of a run executes. Every host computes it by itself.
 struct RunPlan {
   scenario::Scenario scenario;
@@ -57,6 +66,7 @@ struct RunPlan {
   [[nodiscard]] std::size_t get_emulator_index(std::uint32_t robot) const {
     return robot / emulator_block_size % emulators.size();
   }
+  [[nodiscard]] HostPlacement get_local_placement() const;
   /// Returns what a process of this host binds in order to receive at `address`.
   [[nodiscard]] SocketAddress get_listen_address(const SocketAddress& address) const {
     return is_on_loopback ? address : SocketAddress{.port = address.port, .family = address.family};

@@ -4,8 +4,9 @@
 
 #include "base/duration_math.h"
 #include "base/error.h"
-#include "lab/checker/report.h"
+#include "lab/checker/analysis.h"
 #include "lab/runner/attempt.h"
+#include "lab/runner/host_report.h"
 #include "lab/runner/merged_run.h"
 #include "lab/runner/run_settings.h"
 #include "runtime/log/file_search.h"
@@ -67,6 +68,7 @@ std::vector<std::string> find_invalid_reasons(const Json& report, const MergedRu
   if (!run.process_failures.empty()) {
     reasons.emplace_back("a process failed");
   }
+  std::ranges::move(describe_starved_hosts(report.at("host_details")), std::back_inserter(reasons));
   return reasons;
 }
 
@@ -102,12 +104,15 @@ Result<Json> check_run(const std::filesystem::path& scenario_path,
     }
   }
   const MergedRun run = merge_archives(*archives);
-  auto report = checker::make_report(
-      settings->scenario, run.history, run.emulator.network,
-      {.mode = "run", .policy = settings->policy, .clock_error = run.clock_error});
-  if (report) {
-    add_run_conditions(*report, run, *settings);
+  const checker::ReportOptions options{
+      .mode = "run", .policy = settings->policy, .clock_error = run.clock_error};
+  const auto analysis = checker::analyze_history(settings->scenario, run.history, options);
+  if (!analysis) {
+    return tl::unexpected{analysis.error()};
   }
+  Json report = describe_analysis(settings->scenario, *analysis, run.emulator.network, options);
+  report["host_details"] = describe_hosts(run.hosts, analysis->fleet.robots);
+  add_run_conditions(report, run, *settings);
   return report;
 }
 
@@ -120,6 +125,7 @@ std::string format_run_conditions(const Json& report) {
   if (const int host_count = report.at("hosts"); host_count > 1) {
     text += fmt::format("hosts         {}; times between two hosts are within {:.2f} ms\n",
                         host_count, report.at("clock_error_ms").get<double>());
+    text += format_worst_hosts(report.at("host_details"));
   }
   if (const int slice_count = report.at("bottleneck_slices");
       slice_count > 1 && !report.at("bottlenecks").empty()) {

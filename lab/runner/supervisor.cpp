@@ -18,8 +18,8 @@ namespace mpdgram::runner {
 namespace {
 
 constexpr Duration kTickInterval = std::chrono::milliseconds{10};
-/// A wait that overruns by this much means that the whole host was paused.
-constexpr Duration kMinHostPause = std::chrono::milliseconds{300};
+/// A host that is killed loses at most this much of the record of its load.
+constexpr Duration kLoadInterval = std::chrono::seconds{1};
 /// How long the processes may take to commit their logs and exit.
 constexpr Duration kExitTimeout = std::chrono::seconds{30};
 
@@ -79,7 +79,10 @@ class Supervisor {
       processes_->apply_due_actions(scenario_time);
       const Duration wake_time =
           std::min(processes_->get_next_action_time(), scenario_time + kTickInterval);
-      handle_events(wake_time - scenario_time);
+      const Duration lateness = handle_events(wake_time - scenario_time);
+      if (scenario_time >= Duration{} && scenario_time < host_.plan.scenario.duration) {
+        measure_load(lateness);
+      }
     }
   }
 
@@ -103,7 +106,7 @@ class Supervisor {
           fmt::format("{} is from another run; remove it or choose another output directory",
                       get_working_directory(host_.plan.options).string())};
     }
-    host_.attempt.record_start(run_id);
+    host_.attempt.record_start(run_id, host_.plan.get_local_placement());
     record_clock_samples();
     processes_.emplace(host_, earlier_attempts_);
   }
@@ -125,10 +128,12 @@ class Supervisor {
     }
   }
 
-  void handle_events(Duration timeout) {
+  /// Returns how long after `timeout` the wait ended, which is negative if an event ended it.
+  Duration handle_events(Duration timeout) {
     const history::TrueTime wait_time = read_true_time();
     static_cast<void>(poller_.wait_for_events(timeout));
     const history::TrueTime now = read_true_time();
+    const Duration lateness = now - wait_time - timeout;
     barrier_->exchange_messages();
     while (const std::optional<int> signal_number = signals_.poll_signal()) {
       if (*signal_number == SIGCHLD) {
@@ -139,13 +144,14 @@ class Supervisor {
     }
     if (processes_) {
       record_clock_samples();
-      if (host_.plan.has_host_list() && now - wait_time > timeout + kMinHostPause) {
+      if (host_.plan.has_host_list() && lateness > kMinHostPause) {
         processes_->record_host_pause(wait_time, now);
       }
     }
     if (progress_.is_update_due(now)) {
       progress_.show_progress(now, describe_progress());
     }
+    return lateness;
   }
 
   /// Once the traffic runs, a failed robot or gateway is a finding for the report.
@@ -159,6 +165,18 @@ class Supervisor {
     const auto failure = processes_ ? processes_->collect_exits() : std::nullopt;
     if (failure && barrier_->get_state().phase != Phase::running) {
       throw std::runtime_error{*failure};
+    }
+  }
+
+  void measure_load(Duration timer_lateness) {
+    const history::TrueTime now = read_true_time();
+    if (!load_meter_) {
+      load_meter_.emplace(now - std::max(timer_lateness, {}));
+    }
+    load_meter_->add_timer_lateness(timer_lateness);
+    if (now >= load_meter_->get_interval_start() + kLoadInterval ||
+        get_scenario_time() >= host_.plan.scenario.duration) {
+      host_.attempt.record_load(load_meter_->finish_interval(now));
     }
   }
 
@@ -202,6 +220,7 @@ class Supervisor {
   std::vector<ClockSample> unrecorded_samples_;
   std::unique_ptr<StartBarrier> barrier_;
   ProgressDisplay progress_;
+  std::optional<HostLoadMeter> load_meter_;  ///< From the start of traffic.
   std::optional<io::ChildProcess> emulator_;
   std::optional<ProcessTable> processes_;  ///< From the start of the attempt.
 };

@@ -65,6 +65,32 @@ def test_killed_gateway_host_rejoins(fleet):
     assert len(list(run.output.iterdir())) == len(ROLES)
 
 
+def test_report_names_a_starved_emulator_host_and_attributes_its_misses(fleet):
+    run = MultiHostRun(fleet, 4)
+    run.start_traffic()
+    # Like a hypervisor, this stops the whole host, each time for longer than the deadline.
+    process_ids = [run.hosts[0].popen.pid, *list_children(run.hosts[0]).values()]
+    for _ in range(10):
+        for signal_number, duration_s in (signal.SIGSTOP, 0.2), (signal.SIGCONT, 0.05):
+            for process_id in process_ids:
+                os.kill(process_id, signal_number)
+            time.sleep(duration_s)
+    report = run.get_report()
+
+    hosts = report["host_details"]
+    assert hosts[0]["starved"] and hosts[0]["stall_ratio"] > 0.2
+    assert hosts[0]["stall_ratio"] == max(host["stall_ratio"] for host in hosts)
+    assert any(f"host 0 ({hosts[0]['name']}) was starved" in reason
+               for reason in report["invalid_reasons"])
+    assert [set(host["roles"]) for host in hosts] == [set(roles.split(",")) for roles in ROLES]
+    assert hosts[0]["roles"]["emulator"]["missed"] > hosts[3]["roles"]["emulator"]["missed"]
+    for role in "robot", "emulator":
+        counts = [host["roles"][role] for host in hosts if role in host["roles"]]
+        assert sum(count["offered"] for count in counts) == report["offered"]
+        assert sum(count["missed"] for count in counts) == report["offered"] - report["delivered"]
+    assert sum(host["roles"]["gateway"]["missed"] for host in hosts[1:3]) > 0
+
+
 def test_host_finishes_after_host_0_has_started_the_next_run(fleet):
     run = MultiHostRun(fleet, 2)
     run.start_traffic()
