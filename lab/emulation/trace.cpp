@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <charconv>
 #include <span>
 #include <string>
 
@@ -12,6 +11,7 @@
 #include "base/duration_math.h"
 #include "base/error.h"
 #include "base/quote.h"
+#include "base/value_checks.h"
 #include "runtime/io/text_file.h"
 
 namespace mpdgram::emulation {
@@ -82,16 +82,12 @@ Result<Record> parse_record(const std::vector<std::string>& fields, const Header
   }
   std::array<std::optional<double>, kColumns.size()> numbers;
   for (std::size_t index = 0; index < fields.size(); ++index) {
-    const std::string& field = fields[index];
     const Column& column = kColumns[header[index]];
-    double number = -1;
-    const char* const end = field.data() + field.size();
-    if (std::from_chars(field.data(), end, number).ptr != end ||
-        !(number >= 0 && number <= column.max_value)) {
-      return make_error("{}: expected a number from 0 to {}, found {}", column.name,
-                        column.max_value, quote_text(field.substr(0, 80)));
+    const auto number = NumberRange<double>{0, column.max_value}.parse_value(fields[index]);
+    if (!number) {
+      return make_error("{}: {}", column.name, number.error().message);
     }
-    numbers[header[index]] = number;
+    numbers[header[index]] = *number;
   }
   const auto& [time_ms, rate_kbps, delay_ms, loss_percent] = numbers;
   Record record{.time_ms = *time_ms};

@@ -323,9 +323,10 @@ Result<Scenario> load_scenario(const std::filesystem::path& path, const Override
 
 Result<Scenario> parse_scenario(std::string_view text, const std::filesystem::path& path,
                                 const Overrides& overrides) {
-  if (const auto count = overrides.robot_count; count && (*count < 1 || *count > kMaxRobotCount)) {
-    return make_error("--robots: expected an integer from 1 to {}, found {}", kMaxRobotCount,
-                      *count);
+  constexpr NumberRange<std::uint32_t> kRobotCounts{1, kMaxRobotCount};
+  if (const auto count = overrides.robot_count; count && !kRobotCounts.contains(*count)) {
+    return make_error("--robots: {}",
+                      describe_mismatch(kRobotCounts.describe_values(), std::to_string(*count)));
   }
   const auto root = parse_toml(text, path);
   if (!root) {

@@ -1,7 +1,6 @@
 #include "lab/scenario/table_reader.h"
 
 #include <algorithm>
-#include <cmath>
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>
@@ -11,8 +10,6 @@
 
 namespace mpdgram::scenario {
 namespace {
-
-constexpr std::size_t kMaxQuotedSize = 80;
 
 std::optional<double> get_number(const toml::node& node) {
   if (const auto integer = node.value_exact<std::int64_t>()) {
@@ -28,19 +25,15 @@ std::string describe_value(const toml::node& node) {
   if (const auto* array = node.as_array()) {
     std::vector<std::string> elements;
     std::transform(array->begin(), array->end(), std::back_inserter(elements), describe_value);
-    return fmt::format("[{}]", fmt::join(elements, ", ")).substr(0, kMaxQuotedSize);
+    return fmt::format("[{}]", fmt::join(elements, ", ")).substr(0, kMaxQuotedValueSize);
   }
   if (const auto text = node.value_exact<std::string>()) {
-    return quote_text(text->substr(0, kMaxQuotedSize));
+    return quote_text(text->substr(0, kMaxQuotedValueSize));
   }
   if (const auto flag = node.value_exact<bool>()) {
     return fmt::to_string(*flag);
   }
   return node.is_table() ? "a table" : "a date or time";
-}
-
-std::string describe_mismatch(std::string_view expected, const toml::node& node) {
-  return fmt::format("expected {}, found {}", expected, describe_value(node));
 }
 
 }  // namespace
@@ -64,7 +57,7 @@ std::vector<std::uint32_t> TableReader::read_indexes(std::string_view key, std::
       return indexes.insert(static_cast<std::uint32_t>(index)).second;
     };
     if (array == nullptr || !std::all_of(array->begin(), array->end(), insert_index)) {
-      reject_key(key, describe_mismatch("an array of distinct integers", *node));
+      reject_value(key, "an array of distinct integers", *node);
     }
   }
   return {indexes.begin(), indexes.end()};
@@ -97,12 +90,12 @@ std::optional<Interval<double>> TableReader::read_interval(std::string_view key,
     return Interval<double>{number, number};
   }
   if (array->size() != 2) {
-    reject_key(key, describe_mismatch("an array of two numbers", *node));
+    reject_value(key, "an array of two numbers", *node);
   }
   const Interval<double> interval{convert_number(key, array->front(), limits),
                                   convert_number(key, array->back(), limits)};
   if (interval.min > interval.max) {
-    reject_key(key, describe_mismatch("the lower bound first", *node));
+    reject_value(key, "the lower bound first", *node);
   }
   return interval;
 }
@@ -114,7 +107,7 @@ std::optional<RobotRange> TableReader::read_robot_range(std::string_view key,
     return std::nullopt;
   }
   if (!node->is_array()) {
-    reject_key(key, describe_mismatch("a half-open range [from, to]", *node));
+    reject_value(key, "a half-open range [from, to]", *node);
   }
   const auto [begin, end] = *read_interval(key, {0, static_cast<double>(robot_count), true});
   return RobotRange{static_cast<std::uint32_t>(begin), static_cast<std::uint32_t>(end)};
@@ -126,7 +119,7 @@ std::optional<bool> TableReader::read_boolean(std::string_view key) {
     return std::nullopt;
   }
   if (!node->is_boolean()) {
-    reject_key(key, describe_mismatch("true or false", *node));
+    reject_value(key, "true or false", *node);
   }
   return node->value<bool>();
 }
@@ -139,7 +132,7 @@ std::optional<std::string> TableReader::read_string(std::string_view key) {
   auto text = node->value_exact<std::string>();
   const auto is_control = [](unsigned char character) { return std::iscntrl(character) != 0; };
   if (!text || text->empty() || std::ranges::any_of(*text, is_control)) {
-    reject_key(key, describe_mismatch("a non-empty string without control characters", *node));
+    reject_value(key, "a non-empty string without control characters", *node);
   }
   return text;
 }
@@ -149,7 +142,7 @@ std::vector<std::string> TableReader::read_strings(std::string_view key) {
   if (const toml::node* node = find_node(key)) {
     const toml::array* array = node->as_array();
     if (array == nullptr || !(array->empty() || array->is_homogeneous<std::string>())) {
-      reject_key(key, describe_mismatch("an array of strings", *node));
+      reject_value(key, "an array of strings", *node);
     }
     for (const toml::node& element : *array) {
       strings.push_back(*element.value<std::string>());
@@ -164,7 +157,7 @@ std::optional<TableReader> TableReader::read_table(std::string_view key) {
     return std::nullopt;
   }
   if (!node->is_table()) {
-    reject_key(key, describe_mismatch("a table", *node));
+    reject_value(key, "a table", *node);
   }
   return TableReader{*node->as_table()};
 }
@@ -174,7 +167,7 @@ std::vector<TableReader> TableReader::read_tables(std::string_view key, std::siz
   if (const toml::node* node = find_node(key)) {
     const toml::array* array = node->as_array();
     if (array == nullptr || !(array->empty() || array->is_array_of_tables())) {
-      reject_key(key, describe_mismatch(fmt::format("[[{}]] tables", key), *node));
+      reject_value(key, fmt::format("[[{}]] tables", key), *node);
     }
     if (array->size() > max_count) {
       reject_key(key, fmt::format("{} tables exceed the limit of {}", array->size(), max_count));
@@ -190,9 +183,10 @@ std::size_t TableReader::find_name(std::string_view key, const std::string& name
                                    const std::vector<std::string>& names) const {
   const auto position = std::ranges::find(names, name);
   if (position == names.end()) {
-    reject_key(key, names.empty() ? fmt::format("{} is not defined", quote_text(name))
-                                  : fmt::format("expected one of {}, found {}",
-                                                fmt::join(names, ", "), quote_text(name)));
+    reject_key(key, names.empty()
+                        ? fmt::format("{} is not defined", quote_text(name))
+                        : describe_mismatch(fmt::format("one of {}", fmt::join(names, ", ")),
+                                            quote_text(name)));
   }
   return position - names.begin();
 }
@@ -210,8 +204,7 @@ std::string TableReader::describe_unread_keys() const {
 void TableReader::reject_unread_keys() const {
   for (const auto& [key, node] : *table_) {
     if (!known_keys_.contains(key.str())) {
-      reject_key(key, fmt::format("unknown key; the valid keys here are {}",
-                                  fmt::join(known_keys_, ", ")));
+      reject_key(key, describe_unknown_key(known_keys_));
     }
   }
 }
@@ -223,6 +216,11 @@ void TableReader::reject_key(std::string_view key, std::string_view cause) const
       fmt::format("{}: {}: {}", std::max(source.begin.line, 1U), quote_text(key), cause)};
 }
 
+void TableReader::reject_value(std::string_view key, std::string_view expected,
+                               const toml::node& node) const {
+  reject_key(key, describe_mismatch(expected, describe_value(node)));
+}
+
 const toml::node* TableReader::find_node(std::string_view key) {
   known_keys_.emplace(key);
   return table_->get(key);
@@ -231,11 +229,8 @@ const toml::node* TableReader::find_node(std::string_view key) {
 double TableReader::convert_number(std::string_view key, const toml::node& node,
                                    Limits limits) const {
   const auto number = get_number(node);
-  if (!number || !(*number >= limits.min && *number <= limits.max) ||
-      (limits.is_integer && *number != std::floor(*number))) {
-    const auto expected = fmt::format(
-        "{} from {} to {}", limits.is_integer ? "an integer" : "a number", limits.min, limits.max);
-    reject_key(key, describe_mismatch(expected, node));
+  if (!number || !limits.contains(*number)) {
+    reject_value(key, limits.describe_values(), node);
   }
   return *number;
 }

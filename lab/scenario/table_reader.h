@@ -11,6 +11,7 @@
 
 #include <toml++/toml.h>
 
+#include "base/value_checks.h"
 #include "lab/scenario/scenario.h"
 
 namespace mpdgram::scenario {
@@ -21,12 +22,7 @@ class InvalidScenario : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-/// The valid values of a numeric key.
-struct Limits {
-  double min = 0;
-  double max = 0;
-  bool is_integer = false;
-};
+using Limits = NumberRange<double>;
 
 /// Reads the keys of one TOML table. A read returns nothing for a missing key, and throws
 /// InvalidScenario with the line and the key for an invalid value.
@@ -96,6 +92,8 @@ class TableReader {
   [[noreturn]] void reject_key(std::string_view key, std::string_view cause) const;
 
  private:
+  [[noreturn]] void reject_value(std::string_view key, std::string_view expected,
+                                 const toml::node& node) const;
   const toml::node* find_node(std::string_view key);
   [[nodiscard]] double convert_number(std::string_view key, const toml::node& node,
                                       Limits limits) const;

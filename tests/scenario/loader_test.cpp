@@ -84,8 +84,8 @@ TEST(LoaderTest, DescribesEvents) {
 
 TEST(LoaderTest, NamesFileLineAndKeyOfAnError) {
   const std::map<std::string, std::string> expected_errors{
-      {"dealy_ms = 5", R"(5: "dealy_ms": unknown key)"},
-      {"delay_ms = -1", R"(5: "delay_ms": expected a number from 0 to 60000, found -1)"},
+      {"dealy_ms = 5", R"(5: "dealy_ms": unknown key; expected one of: )"},
+      {"delay_ms = -1", R"(5: "delay_ms": expected a number from 0 to 60000, but found -1)"},
       {"delay_ms = nan", R"(5: "delay_ms": expected a number)"},
       {"delay_ms = '5'", R"(5: "delay_ms": expected a number)"},
       {"delay_ms = true", R"(5: "delay_ms": expected a number)"},

@@ -1,13 +1,12 @@
 #include "daemon/config/settings.h"
 
 #include <algorithm>
-#include <charconv>
 
-#include <fmt/ranges.h>
 #include <toml++/toml.h>
 
 #include "base/error.h"
 #include "base/quote.h"
+#include "base/value_checks.h"
 #include "runtime/io/text_file.h"
 #include "runtime/toml/parser.h"
 
@@ -100,8 +99,7 @@ Result<void> call_handlers(const SettingSpecs& specs, std::span<const Setting> s
     const Setting& setting = settings[index];
     const auto name = std::find(names.begin(), names.end(), setting.name);
     if (name == names.end()) {
-      return make_setting_error(
-          setting, fmt::format("unknown key; expected one of: {}", fmt::join(names, ", ")));
+      return make_setting_error(setting, describe_unknown_key(names));
     }
     const SettingSpec& spec = specs[static_cast<std::size_t>(name - names.begin())];
     if (!spec.is_repeatable() && contains_setting(settings.first(index), setting.name)) {
@@ -119,19 +117,6 @@ const SettingSpec* find_missing_spec(const SettingSpecs& specs, std::span<const 
     return spec.is_required() && !contains_setting(settings, spec.name);
   });
   return missing == specs.end() ? nullptr : &*missing;
-}
-
-template <typename Number>
-Result<Number> parse_in_range(std::string_view text, Number minimum, Number maximum,
-                              std::string_view type_name) {
-  Number value{};
-  const auto parsed = std::from_chars(text.data(), text.data() + text.size(), value);
-  if (parsed.ec == std::errc{} && parsed.ptr == text.data() + text.size() && value >= minimum &&
-      value <= maximum) {
-    return value;
-  }
-  return make_error("expected {} from {} to {}, but found {}", type_name, minimum, maximum,
-                    quote_text(text));
 }
 
 }  // namespace
@@ -185,16 +170,16 @@ tl::unexpected<Error> make_setting_error(const Setting& setting, std::string_vie
 
 Result<std::uint64_t> parse_integer(std::string_view text, std::uint64_t minimum,
                                     std::uint64_t maximum) {
-  return parse_in_range(text, minimum, maximum, "an integer");
+  return NumberRange<std::uint64_t>{minimum, maximum}.parse_value(text);
 }
 
 Result<double> parse_number(std::string_view text, double minimum, double maximum) {
-  return parse_in_range(text, minimum, maximum, "a number");
+  return NumberRange<double>{minimum, maximum}.parse_value(text);
 }
 
 Result<bool> parse_boolean(std::string_view text) {
   if (text != "true" && text != "false") {
-    return make_error("expected true or false, but found {}", quote_text(text));
+    return make_error("{}", describe_mismatch("true or false", quote_text(text)));
   }
   return text == "true";
 }
