@@ -104,7 +104,7 @@ class CTransport final : public Transport {
       paths[index].via = &relays[index];
       paths[index].via_count = path.via.size();
     }
-    const auto key = to_c_key(keys_.robot_keys[sender.robot_index]);
+    const auto key = to_c_key(FleetKeys::derive_robot_key(sender.robot_index));
     const std::string address = to_string(sender.gateway_address);
     const mpdgram_gateway_address gateway{
         std::bit_cast<mpdgram_public_key>(keys_.gateway_public_key), address.c_str()};

@@ -48,7 +48,7 @@ class CppTransport final : public Transport {
 std::unique_ptr<Sender> open_cpp_sender(const LoadConfig& config, const FleetKeys& keys,
                                         const SenderConfig& sender) {
   return std::make_unique<CppSender>(
-      RobotConfig{.private_key = keys.robot_keys[sender.robot_index],
+      RobotConfig{.private_key = FleetKeys::derive_robot_key(sender.robot_index),
                   .state_directory = sender.state_directory,
                   .gateways = {{keys.gateway_public_key, to_string(sender.gateway_address)}},
                   .paths = sender.paths,

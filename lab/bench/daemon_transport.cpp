@@ -136,7 +136,8 @@ class DaemonTransport final : public Transport {
         arguments.back() += fmt::format(",bind={},via={}", path.bind, path.via.front());
       }
     }
-    start_daemon(sender.state_directory, keys_.robot_keys[sender.robot_index], arguments);
+    start_daemon(sender.state_directory, FleetKeys::derive_robot_key(sender.robot_index),
+                 arguments);
     if (topology_.has_local_clients) {
       return std::make_unique<EndpointSender<Client>>(attach_client({sender.state_directory}));
     }

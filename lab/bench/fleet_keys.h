@@ -1,24 +1,24 @@
 #pragma once
 
-#include <string>
 #include <vector>
 
-#include "mpdgram/peer.h"
+#include "lab/application/fleet_identity.h"
 
 namespace mpdgram::bench {
 
-/// New random keys for one gateway and `robot_count` robots.
+/// The test keys of one gateway and `robot_count` robots.
 struct FleetKeys {
-  PrivateKey gateway_key = generate_private_key();
+  static constexpr std::uint64_t kSeed = 1;
+
+  PrivateKey gateway_key = application::derive_test_key(kSeed, history::ProcessRole::gateway, 0);
   PublicKey gateway_public_key = derive_public_key(gateway_key);
-  std::vector<PrivateKey> robot_keys;
   std::vector<Peer> robots;
 
-  explicit FleetKeys(std::size_t robot_count) {
-    for (std::size_t index = 0; index < robot_count; ++index) {
-      robot_keys.push_back(generate_private_key());
-      robots.push_back({"robot-" + std::to_string(index), derive_public_key(robot_keys.back())});
-    }
+  explicit FleetKeys(std::size_t robot_count)
+      : robots(application::make_test_peers(kSeed, history::ProcessRole::robot, robot_count)) {}
+
+  [[nodiscard]] static PrivateKey derive_robot_key(std::uint32_t index) {
+    return application::derive_test_key(kSeed, history::ProcessRole::robot, index);
   }
 };
 
