@@ -16,14 +16,13 @@ import select
 import signal
 import socket
 import statistics
-import subprocess
 import sys
 import time
 import tomllib
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
-from process_group import ProcessGroup
+from process_group import TIMEOUT_S, BenchmarkGroup, Process, read_path_arguments
 
 REPOSITORY_ROOT = Path(__file__).resolve().parents[1]
 RATE_PPS = 200
@@ -33,7 +32,6 @@ DEADLINE_S = 0.150
 # After the first delivery, the other paths need time to join.
 JOIN_DURATION_S = 1
 DRAIN_DURATION_S = 1
-TIMEOUT_S = 30
 PROBE = b"probe"
 
 Address = tuple[str, int]
@@ -49,7 +47,7 @@ class RunResult:
     is_emulator_valid: bool
 
 
-class Deployment(ProcessGroup):
+class Deployment(BenchmarkGroup):
     """A gateway, an emulator and a robot between two UDP sockets."""
 
     def __init__(self, binary: Path) -> None:
@@ -60,20 +58,19 @@ class Deployment(ProcessGroup):
         self.sender.bind((self.host, 0))
         self.receiver.bind((self.host, 7002))
 
-    def start_daemons(self, scenario: Path, seed: int, profile: str) -> "subprocess.Popen[str]":
+    def start_daemons(self, scenario: Path, seed: int, profile: str) -> Process:
         """Return the emulator, which waits for SIGUSR1, once datagrams pass through it."""
         gateway_address = f"{self.host}:7000"
-        gateway_key = self.create_key("gateway.key")
-        (self.directory / "robots.txt").write_text(f"robot {self.create_key('robot.key')}\n")
-        self.start_process(
+        gateway_key = self.generate_key("gateway.key")
+        (self.directory / "robots.txt").write_text(f"robot {self.generate_key('robot.key')}\n")
+        self.start_mpdgram(
             "gateway", "--key=gateway.key", "--state-dir=gateway", "--robots=robots.txt",
             f"--listen={gateway_address}", f"--channel=id=1,forward={self.host}:7002")
-        emulator = self.start_process(
+        emulator = self.start_mpdgram(
             "emulator", str(scenario), f"--seed={seed}", "--robots=1",
             f"--gateway={gateway_address}", "--wait-for-signal")
-        assert emulator.stdout
-        path_arguments = emulator.stdout.readline().removeprefix("robot 0:").split()
-        self.start_process(
+        path_arguments = read_path_arguments(emulator)[0]
+        self.start_mpdgram(
             "robot", "--key=robot.key", "--state-dir=robot", f"--profile={profile}",
             f"--gateway={gateway_key}@{gateway_address}", *path_arguments,
             "--channel=id=1,listen={}:{}".format(*self.channel_address))
@@ -84,7 +81,7 @@ class Deployment(ProcessGroup):
         deadline = time.monotonic() + TIMEOUT_S
         while not select.select([self.receiver], [], [], 0.05)[0]:
             if time.monotonic() > deadline:
-                raise TimeoutError(f"no datagram arrived within {TIMEOUT_S} s:\n{self.read_log()}")
+                raise TimeoutError(f"no datagram arrived within {TIMEOUT_S} s: {self.read_logs()}")
             self.sender.sendto(PROBE, self.channel_address)
 
 
@@ -131,8 +128,7 @@ def run_case(binary: Path, scenario: Path, seed: int, profile: str) -> RunResult
         emulator.send_signal(signal.SIGUSR1)
         phase_s = random.Random(seed).random() / RATE_PPS
         measurement.send_datagrams(time.monotonic() + phase_s, datagram_count)
-        emulator.terminate()
-        is_emulator_valid = emulator.wait(TIMEOUT_S) == 0
+        is_emulator_valid = emulator.stop() == 0
     latencies = sorted(measurement.latencies)
     on_time_count = sum(latency <= DEADLINE_S for latency in latencies)
     return RunResult(

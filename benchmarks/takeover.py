@@ -23,6 +23,7 @@ import subprocess
 import time
 from pathlib import Path
 
+from process_group import Process, read_path_arguments
 from single_robot import REPOSITORY_ROOT, Address, Deployment
 
 FAULTS = ("none", "crash", "pause", "no-receive", "no-send", "drain", "supervisor")
@@ -49,24 +50,25 @@ class TakeoverDeployment(Deployment):
         super().__init__(binary)
         self.console = self.enter_context(socket.socket(type=socket.SOCK_DGRAM))
         self.console.bind((self.host, OPERATOR_FORWARD_PORT))
-        self.gateways: dict[str, "subprocess.Popen[str]"] = {}
+        self.gateways: dict[str, Process] = {}
         self.gateway_arguments: list[str] = []
         self.other_robot_lines = ""
         self.arrivals: dict[socket.socket, list[tuple[float, bytes]]] = {
             self.receiver: [], self.console: []}
 
     def start_fleet(self, seed: int) -> None:
-        robot_line = f"robot {self.create_key('robot.key')}\n"
+        robot_line = f"robot {self.generate_key('robot.key')}\n"
         (self.directory / "operators.txt").write_text(
-            f"alice {self.create_key('alice.key')}\nsue {self.create_key('sue.key')} supervisor\n")
+            f"alice {self.generate_key('alice.key')}\n"
+            f"sue {self.generate_key('sue.key')} supervisor\n")
         for port in GATEWAY_PORTS:
             address = f"{self.host}:{port}"
             (self.directory / f"{port}.txt").write_text(robot_line)
-            self.gateway_arguments.append(f"--gateway={self.create_key(f'{port}.key')}@{address}")
-            self.gateways[address] = self.start_process(
+            self.gateway_arguments.append(f"--gateway={self.generate_key(f'{port}.key')}@{address}")
+            self.gateways[address] = self.start_mpdgram(
                 "gateway", f"--key={port}.key", f"--state-dir={port}", f"--robots={port}.txt",
                 "--operators=operators.txt", f"--listen={address}", "--workers=2")
-        self.start_process(
+        self.start_mpdgram(
             "robot", *self.prepare_client("robot", (20, 35), seed),
             "--channel=id=1,listen={}:{},forward={}:{}".format(
                 *self.channel_address, *self.receiver.getsockname()))
@@ -75,15 +77,15 @@ class TakeoverDeployment(Deployment):
         """Start robots that only `gateway_address` knows, so that none of them leaves it."""
         names = [f"other-{index}" for index in range(robot_count)]
         self.other_robot_lines = "".join(
-            f"{name} {self.create_key(f'{name}.key')}\n" for name in names)
+            f"{name} {self.generate_key(f'{name}.key')}\n" for name in names)
         self.authorize_other_robots(gateway_address)
         addresses = [(self.host, FIRST_OTHER_ROBOT_PORT + index) for index in range(robot_count)]
         path_arguments = self.start_emulator("other", (20, 35), 1, robot_count)
         for name, paths, (host, port) in zip(names, path_arguments, addresses):
-            robot = self.start_process("robot", *self.get_client_arguments(name), *paths,
+            robot = self.start_mpdgram("robot", *self.get_client_arguments(name), *paths,
                                        f"--channel=id=2,listen={host}:{port}")
             # Real robots have processors of their own, and cannot delay the measured processes.
-            os.sched_setscheduler(robot.pid, os.SCHED_IDLE, os.sched_param(0))
+            os.sched_setscheduler(robot.popen.pid, os.SCHED_IDLE, os.sched_param(0))
         sender = multiprocessing.Process(target=send_other_traffic, args=(addresses,))
         sender.start()
         self.callback(sender.kill)
@@ -94,7 +96,7 @@ class TakeoverDeployment(Deployment):
         self.gateways[gateway_address].send_signal(signal.SIGHUP)
 
     def start_operator(self, name: str, seed: int) -> None:
-        self.start_process(
+        self.start_mpdgram(
             "operator", "robot", *self.prepare_client(name, (10,), seed),
             f"--channel=id=1,priority=high,listen={self.host}:{COMMAND_PORTS[name]},"
             f"forward={self.host}:{OPERATOR_FORWARD_PORT}")
@@ -112,10 +114,9 @@ class TakeoverDeployment(Deployment):
             f"duration_s = 600\nrobots = {client_count}\ngateways = {len(self.gateways)}\n"
             + "".join(f'[[path]]\nname = "p{delay_ms}"\ndelay_ms = {delay_ms}\njitter_ms = 5\n'
                       "rate_mbps = 10\n" for delay_ms in delays_ms))
-        emulator = self.start_process("emulator", f"{name}.toml", f"--seed={seed}",
+        emulator = self.start_mpdgram("emulator", f"{name}.toml", f"--seed={seed}",
                                       *(f"--gateway={address}" for address in self.gateways))
-        assert emulator.stdout
-        return [emulator.stdout.readline().partition(":")[2].split() for _ in range(client_count)]
+        return read_path_arguments(emulator, client_count)
 
     def cut_off_gateway(self, gateway_address: str, port_field: str) -> None:
         """Start a firewall rule, without pausing the traffic for it."""
@@ -145,8 +146,7 @@ class TakeoverDeployment(Deployment):
                 self.arrivals[receiver].append((time.monotonic(), receiver.recv(2048)))
 
     def find_robot_gateway(self) -> str:
-        status = subprocess.run([str(self.binary), "status", "--json", "robot"],
-                                cwd=self.directory, stdout=subprocess.PIPE, check=False).stdout
+        status = self.run_command("status", "--json", self.directory / "robot").stdout
         return str(json.loads(status)["peers"][0]["name"])
 
 

@@ -82,8 +82,7 @@ def run_case(
             if scenario.has_gateway_crash and tick == round(scenario.fault_start_s * TICK_RATE):
                 assert isinstance(transport, Mpdgram)
                 transport.kill_gateway()
-        transport.emulator.terminate()
-        is_emulator_valid = transport.emulator.wait() == 0
+        is_emulator_valid = transport.emulator.stop() == 0
     results = []
     for camera in cameras:
         frame_count = round(scenario.duration_s * FRAME_RATE)

@@ -3,38 +3,31 @@
 import abc
 import contextlib
 import select
+import signal
 import socket
-import subprocess
 import time
 from pathlib import Path
 
-from process_group import ProcessGroup
+from process_group import TIMEOUT_S, BenchmarkGroup, Process, read_path_arguments
 
-TIMEOUT_S = 30
 TELEMETRY_SIZE = 200
 COMMAND_SIZE = 40
 
 
-class Transport(ProcessGroup):
-    emulator: "subprocess.Popen[str]"
+class Transport(BenchmarkGroup):
+    emulator: Process
 
     def start_emulator(self, scenario: Path, seed: int) -> list[str]:
         """Return the robot's --path arguments."""
         self.emulator, path_arguments = self.launch_emulator(scenario, seed)
         return path_arguments
 
-    def launch_emulator(
-        self, scenario: Path, seed: int
-    ) -> tuple["subprocess.Popen[str]", list[str]]:
+    def launch_emulator(self, scenario: Path, seed: int) -> tuple[Process, list[str]]:
         """Return an emulator, and the --path arguments that lead to the ports 7000 and 7001."""
-        emulator = self.start_process(
+        emulator = self.start_mpdgram(
             "emulator", str(scenario), f"--seed={seed}", "--wait-for-signal",
             f"--gateway={self.host}:7000", f"--gateway={self.host}:7001")
-        assert emulator.stdout
-        path_arguments = emulator.stdout.readline().split()[2:]
-        if not path_arguments:
-            raise RuntimeError(f"the emulator did not start:\n{self.read_log()}")
-        return emulator, path_arguments
+        return emulator, read_path_arguments(emulator)[0]
 
     def open_socket(self, port: int = 0) -> socket.socket:
         udp_socket = self.enter_context(socket.socket(type=socket.SOCK_DGRAM))
@@ -76,24 +69,21 @@ class Mpdgram(Transport):
         import mpdgram  # The caller first selects the library.
 
         for name in ("robot", "operator"):
-            (self.directory / f"{name}s").write_text(f"{name} {self.create_key(name + '.key')}\n")
+            (self.directory / f"{name}s").write_text(f"{name} {self.generate_key(name + '.key')}\n")
         self.gateways = {}
         contacts = []
         for port in (7000, 7001):
             address = f"{self.host}:{port}"
-            contacts.append(f"--gateway={self.create_key(f'{port}.key')}@{address}")
-            self.gateways[address] = self.start_process(
+            contacts.append(f"--gateway={self.generate_key(f'{port}.key')}@{address}")
+            self.gateways[address] = self.start_mpdgram(
                 "gateway", f"--key={port}.key", f"--state-dir={port}", f"--listen={address}",
                 "--robots=robots", "--operators=operators")
-        self.start_process("robot", "--key=robot.key", "--state-dir=robot", *contacts,
+        self.start_mpdgram("robot", "--key=robot.key", "--state-dir=robot", *contacts,
                            *self.start_emulator(scenario, seed))
-        self.start_process("operator", "robot", "--key=operator.key", "--state-dir=operator",
-                           f"--timeout-s={TIMEOUT_S}", *contacts, *self.start_operator_link(seed))
-        deadline = time.monotonic() + TIMEOUT_S
-        while "acquired the lease" not in self.read_log():
-            if time.monotonic() > deadline:
-                raise TimeoutError(f"no lease within {TIMEOUT_S} s:\n{self.read_log()}")
-            time.sleep(0.05)
+        operator = self.start_mpdgram(
+            "operator", "robot", "--key=operator.key", "--state-dir=operator",
+            f"--timeout-s={TIMEOUT_S}", *contacts, *self.start_operator_link(seed))
+        operator.wait_for_log("acquired the lease")
         self.ignore_refusal = contextlib.suppress(mpdgram.RefusedError)
         self.robot, self.operator = (
             self.enter_context(mpdgram.open_client(mpdgram.ClientConfig(
@@ -120,7 +110,7 @@ class Mpdgram(Transport):
                 pass
 
     def kill_gateway(self) -> None:
-        self.gateways[self.robot.get_peer(0).name].kill()
+        self.gateways[self.robot.get_peer(0).name].send_signal(signal.SIGKILL)
 
 
 class SinglePath(Transport):

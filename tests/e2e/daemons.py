@@ -2,32 +2,19 @@
 
 import contextlib
 import json
-import os
 import random
-import signal
 import socket
 import struct
-import subprocess
-import time
 from collections import namedtuple
 
-# Generous, because tests also run under sanitizers on busy machines. Only failures wait this long.
-TIMEOUT_S = 30
+from process_group import TIMEOUT_S  # noqa: F401 (the tests import it from this module)
+from process_group import Process, ProcessGroup, read_path_arguments, wait_until
 
 Key = namedtuple("Key", "name path public_key")
 Record = namedtuple("Record", "type channel count epoch sequence age_us remaining_us name payload")
 
 HEADER = struct.Struct(">BBBBIQQII")
 RECORD_TYPES = ["datagram", "gap", "connected", "reset", "unreachable", "reachable", "refused"]
-
-
-def wait_until(get_value, description, timeout_s=TIMEOUT_S):
-    """Returns the first true result of `get_value`, or fails the test after `timeout_s`."""
-    deadline = time.monotonic() + timeout_s
-    while not (value := get_value()):
-        assert time.monotonic() < deadline, f"timeout after {timeout_s} s: {description}"
-        time.sleep(0.02)
-    return value
 
 
 def format_address(address):
@@ -130,55 +117,6 @@ class Link(namedtuple("Link", "client robot_address robot gateways server")):
         send_until_received(self.server, reply_address, self.client, payload)
 
 
-class Process:
-    """A child process whose standard output and standard error go to `log_path`."""
-
-    def __init__(self, command, log_path):
-        self.command = [str(argument) for argument in command]
-        self.log_path = log_path
-        self.start()
-
-    def start(self):
-        """Starts the process, or restarts it after it has ended."""
-        with open(self.log_path, "ab") as log:
-            self.log_offset = log.tell()
-            self.popen = subprocess.Popen(
-                self.command, stdin=subprocess.DEVNULL, stdout=log, stderr=log
-            )
-
-    def read_log(self):
-        """Returns the output since the latest start."""
-        return self.log_path.read_bytes()[self.log_offset:].decode(errors="replace")
-
-    def wait_for_log(self, text, count=1):
-        def has_text():
-            is_running = self.popen.poll() is None
-            log = self.read_log()
-            assert is_running or log.count(text) >= count, f"{self.command} exited:\n{log}"
-            return log.count(text) >= count
-
-        wait_until(has_text, f"{self.log_path.name} contains {text!r} {count} times")
-
-    def send_signal(self, signal_number):
-        self.popen.send_signal(signal_number)
-
-    @contextlib.contextmanager
-    def pause(self):
-        """Stops every thread of the process for the duration of a with statement."""
-        self.send_signal(signal.SIGSTOP)
-        os.waitid(os.P_PID, self.popen.pid, os.WSTOPPED)
-        yield
-        self.send_signal(signal.SIGCONT)
-
-    def wait_for_exit(self):
-        return self.popen.wait(TIMEOUT_S)
-
-    def stop(self, signal_number=signal.SIGTERM):
-        """Returns the exit status after `signal_number`."""
-        self.send_signal(signal_number)
-        return self.wait_for_exit()
-
-
 class Daemon(Process):
     """A gateway, a robot or an operator. A gateway also has `address` and `contact`."""
 
@@ -208,35 +146,26 @@ class Daemon(Process):
         )
 
 
-class Fleet:
+class Fleet(ProcessGroup):
     """Creates keys, processes and sockets under `directory`, and ends them all in `close`.
 
     `prefix` is a command that runs a daemon, such as ["ip", "netns", "exec", "robot"].
     """
 
     def __init__(self, binary, directory):
-        self.binary = binary
-        self.directory = directory
+        super().__init__(binary, directory)
         self.robots_path = directory / "robots.txt"
         self.operators_path = directory / "operators.txt"
         self.robots_path.write_text("# NAME PUBLIC_KEY\n")
         self.operators_path.write_text("# NAME PUBLIC_KEY\n")
-        self.processes = []
-        self.applications = []
-        self.allocated_ports = set()
-
-    def run_command(self, *arguments):
-        """Runs `mpdgram ARGUMENTS` to its end, and returns the CompletedProcess."""
-        command = [self.binary, *map(str, arguments)]
-        return subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S)
 
     def start_process(self, name, *command):
-        self.processes.append(Process(command, self.directory / f"{name}.log"))
-        return self.processes[-1]
+        return self.add_process(Process(command, self.directory / f"{name}.log"))
 
     def open_application(self, host="127.0.0.1", port=0):
-        self.applications.append(UdpApplication(host, port))
-        return self.applications[-1]
+        application = UdpApplication(host, port)
+        self.enter_context(application.socket)
+        return application
 
     def allocate_address(self, socket_type=socket.SOCK_DGRAM):
         """Returns "127.0.0.1:PORT" with a free even port below the kernel's ephemeral range."""
@@ -244,15 +173,12 @@ class Fleet:
             port = random.SystemRandom().randrange(10000, 32000, 2)
             with socket.socket(type=socket_type) as probe, contextlib.suppress(OSError):
                 probe.bind(("127.0.0.1", port))
-                if port not in self.allocated_ports:
-                    self.allocated_ports.add(port)
-                    return f"127.0.0.1:{port}"
+                # An abstract socket reserves the port among all concurrent tests, until `close`.
+                self.enter_context(socket.socket(socket.AF_UNIX)).bind(f"\0mpdgram-test-{port}")
+                return f"127.0.0.1:{port}"
 
     def create_key(self, name):
-        path = self.directory / f"{name}.key"
-        result = self.run_command("keygen", path)
-        assert result.returncode == 0, result.stderr
-        return Key(name, path, result.stdout.strip())
+        return Key(name, self.directory / f"{name}.key", self.generate_key(f"{name}.key"))
 
     def authorize_robot(self, name):
         """Returns a new key, which is appended to the gateways' robots file."""
@@ -301,9 +227,7 @@ class Fleet:
         emulator = self.start_process(
             name, self.binary, "emulator", path, "--wait-for-signal", *addresses
         )
-        emulator.wait_for_log("\n", robot_count)
-        lines = emulator.read_log().splitlines()[:robot_count]
-        return emulator, [line.split()[2:] for line in lines]
+        return emulator, read_path_arguments(emulator, robot_count)
 
     def start_link(self, gateway_count=1, gateway_arguments=(), robot_arguments=(),
                    gateway_fields="", robot_fields=""):
@@ -323,20 +247,17 @@ class Fleet:
         state_directory = self.directory / f"{key.name}.state"
         identity = ["--key", key.path, "--state-dir", state_directory]
         daemon = Daemon(self, [*prefix, self.binary, *arguments, *identity], key, state_directory)
-        self.processes.append(daemon)
+        self.add_process(daemon)
         daemon.wait_for_log("started with public key")
         return daemon
 
     def close(self):
         """Kills the processes and prints their logs, which pytest shows after a failure."""
-        for application in self.applications:
-            application.socket.close()
-        for process in self.processes:
-            process.stop(signal.SIGKILL)
-        logs = {path: path.read_text(errors="replace") for path in self.directory.glob("*.log")}
-        for path, log in logs.items():
-            print(f"--- {path.name}\n{log[-8000:]}")
-        assert not [path.name for path, log in logs.items() if "Sanitizer" in log]
+        super().close()
+        logs = self.read_logs()
+        for name, log in logs.items():
+            print(f"--- {name}\n{log[-8000:]}")
+        assert not [name for name, log in logs.items() if "Sanitizer" in log]
 
     def _authorize_key(self, name, list_path):
         key = self.create_key(name)
