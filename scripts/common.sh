@@ -54,3 +54,15 @@ get_job_count() {
 build_targets() {
   cmake --build "$1" --parallel "$(get_job_count)" --target "${@:2}" -- -k 0
 }
+
+# Usage: run_ctest BUILD_DIRECTORY CTEST_ARGUMENT...
+run_ctest() {
+  ctest --test-dir "$1" --parallel "$(get_job_count)" --output-on-failure --no-tests=error "${@:2}"
+}
+
+# Usage: run_pytest BUILD_DIRECTORY PYTEST_ARGUMENT... Each test runs several processes in real time,
+# so it gets four jobs. Debian's interpreter is the one that finds the python3-* packages.
+run_pytest() {
+  MPDGRAM_BINARY=$1/mpdgram /usr/bin/python3 -m pytest -p no:cacheprovider \
+    --numprocesses=$(($(get_job_count) / 4)) "${@:2}"
+}

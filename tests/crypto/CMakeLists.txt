@@ -26,6 +26,7 @@ if(MPDGRAM_USE_IPSEC_MB)
   add_fake_ipsec_mb(large_context 1024 2048 0)
   add_fake_ipsec_mb(wrong_tag 1024 88 1)
   # With this directory in LD_LIBRARY_PATH, a program finds an incompatible release.
+  add_dependencies(exit_order fake_ipsec_mb_large_key)
   foreach(soversion 1 2)
     file(CREATE_LINK libfake_ipsec_mb_large_key.so
          ${CMAKE_CURRENT_BINARY_DIR}/libIPSec_MB.so.${soversion} SYMBOLIC)
