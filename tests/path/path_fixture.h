@@ -11,6 +11,7 @@ class PathFixture : public testing::Test {
  protected:
   static constexpr Duration kDelay = 20ms;  ///< One way, without jitter.
   static constexpr Duration kPeerOffset = 5h;
+  static constexpr std::uint16_t kProbeSize = 80;
 
   PathFixture() {
     for (PathSlot slot = 0; slot < 2; ++slot) {
@@ -62,6 +63,7 @@ class PathFixture : public testing::Test {
   void send_packet(Path& path, estimation::SentPacket packet) {
     packet.number = ++path.greatest_sent;
     packet.send_time = now;
+    packet.wire_size = packet.is_data() ? packet.size : kProbeSize;
     path.sender.handle_packet_sent(packet, Priority::high);
   }
 
