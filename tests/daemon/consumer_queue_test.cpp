@@ -147,6 +147,7 @@ TEST(ConsumerQueueTest, WorkersMeasureDelayOfSlowReaderButNotOfBusyOne) {
     std::array<ConsumerQueue, 2> queues{{{kStart, {}, backlog}, {kStart, {}, backlog}}};
     for (std::size_t step = 1; step <= 100; ++step) {
       ConsumerQueue& queue = queues.at(step % 2);
+      queue.prepare_send();
       queue.handle_send({2, 1000});
       queue.handle_sample(kStart + step * 10ms, {.queue_size = 1280 + step * growth_per_step});
     }
@@ -154,6 +155,22 @@ TEST(ConsumerQueueTest, WorkersMeasureDelayOfSlowReaderButNotOfBusyOne) {
   };
   EXPECT_GE(measure_delay(1280), 500ms);
   EXPECT_LE(measure_delay(0), 30ms);
+}
+
+TEST(ConsumerQueueTest, EarlierSendsOfAnotherWorkerProveNoRead) {
+  const auto backlog = std::make_shared<ConsumerBacklog>();
+  ConsumerQueue first{kStart, {}, backlog};
+  ConsumerQueue second{kStart, {}, backlog};
+  // The application reads the datagrams of the first worker, and stops before that of the second.
+  first.prepare_send();
+  first.handle_send({10, 10'000});
+  second.prepare_send();
+  second.handle_send({1, 100});
+  second.handle_sample(kStart + 1ms, {.queue_size = 832});
+  const std::uint64_t end_offset = second.get_write_offset();
+  first.handle_sample(kStart + 2ms, {.queue_size = 832});
+  second.handle_sample(kStart + 3ms, {.queue_size = 832});
+  EXPECT_LT(second.get_read_offset(), end_offset);
 }
 
 TEST(ConsumerQueueTest, NoticesAndOtherSendersCauseNoDelay) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <mutex>
@@ -21,7 +22,8 @@ struct ConsumerBacklog {
     std::uint64_t end_offset = 0;
   };
 
-  std::mutex mutex;  ///< Guards the other members.
+  std::atomic<std::uint64_t> sample_count = 0;  ///< Of all workers. Increases under `mutex`.
+  std::mutex mutex;                             ///< Guards the following members.
   std::uint64_t read_offset = 0;
   std::uint64_t write_offset = 0;
   RingQueue<Entry> entries;

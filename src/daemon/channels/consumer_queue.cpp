@@ -58,12 +58,22 @@ void ConsumerQueue::handle_sample(TimePoint now, const SocketSample& sample) {
   sent_ = {};
 }
 
+/// Another worker's sample may have seen the sends so far, and they must not count twice.
+void ConsumerQueue::discard_sampled_charge() {
+  const std::uint64_t sample_count = backlog_->sample_count;
+  if (std::exchange(backlog_sample_count_, sample_count) != sample_count) {
+    min_sent_charge_ = 0;
+  }
+}
+
 void ConsumerQueue::update_offsets(const SocketSample& sample) {
+  discard_sampled_charge();
+  backlog_sample_count_ = ++backlog_->sample_count;
   const std::size_t sent_charge = std::exchange(min_sent_charge_, 0);
   const bool is_lossless = sample.drop_count == sample_.drop_count;
   // Each term is a lower bound on the memory that has entered the queue.
-  write_offset_ = std::max({write_offset_ + (is_lossless ? sent_charge : 0), backlog_->write_offset,
-                            backlog_->read_offset + sample.queue_size});
+  write_offset_ = std::max(backlog_->write_offset + (is_lossless ? sent_charge : 0),
+                           backlog_->read_offset + sample.queue_size);
   backlog_->write_offset = write_offset_;
   // The sockets of a group are not one FIFO, so only an empty group proves a read.
   if (!sample.is_group || sample.queue_size == 0) {

@@ -27,6 +27,8 @@ class ConsumerQueue {
     return std::unique_lock{backlog_->mutex};
   }
   void handle_sample(TimePoint now, const SocketSample& sample);
+  /// These two precede and follow each send call.
+  void prepare_send() { discard_sampled_charge(); }
   void handle_send(const SendSize& size);
 
   /// Returns true if `size` can be sent without a new sample.
@@ -44,12 +46,15 @@ class ConsumerQueue {
   [[nodiscard]] TimePoint get_sample_time() const { return sample_time_; }
 
  private:
+  void discard_sampled_charge();
   void update_offsets(const SocketSample& sample);
 
   SocketSample sample_;
   TimePoint sample_time_;
-  std::size_t min_sent_charge_ = 0;  ///< A lower bound on the memory that `sent_` took.
-  SendSize sent_;                    ///< Since `sample_`.
+  /// A lower bound on the memory of the sends that began after the backlog had this many samples.
+  std::size_t min_sent_charge_ = 0;
+  std::uint64_t backlog_sample_count_ = 0;
+  SendSize sent_;  ///< Since `sample_`.
   // The state of `backlog_` at `sample_`.
   std::uint64_t write_offset_ = 0;
   std::uint64_t read_offset_ = 0;

@@ -109,7 +109,8 @@ std::optional<ChannelDropReason> EgressTracker::check_send(TimePoint now, Egress
     const bool is_refused = flow.is_local && now < flow.error_time + kClosedPortProbeInterval;
     return is_refused ? std::optional{ChannelDropReason::port_unreachable} : std::nullopt;
   }
-  const ConsumerQueue& queue = flow.socket->queue;
+  ConsumerQueue& queue = flow.socket->queue;
+  queue.prepare_send();
   if (queue.is_stalled(std::max(lifetime * 2 / 3, 2 * interval))) {
     return ChannelDropReason::application_stalled;
   }
