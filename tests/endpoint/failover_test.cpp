@@ -243,6 +243,26 @@ TEST(FailoverTest, HandshakeSurvivesChangeOfSourcePortBeforeAck) {
   EXPECT_THAT(fleet.gateways[0].find_events<Connected>(), SizeIs(1));
 }
 
+TEST(FailoverTest, RevocationEndsHandshakeInProgress) {
+  TestFleet fleet{{.gateway_count = 3}};
+  robot::RobotCoreConfig& config = fleet.robots[0].config;
+  set_confirmed_list(config, {0, 1, 2}, {});
+  fleet.gateways[2].extra_delay = 300ms;
+  fleet.filter = [](const TestPacket& packet) { return packet.get_gateway_index() == 2; };
+  fleet.start_all(500ms);
+
+  GatewayList list = config.membership->get_directory().get_list();
+  ++list.version;
+  list.revoked_keys = {list.gateways.back().public_key};
+  list.gateways.pop_back();
+  const TimePoint now = fleet.get_time();
+  config.membership->handle_list(now, list.gateways[0], membership::format_gateway_list(list));
+  config.membership->handle_answer(now, list.gateways[1], membership::compute_list_id(list));
+  fleet.run_for(3s);
+  EXPECT_THAT(fleet.robots[0].find_events<Connected>(), IsEmpty());
+  EXPECT_THAT(fleet.gateways[2].find_events<Connected>(), IsEmpty());
+}
+
 TEST(FailoverTest, SilentFallbacksDoNotDelayMembers) {
   TestFleet fleet{{.robot_count = 6, .gateway_count = 100}};
   fleet.filter = [](const TestPacket& /*packet*/) { return false; };

@@ -21,7 +21,9 @@ class Connector {
                                                         const wire::PacketView& view);
   /// Passes the changed entry `path_id` of the paths to every session.
   void handle_path_change(TimePoint now, PathId path_id);
-  void set_gateways(std::span<const KnownGateway> gateways) { search_.set_gateways(gateways); }
+  void set_gateways(TimePoint now, std::span<const KnownGateway> gateways) {
+    search_.set_gateways(now, gateways);
+  }
   void handle_timeout(TimePoint now);
   /// Call it after every input to a session.
   void update_state(TimePoint now);

@@ -92,9 +92,16 @@ void GatewaySearch::handle_path_change(TimePoint now) {
   }
 }
 
-void GatewaySearch::set_gateways(std::span<const KnownGateway> gateways) {
+void GatewaySearch::set_gateways(TimePoint now, std::span<const KnownGateway> gateways) {
   gateways_.set_gateways(gateways);
   update_cycles();
+  for (auto iterator = candidates_.begin(); iterator != candidates_.end();) {
+    const auto candidate = iterator++;
+    const auto index = static_cast<std::size_t>(candidate->attempt.get_gateway());
+    if (gateways[index].membership_state == MembershipState::retired) {
+      remove_candidate(now, candidate);
+    }
+  }
 }
 
 Result<std::optional<endpoint::SessionSetup>, DropReason> GatewaySearch::handle_packet(

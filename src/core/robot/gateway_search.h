@@ -44,7 +44,8 @@ class GatewaySearch {
   void defer_gateway(TimePoint now, PeerId gateway, Duration delay);
   /// Retransmits at once, and restarts the backoff.
   void handle_path_change(TimePoint now);
-  void set_gateways(std::span<const KnownGateway> gateways);
+  /// Ends the handshakes with retired gateways.
+  void set_gateways(TimePoint now, std::span<const KnownGateway> gateways);
   [[nodiscard]] const GatewayTable& get_gateways() const { return gateways_; }
 
   /// Returns a gateway's acceptance, nothing for another valid reply, or why `packet` was dropped.

@@ -208,7 +208,7 @@ class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
   bool update_gateways(TimePoint now) {
     const auto gateways = learner_.update_gateways(now, connector_.get_current_id());
     if (gateways) {
-      connector_.set_gateways(*gateways);
+      connector_.set_gateways(now, *gateways);
     }
     return gateways.has_value();
   }
