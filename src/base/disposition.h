@@ -12,13 +12,17 @@ enum class Disposition : std::uint8_t {
   delivered,   ///< An application got it.
   dropped,     ///< No application got it. The log records a gap.
   unknown,     ///< Neither can be proved. The log records nothing, and it counts as missed.
-  unobserved,  ///< Sent to another host without any error. Like `unknown`, but it is not missed.
+  unobserved,  ///< Sent to another host without any error. Like `unknown`, but not missed.
   unread,      ///< No application reads its channel. Like `dropped`, but it is not missed.
 };
 
+/// `unobserved` counts as handed to the application. Otherwise one lost datagram would be a miss
+/// ratio of 100%.
 inline void count_disposition(Disposition disposition, DatagramCounters& counters) {
-  if (disposition != Disposition::unobserved && disposition != Disposition::unread) {
-    ++(disposition == Disposition::delivered ? counters.delivered : counters.missed);
+  if (disposition == Disposition::delivered || disposition == Disposition::unobserved) {
+    ++counters.delivered;
+  } else if (disposition != Disposition::unread) {
+    ++counters.missed;
   }
 }
 

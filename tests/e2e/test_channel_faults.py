@@ -40,6 +40,7 @@ def test_logs_confirm_exactly_what_a_stalled_application_got(fleet, link):
     link.server.receive_payloads()
     logged_count = summary["acknowledged"]["confirmed"] + summary["unknown"]["delivered"]
     unread_count = summary["unknown"]["indeterminate"]  # Not read within 1.25 s.
+    assert logged_count >= 2, "the datagrams before and after the stall were read at once"
     assert logged_count + unread_count == len(link.server.history)
     assert summary["unknown"]["not_delivered"] >= 3
 
@@ -141,10 +142,13 @@ def test_application_on_another_host_moves_replies_and_exits(fleet, network, tmp
     channel = "--channel=id=1,forward=application.test:6000,source_network=10.64.0.0/10"
     gateway = fleet.start_gateway(f"{channel},trust_network={str(is_trusted).lower()}",
                                   prefix=host.prefix)
-    fleet.start_robot(key, [gateway], f"--channel=id=1,listen={address}", prefix=host.prefix)
+    robot = fleet.start_robot(key, [gateway], f"--channel=id=1,listen={address}",
+                              prefix=host.prefix)
     reply_address = send_until_received(client, address, server, b"before")
-    status = gateway.wait_for_status(lambda status: status["channels"]["forwarded"], "forwarded")
-    assert (status["datagrams"]["delivered"] > 0) == is_trusted
+    gateway.wait_for_status(lambda status: status["datagrams"]["delivered"], "a datagram counts")
+    outcome = "acknowledged" if is_trusted else "unknown"
+    status = robot.wait_for_status(lambda status: status["datagrams"][outcome], outcome)
+    assert (status["datagrams"]["acknowledged"] > 0) == is_trusted
     if not is_trusted:
         return
 

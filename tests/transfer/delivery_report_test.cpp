@@ -262,5 +262,15 @@ TEST_F(DeliveryReportTest, TrackerContinuesAcrossWrapOfTruncatedSequenceNumbers)
                                            OutcomeReport{4, 2, Outcome::delivered, kWrap + 2}));
 }
 
+TEST_F(DeliveryReportTest, ReportsUnknownDatagramsWithoutAnyCommit) {
+  transmit_datagrams(3);
+  ledger.append_unsettled(3);
+  ledger.settle_range(0, Disposition::unknown);
+  EXPECT_TRUE(collect_batch().ranges.empty());
+  exchange_reports();
+  EXPECT_TRUE(tracker.is_fully_reported());
+  EXPECT_THAT(take_outcomes(), ElementsAre(OutcomeReport{0, 3, Outcome::unknown}));
+}
+
 }  // namespace
 }  // namespace mpdgram::connection

@@ -82,6 +82,12 @@ void DeliveryLedger::collect_log_records(ConnectionId connection_id, LogBatch& b
                               .count = run.count});
     }
   }
+  // A run without a record waits for no commit, and there may be none.
+  while (durable_count_ < collected_count_ &&
+         runs_[durable_count_].disposition == Disposition::unknown) {
+    ++durable_count_;
+    next_report_time_ = kDistantPast;
+  }
   while (collected_count_ > kMaxCollectedRuns) {
     remove_oldest();
   }

@@ -66,7 +66,8 @@ void diagnose_paths(std::span<const PathStatistics> paths, Messages& causes) {
   }
 }
 
-void diagnose_datagrams(const DatagramCounters& recent, Messages& causes) {
+void diagnose_datagrams(const DatagramCounters& recent, const DatagramCounters& total,
+                        Messages& causes) {
   const auto report_ratio = [&](double ratio, std::string_view text, const std::string& reasons) {
     if (ratio > kMaxHealthyMissRatio) {
       causes.push_back(fmt::format("{:.1f}% {}{}", 100 * ratio, text, reasons));
@@ -76,8 +77,9 @@ void diagnose_datagrams(const DatagramCounters& recent, Messages& causes) {
                format_reasons<DropReason>(recent.dropped));
   report_ratio(get_ratio(sum_counts(recent.refused), recent.sent), "of outgoing datagrams refused",
                format_reasons<RefusalReason>(recent.refused));
-  report_ratio(get_ratio(recent.unknown, recent.acknowledged), "of outgoing datagrams unconfirmed",
-               "");
+  report_ratio(
+      get_ratio(recent.unknown, recent.acknowledged), "of outgoing datagrams unconfirmed",
+      total.acknowledged == 0 ? " (an application on another host needs trust_network)" : "");
 }
 
 void diagnose_channels(DaemonRole role, const PeerReport& peer, Messages& causes) {
@@ -136,7 +138,7 @@ void diagnose_peer(TimePoint now, DaemonRole role, PeerReport& peer) {
     peer.causes.push_back(
         fmt::format("path {} removed (its interface is down, or it cannot rejoin)", name));
   }
-  diagnose_datagrams(peer.recent_datagrams, peer.causes);
+  diagnose_datagrams(peer.recent_datagrams, snapshot.connection.datagrams, peer.causes);
   diagnose_channels(role, peer, peer.causes);
   if (peer.health == Health::ok && !peer.causes.empty()) {
     peer.health = Health::degraded;
