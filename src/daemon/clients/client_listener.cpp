@@ -17,9 +17,7 @@ namespace {
 constexpr Duration kAcceptRetryInterval = std::chrono::milliseconds{10};
 
 std::shared_ptr<ClientRecord> make_client_record(const io::FileDescriptor& connection) {
-  ucred credentials{};
-  socklen_t size = sizeof(credentials);
-  getsockopt(connection.get(), SOL_SOCKET, SO_PEERCRED, &credentials, &size);
+  const ucred credentials = io::read_peer_credentials(connection);
   auto record = std::make_shared<ClientRecord>();
   record->process_id = credentials.pid;
   record->user_id = credentials.uid;

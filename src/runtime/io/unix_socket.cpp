@@ -69,13 +69,6 @@ bool bind_to_file(const FileDescriptor& socket, const sockaddr_un& address) {
          bind_to_address(socket, address) && chmod(address.sun_path, kUnixSocketMode) == 0;
 }
 
-ucred read_peer_credentials(const FileDescriptor& socket) {
-  ucred credentials{.uid = static_cast<uid_t>(-1), .gid = static_cast<gid_t>(-1)};
-  socklen_t size = sizeof(credentials);
-  getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &credentials, &size);
-  return credentials;
-}
-
 /// Returns true if the peer could have opened a file of this process with kUnixSocketMode.
 bool is_peer_permitted(const FileDescriptor& socket) {
   const ucred peer = read_peer_credentials(socket);
@@ -96,6 +89,13 @@ bool has_abstract_name(const FileDescriptor& socket) {
 }
 
 }  // namespace
+
+ucred read_peer_credentials(const FileDescriptor& socket) {
+  ucred credentials{.uid = static_cast<uid_t>(-1), .gid = static_cast<gid_t>(-1)};
+  socklen_t size = sizeof(credentials);
+  getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &credentials, &size);
+  return credentials;
+}
 
 Result<FileDescriptor> listen_at_path(const std::filesystem::path& path) {
   const std::string operation = "cannot create " + path.string();

@@ -5,6 +5,8 @@
 // A read-only file system cannot hold a new socket. Its name is then in the abstract namespace,
 // which has no permissions, so each end checks the other's credentials instead.
 
+#include <sys/socket.h>
+
 #include <filesystem>
 #include <string_view>
 
@@ -19,5 +21,7 @@ namespace mpdgram::io {
                                                      std::string_view operation);
 /// Returns a closed descriptor, with errno set, if no permitted connection can be accepted.
 [[nodiscard]] FileDescriptor accept_connection(const FileDescriptor& listener);
+/// The user and the group are -1 if `socket` has no peer.
+[[nodiscard]] ucred read_peer_credentials(const FileDescriptor& socket);
 
 }  // namespace mpdgram::io
