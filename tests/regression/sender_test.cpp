@@ -211,16 +211,20 @@ TEST(DrivenRobotTest, DefaultLeaseKeepsVideoOnOverloadedBackhaul) {
     bottleneck = [{name = "backhaul", rate_mbps = 60, queue_ms = 100}]
     path = [{name = "a", delay_ms = [15, 30], jitter_ms = 3, rate_mbps = 20, via = ["backhaul"]}]
     event = [{at_s = 2, bottleneck = "backhaul", rate_mbps = 24}])";
-  // One seed in four has a collapse of a few frames, so the limit applies to the median.
+  // One seed in four has a collapse of a few frames, so the limits apply to the median and the
+  // mean.
   constexpr int kSeedCount = 25;
   int on_time_count = 0;
+  double ratio_sum = 0;
   for (int seed = 211; seed < 211 + kSeedCount; ++seed) {
     const Report report = simulate_parts({kScenario}, seed);
     on_time_count += report.get_on_time_ratio("driven") >= 0.98 ? 1 : 0;
+    ratio_sum += report.get_on_time_ratio("driven");
     // The other two thirds can carry 47% of the other robots' video.
     EXPECT_GE(report.get_on_time_ratio("other"), 0.7 * 0.47);
   }
   EXPECT_GT(on_time_count, kSeedCount / 2);
+  EXPECT_GE(ratio_sum / kSeedCount, 0.97);
 }
 
 TEST(DrivenRobotTest, ControlHasMedianLatencyOfFastestPath) {
