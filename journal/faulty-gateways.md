@@ -44,7 +44,24 @@ With four of eight gateways faulty (`scenarios/stress/faulty-gateways.toml`), th
 offers that backed off from 500 ms. A wrong guess was that starting at 200 ms would be enough: one run had 7.5 s. With
 1.5 s of offers before the backoff it is 3.5 to 4.5 s.
 
-## Left open
+## Gateways without robots
 
-A gateway that has never seen a channel declines robots that flee for it. Accepting them would let a lone robot leave a
-gateway without an application, but would also move it when its viewer closes. Nothing tells the two apart.
+At first only deliveries counted as evidence. A gateway that had never seen a channel declined robots that fled for it, so a
+lone robot stayed without an application, and a repaired gateway stayed failing until balancing sent it a robot.
+
+| Option | Result |
+| --- | --- |
+| Accept a robot for any channel without a verdict | Not built: with no application anywhere, or a closed viewer, the robot would visit every empty gateway |
+| **The daemon reports which channels have a ready application** | A lone robot reached a local client at the second of two unused gateways, and came back to a repaired one in 2.1 s. With no application anywhere it did not move |
+
+Readiness only changes the verdict of an unused channel, and only when it changes, because an idle socket may still belong to
+a stalled application. It does not end the limit on trials for balance, so an application that keeps stalling gets one robot at a time.
+An application on another host is presumed ready: a needless planned move loses nothing, and staying loses everything.
+
+The same run needed 9 s for the first move, because offers had backed off during the common fault, towards one in 16 to 32 s.
+The limit is now 1.5 to 3 s. By calculation, a fault of all 12 gateways costs each about 110 declined handshakes per second from 3,000 robots.
+
+## Downlink loss
+
+The downlink was first judged by unknown outcomes. Those also count robots with a failing disk, an absent application or an application
+in a container, and such robots left a healthy gateway. It now counts loss hints, which come from packet acknowledgements.

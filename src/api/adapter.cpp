@@ -225,6 +225,9 @@ class GatewayAdapter final : public EndpointAdapter<InternalGateway, gateway::Ga
   std::optional<ConnectionStatistics> sample_statistics(PeerId robot) override {
     return get_core().sample_statistics(get_time(), robot);
   }
+  void set_ready_channels(const ChannelSet& channels) override {
+    get_core().set_ready_channels(get_time(), channels);
+  }
   [[nodiscard]] wire::ServiceNotice get_service_verdicts() const override {
     return get_core().get_service_verdicts();
   }

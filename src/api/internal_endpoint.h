@@ -77,7 +77,9 @@ class InternalGateway : public InternalEndpoint<Gateway> {
   /// Returns no `connections`, and counts each one as of its latest sample_statistics or its end.
   /// No total ever decreases.
   [[nodiscard]] virtual Statistics get_sampled_totals() const = 0;
-  /// See gateway::ServiceMonitor::get_verdicts.
+
+  /// See gateway::ServiceMonitor for these two.
+  virtual void set_ready_channels(const ChannelSet& channels) = 0;
   [[nodiscard]] virtual wire::ServiceNotice get_service_verdicts() const = 0;
 };
 

@@ -136,6 +136,16 @@ TEST_F(FaultyGatewayTest, RobotsWithLossyLinksStay) {
   EXPECT_EQ(count_moves(), 0U);
 }
 
+TEST_F(FaultyGatewayTest, RobotsThatConfirmNothingStay) {
+  const std::size_t index = fleet.robots[0].get_gateway_index();
+  for (TestRobot& robot : fleet.robots) {
+    robot.is_log_durable = robot.get_gateway_index() != index;
+  }
+  fleet.run_for(10s);
+  EXPECT_EQ(count_moves(), 0U);
+  EXPECT_EQ(fleet.gateways[index].get_core().get_service_verdicts().failing, 0U);
+}
+
 TEST_F(FaultyGatewayTest, RobotWithUnwatchedCameraStaysAlthoughAnotherGatewayHasViewer) {
   constexpr ChannelId kCameraChannel = 3;
   TestRobot& unwatched = fleet.robots[1];
@@ -160,6 +170,54 @@ TEST_F(FaultyGatewayTest, ChannelThatNobodyReadsPreventsNeitherBalanceNorEscape)
   fleet.gateways[0].is_log_durable = true;
   fleet.run_for(25s);
   EXPECT_GE(count_robots(0), 5);
+}
+
+/// One robot and two gateways, of which it has used only the first.
+class SoleRobotTest : public testing::Test {
+ public:
+  void SetUp() override {
+    fleet.start_all();
+    fleet.start_traffic(20ms);
+    first_index = fleet.robots[0].get_gateway_index();
+  }
+
+  /// Runs for 5 s with an application at the chosen gateways. Returns the robot's moves so far.
+  std::size_t run_with_applications(bool is_at_first, bool is_at_second) {
+    constexpr Duration kInterval = gateway::ServiceMonitor::kReadinessInterval;
+    for (Duration time{}; time < 5s; time += kInterval) {
+      for (std::size_t index = 0; index < fleet.gateways.size(); ++index) {
+        const bool has_application = index == first_index ? is_at_first : is_at_second;
+        TestGateway& gateway = fleet.gateways[index];
+        gateway.unread_channels = has_application ? std::set<ChannelId>{} : std::set<ChannelId>{0};
+        gateway.get_core().set_ready_channels(fleet.get_time(),
+                                              ChannelSet{}.set(0, has_application));
+      }
+      fleet.run_for(kInterval);
+    }
+    return fleet.robots[0].find_events<Connected>().size() - 1;
+  }
+
+  TestFleet fleet{{.gateway_count = 2}};
+  std::size_t first_index = 0;
+};
+
+TEST_F(SoleRobotTest, FollowsApplicationToUnusedGatewayAndBack) {
+  EXPECT_EQ(run_with_applications(false, true), 1U);
+  EXPECT_EQ(run_with_applications(true, true), 1U);
+  EXPECT_EQ(run_with_applications(true, false), 2U);
+}
+
+TEST_F(SoleRobotTest, FindsFirstRepairedGatewayAfterLongCommonFault) {
+  for (int step = 0; step < 8; ++step) {
+    EXPECT_EQ(run_with_applications(false, false), 0U);
+  }
+  EXPECT_EQ(run_with_applications(false, true), 1U);
+}
+
+TEST_F(SoleRobotTest, StaysIfAllApplicationsStopAndStartTogether) {
+  for (const bool has_application : {false, true, false, true}) {
+    EXPECT_EQ(run_with_applications(has_application, has_application), 0U);
+  }
 }
 
 }  // namespace

@@ -30,10 +30,10 @@ void update_bit_counts(wire::ServiceSet previous, wire::ServiceSet current,
 }  // namespace
 
 void ServiceMeter::LossAverage::add_interval(std::uint64_t total_count,
-                                             std::uint64_t success_count) {
+                                             std::uint64_t total_lost_count) {
   const auto count = static_cast<double>(total_count - std::exchange(total_count_, total_count));
-  const double lost_count =
-      count - static_cast<double>(success_count - std::exchange(success_count_, success_count));
+  const double lost_count = static_cast<double>(total_lost_count) -
+                            static_cast<double>(std::exchange(total_lost_count_, total_lost_count));
   recent_count_ = kLossDecay * recent_count_ + count;
   recent_lost_count_ = kLossDecay * recent_lost_count_ +
                        std::clamp(lost_count, 0.0, kMaxIntervalLossRatio * count + 1);
@@ -53,7 +53,7 @@ void ServiceMeter::LossAverage::set_standing(wire::ServiceSet service, Standing&
 }
 
 void ServiceMeter::record_disposition(ChannelId channel, Disposition disposition) {
-  const wire::ServiceSet service = 1U << (channel % wire::kChannelServiceCount);
+  const wire::ServiceSet service = wire::get_channel_service(channel);
   seen_ |= service;
   if (disposition == Disposition::delivered) {
     delivered_ |= service;
@@ -70,9 +70,10 @@ void ServiceMeter::update_counts(TimePoint now, const connection::Transfer& tran
   standing_.used |= wire::kLogService;
   (conditions.is_log_failing ? standing_.failing : standing_.working) |= wire::kLogService;
 
-  const DatagramCounters& counters = transfer.get_counters();
-  uplink_.add_interval(transfer.get_next_receive_sequence(), arrival_count_);
-  downlink_.add_interval(counters.acknowledged + counters.unknown, counters.acknowledged);
+  const std::uint64_t incoming_count = transfer.get_next_receive_sequence();
+  uplink_.add_interval(incoming_count, incoming_count - arrival_count_);
+  // Unknown outcomes would also count the faults of the robot's application and disk.
+  downlink_.add_interval(transfer.get_counters().sent, transfer.get_lost_count());
   // An overloaded gateway loses datagrams too, but should lose only its surplus of robots.
   if (!transfer.has_receive_limit()) {
     uplink_.set_standing(wire::kUplinkService, standing_);

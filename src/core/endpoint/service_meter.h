@@ -57,12 +57,12 @@ class ServiceMeter {
   class LossAverage {
    public:
     /// Takes the totals since the connection began.
-    void add_interval(std::uint64_t total_count, std::uint64_t success_count);
+    void add_interval(std::uint64_t total_count, std::uint64_t total_lost_count);
     void set_standing(wire::ServiceSet service, Standing& standing) const;
 
    private:
     std::uint64_t total_count_ = 0;
-    std::uint64_t success_count_ = 0;
+    std::uint64_t total_lost_count_ = 0;
     double recent_count_ = 0;
     double recent_lost_count_ = 0;
   };

@@ -177,6 +177,10 @@ class GatewayCoreImpl final : public endpoint::BasicCore<GatewayCore> {
     return statistics;
   }
 
+  void set_ready_channels(TimePoint now, const ChannelSet& channels) override {
+    services_->set_ready_channels(now, channels);
+  }
+
   [[nodiscard]] wire::ServiceNotice get_service_verdicts() const override {
     return services_->get_verdicts();
   }

@@ -43,6 +43,15 @@ void ServiceMonitor::assess_session(TimePoint now, endpoint::Session& session,
   }
 }
 
+void ServiceMonitor::set_ready_channels(TimePoint now, const ChannelSet& channels) {
+  wire::ServiceSet services = 0;
+  for (const ChannelId channel : list_channels(channels)) {
+    services |= wire::get_channel_service(channel);
+  }
+  ready_ = services;
+  update_verdicts(now);
+}
+
 bool ServiceMonitor::admit_offer(TimePoint now, const handshake::MigrationOffer& offer) {
   const bool is_worse = (offer.services.working & suspect_) != 0;
   if (offer.cause == wire::MoveCause::fault) {
@@ -59,9 +68,32 @@ void ServiceMonitor::update_verdicts(TimePoint now) {
     return;
   }
   for (std::size_t index = 0; index < trends_.size(); ++index) {
+    apply_readiness(now, index);
     update_verdict(now, index);
   }
   update_time_ = now + kUpdateInterval;
+}
+
+void ServiceMonitor::apply_readiness(TimePoint now, std::size_t index) {
+  const wire::ServiceSet service = 1U << index;
+  const bool is_ready = (ready_ & service) != 0;
+  Trend& trend = trends_[index];
+  const bool has_changed = std::exchange(trend.is_ready, is_ready) != is_ready;
+  if (has_changed) {
+    trend.ready_since = is_ready ? now : kNever;
+  }
+  const bool is_confirmed = trend.ready_since <= now - kConfirmationTime;
+  if (is_confirmed) {
+    trend.ready_since = kNever;
+  }
+  // The service stays suspect, so an application that keeps failing attracts few robots for
+  // balance.
+  if (counts_.used[index] == 0 && (is_ready ? is_confirmed : has_changed)) {
+    assign_service(working_, service, is_ready);
+    assign_service(failing_, service, !is_ready && (failing_ & service) != 0);
+    trend.good_since = kNever;
+    trend.bad_since = kNever;
+  }
 }
 
 void ServiceMonitor::update_verdict(TimePoint now, std::size_t index) {

@@ -13,9 +13,15 @@ namespace mpdgram::gateway {
 /// only if the service works there (journal/faulty-gateways.md).
 class ServiceMonitor {
  public:
+  static constexpr Duration kReadinessInterval = std::chrono::milliseconds{250};
+
   /// Call it when the ServiceMeter of `session`, an active robot's, is due. It sends the robot a
   /// ServiceNotice if that has changed.
   void assess_session(TimePoint now, endpoint::Session& session, bool is_log_failing);
+  /// `channels` have an application that could read from any robot now. While no robot uses a
+  /// channel, nothing else shows that it has begun or ceased to work. Call it every
+  /// kReadinessInterval, on one worker.
+  void set_ready_channels(TimePoint now, const ChannelSet& channels);
   /// Returns true if this gateway would serve the robot no worse than the offering one does, and
   /// better if the cause is a fault. A failing gateway also takes an occasional robot for balance,
   /// without which it could not notice its recovery.
@@ -28,13 +34,18 @@ class ServiceMonitor {
   struct Trend {
     TimePoint good_since = kNever;
     TimePoint bad_since = kNever;
+    bool is_ready = false;
+    TimePoint ready_since = kNever;  ///< kNever once that has been confirmed.
   };
 
   void update_verdicts(TimePoint now);
   void update_verdict(TimePoint now, std::size_t index);
+  void apply_readiness(TimePoint now, std::size_t index);
 
   endpoint::ServiceCounts counts_;
-  /// A service that no robot uses keeps its verdict. A gateway starts by writing its log.
+  std::atomic<wire::ServiceSet> ready_ = 0;
+  /// A service that no robot uses keeps its verdict until its readiness changes. A gateway starts
+  /// by writing its log.
   std::atomic<wire::ServiceSet> working_ = wire::kLogService;
   std::atomic<wire::ServiceSet> failing_ = 0;
   /// The failing services, and those that have been bad for too short a time to tell.

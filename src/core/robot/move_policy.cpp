@@ -12,7 +12,7 @@ constexpr Duration kFailoverDwellTime = 15s;
 constexpr Duration kMigrationOfferLifetime = 3s;
 /// The limits of the backoff between migration offers for a fault, which all gateways may have.
 constexpr Duration kMinFaultOfferInterval = 200ms;
-constexpr Duration kMaxFaultOfferInterval = 16s;
+constexpr Duration kMaxFaultOfferInterval = 1500ms;
 /// The backoff starts after this time, in which the robot tries several gateways.
 constexpr Duration kFaultOfferBurstDuration = 1500ms;
 /// A gateway whose answer is less late than this keeps its robots, which then lose next to nothing.

@@ -70,6 +70,7 @@ void OutcomeTracker::report_loss(SequenceNumber first_sequence, std::uint64_t co
         return;
       }
       if (hinted_sequences_.insert(sequence).second) {
+        ++lost_count_;
         emit_hint(run, sequence);
       }
     }

@@ -46,6 +46,8 @@ class OutcomeTracker {
   }
   [[nodiscard]] SequenceNumber get_next_sequence() const { return next_sequence_; }
   [[nodiscard]] SequenceNumber get_first_unresolved() const { return first_unresolved_; }
+  /// Returns how many datagrams have had a LossHint.
+  [[nodiscard]] std::uint64_t get_lost_count() const { return lost_count_; }
   /// Returns true if the receiver has accounted for every transmitted datagram.
   [[nodiscard]] bool is_fully_reported() const { return reported_end_ == next_sequence_; }
 
@@ -80,6 +82,7 @@ class OutcomeTracker {
   SequenceNumber first_unresolved_;
   SequenceNumber next_sequence_;
   SequenceNumber reported_end_;
+  std::uint64_t lost_count_ = 0;
   std::vector<RangeRecord> log_records_;
   boost::container::flat_set<SequenceNumber> hinted_sequences_;
   /// Whether each has lost a fragment.

@@ -124,6 +124,10 @@ inline constexpr ServiceSet kDownlinkService = 1U << 29U;
 inline constexpr unsigned kChannelServiceCount = 29;
 inline constexpr ServiceSet kChannelServices = (1U << kChannelServiceCount) - 1;
 
+[[nodiscard]] constexpr ServiceSet get_channel_service(std::size_t channel) {
+  return 1U << (channel % kChannelServiceCount);
+}
+
 /// Which of the services that the robot uses work at its gateway, and which fail.
 struct ServiceNotice {
   ServiceSet working = 0;

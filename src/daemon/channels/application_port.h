@@ -22,8 +22,11 @@ class ApplicationPort {
   [[nodiscard]] virtual ChannelSet get_read_channels(PeerId peer) const = 0;
   /// Returns a number that increases whenever those channels may have changed for any peer.
   [[nodiscard]] virtual std::uint64_t get_reader_version() const { return 0; }
-  /// Called for those channels. The payload is valid during the call only. The port confirms the
-  /// receipt once an application has the datagram, and reports its own drops to its applications.
+  /// Returns the channels whose application is neither absent nor stalled, and reads every peer.
+  [[nodiscard]] virtual ChannelSet find_ready_channels() = 0;
+  /// Called for the result of get_read_channels. The payload is valid during the call only. The
+  /// port confirms the receipt once an application has the datagram, and reports its own drops to
+  /// its applications.
   virtual void write_delivery(const Delivery& delivery, std::string_view peer_name) = 0;
   /// Receives every event of a peer.
   virtual void handle_event(const Event& event, std::string_view peer_name) = 0;

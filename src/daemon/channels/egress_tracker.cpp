@@ -29,6 +29,8 @@ constexpr Duration kClosedPortProbeInterval = 100ms;
 constexpr Duration kIcmpTimeout = 50ms;
 /// Hosts limit their ICMP errors to one per second, and a failed ARP resolution takes 3 s.
 constexpr Duration kIcmpErrorValidity = 4s;
+/// The sample for is_ready may be this many sample intervals old, which bounds its cost.
+constexpr int kReadinessAgeFactor = 20;
 
 void confirm_sent(const EgressTracker::SentDatagram& datagram) {
   datagram.receipt.confirm();
@@ -194,6 +196,15 @@ bool EgressTracker::look_up_socket(TimePoint now, EgressFlow& flow, Duration max
   }
   flow.socket = socket;
   return true;
+}
+
+bool EgressTracker::is_ready(const SocketAddress& destination) {
+  if (!is_on_this_host(destination)) {
+    return true;
+  }
+  const auto sample = inspector_->find_socket(
+      destination, destination, kReadinessAgeFactor * inspector_->get_sample_interval());
+  return sample && sample->queue_size == 0;
 }
 
 void EgressTracker::sweep_sockets(TimePoint now) {

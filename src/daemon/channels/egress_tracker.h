@@ -71,6 +71,8 @@ class EgressTracker {
   /// Returns true if a socket in this network namespace receives `flow`, or did so within
   /// `max_age`.
   [[nodiscard]] bool look_up_socket(TimePoint now, EgressFlow& flow, Duration max_age = {});
+  /// Returns true if the socket at `destination` exists and is empty, or is on another host.
+  [[nodiscard]] bool is_ready(const SocketAddress& destination);
   /// Returns when any flow to `destination` last got an ICMP error, if that was recent.
   [[nodiscard]] TimePoint get_error_time(const SocketAddress& destination) const;
 

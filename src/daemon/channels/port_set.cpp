@@ -26,6 +26,14 @@ std::uint64_t PortSet::get_reader_version() const {
   return version;
 }
 
+ChannelSet PortSet::find_ready_channels() {
+  ChannelSet channels;
+  for (const auto& port : ports_) {
+    channels |= port->find_ready_channels();
+  }
+  return channels;
+}
+
 void PortSet::write_delivery(Delivery delivery, std::string_view peer_name) {
   delivery.peer = to_port_peer(delivery.peer);
   bool has_port = false;

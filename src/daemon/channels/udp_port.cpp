@@ -90,6 +90,14 @@ class UdpPort final : public ApplicationPort {
 
   [[nodiscard]] ChannelSet get_read_channels(PeerId /*peer*/) const override { return channels_; }
 
+  [[nodiscard]] ChannelSet find_ready_channels() override {
+    ChannelSet channels;
+    for (const ChannelConfig& config : configs_) {
+      channels[config.send_options.channel] = config.forward && tracker_.is_ready(*config.forward);
+    }
+    return channels;
+  }
+
   void write_delivery(const Delivery& delivery, std::string_view peer_name) override {
     PeerChannels& peer = find_or_add_peer(delivery.peer, peer_name);
     if (const auto& channel = peer.channels[find_channel_index(delivery.channel)]) {

@@ -67,6 +67,16 @@ class ClientPort final : public ApplicationPort {
     return context_.routing_version;
   }
 
+  [[nodiscard]] ChannelSet find_ready_channels() override {
+    ChannelSet channels;
+    for (const auto& [client, session] : sessions_) {
+      if (session.has_all_peers() && !session.get_record()->is_stalled()) {
+        channels |= session.get_channels();
+      }
+    }
+    return channels;
+  }
+
   void write_delivery(const Delivery& delivery, std::string_view /*peer_name*/) override {
     const Routes& routes = *find_routes(delivery.peer);
     if (routes.suspended_channels[delivery.channel]) {

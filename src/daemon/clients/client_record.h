@@ -18,6 +18,8 @@ struct ClientRecord {
   /// The datagrams that a worker offered in time, and that the client did not receive.
   std::atomic<std::uint64_t> expired_count = 0;
   std::atomic<int> suspending_worker_count = 0;  ///< The workers that offer it nothing now.
+
+  [[nodiscard]] bool is_stalled() const { return suspending_worker_count > 0; }
 };
 
 }  // namespace mpdgram::daemon

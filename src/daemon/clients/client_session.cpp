@@ -36,18 +36,13 @@ ClientSession::~ClientSession() {
 }
 
 ClientSnapshot ClientSession::get_snapshot() const {
-  ClientSnapshot snapshot{.process_id = record_->process_id,
-                          .user_id = record_->user_id,
-                          .is_stalled = record_->suspending_worker_count > 0,
-                          .sent = record_->sent_count,
-                          .delivered = record_->delivered_count,
-                          .expired = record_->expired_count};
-  for (std::size_t channel = 0; channel < channels_.size(); ++channel) {
-    if (channels_[channel]) {
-      snapshot.channels.push_back(static_cast<ChannelId>(channel));
-    }
-  }
-  return snapshot;
+  return {.process_id = record_->process_id,
+          .user_id = record_->user_id,
+          .channels = list_channels(channels_),
+          .is_stalled = record_->is_stalled(),
+          .sent = record_->sent_count,
+          .delivered = record_->delivered_count,
+          .expired = record_->expired_count};
 }
 
 bool ClientSession::set_subscription(const ipc::Subscription& subscription) {
@@ -64,7 +59,7 @@ bool ClientSession::set_subscription(const ipc::Subscription& subscription) {
 }
 
 void ClientSession::add_peer(PeerId peer, const Peer& identity) {
-  if (is_subscribed_ && (robot_names_.empty() || robot_names_.contains(identity.name))) {
+  if (is_subscribed_ && (has_all_peers() || robot_names_.contains(identity.name))) {
     peers_.insert(peer);
     write_message(ipc::PeerIdentity{peer, identity});
   }

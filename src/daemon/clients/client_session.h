@@ -55,6 +55,7 @@ class ClientSession {
   void add_peer(PeerId peer, const Peer& identity);
   void remove_peer(PeerId peer) { peers_.erase(peer); }
   [[nodiscard]] bool has_peer(PeerId peer) const { return peers_.contains(peer); }
+  [[nodiscard]] bool has_all_peers() const { return robot_names_.empty(); }
   [[nodiscard]] const ChannelSet& get_channels() const { return channels_; }
   /// Notes the identifier of the client's latest send, from which decode_token restores others.
   void set_latest_send_id(SendId send_id) { latest_send_id_ = send_id; }

@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "base/peer_name.h"
+#include "core/gateway/service_monitor.h"
 #include "daemon/common/logging.h"
 
 namespace mpdgram::daemon {
@@ -75,6 +76,10 @@ void GatewayService::handle_readable(std::uint64_t token) {
 void GatewayService::handle_tick(TimePoint now) {
   relay_.handle_tick(now);
   ports_.flush();
+  if (worker_index_ == 0 && now >= readiness_time_) {
+    readiness_time_ = now + gateway::ServiceMonitor::kReadinessInterval;
+    gateway_->set_ready_channels(ports_.find_ready_channels());
+  }
 }
 
 std::optional<Snapshot> GatewayService::poll_snapshot(TimePoint now) {

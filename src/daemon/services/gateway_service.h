@@ -81,6 +81,7 @@ class GatewayService final : public Service, public PeerSender {
   SessionOrder::value_type snapshot_cursor_;
   bool is_sampling_links_ = false;
   std::uint64_t lost_datagram_count_ = 0;
+  TimePoint readiness_time_ = kDistantPast;  ///< When to report the ready channels again.
   /// The counts of removed sessions and of the relay.
   ChannelCounters other_counters_;
   PortSet ports_{*this, poller_, PortSet::Peers::many};
