@@ -1,3 +1,5 @@
+#include <gmock/gmock.h>
+
 #include "path/path_fixture.h"
 
 namespace mpdgram::path {
@@ -20,10 +22,12 @@ TEST_F(PathLivenessTest, TimeoutFollowsRoundTripAndRequestedDelay) {
   EXPECT_GT(predicted_timeout, now + 2 * kDelay + 30ms);
   EXPECT_LT(predicted_timeout, now + 2 * kDelay + 33ms);
   send_data(path, 30ms);
-  EXPECT_EQ(liveness.get_timeout(), predicted_timeout);
+  // The prediction omits the time to transmit the packet itself.
+  const auto is_transmission_time = testing::AllOf(testing::Ge(0us), testing::Lt(100us));
+  EXPECT_THAT(liveness.get_timeout() - predicted_timeout, is_transmission_time);
   now += 5ms;
   send_probe(path);
-  EXPECT_EQ(liveness.get_timeout(), predicted_timeout - 25ms);
+  EXPECT_THAT(liveness.get_timeout() - (predicted_timeout - 25ms), is_transmission_time);
 }
 
 TEST_F(PathLivenessTest, JitterLengthensTimeout) {
