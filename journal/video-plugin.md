@@ -27,8 +27,10 @@ hid every keyframe of a Jetson. The sink now parses the frames.
 - **H.264 recovery points are not keyframes.** The pictures before the refresh completes would have to be decoded and
   hidden, which the source cannot make a decoder do, and the freeze would last a whole refresh period. x264enc answers
   a request with another refresh, so the sink turns that property off. A pipeline starts from its sinks, so it can.
-- **An H.265 CRA picture is a keyframe, after an end-of-sequence unit.** Without that unit ffmpeg kept stale
-  references. Accepting only IDR pictures would have left open-GOP cameras without any picture. The sink supplies the
+- **An H.265 CRA picture is a keyframe, after an end-of-sequence unit.** The standard defines a start at such a
+  picture only after that unit. The corruption was seen at a CRA picture after a lost restart of x265, but two runs of
+  the new sink without the unit did not repeat it, so its gain is not measured. Accepting only IDR pictures would have
+  left open-GOP cameras without any picture. The sink supplies the
   unit and missing parameter sets as a preamble, so that the viewer parses no bitstream from a robot.
 - **av1enc 1.22 ignores force-key-unit events.** A keyframe interval of 0 for one frame works.
 - **Properties change only between frames** (9e354a3). Set from the feedback thread, av1enc's bit rate made its stream
