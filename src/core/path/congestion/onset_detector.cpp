@@ -70,7 +70,8 @@ std::optional<OnsetDetector::Onset> OnsetDetector::find_onset(const PathConditio
   // longer one is that of a loss-based flow, which yields. A delay with much jitter is a grant
   // cycle, which correlates with another one by chance.
   if (path.now - shared_queue_time_ < kHistoryDuration / 2 && path.weight == 1 &&
-      path.model.get_jitter() < kMinRise && path.model.get_mean_excess_delay() < kOnsetDelay / 3 &&
+      path.model.get_jitter() < kMinRise &&
+      std::max(path.model.get_mean_excess_delay(), standing_delay_ - kMinRise) < kOnsetDelay / 3 &&
       path.traffic_share > std::max(1 - kMinTrafficShare, kFailoverFactor * usual_share_)) {
     return Onset{path.traffic_share / std::max(usual_share_, kMinTrafficShare) - 1, 0s, true};
   }
