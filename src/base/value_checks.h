@@ -46,9 +46,8 @@ struct NumberRange {
 
   [[nodiscard]] Result<Number> parse_value(std::string_view text) const {
     Number value{};
-    const char* const end = text.data() + text.size();
-    const auto [parsed_end, error] = std::from_chars(text.data(), end, value);
-    if (error == std::errc{} && parsed_end == end && contains(value)) {
+    const auto [parsed_end, error] = std::from_chars(text.begin(), text.end(), value);
+    if (error == std::errc{} && parsed_end == text.end() && contains(value)) {
       return value;
     }
     return make_error("{}", describe_mismatch(describe_values(),
