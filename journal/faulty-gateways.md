@@ -61,6 +61,9 @@ An application on another host is presumed ready: a needless planned move loses 
 The same run needed 9 s for the first move, because offers had backed off during the common fault, towards one in 16 to 32 s.
 The limit is now 1.5 to 3 s. By calculation, a fault of all 12 gateways costs each about 110 declined handshakes per second from 3,000 robots.
 
+A robot with one delivered and one failing channel was also taken for one with an unwatched camera, unless four robots were affected. A driven robot's
+telemetry thus stayed at a gateway without its application. That exception no longer covers a channel whose application is meant to read every robot.
+
 ## Downlink loss
 
 The downlink was first judged by unknown outcomes. Those also count robots with a failing disk, an absent application or an application

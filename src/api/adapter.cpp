@@ -225,8 +225,8 @@ class GatewayAdapter final : public EndpointAdapter<InternalGateway, gateway::Ga
   std::optional<ConnectionStatistics> sample_statistics(PeerId robot) override {
     return get_core().sample_statistics(get_time(), robot);
   }
-  void set_ready_channels(const ChannelSet& channels) override {
-    get_core().set_ready_channels(get_time(), channels);
+  void set_readiness(const ChannelReadiness& readiness) override {
+    get_core().set_readiness(get_time(), readiness);
   }
   [[nodiscard]] wire::ServiceNotice get_service_verdicts() const override {
     return get_core().get_service_verdicts();

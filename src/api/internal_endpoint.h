@@ -79,7 +79,7 @@ class InternalGateway : public InternalEndpoint<Gateway> {
   [[nodiscard]] virtual Statistics get_sampled_totals() const = 0;
 
   /// See gateway::ServiceMonitor for these two.
-  virtual void set_ready_channels(const ChannelSet& channels) = 0;
+  virtual void set_readiness(const ChannelReadiness& readiness) = 0;
   [[nodiscard]] virtual wire::ServiceNotice get_service_verdicts() const = 0;
 };
 

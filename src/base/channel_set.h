@@ -12,6 +12,12 @@ namespace mpdgram {
 /// Indexed by ChannelId.
 using ChannelSet = std::bitset<std::numeric_limits<ChannelId>::max() + 1>;
 
+/// The state of a gateway's applications that read from every robot.
+struct ChannelReadiness {
+  ChannelSet expected;  ///< The channels for which one is configured or attached.
+  ChannelSet ready;     ///< Those of which it is neither absent nor stalled.
+};
+
 [[nodiscard]] inline ChannelSet make_channel_set(std::span<const ChannelId> channels) {
   ChannelSet set;
   for (const ChannelId channel : channels) {

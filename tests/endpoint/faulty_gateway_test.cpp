@@ -189,8 +189,8 @@ class SoleRobotTest : public testing::Test {
         const bool has_application = index == first_index ? is_at_first : is_at_second;
         TestGateway& gateway = fleet.gateways[index];
         gateway.unread_channels = has_application ? std::set<ChannelId>{} : std::set<ChannelId>{0};
-        gateway.get_core().set_ready_channels(fleet.get_time(),
-                                              ChannelSet{}.set(0, has_application));
+        gateway.get_core().set_readiness(
+            fleet.get_time(), {ChannelSet{}.set(0), ChannelSet{}.set(0, has_application)});
       }
       fleet.run_for(kInterval);
     }
@@ -211,6 +211,11 @@ TEST_F(SoleRobotTest, FindsFirstRepairedGatewayAfterLongCommonFault) {
   for (int step = 0; step < 8; ++step) {
     EXPECT_EQ(run_with_applications(false, false), 0U);
   }
+  EXPECT_EQ(run_with_applications(false, true), 1U);
+}
+
+TEST_F(SoleRobotTest, LeavesAbsentApplicationAlthoughAnotherChannelIsDelivered) {
+  fleet.robots[0].channels.push_back(kVideoChannel);
   EXPECT_EQ(run_with_applications(false, true), 1U);
 }
 

@@ -177,8 +177,8 @@ class GatewayCoreImpl final : public endpoint::BasicCore<GatewayCore> {
     return statistics;
   }
 
-  void set_ready_channels(TimePoint now, const ChannelSet& channels) override {
-    services_->set_ready_channels(now, channels);
+  void set_readiness(TimePoint now, const ChannelReadiness& readiness) override {
+    services_->set_readiness(now, readiness);
   }
 
   [[nodiscard]] wire::ServiceNotice get_service_verdicts() const override {

@@ -18,6 +18,14 @@ constexpr Duration kTrialInterval = 15s;
 constexpr Duration kTrialTimeout = 4s;
 constexpr wire::ServiceSet kNetworkServices = wire::kUplinkService | wire::kDownlinkService;
 
+wire::ServiceSet make_service_set(const ChannelSet& channels) {
+  wire::ServiceSet services = 0;
+  for (const ChannelId channel : list_channels(channels)) {
+    services |= wire::get_channel_service(channel);
+  }
+  return services;
+}
+
 void assign_service(std::atomic<wire::ServiceSet>& set, wire::ServiceSet service, bool is_member) {
   set = is_member ? set | service : set & ~service;
 }
@@ -36,19 +44,16 @@ void ServiceMonitor::assess_session(TimePoint now, endpoint::Session& session,
   wire::ServiceNotice notice{.working = working_ & standing.used,
                              .failing = failing_ & standing.failing};
   if ((standing.working & wire::kChannelServices) != 0) {
-    notice.failing &= widespread_ | ~wire::kChannelServices;
+    notice.failing &= widespread_ | expected_ | ~wire::kChannelServices;
   }
   if (std::exchange(meter.notice, notice) != notice) {
     connection.send_message(now, notice);
   }
 }
 
-void ServiceMonitor::set_ready_channels(TimePoint now, const ChannelSet& channels) {
-  wire::ServiceSet services = 0;
-  for (const ChannelId channel : list_channels(channels)) {
-    services |= wire::get_channel_service(channel);
-  }
-  ready_ = services;
+void ServiceMonitor::set_readiness(TimePoint now, const ChannelReadiness& readiness) {
+  expected_ |= make_service_set(readiness.expected);
+  ready_ = make_service_set(readiness.ready);
   update_verdicts(now);
 }
 

@@ -18,10 +18,9 @@ class ServiceMonitor {
   /// Call it when the ServiceMeter of `session`, an active robot's, is due. It sends the robot a
   /// ServiceNotice if that has changed.
   void assess_session(TimePoint now, endpoint::Session& session, bool is_log_failing);
-  /// `channels` have an application that could read from any robot now. While no robot uses a
-  /// channel, nothing else shows that it has begun or ceased to work. Call it every
-  /// kReadinessInterval, on one worker.
-  void set_ready_channels(TimePoint now, const ChannelSet& channels);
+  /// While no robot uses a channel, only `readiness` shows that it has begun or ceased to work.
+  /// Call it every kReadinessInterval, on one worker.
+  void set_readiness(TimePoint now, const ChannelReadiness& readiness);
   /// Returns true if this gateway would serve the robot no worse than the offering one does, and
   /// better if the cause is a fault. A failing gateway also takes an occasional robot for balance,
   /// without which it could not notice its recovery.
@@ -44,6 +43,8 @@ class ServiceMonitor {
 
   endpoint::ServiceCounts counts_;
   std::atomic<wire::ServiceSet> ready_ = 0;
+  /// The channels that have ever been meant for an application that reads every robot.
+  std::atomic<wire::ServiceSet> expected_ = 0;
   /// A service that no robot uses keeps its verdict until its readiness changes. A gateway starts
   /// by writing its log.
   std::atomic<wire::ServiceSet> working_ = wire::kLogService;

@@ -22,8 +22,8 @@ class ApplicationPort {
   [[nodiscard]] virtual ChannelSet get_read_channels(PeerId peer) const = 0;
   /// Returns a number that increases whenever those channels may have changed for any peer.
   [[nodiscard]] virtual std::uint64_t get_reader_version() const { return 0; }
-  /// Returns the channels whose application is neither absent nor stalled, and reads every peer.
-  [[nodiscard]] virtual ChannelSet find_ready_channels() = 0;
+  /// Adds this port's channels to `readiness`.
+  virtual void add_readiness(ChannelReadiness& readiness) = 0;
   /// Called for the result of get_read_channels. The payload is valid during the call only. The
   /// port confirms the receipt once an application has the datagram, and reports its own drops to
   /// its applications.

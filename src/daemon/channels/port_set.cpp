@@ -26,12 +26,12 @@ std::uint64_t PortSet::get_reader_version() const {
   return version;
 }
 
-ChannelSet PortSet::find_ready_channels() {
-  ChannelSet channels;
+ChannelReadiness PortSet::check_readiness() {
+  ChannelReadiness readiness;
   for (const auto& port : ports_) {
-    channels |= port->find_ready_channels();
+    port->add_readiness(readiness);
   }
-  return channels;
+  return readiness;
 }
 
 void PortSet::write_delivery(Delivery delivery, std::string_view peer_name) {

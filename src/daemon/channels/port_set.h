@@ -28,9 +28,9 @@ class PortSet {
   // Called by the service.
   void handle_readable(std::uint64_t token) { ports_[token]->handle_readable(); }
   [[nodiscard]] ChannelSet get_read_channels(PeerId peer) const;
-  /// See ApplicationPort for these two.
+  /// See ApplicationPort.
   [[nodiscard]] std::uint64_t get_reader_version() const;
-  [[nodiscard]] ChannelSet find_ready_channels();
+  [[nodiscard]] ChannelReadiness check_readiness();
   /// Passes `delivery` to each port that has its channel, or counts a drop if there is none.
   void write_delivery(Delivery delivery, std::string_view peer_name);
   void handle_event(Event event, std::string_view peer_name);

@@ -90,12 +90,13 @@ class UdpPort final : public ApplicationPort {
 
   [[nodiscard]] ChannelSet get_read_channels(PeerId /*peer*/) const override { return channels_; }
 
-  [[nodiscard]] ChannelSet find_ready_channels() override {
-    ChannelSet channels;
+  void add_readiness(ChannelReadiness& readiness) override {
+    readiness.expected |= channels_;
     for (const ChannelConfig& config : configs_) {
-      channels[config.send_options.channel] = config.forward && tracker_.is_ready(*config.forward);
+      if (config.forward && tracker_.is_ready(*config.forward)) {
+        readiness.ready.set(config.send_options.channel);
+      }
     }
-    return channels;
   }
 
   void write_delivery(const Delivery& delivery, std::string_view peer_name) override {

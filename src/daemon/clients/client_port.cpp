@@ -67,14 +67,12 @@ class ClientPort final : public ApplicationPort {
     return context_.routing_version;
   }
 
-  [[nodiscard]] ChannelSet find_ready_channels() override {
-    ChannelSet channels;
+  void add_readiness(ChannelReadiness& readiness) override {
     for (const auto& [client, session] : sessions_) {
-      if (session.has_all_peers() && !session.get_record()->is_stalled()) {
-        channels |= session.get_channels();
-      }
+      const ChannelSet channels = session.has_all_peers() ? session.get_channels() : ChannelSet{};
+      readiness.expected |= channels;
+      readiness.ready |= session.get_record()->is_stalled() ? ChannelSet{} : channels;
     }
-    return channels;
   }
 
   void write_delivery(const Delivery& delivery, std::string_view /*peer_name*/) override {

@@ -78,7 +78,7 @@ void GatewayService::handle_tick(TimePoint now) {
   ports_.flush();
   if (worker_index_ == 0 && now >= readiness_time_) {
     readiness_time_ = now + gateway::ServiceMonitor::kReadinessInterval;
-    gateway_->set_ready_channels(ports_.find_ready_channels());
+    gateway_->set_readiness(ports_.check_readiness());
   }
 }
 
