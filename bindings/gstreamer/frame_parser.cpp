@@ -28,6 +28,7 @@ class NalUnitParser : public FrameParser {
   FrameDependencies parse_frame(Payload frame) final {
     FrameDependencies result;
     bool has_sequence_header = false;
+    bool has_parameter_set = false;
     bool has_slice = false;
     while (const auto unit = parse_unit(frame)) {
       if (unit->role == Role::sequence_header && !std::exchange(has_sequence_header, true)) {
@@ -35,6 +36,7 @@ class NalUnitParser : public FrameParser {
       }
       if (unit->role == Role::sequence_header || unit->role == Role::parameter_set) {
         store_parameter_set(frame.first(unit->size));
+        has_parameter_set = true;
       } else if (unit->role != Role::other && !std::exchange(has_slice, true)) {
         result.is_keyframe = unit->role == Role::key_slice || unit->role == Role::open_key_slice;
         result.preamble = unit->role == Role::open_key_slice ? make_end_of_sequence() : Bytes{};
@@ -42,6 +44,7 @@ class NalUnitParser : public FrameParser {
       }
       frame = frame.subspan(unit->size);
     }
+    result.is_reference |= has_parameter_set;  // Later frames may use it.
     if (result.is_keyframe && !has_sequence_header) {
       for (const Bytes& unit : parameter_sets_) {
         result.preamble.insert(result.preamble.end(), unit.begin(), unit.end());

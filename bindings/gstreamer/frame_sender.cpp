@@ -50,6 +50,11 @@ void FrameSender::send_frame(FrameMessage message, Duration age) {
   send_queued_frames();
 }
 
+void FrameSender::handle_discontinuity() {
+  reference_number_ = next_frame_number_++;
+  has_references_ = false;
+}
+
 void FrameSender::send_queued_frames() {
   while (!queue_.empty()) {
     const QueuedFrame& frame = queue_.front();

@@ -37,6 +37,8 @@ class FrameSender {
   /// Numbers and sends `message`, of whose lifetime `age` has passed. Once a reference frame is
   /// refused, the frames up to the next keyframe are useless, and are not sent.
   void send_frame(FrameMessage message, Duration age);
+  /// Frames may be missing before the next call of send_frame, so it is useless unless a keyframe.
+  void handle_discontinuity();
   /// No frame is expected until the next call of send_frame.
   void handle_pause() { stall_detector_.suspend_input_timeout(); }
 

@@ -111,6 +111,9 @@ GstFlowReturn Sink::send_buffer(GstBuffer* buffer) {
       .frame = frame};
   {
     const std::scoped_lock lock{mutex_};
+    if (GST_BUFFER_IS_DISCONT(buffer)) {
+      sender_.handle_discontinuity();
+    }
     sender_.send_frame(message, age - usual_age);
     update_frame_skipping();
   }

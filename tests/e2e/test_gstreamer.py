@@ -11,7 +11,7 @@ import pytest
 
 from daemons import wait_until
 from local_clients import ClientGroup
-from pipelines import CAMERA, RAW_CAPS, Gst, Pipelines, start_emulated_robot
+from pipelines import CAMERA, ENCODER, RAW_CAPS, Gst, Pipelines, Recording, start_emulated_robot
 
 
 @pytest.fixture
@@ -99,6 +99,32 @@ def test_losses_are_repaired_by_rate_limited_keyframes(fleet, pipelines):
 
     assert sender.count_keyframes() <= time.monotonic() - start_time + 2
     assert_decodable(sender, receiver)
+
+
+def test_frames_dropped_after_the_encoder_freeze_the_picture(link, pipelines):
+    receiver = pipelines.start_receiver(link.gateway)
+    sender = pipelines.start_sender(link.robot, encoder=f"{ENCODER} ! valve name=valve")
+    valve = sender.get_element("valve")
+    receiver.wait_for_frames()
+
+    valve.set_property("drop", True)
+    dropped_frames = Recording(valve)
+    wait_until(lambda: len(dropped_frames) >= 3, "frames are dropped")
+    sent_count = len(sender.frames)
+    valve.set_property("drop", False)
+    sender.wait_for_frames()
+    receiver.wait_for_frames()
+
+    later_checksums = {frame.checksum for frame in sender.frames[sent_count:]}
+    assert next(frame for frame in receiver.frames if frame.checksum in later_checksums).is_keyframe
+
+
+def test_frames_dropped_before_the_encoder_cause_no_keyframes(link, pipelines):
+    sender = pipelines.start_sender(link.robot, camera=f"{CAMERA} ! identity drop-probability=0.3")
+
+    sender.wait_for_frames(40)
+
+    assert sum(frame.is_discontinuous for frame in list(sender.frames)) == 1
 
 
 def test_two_cameras_share_a_slow_link_and_recover(fleet, pipelines):

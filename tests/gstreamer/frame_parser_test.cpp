@@ -39,6 +39,12 @@ TEST_F(FrameParserTest, H264KeyframeIsAnIdrPictureWithTheLatestParameterSets) {
   EXPECT_EQ(get_preamble(idr_slice), parameter_sets);
 }
 
+TEST_F(FrameParserTest, FrameWithAParameterSetIsAReference) {
+  set_caps("video/x-h264,stream-format=byte-stream");
+
+  EXPECT_TRUE(parse_frame("\0\0\1\x68pps\0\0\1\x01slice"s).is_reference);
+}
+
 TEST_F(FrameParserTest, H265CraPictureNeedsAnEndOfSequenceInTheStreamsFormat) {
   set_caps("video/x-h265,stream-format=byte-stream");
   EXPECT_EQ(get_preamble("\0\0\1\x26\1slice"s), "");
