@@ -4,16 +4,19 @@
 groups:
   - name: mpdgram
     rules:
+      # A gateway that a robot has left without closing its connection reports 0 for it.
+      - record: robot:mpdgram_health
+        expr: max by (robot) (mpdgram_robot_health)
+
       # 1 for each robot that some gateway hears.
       - record: robot:mpdgram_online
-        expr: group by (robot) (mpdgram_robot_health > 0)
+        expr: group by (robot) (robot:mpdgram_health > 0)
 
       # 1 for each robot that fell silent in the past hour, instead of closing its connection.
       - record: robot:mpdgram_lost
         expr: >
-          group by (robot) (last_over_time(mpdgram_robot_health[1h]) == 0)
+          group by (robot) (last_over_time(robot:mpdgram_health[1h]) == 0)
           and on (robot) mpdgram_robot_enrolled
-          unless on (robot) robot:mpdgram_online
 
       # Whether each path of the online robots works. A robot that connects during an outage does
       # not tell its gateway of the failed path, so the paths of the past hour count too.

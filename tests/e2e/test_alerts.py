@@ -19,7 +19,6 @@ from monitoring import Prometheus
 
 SPEEDUP = 20
 ROBOT_NAMES = [f"r{index}" for index in range(6)]
-ALL_PATH_COUNT = 2 * len(ROBOT_NAMES)
 LOST_ROBOTS_PANEL = "Lost robots and their last gateway"
 # SIGSTOP to a carrier's emulator is a total outage, and SIGUSR1 starts its events.
 CARRIERS = {
@@ -101,13 +100,13 @@ class MonitoredFleet:
                 while datagram := server.receive_datagram():
                     server.send_datagram(*datagram)
 
-    def restart_gateway(self, gateway, path_count=ALL_PATH_COUNT):
+    def restart_gateway(self, gateway):
         assert gateway.stop() == 0
         gateway.start()
         gateway.wait_for_log("started with public key")
         instance = self.instances[self.gateways.index(gateway)]
         self.wait_for_query(f'timestamp(up{{instance="{instance}"}} == 1) > {time.time()}')
-        self.wait_for_usable_paths(path_count)
+        self.wait_for_query(f"count(mpdgram_robot_health > 0) == {len(ROBOT_NAMES)}")
 
     def close(self):
         self.is_stopped.set()
@@ -116,8 +115,10 @@ class MonitoredFleet:
     def wait_for_query(self, query):
         return wait_until(lambda: self.prometheus.run_query(query), query)
 
-    def wait_for_usable_paths(self, path_count=ALL_PATH_COUNT):
-        self.wait_for_query(f"sum(mpdgram_robot_path_usable) == {path_count}")
+    def wait_for_usable_paths(self, path_names=CARRIERS):
+        for name in path_names:
+            self.wait_for_query(
+                f'sum(mpdgram_robot_path_usable{{path="{name}"}}) == {len(ROBOT_NAMES)}')
 
     @contextlib.contextmanager
     def expect_alerts(self, repeat_action=lambda: None, **selectors):
@@ -146,6 +147,7 @@ def site(fleet, monitoring_directory):
 def check_rolling_restart(site):
     for gateway in site.gateways:
         site.restart_gateway(gateway)
+        site.wait_for_usable_paths()
     time.sleep(195 / SPEEDUP)  # A rate window, a `for` and an evaluation interval.
     assert site.prometheus.list_fired_alerts() == []
     # The states that are no fault were present, and standby connections counted as no robots.
@@ -192,6 +194,22 @@ def overflow_receive_buffer(site, gateway):
     time.sleep(0.3)
 
 
+def check_returned_robots_are_not_lost(site, last_gateway, next_gateway):
+    """Lost robots connect to `next_gateway`, and later close their connections there."""
+    last_gateway.stop(signal.SIGKILL)
+    site.fleet.operators_path.write_text("")
+    next_gateway.start()
+    for carrier in site.carriers.values():
+        carrier.send_signal(signal.SIGCONT)
+    site.wait_for_query(f"count(robot:mpdgram_online) == {len(ROBOT_NAMES)}")
+    for robot in site.robots:
+        robot.stop()
+    site.wait_for_query("absent(robot:mpdgram_online)")
+    # The rules are evaluated in order, so this alert has seen the same samples as the lost robots.
+    site.wait_for_query('ALERTS{alertname="MpdgramFleetOffline"}')
+    assert site.prometheus.run_query("robot:mpdgram_lost") == []
+
+
 def test_each_alert_fires_for_its_fault_and_none_in_a_rolling_restart(site, monitoring_directory):
     fleet, dashboard_path = site.fleet, monitoring_directory / "dashboard.json"
     selectors = [f'instance="{instance}"' for instance in site.instances]
@@ -214,7 +232,7 @@ def test_each_alert_fires_for_its_fault_and_none_in_a_rolling_restart(site, moni
             site.write_gateway_list(0, 1)
             site.write_gateway_list(1, 2, f"revoked {fleet.create_key('revoked').public_key}")
             for gateway in site.gateways:
-                site.restart_gateway(gateway, len(ROBOT_NAMES))
+                site.restart_gateway(gateway)
             fleet.operators_path.write_text("alice has no key\n")
             site.wait_for_query('mpdgram_service_working{service="channel_1"} == 1')
             busiest = site.wait_for_query("topk(1, count by (instance) (mpdgram_robot_health))")
@@ -224,8 +242,9 @@ def test_each_alert_fires_for_its_fault_and_none_in_a_rolling_restart(site, moni
                 site.stalled_servers = [site.servers[index]]
         # No gateway has seen the failed path since the restart.
         assert not site.prometheus.run_query('mpdgram_robot_path_usable{path="lte-b"}')
-        site.wait_for_query('ALERTS{alertname="MpdgramCarrierOutage", alertstate="firing"}')
-    site.wait_for_usable_paths()
+        site.wait_for_query(
+            'ALERTS{alertname="MpdgramCarrierOutage", alertstate="firing", path="lte-b"}')
+    site.wait_for_usable_paths(["lte-b"])  # The bursts on lte-a continue, and can make it lossy.
 
     other_gateway, selector = site.gateways[1 - index], selectors[1 - index]
     with site.carriers["lte-a"].pause():
@@ -243,4 +262,5 @@ def test_each_alert_fires_for_its_fault_and_none_in_a_rolling_restart(site, moni
         lost_robots = run_dashboard(site, dashboard_path)[LOST_ROBOTS_PANEL]
         assert {series["robot"] for series in lost_robots} == set(ROBOT_NAMES)
 
+    check_returned_robots_are_not_lost(site, other_gateway, site.gateways[index])
     assert site.tested_alerts == site.prometheus.list_alert_names()
