@@ -101,7 +101,7 @@ def test_quick_start_carries_datagrams_after_a_modem_fails(system, network, flee
     launch = [*system.prefix, "setpriv", "--reuid=nobody", "--regid=nogroup", "--groups=mpdgram",
               "--pdeathsig=keep", "gst-launch-1.0"]
     fleet.start_process("camera", *launch, *(
-        "fakesrc sizetype=fixed sizemax=5000 datarate=50000 format=time ! video/x-h264 ! "
+        "fakesrc sizetype=fixed sizemax=5000 datarate=50000 format=time ! image/jpeg ! "
         "mpdgramsink channel=10").split())
     display = "mpdgramsrc robot=robot-1 channel=10 num-buffers=5 ! fakesink".split()
     assert fleet.start_process("display", *launch, *display).wait_for_exit() == 0
