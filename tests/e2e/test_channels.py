@@ -125,6 +125,17 @@ def test_paused_daemon_delivers_nothing_stale(link, paused_daemon):
     assert b"stale" not in link.server.history + link.client.history
 
 
+@pytest.mark.parametrize("signal_number, count", [(signal.SIGTERM, 1), (signal.SIGKILL, 0)])
+def test_header_marks_reset_of_planned_move(fleet, signal_number, count):
+    link = fleet.start_link(2, gateway_fields=",header=true", robot_fields=",header=true")
+    wait_for_record(link.server, "datagram",
+                    lambda: link.client.send_datagram(b"address", link.robot_address))
+
+    link.gateway.stop(signal_number)
+
+    assert wait_for_record(link.client, "reset").count == count
+
+
 def test_header_reports_name_sequence_age_gap_and_reset(fleet):
     link = fleet.start_link(gateway_fields=",header=true")
     connected = wait_for_record(link.server, "connected")

@@ -37,6 +37,7 @@ std::optional<HeaderRecord> make_header_record(const Event& event) {
     record.count = gap->count;
   } else if (const auto* reset = std::get_if<Reset>(&event.detail)) {
     record.type = RecordType::reset;
+    record.count = reset->is_planned_move ? 1 : 0;
     record.payload = std::as_bytes(std::span{to_string(reset->reason)});
   } else if (const auto* reachability = std::get_if<Reachability>(&event.detail)) {
     record.type = reachability->is_reachable ? RecordType::reachable : RecordType::unreachable;
