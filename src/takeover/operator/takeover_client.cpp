@@ -81,17 +81,25 @@ void TakeoverClient::handle_relayed_datagram(Link& link, const Delivery& deliver
       return;
     }
     if (const auto* status = std::get_if<LeaseStatus>(&*message);
-        status != nullptr && status->previous_epoch != 0 && lease_.is_holder()) {
-      moving_epoch_ = datagram.epoch;
-      if (receiver_.is_receiving(status->previous_epoch)) {
-        move_buffer_.start_holding(status->previous_epoch);
-      }
+        status != nullptr && status->previous_epoch != 0) {
+      handle_planned_move(status->previous_epoch, datagram.epoch);
     }
   }
   if (move_buffer_.hold_datagram(link, delivery, datagram)) {
     route_commands(link, datagram.epoch);
   } else {
     append_to_stream(link, delivery, datagram, message);
+  }
+}
+
+void TakeoverClient::handle_planned_move(Epoch previous_epoch, Epoch epoch) {
+  if (!lease_.is_holder()) {  // The old gateway relays no datagram that must be waited for.
+    receiver_.handle_reset({previous_epoch, {ResetReason::drained, true}});
+    return;
+  }
+  moving_epoch_ = epoch;
+  if (receiver_.is_receiving(previous_epoch)) {
+    move_buffer_.start_holding(previous_epoch);
   }
 }
 

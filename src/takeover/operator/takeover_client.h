@@ -54,6 +54,7 @@ class TakeoverClient {
   /// `message` is the decoded payload of a datagram on kControlChannel.
   void append_to_stream(Link& link, Delivery delivery, const RelayedDatagram& datagram,
                         const std::optional<ControlMessage>& message);
+  void handle_planned_move(Epoch previous_epoch, Epoch epoch);
   void route_commands(Link& link, Epoch epoch);
   /// Returns true if the robot's control message belongs to the selected instance's stream.
   [[nodiscard]] bool check_sender(TimePoint now, TimePoint send_time, Epoch epoch,
