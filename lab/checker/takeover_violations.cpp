@@ -146,7 +146,8 @@ class TakeoverChecker {
   /// An operator that has driven never drives again after another one has had the lease.
   void check_finality(TrueTime time, ProcessId driver, const TakeoverHistory::Datagram& command) {
     const auto session = history_.sessions.find(driver);
-    if (session == history_.sessions.end() || !session->second.is_holder(command.offer_time)) {
+    if (scenario_.operators[driver.index].is_supervisor &&
+        (session == history_.sessions.end() || !session->second.is_holder(command.offer_time))) {
       return;  // A supervisor's first commands precede the answer to its request.
     }
     const TrueTime start_time = driving_start_times_.try_emplace(driver, time).first->second;
