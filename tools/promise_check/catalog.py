@@ -8,9 +8,9 @@ from collections.abc import Callable, Iterator
 from dataclasses import replace
 from typing import Any
 
-from . import delivery_checks, move_checks, outcome_checks, timing_checks
-from .history import History
-from .plan import LEASED_ROBOT
+from . import control_checks, delivery_checks, move_checks, outcome_checks, timing_checks
+from .history import History, is_operator
+from .plan import LEASED_ROBOT, SUPERVISOR
 
 Mutation = Callable[[History], History]
 
@@ -56,6 +56,22 @@ def move_robots_to_one_gateway(history: History) -> History:
     return replace(history, events=[event._replace(peer="gateway-0") for event in history.events])
 
 
+def ignore_supervisor_after_restart(history: History) -> History:
+    """Give a waiting operator the commands that follow the leased robot's last SIGKILL."""
+    kill_time = max(record.time for record in history.exits
+                    if record.node == LEASED_ROBOT and record.signal == "SIGKILL")
+    return replace(history, deliveries=[
+        delivery._replace(sender="operator-0")
+        if delivery.sender == SUPERVISOR and delivery.time > kill_time else delivery
+        for delivery in history.deliveries])
+
+
+def merge_operator_processes(history: History) -> History:
+    """Let each operator seem to have kept running after it lost the lease."""
+    return replace(history, exits=[
+        record for record in history.exits if record.signal or not is_operator(record.node)])
+
+
 SAFETY_CHECKS: dict[Callable[[History], Iterator[str]], Mutation] = {
     delivery_checks.check_no_duplicate: repeat_record("deliveries"),
     delivery_checks.check_integrity:
@@ -68,6 +84,8 @@ SAFETY_CHECKS: dict[Callable[[History], Iterator[str]], Mutation] = {
     delivery_checks.check_no_retransmission: repeat_record("packets"),
     delivery_checks.check_order:
         change_field("deliveries", "epoch", lambda delivery: delivery.epoch - 1),
+    delivery_checks.check_channel_order:
+        change_field("deliveries", "payload_id", lambda delivery: delivery.payload_id - 20),
     delivery_checks.check_deadline:
         change_field("deliveries", "earliest_time", lambda delivery: delivery.time + 0.02),
     delivery_checks.check_age_bound:
@@ -76,9 +94,12 @@ SAFETY_CHECKS: dict[Callable[[History], Iterator[str]], Mutation] = {
     delivery_checks.check_gaps_are_complete: remove_records("gaps", lambda gap: gap.sequence < 50),
     delivery_checks.check_tail_gaps: lambda history: remove_records(
         "gaps", lambda gap: gap.time > history.plan.traffic_end_time - 1)(history),
-    delivery_checks.check_lease_is_exclusive: change_field(
-        "deliveries", "sender",
-        lambda delivery: "gateway-0" if delivery.node == LEASED_ROBOT else delivery.sender),
+    control_checks.check_lease_is_exclusive: ignore_supervisor_after_restart,
+    control_checks.check_preemption_is_final: merge_operator_processes,
+    control_checks.check_exempt_channel_is_open:
+        remove_records("deliveries", lambda delivery: delivery.sender.startswith("gateway")),
+    control_checks.check_planned_move_flag:
+        change_field("events", "is_planned_move", lambda _: True),
     outcome_checks.check_one_outcome: remove_records("outcomes", lambda item: item.sequence == 0),
     outcome_checks.check_acknowledged_was_received:
         change_field("outcomes", "outcome", lambda _: "delivered"),
@@ -108,6 +129,10 @@ TIMING_CHECKS: dict[Callable[[History], timing_checks.Measurement], Mutation] = 
         remove_records("deliveries", lambda delivery: delivery.sequence == 0),
     move_checks.measure_reorder_ratio_in_rolling_restart:
         change_field("deliveries", "time", lambda delivery: delivery.time - 0.1),
+    move_checks.measure_takeover_misses_in_rolling_restart:
+        remove_records("deliveries", lambda delivery: delivery.sequence % 50 == 0),
+    move_checks.measure_unplanned_resets_in_rolling_restart:
+        change_field("events", "is_planned_move", lambda _: False),
     move_checks.measure_failover_delay_s:
         remove_records("deliveries", lambda delivery: delivery.sequence < 200),
     move_checks.measure_final_robots_per_gateway: move_robots_to_one_gateway,

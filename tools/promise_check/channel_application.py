@@ -90,7 +90,8 @@ class ChannelApplication:
                     records.Gap(*connection, missing_sequence, arrival_time))
         elif message_type in EVENT_KINDS:
             self._recorder.write_record(records.ConnectionEvent(
-                *connection, self._launch_id, peer, EVENT_KINDS[message_type], arrival_time))
+                *connection, self._launch_id, peer, EVENT_KINDS[message_type], arrival_time,
+                count == 1))
 
     def _is_repeated_notice(self, robot: str, channel: int, notice: tuple[int, ...]) -> bool:
         """Return whether `notice` is the copy for `channel` of the previous one of its type."""

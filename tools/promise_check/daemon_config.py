@@ -4,8 +4,8 @@ import json
 import subprocess
 from pathlib import Path
 
-from .plan import (CHANNELS, LEASED_ROBOT, NODES, PATH_COUNT, Node, Role, format_address,
-                   list_gateways, list_nodes)
+from .plan import (CHANNELS, EXEMPT_CHANNEL, LEASED_ROBOT, NODES, PATH_COUNT, SUPERVISOR, Node,
+                   Role, format_address, list_gateways, list_nodes)
 
 
 def create_keys(binary: Path) -> None:
@@ -14,7 +14,12 @@ def create_keys(binary: Path) -> None:
         Path(f"{name}.pub").write_text(public_key.strip())
     for role in (Role.ROBOT, Role.OPERATOR):
         Path(f"{role.value}s.txt").write_text(
-            "".join(f"{node.name} {read_public_key(node)}\n" for node in list_nodes(role)))
+            "".join(format_peer_line(node) for node in list_nodes(role)))
+
+
+def format_peer_line(node: Node) -> str:
+    role = " supervisor" if node.name == SUPERVISOR else ""
+    return f"{node.name} {read_public_key(node)}{role}\n"
 
 
 def read_public_key(node: Node) -> str:
@@ -44,6 +49,8 @@ def write_path_config(node: Node) -> Path:
     addresses = [f"{read_public_key(gateway)}@{format_address(gateway.get_listen_address())}"
                  for gateway in gateways]
     text = f"gateway = {json.dumps(addresses)}\n"
+    if node.name == LEASED_ROBOT:
+        text += f"lease_exempt_channel = [{EXEMPT_CHANNEL}]\n"
     for index in range(PATH_COUNT):
         relays = [format_address(node.get_relay_address(gateway, index)) for gateway in gateways]
         text += f'[[path]]\nname = "path-{index}"\nvia = {json.dumps(relays)}\n'

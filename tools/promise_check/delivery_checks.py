@@ -4,15 +4,13 @@ import itertools
 from collections import Counter
 from collections.abc import Hashable, Iterable, Iterator
 from dataclasses import replace
-from itertools import groupby
 
 from .history import History, get_incoming_stream, is_operator
-from .plan import CHANNELS, GATEWAY_NAMES, LEASE_DURATION_S, LEASED_ROBOT, NODES
+from .plan import CHANNELS, GATEWAY_NAMES, LEASED_ROBOT, NODES
 from .workload import MAX_UDP_PAYLOAD_SIZE
 
 # The resolution of lifetimes on the wire, and the wall clock's slew over one lifetime.
 CLOCK_TOLERANCE_S = 0.0002
-LEASE_REQUEST_LIFETIME_S = 0.5
 
 
 def find_repetitions(keys: Iterable[Hashable]) -> Iterator[str]:
@@ -69,18 +67,24 @@ def check_no_retransmission(history: History) -> Iterator[str]:
 
 
 def check_order(history: History) -> Iterator[str]:
-    """(epoch, sequence) increases across restarts, and each channel keeps its order of offers."""
+    """(epoch, sequence) increases across restarts."""
     positions: dict[tuple[str, str], tuple[int, int]] = {}
-    payload_ids: dict[tuple[str, str, str, int], int] = {}
     for delivery in history.deliveries:
         receiver = (delivery.node, delivery.robot)
-        offer = history.offers_by_payload.get(delivery.payload_id)
-        flow = (*receiver, offer.node if offer else delivery.sender, delivery.channel)
         if (delivery.epoch, delivery.sequence) <= positions.get(receiver, (0, 0)):
             yield f"{delivery} follows position {positions[receiver]}"
-        elif delivery.payload_id < payload_ids.get(flow, 0):
-            yield f"{delivery} follows payload {payload_ids[flow]}"
         positions[receiver] = (delivery.epoch, delivery.sequence)
+
+
+def check_channel_order(history: History) -> Iterator[str]:
+    """Each channel keeps the order of its offers, whatever their priorities."""
+    payload_ids: dict[tuple[str, str, str, int], int] = {}
+    for delivery in history.deliveries:
+        offer = history.offers_by_payload.get(delivery.payload_id)
+        sender = offer.node if offer else delivery.sender
+        flow = (delivery.node, delivery.robot, sender, delivery.channel)
+        if delivery.payload_id < payload_ids.get(flow, 0):
+            yield f"{delivery} follows payload {payload_ids[flow]}"
         payload_ids[flow] = delivery.payload_id
 
 
@@ -127,16 +131,3 @@ def check_tail_gaps(history: History) -> Iterator[str]:
             gap = history.gaps_by_position.get(position)
             if not gap or gap.time >= history.plan.shutdown_time:
                 yield f"{position} was transmitted, and is neither delivered nor in a gap"
-
-
-def check_lease_is_exclusive(history: History) -> Iterator[str]:
-    """A lease excludes other senders until it expires, is released, or the robot restarts."""
-    commands = [delivery for delivery in history.deliveries if delivery.node == LEASED_ROBOT]
-    runs = [list(run) for _, run in groupby(commands, lambda delivery: delivery.sender)]
-    for previous_run, run, next_run in zip(runs, runs[1:], runs[2:]):
-        holder, start_time, end_time = run[0].sender, previous_run[-1].time, next_run[0].time
-        is_released = history.has_fault(holder, "TERMINATE", start_time, end_time)
-        is_short = end_time - start_time < LEASE_DURATION_S - LEASE_REQUEST_LIFETIME_S
-        has_restarted = history.find_exit(LEASED_ROBOT, run[-1].time).time < end_time
-        if is_operator(holder) and is_short and not is_released and not has_restarted:
-            yield f"{next_run[0]} arrived during the lease of {holder}"

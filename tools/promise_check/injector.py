@@ -11,7 +11,7 @@ from pathlib import Path
 from signal import Signals
 
 from .daemon_config import make_daemon_arguments
-from .plan import Fault, FaultKind, Node, Plan, Role
+from .plan import SUPERVISOR, Fault, FaultKind, Node, Plan, Role
 from .records import AppliedFault, ClientKill, ProcessExit, Recorder
 
 PROCESS_TIMEOUT_S = 30
@@ -28,6 +28,8 @@ class Injector:
         self._launch_ids = itertools.count(node.index * LAUNCH_IDS_PER_NODE)
         self._state_directory = Path("state", node.name)
         self._backup_directory = Path("backups", node.name)
+        if node.name == SUPERVISOR:  # The earlier phases have one driver.
+            time.sleep(max(0, plan.fault_start_time - time.time()))
         self._relay = (self._start_child("relay", next(self._launch_ids))
                        if node.role != Role.GATEWAY else None)
         self._application = self._start_application() if node.is_daemon else None
@@ -35,6 +37,8 @@ class Injector:
 
     def run_plan(self) -> None:
         self._wait_until(self._plan.restart_start_time)
+        if self._node.is_daemon:
+            self._wait_for_daemon_start()
         shutil.copytree(self._state_directory, self._backup_directory,
                         ignore=shutil.ignore_patterns("*.sock", "*.tmp", "*.new"))
         for fault in self._plan.faults[self._node.name]:

@@ -139,8 +139,11 @@ class LibraryApplication:
 
     def _call_send(self, batch: Batch, capture_time: float) -> int:
         channel = CHANNELS[batch.channel]
+        priority = mpdgram.Priority[channel.priority.upper()]
+        if self._plan.is_fault_phase(time.time()) and self._generator.random() < 0.2:
+            priority = self._generator.choice(list(mpdgram.Priority))
         options: dict[str, Any] = {
-            "channel": batch.channel, "priority": mpdgram.Priority[channel.priority.upper()],
+            "channel": batch.channel, "priority": priority,
             "lifetime": channel.lifetime_s, "capture_time": capture_time}
         if isinstance(self._endpoint, mpdgram.Gateway):
             return self._endpoint.send_batch(
@@ -164,8 +167,9 @@ class LibraryApplication:
                     self._launch_id, event.first_send_id + offset, event.outcome.name.lower(), now))
         elif isinstance(event, (mpdgram.Connected, mpdgram.Reset, mpdgram.Writable)):
             kind = type(event).__name__.lower()
-            self._recorder.write_record(
-                records.ConnectionEvent(*connection, self._launch_id, peer, kind, now))
+            self._recorder.write_record(records.ConnectionEvent(
+                *connection, self._launch_id, peer, kind, now,
+                isinstance(event, mpdgram.Reset) and event.is_planned_move))
             if kind == "connected":
                 self._connections.add((robot, event.epoch))
             elif kind == "reset":

@@ -3,8 +3,8 @@
 import math
 from collections import Counter, defaultdict
 
-from .history import History
-from .plan import NODES, Role, list_nodes
+from .history import History, is_operator
+from .plan import CHANNELS, LEASED_ROBOT, NODES, Role, list_nodes
 from .timing_checks import Measurement, has_fast_feedback, measure_misses, measure_ratio
 
 MAX_FAILOVER_DELAY_S = 0.3
@@ -32,6 +32,31 @@ def measure_reorder_ratio_in_rolling_restart(history: History) -> Measurement:
         earliest_time = delivery.time if node.has_udp_channels() else delivery.earliest_time
         earliest_times[delivery.robot] = max(earliest_times[delivery.robot], earliest_time)
     return measure_ratio(failures, 0)
+
+
+def measure_takeover_misses_in_rolling_restart(history: History) -> Measurement:
+    """Cover both directions between the leased robot and the operator that drives it."""
+    plan = history.plan
+    end_time = plan.crash_start_time - 0.2
+    deliveries = [delivery for delivery in history.deliveries
+                  if delivery.node == LEASED_ROBOT or is_operator(delivery.node)]
+    senders = {delivery.sender for delivery in deliveries
+               if plan.restart_start_time <= delivery.time < end_time
+               and NODES[delivery.sender].role != Role.GATEWAY}
+    delivered_ids = {delivery.payload_id for delivery in deliveries}
+    return measure_ratio([
+        offer.payload_id not in delivered_ids for offer in history.offers
+        if offer.node in senders and CHANNELS[offer.channel].lifetime_s == 0.15
+        and plan.restart_start_time <= offer.time < end_time], 0)
+
+
+def measure_unplanned_resets_in_rolling_restart(history: History) -> Measurement:
+    """A dead-man handler stops the robot at such a reset."""
+    plan = history.plan
+    return measure_ratio([
+        not event.is_planned_move for event in history.events
+        if event.kind == "reset" and NODES[event.node].role != Role.GATEWAY
+        and plan.restart_start_time <= event.time < plan.crash_start_time], 0)
 
 
 def measure_failover_delay_s(history: History) -> Measurement:

@@ -13,9 +13,11 @@ HOST = "127.0.0.1"
 PATH_COUNT = 3
 LEASE_DURATION_S = 3.0
 LEASED_ROBOT = "leased"
+SUPERVISOR = "supervisor"
+EXEMPT_CHANNEL = 1
 
 # The phases of a run, in seconds: path deaths only, a rolling restart of the gateways, a crash of
-# each gateway in turn, all faults, no faults, no traffic.
+# each gateway in turn, all faults, only PREEMPTION_FAULTS, no traffic.
 PATH_PHASE_S = 20.0
 RESTART_INTERVAL_S = 4.0
 CRASH_INTERVAL_S = 2.0
@@ -58,6 +60,17 @@ class Fault(NamedTuple):
     kind: FaultKind
     start_time: float
     end_time: float
+
+
+# Times count from the end of the fault phase. The supervisor comes and leaves while the operators
+# are partitioned. It then preempts one that is connected, and the robot restarts twice under it.
+PREEMPTION_FAULTS = {
+    "operator-0": [Fault(FaultKind.PARTITION, 12, 16)],
+    "operator-1": [Fault(FaultKind.PARTITION, 12, 16)],
+    SUPERVISOR: [Fault(FaultKind.TERMINATE, 0, 12.2), Fault(FaultKind.TERMINATE, 14.5, 18),
+                 Fault(FaultKind.TERMINATE, 28, RECOVERY_PHASE_S)],
+    LEASED_ROBOT: [Fault(FaultKind.KILL, 22, 22), Fault(FaultKind.TERMINATE, 25, 25)],
+}
 
 
 @dataclass(frozen=True)
@@ -119,6 +132,7 @@ NODES = {node.name: node for node in (
     Node(16, "unauthorized", Role.ROBOT, False, 5, is_authorized=False),
     Node(17, "operator-0", Role.OPERATOR, True, 20),
     Node(18, "operator-1", Role.OPERATOR, True, 20, has_client=True),
+    Node(19, SUPERVISOR, Role.OPERATOR, True, 20),
 )}
 
 
@@ -155,6 +169,10 @@ class Plan:
         self.traffic_end_time = self.fault_end_time + RECOVERY_PHASE_S
         self.shutdown_time = self.traffic_end_time + IDLE_PHASE_S
         self.faults = {name: list(self._draw_faults(node)) for name, node in NODES.items()}
+        for name, faults in PREEMPTION_FAULTS.items():
+            self.faults[name] += [
+                Fault(kind, self.fault_end_time + start_s, self.fault_end_time + end_s)
+                for kind, start_s, end_s in faults]
 
     def make_generator(self, *labels: object) -> random.Random:
         return random.Random(repr((self.seed, labels)))
@@ -169,6 +187,8 @@ class Plan:
     def _draw_faults(self, node: Node) -> Iterator[Fault]:
         generator = self.make_generator("faults", node.name)
         kinds = node.list_fault_kinds()
+        if node.name == SUPERVISOR:  # Operators drive only while it is absent.
+            kinds += [FaultKind.TERMINATE] * len(kinds)
         if node.role == Role.GATEWAY:
             restart_time = self.restart_start_time + node.index * RESTART_INTERVAL_S
             yield Fault(FaultKind.TERMINATE, restart_time, restart_time)
@@ -181,7 +201,8 @@ class Plan:
         while True:
             start_time = end_time + generator.uniform(1, 12)
             # These span the deadline, the failover time and the connection timeout.
-            end_time = start_time + generator.choice((0.2, 1, 5)) * generator.uniform(0.3, 1.3)
+            duration_s = 8 if node.name == SUPERVISOR else generator.choice((0.2, 1, 5))
+            end_time = start_time + duration_s * generator.uniform(0.3, 1.3)
             if end_time >= self.fault_end_time:
                 return
             yield Fault(generator.choice(kinds), start_time, end_time)

@@ -19,6 +19,7 @@ class Offer(NamedTuple):
     channel: int
     checksum: int
     size: int
+    time: float
 
 
 class SendResult(NamedTuple):
@@ -77,6 +78,7 @@ class ConnectionEvent(NamedTuple):
     peer: str
     kind: str
     time: float
+    is_planned_move: bool
 
 
 class DataPacket(NamedTuple):

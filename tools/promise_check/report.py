@@ -35,7 +35,7 @@ def print_counts(history: History) -> None:
 def report_check(name: str, detail: str, status: ExitStatus, detects_mutation: bool) -> ExitStatus:
     if status == ExitStatus.PASSED and not detects_mutation:
         status, detail = ExitStatus.INVALID_RUN, "the check did not detect its mutation"
-    print(f"{status.name:16}{name.partition('_')[2]:34}{detail}", flush=True)
+    print(f"{status.name:16}{name.partition('_')[2]:38}{detail}", flush=True)
     return status
 
 

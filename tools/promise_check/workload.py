@@ -67,7 +67,7 @@ class Workload:
             payload = payload_id.to_bytes(PAYLOAD_ID_SIZE, "big") + PLAINTEXT_MARKER
             padding_size = self._generator.randint(0, max_size - len(payload))
             payload += self._generator.randbytes(padding_size)
-            self._recorder.write_record(Offer(
-                self._node.name, robot, payload_id, channel, zlib.crc32(payload), len(payload)))
+            self._recorder.write_record(Offer(self._node.name, robot, payload_id, channel,
+                                              zlib.crc32(payload), len(payload), time.time()))
             batch.payloads.append(payload)
         return batch
