@@ -22,6 +22,7 @@ struct Packet {
   PathSlot slot = 0;
   std::vector<PathSlot> predecessor_slots;
   Duration reorder_tolerance{};
+  Duration lifetime{};
 };
 
 /// A buffer, its timer and its reader.
@@ -29,10 +30,11 @@ struct Reader {
   explicit Reader(ReorderKind kind = ReorderKind::deadline) : buffer(get_policy(kind)) {}
 
   std::optional<DropReason> insert_packet(const Packet& packet) {
-    const auto drop_reason = buffer.insert_datagram(
-        now, packet.sequence,
-        {pool.copy_payload(std::as_bytes(std::span{&packet.sequence, 1})), packet.deadline},
-        {packet.slot, packet.reorder_tolerance, packet.predecessor_slots});
+    const auto drop_reason =
+        buffer.insert_datagram(now, packet.sequence,
+                               {pool.copy_payload(std::as_bytes(std::span{&packet.sequence, 1})),
+                                packet.deadline, packet.lifetime},
+                               {packet.slot, packet.reorder_tolerance, packet.predecessor_slots});
     read_datagrams();
     return drop_reason;
   }
@@ -179,6 +181,29 @@ TEST_F(ReorderBufferTest, ExpiredArrivalDoesNotEndWaitForPredecessor) {
   insert_packet({0});
   insert_packet({2});
   EXPECT_THAT(delivered, ElementsAre(0, 2));
+}
+
+TEST_F(ReorderBufferTest, WaitDoesNotInterruptContinuousStreamForLifetime) {
+  for (SequenceNumber sequence = 0; sequence < 5; ++sequence) {
+    advance_to(now + 30ms);
+    insert_packet({.sequence = sequence, .deadline = now + 140ms, .lifetime = kDefaultLifetime});
+  }
+  const TimePoint delivery_time = now;
+  advance_to(now + 100ms);
+  insert_packet({.sequence = 6, .deadline = now + 140ms, .lifetime = kDefaultLifetime});
+  advance_to(delivery_time + kDefaultLifetime);
+  EXPECT_THAT(delivered, ElementsAre(0, 1, 2, 3, 4, 6));
+}
+
+TEST_F(ReorderBufferTest, BurstWaitsForSlowerPathOneLifetimeAfterPreviousBurst) {
+  for (SequenceNumber sequence = 0; sequence < 3; ++sequence) {
+    insert_packet({.sequence = sequence, .deadline = now + 140ms, .lifetime = kDefaultLifetime});
+    advance_to(now + 125ms);
+  }
+  insert_packet({.sequence = 4, .deadline = now + 140ms, .lifetime = kDefaultLifetime});
+  advance_to(now + 40ms);
+  EXPECT_EQ(insert_packet({3, now + 100ms}), std::nullopt);
+  EXPECT_THAT(delivered, ElementsAre(0, 1, 2, 3, 4));
 }
 
 TEST_F(ReorderBufferTest, AnnouncedDatagramsBecomeGapAtTheirDeadline) {

@@ -14,8 +14,17 @@ constexpr Duration kTimerMargin = 8ms;
 constexpr Duration kMinWait = 28ms;
 /// The longest wait for a missing datagram under ReorderKind::fixed_timeout.
 constexpr Duration kFixedTimeout = 50ms;
+/// Deliveries are a continuous stream once they have lasted this long without a pause as long.
+constexpr Duration kContinuityInterval = kDefaultLifetime / 2;
 
 }  // namespace
+
+void StreamMeter::add_delivery(TimePoint now) {
+  if (std::exchange(delivery_time_, now) < now - kContinuityInterval) {
+    start_time_ = now;
+  }
+  is_continuous_ = now >= start_time_ + kContinuityInterval;
+}
 
 TimePoint Policy::get_release_time(TimePoint arrival_time, TimePoint deadline, Duration lifetime,
                                    TimePoint delivery_time) const {

@@ -17,7 +17,7 @@ std::optional<DropReason> ReorderBuffer::store_datagram(TimePoint now, SequenceN
   std::optional<DropReason> drop_reason;
   if (!limit_wait(now, sequence + 1,
                   policy_.get_release_time(now, deadline, datagram.lifetime,
-                                           std::exchange(delivery_time_, kDistantPast)))) {
+                                           stream_.take_delivery_time()))) {
     drop_reason = DropReason::buffer_full;
   } else if (Entry& entry = entries_[sequence - next_sequence_]; entry.has_arrived) {
     drop_reason = DropReason::replayed;
@@ -87,7 +87,7 @@ std::optional<BufferedDatagram> ReorderBuffer::pop_datagram(TimePoint now) {
     update_head(now);
     if (datagram.payload) {
       if (now <= datagram.deadline) {
-        delivery_time_ = now;
+        stream_.add_delivery(now);
         return datagram;
       }
       ++expired_count_;

@@ -109,7 +109,7 @@ class ReorderBuffer {
   /// After an overflow, the sequence number to continue from once `entries_` is empty.
   SequenceNumber overflow_end_ = 0;
   RingQueue<Entry> entries_;  ///< Starts at `next_sequence_`.
-  TimePoint delivery_time_ = kDistantPast;
+  StreamMeter stream_;
   bool is_readable_ = false;
   std::uint64_t expired_count_ = 0;
   std::array<PathProgress, kMaxSubflows> paths_{};
