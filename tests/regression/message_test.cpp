@@ -45,9 +45,14 @@ TEST(LongMessageTest, NeitherDelaysControlNorIsLostToIt) {
 }
 
 TEST(LongMessageTest, LeavesTimeForControlWithShortLifetime) {
-  const Report report = simulate_messages(
-      kOneLink, "size_bytes = 200, priority = 'high', lifetime_ms = 50", "priority = 'normal'");
-  EXPECT_GE(report.get_on_time_ratio("control"), kPromisedRatio);
+  for (const int lifetime_ms : {50, 40}) {  // The round trip takes 30 ms of that.
+    SCOPED_TRACE(lifetime_ms);
+    const Report report = simulate_messages(
+        kOneLink, fmt::format("size_bytes = 200, priority = 'high', lifetime_ms = {}", lifetime_ms),
+        "priority = 'normal'");
+    EXPECT_GE(report.get_on_time_ratio("control"), kPromisedRatio);
+    EXPECT_GE(report.get_on_time_ratio("message"), 0.9);
+  }
 }
 
 TEST(LongMessageTest, YieldsToHigherPriorityOnItsChannel) {

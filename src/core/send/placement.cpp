@@ -9,21 +9,35 @@ using scheduler::remove_unless_all;
 /// The longest backlog that a packet of `low`, and of any other priority, joins.
 constexpr Duration kLowQueueBudget = 25ms;
 constexpr Duration kQueueBudget = 40ms;
-/// The same above the jitter's range, for a large batch with a long lifetime. A relayed command
-/// that follows it has spent half of its lifetime already.
-constexpr Duration kLargeBatchQueueBudget = 10ms;
+/// The range of that for a large batch with a long lifetime. Jitter adds to the maximum.
+constexpr Duration kMaxLargeBatchQueueBudget = 10ms;
+constexpr Duration kMinLargeBatchQueueBudget = 2ms;
 /// A batch that waits, for a rise to end or for a reliable path, still arrives this early.
 constexpr Duration kMinSlack = 20ms;
 /// A batch is deferred if the rise and the time by which feedback is overdue together exceed this.
 constexpr Duration kDeferralThreshold = 8ms;
 
-Duration compute_wait(const PathEstimate& path, const QueuedBatch& batch, Duration lifetime) {
+/// A large batch leaves two thirds of their slack to the datagrams that follow it on `path`, for
+/// errors of the estimate. A relayed command has spent half of its lifetime already.
+Duration compute_large_batch_budget(TimePoint now, const PathEstimate& path,
+                                    const ShortestLifetime& shortest) {
+  const Duration max_budget = kMaxLargeBatchQueueBudget + 3 * path.jitter;
+  const Duration slack = shortest.remaining_time - path.base_delay;
+  return now < shortest.expiry && slack > 0s
+             ? std::clamp(slack / 3, kMinLargeBatchQueueBudget, max_budget)
+             : max_budget;
+}
+
+Duration compute_wait(TimePoint now, const PathEstimate& path, const QueuedBatch& batch) {
   // A large batch with time for another round trip does not rely on a rate that was not measured.
-  const bool awaits_measurement = batch.packet_count > 16 && lifetime > 2 * kDefaultLifetime;
+  const bool awaits_measurement =
+      batch.packet_count > 16 && batch.deadline - now > 2 * kDefaultLifetime;
   const Duration backlog = awaits_measurement ? path.max_backlog : path.backlog;
   const Duration budget = batch.priority == Priority::low ? kLowQueueBudget : kQueueBudget;
   const Duration excess =
-      awaits_measurement ? path.backlog - kLargeBatchQueueBudget - 3 * path.jitter : 0s;
+      awaits_measurement
+          ? path.backlog - compute_large_batch_budget(now, path, batch.shortest_lifetime)
+          : 0s;
   return std::max({path.drain_time, path.get_token_wait(), backlog - budget, excess});
 }
 
@@ -69,7 +83,7 @@ std::optional<Duration> keep_ready_paths(TimePoint now, const QueuedBatch& batch
   scheduler::PathEstimates busy_paths;
   Duration min_wait = Duration::max();
   for (const PathEstimate& path : estimates) {
-    if (const Duration wait = compute_wait(path, batch, lifetime); wait > 0s) {
+    if (const Duration wait = compute_wait(now, path, batch); wait > 0s) {
       busy_paths.push_back(path);
       min_wait = std::min(min_wait, wait);
     }
@@ -81,7 +95,7 @@ std::optional<Duration> keep_ready_paths(TimePoint now, const QueuedBatch& batch
     for (const PathEstimate& busy : busy_paths) {
       bytes += busy.count_deliverable_bytes(time - (busy.predicted_delay - busy.earliest_delay));
     }
-    return bytes >= queued_bytes || compute_wait(path, batch, lifetime) > 0s;
+    return bytes >= queued_bytes || compute_wait(now, path, batch) > 0s;
   };
   if (!busy_paths.empty()) {
     estimates.erase(std::remove_if(estimates.begin(), estimates.end(), is_unneeded),

@@ -8,6 +8,7 @@ namespace {
 /// A batch waits for this share of its remaining lifetime behind lower priorities of its channel.
 constexpr int kPreemptionWaitDivisor = 3;
 constexpr Duration kMaxShortLifetime = 2 * kDefaultLifetime;
+constexpr Duration kShortestLifetimeMemory = std::chrono::seconds{1};
 /// A small batch still fits a busy link, because it goes first once its deadline is the earliest.
 constexpr std::size_t kMaxPassingFactor = 4;
 
@@ -37,6 +38,10 @@ void SendQueue::push_batch(TimePoint now, QueuedBatch batch, Batch payloads, Pay
   const auto level = static_cast<std::size_t>(batch.priority);
   if (batch.lifetime <= kMaxShortLifetime) {
     short_rates_[level].add_amount(now, static_cast<double>(byte_count));
+    if (batch.deadline - now <= shortest_lifetime_.remaining_time ||
+        now >= shortest_lifetime_.expiry) {
+      shortest_lifetime_ = {batch.deadline - now, now + kShortestLifetimeMemory};
+    }
   }
   const bool follows_lower_priority = std::ranges::any_of(
       std::span{channel.bytes}.subspan(level + 1), [](std::size_t bytes) { return bytes > 0; });
@@ -150,6 +155,7 @@ QueuedBatch& SendQueue::update_oldest_batch(std::size_t channel_index) {
   DeadlineQueue<QueuedBatch>& batches = channels_[channel_index].batches;
   QueuedBatch& batch = batches.get_value(0);
   batch.inherited_priority = batches[0].priority;
+  batch.shortest_lifetime = shortest_lifetime_;
   batch.preemption_time = batch.inherited_priority < batch.priority ? batches[0].deadline : kNever;
   return batch;
 }

@@ -31,6 +31,12 @@ struct PartialMessage {
   std::bitset<kMaxSubflows> slots;
 };
 
+/// The least time that a recent batch with a short lifetime had left when it was admitted.
+struct ShortestLifetime {
+  Duration remaining_time{};
+  TimePoint expiry = kDistantPast;
+};
+
 /// What remains of an admitted batch.
 struct QueuedBatch {
   [[nodiscard]] bool has_started() const { return !is_first_datagram || has_partial_message(); }
@@ -49,12 +55,14 @@ struct QueuedBatch {
   std::uint16_t subchannel = 0;
   Priority priority = Priority::normal;
 
-  // SendQueue sets the members below, the first two when it returns the batch.
+  // SendQueue sets the members below, the first three when it returns the batch.
 
   /// The highest priority of this batch and those behind it on its channel.
   Priority inherited_priority = Priority::normal;
   /// When the batch is dropped, because one of a higher priority waits behind it on its channel.
   TimePoint preemption_time = kNever;
+  /// Of the traffic that may have to follow this batch through a link's queue.
+  ShortestLifetime shortest_lifetime;
   std::size_t remaining_bytes = 0;  ///< By count_packet_bytes.
   bool is_first_datagram = true;    ///< Whether the next datagram is the batch's first.
   PartialMessage message;
@@ -120,6 +128,7 @@ class SendQueue {
   /// The bytes per second of the batches with short lifetimes, by priority.
   std::array<RateMeter, kPriorityCount> short_rates_{RateMeter{kRateTime}, RateMeter{kRateTime},
                                                      RateMeter{kRateTime}};
+  ShortestLifetime shortest_lifetime_;
   /// The first `active_count_` have batches, in order of arrival. The others keep their storage.
   std::vector<Channel> channels_;
   std::size_t active_count_ = 0;
