@@ -55,8 +55,11 @@ ClientListener::ClientListener(io::FileDescriptor socket,
 void ClientListener::accept_clients(const std::stop_token& stop_token) {
   const std::stop_callback interrupt_wait{stop_token,
                                           [this] { shutdown(socket_.get(), SHUT_RDWR); }};
-  while (!stop_token.stop_requested()) {
+  while (true) {
     io::wait_until_readable(socket_.get(), io::kNoTimeout);
+    if (stop_token.stop_requested()) {
+      return;
+    }
     const io::FileDescriptor connection = io::accept_connection(socket_);
     if (!connection.is_open()) {
       std::this_thread::sleep_for(kAcceptRetryInterval);
