@@ -15,7 +15,7 @@ gateway and the candidate answer at the same moment, and either may be first.
 After 250 ms of silence the robot contacts the next gateway. The options differ in how many further rounds
 (20 ms apart, probing both gateways) the candidate must answer before the move.
 
-Measured in virtual time with a temporary driver around `tests/fleet/test_fleet.h`. Gaps: 2,000 gaps of 0.7 to
+Measured in virtual time with a temporary driver around `tests/endpoint/test_fleet.h`. Gaps: 2,000 gaps of 0.7 to
 2.95 s on two paths, followed by 5% loss. Loss: idle robots on one 50 ms path, 10 robot-hours each. Crash: 878
 robots in three runs, about 300 at a time onto one gateway, paths of 30 and 70 ms RTT, 0.2% loss; time to
 `Connected` plus one uplink delay.

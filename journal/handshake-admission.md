@@ -6,7 +6,7 @@ A handshake costs a worker 192 µs (190-197; `crypto_benchmark`, five X25519 ope
 packets. Three cases compete: a failover, which needs a few hundred handshakes at once; 3,000 robots
 connecting together, which must take under 3 s without established connections missing deadlines; and a flood.
 
-All figures are from virtual time, with temporary drivers around `tests/fleet/test_fleet.h`.
+All figures are from virtual time, with temporary drivers around `tests/endpoint/test_fleet.h`.
 
 ## Drop or queue
 

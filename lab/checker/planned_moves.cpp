@@ -11,7 +11,7 @@ using namespace std::chrono_literals;
 /// expire before it.
 constexpr Duration kMoveLead = 500ms;
 constexpr Duration kMoveTail = 1500ms;
-/// For this long before and after that span, a flow must miss nothing to be judged.
+/// For this long before and after that span, a flow must miss nothing to be checked.
 constexpr Duration kBaselineDuration = 700ms;
 /// How long the transport may need to recover from an event.
 constexpr Duration kEventRecoveryTime = 1s;
@@ -84,14 +84,15 @@ std::vector<PlannedMoveLoss> find_planned_move_losses(const TakeoverHistory& his
   const history::TrueTime start = *lifecycle.get_traffic_start();
   for (const history::TrueTime move_time : history.planned_move_times) {
     const TimeSpan move{move_time - kMoveLead, move_time + kMoveTail};
-    const TimeSpan judged{move.begin - kBaselineDuration, move.end + kBaselineDuration};
-    if (judged.begin < start || judged.end > start + scenario.duration ||
-        has_disturbance(scenario, {judged.begin - start, judged.end - start}, move_time - start) ||
+    const TimeSpan checked{move.begin - kBaselineDuration, move.end + kBaselineDuration};
+    if (checked.begin < start || checked.end > start + scenario.duration ||
+        has_disturbance(scenario, {checked.begin - start, checked.end - start},
+                        move_time - start) ||
         std::ranges::any_of(history.grants,
-                            [&](const auto& grant) { return judged.contains(grant.time); })) {
+                            [&](const auto& grant) { return checked.contains(grant.time); })) {
       continue;
     }
-    for (const auto& [key, flow_misses] : group_misses(history, judged)) {
+    for (const auto& [key, flow_misses] : group_misses(history, checked)) {
       if (std::ranges::all_of(flow_misses, [&](const PlannedMoveLoss& miss) {
             const history::TrueTime time = miss.datagram->offer_time;
             return move.contains(time) &&

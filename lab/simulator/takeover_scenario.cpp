@@ -135,7 +135,7 @@ class QuietFleetWriter : ScenarioWriter {
   }
 };
 
-/// Drains the gateways in turn, far enough apart for the checker to judge each move.
+/// Drains the gateways in turn, far enough apart for the checker to evaluate each move.
 class RollingRestartWriter : ScenarioWriter {
  public:
   using ScenarioWriter::ScenarioWriter;

@@ -228,8 +228,8 @@ class GatewayAdapter final : public EndpointAdapter<InternalGateway, gateway::Ga
   void set_readiness(const ChannelReadiness& readiness) override {
     get_core().set_readiness(get_time(), readiness);
   }
-  [[nodiscard]] wire::ServiceNotice get_service_verdicts() const override {
-    return get_core().get_service_verdicts();
+  [[nodiscard]] wire::ServiceNotice get_service_states() const override {
+    return get_core().get_service_states();
   }
   [[nodiscard]] Statistics get_sampled_totals() const override {
     Statistics totals = get_core().get_sampled_totals();

@@ -80,7 +80,7 @@ class InternalGateway : public InternalEndpoint<Gateway> {
 
   /// See gateway::ServiceMonitor for these two.
   virtual void set_readiness(const ChannelReadiness& readiness) = 0;
-  [[nodiscard]] virtual wire::ServiceNotice get_service_verdicts() const = 0;
+  [[nodiscard]] virtual wire::ServiceNotice get_service_states() const = 0;
 };
 
 }  // namespace mpdgram::api

@@ -111,7 +111,7 @@ TEST_P(ViolationTest, CountsReorderedFlowsOnlyIfTheyShareChannel) {
   expect_violations({{"out_of_order", 1}});
 }
 
-TEST_P(ViolationTest, JudgesAgeByLifetimeOfFlow) {
+TEST_P(ViolationTest, ChecksAgeByLifetimeOfFlow) {
   scenario.traffic[0].lifetime = 1s;
   complete_delivery(offer_batch(1s), 2s);
   complete_delivery(offer_batch(2s), 3s + 1ns);

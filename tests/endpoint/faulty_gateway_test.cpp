@@ -143,7 +143,7 @@ TEST_F(FaultyGatewayTest, RobotsThatConfirmNothingStay) {
   }
   fleet.run_for(10s);
   EXPECT_EQ(count_moves(), 0U);
-  EXPECT_EQ(fleet.gateways[index].get_core().get_service_verdicts().failing, 0U);
+  EXPECT_EQ(fleet.gateways[index].get_core().get_service_states().failing, 0U);
 }
 
 TEST_F(FaultyGatewayTest, RobotWithUnwatchedCameraStaysAlthoughAnotherGatewayHasViewer) {

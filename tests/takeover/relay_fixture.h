@@ -75,7 +75,7 @@ class FakeGateway : public api::InternalGateway {
   MOCK_METHOD(std::optional<ConnectionStatistics>, sample_statistics, (PeerId), (override));
   MOCK_METHOD(std::optional<LinkUsage>, sample_link_usage, (const LinkUsage*), (override));
   MOCK_METHOD(void, set_readiness, (const ChannelReadiness&), (override));
-  MOCK_METHOD(wire::ServiceNotice, get_service_verdicts, (), (const, override));
+  MOCK_METHOD(wire::ServiceNotice, get_service_states, (), (const, override));
   MOCK_METHOD(Statistics, get_sampled_totals, (), (const, override));
   MOCK_METHOD(std::optional<TakenDatagram>, take_datagram, (), (override));
   MOCK_METHOD(void, settle_datagram, (const DeliveryId&, Disposition), (override));

@@ -181,8 +181,8 @@ class GatewayCoreImpl final : public endpoint::BasicCore<GatewayCore> {
     services_->set_readiness(now, readiness);
   }
 
-  [[nodiscard]] wire::ServiceNotice get_service_verdicts() const override {
-    return services_->get_verdicts();
+  [[nodiscard]] wire::ServiceNotice get_service_states() const override {
+    return services_->get_states();
   }
 
   [[nodiscard]] Statistics get_sampled_totals() const override {

@@ -63,7 +63,7 @@ class GatewayCore : public endpoint::EndpointCore {
   [[nodiscard]] virtual Statistics get_sampled_totals() const = 0;
   /// See ServiceMonitor for these two.
   virtual void set_readiness(TimePoint now, const ChannelReadiness& readiness) = 0;
-  [[nodiscard]] virtual wire::ServiceNotice get_service_verdicts() const = 0;
+  [[nodiscard]] virtual wire::ServiceNotice get_service_states() const = 0;
   /// Sends `list` to each robot that has or connects with an older list.
   virtual void publish_gateway_list(TimePoint now, const GatewayList& list) = 0;
 };

@@ -38,7 +38,7 @@ void ServiceMonitor::assess_session(TimePoint now, endpoint::Session& session,
   connection::Connection& connection = session.get_connection();
   meter.update_counts(now, connection.get_transfer(), {is_log_failing, session.is_driven()},
                       counts_);
-  update_verdicts(now);
+  update_states(now);
 
   const endpoint::ServiceMeter::Standing& standing = meter.get_standing();
   wire::ServiceNotice notice{.working = working_ & standing.used,
@@ -54,7 +54,7 @@ void ServiceMonitor::assess_session(TimePoint now, endpoint::Session& session,
 void ServiceMonitor::set_readiness(TimePoint now, const ChannelReadiness& readiness) {
   expected_ |= make_service_set(readiness.expected);
   ready_ = make_service_set(readiness.ready);
-  update_verdicts(now);
+  update_states(now);
 }
 
 bool ServiceMonitor::admit_offer(TimePoint now, const handshake::MigrationOffer& offer) {
@@ -67,14 +67,14 @@ bool ServiceMonitor::admit_offer(TimePoint now, const handshake::MigrationOffer&
                        trial_time_.compare_exchange_strong(trial_time, now + kTrialTimeout));
 }
 
-void ServiceMonitor::update_verdicts(TimePoint now) {
+void ServiceMonitor::update_states(TimePoint now) {
   TimePoint update_time = update_time_;
   if (now < update_time || !update_time_.compare_exchange_strong(update_time, kNever)) {
     return;
   }
   for (std::size_t index = 0; index < trends_.size(); ++index) {
     apply_readiness(now, index);
-    update_verdict(now, index);
+    update_state(now, index);
   }
   update_time_ = now + kUpdateInterval;
 }
@@ -101,7 +101,7 @@ void ServiceMonitor::apply_readiness(TimePoint now, std::size_t index) {
   }
 }
 
-void ServiceMonitor::update_verdict(TimePoint now, std::size_t index) {
+void ServiceMonitor::update_state(TimePoint now, std::size_t index) {
   const int used_count = counts_.used[index];
   const int failing_count = counts_.failing[index];
   if (used_count == 0) {

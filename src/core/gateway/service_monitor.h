@@ -25,8 +25,8 @@ class ServiceMonitor {
   /// better if the cause is a fault. A failing gateway also takes an occasional robot for balance,
   /// without which it could not notice its recovery.
   [[nodiscard]] bool admit_offer(TimePoint now, const handshake::MigrationOffer& offer);
-  /// Returns the services that work and those that fail. The others have no verdict.
-  [[nodiscard]] wire::ServiceNotice get_verdicts() const { return {working_, failing_}; }
+  /// Returns the services that work and those that fail. The state of the others is unknown.
+  [[nodiscard]] wire::ServiceNotice get_states() const { return {working_, failing_}; }
 
  private:
   /// Since when the counts of one service have been good or bad without interruption.
@@ -37,15 +37,15 @@ class ServiceMonitor {
     TimePoint ready_since = kNever;  ///< kNever once that has been confirmed.
   };
 
-  void update_verdicts(TimePoint now);
-  void update_verdict(TimePoint now, std::size_t index);
+  void update_states(TimePoint now);
+  void update_state(TimePoint now, std::size_t index);
   void apply_readiness(TimePoint now, std::size_t index);
 
   endpoint::ServiceCounts counts_;
   std::atomic<wire::ServiceSet> ready_ = 0;
   /// The channels that have ever been meant for an application that reads every robot.
   std::atomic<wire::ServiceSet> expected_ = 0;
-  /// A service that no robot uses keeps its verdict until its readiness changes. A gateway starts
+  /// A service that no robot uses keeps its state until its readiness changes. A gateway starts
   /// by writing its log.
   std::atomic<wire::ServiceSet> working_ = wire::kLogService;
   std::atomic<wire::ServiceSet> failing_ = 0;
@@ -54,7 +54,7 @@ class ServiceMonitor {
   /// The failing services that have failed for several robots.
   std::atomic<wire::ServiceSet> widespread_ = 0;
   std::atomic<TimePoint> trial_time_ = kNever;
-  /// The worker that changes this to kNever has `trends_` and the verdicts to itself.
+  /// The worker that changes this to kNever has `trends_` and the states to itself.
   std::atomic<TimePoint> update_time_ = TimePoint::min();
   std::array<Trend, 32> trends_;
 };

@@ -90,7 +90,7 @@ std::optional<Snapshot> GatewayService::poll_snapshot(TimePoint now) {
   is_sampling_links_ = false;
   snapshot_.totals = gateway_->get_sampled_totals();
   snapshot_.lost_datagram_count = lost_datagram_count_;
-  snapshot_.service_verdicts = gateway_->get_service_verdicts();
+  snapshot_.service_states = gateway_->get_service_states();
   return std::exchange(snapshot_, {});
 }
 

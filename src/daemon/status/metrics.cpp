@@ -89,18 +89,18 @@ void add_gateway_families(FamilyList& list, const StatusReport& report) {
       .add_sample(std::ranges::count_if(report.peers, has_stopped_confirming));
 }
 
-void add_service_family(FamilyList& list, wire::ServiceNotice verdicts) {
+void add_service_family(FamilyList& list, wire::ServiceNotice states) {
   list.add_family("service_working", "1 if a service works for most robots, and 0 if it fails.");
-  const auto add_verdict = [&](wire::ServiceSet service, std::string name) {
-    if (((verdicts.working | verdicts.failing) & service) != 0) {
-      list.add_sample((verdicts.failing & service) == 0, {{"service", std::move(name)}});
+  const auto add_service = [&](wire::ServiceSet service, std::string name) {
+    if (((states.working | states.failing) & service) != 0) {
+      list.add_sample((states.failing & service) == 0, {{"service", std::move(name)}});
     }
   };
-  add_verdict(wire::kLogService, "log");
-  add_verdict(wire::kUplinkService, "uplink");
-  add_verdict(wire::kDownlinkService, "downlink");
+  add_service(wire::kLogService, "log");
+  add_service(wire::kUplinkService, "uplink");
+  add_service(wire::kDownlinkService, "downlink");
   for (unsigned index = 0; index < wire::kChannelServiceCount; ++index) {
-    add_verdict(1U << index, fmt::format("channel_{}", index));
+    add_service(1U << index, fmt::format("channel_{}", index));
   }
 }
 
@@ -120,7 +120,7 @@ class ReportCollectable final : public prometheus::Collectable {
       add_own_link_families(list, report);
     } else if (report.identity.role == DaemonRole::gateway) {
       add_gateway_families(list, report);
-      add_service_family(list, report.snapshots.front()->service_verdicts);
+      add_service_family(list, report.snapshots.front()->service_states);
       add_fleet_families(list, report);
     }
     return list.take_families();

@@ -49,7 +49,7 @@ struct Snapshot {
   std::deque<LinkUsage> link_usage;     ///< A deque grows without moving its elements.
   // Only on a gateway:
   std::uint64_t lost_datagram_count = 0;  ///< Sent datagrams that have had a LossHint.
-  wire::ServiceNotice service_verdicts;   ///< Every worker has the same.
+  wire::ServiceNotice service_states;     ///< Every worker has the same.
 };
 
 /// A worker's latest snapshot, and an earlier one from which to compute recent rates.
