@@ -80,13 +80,13 @@ groups:
           summary: More than 1% of the robots' datagrams are lost or late.
 
       # An unknown outcome is no miss: a robot cannot confirm a delivery into a container.
-      - record: instance:mpdgram_datagrams_refused:rate
+      - record: instance:mpdgram_commands_refused:rate
         expr: >
-          sum without (reason) (rate(mpdgram_datagrams_refused_total{reason!="not_connected"}[1m]))
+          sum without (reason) (rate(mpdgram_commands_refused_total{reason!="not_connected"}[1m]))
       - alert: MpdgramCommandMisses
         expr: >
-          (rate(mpdgram_datagrams_lost_total[1m]) + instance:mpdgram_datagrams_refused:rate)
-          / (rate(mpdgram_datagrams_sent_total[1m]) + instance:mpdgram_datagrams_refused:rate)
+          (rate(mpdgram_commands_lost_total[1m]) + instance:mpdgram_commands_refused:rate)
+          / (rate(mpdgram_commands_sent_total[1m]) + instance:mpdgram_commands_refused:rate)
           > 0.01
         for: 2m
         labels: {severity: critical}

@@ -140,3 +140,36 @@ def test_byte_counters_match_the_kernel_after_modem_flap_and_restart(deployment,
     wait_until(lambda: has_kernel_count(network.robot, robot_address, "path_sent_bytes_total"),
                "the robot's count")
     assert "path  " not in deployment.robot.read_log()  # A removed path keeps its name.
+
+
+def test_command_counters_exclude_datagrams_for_operators(fleet):
+    address, key = fleet.allocate_address(socket.SOCK_STREAM), fleet.authorize_operator("alice")
+    link = fleet.start_link(gateway_arguments=[f"--metrics={address}"])
+    reply_address = link.send_uplink(b"request")
+    link.send_downlink(reply_address, b"command")
+    wait_until(lambda: read_metric(address, "commands_sent_total") > 0, "a command is counted")
+    _, paths = fleet.start_emulator(
+        '[[path]]\nname="home"\ndelay_ms=5\nrate_mbps=0.5\n', link.gateways)
+    console = fleet.open_application()
+    operator = fleet.start_operator(key, "r1", link.gateways, *paths, "--timeout-s=30",
+                                    f"--channel=id=1,forward={console.address}")
+
+    def has_refused_video():
+        for _ in range(10):
+            link.client.send_datagram(bytes(1000), link.robot_address)
+        return read_metric(address, "datagrams_refused_total", reason="would_block") > 100
+
+    wait_until(has_refused_video, "the operator's link is overloaded")
+
+    assert read_metric(address, "commands_refused_total", reason="would_block") == 0
+    command_count = read_metric(address, "commands_sent_total")
+    assert command_count < read_metric(address, "datagrams_sent_total")
+
+    def has_refused_commands():
+        link.server.send_datagram(b"command", reply_address)
+        return read_metric(address, "commands_refused_total", reason="no_usable_path") > 0
+
+    assert operator.stop() == 0
+    link.send_downlink(reply_address, b"after the lease")
+    with link.robot.pause():
+        wait_until(has_refused_commands, "commands for a silent robot are refused")

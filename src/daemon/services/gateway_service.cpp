@@ -89,6 +89,7 @@ std::optional<Snapshot> GatewayService::poll_snapshot(TimePoint now) {
   }
   is_sampling_links_ = false;
   snapshot_.totals = gateway_->get_sampled_totals();
+  snapshot_.robot_datagrams = robot_datagrams_;
   snapshot_.lost_datagram_count = lost_datagram_count_;
   snapshot_.service_states = gateway_->get_service_states();
   return std::exchange(snapshot_, {});
@@ -103,7 +104,7 @@ bool GatewayService::sample_peers(TimePoint now) {
   auto entry = session_order_.lower_bound(snapshot_cursor_);
   for (std::size_t count = 0; count < kPeersPerSlice && entry != session_order_.end(); ++count) {
     const PeerId peer = entry->second;
-    const Session& session = sessions_.at(peer);
+    Session& session = sessions_.at(peer);
     if (!session.state.is_connected && now > session.state.change_time + kSessionTimeout) {
       entry = remove_session(entry);
       continue;
@@ -114,6 +115,9 @@ bool GatewayService::sample_peers(TimePoint now) {
                                std::string{relay_.get_lease_holder(peer)}});
     snapshot_.peers.back().takeover = relay_.get_diagnosis(now, peer);
     add_counters(snapshot_.channel_totals, snapshot_.peers.back().channels);
+    if (session.role == PeerRole::robot) {
+      add_robot_datagrams(session, snapshot_.peers.back().connection.datagrams);
+    }
     ++entry;
   }
   if (entry != session_order_.end()) {
@@ -123,6 +127,13 @@ bool GatewayService::sample_peers(TimePoint now) {
   snapshot_cursor_ = {};
   add_counters(snapshot_.channel_totals, other_counters_);
   return true;
+}
+
+void GatewayService::add_robot_datagrams(Session& session, const DatagramCounters& latest) {
+  // A new connection counts from 0, so the subtraction saturates and its first sample is omitted.
+  DatagramCounters increase = latest;
+  mpdgram::subtract_counters(increase, std::exchange(session.sampled_datagrams, latest));
+  mpdgram::add_counters(robot_datagrams_, increase);
 }
 
 bool GatewayService::sample_links() {

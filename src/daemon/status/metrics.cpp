@@ -79,11 +79,17 @@ void add_host_families(FamilyList& list, const StatusReport& report) {
 }
 
 void add_gateway_families(FamilyList& list, const StatusReport& report) {
+  DatagramCounters robot_datagrams;
   std::uint64_t lost_count = 0;
   for (const auto& snapshot : report.snapshots) {
+    mpdgram::add_counters(robot_datagrams, snapshot->robot_datagrams);
     lost_count += snapshot->lost_datagram_count;
   }
-  list.add_family("datagrams_lost_total", "Datagrams for robots that were probably lost or late.")
+  list.add_family("commands_sent_total", "Datagrams sent to robots.")
+      .add_sample(robot_datagrams.sent);
+  list.add_family("commands_refused_total", "Datagrams for connected robots that were refused.")
+      .add_samples<RefusalReason>("reason", robot_datagrams.refused);
+  list.add_family("commands_lost_total", "Datagrams for robots that were probably lost or late.")
       .add_sample(lost_count);
   list.add_family("stopped_confirming_peers", "Peers that have ceased to confirm deliveries.")
       .add_sample(std::ranges::count_if(report.peers, has_stopped_confirming));

@@ -48,6 +48,7 @@ struct Snapshot {
   std::vector<ClientSnapshot> clients;  ///< Every worker has all of them.
   std::deque<LinkUsage> link_usage;     ///< A deque grows without moving its elements.
   // Only on a gateway:
+  DatagramCounters robot_datagrams;       ///< Of the robots' connections, without the operators'.
   std::uint64_t lost_datagram_count = 0;  ///< Sent datagrams that have had a LossHint.
   wire::ServiceNotice service_states;     ///< Every worker has the same.
 };
