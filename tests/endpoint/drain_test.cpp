@@ -21,15 +21,33 @@ TEST(DrainTest, RobotConnectsElsewhereBeforeItLeaves) {
   const std::size_t old_index = robot.get_gateway_index();
   close_gateway(fleet, old_index);
   fleet.run_for(2s);
-  fleet.stop_traffic();
-  fleet.run_for(kDefaultLifetime);  // The last datagram may wait for a confirmation.
 
   EXPECT_TRUE(fleet.gateways[old_index].core->is_closed());
   ASSERT_THAT(robot.get_reset_reasons(), ElementsAre(ResetReason::drained));
   EXPECT_LE(robot.find_events<Connected>().at(1).time, robot.find_events<Reset>()[0].time);
+  fleet.stop_traffic();
+  fleet.run_for(30ms);  // The last datagram may wait 26 ms for a confirmation.
   const auto counters = robot.core->get_statistics(fleet.get_time()).datagrams;
   EXPECT_EQ(counters.sent, robot.offered_count);
   EXPECT_EQ(counters.unknown, 0U);
+}
+
+TEST(DrainTest, OldConnectionIsResetWithinOneSecondIfItsGatewayStallsDuringTheMove) {
+  TestFleet fleet{{.gateway_count = 2}};
+  const TestRobot& robot = fleet.robots[0];
+  fleet.start_all();
+  const std::size_t old_index = robot.get_gateway_index();
+  close_gateway(fleet, old_index);
+  for (int step = 0; step < 2000 && robot.find_events<Connected>().size() < 2; ++step) {
+    fleet.run_for(1ms);
+  }
+  ASSERT_THAT(robot.find_events<Connected>(), SizeIs(2));
+  ASSERT_THAT(robot.get_reset_reasons(), SizeIs(0));
+
+  fleet.gateways[old_index].is_paused = true;
+  fleet.run_for(1s);
+
+  EXPECT_THAT(robot.get_reset_reasons(), ElementsAre(ResetReason::drained));
 }
 
 TEST(DrainTest, RollingRestartOfAllGatewaysKeeps99PercentOnTime) {

@@ -39,6 +39,11 @@ void Handover::update_state(TimePoint now) {
   if (now >= uplink_end_time_ || old_session->is_flushed()) {
     uplink_end_time_ = kNever;
   }
+  if (!is_holding_uplink() && !old_session->is_reachable()) {
+    // A silent gateway reports neither the end of its downlink nor any outcome.
+    sessions_.abort_session(now, old_id_, ResetReason::drained);
+    finish(now);
+  }
   if (downlink_end_time_ == kNever) {
     return;
   }
