@@ -60,6 +60,9 @@ Single changes, each against the build of its moment:
 - **Second waves after an onset** looked like a fault of the law. They were robots that moved to another gateway for balance, and started
   without limits. A congested robot now declines that.
 - **The failover limit on correlation alone.** Grant cycles of 40 ms correlate by chance, and 10% of a fitting load was refused. It now needs low jitter.
+- **Transmitting the rest of a batch that can no longer arrive**, as 0.2.0 did, completes no frame. With both links cut from 6 to
+  1.25 Mbit/s, 5.6 frames arrived in part, against 5.7 with the refusal and 5.8 in 0.2.0 (means of 12 seeds). Checking the whole batch
+  again before its first packet also gave 5.6. The refusal stays, because it keeps the late part of a long message off the link.
 - **A mean rate from small packets.** The jitter of one pair of 100-byte packets made an unlimited link look like 0.2 Mbit/s.
 
 ## What was not achieved

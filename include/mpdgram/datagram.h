@@ -70,7 +70,7 @@ enum class RefusalReason : std::uint8_t {
   not_connected,     ///< There is no connection to the peer.
   no_usable_path,    ///< Every path is down, silent or has priority 0.
   paths_too_slow,    ///< On no path could the receiver prove the datagram to be on time.
-  expired,           ///< The lifetime ended before transmission.
+  expired,           ///< It could no longer arrive in time, or yielded to overload or a priority.
   too_large,         ///< A payload exceeds kMaxMessageSize, or the batch kMaxBatchBytes.
   invalid_argument,  ///< The batch size, peer or a member of SendOptions is invalid.
   not_lease_holder,  ///< For a Client: the robot's lease does not let this daemon command it.
