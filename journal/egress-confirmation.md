@@ -28,7 +28,7 @@ read. The third, `unknown`, writes no record.
 | Confirm only once the application has read | Not built: the kernel shows bytes of memory, not datagrams, and frees them in batches |
 | No socket found means a closed port | Rejected: DNAT to a container, and a kernel without `udp_diag`, look the same. Only an ICMP error proves it |
 
-A stall is judged by the age of the backlog, not by a queue that stands still, because a slow reader makes
+A stall is detected by the age of the backlog, not by a queue that stands still, because a slow reader makes
 progress and still reads old commands. 20 commands were read late in the 3 s stall, instead of 256.
 
 Three first versions were wrong:

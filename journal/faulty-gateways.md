@@ -15,16 +15,16 @@ The first three were rejected on paper.
 | A gateway that misses too much drains itself | If all have the fault, all drain. A channel that nobody reads looks like one |
 | A robot with lasting misses tries another gateway | Its own links, and a shared fault, move it again after every backoff |
 | The robot compares probes to two gateways | It finds only loss, and adds traffic to links that are already bad |
-| **The gateways compare their verdicts through the robot** (bfa42ed) | |
+| **The gateways compare their service states through the robot** (bfa42ed) | |
 
 No gateway can tell its own fault from a common one, but two can. The migration offer already carried one gateway's robot
 count to another, so it now also carries which services work and fail. The second gateway accepts only on positive
 evidence, which an unread channel never has.
 
-- Verdicts count robots, not datagrams, so one busy robot with a bad link weighs as much as any other.
+- Service states count robots, not datagrams, so one busy robot with a bad link weighs as much as any other.
 - A robot's loss between 2% and 6% counts for neither side. With one threshold, equal gateways near it would differ by chance.
 - Only success ends a failure. Otherwise it would end when the affected robots have left, and balancing would refill the gateway.
-- An empty gateway cannot notice its repair. A verdict that expires would admit a quarter of the fleet at each expiry, so
+- An empty gateway cannot notice its repair. A state that expires would admit a quarter of the fleet at each expiry, so
   one robot tries every 15 s.
 
 ## Results
@@ -51,10 +51,10 @@ lone robot stayed without an application, and a repaired gateway stayed failing 
 
 | Option | Result |
 | --- | --- |
-| Accept a robot for any channel without a verdict | Not built: with no application anywhere, or a closed viewer, the robot would visit every empty gateway |
+| Accept a robot for any channel of unknown state | Not built: with no application anywhere, or a closed viewer, the robot would visit every empty gateway |
 | **The daemon reports which channels have a ready application** | A lone robot reached a local client at the second of two unused gateways, and came back to a repaired one in 2.1 s. With no application anywhere it did not move |
 
-Readiness only changes the verdict of an unused channel, and only when it changes, because an idle socket may still belong to
+Readiness only changes the state of an unused channel, and only when it changes, because an idle socket may still belong to
 a stalled application. It does not end the limit on trials for balance, so an application that keeps stalling gets one robot at a time.
 An application on another host is presumed ready: a needless planned move loses nothing, and staying loses everything.
 
@@ -66,5 +66,5 @@ telemetry thus stayed at a gateway without its application. That exception no lo
 
 ## Downlink loss
 
-The downlink was first judged by unknown outcomes. Those also count robots with a failing disk, an absent application or an application
+The downlink was first measured by unknown outcomes. Those also count robots with a failing disk, an absent application or an application
 in a container, and such robots left a healthy gateway. It now counts loss hints, which come from packet acknowledgements.
