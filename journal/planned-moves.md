@@ -72,12 +72,13 @@ a failed accept. With one command per 2 ms and ten restarts each, the medians we
 
 ## The search's last failures
 
-Three seeds of `mpdgram search --operators` still lost datagrams in a move, each for another reason.
+Four seeds of `mpdgram search --operators` still lost datagrams in a move, each for another reason.
 
 | Seed | Cause | Result |
 | --- | --- | --- |
 | 300740 | A relayed command had 20 ms of slack. A long message built 16 ms of queue by the estimate, of which 6 ms were the new connection's initial jitter, and the link was 15% slower than estimated | Such a message now takes at most a third of the slack of recent short-lived datagrams. Beside 256 KiB messages, control with 10 ms of slack went from 78% on time to over 99% |
 | 3101412 | Not the move. A burst came 122 ms after the previous one, on two paths 28 ms apart. The reorder buffer took it for an interrupted stream, and waited only 26 ms | That limit now applies only after 75 ms of deliveries without a pause of 75 ms |
 | 401440 | Both gateways sent an 81 kB message at once over the robot's one link. An arrival spacing of 12 ms, probably the old connection's packets, fell into the new one's first train. It estimated 4.4 Mbit/s instead of 22, and refused one datagram as `would_block` | Not fixed. The two connections would have to share one model of the link |
+| 3104894 | The scenario selects `ccid2`, whose slow start on the new connection refused 2 Mbit/s of traffic for some round trips | Not fixed: RFC 4341 prescribes the initial window |
 
 The first two changes together left the regression scenarios as they were, but for the sixth digit of one ratio.

@@ -46,6 +46,8 @@ a link rate that was estimated from pairs of small packets.
 - The simulated gateways all offer datagrams, whereas one application behind them would use only the newest
   connection. Offers at a superseded gateway are no longer counted, so the 172 above is too high.
 - A miss that had expired before the move was blamed on it.
+- A gap was required within 2 s although the sender had reset the connection. In seed 3102779 only a packet that was 9 s late
+  could reveal the loss. After a sender's reset, the 2 s now count from the last such packet.
 - An outcome was required at the end of the run, although a message with a long lifetime could time out just after it.
 - An operator that noticed an expiry and renewed within 150 ms was taken for one that had never noticed it.
 

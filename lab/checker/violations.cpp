@@ -126,12 +126,18 @@ class RobotChecker {
 
   void check_gap_times(const history::ConnectionKey& key, const ConnectionHistory& connection,
                        history::ProcessRole role, const PromiseWindows& promise) {
-    const auto& datagrams = connection[get_peer_role(role)].unknown_datagrams;
+    const ConnectionEnd& sender = connection[get_peer_role(role)];
+    const auto& datagrams = sender.unknown_datagrams;
     for (const auto& [time, gap] : connection[role].gap_events) {
       const auto entry = datagrams.find(gap.first_sequence);
-      if (entry != datagrams.end() &&
-          promise.measure_healthy_time(
-              {entry->second.offer_time + get_max_age(entry->second), time}) > kMaxGapDelay) {
+      if (entry == datagrams.end()) {
+        continue;
+      }
+      // After the sender's reset, only a delayed packet can reveal a loss.
+      const history::TrueTime start_time = std::max(
+          entry->second.offer_time + get_max_age(entry->second),
+          find_last_delayed_arrival(connection[role], {sender.reset_time, time + Duration{1}}));
+      if (promise.measure_healthy_time({start_time, time}) > kMaxGapDelay) {
         report_sequences(Violation::unreported_gap, gap.count, describe_end(key, role),
                          fmt::format("had no gap until {:.6f} s", to_scenario_seconds(time)));
       }
@@ -242,6 +248,18 @@ class RobotChecker {
     const bool is_robot = packet.receiver_role == history::ProcessRole::robot;
     return lifecycle_.find_incarnation(
         packet.receiver_role, is_robot ? history_.robot : packet.gateway, packet.transit.end);
+  }
+
+  /// Returns time 0 if no delayed packet reached `receiver` in `span`.
+  [[nodiscard]] history::TrueTime find_last_delayed_arrival(const ConnectionEnd& receiver,
+                                                            TimeSpan span) const {
+    history::TrueTime time{};
+    for (const DelayedPacket& packet : history_.delayed_packets) {
+      if (span.contains(packet.transit.end) && find_receiver(packet) == receiver.process) {
+        time = std::max(time, packet.transit.end);
+      }
+    }
+    return time;
   }
 
   /// Returns whether `receiver` stayed paused into the drain, or old packets kept it from timing

@@ -169,6 +169,17 @@ TEST_P(ViolationTest, CountsGapThatIsReportedLate) {
   expect_violations({});
 }
 
+TEST_P(ViolationTest, DelayedPacketExcusesLateGapOnlyAfterResetOfSender) {
+  const std::uint32_t index = offer_batch(1s);
+  report_outcome(index, Outcome::unknown);
+  add_record(receiver, 5s, history::DelayedPacketRecord{receiver.role, 0, 4s});
+  report_gap(index, 5s);
+  expect_violations({{"unreported_gap", 1}});
+  add_record(sender, 4s, history::ResetRecord{connection});
+  add_record(receiver, 8s, history::ResetRecord{connection});
+  expect_violations({});
+}
+
 TEST_P(ViolationTest, AcceptsTailLossWhileResetIsStillPending) {
   report_outcome(offer_batch(9s), Outcome::unknown);
   add_record(sender, 13s, history::ResetRecord{connection});
