@@ -72,7 +72,7 @@ a failed accept. With one command per 2 ms and ten restarts each, the medians we
 
 ## The search's last failures
 
-Four seeds of `mpdgram search --operators` still lost datagrams in a move, each for another reason.
+Five seeds of `mpdgram search --operators` still lost datagrams in a move, each for another reason.
 
 | Seed | Cause | Result |
 | --- | --- | --- |
@@ -80,5 +80,6 @@ Four seeds of `mpdgram search --operators` still lost datagrams in a move, each 
 | 3101412 | Not the move. A burst came 122 ms after the previous one, on two paths 28 ms apart. The reorder buffer took it for an interrupted stream, and waited only 26 ms | That limit now applies only after 75 ms of deliveries without a pause of 75 ms |
 | 401440 | Both gateways sent an 81 kB message at once over the robot's one link. An arrival spacing of 12 ms, probably the old connection's packets, fell into the new one's first train. It estimated 4.4 Mbit/s instead of 22, and refused one datagram as `would_block` | Not fixed. The two connections would have to share one model of the link |
 | 3104894 | The scenario selects `ccid2`, whose slow start on the new connection refused 2 Mbit/s of traffic for some round trips | Not fixed: RFC 4341 prescribes the initial window |
+| 3107072 | An operator's 159 kB message was still on its second leg through the old gateway when a later command through the new one was due | Not fixed. This is the conflict between order and completeness above. Delaying the operator's switch would need a guess at the message's end |
 
 The first two changes together left the regression scenarios as they were, but for the sixth digit of one ratio.
