@@ -1,7 +1,6 @@
 // The product's targets on the repository's scenarios, in virtual time. A threshold follows from a
 // promise or from a link's capacity, never from a previous result.
 
-#include <numeric>
 
 #include <gtest/gtest.h>
 
@@ -174,11 +173,7 @@ TEST(OverloadTest, QueueStaysShortAndFairThroughLongOutageWithDelayedStarts) {
   expect_orderly_overload(report);
   EXPECT_LE(report.get_number("/bottlenecks/backhaul/queue_delay_p99_ms"), kMaxQueueDelayMs);
   EXPECT_GE(report.get_number("/events/0/on_time_ratio"), 0.27);
-  // The index of eight robots varies by 0.03 between seeds, so its limit applies to a mean.
-  const Report other_report{load_named("stress/long-outage", 8, 102)};
-  EXPECT_GE(std::midpoint(report.get_number("/events/0/jain_index"),
-                          other_report.get_number("/events/0/jain_index")),
-            0.97);
+  EXPECT_GE(report.get_number("/events/0/jain_index"), 0.97);
 }
 
 TEST(SharedBottleneckTest, GatewayFlagsSharedQueueWithinTwoSeconds) {
