@@ -71,5 +71,10 @@ Single changes, each against the build of its moment:
   than the surge warning and the two capacity meters gave back.
 - It also executes more instructions per datagram, mostly because every packet estimates every path anew.
 - A failover onto a backhaul that was already full still stops control for about 0.3 s.
-- An upload's slow start cannot be told from an onset, and now costs video for up to 3 s. 0.2.0 waited for 60 ms of queue and refused nothing.
+- An upload's slow start cannot be told from an onset, and now costs video for 3 s or longer. 0.2.0 waited for 60 ms of queue and refused nothing.
+  With 1.9 Mbit/s on a 12 Mbit/s link and a 55 ms buffer, 92.6% are on time over 10 s, against 98.5% (means of 8 seeds). The upload's own
+  backoff and its losses pass for the effect of a reduction. Requiring the queue to fall by 40% instead of 30% gave 93.5%, and failed two
+  overload tests.
+- Two runs of losses always lie on a line. If the scheduler avoided the path between them, the bucket overflowed, and the fitted rate is a
+  fifth of the true one. A path that it abandons after the first run is not measured at all. Search seeds 5159, 5431 and 5679 fail behind policers.
 - The local queue of a modem or qdisc is not yet an input of the model.
