@@ -75,6 +75,6 @@ Single changes, each against the build of its moment:
   With 1.9 Mbit/s on a 12 Mbit/s link and a 55 ms buffer, 92.6% are on time over 10 s, against 98.5% (means of 8 seeds). The upload's own
   backoff and its losses pass for the effect of a reduction. Requiring the queue to fall by 40% instead of 30% gave 93.5%, and failed two
   overload tests.
-- Two runs of losses always lie on a line. If the scheduler avoided the path between them, the bucket overflowed, and the fitted rate is a
-  fifth of the true one. A path that it abandons after the first run is not measured at all. Search seeds 5159, 5431 and 5679 fail behind policers.
+- Two runs of losses always lie on a line. Fitted rates were as low as a fifth of the true one, probably because the scheduler
+  avoided the path between the runs, and the bucket overflowed. Search seeds 5159, 5431 and 5679 fail behind policers.
 - The local queue of a modem or qdisc is not yet an input of the model.

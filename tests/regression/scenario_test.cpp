@@ -1,7 +1,6 @@
 // The product's targets on the repository's scenarios, in virtual time. A threshold follows from a
 // promise or from a link's capacity, never from a previous result.
 
-
 #include <gtest/gtest.h>
 
 #include "base/duration_math.h"
