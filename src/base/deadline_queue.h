@@ -84,6 +84,7 @@ class DeadlineQueue {
   /// Index 0 is the oldest entry.
   [[nodiscard]] const Entry& operator[](std::size_t index) const { return entries_[index]; }
   [[nodiscard]] Value& get_value(std::size_t index) { return entries_[index].value; }
+  void prefetch_back() const { entries_.prefetch_back(); }
 
   /// Returns kNever if the queue is empty.
   [[nodiscard]] TimePoint get_earliest_deadline() const {

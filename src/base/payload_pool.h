@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "mpdgram/datagram.h"
 
 namespace mpdgram {
@@ -55,6 +56,12 @@ class PayloadPool {
     Handle handle = allocate_buffer(payload.size());
     std::copy(payload.begin(), payload.end(), handle->bytes_.begin());
     return handle;
+  }
+
+  void prefetch_next_buffer() const {
+    if (!free_buffers_.empty()) {
+      prefetch_object(*free_buffers_.back());
+    }
   }
 
  private:

@@ -126,6 +126,8 @@ class Connection {
   void prefetch_own_state(const wire::PacketHeader& header) const;
   /// Prefetches what those members point to, and so should follow once they have been loaded.
   void prefetch_linked_state(const wire::PacketHeader& header) const;
+  /// Prefetches the heap objects of the sending direction.
+  void prefetch_send_state() const;
 
  private:
   [[nodiscard]] TimePoint get_liveness_deadline() const;

@@ -28,6 +28,13 @@ void Connection::prefetch_linked_state(const wire::PacketHeader& header) const {
   state_.transfer.prefetch_linked_state(is_for_data);
 }
 
+void Connection::prefetch_send_state() const {
+  for (const Path* path : state_.paths.list_paths()) {
+    prefetch_object(*path);
+  }
+  state_.transfer.prefetch_send_state();
+}
+
 TimePoint Connection::get_liveness_deadline() const {
   return std::min(last_receive_time_ + kConnectionTimeout,
                   last_transfer_receive_time_ + kTransferTimeout);

@@ -175,6 +175,14 @@ void SessionTable::prefetch_state(const wire::PacketHeader& header) {
   prefetched_header_ = header;
 }
 
+void SessionTable::prefetch_session(ConnectionId id) const {
+  if (const auto iterator = entries_.find(id); iterator != entries_.end()) {
+    const Entry& entry = *iterator->second;
+    prefetch_members(entry.position, entry.session);
+    entry.session.get_connection().prefetch_send_state();
+  }
+}
+
 void SessionTable::handle_timeout(TimePoint now) {
   while (!timers_.empty() && timers_.top().expiry_time <= now) {
     Entry& entry = *timers_.top().entry;
@@ -280,11 +288,13 @@ void SessionTable::check_incidents(TimePoint now, Entry& entry) {
 }
 
 void SessionTable::check_unconnected_paths(TimePoint now) {
-  if (!list_unconnected_paths_ || now < unconnected_check_time_ ||
-      find_session(newest_connections_[std::nullopt]) != nullptr) {
+  if (now < unconnected_check_time_) {
     return;
   }
   unconnected_check_time_ = now + kIncidentCheckInterval;
+  if (!list_unconnected_paths_ || find_session(newest_connections_[std::nullopt]) != nullptr) {
+    return;
+  }
   if (!unconnected_incidents_) {
     unconnected_incidents_.emplace(ConnectionId{}, context_.log);
   }

@@ -94,6 +94,8 @@ class SessionTable {
   [[nodiscard]] Importance get_importance(std::span<const std::byte> packet) const;
   /// Prefetches the session of `header`, and what the session of the previous call points to.
   void prefetch_state(const wire::PacketHeader& header);
+  /// Prefetches all that the session `id` needs to send a datagram or to process feedback.
+  void prefetch_session(ConnectionId id) const;
   void handle_timeout(TimePoint now);
   [[nodiscard]] std::optional<Transmit> poll_transmit(TimePoint now, std::span<std::byte> buffer);
   [[nodiscard]] std::optional<Datagram> receive(TimePoint now);

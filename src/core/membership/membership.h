@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "core/membership/gateway_directory.h"
 #include "core/wire/control_options.h"
 #include "mpdgram/clock.h"
@@ -63,6 +64,8 @@ class Membership {
   /// Returns a number that changes whenever another result may have.
   [[nodiscard]] std::uint64_t get_revision() const { return revision_; }
   [[nodiscard]] std::vector<Notice> take_notices() { return std::exchange(notices_, {}); }
+  /// Prefetches what an endpoint reads at every input.
+  void prefetch_state() const { prefetch_members(decision_time_, notices_); }
 
  private:
   struct Answer {

@@ -30,6 +30,11 @@ class GatewayLearner {
   }
   /// Returns the version of the list in use, or 0.
   [[nodiscard]] std::uint64_t get_list_version() const { return list_id_.version; }
+  void prefetch_state() const {
+    if (membership_) {
+      membership_->prefetch_state();
+    }
+  }
 
  private:
   [[nodiscard]] const GatewayAddress& get_gateway(PeerId gateway) const {

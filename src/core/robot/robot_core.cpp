@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/duration_math.h"
+#include "base/prefetch.h"
 #include "core/endpoint/basic_core.h"
 #include "core/robot/connector.h"
 #include "core/robot/gateway_learner.h"
@@ -34,7 +35,10 @@ class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
     update_state(now);
   }
 
+  void prefetch_state(const ReceivedPacket& /*packet*/) override { prefetch_current_session(); }
+
   void handle_timeout(TimePoint now) override {
+    prefetch_current_session();
     get_sessions().handle_timeout(now);
     connector_.handle_timeout(now);
     learner_.handle_timeout(now);
@@ -59,6 +63,7 @@ class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
   }
 
   SendResult send_batch(TimePoint now, Batch batch, const SendOptions& options) override {
+    prefetch_current_session();
     if (!connector_.is_moving() || send::validate_batch(now, batch, options)) {
       return send_to(now, destination_, batch, options);
     }
@@ -159,6 +164,13 @@ class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
  private:
   [[nodiscard]] const endpoint::Session* find_current_session() const {
     return get_sessions().find_session(destination_.connection_id);
+  }
+
+  /// A robot sleeps between its inputs, so each one starts with a cold cache.
+  void prefetch_current_session() const {
+    prefetch_object(*this);
+    learner_.prefetch_state();
+    get_sessions().prefetch_session(destination_.connection_id);
   }
 
   void append_unconnected_paths(std::vector<PathStatistics>& paths) const {

@@ -51,6 +51,13 @@ class OutcomeTracker {
   /// Returns true if the receiver has accounted for every transmitted datagram.
   [[nodiscard]] bool is_fully_reported() const { return reported_end_ == next_sequence_; }
 
+  void prefetch_state() const {
+    runs_.prefetch_back();
+    if (!log_records_.empty()) {
+      prefetch_object(log_records_.back());
+    }
+  }
+
  private:
   /// Datagrams with consecutive sequence numbers, send identifiers and tokens, sent at about one
   /// time.

@@ -108,6 +108,14 @@ class SendQueue {
   [[nodiscard]] std::size_t estimate_passing_bytes(TimePoint now, const SendOptions& options,
                                                    std::size_t batch_bytes) const;
 
+  /// Prefetches the storage that the next batch takes if the queue is empty.
+  void prefetch_state() const {
+    if (!channels_.empty()) {
+      channels_.front().batches.prefetch_back();
+      channels_.front().payloads.prefetch_back();
+    }
+  }
+
  private:
   static constexpr Duration kRateTime = std::chrono::seconds{1};
 

@@ -76,6 +76,8 @@ class SentPackets {
   [[nodiscard]] std::size_t get_bytes_in_flight() const { return bytes_in_flight_; }
   [[nodiscard]] std::size_t get_count_in_flight() const { return count_in_flight_; }
 
+  void prefetch_state() const { packets_.prefetch_back(); }
+
  private:
   void remove_from_flight(const SentPacket& packet);
   void remove_oldest();
