@@ -30,5 +30,27 @@ connections was 1.1 to 3.1 ms in two. In the third, the virtual processors waite
 In between, the p99 was 8.4 ms in every phase and at every size. That was no pause: driven robots had begun to hold
 datagrams for up to 8 ms, even on a path with a round trip of 0.1 ms. The hold is now at most half a round trip.
 
+## Retries after a pause
+
+On slower machines, 2,000 robots at 5 datagrams/s used 0.6 of a core, and there were still seconds in which a
+driven robot lost everything. No step of the worker was long. The acknowledgement timeout (6d58e0e) had moved the probing
+of all paths from 70 ms to about 10 ms after an answer was due. A short queue thus made every robot send 50 probes per
+second, ten times its traffic, and that kept the queue long.
+
+Simulated with 200 such robots, 8,000 packets/s of capacity and one pause, percent on time in 7 s, one seed:
+
+| Pause, ms | 30 | 60 | 100 | 200 | 400 |
+| --- | --- | --- | --- | --- | --- |
+| 449e8c0 | 100 | 99.2 | 88.0 | 84.0 | 80.9 |
+| The new timeout | 97.1 | 94.8 | 91.5 | 87.4 | 84.1 |
+| Probing all paths 70 ms later again | 100 | 93.8 | 89.5 | 84.4 | 82.2 |
+| All retries of a sparse sender 60 ms later and 100 ms apart (chosen) | 99.8 | 99.8 | 99.8 | 85.9 | 84.2 |
+
+A worker also never discarded while its queue shrank at all, however slowly. It now discards if the queue would still be
+over 100 ms at the next check. By itself that changed nothing in this table, and gave 85.4 to 89.3% at 12,000 packets/s
+with 40 ms round trips and a pause of 400 ms.
+
+## Not measured
+
 Log rotation runs on the log's own thread, and was not measured. The threads that save `robot-epochs` and
 `channel-ports` still copy their table under a mutex that a handshake needs.

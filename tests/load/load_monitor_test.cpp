@@ -48,6 +48,14 @@ TEST_F(LoadMonitorTest, KeepsEveryPacketWhileTheQueueOfStallShrinks) {
   EXPECT_EQ(read_packets(1s, -100us), 0);
 }
 
+TEST_F(LoadMonitorTest, DiscardsIfTheQueueOfStallStaysTooLongForDrivenRobots) {
+  read_packets(200ms);
+  now += 200ms;
+  queue_delay = 200ms;
+  read_packets(101ms, -100us);
+  EXPECT_EQ(read_packets(10ms, -100us), 10);
+}
+
 TEST_F(LoadMonitorTest, DerivesDemandFromTheGrowthOfTheQueue) {
   read_packets(110ms, 500us);
   const endpoint::LoadSample sample = monitor.poll_sample().value();

@@ -125,5 +125,20 @@ TEST(GatewayLoadTest, StallIsNoOverload) {
   EXPECT_GE(report["on_time_ratio"], 0.99);
 }
 
+TEST(GatewayLoadTest, RetriesOfSparseSendersDoNotProlongStall) {
+  constexpr std::string_view kScenario = R"(
+    duration_s = 7
+    warmup_s = 4
+    robots = 200
+    gateway_capacity_pps = 8000
+    path = [{name = "a", delay_ms = 1}, {name = "b", delay_ms = 1}]
+    traffic = [{priority = "low", rate_pps = 5}]
+    event = [{at_s = 5, until_s = 5.06, gateway = 0, action = "pause"}])";
+  Json report = simulate_scenario(scenario::parse_scenario(kScenario, "stall.toml").value(),
+                                  {.thread_count = 1})
+                    .value();
+  EXPECT_GE(report["on_time_ratio"], 0.99);
+}
+
 }  // namespace
 }  // namespace mpdgram::simulator

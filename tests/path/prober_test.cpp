@@ -67,6 +67,18 @@ TEST_F(ProberTest, TimeoutOfSilentPeerProbesAllPathsAfterGracePeriod) {
   EXPECT_GT(prober.get_probe_time(now, second, 1s), alarm_time);
 }
 
+TEST_F(ProberTest, SparseSenderRetriesLaterAndLessOften) {
+  constexpr Duration kIdleInterval = 4s;
+  probe_path(first);
+  const TimePoint probe_time = first.get_liveness().get_unresponsive_time() + 60ms;
+  EXPECT_EQ(prober.get_probe_time(now, first, kIdleInterval), probe_time);
+  EXPECT_EQ(prober.get_probe_time(now, second, kIdleInterval), probe_time);
+
+  now = probe_time;
+  probe_path(first);
+  EXPECT_EQ(get_interval(first, kIdleInterval), 100ms);
+}
+
 TEST_F(ProberTest, RetriesOnFailedPathBackOffToTwoSeconds) {
   context.config.is_robot = false;
   std::vector<Duration> intervals;

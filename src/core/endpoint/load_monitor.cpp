@@ -12,6 +12,10 @@ constexpr int kMaxQueueGrowthRatio = 100;
 /// Fewer packets in an interval are not worth the system calls for HostCounters.
 constexpr std::size_t kMinBusyPacketCount = 16;
 
+constexpr Duration get_max_delay(Importance importance) {
+  return LoadMonitor::kMaxQueueDelay * (2 + static_cast<int>(importance)) / 2;
+}
+
 }  // namespace
 
 bool LoadMonitor::admit_packet(TimePoint now, TimePoint arrival_time,
@@ -21,13 +25,16 @@ bool LoadMonitor::admit_packet(TimePoint now, TimePoint arrival_time,
     check_time_ = kNever;
     is_discarding_ = false;
   } else if (queue_delay_ > kMaxQueueDelay && (check_time_ == kNever || now >= check_time_)) {
-    // After a stall the queue shrinks by itself, and its datagrams may still be on time.
-    is_discarding_ |= check_time_ != kNever && queue_delay_ >= checked_delay_;
+    // After a stall the queue shrinks by itself, and its datagrams may still be on time. But the
+    // peers' retries can keep it long for seconds, so it must be short by the next check.
+    const Duration next_delay = 2 * queue_delay_ - checked_delay_;
+    is_discarding_ |= check_time_ != kNever &&
+                      next_delay >= std::min(queue_delay_, get_max_delay(Importance::driven));
     check_time_ = now + kQueueCheckInterval;
     checked_delay_ = queue_delay_;
   }
   const auto is_within_limit = [this](Importance importance) {
-    return queue_delay_ <= kMaxQueueDelay * (2 + static_cast<int>(importance)) / 2;
+    return queue_delay_ <= get_max_delay(importance);
   };
   const bool is_admitted =
       !is_discarding_ || is_within_limit(Importance::ordinary) ||

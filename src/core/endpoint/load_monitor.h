@@ -42,7 +42,7 @@ struct LoadSample {
 class LoadMonitor {
  public:
   static constexpr Duration kSampleInterval = std::chrono::milliseconds{50};
-  /// A queue that stays longer than this, and does not shrink, loses its ordinary packets. Each
+  /// A queue that stays longer than this, and shrinks too slowly, loses its ordinary packets. Each
   /// higher Importance may wait half of this time longer.
   static constexpr Duration kMaxQueueDelay = std::chrono::milliseconds{50};
 
