@@ -127,3 +127,19 @@ separate runs varied by up to 70%. Cells are CPU ratios, as the median (range) o
 | `udp-channel`, 1 | 31.8 (29.1 to 34.2) | 29.5 (28.2 to 30.4) | 31.0 (26.6 to 38.1) | 29.0 (27.2 to 32.1) |
 
 All ranges overlap. The medians of the gateway's UDP channels were 3 to 13% higher in this series and in an earlier one.
+
+## The robot's cold cache
+
+After the path model and the acknowledgement timeout had grown, the robot cost 10 to 17% more than in 449e8c0. Its profile
+showed cache misses in the send queue, the estimates and the gateway list, and a hash lookup at every flush. Two builds
+ran at the same time on one machine with 8 cores and 150 robots each, and swapped cores between runs:
+
+| Build | Robot's CPU time over 449e8c0's |
+| --- | --- |
+| Before | 1.11 (1.10 to 1.17) |
+| No lookup, and prefetching the session, its paths and its queue at each input | 1.04 (1.02 to 1.06) |
+| Also the payload buffer, the scheduler and the membership | 1.00 (0.95 to 1.04) |
+
+One robot at 5,000 datagrams/s has a warm cache, and was at 1.09 (1.04 to 1.13). Prefetching only after 400 µs without
+input gave 1.05 (1.02 to 1.09). **Missed:** on a faster machine the robot is still 7 to 15% above 449e8c0
+([figures](../docs/performance.md#cpu-time-beside-release-020)), and the gain of prefetching there was not measured by itself.

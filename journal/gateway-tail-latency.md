@@ -50,7 +50,17 @@ A worker also never discarded while its queue shrank at all, however slowly. It 
 over 100 ms at the next check. By itself that changed nothing in this table, and gave 85.4 to 89.3% at 12,000 packets/s
 with 40 ms round trips and a pause of 400 ms.
 
-## Not measured
+A capture showed a second source. A receiver reports on every path when a periodic frame is 20 ms late. Behind a backlog
+the frame is in its own socket, and the reports make the robot suspect both paths. Omitting them during a backlog gave
+94.6% in the column for 200 ms. With both changes, 2,000 real robots lost nothing after a pause of 50 ms, instead of 8 to
+14%. A pause of 400 ms still cost a driven robot 0.4 to 1.2 s, against 0.6 s in 449e8c0.
 
-Log rotation runs on the log's own thread, and was not measured. The threads that save `robot-epochs` and
+That change is not merged, because `GatewayLoadTest` then finds 98.8% on time one second after an overload, where it
+expects 99%. Growing a share from 10 instead of 5 left the worst of 12 seeds unchanged. Doubling a share every 250 ms while
+the queue is empty repaired that second, but lost control traffic, and surviving robots lost 24 to 86 datagrams in a failover.
+
+## Log rotation and state files
+
+With one rotation per second, forced by deleting the segment, the p99 at 3,000 connections was 0.9, 2.8 and 4.5 ms in three
+runs with both changes. The threads that save `robot-epochs` and
 `channel-ports` still copy their table under a mutex that a handshake needs.

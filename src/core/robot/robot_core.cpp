@@ -12,6 +12,8 @@
 namespace mpdgram::robot {
 namespace {
 
+constexpr Duration kMinSleepTime = std::chrono::microseconds{400};
+
 class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
  public:
   RobotCoreImpl(TimePoint now, RobotCoreConfig config, RandomSource& random)
@@ -35,10 +37,12 @@ class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
     update_state(now);
   }
 
-  void prefetch_state(const ReceivedPacket& /*packet*/) override { prefetch_current_session(); }
+  void prefetch_state(const ReceivedPacket& packet) override {
+    prefetch_after_sleep(packet.arrival_time);
+  }
 
   void handle_timeout(TimePoint now) override {
-    prefetch_current_session();
+    prefetch_after_sleep(now);
     get_sessions().handle_timeout(now);
     connector_.handle_timeout(now);
     learner_.handle_timeout(now);
@@ -63,7 +67,7 @@ class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
   }
 
   SendResult send_batch(TimePoint now, Batch batch, const SendOptions& options) override {
-    prefetch_current_session();
+    prefetch_after_sleep(now);
     if (!connector_.is_moving() || send::validate_batch(now, batch, options)) {
       return send_to(now, destination_, batch, options);
     }
@@ -166,8 +170,11 @@ class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
     return get_sessions().find_session(destination_.connection_id);
   }
 
-  /// A robot sleeps between its inputs, so each one starts with a cold cache.
-  void prefetch_current_session() const {
+  /// An input after a sleep starts with a cold cache. With a warm one, prefetching only costs time.
+  void prefetch_after_sleep(TimePoint now) {
+    if (now < std::exchange(input_time_, now) + kMinSleepTime) {
+      return;
+    }
     prefetch_object(*this);
     learner_.prefetch_state();
     get_sessions().prefetch_session(destination_.connection_id);
@@ -274,6 +281,7 @@ class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
   GatewayLearner learner_;
   HoldQueue held_;
   Duration relay_delay_{};
+  TimePoint input_time_ = kDistantPast;
 };
 
 Result<void> validate_config(const RobotCoreConfig& config) {
