@@ -102,6 +102,7 @@ class Simulation {
         add_role(history::ProcessRole::robot,
                  std::span{assignment.robot_shards}.first(fleet_.scenario.robot_count));
     std::vector<std::uint16_t> operator_shards;
+    operator_shards.reserve(fleet_.scenario.operators.size());
     for (const scenario::Operator& entry : fleet_.scenario.operators) {
       operator_shards.push_back(assignment.robot_shards[entry.clients.begin]);
     }

@@ -1,1 +1,4 @@
-"""Checks mpdgram's guarantees from outside, sharing no code with the lab. See docs/internals/testing.md."""
+"""Checks mpdgram's guarantees from outside, sharing no code with the lab.
+
+See docs/internals/testing.md.
+"""
