@@ -64,3 +64,6 @@ the queue is empty repaired that second, but lost control traffic, and surviving
 With one rotation per second, forced by deleting the segment, the p99 at 3,000 connections was 0.9, 2.8 and 4.5 ms in three
 runs with both changes. The threads that save `robot-epochs` and
 `channel-ports` still copy their table under a mutex that a handshake needs.
+
+[patches/backlog-reports.patch](patches/backlog-reports.patch) omits the report of a missing frame while packets wait in
+the socket. It is not applied, because `GatewayLoadTest` then recovers to 98.8% where it expects 99%.
