@@ -80,6 +80,46 @@ Five seeds of `mpdgram search --operators` still lost datagrams in a move, each 
 | 3101412 | Not the move. A burst came 122 ms after the previous one, on two paths 28 ms apart. The reorder buffer took it for an interrupted stream, and waited only 26 ms | That limit now applies only after 75 ms of deliveries without a pause of 75 ms |
 | 401440 | Both gateways sent an 81 kB message at once over the robot's one link. An arrival spacing of 12 ms, probably the old connection's packets, fell into the new one's first train. It estimated 4.4 Mbit/s instead of 22, and refused one datagram as `would_block` | Not fixed. The two connections would have to share one model of the link |
 | 3104894 | The scenario selects `ccid2`, whose slow start on the new connection refused 2 Mbit/s of traffic for some round trips | Not fixed: RFC 4341 prescribes the initial window |
-| 3107072 | An operator's 159 kB message was still on its second leg through the old gateway when a later command through the new one was due | Not fixed. This is the conflict between order and completeness above. Delaying the operator's switch would need a guess at the message's end |
+| 3107072 | An operator's 159 kB message was still on its second leg through the old gateway when a later command through the new one was due | Fixed by [a barrier](#a-barrier-before-the-operator-switches) |
 
 The first two changes together left the regression scenarios as they were, but for the sixth digit of one ratio.
+
+## A barrier before the operator switches
+
+The operator switched once its own queue was empty, which says nothing about the second leg. But it chooses the moment
+of the switch, so it can avoid the conflict between order and completeness: it keeps the old route until the old gateway
+reports that the last batch of several packets has left.
+
+The table counts the runs with a loss among 500 simulated drains at random times. Each has 1 to 4 messages of 120 to 200 kB
+per second beside commands, a link of 20 to 40 Mbit/s, and one-way delays of 15 to 35 ms to the robot and 5 to 33 ms to the operator.
+
+| Switch | Message lost on the old connection | Loss on the new connection |
+| --- | --- | --- |
+| When the operator's queue is empty | 27 | 3 |
+| **After the barrier's answer** | 0 | 3 |
+
+On links of 6 to 20 Mbit/s with delays of up to 70 ms, longer command lifetimes and messages of 20 to 150 kB, the barrier gains
+nothing: 3 of 600 drains had a loss without it, and 4 with it.
+
+- Sending barriers only during a move made the operator wait a round trip for messages that had long arrived, and 4 of the first 200
+  of those drains had a loss. So every request is a barrier while a large batch is unanswered.
+- Waiting for the message's outcome needs no new message, but that came about 360 ms after the offer. Not built.
+- The wait has a limit, because the new gateway forwards lease requests too, and the robot ends the old downlink before the
+  first of those expires. If large batches follow each other within one round trip, no answer is ever current, and the operator
+  switches at the limit. With 20 to 80 batches of up to 5 kB per second, 200 drains lost nothing.
+- The first version waited for a gateway that had crashed during the move, and interrupted commands for up to 393 ms. The wait now
+  ends when that gateway's feedback is overdue. The longest interruption in 100 such crashes was 190 ms, against 174 ms without a barrier.
+
+## What a move can still lose
+
+**A long message from a gateway's application.** That application switches at the new gateway's `Connected`, and knows
+nothing of the old gateway's queue. Suppose that it offers a message just before, and a command just after. If the message takes longer than the
+command can wait, the order of epochs allows only one of them to arrive. No choice of the moment by the robot helps, because
+the offer may come while the robot's notice is in flight. With 200 kB every 500 ms at 8 Mbit/s, 5 of 20 drains lost the message.
+The remedy changes the contract: the application would switch on an event of the *old* gateway, raised when its queue is empty.
+
+**Traffic on a new connection whose link is not yet measured.** This is seed 401440, the last column above, and 6 more of those
+20 drains, which lost commands. The new gateway starts from a train of a few packets, which jitter or the old connection's packets distort. Only
+401440 was traced to the estimate; the others are attributed by their time and connection. The old gateway has a
+good estimate at that moment. It could report each path's rate to the robot, which would pass it on when it activates
+the new connection, as the prior of that path's `LinkMeter`. Not built.

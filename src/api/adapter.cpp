@@ -189,6 +189,9 @@ class GatewayAdapter final : public EndpointAdapter<InternalGateway, gateway::Ga
     }
   }
   [[nodiscard]] bool has_left(PeerId robot) const override { return get_core().has_left(robot); }
+  [[nodiscard]] bool has_queued_datagrams(PeerId robot) const override {
+    return get_core().has_queued_datagrams(robot);
+  }
   void set_downlink_source(PeerId robot, DownlinkSource source) override {
     get_core().set_downlink_source(get_time(), robot, source);
     flush();

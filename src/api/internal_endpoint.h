@@ -63,6 +63,8 @@ class InternalGateway : public InternalEndpoint<Gateway> {
   [[nodiscard]] virtual bool has_standby(PeerId robot) const = 0;
   /// Returns true once the last datagram of a robot that has moved away was taken or given up.
   [[nodiscard]] virtual bool has_left(PeerId robot) const = 0;
+  /// Returns true if datagrams to `robot` wait for transmission.
+  [[nodiscard]] virtual bool has_queued_datagrams(PeerId robot) const = 0;
   /// Both apply to the current connection of `robot`, if it has one. The robot gets a ReadChannels
   /// event if `channels` are new to that connection.
   virtual void set_read_channels(PeerId robot, const ChannelSet& channels) = 0;

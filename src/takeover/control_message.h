@@ -67,7 +67,9 @@ struct LeaseRequest {
   bool is_supervisor = false;       ///< Set by the gateway.
   std::uint64_t command_count = 0;  ///< The commands that the session has sent.
   bool is_command_route = false;    ///< Further commands may follow through this gateway.
-  Milliseconds operator_rtt{};      ///< The round-trip time to the operator's most distant gateway.
+  /// Asks for a BarrierAnswer. Such a request has overtaken none of the `command_count` commands.
+  bool is_barrier = false;
+  Milliseconds operator_rtt{};  ///< The round-trip time to the operator's most distant gateway.
   TakeoverHealth health;
   SendRate operator_rate;  ///< Set by the gateway to its send rate towards the operator.
   /// To a gateway, the robot's name. To a robot, the operator's, as authenticated by the gateway.
@@ -160,10 +162,16 @@ struct RelayedLoss {
   std::uint32_t count = 0;
 };
 
+/// Answers a barrier: the gateway has transmitted or dropped all that it has
+/// received of the first `command_count` commands.
+struct BarrierAnswer {
+  std::uint64_t command_count = 0;
+};
+
 /// The index of the alternative is the message's type: append new types at the end.
 using ControlMessage =
     std::variant<Unsupported, LeaseRequest, LeaseStatus, Command, RelayedDatagram, RelayedReset,
-                 GatewayAnswer, RelayedGap, DropReport, RelayedLoss>;
+                 GatewayAnswer, RelayedGap, DropReport, RelayedLoss, BarrierAnswer>;
 
 using EncodedMessage = std::vector<std::byte>;
 

@@ -117,6 +117,50 @@ TEST(SimulatorTest, DrainMovesRobotsWithoutLoss) {
   EXPECT_GE(report["on_time_ratio"], 0.99);
 }
 
+/// Returns the takeover's figures. The operator sends 50 commands per second, and messages with the
+/// keys in `message_keys`, and the robot's first gateway has the `events`.
+Json simulate_takeover(std::string_view message_keys, std::string_view events) {
+  constexpr std::string_view kScenario = R"(
+duration_s = 6
+warmup_s = 0
+gateways = 2
+path = [{{name = "a", delay_ms = 33, jitter_ms = 2, rate_mbps = 26}}]
+operator = [{{name = "driver", delay_ms = 25}}]
+traffic = [
+  {{direction = "down", peer = "operator", priority = "high", rate_pps = 50, size_bytes = 300}},
+  {{direction = "up", peer = "operator", rate_pps = 50, size_bytes = 500}},
+  {{direction = "down", peer = "operator", lifetime_ms = 800, {}}}]
+event = [{}]
+)";
+  const std::string text = fmt::format(kScenario, message_keys, events);
+  const Json report =
+      simulate_scenario(scenario::parse_scenario(text, "test.toml").value(), {}).value();
+  EXPECT_EQ(checker::count_violations(report), 0) << checker::format_summary(report);
+  EXPECT_EQ(report["takeovers"]["planned_moves"], 1);
+  return report["takeovers"];
+}
+
+std::string make_gateway_event(int time_ms, std::string_view action) {
+  return fmt::format(R"({{at_s = {}, gateway = 0, action = "{}"}},)", time_ms / 1000.0, action);
+}
+
+/// The parameter is a delay in ms.
+using DrivenDrainTest = testing::TestWithParam<int>;
+INSTANTIATE_TEST_SUITE_P(Delays, DrivenDrainTest, testing::Range(0, 400, 25));
+
+TEST_P(DrivenDrainTest, LosesNoLongMessageAtAnyPhaseOfItsPeriod) {
+  const Json takeovers = simulate_takeover("rate_pps = 2.5, size_bytes = 160000",
+                                           make_gateway_event(2000 + GetParam(), "drain"));
+  EXPECT_EQ(takeovers["commands"]["on_time_ratio"], 1.0);
+}
+
+TEST_P(DrivenDrainTest, StopsWaitingForBarrierWhenOldGatewayCrashes) {
+  const Json takeovers = simulate_takeover(
+      "rate_pps = 20, size_bytes = 10000",
+      make_gateway_event(2350, "drain") + make_gateway_event(2400 + GetParam(), "kill"));
+  EXPECT_LT(takeovers["commands"]["longest_gap_ms"]["max"], 200);
+}
+
 TEST(SimulatedClockTest, ConvertsTimeoutToTrueTimeAtWhichItHasExpired) {
   for (const double drift_ppm : {-500.0, 0.0, 333.3}) {
     const SimulatedClock clock{{.offset = -60s, .drift_ppm = drift_ppm}};

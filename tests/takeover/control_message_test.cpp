@@ -18,12 +18,13 @@ TEST(ControlMessageTest, HasDocumentedEncoding) {
                     true,
                     6,
                     true,
+                    false,
                     3ms,
                     {{4, MissCause::too_slow}, {3, MissCause::robot_link_full}, 258ms, true},
                     {259, false},
                     "r",
                     {9}},
-       "\x21\0\0\0\0\0\0\0\7\2\0\0\0\0\0\0\0\5\0\0\0\4\1\0\0\0\0\0\0\0\6\1\0\0\0\3"
+       "\x21\0\0\0\0\0\0\0\7\2\0\0\0\0\0\0\0\5\0\0\0\4\1\0\0\0\0\0\0\0\6\1\0\0\0\0\3"
        "\4\1\3\2\0\0\1\2\1\0\0\0\0\0\0\1\3\0\0\0\0\1r\0\0\0\1\11"sv},
       {LeaseStatus{{InstanceId{5}, InstallationId{4}},
                    true,
@@ -45,6 +46,7 @@ TEST(ControlMessageTest, HasDocumentedEncoding) {
       {RelayedReset{5, {ResetReason::timeout, true}}, "\x25\0\0\0\0\0\0\0\5\2\1"sv},
       {GatewayAnswer{RequestProgress::forwarded, true}, "\x26\4\1"sv},
       {RelayedLoss{5, 6, 3}, "\x29\0\0\0\0\0\0\0\5\0\0\0\0\0\0\0\6\0\0\0\3"sv},
+      {BarrierAnswer{6}, "\x2a\0\0\0\0\0\0\0\6"sv},
       {RelayedGap{}, "\x27"sv},
       {DropReport{Direction::uplink, MissCause::too_large, 5}, "\x28\1\4\0\0\0\5"sv}};
   for (const auto& [message, expected_bytes] : cases) {

@@ -44,6 +44,9 @@ class FakeGateway : public api::InternalGateway {
  public:
   [[nodiscard]] bool has_standby(PeerId robot) const override { return robot == standby_robot; }
   [[nodiscard]] bool has_left(PeerId robot) const override { return robot == departed_robot; }
+  [[nodiscard]] bool has_queued_datagrams(PeerId robot) const override {
+    return robot == backlogged_robot;
+  }
   void set_downlink_source(PeerId /*robot*/, DownlinkSource source) override {
     downlink_source = source;
   }
@@ -100,6 +103,7 @@ class FakeGateway : public api::InternalGateway {
   std::optional<PeerId> standby_robot;
   std::vector<ChannelId> read_channels;
   std::optional<PeerId> departed_robot;
+  std::optional<PeerId> backlogged_robot;
   DownlinkSource downlink_source = DownlinkSource::applications;
   SendId next_send_id = 0;
 

@@ -184,6 +184,33 @@ TEST_F(RelayTest, EndsStreamOnceWhenRobotHasLeft) {
   EXPECT_TRUE(operator_side.sent[1].decode_message<RelayedReset>().reset.is_planned_move);
 }
 
+TEST_F(RelayTest, AnswersBarrierOnceWhenQueueIsEmpty) {
+  grant_lease_to_alice();
+  clear_records();
+  const auto collect_answers = [&] {
+    robot_relay.send_notices();
+    run_workers();
+    std::vector<std::uint64_t> command_counts;
+    for (const SentDatagram& sent : operator_side.sent) {
+      if (const auto answer = decode_message_as<BarrierAnswer>(to_payload(sent.bytes))) {
+        command_counts.push_back(answer->command_count);
+      }
+    }
+    return command_counts;
+  };
+  robot_side.backlogged_robot = kRobot;
+  LeaseRequest request = make_acquisition();
+  for (const bool is_barrier : {true, false}) {
+    request.is_barrier = is_barrier;
+    ++request.command_count;
+    receive_message(kAlice, request);
+  }
+  EXPECT_THAT(collect_answers(), IsEmpty());
+  robot_side.backlogged_robot.reset();
+  EXPECT_THAT(collect_answers(), ElementsAre(1));
+  EXPECT_THAT(collect_answers(), ElementsAre(1));
+}
+
 TEST_F(RelayTest, HidesSessionOfHolderFromOtherOperators) {
   receive_message(kBob, make_acquisition(SessionId{8}));
   grant_lease_to_alice();

@@ -105,6 +105,12 @@ class GatewayCoreImpl final : public endpoint::BasicCore<GatewayCore> {
     return session != nullptr && session->has_flushed();
   }
 
+  [[nodiscard]] bool has_queued_datagrams(PeerId robot) const override {
+    const endpoint::Session* session =
+        get_sessions().find_session(robots_[robot].destination.connection_id);
+    return session != nullptr && session->get_connection().get_transfer().has_queued_datagrams();
+  }
+
   void set_downlink_source(TimePoint now, PeerId robot, DownlinkSource source) override {
     get_sessions().modify_session(
         now, robots_[robot].destination.connection_id,

@@ -50,6 +50,8 @@ class GatewayCore : public endpoint::EndpointCore {
   /// Returns false if nothing has changed.
   virtual bool set_read_channels(TimePoint now, PeerId robot, const ChannelSet& channels) = 0;
   [[nodiscard]] virtual bool has_left(PeerId robot) const = 0;
+  /// Returns true if datagrams to `robot` wait for transmission.
+  [[nodiscard]] virtual bool has_queued_datagrams(PeerId robot) const = 0;
   virtual void set_downlink_source(TimePoint now, PeerId robot, DownlinkSource source) = 0;
   [[nodiscard]] virtual std::optional<PeerId> find_robot(std::string_view name) const = 0;
 

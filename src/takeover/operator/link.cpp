@@ -43,6 +43,16 @@ void Link::handle_event(const Event& event) {
   }
 }
 
+bool Link::is_responsive() const {
+  return std::ranges::any_of(endpoint.get_statistics().connections, [](const auto& connection) {
+    return std::ranges::any_of(connection.paths, [](const PathStatistics& path) {
+      using enum PathStatus;
+      return path.status == active || path.status == standby || path.status == lossy ||
+             path.status == slow;
+    });
+  });
+}
+
 void Link::send_message(const ControlMessage& message) const {
   if (is_connected) {
     (void)endpoint.send(encode_control_message(message), kControlSendOptions);

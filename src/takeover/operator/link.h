@@ -20,6 +20,8 @@ struct Link {
   std::optional<GatewayAnswer> answer;
 
   void handle_event(const Event& event);
+  /// Returns true if the gateway's feedback is on time on some path.
+  [[nodiscard]] bool is_responsive() const;
   /// A refusal is ignored, because the operator repeats its messages.
   void send_message(const ControlMessage& message) const;
 };

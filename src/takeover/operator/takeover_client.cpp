@@ -14,6 +14,8 @@ constexpr Duration kFailoverMargin = std::chrono::milliseconds{25};
 constexpr Duration kMaxArrivalInterval = std::chrono::milliseconds{105};
 /// The longest recent interval shrinks by the elapsed time divided by this.
 constexpr int kIntervalDecayDivisor = 16;
+/// Covers the robot's margin for reading a datagram, and jitter.
+constexpr Duration kBarrierMargin = std::chrono::milliseconds{25};
 /// A blocking reason is logged once it has lasted longer than an ordinary acquisition or failover.
 constexpr Duration kBlockingReasonLogDelay = std::chrono::seconds{1};
 constexpr Duration kBlockingReasonLogInterval = std::chrono::seconds{5};
@@ -60,8 +62,11 @@ void TakeoverClient::handle_delivery(Link& link, const Delivery& delivery) {
     if (answer->progress == RequestProgress::standby &&
         link.endpoint.get_time() - longest_arrival_interval_ - kFailoverMargin >
             last_arrival_time_) {
-      command_link_ = &link;
+      route_.set_link(link);
     }
+  } else if (const auto* barrier_answer = std::get_if<BarrierAnswer>(&*message)) {
+    route_.handle_answer(link, *barrier_answer);
+    update_route();
   } else if (const auto* report = std::get_if<DropReport>(&*message)) {
     handle_drop_report(*report, link.name);
   } else if (const auto* loss = std::get_if<RelayedLoss>(&*message)) {
@@ -82,7 +87,8 @@ void TakeoverClient::handle_relayed_datagram(Link& link, const Delivery& deliver
     }
     if (const auto* status = std::get_if<LeaseStatus>(&*message);
         status != nullptr && status->previous_epoch != 0) {
-      handle_planned_move(status->previous_epoch, datagram.epoch);
+      handle_planned_move(link.endpoint.get_time(), delivery.capture_time, status->previous_epoch,
+                          datagram.epoch);
     }
   }
   if (move_buffer_.hold_datagram(link, delivery, datagram)) {
@@ -92,12 +98,17 @@ void TakeoverClient::handle_relayed_datagram(Link& link, const Delivery& deliver
   }
 }
 
-void TakeoverClient::handle_planned_move(Epoch previous_epoch, Epoch epoch) {
+void TakeoverClient::handle_planned_move(TimePoint now, TimePoint send_time, Epoch previous_epoch,
+                                         Epoch epoch) {
   if (!lease_.is_holder()) {  // The old gateway relays no datagram that must be waited for.
     receiver_.handle_reset({previous_epoch, {ResetReason::drained, true}});
     return;
   }
-  moving_epoch_ = epoch;
+  if (std::exchange(moving_epoch_, epoch) != epoch) {
+    // The robot ends the old downlink before the first request from the new gateway expires. The
+    // status and the last command each take one trip, and the clock bounds cost two more at most.
+    barrier_deadline_ = now + kControlSendOptions.lifetime - kBarrierMargin - 2 * (now - send_time);
+  }
   if (receiver_.is_receiving(previous_epoch)) {
     move_buffer_.start_holding(previous_epoch);
   }
@@ -116,17 +127,19 @@ void TakeoverClient::handle_timeout(TimePoint now) {
   }
 }
 
-/// In a planned move, the old link first transmits what it has queued. The request that follows
-/// tells the old gateway that the last command has passed.
 void TakeoverClient::route_commands(Link& link, Epoch epoch) {
-  const bool is_planned =
-      epoch == moving_epoch_ && command_link_ != nullptr && command_link_->is_connected;
-  if (&link == command_link_ || epoch <= move_buffer_.get_previous_epoch() ||
-      (is_planned && command_link_->endpoint.has_queued_datagrams())) {
-    return;
+  if (epoch > move_buffer_.get_previous_epoch()) {
+    route_.request_link(link,
+                        epoch == moving_epoch_ ? std::optional{barrier_deadline_} : std::nullopt);
   }
-  command_link_ = &link;
-  send_requests();
+  update_route();
+}
+
+/// The request that follows a change tells the old gateway that the last command has passed.
+void TakeoverClient::update_route() {
+  if (route_.update_link()) {
+    send_requests(route_.is_changing() ? route_.get_link() : nullptr);
+  }
 }
 
 void TakeoverClient::append_to_stream(Link& link, Delivery delivery,
@@ -261,6 +274,7 @@ SendResult TakeoverClient::send_commands(Batch batch, SendOptions options) {
     host_.count_drops(HostDropReason::not_lease_holder, batch.size());
     return tl::unexpected{Refusal{RefusalReason::not_lease_holder}};
   }
+  update_route();
   const ChannelId channel = std::exchange(options.channel, kControlChannel);
   options.subchannel = get_command_subchannel(channel);
   std::vector<EncodedMessage> commands;
@@ -270,9 +284,13 @@ SendResult TakeoverClient::send_commands(Batch batch, SendOptions options) {
   }
   monitor_.count_offered(Direction::commands, batch.size());
   monitor_.set_command_lifetime(options.lifetime);
-  SendResult result = command_link_->endpoint.send_batch(
-      std::vector<Payload>{commands.begin(), commands.end()}, options);
-  if (!result) {
+  api::InternalRobot& endpoint = route_.get_link()->endpoint;
+  const std::vector<Payload> payloads{commands.begin(), commands.end()};
+  SendResult result = endpoint.send_batch(payloads, options);
+  if (result) {
+    route_.record_batch(payloads, command_count_,
+                        options.capture_time.value_or(endpoint.get_time()) + options.lifetime);
+  } else {
     attribute_refusal(result.error().reason, batch.size());
   }
   return result;
@@ -333,7 +351,9 @@ void TakeoverClient::send_requests(const Link* only_link) const {
   request->read_channels = list_channels(host_.get_read_channels(PeerId{}));
   for (const Link& link : links_) {
     if (only_link == nullptr || &link == only_link) {
-      request->is_command_route = &link == command_link_;
+      request->is_command_route = &link == route_.get_link();
+      request->is_barrier = request->is_command_route && route_.needs_barrier() &&
+                            !link.endpoint.has_queued_datagrams();
       link.send_message(*request);
     }
   }

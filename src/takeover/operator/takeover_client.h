@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "takeover/operator/command_route.h"
 #include "takeover/operator/health_monitor.h"
 #include "takeover/operator/lease_client.h"
 #include "takeover/operator/link.h"
@@ -54,8 +55,10 @@ class TakeoverClient {
   /// `message` is the decoded payload of a datagram on kControlChannel.
   void append_to_stream(Link& link, Delivery delivery, const RelayedDatagram& datagram,
                         const std::optional<ControlMessage>& message);
-  void handle_planned_move(Epoch previous_epoch, Epoch epoch);
+  /// The status that has announced the move was sent at or after `send_time`.
+  void handle_planned_move(TimePoint now, TimePoint send_time, Epoch previous_epoch, Epoch epoch);
   void route_commands(Link& link, Epoch epoch);
+  void update_route();
   /// Returns true if the robot's control message belongs to the selected instance's stream.
   [[nodiscard]] bool check_sender(TimePoint now, TimePoint send_time, Epoch epoch,
                                   const ControlMessage& message);
@@ -76,8 +79,9 @@ class TakeoverClient {
   Host& host_;
   std::deque<Link> links_;
   Link* robot_link_ = nullptr;
-  Link* command_link_ = nullptr;  ///< Differs from `robot_link_` during a move.
-  Epoch moving_epoch_ = 0;        ///< The latest connection that has begun with a planned move.
+  CommandRoute route_;          ///< Its link differs from `robot_link_` during a move.
+  Epoch moving_epoch_ = 0;      ///< The latest connection that has begun with a planned move.
+  TimePoint barrier_deadline_;  ///< Of that move.
   MoveBuffer move_buffer_;
   RobotSelector selector_;
   LeaseClient lease_;

@@ -81,6 +81,7 @@ void RobotLeg::handle_event(const Event& event, RobotConnection connection) {
   lease_.forget_lease();
   connection_ = connection;
   has_status_ = has_left_ = false;
+  barrier_answer_.reset();
   downlink_source_ = DownlinkSource::applications;
   skipped_count_ = 0;
   retry_waiting_commands();
@@ -106,6 +107,9 @@ void RobotLeg::handle_message(const OperatorRequest& message) {
       forwarder_.send_message(peer_, request, message.options) && connection_.is_reachable;
   if (&stored_request == find_holder_request()) {
     health_.update_health(send_time, request.health);
+    if (request.is_barrier) {
+      barrier_answer_ = {request.command_count};
+    }
     send_pending_gap();
     return;
   }
@@ -146,12 +150,18 @@ void RobotLeg::handle_message(const CommandGap& message) {
 
 void RobotLeg::send_notices() {
   announce_standby();
-  if (const Request* const request = find_holder_request();
-      request != nullptr && !has_left_ && gateway_.has_left(peer_)) {
+  const Request* const request = find_holder_request();
+  if (request == nullptr) {
+    return;
+  }
+  if (!has_left_ && gateway_.has_left(peer_)) {
     has_left_ = true;
     uplink_.flush_batch();
     forwarder_.post_to_operator(request->route,
                                 RelayedReset{connection_.epoch, {ResetReason::drained, true}});
+  }
+  if (barrier_answer_ && !gateway_.has_queued_datagrams(peer_)) {
+    forwarder_.post_to_operator(request->route, *std::exchange(barrier_answer_, std::nullopt));
   }
 }
 

@@ -41,8 +41,8 @@ class RobotLeg {
   void handle_message(const CommandGap& message);
   void remove_request(const std::string& operator_name) { requests_.erase(operator_name); }
 
-  /// Tells the operator if the robot is about to move here, or has moved away. Cheap enough for
-  /// every wake-up.
+  /// Tells the operator if the robot is about to move here, has moved away, or has been sent the
+  /// commands before a barrier. Cheap enough for every wake-up.
   void send_notices();
   void remove_expired_state(TimePoint now);
 
@@ -100,6 +100,8 @@ class RobotLeg {
   bool has_status_ = false;  ///< On that connection.
   bool has_left_ = false;    ///< The operator was told of the end of that connection's stream.
   DownlinkSource downlink_source_ = DownlinkSource::applications;
+  /// For the holder's latest barrier, until it is sent.
+  std::optional<BarrierAnswer> barrier_answer_;
   std::uint32_t skipped_count_ = 0;  ///< See RelayedDatagram.
   /// Ends with the connection, because the next one may be that of a robot with the same key.
   LeaseView lease_;
