@@ -99,7 +99,8 @@ per second beside commands, a link of 20 to 40 Mbit/s, and one-way delays of 15 
 | **After the barrier's answer** | 0 | 3 |
 
 On links of 6 to 20 Mbit/s with delays of up to 70 ms, longer command lifetimes and messages of 20 to 150 kB, the barrier gains
-nothing: 3 of 600 drains had a loss without it, and 4 with it.
+nothing: 3 of 600 drains had a loss without it, and 4 with it. In one of those 4, a message that was offered during the wait
+took the old route, and was still on it when the wait ended.
 
 - Sending barriers only during a move made the operator wait a round trip for messages that had long arrived, and 4 of the first 200
   of those drains had a loss. So every request is a barrier while a large batch is unanswered.
@@ -109,6 +110,9 @@ nothing: 3 of 600 drains had a loss without it, and 4 with it.
   switches at the limit. With 20 to 80 batches of up to 5 kB per second, 200 drains lost nothing.
 - The first version waited for a gateway that had crashed during the move, and interrupted commands for up to 393 ms. The wait now
   ends when that gateway's feedback is overdue. The longest interruption in 100 such crashes was 190 ms, against 174 ms without a barrier.
+
+The barrier is 43183e1. At that commit, the new seeds 4,100,000 to 4,101,999 had no failure. At the earlier rate of 1 in 2,000, a run
+of that size is clean about one time in three, so the table above is the better evidence.
 
 ## What a move can still lose
 
