@@ -17,11 +17,7 @@ constexpr Duration kMaxPassInterval = std::chrono::seconds{60};
 
 GatewayLearner::GatewayLearner(const RobotCoreConfig& config, const LocalPaths& paths,
                                endpoint::SessionTable& sessions, RandomSource& random)
-    : config_(config),
-      paths_(paths),
-      sessions_(sessions),
-      random_(random),
-      membership_(config.membership) {
+    : config_(config), paths_(paths), sessions_(sessions), random_(random) {
   for (const Peer& gateway : config.gateways) {
     gateways_.push_back({gateway.public_key, gateway.name});
   }
@@ -29,7 +25,7 @@ GatewayLearner::GatewayLearner(const RobotCoreConfig& config, const LocalPaths& 
 
 std::optional<std::vector<KnownGateway>> GatewayLearner::update_gateways(TimePoint now,
                                                                          ConnectionId current_id) {
-  if (!membership_) {
+  if (!config_.membership) {
     return std::nullopt;
   }
   const endpoint::Session* current = sessions_.find_session(current_id);
@@ -37,15 +33,16 @@ std::optional<std::vector<KnownGateway>> GatewayLearner::update_gateways(TimePoi
   if (current != nullptr) {
     current_gateway_ = current->get_peer();
     if (current_gateway_ != previous_gateway) {
-      membership_->handle_connection(get_gateway(*current_gateway_));
+      config_.membership->handle_connection(get_gateway(*current_gateway_));
     }
     exchange_list(now, *current);
   }
-  if (current_gateway_ == previous_gateway && applied_revision_ == membership_->get_revision()) {
+  if (current_gateway_ == previous_gateway &&
+      applied_revision_ == config_.membership->get_revision()) {
     return std::nullopt;
   }
-  applied_revision_ = membership_->get_revision();
-  const membership::GatewayDirectory& directory = membership_->get_directory();
+  applied_revision_ = config_.membership->get_revision();
+  const membership::GatewayDirectory& directory = config_.membership->get_directory();
   list_id_ = membership::compute_list_id(directory.get_list());
   for (const GatewayAddress& gateway : directory.list_gateways()) {
     if (gateways_.size() < kMaxPeerCount && std::ranges::count(gateways_, gateway) == 0 &&
@@ -79,7 +76,7 @@ void GatewayLearner::exchange_list(TimePoint now, const endpoint::Session& curre
   sessions_.modify_session(now, current.get_id(), [&](endpoint::Session& session) {
     session.get_connection().announce_gateway_list(now, list_id_);
     if (const auto text = session.get_connection().poll_gateway_list()) {
-      membership_->handle_list(now, get_gateway(session.get_peer()), *text);
+      config_.membership->handle_list(now, get_gateway(session.get_peer()), *text);
     }
   });
 }
@@ -89,7 +86,7 @@ std::vector<KnownGateway> GatewayLearner::make_table() const {
   table.reserve(gateways_.size());
   for (const GatewayAddress& gateway : gateways_) {
     const Peer identity{gateway.address, gateway.public_key};
-    table.push_back({identity, membership_->get_membership_state(gateway)});
+    table.push_back({identity, config_.membership->get_membership_state(gateway)});
   }
   if (!current_gateway_) {
     return table;
@@ -108,7 +105,7 @@ std::vector<KnownGateway> GatewayLearner::make_table() const {
 }
 
 void GatewayLearner::schedule_queries(TimePoint now) {
-  const auto list_id = membership_->get_queried_list();
+  const auto list_id = config_.membership->get_queried_list();
   if (std::exchange(queried_list_, list_id) != list_id) {
     queries_.clear();
     due_witnesses_.clear();
@@ -119,15 +116,15 @@ void GatewayLearner::schedule_queries(TimePoint now) {
 }
 
 void GatewayLearner::handle_timeout(TimePoint now) {
-  if (membership_) {
-    membership_->handle_timeout(now);
+  if (config_.membership) {
+    config_.membership->handle_timeout(now);
   }
   if (now < query_time_) {
     return;
   }
   const bool is_new_pass = due_witnesses_.empty() && queries_.empty();
   if (is_new_pass) {
-    due_witnesses_ = membership_->list_due_witnesses();
+    due_witnesses_ = config_.membership->list_due_witnesses();
     std::erase_if(due_witnesses_, [&](const GatewayAddress& witness) {
       return std::ranges::count(gateways_, witness) == 0;
     });
@@ -172,7 +169,7 @@ bool GatewayLearner::handle_packet(TimePoint now, const ReceivedPacket& packet,
   const auto reply = query->handle_packet(packet, view);
   if (const auto* rejection = std::get_if<handshake::Rejection>(&reply)) {
     if (rejection->code == handshake::RejectionCode::list_query) {
-      membership_->handle_answer(now, get_gateway(query->get_gateway()), rejection->list_id);
+      config_.membership->handle_answer(now, get_gateway(query->get_gateway()), rejection->list_id);
     }
     queries_.erase(query);
     if (queries_.empty() && due_witnesses_.empty()) {

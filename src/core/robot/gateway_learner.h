@@ -26,13 +26,14 @@ class GatewayLearner {
   void handle_timeout(TimePoint now);
   [[nodiscard]] std::optional<Transmit> poll_transmit(TimePoint now, std::span<std::byte> buffer);
   [[nodiscard]] TimePoint get_next_timeout() const {
-    return std::min(query_time_, membership_ ? membership_->get_next_timeout() : kNever);
+    return std::min(query_time_,
+                    config_.membership ? config_.membership->get_next_timeout() : kNever);
   }
   /// Returns the version of the list in use, or 0.
   [[nodiscard]] std::uint64_t get_list_version() const { return list_id_.version; }
   void prefetch_state() const {
-    if (membership_) {
-      membership_->prefetch_state();
+    if (config_.membership) {
+      config_.membership->prefetch_state();
     }
   }
 
@@ -50,7 +51,6 @@ class GatewayLearner {
   const LocalPaths& paths_;
   endpoint::SessionTable& sessions_;
   RandomSource& random_;
-  std::shared_ptr<membership::Membership> membership_;
   std::vector<GatewayAddress> gateways_;  ///< Indexed by PeerId, so it only grows.
   std::optional<PeerId> current_gateway_;
   std::optional<std::uint64_t> applied_revision_;
