@@ -8,7 +8,6 @@ set(MPDGRAM_LIBRARY_LAYERS
   src/core/path/estimation
   src/core/path/congestion
   src/core/path
-  src/core/send/scheduler
   src/core/send
   src/core/receive/reorder
   src/core/receive

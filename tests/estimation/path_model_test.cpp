@@ -12,7 +12,7 @@ namespace {
 class PathModelTest : public testing::Test {
  protected:
   SentPacket make_packet() {
-    return {.number = next_number++, .send_time = now, .wire_size = packet_size};
+    return {.number = next_number++, .send_time = now, .size = packet_size};
   }
 
   /// Sends `train_count` trains of `length` packets, and acknowledges each packet at once.

@@ -24,7 +24,7 @@ class SentPacketsTest : public testing::Test {
 
   SentPacketsTest() {
     for (PacketNumber number = 0; number < 4; ++number) {
-      packets.add_packet({.number = number, .send_time = kSendTime, .size = 1000});
+      packets.add_packet({.number = number, .send_time = kSendTime, .size = 1000, .is_data = true});
     }
   }
 

@@ -30,11 +30,14 @@ class PathFixture : public testing::Test {
     return estimation::to_peer_time(time, kPeerOffset);
   }
 
-  void send_probe(Path& path) { send_packet(path, {.acknowledgement_delay = 0s}); }
+  void send_probe(Path& path) {
+    send_packet(path, {.acknowledgement_delay = 0s, .size = kProbeSize});
+  }
   /// Sends a datagram whose SendId is its packet number, and returns that.
   PacketNumber send_data(Path& path, Duration acknowledgement_delay = 0s) {
     send_packet(path, {.acknowledgement_delay = acknowledgement_delay,
                        .size = 200,
+                       .is_data = true,
                        .send_id = path.greatest_sent + 1,
                        .deadline = to_peer_time(now + kDefaultLifetime)});
     return path.greatest_sent;
@@ -63,8 +66,7 @@ class PathFixture : public testing::Test {
   void send_packet(Path& path, estimation::SentPacket packet) {
     packet.number = ++path.greatest_sent;
     packet.send_time = now;
-    packet.wire_size = packet.is_data() ? packet.size : kProbeSize;
-    path.sender.handle_packet_sent(packet, Priority::high);
+    path.sender.handle_packet_sent(packet);
   }
 
   PacketNumber received_number_ = 0;

@@ -49,7 +49,7 @@ TEST_F(ProberTest, SenderProbesUnusedPathByItsRateButStandbyOncePerSecond) {
   EXPECT_EQ(get_interval(second, 100ms), 100ms);
   EXPECT_EQ(get_interval(second, 1ms), 40ms);
   EXPECT_EQ(get_interval(second, 1min), 1s);
-  second.properties.priority = scheduler::kStandbyPriority;
+  second.properties.priority = send::kStandbyPriority;
   EXPECT_EQ(get_interval(second, 100ms), 1s);
 }
 

@@ -24,7 +24,7 @@ class TwoPathTest : public testing::Test {
   path::ConnectionContext context{{}, endpoint};
   subflow::ReceiveHistory history{1000};
   path::Paths paths;
-  scheduler::PathEstimates estimates;
+  send::PathEstimates estimates;
 };
 
 class ConfirmationPlannerTest : public TwoPathTest {
@@ -117,7 +117,7 @@ TEST_F(ConfirmationPlannerTest, ClosedPathIsNotProbed) {
 }
 
 TEST_F(ConfirmationPlannerTest, ProbeOnSlowPathLeavesNoGapOnFastPath) {
-  const scheduler::PathEstimates fast{estimates.front()};
+  const send::PathEstimates fast{estimates.front()};
   const TimePoint start = now;
   planner.plan_probe(now, {estimates.back()}, timing);
   planner.plan_probe(now, fast, timing);
@@ -158,7 +158,7 @@ class PathGateTest : public TwoPathTest {
   }
 
   PathGate gate{context, paths};
-  scheduler::SendRequirements requirements{.remaining_lifetime = kDefaultLifetime};
+  send::SendRequirements requirements{.remaining_lifetime = kDefaultLifetime};
   double max_rate = std::numeric_limits<double>::infinity();
   bool is_network_limited = false;
   int probe_count = 0;

@@ -284,7 +284,7 @@ TEST_P(WrapTest, IdlePathsAreUndisturbed) {
 }
 
 TEST_P(WrapTest, BackupPathTakesOverAfterWrap) {
-  update_path(1, {.priority = scheduler::kStandbyPriority, .is_metered = true});
+  update_path(1, {.priority = send::kStandbyPriority, .is_metered = true});
   EXPECT_EQ(measure_path_share(robot, 1, 15s, {.interval = 20ms}), 0);
   close_path(0);
   EXPECT_EQ(measure_delivery_ratio(robot, 1s), 1);

@@ -7,7 +7,7 @@
 namespace mpdgram::connection {
 namespace {
 
-constexpr path::PathProperties kMeteredBackup{.priority = scheduler::kStandbyPriority,
+constexpr path::PathProperties kMeteredBackup{.priority = send::kStandbyPriority,
                                               .is_metered = true};
 
 /// The parameter tells whether the robot sends. Path 0 is the faster one.

@@ -250,7 +250,7 @@ void TransferPair::run_host(Host& host) {
     host.transfer->handle_timeout(time);
   }
   read_datagrams(host);
-  for (path::OutgoingPacket packet; host.transfer->poll_packet(time, packet);) {
+  for (path::OutgoingPacket packet; host.transfer->poll_packet(time, packet); packet = {}) {
     transmit_packet(host, packet);
   }
   start_commit(host);
@@ -310,7 +310,7 @@ void TransferPair::transmit_packet(Host& sender, path::OutgoingPacket& packet) {
                                          (is_fragment ? wire::kFragmentOverhead : 0)
                                    : options.size() + kFeedbackHeaderSize;
   path::IncomingPacket incoming{.slot = packet.slot, .number = ++sender.greatest_sent[packet.slot]};
-  sender.transfer->handle_packet_sent(read_clock(sender), incoming.number, size);
+  sender.transfer->handle_packet_sent(packet, incoming.number, size);
   ++link.packet_count;
   if (is_data) {
     ++link.datagram_count;

@@ -178,7 +178,7 @@ std::optional<Transmit> Connection::poll_transfer(TimePoint now, std::span<std::
           ? builder.finish_padded_packet(path.routes.get_route(), packet.padded_size)
           : builder.finish_packet(path.routes.get_route(), packet.payload);
   transmit.may_coalesce = packet.may_coalesce;
-  state_.transfer.handle_packet_sent(now, builder.get_number(), transmit.size);
+  state_.transfer.handle_packet_sent(packet, builder.get_number(), transmit.size);
   return transmit;
 }
 

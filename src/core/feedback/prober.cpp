@@ -125,7 +125,7 @@ Duration Prober::get_regular_interval(TimePoint now, const path::Path& path,
                : kIdleInterval;
   }
   const bool is_sparse =
-      path.properties.is_metered || path.properties.priority == scheduler::kStandbyPriority;
+      path.properties.is_metered || path.properties.priority == send::kStandbyPriority;
   return std::clamp(*idle_interval, is_sparse ? kSparseInterval : kMinRetryInterval,
                     kSparseInterval);
 }

@@ -2,7 +2,7 @@
 
 #include "core/path/connection_context.h"
 #include "core/path/path.h"
-#include "core/send/scheduler/scheduler.h"
+#include "core/send/scheduler.h"
 
 namespace mpdgram::feedback {
 

@@ -20,7 +20,7 @@ void LossMonitor::suspect_packets(Predicate predicate) {
     return;
   }
   packets_.visit_unacknowledged([&](SentPacket& packet) {
-    if (!packet.is_data() || packet.is_hint_decided) {
+    if (!packet.is_data || packet.is_hint_decided) {
       return;
     }
     if (predicate(packet)) {
@@ -33,7 +33,7 @@ void LossMonitor::suspect_packets(Predicate predicate) {
 }
 
 void LossMonitor::handle_packet_sent(const SentPacket& packet) {
-  if (packet.is_data() && earliest_timeout_ == kNever) {
+  if (packet.is_data && earliest_timeout_ == kNever) {
     earliest_timeout_ = liveness_.compute_timeout(packet, kUnreportedGracePeriod);
   }
 }
@@ -45,7 +45,7 @@ void LossMonitor::handle_arrival(const SentPacket& packet, estimation::PeerTime 
 }
 
 void LossMonitor::handle_loss(const SentPacket& packet) {
-  if (packet.is_data() && !packet.is_hint_decided) {
+  if (packet.is_data && !packet.is_hint_decided) {
     suspects_.push_back(packet.send_id);
   }
 }

@@ -6,7 +6,7 @@
 
 #include "base/packet_io.h"
 #include "base/path_slot.h"
-#include "core/wire/transfer_options.h"
+#include "core/path/estimation/sent_packets.h"
 #include "mpdgram/policy.h"
 
 namespace mpdgram::path {
@@ -37,13 +37,16 @@ struct IncomingPacket {
 struct OutgoingPacket {
   PathSlot slot = 0;
   wire::TransferOptions options;
-  /// Its low 48 bits are the MP_SEQ.
+  /// Its low 48 bits are the MP_SEQ. A fragment other than the last has the next sequence number,
+  /// which it does not take.
   std::optional<SequenceNumber> datagram_sequence;
   /// Valid until the next call of poll_packet.
   Payload payload;
   /// If not 0, an Ack packet is padded to this UDP payload size.
   std::size_t padded_size = 0;
   bool may_coalesce = false;  ///< See Transmit.
+  /// What the subflow remembers of the packet, except for its number and size.
+  estimation::SentPacket record;
 };
 
 }  // namespace mpdgram::path

@@ -1,1 +1,1 @@
-mpdgram_add_module(send DEPENDS mpdgram_path mpdgram_scheduler)
+mpdgram_add_module(send DEPENDS mpdgram_path)

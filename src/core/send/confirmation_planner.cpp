@@ -36,7 +36,7 @@ bool ConfirmationPlanner::handle_feedback(const path::Path& path) {
          }) > 0;
 }
 
-void ConfirmationPlanner::plan_probe(TimePoint now, const scheduler::PathEstimates& estimates,
+void ConfirmationPlanner::plan_probe(TimePoint now, const PathEstimates& estimates,
                                      const Timing& timing) {
   const auto& next = *std::ranges::min_element(
       estimates, {}, [this](const auto& estimate) { return passes_[estimate.slot]; });

@@ -4,7 +4,7 @@
 
 #include "core/path/path.h"
 #include "core/send/frame_predictor.h"
-#include "core/send/scheduler/scheduler.h"
+#include "core/send/scheduler.h"
 
 namespace mpdgram::send {
 
@@ -42,7 +42,7 @@ class ConfirmationPlanner {
   bool handle_feedback(const path::Path& path);
 
   /// Plans a probe on the one of `estimates` whose turn it is.
-  void plan_probe(TimePoint now, const scheduler::PathEstimates& estimates, const Timing& timing);
+  void plan_probe(TimePoint now, const PathEstimates& estimates, const Timing& timing);
   /// Adds a probe that no batch waits for, unless `slot` has a planned one.
   void request_probe(TimePoint now, PathSlot slot);
   /// Returns the path of a planned probe that is due, or null.

@@ -3,12 +3,13 @@
 namespace mpdgram::send {
 
 void Fragmenter::take_payload(TimePoint now, QueuedBatch& batch, const path::Path& path,
-                              Transmission& transmission) {
+                              path::OutgoingPacket& packet) {
+  wire::DatagramOption& option = *packet.options.datagram;
   // A packet that names its own path for an abandoned message proves that one's loss at once.
-  std::ranges::transform(predecessor_slots_, transmission.option.predecessor_slots.begin(),
+  std::ranges::transform(predecessor_slots_, option.predecessor_slots.begin(),
                          [&](std::optional<PathSlot> slot) { return slot.value_or(path.slot); });
-  transmission.send_id = batch.next_send_id;
-  Payload& payload = transmission.payload;
+  packet.record.send_id = batch.next_send_id;
+  Payload& payload = packet.payload;
   payload = queue_.get_remaining_payload(batch);
   if (batch.has_partial_message() || payload.size() > path.get_max_payload_size()) {
     PartialMessage& message = batch.message;
@@ -16,18 +17,18 @@ void Fragmenter::take_payload(TimePoint now, QueuedBatch& batch, const path::Pat
       message.number = next_message_number_++;
       outcomes_.record_first_fragment(batch.next_send_id);
     }
-    transmission.option.fragment = {message.offset,
-                                    static_cast<std::uint32_t>(message.offset + payload.size()),
-                                    message.slots.set(path.slot), message.number};
+    option.fragment = {message.offset, static_cast<std::uint32_t>(message.offset + payload.size()),
+                       message.slots.set(path.slot), message.number};
     if (const std::size_t size = path.get_max_payload_size() - wire::kFragmentOverhead;
         size < payload.size()) {
       payload = payload.first(size);
-      transmission.sequence = outcomes_.get_next_sequence();
+      packet.datagram_sequence = outcomes_.get_next_sequence();
       queue_.advance_offset(batch, size);
       return;
     }
   }
-  transmission.sequence = outcomes_.record_transmission(now, batch.next_send_id, batch.next_token);
+  packet.datagram_sequence =
+      outcomes_.record_transmission(now, batch.next_send_id, batch.next_token);
   transmitted_payload_ = queue_.pop_payload(batch);
   record_predecessor(path.slot);
 }

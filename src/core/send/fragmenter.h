@@ -6,27 +6,16 @@
 
 namespace mpdgram::send {
 
-/// A datagram or fragment that has left the queue.
-struct Transmission {
-  PathSlot slot = 0;
-  SendId send_id = 0;
-  /// For a fragment other than the last, the next sequence number, which it does not take.
-  SequenceNumber sequence = 0;
-  estimation::PeerTime deadline;
-  wire::DatagramOption option;
-  Payload payload;  ///< Valid until the next transmission.
-};
-
 /// Takes payloads from a SendQueue, whole or in fragments that fit their paths. A datagram takes
 /// its sequence number with its last byte, so others can pass a message and need not wait for it.
 class Fragmenter {
  public:
   Fragmenter(SendQueue& queue, OutcomeTracker& outcomes) : queue_(queue), outcomes_(outcomes) {}
 
-  /// Moves as much of the next datagram of `batch` to `transmission` as `path` carries. Sets its
-  /// identifiers, and the fragment and the predecessors in its option. May remove `batch`.
+  /// Moves as much of the next datagram of `batch` to `packet` as `path` carries. Sets its
+  /// identifiers, and the fragment and the predecessors in its Datagram option. May remove `batch`.
   void take_payload(TimePoint now, QueuedBatch& batch, const path::Path& path,
-                    Transmission& transmission);
+                    path::OutgoingPacket& packet);
   /// Removes `batch`, and refuses its datagrams for `reason`. A partly transmitted message cannot
   /// be refused: it takes a sequence number, so it becomes a gap and its outcome is unknown.
   void drop_batch(TimePoint now, QueuedBatch& batch, RefusalReason reason);

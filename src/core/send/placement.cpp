@@ -4,7 +4,6 @@ namespace mpdgram::send {
 namespace {
 
 using path::PathEstimate;
-using scheduler::remove_unless_all;
 
 /// The longest backlog that a packet of `low`, and of any other priority, joins.
 constexpr Duration kLowQueueBudget = 25ms;
@@ -48,7 +47,7 @@ Duration estimate_rise(const PathEstimate& path) {
 }  // namespace
 
 std::optional<Duration> compute_deferral(TimePoint now, const QueuedBatch& batch,
-                                         const scheduler::PathEstimates& estimates) {
+                                         const PathEstimates& estimates) {
   const PathEstimate& path = *std::ranges::min_element(estimates, {}, estimate_rise);
   if (estimate_rise(path) <= kDeferralThreshold || path.backlog > 2 * kDeferralThreshold) {
     return 0s;
@@ -62,7 +61,7 @@ std::optional<Duration> compute_deferral(TimePoint now, const QueuedBatch& batch
 }
 
 std::optional<Duration> keep_ready_paths(TimePoint now, const QueuedBatch& batch,
-                                         double queued_bytes, scheduler::PathEstimates& estimates) {
+                                         double queued_bytes, PathEstimates& estimates) {
   if (batch.priority == Priority::high && batch.packet_count == 1) {
     remove_unless_all(estimates,
                       [](const PathEstimate& path) { return path.get_token_wait() > 0s; });
@@ -80,7 +79,7 @@ std::optional<Duration> keep_ready_paths(TimePoint now, const QueuedBatch& batch
   if (estimates.front().earliest_delay > lifetime) {
     return std::nullopt;
   }
-  scheduler::PathEstimates busy_paths;
+  PathEstimates busy_paths;
   Duration min_wait = Duration::max();
   for (const PathEstimate& path : estimates) {
     if (const Duration wait = compute_wait(now, path, batch); wait > 0s) {

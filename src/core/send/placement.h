@@ -2,7 +2,7 @@
 
 // Paces a batch packet by packet, and spreads it over the paths that can take it.
 
-#include "core/send/scheduler/scheduler.h"
+#include "core/send/scheduler.h"
 #include "core/send/send_queue.h"
 
 namespace mpdgram::send {
@@ -11,7 +11,7 @@ namespace mpdgram::send {
 /// `estimates` to end, or nothing if it must be refused. After a false alarm the batch is still on
 /// time, and in overload it never enters the queue that it would share with control traffic.
 [[nodiscard]] std::optional<Duration> compute_deferral(TimePoint now, const QueuedBatch& batch,
-                                                       const scheduler::PathEstimates& estimates);
+                                                       const PathEstimates& estimates);
 
 /// Keeps the `estimates` that may take the next packet of `batch` now, among which the scheduler
 /// chooses. Returns for how long the packet must wait if there is none, or nothing if it would be
@@ -22,6 +22,6 @@ namespace mpdgram::send {
 /// would arrive there before the busy paths have finished the queue (earliest completion first).
 [[nodiscard]] std::optional<Duration> keep_ready_paths(TimePoint now, const QueuedBatch& batch,
                                                        double queued_bytes,
-                                                       scheduler::PathEstimates& estimates);
+                                                       PathEstimates& estimates);
 
 }  // namespace mpdgram::send

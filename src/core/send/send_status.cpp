@@ -14,7 +14,7 @@ constexpr double kPublishedShareOfRate = 0.8;
 }  // namespace
 
 SendRate compute_send_rate(TimePoint now, const path::Paths& paths, const Sender& sender) {
-  scheduler::PathEstimates estimates;
+  PathEstimates estimates;
   double rate = 0;
   if (!sender.find_usable_paths(now, {}, estimates)) {
     for (const path::PathEstimate& estimate : estimates) {

@@ -13,9 +13,9 @@ constexpr double kQueuePackets = 32;
 
 }  // namespace
 
-void Ccid2::handle_packet_sent(const estimation::SentPacket& packet, Priority /*priority*/,
+void Ccid2::handle_packet_sent(const estimation::SentPacket& packet,
                                const estimation::SentPackets& packets) {
-  if (!packet.is_data()) {
+  if (!packet.is_data) {
     return;
   }
   const TimePoint now = packet.send_time;
@@ -37,7 +37,7 @@ void Ccid2::handle_packet_sent(const estimation::SentPacket& packet, Priority /*
 }
 
 void Ccid2::handle_resolution(const PathConditions& path, const estimation::SentPacket& packet) {
-  if (!packet.is_data()) {
+  if (!packet.is_data) {
     return;
   }
   if (packet.status == estimation::PacketStatus::acknowledged) {

@@ -10,7 +10,7 @@ namespace mpdgram::congestion {
 /// compare with standard MP-DCCP; see journal/congestion-control.md.
 class Ccid2 final : public Controller {
  public:
-  void handle_packet_sent(const estimation::SentPacket& packet, Priority priority,
+  void handle_packet_sent(const estimation::SentPacket& packet,
                           const estimation::SentPackets& packets) override;
   void handle_resolution(const PathConditions& path, const estimation::SentPacket& packet) override;
   [[nodiscard]] SendLimit get_limit(TimePoint now, Priority priority,

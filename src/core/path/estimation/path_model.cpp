@@ -36,7 +36,7 @@ bool PathModel::add_sample(TimePoint now, const SentPacket& packet, PeerTime arr
       {.time = packet.send_time,
        .send_spacing = interval,
        .arrival_spacing = arrival_time - latest_arrival_,
-       .size = static_cast<double>(packet.wire_size),
+       .size = static_cast<double>(packet.size),
        .is_consecutive = packet.number == std::exchange(latest_number_, packet.number) + 1,
        .queue_delay = delay - get_base_delay(),
        .jitter = std::min(reverse_jitter, error_.get_deviation()),
@@ -47,8 +47,8 @@ bool PathModel::add_sample(TimePoint now, const SentPacket& packet, PeerTime arr
                                  -DelayStatistics::kMaxError, DelayStatistics::kMaxError));
   }
   latest_arrival_ = std::max(latest_arrival_, arrival_time);
-  throughput_.add_amount(now, packet.wire_size);
-  recent_throughput_.add_amount(to_local_time(latest_arrival_, 0s), packet.wire_size);
+  throughput_.add_amount(now, packet.size);
+  recent_throughput_.add_amount(to_local_time(latest_arrival_, 0s), packet.size);
   cross_delay_ = std::max(delay - link_.get_own_delay(), get_base_delay());
   current_delay_.add_sample(packet.send_time, cross_delay_);
   settled_delay_.add_sample(packet.send_time, cross_delay_);
@@ -84,7 +84,7 @@ Duration PathModel::get_drain_time(TimePoint now) const {
 }
 
 void PathModel::extend_chains(SentPacket& packet, double capacity) {
-  const Duration link_time = scale_duration(1s, packet.wire_size / capacity);
+  const Duration link_time = scale_duration(1s, packet.size / capacity);
   if (has_sample()) {
     likely_end_ =
         std::max(likely_end_, to_peer_time(packet.send_time, get_current_delay())) + link_time;

@@ -14,8 +14,8 @@ std::optional<PeerTime> get_arrival_time(const PathReport& report, std::size_t i
 }  // namespace
 
 void SentPackets::add_packet(const SentPacket& packet) {
-  bytes_in_flight_ += packet.size;
-  count_in_flight_ += packet.is_data() ? 1 : 0;
+  bytes_in_flight_ += packet.is_data ? packet.size : 0;
+  count_in_flight_ += packet.is_data ? 1 : 0;
   packets_.push_back(packet);
 }
 
@@ -69,7 +69,7 @@ void SentPackets::visit_unacknowledged(absl::FunctionRef<void(SentPacket&)> visi
 }
 
 void SentPackets::remove_from_flight(const SentPacket& packet) {
-  if (packet.status != PacketStatus::acknowledged && packet.is_data()) {
+  if (packet.status != PacketStatus::acknowledged && packet.is_data) {
     bytes_in_flight_ -= packet.size;
     --count_in_flight_;
   }

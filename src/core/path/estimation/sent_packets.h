@@ -15,15 +15,14 @@ enum class PacketStatus : std::uint8_t { unreported, missing, acknowledged };
 
 /// A Data or feedback packet.
 struct SentPacket {
-  [[nodiscard]] bool is_data() const { return size > 0; }
-
   PacketNumber number = 0;
   TimePoint send_time;
   PeerTime expected_arrival;
   /// The longest that the peer delays its acknowledgement. Unset if the packet asks for none.
   std::optional<Duration> acknowledgement_delay;
-  std::uint16_t size = 0;       ///< The IP size of a Data packet, and 0 for feedback.
-  std::uint16_t wire_size = 0;  ///< The IP size of either.
+  std::uint16_t size = 0;  ///< The IP size.
+  bool is_data = false;
+  Priority priority = Priority::high;
   PacketStatus status = PacketStatus::unreported;
   /// Of a Data packet: whether its loss hint is decided, its datagram, and that one's deadline.
   bool is_hint_decided = false;

@@ -1,17 +1,12 @@
 #pragma once
 
-#include <memory>
-
 #include <boost/container/static_vector.hpp>
 
-#include "base/duration_math.h"
-#include "base/path_slot.h"
 #include "core/path/path_estimate.h"
 #include "core/path/profile.h"
 #include "mpdgram/datagram.h"
-#include "mpdgram/policy.h"
 
-namespace mpdgram::scheduler {
+namespace mpdgram::send {
 
 /// The MP_PRIO values below the primary ones (RFC 9897 section 3.2.10).
 inline constexpr std::uint8_t kStandbyPriority = 1;
@@ -28,22 +23,28 @@ struct SendRequirements {
 using PathEstimates = boost::container::static_vector<path::PathEstimate, kMaxSubflows>;
 
 /// Chooses the path of each datagram of one connection. `estimates` is never empty.
+///
+/// The `deadline` kind estimates each path's risk of missing the deadline, from overdue feedback,
+/// loss and predicted delay, and uses the paths with the least risk. Among those, it selects the
+/// one on which the peer was heard last, because that one is the least likely to have died since.
+///
+/// The other kinds, for comparisons with standard MP-DCCP, choose among the paths with the highest
+/// priority. They are not the default because a dead path keeps its last RTT, and taking turns
+/// ignores delay and loss; see journal/scheduling.md.
 class Scheduler {
  public:
-  virtual ~Scheduler() = default;
+  explicit Scheduler(SchedulerKind kind) : kind_(kind) {}
 
   /// Removes the paths that should stay unused even if the others are full, and keeps at least one.
-  /// By default, those are the standby paths while another path exists.
-  virtual void remove_unusable(PathEstimates& estimates,
-                               const SendRequirements& requirements) const;
+  void remove_unusable(PathEstimates& estimates, const SendRequirements& requirements) const;
   /// Keeps the paths that should share the traffic. The sender has the peer confirm them in turn.
-  virtual void keep_preferred(PathEstimates& /*estimates*/,
-                              const SendRequirements& /*requirements*/) const {}
-  [[nodiscard]] virtual PathSlot select_path(const PathEstimates& estimates,
-                                             const SendRequirements& requirements) = 0;
-};
+  void keep_preferred(PathEstimates& estimates, const SendRequirements& requirements) const;
+  [[nodiscard]] PathSlot select_path(const PathEstimates& estimates);
 
-[[nodiscard]] std::unique_ptr<Scheduler> make_scheduler(SchedulerKind kind);
+ private:
+  SchedulerKind kind_;
+  PathSlot latest_slot_ = 0;
+};
 
 /// Removes the estimates that satisfy `predicate`, unless all of them do.
 template <typename Predicate>
@@ -54,4 +55,4 @@ void remove_unless_all(PathEstimates& estimates, Predicate predicate) {
   }
 }
 
-}  // namespace mpdgram::scheduler
+}  // namespace mpdgram::send

@@ -1,10 +1,10 @@
-#include "core/send/scheduler/deadline.h"
+#include "core/send/scheduler.h"
 
 #include <algorithm>
 #include <array>
-#include <limits>
+#include <tuple>
 
-namespace mpdgram::scheduler {
+namespace mpdgram::send {
 namespace {
 
 /// A path whose risk of failure exceeds another's by this much is not used, even for overflow.
@@ -83,7 +83,7 @@ double get_penalty(const path::PathEstimate& path, const PathEstimates& estimate
 template <typename Function>
 void keep_cheapest(PathEstimates& estimates, double factor, double margin, Function get_cost) {
   std::array<double, kMaxSubflows> costs{};
-  double least_cost = std::numeric_limits<double>::infinity();
+  double least_cost = congestion::kUnlimited;
   for (const path::PathEstimate& path : estimates) {
     costs[path.slot] = get_cost(path);
     least_cost = std::min(least_cost, costs[path.slot]);
@@ -107,19 +107,27 @@ bool may_share(const path::PathEstimate& path, const path::PathEstimate& fastest
 
 }  // namespace
 
-void DeadlineScheduler::remove_unusable(PathEstimates& estimates,
-                                        const SendRequirements& requirements) const {
-  keep_cheapest(estimates, 1, kUnusableRisk,
-                [&](const path::PathEstimate& path) { return estimate_risk(path, requirements); });
-  if (std::ranges::any_of(estimates, [](const path::PathEstimate& path) {
-        return path.priority != kStandbyPriority && path.overdue_time <= 0s;
-      })) {
-    Scheduler::remove_unusable(estimates, requirements);
+void Scheduler::remove_unusable(PathEstimates& estimates,
+                                const SendRequirements& requirements) const {
+  const auto is_standby = [](const auto& path) { return path.priority == kStandbyPriority; };
+  if (kind_ == SchedulerKind::deadline) {
+    keep_cheapest(estimates, 1, kUnusableRisk, [&](const path::PathEstimate& path) {
+      return estimate_risk(path, requirements);
+    });
+    if (std::ranges::all_of(estimates, [&](const path::PathEstimate& path) {
+          return is_standby(path) || path.overdue_time > 0s;
+        })) {
+      return;
+    }
   }
+  remove_unless_all(estimates, is_standby);
 }
 
-void DeadlineScheduler::keep_preferred(PathEstimates& estimates,
-                                       const SendRequirements& requirements) const {
+void Scheduler::keep_preferred(PathEstimates& estimates,
+                               const SendRequirements& requirements) const {
+  if (kind_ != SchedulerKind::deadline) {
+    return;
+  }
   keep_cheapest(estimates, 1.5, kRiskMargin, [&](const path::PathEstimate& path) {
     return estimate_risk(path, requirements) + get_penalty(path, estimates);
   });
@@ -132,9 +140,18 @@ void DeadlineScheduler::keep_preferred(PathEstimates& estimates,
   });
 }
 
-PathSlot DeadlineScheduler::select_path(const PathEstimates& estimates,
-                                        const SendRequirements& /*requirements*/) {
-  return std::ranges::max_element(estimates, {}, &path::PathEstimate::confirmation_time)->slot;
+PathSlot Scheduler::select_path(const PathEstimates& estimates) {
+  if (kind_ == SchedulerKind::deadline) {
+    return std::ranges::max_element(estimates, {}, &path::PathEstimate::confirmation_time)->slot;
+  }
+  const auto get_rank = [this](const path::PathEstimate& path) {
+    return std::tuple{-path.priority, kind_ == SchedulerKind::lowest_rtt ? path.smoothed_rtt : 0s,
+                      kind_ == SchedulerKind::round_robin
+                          ? (kMaxSubflows + path.slot - latest_slot_ - 1) % kMaxSubflows
+                          : 0};
+  };
+  latest_slot_ = std::ranges::min_element(estimates, {}, get_rank)->slot;
+  return latest_slot_;
 }
 
-}  // namespace mpdgram::scheduler
+}  // namespace mpdgram::send

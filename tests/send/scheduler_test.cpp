@@ -1,9 +1,9 @@
-#include "core/send/scheduler/scheduler.h"
+#include "core/send/scheduler.h"
 
 #include <gmock/gmock.h>
 #include <rapidcheck/gtest.h>
 
-namespace mpdgram::scheduler {
+namespace mpdgram::send {
 namespace {
 
 using testing::ElementsAre;
@@ -24,15 +24,15 @@ class SchedulerTest : public testing::Test {
   /// Returns how many of 100 datagrams each path gets, if the paths are confirmed in turn.
   [[nodiscard]] std::vector<int> count_selections(
       SchedulerKind kind = SchedulerKind::deadline) const {
-    const auto scheduler = make_scheduler(kind);
+    Scheduler scheduler{kind};
     std::vector<int> counts(2);
     for (int index = 0; index < 100; ++index) {
       PathEstimates estimates{fast, slow};
       estimates.at(index % 2).confirmation_time = TimePoint{};
-      scheduler->remove_unusable(estimates, requirements);
+      scheduler.remove_unusable(estimates, requirements);
       remove_unless_all(estimates, [](const auto& path) { return !path.limit.has_window; });
-      scheduler->keep_preferred(estimates, requirements);
-      ++counts.at(scheduler->select_path(estimates, requirements));
+      scheduler.keep_preferred(estimates, requirements);
+      ++counts.at(scheduler.select_path(estimates));
     }
     return counts;
   }
@@ -166,15 +166,15 @@ RC_GTEST_PROP(SchedulerProperty, SelectsRemainingCandidateForAnyEstimates, ()) {
   const SendRequirements requirements{.remaining_lifetime = draw_duration(),
                                       .split = static_cast<path::Split>(*rc::gen::inRange(0, 3))};
   for (const SchedulerKind kind : kKinds) {
-    const auto scheduler = make_scheduler(kind);
+    Scheduler scheduler{kind};
     PathEstimates estimates = paths;
-    scheduler->remove_unusable(estimates, requirements);
-    scheduler->keep_preferred(estimates, requirements);
+    scheduler.remove_unusable(estimates, requirements);
+    scheduler.keep_preferred(estimates, requirements);
     RC_ASSERT(!estimates.empty());
-    const PathSlot slot = scheduler->select_path(estimates, requirements);
+    const PathSlot slot = scheduler.select_path(estimates);
     RC_ASSERT(std::ranges::count(estimates, slot, &path::PathEstimate::slot) == 1);
   }
 }
 
 }  // namespace
-}  // namespace mpdgram::scheduler
+}  // namespace mpdgram::send

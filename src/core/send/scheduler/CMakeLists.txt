@@ -1,1 +1,0 @@
-mpdgram_add_module(scheduler DEPENDS mpdgram_base)

@@ -1,1 +1,0 @@
-mpdgram_add_test(scheduler SOURCES scheduler_test.cpp DEPENDS mpdgram_scheduler rapidcheck)
