@@ -30,7 +30,7 @@ set(MPDGRAM_LIBRARY_LAYERS
 set(MPDGRAM_PROGRAM_LAYERS
   src/runtime/reconcile
   src/runtime/timeline
-  src/runtime/toml
+  src/runtime/settings
   src/takeover
   src/takeover/lease
   src/takeover/relay

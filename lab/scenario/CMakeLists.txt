@@ -1,1 +1,1 @@
-mpdgram_add_module(scenario DEPENDS mpdgram_emulation mpdgram_toml)
+mpdgram_add_module(scenario DEPENDS mpdgram_emulation mpdgram_settings)

@@ -10,7 +10,7 @@
 #include "lab/scenario/load_context.h"
 #include "mpdgram/gateway_list.h"
 #include "runtime/io/text_file.h"
-#include "runtime/toml/parser.h"
+#include "runtime/settings/toml_reader.h"
 
 namespace mpdgram::scenario {
 namespace {
@@ -270,7 +270,7 @@ Scenario read_scenario(TableReader root, const std::filesystem::path& path,
   root.accept_keys({"group", "traffic", "bottleneck", "path", "operator", "event", "gateway_list"});
   root.reject_unread_keys();
   if (scenario.duration == Duration{}) {
-    root.reject_key("duration_s", "this key is required");
+    root.reject_missing_key("duration_s");
   }
   if (scenario.warmup >= scenario.duration) {
     root.reject_key("warmup_s", "must be less than duration_s");
@@ -335,7 +335,7 @@ Result<Scenario> parse_scenario(std::string_view text, const std::filesystem::pa
   try {
     return read_scenario(TableReader{*root}, path, overrides);
   } catch (const InvalidScenario& error) {
-    return make_error("{}:{}", path.string(), error.what());
+    return make_error("{}", error.what());
   }
 }
 

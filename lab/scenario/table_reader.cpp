@@ -11,36 +11,60 @@
 namespace mpdgram::scenario {
 namespace {
 
-std::optional<double> get_number(const toml::node& node) {
-  if (const auto integer = node.value_exact<std::int64_t>()) {
-    return static_cast<double>(*integer);
+using Kind = Setting::Kind;
+
+// NOLINTNEXTLINE(misc-no-recursion): the reader limits the depth.
+std::string describe_value(const Setting& value) {
+  switch (value.kind) {
+    case Kind::string:
+      return quote_text(value.text.substr(0, kMaxQuotedValueSize));
+    case Kind::array: {
+      std::vector<std::string> elements;
+      std::ranges::transform(value.children, std::back_inserter(elements), describe_value);
+      return fmt::format("[{}]", fmt::join(elements, ", ")).substr(0, kMaxQuotedValueSize);
+    }
+    case Kind::table:
+      return "a table";
+    case Kind::date_or_time:
+      return "a date or time";
+    default:
+      return value.text;
   }
-  return node.value_exact<double>();
 }
 
-std::string describe_value(const toml::node& node) {
-  if (const auto number = get_number(node)) {
-    return fmt::to_string(*number);
+[[noreturn]] void throw_error(const tl::unexpected<Error>& error) {
+  throw InvalidScenario{error.value().message};
+}
+
+[[noreturn]] void reject_value(const Setting& value, std::string_view expected) {
+  throw_error(make_setting_error(value, describe_mismatch(expected, describe_value(value))));
+}
+
+double convert_number(const Setting& value, Limits limits) {
+  const auto number = limits.parse_value(value.text);
+  if (value.kind != Kind::number || !number) {
+    reject_value(value, limits.describe_values());
   }
-  if (const auto* array = node.as_array()) {
-    std::vector<std::string> elements;
-    std::transform(array->begin(), array->end(), std::back_inserter(elements), describe_value);
-    return fmt::format("[{}]", fmt::join(elements, ", ")).substr(0, kMaxQuotedValueSize);
+  return *number;
+}
+
+/// Returns the elements of `value`, which is absent or an array of `kind`.
+std::span<const Setting> get_elements(const Setting* value, Kind kind, std::string_view expected) {
+  if (value == nullptr) {
+    return {};
   }
-  if (const auto text = node.value_exact<std::string>()) {
-    return quote_text(text->substr(0, kMaxQuotedValueSize));
+  const auto has_kind = [&](const Setting& element) { return element.kind == kind; };
+  if (value->kind != Kind::array || !std::ranges::all_of(value->children, has_kind)) {
+    reject_value(*value, expected);
   }
-  if (const auto flag = node.value_exact<bool>()) {
-    return fmt::to_string(*flag);
-  }
-  return node.is_table() ? "a table" : "a date or time";
+  return value->children;
 }
 
 }  // namespace
 
 std::optional<double> TableReader::read_number(std::string_view key, Limits limits) {
-  const toml::node* node = find_node(key);
-  return node != nullptr ? std::optional{convert_number(key, *node, limits)} : std::nullopt;
+  const Setting* value = find_value(key);
+  return value != nullptr ? std::optional{convert_number(*value, limits)} : std::nullopt;
 }
 
 std::optional<std::uint32_t> TableReader::read_count(std::string_view key, std::uint32_t min,
@@ -49,15 +73,13 @@ std::optional<std::uint32_t> TableReader::read_count(std::string_view key, std::
 }
 
 std::vector<std::uint32_t> TableReader::read_indexes(std::string_view key, std::uint32_t max) {
+  constexpr std::string_view kExpected = "an array of distinct integers";
+  const Setting* value = find_value(key);
   std::set<std::uint32_t> indexes;
-  if (const toml::node* node = find_node(key)) {
-    const toml::array* array = node->as_array();
-    const auto insert_index = [&](const toml::node& element) {
-      const double index = convert_number(key, element, {0, static_cast<double>(max), true});
-      return indexes.insert(static_cast<std::uint32_t>(index)).second;
-    };
-    if (array == nullptr || !std::all_of(array->begin(), array->end(), insert_index)) {
-      reject_value(key, "an array of distinct integers", *node);
+  for (const Setting& element : get_elements(value, Kind::number, kExpected)) {
+    const double index = convert_number(element, {0, static_cast<double>(max), true});
+    if (!indexes.insert(static_cast<std::uint32_t>(index)).second) {
+      reject_value(*value, kExpected);
     }
   }
   return {indexes.begin(), indexes.end()};
@@ -65,10 +87,13 @@ std::vector<std::uint32_t> TableReader::read_indexes(std::string_view key, std::
 
 std::optional<std::uint64_t> TableReader::read_seed(std::string_view key) {
   const auto number = read_number(key, {0, 0x1p63, true});
-  if (const auto integer = (*table_)[key].value_exact<std::int64_t>()) {
-    return integer;
+  if (!number) {
+    return std::nullopt;
   }
-  return number;
+  // A float such as 1e18 does not parse as an integer, and is already exact.
+  return NumberRange<std::uint64_t>{0, UINT64_MAX}
+      .parse_value(find_value(key)->text)
+      .value_or(*number);
 }
 
 std::optional<Duration> TableReader::read_duration(std::string_view key, Limits limits) {
@@ -80,103 +105,86 @@ std::optional<Duration> TableReader::read_duration(std::string_view key, Limits 
 }
 
 std::optional<Interval<double>> TableReader::read_interval(std::string_view key, Limits limits) {
-  const toml::node* node = find_node(key);
-  if (node == nullptr) {
+  const Setting* value = find_value(key);
+  if (value == nullptr) {
     return std::nullopt;
   }
-  const toml::array* array = node->as_array();
-  if (array == nullptr) {
-    const double number = convert_number(key, *node, limits);
+  if (value->kind != Kind::array) {
+    const double number = convert_number(*value, limits);
     return Interval<double>{number, number};
   }
-  if (array->size() != 2) {
-    reject_value(key, "an array of two numbers", *node);
+  if (value->children.size() != 2) {
+    reject_value(*value, "an array of two numbers");
   }
-  const Interval<double> interval{convert_number(key, array->front(), limits),
-                                  convert_number(key, array->back(), limits)};
+  const Interval<double> interval{convert_number(value->children.front(), limits),
+                                  convert_number(value->children.back(), limits)};
   if (interval.min > interval.max) {
-    reject_value(key, "the lower bound first", *node);
+    reject_value(*value, "the lower bound first");
   }
   return interval;
 }
 
 std::optional<RobotRange> TableReader::read_robot_range(std::string_view key,
                                                         std::uint32_t robot_count) {
-  const toml::node* node = find_node(key);
-  if (node == nullptr) {
+  const Setting* value = find_value(key);
+  if (value == nullptr) {
     return std::nullopt;
   }
-  if (!node->is_array()) {
-    reject_value(key, "a half-open range [from, to]", *node);
+  if (value->kind != Kind::array) {
+    reject_value(*value, "a half-open range [from, to]");
   }
   const auto [begin, end] = *read_interval(key, {0, static_cast<double>(robot_count), true});
   return RobotRange{static_cast<std::uint32_t>(begin), static_cast<std::uint32_t>(end)};
 }
 
 std::optional<bool> TableReader::read_boolean(std::string_view key) {
-  const toml::node* node = find_node(key);
-  if (node == nullptr) {
+  const Setting* value = find_value(key);
+  if (value == nullptr) {
     return std::nullopt;
   }
-  if (!node->is_boolean()) {
-    reject_value(key, "true or false", *node);
+  if (value->kind != Kind::boolean) {
+    reject_value(*value, "true or false");
   }
-  return node->value<bool>();
+  return value->text == "true";
 }
 
 std::optional<std::string> TableReader::read_string(std::string_view key) {
-  const toml::node* node = find_node(key);
-  if (node == nullptr) {
+  const Setting* value = find_value(key);
+  if (value == nullptr) {
     return std::nullopt;
   }
-  auto text = node->value_exact<std::string>();
   const auto is_control = [](unsigned char character) { return std::iscntrl(character) != 0; };
-  if (!text || text->empty() || std::ranges::any_of(*text, is_control)) {
-    reject_value(key, "a non-empty string without control characters", *node);
+  if (value->kind != Kind::string || value->text.empty() ||
+      std::ranges::any_of(value->text, is_control)) {
+    reject_value(*value, "a non-empty string without control characters");
   }
-  return text;
+  return value->text;
 }
 
 std::vector<std::string> TableReader::read_strings(std::string_view key) {
   std::vector<std::string> strings;
-  if (const toml::node* node = find_node(key)) {
-    const toml::array* array = node->as_array();
-    if (array == nullptr || !(array->empty() || array->is_homogeneous<std::string>())) {
-      reject_value(key, "an array of strings", *node);
-    }
-    for (const toml::node& element : *array) {
-      strings.push_back(*element.value<std::string>());
-    }
-  }
+  std::ranges::transform(get_elements(find_value(key), Kind::string, "an array of strings"),
+                         std::back_inserter(strings), &Setting::text);
   return strings;
 }
 
 std::optional<TableReader> TableReader::read_table(std::string_view key) {
-  const toml::node* node = find_node(key);
-  if (node == nullptr) {
+  const Setting* value = find_value(key);
+  if (value == nullptr) {
     return std::nullopt;
   }
-  if (!node->is_table()) {
-    reject_value(key, "a table", *node);
+  if (value->kind != Kind::table) {
+    reject_value(*value, "a table");
   }
-  return TableReader{*node->as_table()};
+  return TableReader{*value};
 }
 
 std::vector<TableReader> TableReader::read_tables(std::string_view key, std::size_t max_count) {
-  std::vector<TableReader> tables;
-  if (const toml::node* node = find_node(key)) {
-    const toml::array* array = node->as_array();
-    if (array == nullptr || !(array->empty() || array->is_array_of_tables())) {
-      reject_value(key, fmt::format("[[{}]] tables", key), *node);
-    }
-    if (array->size() > max_count) {
-      reject_key(key, fmt::format("{} tables exceed the limit of {}", array->size(), max_count));
-    }
-    for (const toml::node& element : *array) {
-      tables.emplace_back(*element.as_table());
-    }
+  const auto tables = get_elements(find_value(key), Kind::table, fmt::format("[[{}]] tables", key));
+  if (tables.size() > max_count) {
+    reject_key(key, fmt::format("{} tables exceed the limit of {}", tables.size(), max_count));
   }
-  return tables;
+  return {tables.begin(), tables.end()};
 }
 
 std::size_t TableReader::find_name(std::string_view key, const std::string& name,
@@ -193,46 +201,34 @@ std::size_t TableReader::find_name(std::string_view key, const std::string& name
 
 std::string TableReader::describe_unread_keys() const {
   std::vector<std::string> settings;
-  for (const auto& [key, node] : *table_) {
-    if (!known_keys_.contains(key.str())) {
-      settings.push_back(fmt::format("{} = {}", key.str(), node.value_or(describe_value(node))));
+  for (const Setting& value : table_->children) {
+    if (!known_keys_.contains(value.name)) {
+      settings.push_back(fmt::format(
+          "{} = {}", value.name, value.kind == Kind::string ? value.text : describe_value(value)));
     }
   }
   return fmt::format("{}", fmt::join(settings, ", "));
 }
 
 void TableReader::reject_unread_keys() const {
-  for (const auto& [key, node] : *table_) {
-    if (!known_keys_.contains(key.str())) {
-      reject_key(key, describe_unknown_key(known_keys_));
-    }
+  if (const auto result = check_keys(table_->children, known_keys_); !result) {
+    throw InvalidScenario{result.error().message};
   }
 }
 
 void TableReader::reject_key(std::string_view key, std::string_view cause) const {
-  const toml::node* node = table_->get(key);
-  const toml::source_region& source = node != nullptr ? node->source() : table_->source();
-  throw InvalidScenario{
-      fmt::format("{}: {}: {}", std::max(source.begin.line, 1U), quote_text(key), cause)};
+  const Setting* value = find_setting(table_->children, key);
+  throw_error(value != nullptr ? make_setting_error(*value, cause)
+                               : make_setting_error(*table_, fmt::format("{}: {}", key, cause)));
 }
 
-void TableReader::reject_value(std::string_view key, std::string_view expected,
-                               const toml::node& node) const {
-  reject_key(key, describe_mismatch(expected, describe_value(node)));
+void TableReader::reject_missing_key(std::string_view key) const {
+  throw_error(make_missing_key_error(*table_, key));
 }
 
-const toml::node* TableReader::find_node(std::string_view key) {
+const Setting* TableReader::find_value(std::string_view key) {
   known_keys_.emplace(key);
-  return table_->get(key);
-}
-
-double TableReader::convert_number(std::string_view key, const toml::node& node,
-                                   Limits limits) const {
-  const auto number = get_number(node);
-  if (!number || !limits.contains(*number)) {
-    reject_value(key, limits.describe_values(), node);
-  }
-  return *number;
+  return find_setting(table_->children, key);
 }
 
 }  // namespace mpdgram::scenario

@@ -9,14 +9,13 @@
 #include <utility>
 #include <vector>
 
-#include <toml++/toml.h>
-
 #include "base/value_checks.h"
 #include "lab/scenario/scenario.h"
+#include "runtime/settings/setting.h"
 
 namespace mpdgram::scenario {
 
-/// Thrown inside the loader only; parse_scenario adds the file name and returns an Error.
+/// Thrown inside the loader only; parse_scenario returns it as an Error.
 class InvalidScenario : public std::runtime_error {
  public:
   using std::runtime_error::runtime_error;
@@ -24,11 +23,11 @@ class InvalidScenario : public std::runtime_error {
 
 using Limits = NumberRange<double>;
 
-/// Reads the keys of one TOML table. A read returns nothing for a missing key, and throws
-/// InvalidScenario with the line and the key for an invalid value.
+/// Converts the values of one table to a scenario's types. A read returns nothing for a missing
+/// key, and throws InvalidScenario with the origin for an invalid value.
 class TableReader {
  public:
-  explicit TableReader(const toml::table& table) : table_(&table) {}
+  explicit TableReader(const Setting& table) : table_(&table) {}
 
   std::optional<double> read_number(std::string_view key, Limits limits);
   std::optional<std::uint32_t> read_count(std::string_view key, std::uint32_t min,
@@ -78,7 +77,7 @@ class TableReader {
   template <typename Value>
   [[nodiscard]] Value require_value(std::string_view key, std::optional<Value> value) const {
     if (!value) {
-      reject_key(key, "this key is required");
+      reject_missing_key(key);
     }
     return *std::move(value);
   }
@@ -90,15 +89,12 @@ class TableReader {
   /// Throws if the table has a key that has not been read.
   void reject_unread_keys() const;
   [[noreturn]] void reject_key(std::string_view key, std::string_view cause) const;
+  [[noreturn]] void reject_missing_key(std::string_view key) const;
 
  private:
-  [[noreturn]] void reject_value(std::string_view key, std::string_view expected,
-                                 const toml::node& node) const;
-  const toml::node* find_node(std::string_view key);
-  [[nodiscard]] double convert_number(std::string_view key, const toml::node& node,
-                                      Limits limits) const;
+  const Setting* find_value(std::string_view key);
 
-  const toml::table* table_;
+  const Setting* table_;
   std::set<std::string, std::less<>> known_keys_;
 };
 

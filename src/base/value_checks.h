@@ -8,8 +8,6 @@
 #include <string_view>
 #include <type_traits>
 
-#include <fmt/ranges.h>
-
 #include "base/error.h"
 #include "base/quote.h"
 
@@ -21,11 +19,6 @@ inline constexpr std::size_t kMaxQuotedValueSize = 80;
 [[nodiscard]] inline std::string describe_mismatch(std::string_view expected,
                                                    std::string_view found) {
   return fmt::format("expected {}, but found {}", expected, found);
-}
-
-template <typename Names>
-[[nodiscard]] std::string describe_unknown_key(const Names& valid_keys) {
-  return fmt::format("unknown key; expected one of: {}", fmt::join(valid_keys, ", "));
 }
 
 /// The valid values of a numeric setting, including both bounds.

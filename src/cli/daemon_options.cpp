@@ -20,7 +20,7 @@ void add_setting_options(CLI::App& command, const daemon::SettingSpecs& specs) {
 }
 
 Result<void> apply_setting_options(const CLI::App& command, const daemon::SettingSpecs& specs) {
-  std::vector<daemon::Setting> options;
+  std::vector<Setting> options;
   for (const daemon::SettingSpec& spec : specs) {
     const std::string option_name = daemon::get_option_name(spec.name);
     for (const std::string& text : command.get_option(option_name)->results()) {

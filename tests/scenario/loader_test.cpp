@@ -4,7 +4,7 @@
 
 #include "runtime/io/output_file.h"
 #include "runtime/io/temporary_directory.h"
-#include "runtime/toml/parser.h"
+#include "runtime/settings/toml_reader.h"
 
 namespace mpdgram::scenario {
 namespace {
@@ -84,36 +84,37 @@ TEST(LoaderTest, DescribesEvents) {
 
 TEST(LoaderTest, NamesFileLineAndKeyOfAnError) {
   const std::map<std::string, std::string> expected_errors{
-      {"dealy_ms = 5", R"(5: "dealy_ms": unknown key; expected one of: )"},
-      {"delay_ms = -1", R"(5: "delay_ms": expected a number from 0 to 60000, but found -1)"},
-      {"delay_ms = nan", R"(5: "delay_ms": expected a number)"},
-      {"delay_ms = '5'", R"(5: "delay_ms": expected a number)"},
-      {"delay_ms = true", R"(5: "delay_ms": expected a number)"},
-      {"delay_ms = [9, 3]", R"(5: "delay_ms": expected the lower bound first)"},
-      {"delay_ms = [1, 2, 3]", R"(5: "delay_ms": expected an array of two)"},
+      {"dealy_ms = 5", "5: dealy_ms: unknown key; expected one of: "},
+      {R"("a\u001b[2J" = 5)", R"(5: "a\x1b[2J": unknown key)"},
+      {"delay_ms = -1", "5: delay_ms: expected a number from 0 to 60000, but found -1"},
+      {"delay_ms = nan", "5: delay_ms: expected a number"},
+      {"delay_ms = '5'", "5: delay_ms: expected a number"},
+      {"delay_ms = true", "5: delay_ms: expected a number"},
+      {"delay_ms = [9, 3]", "5: delay_ms: expected the lower bound first"},
+      {"delay_ms = [1, 2, 3]", "5: delay_ms: expected an array of two"},
       {"delay_ms = = 1", "5: "},
-      {"mtu_bytes = 1400.5", R"(5: "mtu_bytes": expected an integer)"},
-      {"robots = [0, 11]", R"(5: "robots": expected an integer from 0 to 10)"},
-      {"robots = 3", R"(5: "robots": expected a half-open range)"},
-      {"state = 'off'", R"(5: "state": expected one of up, blackhole, down)"},
-      {"via = ['b']", R"(5: "via": "b" is not defined)"},
-      {"trace = 'missing.csv'", R"(5: "trace": missing.csv: cannot read)"},
-      {"[path.down]\nvia = []", R"(6: "via": unknown key)"},
-      {"[[path]]\nname = 'p'", R"(6: "name": "p" is already defined)"},
-      {"[[path]]", R"(5: "name": this key is required)"},
-      {"[[paths]]", R"(5: "paths": unknown key)"},
-      {"[traffic]", R"(5: "traffic": expected [[traffic]] tables)"},
-      {"[[traffic]]\npriority = 'top'", R"(6: "priority": )"},
-      {"[[traffic]]\nkeyframe_burst = 9", R"(5: "keyframe_interval_s": this key is required)"},
-      {"[[bottleneck]]\nname = 'b'\nrate_mbps = 0", R"(7: "rate_mbps": must be greater than 0)"},
-      {"[[event]]\nat_s = 5\nuntil_s = 5", R"(7: "until_s": must be greater than at_s)"},
-      {"[[event]]\nat_s = 5\ngateway = 1", R"(7: "gateway": expected an integer from 0 to 0)"},
+      {"mtu_bytes = 1400.5", "5: mtu_bytes: expected an integer"},
+      {"robots = [0, 11]", "5: robots: expected an integer from 0 to 10"},
+      {"robots = 3", "5: robots: expected a half-open range"},
+      {"state = 'off'", "5: state: expected one of up, blackhole, down"},
+      {"via = ['b']", R"(5: via: "b" is not defined)"},
+      {"trace = 'missing.csv'", "5: trace: missing.csv: cannot read"},
+      {"[path.down]\nvia = []", "6: via: unknown key"},
+      {"[[path]]\nname = 'p'", R"(6: name: "p" is already defined)"},
+      {"[[path]]", "5: path: the key name is required"},
+      {"[[paths]]", "5: paths: unknown key"},
+      {"[traffic]", "5: traffic: expected [[traffic]] tables"},
+      {"[[traffic]]\npriority = 'top'", "6: priority: "},
+      {"[[traffic]]\nkeyframe_burst = 9", "5: traffic: the key keyframe_interval_s is required"},
+      {"[[bottleneck]]\nname = 'b'\nrate_mbps = 0", "7: rate_mbps: must be greater than 0"},
+      {"[[event]]\nat_s = 5\nuntil_s = 5", "7: until_s: must be greater than at_s"},
+      {"[[event]]\nat_s = 5\ngateway = 1", "7: gateway: expected an integer from 0 to 0"},
       {"[[event]]\nat_s = 5\naction = 'drain'\npath = 'p'",
-       R"(7: "action": this action applies only to a)"},
-      {"[[traffic]]\npeer = 'operator'", R"(6: "peer": robot 0 has no [[operator]])"},
-      {"[[event]]\nat_s = 5\noperator = 'p'", R"(7: "operator": )"},
-      {"[[event]]\nat_s = 5\ndelay_ms = 9", R"(7: "delay_ms": unknown key)"},
-      {"[[event]]\nat_s = 5\npath = 'p'\ngateway = 0", R"(8: "gateway": unknown key)"},
+       "7: action: this action applies only to a"},
+      {"[[traffic]]\npeer = 'operator'", "6: peer: robot 0 has no [[operator]]"},
+      {"[[event]]\nat_s = 5\noperator = 'p'", "7: operator: "},
+      {"[[event]]\nat_s = 5\ndelay_ms = 9", "7: delay_ms: unknown key"},
+      {"[[event]]\nat_s = 5\npath = 'p'\ngateway = 0", "8: gateway: unknown key"},
   };
   for (const auto& [text, expected_error] : expected_errors) {
     EXPECT_THAT(get_error(parse_with_prefix(text)),

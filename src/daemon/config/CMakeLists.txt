@@ -1,1 +1,1 @@
-mpdgram_add_module(daemon_config DEPENDS mpdgram_daemon_common mpdgram_toml)
+mpdgram_add_module(daemon_config DEPENDS mpdgram_daemon_common mpdgram_settings)

@@ -2,13 +2,11 @@
 
 #include <algorithm>
 
-#include <toml++/toml.h>
-
 #include "base/error.h"
 #include "base/quote.h"
 #include "base/value_checks.h"
 #include "runtime/io/text_file.h"
-#include "runtime/toml/parser.h"
+#include "runtime/settings/toml_reader.h"
 
 namespace mpdgram::daemon {
 namespace {
@@ -21,54 +19,29 @@ std::string normalize_name(std::string_view name) {
   return result;
 }
 
-/// Returns the command-line form of a scalar, or an empty string for any other node.
-std::string format_scalar(const toml::node& node) {
-  return node.visit([](const auto& value) -> std::string {
-    using Node = decltype(value);
-    if constexpr (toml::is_string<Node> || toml::is_number<Node> || toml::is_boolean<Node>) {
-      return fmt::format("{}", *value);
-    } else {
-      return {};
-    }
-  });
-}
-
 /// Returns one setting per value of `table`. An array counts as a repeated key.
-// NOLINTNEXTLINE(misc-no-recursion): `depth_limit` bounds the recursion.
-std::vector<Setting> convert_table(const toml::table& table, const std::filesystem::path& path,
-                                   int depth_limit) {
-  std::vector<std::pair<std::string_view, const toml::node*>> entries;
-  for (const auto& [key, node] : table) {
-    if (const auto* array = node.as_array()) {
-      for (const auto& element : *array) {
-        entries.emplace_back(key.str(), &element);
-      }
-    } else {
-      entries.emplace_back(key.str(), &node);
+std::vector<Setting> list_values(const Setting& table) {
+  std::vector<Setting> values;
+  for (const Setting& child : table.children) {
+    const bool is_array = child.kind == Setting::Kind::array;
+    for (const Setting& value : is_array ? std::span{child.children} : std::span{&child, 1}) {
+      values.emplace_back(value).name = normalize_name(value.name);
     }
   }
-  std::vector<Setting> settings;
-  for (const auto& [key, node] : entries) {
-    settings.push_back(
-        {.name = normalize_name(key),
-         .text = format_scalar(*node),
-         .origin = fmt::format("{}:{}: {}", path.string(), node->source().begin.line, key),
-         .base_directory = path.parent_path()});
-    if (node->is_table() && depth_limit > 0) {
-      settings.back().fields = convert_table(*node->as_table(), path, depth_limit - 1);
-    }
-  }
-  return settings;
+  return values;
 }
 
 Result<std::vector<Setting>> load_settings(const std::filesystem::path& path) {
   return read_text_file(path, kMaxConfigFileSize)
       .and_then([&](const std::string& text) { return parse_toml(text, path); })
-      .map([&](const toml::table& root) { return convert_table(root, path, 1); });
+      .map(list_values);
 }
 
 Result<std::vector<Setting>> split_fields(const Setting& setting) {
-  std::vector<Setting> fields = setting.fields;
+  if (setting.kind == Setting::Kind::table) {
+    return list_values(setting);
+  }
+  std::vector<Setting> fields;
   for (std::string_view rest = setting.text; !rest.empty();) {
     const std::string_view field = rest.substr(0, rest.find(','));
     rest.remove_prefix(std::min(rest.find_first_not_of(", ", field.size()), rest.size()));
@@ -86,23 +59,16 @@ Result<std::vector<Setting>> split_fields(const Setting& setting) {
   return fields;
 }
 
-bool contains_setting(std::span<const Setting> settings, std::string_view name) {
-  return std::any_of(settings.begin(), settings.end(),
-                     [&](const Setting& setting) { return setting.name == name; });
-}
-
 Result<void> call_handlers(const SettingSpecs& specs, std::span<const Setting> settings) {
   std::vector<std::string_view> names;
   std::transform(specs.begin(), specs.end(), std::back_inserter(names),
                  [](const SettingSpec& spec) { return spec.name; });
-  for (std::size_t index = 0; index < settings.size(); ++index) {
-    const Setting& setting = settings[index];
-    const auto name = std::find(names.begin(), names.end(), setting.name);
-    if (name == names.end()) {
-      return make_setting_error(setting, describe_unknown_key(names));
-    }
-    const SettingSpec& spec = specs[static_cast<std::size_t>(name - names.begin())];
-    if (!spec.is_repeatable() && contains_setting(settings.first(index), setting.name)) {
+  if (auto result = check_keys(settings, names); !result) {
+    return result;
+  }
+  for (const Setting& setting : settings) {
+    const SettingSpec& spec = *std::ranges::find(specs, setting.name, &SettingSpec::name);
+    if (!spec.is_repeatable() && find_setting(settings, setting.name) != &setting) {
       return make_setting_error(setting, "expected one value, but found several");
     }
     if (auto result = spec.handler(setting); !result) {
@@ -114,7 +80,7 @@ Result<void> call_handlers(const SettingSpecs& specs, std::span<const Setting> s
 
 const SettingSpec* find_missing_spec(const SettingSpecs& specs, std::span<const Setting> settings) {
   const auto missing = std::find_if(specs.begin(), specs.end(), [&](const SettingSpec& spec) {
-    return spec.is_required() && !contains_setting(settings, spec.name);
+    return spec.is_required() && find_setting(settings, spec.name) == nullptr;
   });
   return missing == specs.end() ? nullptr : &*missing;
 }
@@ -133,8 +99,9 @@ Result<void> apply_settings(const SettingSpecs& specs, std::span<const Setting> 
   if (!settings) {
     return tl::unexpected{settings.error()};
   }
-  std::erase_if(*settings,
-                [&](const Setting& setting) { return contains_setting(options, setting.name); });
+  std::erase_if(*settings, [&](const Setting& setting) {
+    return find_setting(options, setting.name) != nullptr;
+  });
   settings->insert(settings->end(), options.begin(), options.end());
   if (auto result = call_handlers(specs, *settings); !result) {
     return result;
@@ -159,13 +126,9 @@ Result<void> apply_fields(const SettingSpecs& specs, const Setting& setting) {
     return result;
   }
   if (const SettingSpec* const missing = find_missing_spec(specs, *fields)) {
-    return make_setting_error(setting, fmt::format("the key {} is required", missing->name));
+    return make_missing_key_error(setting, missing->name);
   }
   return {};
-}
-
-tl::unexpected<Error> make_setting_error(const Setting& setting, std::string_view cause) {
-  return make_error("{}: {}", setting.origin, cause);
 }
 
 Result<std::uint64_t> parse_integer(std::string_view text, std::uint64_t minimum,

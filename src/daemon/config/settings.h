@@ -12,17 +12,9 @@
 #include <vector>
 
 #include "mpdgram/result.h"
+#include "runtime/settings/setting.h"
 
 namespace mpdgram::daemon {
-
-/// One assignment from the command line or a configuration file.
-struct Setting {
-  std::string name;  ///< With underscores, as in "state_dir".
-  std::string text;
-  std::vector<Setting> fields;  ///< The keys of a TOML table. `text` is then empty.
-  std::string origin;           ///< The prefix of error messages: "FILE:LINE: NAME" or "--NAME".
-  std::filesystem::path base_directory;  ///< What a relative path in `text` is relative to.
-};
 
 /// Validates a setting and stores its value. The error message must start with the origin.
 using SettingHandler = std::function<Result<void>(const Setting&)>;
@@ -57,9 +49,6 @@ using SettingSpecs = std::vector<SettingSpec>;
 
 /// Passes the fields of `setting`, a TOML table or "KEY=VALUE,...", to the handlers in `specs`.
 [[nodiscard]] Result<void> apply_fields(const SettingSpecs& specs, const Setting& setting);
-
-[[nodiscard]] tl::unexpected<Error> make_setting_error(const Setting& setting,
-                                                       std::string_view cause);
 
 [[nodiscard]] Result<std::uint64_t> parse_integer(std::string_view text, std::uint64_t minimum,
                                                   std::uint64_t maximum);

@@ -1,0 +1,1 @@
+mpdgram_add_module(settings DEPENDS mpdgram_base tomlplusplus::tomlplusplus)

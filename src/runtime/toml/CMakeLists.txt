@@ -1,1 +1,0 @@
-mpdgram_add_module(toml DEPENDS mpdgram_base tomlplusplus::tomlplusplus)
