@@ -50,6 +50,7 @@ set(MPDGRAM_PROGRAM_LAYERS
   lab/application
   lab/checker
   lab/simulator
+  lab/process
   lab/runner
   lab/bench
   src/cli)

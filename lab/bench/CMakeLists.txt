@@ -1,1 +1,1 @@
-mpdgram_add_module(bench DEPENDS mpdgram_c_api mpdgram_checker mpdgram_emulator)
+mpdgram_add_module(bench DEPENDS mpdgram_c_api mpdgram_checker mpdgram_emulator mpdgram_process)

@@ -110,7 +110,7 @@ Report measure_capacity(TransportFactory factory, LoadConfig config) {
 Report measure_robot_daemon(LoadConfig config) {
   config.robot_count = 1;
   const LoadResult result = run_load_test(make_channel_transport, config);
-  const ResourceUsage& usage = result.robot_daemon_usage;
+  const process::ResourceUsage& usage = result.robot_daemon_usage;
   Report report = describe_delivery(result);
   report["daemon_cpu_percent"] = round_to_decimals(100 * result.get_core_count(usage), 2);
   report["daemon_rss_mib"] = round_to_decimals(usage.resident_bytes / kBytesPerMebibyte, 1);

@@ -11,8 +11,8 @@
 #include "core/endpoint/tick_policy.h"
 #include "lab/bench/endpoint_applications.h"
 #include "lab/bench/fleet_keys.h"
-#include "lab/bench/forked_process.h"
 #include "lab/bench/transport.h"
+#include "lab/process/forked_process.h"
 #include "mpdgram/client.h"
 #include "runtime/io/poller.h"
 #include "runtime/io/udp_socket.h"
@@ -146,7 +146,7 @@ class DaemonTransport final : public Transport {
 
   [[nodiscard]] std::vector<pid_t> get_daemon_ids() const override {
     std::vector<pid_t> process_ids(daemons_.size());
-    std::ranges::transform(daemons_, process_ids.begin(), &ForkedProcess::get_id);
+    std::ranges::transform(daemons_, process_ids.begin(), &process::ForkedProcess::get_id);
     return process_ids;
   }
 
@@ -177,7 +177,7 @@ class DaemonTransport final : public Transport {
     get_or_throw(save_private_key(directory / "key", key));
     arguments.insert(arguments.begin(), "mpdgram");
     arguments.insert(arguments.end(), {"--key", directory / "key", "--state-dir", directory});
-    daemons_.emplace_back("mpdgram", [&](MessageChannel& /*parent*/) {
+    daemons_.emplace_back("mpdgram", [&](process::MessageChannel& /*parent*/) {
       dup2(creat((directory / "daemon.log").c_str(), S_IRUSR | S_IWUSR), STDERR_FILENO);
       std::vector<char*> pointers(arguments.size() + 1);
       std::ranges::transform(arguments, pointers.begin(),
@@ -189,7 +189,7 @@ class DaemonTransport final : public Transport {
   LoadConfig config_;
   FleetKeys keys_;
   Topology topology_;
-  std::list<ForkedProcess> daemons_;
+  std::list<process::ForkedProcess> daemons_;
 };
 
 }  // namespace

@@ -20,7 +20,7 @@ emulation::NetworkConfig make_network(const LoadConfig& config) {
 
 }  // namespace
 
-void run_emulator(MessageChannel& parent, const LoadConfig& config,
+void run_emulator(process::MessageChannel& parent, const LoadConfig& config,
                   const SocketAddress& gateway_address) {
   const auto emulator = get_or_throw(emulator::start_emulator(
       {.network = make_network(config),

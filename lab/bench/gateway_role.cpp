@@ -64,7 +64,7 @@ GatewayResult merge_results(std::span<std::future<WorkerResult>> futures, Durati
 
 }  // namespace
 
-void run_gateway(MessageChannel& parent, Transport& transport, const LoadConfig& config,
+void run_gateway(process::MessageChannel& parent, Transport& transport, const LoadConfig& config,
                  const std::filesystem::path& state_directory) {
   const auto receivers = transport.open_receivers(state_directory);
   std::promise<MeasurementWindow> window;

@@ -105,7 +105,7 @@ class Generator {
 
 }  // namespace
 
-void run_generator(MessageChannel& parent, Transport& transport, const LoadConfig& config,
+void run_generator(process::MessageChannel& parent, Transport& transport, const LoadConfig& config,
                    std::span<const SenderConfig> robots) {
   Generator generator{transport, config, robots};
   generator.connect_senders();

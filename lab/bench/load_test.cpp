@@ -35,14 +35,14 @@ class LoadTest {
       : transport_(factory(config)), result_{.config = config} {}
 
   void start_gateway() {
-    gateway_.emplace("bench-gateway", [this](MessageChannel& parent) {
+    gateway_.emplace("bench-gateway", [this](process::MessageChannel& parent) {
       run_gateway(parent, *transport_, result_.config, gateway_directory_.get_path());
     });
     const nlohmann::json ready = gateway_->get_channel().receive_message();
     ready.at("daemon_ids").get_to(gateway_daemon_ids_);
     gateway_ids_ = gateway_daemon_ids_;
     gateway_ids_.push_back(gateway_->get_id());
-    result_.idle_gateway_bytes = read_resource_usage(gateway_ids_).anonymous_bytes;
+    result_.idle_gateway_bytes = process::read_resource_usage(gateway_ids_).anonymous_bytes;
 
     const auto address = get_or_throw(parse_socket_address(ready.at("address").get<std::string>()));
     for (std::size_t index = 0; index < result_.config.robot_count; ++index) {
@@ -54,7 +54,7 @@ class LoadTest {
   }
 
   void start_emulator() {
-    emulator_.emplace("bench-emulator", [this](MessageChannel& parent) {
+    emulator_.emplace("bench-emulator", [this](process::MessageChannel& parent) {
       run_emulator(parent, result_.config, robots_.front().gateway_address);
     });
     const nlohmann::json ready = emulator_->get_channel().receive_message();
@@ -71,11 +71,11 @@ class LoadTest {
     for (std::span<const SenderConfig> remaining = robots_; !remaining.empty();) {
       const auto share = remaining.first(std::min(remaining.size(), kRobotsPerGenerator));
       remaining = remaining.subspan(share.size());
-      generators_.emplace_back("bench-robots", [&](MessageChannel& parent) {
+      generators_.emplace_back("bench-robots", [&](process::MessageChannel& parent) {
         run_generator(parent, *transport_, result_.config, share);
       });
     }
-    for (ForkedProcess& generator : generators_) {
+    for (process::ForkedProcess& generator : generators_) {
       const nlohmann::json ready = generator.get_channel().receive_message();
       for (const nlohmann::json& process_id : ready.at("daemon_ids")) {
         robot_daemon_ids_.push_back(process_id);
@@ -87,14 +87,14 @@ class LoadTest {
   LoadResult measure_traffic() {
     const TimePoint start_time = io::read_host_time();
     gateway_->get_channel().send_message(start_time.time_since_epoch().count());
-    for (ForkedProcess& generator : generators_) {
+    for (process::ForkedProcess& generator : generators_) {
       generator.get_channel().send_message(start_time.time_since_epoch().count());
     }
     const MeasurementWindow window = make_window(start_time, result_.config);
     sample_usage(window.begin);
     sample_usage(window.end);
     result_.gateway = gateway_->get_channel().receive_message();
-    for (ForkedProcess& generator : generators_) {
+    for (process::ForkedProcess& generator : generators_) {
       result_.offered_count += generator.get_channel().receive_message().get<std::uint64_t>();
     }
     return result_;
@@ -107,9 +107,9 @@ class LoadTest {
     if (nanosleep(&timeout, nullptr) != 0) {
       throw std::runtime_error{"the benchmark was interrupted"};
     }
-    const auto update = [](ResourceUsage& usage, const std::vector<pid_t>& process_ids) {
+    const auto update = [](process::ResourceUsage& usage, const std::vector<pid_t>& process_ids) {
       const Duration previous_cpu_time = usage.cpu_time;
-      usage = read_resource_usage(process_ids);
+      usage = process::read_resource_usage(process_ids);
       usage.cpu_time -= previous_cpu_time;
     };
     update(result_.gateway_usage, gateway_ids_);
@@ -122,9 +122,9 @@ class LoadTest {
   TemporaryDirectory robot_directory_{kRobotStateParent};
   std::unique_ptr<Transport> transport_;
   std::vector<SenderConfig> robots_;
-  std::optional<ForkedProcess> gateway_;
-  std::optional<ForkedProcess> emulator_;
-  std::list<ForkedProcess> generators_;
+  std::optional<process::ForkedProcess> gateway_;
+  std::optional<process::ForkedProcess> emulator_;
+  std::list<process::ForkedProcess> generators_;
   std::vector<pid_t> gateway_ids_;
   std::vector<pid_t> gateway_daemon_ids_;
   std::vector<pid_t> generator_ids_;
@@ -134,7 +134,7 @@ class LoadTest {
 
 }  // namespace
 
-MeasurementWindow receive_window(MessageChannel& parent, const LoadConfig& config) {
+MeasurementWindow receive_window(process::MessageChannel& parent, const LoadConfig& config) {
   return make_window(TimePoint{Duration{parent.receive_message().get<Duration::rep>()}}, config);
 }
 
@@ -142,7 +142,7 @@ double LoadResult::get_on_time_ratio() const {
   return static_cast<double>(gateway.on_time_count) / offered_count;
 }
 
-double LoadResult::get_core_count(const ResourceUsage& usage) const {
+double LoadResult::get_core_count(const process::ResourceUsage& usage) const {
   return divide_durations(usage.cpu_time, config.duration);
 }
 

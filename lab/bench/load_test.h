@@ -9,15 +9,16 @@ struct LoadResult {
   std::uint64_t offered_count = 0;
   GatewayResult gateway;
   /// CPU times cover the measurement window, and memory sizes are those at its end.
-  ResourceUsage gateway_usage;         ///< With its log threads and its daemon, if any.
-  ResourceUsage gateway_daemon_usage;  ///< The part of `gateway_usage` that is not the application.
-  ResourceUsage generator_usage;       ///< The processes of the robots' applications.
-  ResourceUsage robot_daemon_usage;    ///< Zero unless the transport has daemons.
+  process::ResourceUsage gateway_usage;  ///< With its log threads and its daemon, if any.
+  process::ResourceUsage
+      gateway_daemon_usage;  ///< The part of `gateway_usage` that is not the application.
+  process::ResourceUsage generator_usage;     ///< The processes of the robots' applications.
+  process::ResourceUsage robot_daemon_usage;  ///< Zero unless the transport has daemons.
   /// The gateway's anonymous memory before the first robot connected.
   std::int64_t idle_gateway_bytes = 0;
 
   [[nodiscard]] double get_on_time_ratio() const;
-  [[nodiscard]] double get_core_count(const ResourceUsage& usage) const;
+  [[nodiscard]] double get_core_count(const process::ResourceUsage& usage) const;
   /// Returns the gateway's packets per offered datagram.
   [[nodiscard]] double get_feedback_ratio() const;
 };

@@ -5,13 +5,14 @@
 
 #include <nlohmann/json.hpp>
 
-#include "lab/bench/forked_process.h"
 #include "lab/bench/transport.h"
+#include "lab/process/forked_process.h"
 
 namespace mpdgram::bench {
 
 /// Receives the start time of traffic from `parent`.
-[[nodiscard]] MeasurementWindow receive_window(MessageChannel& parent, const LoadConfig& config);
+[[nodiscard]] MeasurementWindow receive_window(process::MessageChannel& parent,
+                                               const LoadConfig& config);
 
 struct GatewayResult {
   std::uint64_t on_time_count = 0;
@@ -27,16 +28,16 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(GatewayResult, on_time_count, median_latency_
                                    socket_drop_count)
 
 /// Ready message: "address" and "daemon_ids". Result: a GatewayResult.
-void run_gateway(MessageChannel& parent, Transport& transport, const LoadConfig& config,
+void run_gateway(process::MessageChannel& parent, Transport& transport, const LoadConfig& config,
                  const std::filesystem::path& state_directory);
 
 /// Drives `robots` on one thread. Ready message: "daemon_ids". Result: the number of datagrams that
 /// were scheduled in the measurement window.
-void run_generator(MessageChannel& parent, Transport& transport, const LoadConfig& config,
+void run_generator(process::MessageChannel& parent, Transport& transport, const LoadConfig& config,
                    std::span<const SenderConfig> robots);
 
 /// Ready message: "bind" and "via" for each robot and path.
-void run_emulator(MessageChannel& parent, const LoadConfig& config,
+void run_emulator(process::MessageChannel& parent, const LoadConfig& config,
                   const SocketAddress& gateway_address);
 
 }  // namespace mpdgram::bench

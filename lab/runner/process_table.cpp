@@ -60,7 +60,7 @@ std::optional<std::string> ProcessTable::collect_exits() {
     }
     record_transition(process, history::Transition::killed);
     const auto description =
-        fmt::format("{} {}", get_name(process), io::describe_exit(*wait_status));
+        fmt::format("{} {}", get_name(process), process::describe_exit(*wait_status));
     if (host_.plan.has_host_list() && WTERMSIG(*wait_status) == SIGKILL) {
       host_.attempt.record_external_fault(description);
     } else {
@@ -157,9 +157,9 @@ void ProcessTable::start_process(Process& process) {
   for (auto index = process.plan.indices.begin; index < process.plan.indices.end; ++index) {
     process.endpoints.push_back({role, index, next_incarnations_[{role, index}]++});
   }
-  process.child =
-      std::make_unique<io::ChildProcess>(get_name(process), io::SessionMode::separate,
-                                         [&] { run_endpoint_process(host_, process.endpoints); });
+  process.child = std::make_unique<process::ChildProcess>(
+      get_name(process), process::SessionMode::separate,
+      [&] { run_endpoint_process(host_, process.endpoints); });
   process.is_running = true;
   process.is_paused = false;
 }

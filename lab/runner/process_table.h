@@ -5,9 +5,9 @@
 #include <span>
 #include <vector>
 
+#include "lab/process/child_process.h"
 #include "lab/runner/host_context.h"
 #include "lab/runner/process_plan.h"
-#include "runtime/io/child_process.h"
 
 namespace mpdgram::runner {
 
@@ -49,7 +49,7 @@ class ProcessTable {
   struct Process {
     ProcessPlan plan;
     std::vector<history::ProcessId> endpoints;  ///< Of the latest start.
-    std::unique_ptr<io::ChildProcess> child;
+    std::unique_ptr<process::ChildProcess> child;
     bool is_running = false;  ///< Started, and neither killed nor ended.
     bool is_paused = false;
   };

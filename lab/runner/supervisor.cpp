@@ -56,7 +56,7 @@ class Supervisor {
              (!emulator_ || host_.status.is_emulator_ready());
     };
     if (host_.plan.local_emulator) {
-      emulator_.emplace("emulator", io::SessionMode::separate,
+      emulator_.emplace("emulator", process::SessionMode::separate,
                         [this] { run_emulator_process(host_); });
     }
     processes_->start_processes(history::ProcessRole::gateway, get_scenario_time());
@@ -158,7 +158,7 @@ class Supervisor {
   void handle_exits() {
     if (const auto wait_status = emulator_ ? emulator_->poll_exit() : std::nullopt) {
       if (*wait_status != 0) {
-        throw std::runtime_error{"the emulator " + io::describe_exit(*wait_status)};
+        throw std::runtime_error{"the emulator " + process::describe_exit(*wait_status)};
       }
       emulator_.reset();
     }
@@ -221,7 +221,7 @@ class Supervisor {
   std::unique_ptr<StartBarrier> barrier_;
   ProgressDisplay progress_;
   std::optional<HostLoadMeter> load_meter_;  ///< From the start of traffic.
-  std::optional<io::ChildProcess> emulator_;
+  std::optional<process::ChildProcess> emulator_;
   std::optional<ProcessTable> processes_;  ///< From the start of the attempt.
 };
 

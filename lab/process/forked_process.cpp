@@ -1,4 +1,4 @@
-#include "lab/bench/forked_process.h"
+#include "lab/process/forked_process.h"
 
 #include <sys/socket.h>
 #include <unistd.h>
@@ -11,7 +11,7 @@
 #include "runtime/io/clock.h"
 #include "runtime/io/poller.h"
 
-namespace mpdgram::bench {
+namespace mpdgram::process {
 
 void MessageChannel::send_message(const nlohmann::json& message) {
   const std::string text = message.dump();
@@ -49,7 +49,7 @@ ForkedProcess::ForkedProcess(const char* name, const std::function<void(MessageC
   }
   channel_ = MessageChannel{io::FileDescriptor{descriptors[0]}};
   MessageChannel child_channel{io::FileDescriptor{descriptors[1]}};
-  child_.emplace(name, io::SessionMode::inherited, [&] {
+  child_.emplace(name, SessionMode::inherited, [&] {
     try {
       body(child_channel);
     } catch (const std::exception& error) {
@@ -77,4 +77,4 @@ ResourceUsage read_resource_usage(const std::vector<pid_t>& process_ids) {
   return usage;
 }
 
-}  // namespace mpdgram::bench
+}  // namespace mpdgram::process

@@ -1,4 +1,4 @@
-#include "runtime/io/child_process.h"
+#include "lab/process/child_process.h"
 
 #include <sys/prctl.h>
 #include <sys/wait.h>
@@ -10,7 +10,7 @@
 
 #include <fmt/format.h>
 
-namespace mpdgram::io {
+namespace mpdgram::process {
 namespace {
 
 int run_child(pid_t parent_id, const std::string& name, SessionMode session_mode,
@@ -72,4 +72,4 @@ std::string describe_exit(int wait_status) {
                                   : fmt::format("exited with status {}", WEXITSTATUS(wait_status));
 }
 
-}  // namespace mpdgram::io
+}  // namespace mpdgram::process

@@ -7,11 +7,11 @@
 
 #include <nlohmann/json_fwd.hpp>
 
+#include "lab/process/child_process.h"
 #include "mpdgram/clock.h"
-#include "runtime/io/child_process.h"
 #include "runtime/io/file_descriptor.h"
 
-namespace mpdgram::bench {
+namespace mpdgram::process {
 
 /// One end of a blocking stream of JSON messages between a parent and its child.
 class MessageChannel {
@@ -27,7 +27,7 @@ class MessageChannel {
   io::FileDescriptor descriptor_;
 };
 
-/// An io::ChildProcess that exchanges messages with its parent.
+/// An ChildProcess that exchanges messages with its parent.
 class ForkedProcess {
  public:
   /// The caller must have one thread. An exception from `body` is rethrown by receive_message.
@@ -39,7 +39,7 @@ class ForkedProcess {
 
  private:
   MessageChannel channel_{io::FileDescriptor{}};
-  std::optional<io::ChildProcess> child_;
+  std::optional<ChildProcess> child_;
 };
 
 /// What the kernel has accounted to all threads of some processes.
@@ -51,4 +51,4 @@ struct ResourceUsage {
 
 [[nodiscard]] ResourceUsage read_resource_usage(const std::vector<pid_t>& process_ids);
 
-}  // namespace mpdgram::bench
+}  // namespace mpdgram::process

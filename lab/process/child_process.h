@@ -7,7 +7,7 @@
 #include <optional>
 #include <string>
 
-namespace mpdgram::io {
+namespace mpdgram::process {
 
 /// Linux shares the processors equally between sessions (autogroups). In an `inherited` session,
 /// hundreds of processes together have the weight of any single other job, and wait for it.
@@ -39,4 +39,4 @@ class ChildProcess {
 /// Returns a phrase such as "exited with status 1".
 [[nodiscard]] std::string describe_exit(int wait_status);
 
-}  // namespace mpdgram::io
+}  // namespace mpdgram::process

@@ -1,0 +1,1 @@
+mpdgram_add_module(process DEPENDS mpdgram_io nlohmann_json::nlohmann_json)
