@@ -4,7 +4,9 @@ import ctypes
 import os
 import re
 import subprocess
+import sys
 import typing
+from pathlib import Path
 
 import pytest
 
@@ -51,6 +53,12 @@ def test_layouts_and_constants_match_c_header(include_directory):
     )
     command = ["cc", "-std=c11", "-pedantic-errors", "-fsyntax-only", "-I", include_directory]
     subprocess.run([*command, "-xc", "-"], input=source, text=True, check=True)
+
+
+def test_generated_structures_are_current(include_directory):
+    generator = include_directory.parent / "bindings" / "python" / "generate_structs.py"
+    expected_text = subprocess.check_output([sys.executable, generator], text=True)
+    assert Path(_structs.__file__).read_text() == expected_text
 
 
 def test_packed_send_options_match_c_structure():

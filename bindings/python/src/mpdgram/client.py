@@ -1,7 +1,7 @@
 """A local client of a running daemon."""
 
 from collections.abc import Iterable, Sequence
-from ctypes import byref, c_bool, c_uint32, c_void_p, sizeof
+from ctypes import byref, c_bool, c_uint8, c_uint32, c_void_p, sizeof
 from dataclasses import dataclass
 
 from ._config_encoding import encode_strings
@@ -119,7 +119,7 @@ def open_client(config: ClientConfig) -> Client:
     encoded_config = mpdgram_client_config(
         struct_size=sizeof(mpdgram_client_config),
         socket_path=encode_text(config.socket_path),
-        channels=bytes(config.channels),
+        channels=(c_uint8 * len(config.channels))(*config.channels),
         channel_count=len(config.channels),
         robots=encode_strings(config.robots, "robots"),
         robot_count=len(config.robots),
