@@ -14,7 +14,7 @@ option(MPDGRAM_INSTALL "Generate the install rules" ${PROJECT_IS_TOP_LEVEL})
 option(MPDGRAM_USE_UNITY_BUILD "Compile the sources of a module together, which is faster" ON)
 # The fuzzers and sanitizers find memory errors and races. They are off because they slow the
 # program severalfold; .ci/run turns them on (journal/build-time.md). The comparisons need libsrt
-# and librist; turn them on to repeat the figures of docs/performance.md.
+# and librist; turn them on to repeat the figures of docs/measurements.md.
 option(MPDGRAM_BUILD_FUZZERS "Link the fuzzers with libFuzzer (needs Clang)" OFF)
 option(MPDGRAM_BUILD_COMPARISONS "Build the benchmarks of libsrt, librist and the kernel" OFF)
 set(MPDGRAM_SANITIZERS "" CACHE STRING "Value of -fsanitize, such as address,undefined or thread")

@@ -8,7 +8,7 @@ commands per second missed 6 to 20% in the 500 ms after a silent path death.
 
 Unless stated otherwise, figures are percent missed in the first 500 ms after the fast path dies, from the traffic and
 events of `scenarios/path-death/`. They are means of two or three of the seeds 21 to 23, which tuning used. Random loss is 0.2
-of each, and the sampling error is about 0.2, or 0.5 with 30 ms of jitter. `docs/results.md` has figures on other seeds.
+of each, and the sampling error is about 0.2, or 0.5 with 30 ms of jitter. `docs/measurements.md` has figures on other seeds.
 
 ## The timeout (6d58e0e)
 

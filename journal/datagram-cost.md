@@ -89,7 +89,7 @@ Check: one robot sent 4 Mbit/s in frames of 14 over loopback, and htb began to s
 | 8 Mbit/s | 100%, median 10.8 ms | 100%, median 10.8 ms |
 | 3 Mbit/s | 23% (17 to 26) | 20% (19 to 22) |
 
-The second row is poor either way, since 70% would fit. [Performance](../docs/performance.md#bursts) has the figures
+The second row is poor either way, since 70% would fit. [Performance](../docs/measurements.md#bursts) has the figures
 between machines: the sender saves a third, and the receiver nothing.
 
 ## The robot
@@ -142,4 +142,4 @@ ran at the same time on one machine with 8 cores and 150 robots each, and swappe
 
 One robot at 5,000 datagrams/s has a warm cache, and was at 1.09 (1.04 to 1.13). Prefetching only after 400 µs without
 input gave 1.05 (1.02 to 1.09). **Missed:** on a faster machine the robot is still 7 to 15% above 449e8c0
-([figures](../docs/performance.md#cpu-time-beside-release-020)), and the gain of prefetching there was not measured by itself.
+([figures](../docs/measurements.md#cpu-time-beside-release-020)), and the gain of prefetching there was not measured by itself.
