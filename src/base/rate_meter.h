@@ -16,6 +16,11 @@ class RateMeter {
     update_time_ = std::max(update_time_, now);
   }
 
+  void set_rate(TimePoint now, double rate) {
+    rate_ = rate;
+    update_time_ = now;
+  }
+
   [[nodiscard]] double get_rate(TimePoint now) const {
     // The first terms of the exponential series are enough, and much cheaper.
     const double age = std::max(to_seconds(now - update_time_), 0.0) / time_constant_;

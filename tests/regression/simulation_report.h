@@ -15,8 +15,8 @@ class Report {
  public:
   using Json = nlohmann::ordered_json;
 
-  explicit Report(const scenario::Scenario& scenario)
-      : json_(simulate_scenario(scenario, {.thread_count = 1}).value()) {
+  explicit Report(const scenario::Scenario& scenario, const TransportPolicy& policy = {})
+      : json_(simulate_scenario(scenario, {.policy = policy, .thread_count = 1}).value()) {
     EXPECT_EQ(checker::count_violations(json_), 0) << checker::format_summary(json_);
   }
 

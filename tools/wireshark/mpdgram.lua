@@ -272,11 +272,12 @@ option_parsers[125] = define_suboptions({
     define_integer("list_fragment.last", "Last", 1),
     define_bytes("list_fragment.data", "Encrypted data")),
   define_option("unsupported", "Unsupported Message", define_integer("unsupported.subtype", "Subtype", 1)),
-  define_option("move_intent", "Move Intent", define_integer("move_intent.is_moving", "Moving", 1)),
+  define_option("move_intent", "Move Intent", define_integer("move_intent.intent", "Intent", 1)),
   define_option("services", "Service Notice",
     define_integer("services.working", "Working", 4),
     define_integer("services.failing", "Failing", 4)),
   define_option("readers", "Reader Notice", define_bytes("readers.channels", "Channels")),
+  define_option("path_summaries", "Path Summaries", define_bytes("path_summaries.entries", "Entries")),
 })
 
 option_parsers[126] = define_option("handshake", "Handshake", define_bytes("handshake.data", "Data"))

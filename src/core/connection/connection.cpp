@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "core/connection/control_sender.h"
+#include "core/connection/path_inheritance.h"
 #include "core/connection/subflow_handshake.h"
 #include "core/connection/termination.h"
 
@@ -150,6 +151,24 @@ void Connection::advertise_addresses(TimePoint now, std::span<const SocketAddres
 void Connection::send_message(TimePoint now, const ControlMessage& message) {
   state_.outbox.queue_message(message);
   run_control_plane(now);
+}
+
+void Connection::permit_departure(TimePoint now) {
+  send_message(now, summarize_paths(now, state_));
+}
+
+void Connection::announce_intent(TimePoint now, wire::MoveIntent intent) {
+  state_.downlink_summaries.reset();
+  send_message(now, intent);
+}
+
+void Connection::inherit_paths(TimePoint now, const Connection& previous) {
+  const ConnectionState& source = previous.state_;
+  connection::inherit_paths(now, state_,
+                            translate_summaries(summarize_paths(now, source), source, state_));
+  if (source.downlink_summaries) {
+    send_message(now, translate_summaries(*source.downlink_summaries, source, state_));
+  }
 }
 
 void Connection::offer_gateway_list(std::shared_ptr<const PublishedGatewayList> list) {

@@ -93,7 +93,15 @@ class Connection {
     return state_.move_request;
   }
   void clear_move_request() { state_.move_request.reset(); }
-  [[nodiscard]] bool has_move_intent() const { return state_.move_intent.is_moving; }
+  [[nodiscard]] wire::MoveIntent get_move_intent() const { return state_.move_intent; }
+  /// Gateway only: answers MoveIntent::leave with the summaries of the downlink's paths.
+  void permit_departure(TimePoint now);
+  /// Robot only: returns true once that answer has arrived.
+  [[nodiscard]] bool is_departure_permitted() const { return state_.downlink_summaries != nullptr; }
+  /// Robot only: tells the gateway of `intent`, and forgets the answer to an earlier one.
+  void announce_intent(TimePoint now, wire::MoveIntent intent);
+  /// Robot only: has both ends start from what `previous` knows of each path.
+  void inherit_paths(TimePoint now, const Connection& previous);
   [[nodiscard]] wire::ServiceNotice get_service_notice() const { return state_.service_notice; }
   [[nodiscard]] std::optional<wire::ReaderNotice> poll_reader_notice() {
     return std::exchange(state_.reader_notice, std::nullopt);

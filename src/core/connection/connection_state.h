@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 
 #include "core/connection/address_table.h"
@@ -49,7 +50,9 @@ struct ConnectionState {
   AddressTable gateway_addresses;
   SharedSettings settings;
   std::optional<wire::MoveRequest> move_request;
-  wire::MoveIntent move_intent;
+  wire::MoveIntent move_intent = wire::MoveIntent::none;
+  /// On a robot: the answer to MoveIntent::leave, until it is polled.
+  std::unique_ptr<wire::PathSummaries> downlink_summaries;
   wire::ServiceNotice service_notice;
   std::optional<wire::ReaderNotice> reader_notice;  ///< Until it is polled.
   wire::PhaseNotice peer_phase;

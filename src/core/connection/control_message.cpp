@@ -26,6 +26,9 @@ struct SubjectVisitor {
   Subject operator()(const wire::ReaderNotice& /*message*/) const {
     return {Subject::Kind::readers};
   }
+  Subject operator()(const wire::PathSummaries& /*message*/) const {
+    return {Subject::Kind::path_summaries};
+  }
   Subject operator()(const wire::PhaseNotice& message) const {
     return {Subject::Kind::phase, static_cast<std::uint8_t>(message.is_for_downlink())};
   }

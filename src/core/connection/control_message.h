@@ -17,10 +17,11 @@ struct PriorityUpdate {
   std::uint8_t priority = 0;
 };
 
-using ControlMessage = std::variant<wire::MpAddAddress, wire::MpRemoveAddress, PriorityUpdate,
-                                    wire::Setting, wire::MoveRequest, wire::PhaseNotice,
-                                    wire::GatewayListId, wire::GatewayListFragment,
-                                    wire::MoveIntent, wire::ServiceNotice, wire::ReaderNotice>;
+using ControlMessage =
+    std::variant<wire::MpAddAddress, wire::MpRemoveAddress, PriorityUpdate, wire::Setting,
+                 wire::MoveRequest, wire::PhaseNotice, wire::GatewayListId,
+                 wire::GatewayListFragment, wire::MoveIntent, wire::ServiceNotice,
+                 wire::ReaderNotice, wire::PathSummaries>;
 
 /// What a message is about. It supersedes earlier messages with an equal subject.
 struct Subject {
@@ -32,6 +33,7 @@ struct Subject {
     phase,
     service,
     readers,
+    path_summaries,
     gateway_list
   };
 

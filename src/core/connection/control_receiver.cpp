@@ -1,5 +1,6 @@
 #include "core/connection/control_receiver.h"
 
+#include "core/connection/path_inheritance.h"
 #include "core/connection/subflow_handshake.h"
 #include "core/connection/termination.h"
 
@@ -55,6 +56,14 @@ struct MessageHandler {
   void operator()(const wire::ReaderNotice& message) const { state.reader_notice = message; }
   void operator()(const wire::PhaseNotice& message) const {
     (message.is_for_downlink() ? state.peer_downlink_phase : state.peer_phase) = message;
+  }
+
+  void operator()(const wire::PathSummaries& message) const {
+    if (state.is_robot()) {
+      state.downlink_summaries = std::make_unique<wire::PathSummaries>(message);
+    } else {
+      inherit_paths(now, state, message);
+    }
   }
 
   void operator()(const wire::GatewayListId& message) const {

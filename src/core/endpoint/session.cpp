@@ -104,6 +104,8 @@ void Session::update_state(TimePoint now) {
     update_downlink_phase(now);
     if (state_ == SessionState::connected) {
       update_reachability(now);
+      departure_gate_.update_state(now);
+      answer_move_intent(now);
       if (const auto notice = is_robot_ ? connection_.poll_reader_notice() : std::nullopt) {
         push_event(ReadChannels{list_channels(notice->channels)});
       }
@@ -151,7 +153,8 @@ void Session::activate(TimePoint now) {
 
 std::optional<RefusalReason> Session::send_batch(TimePoint now, SendId first_send_id, Batch batch,
                                                  const SendOptions& options) {
-  if (state_ != SessionState::connected || (is_downlink_ending_ && !is_robot_)) {
+  if (state_ != SessionState::connected || (is_downlink_ending_ && !is_robot_) ||
+      (departure_gate_.record_offer(now, batch, options.lifetime) && is_departing())) {
     return RefusalReason::not_connected;
   }
   latest_send_deadline_ =
@@ -262,6 +265,22 @@ void Session::update_downlink_phase(TimePoint now) {
   if (is_downlink_ending_ && !connection_.get_transfer().has_queued_datagrams()) {
     announce_phase(now, wire::Phase::finished);
   }
+}
+
+/// An operator selects the moment of its own switch, so its gateway need not wait.
+void Session::answer_move_intent(TimePoint now) {
+  if (is_robot_ || connection_.get_move_intent() != wire::MoveIntent::leave) {
+    is_departure_permitted_ = false;
+  } else if (!is_departure_permitted_ &&
+             (downlink_source_ != DownlinkSource::applications || departure_gate_.is_open(now))) {
+    is_departure_permitted_ = true;
+    connection_.permit_departure(now);
+  }
+}
+
+bool Session::is_departing() const {
+  return downlink_source_ == DownlinkSource::applications &&
+         (is_departure_permitted_ || connection_.get_peer_phase().phase == wire::Phase::leaving);
 }
 
 /// The datagrams of the next connection cannot wait for the deadline of one that was lost.

@@ -8,6 +8,7 @@
 #include "base/software_version.h"
 #include "core/connection/connection.h"
 #include "core/crypto/connection_secret.h"
+#include "core/endpoint/departure_gate.h"
 #include "core/endpoint/log_batcher.h"
 #include "core/endpoint/service_meter.h"
 
@@ -83,6 +84,7 @@ class Session {
   [[nodiscard]] bool has_received_last_datagram() const;
   [[nodiscard]] TimePoint get_latest_send_deadline() const { return latest_send_deadline_; }
   [[nodiscard]] bool is_reachable() const { return is_reachable_; }
+  [[nodiscard]] const DepartureGate& get_departure_gate() const { return departure_gate_; }
   [[nodiscard]] bool is_readable() const;
   /// Returns since when this end has waited for an answer from the peer, or kNever.
   [[nodiscard]] TimePoint get_silence_start() const;
@@ -134,6 +136,9 @@ class Session {
   void update_reachability(TimePoint now);
   void update_phase(TimePoint now);
   void update_downlink_phase(TimePoint now);
+  void answer_move_intent(TimePoint now);
+  /// Gateway only: returns true if an application may switch to the next gateway at any moment.
+  [[nodiscard]] bool is_departing() const;
   /// Gives up soon on the missing ones of the peer's `sent_count` datagrams.
   void limit_wait(TimePoint now, SequenceNumber sent_count);
   void announce_phase(TimePoint now, wire::Phase phase);
@@ -151,6 +156,7 @@ class Session {
   wire::Phase downlink_phase_ = wire::Phase::standby;
   DownlinkSource downlink_source_ = DownlinkSource::applications;
   bool is_downlink_ending_ = false;
+  bool is_departure_permitted_ = false;
   bool is_robot_;
   bool is_operator_;
   bool uses_previous_key_;
@@ -166,6 +172,7 @@ class Session {
   TimePoint latest_send_deadline_ = TimePoint::min();
   Duration silence_timeout_ = kSilenceTimeout;
   ServiceMeter service_meter_;
+  DepartureGate departure_gate_{connection_};
   connection::Connection connection_;
   std::optional<crypto::Tag> reset_token_;
   DatagramCounters refusals_;

@@ -46,14 +46,14 @@ class FeedbackExchange {
   }
   /// Returns when feedback last acknowledged a packet for the first time.
   [[nodiscard]] TimePoint get_progress_time() const { return progress_time_; }
+  [[nodiscard]] congestion::PathConditions make_conditions(TimePoint now,
+                                                           const path::Path& path) const;
 
  private:
   void predict_next_frame(estimation::PeerTime send_time);
   void request_report(TimePoint now, const path::Path& path, Duration delay);
   void sample_peer_clock(TimePoint now, const path::Path& path, estimation::PeerTime send_time,
                          std::optional<Duration> latest_wall_time);
-  [[nodiscard]] congestion::PathConditions make_conditions(TimePoint now,
-                                                           const path::Path& path) const;
   void handle_path_reports(TimePoint now, const path::Path& arrival_path,
                            PacketNumber acknowledgement_number, estimation::PeerTime send_time,
                            const wire::TransferOptions& options);

@@ -87,7 +87,8 @@ class GatewayCoreImpl final : public endpoint::BasicCore<GatewayCore> {
   [[nodiscard]] bool has_standby(PeerId robot) const override {
     const endpoint::Session* standby =
         robots_.contains(robot) ? get_sessions().find_session(robots_[robot].standby_id) : nullptr;
-    return standby != nullptr && standby->get_connection().has_move_intent();
+    return standby != nullptr &&
+           standby->get_connection().get_move_intent() == wire::MoveIntent::activate;
   }
 
   bool set_read_channels(TimePoint now, PeerId robot, const ChannelSet& channels) override {

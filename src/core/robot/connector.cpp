@@ -16,10 +16,6 @@ constexpr Duration kSoleGatewayDrainTime = kDrainJitter + 500ms;
 /// A connection that ends sooner than this defers its gateway, so that reconnects cannot spin.
 constexpr Duration kMinConnectionDuration = 2s;
 constexpr Duration kFailedGatewayDelay = 200ms;
-/// How long a planned move waits for the standby's other paths to join.
-constexpr Duration kStandbyJoinTimeout = 300ms;
-/// How much longer it waits for a moment at which the send queue is empty.
-constexpr Duration kQueueFlushTimeout = 50ms;
 /// A robot that has not reconnected by this time after a reset is in an outage, not in a move.
 constexpr Duration kMaxReconnectTime = 500ms;
 /// Held datagrams wait this long after Connected, so that a high-priority datagram with which the
@@ -135,7 +131,7 @@ void Connector::update_state(TimePoint now) {
     start_search(now);
   } else if (standby->get_state() == endpoint::SessionState::standby) {
     expected_rtt_ = standby->get_connection().get_rtt_range().min;
-    activation_time_ = get_activation_time(now, *standby);
+    activation_time_ = prepare_activation(now, *standby);
     if (now >= activation_time_) {
       activate_standby(now);
     }
@@ -311,7 +307,7 @@ void Connector::set_standby(TimePoint now, ConnectionId id) {
   sessions_.modify_session(now, id, [&](endpoint::Session& session) {
     latest_gateway_ = session.get_peer();
     if (cause_ != SearchCause::disconnected) {
-      session.get_connection().send_message(now, wire::MoveIntent{.is_moving = true});
+      session.get_connection().announce_intent(now, wire::MoveIntent::activate);
     }
   });
 }
@@ -319,11 +315,12 @@ void Connector::set_standby(TimePoint now, ConnectionId id) {
 void Connector::abort_standby(TimePoint now) {
   activation_time_ = kNever;
   if (const auto id = std::exchange(standby_id_, std::nullopt)) {
+    departure_.cancel(now, current_id_);
     sessions_.abort_session(now, *id, ResetReason::closed);
   }
 }
 
-TimePoint Connector::get_activation_time(TimePoint now, const endpoint::Session& standby) const {
+TimePoint Connector::prepare_activation(TimePoint now, const endpoint::Session& standby) {
   const endpoint::Session* current = sessions_.find_session(current_id_);
   if (current == nullptr) {
     return now;
@@ -331,13 +328,7 @@ TimePoint Connector::get_activation_time(TimePoint now, const endpoint::Session&
   if (cause_ == SearchCause::silence && !policy_.is_draining()) {
     return policy_.get_failure_time(*current, search_.get_evidence(), cause_time_);
   }
-  // A batch that waits in the old queue would block its channel on the new connection.
-  if (current->get_connection().get_transfer().has_queued_datagrams()) {
-    return latest_open_time_ + kStandbyJoinTimeout + kQueueFlushTimeout;
-  }
-  const bool has_all_paths = standby.get_connection().count_responsive_paths(now) >=
-                             current->get_connection().count_responsive_paths(now);
-  return has_all_paths ? now : latest_open_time_ + kStandbyJoinTimeout;
+  return departure_.prepare(now, *current, standby, latest_open_time_);
 }
 
 void Connector::activate_standby(TimePoint now) {
@@ -349,6 +340,7 @@ void Connector::activate_standby(TimePoint now) {
   if (is_failover) {
     sessions_.abort_session(now, old_id, ResetReason::gateway_failed);
   }
+  departure_.finish(now, old_id, current_id_);
   sessions_.modify_session(now, current_id_,
                            [&](endpoint::Session& session) { session.activate(now); });
   if (sessions_.find_session(old_id) != nullptr) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/robot/departure.h"
 #include "core/robot/handover.h"
 #include "core/robot/move_policy.h"
 #include "core/robot/permanent_standby.h"
@@ -55,8 +56,8 @@ class Connector {
   void update_permanent_standby(TimePoint now);
   void set_standby(TimePoint now, ConnectionId id);
   void abort_standby(TimePoint now);
-  [[nodiscard]] TimePoint get_activation_time(TimePoint now,
-                                              const endpoint::Session& standby) const;
+  /// Returns `now` if `standby` is to be activated, and otherwise when to call again.
+  [[nodiscard]] TimePoint prepare_activation(TimePoint now, const endpoint::Session& standby);
   void activate_standby(TimePoint now);
 
   const RobotCoreConfig& config_;
@@ -76,6 +77,7 @@ class Connector {
   TimePoint latest_open_time_;
   Duration expected_rtt_{};
   MovePolicy policy_;
+  Departure departure_{sessions_};
   Handover handover_;
   PermanentStandby permanent_standby_;
   GatewaySearch search_;

@@ -71,7 +71,8 @@ std::optional<PeerId> PermanentStandby::update_state(TimePoint now, bool is_alar
   }
   if (has_changed) {
     sessions_.modify_session(now, *id_, [&](endpoint::Session& standby) {
-      standby.get_connection().send_message(now, wire::MoveIntent{is_alarmed});
+      standby.get_connection().announce_intent(
+          now, is_alarmed ? wire::MoveIntent::activate : wire::MoveIntent::none);
     });
   }
   return std::nullopt;

@@ -2,6 +2,7 @@
 
 #include "core/wire/suboption_codec.h"
 
+#include <algorithm>
 #include <climits>
 
 namespace mpdgram::wire {
@@ -111,12 +112,11 @@ bool read_fields(UnsupportedMessage& option, ByteReader& reader) {
 }
 
 void write_fields(const MoveIntent& option, ByteWriter& writer) {
-  writer.write_integer<1>(option.is_moving ? 1 : 0);
+  writer.write_integer<1>(static_cast<std::uint8_t>(option));
 }
 bool read_fields(MoveIntent& option, ByteReader& reader) {
-  const auto flag = reader.read_integer<unsigned, 1>();
-  option.is_moving = flag == 1;
-  return flag <= 1;
+  option = reader.read_integer<MoveIntent>();
+  return option <= MoveIntent::leave;
 }
 
 void write_fields(const ServiceNotice& option, ByteWriter& writer) {
@@ -138,6 +138,30 @@ bool read_fields(ReaderNotice& option, ByteReader& reader) {
     option.channels |= ChannelSet{reader.read_integer<std::uint8_t>()} << channel;
   }
   return true;
+}
+
+void write_fields(const PathSummaries& option, ByteWriter& writer) {
+  for (const auto& [subflow_id, link, limit] : option.paths) {
+    writer.write_integer<2>(subflow_id);
+    writer.write_integer<4>(link.rate);
+    writer.write_integer<4>(link.measured_microseconds);
+    writer.write_integer<4>(link.throughput);
+    writer.write_integer<1>(static_cast<std::uint8_t>(limit.kind));
+    writer.write_integer<4>(limit.rate);
+    writer.write_integer<4>(limit.size);
+  }
+}
+bool read_fields(PathSummaries& option, ByteReader& reader) {
+  const auto read_number = [&] { return reader.read_integer<std::uint32_t>(); };
+  while (reader.get_remaining_size() > 0 && option.paths.size() < kMaxSubflows) {
+    option.paths.push_back(
+        {reader.read_integer<std::uint16_t>(),
+         {read_number(), read_number(), read_number()},
+         {reader.read_integer<LimitSummary::Kind>(), read_number(), read_number()}});
+  }
+  return std::ranges::all_of(option.paths, [](const PathSummary& path) {
+    return path.limit.kind <= LimitSummary::Kind::window;
+  });
 }
 
 }  // namespace

@@ -10,6 +10,7 @@
 
 #include "base/channel_set.h"
 #include "core/wire/options.h"
+#include "core/wire/path_summary.h"
 #include "mpdgram/events.h"
 #include "mpdgram/policy.h"
 
@@ -109,10 +110,11 @@ struct UnsupportedMessage {
   friend bool operator==(const UnsupportedMessage&, const UnsupportedMessage&) = default;
 };
 
-/// Whether the robot is about to activate this standby connection, or only keeps it ready.
-struct MoveIntent {
-  bool is_moving = false;
-  friend bool operator==(const MoveIntent&, const MoveIntent&) = default;
+/// What the robot is about to do with this connection.
+enum class MoveIntent : std::uint8_t {
+  none,
+  activate,
+  leave,  ///< The gateway answers with PathSummaries once its send queue allows the move.
 };
 
 /// A set of the services that a gateway provides, one per bit.
@@ -142,9 +144,10 @@ struct ReaderNotice {
 };
 
 /// The index of each alternative is its subtype.
-using ControlOption = std::variant<SubflowNumber, PathInfo, AddressChallenge, Setting, MoveRequest,
-                                   CloseReason, PhaseNotice, GatewayListId, GatewayListFragment,
-                                   UnsupportedMessage, MoveIntent, ServiceNotice, ReaderNotice>;
+using ControlOption =
+    std::variant<SubflowNumber, PathInfo, AddressChallenge, Setting, MoveRequest, CloseReason,
+                 PhaseNotice, GatewayListId, GatewayListFragment, UnsupportedMessage, MoveIntent,
+                 ServiceNotice, ReaderNotice, PathSummaries>;
 
 void encode_option(const ControlOption& option, ByteWriter& writer);
 /// Returns nothing if `option` has another type, an unknown subtype or an invalid value.

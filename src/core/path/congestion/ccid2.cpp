@@ -60,4 +60,17 @@ SendLimit Ccid2::get_limit(TimePoint now, Priority /*priority*/,
           .has_window = pipe < static_cast<std::size_t>(window_) || has_timed_out(now)};
 }
 
+wire::LimitSummary Ccid2::summarize_limit(TimePoint now) const {
+  return {.kind = wire::LimitSummary::Kind::window,
+          .size = wire::to_summary_field((has_timed_out(now) ? 0 : window_) * kSegmentSize)};
+}
+
+/// As in RFC 9040, the window is that of the previous connection between the same host and link.
+void Ccid2::inherit_limit(const PathConditions& path, const wire::LimitSummary& limit) {
+  if (limit.kind == wire::LimitSummary::Kind::window) {
+    window_ = std::max(limit.size / kSegmentSize, kInitialWindow);
+    timer_start_ = path.now;
+  }
+}
+
 }  // namespace mpdgram::congestion

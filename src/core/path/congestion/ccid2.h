@@ -18,6 +18,8 @@ class Ccid2 final : public Controller {
   [[nodiscard]] double get_rate_limit(TimePoint /*now*/, Duration rtt) const override {
     return window_ * kSegmentSize / to_seconds(rtt);
   }
+  [[nodiscard]] wire::LimitSummary summarize_limit(TimePoint now) const override;
+  void inherit_limit(const PathConditions& path, const wire::LimitSummary& limit) override;
 
  private:
   static constexpr double kInitialWindow = 3;

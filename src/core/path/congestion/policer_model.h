@@ -19,6 +19,7 @@ class PolicerModel {
   /// In bytes per second.
   [[nodiscard]] double get_rate() const { return rate_; }
   [[nodiscard]] double get_measured_rate() const { return measured_rate_; }
+  [[nodiscard]] double get_depth() const { return depth_; }
   /// Returns the bytes that `priority` may send at `now`, which may be negative.
   [[nodiscard]] double get_credit(TimePoint now, Priority priority) const;
 

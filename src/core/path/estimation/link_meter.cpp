@@ -78,6 +78,13 @@ void LinkMeter::measure_rate(const Sample& sample, Duration wait) {
   mean_.seconds = std::min(mean_.seconds, mean_.bytes / get_min_rate(sample.time));
 }
 
+void LinkMeter::set_rate(TimePoint now, double rate, double seconds) {
+  const double recent_seconds = std::min(seconds, to_seconds(kRecentMemory));
+  recent_ = {recent_seconds, recent_seconds * rate};
+  mean_ = {seconds, seconds * rate};
+  sample_time_ = test_time_ = now;
+}
+
 double LinkMeter::get_error_seconds(TimePoint now) const {
   return to_seconds(jitter_range_ + 1ms) / compute_retention(now - sample_time_, kRecentLifetime);
 }

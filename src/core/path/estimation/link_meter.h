@@ -29,10 +29,13 @@ class LinkMeter {
 
   /// Returns true if the packet waited for its predecessor.
   bool add_sample(const Sample& sample);
+  /// Replaces the samples by `seconds` of busy time at `rate`.
+  void set_rate(TimePoint now, double rate, double seconds);
 
   /// Return the rate in bytes per second, now and over the long trains.
   [[nodiscard]] double get_rate(TimePoint now) const;
   [[nodiscard]] double get_mean_rate() const { return 1 / mean_.get_time_per_byte(); }
+  [[nodiscard]] double get_measured_seconds() const { return mean_.seconds; }
   /// Returns the lower end of the interval.
   [[nodiscard]] double get_min_rate(TimePoint now) const {
     return 1 / recent_.get_time_per_byte(get_error_seconds(now));

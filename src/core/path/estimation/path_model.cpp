@@ -109,4 +109,17 @@ double PathModel::get_source_rate(TimePoint now) const {
                    kUnprovenSourceRate + kSourceThroughputFactor * throughput_.get_rate(now)});
 }
 
+wire::LinkSummary PathModel::summarize_link(TimePoint now) const {
+  return {wire::to_summary_field(link_.get_rate(now)),
+          wire::to_summary_field(is_measured(now) ? 1e6 * link_.get_measured_seconds() : 0),
+          wire::to_summary_field(throughput_.get_rate(now))};
+}
+
+void PathModel::inherit_link(TimePoint now, const wire::LinkSummary& summary) {
+  if (summary.rate > 0 && summary.measured_microseconds > 0) {
+    link_.set_rate(now, summary.rate, summary.measured_microseconds / 1e6);
+  }
+  throughput_.set_rate(now, summary.throughput);
+}
+
 }  // namespace mpdgram::estimation

@@ -3,6 +3,7 @@
 #include "core/path/estimation/filters.h"
 #include "core/path/estimation/link_meter.h"
 #include "core/path/estimation/sent_packets.h"
+#include "core/wire/path_summary.h"
 
 namespace mpdgram::estimation {
 
@@ -21,6 +22,9 @@ class PathModel {
   void predict_outstanding(TimePoint now, SentPackets& packets, PeerTime report_time);
   /// Sets the expected arrival of `packet`, which follows all packets predicted so far.
   void predict_next(SentPacket& packet);
+  /// These pass the knowledge of the link to the next connection of a planned move.
+  [[nodiscard]] wire::LinkSummary summarize_link(TimePoint now) const;
+  void inherit_link(TimePoint now, const wire::LinkSummary& summary);
 
   /// Returns for how long the link is busy with the subflow's own packets.
   [[nodiscard]] Duration get_backlog(TimePoint now) const {

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "core/connection/connection.h"
+
+namespace mpdgram::endpoint {
+
+/// Selects the moment at which a connection's sending direction can pass to another connection.
+///
+/// A receiver delivers nothing from the old connection after a datagram of the new one, which can
+/// wait only for its own lifetime. So the old send queue must be short at the switch: it must drain
+/// within the shortest lifetime that the application uses. See journal/planned-moves.md.
+class DepartureGate {
+ public:
+  /// `connection` must outlive the gate.
+  explicit DepartureGate(const connection::Connection& connection) : connection_(connection) {}
+
+  /// Call it before each batch is offered to the connection. Returns true if `batch` would make the
+  /// queue long.
+  [[nodiscard]] bool record_offer(TimePoint now, Batch batch, Duration lifetime);
+  /// Call it after every input to the connection.
+  void update_state(TimePoint now);
+  [[nodiscard]] bool has_long_queue() const { return has_long_queue_; }
+  /// Returns true if the queue is short, and has either just become so or is expected to stay so.
+  [[nodiscard]] bool is_open(TimePoint now) const;
+
+ private:
+  [[nodiscard]] bool is_queue_long(TimePoint now, std::size_t additional_bytes) const;
+
+  const connection::Connection& connection_;
+  Duration min_lifetime_ = kMaxLifetime;
+  bool has_long_queue_ = false;
+  TimePoint long_queue_end_time_ = kDistantPast;
+  /// When the latest batch made the queue long, and the time since the one before.
+  TimePoint long_batch_time_ = kDistantPast;
+  Duration long_batch_interval_{};
+};
+
+}  // namespace mpdgram::endpoint

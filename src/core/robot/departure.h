@@ -1,0 +1,34 @@
+#pragma once
+
+#include "core/endpoint/session_table.h"
+
+namespace mpdgram::robot {
+
+/// Prepares a planned move, so that Handover finds a short send queue at both ends of the old
+/// connection, and the new one knows its paths.
+///
+/// Once the standby has all paths, the robot tells its gateway that it is about to leave. The
+/// gateway answers when its DepartureGate is open, and keeps its queue short from then on.
+class Departure {
+ public:
+  explicit Departure(endpoint::SessionTable& sessions) : sessions_(sessions) {}
+
+  /// Call it after every input to either session. `standby` was opened at `open_time`. Returns
+  /// `now` if the move can begin, and otherwise when to call again at the latest.
+  [[nodiscard]] TimePoint prepare(TimePoint now, const endpoint::Session& current,
+                                  const endpoint::Session& standby, TimePoint open_time);
+  /// Tells the gateway of `current_id` that the robot stays.
+  void cancel(TimePoint now, ConnectionId current_id);
+  /// Has `new_id` inherit the paths of `old_id`, if that session still exists.
+  void finish(TimePoint now, ConnectionId old_id, ConnectionId new_id);
+
+ private:
+  void announce_intent(TimePoint now, ConnectionId id, wire::MoveIntent intent);
+
+  endpoint::SessionTable& sessions_;
+  bool has_announced_ = false;
+  /// When the move begins although the robot's send queue is not empty.
+  TimePoint flush_deadline_ = kNever;
+};
+
+}  // namespace mpdgram::robot

@@ -1,0 +1,52 @@
+#pragma once
+
+// What a connection has learned about the sending direction of its paths. In a planned move, the
+// next connection starts from it. Rates are in bytes per second.
+
+#include <algorithm>
+#include <cstdint>
+
+#include <boost/container/static_vector.hpp>
+
+#include "base/path_slot.h"
+
+namespace mpdgram::wire {
+
+/// Converts a non-negative `value` to a field of a summary, with saturation.
+[[nodiscard]] constexpr std::uint32_t to_summary_field(double value) {
+  return static_cast<std::uint32_t>(std::min<double>(value, UINT32_MAX));
+}
+
+struct LinkSummary {
+  std::uint32_t rate = 0;
+  /// The link's busy time over which `rate` was measured. 0: it is unknown.
+  std::uint32_t measured_microseconds = 0;
+  std::uint32_t throughput = 0;
+  friend bool operator==(const LinkSummary&, const LinkSummary&) = default;
+};
+
+/// The limit of a congestion controller.
+struct LimitSummary {
+  enum class Kind : std::uint8_t { none, congested, policed, window };
+
+  Kind kind = Kind::none;
+  std::uint32_t rate = 0;
+  /// In bytes: the depth of a policer's bucket, or the congestion window.
+  std::uint32_t size = 0;
+  friend bool operator==(const LimitSummary&, const LimitSummary&) = default;
+};
+
+struct PathSummary {
+  std::uint16_t subflow_id = 0;
+  LinkSummary link;
+  LimitSummary limit;
+  friend bool operator==(const PathSummary&, const PathSummary&) = default;
+};
+
+/// From the gateway that a robot is about to leave, and then from the robot to the next one.
+struct PathSummaries {
+  boost::container::static_vector<PathSummary, kMaxSubflows> paths;
+  friend bool operator==(const PathSummaries&, const PathSummaries&) = default;
+};
+
+}  // namespace mpdgram::wire

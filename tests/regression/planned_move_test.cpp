@@ -1,0 +1,87 @@
+// Planned moves in virtual time. Report fails a test on any violation, such as a move's loss.
+
+#include <fmt/format.h>
+
+#include "lab/scenario/loader.h"
+#include "regression/simulation_report.h"
+
+namespace mpdgram::simulator {
+namespace {
+
+Report simulate_text(const std::string& text, CongestionKind kind = CongestionKind::delay_target) {
+  return Report{scenario::parse_scenario(text, "move.toml").value(), {.congestion = kind}};
+}
+
+/// Ten robots offer twice what `network` carries. Returns the datagrams that were sent in vain.
+double count_wasted_datagrams(std::string_view network, std::string_view events) {
+  const Report report = simulate_text(fmt::format(R"(duration_s = 8
+warmup_s = 5
+robots = 10
+gateways = 2
+traffic = [{{priority = "high", rate_pps = 50, size_bytes = 100}},
+           {{priority = "low", rate_pps = 200, size_bytes = 1200, burst = 7}}]
+event = [{}]
+{})",
+                                                  events, network));
+  return (report.get_number("/offered") * (1 - report.get_on_time_ratio())) -
+         report.get_number("/refused");
+}
+
+TEST(PlannedMoveTest, KeepsRateLimitOfPolicerAndOfSharedBottleneck) {
+  for (const std::string_view network :
+       {"path = [{name = 'lte', delay_ms = 20, policer_mbps = 1}]",
+        "bottleneck = [{name = 'backhaul', rate_mbps = 10}]\n"
+        "path = [{name = 'lte', delay_ms = 20, via = ['backhaul']}]"}) {
+    EXPECT_LT(count_wasted_datagrams(network, "{at_s = 5, gateway = 0, action = 'drain'}"),
+              count_wasted_datagrams(network, "") + 30)
+        << network;
+  }
+}
+
+struct MessageCase {
+  std::string_view direction;
+  std::string_view peer;
+  double rate_mbps = 0;
+  double messages_per_second = 0;
+};
+
+/// One robot has 50 commands and 200 sensor datagrams per second, and the `traffic` besides. Its
+/// first gateway drains `delay_ms` after the third second.
+std::string make_drain_scenario(std::string_view peer, double rate_mbps, int delay_ms,
+                                std::string_view traffic) {
+  return fmt::format(R"(duration_s = 7.5
+warmup_s = 2
+gateways = 2
+path = [{{name = "lte", delay_ms = 25, rate_mbps = {1}}}]
+operator = [{{name = "driver", delay_ms = 20{2}}}]
+traffic = [{{direction = "down", peer = "{0}", priority = "high", rate_pps = 50, size_bytes = 100}},
+           {{peer = "{0}", rate_pps = 200, size_bytes = 1000}}, {3}]
+event = [{{at_s = {4}, gateway = 0, action = "drain"}}])",
+                     peer, rate_mbps, peer == "operator" ? "" : ", start_s = 1000", traffic,
+                     3 + (delay_ms / 1000.0));
+}
+
+TEST(PlannedMoveTest, KeepsWindowOfCcid2) {
+  const Report report =
+      simulate_text(make_drain_scenario("gateway", 20, 0, ""), CongestionKind::ccid2);
+  EXPECT_EQ(report.get_value("/takeovers/planned_moves"), 1);
+}
+
+using LongMessageMoveTest = testing::TestWithParam<MessageCase>;
+INSTANTIATE_TEST_SUITE_P(Sources, LongMessageMoveTest,
+                         testing::Values(MessageCase{"down", "gateway", 8, 2}));
+
+TEST_P(LongMessageMoveTest, LosesNothingAtAnyPhaseOfTheMessages) {
+  const auto [direction, peer, rate_mbps, messages_per_second] = GetParam();
+  const std::string messages = fmt::format(
+      "{{direction = '{}', peer = '{}', rate_pps = {}, size_bytes = 200000, lifetime_ms = 1500}}",
+      direction, peer, messages_per_second);
+  for (int delay_ms = 0; delay_ms < 600; delay_ms += 60) {
+    SCOPED_TRACE(delay_ms);
+    const Report report = simulate_text(make_drain_scenario(peer, rate_mbps, delay_ms, messages));
+    EXPECT_EQ(report.get_value("/takeovers/planned_moves"), 1);
+  }
+}
+
+}  // namespace
+}  // namespace mpdgram::simulator
