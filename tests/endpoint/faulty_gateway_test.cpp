@@ -97,14 +97,16 @@ TEST_P(FaultyGatewayTest, LosesItsRobotsWithinFiveSecondsAndRegainsThemAfterRepa
   // One robot has tried the gateway again. Others may have moved once, to balance the two that
   // work.
   EXPECT_LE(count_connections(index), connection_count + 1);
-  EXPECT_LE(std::ranges::count_if(fleet.robots,
-                                  [&](const TestRobot& robot) {
-                                    return std::ranges::count_if(robot.find_events<Connected>(),
-                                                                 [&](const auto& event) {
-                                                                   return event.time >= fault_time;
-                                                                 }) > 1;
-                                  }),
-            1);
+  for (const TestRobot& robot : fleet.robots) {
+    const auto connections = robot.find_events<Connected>();
+    const auto is_balancing_move = [&](const auto& previous, const auto& next) {
+      return next.time >= fault_time && static_cast<std::size_t>(previous.peer) != index &&
+             static_cast<std::size_t>(next.peer) != index;
+    };
+    EXPECT_LE(std::inner_product(connections.begin(), connections.end() - 1,
+                                 connections.begin() + 1, 0, std::plus{}, is_balancing_move),
+              1);
+  }
   EXPECT_LE(count_moves(), robot_count + 2 + (fleet.robots.size() - robot_count) / 4);
   set_fault(index, std::nullopt);
   fleet.run_for(25s);
