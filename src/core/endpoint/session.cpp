@@ -20,6 +20,9 @@ constexpr Duration kOutcomeTimeout = 1s;
 constexpr Duration kClosingCommitInterval = 20ms;
 /// Datagrams may arrive this long after the notice that follows them, even on short paths.
 constexpr Duration kMinFlushTime = 40ms;
+/// A robot that moves holds a datagram with the default lifetime for over this less a round trip.
+constexpr Duration kMaxHoldTime = 115ms;
+constexpr Duration kJitterMargin = 5ms;
 
 }  // namespace
 
@@ -285,8 +288,13 @@ bool Session::is_departing() const {
 
 /// The datagrams of the next connection cannot wait for the deadline of one that was lost.
 void Session::limit_wait(TimePoint now, SequenceNumber sent_count) {
-  connection_.get_transfer().limit_wait(
-      now, sent_count, now + std::max(connection_.get_rtt_range().max, kMinFlushTime));
+  const auto [min_rtt, max_rtt] = connection_.get_rtt_range();
+  Duration wait = std::max(max_rtt, kMinFlushTime);
+  if (!is_robot_) {  // A distant robot can hold its next datagrams only briefly.
+    wait =
+        std::min(wait, std::max(kMaxHoldTime - min_rtt, (max_rtt - min_rtt) / 2 + kJitterMargin));
+  }
+  connection_.get_transfer().limit_wait(now, sent_count, now + wait);
 }
 
 void Session::announce_phase(TimePoint now, wire::Phase phase) {
