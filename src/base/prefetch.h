@@ -14,6 +14,7 @@ inline void prefetch_range(const void* begin, const void* end) {
   assert(begin < end);
   const auto* const bytes = static_cast<const char*>(begin);
   const auto size = static_cast<std::size_t>(static_cast<const char*>(end) - bytes);
+#pragma GCC unroll 4
   for (std::size_t offset = 0; offset < size; offset += kCacheLineSize) {
     __builtin_prefetch(bytes + offset);
     asm volatile("");  // GCC removes a loop whose only effect is a prefetch.

@@ -30,7 +30,10 @@ void Connection::prefetch_linked_state(const wire::PacketHeader& header) const {
 
 void Connection::prefetch_send_state() const {
   for (const Path* path : state_.paths.list_paths()) {
-    prefetch_object(*path);
+    // The keys are large, and only one of them is needed.
+    prefetch_members(path->identity, path->routes);
+    path->machine.prefetch_state();
+    prefetch_object(path->is_in_service);
   }
   state_.transfer.prefetch_send_state();
 }
