@@ -22,24 +22,17 @@ class SendQueueTest : public testing::Test {
     std::vector<Payload> payloads(sizes.size());
     std::ranges::transform(sizes, payloads.begin(),
                            [&](std::size_t size) { return Payload{bytes}.first(size); });
-    queue.push_batch({},
-                     {.next_send_id = send_id,
-                      .remaining_count = sizes.size(),
-                      .deadline = TimePoint{options.lifetime},
-                      .lifetime = options.lifetime,
-                      .channel = options.channel,
-                      .subchannel = options.subchannel,
-                      .priority = options.priority},
-                     payloads, pool);
+    queue.push_batch({}, {{}, send_id, payloads, options}, payloads, options, pool);
   }
 
-  QueuedBatch& get_next_batch() { return *queue.list_next_batches().at(0); }
+  ChannelQueue& get_next_channel() { return *queue.list_next_channels().at(0); }
+  QueuedBatch& get_next_batch() { return get_next_channel().get_oldest_batch(); }
 
   std::vector<SendId> pop_all() {
     std::vector<SendId> ids;
     while (!queue.empty()) {
       ids.push_back(get_next_batch().next_send_id);
-      queue.pop_payload(get_next_batch());
+      queue.pop_payload(get_next_channel());
     }
     return ids;
   }
@@ -52,10 +45,10 @@ TEST_F(SendQueueTest, BatchesOfOnePriorityLeaveInOrder) {
   push_batch(10, kVideo, {100, 200});
   push_batch(20, {.channel = 4, .priority = Priority::low}, {300});
   for (const auto& [send_id, size] : {std::pair{10U, 100U}, {11U, 200U}, {20U, 300U}}) {
-    ASSERT_EQ(queue.list_next_batches().size(), 1U);
+    ASSERT_EQ(queue.list_next_channels().size(), 1U);
     EXPECT_EQ(get_next_batch().next_send_id, send_id);
     EXPECT_EQ(get_next_batch().is_first_datagram, send_id != 11);
-    EXPECT_EQ(queue.pop_payload(get_next_batch())->get_payload().size(), size);
+    EXPECT_EQ(queue.pop_payload(get_next_channel())->get_payload().size(), size);
   }
   EXPECT_TRUE(queue.empty());
 }
@@ -73,21 +66,22 @@ TEST_F(SendQueueTest, BatchPassesNoEarlierOneOfItsSubchannel) {
   push_batch(1, {.channel = 1, .priority = Priority::low, .subchannel = 1});
   push_batch(2, {.channel = 1, .priority = Priority::low, .lifetime = kMaxLifetime});
   push_batch(3, kControl);
-  EXPECT_EQ(queue.find_first_to_preempt().next_send_id, 2U);
-  EXPECT_EQ(queue.find_first_to_preempt().preemption_time, TimePoint{kDefaultLifetime / 3});
+  EXPECT_EQ(queue.find_channel(kSensor)->get_preemption_time(), kNever);
+  EXPECT_EQ(queue.find_channel(kControl)->get_oldest_batch().next_send_id, 2U);
+  EXPECT_EQ(queue.find_channel(kControl)->get_preemption_time(), TimePoint{kDefaultLifetime / 3});
   EXPECT_THAT(pop_all(), ElementsAre(2U, 3U, 0U, 1U));
 }
 
 TEST_F(SendQueueTest, LowerPriorityIsNotOfferedWhileItsChannelWaits) {
   push_batch(0, kControl);
   push_batch(1, {.channel = 1});
-  EXPECT_EQ(queue.list_next_batches().size(), 1U);
-  EXPECT_EQ(queue.find_first_to_preempt().preemption_time, kNever);
+  EXPECT_EQ(queue.list_next_channels().size(), 1U);
+  EXPECT_EQ(get_next_channel().get_preemption_time(), kNever);
 }
 
 TEST_F(SendQueueTest, OnlyAnotherPriorityComesBetweenDatagramsOfBatch) {
   push_batch(0, {.channel = 4, .lifetime = kMaxLifetime}, {100, 100});
-  queue.pop_payload(get_next_batch());
+  queue.pop_payload(get_next_channel());
   push_batch(2, kSensor);
   push_batch(3, kControl);
   EXPECT_THAT(pop_all(), ElementsAre(3U, 1U, 2U));
@@ -99,7 +93,7 @@ TEST_F(SendQueueTest, ByteCountIncludesHigherPriorities) {
   EXPECT_EQ(queue.get_bytes(Priority::high), 0);
   EXPECT_EQ(queue.get_bytes(Priority::normal), 100 + wire::kDataPacketOverhead);
   EXPECT_EQ(queue.get_bytes(Priority::low), 1100 + 2 * wire::kDataPacketOverhead);
-  queue.pop_payload(get_next_batch());
+  queue.pop_payload(get_next_channel());
   EXPECT_EQ(queue.get_bytes(Priority::normal), 0);
   EXPECT_EQ(queue.get_bytes(Priority::low), 1000 + wire::kDataPacketOverhead);
 }
@@ -130,14 +124,14 @@ TEST_F(SendQueueTest, EmptyPayloadKeepsQueueNonEmpty) {
 
 TEST_F(SendQueueTest, FragmentsConsumeMessageFromItsStart) {
   push_batch(0, kSensor, {2500, 50});
-  QueuedBatch& batch = get_next_batch();
-  queue.advance_offset(batch, 1000);
-  queue.advance_offset(batch, 1000);
-  EXPECT_EQ(queue.get_remaining_payload(batch).size(), 500);
-  EXPECT_EQ(queue.get_remaining_payload(batch).front(), std::byte{2000 % 256});
+  ChannelQueue& channel = get_next_channel();
+  channel.advance_offset(1000);
+  channel.advance_offset(1000);
+  EXPECT_EQ(channel.get_remaining_payload().size(), 500);
+  EXPECT_EQ(channel.get_remaining_payload().front(), std::byte{2000 % 256});
   EXPECT_EQ(queue.get_bytes(Priority::low), 550 + 2 * wire::kDataPacketOverhead);
-  queue.pop_payload(batch);
-  EXPECT_EQ(queue.get_remaining_payload(batch).size(), 50);
+  queue.pop_payload(channel);
+  EXPECT_EQ(channel.get_remaining_payload().size(), 50);
   EXPECT_EQ(queue.get_bytes(Priority::low), 50 + wire::kDataPacketOverhead);
 }
 

@@ -2,47 +2,49 @@
 
 namespace mpdgram::send {
 
-void Fragmenter::take_payload(TimePoint now, QueuedBatch& batch, const path::Path& path,
+void Fragmenter::take_payload(TimePoint now, ChannelQueue& channel, const path::Path& path,
                               path::OutgoingPacket& packet) {
+  QueuedBatch& batch = channel.get_oldest_batch();
   wire::DatagramOption& option = *packet.options.datagram;
   // A packet that names its own path for an abandoned message proves that one's loss at once.
   std::ranges::transform(predecessor_slots_, option.predecessor_slots.begin(),
                          [&](std::optional<PathSlot> slot) { return slot.value_or(path.slot); });
   packet.record.send_id = batch.next_send_id;
   Payload& payload = packet.payload;
-  payload = queue_.get_remaining_payload(batch);
-  if (batch.has_partial_message() || payload.size() > path.get_max_payload_size()) {
-    PartialMessage& message = batch.message;
-    if (!batch.has_partial_message()) {
-      message.number = next_message_number_++;
+  payload = channel.get_remaining_payload();
+  if (batch.offset > 0 || payload.size() > path.get_max_payload_size()) {
+    if (batch.offset == 0) {
+      batch.message_number = next_message_number_++;
+      batch.message_slots.reset();
       outcomes_.record_first_fragment(batch.next_send_id);
     }
-    option.fragment = {message.offset, static_cast<std::uint32_t>(message.offset + payload.size()),
-                       message.slots.set(path.slot), message.number};
+    option.fragment = {batch.offset, static_cast<std::uint32_t>(batch.offset + payload.size()),
+                       batch.message_slots.set(path.slot), batch.message_number};
     if (const std::size_t size = path.get_max_payload_size() - wire::kFragmentOverhead;
         size < payload.size()) {
       payload = payload.first(size);
       packet.datagram_sequence = outcomes_.get_next_sequence();
-      queue_.advance_offset(batch, size);
+      channel.advance_offset(size);
       return;
     }
   }
   packet.datagram_sequence =
       outcomes_.record_transmission(now, batch.next_send_id, batch.next_token);
-  transmitted_payload_ = queue_.pop_payload(batch);
+  transmitted_payload_ = queue_.pop_payload(channel);
   record_predecessor(path.slot);
 }
 
-void Fragmenter::drop_batch(TimePoint now, QueuedBatch& batch, RefusalReason reason) {
+void Fragmenter::drop_batch(TimePoint now, ChannelQueue& channel, RefusalReason reason) {
+  const QueuedBatch& batch = channel.get_oldest_batch();
   for (std::size_t count = batch.remaining_count; count > 0; --count) {
-    if (batch.has_partial_message()) {
+    if (batch.offset > 0) {
       outcomes_.report_loss(
           outcomes_.record_transmission(now, batch.next_send_id, batch.next_token), 1);
       record_predecessor(std::nullopt);
     } else {
       outcomes_.record_refusal(batch.next_send_id, reason, batch.next_token);
     }
-    queue_.pop_payload(batch);
+    queue_.pop_payload(channel);
   }
 }
 

@@ -12,13 +12,14 @@ class Fragmenter {
  public:
   Fragmenter(SendQueue& queue, OutcomeTracker& outcomes) : queue_(queue), outcomes_(outcomes) {}
 
-  /// Moves as much of the next datagram of `batch` to `packet` as `path` carries. Sets its
-  /// identifiers, and the fragment and the predecessors in its Datagram option. May remove `batch`.
-  void take_payload(TimePoint now, QueuedBatch& batch, const path::Path& path,
+  /// Moves as much of the next datagram of `channel` to `packet` as `path` carries. Sets its
+  /// identifiers, and the fragment and the predecessors in its Datagram option.
+  void take_payload(TimePoint now, ChannelQueue& channel, const path::Path& path,
                     path::OutgoingPacket& packet);
-  /// Removes `batch`, and refuses its datagrams for `reason`. A partly transmitted message cannot
-  /// be refused: it takes a sequence number, so it becomes a gap and its outcome is unknown.
-  void drop_batch(TimePoint now, QueuedBatch& batch, RefusalReason reason);
+  /// Removes the oldest batch of `channel`, and refuses its datagrams for `reason`. A partly
+  /// transmitted message cannot be refused: it takes a sequence number, so it becomes a gap and its
+  /// outcome is unknown.
+  void drop_batch(TimePoint now, ChannelQueue& channel, RefusalReason reason);
 
  private:
   void record_predecessor(std::optional<PathSlot> slot);

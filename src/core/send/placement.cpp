@@ -27,7 +27,8 @@ Duration compute_large_batch_budget(TimePoint now, const PathEstimate& path,
              : max_budget;
 }
 
-Duration compute_wait(TimePoint now, const PathEstimate& path, const QueuedBatch& batch) {
+Duration compute_wait(TimePoint now, const PathEstimate& path, const QueuedBatch& batch,
+                      const SendQueue& queue) {
   // A large batch with time for another round trip does not rely on a rate that was not measured.
   const bool awaits_measurement =
       batch.packet_count > 16 && batch.deadline - now > 2 * kDefaultLifetime;
@@ -35,7 +36,7 @@ Duration compute_wait(TimePoint now, const PathEstimate& path, const QueuedBatch
   const Duration budget = batch.priority == Priority::low ? kLowQueueBudget : kQueueBudget;
   const Duration excess =
       awaits_measurement
-          ? path.backlog - compute_large_batch_budget(now, path, batch.shortest_lifetime)
+          ? path.backlog - compute_large_batch_budget(now, path, queue.get_shortest_lifetime())
           : 0s;
   return std::max({path.drain_time, path.get_token_wait(), backlog - budget, excess});
 }
@@ -61,7 +62,7 @@ std::optional<Duration> compute_deferral(TimePoint now, const QueuedBatch& batch
 }
 
 std::optional<Duration> keep_ready_paths(TimePoint now, const QueuedBatch& batch,
-                                         double queued_bytes, PathEstimates& estimates) {
+                                         const SendQueue& queue, PathEstimates& estimates) {
   if (batch.priority == Priority::high && batch.packet_count == 1) {
     remove_unless_all(estimates,
                       [](const PathEstimate& path) { return path.get_token_wait() > 0s; });
@@ -82,7 +83,7 @@ std::optional<Duration> keep_ready_paths(TimePoint now, const QueuedBatch& batch
   PathEstimates busy_paths;
   Duration min_wait = Duration::max();
   for (const PathEstimate& path : estimates) {
-    if (const Duration wait = compute_wait(now, path, batch); wait > 0s) {
+    if (const Duration wait = compute_wait(now, path, batch, queue); wait > 0s) {
       busy_paths.push_back(path);
       min_wait = std::min(min_wait, wait);
     }
@@ -94,7 +95,8 @@ std::optional<Duration> keep_ready_paths(TimePoint now, const QueuedBatch& batch
     for (const PathEstimate& busy : busy_paths) {
       bytes += busy.count_deliverable_bytes(time - (busy.predicted_delay - busy.earliest_delay));
     }
-    return bytes >= queued_bytes || compute_wait(now, path, batch) > 0s;
+    return bytes >= static_cast<double>(queue.get_bytes(batch.priority)) ||
+           compute_wait(now, path, batch, queue) > 0s;
   };
   if (!busy_paths.empty()) {
     estimates.erase(std::remove_if(estimates.begin(), estimates.end(), is_unneeded),

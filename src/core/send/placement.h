@@ -15,13 +15,13 @@ namespace mpdgram::send {
 
 /// Keeps the `estimates` that may take the next packet of `batch` now, among which the scheduler
 /// chooses. Returns for how long the packet must wait if there is none, or nothing if it would be
-/// late on all of them. `queued_bytes` includes the rest of the batch.
+/// late on all of them.
 ///
 /// A packet waits for a policer's tokens, and while a link's backlog exceeds the queue budget of
 /// its priority, so that higher priorities can overtake it. Another path takes it instead if it
 /// would arrive there before the busy paths have finished the queue (earliest completion first).
 [[nodiscard]] std::optional<Duration> keep_ready_paths(TimePoint now, const QueuedBatch& batch,
-                                                       double queued_bytes,
+                                                       const SendQueue& queue,
                                                        PathEstimates& estimates);
 
 }  // namespace mpdgram::send
