@@ -195,6 +195,20 @@ TEST_F(ReorderBufferTest, WaitDoesNotInterruptContinuousStreamForLifetime) {
   EXPECT_THAT(delivered, ElementsAre(0, 1, 2, 3, 4, 6));
 }
 
+TEST_F(ReorderBufferTest, StreamThatHasResumedWaitsForSlowerPath) {
+  for (SequenceNumber sequence = 0; sequence < 5; ++sequence) {
+    advance_to(now + 30ms);
+    insert_packet({.sequence = sequence, .deadline = now + 140ms, .lifetime = kDefaultLifetime});
+  }
+  advance_to(now + 120ms);
+  const TimePoint deadline = now + 140ms;
+  insert_packet({.sequence = 7, .deadline = deadline, .lifetime = kDefaultLifetime});
+  insert_packet({.sequence = 5, .deadline = deadline, .lifetime = kDefaultLifetime});
+  advance_to(now + 80ms);
+  EXPECT_EQ(insert_packet({6, deadline}), std::nullopt);
+  EXPECT_THAT(delivered, ElementsAre(0, 1, 2, 3, 4, 5, 6, 7));
+}
+
 TEST_F(ReorderBufferTest, BurstWaitsForSlowerPathOneLifetimeAfterPreviousBurst) {
   for (SequenceNumber sequence = 0; sequence < 3; ++sequence) {
     insert_packet({.sequence = sequence, .deadline = now + 140ms, .lifetime = kDefaultLifetime});

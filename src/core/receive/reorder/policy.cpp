@@ -1,9 +1,7 @@
 #include "core/receive/reorder/policy.h"
 
 #include <algorithm>
-
-#include "base/duration_math.h"
-#include "mpdgram/datagram.h"
+#include <utility>
 
 namespace mpdgram::reorder {
 namespace {
@@ -24,16 +22,18 @@ void StreamMeter::add_delivery(TimePoint now) {
     start_time_ = now;
   }
   is_continuous_ = now >= start_time_ + kContinuityInterval;
+  waiting_sequence_ = 0;
 }
 
-TimePoint Policy::get_release_time(TimePoint arrival_time, TimePoint deadline, Duration lifetime,
-                                   TimePoint delivery_time) const {
-  TimePoint end = deadline;
-  // A wait must not interrupt a continuous stream for longer than one lifetime.
-  if (const TimePoint gap_end = delivery_time + lifetime; arrival_time < gap_end) {
-    end = std::min(end, std::max(gap_end, arrival_time + kMinWait));
+void StreamMeter::add_arrival(TimePoint now, SequenceNumber sequence, Duration lifetime) {
+  if (std::exchange(is_continuous_, false) && now < delivery_time_ + lifetime) {
+    waiting_sequence_ = sequence;
+    release_time_ = std::max(delivery_time_ + lifetime, now + kMinWait) - kTimerMargin;
   }
-  return std::min(arrival_time + max_wait, end - kTimerMargin);
+}
+
+TimePoint Policy::get_release_time(TimePoint arrival_time, TimePoint deadline) const {
+  return std::min(arrival_time + max_wait, deadline - kTimerMargin);
 }
 
 Policy get_policy(ReorderKind kind) {

@@ -15,9 +15,8 @@ std::optional<DropReason> ReorderBuffer::store_datagram(TimePoint now, SequenceN
   // An expired datagram does not shorten the wait for predecessors with longer lifetimes.
   const TimePoint deadline = is_expired ? now + kDefaultLifetime : datagram.deadline;
   std::optional<DropReason> drop_reason;
-  if (!limit_wait(now, sequence + 1,
-                  policy_.get_release_time(now, deadline, datagram.lifetime,
-                                           stream_.take_delivery_time()))) {
+  stream_.add_arrival(now, sequence, datagram.lifetime);
+  if (!limit_wait(now, sequence + 1, policy_.get_release_time(now, deadline))) {
     drop_reason = DropReason::buffer_full;
   } else if (Entry& entry = entries_[sequence - next_sequence_]; entry.has_arrived) {
     drop_reason = DropReason::replayed;
@@ -84,14 +83,13 @@ std::optional<BufferedDatagram> ReorderBuffer::pop_datagram(TimePoint now) {
       datagram = entries_.pop_front().datagram;
       ++next_sequence_;
     }
-    update_head(now);
-    if (datagram.payload) {
-      if (now <= datagram.deadline) {
-        stream_.add_delivery(now);
-        return datagram;
-      }
-      ++expired_count_;
+    if (datagram.payload && now <= datagram.deadline) {
+      stream_.add_delivery(now);
+      update_head(now);
+      return datagram;
     }
+    expired_count_ += datagram.payload ? 1 : 0;
+    update_head(now);
   }
   return std::nullopt;
 }
@@ -153,6 +151,7 @@ void ReorderBuffer::update_head(TimePoint now) {
     return;
   }
   Entry& head = entries_.front();
+  head.release_time = std::min(head.release_time, stream_.get_release_time(next_sequence_));
   if (!head.has_arrived && head.slot_mask != 0) {
     TimePoint loss_time = now;
     for (unsigned mask = head.slot_mask; mask != 0; mask &= mask - 1) {
