@@ -44,6 +44,21 @@ TEST(LongMessageTest, NeitherDelaysControlNorIsLostToIt) {
   }
 }
 
+TEST(LongMessageTest, JitterDoesNotInflateRateAtWhichItIsPaced) {
+  const Report report{scenario::parse_scenario(R"(
+    duration_s = 40
+    robots = 4
+    path = [{name = "a", delay_ms = 15, jitter_ms = 25, rate_mbps = 8},
+            {name = "b", delay_ms = 35, jitter_ms = 25, rate_mbps = 8}]
+    traffic = [{name = "control", priority = "high", rate_pps = 20, size_bytes = 200},
+               {name = "video", priority = "low", rate_pps = 150, burst = 5},
+               {name = "message", rate_pps = 0.5, size_bytes = 262144, lifetime_ms = 2000}])",
+                                               "jitter.toml")
+                          .value()};
+  EXPECT_GE(report.get_on_time_ratio("control"), 0.995);
+  EXPECT_GE(report.get_on_time_ratio("message"), 0.8);
+}
+
 TEST(LongMessageTest, LeavesTimeForControlWithShortLifetime) {
   for (const int lifetime_ms : {50, 40}) {  // The round trip takes 30 ms of that.
     SCOPED_TRACE(lifetime_ms);

@@ -74,8 +74,6 @@ void LinkMeter::measure_rate(const Sample& sample, Duration wait) {
   const double depth = std::min(divide_durations(wait + 1ms, 3 * jitter_range_ + 1ms), 1.0);
   mean_.add_sample(depth * depth * seconds, depth * depth * sample.size, kMeanMemory,
                    1 / (1 + divide_durations(mean_age, kMeanLifetime)));
-  // A mean that is too slow would refuse the long trains that could correct it.
-  mean_.seconds = std::min(mean_.seconds, mean_.bytes / get_min_rate(sample.time));
 }
 
 void LinkMeter::set_rate(TimePoint now, double rate, double seconds) {
