@@ -11,8 +11,9 @@ namespace mpdgram::runner {
 namespace {
 
 constexpr double kMaxStallRatio = 0.02;
-/// The machine lost half as much processor time as it used.
-constexpr double kMaxStealRatio = 1.0 / 3;
+/// The machine lost twice as much processor time as it used. Every wakeup of an idle virtual
+/// processor adds steal time, so lower ratios occur without harm: see journal/starved-hosts.md.
+constexpr double kMaxStealRatio = 2.0 / 3;
 
 double get_ratio(std::int64_t part, std::int64_t total) {
   return total > 0 ? static_cast<double>(part) / static_cast<double>(total) : 0;

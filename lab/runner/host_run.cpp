@@ -42,7 +42,7 @@ HostArchive make_archive(const HostContext& host) {
   }
   for (const auto& [role, indices] : {std::pair{history::ProcessRole::gateway, plan.local_gateways},
                                       std::pair{history::ProcessRole::robot, plan.local_robots}}) {
-    for (std::uint32_t index = indices.begin; index < indices.end; ++index) {
+    for (const std::uint32_t index : indices) {
       archive.histories.push_back({.process = {role, index}});
     }
   }

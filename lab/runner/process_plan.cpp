@@ -18,20 +18,23 @@ bool ProcessPlan::is_started_at(Duration scenario_time) const {
 std::vector<ProcessPlan> plan_processes(const RunPlan& plan) {
   std::map<std::pair<scenario::ProcessRole, std::uint32_t>, std::vector<TimedAction>> actions;
   for (const scenario::ProcessAction& action : make_process_actions(plan.scenario)) {
-    actions[{action.role, action.index}].push_back({action.time, action.kind});
+    if (action.role != scenario::ProcessRole::gateway ||
+        !plan.options.has_external_gateway_faults) {
+      actions[{action.role, action.index}].push_back({action.time, action.kind});
+    }
   }
   std::vector<ProcessPlan> processes;
-  for (auto robot = plan.local_robots.begin; robot < plan.local_robots.end; ++robot) {
+  for (const std::uint32_t robot : plan.local_robots) {
     const auto& robot_actions = actions[{scenario::ProcessRole::robot, robot}];
     if (processes.empty() || processes.back().actions != robot_actions ||
         processes.back().indices.size() == plan.options.robots_per_process) {
-      processes.push_back({history::ProcessRole::robot, {robot, robot}, robot_actions});
+      processes.push_back({history::ProcessRole::robot, {}, robot_actions});
     }
-    ++processes.back().indices.end;
+    processes.back().indices.push_back(robot);
   }
-  for (auto gateway = plan.local_gateways.begin; gateway < plan.local_gateways.end; ++gateway) {
+  for (const std::uint32_t gateway : plan.local_gateways) {
     processes.push_back({history::ProcessRole::gateway,
-                         {gateway, gateway + 1},
+                         {gateway},
                          actions[{scenario::ProcessRole::gateway, gateway}]});
   }
   return processes;

@@ -14,10 +14,10 @@ struct TimedAction {
   friend bool operator==(const TimedAction&, const TimedAction&) = default;
 };
 
-/// One operating-system process: a gateway, or consecutive robots.
+/// One operating-system process: a gateway, or some robots.
 struct ProcessPlan {
   history::ProcessRole role = history::ProcessRole::robot;
-  IndexRange indices;
+  std::vector<std::uint32_t> indices;
   std::vector<TimedAction> actions;  ///< In order of time.
 
   /// Returns whether the process exists once the actions before `scenario_time` are applied.

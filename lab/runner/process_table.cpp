@@ -154,7 +154,7 @@ void ProcessTable::start_process(Process& process) {
   process.child.reset();
   process.endpoints.clear();
   const history::ProcessRole role = process.plan.role;
-  for (auto index = process.plan.indices.begin; index < process.plan.indices.end; ++index) {
+  for (const std::uint32_t index : process.plan.indices) {
     process.endpoints.push_back({role, index, next_incarnations_[{role, index}]++});
   }
   process.child = std::make_unique<process::ChildProcess>(
@@ -179,7 +179,7 @@ void ProcessTable::record_transition(const Process& process, history::Transition
 }
 
 const std::string& ProcessTable::get_name(const Process& process) const {
-  return host_.get_name(process.plan.role, process.plan.indices.begin);
+  return host_.get_name(process.plan.role, process.plan.indices.front());
 }
 
 }  // namespace mpdgram::runner

@@ -91,20 +91,25 @@ Result<std::vector<SocketAddress>> resolve_hosts(const RunOptions& options) {
   return addresses;
 }
 
-/// Returns the share of `count` items that falls to host `host_index` among the hosts with `role`.
-IndexRange get_share(std::span<const Host> hosts, std::size_t host_index, bool Host::*role,
-                     std::uint64_t count) {
-  const auto get_bound = [&](std::size_t host_count) {
-    return static_cast<std::uint32_t>(count * std::ranges::count_if(hosts.first(host_count), role) /
-                                      std::ranges::count_if(hosts, role));
-  };
-  return {get_bound(host_index), get_bound(host_index + 1)};
+/// Returns the indices below `count` that host `host_index` gets if blocks of `block_size` go to
+/// the hosts with `role` in turn.
+std::vector<std::uint32_t> list_share(std::span<const Host> hosts, std::size_t host_index,
+                                      bool Host::*role, std::uint32_t count,
+                                      std::uint64_t block_size) {
+  const std::size_t host_count = std::ranges::count_if(hosts, role);
+  const std::size_t position = std::ranges::count_if(hosts.first(host_index), role);
+  std::vector<std::uint32_t> indices;
+  for (std::uint32_t index = 0; hosts[host_index].*role && index < count; ++index) {
+    if (index / block_size % host_count == position) {
+      indices.push_back(index);
+    }
+  }
+  return indices;
 }
 
-/// Small blocks give every emulator a proportional part of any range of robots that an event names.
-/// A block has a robot for each worker, and keeps the robots of one tower together.
-std::uint64_t get_emulator_block_size(const scenario::Scenario& scenario,
-                                      std::size_t worker_count) {
+/// Small blocks give every host a proportional part of any range of robots that a scenario names.
+/// A block has a robot for each emulator worker, and keeps the robots of one tower together.
+std::uint64_t get_robot_block_size(const scenario::Scenario& scenario, std::size_t worker_count) {
   std::uint64_t size = worker_count;
   for (const scenario::Bottleneck& bottleneck : scenario.bottlenecks) {
     if (bottleneck.robots_per_instance > 0 && size < scenario.robot_count) {
@@ -147,15 +152,18 @@ Result<RunPlan> place_processes(RunPlan plan) {
   }
   const std::uint16_t first_robot_port = plan.has_host_list() ? base_port + robot_offset : 0;
 
+  plan.robot_block_size = get_robot_block_size(scenario, worker_count);
+  plan.gateway_addresses.resize(scenario.gateway_count);
   for (std::size_t index = 0; index < hosts.size(); ++index) {
     const SocketAddress& address = (*addresses)[index];
-    const auto gateways = get_share(hosts, index, &Host::runs_gateways, scenario.gateway_count);
-    for (std::uint32_t gateway = gateways.begin; gateway < gateways.end; ++gateway) {
-      plan.gateway_addresses.push_back(add_to_port(address, 1 + gateway));
+    const auto gateways = list_share(hosts, index, &Host::runs_gateways, scenario.gateway_count, 1);
+    for (const std::uint32_t gateway : gateways) {
+      plan.gateway_addresses[gateway] = add_to_port(address, 1 + gateway);
     }
     if (index == plan.options.host_index) {
       plan.local_gateways = gateways;
-      plan.local_robots = get_share(hosts, index, &Host::runs_robots, scenario.robot_count);
+      plan.local_robots =
+          list_share(hosts, index, &Host::runs_robots, scenario.robot_count, plan.robot_block_size);
       if (hosts[index].runs_emulator) {
         plan.local_emulator = plan.emulators.size();
       }
@@ -165,24 +173,21 @@ Result<RunPlan> place_processes(RunPlan plan) {
           {add_to_port(address, relay_offset), worker_count, first_robot_port});
     }
   }
-  plan.emulator_block_size = get_emulator_block_size(scenario, worker_count);
   return plan;
 }
 
 }  // namespace
 
 HostPlacement RunPlan::get_local_placement() const {
-  const auto list_indices = [](IndexRange range) {
-    std::vector<std::uint32_t> indices(range.size());
-    std::iota(indices.begin(), indices.end(), range.begin);
-    return indices;
-  };
   HostPlacement placement{has_host_list() ? options.hosts[options.host_index].name : kLocalHostName,
-                          list_indices(local_robots), list_indices(local_gateways),
-                          list_indices({0, scenario.robot_count})};
-  std::erase_if(placement.emulated_robots, [this](std::uint32_t robot) {
-    return get_emulator_index(robot) != local_emulator;
-  });
+                          local_robots,
+                          local_gateways,
+                          {}};
+  for (std::uint32_t robot = 0; robot < scenario.robot_count; ++robot) {
+    if (get_emulator_index(robot) == local_emulator) {
+      placement.emulated_robots.push_back(robot);
+    }
+  }
   return placement;
 }
 

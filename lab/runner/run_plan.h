@@ -12,9 +12,6 @@
 
 namespace mpdgram::runner {
 
-/// A half-open range of robot or gateway indices.
-using IndexRange = scenario::RobotRange;
-
 struct RunOptions {
   std::filesystem::path output_directory;  ///< Receives the histories.
   std::filesystem::path state_directory;   ///< Receives one state directory per endpoint.
@@ -31,6 +28,8 @@ struct RunOptions {
   std::chrono::seconds start_timeout{120};
   /// The traffic does not start before this time on the wall clock of host 0.
   std::chrono::system_clock::time_point earliest_start_time;
+  /// If true, the scenario's actions on gateways only describe faults that come from outside.
+  bool has_external_gateway_faults = false;
 };
 
 /// What one host runs, as indices of robots and gateways.
@@ -48,23 +47,24 @@ struct RunPlan {
   TransportPolicy policy;
   RunOptions options;
 
-  IndexRange local_robots;
-  IndexRange local_gateways;
+  std::vector<std::uint32_t> local_robots;
+  std::vector<std::uint32_t> local_gateways;
   std::optional<std::size_t> local_emulator;
   /// Addresses as other processes send to them.
   std::vector<SocketAddress> barrier_addresses;  ///< One for each host.
   std::vector<SocketAddress> gateway_addresses;
   std::vector<emulator::RelayLayout> emulators;
   bool is_on_loopback = true;  ///< Whether every host has a loopback address.
-  /// Blocks of this many consecutive robots go to the emulators in turn.
-  std::uint64_t emulator_block_size = 1;
+  /// Blocks of this many consecutive robots go to the robot hosts in turn, and their links to the
+  /// emulators. If the same hosts have both roles, each therefore emulates its own robots' links.
+  std::uint64_t robot_block_size = 1;
 
   [[nodiscard]] bool has_host_list() const { return !options.hosts.empty(); }
   [[nodiscard]] std::size_t get_host_count() const {
     return has_host_list() ? options.hosts.size() : 1;
   }
   [[nodiscard]] std::size_t get_emulator_index(std::uint32_t robot) const {
-    return robot / emulator_block_size % emulators.size();
+    return robot / robot_block_size % emulators.size();
   }
   [[nodiscard]] HostPlacement get_local_placement() const;
   /// Returns what a process of this host binds in order to receive at `address`.

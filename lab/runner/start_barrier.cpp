@@ -177,15 +177,23 @@ class Participant final : public StartBarrier {
   const BarrierState& get_state() const override { return state_; }
 
   std::string describe_delay() const override {
-    return best_sample_
-               ? "not every host is ready; the output of host 0 names them"
-               : fmt::format("host 0 ({}) does not reply", to_string(coordinator_address_));
+    if (best_sample_) {
+      return "not every host is ready; the output of host 0 names them";
+    }
+    return fmt::format("host 0 ({}) {}", to_string(coordinator_address_),
+                       is_other_run_active_ ? "runs another scenario, host list or set of options"
+                                            : "does not reply");
   }
 
  private:
   void handle_reply(const Message& reply) {
     // Host 0 can finish first and start the next run of a series, while this host still drains.
     if (state_.phase == Phase::running && reply.run_id != state_.run_id) {
+      return;
+    }
+    // This host can finish first too. Host 0 then still drains a run with other settings.
+    if (reply.phase == Phase::running && reply.settings_checksum != request_.settings_checksum) {
+      is_other_run_active_ = true;
       return;
     }
     const ClockSample sample =
@@ -213,6 +221,7 @@ class Participant final : public StartBarrier {
   Message request_;
   history::TrueTime next_request_time_ = history::TrueTime::min();
   std::optional<ClockSample> best_sample_;
+  bool is_other_run_active_ = false;
   BarrierState state_;
 };
 

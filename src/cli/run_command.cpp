@@ -113,13 +113,19 @@ void add_host_options(CLI::App& command, RunArguments& arguments) {
           "How long to wait for the other hosts. Default: 120")
       ->type_name("SECONDS");
   command
-      .add_option_function<std::uint32_t>(
+      .add_option_function<double>(
           "--start-at",
-          [&options](std::uint32_t seconds) {
-            options.earliest_start_time = std::chrono::system_clock::from_time_t(seconds);
+          [&options](double seconds) {
+            options.earliest_start_time = std::chrono::system_clock::time_point{
+                std::chrono::round<Duration>(std::chrono::duration<double>{seconds})};
           },
           "Delays the traffic until this time, to align it with faults from outside")
+      ->check(CLI::Range(0.0, double{std::numeric_limits<std::uint32_t>::max()}).description(""))
       ->type_name("UNIX_TIME");
+  command
+      .add_flag("--external-faults", options.has_external_gateway_faults,
+                "Leaves the scenario's actions on gateways to a fault injector outside")
+      ->needs(hosts);
 }
 
 }  // namespace

@@ -107,6 +107,20 @@ def test_host_finishes_after_host_0_has_started_the_next_run(fleet):
     assert (run.output / "host-4.mpdrun").exists()
 
 
+def test_next_run_waits_until_host_0_has_finished_the_previous_one(fleet):
+    run = MultiHostRun(fleet, 1)
+    run.start_traffic()
+    # The stopped process keeps host 0 in the first run.
+    emulator_process_id = list_children(run.hosts[0])["emulator"]
+    os.kill(emulator_process_id, signal.SIGSTOP)
+    assert run.hosts[4].wait_for_exit() == 0
+    run.output = fleet.directory / "next-output"
+    next_host = run.start_host(4, "--seed=2", "--start-timeout=1")
+    assert next_host.wait_for_exit() == 1
+    assert "timeout while starting" in next_host.read_log()
+    assert "runs another scenario" in next_host.read_log()
+
+
 def test_host_with_other_settings_is_refused(fleet):
     run = MultiHostRun(fleet, 1)
     coordinator = run.start_host(0, "--start-timeout=3")

@@ -1,6 +1,7 @@
 #include "lab/runner/run_plan.h"
 
 #include <fstream>
+#include <numeric>
 
 #include <gmock/gmock.h>
 
@@ -66,15 +67,37 @@ TEST_F(RunPlanTest, HostListErrorsNameFileLineAndCause) {
 
 TEST_F(RunPlanTest, SpreadsEachRoleOverItsHosts) {
   const RunPlan second = make_plan({.hosts = hosts, .host_index = 1}).value();
-  EXPECT_EQ(second.local_gateways, (IndexRange{0, 1}));
+  EXPECT_EQ(second.local_gateways, (std::vector{0U, 2U}));
   EXPECT_EQ(second.local_robots.size(), 0);
   EXPECT_EQ(second.local_emulator, 1);
   const RunPlan last = make_plan({.hosts = hosts, .host_index = 3}).value();
-  EXPECT_EQ(last.local_gateways, (IndexRange{1, 3}));
-  EXPECT_EQ(last.local_robots, (IndexRange{5, 10}));
+  EXPECT_EQ(last.local_gateways, std::vector{1U});
+  EXPECT_EQ(last.local_robots, (std::vector{1U, 3U, 5U, 7U, 9U}));
   EXPECT_EQ(last.local_emulator, std::nullopt);
-  EXPECT_EQ(to_string(last.gateway_addresses[2]), "192.0.2.4:6103");
-  EXPECT_EQ(to_string(last.get_listen_address(last.gateway_addresses[2])), "0.0.0.0:6103");
+  EXPECT_EQ(to_string(last.gateway_addresses[1]), "192.0.2.4:6102");
+  EXPECT_EQ(to_string(last.get_listen_address(last.gateway_addresses[1])), "0.0.0.0:6102");
+}
+
+TEST_F(RunPlanTest, HostsWithBothRolesEmulateTheLinksOfTheirOwnRobots) {
+  hosts =
+      load_hosts("192.0.2.1 robot,emulator\n192.0.2.2 gateway\n192.0.2.3 robot,emulator").value();
+  const HostPlacement placement =
+      make_plan({.emulator_worker_count = 2, .hosts = hosts, .host_index = 2})
+          ->get_local_placement();
+  EXPECT_THAT(placement.robots, ElementsAre(2, 3, 6, 7));
+  EXPECT_EQ(placement.emulated_robots, placement.robots);
+}
+
+TEST_F(RunPlanTest, ExternalFaultsReplaceOnlyTheActionsOnGateways) {
+  constexpr std::string_view kEvents =
+      "[[event]]\nat_s = 2\ngateway = 1\naction = 'kill'\n"
+      "[[event]]\nat_s = 2\nrobots = [1, 2]\naction = 'kill'";
+  RunOptions options{.hosts = hosts, .host_index = 3};
+  EXPECT_EQ(plan_processes(make_plan(options, kEvents).value()).back().actions.size(), 1U);
+  options.has_external_gateway_faults = true;
+  const auto processes = plan_processes(make_plan(options, kEvents).value());
+  EXPECT_EQ(processes.front().actions.size(), 1U);
+  EXPECT_EQ(processes.back().actions.size(), 0U);
 }
 
 TEST_F(RunPlanTest, InterleavesWholeTowersOverEmulators) {
@@ -111,7 +134,9 @@ TEST_F(RunPlanTest, PacksOnlyRobotsWithEqualProcessFaults) {
                                "[[event]]\nat_s = 2\nuntil_s = 4\nrobots = [1, 3]\naction = 'kill'")
                          .value());
   const auto has_indices = [](std::uint32_t begin, std::uint32_t end) {
-    return Field(&ProcessPlan::indices, IndexRange{begin, end});
+    std::vector<std::uint32_t> indices(end - begin);
+    std::iota(indices.begin(), indices.end(), begin);
+    return Field(&ProcessPlan::indices, indices);
   };
   ASSERT_THAT(processes, ElementsAre(has_indices(0, 1), has_indices(1, 3), has_indices(3, 7),
                                      has_indices(7, 10), has_indices(0, 1), has_indices(1, 2),
