@@ -52,6 +52,14 @@ TEST_F(ArrivalLogTest, PacketsOutsideWindowLeaveNoAges) {
   EXPECT_EQ(log.make_ages(kNow, 1000), expected_ages);
 }
 
+TEST_F(ArrivalLogTest, ReportIsDueBeforeMissingPacketsDisplaceArrivals) {
+  for (const PacketNumber number : {PacketNumber{100}, 99 + kMaxArrivalAges}) {
+    log.add_arrival(number, kNow);
+    log.request_report(kNow, 50ms);
+  }
+  EXPECT_EQ(log.get_due_time(), kNow);
+}
+
 TEST_F(ArrivalLogTest, EarliestRequestSetsDueTimeUntilReport) {
   for (const Duration delay : {50ms, 20ms, 80ms}) {
     log.request_report(kNow, delay);

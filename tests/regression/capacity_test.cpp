@@ -48,6 +48,19 @@ TEST(CapacityTest, OverloadOfPolicerIsRefusedAndNotTransmitted) {
   }
 }
 
+TEST(CapacityTest, OverloadOfPolicerLeavesNoQueueInSender) {
+  const Report report = simulate_load("priority = 'low', rate_pps = 180, burst = 5", R"(
+    warmup_s = 4
+    path = [{name = "a", delay_ms = 15, rate_mbps = 8, policer_mbps = 1.2}])");
+  EXPECT_LE(report.get_number("/latency_ms/p99"), 40);
+}
+
+TEST(CapacityTest, BurstLossIsNoPolicer) {
+  const Report report = simulate_load("priority = 'low', rate_pps = 330, burst = 11", R"(
+    path = [{name = "a", delay_ms = 15, rate_mbps = 25, loss_percent = 5, loss_burst = 6}])");
+  EXPECT_LE(report.get_number("/refused"), 0.002 * report.get_number("/offered"));
+}
+
 TEST(CapacityTest, SnapshotThatCannotArriveLeavesControlOnTime) {
   const Report report = simulate_load("priority = 'low', rate_pps = 1, size_bytes = 120000", R"(
     path = [{name = "a", delay_ms = 20, rate_mbps = 2}, {name = "b", delay_ms = 30, rate_mbps = 2}])");

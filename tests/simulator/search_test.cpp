@@ -53,6 +53,14 @@ TEST(CapacityCheckTest, FailsWasteUnusedCapacityBrokenFramesAndLateControl) {
   EXPECT_THAT(check_with("/traffic/control/delivered", 950), testing::HasSubstr("(control)"));
 }
 
+TEST(CapacityCheckTest, SenderMeasuresDeepTokenBuckets) {
+  // Each has policers with buckets of 30 to 100 kB. The scheduler avoids a path after its first
+  // losses, so the bucket overflows before the next ones.
+  for (const std::uint64_t seed : {143, 5159, 5431, 5679, 20247, 21967, 816'095, 816'183}) {
+    EXPECT_EQ(simulate_generated_scenario(seed).failure, "") << "seed " << seed;
+  }
+}
+
 constexpr std::uint64_t kSliceSize = 25;
 
 /// The parameter is the first seed of a slice.

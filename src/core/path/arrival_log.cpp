@@ -13,6 +13,7 @@ void ArrivalLog::add_arrival(PacketNumber number, TimePoint arrival_time) {
   }
   for (PacketNumber missing = end_; missing < std::min(number, end_ + kMaxArrivalAges); ++missing) {
     arrival_times_[missing % kMaxArrivalAges] = kDistantPast;
+    ++request_count_;  // A missing packet also takes a position in the report.
   }
   arrival_times_[number % kMaxArrivalAges] = arrival_time;
   end_ = std::max(end_, number + 1);

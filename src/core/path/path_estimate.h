@@ -53,8 +53,8 @@ struct PathEstimate {
   [[nodiscard]] bool has_credit() const { return limit.credit > 0 || is_policed(); }
   /// Returns for how long the packet must wait for a policer's tokens.
   [[nodiscard]] Duration get_token_wait() const {
-    return is_policed() && limit.credit < packet_size
-               ? from_seconds((packet_size - limit.credit) / limit.policed_rate) + 1us
+    return is_policed() && limit.tokens < packet_size
+               ? from_seconds((packet_size - limit.tokens) / limit.policed_rate) + 1us
                : 0s;
   }
   /// Returns the UDP payload bytes, in whole packets, that can arrive within `time`.
@@ -64,7 +64,7 @@ struct PathEstimate {
     }
     double count = static_cast<double>(1 + (time - earliest_delay) / link_time);
     if (is_policed()) {
-      count = std::clamp(std::floor((limit.credit + limit.policed_rate *
+      count = std::clamp(std::floor((limit.tokens + limit.policed_rate *
                                                         to_seconds(time - base_delay - link_time)) /
                                     (packet_size + 28)),
                          0.0, count);

@@ -1,44 +1,176 @@
 #include "core/path/congestion/policer_model.h"
 
 #include <cassert>
+#include <cmath>
 
-#include "core/path/congestion/send_limit.h"
+#include <absl/container/inlined_vector.h>
 
 namespace mpdgram::congestion {
 namespace {
 
-/// The rate starts at this share of the measured one, and grows by the second per unit of age.
-constexpr double kInitialShare = 0.98;
-constexpr double kLinearGrowth = 0.03;
-/// It doubles in the first time, or in the second until another measurement has confirmed it.
-constexpr Duration kDoublingTime = 20s;
-constexpr Duration kSearchTime = 1500ms;
-/// The tokens that only `high` may use.
-constexpr double kReservedBytes = 900;
+constexpr std::size_t kHistoryLength = 1024;
+/// The evidence for a bucket. Less suffices for one that is known, or that limits only bursts.
+constexpr double kMinEvidence = 10;
+/// The least error of a measured rate. The allowed rate starts lower by as much.
+constexpr double kMinRateError = 0.005;
+/// The allowed rate doubles in this many seconds even if the measurement was precise.
+constexpr double kDoublingSeconds = 20;
+/// The bucket is overloaded if it has not been full for this long.
+constexpr Duration kOverloadTime = 1500ms;
+
+/// Returns `evidence` after a loss that has `weight` if the bucket explains it.
+double update_evidence(double evidence, bool is_explained, double weight) {
+  return is_explained ? evidence + weight : std::max(0.7 * evidence - 2, 0.0);
+}
 
 }  // namespace
 
-PolicerModel::PolicerModel(TimePoint now, const PolicerDetector::Bucket& bucket)
-    : measured_rate_(std::max(bucket.rate, kMinRate)),
-      rate_(kInitialShare * measured_rate_),
-      depth_(std::max(bucket.depth - kSegmentSize, 3 * kSegmentSize)),
-      token_time_(now),
-      doubling_bytes_(rate_ * to_seconds(bucket.is_confirmed ? kDoublingTime : kSearchTime)) {}
-
-void PolicerModel::handle_packet_sent(TimePoint now, double size) {
-  // A packet that is sent without tokens is dropped, and so leaves no lasting debt.
-  tokens_ = std::max(get_credit(now, Priority::high) - size, -kSegmentSize);
-  token_time_ = now;
-  if (tokens_ < depth_ / 2) {
-    age_ += size / doubling_bytes_;
-    rate_ = measured_rate_ * (kInitialShare + kLinearGrowth * age_ + age_ * age_ * age_ * age_);
+bool PolicerModel::add_resolution(TimePoint now, const estimation::SentPacket& packet,
+                                  double send_rate, bool has_queue) {
+  const bool is_lost = packet.status == estimation::PacketStatus::missing;
+  if (is_lost || packet.send_time - entry_time_ > 300us || history_.back().is_lost) {
+    if (history_.size() == kHistoryLength) {
+      history_.pop_front();
+    }
+    const Duration interval = packet.send_time - std::exchange(entry_time_, packet.send_time);
+    history_.push_back({.seconds = static_cast<float>(to_seconds(interval)), .is_lost = is_lost});
   }
-  assert(tokens_ <= depth_ && rate_ > 0);
+  history_.back().size += packet.size;
+  if (!is_lost) {
+    return countdown_ > 0 && --countdown_ == 0 && measure_bucket(now, send_rate);
+  }
+  if (packet.send_time > bucket_time_) {
+    ++new_loss_count_;
+    // The next few deliveries exceed the level of a loss that was random.
+    countdown_ = countdown_ > 0 || has_queue ? countdown_ : 3;
+  }
+  return false;
 }
 
-double PolicerModel::get_credit(TimePoint now, Priority priority) const {
-  return std::min(tokens_ + rate_ * to_seconds(now - token_time_), depth_) -
-         (priority == Priority::high ? 0 : kReservedBytes);
+bool PolicerModel::measure_bucket(TimePoint now, double send_rate) {
+  const double max_rate = 8 * std::max(send_rate, rate_);
+  const double weak_evidence = 0.45 * kMinEvidence;
+  Fit fit = find_fit(kMinRate, max_rate, {.evidence = kMinEvidence});
+  if (fit.new_evidence < weak_evidence) {
+    if (bucket_.rate_error > 0 && bucket_.rate_error < 0.03 &&
+        find_fit(0.98 * bucket_.rate, 1.02 * bucket_.rate, {}).new_evidence > weak_evidence) {
+      // A loss below the measured rate shows that it was too high.
+      set_bucket(now,
+                 {std::min(bucket_.rate, 0.99 * rate_), bucket_.depth, bucket_.rate_error / 2});
+      return true;
+    }
+    // A keyframe was truncated. To wait for the next one would cost more than an error does.
+    const double min_rate = 1.5 * std::max(send_rate, kMinRate);
+    fit = find_fit(min_rate, max_rate, replay_history(min_rate, min_rate));
+    if (fit.new_evidence < weak_evidence || fit.run_length < 3) {
+      return false;
+    }
+  }
+  Bucket& bucket = fit.bucket;
+  for (bucket.rate_error = kMinRateError; bucket.rate_error < 0.1; bucket.rate_error *= 2) {
+    const double higher_rate = bucket.rate * (1 + 2 * bucket.rate_error);
+    if (find_fit(higher_rate, 2 * max_rate, {.evidence = 0.7 * fit.evidence}).bucket.rate == 0) {
+      break;
+    }
+  }
+  bucket.depth -= kSegmentSize;
+  set_bucket(now, bucket);
+  return true;
+}
+
+/// Branch and bound. The evidence has narrow peaks, so no grid of rates would find them.
+PolicerModel::Fit PolicerModel::find_fit(double min_rate, double max_rate, Fit best) const {
+  if (max_rate < 1.002 * min_rate ||
+      replay_history(min_rate, max_rate).evidence <= 1.05 * best.evidence) {
+    return best;
+  }
+  const double rate = std::sqrt(min_rate * max_rate);
+  best = std::ranges::max(best, replay_history(rate, rate), {}, &Fit::evidence);
+  return find_fit(min_rate, rate, find_fit(rate, max_rate, best));
+}
+
+PolicerModel::Fit PolicerModel::replay_history(double min_rate, double max_rate) const {
+  /// The levels that a lost packet would have reached at `max_rate` and at `min_rate`.
+  struct Loss {
+    double level, slow_level, weight;
+  };
+  absl::InlinedVector<Loss, 64> losses;
+  double level = 0, slow_level = 0, min_level = 0, min_slow_level = 0, busy_seconds = 0;
+  // The depth is convex in the rate, so its tangent at `max_rate` bounds it from below.
+  double depth = 0, slow_depth = 0;
+  int run_length = 0;
+  Fit fit;
+  for (std::size_t index = 0; index < history_.size(); ++index) {
+    const auto [seconds, size, is_lost] = history_[index];
+    level = std::max(level - max_rate * seconds, 0.0);
+    slow_level = std::max(slow_level - min_rate * seconds, 0.0);
+    busy_seconds = level > 0 ? busy_seconds + seconds : 0;
+    min_level = std::min(min_level, level);
+    min_slow_level = std::min(min_slow_level, slow_level);
+    run_length = is_lost ? run_length + 1 : 0;
+    if (is_lost) {
+      // A random loss is the less likely to meet the depth, the more the level varies. A long run
+      // alone may be an outage, and a nearly full bucket drops nothing.
+      const double range = std::max(level - min_level, slow_level - min_slow_level) / kSegmentSize;
+      const double weight = (run_length <= 6 ? 0.5 : 0) + 0.8 * std::log1p(std::min(range, 20.0));
+      losses.push_back({level + size, slow_level + size, slow_level > kSegmentSize ? weight : -1});
+      fit.run_length = run_length;
+      min_level = level;
+      min_slow_level = slow_level;
+      continue;
+    }
+    slow_level += size;
+    if ((level += size) > depth) {
+      depth = level;
+      slow_depth = level + (max_rate - min_rate) * busy_seconds;
+    }
+  }
+  fit.bucket = {.rate = max_rate, .depth = depth};
+  std::size_t remaining_count = losses.size();
+  for (const Loss& loss : losses) {
+    const double excess = std::max(loss.level - depth, loss.slow_level - slow_depth);
+    const bool is_explained = loss.weight >= 0 && excess > -0.3 * kSegmentSize;
+    fit.evidence = update_evidence(fit.evidence, is_explained, loss.weight);
+    if (remaining_count-- <= new_loss_count_) {
+      fit.new_evidence = update_evidence(fit.new_evidence, is_explained, loss.weight);
+    }
+  }
+  return fit;
+}
+
+void PolicerModel::set_bucket(TimePoint now, Bucket bucket) {
+  bucket_ = {std::max(bucket.rate, kMinRate), std::max(bucket.depth, 3 * kSegmentSize),
+             std::max(bucket.rate_error, kMinRateError)};
+  bucket_time_ = token_time_ = now;
+  new_loss_count_ = 0;
+  tokens_ = age_ = 0;
+  rate_ = (1 - kMinRateError) * bucket_.rate;
+}
+
+void PolicerModel::handle_packet_sent(TimePoint now, double size) {
+  full_time_ = get_tokens(now) < bucket_.depth ? full_time_ : now;
+  // A packet that is sent without tokens is dropped, and so leaves no lasting debt.
+  tokens_ = std::max(get_tokens(now) - size, -kSegmentSize);
+  token_time_ = now;
+  if (tokens_ < 0.7 * bucket_.depth) {
+    age_ += size / bucket_.rate;
+    // A rate that may be 16% too low grows by half each second, and a precise one hardly at all.
+    const double growth = 20 * bucket_.rate_error * bucket_.rate_error * age_;
+    rate_ = bucket_.rate * (1 - kMinRateError + growth + std::pow(age_ / kDoublingSeconds, 8));
+  }
+  assert(tokens_ <= bucket_.depth && rate_ > 0);
+}
+
+SendLimit PolicerModel::get_limit(TimePoint now, Priority priority) const {
+  // Each lower priority leaves the tokens of a control packet.
+  SendLimit limit{.policed_rate = rate_,
+                  .tokens = get_tokens(now) - (priority == Priority::high ? 0 : 900)};
+  // Unused tokens are kept, so under overload a queue for them would only add latency.
+  if (priority != Priority::high && now - full_time_ > kOverloadTime) {
+    const double reserve = std::min(bucket_.depth / 2, rate_ * to_seconds(50ms));
+    limit.credit = limit.tokens - (priority == Priority::low ? reserve : reserve / 2);
+  }
+  return limit;
 }
 
 }  // namespace mpdgram::congestion

@@ -1,37 +1,76 @@
 #pragma once
 
-#include "core/path/congestion/policer_detector.h"
-#include "mpdgram/datagram.h"
+#include "base/ring_queue.h"
+#include "core/path/congestion/send_limit.h"
+#include "core/path/estimation/sent_packets.h"
 
 namespace mpdgram::congestion {
 
-/// A token bucket that is no larger and no faster than the one that drops a subflow's packets.
+/// Measures the token bucket that drops a subflow's packets, and counts its tokens.
 ///
-/// Its rate grows only while the traffic uses up the tokens, until the next losses measure it
-/// again.
+/// For a given rate, the recent deliveries determine the *level*, which is the tokens missing from
+/// a full bucket. The depth is the highest level, and a bucket drops only packets that would exceed
+/// it. The model takes the rate at which that explains the most losses.
 class PolicerModel {
  public:
-  PolicerModel() = default;
-  /// The bucket is empty at `now`.
-  PolicerModel(TimePoint now, const PolicerDetector::Bucket& bucket);
+  struct Bucket {
+    double rate = 0;  ///< In bytes per second.
+    double depth = 0;
+    /// The share by which the true rate may be higher.
+    double rate_error = 0;
+  };
 
+  /// Takes packets in sending order. `send_rate` is the subflow's. The loss of a packet that
+  /// `has_queue` starts no measurement. Returns true if the losses have measured a bucket.
+  [[nodiscard]] bool add_resolution(TimePoint now, const estimation::SentPacket& packet,
+                                    double send_rate, bool has_queue);
+  /// Starts counting the tokens of `bucket`, which is empty at `now`.
+  void set_bucket(TimePoint now, Bucket bucket);
   void handle_packet_sent(TimePoint now, double size);
-  /// In bytes per second.
+
+  [[nodiscard]] const Bucket& get_bucket() const { return bucket_; }
+  /// Returns the allowed rate. It grows while it is in use, until losses measure the bucket again.
   [[nodiscard]] double get_rate() const { return rate_; }
-  [[nodiscard]] double get_measured_rate() const { return measured_rate_; }
-  [[nodiscard]] double get_depth() const { return depth_; }
-  /// Returns the bytes that `priority` may send at `now`, which may be negative.
-  [[nodiscard]] double get_credit(TimePoint now, Priority priority) const;
+  [[nodiscard]] SendLimit get_limit(TimePoint now, Priority priority) const;
 
  private:
-  double measured_rate_ = 0;
+  /// One lost packet, or delivered packets that were sent together.
+  struct Entry {
+    float seconds = 0;  ///< Since the previous entry.
+    float size = 0;
+    bool is_lost = false;
+  };
+  struct Fit {
+    Bucket bucket;
+    /// Approximate log-likelihood ratios against random loss: of all losses, and of the new ones.
+    double evidence = 0;
+    double new_evidence = 0;
+    int run_length = 0;  ///< Of the latest consecutive losses.
+  };
+
+  [[nodiscard]] bool measure_bucket(TimePoint now, double send_rate);
+  /// Returns the fit in the range of rates with the most evidence, or `best` if that has more.
+  [[nodiscard]] Fit find_fit(double min_rate, double max_rate, Fit best) const;
+  /// Returns the fit at `max_rate`, with an upper bound of the evidence in the range.
+  [[nodiscard]] Fit replay_history(double min_rate, double max_rate) const;
+  [[nodiscard]] double get_tokens(TimePoint now) const {
+    return std::min(tokens_ + rate_ * to_seconds(now - token_time_), bucket_.depth);
+  }
+
+  RingQueue<Entry> history_;
+  TimePoint entry_time_ = kDistantPast;
+  /// Losses are new if they were sent after `bucket_time_`.
+  TimePoint bucket_time_ = kDistantPast;
+  std::size_t new_loss_count_ = 0;
+  /// The deliveries until the next measurement, or 0 if none is due.
+  int countdown_ = 0;
+  Bucket bucket_;
   double rate_ = 0;
-  double depth_ = 0;
   double tokens_ = 0;
   TimePoint token_time_ = kDistantPast;
-  /// The bytes sent with few tokens left, in units of those after which the rate has doubled.
+  TimePoint full_time_ = kDistantPast;
+  /// The seconds for which the traffic has used up the tokens since `bucket_time_`.
   double age_ = 0;
-  double doubling_bytes_ = 0;
 };
 
 }  // namespace mpdgram::congestion

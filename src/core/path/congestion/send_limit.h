@@ -23,8 +23,9 @@ struct DelayRise {
 struct SendLimit {
   /// The bytes that may be sent now. A batch that starts with a positive credit may overdraw it.
   double credit = kUnlimited;
-  /// If not 0, no packet may overdraw `credit`, which grows by this many bytes per second.
+  /// If not 0, each packet waits for `tokens`, which grow by this many bytes per second.
   double policed_rate = 0;
+  double tokens = 0;
   /// False if no packet may be sent until feedback arrives.
   bool has_window = true;
   /// Set while the controller watches for the onset of overload.
