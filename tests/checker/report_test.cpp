@@ -67,6 +67,7 @@ TEST_F(ReportTest, SplitsOffersIntoEventWindows) {
   EXPECT_EQ(event["next_500ms_on_time_ratio"], 1);
   EXPECT_EQ(event["on_time_ratio"], 1);
   EXPECT_EQ(event["lost_per_robot"], 2);
+  EXPECT_EQ(event["max_lost_per_robot"], 2);
 }
 
 TEST_F(ReportTest, GatewayEventAffectsOnlyItsOwnRobots) {
