@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "core/handshake/handshake_packets.h"
 #include "core/membership/gateway_list_text.h"
 #include "core/robot/gateway_table.h"
 #include "endpoint/test_fleet.h"
@@ -295,6 +296,104 @@ TEST(FailoverTest, CrashCostsAtMost300MillisecondsAnd45DatagramsEvenIfAnotherGat
     }
     EXPECT_LE(robot.offered_count - delivery_count, 45U + 7U);  // Seven may be in flight.
   }
+}
+
+/// Robots with 200 datagrams/s on one path with a round trip of 85 ms.
+class DistantRobotTest : public testing::Test {
+ public:
+  void SetUp() override {
+    start_balanced_fleet(fleet);
+    fleet.start_traffic(5ms);
+    fleet.run_for(1s);
+  }
+
+  void expect_fast_failover() {
+    const TimePoint fault_time = fleet.get_time();
+    fleet.gateways[0].core.reset();
+    fleet.run_for(1s);
+    fleet.stop_traffic();
+    fleet.run_for(200ms);
+    EXPECT_THAT(fleet.gateways[1].find_events<Connected>(), testing::Not(IsEmpty()));
+    for (std::size_t index = 0; index < fleet.robots.size(); ++index) {
+      const auto robot = static_cast<PeerId>(index);
+      EXPECT_LE(fleet.robots[index].offered_count - fleet.gateways[0].count_deliveries(robot) -
+                    fleet.gateways[1].count_deliveries(robot),
+                45U);
+      if (!fleet.robots[index].get_reset_reasons().empty()) {
+        EXPECT_LE((find_resumption_time(fleet, index) - fault_time) / 1ms, 280);
+      }
+    }
+  }
+
+  TestFleet fleet{{.robot_count = 8, .gateway_count = 2, .path_delays = {42500us}}};
+};
+
+TEST_F(DistantRobotTest, CrashCostsAtMost45Datagrams) { expect_fast_failover(); }
+
+TEST_F(DistantRobotTest, LossOfHandshakeAckCostsNoFurtherDatagram) {
+  std::set<ConnectionId> ids;
+  fleet.filter = [&](const TestPacket& packet) {
+    const wire::PacketView view = packet.parse();
+    return !packet.has_type(wire::PacketType::ack) || !handshake::find_cookie(view) ||
+           !ids.insert(view.header.connection_id).second;
+  };
+  expect_fast_failover();
+  EXPECT_THAT(ids, testing::Not(IsEmpty()));
+}
+
+TEST_F(DistantRobotTest, ModemThatBuffersThroughGapCausesNoMoveToNearerGateway) {
+  for (TestGateway& gateway : fleet.gateways) {
+    for (gateway.extra_delay = 0ms; gateway.extra_delay < 25ms; gateway.extra_delay += 1ms) {
+      fleet.run_for(40ms);
+    }
+    for (Duration gap = 100ms; gap <= 300ms; gap += 10ms) {
+      fleet.run_for(2s);
+      const TimePoint end_time = fleet.get_time() + gap;
+      fleet.filter = [&](const TestPacket& packet) {
+        if (packet.is_uplink()) {
+          const Duration delay =
+              fleet.options.path_delays[0] + fleet.gateways[packet.get_gateway_index()].extra_delay;
+          fleet.schedule_action(end_time + delay, [&, packet] { fleet.deliver_packet(packet); });
+        }
+        return !packet.is_uplink();
+      };
+      fleet.run_for(gap);
+      fleet.filter = nullptr;
+    }
+    fleet.run_for(1s);
+    gateway.extra_delay = 0ms;
+  }
+  expect_no_reset(fleet);
+}
+
+TEST_F(DistantRobotTest, NatRebindingCausesNoMove) {
+  const std::uint16_t old_port = get_robot_address(0, 0).port;
+  fleet.filter = [&](TestPacket& packet) {
+    if (packet.is_uplink()) {
+      ++packet.source.port;
+      return true;
+    }
+    return std::exchange(packet.destination.port, old_port) != old_port;
+  };
+  fleet.run_for(2s);
+  expect_no_reset(fleet);
+}
+
+TEST_F(DistantRobotTest, ForgedProbesAndRepliesAreNoEvidence) {
+  auto forged_type = wire::PacketType::sync;
+  fleet.filter = [&](TestPacket& packet) {
+    if (packet.has_type(forged_type) &&
+        wire::find_option(packet.parse().options, wire::OptionType::handshake)) {
+      packet.bytes.back() ^= std::byte{1};
+    }
+    return true;
+  };
+  fleet.gateways[0].core.reset();
+  fleet.run_for(500ms);
+  EXPECT_GT(fleet.count_drops(fleet.gateways[1], DropReason::unauthenticated), 0U);
+  forged_type = wire::PacketType::sync_ack;
+  fleet.run_for(500ms);
+  expect_no_reset(fleet);
 }
 
 TEST(FailoverTest, DrivenRobotWithLightTrafficReconnectsWithin250Milliseconds) {

@@ -115,6 +115,25 @@ void Connection::set_path(TimePoint now, const PathDescription& description) {
   }
 }
 
+void Connection::start_sending_early(TimePoint now, wire::Timestamp response_time) {
+  if (Path* path = state_.paths.find_path(wire::kFirstSubflowId)) {
+    path->may_send_early = true;
+    state_.paths.update_path(now, *path);
+    state_.transfer.sample_peer_clock(now, response_time);
+    state_.transfer.request_probes(now);
+    run_control_plane(now);
+  }
+}
+
+void Connection::repeat_opening_ack(TimePoint now) {
+  if (Path* path = state_.paths.find_path(wire::kFirstSubflowId);
+      path != nullptr && !is_established()) {
+    path->machine.queue_ack();
+    state_.transfer.request_probes(now);
+    run_control_plane(now);
+  }
+}
+
 void Connection::remove_path(TimePoint now, PathId path_id) {
   if (check_reachability(now) && path_manager_) {
     path_manager_->remove_path(now, path_id);

@@ -58,6 +58,12 @@ class Connection {
 
   /// Robot only: adds a local path or updates it.
   void set_path(TimePoint now, const PathDescription& description);
+  /// Robot only: lets the first subflow carry datagrams before the gateway has answered its Ack,
+  /// which saves a round trip. Call it after set_path, with the timestamp of the Response.
+  void start_sending_early(TimePoint now, wire::Timestamp response_time);
+  /// Robot only: until is_established, sends that Ack and a probe again. If either is lost, the
+  /// gateway delivers none of the early datagrams.
+  void repeat_opening_ack(TimePoint now);
   /// Robot only: removes a path whose link is down. Nothing more is sent on it.
   void remove_path(TimePoint now, PathId path_id);
   /// Gateway only: replaces the advertised addresses. Their ports are ignored.

@@ -41,6 +41,7 @@ struct FirstSubflow {
   subflow::FeatureNegotiation features;
   /// The body of the Response's Init Cookie, which the robot echoes while it is in PARTOPEN.
   std::vector<std::byte> init_cookie;
+  wire::Timestamp peer_time{};  ///< On a robot: when the Response was sent.
 };
 
 struct ConnectionConfig {

@@ -121,10 +121,15 @@ std::optional<DropReason> Connection::process_packet(TimePoint now, Path& path,
   const bool has_datagram = wire::has_datagram(type);
   const bool is_for_transfer =
       scanned.has_transfer_options && (has_datagram || type == PacketType::ack);
-  if (!is_for_transfer || scanned.has_other_options || !path.is_in_service) [[unlikely]] {
+  if (!is_for_transfer || scanned.has_other_options || !path.is_in_service || !is_established())
+      [[unlikely]] {
+    // An address challenge answers a packet from a new address, where no acknowledgement goes yet.
+    const bool is_challenge =
+        type == PacketType::sync &&
+        decode_control_options(packet.view, path.identity.number).challenge_token;
     const bool is_valid =
         handle_control_packet(now, state_, path, packet, scanned.multipath_sequence);
-    if (type == PacketType::response || type == PacketType::sync_ack) {
+    if (type == PacketType::response || type == PacketType::sync_ack || is_challenge) {
       last_control_reply_time_ = now;
     }
     // Path management may destroy `path`, so it runs when the outputs are polled.

@@ -80,7 +80,7 @@ std::optional<Transmit> poll_rtt_report(TimePoint now, const ConnectionState& st
 std::optional<Transmit> poll_mtu_probe(TimePoint now, ConnectionState& state, Path& path,
                                        std::span<std::byte> buffer) {
   // An MTU black hole also makes a path unresponsive, so that alone does not pause the probes.
-  if (!path.is_in_service || now < path.mtu.get_next_timeout() ||
+  if (!path.is_in_service || !state.paths.has_opened() || now < path.mtu.get_next_timeout() ||
       (path.mtu.is_unanswered() && !state.paths.is_responsive(now, path))) {
     return std::nullopt;
   }

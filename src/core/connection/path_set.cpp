@@ -60,18 +60,22 @@ void PathSet::destroy_path(std::unique_ptr<Path>& path) {
 
 void PathSet::update_path(TimePoint now, Path& path) {
   const PathSlot slot = path.identity.get_slot();
-  const bool is_open = path.machine.get_state() == subflow::State::open;
-  const bool was_in_service = std::exchange(path.is_in_service, is_open);
+  const subflow::State state = path.machine.get_state();
+  const bool is_usable =
+      state == subflow::State::open || (state == subflow::State::part_open && path.may_send_early);
+  const bool was_in_service = std::exchange(path.is_in_service, is_usable);
+  if (state == subflow::State::open) {
+    has_opened_ = true;
+    path.init_cookie = {};
+  }
   const path::PathProperties properties{.remote_address = path.routes.get_route().remote,
                                         .priority = path.priority,
                                         .is_metered = path.is_metered,
                                         .max_packet_size = path.mtu.get_limit(),
                                         .validated_packet_size = path.mtu.get_validated_size()};
-  if (is_open && was_in_service) {
+  if (is_usable && was_in_service) {
     transfer_.update_path(now, slot, properties);
-  } else if (is_open) {
-    has_opened_ = true;
-    path.init_cookie = {};
+  } else if (is_usable) {
     path.next_rtt_report_time = now + kFirstRttReportDelay;
     transfer_.open_path(now, slot, path.machine.get_sequence().get_history(),
                         path.machine.get_handshake_rtt(), properties);

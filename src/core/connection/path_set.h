@@ -27,6 +27,7 @@ struct Path : subflow::Subflow {
   TimePoint last_receive_time;
   /// Whether the Transfer uses the subflow and the PathTable lists it.
   bool is_in_service = false;
+  bool may_send_early = false;  ///< If true, it is in service in PARTOPEN too.
   bool is_metered = false;
   std::uint8_t priority = kDefaultPathPriority;
   std::uint8_t address_id = 0;  ///< The robot's Address ID.

@@ -101,6 +101,10 @@ void Session::update_state(TimePoint now) {
     write_last_records(now);
     return;
   }
+  const bool is_connecting = state_ == SessionState::connecting || !connection_.is_established();
+  if (is_connecting && now >= state_deadline_ && !connection_.get_reset_reason()) {
+    connection_.abort(now, ResetReason::timeout);
+  }
   if (!connection_.get_reset_reason()) {
     const connection::Transfer& transfer = connection_.get_transfer();
     update_phase(now);
@@ -123,8 +127,6 @@ void Session::update_state(TimePoint now) {
       }
     } else if (transfer.is_ready()) {
       state_ = SessionState::standby;
-    } else if (now >= state_deadline_) {
-      connection_.abort(now, ResetReason::timeout);
     }
   }
   if (const auto reason = connection_.get_reset_reason()) {
@@ -150,6 +152,7 @@ void Session::activate(TimePoint now) {
   push_event(Connected{});
   connection_.enable_path_events();
   if (is_robot_) {
+    connection_.repeat_opening_ack(now);
     announce_phase(now, wire::Phase::active);
   }
 }

@@ -64,6 +64,9 @@ std::optional<DropReason> Listener::handle_packet(TimePoint now, const ReceivedP
   if (header.type == PacketType::request && header.source_port == wire::kFirstSubflowId) {
     return handle_request(input);
   }
+  if (handshake::is_probe(view)) {
+    return handle_probe(input);
+  }
   if (header.type != PacketType::reset) {
     send_stateless_reset(input);
   }
@@ -156,9 +159,25 @@ std::optional<DropReason> Listener::handle_repeated_request(const Input& input,
   if (!handshake.packet_limiter.take_token(input.now, kHalfOpenPacketLimit)) {
     return DropReason::rate_limited;
   }
-  // A robot that collects FailoverEvidence repeats its Request after its Ack too.
   ++handshake.setup.first_subflow.greatest_sent;
   send_response(input, handshake);
+  return std::nullopt;
+}
+
+std::optional<DropReason> Listener::handle_probe(const Input& input) {
+  HalfOpenHandshake* handshake = half_open_.find_by_request_id(input.view.header.connection_id);
+  if (handshake == nullptr) {
+    return DropReason::unknown_connection;
+  }
+  if (!handshake::has_valid_mac(handshake->header_key, input.packet.bytes)) {
+    return DropReason::unauthenticated;
+  }
+  if (!handshake->packet_limiter.take_token(input.now, kHalfOpenPacketLimit)) {
+    return DropReason::rate_limited;
+  }
+  auto reply = handshake::encode_probe_reply(input.view.header);
+  handshake::append_mac(handshake->header_key, reply);
+  replies_.push_reply(input.packet, reply);
   return std::nullopt;
 }
 

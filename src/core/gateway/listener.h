@@ -56,6 +56,7 @@ class Listener {
   std::optional<DropReason> handle_new_request(const Input& input);
   std::optional<DropReason> handle_repeated_request(const Input& input,
                                                     HalfOpenHandshake& handshake);
+  std::optional<DropReason> handle_probe(const Input& input);
   [[nodiscard]] bool charge_budget(const Input& input);
   std::optional<DropReason> admit_robot(const Input& input, const AuthenticatedRequest& request);
   [[nodiscard]] bool has_capacity(PeerId robot) const;

@@ -21,7 +21,7 @@ std::optional<TimePoint> CookieIssuer::verify_cookie(TimePoint now, const Socket
   if (!cookie) {
     return std::nullopt;
   }
-  const TimePoint issue_time{Duration{wire::ByteReader{*cookie}.read_integer<Duration::rep>()}};
+  const TimePoint issue_time = read_issue_time(*cookie);
   if (issue_time < now - kCookieLifetime ||
       !crypto::is_equal_in_constant_time(
           *cookie, make_cookie(issue_time, address, view.header.connection_id))) {

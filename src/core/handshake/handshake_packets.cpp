@@ -21,6 +21,15 @@ HandshakePacket encode_packet(const wire::PacketHeader& header, WriteOptions wri
   return packet;
 }
 
+wire::PacketHeader make_robot_header(PacketType type, ConnectionId request_id,
+                                     PacketNumber number) {
+  return {.type = type,
+          .source_port = wire::kFirstSubflowId,
+          .destination_port = wire::kGatewayPort,
+          .connection_id = request_id,
+          .sequence_number = number};
+}
+
 wire::PacketHeader make_reply_header(const wire::PacketHeader& received, PacketType type,
                                      PacketNumber number) {
   return {.type = type,
@@ -29,6 +38,10 @@ wire::PacketHeader make_reply_header(const wire::PacketHeader& received, PacketT
           .connection_id = received.connection_id,
           .sequence_number = number,
           .acknowledgement_number = received.sequence_number};
+}
+
+void write_probe_option(wire::ByteWriter& writer) {
+  wire::begin_option(OptionType::handshake, 0, writer);
 }
 
 /// MP_KEY takes the start of `message`. The handshake option takes `prefix` and the remainder.
@@ -72,11 +85,7 @@ std::uint32_t get_multipath_identifier(ConnectionId connection_id) {
 HandshakePacket encode_request(ConnectionId request_id, PacketNumber number,
                                const subflow::FeatureNegotiation& features,
                                const RequestContent& content) {
-  const wire::PacketHeader header{.type = PacketType::request,
-                                  .source_port = wire::kFirstSubflowId,
-                                  .destination_port = wire::kGatewayPort,
-                                  .connection_id = request_id,
-                                  .sequence_number = number};
+  const auto header = make_robot_header(PacketType::request, request_id, number);
   return encode_packet(header, [&](wire::ByteWriter& writer) {
     features.write_options(writer);
     write_noise_message(get_multipath_identifier(request_id),
@@ -99,6 +108,14 @@ HandshakePacket encode_response(const wire::PacketHeader& request, PacketNumber 
     wire::encode_option(wire::Option{.type = OptionType::init_cookie, .body = content.cookie},
                         writer);
   });
+}
+
+HandshakePacket encode_probe(ConnectionId request_id, PacketNumber number) {
+  return encode_packet(make_robot_header(PacketType::sync, request_id, number), write_probe_option);
+}
+
+HandshakePacket encode_probe_reply(const wire::PacketHeader& probe) {
+  return encode_packet(make_reply_header(probe, PacketType::sync_ack, 0), write_probe_option);
 }
 
 HandshakePacket encode_reset(const wire::PacketHeader& received, const wire::ResetCause& cause,
@@ -162,6 +179,11 @@ std::optional<Rejection> decode_rejection(const wire::PacketView& view) {
   return rejection;
 }
 
+bool is_probe(const wire::PacketView& view) {
+  return view.header.type == PacketType::sync &&
+         wire::find_option(view.options, OptionType::handshake);
+}
+
 std::optional<Cookie> find_cookie(const wire::PacketView& view) {
   const auto body = wire::find_option(view.options, OptionType::init_cookie);
   if (!body || body->size() != kCookieSize) {
@@ -170,6 +192,10 @@ std::optional<Cookie> find_cookie(const wire::PacketView& view) {
   Cookie cookie{};
   std::ranges::copy(*body, cookie.begin());
   return cookie;
+}
+
+TimePoint read_issue_time(const Cookie& cookie) {
+  return TimePoint{Duration{wire::ByteReader{cookie}.read_integer<Duration::rep>()}};
 }
 
 void append_mac(const crypto::Secret& key, HandshakePacket& packet) {

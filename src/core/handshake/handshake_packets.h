@@ -14,7 +14,7 @@ namespace mpdgram::handshake {
 inline constexpr std::size_t kMaxHandshakePacketSize = 384;
 inline constexpr std::size_t kCookieSize = 8 + crypto::kTagSize;
 using HandshakePacket = boost::container::static_vector<std::byte, kMaxHandshakePacketSize>;
-/// The body of an Init Cookie option. Only the gateway interprets it.
+/// The body of an Init Cookie option: the time on the gateway's clock, and a MAC.
 using Cookie = std::array<std::byte, kCookieSize>;
 
 struct RequestContent {
@@ -59,6 +59,9 @@ struct Rejection {
                                               PacketNumber number,
                                               const subflow::FeatureNegotiation& features,
                                               const ResponseContent& content);
+/// Returns a Sync that a gateway answers once it has accepted the Request with `request_id`.
+[[nodiscard]] HandshakePacket encode_probe(ConnectionId request_id, PacketNumber number);
+[[nodiscard]] HandshakePacket encode_probe_reply(const wire::PacketHeader& probe);
 /// Returns a Reset that answers `received` without state (RFC 4340 section 8.3.1).
 [[nodiscard]] HandshakePacket encode_reset(const wire::PacketHeader& received,
                                            const wire::ResetCause& cause,
@@ -70,7 +73,10 @@ struct Rejection {
 [[nodiscard]] std::optional<RequestContent> decode_request(const wire::PacketView& view);
 [[nodiscard]] std::optional<ResponseContent> decode_response(const wire::PacketView& view);
 [[nodiscard]] std::optional<Rejection> decode_rejection(const wire::PacketView& view);
+[[nodiscard]] bool is_probe(const wire::PacketView& view);
 [[nodiscard]] std::optional<Cookie> find_cookie(const wire::PacketView& view);
+/// Returns when `cookie` was issued, on the gateway's clock.
+[[nodiscard]] TimePoint read_issue_time(const Cookie& cookie);
 
 /// Appends a MAC of all of `packet`.
 void append_mac(const crypto::Secret& key, HandshakePacket& packet);

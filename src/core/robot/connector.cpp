@@ -24,8 +24,12 @@ constexpr Duration kConnectedReactionTime = 2ms;
 /// A held batch is released when its remaining lifetime is a round trip plus one of these margins.
 /// In a failover it waits longer, because it is lost if it leaves before the move.
 constexpr Duration kHandoverReleaseMargin = 25ms;
-constexpr Duration kFailoverReleaseMargin = 12ms;
+constexpr Duration kFailoverReleaseMargin = 8ms;
+/// With early probes, batches wait from this time before the slowest path can answer a probe.
+/// An earlier start would delay them for too long when only the other paths have failed.
+constexpr Duration kEarlyHoldTime = 45ms;
 constexpr Duration kIdleTimeout = 5s;
+constexpr Duration kAnswerMargin = 20ms;
 
 bool is_sending(TimePoint now, const endpoint::Session& current) {
   return now - kIdleTimeout < current.get_latest_send_deadline();
@@ -35,6 +39,11 @@ bool is_sending(TimePoint now, const endpoint::Session& current) {
 /// little.
 bool needs_permanent_standby(TimePoint now, const endpoint::Session& current) {
   return current.is_driven() && is_sending(now, current);
+}
+
+/// Another gateway is presumably about as far away as the current one.
+Duration get_answer_timeout(const endpoint::Session& current) {
+  return current.get_connection().get_rtt_range().min + kAnswerMargin;
 }
 
 void apply_path(TimePoint now, endpoint::Session& session, PathId path_id, const LocalPath& path) {
@@ -108,8 +117,8 @@ void Connector::update_state(TimePoint now) {
   if (is_stopped_) {
     return;
   }
-  if (now >= hold_end_time_) {
-    hold_end_time_ = kNever;
+  if (now >= hold_.end_time) {
+    hold_ = {};
   }
   handover_.update_state(now);
   if (cause_ == SearchCause::migration_offer && !search_.is_active() && !standby_id_) {
@@ -140,7 +149,7 @@ void Connector::update_state(TimePoint now) {
 
 void Connector::stop(TimePoint now) {
   is_stopped_ = true;
-  hold_end_time_ = kNever;
+  hold_ = {};
   change_cause(now, SearchCause::none);
   permanent_standby_.abort_session(now);
   handover_.finish(now);
@@ -149,17 +158,21 @@ void Connector::stop(TimePoint now) {
 TimePoint Connector::get_next_timeout() const {
   const bool has_session = !is_stopped_ && cause_ != SearchCause::disconnected;
   return std::min({search_.get_next_timeout(), handover_.get_next_timeout(), activation_time_,
-                   departure_time_, hold_end_time_, permanent_standby_.get_next_timeout(),
+                   departure_time_, hold_.end_time, permanent_standby_.get_next_timeout(),
                    has_session ? policy_.get_next_timeout() : kNever});
 }
 
-bool Connector::is_moving() const {
+bool Connector::is_moving(TimePoint now) const {
   return handover_.is_holding_uplink() || (cause_ == SearchCause::silence && standby_id_) ||
-         permanent_standby_.is_answering() || hold_end_time_ != kNever;
+         permanent_standby_.is_answering() || now >= hold_.start_time;
 }
 
 Duration Connector::get_transit_time() const {
-  return expected_rtt_ + (handover_.is_active() ? kHandoverReleaseMargin : kFailoverReleaseMargin);
+  // A batch that is released before a failover can only arrive at the silent gateway.
+  const endpoint::Session* current = is_alarmed() ? sessions_.find_session(current_id_) : nullptr;
+  const Duration rtt =
+      current != nullptr ? current->get_connection().get_rtt_range().min : expected_rtt_;
+  return rtt + (handover_.is_active() ? kHandoverReleaseMargin : kFailoverReleaseMargin);
 }
 
 SearchCause Connector::determine_cause(TimePoint now) {
@@ -192,11 +205,13 @@ void Connector::change_cause(TimePoint now, SearchCause cause) {
   if (!is_certain || cause_ >= SearchCause::migration_offer) {
     search_.stop();
   }
-  cause_ = cause;
+  if (std::exchange(cause_, cause) == SearchCause::silence) {
+    hold_ = {};
+  }
   cause_time_ = now;
   if (cause == SearchCause::disconnected) {
     departure_time_ = kNever;
-    hold_end_time_ = now + kMaxReconnectTime;
+    hold_ = {now, now + kMaxReconnectTime};
     if (!standby_id_ && now - policy_.get_connect_time() < kMinConnectionDuration) {
       search_.defer_gateway(now, latest_gateway_, kFailedGatewayDelay);
     }
@@ -220,14 +235,22 @@ void Connector::start_search(TimePoint now) {
     search_.start(now + random_.draw_duration(kReconnectJitter), {cause_});
   } else if (!get_gateways().list_members(current->get_peer()).empty() ||
              !get_gateways().list_fallbacks(current->get_peer()).empty()) {
+    SearchGoal goal{cause_, current->get_peer(), policy_.get_migration_offer(),
+                    current->get_connection().get_service_notice()};
     Duration delay = cause_ == SearchCause::drain ? random_.draw_duration(kDrainJitter) : 0s;
-    if (cause_ == SearchCause::silence && !is_sending(now, *current)) {
-      // Only one keepalive is overdue, and probes cost less than a handshake.
-      delay = current->get_connection().get_rtt_range().max * 3 / 2;
-      probe_gateway(now);
+    if (cause_ == SearchCause::silence) {
+      const Duration max_rtt = current->get_connection().get_rtt_range().max;
+      goal.answer_timeout = get_answer_timeout(*current);
+      goal.probes_early = policy_.admit_early_probes(now, *current);
+      if (goal.probes_early) {
+        hold_ = {now + max_rtt - kEarlyHoldTime, now + goal.answer_timeout};
+      } else if (!is_sending(now, *current)) {
+        // Only one keepalive is overdue, and probes cost less than a handshake.
+        delay = max_rtt * 3 / 2;
+        probe_gateway(now);
+      }
     }
-    search_.start(now + delay, {cause_, current->get_peer(), policy_.get_migration_offer(),
-                                current->get_connection().get_service_notice()});
+    search_.start(now + delay, goal);
   } else if (cause_ == SearchCause::drain) {
     departure_time_ = std::min(departure_time_, now + kSoleGatewayDrainTime);
   }
@@ -250,6 +273,9 @@ void Connector::open_session(TimePoint now, const endpoint::SessionSetup& setup)
   if (setup.config.transfer.policy.weight != config_.policy.weight) {
     session.get_connection().set_weight(now, config_.policy.weight);
   }
+  if (is_alarmed()) {
+    session.get_connection().start_sending_early(now, setup.first_subflow.peer_time);
+  }
   const ConnectionId id = session.get_id();
   sessions_.commit_session(now, id);
   if (sessions_.find_session(id) == nullptr) {
@@ -265,8 +291,7 @@ void Connector::open_session(TimePoint now, const endpoint::SessionSetup& setup)
 
 void Connector::update_permanent_standby(TimePoint now) {
   const endpoint::Session* current = sessions_.find_session(current_id_);
-  const bool is_alarmed = cause_ == SearchCause::silence && !policy_.is_draining();
-  if (const auto gateway = permanent_standby_.update_state(now, is_alarmed)) {
+  if (const auto gateway = permanent_standby_.update_state(now, is_alarmed())) {
     search_.defer_gateway(now, *gateway, kFailedGatewayDelay);
     change_cause(now, determine_cause(now));
   }
@@ -277,8 +302,7 @@ void Connector::update_permanent_standby(TimePoint now) {
   if (current != nullptr && !needs_permanent_standby(now, *current)) {
     permanent_standby_.abort_session(now);
     change_cause(now, determine_cause(now));
-  } else if (is_alarmed) {
-    expected_rtt_ = standby->get_connection().get_rtt_range().min;
+  } else if (is_alarmed()) {
     activation_time_ =
         policy_.get_failure_time(*current, permanent_standby_.get_evidence(), cause_time_);
     if (now >= activation_time_) {
@@ -287,7 +311,9 @@ void Connector::update_permanent_standby(TimePoint now) {
     } else if (permanent_standby_.is_collecting()) {
       search_.stop();
     } else if (!search_.is_active()) {
-      start_search(now);  // The standby's gateway may have failed too.
+      // The standby's gateway may have failed too.
+      search_.defer_gateway(now, standby->get_peer(), kFailedGatewayDelay);
+      start_search(now);
     }
   } else if (cause_ == SearchCause::disconnected ||
              (policy_.is_draining() && cause_ != SearchCause::none)) {
@@ -325,15 +351,17 @@ TimePoint Connector::prepare_activation(TimePoint now, const endpoint::Session& 
   if (current == nullptr) {
     return now;
   }
-  if (cause_ == SearchCause::silence && !policy_.is_draining()) {
-    return policy_.get_failure_time(*current, search_.get_evidence(), cause_time_);
+  if (is_alarmed()) {
+    // The first candidate may be down too, so its silence is no sign of a coverage gap.
+    return policy_.get_failure_time(*current, search_.get_evidence(),
+                                    cause_time_ + get_answer_timeout(*current));
   }
   return departure_.prepare(now, *current, standby, latest_open_time_);
 }
 
 void Connector::activate_standby(TimePoint now) {
-  const bool is_failover = cause_ == SearchCause::silence && !policy_.is_draining();
-  hold_end_time_ = is_moving() ? now + kConnectedReactionTime : kNever;
+  const bool is_failover = is_alarmed();
+  const Hold hold = is_moving(now) ? Hold{now, now + kConnectedReactionTime} : Hold{};
   handover_.finish(now);
   const ConnectionId old_id = std::exchange(current_id_, *standby_id_);
   standby_id_.reset();
@@ -348,6 +376,7 @@ void Connector::activate_standby(TimePoint now) {
   }
   policy_ = MovePolicy{now, is_failover};
   change_cause(now, SearchCause::none);
+  hold_ = hold;
 }
 
 }  // namespace mpdgram::robot

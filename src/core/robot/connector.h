@@ -39,7 +39,7 @@ class Connector {
   /// Returns the connection that takes new datagrams. It may have ended.
   [[nodiscard]] ConnectionId get_current_id() const { return current_id_; }
   /// Returns true if datagrams should wait, as far as their lifetime allows, for a move to end.
-  [[nodiscard]] bool is_moving() const;
+  [[nodiscard]] bool is_moving(TimePoint now) const;
   /// Returns the remaining lifetime at which a held batch can wait no longer.
   [[nodiscard]] Duration get_transit_time() const;
   /// Returns the old session's send rate during a planned move, and 0 otherwise.
@@ -48,6 +48,16 @@ class Connector {
   [[nodiscard]] Epoch get_latest_epoch() const { return search_.get_latest_epoch(); }
 
  private:
+  /// A period in which new batches wait, besides those that a standby or a handover causes.
+  struct Hold {
+    TimePoint start_time = kNever;
+    TimePoint end_time = kNever;
+  };
+
+  /// Returns true if the current gateway may have failed.
+  [[nodiscard]] bool is_alarmed() const {
+    return cause_ == SearchCause::silence && !policy_.is_draining();
+  }
   [[nodiscard]] SearchCause determine_cause(TimePoint now);
   void change_cause(TimePoint now, SearchCause cause);
   void probe_gateway(TimePoint now);
@@ -70,7 +80,7 @@ class Connector {
   TimePoint cause_time_;  ///< When `cause_` last changed.
   bool is_stopped_ = false;
   TimePoint activation_time_ = kNever;
-  TimePoint hold_end_time_ = kNever;
+  Hold hold_;
   TimePoint departure_time_ = kNever;  ///< When to leave the only gateway, which is draining.
   /// The gateway, creation time and round-trip time of the newest session.
   PeerId latest_gateway_{};

@@ -2,14 +2,14 @@
 
 #include <algorithm>
 
-#include "mpdgram/clock.h"
+#include "base/rate_limiter.h"
 
 namespace mpdgram::robot {
 
-/// Distinguishes a failed gateway from a failed network. Once a candidate gateway has answered, the
-/// robot probes it and the silent gateway together, in rounds. On any network that treats them
-/// alike, the candidate is unlikely to answer all required rounds before the silent gateway
-/// answers one (journal/failover-rule.md).
+/// Distinguishes a failed gateway from a failed network. The robot probes a candidate gateway and
+/// the silent one together, in rounds. On any network that treats them alike, the candidate is
+/// unlikely to answer all required rounds before the silent gateway answers one
+/// (journal/failover-rule.md).
 class FailoverEvidence {
  public:
   struct Schedule {
@@ -25,20 +25,27 @@ class FailoverEvidence {
 
   explicit FailoverEvidence(Schedule schedule) : schedule_(schedule) {}
 
-  /// Counts a round that is sent after the first answer, and returns the time until the next one.
+  /// Counts a round, and returns the time until the next one.
   [[nodiscard]] Duration start_round() {
-    return ++sent_round_count_ < schedule_.train_length ? schedule_.train_interval : kRoundInterval;
+    return ++sent_round_count_ < train_end_ ? schedule_.train_interval : kRoundInterval;
   }
+  /// Makes the next `length` rounds a train.
+  void start_train(unsigned length) { train_end_ = sent_round_count_ + length; }
+  [[nodiscard]] unsigned get_round_count() const { return sent_round_count_; }
 
-  /// Records the candidate's answer to `round`, which was sent at `send_time`.
+  /// Records the candidate's answer to `round`, which was sent at `send_time`. Round 0 never
+  /// counts.
   void add_answer(TimePoint now, unsigned round, TimePoint send_time) {
     if (!has_answer() || send_time > latest_answer_time_ + kMaxAnswerInterval) {
       first_answer_time_ = now;
       first_send_time_ = send_time;
-      answered_round_count_ = 0;
-    } else if (send_time >= first_answer_time_ && round > latest_round_ &&
-               ++answered_round_count_ == schedule_.required_round_count) {
-      decisive_send_time_ = send_time;
+      decisive_send_time_ = kNever;
+      early_answer_count_ = answer_count_ = 0;
+    }
+    const bool is_early = send_time < first_answer_time_;
+    if (round > latest_round_ && (!is_early || early_answers_.take_token(now, kEarlyAnswerLimit)) &&
+        ++(is_early ? early_answer_count_ : answer_count_) == schedule_.required_round_count) {
+      decisive_send_time_ = std::min(decisive_send_time_, send_time);
     }
     latest_round_ = std::max(latest_round_, round);
     latest_answer_time_ = now;
@@ -51,19 +58,25 @@ class FailoverEvidence {
   [[nodiscard]] TimePoint get_first_send_time() const { return first_send_time_; }
   [[nodiscard]] TimePoint get_latest_answer_time() const { return latest_answer_time_; }
   /// Returns when the last of the required rounds was sent, or kNever until all are answered.
-  [[nodiscard]] TimePoint get_decisive_send_time() const {
-    return answered_round_count_ >= schedule_.required_round_count ? decisive_send_time_ : kNever;
-  }
+  [[nodiscard]] TimePoint get_decisive_send_time() const { return decisive_send_time_; }
 
  private:
+  /// A round is early if it was sent before the first answer arrived. A modem that buffers through
+  /// a gap releases such rounds together, and the silent gateway may answer them only once, and
+  /// later. So they count only if their answers are spread out, and never add to the other rounds.
+  static constexpr RateLimit kEarlyAnswerLimit{.events_per_second = 800, .burst_size = 4};
+
   Schedule schedule_;
   TimePoint first_answer_time_ = kNever;
   TimePoint first_send_time_;
   TimePoint latest_answer_time_;
-  TimePoint decisive_send_time_;
+  TimePoint decisive_send_time_ = kNever;
+  RateLimiter early_answers_;
   unsigned latest_round_ = 0;
   unsigned sent_round_count_ = 0;
-  unsigned answered_round_count_ = 0;
+  unsigned train_end_ = schedule_.train_length;
+  unsigned early_answer_count_ = 0;
+  unsigned answer_count_ = 0;
 };
 
 }  // namespace mpdgram::robot

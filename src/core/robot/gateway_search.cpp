@@ -16,9 +16,8 @@ constexpr Duration kSilentCandidateDelay = 200ms;
 constexpr Duration kBusyCandidateDelay = 1s;
 /// The members have this long to answer before the first fallback is contacted.
 constexpr Duration kFallbackDelay = 2 * kSilentCandidateDelay;
-/// A failover has no time to wait for a lost Request or a candidate that is down too. After this
-/// time it repeats its first Request and contacts a second gateway.
-constexpr Duration kFailoverHedgeDelay = 20ms;
+/// A failover has no time to wait for a lost Request, and repeats the first one after this time.
+constexpr Duration kFailoverRepeatDelay = 20ms;
 /// The robot count in a migration offer is soon outdated, and too many robots would then follow
 /// theirs. It is therefore sent to each gateway once, and to none after this time.
 constexpr Duration kMaxMigrationOfferAge = 500ms;
@@ -88,7 +87,7 @@ void GatewaySearch::handle_path_change(TimePoint now) {
     members_.next_index = 0;
   }
   for (Candidate& candidate : candidates_) {
-    candidate.round_time = now;
+    candidate.round_time = candidate.is_accepted() ? kNever : now;
   }
 }
 
@@ -129,7 +128,9 @@ Result<std::optional<endpoint::SessionSetup>, DropReason> GatewaySearch::handle_
   if (const auto* acceptance = std::get_if<HandshakeAttempt::Acceptance>(&reply)) {
     return handle_acceptance(now, candidate, *acceptance);
   }
-  if (const auto* rejection = std::get_if<handshake::Rejection>(&reply)) {
+  if (const auto* answer = std::get_if<HandshakeAttempt::ProbeReply>(&reply)) {
+    candidate->prober.handle_answer(now, answer->round, answer->send_time);
+  } else if (const auto* rejection = std::get_if<handshake::Rejection>(&reply)) {
     handle_rejection(now, candidate, *rejection);
   } else if (const auto* hint = std::get_if<HandshakeAttempt::RejectionHint>(&reply)) {
     // The hint may be forged, so this attempt continues beside the next gateway's.
@@ -155,9 +156,11 @@ bool GatewaySearch::handle_timeout(TimePoint now) {
   for (Candidate& candidate : candidates_) {
     if (now >= candidate.round_time) {
       candidate.attempt.start_round(paths_);
-      has_begun_evidence_round = candidate.evidence.has_answer();
-      candidate.round_time = now + (has_begun_evidence_round ? candidate.evidence.start_round()
-                                                             : draw_round_interval(now, candidate));
+      candidate.round_time = now + draw_round_interval(now, candidate);
+    }
+    if (const auto round = candidate.prober.poll_round(now)) {
+      candidate.attempt.start_probe_round(paths_, *round);
+      has_begun_evidence_round = true;
     }
   }
   return has_begun_evidence_round;
@@ -176,7 +179,8 @@ TimePoint GatewaySearch::get_next_timeout() const {
   TimePoint timeout =
       std::min(members_.next_time, fallbacks_.gateways.empty() ? kNever : fallbacks_.next_time);
   for (const Candidate& candidate : candidates_) {
-    timeout = std::min({timeout, candidate.round_time, candidate.get_expiry_time()});
+    timeout = std::min({timeout, candidate.round_time, candidate.prober.get_next_timeout(),
+                        candidate.get_expiry_time()});
   }
   return timeout;
 }
@@ -223,22 +227,26 @@ void GatewaySearch::add_member(TimePoint now) {
     }
     return;
   }
-  const bool is_hedging =
-      goal_.cause == SearchCause::silence && members_.next_index == 0 && !members_.gateways.empty();
-  members_.next_time = now + (is_hedging ? kFailoverHedgeDelay : kSilentCandidateDelay);
-  add_candidate(now, members_, kMaxMemberCount);
+  const bool is_first = now < start_time_ + goal_.answer_timeout;
+  const bool probes_early = goal_.probes_early && now < start_time_ + 2 * goal_.answer_timeout;
+  members_.next_time = now + (is_first ? goal_.answer_timeout : kSilentCandidateDelay);
+  if (Candidate* candidate = add_candidate(now, members_, kMaxMemberCount);
+      candidate != nullptr && probes_early) {
+    candidate->prober.start_early(now, now + goal_.answer_timeout);
+  }
   if (goal_.migration_offer) {
     next_migration_offer_index_ = members_.next_index;
   }
 }
 
-void GatewaySearch::add_candidate(TimePoint now, Cycle& cycle, std::ptrdiff_t max_count) {
+GatewaySearch::Candidate* GatewaySearch::add_candidate(TimePoint now, Cycle& cycle,
+                                                       std::ptrdiff_t max_count) {
   const auto is_pending = [&](const Candidate& candidate) {
     return !candidate.hinted_reason &&
            std::ranges::count(cycle.gateways, candidate.attempt.get_gateway()) != 0;
   };
   if (std::ranges::count_if(candidates_, is_pending) >= max_count) {
-    return;
+    return nullptr;
   }
   for (std::size_t step = 0; step < cycle.gateways.size(); ++step) {
     const PeerId gateway = cycle.gateways[cycle.next_index++ % cycle.gateways.size()];
@@ -255,8 +263,9 @@ void GatewaySearch::add_candidate(TimePoint now, Cycle& cycle, std::ptrdiff_t ma
                                     make_migration_offer()},
                            .start_time = now,
                            .round_time = now});
-    return;
+    return &candidates_.back();
   }
+  return nullptr;
 }
 
 void GatewaySearch::remove_expired_candidates(TimePoint now) {
@@ -266,7 +275,7 @@ void GatewaySearch::remove_expired_candidates(TimePoint now) {
       continue;
     }
     // A hint is believed only when the whole attempt has brought no authentic answer.
-    if (candidate->hinted_reason && !candidate->evidence.has_answer()) {
+    if (candidate->hinted_reason && !candidate->is_accepted()) {
       reject_candidate(now, candidate, *candidate->hinted_reason);
     } else {
       remove_candidate(now, candidate);
@@ -330,13 +339,12 @@ void GatewaySearch::handle_rejection(TimePoint now, CandidateIterator candidate,
 
 std::optional<endpoint::SessionSetup> GatewaySearch::handle_acceptance(
     TimePoint now, CandidateIterator candidate, const HandshakeAttempt::Acceptance& acceptance) {
-  const bool is_first_answer = !candidate->evidence.has_answer();
-  candidate->evidence.add_answer(now, acceptance.round, acceptance.setup.first_subflow.send_time);
-  if (!is_first_answer) {
+  if (candidate->is_accepted()) {
     return std::nullopt;
   }
   candidate->has_reply = true;
-  candidate->round_time = now;
+  candidate->round_time = kNever;
+  candidate->prober.handle_answer(now, 0, acceptance.setup.first_subflow.send_time);
   candidates_.remove_if([&](const Candidate& other) { return &other != &*candidate; });
   postpone_candidates(kNever);
   return acceptance.setup;
@@ -346,8 +354,8 @@ Duration GatewaySearch::draw_round_interval(TimePoint now, const Candidate& cand
   if (goal_.migration_offer) {
     return kAnsweredAttemptTimeout;
   }
-  if (goal_.cause == SearchCause::silence && now - start_time_ < kFailoverHedgeDelay) {
-    return kFailoverHedgeDelay;
+  if (goal_.cause == SearchCause::silence && now - start_time_ < kFailoverRepeatDelay) {
+    return kFailoverRepeatDelay;
   }
   const Duration interval =
       now - start_time_ >= kLongOutage

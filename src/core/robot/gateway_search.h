@@ -2,7 +2,7 @@
 
 #include <list>
 
-#include "core/robot/failover_evidence.h"
+#include "core/robot/candidate_prober.h"
 #include "core/robot/handshake_attempt.h"
 
 namespace mpdgram::robot {
@@ -21,6 +21,10 @@ struct SearchGoal {
   std::optional<PeerId> current_gateway;
   std::optional<wire::MoveRequest> migration_offer;
   wire::ServiceNotice services;  ///< Of `current_gateway`.
+  /// In a failover: how long a gateway may take to answer before the next one is contacted too.
+  Duration answer_timeout{};
+  /// In a failover: whether the probes of the first two candidates follow their Requests at once.
+  bool probes_early = false;
 };
 
 /// Finds a gateway that accepts the robot. It contacts the members in the order of the
@@ -50,7 +54,7 @@ class GatewaySearch {
 
   /// Returns a gateway's acceptance, nothing for another valid reply, or why `packet` was dropped.
   /// A handshake is returned once, because two sessions with its keys would repeat nonces. It then
-  /// replaces the other handshakes, and its rounds collect evidence until `stop`.
+  /// replaces the other handshakes, and its probes collect evidence until `stop`.
   [[nodiscard]] Result<std::optional<endpoint::SessionSetup>, DropReason> handle_packet(
       TimePoint now, const ReceivedPacket& packet, const wire::PacketView& view);
   /// Returns true if it began a round of FailoverEvidence.
@@ -59,23 +63,19 @@ class GatewaySearch {
   [[nodiscard]] TimePoint get_next_timeout() const;
   [[nodiscard]] Epoch get_latest_epoch() const { return next_epoch_ - 1; }
   [[nodiscard]] FailoverEvidence get_evidence() const {
-    return candidates_.empty() ? FailoverEvidence{kSchedule} : candidates_.front().evidence;
+    return (candidates_.empty() ? CandidateProber{} : candidates_.front().prober).get_evidence();
   }
 
  private:
-  static constexpr FailoverEvidence::Schedule kSchedule{
-      .required_round_count = 12,
-      .train_length = 14,
-      .train_interval = std::chrono::microseconds{1500}};
-
   struct Candidate {
     HandshakeAttempt attempt;
     TimePoint start_time;
-    TimePoint round_time;
+    TimePoint round_time;  ///< Of the next Requests. kNever once the gateway has accepted them.
     bool has_reply = false;
-    FailoverEvidence evidence{kSchedule};
+    CandidateProber prober;
     std::optional<RejectionReason> hinted_reason;
 
+    [[nodiscard]] bool is_accepted() const { return round_time == kNever; }
     [[nodiscard]] TimePoint get_expiry_time() const;
   };
   /// Gateways that are contacted in turn.
@@ -95,7 +95,8 @@ class GatewaySearch {
   [[nodiscard]] std::optional<handshake::MigrationOffer> make_migration_offer() const;
   void add_member(TimePoint now);
   /// Contacts the next eligible gateway of `cycle`, unless `max_count` of them are being contacted.
-  void add_candidate(TimePoint now, Cycle& cycle, std::ptrdiff_t max_count);
+  /// Returns null if it contacts none.
+  Candidate* add_candidate(TimePoint now, Cycle& cycle, std::ptrdiff_t max_count);
   void remove_expired_candidates(TimePoint now);
   void remove_candidate(TimePoint now, CandidateIterator candidate);
   void reject_candidate(TimePoint now, CandidateIterator candidate, RejectionReason reason);

@@ -28,9 +28,14 @@ HandshakeAttempt::HandshakeAttempt(const crypto::KeyPair& robot_key, const Peer&
 
 void HandshakeAttempt::start_round(const LocalPaths& paths) {
   ++round_count_;
+  queue_packets(paths, 0);
+}
+
+void HandshakeAttempt::queue_packets(const LocalPaths& paths, unsigned probe_round) {
   for (const auto& [path_id, path] : paths) {
     for (const SocketAddress& address : get_gateway_addresses(path, config_.peer)) {
-      requests_.push_back({.route = {.path = path_id, .remote = address}, .round = round_count_});
+      requests_.push_back(
+          {.route = {.path = path_id, .remote = address}, .probe_round = probe_round});
     }
   }
 }
@@ -42,32 +47,47 @@ std::optional<Transmit> HandshakeAttempt::poll_transmit(TimePoint now,
   }
   Request& request = requests_[sent_count_];
   request.send_time = now;
-  const auto cookie = cookies_.find({request.route.path, request.route.remote});
-  content_.cookie = cookie != cookies_.end() ? std::optional{cookie->second} : std::nullopt;
-  auto packet =
-      handshake::encode_request(request_id_, initial_number_ + sent_count_, features_, content_);
-  handshake::append_mac(header_key_, packet);
-  handshake::append_mac(gateway_mac_key_, packet);
+  const auto packet = encode_packet(request, initial_number_ + sent_count_);
   std::ranges::copy(packet, buffer.begin());
   ++sent_count_;
   return Transmit{request.route, packet.size()};
 }
 
+handshake::HandshakePacket HandshakeAttempt::encode_packet(const Request& request,
+                                                           PacketNumber number) {
+  if (request.probe_round > 0) {
+    auto probe = handshake::encode_probe(request_id_, number);
+    handshake::append_mac(header_key_, probe);
+    return probe;
+  }
+  const auto cookie = cookies_.find({request.route.path, request.route.remote});
+  content_.cookie = cookie != cookies_.end() ? std::optional{cookie->second} : std::nullopt;
+  auto packet = handshake::encode_request(request_id_, number, features_, content_);
+  handshake::append_mac(header_key_, packet);
+  handshake::append_mac(gateway_mac_key_, packet);
+  return packet;
+}
+
 HandshakeAttempt::Reply HandshakeAttempt::handle_packet(const ReceivedPacket& packet,
                                                         const wire::PacketView& view) {
-  const bool is_response = view.header.type == wire::PacketType::response;
-  if (!is_response && view.header.type != wire::PacketType::reset) {
+  using enum wire::PacketType;
+  const wire::PacketType type = view.header.type;
+  if (type != response && type != sync_ack && type != reset) {
     return DropReason::malformed;
   }
   const std::uint64_t index = view.header.acknowledgement_number - initial_number_;
-  if (index >= sent_count_ || requests_[index].route.path != packet.route.path) {
+  if (index >= sent_count_ || requests_[index].route.path != packet.route.path ||
+      (requests_[index].probe_round > 0) != (type == sync_ack)) {
     return DropReason::sequence_invalid;
   }
   if (!handshake::has_valid_mac(header_key_, packet.bytes)) {
-    return is_response ? DropReason::unauthenticated
-                       : handle_unauthenticated_reset(requests_[index], view);
+    return type == reset ? handle_unauthenticated_reset(requests_[index], view)
+                         : DropReason::unauthenticated;
   }
-  if (is_response) {
+  if (type == sync_ack) {
+    return ProbeReply{requests_[index].probe_round, requests_[index].send_time};
+  }
+  if (type == response) {
     return handle_response(requests_[index], view);
   }
   if (const auto rejection = handshake::decode_rejection(view)) {
@@ -105,11 +125,11 @@ HandshakeAttempt::Reply HandshakeAttempt::handle_response(const Request& request
       .received = view.header.sequence_number,
       .send_time = request.send_time,
       .features = features,
-      .init_cookie = {content->cookie.begin(), content->cookie.end()}};
-  return Acceptance{
-      {config, response_->secret, first_subflow, robot_key_, gateway_.public_key, gateway_.name,
-       response_->payload.software_version, response_->payload.reset_token},
-      request.round};
+      .init_cookie = {content->cookie.begin(), content->cookie.end()},
+      .peer_time = path::make_timestamp(handshake::read_issue_time(content->cookie))};
+  return Acceptance{{config, response_->secret, first_subflow, robot_key_, gateway_.public_key,
+                     gateway_.name, response_->payload.software_version,
+                     response_->payload.reset_token}};
 }
 
 HandshakeAttempt::Reply HandshakeAttempt::handle_unauthenticated_reset(

@@ -11,13 +11,17 @@
 namespace mpdgram::robot {
 
 /// A robot's handshake with one gateway: one Noise message and one epoch, sent in rounds of one
-/// Request per path. The caller schedules the rounds.
+/// Request per path. Rounds of probes may follow the first of them at once, and cost the gateway no
+/// public-key operation. The caller schedules the rounds.
 class HandshakeAttempt {
  public:
   /// The gateway would accept the connection. It opens none until the robot uses `setup`.
   struct Acceptance {
     endpoint::SessionSetup setup;
-    unsigned round = 0;  ///< The round of the answered Request, from 1.
+  };
+  struct ProbeReply {
+    unsigned round = 0;
+    TimePoint send_time;  ///< Of the probe.
   };
   /// An unauthenticated rejection, which anybody on the path could have sent.
   struct RejectionHint {
@@ -25,8 +29,8 @@ class HandshakeAttempt {
   };
   /// The gateway is under load. Later Requests on the path carry its cookie.
   struct CookieReceived {};
-  using Reply =
-      std::variant<DropReason, Acceptance, handshake::Rejection, RejectionHint, CookieReceived>;
+  using Reply = std::variant<DropReason, Acceptance, ProbeReply, handshake::Rejection,
+                             RejectionHint, CookieReceived>;
 
   /// `config.peer` is the index of `gateway`. The Response supplies `config.connection_id`.
   HandshakeAttempt(const crypto::KeyPair& robot_key, const Peer& gateway, crypto::Cipher cipher,
@@ -40,16 +44,21 @@ class HandshakeAttempt {
 
   /// Queues a Request for each of `paths` and each address of the gateway on it.
   void start_round(const LocalPaths& paths);
+  /// Likewise queues probes. Their replies have `round`, which must be positive.
+  void start_probe_round(const LocalPaths& paths, unsigned round) { queue_packets(paths, round); }
   [[nodiscard]] std::optional<Transmit> poll_transmit(TimePoint now, std::span<std::byte> buffer);
   [[nodiscard]] Reply handle_packet(const ReceivedPacket& packet, const wire::PacketView& view);
 
  private:
   struct Request {
     Route route;
-    unsigned round = 0;
+    unsigned probe_round = 0;  ///< Positive if the packet is a probe.
     TimePoint send_time;
   };
 
+  void queue_packets(const LocalPaths& paths, unsigned probe_round);
+  [[nodiscard]] handshake::HandshakePacket encode_packet(const Request& request,
+                                                         PacketNumber number);
   [[nodiscard]] Reply handle_response(const Request& request, const wire::PacketView& view);
   [[nodiscard]] Reply handle_unauthenticated_reset(Request request, const wire::PacketView& view);
 

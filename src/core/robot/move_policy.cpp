@@ -23,6 +23,11 @@ constexpr Duration kMinToleratedStall = 50ms;
 /// A false alarm costs a handshake, or with a permanent standby only some probes.
 constexpr SilenceDetector::Sensitivity kHandshakeSensitivity{.margin = 20ms, .min_silence = 45ms};
 constexpr SilenceDetector::Sensitivity kProbeSensitivity{.margin = 2ms, .min_silence = 15ms};
+/// With fewer datagrams since the latest answer, one lost packet can cause an alarm, and a slower
+/// failover loses little.
+constexpr std::uint64_t kMinUnansweredCount = 2;
+/// Lossy paths cause more alarms than this.
+constexpr RateLimit kEarlyProbeLimit{.events_per_second = 1, .burst_size = 2};
 /// If the silent gateway is farther than the candidate by more than this, the candidate must still
 /// answer when the silent gateway's answers are due.
 constexpr Duration kMaxRttDifference = 10ms;
@@ -93,15 +98,27 @@ TimePoint MovePolicy::get_failure_time(const endpoint::Session& session,
   if (evidence.get_latest_answer_time() + kMaxRttDifference < decisive_due_time) {
     return kNever;
   }
+  // The longer the candidate left packets unanswered, the more likely the network was down.
+  const Duration outage = evidence.get_first_send_time() - search_time;
+  return std::max({decisive_due_time, get_tolerance_end(session),
+                   evidence.get_first_answer_time() + std::min(outage, kRejoinTime),
+                   path_change_time_ + kRejoinTime});
+}
+
+bool MovePolicy::admit_early_probes(TimePoint now, const endpoint::Session& session) {
+  const connection::Connection& connection = session.get_connection();
+  return silence_.get_unanswered_count() >= kMinUnansweredCount &&
+         !connection.get_transfer().has_peer_limit() &&
+         now + 2 * connection.get_rtt_range().min > get_tolerance_end(session) &&
+         early_probes_.take_token(now, kEarlyProbeLimit);
+}
+
+TimePoint MovePolicy::get_tolerance_end(const endpoint::Session& session) const {
+  const Duration rtt = session.get_connection().get_rtt_range().min;
   const Duration tolerance = session.is_driven()
                                  ? std::max(kDrivenStallBudget - rtt, kMinToleratedStall)
                                  : kMaxToleratedStall;
-  // The longer the candidate left packets unanswered, the more likely the network was down.
-  const Duration outage = evidence.get_first_send_time() - search_time;
-  return std::max({decisive_due_time,
-                   silence_.get_due_time() + tolerance + 2 * silence_.get_lateness(),
-                   evidence.get_first_answer_time() + std::min(outage, kRejoinTime),
-                   path_change_time_ + kRejoinTime});
+  return silence_.get_due_time() + tolerance + 2 * silence_.get_lateness();
 }
 
 TimePoint MovePolicy::get_next_timeout() const {

@@ -34,6 +34,10 @@ class MovePolicy {
   [[nodiscard]] TimePoint get_failure_time(const endpoint::Session& session,
                                            const FailoverEvidence& evidence,
                                            TimePoint search_time) const;
+  /// Returns true if the evidence should overlap the handshake. That makes a false alarm cost many
+  /// probes, so it is only for a likely failure, at a gateway that is not known to be overloaded,
+  /// and on paths whose two round trips outlast the tolerance for a stall.
+  [[nodiscard]] bool admit_early_probes(TimePoint now, const endpoint::Session& session);
   [[nodiscard]] bool is_draining() const { return is_draining_; }
   [[nodiscard]] const std::optional<wire::MoveRequest>& get_migration_offer() const {
     return migration_offer_;
@@ -43,10 +47,14 @@ class MovePolicy {
   [[nodiscard]] TimePoint get_next_timeout() const;
 
  private:
+  /// Returns until when the silence may be a stall.
+  [[nodiscard]] TimePoint get_tolerance_end(const endpoint::Session& session) const;
+
   TimePoint connect_time_;
   bool is_failover_;
   TimePoint path_change_time_ = TimePoint::min();
   SilenceDetector silence_;
+  RateLimiter early_probes_;
   bool is_draining_ = false;
   /// A request to move that the robot need not follow.
   std::optional<wire::MoveRequest> migration_offer_;

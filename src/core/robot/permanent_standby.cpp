@@ -102,9 +102,9 @@ void PermanentStandby::collect_evidence(TimePoint now, const endpoint::Session& 
     return;
   }
   if (is_collecting()) {
-    const Duration offset = std::max(send_time - evidence_.get_first_answer_time(), Duration{});
-    evidence_.add_answer(now, static_cast<unsigned>(1 + offset / kProbeSchedule.train_interval),
-                         send_time);
+    const Duration offset = send_time - evidence_.get_first_answer_time();
+    const auto round = offset < 0s ? 0 : 1 + offset / kProbeSchedule.train_interval;
+    evidence_.add_answer(now, static_cast<unsigned>(round), send_time);
   } else {
     // The session has answered before the alarm, so the train need not wait for a first answer.
     evidence_.add_answer(now, 0, now);

@@ -68,7 +68,7 @@ class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
 
   SendResult send_batch(TimePoint now, Batch batch, const SendOptions& options) override {
     prefetch_after_sleep(now);
-    if (!connector_.is_moving() || send::validate_batch(now, batch, options)) {
+    if (!connector_.is_moving(now) || send::validate_batch(now, batch, options)) {
       return send_to(now, destination_, batch, options);
     }
     const SendId first_send_id = destination_.allocate_send_ids(batch.size());
@@ -256,7 +256,7 @@ class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
     if (held_.empty()) {
       return;
     }
-    const TimePoint horizon = connector_.is_moving() ? now + get_transit_time() : kNever;
+    const TimePoint horizon = connector_.is_moving(now) ? now + get_transit_time() : kNever;
     while (const auto held = held_.pop_due_batch(horizon)) {
       const std::vector<Payload> batch{held->payloads.begin(), held->payloads.end()};
       const auto reason = offer_batch(now, destination_, held->first_send_id, batch, held->options,

@@ -20,12 +20,16 @@ class SilenceDetector {
   /// Call it after every input to `session`.
   void observe_session(TimePoint now, const endpoint::Session& session, Sensitivity sensitivity) {
     const TimePoint answer_time = session.get_connection().get_last_answer_time();
+    const SequenceNumber sequence =
+        session.get_connection().get_transfer().get_next_send_sequence();
     if (std::exchange(answer_time_, answer_time) != answer_time) {
       const Duration lateness =
           answer_time > due_time_ ? std::min(answer_time - due_time_, kMaxLateness) : Duration{};
       lateness_ = std::max(lateness, lateness_ - (lateness_ - lateness) / kDecayDivisor);
       is_silent_ = false;
+      answered_sequence_ = sequence;
     }
+    unanswered_count_ = sequence - answered_sequence_;
     if (is_silent_) {
       return;
     }
@@ -40,6 +44,8 @@ class SilenceDetector {
   [[nodiscard]] TimePoint get_due_time() const { return due_time_; }
   /// Returns how late the latest of the recent answers were. It is long on lossy paths.
   [[nodiscard]] Duration get_lateness() const { return lateness_; }
+  /// Returns how many datagrams were sent since the latest answer.
+  [[nodiscard]] std::uint64_t get_unanswered_count() const { return unanswered_count_; }
   [[nodiscard]] bool is_silent() const { return is_silent_; }
   [[nodiscard]] TimePoint get_next_timeout() const { return is_silent_ ? kNever : alarm_time_; }
 
@@ -52,6 +58,8 @@ class SilenceDetector {
   TimePoint due_time_ = kNever;
   TimePoint alarm_time_ = kNever;
   Duration lateness_{};
+  SequenceNumber answered_sequence_ = 0;
+  std::uint64_t unanswered_count_ = 0;
   bool is_silent_ = false;
 };
 
