@@ -100,25 +100,53 @@ TEST(LevelDelayTest, UploadOnOneOfTwoPathsCausesNoRefusal) {
     event = [{at_s = 4, bottleneck = "modem", bulk_flows = 1}])"}));
 }
 
-TEST(LevelDelayTest, UploadThatFillsShortQueueCausesRefusalsOnlyAtItsStart) {
-  const Report report = simulate_parts({kSmallFleet, kVideoTraffic, R"(
+TEST(LevelDelayTest, UploadThatFillsShortQueueCausesNoRefusal) {
+  constexpr std::string_view kUpload = R"(
     bottleneck = [{name = "modem", rate_mbps = 12, queue_ms = 55, robots_per_instance = 1}]
     path = [{name = "a", delay_ms = 16, via = ["modem"]}]
-    event = [{at_s = 4, bottleneck = "modem", bulk_flows = 1}])"});
-  // Its slow start raises the delay exactly as the onset of overload does.
-  EXPECT_GE(report.get_on_time_ratio(), 0.95);
-  double offered_count = 0;
-  double delivered_count = 0;
-  for (const auto& interval : report.get_value("/timeline")) {
-    if (const double time_s = interval.at("time_s"); time_s < 4 || time_s >= 7.5) {
-      EXPECT_EQ(interval.at("refused"), 0) << time_s;
-      offered_count += interval.at("offered").get<double>();
-      delivered_count += interval.at("delivered").get<double>();
-    }
+    event = [{at_s = 4, bottleneck = "modem", bulk_flows = 1}])";
+  for (int seed = 211; seed < 219; ++seed) {
+    SCOPED_TRACE(seed);
+    const Report report = simulate_parts({kSmallFleet, kVideoTraffic, kUpload}, seed);
+    EXPECT_EQ(report.get_number("/refused"), 0);
+    // The upload overflows the queue, and no other path avoids those drops.
+    EXPECT_GE(report.get_on_time_ratio() + report.get_number("/bottlenecks/modem/drop_ratio"),
+              kPromisedRatio);
   }
-  // The upload overflows the queue, and no other path avoids those drops.
-  EXPECT_GE(delivered_count / offered_count + report.get_number("/bottlenecks/modem/drop_ratio"),
-            kPromisedRatio);
+}
+
+TEST(SharedQueueTest, RobotsWithTwoPathsThroughOneCellGetEqualShares) {
+  const Report report = simulate_parts({kVideoTraffic, R"(
+    duration_s = 25
+    warmup_s = 10
+    robots = 16
+    bottleneck = [{name = "cell", rate_mbps = 18, queue_ms = 300}]
+    path = [{name = "a", delay_ms = [15, 30], jitter_ms = 3, rate_mbps = 10, via = ["cell"]},
+            {name = "b", delay_ms = [15, 30], jitter_ms = 3, rate_mbps = 10, via = ["cell"]}])"});
+  EXPECT_GE(report.get_number("/jain_index"), 0.98);
+}
+
+TEST(SharedQueueTest, FailoverOntoFullBackhaulKeepsControlOnTime) {
+  // The backhaul is full at 36% of the traffic.
+  const Report report = simulate_parts({kVideoTraffic, R"(
+    duration_s = 10
+    warmup_s = 8
+    robots = 40
+    bottleneck = [{name = "backhaul", rate_mbps = 28, queue_ms = 300}]
+    path = [{name = "a", delay_ms = [15, 30], jitter_ms = 4, rate_mbps = 10},
+            {name = "b", delay_ms = [25, 40], jitter_ms = 4, rate_mbps = 10, via = ["backhaul"]}]
+    event = [{at_s = 8, path = "a", state = "blackhole"}])"});
+  EXPECT_GE(report.get_on_time_ratio("control"), 0.98);
+}
+
+TEST(SharedQueueTest, FullRateReturnsSoonAfterShortDipOfCapacity) {
+  const Report report = simulate_parts({kVideoTraffic, R"(
+    duration_s = 8
+    robots = 20
+    bottleneck = [{name = "backhaul", rate_mbps = 100}]
+    path = [{name = "a", delay_ms = 30, jitter_ms = 3, rate_mbps = 10, via = ["backhaul"]}]
+    event = [{at_s = 4, until_s = 4.3, bottleneck = "backhaul", rate_mbps = 26}])"});
+  expect_full_rate(report, 4300ms + 1200ms, 8s);
 }
 
 TEST(StallTest, RepeatedShortStallsCauseNoRefusal) {

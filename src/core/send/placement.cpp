@@ -11,10 +11,11 @@ constexpr Duration kQueueBudget = 40ms;
 /// The range of that for a large batch with a long lifetime. Jitter adds to the maximum.
 constexpr Duration kMaxLargeBatchQueueBudget = 10ms;
 constexpr Duration kMinLargeBatchQueueBudget = 2ms;
-/// A batch that waits, for a rise to end or for a reliable path, still arrives this early.
+/// A batch that waits for a reliable path still arrives this early, and a deferred one half as
+/// early.
 constexpr Duration kMinSlack = 20ms;
 /// A batch is deferred if the rise and the time by which feedback is overdue together exceed this.
-constexpr Duration kDeferralThreshold = 8ms;
+constexpr Duration kDeferralThreshold = 5ms;
 
 /// A large batch leaves two thirds of their slack to the datagrams that follow it on `path`, for
 /// errors of the estimate. A relayed command has spent half of its lifetime already.
@@ -50,12 +51,15 @@ Duration estimate_rise(const PathEstimate& path) {
 std::optional<Duration> compute_deferral(TimePoint now, const QueuedBatch& batch,
                                          const PathEstimates& estimates) {
   const PathEstimate& path = *std::ranges::min_element(estimates, {}, estimate_rise);
-  if (estimate_rise(path) <= kDeferralThreshold || path.backlog > 2 * kDeferralThreshold) {
+  if (estimate_rise(path) <= kDeferralThreshold || path.backlog > 3 * kDeferralThreshold) {
     return 0s;
   }
-  const Duration slack = batch.deadline - now - path.predicted_delay - kMinSlack -
+  const Duration slack = batch.deadline - now - path.predicted_delay - kMinSlack / 2 -
                          from_seconds(static_cast<double>(batch.remaining_bytes) / path.capacity);
-  if (path.limit.rise->is_sustained) {
+  // Feedback that is overdue after a rise is its second increment.
+  if (path.limit.rise->is_sustained ||
+      (std::min(path.limit.rise->height, path.overdue_time) > kDeferralThreshold &&
+       path.predicted_delay + path.overdue_time > kDefaultLifetime - kMinSlack / 2)) {
     return slack > kDefaultLifetime ? std::optional{slack - kDefaultLifetime} : std::nullopt;
   }
   return std::max<Duration>(slack, 0s);

@@ -5,7 +5,7 @@ namespace {
 
 /// A rise counts if it keeps this height without its largest increments.
 constexpr Duration kMinRise = 5ms;
-/// A path counts as unstable for this long, and its queue as shared for half as long.
+/// A path counts as unstable, and its queue as shared, for this long.
 constexpr Duration kHistoryDuration = 10s;
 /// A subflow has taken over traffic if its share exceeds its usual one by this factor.
 constexpr double kFailoverFactor = 1.4;
@@ -13,12 +13,16 @@ constexpr double kFailoverFactor = 1.4;
 constexpr Duration kMaxOwnQueue = 50ms;
 /// The scheduler already avoids a subflow with less of the traffic.
 constexpr double kMinTrafficShare = 0.25;
+/// See `is_urgent_`. Below this, a rise may still end in a short buffer, as a slow start's does.
+constexpr Duration kMaxSafeRtt = 95ms;
 
 }  // namespace
 
 void OnsetDetector::add_sample(const PathConditions& path, TimePoint send_time) {
   const Duration interval = send_time - std::exchange(send_time_, send_time);
-  usual_share_ += (path.traffic_share - usual_share_) * std::min(to_seconds(interval), 1.0);
+  usual_share_ += (path.traffic_share - usual_share_) * std::min(to_seconds(interval) / 2, 1.0);
+  has_failed_over_ = path.traffic_share > kFailoverFactor * usual_share_;
+  is_urgent_ = has_failed_over_ || path.base_rtt + path.model.get_cross_queue_delay() > kMaxSafeRtt;
   is_own_queue_ = path.model.is_link_full(path.now) &&
                   path.model.get_settled_delay() - path.model.get_base_delay() < kMaxOwnQueue;
   if (is_own_queue_) {
@@ -38,6 +42,16 @@ void OnsetDetector::add_sample(const PathConditions& path, TimePoint send_time) 
   if (path.model.get_cross_queue_delay() < kMinQueueDelay && std::exchange(has_risen_, false)) {
     spike_time_ = path.now;
   }
+  // The senders' schedulers keep a shared queue short by using other paths, so its bottleneck is
+  // full. A long queue is that of a loss-based flow, which yields. A delay with much jitter is a
+  // grant cycle, which correlates with another one by chance.
+  long_queue_time_ = standing_delay_ > kTargetDelay * 3 / 2 ? path.now : long_queue_time_;
+  if (path.now - shared_queue_time_ < kHistoryDuration &&
+      path.now - long_queue_time_ > kHistoryDuration / 2 && path.model.get_jitter() < kMinRise &&
+      path.weight == 1 && kFailoverFactor * usual_share_ < 1) {
+    saturation_end_ = path.now + 1s;
+  }
+  usual_flight_ = usual_share_ * path.send_rate * to_seconds(path.base_rtt + kTargetDelay);
 }
 
 void OnsetDetector::handle_shared_queue(TimePoint now) {
@@ -48,10 +62,9 @@ void OnsetDetector::handle_shared_queue(TimePoint now) {
 std::optional<OnsetDetector::Onset> OnsetDetector::find_steep_rise(
     const PathConditions& path) const {
   // A handover and a stall may coincide, but hardly within the second after a failover.
-  const bool has_failed_over = path.traffic_share > kFailoverFactor * usual_share_;
   const Duration growth = scale_duration(path.now - send_time_, rise_.slope);
   if (rise_.has_ended ||
-      (has_failed_over ? rise_.sustained_height : rise_.smooth_height) < kMinRise) {
+      (has_failed_over_ ? rise_.sustained_height : rise_.smooth_height) < kMinRise) {
     return std::nullopt;
   }
   return Onset{rise_.slope, path.model.get_cross_queue_delay() + growth};
@@ -66,13 +79,8 @@ std::optional<OnsetDetector::Onset> OnsetDetector::find_onset(const PathConditio
       path.model.get_settled_delay() - path.model.get_base_delay() >= kMaxOwnQueue) {
     return Onset{0, path.model.get_cross_queue_delay()};
   }
-  // A queue that was shared and standing under a part of the traffic cannot take all of it. A
-  // longer one is that of a loss-based flow, which yields. A delay with much jitter is a grant
-  // cycle, which correlates with another one by chance.
-  if (path.now - shared_queue_time_ < kHistoryDuration / 2 && path.weight == 1 &&
-      path.model.get_jitter() < kMinRise &&
-      std::max(path.model.get_mean_excess_delay(), standing_delay_ - kMinRise) < kOnsetDelay / 3 &&
-      path.traffic_share > std::max(1 - kMinTrafficShare, kFailoverFactor * usual_share_)) {
+  if (has_failed_over_ && path.now < saturation_end_ &&
+      path.model.get_cross_queue_delay() > kTargetDelay) {
     return Onset{path.traffic_share / std::max(usual_share_, kMinTrafficShare) - 1, 0s, true};
   }
   // On a link that the subflow has filled before, a steep rise is mostly a dip of the link's rate.
@@ -83,11 +91,12 @@ std::optional<OnsetDetector::Onset> OnsetDetector::find_onset(const PathConditio
            rise.start_delay - path.model.get_base_delay() < kMinQueueDelay;
   };
   if (const auto onset = find_steep_rise(path);
-      onset && has_spare_capacity &&
+      onset && has_spare_capacity && is_urgent_ &&
       onset->queue_delay + path.model.get_base_delay() - rise_.start_delay > kOnsetDelay) {
     return Onset{onset->excess, onset->queue_delay, is_certain(rise_)};
   }
-  if (const Duration queue_delay = path.model.get_cross_queue_delay(); queue_delay > kOnsetDelay) {
+  if (const Duration queue_delay = path.model.get_cross_queue_delay();
+      queue_delay > kOnsetDelay && is_urgent_) {
     if (const auto rise = slow_ramp_.measure_rise();
         !rise.has_ended && rise.smooth_height > 2 * kMinRise) {
       return Onset{rise.slope, queue_delay, is_certain(rise)};
@@ -100,9 +109,9 @@ std::optional<DelayRise> OnsetDetector::get_warning(TimePoint now) const {
   if (now - full_link_time_ < kHistoryDuration) {
     return std::nullopt;
   }
-  return rise_.has_ended
-             ? DelayRise{}
-             : DelayRise{std::max<Duration>(rise_.height, 0s), rise_.sustained_height > kMinRise};
+  return rise_.has_ended ? DelayRise{}
+                         : DelayRise{std::max<Duration>(rise_.height, 0s),
+                                     is_urgent_ && rise_.sustained_height > kMinRise};
 }
 
 }  // namespace mpdgram::congestion

@@ -5,8 +5,12 @@
 
 namespace mpdgram::congestion {
 
-/// Below the first there is no queue. A queue that will pass the second threatens deadlines.
+/// Below this there is no queue.
 inline constexpr Duration kMinQueueDelay = 8ms;
+/// In persistent overload, the limit is reduced whenever the queue passes this. The bytes in flight
+/// may add as much to the base RTT.
+inline constexpr Duration kTargetDelay = 22ms;
+/// A queue that will pass this threatens deadlines.
 inline constexpr Duration kOnsetDelay = 60ms;
 
 /// Recognizes in a subflow's cross delay that a shared queue has started to grow.
@@ -35,6 +39,10 @@ class OnsetDetector {
   [[nodiscard]] std::optional<DelayRise> get_warning(TimePoint now) const;
   /// Returns the queue delay that the latest samples have in common.
   [[nodiscard]] Duration get_standing_delay() const { return standing_delay_; }
+  /// Returns the usual bytes in flight if the bottleneck has no room for more, or kUnlimited.
+  [[nodiscard]] double get_max_flight(TimePoint now) const {
+    return now < saturation_end_ ? usual_flight_ : kUnlimited;
+  }
 
  private:
   DelayRamp steep_ramp_{200ms};
@@ -42,17 +50,23 @@ class OnsetDetector {
   DelayRamp::Rise rise_;
   Duration standing_delay_{};
   bool is_own_queue_ = false;
+  bool has_failed_over_ = false;
+  /// False while the round trip is so short that deferral alone keeps the deadlines.
+  bool is_urgent_ = false;
   int sample_count_ = 0;
   TimePoint send_time_ = kDistantPast;
   /// The subflow's mean share of the connection's traffic.
   double usual_share_ = 1;
+  double usual_flight_ = 0;
   /// When the subflow last filled its own link, and when the queue of a rise last vanished.
   TimePoint full_link_time_ = kDistantPast;
   TimePoint spike_time_ = kDistantPast;
   bool has_risen_ = false;
-  /// When the peer last reported a shared queue, and when it last did so repeatedly.
+  /// When the peer last reported a shared queue, and when the queue was last long.
   TimePoint report_time_ = kDistantPast;
   TimePoint shared_queue_time_ = kDistantPast;
+  TimePoint long_queue_time_ = kDistantPast;
+  TimePoint saturation_end_ = kDistantPast;
 };
 
 }  // namespace mpdgram::congestion

@@ -15,7 +15,8 @@ inline constexpr double kMinRate = 8 * kSegmentSize;
 /// A rise of the cross delay that has not ended, and has not yet proved to be overload.
 struct DelayRise {
   Duration height{};
-  /// It has more than one increment, so it is neither a step nor a stall.
+  /// It has more than one increment, so it is neither a step nor a stall, and it threatens
+  /// deadlines.
   bool is_sustained = false;
 };
 
