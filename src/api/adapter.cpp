@@ -196,6 +196,9 @@ class GatewayAdapter final : public EndpointAdapter<InternalGateway, gateway::Ga
     get_core().set_downlink_source(get_time(), robot, source);
     flush();
   }
+  void list_readable_peers(std::vector<PeerId>& peers) const override {
+    get_core().list_readable_peers(peers);
+  }
   [[nodiscard]] bool has_standby(PeerId robot) const override {
     return get_core().has_standby(robot);
   }

@@ -69,6 +69,8 @@ class InternalGateway : public InternalEndpoint<Gateway> {
   /// event if `channels` are new to that connection.
   virtual void set_read_channels(PeerId robot, const ChannelSet& channels) = 0;
   virtual void set_downlink_source(PeerId robot, DownlinkSource source) = 0;
+  /// Sets `peers` to a bounded number of those whose datagrams take_datagram returns next.
+  virtual void list_readable_peers(std::vector<PeerId>& peers) const = 0;
 
   // These replace set_robots and get_statistics, whose time grows with the number of robots.
 

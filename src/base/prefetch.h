@@ -33,4 +33,14 @@ void prefetch_object(const Object& object) {
   prefetch_members(object, object);
 }
 
+/// Prefetches the values of `keys` in `map`. The lookups are independent, so their misses overlap.
+template <typename Map, typename Keys>
+void prefetch_values(const Map& map, const Keys& keys) {
+  for (const auto& key : keys) {
+    if (const auto entry = map.find(key); entry != map.end()) {
+      prefetch_object(entry->second);
+    }
+  }
+}
+
 }  // namespace mpdgram

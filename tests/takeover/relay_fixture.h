@@ -42,6 +42,7 @@ struct SentDatagram {
 
 class FakeGateway : public api::InternalGateway {
  public:
+  void list_readable_peers(std::vector<PeerId>& /*peers*/) const override {}
   [[nodiscard]] bool has_standby(PeerId robot) const override { return robot == standby_robot; }
   [[nodiscard]] bool has_left(PeerId robot) const override { return robot == departed_robot; }
   [[nodiscard]] bool has_queued_datagrams(PeerId robot) const override {

@@ -15,6 +15,8 @@ namespace {
 /// The period of the checks that have no timer of their own: join and subflow timeouts, a
 /// suspected MTU decrease, and packets that wait for a responsive subflow.
 constexpr Duration kMaintenanceInterval = std::chrono::milliseconds{200};
+/// The same for a gateway that sends nothing, which would spend much of its time on those checks.
+constexpr Duration kQuietMaintenanceInterval = std::chrono::seconds{1};
 /// Longer than the robot's attempt to join, after which a subflow in RESPOND cannot open.
 constexpr Duration kRespondTimeout = std::chrono::seconds{5};
 
@@ -67,10 +69,12 @@ void Connection::run_control_plane(TimePoint now) {
     }
     path->mtu.record_demand(now, max_offered_size_ + wire::kDataPacketOverhead);
   }
+  const bool is_quiet = !path_manager_ && !state_.reset_reason && max_offered_size_ == 0 &&
+                        state_.outbox.get_next_timeout() == kNever;
   max_offered_size_ = 0;
   report_path_table();
   has_control_output_ = true;
-  control_deadline_ = now + kMaintenanceInterval;
+  control_deadline_ = now + (is_quiet ? kQuietMaintenanceInterval : kMaintenanceInterval);
 }
 
 std::optional<Transmit> Connection::poll_control_plane(TimePoint now, std::span<std::byte> buffer) {

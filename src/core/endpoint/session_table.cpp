@@ -100,6 +100,7 @@ bool SessionTable::visit_entries(Cursor& cursor, std::size_t count,
   auto next = live_entries_.lower_bound(cursor);
   for (; next != live_entries_.end() && slice.size() < std::min(count, kSliceSize); ++next) {
     slice.push_back(next->second);
+    prefetch_members(next->second->position, next->second->load);
   }
   cursor = next == live_entries_.end() ? 0 : next->first;
   for (Entry* entry : slice) {
@@ -142,6 +143,7 @@ const Session* SessionTable::handle_packet(TimePoint now, const ReceivedPacket& 
     }
     if (view.header.type == wire::PacketType::data) {
       ++load.datagrams.count;
+      load.weight = connection.get_transfer().get_weight();
       load.high_priority_datagrams.count += load.is_limited && is_control_packet(view) ? 1 : 0;
       ++datagram_count_;
     }
@@ -173,6 +175,14 @@ void SessionTable::prefetch_state(const wire::PacketHeader& header) {
     entry->session.get_connection().prefetch_linked_state(prefetched_header_);
   }
   prefetched_header_ = header;
+}
+
+void SessionTable::list_readable_peers(std::vector<PeerId>& peers) const {
+  peers.clear();
+  for (auto entry = receive_queue_.begin();
+       entry != receive_queue_.end() && peers.size() < kSliceSize; ++entry) {
+    peers.push_back(entry->session.get_peer());
+  }
 }
 
 void SessionTable::prefetch_session(ConnectionId id) const {

@@ -103,6 +103,8 @@ class SessionTable {
   /// Returns true if this completed the log records of a finished session.
   [[nodiscard]] bool settle_datagram(const DeliveryId& id, Disposition disposition);
   [[nodiscard]] bool is_readable() const { return !receive_queue_.empty(); }
+  /// Sets `peers` to those of the first kSliceSize readable sessions.
+  void list_readable_peers(std::vector<PeerId>& peers) const;
   [[nodiscard]] TimePoint get_next_timeout() const;
 
   /// Robot only. `lister` appends the paths that have no subflow, so that they are logged too.

@@ -118,6 +118,10 @@ class GatewayCoreImpl final : public endpoint::BasicCore<GatewayCore> {
         [&](endpoint::Session& session) { session.set_downlink_source(source); });
   }
 
+  void list_readable_peers(std::vector<PeerId>& peers) const override {
+    get_sessions().list_readable_peers(peers);
+  }
+
   [[nodiscard]] std::optional<PeerId> find_robot(std::string_view name) const override {
     return robots_.find_by_name(name);
   }

@@ -53,6 +53,7 @@ class GatewayCore : public endpoint::EndpointCore {
   /// Returns true if datagrams to `robot` wait for transmission.
   [[nodiscard]] virtual bool has_queued_datagrams(PeerId robot) const = 0;
   virtual void set_downlink_source(TimePoint now, PeerId robot, DownlinkSource source) = 0;
+  virtual void list_readable_peers(std::vector<PeerId>& peers) const = 0;
   [[nodiscard]] virtual std::optional<PeerId> find_robot(std::string_view name) const = 0;
 
   [[nodiscard]] virtual Result<void> set_profile(TimePoint now, PeerId robot, Profile profile) = 0;

@@ -24,6 +24,8 @@ class ApplicationPort {
   [[nodiscard]] virtual std::uint64_t get_reader_version() const { return 0; }
   /// Adds this port's channels to `readiness`.
   virtual void add_readiness(ChannelReadiness& readiness) = 0;
+  /// Prefetches what write_delivery needs for `peers`.
+  virtual void prefetch_peers(std::span<const PeerId> /*peers*/) const {}
   /// Called for the result of get_read_channels. The payload is valid during the call only. The
   /// port confirms the receipt once an application has the datagram, and reports its own drops to
   /// its applications.

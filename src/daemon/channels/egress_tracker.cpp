@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
 #include "daemon/common/logging.h"
 #include "runtime/io/udp_socket.h"
 
@@ -129,6 +130,7 @@ void EgressTracker::handle_send(TimePoint send_time, EgressFlow& flow, const Sen
     next_timeout_ = std::min(next_timeout_, send_time + kIcmpTimeout);
     return;
   }
+  prefetch_object(flow.counters->forwarded);
   flow.socket->queue.handle_send(size);
   for (const Delivery& delivery : deliveries) {
     flow.socket->unsampled.push_back({delivery.receipt, &flow, send_time});

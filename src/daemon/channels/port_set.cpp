@@ -34,6 +34,12 @@ ChannelReadiness PortSet::check_readiness() {
   return readiness;
 }
 
+void PortSet::prefetch_peers(std::span<const PeerId> peers) const {
+  for (const auto& port : ports_) {
+    port->prefetch_peers(peers);
+  }
+}
+
 void PortSet::write_delivery(Delivery delivery, std::string_view peer_name) {
   delivery.peer = to_port_peer(delivery.peer);
   bool has_port = false;

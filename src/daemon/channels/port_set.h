@@ -31,6 +31,7 @@ class PortSet {
   /// See ApplicationPort.
   [[nodiscard]] std::uint64_t get_reader_version() const;
   [[nodiscard]] ChannelReadiness check_readiness();
+  void prefetch_peers(std::span<const PeerId> peers) const;
   /// Passes `delivery` to each port that has its channel, or counts a drop if there is none.
   void write_delivery(Delivery delivery, std::string_view peer_name);
   void handle_event(Event event, std::string_view peer_name);

@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <functional>
 
+#include <absl/container/btree_set.h>
+#include <absl/container/inlined_vector.h>
+
 #include "base/error.h"
 #include "daemon/channels/egress_batcher.h"
 #include "daemon/channels/forward_host.h"
@@ -16,6 +19,7 @@ namespace {
 constexpr std::uint64_t kTokensPerPeer = 256;
 constexpr std::uint64_t kTimerToken = kTokensPerPeer << 32U;
 constexpr Duration kMaintenanceInterval = 500ms;
+constexpr std::size_t kPeersPerSlice = 128;
 
 using SocketOpener =
     std::function<Result<ChannelSocket>(const std::string& peer_name, const ChannelConfig&)>;
@@ -52,6 +56,7 @@ class UdpPort final : public ApplicationPort {
   /// Opens the channels of `peer` that are not open. Returns the first failure.
   Result<void> open_channels(PeerId peer_id, std::string_view name) {
     PeerChannels& peer = peers_.try_emplace(peer_id, *this, peer_id, name).first->second;
+    peer_order_.insert(peer_id);
     Result<void> result;
     for (std::size_t index = 0; index < configs_.size(); ++index) {
       if (!peer.channels[index]) {
@@ -82,7 +87,6 @@ class UdpPort final : public ApplicationPort {
     offer_bursts(now);
     tracker_.handle_timeout(now);
     if (now >= maintenance_time_) {
-      maintenance_time_ = now + kMaintenanceInterval;
       maintain_channels(now);
     }
     update_timer();
@@ -97,6 +101,10 @@ class UdpPort final : public ApplicationPort {
         readiness.ready.set(config.send_options.channel);
       }
     }
+  }
+
+  void prefetch_peers(std::span<const PeerId> peers) const override {
+    prefetch_values(peers_, peers);
   }
 
   void write_delivery(const Delivery& delivery, std::string_view peer_name) override {
@@ -130,6 +138,7 @@ class UdpPort final : public ApplicationPort {
     batcher_.flush();
     offer_bursts(io::read_host_time(), kNever);
     peers_.erase(peer);
+    peer_order_.erase(peer);
   }
 
  private:
@@ -141,7 +150,7 @@ class UdpPort final : public ApplicationPort {
 
     ChannelContext context;
     /// One for each of `configs_`. Null while its socket cannot be opened.
-    std::vector<std::unique_ptr<UdpChannel>> channels;
+    absl::InlinedVector<std::unique_ptr<UdpChannel>, 4> channels;
   };
 
   [[nodiscard]] std::size_t find_channel_index(ChannelId channel) const {
@@ -200,31 +209,41 @@ class UdpPort final : public ApplicationPort {
     }
   }
 
+  /// Maintains the next slice of the peers. The maintenance stays due until the last one.
   void maintain_channels(TimePoint now) {
+    auto next = peer_order_.lower_bound(maintenance_cursor_);
+    for (std::size_t count = 0; count < kPeersPerSlice && next != peer_order_.end(); ++count) {
+      maintain_peer(now, peers_.at(*next++));
+    }
+    if (next != peer_order_.end()) {
+      maintenance_cursor_ = *next;
+      return;
+    }
+    maintenance_cursor_ = {};
+    maintenance_time_ = now + kMaintenanceInterval;
     for (auto& [index, host] : forward_hosts_) {
       host.request_lookup(now);
       host.update_addresses(now);
       follow_forward_host(now, index, host.get_addresses());
     }
-    for (auto& [peer_id, peer] : peers_) {
-      for (const auto& channel : peer.channels) {
-        if (channel) {
-          channel->write_reports(now);
-        } else {
-          open_channels_or_log(peer_id, peer.context.peer_name);
+  }
+
+  void maintain_peer(TimePoint now, const PeerChannels& peer) {
+    for (std::size_t index = 0; index < configs_.size(); ++index) {
+      if (const auto& channel = peer.channels[index]) {
+        channel->write_reports(now);
+        if (!configs_[index].forward_host.empty()) {
+          application_times_[index] = std::max(application_times_[index], channel->get_application_time());
         }
+      } else {
+        open_channels_or_log(peer.context.peer, peer.context.peer_name);
       }
     }
   }
 
   void follow_forward_host(TimePoint now, std::size_t index, std::vector<SocketAddress> addresses) {
     ChannelConfig& config = configs_[index];
-    ForwardState state{*config.forward, kDistantPast, tracker_.get_error_time(*config.forward)};
-    for (const auto& [peer_id, peer] : peers_) {
-      if (const auto& channel = peer.channels[index]) {
-        state.application_time = std::max(state.application_time, channel->get_application_time());
-      }
-    }
+    const ForwardState state{*config.forward, std::exchange(application_times_[index], kDistantPast), tracker_.get_error_time(*config.forward)};
     std::erase_if(addresses, [&](const SocketAddress& address) {
       return io::is_wildcard(address) || (config.listen && address.family != state.address.family);
     });
@@ -265,9 +284,13 @@ class UdpPort final : public ApplicationPort {
   io::Timer timer_;
   TimePoint timer_expiry_ = kNever;
   TimePoint maintenance_time_ = kDistantPast;
+  PeerId maintenance_cursor_{};  ///< The first peer of the next slice.
+  /// By channel index: the latest UdpChannel::get_application_time in the current maintenance.
+  std::vector<TimePoint> application_times_ = std::vector(configs_.size(), kDistantPast);
   EgressTracker tracker_;
   HeaderEncoder encoder_;
   absl::node_hash_map<PeerId, PeerChannels> peers_;
+  absl::btree_set<PeerId> peer_order_;  ///< The keys of `peers_`.
   io::ReceiveBatch ingress_batch_ = make_ingress_batch();
   std::vector<UdpChannel*> ingress_channels_;  ///< Those with a burst.
   EgressBatcher batcher_;

@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "base/peer_name.h"
+#include "base/prefetch.h"
 #include "core/gateway/service_monitor.h"
 #include "daemon/common/logging.h"
 
@@ -61,6 +62,7 @@ std::span<const gateway::PeerChange> GatewayService::change_peers(
 
 void GatewayService::handle_readable(std::uint64_t token) {
   if (token == kGatewayToken) {
+    readable_peers_.clear();
     process_endpoint(
         *gateway_, [this](const Delivery& delivery) { handle_delivery(delivery); },
         [this](const Event& event) { handle_event(event); });
@@ -154,6 +156,11 @@ void GatewayService::close() {
 }
 
 void GatewayService::handle_delivery(const Delivery& delivery) {
+  if (readable_peers_.empty()) {
+    gateway_->list_readable_peers(readable_peers_);
+    prefetch_values(sessions_, readable_peers_);
+    ports_.prefetch_peers(readable_peers_);
+  }
   Session& session = find_or_create_session(delivery.peer);
   if (relay_.handle_delivery(session.role, delivery)) {
     ports_.write_delivery(delivery, session.name);
