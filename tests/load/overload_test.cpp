@@ -125,19 +125,29 @@ TEST(GatewayLoadTest, StallIsNoOverload) {
   EXPECT_GE(report["on_time_ratio"], 0.99);
 }
 
-TEST(GatewayLoadTest, RetriesOfSparseSendersDoNotProlongStall) {
-  constexpr std::string_view kScenario = R"(
+/// Returns the on-time ratio over 3 s of 200 robots at 5 datagrams per second.
+double simulate_stall(double pause_s) {
+  const std::string text = fmt::format(R"(
     duration_s = 7
     warmup_s = 4
     robots = 200
     gateway_capacity_pps = 8000
-    path = [{name = "a", delay_ms = 1}, {name = "b", delay_ms = 1}]
-    traffic = [{priority = "low", rate_pps = 5}]
-    event = [{at_s = 5, until_s = 5.06, gateway = 0, action = "pause"}])";
-  Json report = simulate_scenario(scenario::parse_scenario(kScenario, "stall.toml").value(),
-                                  {.thread_count = 1})
-                    .value();
-  EXPECT_GE(report["on_time_ratio"], 0.99);
+    path = [{{name = "a", delay_ms = 1}}, {{name = "b", delay_ms = 1}}]
+    traffic = [{{priority = "low", rate_pps = 5}}]
+    event = [{{at_s = 5, until_s = {}, gateway = 0, action = "pause"}}])",
+                                       5 + pause_s);
+  return simulate_scenario(scenario::parse_scenario(text, "stall.toml").value(),
+                           {.thread_count = 1})
+      .value()["on_time_ratio"];
+}
+
+TEST(GatewayLoadTest, RetriesOfSparseSendersDoNotProlongStall) {
+  EXPECT_GE(simulate_stall(0.06), 0.99);
+}
+
+TEST(GatewayLoadTest, OwnReportsAndProbesDoNotProlongStall) {
+  EXPECT_GE(simulate_stall(0.1), 0.99);
+  EXPECT_GE(simulate_stall(0.4), 0.72);
 }
 
 }  // namespace

@@ -144,7 +144,7 @@ class PathGateTest : public TwoPathTest {
     probe_count = 0;
     for (std::size_t index = 0; index < 400; ++index, now += 5ms) {
       requirements.priority = priorities[index % priorities.size()];
-      gate.handle_offer(now, 1, requirements.priority, max_rate, is_network_limited);
+      gate.handle_offer(now, batch_size, requirements.priority, max_rate, is_network_limited);
       gate.handle_admission(now, estimates, requirements);
       max_hold = std::max(max_hold, gate.get_hold_end(priorities.front()) - now);
       if (gate.needs_probe_plan(now)) {
@@ -160,6 +160,7 @@ class PathGateTest : public TwoPathTest {
   PathGate gate{context, paths};
   send::SendRequirements requirements{.remaining_lifetime = kDefaultLifetime};
   double max_rate = std::numeric_limits<double>::infinity();
+  std::size_t batch_size = 1;
   bool is_network_limited = false;
   int probe_count = 0;
 };
@@ -210,9 +211,14 @@ TEST_F(PathGateTest, NetworkLimitStopsHoldsAndProbes) {
   EXPECT_EQ(probe_count, 0);
 }
 
-TEST_F(PathGateTest, PeerLimitStopsHoldsAndProbes) {
+TEST_F(PathGateTest, PeerLimitStopsProbesAndHoldsOnlySingleDatagramsForABurst) {
   max_rate = 200;
+  batch_size = 2;
   EXPECT_EQ(measure_max_hold(), 0ms);
+  EXPECT_EQ(probe_count, 0);
+  batch_size = 1;
+  EXPECT_EQ(measure_max_hold(), 26ms);
+  EXPECT_EQ(measure_max_hold({Priority::high, Priority::low}), 0ms);
   EXPECT_EQ(probe_count, 0);
 }
 

@@ -50,7 +50,7 @@ class TransferOptionGenerator {
     DatagramOption datagram{.deadline = draw_bits<Timestamp>(32),
                             .lifetime = draw_bits<std::chrono::microseconds>(16) * 50,
                             .channel = draw_bits<ChannelId>(8),
-                            .acknowledgement_delay = draw_bits<std::chrono::milliseconds>(8),
+                            .acknowledgement_delay = draw_bits<std::chrono::milliseconds>(8) % 251,
                             .priority = static_cast<Priority>(random_() % kPriorityCount),
                             .starts_batch = draw_flag(),
                             .ends_batch = draw_flag(),
@@ -112,7 +112,8 @@ class TransferOptionGenerator {
       options.latest_wall_time = draw_bits<Duration>(64);
     }
     if (draw_flag()) {
-      options.receive_limit = {draw_bits<std::uint32_t>(32), draw_bits<std::uint16_t>(16)};
+      options.receive_limit = {draw_bits<std::uint32_t>(32), draw_bits<std::uint16_t>(16),
+                               draw_bits<unsigned>(1) != 0};
     }
     options.shares_queue = draw_flag();
     return options;

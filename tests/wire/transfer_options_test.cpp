@@ -85,6 +85,14 @@ TEST(TransferOptionTest, FeedbackOptionHasDocumentedLayout) {
             parse_hex("7A 0B 01020304 82 0005 FFFF 7B 0A 05 21 0A0B 01 0007 3F"));
 }
 
+TEST(TransferOptionTest, LongAcknowledgementDelayIsRoundedDown) {
+  for (const auto& [delay, expected] :
+       {std::pair{250ms, 250ms}, {299ms, 250ms}, {300ms, 300ms}, {420ms, 400ms}, {9000ms, 500ms}}) {
+    const TransferOptions options{.datagram = DatagramOption{.acknowledgement_delay = delay}};
+    EXPECT_EQ(reencode_options(options).datagram->acknowledgement_delay, expected);
+  }
+}
+
 TEST(TransferOptionTest, LargestFeedbackFitsSizeLimit) {
   const AckVector alternating{0xAAAA'AAAA'AAAA'AAAA, 64};
   TransferOptions options{.feedback = FeedbackOption{},

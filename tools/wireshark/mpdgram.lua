@@ -200,7 +200,7 @@ option_parsers[121] = define_option("datagram", "Datagram", parse_send_time,
     { "datagram.predecessor3", "Slot of MP_SEQ - 3", 0x01C0 },
     { "datagram.predecessor4", "Slot of MP_SEQ - 4", 0x0E00 },
     { "datagram.predecessor5", "Slot of MP_SEQ - 5", 0x7000 }),
-  define_integer("datagram.ack_delay", "Acknowledgement delay (ms)", 1),
+  define_integer("datagram.ack_delay", "Acknowledgement delay (ms; each step above 250 is 50 ms)", 1),
   parse_flags_and_fragment)
 
 local parse_age_count = define_bits(1, { "probe", "Probe", 0x80 },
@@ -235,7 +235,8 @@ option_parsers[123] = define_suboptions({
   define_option("shared_queue", "Shared Queue"),
   define_option("receive_limit", "Receive Limit",
     define_integer("receive_limit.rate", "Datagrams per second", 4),
-    define_integer("receive_limit.high_priority_rate", "High-priority datagrams per second", 2)),
+    define_integer("receive_limit.high_priority_rate", "High-priority datagrams per second", 2),
+    define_bits(1, { "receive_limit.has_drops", "The receiver drops packets", 0x80 })),
   define_option("other_path", "Other Subflow", parse_other_path),
 })
 

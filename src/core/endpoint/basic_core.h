@@ -153,6 +153,11 @@ class BasicCore : public Interface {
   [[nodiscard]] bool is_closing() const { return is_closing_; }
   void begin_closing() { is_closing_ = true; }
 
+  void handle_session_timeouts(TimePoint now) {
+    context_.endpoint.has_backlog = load_monitor_.has_backlog();
+    sessions_.handle_timeout(now);
+  }
+
   void count_drop(std::optional<DropReason> reason) {
     if (reason) {
       ++context_.totals.datagrams.dropped[static_cast<std::size_t>(*reason)];

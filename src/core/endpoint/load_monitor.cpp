@@ -54,6 +54,7 @@ void LoadMonitor::finish_read(TimePoint start_time, TimePoint now, bool has_back
   ticks_->handle_read(start_time, read_packet_count_);
   interval_.packet_count += std::exchange(read_packet_count_, 0);
   interval_.has_emptied |= !has_backlog;
+  has_backlog_ = has_backlog && queue_delay_ > kBacklogDelay;
   if (!has_backlog) {
     check_time_ = kNever;
     is_discarding_ = false;

@@ -45,6 +45,8 @@ class LoadMonitor {
   /// A queue that stays longer than this, and shrinks too slowly, loses its ordinary packets. Each
   /// higher Importance may wait half of this time longer.
   static constexpr Duration kMaxQueueDelay = std::chrono::milliseconds{50};
+  /// The timeouts of a connection allow for a shorter queue.
+  static constexpr Duration kBacklogDelay = std::chrono::milliseconds{10};
 
   /// Call it for each packet that is read. Returns false if the packet must be discarded, because
   /// the endpoint would otherwise spend all its time on datagrams that have expired.
@@ -56,6 +58,8 @@ class LoadMonitor {
   void finish_read(TimePoint start_time, TimePoint now, bool has_backlog,
                    absl::FunctionRef<HostCounters()> read_counters);
 
+  /// Returns true if the latest read left packets in the sockets that may be kBacklogDelay old.
+  [[nodiscard]] bool has_backlog() const { return has_backlog_; }
   /// Returns when to read next, or kNever if every packet should wake the driver.
   [[nodiscard]] TimePoint get_next_tick() const {
     return ticks_ ? ticks_->get_next_tick() : kNever;
@@ -88,6 +92,7 @@ class LoadMonitor {
   TimePoint check_time_ = kNever;
   Duration checked_delay_{};
   bool is_discarding_ = false;
+  bool has_backlog_ = false;
 };
 
 }  // namespace mpdgram::endpoint

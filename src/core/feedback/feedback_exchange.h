@@ -50,6 +50,7 @@ class FeedbackExchange {
                                                            const path::Path& path) const;
 
  private:
+  [[nodiscard]] bool has_limit_changed() const;
   void predict_next_frame(estimation::PeerTime send_time);
   void request_report(TimePoint now, const path::Path& path, Duration delay);
   void sample_peer_clock(TimePoint now, const path::Path& path, estimation::PeerTime send_time,
@@ -73,6 +74,7 @@ class FeedbackExchange {
   TimePoint frame_end_ = kDistantPast;
   TimePoint frame_timeout_ = kNever;
   std::optional<wire::ReceiveLimit> receive_limit_;
+  std::optional<std::uint32_t> reported_limit_;  ///< Its rate in the latest feedback.
   estimation::PeerTime latest_feedback_time_ = estimation::kDistantPeerPast;
   /// When feedback last acknowledged a newer packet, on any path.
   TimePoint progress_time_ = kDistantPast;

@@ -27,6 +27,12 @@ constexpr Duration kMaxAlarmInterval = 250ms;
 constexpr int kSparseRetryDivisor = 25;
 constexpr Duration kMaxSparseRetryInterval = 100ms;
 
+Duration compute_min_interval(std::optional<std::uint32_t> limit) {
+  constexpr double kDatagramsPerProbe = 40;
+  return limit ? std::min(from_seconds(kDatagramsPerProbe / (*limit + 1.0)), 2 * kKeepaliveInterval)
+               : Duration::zero();
+}
+
 }  // namespace
 
 void Prober::handle_packet_received(TimePoint now, bool is_data) {
@@ -101,10 +107,25 @@ TimePoint Prober::get_probe_time(TimePoint now, const path::Path& path,
   return probe_time;
 }
 
-Duration Prober::get_min_interval(std::optional<std::uint32_t> limit) {
-  constexpr double kDatagramsPerProbe = 40;
-  return limit ? std::min(from_seconds(kDatagramsPerProbe / (*limit + 1.0)), 2 * kKeepaliveInterval)
-               : Duration::zero();
+void Prober::update_overload(TimePoint now, bool is_sending,
+                             std::optional<std::uint32_t> peer_limit,
+                             std::optional<std::uint32_t> own_limit) {
+  min_interval_ = std::max(compute_min_interval(peer_limit), compute_min_interval(own_limit));
+  if (is_sending || context_.config.is_robot) {
+    deferral_end_ = kDistantPast;
+  } else if (own_limit || context_.endpoint.has_backlog) {
+    deferral_end_ = now + scale_duration(kSparseInterval, 2 * sparse_jitter_ - 1.25);
+  }
+}
+
+TimePoint Prober::get_earliest_probe_time(TimePoint now, const path::Path& path) const {
+  const TimePoint send_time = path.sender.get_latest_request_time();
+  const Duration max_interval =
+      path.get_liveness().is_responsive(now) || context_.endpoint.has_backlog ? kIdleInterval
+                                                                              : kSparseInterval;
+  return std::max(
+      send_time + min_interval_,
+      std::min(deferral_end_, send_time + scale_duration(max_interval, sparse_jitter_)));
 }
 
 bool Prober::depends_on_data_arrivals(TimePoint now) const {

@@ -22,9 +22,13 @@ class Prober {
   /// Returns when `path` is next probed. `idle_interval` is set while this end sends.
   [[nodiscard]] TimePoint get_probe_time(TimePoint now, const path::Path& path,
                                          std::optional<Duration> idle_interval) const;
-  /// Returns how long a path must have been unused before it is probed, while either end has the
-  /// receive `limit`. Late answers cause probes, which would keep an overloaded peer overloaded.
-  [[nodiscard]] static Duration get_min_interval(std::optional<std::uint32_t> limit);
+  /// Takes the receive limits of both ends. Late answers cause probes, which would keep an
+  /// overloaded end overloaded, so a limit spaces them. A gateway that sends nothing defers its
+  /// probes to a random time after its limit or backlog (journal/gateway-tail-latency.md).
+  void update_overload(TimePoint now, bool is_sending, std::optional<std::uint32_t> peer_limit,
+                       std::optional<std::uint32_t> own_limit);
+  /// Returns the time before which update_overload allows no probe on `path`.
+  [[nodiscard]] TimePoint get_earliest_probe_time(TimePoint now, const path::Path& path) const;
   /// Returns true if the arrival of a Data packet could advance a probe.
   [[nodiscard]] bool depends_on_data_arrivals(TimePoint now) const;
   [[nodiscard]] TimePoint get_unanswered_since() const { return unanswered_since_; }
@@ -43,6 +47,8 @@ class Prober {
   TimePoint keepalive_time_ = kDistantPast;
   TimePoint latest_data_arrival_ = kDistantPast;
   TimePoint request_time_ = kDistantPast;
+  TimePoint deferral_end_ = kDistantPast;
+  Duration min_interval_{};
   double backoff_jitter_ = 1;
   /// Spreads the probes of a gateway's connections, which a change of limits synchronizes.
   double sparse_jitter_ = 0.75 + (0.5 * context_.draw_fraction());

@@ -47,7 +47,7 @@ class GatewayCoreImpl final : public endpoint::BasicCore<GatewayCore> {
   }
 
   void handle_timeout(TimePoint now) override {
-    get_sessions().handle_timeout(now);
+    handle_session_timeouts(now);
     load_.handle_timeout(now);
     listener_.handle_timeout(now, get_counters());
     if (!is_closing()) {

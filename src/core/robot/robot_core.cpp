@@ -43,7 +43,7 @@ class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
 
   void handle_timeout(TimePoint now) override {
     prefetch_after_sleep(now);
-    get_sessions().handle_timeout(now);
+    handle_session_timeouts(now);
     connector_.handle_timeout(now);
     learner_.handle_timeout(now);
     release_batches(now);

@@ -24,7 +24,8 @@ constexpr double kMarkerLead = 0.7;
 constexpr Duration kMinMarkerGain = 7ms;
 /// A shorter acknowledgement delay might end before the rest of the burst has arrived.
 constexpr Duration kMinAcknowledgementDelay = 7ms;
-/// The Datagram option holds 255 ms at most. A later frame gets a probe, in place of a keepalive.
+/// The Datagram option is exact up to this delay. A later frame gets a probe, in place of a
+/// keepalive.
 constexpr Duration kMaxAwaitedDelay = 250ms;
 
 }  // namespace

@@ -3,6 +3,12 @@
 #include "core/path/congestion/controller.h"
 
 namespace mpdgram::send {
+namespace {
+
+/// Any credit admits this many datagrams, so that PathGate can collect a burst.
+constexpr double kMinBurstSize = 8;
+
+}  // namespace
 
 void PeerLimiter::set_limit(TimePoint now, std::optional<wire::ReceiveLimit> limit) {
   if (limit) {
@@ -25,8 +31,11 @@ void PeerLimiter::handle_batch_started(TimePoint now, Priority priority, std::si
   // High priority may exceed the limit, so its debt must be bounded.
   if (limit_ && (priority != Priority::high ||
                  pacer_.get_transmit_time(Priority::high) < now + kDefaultLifetime)) {
-    // A random cost keeps the frames of peers that were limited together from arriving together.
-    const double factor = priority == Priority::high ? 1 : 2 * context_.draw_fraction();
+    // A random cost keeps the bursts of peers that were limited together from arriving together.
+    if (priority != Priority::high && std::exchange(burst_time_, now) != now) {
+      burst_factor_ = 2 * context_.draw_fraction();
+    }
+    const double factor = priority == Priority::high ? 1 : burst_factor_;
     pacer_.handle_packet_sent(now, from_seconds(factor * packet_count / get_max_rate()), priority);
   }
 }
@@ -35,9 +44,11 @@ bool PeerLimiter::is_exceeded(TimePoint now, Priority priority, double queued_by
   if (priority == Priority::high) {
     return limit_ && !high_priority_limiter_.has_token(now, high_priority_limit_);
   }
-  return limit_ &&
-         (limit_ == 0 || queued_bytes / congestion::kSegmentSize >=
-                             *limit_ * to_seconds(pacer_.get_admissible_cost(now, priority)));
+  if (!limit_ || limit_ == 0) {
+    return limit_.has_value();
+  }
+  const double credit = *limit_ * to_seconds(pacer_.get_admissible_cost(now, priority));
+  return credit <= 0 || queued_bytes / congestion::kSegmentSize >= std::max(credit, kMinBurstSize);
 }
 
 double PeerLimiter::get_max_rate() const {

@@ -29,6 +29,8 @@ class PeerLimiter {
   path::ConnectionContext& context_;
   std::optional<std::uint32_t> limit_;
   congestion::Pacer pacer_;
+  TimePoint burst_time_ = kDistantPast;  ///< Of the latest batches below `high`.
+  double burst_factor_ = 1;              ///< Multiplies their cost.
   RateLimit high_priority_limit_;
   RateLimiter high_priority_limiter_;
 };

@@ -233,7 +233,8 @@ class UdpPort final : public ApplicationPort {
       if (const auto& channel = peer.channels[index]) {
         channel->write_reports(now);
         if (!configs_[index].forward_host.empty()) {
-          application_times_[index] = std::max(application_times_[index], channel->get_application_time());
+          application_times_[index] =
+              std::max(application_times_[index], channel->get_application_time());
         }
       } else {
         open_channels_or_log(peer.context.peer, peer.context.peer_name);
@@ -243,7 +244,9 @@ class UdpPort final : public ApplicationPort {
 
   void follow_forward_host(TimePoint now, std::size_t index, std::vector<SocketAddress> addresses) {
     ChannelConfig& config = configs_[index];
-    const ForwardState state{*config.forward, std::exchange(application_times_[index], kDistantPast), tracker_.get_error_time(*config.forward)};
+    const ForwardState state{*config.forward,
+                             std::exchange(application_times_[index], kDistantPast),
+                             tracker_.get_error_time(*config.forward)};
     std::erase_if(addresses, [&](const SocketAddress& address) {
       return io::is_wildcard(address) || (config.listen && address.family != state.address.family);
     });

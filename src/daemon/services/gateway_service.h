@@ -78,7 +78,7 @@ class GatewayService final : public Service, public PeerSender {
   std::unique_ptr<api::InternalGateway> gateway_;
   io::Poller& poller_;
   absl::node_hash_map<PeerId, Session> sessions_;
-  SessionOrder session_order_;  ///< By name.
+  SessionOrder session_order_;          ///< By name.
   std::vector<PeerId> readable_peers_;  ///< Those that the current pass has prefetched.
   /// The incomplete snapshot, and the first entry of `session_order_` that it may lack.
   Snapshot snapshot_;

@@ -43,6 +43,8 @@ constexpr Duration kHighPriorityExcessTime = std::chrono::seconds{1};
 constexpr double kHighPriorityExcessRatio = 0.6;
 /// It admits at least this share of the recent throughput.
 constexpr double kHighPriorityBackoff = 0.9;
+/// A peer has had a report of the packets that a long queue lost within this time.
+constexpr Duration kDropNoticeTime = std::chrono::milliseconds{600};
 /// A new connection costs extra for this long: it joins its paths, and sends what it has held.
 constexpr Duration kSettlingTime = std::chrono::milliseconds{300};
 /// A growing queue thins the feedback from the first of these delays, and throttles peers from the
@@ -60,8 +62,8 @@ constexpr double kSpareCapacityLoad = 0.8;
 /// Measuring a peer takes far less time than the operations that a slice is sized for.
 constexpr int kSlicesPerStep = 4;
 
-RobotLoad make_demand(const endpoint::Session& session, double rate) {
-  return {rate, static_cast<double>(session.get_connection().get_weight()), session.is_driven()};
+RobotLoad make_demand(std::uint8_t weight, double rate) {
+  return {rate, static_cast<double>(weight), path::is_driven(weight)};
 }
 
 /// Returns the share that follows `previous` on the way to `target`.
@@ -81,6 +83,10 @@ void LoadController::handle_timeout(TimePoint now) {
     utilization_ +=
         compute_gain(sample_.length, kRateTimeConstant) * (sample_.utilization - utilization_);
     cpu_share_.handle_sample(now, sample_, utilization_);
+    if (sample_.queue_delay >= endpoint::LoadMonitor::kMaxQueueDelay) {
+      drop_end_time_ = now + kDropNoticeTime;
+    }
+    has_drops_ = now < drop_end_time_;
     unswept_time_ += sample_.length;
     const std::size_t session_count = sessions_.get_live_count();
     if (std::exchange(session_count_, session_count) < session_count) {
@@ -134,9 +140,9 @@ bool LoadController::measure_rates() {
     const double high_priority_rate = update_meter(load.high_priority_datagrams);
     sweep_->total_rate += rate;
     if (sweep_->needs_demands && rate >= 1) {
-      demands_.add_demand(make_demand(session, rate));
-      if (high_priority_rate >= 1 && !session.is_driven()) {
-        high_priority_demands_.add_demand(make_demand(session, high_priority_rate));
+      demands_.add_demand(make_demand(load.weight, rate));
+      if (high_priority_rate >= 1 && !path::is_driven(load.weight)) {
+        high_priority_demands_.add_demand(make_demand(load.weight, high_priority_rate));
       }
     }
   };
@@ -221,18 +227,20 @@ double LoadController::compute_high_priority_share(TimePoint now, std::span<Robo
 
 void LoadController::apply_limit(endpoint::Session& session, endpoint::PeerLoad& load) const {
   constexpr RateLimit kMax = endpoint::PeerLoad::kMaxPacketLimit;
-  const double limit = std::min(std::ceil(shares_.get_limit(make_demand(session, 0))),
+  connection::Transfer& transfer = session.get_connection().get_transfer();
+  const RobotLoad demand = make_demand(transfer.get_weight(), 0);
+  const double limit = std::min(std::ceil(shares_.get_limit(demand)),
                                 load.is_flooding ? kMaxPeerRate : kUnlimitedShare);
   double high_priority_limit = std::min<double>(limit + kPacketAllowance / 2, UINT16_MAX);
-  if (!session.is_driven()) {
+  if (!demand.is_driven) {
     high_priority_limit = std::min(high_priority_limit, std::ceil(shares_.high_priority));
   }
   load.is_limited = limit <= UINT32_MAX;
-  session.get_connection().get_transfer().set_receive_limit(
-      load.is_limited
-          ? std::optional{wire::ReceiveLimit{static_cast<std::uint32_t>(limit),
-                                             static_cast<std::uint16_t>(high_priority_limit)}}
-          : std::nullopt);
+  transfer.set_receive_limit(load.is_limited
+                                 ? std::optional{wire::ReceiveLimit{
+                                       static_cast<std::uint32_t>(limit),
+                                       static_cast<std::uint16_t>(high_priority_limit), has_drops_}}
+                                 : std::nullopt);
   const double ratio = std::min((limit + kPacketAllowance) / kMax.events_per_second, 1.0);
   load.packet_limit = {static_cast<int>(ratio * kMax.events_per_second),
                        static_cast<int>(ratio * kMax.burst_size)};

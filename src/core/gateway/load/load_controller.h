@@ -89,6 +89,8 @@ class LoadController {
   ReceiveBudget budget_;
   Shares shares_;
   bool may_throttle_ = false;  ///< If false, the shares only thin the feedback.
+  TimePoint drop_end_time_ = TimePoint::min();
+  bool has_drops_ = false;  ///< See wire::ReceiveLimit. True until `drop_end_time_`.
   DemandHistogram demands_;
   DemandHistogram high_priority_demands_;
   /// Since when high priority alone has kept the queue long, or kNever.

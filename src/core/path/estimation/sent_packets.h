@@ -36,6 +36,7 @@ struct PathReport {
   PacketNumber greatest_received = 0;
   wire::AckVector ack_vector;
   std::span<const wire::ArrivalAgeTicks> arrival_ages;
+  bool has_receiver_drops = false;  ///< See wire::ReceiveLimit::has_drops.
 };
 
 /// The unresolved packets of one subflow. It turns reports, whatever their interval, into one
