@@ -92,6 +92,39 @@ TEST_F(ReceiveLimitTest, LowLimitNeedsLittleFeedbackButItsChangeIsReportedAtOnce
   }
 }
 
+TEST_F(ReceiveLimitTest, PaddingDoesNotStartWhenTheLimitEnds) {
+  constexpr Load kSparse{.interval = 200ms};
+  std::size_t padded_count = 0;
+  filter = [&](const Host& /*sender*/, const path::OutgoingPacket& packet) {
+    padded_count += packet.padded_size > 0 ? 1 : 0;
+    return true;
+  };
+  set_limit(50);
+  advance_time(1s);
+  offer_load(robot, 1s, kSparse);
+  gateway.transfer->set_receive_limit(std::nullopt);
+  offer_load(robot, 600ms, kSparse);
+  EXPECT_EQ(padded_count, 0);
+  offer_load(robot, 5s, kSparse);
+  EXPECT_GT(padded_count, 0);
+}
+
+TEST_F(ReceiveLimitTest, WorkerWithManyConnectionsProbesEachOneLessOften) {
+  const auto count_probes = [this](std::size_t connection_count) {
+    gateway.context.connection_count = connection_count;
+    std::size_t probe_count = 0;
+    filter = [&](const Host& sender, const path::OutgoingPacket& packet) {
+      probe_count += &sender == &gateway && packet.options.feedback->is_probe ? 1 : 0;
+      return true;
+    };
+    offer_load(robot, 20s, {.interval = 200ms});
+    filter = {};
+    return probe_count;
+  };
+  EXPECT_GE(count_probes(500), 28);
+  EXPECT_LE(count_probes(3000), 12);
+}
+
 TEST_F(ReceiveLimitTest, GatewayWithBacklogNeitherProbesNorReportsMissingFrames) {
   offer_load(robot, 3s, {.interval = 100ms});
   gateway.context.has_backlog = true;

@@ -15,8 +15,8 @@ namespace {
 /// The period of the checks that have no timer of their own: join and subflow timeouts, a
 /// suspected MTU decrease, and packets that wait for a responsive subflow.
 constexpr Duration kMaintenanceInterval = std::chrono::milliseconds{200};
-/// The same for a gateway that sends nothing, which would spend much of its time on those checks.
-constexpr Duration kQuietMaintenanceInterval = std::chrono::seconds{1};
+/// Its limit on a gateway with many connections, for one that sends nothing.
+constexpr Duration kMaxQuietMaintenanceInterval = std::chrono::seconds{1};
 /// Longer than the robot's attempt to join, after which a subflow in RESPOND cannot open.
 constexpr Duration kRespondTimeout = std::chrono::seconds{5};
 
@@ -74,7 +74,9 @@ void Connection::run_control_plane(TimePoint now) {
   max_offered_size_ = 0;
   report_path_table();
   has_control_output_ = true;
-  control_deadline_ = now + (is_quiet ? kQuietMaintenanceInterval : kMaintenanceInterval);
+  control_deadline_ =
+      now + (is_quiet ? context_.scale_period(kMaintenanceInterval, kMaxQuietMaintenanceInterval)
+                      : kMaintenanceInterval);
 }
 
 std::optional<Transmit> Connection::poll_control_plane(TimePoint now, std::span<std::byte> buffer) {

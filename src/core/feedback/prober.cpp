@@ -141,9 +141,9 @@ Duration Prober::get_regular_interval(TimePoint now, const path::Path& path,
     return kIdleInterval;
   }
   if (!idle_interval) {
-    return now - latest_data_arrival_ < kIdleInterval
-               ? scale_duration(kSparseInterval, sparse_jitter_)
-               : kIdleInterval;
+    const Duration interval = context_.endpoint.scale_period(kSparseInterval, kIdleInterval);
+    return now - latest_data_arrival_ < kIdleInterval ? scale_duration(interval, sparse_jitter_)
+                                                      : kIdleInterval;
   }
   const bool is_sparse =
       path.properties.is_metered || path.properties.priority == send::kStandbyPriority;

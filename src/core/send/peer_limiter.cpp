@@ -7,6 +7,8 @@ namespace {
 
 /// Any credit admits this many datagrams, so that PathGate can collect a burst.
 constexpr double kMinBurstSize = 8;
+/// All senders lose their limits together, and their padding would renew the peer's overload.
+constexpr Duration kMaxPaddingDelay = std::chrono::seconds{5};
 
 }  // namespace
 
@@ -15,6 +17,9 @@ void PeerLimiter::set_limit(TimePoint now, std::optional<wire::ReceiveLimit> lim
     const int rate = std::max<int>(limit->high_priority_rate, 1);
     // The burst covers 250 ms.
     high_priority_limit_ = {.events_per_second = rate, .burst_size = 1 + rate / 4};
+  }
+  if (limit_ && !limit) {
+    padding_time_ = now + scale_duration(kMaxPaddingDelay, context_.draw_fraction());
   }
   const double previous_rate = get_max_rate();
   if (std::exchange(limit_, limit ? std::optional{limit->rate} : std::nullopt)) {

@@ -21,6 +21,10 @@ class PeerLimiter {
 
   /// Returns true if no batch of `priority` may be admitted behind `queued_bytes`.
   [[nodiscard]] bool is_exceeded(TimePoint now, Priority priority, double queued_bytes) const;
+  /// Returns true if padded packets may measure a link. That `is_urgent` after a refusal.
+  [[nodiscard]] bool allows_padding(TimePoint now, bool is_urgent) const {
+    return !limit_ && (is_urgent || now >= padding_time_);
+  }
   [[nodiscard]] std::optional<std::uint32_t> get_limit() const { return limit_; }
   /// Returns infinity without a limit, and at least 1.
   [[nodiscard]] double get_max_rate() const;
@@ -29,6 +33,7 @@ class PeerLimiter {
   path::ConnectionContext& context_;
   std::optional<std::uint32_t> limit_;
   congestion::Pacer pacer_;
+  TimePoint padding_time_ = kDistantPast;
   TimePoint burst_time_ = kDistantPast;  ///< Of the latest batches below `high`.
   double burst_factor_ = 1;              ///< Multiplies their cost.
   RateLimit high_priority_limit_;
