@@ -84,6 +84,8 @@ struct LinkParameters {
   double mean_loss_burst = 1;
   double bits_per_second = kUnlimitedRate;
   double queue_bytes = 0;  ///< An idle link accepts one packet of any size.
+  /// The bytes that may depart ahead of `bits_per_second`, as from a token bucket.
+  double shaper_burst_bytes = 0;
   double policer_bits_per_second = kUnlimitedRate;
   double policer_burst_bytes = 0;
   double reorder_ratio = 0;

@@ -22,6 +22,7 @@ constexpr auto kLinkKeys = std::to_array<LinkKeySyntax>({
     {LinkKey::loss_burst, "loss_burst", {1, 1'000'000}},
     {LinkKey::rate_mbps, "rate_mbps", kRateLimitsMbps},
     {LinkKey::queue_ms, "queue_ms", kDelayLimitsMs},
+    {LinkKey::shaper_burst_bytes, "shaper_burst_bytes", {0, 1e9}},
     {LinkKey::policer_mbps, "policer_mbps", {0.001, kRateLimitsMbps.max}},
     {LinkKey::policer_burst_bytes, "policer_burst_bytes", {68, 1e9}},
     {LinkKey::reorder_percent, "reorder_percent", kPercentLimits},

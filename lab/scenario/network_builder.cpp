@@ -49,6 +49,7 @@ class LinkResolver {
         .mean_loss_burst = draw_number(LinkKey::loss_burst, 1),
         .bits_per_second = draw_rate(LinkKey::rate_mbps),
         .queue_bytes = compute_capacity(),
+        .shaper_burst_bytes = draw_number(LinkKey::shaper_burst_bytes),
         .policer_bits_per_second = draw_rate(LinkKey::policer_mbps),
         .policer_burst_bytes = draw_number(LinkKey::policer_burst_bytes, kDefaultPolicerBurstBytes),
         .reorder_ratio = draw_number(LinkKey::reorder_percent) / 100,

@@ -73,6 +73,7 @@ enum class LinkKey : std::uint8_t {
   loss_burst,
   rate_mbps,
   queue_ms,
+  shaper_burst_bytes,
   policer_mbps,
   policer_burst_bytes,
   reorder_percent,

@@ -86,6 +86,12 @@ TEST(LinkTest, PolicerPassesItsBurstAndRateWithoutQueueing) {
   EXPECT_EQ(arrivals.back().time - arrivals.back().send_time, 20ms);
 }
 
+TEST(LinkTest, ShaperPassesItsBurstAtOnceAndQueuesTheRest) {
+  TestNetwork network{"delay_ms = 20\nrate_mbps = 0.8\nshaper_burst_bytes = 3000"};
+  network.schedule_packets(5, 0ms, 0ms);
+  EXPECT_THAT(get_times_ms(network.collect_arrivals()), ElementsAre(20, 20, 20, 30, 40));
+}
+
 TEST(LinkTest, DropsPacketsAboveTheMtu) {
   TestNetwork network{"delay_ms = 20\nmtu_bytes = 1000"};
   network.schedule_packet(0ms, {}, std::vector<std::byte>(kTestPayloadSize + 1));
