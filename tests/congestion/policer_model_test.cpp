@@ -26,7 +26,7 @@ class PolicerModelTest : public testing::Test {
       for (int index = 0; index < frame_length; ++index) {
         const estimation::SentPacket packet{
             .send_time = now, .size = kPacketSize, .status = is_lost() ? missing : acknowledged};
-        if (model.add_resolution(now, packet, send_rate, false)) {
+        if (model.add_resolution(now, packet, send_rate, has_queue)) {
           bucket = model.get_bucket();
         }
       }
@@ -46,6 +46,7 @@ class PolicerModelTest : public testing::Test {
     };
   }
 
+  bool has_queue = false;
   int frame_length = 20;
   Duration interval = 50ms;
   TimePoint now{1h};
@@ -85,6 +86,14 @@ TEST_F(PolicerModelTest, RandomLossDoesNotLowerKnownRate) {
   model.set_bucket(now, {.rate = 530e3, .depth = 100e3});
   send_frames(60s, make_random_loss(0.003), false);
   EXPECT_GT(model.get_bucket().rate, 520e3);
+}
+
+TEST_F(PolicerModelTest, LossesAtFullBufferAreNoPolicer) {
+  const LossRule buffer = make_policer(240e3, 100e3);
+  has_queue = true;
+  EXPECT_FALSE(send_frames(2s, buffer));
+  has_queue = false;
+  EXPECT_FALSE(send_frames(50ms, [count = 0]() mutable { return count++ == 0; }));
 }
 
 TEST_F(PolicerModelTest, OutagesAreNoPolicer) {

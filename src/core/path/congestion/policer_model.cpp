@@ -28,6 +28,10 @@ double update_evidence(double evidence, bool is_explained, double weight) {
 bool PolicerModel::add_resolution(TimePoint now, const estimation::SentPacket& packet,
                                   double send_rate, bool has_queue) {
   const bool is_lost = packet.status == estimation::PacketStatus::missing;
+  if (is_lost && has_queue) {
+    new_loss_count_ = 0;  // A full buffer explains the recent losses.
+    return false;
+  }
   if (is_lost || packet.send_time - entry_time_ > 300us || history_.back().is_lost) {
     if (history_.size() == kHistoryLength) {
       history_.pop_front();
@@ -42,7 +46,7 @@ bool PolicerModel::add_resolution(TimePoint now, const estimation::SentPacket& p
   if (packet.send_time > bucket_time_) {
     ++new_loss_count_;
     // The next few deliveries exceed the level of a loss that was random.
-    countdown_ = countdown_ > 0 || has_queue ? countdown_ : 3;
+    countdown_ = countdown_ > 0 ? countdown_ : 3;
   }
   return false;
 }

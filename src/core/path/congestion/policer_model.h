@@ -21,7 +21,7 @@ class PolicerModel {
   };
 
   /// Takes packets in sending order. `send_rate` is the subflow's. The loss of a packet that
-  /// `has_queue` starts no measurement. Returns true if the losses have measured a bucket.
+  /// `has_queue` is no evidence. Returns true if the losses have measured a bucket.
   [[nodiscard]] bool add_resolution(TimePoint now, const estimation::SentPacket& packet,
                                     double send_rate, bool has_queue);
   /// Starts counting the tokens of `bucket`, which is empty at `now`.
