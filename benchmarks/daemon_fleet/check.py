@@ -18,7 +18,9 @@ from .traffic import DELIVERY_RECORD, SEND_RECORD
 VIOLATION_NAMES = ("duplicate", "corrupt", "misrouted", "out_of_order", "late")
 # A fault is measured in this interval around its event, which allows for the injector's latency.
 FAULT_WINDOW_S = (-0.3, 1.5)
+# The limits of a valid `mpdgram run`.
 MAX_SKIPPED_RATIO = 0.01
+MAX_EMULATOR_RATIOS = {"late_packets": 0.01, "socket_drops": 0.001}
 
 
 class HostClock:
@@ -59,6 +61,8 @@ class Run:
         directories = [directory / f"host-{index}" for index in range(len(plan.hosts))]
         self.failures = [failure for path in directories
                          for failure in json.loads((path / "failures.json").read_text())]
+        self.emulators = [json.loads(path.read_text())["emulator"]
+                          for path in directory.glob("host-*/*-emulator.json")]
         clocks = [HostClock(path) for path in directories]
         self.clock_error_s = sum(sorted(clock.error_s for clock in clocks)[-2:])
         self.violations = dict.fromkeys(VIOLATION_NAMES, 0)
@@ -143,7 +147,7 @@ class Run:
         return {"event": event, **{name: self.describe_misses(role, robots, begin_s, end_s)
                                    for name, (role, robots) in groups.items()}}
 
-    def make_report(self) -> Table:
+    def list_invalid_reasons(self) -> list[str]:
         plan = self.plan
         scheduled_count = plan.duration_s * sum(
             flow.rate_pps * len(flow.robots) for flow in plan.flows)
@@ -151,10 +155,19 @@ class Run:
         invalid_reasons = list(self.failures)
         if skipped_ratio > MAX_SKIPPED_RATIO:
             invalid_reasons.append(f"applications skipped {skipped_ratio:.1%} of their traffic")
+        packet_count = sum(emulator["forwarded_packets"] for emulator in self.emulators)
+        for key, max_ratio in MAX_EMULATOR_RATIOS.items():
+            count = sum(emulator[key] for emulator in self.emulators)
+            if count > max_ratio * packet_count:
+                invalid_reasons.append(f"the emulators had {count} {key} in {packet_count} packets")
+        return invalid_reasons
+
+    def make_report(self) -> Table:
+        plan = self.plan
         groups = {"uplink": (Role.GATEWAY, range(plan.robot_count)),
                   "commands": (Role.ROBOT, plan.driven_robots),
                   "operator_uplink": (Role.OPERATOR, plan.driven_robots)}
-        return {"violations": self.violations, "invalid_reasons": invalid_reasons,
+        return {"violations": self.violations, "invalid_reasons": self.list_invalid_reasons(),
                 "clock_error_ms": 1000 * self.clock_error_s,
                 "traffic": {name: self.describe_misses(role, robots, WARMUP_S, plan.duration_s)
                             for name, (role, robots) in groups.items()},

@@ -106,8 +106,8 @@ class HostRun(ProcessGroup):
     def record_failures(self) -> None:
         failures = [f"{name} exited with status {process.popen.returncode}"
                     for name, process in self.processes.items() if process.popen.poll() is not None]
-        failures += [f"{emulator.log_path.stem} of host {self.options.host_index} was overloaded"
-                     for emulator in self.emulators if emulator.stop() == 1]
+        for emulator in self.emulators:
+            emulator.stop()
         (self.directory / "failures.json").write_text(json.dumps(failures))
 
     def get_address(self, endpoint: Endpoint, channel: int) -> Address:
@@ -172,9 +172,10 @@ class HostRun(ProcessGroup):
 
     def start_emulator(self, role: Role, scenario_path: Path) -> list[list[str]]:
         """Return the path arguments of each robot or operator, by its number."""
+        name = f"{role.name.lower()}-emulator"
         self.emulators.append(self.start_mpdgram(
-            f"{role.name.lower()}-emulator", "emulator", scenario_path, "--wait-for-signal",
-            f"--seed={self.options.seed}",
+            name, "emulator", scenario_path, "--wait-for-signal",
+            f"--seed={self.options.seed}", f"--report={self.directory / name}.json",
             *(f"--gateway={self.get_gateway_address(gateway)}"
               for gateway in self.plan.list_endpoints(Role.GATEWAY))))
         return read_path_arguments(self.emulators[-1], self.plan.robot_count)
