@@ -33,5 +33,20 @@ A first attempt gave a host the idle scheduling policy beside a busy loop. Its s
 time, but its emulator did not, probably because each child has a session, and so a scheduling group, of its own.
 The host was named without a single additional miss. The supervisor's timer is a sample of the machine, not of each process.
 
-The limits, 2% of the time in stalls and a third of the requested time stolen, are estimates. They have not been
-calibrated on virtual machines with steal time.
+## Calibration on virtual machines
+
+The first limits were estimates: 2% of the time in stalls, and a third of the requested time stolen. On shared virtual
+machines (0c16164 to 62472a9, about 1,000 host-runs), the steal limit made four of five good runs invalid:
+
+| Host | Stolen | Stalled | Its on time, % | Fleet, % |
+| --- | --- | --- | --- | --- |
+| 2 cores, 19 robots | 38% | 0 | 99.90 | 99.89 |
+| 1 core, 5 robots | 51% | 0.2% | 99.91 | 99.81 |
+| 1 core, 5 robots | 5% | 1.4% | 99.82 | 99.44 |
+| 2 cores, 11 robots | 44% | 0 | 99.10 | 99.56 |
+
+Steal time was high on hosts that were mostly idle, probably because each wakeup waits briefly for a physical processor. The limit is
+now two thirds, which still names the host that had 75%. No host reached the stall limit, and none was clearly starved, so both
+limits are checked only from below there.
+
+The largest losses had no stall and no steal time at all: they came from the network. See [fleet-placement.md](fleet-placement.md).

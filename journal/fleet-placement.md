@@ -1,0 +1,51 @@
+# Where a fleet run places its robots and emulators
+
+## Problem
+
+One gateway's share of the fleet (250 robots on 13 virtual machines, 3 emulator machines, 0c16164) missed the simulator by up to
+1.6 points, and no host stalled. The report's attribution showed that the misses belonged to single emulators, and the timeline had
+two to four episodes per run, each with a tail of 3 s.
+
+## Diagnosis
+
+The machines were connected by user-space tunnels. Probes at 100 per second between all pairs had a median round trip of 3 ms. Between
+an emulator and the gateway, which exchanged 150 Mbit/s, it reached 65 to 100 ms about once per run, at different times for each pair.
+Pairs with 40 Mbit/s or less reached 50 ms on one host, and otherwise 30.
+
+A first guess, that the sender overreacts to a stall, was wrong: a simulated stall of 40 to 150 ms on a fast hop causes almost no refusals.
+A hop whose capacity falls to two thirds of the load for 300 ms reproduces the timeline. The sender then refused video for 2.5 s after the
+capacity had returned, which was about three quarters of the misses on the real machines.
+
+## Options
+
+Percent on time of single runs. The simulator has 99.89, 99.78 and 99.73.
+
+| Placement | Hosts that send to each gateway | ordinary-day | carrier-outage | delay-jump |
+| --- | --- | --- | --- | --- |
+| 3 emulator hosts | 3 | 99.06, 99.31 (0.2.0: 99.31) | 98.13, 98.16 | 99.25 |
+| Each robot host emulates its own links, 2 cores | 13 | 99.89, 99.89 | 99.75 | 99.73 |
+| The same, 1 core | 30, 38, 50 | 99.87, 99.82, 99.88 | | |
+| The same, 1 core, 750 robots and 3 gateways | 150 | 99.44, 99.81 | | |
+
+With 18 or 36 senders, an 8-core gateway machine carried 400 robots, with at most two short episodes. With 150 senders, a drain that put 375
+robots on each of two gateways gave 81%. A gateway machine's headroom therefore seems to shrink with the number of its peers, although
+that run also raised the load at once and not in steps.
+
+## Choice
+
+Robots go to the robot hosts by the rule that already spread their links over the emulators (62472a9). One rule then gives both placements:
+the host list decides whether each host emulates its own robots, or a few emulators serve several hosts each. It also spreads the 40 driven
+robots, which had shared two hosts and tripled their load.
+
+The cost is a finer division of a shared bottleneck. A simulation of one such slice of `carrier-outage`, with 5 or 6 robots, had 99.8% after
+the outage, like the whole. Slices do not suit scenarios that are about the bottleneck's queue.
+
+## A fleet of daemons
+
+`mpdgram run` could have attached its test applications to daemons as local clients. A client's send identifiers and peers are its own, so the
+checker could not have joined them with the logs, and its operators are built on internal interfaces. `benchmarks/daemon_fleet` uses UDP
+channels instead, as most users do, and checks only what the applications see.
+
+Its first scenario had 750 robots on three gateways. After one fault, the two survivors were beyond their machines' network capacity, and the run
+measured that (80% on time). Two gateways that fail in turn keep each at or below 250 robots. Robots that started before all gateways had put
+every driven robot on the first one.
