@@ -28,9 +28,10 @@ double update_evidence(double evidence, bool is_explained, double weight) {
 bool PolicerModel::add_resolution(TimePoint now, const estimation::SentPacket& packet,
                                   double send_rate, bool has_queue) {
   const bool is_lost = packet.status == estimation::PacketStatus::missing;
-  if (is_lost && has_queue) {
-    new_loss_count_ = 0;  // A full buffer explains the recent losses.
-    return false;
+  if (has_queue) {
+    // A full buffer explains the losses so far, and those of the packets in flight.
+    reset_time_ = now;
+    new_loss_count_ = countdown_ = 0;
   }
   if (is_lost || packet.send_time - entry_time_ > 300us || history_.back().is_lost) {
     if (history_.size() == kHistoryLength) {
@@ -43,7 +44,7 @@ bool PolicerModel::add_resolution(TimePoint now, const estimation::SentPacket& p
   if (!is_lost) {
     return countdown_ > 0 && --countdown_ == 0 && measure_bucket(now, send_rate);
   }
-  if (packet.send_time > bucket_time_) {
+  if (packet.send_time > reset_time_) {
     ++new_loss_count_;
     // The next few deliveries exceed the level of a loss that was random.
     countdown_ = countdown_ > 0 ? countdown_ : 3;
@@ -130,7 +131,10 @@ PolicerModel::Fit PolicerModel::replay_history(double min_rate, double max_rate)
     }
   }
   fit.bucket = {.rate = max_rate, .depth = depth};
-  std::size_t remaining_count = losses.size();
+  if (depth > 10 * max_rate) {
+    return fit;  // So deep a bucket would explain the latest losses of any traffic.
+  }
+  auto remaining_count = std::ssize(losses);
   for (const Loss& loss : losses) {
     const double excess = std::max(loss.level - depth, loss.slow_level - slow_depth);
     const bool is_explained = loss.weight >= 0 && excess > -0.3 * kSegmentSize;
@@ -145,7 +149,7 @@ PolicerModel::Fit PolicerModel::replay_history(double min_rate, double max_rate)
 void PolicerModel::set_bucket(TimePoint now, Bucket bucket) {
   bucket_ = {std::max(bucket.rate, kMinRate), std::max(bucket.depth, 3 * kSegmentSize),
              std::max(bucket.rate_error, kMinRateError)};
-  bucket_time_ = token_time_ = now;
+  reset_time_ = token_time_ = now;
   new_loss_count_ = 0;
   tokens_ = age_ = 0;
   rate_ = (1 - kMinRateError) * bucket_.rate;

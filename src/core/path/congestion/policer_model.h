@@ -20,8 +20,8 @@ class PolicerModel {
     double rate_error = 0;
   };
 
-  /// Takes packets in sending order. `send_rate` is the subflow's. The loss of a packet that
-  /// `has_queue` is no evidence. Returns true if the losses have measured a bucket.
+  /// Takes packets in sending order. `send_rate` is the subflow's. Losses around a packet that
+  /// `has_queue` are ignored. Returns true if the losses have measured a bucket.
   [[nodiscard]] bool add_resolution(TimePoint now, const estimation::SentPacket& packet,
                                     double send_rate, bool has_queue);
   /// Starts counting the tokens of `bucket`, which is empty at `now`.
@@ -59,9 +59,9 @@ class PolicerModel {
 
   RingQueue<Entry> history_;
   TimePoint entry_time_ = kDistantPast;
-  /// Losses are new if they were sent after `bucket_time_`.
-  TimePoint bucket_time_ = kDistantPast;
-  std::size_t new_loss_count_ = 0;
+  /// Losses are new if they were sent after the latest measurement or queue.
+  TimePoint reset_time_ = kDistantPast;
+  int new_loss_count_ = 0;
   /// The deliveries until the next measurement, or 0 if none is due.
   int countdown_ = 0;
   Bucket bucket_;
@@ -69,7 +69,7 @@ class PolicerModel {
   double tokens_ = 0;
   TimePoint token_time_ = kDistantPast;
   TimePoint full_time_ = kDistantPast;
-  /// The seconds for which the traffic has used up the tokens since `bucket_time_`.
+  /// The seconds for which the traffic has used up the tokens since the latest measurement.
   double age_ = 0;
 };
 
