@@ -23,8 +23,9 @@ class PathModelTest : public testing::Test {
         model.predict_next(packet);
         busy_end = std::max(busy_end, now) + from_seconds(packet_size / rate);
         const double jitter_share = std::uniform_real_distribution{}(random);
-        arrival =
-            std::max(arrival, to_peer_time(busy_end, delay + scale_duration(jitter, jitter_share)));
+        const TimePoint departure = std::max(now, busy_end - from_seconds(burst_size / rate));
+        arrival = std::max(arrival,
+                           to_peer_time(departure, delay + scale_duration(jitter, jitter_share)));
         model.add_sample(now, packet, arrival, jitter / 4);
       }
     }
@@ -32,7 +33,8 @@ class PathModelTest : public testing::Test {
 
   std::uint16_t packet_size = 1000;
   double rate = 1e6;
-  Duration delay = 7h;  ///< Includes the clock offset.
+  double burst_size = 0;  ///< Of a shaper.
+  Duration delay = 7h;    ///< Includes the clock offset.
   Duration jitter{};
   TimePoint now{1h};
   TimePoint busy_end;
@@ -46,6 +48,30 @@ TEST_F(PathModelTest, TrainsRevealLinkRateWhichOutlastsIdlePeriod) {
   send_trains(5, 10, 40ms);
   EXPECT_NEAR(model.get_capacity(now), rate, 0.05 * rate);
   EXPECT_NEAR(model.get_capacity(now + 10s), rate, 0.05 * rate);
+}
+
+TEST_F(PathModelTest, SourceRateStaysAtShaperRateWhileBucketRefills) {
+  rate = 100e3;
+  burst_size = 16e3;
+  jitter = 2ms;
+  for (int cycle = 0; cycle < 2; ++cycle) {
+    send_trains(20, 4, 30ms);
+    send_trains(100, 2, 30ms);
+  }
+  for (int second = 0; second < 30; ++second) {
+    send_trains(33, 2, 30ms);
+    ASSERT_NEAR(model.get_source_rate(now), rate, 0.05 * rate) << second;
+  }
+  send_trains(2000, 2, 30ms);
+  EXPECT_GT(model.get_source_rate(now), 2 * rate);
+}
+
+TEST_F(PathModelTest, SlowPeriodOfLinkIsNoShaper) {
+  rate = 100e3;
+  send_trains(30, 8, 100ms);
+  rate = 1e6;
+  send_trains(100, 8, 30ms);
+  EXPECT_GT(model.get_source_rate(now), 300e3);
 }
 
 TEST_F(PathModelTest, JitterIsNotMistakenForSlowLink) {

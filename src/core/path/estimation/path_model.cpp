@@ -32,15 +32,17 @@ bool PathModel::add_sample(TimePoint now, const SentPacket& packet, PeerTime arr
   const Duration interval = packet.send_time - std::exchange(latest_send_time_, packet.send_time);
   base_delay_.add_sample(packet.send_time, delay);
   // Either estimate of the jitter may be too high: the forward one includes changes of the rate.
-  const bool has_queued = link_.add_sample(
-      {.time = packet.send_time,
-       .send_spacing = interval,
-       .arrival_spacing = arrival_time - latest_arrival_,
-       .size = static_cast<double>(packet.size),
-       .is_consecutive = packet.number == std::exchange(latest_number_, packet.number) + 1,
-       .queue_delay = delay - get_base_delay(),
-       .jitter = std::min(reverse_jitter, error_.get_deviation()),
-       .is_shared = is_shared});
+  const LinkMeter::Sample sample{
+      .time = packet.send_time,
+      .send_spacing = interval,
+      .arrival_spacing = arrival_time - latest_arrival_,
+      .size = static_cast<double>(packet.size),
+      .is_consecutive = packet.number == std::exchange(latest_number_, packet.number) + 1,
+      .queue_delay = delay - get_base_delay(),
+      .jitter = std::min(reverse_jitter, error_.get_deviation()),
+      .is_shared = is_shared};
+  const bool has_queued = link_.add_sample(sample);
+  shaper_.add_sample(sample);
   if (packet.expected_arrival != kDistantPeerPast && !has_queued) {
     // The chain itself follows a delay step, so the error statistics must not follow it as well.
     error_.add_sample(std::clamp(arrival_time - packet.expected_arrival,
@@ -105,8 +107,10 @@ double PathModel::get_capacity(TimePoint now) const {
 }
 
 double PathModel::get_source_rate(TimePoint now) const {
-  return std::min({link_.get_rate(now), link_.get_mean_rate(),
-                   kUnprovenSourceRate + kSourceThroughputFactor * throughput_.get_rate(now)});
+  const double proven_rate =
+      kUnprovenSourceRate + kSourceThroughputFactor * throughput_.get_rate(now);
+  return shaper_.limit_rate(now,
+                            std::min({link_.get_rate(now), link_.get_mean_rate(), proven_rate}));
 }
 
 wire::LinkSummary PathModel::summarize_link(TimePoint now) const {

@@ -3,6 +3,7 @@
 #include "core/path/estimation/filters.h"
 #include "core/path/estimation/link_meter.h"
 #include "core/path/estimation/sent_packets.h"
+#include "core/path/estimation/shaper_meter.h"
 #include "core/wire/path_summary.h"
 
 namespace mpdgram::estimation {
@@ -68,6 +69,7 @@ class PathModel {
   void extend_chains(SentPacket& packet, double capacity);
 
   LinkMeter link_;
+  ShaperMeter shaper_;
   RateMeter throughput_{500ms};
   RateMeter recent_throughput_{100ms};
   /// The latest packet that arrived.
