@@ -10,6 +10,7 @@ a network namespace of their own: unshare --map-root-user --net benchmarks/takeo
 """
 
 import argparse
+import contextlib
 import itertools
 import json
 import multiprocessing
@@ -21,6 +22,7 @@ import socket
 import statistics
 import subprocess
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
 from process_group import Process, read_path_arguments
@@ -82,10 +84,8 @@ class TakeoverDeployment(Deployment):
         addresses = [(self.host, FIRST_OTHER_ROBOT_PORT + index) for index in range(robot_count)]
         path_arguments = self.start_emulator("other", (20, 35), 1, robot_count)
         for name, paths, (host, port) in zip(names, path_arguments, addresses):
-            robot = self.start_mpdgram("robot", *self.get_client_arguments(name), *paths,
-                                       f"--channel=id=2,listen={host}:{port}")
-            # Real robots have processors of their own, and cannot delay the measured processes.
-            os.sched_setscheduler(robot.popen.pid, os.SCHED_IDLE, os.sched_param(0))
+            self.start_mpdgram("robot", *self.get_client_arguments(name), *paths,
+                               f"--channel=id=2,listen={host}:{port}")
         sender = multiprocessing.Process(target=send_other_traffic, args=(addresses,))
         sender.start()
         self.callback(sender.kill)
@@ -159,7 +159,17 @@ def send_other_traffic(addresses: list[Address]) -> None:
             sender.sendto(bytes(1200), address)
 
 
-def run_fault(binary: Path, fault: str, seed: int, other_robot_count: int) -> list[int]:
+@contextlib.contextmanager
+def use_cpus(cpus: set[int]) -> Iterator[None]:
+    """Restrict this process, and for good those that it starts meanwhile, to `cpus`."""
+    previous_cpus = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, cpus)
+    yield
+    os.sched_setaffinity(0, previous_cpus)
+
+
+def run_fault(binary: Path, fault: str, seed: int, other_robot_count: int,
+              other_robot_cpus: set[int]) -> list[int]:
     """Return the longest interruption of the commands and of the video, in ms."""
     with TakeoverDeployment(binary) as deployment:
         deployment.start_fleet(seed)
@@ -167,7 +177,8 @@ def run_fault(binary: Path, fault: str, seed: int, other_robot_count: int) -> li
         deployment.exchange_traffic(PHASE_DURATION_S)
         gateway = deployment.find_robot_gateway()
         if other_robot_count > 0:
-            deployment.start_other_robots(other_robot_count, gateway)
+            with use_cpus(other_robot_cpus):
+                deployment.start_other_robots(other_robot_count, gateway)
             deployment.exchange_traffic(OTHER_ROBOT_SETTLING_S)
             for other_gateway in deployment.gateways.keys() - {gateway}:
                 deployment.authorize_other_robots(other_gateway)
@@ -205,12 +216,20 @@ def main() -> None:
     parser.add_argument("--run-count", type=int, default=5)
     parser.add_argument("--other-robots", type=int, default=0, metavar="COUNT",
                         help="robots on the same gateway, which send 50 datagrams/s each")
+    parser.add_argument("--other-robot-cpus", type=int, nargs="+", default=[], metavar="CPU",
+                        help="run the other robots and their emulator on these CPUs, and the "
+                             "measured processes on the rest; default: all share all CPUs")
     arguments = parser.parse_args()
+    other_robot_cpus = set(arguments.other_robot_cpus) or os.sched_getaffinity(0)
+    if not (measured_cpus := os.sched_getaffinity(0) - set(arguments.other_robot_cpus)):
+        parser.error("--other-robot-cpus leaves no CPU for the measured processes")
+    os.sched_setaffinity(0, measured_cpus)
     if socket.if_nameindex() == [(1, "lo")]:  # In a new network namespace it is down.
         subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     print("| fault | commands (ms) | video (ms) |\n| --- | --- | --- |")
     for fault in arguments.fault or FAULTS:
-        runs = [run_fault(arguments.binary.resolve(), fault, seed, arguments.other_robots)
+        runs = [run_fault(arguments.binary.resolve(), fault, seed, arguments.other_robots,
+                          other_robot_cpus)
                 for seed in range(1, arguments.run_count + 1)]
         columns = [f"median {statistics.median(column):.0f} of {sorted(column)}"
                    for column in zip(*runs)]
