@@ -244,6 +244,34 @@ TEST(FailoverTest, HandshakeSurvivesChangeOfSourcePortBeforeAck) {
   EXPECT_THAT(fleet.gateways[0].find_events<Connected>(), SizeIs(1));
 }
 
+TEST(FailoverTest, OnlyPathThatLosesManyDatagramsAsksForNewSourcePort) {
+  TestFleet fleet{{.path_delays = {15ms}}};
+  fleet.start_traffic(5ms);
+  fleet.start_all(10s);
+  robot::RobotCore& core = fleet.robots[0].get_core();
+  EXPECT_THAT(core.take_throttled_paths(fleet.get_time()), IsEmpty());
+  fleet.options.loss_ratio = 0.1;
+  fleet.run_for(7s);
+  EXPECT_THAT(core.take_throttled_paths(fleet.get_time()), ElementsAre(PathId{0}));
+  EXPECT_THAT(core.take_throttled_paths(fleet.get_time()), IsEmpty());
+}
+
+TEST(FailoverTest, PathAsksForNewSourcePortWhileBatchesWouldBlock) {
+  TestFleet fleet{{.path_delays = {15ms}}};
+  fleet.robots[0].config.policy.congestion = CongestionKind::ccid2;
+  fleet.gateways[0].config.policy.congestion = CongestionKind::ccid2;
+  fleet.start_all();
+  robot::RobotCore& core = fleet.robots[0].get_core();
+  const std::vector<std::byte> payload(1000);
+  const std::vector<Payload> batch(500, payload);
+  for (int second = 0; second < 7; ++second) {
+    ASSERT_EQ(core.send_batch(fleet.get_time(), batch, {}).error().reason,
+              RefusalReason::would_block);
+    fleet.run_for(1s);
+  }
+  EXPECT_THAT(core.take_throttled_paths(fleet.get_time()), ElementsAre(PathId{0}));
+}
+
 TEST(FailoverTest, RevocationEndsHandshakeInProgress) {
   TestFleet fleet{{.gateway_count = 3}};
   robot::RobotCoreConfig& config = fleet.robots[0].config;

@@ -127,6 +127,13 @@ class Connection {
   /// directions.
   [[nodiscard]] std::optional<SocketAddress> find_responsive_address(TimePoint now,
                                                                      PathId path_id) const;
+  [[nodiscard]] bool has_throttled_path() const {
+    return path_manager_ && path_manager_->has_throttled_path();
+  }
+  /// Returns the paths that should try a new source port. Requires has_throttled_path.
+  [[nodiscard]] std::vector<PathId> take_throttled_paths() {
+    return path_manager_->take_throttled_paths();
+  }
   /// Returns why the connection has ended, if it has. The caller then finishes the Transfer.
   [[nodiscard]] std::optional<ResetReason> get_reset_reason() const { return state_.reset_reason; }
   /// Returns true if the connection has ended and has nothing more to send.

@@ -214,7 +214,11 @@ std::optional<RefusalReason> Connection::send_batch(TimePoint now, SendId first_
   for (const Payload& payload : batch) {
     max_offered_size_ = std::max(max_offered_size_, payload.size());
   }
-  return state_.transfer.send_batch(now, first_send_id, batch, options);
+  const auto refusal = state_.transfer.send_batch(now, first_send_id, batch, options);
+  if (refusal == RefusalReason::would_block && path_manager_) {
+    path_manager_->count_blocked_datagrams(batch.size());
+  }
+  return refusal;
 }
 
 std::optional<Datagram> Connection::receive(TimePoint now) {

@@ -121,6 +121,7 @@ void PathManager::update_subflow(TimePoint now, LocalPath& local) {
   }
   if (is_responsive(now, local)) {
     local.latest_responsive_time = now;
+    check_throttling(now, local);
   }
   const SocketAddress& remote = subflow.routes.get_route().remote;
   if (subflow.mtu.set_max_size(now, subflow::to_packet_size(local.description.mtu, remote))) {
@@ -130,6 +131,21 @@ void PathManager::update_subflow(TimePoint now, LocalPath& local) {
     subflow.priority = local.description.priority;
     state_.paths.update_path(now, subflow);
     state_.outbox.queue_message(PriorityUpdate{subflow.identity.number, subflow.priority});
+  }
+}
+
+void PathManager::check_throttling(TimePoint now, LocalPath& local) {
+  if (!local.throttle_detector.is_sample_due(now)) {
+    return;
+  }
+  PathStatistics statistics{.subflow_id = local.subflow->identity.get_id()};
+  state_.transfer.fill_path_statistics(now, local.subflow->identity.get_slot(), statistics);
+  const auto& refused = state_.transfer.get_counters().refused;
+  const std::uint64_t refused_count =
+      blocked_count_ + refused[static_cast<std::size_t>(RefusalReason::would_block)] +
+      refused[static_cast<std::size_t>(RefusalReason::expired)];
+  if (local.throttle_detector.check_path(now, refused_count, statistics)) {
+    throttled_paths_.push_back(local.description.path_id);
   }
 }
 

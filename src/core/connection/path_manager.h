@@ -5,6 +5,7 @@
 
 #include "core/connection/answer_monitor.h"
 #include "core/connection/connection_state.h"
+#include "core/connection/throttle_detector.h"
 
 namespace mpdgram::connection {
 
@@ -30,6 +31,12 @@ class PathManager {
   /// Implements Connection::find_responsive_address.
   [[nodiscard]] std::optional<SocketAddress> find_responsive_address(TimePoint now,
                                                                      PathId path_id) const;
+  /// Counts datagrams that admission has refused, which the Transfer's counters omit.
+  void count_blocked_datagrams(std::size_t count) { blocked_count_ += count; }
+  [[nodiscard]] bool has_throttled_path() const { return !throttled_paths_.empty(); }
+  [[nodiscard]] std::vector<PathId> take_throttled_paths() {
+    return std::exchange(throttled_paths_, {});
+  }
   /// Returns true if `path` is a join that is to replace an open subflow.
   [[nodiscard]] bool is_replacement(const Path& path) const;
   /// Appends an entry for each local path that has no subflow.
@@ -45,6 +52,7 @@ class PathManager {
     unsigned failed_join_count = 0;
     Path* subflow = nullptr;  ///< The subflow that has opened.
     AnswerMonitor answers;
+    ThrottleDetector throttle_detector;
     TimePoint latest_responsive_time;
     /// Whether the remote address of `subflow` came from MP_ADDADDR.
     bool has_advertised_address = false;
@@ -58,6 +66,7 @@ class PathManager {
   [[nodiscard]] static bool needs_join(TimePoint now, const LocalPath& local);
   void update_join(TimePoint now, LocalPath& local);
   void update_subflow(TimePoint now, LocalPath& local);
+  void check_throttling(TimePoint now, LocalPath& local);
   void join_path(TimePoint now, LocalPath& local);
   void defer_join(TimePoint now, LocalPath& local);
   /// Removes `subflow`, if it is not null, and sets it to null.
@@ -66,6 +75,8 @@ class PathManager {
 
   ConnectionState& state_;
   std::vector<LocalPath> local_paths_;
+  std::uint64_t blocked_count_ = 0;
+  std::vector<PathId> throttled_paths_;
   std::uint64_t latest_subflow_number_ = wire::kFirstSubflowId;
 };
 

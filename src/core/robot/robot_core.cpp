@@ -125,6 +125,17 @@ class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
     return {current->get_peer(), current->get_connection().find_responsive_address(now, path_id)};
   }
 
+  std::vector<PathId> take_throttled_paths(TimePoint now) override {
+    std::vector<PathId> path_ids;
+    if (const endpoint::Session* current = find_current_session();
+        current != nullptr && current->get_connection().has_throttled_path()) {
+      get_sessions().modify_session(now, current->get_id(), [&](endpoint::Session& session) {
+        path_ids = session.get_connection().take_throttled_paths();
+      });
+    }
+    return path_ids;
+  }
+
   void set_profile(TimePoint now, Profile profile) override {
     config_.policy.profile = profile;
     get_sessions().modify_sessions(now, [&](endpoint::Session& session) {

@@ -80,6 +80,8 @@ class RobotCore : public endpoint::EndpointCore {
   virtual void remove_path(TimePoint now, PathId path_id) = 0;
   [[nodiscard]] virtual PathReachability get_path_reachability(TimePoint now,
                                                                PathId path_id) const = 0;
+  /// Returns the paths that a carrier may be throttling. The driver gives each a new source port.
+  [[nodiscard]] virtual std::vector<PathId> take_throttled_paths(TimePoint now) = 0;
   virtual void set_profile(TimePoint now, Profile profile) = 0;
   [[nodiscard]] virtual Result<void> set_weight(TimePoint now, unsigned weight) = 0;
 

@@ -82,9 +82,12 @@ std::optional<paths::PathReports> PathBinder::check_reachability(TimePoint now) 
     return std::nullopt;
   }
   next_check_time_ = now + kLivenessCheckInterval;
-  check_throttling(now);
+  const std::vector<PathId> throttled_paths = core_.take_throttled_paths(now);
   bool has_changed = false;
   for (auto& [binding, path] : paths_) {
+    if (std::ranges::count(throttled_paths, path.path_id) > 0) {
+      change_source_port(now, binding, path);
+    }
     has_changed |= check_path(now, binding, path);
   }
   if (!has_changed) {
@@ -102,26 +105,6 @@ void PathBinder::change_source_port(TimePoint now, const paths::PathBinding& bin
   if (binding.address.port == 0) {
     // After a failure, the current socket stays in use.
     static_cast<void>(open_socket(now, binding, path));
-  }
-}
-
-void PathBinder::check_throttling(TimePoint now) {
-  if (now < next_throttle_check_time_) {
-    return;
-  }
-  next_throttle_check_time_ = now + ThrottleDetector::kSampleInterval;
-  const Statistics statistics = core_.get_statistics(now);
-  if (statistics.connections.empty()) {
-    return;
-  }
-  const ConnectionStatistics& connection = statistics.connections.back();
-  for (auto& [binding, path] : paths_) {
-    const auto entry =
-        std::ranges::find(connection.paths, binding.path_name, &PathStatistics::name);
-    if (entry != connection.paths.end() && path.has_socket && !path.is_silent &&
-        path.throttle_detector.check_path(now, connection, *entry)) {
-      change_source_port(now, binding, path);
-    }
   }
 }
 

@@ -4,7 +4,6 @@
 #include <optional>
 
 #include "runtime/driver/socket_table.h"
-#include "runtime/driver/throttle_detector.h"
 #include "runtime/paths/gateway_resolver.h"
 #include "runtime/paths/path_registry.h"
 
@@ -19,7 +18,7 @@ inline constexpr int kPathReceiveBufferSize = 1 << 20;
 /// refreshes that entry, even a wrong one. A new source port gets a new one (RFC 6773 section 3.8).
 class PathBinder {
  public:
-  PathBinder(const robot::RobotCore& core, SocketTable& sockets, paths::PathRegistry& registry,
+  PathBinder(robot::RobotCore& core, SocketTable& sockets, paths::PathRegistry& registry,
              std::uint8_t dscp)
       : core_(core), sockets_(sockets), registry_(registry), dscp_(dscp) {}
 
@@ -40,23 +39,20 @@ class PathBinder {
     bool is_silent = false;     ///< Whether the path can send, and its gateway does not answer.
     TimePoint transition_time;  ///< When `is_silent` last changed.
     paths::PathReport report;
-    ThrottleDetector throttle_detector;
   };
 
   Result<void> open_socket(TimePoint now, const paths::PathBinding& binding, BoundPath& path);
   void change_source_port(TimePoint now, const paths::PathBinding& binding, BoundPath& path);
-  void check_throttling(TimePoint now);
   /// Returns true if `path.report` has changed.
   bool check_path(TimePoint now, const paths::PathBinding& binding, BoundPath& path);
 
-  const robot::RobotCore& core_;
+  robot::RobotCore& core_;
   SocketTable& sockets_;
   paths::PathRegistry& registry_;
   std::uint8_t dscp_;
   std::map<paths::PathBinding, BoundPath> paths_;
   std::uint32_t next_path_id_ = 0;
   TimePoint next_check_time_ = TimePoint::min();
-  TimePoint next_throttle_check_time_ = TimePoint::min();
 };
 
 }  // namespace mpdgram::driver

@@ -5,7 +5,7 @@
 
 #include "mpdgram/statistics.h"
 
-namespace mpdgram::driver {
+namespace mpdgram::connection {
 
 /// Decides when a path that answers, but carries too little, tries a new source port. A carrier may
 /// police or shape one flow, which looks like a slow link. So the attempts back off exponentially.
@@ -13,17 +13,19 @@ class ThrottleDetector {
  public:
   static constexpr Duration kSampleInterval = std::chrono::seconds{2};
 
-  /// Call it every kSampleInterval. Returns true if `path` should change its source port now.
-  [[nodiscard]] bool check_path(TimePoint now, const ConnectionStatistics& connection,
+  [[nodiscard]] bool is_sample_due(TimePoint now) const { return now >= sample_time_; }
+
+  /// Call it when a sample is due. Returns true if `path` should change its source port now.
+  /// `refused_count` is the number of datagrams that the connection has had no capacity for.
+  [[nodiscard]] bool check_path(TimePoint now, std::uint64_t refused_count,
                                 const PathStatistics& path) {
-    const std::uint64_t refused_count = count_capacity_refusals(connection.datagrams);
-    const Sample sample{connection.epoch, path.subflow_id, path.datagrams_sent + refused_count,
+    sample_time_ = now + kSampleInterval;
+    const Sample sample{path.subflow_id, path.datagrams_sent + refused_count,
                         path.packets_lost + refused_count};
     const Sample previous = std::exchange(sample_, sample);
     const std::uint64_t missed_count = sample.missed_count - previous.missed_count;
     const bool is_throttled =
-        sample.epoch == previous.epoch && sample.subflow_id == previous.subflow_id &&
-        missed_count >= kMinMissedCount &&
+        sample.subflow_id == previous.subflow_id && missed_count >= kMinMissedCount &&
         100 * missed_count >= kMinMissedPercent * (sample.offered_count - previous.offered_count);
     // A single sample may cover a handover or the failure of another path.
     if (!std::exchange(is_throttled_, is_throttled) || !is_throttled ||
@@ -38,7 +40,6 @@ class ThrottleDetector {
 
  private:
   struct Sample {
-    Epoch epoch = 0;
     std::uint16_t subflow_id = 0;
     std::uint64_t offered_count = 0;
     std::uint64_t missed_count = 0;
@@ -49,15 +50,11 @@ class ThrottleDetector {
   static constexpr Duration kMinRetryDelay = std::chrono::seconds{6};
   static constexpr Duration kMaxRetryDelay = std::chrono::seconds{60};
 
-  [[nodiscard]] static std::uint64_t count_capacity_refusals(const DatagramCounters& counters) {
-    return counters.refused[static_cast<std::size_t>(RefusalReason::would_block)] +
-           counters.refused[static_cast<std::size_t>(RefusalReason::expired)];
-  }
-
   Sample sample_;
+  TimePoint sample_time_ = TimePoint::min();
   bool is_throttled_ = false;
   TimePoint change_time_ = TimePoint::min();
   Duration retry_delay_ = kMinRetryDelay;
 };
 
-}  // namespace mpdgram::driver
+}  // namespace mpdgram::connection

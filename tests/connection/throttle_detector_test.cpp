@@ -1,8 +1,8 @@
-#include "runtime/driver/throttle_detector.h"
+#include "core/connection/throttle_detector.h"
 
 #include <gmock/gmock.h>
 
-namespace mpdgram::driver {
+namespace mpdgram::connection {
 namespace {
 
 using namespace std::chrono_literals;
@@ -16,9 +16,8 @@ class ThrottleDetectorTest : public testing::Test {
       now_ += ThrottleDetector::kSampleInterval;
       path_.datagrams_sent += sent_count;
       path_.packets_lost += lost_count;
-      connection_.datagrams.refused[static_cast<std::size_t>(RefusalReason::would_block)] +=
-          refused_count;
-      if (detector_.check_path(now_, connection_, path_)) {
+      refused_count_ += refused_count;
+      if (detector_.check_path(now_, refused_count_, path_)) {
         change_seconds.push_back(static_cast<int>((now_ - start) / 1s));
       }
     }
@@ -27,8 +26,8 @@ class ThrottleDetectorTest : public testing::Test {
 
  private:
   TimePoint now_;
-  ConnectionStatistics connection_{.epoch = 1};
-  PathStatistics path_;
+  std::uint64_t refused_count_ = 0;
+  PathStatistics path_{.subflow_id = 1};
   ThrottleDetector detector_;
 };
 
@@ -45,4 +44,4 @@ TEST_F(ThrottleDetectorTest, BacksOffUntilPathHasRecovered) {
 }
 
 }  // namespace
-}  // namespace mpdgram::driver
+}  // namespace mpdgram::connection
