@@ -1,6 +1,7 @@
 #include "lab/emulation/nat.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace mpdgram::emulation {
 namespace {
@@ -31,7 +32,15 @@ MappingId Nat::refresh_mapping(TimePoint now) {
 
 bool Nat::has_mapping(TimePoint now, MappingId mapping) {
   expire_mapping(now);
-  return is_mapped_ && mapping == mapping_;
+  return (is_mapped_ && mapping == mapping_) ||
+         (has_previous_mapping_ && static_cast<MappingId>(mapping + 1) == mapping_);
+}
+
+void Nat::add_mapping(TimePoint now) {
+  expire_mapping(now);
+  has_previous_mapping_ = std::exchange(is_mapped_, true);
+  ++mapping_;
+  refresh_time_ = now;
 }
 
 void Nat::expire_mapping(TimePoint now) {

@@ -17,7 +17,10 @@ class Nat {
   /// Returns the mapping of an uplink packet, and creates one if necessary.
   [[nodiscard]] MappingId refresh_mapping(TimePoint now);
   [[nodiscard]] bool has_mapping(TimePoint now, MappingId mapping);
-  void discard_mapping() { is_mapped_ = false; }
+  [[nodiscard]] MappingId get_latest_mapping() const { return mapping_; }
+  void discard_mapping() { is_mapped_ = has_previous_mapping_ = false; }
+  /// Creates a mapping for a new source port of the robot. The latest one so far remains valid.
+  void add_mapping(TimePoint now);
 
  private:
   void expire_mapping(TimePoint now);
@@ -28,6 +31,7 @@ class Nat {
   std::size_t next_rebind_index_ = 0;
   MappingId mapping_ = 0;
   bool is_mapped_ = false;
+  bool has_previous_mapping_ = false;
   /// False if the link has no rebinding and no timeout. That saves a cache miss on `link_`.
   bool can_expire_;
 };

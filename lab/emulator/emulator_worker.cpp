@@ -13,6 +13,8 @@ constexpr Duration kMaxWait = std::chrono::milliseconds{20};
 constexpr std::size_t kMaxUdpPayloadSize = 65'535;
 constexpr std::size_t kReceiveBatchCapacity = 32;
 constexpr std::size_t kMaxRelayBatchCount = 16;
+/// After a robot has changed its source port, replies still pass through the previous mapping.
+constexpr std::size_t kMappingsPerLink = 2;
 constexpr int kSocketBufferSize = 16 << 20;
 
 io::UdpSocketOptions make_socket_options(const SocketAddress& address) {
@@ -23,12 +25,10 @@ io::UdpSocketOptions make_socket_options(const SocketAddress& address) {
 }
 
 /// Returns true if `source` is a new socket that replaces another, as after a robot's restart.
-bool update_robot_address(std::map<std::uint16_t, SocketAddress>& addresses, std::uint16_t gateway,
-                          const SocketAddress& source) {
-  const bool is_new_socket =
-      std::ranges::none_of(addresses, [&](const auto& entry) { return entry.second == source; });
-  const bool is_new_gateway = addresses.insert_or_assign(gateway, source).second;
-  return is_new_socket && !is_new_gateway;
+bool is_replacement(const std::map<std::uint16_t, SocketAddress>& addresses, std::uint16_t gateway,
+                    const SocketAddress& source) {
+  return addresses.contains(gateway) &&
+         std::ranges::none_of(addresses, [&](const auto& entry) { return entry.second == source; });
 }
 
 }  // namespace
@@ -40,7 +40,8 @@ EmulatorWorker::EmulatorWorker(const EmulatorConfig& config, emulation::LinkMode
       index_(index),
       path_count_(model.get_config().paths.size()),
       poller_(std::move(poller)),
-      links_((model.get_config().robot_count / config.layout.worker_count + 1) * path_count_),
+      mappings_((model.get_config().robot_count / config.layout.worker_count + 1) * path_count_ *
+                kMappingsPerLink),
       replay_socket_(std::move(replay_socket)),
       receive_batch_(kReceiveBatchCapacity, kMaxUdpPayloadSize),
       result_{.network = emulation::make_empty_statistics(model.get_config())} {
@@ -108,9 +109,9 @@ EmulatorResult EmulatorWorker::get_result() const {
   for (const io::UdpSocket& socket : relay_sockets_) {
     result.health.socket_drop_count += socket.get_receive_drop_count();
   }
-  for (const LinkSockets& link : links_) {
-    if (link.mapping_socket) {
-      result.health.socket_drop_count += link.mapping_socket->get_receive_drop_count();
+  for (const Mapping& mapping : mappings_) {
+    if (mapping.socket) {
+      result.health.socket_drop_count += mapping.socket->get_receive_drop_count();
     }
   }
   return result;
@@ -127,15 +128,16 @@ Result<io::UdpSocket> EmulatorWorker::open_polled_socket(const SocketAddress& ad
   return socket;
 }
 
-std::size_t EmulatorWorker::get_link_index(const emulation::Flow& flow) const {
-  return flow.robot / config_.layout.worker_count * path_count_ + flow.path;
+std::size_t EmulatorWorker::get_mapping_index(const emulation::Flow& flow) const {
+  const std::size_t link_index = flow.robot / config_.layout.worker_count * path_count_ + flow.path;
+  return link_index * kMappingsPerLink + flow.mapping % kMappingsPerLink;
 }
 
 void EmulatorWorker::receive_packets(std::size_t token) {
   if (token >= relay_sockets_.size()) {
-    LinkSockets& link = links_[token - relay_sockets_.size()];
-    for (const ReceivedPacket& packet : link.mapping_socket->receive(receive_batch_)) {
-      handle_downlink_packet(link, packet);
+    Mapping& mapping = mappings_[token - relay_sockets_.size()];
+    for (const ReceivedPacket& packet : mapping.socket->receive(receive_batch_)) {
+      handle_downlink_packet(mapping, packet);
     }
     return;
   }
@@ -163,18 +165,25 @@ void EmulatorWorker::handle_uplink_packet(std::size_t relay_index, const Receive
                        .gateway = static_cast<std::uint16_t>(relay_index % config_.gateways.size()),
                        .path = static_cast<std::uint8_t>(path)};
   emulation::Nat& nat = model_.get_nat(flow);
-  if (update_robot_address(links_[get_link_index(flow)].robot_addresses, flow.gateway, source)) {
-    nat.discard_mapping();
+  flow.mapping = nat.get_latest_mapping();
+  const auto& latest_addresses = mappings_[get_mapping_index(flow)].robot_addresses;
+  if (is_replacement(latest_addresses, flow.gateway, source)) {
+    nat.add_mapping(received.arrival_time);
   }
   flow.mapping = nat.refresh_mapping(received.arrival_time);
+  auto& addresses = mappings_[get_mapping_index(flow)].robot_addresses;
+  if (&addresses != &latest_addresses) {
+    addresses = latest_addresses;
+  }
+  addresses[flow.gateway] = source;
   enter_link(flow, received);
 }
 
-void EmulatorWorker::handle_downlink_packet(const LinkSockets& link,
+void EmulatorWorker::handle_downlink_packet(const Mapping& mapping,
                                             const ReceivedPacket& received) {
   if (const auto gateway = gateway_indices_.find(received.route.remote);
       gateway != gateway_indices_.end()) {
-    emulation::Flow flow = link.flow;
+    emulation::Flow flow = mapping.flow;
     flow.gateway = gateway->second;
     flow.direction = emulation::Direction::down;
     enter_link(flow, received);
@@ -228,7 +237,7 @@ void EmulatorWorker::forward_packet(const emulation::Packet& packet) {
   }
   const SocketAddress& destination =
       is_uplink ? config_.gateways[flow.gateway]
-                : links_[get_link_index(flow)].robot_addresses[flow.gateway];
+                : mappings_[get_mapping_index(flow)].robot_addresses[flow.gateway];
   io::UdpSocket* socket = find_sending_socket(packet);
   EmulatorHealth& health = result_.health;
   if (socket == nullptr || socket->send_to(destination, packet.bytes) != 0) {
@@ -256,22 +265,22 @@ io::UdpSocket* EmulatorWorker::find_sending_socket(const emulation::Packet& pack
     return &relay_sockets_[flow.path * config_.gateways.size() + flow.gateway];
   }
   // The first packet of a newer mapping replaces the socket. Identifiers wrap around.
-  const std::size_t link_index = get_link_index(flow);
-  LinkSockets& link = links_[link_index];
-  if (!link.mapping_socket || static_cast<std::int16_t>(flow.mapping - link.flow.mapping) > 0) {
+  const std::size_t mapping_index = get_mapping_index(flow);
+  Mapping& mapping = mappings_[mapping_index];
+  if (!mapping.socket || static_cast<std::int16_t>(flow.mapping - mapping.flow.mapping) > 0) {
     auto socket = open_polled_socket(get_source_address(config_.gateways[0]),
-                                     relay_sockets_.size() + link_index);
+                                     relay_sockets_.size() + mapping_index);
     if (!socket) {
       return nullptr;
     }
-    if (link.mapping_socket) {
-      result_.health.socket_drop_count += link.mapping_socket->get_receive_drop_count();
-      poller_.remove_descriptor(link.mapping_socket->get_descriptor());
+    if (mapping.socket) {
+      result_.health.socket_drop_count += mapping.socket->get_receive_drop_count();
+      poller_.remove_descriptor(mapping.socket->get_descriptor());
     }
-    link.mapping_socket = *std::move(socket);
-    link.flow = flow;
+    mapping.socket = *std::move(socket);
+    mapping.flow = flow;
   }
-  return &*link.mapping_socket;
+  return &*mapping.socket;
 }
 
 }  // namespace mpdgram::emulator

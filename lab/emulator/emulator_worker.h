@@ -32,11 +32,12 @@ class EmulatorWorker {
   [[nodiscard]] EmulatorResult get_result() const;
 
  private:
-  struct LinkSockets {
-    emulation::Flow flow;  ///< The robot, the path and the mapping of `mapping_socket`.
+  /// One NAT mapping of a link.
+  struct Mapping {
+    emulation::Flow flow;  ///< The robot, the path and the mapping of `socket`.
     /// By gateway, because a client may use a socket for each.
     std::map<std::uint16_t, SocketAddress> robot_addresses;
-    std::optional<io::UdpSocket> mapping_socket;
+    std::optional<io::UdpSocket> socket;
   };
 
   EmulatorWorker(const EmulatorConfig& config, emulation::LinkModel& model, std::size_t index,
@@ -44,10 +45,10 @@ class EmulatorWorker {
 
   [[nodiscard]] Result<io::UdpSocket> open_polled_socket(const SocketAddress& address,
                                                          std::size_t token);
-  [[nodiscard]] std::size_t get_link_index(const emulation::Flow& flow) const;
+  [[nodiscard]] std::size_t get_mapping_index(const emulation::Flow& flow) const;
   void receive_packets(std::size_t token);
   void handle_uplink_packet(std::size_t relay_index, const ReceivedPacket& received);
-  void handle_downlink_packet(const LinkSockets& link, const ReceivedPacket& received);
+  void handle_downlink_packet(const Mapping& mapping, const ReceivedPacket& received);
   void enter_link(const emulation::Flow& flow, const ReceivedPacket& received);
   void schedule_next_stage(emulation::Packet packet, bool is_admitted);
   void process_due_packets();
@@ -60,10 +61,10 @@ class EmulatorWorker {
   std::size_t path_count_;
   std::map<SocketAddress, std::uint16_t> gateway_indices_;
 
-  /// A token is an index into `relay_sockets_`, continued by one into `links_`.
+  /// A token is an index into `relay_sockets_`, continued by one into `mappings_`.
   io::Poller poller_;
   std::vector<io::UdpSocket> relay_sockets_;  ///< By path, then gateway.
-  std::vector<LinkSockets> links_;
+  std::vector<Mapping> mappings_;
   io::UdpSocket replay_socket_;
   io::ReceiveBatch receive_batch_;
 

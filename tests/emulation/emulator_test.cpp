@@ -95,6 +95,18 @@ TEST_F(EmulatorTest, NewRobotSocketGetsANewSourcePort) {
   EXPECT_NE(wait_for_packet(gateways[0]).route.remote, first_source);
 }
 
+TEST_F(EmulatorTest, RepliesStillReachARobotsPreviousSocket) {
+  start_relay("");
+  io::UdpSocket first_socket = send_from_robot(0);
+  const SocketAddress first_source = wait_for_packet(gateways[0]).route.remote;
+  io::UdpSocket second_socket = send_from_robot(0);
+  const SocketAddress second_source = wait_for_packet(gateways[0]).route.remote;
+  gateways[0].send_to(first_source, std::span{payload}.first(1));
+  gateways[0].send_to(second_source, std::span{payload}.first(2));
+  EXPECT_EQ(wait_for_packet(first_socket).bytes.size(), 1);
+  EXPECT_EQ(wait_for_packet(second_socket).bytes.size(), 2);
+}
+
 TEST_F(EmulatorTest, RepliesReachAClientWithOneSocketPerGateway) {
   start_relay("");
   std::array sockets{send_from_robot(0, 0), send_from_robot(0, 1)};
