@@ -56,7 +56,24 @@ query per robot. The same digest lets a gateway notice that its file was edited 
 A key that the list revokes is no witness for it. Otherwise one wrong file on all gateways, which revokes all but one of
 them, would be final, and could be corrected only through that one.
 
+## Four gaps in that rule
+
+| Gap | Rejected | Chosen |
+| --- | --- | --- |
+| A gateway counted twice if the robot knew its current and its previous key under differently spelled addresses | Comparing resolved addresses: a gateway can have several. Naming the current key in the answer: a thief with both keys lies | Two witnesses must come from one set, the configuration or the latest confirmed list. Each names a gateway once. A gateway that only older lists name can still dispute, and no longer confirms. That also ended a removed gateway's power to confirm a list alone in a fleet of one |
+| In a fleet of two, a revocation had only one witness, so it stayed unconfirmed, and the thief could undo it at any later time | Confirming after a time without dispute: a thief does the same while the other gateway is down | A key counts for its own revocation, if the list revokes no other key of that set. The administrator still has the stolen key, and the thief cannot make the other gateway agree |
+| A robot received lists only from its own gateway, so the robots of a stolen key never heard of the revocation, in a fleet of any size. Found by reading | Regular queries: they return only an identifier, and moving to the gateway with the newest one lets one key attract every robot | Standby sessions carry lists too, and every robot opens one for 3 s every 5 minutes. Computed for 3,000 robots: 10 handshakes per second and 30 more sessions in the whole fleet |
+| An operator that confirmed a revocation before its robot closed the link that carried the commands | A planned move before the revocation applies: the revoked gateway would decide how long it takes | An endpoint without another gateway keeps its connection for 3 s. The robot leaves at once |
+
+The last one was simulated with 18 takeovers on three gateways, of which one is revoked, and three seeds. The longest time without a
+command was 580 to 674 ms, and is now 80 to 93 ms. One run on real processes had shown 380 ms before.
+
 ## What remains
 
-With two gateways, a thief's list and the administrator's cannot be told apart. A newer version then wins the dispute, so that
-a wrong list can always be repaired, and the robot falls back to its last confirmed list, which may have the stolen key.
+With two gateways A and B, a thief who has B's key *and* receives B's packets cannot be defeated by any rule. Suppose that A publishes
+"revoke B", and B then publishes a newer "revoke A". Either the thief has B and imitates an administrator who repairs A's list, or he has A and the
+administrator repairs it. The robot sees the same packets in both cases, and must drop B in the first and keep it in the second. The
+rule lets the newer version win, so that a wrong list can always be repaired. Breaking the tie needs a third key, and a configured spare
+gateway is one without any new mechanism. Signed lists would be another, with a new setting and a signing tool.
+
+If the list reaches the operator's gateways more than 3 s before both of its robot's, the commands still stop until the robot has it.

@@ -116,6 +116,52 @@ TEST_F(MembershipTest, PreviousKeyOfOneGatewayIsNoSecondWitness) {
   EXPECT_EQ(get_state(8), retired);
 }
 
+TEST_F(MembershipTest, PreviousKeyIsNoSecondWitnessAtAnotherAddressEither) {
+  confirm_list(make_list(1, {0, 1, 7}));  // 7 is the new key of 2, with another address.
+  const GatewayList list = make_list(2, {8});
+  receive_list(2, list);
+  receive_answer(7, list);
+  EXPECT_EQ(get_state(8), retired);
+  receive_answer(1, list);
+  EXPECT_EQ(get_state(8), member);
+}
+
+TEST_F(MembershipTest, RemovedGatewayCannotDecideForSoleGateway) {
+  confirm_list(make_list(1, {0}));
+  receive_list(2, make_list(2, {2, 8}, {0}));
+  receive_answer(0, make_list(1, {0}));
+  wait_for_decision();
+  EXPECT_EQ(get_state(0), member);
+  EXPECT_EQ(get_state(8), retired);
+}
+
+TEST_F(MembershipTest, ThiefCannotUndoRevocationThatBothOfTwoGatewaysPublished) {
+  restart_robot({0, 1});
+  const GatewayList list = make_list(2, {0, 7}, {1});
+  const GatewayList thief_list = make_list(9, {1}, {0});
+  receive_list(0, list);
+  receive_answer(1, thief_list);
+  wait_for_decision();
+  receive_answer(1, list);  // From the real gateway, under its previous key.
+  ASSERT_EQ(get_state(1), retired);
+  restart_robot({0, 1});
+  receive_answer(1, thief_list);
+  EXPECT_EQ(get_state(1), retired);
+  EXPECT_THAT(membership.list_due_witnesses(), testing::IsEmpty());
+}
+
+TEST_F(MembershipTest, SpareKeyDecidesBetweenTwoGateways) {
+  confirm_list(make_list(1, {0, 1}));  // 2 is configured, and does not run.
+  const GatewayList list = make_list(2, {0, 7}, {1});
+  receive_list(0, list);
+  receive_answer(1, make_list(9, {1}, {0}));
+  wait_for_decision();
+  ASSERT_EQ(get_state(1), member);
+  receive_answer(2, list);
+  EXPECT_EQ(get_state(1), retired);
+  EXPECT_EQ(get_state(7), member);
+}
+
 TEST_F(MembershipTest, UndisputedListAppliesUntilGatewaysReturnAlsoAfterRestart) {
   receive_list(2, make_list(9, {2, 7}, {0, 1}));
   wait_for_decision();

@@ -61,5 +61,38 @@ TEST(GatewayListScenarioTest, RobotsLeaveRevokedGateway) {
             report.get_number("/gateway_connections/2"));
 }
 
+TEST(GatewayListScenarioTest, RobotsLeaveRevokedGatewayThatKeepsItsOldList) {
+  const Report report{scenario::parse_scenario(R"(
+    duration_s = 310
+    robots = 6
+    gateways = 3
+    path = [{name = "a", delay_ms = 20}]
+    traffic = [{rate_pps = 1}]
+    gateway_list = [{version = 1, members = [0, 1, 2]},
+                    {at_s = 2, gateway = 0, version = 2, members = [0, 1], revoked = [2]},
+                    {at_s = 2, gateway = 1, version = 2, members = [0, 1], revoked = [2]}])",
+                                               "stolen-key.toml")
+                          .value()};
+  EXPECT_GT(report.get_number("/gateway_connections/2"), 0);
+  EXPECT_GE(report.get_number("/resets/robot/revoked"),
+            report.get_number("/gateway_connections/2"));
+}
+
+TEST(GatewayListScenarioTest, RevokingGatewayOfTakeoversInterruptsCommandsForUnder200Milliseconds) {
+  const Report report{scenario::parse_scenario(R"(
+    duration_s = 8
+    robots = 18
+    gateways = 3
+    path = [{name = "a", delay_ms = 20}, {name = "b", delay_ms = 35}]
+    operator = [{name = "operators", robots = [0, 18], delay_ms = 10}]
+    traffic = [{rate_pps = 30, peer = "operator"},
+               {rate_pps = 50, priority = "high", direction = "down", peer = "operator"}]
+    gateway_list = [{version = 1, members = [0, 1, 2]},
+                    {at_s = 3, version = 2, members = [0, 1], revoked = [2]}])",
+                                               "revocation.toml")
+                          .value()};
+  EXPECT_LT(report.get_number("/takeovers/commands/longest_gap_ms/max"), 200);
+}
+
 }  // namespace
 }  // namespace mpdgram::simulator

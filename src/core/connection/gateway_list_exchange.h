@@ -36,6 +36,8 @@ class GatewayListExchange {
   // On a robot.
   void announce_list(const wire::GatewayListId& list_id);
   void handle_fragment(const wire::GatewayListFragment& fragment);
+  /// Returns true while a robot has only a part of a list.
+  [[nodiscard]] bool is_receiving() const { return !received_bytes_.empty(); }
   [[nodiscard]] bool has_list() const { return received_text_.has_value(); }
   /// Returns the text of a list once, when it is complete.
   [[nodiscard]] std::optional<std::string> poll_list();

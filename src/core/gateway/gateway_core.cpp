@@ -20,7 +20,8 @@ class GatewayCoreImpl final : public endpoint::BasicCore<GatewayCore> {
         rebalancer_(get_sessions(), load_, get_active_session_count(), config.worker_count),
         services_(config.service_monitor ? config.service_monitor
                                          : std::make_shared<ServiceMonitor>()),
-        listener_(config, robots_, get_sessions(), load_, rebalancer_, *services_, random) {}
+        listener_(config, robots_, get_sessions(), load_, rebalancer_, *services_, publisher_,
+                  random) {}
 
   void handle_packet(TimePoint now, const ReceivedPacket& packet) override {
     load_.sample_socket_delay(now, packet.arrival_time);
@@ -164,7 +165,6 @@ class GatewayCoreImpl final : public endpoint::BasicCore<GatewayCore> {
 
   void publish_gateway_list(TimePoint now, const GatewayList& list) override {
     publisher_.set_list(list);
-    listener_.set_list_id(publisher_.get_list_id());
     get_sessions().modify_in_slices(now, [this](TimePoint /*now*/, endpoint::Session& session) {
       publisher_.offer_list(session);
     });
@@ -231,10 +231,8 @@ class GatewayCoreImpl final : public endpoint::BasicCore<GatewayCore> {
     const ConnectionId id = std::exchange(robot.standby_id, {});
     get_sessions().abort_session(now, std::exchange(robot.destination.connection_id, id),
                                  ResetReason::superseded);
-    get_sessions().modify_session(now, id, [&](endpoint::Session& session) {
-      session.activate(now);
-      publisher_.offer_list(session);
-    });
+    get_sessions().modify_session(now, id,
+                                  [&](endpoint::Session& session) { session.activate(now); });
   }
 
   template <typename Operation>

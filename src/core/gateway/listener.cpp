@@ -33,12 +33,14 @@ SocketAddress get_source_host(const ReceivedPacket& packet) {
 
 Listener::Listener(const GatewayCoreConfig& config, RobotRegistry& robots,
                    endpoint::SessionTable& sessions, load::LoadController& load,
-                   const Rebalancer& rebalancer, ServiceMonitor& services, RandomSource& random)
+                   const Rebalancer& rebalancer, ServiceMonitor& services,
+                   const GatewayListPublisher& publisher, RandomSource& random)
     : robots_(robots),
       sessions_(sessions),
       load_(load),
       rebalancer_(rebalancer),
       services_(services),
+      publisher_(publisher),
       random_(random),
       epoch_history_(config.epoch_history),
       keys_(config.private_keys.begin(), config.private_keys.end()),
@@ -215,7 +217,8 @@ std::optional<DropReason> Listener::admit_robot(const Input& input,
     return DropReason::unsupported_version;
   }
   if (payload.epoch == handshake::kListQueryEpoch) {
-    send_rejection({.code = handshake::RejectionCode::list_query, .list_id = list_id_});
+    send_rejection(
+        {.code = handshake::RejectionCode::list_query, .list_id = publisher_.get_list_id()});
     return std::nullopt;
   }
   const bool can_accept = is_accepting_ && has_capacity(*robot);
@@ -326,7 +329,8 @@ std::optional<DropReason> Listener::handle_confirmation(const Input& input,
   setup.first_subflow.route = input.packet.route;
   setup.first_subflow.send_time = *response_time;
   const ConnectionId id = setup.config.transfer.connection_id;
-  connection::Connection& connection = sessions_.create_session(now, setup).get_connection();
+  endpoint::Session& session = sessions_.create_session(now, setup);
+  connection::Connection& connection = session.get_connection();
   const auto drop_reason = connection.handle_packet(now, input.packet, input.view);
   if (!connection.is_established()) {
     // The connection has sent nothing, so a later one with the same keys repeats no nonce.
@@ -338,6 +342,7 @@ std::optional<DropReason> Listener::handle_confirmation(const Input& input,
   record_epoch(robot, setup.config.transfer.epoch);
   sessions_.abort_session(now, std::exchange(robot.standby_id, id), ResetReason::superseded);
   connection.advertise_addresses(now, advertised_addresses_);
+  publisher_.offer_list(session);
   sessions_.commit_session(now, id);
   half_open_.confirm_handshake(handshake);
   return std::nullopt;

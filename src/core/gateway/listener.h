@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/gateway/gateway_core.h"
+#include "core/gateway/gateway_list_publisher.h"
 #include "core/gateway/half_open_table.h"
 #include "core/gateway/load/load_controller.h"
 #include "core/gateway/rebalancer.h"
@@ -19,7 +20,7 @@ class Listener {
   /// All but `config` must outlive the listener.
   Listener(const GatewayCoreConfig& config, RobotRegistry& robots, endpoint::SessionTable& sessions,
            load::LoadController& load, const Rebalancer& rebalancer, ServiceMonitor& services,
-           RandomSource& random);
+           const GatewayListPublisher& publisher, RandomSource& random);
 
   [[nodiscard]] std::optional<DropReason> handle_packet(TimePoint now, const ReceivedPacket& packet,
                                                         const wire::PacketView& view);
@@ -30,8 +31,6 @@ class Listener {
     return replies_.poll_transmit(buffer);
   }
 
-  /// Sets the answer to queries for the gateway list.
-  void set_list_id(const wire::GatewayListId& list_id) { list_id_ = list_id; }
   void cancel_handshake(PeerId robot) { half_open_.remove_handshakes(robot); }
   /// Cancels all handshakes, and rejects later ones as `draining`.
   void stop_accepting();
@@ -73,6 +72,7 @@ class Listener {
   load::LoadController& load_;
   const Rebalancer& rebalancer_;
   ServiceMonitor& services_;
+  const GatewayListPublisher& publisher_;
   RandomSource& random_;
   EpochHistory* epoch_history_;
   std::vector<handshake::GatewayKey> keys_;
@@ -81,7 +81,6 @@ class Listener {
   std::size_t max_connections_;
   std::size_t worker_index_;
   std::size_t worker_count_;
-  wire::GatewayListId list_id_;
   bool is_accepting_ = true;
   handshake::CookieIssuer cookies_;
   HalfOpenTable half_open_;

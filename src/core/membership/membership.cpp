@@ -144,20 +144,31 @@ std::vector<GatewayAddress> Membership::list_witnesses() const {
 }
 
 bool Membership::is_confirmed(const GatewayList& list) const {
-  const wire::GatewayListId list_id = compute_list_id(list);
+  // Keys from different sets may be the current and the previous key of one gateway.
   const auto& listed_gateways = confirmed_.get_list().gateways;
-  const bool is_sole_gateway =
-      (listed_gateways.empty() ? configured_gateways_ : listed_gateways).size() == 1;
-  // One gateway may answer under its current and its previous key, so this counts addresses. The
-  // keys that the list revokes do not count, because they could not publish its correction.
+  return has_quorum(list, listed_gateways, listed_gateways.size() == 1 ? 1 : kQuorum) ||
+         has_quorum(list, configured_gateways_,
+                    configured_gateways_.size() == 1 && listed_gateways.size() <= 1 ? 1 : kQuorum);
+}
+
+bool Membership::has_quorum(const GatewayList& list, std::span<const GatewayAddress> gateways,
+                            std::size_t quorum) const {
+  const wire::GatewayListId list_id = compute_list_id(list);
+  const auto is_revoked = [&](const GatewayAddress& gateway) {
+    return std::ranges::count(list.revoked_keys, gateway.public_key) > 0;
+  };
+  // A key can confirm its own revocation, which its thief then cannot undo. A list that revokes
+  // several is more likely wrong, and they must remain able to publish its correction.
+  const bool counts_revoked_keys = std::ranges::count_if(gateways, is_revoked) == 1;
   std::set<std::string_view> addresses;
-  for (const auto& [key, answer] : answers_) {
-    if (answer.list_id == list_id &&
-        (is_sole_gateway || std::ranges::count(list.revoked_keys, key) == 0)) {
-      addresses.insert(answer.address);
+  for (const GatewayAddress& gateway : gateways) {
+    const auto answer = answers_.find(gateway.public_key);
+    if (answer != answers_.end() && answer->second.list_id == list_id &&
+        (counts_revoked_keys || !is_revoked(gateway))) {
+      addresses.insert(gateway.address);
     }
   }
-  return addresses.size() >= (is_sole_gateway ? 1 : kQuorum);
+  return addresses.size() >= quorum;
 }
 
 const Membership::Answer* Membership::find_dispute(const GatewayList& list) const {

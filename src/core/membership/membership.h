@@ -23,7 +23,8 @@ inline constexpr unsigned kQueryRoundCount = 4;
 /// The witnesses are the gateways of the configuration and of the confirmed lists. A received list
 /// passes through these states:
 /// - proposed: it has no effect, while the endpoints ask the witnesses which list they publish.
-/// - confirmed: two witnesses publish it. That is final.
+/// - confirmed: two gateways of the configuration, or two of the latest confirmed list, publish it.
+///   That is final.
 /// - unconfirmed: no witness that answers disputes it, so it applies. The queries continue, and a
 ///   later dispute restores the confirmed list.
 class Membership {
@@ -75,6 +76,9 @@ class Membership {
 
   [[nodiscard]] std::vector<GatewayAddress> list_witnesses() const;
   [[nodiscard]] bool is_confirmed(const GatewayList& list) const;
+  /// Returns true if `quorum` of `gateways` publish `list`.
+  [[nodiscard]] bool has_quorum(const GatewayList& list, std::span<const GatewayAddress> gateways,
+                                std::size_t quorum) const;
   /// Returns the answer of a witness that disputes `list`, or null.
   [[nodiscard]] const Answer* find_dispute(const GatewayList& list) const;
   void update_state(TimePoint now);

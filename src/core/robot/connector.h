@@ -38,6 +38,9 @@ class Connector {
 
   /// Returns the connection that takes new datagrams. It may have ended.
   [[nodiscard]] ConnectionId get_current_id() const { return current_id_; }
+  [[nodiscard]] std::optional<ConnectionId> get_permanent_standby_id() const {
+    return permanent_standby_.get_id();
+  }
   /// Returns true if datagrams should wait, as far as their lifetime allows, for a move to end.
   [[nodiscard]] bool is_moving(TimePoint now) const;
   /// Returns the remaining lifetime at which a held batch can wait no longer.
@@ -58,6 +61,7 @@ class Connector {
   [[nodiscard]] bool is_alarmed() const {
     return cause_ == SearchCause::silence && !policy_.is_draining();
   }
+  [[nodiscard]] bool needs_permanent_standby(TimePoint now, const endpoint::Session& current) const;
   [[nodiscard]] SearchCause determine_cause(TimePoint now);
   void change_cause(TimePoint now, SearchCause cause);
   void probe_gateway(TimePoint now);
@@ -81,6 +85,8 @@ class Connector {
   bool is_stopped_ = false;
   TimePoint activation_time_ = kNever;
   Hold hold_;
+  /// When a robot with a Membership next opens a standby, to receive a second gateway's list.
+  TimePoint list_check_time_ = kNever;
   TimePoint departure_time_ = kNever;  ///< When to leave the only gateway, which is draining.
   /// The gateway, creation time and round-trip time of the newest session.
   PeerId latest_gateway_{};

@@ -12,6 +12,9 @@ constexpr std::size_t kMaxPeerCount = 8 * kMaxGatewayListSize;
 /// The pause between two passes over the witnesses doubles from the first value to the second.
 constexpr Duration kMinPassInterval = std::chrono::seconds{1};
 constexpr Duration kMaxPassInterval = std::chrono::seconds{60};
+/// An endpoint with no other gateway is an operator's link. It keeps a revoked gateway for this
+/// time, in which its robot confirms the list too and leaves, so that the commands do not stop.
+constexpr Duration kSoleGatewayRevocationDelay = std::chrono::seconds{3};
 
 }  // namespace
 
@@ -23,8 +26,8 @@ GatewayLearner::GatewayLearner(const RobotCoreConfig& config, const LocalPaths& 
   }
 }
 
-std::optional<std::vector<KnownGateway>> GatewayLearner::update_gateways(TimePoint now,
-                                                                         ConnectionId current_id) {
+std::optional<std::vector<KnownGateway>> GatewayLearner::update_gateways(
+    TimePoint now, ConnectionId current_id, std::optional<ConnectionId> standby_id) {
   if (!config_.membership) {
     return std::nullopt;
   }
@@ -35,9 +38,9 @@ std::optional<std::vector<KnownGateway>> GatewayLearner::update_gateways(TimePoi
     if (current_gateway_ != previous_gateway) {
       config_.membership->handle_connection(get_gateway(*current_gateway_));
     }
-    exchange_list(now, *current);
   }
-  if (current_gateway_ == previous_gateway &&
+  exchange_lists(now, current, standby_id);
+  if (current_gateway_ == previous_gateway && now < revocation_time_ &&
       applied_revision_ == config_.membership->get_revision()) {
     return std::nullopt;
   }
@@ -51,10 +54,13 @@ std::optional<std::vector<KnownGateway>> GatewayLearner::update_gateways(TimePoi
     }
   }
   schedule_queries(now);
-  if (current != nullptr) {
-    exchange_list(now, *current);
-  }
+  exchange_lists(now, current, standby_id);
   std::vector<KnownGateway> table = make_table();
+  abort_retired_sessions(now, table);
+  return table;
+}
+
+void GatewayLearner::abort_retired_sessions(TimePoint now, std::span<const KnownGateway> table) {
   std::vector<ConnectionId> retired_ids;
   sessions_.modify_sessions(now, [&](const endpoint::Session& session) {
     if (table[static_cast<std::size_t>(session.get_peer())].membership_state ==
@@ -62,18 +68,34 @@ std::optional<std::vector<KnownGateway>> GatewayLearner::update_gateways(TimePoi
       retired_ids.push_back(session.get_id());
     }
   });
-  for (const ConnectionId id : retired_ids) {
-    sessions_.abort_session(now, id, ResetReason::revoked);
+  const bool has_other_gateway = std::ranges::any_of(table, [](const KnownGateway& gateway) {
+    return gateway.membership_state != MembershipState::retired;
+  });
+  revocation_time_ = std::min(revocation_time_, now + kSoleGatewayRevocationDelay);
+  if (retired_ids.empty() || has_other_gateway || now >= revocation_time_) {
+    revocation_time_ = kNever;
+    for (const ConnectionId id : retired_ids) {
+      sessions_.abort_session(now, id, ResetReason::revoked);
+    }
   }
-  return table;
 }
 
-void GatewayLearner::exchange_list(TimePoint now, const endpoint::Session& current) {
-  const auto& exchange = current.get_connection().get_gateway_list_exchange();
+void GatewayLearner::exchange_lists(TimePoint now, const endpoint::Session* current,
+                                    std::optional<ConnectionId> standby_id) {
+  for (const endpoint::Session* session :
+       {current, standby_id ? sessions_.find_session(*standby_id) : nullptr}) {
+    if (session != nullptr) {
+      exchange_list(now, *session);
+    }
+  }
+}
+
+void GatewayLearner::exchange_list(TimePoint now, const endpoint::Session& source) {
+  const auto& exchange = source.get_connection().get_gateway_list_exchange();
   if (!exchange.has_list() && exchange.get_robot_list_id() == list_id_) {
     return;
   }
-  sessions_.modify_session(now, current.get_id(), [&](endpoint::Session& session) {
+  sessions_.modify_session(now, source.get_id(), [&](endpoint::Session& session) {
     session.get_connection().announce_gateway_list(now, list_id_);
     if (const auto text = session.get_connection().poll_gateway_list()) {
       config_.membership->handle_list(now, get_gateway(session.get_peer()), *text);

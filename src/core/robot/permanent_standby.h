@@ -15,6 +15,7 @@ class PermanentStandby {
   /// Returns the session, for which the caller is responsible from now on.
   [[nodiscard]] std::optional<ConnectionId> release_session();
   void abort_session(TimePoint now);
+  [[nodiscard]] std::optional<ConnectionId> get_id() const { return id_; }
   /// Returns null if there is no session, or if it has ended.
   [[nodiscard]] const endpoint::Session* find_session() const {
     return id_ ? sessions_.find_session(*id_) : nullptr;

@@ -236,7 +236,8 @@ class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
 
   /// Returns true if the gateways, and with them the sessions, may have changed.
   bool update_gateways(TimePoint now) {
-    const auto gateways = learner_.update_gateways(now, connector_.get_current_id());
+    const auto gateways = learner_.update_gateways(now, connector_.get_current_id(),
+                                                   connector_.get_permanent_standby_id());
     if (gateways) {
       connector_.set_gateways(now, *gateways);
     }
