@@ -84,6 +84,16 @@ TEST_F(LoadMonitorTest, KeepsImportantPacketsForLonger) {
   }
 }
 
+TEST_F(LoadMonitorTest, DiscardsOnlyOrdinaryPacketsAtOnceWhilePeersAreThrottled) {
+  monitor.set_throttling(true);
+  queue_delay = 50ms;
+  EXPECT_EQ(read_packets(10ms), 0);
+  queue_delay = 90ms;
+  EXPECT_EQ(read_packets(10ms), 10);
+  importance = endpoint::Importance::control;
+  EXPECT_EQ(read_packets(10ms), 0);
+}
+
 TEST_F(LoadMonitorTest, OnlyRepeatedOverflowOfSmallBufferIsSaturation) {
   read_packets(201ms);
   is_overflowing = true;

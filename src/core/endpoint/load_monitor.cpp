@@ -37,8 +37,9 @@ bool LoadMonitor::admit_packet(TimePoint now, TimePoint arrival_time,
     return queue_delay_ <= get_max_delay(importance);
   };
   const bool is_admitted =
-      !is_discarding_ || is_within_limit(Importance::ordinary) ||
-      (is_within_limit(Importance::driven) && is_within_limit(get_importance()));
+      is_within_limit(Importance::ordinary) ||
+      (is_discarding_ ? is_within_limit(Importance::driven) && is_within_limit(get_importance())
+                      : !is_throttling_ || get_importance() != Importance::ordinary);
   ++read_packet_count_;
   interval_.total_queue_delay += queue_delay_;
   interval_.admitted_count += is_admitted ? 1 : 0;

@@ -58,6 +58,10 @@ class LoadMonitor {
   void finish_read(TimePoint start_time, TimePoint now, bool has_backlog,
                    absl::FunctionRef<HostCounters()> read_counters);
 
+  /// While peers are throttled, a long queue cannot shrink by itself, so its ordinary packets are
+  /// discarded at once. That keeps it below the limit of the important ones.
+  void set_throttling(bool is_throttling) { is_throttling_ = is_throttling; }
+
   /// Returns true if the latest read left packets in the sockets that may be kBacklogDelay old.
   [[nodiscard]] bool has_backlog() const { return has_backlog_; }
   /// Returns when to read next, or kNever if every packet should wake the driver.
@@ -92,6 +96,7 @@ class LoadMonitor {
   TimePoint check_time_ = kNever;
   Duration checked_delay_{};
   bool is_discarding_ = false;
+  bool is_throttling_ = false;
   bool has_backlog_ = false;
 };
 

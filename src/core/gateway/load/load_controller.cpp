@@ -83,7 +83,7 @@ void LoadController::handle_timeout(TimePoint now) {
     utilization_ +=
         compute_gain(sample_.length, kRateTimeConstant) * (sample_.utilization - utilization_);
     cpu_share_.handle_sample(now, sample_, utilization_);
-    if (sample_.queue_delay >= endpoint::LoadMonitor::kMaxQueueDelay) {
+    if (sample_.has_discards || sample_.queue_delay >= endpoint::LoadMonitor::kMaxQueueDelay) {
       drop_end_time_ = now + kDropNoticeTime;
     }
     has_drops_ = now < drop_end_time_;
@@ -249,7 +249,9 @@ void LoadController::apply_limit(endpoint::Session& session, endpoint::PeerLoad&
 void LoadController::update_placement(TimePoint now) {
   const bool is_short = throttled_count_ > 1 && throttled_count_ > kOverloadRatio * sender_count_;
   overload_start_ = is_short ? std::min(overload_start_, now) : kNever;
-  if (sample_.is_saturated && overload_start_ <= now - kOverloadTime) {
+  const bool is_persistent = overload_start_ <= now - kOverloadTime;
+  monitor_.set_throttling(is_persistent);
+  if (sample_.is_saturated && is_persistent) {
     overload_capacity_ = budget_.get_capacity();
     cpu_share_.handle_overload(now, utilization_);
     should_shed_load_ = true;
