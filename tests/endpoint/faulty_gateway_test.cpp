@@ -1,5 +1,7 @@
 // Robots leave a gateway that answers but cannot deliver, and only such a gateway.
 
+#include <numeric>
+
 #include <gmock/gmock.h>
 
 #include "endpoint/test_fleet.h"

@@ -49,7 +49,8 @@ bool DepartureGate::is_open(TimePoint now) const {
 }
 
 bool DepartureGate::is_queue_long(TimePoint now, std::size_t additional_bytes) const {
-  const Duration budget = min_lifetime_ - connection_.get_rtt_range().max - kDrainMargin;
+  // The datagrams that pass the queue may take half of the link.
+  const Duration budget = (min_lifetime_ - connection_.get_rtt_range().max - kDrainMargin) / 2;
   return connection_.get_transfer().estimate_queue_time(now, additional_bytes) >
          std::max(budget, kMinQueueBudget);
 }

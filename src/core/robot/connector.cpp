@@ -11,10 +11,13 @@ using namespace std::chrono_literals;
 constexpr Duration kReconnectJitter = 40ms;
 constexpr Duration kDrainJitter = 500ms;
 /// A robot with no other gateway leaves a draining one after this time, by when the others have
-/// moved. It may be an operator's endpoint, whose robot is among them.
+/// moved. An operator's endpoint stays while datagrams arrive, because its robot is among them.
 constexpr Duration kSoleGatewayDrainTime = kDrainJitter + 500ms;
+constexpr Duration kDrainExtension = 500ms;
 /// A connection that ends sooner than this defers its gateway, so that reconnects cannot spin.
 constexpr Duration kMinConnectionDuration = 2s;
+/// A draining gateway whose answer is this late is left without its permission.
+constexpr Duration kDrainSilenceTolerance = 30ms;
 constexpr Duration kFailedGatewayDelay = 200ms;
 /// A robot that has not reconnected by this time after a reset is in an outage, not in a move.
 constexpr Duration kMaxReconnectTime = 500ms;
@@ -105,7 +108,13 @@ void Connector::handle_timeout(TimePoint now) {
   if (now >= departure_time_) {
     departure_time_ = kNever;
     sessions_.modify_session(now, current_id_, [&](endpoint::Session& session) {
-      session.close(now, ResetReason::drained);
+      const SequenceNumber count =
+          session.get_connection().get_transfer().get_next_receive_sequence();
+      if (session.is_driven() && std::exchange(departure_receive_count_, count) != count) {
+        departure_time_ = now + kDrainExtension;
+      } else {
+        session.close(now, ResetReason::drained);
+      }
     });
   }
   update_state(now);
@@ -224,6 +233,7 @@ void Connector::change_cause(TimePoint now, SearchCause cause) {
     hold_ = {};
   }
   cause_time_ = now;
+  announce_failover(now);
   if (cause == SearchCause::disconnected) {
     departure_time_ = kNever;
     hold_ = {now, now + kMaxReconnectTime};
@@ -268,6 +278,7 @@ void Connector::start_search(TimePoint now) {
     search_.start(now + delay, goal);
   } else if (cause_ == SearchCause::drain) {
     departure_time_ = std::min(departure_time_, now + kSoleGatewayDrainTime);
+    departure_receive_count_ = current->get_connection().get_transfer().get_next_receive_sequence();
   }
 }
 
@@ -345,12 +356,18 @@ void Connector::update_permanent_standby(TimePoint now) {
 void Connector::set_standby(TimePoint now, ConnectionId id) {
   standby_id_ = id;
   latest_open_time_ = now;
-  sessions_.modify_session(now, id, [&](endpoint::Session& session) {
-    latest_gateway_ = session.get_peer();
-    if (cause_ != SearchCause::disconnected) {
+  sessions_.modify_session(
+      now, id, [&](endpoint::Session& session) { latest_gateway_ = session.get_peer(); });
+  announce_failover(now);
+}
+
+/// The standby's gateway tells the operator, who must not switch early in a planned move.
+void Connector::announce_failover(TimePoint now) {
+  if (standby_id_ && cause_ == SearchCause::silence) {
+    sessions_.modify_session(now, *standby_id_, [&](endpoint::Session& session) {
       session.get_connection().announce_intent(now, wire::MoveIntent::activate);
-    }
-  });
+    });
+  }
 }
 
 void Connector::abort_standby(TimePoint now) {
@@ -370,6 +387,9 @@ TimePoint Connector::prepare_activation(TimePoint now, const endpoint::Session& 
     // The first candidate may be down too, so its silence is no sign of a coverage gap.
     return policy_.get_failure_time(*current, search_.get_evidence(),
                                     cause_time_ + get_answer_timeout(*current));
+  }
+  if (cause_ == SearchCause::silence) {  // The draining gateway cannot permit the move.
+    return cause_time_ + kDrainSilenceTolerance;
   }
   return departure_.prepare(now, *current, standby, latest_open_time_);
 }

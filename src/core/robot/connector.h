@@ -69,6 +69,7 @@ class Connector {
   void open_session(TimePoint now, const endpoint::SessionSetup& setup);
   void update_permanent_standby(TimePoint now);
   void set_standby(TimePoint now, ConnectionId id);
+  void announce_failover(TimePoint now);
   void abort_standby(TimePoint now);
   /// Returns `now` if `standby` is to be activated, and otherwise when to call again.
   [[nodiscard]] TimePoint prepare_activation(TimePoint now, const endpoint::Session& standby);
@@ -88,6 +89,7 @@ class Connector {
   /// When a robot with a Membership next opens a standby, to receive a second gateway's list.
   TimePoint list_check_time_ = kNever;
   TimePoint departure_time_ = kNever;  ///< When to leave the only gateway, which is draining.
+  SequenceNumber departure_receive_count_ = 0;  ///< When that time was set.
   /// The gateway, creation time and round-trip time of the newest session.
   PeerId latest_gateway_{};
   TimePoint latest_open_time_;

@@ -21,9 +21,6 @@ TimePoint Departure::prepare(TimePoint now, const endpoint::Session& current,
                                             connection.count_responsive_paths(now)) {
     return open_time + kJoinTimeout;
   }
-  if (!current.is_reachable() || connection.count_responsive_paths(now) == 0) {
-    return now;
-  }
   const TimePoint deadline = open_time + kPreparationTimeout;
   const endpoint::DepartureGate& gate = current.get_departure_gate();
   if (!has_announced_ && gate.is_open(now)) {

@@ -146,6 +146,7 @@ void write_fields(const PathSummaries& option, ByteWriter& writer) {
     writer.write_integer<4>(link.rate);
     writer.write_integer<4>(link.measured_microseconds);
     writer.write_integer<4>(link.throughput);
+    writer.write_integer<2>(link.jitter_microseconds);
     writer.write_integer<1>(static_cast<std::uint8_t>(limit.kind));
     writer.write_integer<4>(limit.rate);
     writer.write_integer<4>(limit.size);
@@ -156,7 +157,7 @@ bool read_fields(PathSummaries& option, ByteReader& reader) {
   while (reader.get_remaining_size() > 0 && option.paths.size() < kMaxSubflows) {
     option.paths.push_back(
         {reader.read_integer<std::uint16_t>(),
-         {read_number(), read_number(), read_number()},
+         {read_number(), read_number(), read_number(), reader.read_integer<std::uint16_t>()},
          {reader.read_integer<LimitSummary::Kind>(), read_number(), read_number()}});
   }
   return std::ranges::all_of(option.paths, [](const PathSummary& path) {

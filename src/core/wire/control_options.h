@@ -113,8 +113,8 @@ struct UnsupportedMessage {
 /// What the robot is about to do with this connection.
 enum class MoveIntent : std::uint8_t {
   none,
-  activate,
-  leave,  ///< The gateway answers with PathSummaries once its send queue allows the move.
+  activate,  ///< Its current gateway is silent.
+  leave,     ///< The gateway answers with PathSummaries once its send queue allows the move.
 };
 
 /// A set of the services that a gateway provides, one per bit.

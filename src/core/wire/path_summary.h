@@ -22,6 +22,7 @@ struct LinkSummary {
   /// The link's busy time over which `rate` was measured. 0: it is unknown.
   std::uint32_t measured_microseconds = 0;
   std::uint32_t throughput = 0;
+  std::uint16_t jitter_microseconds = 0;
   friend bool operator==(const LinkSummary&, const LinkSummary&) = default;
 };
 

@@ -66,6 +66,12 @@ class DelayStatistics {
     mean_ += error - bounded_error + bounded_error / sample_count_;
     deviation_ += (std::chrono::abs(bounded_error) - deviation_) / std::max(sample_count_, 4);
   }
+  /// Replaces the samples by many with the mean 0 and `deviation`.
+  void set_deviation(Duration deviation) {
+    mean_ = {};
+    deviation_ = deviation;
+    sample_count_ = kInverseGain;
+  }
 
   [[nodiscard]] Duration get_mean() const { return mean_; }
   [[nodiscard]] Duration get_deviation() const { return deviation_; }

@@ -116,7 +116,8 @@ double PathModel::get_source_rate(TimePoint now) const {
 wire::LinkSummary PathModel::summarize_link(TimePoint now) const {
   return {wire::to_summary_field(link_.get_rate(now)),
           wire::to_summary_field(is_measured(now) ? 1e6 * link_.get_measured_seconds() : 0),
-          wire::to_summary_field(throughput_.get_rate(now))};
+          wire::to_summary_field(throughput_.get_rate(now)),
+          static_cast<std::uint16_t>(get_jitter() / 1us)};
 }
 
 void PathModel::inherit_link(TimePoint now, const wire::LinkSummary& summary) {
@@ -124,6 +125,7 @@ void PathModel::inherit_link(TimePoint now, const wire::LinkSummary& summary) {
     link_.set_rate(now, summary.rate, summary.measured_microseconds / 1e6);
   }
   throughput_.set_rate(now, summary.throughput);
+  error_.set_deviation(summary.jitter_microseconds * 1us);
 }
 
 }  // namespace mpdgram::estimation
