@@ -49,7 +49,8 @@ class InternalRobot : public InternalEndpoint<Robot> {
   virtual void report_loss(Epoch epoch, SequenceNumber first_sequence, std::uint64_t count) = 0;
   /// Like send, but does not wait for the end of a move. It can overtake earlier calls of send.
   [[nodiscard]] virtual SendResult send_at_once(Payload payload, const SendOptions& options) = 0;
-  /// Sets how much of each lifetime a relay needs, and a move may therefore not use for waiting.
+  /// Sets how much of each lifetime a relay needs, and a move or a long message may therefore not
+  /// use.
   virtual void set_relay_delay(Duration delay) = 0;
   /// Returns true if an accepted datagram has been neither transmitted nor refused.
   [[nodiscard]] virtual bool has_queued_datagrams() const = 0;
@@ -59,7 +60,7 @@ class InternalRobot : public InternalEndpoint<Robot> {
 
 class InternalGateway : public InternalEndpoint<Gateway> {
  public:
-  /// Returns true if `robot` has completed a handshake, and has not yet decided to move here.
+  /// Returns true if `robot` has a standby connection here, and its own gateway is silent.
   [[nodiscard]] virtual bool has_standby(PeerId robot) const = 0;
   /// Returns true once the last datagram of a robot that has moved away was taken or given up.
   [[nodiscard]] virtual bool has_left(PeerId robot) const = 0;

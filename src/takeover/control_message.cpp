@@ -21,6 +21,7 @@ bool is_valid_field(const Field& /*field*/) {
 bool is_valid_field(std::string_view name) { return name.empty() || is_peer_name(name); }
 bool is_valid_field(LeaseAction action) { return action <= LeaseAction::renew; }
 bool is_valid_field(RequestProgress progress) { return progress <= RequestProgress::forwarded; }
+bool is_valid_field(RelayedPart part) { return part <= RelayedPart::deferred; }
 bool is_valid_field(Direction direction) { return direction <= Direction::uplink; }
 bool is_valid_field(MissCause value) { return static_cast<std::size_t>(value) < kMissCauseCount; }
 bool is_valid_field(Priority value) { return static_cast<std::size_t>(value) < kPriorityCount; }

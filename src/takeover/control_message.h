@@ -109,6 +109,10 @@ struct Command {
   Payload payload;
 };
 
+/// The robot's stream has one order, so a long message would delay all that follows it. It leaves a
+/// placeholder there instead, and follows in the background.
+enum class RelayedPart : std::uint8_t { datagram, placeholder, deferred };
+
 /// A robot's datagram, from a gateway to an operator.
 struct RelayedDatagram {
   Epoch epoch = 0;
@@ -119,6 +123,7 @@ struct RelayedDatagram {
   ChannelId channel = 0;
   Priority priority = Priority::normal;
   Payload payload;
+  RelayedPart part = RelayedPart::datagram;
 };
 
 /// Tells an operator that the robot's connection to this gateway has ended, or that no datagram of

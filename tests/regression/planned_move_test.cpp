@@ -69,7 +69,10 @@ TEST(PlannedMoveTest, KeepsWindowOfCcid2) {
 
 using LongMessageMoveTest = testing::TestWithParam<MessageCase>;
 INSTANTIATE_TEST_SUITE_P(Sources, LongMessageMoveTest,
-                         testing::Values(MessageCase{"down", "gateway", 8, 2}));
+                         testing::Values(MessageCase{"down", "gateway", 8, 2},
+                                         MessageCase{"down", "operator", 4, 1.5},
+                                         MessageCase{"up", "gateway", 8, 2},
+                                         MessageCase{"up", "operator", 8, 2}));
 
 TEST_P(LongMessageMoveTest, LosesNothingAtAnyPhaseOfTheMessages) {
   const auto [direction, peer, rate_mbps, messages_per_second] = GetParam();

@@ -51,6 +51,22 @@ action = "drain")",
   }
 }
 
+TEST(TakeoverScenarioTest, LongMessagesDelayNoControlOnEitherLeg) {
+  for (const std::string_view direction : {"up", "down"}) {
+    const std::string text = fmt::format(R"(duration_s = 8
+path = [{{name = "lte", delay_ms = 30, rate_mbps = 8}}]
+operator = [{{name = "alice", delay_ms = 30, rate_mbps = 6}}]
+traffic = [{{direction = "down", peer = "operator", rate_pps = 100, size_bytes = 200}},
+           {{peer = "operator", rate_pps = 100, size_bytes = 1000, burst = 3}},
+           {{direction = "{0}", peer = "operator", rate_pps = 1, size_bytes = 250000, lifetime_ms = 2000}},
+           {{direction = "{0}", peer = "operator", rate_pps = 2, size_bytes = 20000, lifetime_ms = 1000}}])",
+                                         direction);
+    const Report report{scenario::parse_scenario(text, "messages.toml").value()};
+    EXPECT_EQ(report.get_value("/takeovers/commands/on_time_ratio"), 1) << direction;
+    EXPECT_EQ(report.get_value("/takeovers/uplink/on_time_ratio"), 1) << direction;
+  }
+}
+
 TEST(TakeoverScenarioTest, PreemptedOperatorStaysOutAfterOutageAndRestartOfRobot) {
   const Report report = simulate_takeover(R"(
 [[operator]]

@@ -22,7 +22,7 @@ class SendQueueTest : public testing::Test {
     std::vector<Payload> payloads(sizes.size());
     std::ranges::transform(sizes, payloads.begin(),
                            [&](std::size_t size) { return Payload{bytes}.first(size); });
-    queue.push_batch({}, {{}, send_id, payloads, options}, payloads, options, pool);
+    queue.push_batch({}, {{}, send_id, payloads, options}, payloads, options, endpoint);
   }
 
   ChannelQueue& get_next_channel() { return *queue.list_next_channels().at(0); }
@@ -37,7 +37,7 @@ class SendQueueTest : public testing::Test {
     return ids;
   }
 
-  PayloadPool pool;
+  path::EndpointContext endpoint;
   SendQueue queue;
 };
 

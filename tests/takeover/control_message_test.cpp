@@ -41,8 +41,8 @@ TEST(ControlMessageTest, HasDocumentedEncoding) {
        "\0\0\0\0\0\0\0\6\0\0\0\3\0\0\0\1o\0\0\0\1\11"sv},
       {Command{SessionId{7}, 6, 3, to_payload("p")},
        "\x23\0\0\0\0\0\0\0\7\0\0\0\0\0\0\0\6\3\0\0\0\1p"sv},
-      {RelayedDatagram{5, 6, 4, 3, Priority::low, to_payload("p")},
-       "\x24\0\0\0\0\0\0\0\5\0\0\0\0\0\0\0\6\0\0\0\4\3\2\0\0\0\1p"sv},
+      {RelayedDatagram{5, 6, 4, 3, Priority::low, to_payload("p"), RelayedPart::deferred},
+       "\x24\0\0\0\0\0\0\0\5\0\0\0\0\0\0\0\6\0\0\0\4\3\2\0\0\0\1p\2"sv},
       {RelayedReset{5, {ResetReason::timeout, true}}, "\x25\0\0\0\0\0\0\0\5\2\1"sv},
       {GatewayAnswer{RequestProgress::forwarded, true}, "\x26\4\1"sv},
       {RelayedLoss{5, 6, 3}, "\x29\0\0\0\0\0\0\0\5\0\0\0\0\0\0\0\6\0\0\0\3"sv},
@@ -73,35 +73,38 @@ TEST(ControlMessageTest, DecodesUnsupportedOfAnyVersion) {
 
 TEST(RelayReceiverTest, ReportsGapAndDropsOlderSequenceNumber) {
   RelayReceiver receiver;
-  EXPECT_TRUE(receiver.handle_datagram({.epoch = 1, .sequence = 10}, {}));
-  EXPECT_TRUE(receiver.handle_datagram({.epoch = 1, .sequence = 13}, {}));
-  EXPECT_FALSE(receiver.handle_datagram({.epoch = 1, .sequence = 13}, {}));
-  EXPECT_FALSE(receiver.handle_datagram({.epoch = 1, .sequence = 11}, {}));
+  EXPECT_TRUE(receiver.handle_datagram({.epoch = 1, .sequence = 10}, {}, kNever));
+  EXPECT_TRUE(receiver.handle_datagram({.epoch = 1, .sequence = 13}, {}, kNever));
+  EXPECT_FALSE(receiver.handle_datagram({.epoch = 1, .sequence = 13}, {}, kNever));
+  EXPECT_FALSE(receiver.handle_datagram({.epoch = 1, .sequence = 11}, {}, kNever));
   EXPECT_THAT(receiver.take_events(),
               ElementsAre(Event{{}, 1, Connected{}}, Event{{}, 1, Gap{11, 2}}));
 }
 
 TEST(RelayReceiverTest, SkippedDatagramsAreNoLoss) {
   RelayReceiver receiver;
-  EXPECT_EQ(receiver.handle_datagram({1, 10, 0xffffffff}, {}), 0);
-  EXPECT_EQ(receiver.handle_datagram({1, 14, 2}, {}), 0);
-  EXPECT_EQ(receiver.handle_datagram({1, 20, 6}, {}), 1);
+  EXPECT_TRUE(receiver.handle_datagram({1, 10, 0xffffffff}, {}, kNever));
+  EXPECT_EQ(receiver.take_lost_count(), 0);
+  EXPECT_TRUE(receiver.handle_datagram({1, 14, 2}, {}, kNever));
+  EXPECT_EQ(receiver.take_lost_count(), 0);
+  EXPECT_TRUE(receiver.handle_datagram({1, 20, 6}, {}, kNever));
+  EXPECT_EQ(receiver.take_lost_count(), 1);
   EXPECT_THAT(receiver.take_events(),
               ElementsAre(Event{{}, 1, Connected{}}, Event{{}, 1, Gap{15, 5}}));
 }
 
 TEST(RelayReceiverTest, DoesNotWrapAtLargestSequenceNumber) {
   RelayReceiver receiver;
-  EXPECT_TRUE(receiver.handle_datagram({.epoch = 1, .sequence = 9}, {}));
-  EXPECT_FALSE(receiver.handle_datagram({.epoch = 1, .sequence = ~SequenceNumber{0}}, {}));
-  EXPECT_FALSE(receiver.handle_datagram({.epoch = 1, .sequence = 5}, {}));
+  EXPECT_TRUE(receiver.handle_datagram({.epoch = 1, .sequence = 9}, {}, kNever));
+  EXPECT_FALSE(receiver.handle_datagram({.epoch = 1, .sequence = ~SequenceNumber{0}}, {}, kNever));
+  EXPECT_FALSE(receiver.handle_datagram({.epoch = 1, .sequence = 5}, {}, kNever));
 }
 
 TEST(RelayReceiverTest, DropsPreviousGatewayAfterNewerEpoch) {
   RelayReceiver receiver;
-  EXPECT_TRUE(receiver.handle_datagram({.epoch = 1, .sequence = 10}, {}));
-  EXPECT_TRUE(receiver.handle_datagram({.epoch = 2, .sequence = 0}, {}));
-  EXPECT_FALSE(receiver.handle_datagram({.epoch = 1, .sequence = 11}, {}));
+  EXPECT_TRUE(receiver.handle_datagram({.epoch = 1, .sequence = 10}, {}, kNever));
+  EXPECT_TRUE(receiver.handle_datagram({.epoch = 2, .sequence = 0}, {}, kNever));
+  EXPECT_FALSE(receiver.handle_datagram({.epoch = 1, .sequence = 11}, {}, kNever));
   receiver.handle_reset({1, {ResetReason::timeout}});
   EXPECT_THAT(receiver.take_events(),
               ElementsAre(Event{{}, 1, Connected{}}, Event{{}, 1, Reset{ResetReason::superseded}},
@@ -110,10 +113,10 @@ TEST(RelayReceiverTest, DropsPreviousGatewayAfterNewerEpoch) {
 
 TEST(RelayReceiverTest, ContinuesWithGreaterEpochAfterRobotLostItsEpoch) {
   RelayReceiver receiver;
-  EXPECT_TRUE(receiver.handle_datagram({.epoch = 100}, kStart));
+  EXPECT_TRUE(receiver.handle_datagram({.epoch = 100}, kStart, kNever));
   receiver.handle_robot_restart(kStart + 1s, 5);
-  EXPECT_TRUE(receiver.handle_datagram({.epoch = 5}, kStart + 1s));
-  EXPECT_TRUE(receiver.handle_datagram({.epoch = 6}, kStart + 1100ms));
+  EXPECT_TRUE(receiver.handle_datagram({.epoch = 5}, kStart + 1s, kNever));
+  EXPECT_TRUE(receiver.handle_datagram({.epoch = 6}, kStart + 1100ms, kNever));
   const Reset reset{ResetReason::superseded};
   EXPECT_THAT(
       receiver.take_events(),
@@ -124,27 +127,88 @@ TEST(RelayReceiverTest, ContinuesWithGreaterEpochAfterRobotLostItsEpoch) {
 
 TEST(RelayReceiverTest, DropsDelayedOlderEpochAfterSilence) {
   RelayReceiver receiver;
-  EXPECT_TRUE(receiver.handle_datagram({.epoch = 100}, kStart));
-  EXPECT_FALSE(receiver.handle_datagram({.epoch = 99}, kStart + 2s));
+  EXPECT_TRUE(receiver.handle_datagram({.epoch = 100}, kStart, kNever));
+  EXPECT_FALSE(receiver.handle_datagram({.epoch = 99}, kStart + 2s, kNever));
 }
 
 TEST(RelayReceiverTest, DropsDelayedDatagramFromBeforeRobotLostItsEpoch) {
   RelayReceiver receiver;
-  EXPECT_TRUE(receiver.handle_datagram({.epoch = 100}, kStart));
+  EXPECT_TRUE(receiver.handle_datagram({.epoch = 100}, kStart, kNever));
   receiver.handle_robot_restart(kStart + 1s, 5);
-  EXPECT_TRUE(receiver.handle_datagram({.epoch = 5}, kStart + 1s));
-  EXPECT_FALSE(receiver.handle_datagram({.epoch = 100, .sequence = 1}, kStart));
+  EXPECT_TRUE(receiver.handle_datagram({.epoch = 5}, kStart + 1s, kNever));
+  EXPECT_FALSE(receiver.handle_datagram({.epoch = 100, .sequence = 1}, kStart, kNever));
 }
 
 TEST(RelayReceiverTest, ContinuesWithGreaterEpochAfterResetOfOperatorLeg) {
   RelayReceiver receiver;
-  EXPECT_TRUE(receiver.handle_datagram({.epoch = 1, .sequence = 10}, {}));
+  EXPECT_TRUE(receiver.handle_datagram({.epoch = 1, .sequence = 10}, {}, kNever));
   receiver.end_connection({ResetReason::timeout});
-  EXPECT_FALSE(receiver.handle_datagram({.epoch = 1, .sequence = 10}, {}));
-  EXPECT_TRUE(receiver.handle_datagram({.epoch = 1, .sequence = 20}, {}));
+  EXPECT_FALSE(receiver.handle_datagram({.epoch = 1, .sequence = 10}, {}, kNever));
+  EXPECT_TRUE(receiver.handle_datagram({.epoch = 1, .sequence = 20}, {}, kNever));
   EXPECT_THAT(receiver.take_events(),
               ElementsAre(Event{{}, 1, Connected{}}, Event{{}, 1, Reset{ResetReason::timeout}},
                           Event{{}, 2, Connected{}}));
+}
+
+/// The message 11 on channel 1, whose deadline is kStart, has left a placeholder after datagram 10.
+class DeferredMessageTest : public testing::Test {
+ protected:
+  DeferredMessageTest() {
+    EXPECT_EQ(receive_part(1, 10, 0), 10);
+    EXPECT_TRUE(receive_part(1, 11, 1, RelayedPart::placeholder));
+    EXPECT_THAT(receiver.take_events(), ElementsAre(Event{{}, 1, Connected{}}));
+  }
+
+  /// Returns the datagram's number in the stream, or nothing if it is dropped.
+  std::optional<SequenceNumber> receive_part(Epoch epoch, SequenceNumber sequence,
+                                             ChannelId channel,
+                                             RelayedPart part = RelayedPart::datagram) {
+    const RelayedDatagram datagram{
+        .epoch = epoch, .sequence = sequence, .channel = channel, .part = part};
+    return receiver.handle_datagram(datagram, {}, kStart)
+               ? std::optional{receiver.get_stream_sequence()}
+               : std::nullopt;
+  }
+  std::optional<SequenceNumber> receive_message() {
+    return receive_part(1, 11, 1, RelayedPart::deferred);
+  }
+
+  RelayReceiver receiver;
+};
+
+TEST_F(DeferredMessageTest, GetsItsNumberOnceOnArrival) {
+  EXPECT_EQ(receive_part(1, 12, 0), 11);
+  EXPECT_EQ(receive_message(), 12);
+  EXPECT_EQ(receive_message(), std::nullopt);
+  EXPECT_EQ(receive_part(1, 13, 0), 13);
+  EXPECT_THAT(receiver.take_events(), IsEmpty());
+}
+
+TEST_F(DeferredMessageTest, BecomesGapAfterItsDeadline) {
+  receiver.expire_messages(kStart + 1ms);
+  EXPECT_THAT(receiver.take_events(), ElementsAre(Event{{}, 1, Gap{11, 1}}));
+  EXPECT_EQ(receive_message(), std::nullopt);
+}
+
+TEST_F(DeferredMessageTest, BecomesGapBeforeLaterDatagramOfItsChannel) {
+  EXPECT_EQ(receive_part(1, 12, 1), 12);
+  EXPECT_THAT(receiver.take_events(), ElementsAre(Event{{}, 1, Gap{11, 1}}));
+  EXPECT_EQ(receive_message(), std::nullopt);
+}
+
+TEST_F(DeferredMessageTest, ArrivesInNextEpochAfterPlannedMove) {
+  const Reset reset{ResetReason::drained, true};
+  receiver.handle_reset({1, reset});
+  EXPECT_FALSE(receiver.is_receiving(1));
+  EXPECT_EQ(receive_part(2, 0, 0), 0);
+  EXPECT_EQ(receive_message(), 1);
+  EXPECT_EQ(receiver.get_stream_epoch(), 2);
+  EXPECT_THAT(receiver.take_events(), ElementsAre(Event{{}, 1, reset}, Event{{}, 2, Connected{}}));
+}
+
+TEST_F(DeferredMessageTest, IsDroppedAfterOtherReset) {
+  receiver.handle_reset({1, {ResetReason::timeout}});
+  EXPECT_EQ(receive_message(), std::nullopt);
 }
 
 }  // namespace

@@ -43,13 +43,13 @@ TEST_F(LeaseTest, ExcludesSecondOperatorUntilExpiry) {
   EXPECT_EQ(apply_request(2s, kAliceRequest), "alice");
   EXPECT_EQ(apply_request(5s - 1ns, kBobRequest), "alice");
   EXPECT_EQ(apply_request(5s, kBobRequest), "bob");
-  EXPECT_FALSE(lease.admit_command(kStart + 5s, 1, {kAliceRequest.session}));
+  EXPECT_FALSE(lease.admit_command(kStart + 5s, {kAliceRequest.session}));
 }
 
 TEST_F(LeaseTest, ExcludesSecondSessionOfSameOperator) {
   apply_request(0s, kAliceRequest);
   apply_request(1s, make_request(9, "alice"));
-  EXPECT_TRUE(lease.admit_command(kStart + 1s, 1, {kAliceRequest.session}));
+  EXPECT_TRUE(lease.admit_command(kStart + 1s, {kAliceRequest.session}));
   EXPECT_FALSE(lease.is_held(kStart + 3s));
 }
 
@@ -97,7 +97,7 @@ TEST_F(LeaseTest, NextProcessContinuesOnlyLatestGrant) {
   lease = {kIdentity, 3s};
   EXPECT_EQ(apply_request(2s, kAliceRenewal), "");
   lease.restore_grant(kStart + 2s, grant);
-  EXPECT_TRUE(lease.admit_command(kStart + 2s, 1, {kSupervisorRequest.session}));
+  EXPECT_TRUE(lease.admit_command(kStart + 2s, {kSupervisorRequest.session}));
   EXPECT_EQ(apply_request(2s, kBobRequest), "supervisor-1");
   EXPECT_EQ(apply_request(9s, kAliceRenewal), "");
 }
@@ -118,24 +118,24 @@ TEST_F(LeaseTest, SupervisorPreemptsOperatorButNoSupervisor) {
   apply_request(0s, kAliceRequest);
   EXPECT_EQ(apply_request(1s, make_request(3, "supervisor-1", LeaseAction::query)), "alice");
   EXPECT_EQ(apply_request(1s, make_request(3, "supervisor-1")), "supervisor-1");
-  EXPECT_FALSE(lease.admit_command(kStart + 1s, 1, {kAliceRequest.session}));
+  EXPECT_FALSE(lease.admit_command(kStart + 1s, {kAliceRequest.session}));
   EXPECT_EQ(apply_request(1s, kAliceRequest), "supervisor-1");
   EXPECT_EQ(apply_request(1s, make_request(4, "supervisor-2")), "supervisor-1");
 }
 
 TEST_F(LeaseTest, DropsCommandThatWasOvertakenThroughPreviousGateway) {
   apply_request(0s, kAliceRequest);
-  EXPECT_TRUE(lease.admit_command(kStart, 1, {kAliceRequest.session, 5}));
-  EXPECT_TRUE(lease.admit_command(kStart, 1, {kAliceRequest.session, 3}));  // Of a lower priority.
-  EXPECT_FALSE(lease.admit_command(kStart, 2, {kAliceRequest.session, 4}));
-  EXPECT_TRUE(lease.admit_command(kStart, 2, {kAliceRequest.session, 6}));
+  EXPECT_TRUE(lease.admit_command(kStart, {kAliceRequest.session, 5}));
+  EXPECT_TRUE(lease.admit_command(kStart, {kAliceRequest.session, 3, 1}));  // On another channel.
+  EXPECT_FALSE(lease.admit_command(kStart, {kAliceRequest.session, 4}));
+  EXPECT_TRUE(lease.admit_command(kStart, {kAliceRequest.session, 6}));
 }
 
 TEST_F(LeaseTest, CountsMissedCommandsFromGrant) {
   LeaseRequest request = kAliceRequest;
   request.command_count = 100;
   apply_request(0s, request);
-  EXPECT_TRUE(lease.admit_command(kStart, 1, {request.session}));
+  EXPECT_TRUE(lease.admit_command(kStart, {request.session}));
   request.command_count = 104;
   apply_request(1s, request);
   EXPECT_EQ(lease.get_status(kStart + 1s).missed_command_count, 3);

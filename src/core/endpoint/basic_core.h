@@ -142,6 +142,10 @@ class BasicCore : public Interface {
 
   [[nodiscard]] SessionTable& get_sessions() { return sessions_; }
   [[nodiscard]] const SessionTable& get_sessions() const { return sessions_; }
+  [[nodiscard]] path::EndpointContext& get_endpoint_context() { return context_.endpoint; }
+  [[nodiscard]] const path::EndpointContext& get_endpoint_context() const {
+    return context_.endpoint;
+  }
   [[nodiscard]] RingQueue<Event>& get_events() { return context_.endpoint.events; }
   /// Returns everything except the counters of the sessions that have not finished.
   [[nodiscard]] const Statistics& get_finished_totals() const { return context_.totals; }

@@ -81,7 +81,7 @@ class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
     return send_to(now, destination_, batch, options);
   }
 
-  void set_relay_delay(Duration delay) override { relay_delay_ = delay; }
+  void set_relay_delay(Duration delay) override { get_endpoint_context().relay_delay = delay; }
 
   [[nodiscard]] bool has_queued_datagrams() const override {
     const endpoint::Session* current = find_current_session();
@@ -213,7 +213,7 @@ class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
   }
 
   [[nodiscard]] Duration get_transit_time() const {
-    return connector_.get_transit_time() + relay_delay_;
+    return connector_.get_transit_time() + get_endpoint_context().relay_delay;
   }
 
   /// A new connection does not know its paths' capacities yet, so this assumes half the old rate.
@@ -292,7 +292,6 @@ class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
   Connector connector_;
   GatewayLearner learner_;
   HoldQueue held_;
-  Duration relay_delay_{};
   TimePoint input_time_ = kDistantPast;
 };
 

@@ -24,21 +24,23 @@ Duration compute_large_batch_budget(TimePoint now, const PathEstimate& path,
   const Duration max_budget = kMaxLargeBatchQueueBudget + 3 * path.jitter;
   const Duration slack = shortest.remaining_time - path.base_delay;
   return now < shortest.expiry && slack > 0s
-             ? std::clamp(slack / 3, kMinLargeBatchQueueBudget, max_budget)
+             ? std::clamp((slack - shortest.relay_delay) / 3, kMinLargeBatchQueueBudget, max_budget)
              : max_budget;
 }
 
 Duration compute_wait(TimePoint now, const PathEstimate& path, const QueuedBatch& batch,
                       const SendQueue& queue) {
+  const ShortestLifetime& shortest = queue.get_shortest_lifetime();
+  const bool has_time = batch.deadline - now > 2 * kDefaultLifetime;
+  const bool is_background = now < shortest.expiry
+                                 ? batch.packet_count > 2 && batch.lifetime > 2 * kDefaultLifetime
+                                 : batch.packet_count > 16 && has_time;
   // A large batch with time for another round trip does not rely on a rate that was not measured.
-  const bool awaits_measurement =
-      batch.packet_count > 16 && batch.deadline - now > 2 * kDefaultLifetime;
+  const bool awaits_measurement = is_background && has_time;
   const Duration backlog = awaits_measurement ? path.max_backlog : path.backlog;
   const Duration budget = batch.priority == Priority::low ? kLowQueueBudget : kQueueBudget;
   const Duration excess =
-      awaits_measurement
-          ? path.backlog - compute_large_batch_budget(now, path, queue.get_shortest_lifetime())
-          : 0s;
+      is_background ? path.backlog - compute_large_batch_budget(now, path, shortest) : 0s;
   return std::max({path.drain_time, path.get_token_wait(), backlog - budget, excess});
 }
 

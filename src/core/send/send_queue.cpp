@@ -43,7 +43,7 @@ void ChannelQueue::remove_bytes(std::size_t byte_count) {
 }
 
 void SendQueue::push_batch(TimePoint now, const QueuedBatch& batch, Batch payloads,
-                           const SendOptions& options, PayloadPool& pool) {
+                           const SendOptions& options, path::EndpointContext& endpoint) {
   ChannelQueue* channel = find_channel(options);
   if (channel == nullptr) {
     channels_.resize(std::max(channels_.size(), ++active_count_));
@@ -51,7 +51,7 @@ void SendQueue::push_batch(TimePoint now, const QueuedBatch& batch, Batch payloa
     channel->key_ = make_channel_key(options);
   }
   for (const Payload payload : payloads) {
-    channel->payloads_.push_back(pool.copy_payload(payload));
+    channel->payloads_.push_back(endpoint.payload_pool.copy_payload(payload));
   }
   const auto level = static_cast<std::size_t>(batch.priority);
   const Duration remaining_time = batch.deadline - now;
@@ -59,7 +59,7 @@ void SendQueue::push_batch(TimePoint now, const QueuedBatch& batch, Batch payloa
   if (batch.lifetime <= kMaxShortLifetime) {
     short_rates_[level].add_amount(now, static_cast<double>(batch.remaining_bytes));
     if (remaining_time <= shortest_lifetime_.remaining_time || now >= shortest_lifetime_.expiry) {
-      shortest_lifetime_ = {remaining_time, now + kShortestLifetimeMemory};
+      shortest_lifetime_ = {remaining_time, endpoint.relay_delay, now + kShortestLifetimeMemory};
     }
   }
   const bool follows_lower_priority = std::ranges::any_of(

@@ -10,6 +10,7 @@
 #include "base/path_slot.h"
 #include "base/payload_pool.h"
 #include "base/rate_meter.h"
+#include "core/path/endpoint_context.h"
 #include "core/wire/transfer_options.h"
 
 namespace mpdgram::send {
@@ -27,6 +28,7 @@ namespace mpdgram::send {
 /// The least time that a recent batch with a short lifetime had left when it was admitted.
 struct ShortestLifetime {
   Duration remaining_time{};
+  Duration relay_delay{};  ///< The part of it that a second leg needs.
   TimePoint expiry = kDistantPast;
 };
 
@@ -97,7 +99,7 @@ class SendQueue {
   using NextChannels = boost::container::static_vector<ChannelQueue*, kPriorityCount>;
 
   void push_batch(TimePoint now, const QueuedBatch& batch, Batch payloads,
-                  const SendOptions& options, PayloadPool& pool);
+                  const SendOptions& options, path::EndpointContext& endpoint);
   /// Returns the channels whose oldest batches may transmit next, at most one batch of each
   /// priority, the most urgent first. They are valid until the queue changes.
   [[nodiscard]] NextChannels list_next_channels();

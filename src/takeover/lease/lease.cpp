@@ -45,17 +45,15 @@ void Lease::handle_request(TimePoint now, TimePoint send_time, const LeaseReques
 
 void Lease::handle_reconnect(TimePoint now) { reservation_end_ = now + kReservationDuration; }
 
-bool Lease::admit_command(TimePoint now, Epoch epoch, const Command& command) {
+bool Lease::admit_command(TimePoint now, const Command& command) {
   if (!is_held(now) || command.session != grant_.session) {
     return false;
   }
-  if (std::exchange(grant_.epoch, epoch) != epoch) {
-    grant_.min_command_number = grant_.max_command_number;
-  }
-  if (command.number < grant_.min_command_number) {
+  std::uint64_t& latest_number = grant_.command_numbers[command.channel];
+  if (command.number < latest_number) {
     return false;
   }
-  grant_.max_command_number = std::max(grant_.max_command_number, command.number);
+  latest_number = command.number;
   if (grant_.command_count) {
     ++*grant_.command_count;
   }

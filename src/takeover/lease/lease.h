@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 
@@ -38,9 +39,9 @@ class Lease {
   void handle_request(TimePoint now, TimePoint send_time, const LeaseRequest& request);
   /// Gives the latest holder time to renew a lease that expired while no request could arrive.
   void handle_reconnect(TimePoint now);
-  /// Returns true, and counts `command`, if its session holds the lease and no later command has
-  /// arrived on a connection before that with `epoch`.
-  [[nodiscard]] bool admit_command(TimePoint now, Epoch epoch, const Command& command);
+  /// Returns true, and counts `command`, if its session holds the lease and no later command of its
+  /// channel has arrived.
+  [[nodiscard]] bool admit_command(TimePoint now, const Command& command);
 
   /// The name in the result is valid until the next call of handle_request.
   [[nodiscard]] LeaseStatus get_status(TimePoint now) const;
@@ -59,9 +60,8 @@ class Lease {
     /// process.
     std::optional<std::uint64_t> command_count;
     std::uint64_t missed_command_count = 0;
-    Epoch epoch = 0;  ///< Of the latest command.
-    std::uint64_t min_command_number = 0;
-    std::uint64_t max_command_number = 0;
+    /// Of each channel's latest command, which may have come through another gateway.
+    std::map<ChannelId, std::uint64_t> command_numbers;
   };
 
   [[nodiscard]] bool is_granted_to(const LeaseRequest& request) const {

@@ -46,8 +46,7 @@ void LeaseServer::handle_delivery(const Delivery& delivery) {
     Delivery unwrapped = delivery;
     unwrapped.channel = command->channel;
     unwrapped.payload = command->payload;
-    write_command(lease_.admit_command(now, delivery.epoch, *command), unwrapped,
-                  get_holder_name());
+    write_command(lease_.admit_command(now, *command), unwrapped, get_holder_name());
     return;
   }
   delivery.receipt.confirm();

@@ -6,47 +6,62 @@
 namespace mpdgram::takeover {
 
 void CommandRoute::set_link(Link& link) {
-  next_link_ = nullptr;
-  if (std::exchange(link_, &link) != &link) {
-    large_batch_ = {};
+  const Route next = std::exchange(next_, {});
+  if (current_.link != &link) {
+    current_ = next.link == &link ? next : Route{&link};
   }
 }
 
-void CommandRoute::request_link(Link& link, std::optional<TimePoint> barrier_deadline) {
-  next_link_ = &link == link_ ? nullptr : &link;
-  barrier_deadline_ = barrier_deadline;
+void CommandRoute::request_link(Link& link, bool is_planned_move) {
+  if (next_.link != &link) {
+    next_ = {&link == current_.link ? nullptr : &link};
+  }
+  is_planned_move_ = is_planned_move;
 }
 
 bool CommandRoute::update_link() {
-  if (next_link_ == nullptr) {
+  if (!is_changing()) {
     return false;
   }
-  if (barrier_deadline_ && link_ != nullptr && link_->is_connected) {
-    if (link_->endpoint.has_queued_datagrams()) {  // A request could overtake them.
+  if (const Link* link = current_.link; is_planned_move_ && link != nullptr && link->is_connected) {
+    if (link->endpoint.has_queued_datagrams()) {  // A request could overtake them.
       return false;
     }
-    if (link_->endpoint.get_time() < std::min(*barrier_deadline_, large_batch_.deadline) &&
-        link_->is_responsive()) {
-      return !std::exchange(large_batch_.has_barrier, true);
+    if (link->endpoint.get_time() < current_.long_batch.deadline && link->is_responsive()) {
+      return !std::exchange(current_.long_batch.has_barrier, true);
     }
   }
-  set_link(*next_link_);
+  set_link(*next_.link);
   return true;
 }
 
-void CommandRoute::record_batch(Batch batch, std::uint64_t command_count, TimePoint deadline) {
+SendResult CommandRoute::send_batch(ChannelId channel, Batch batch, const SendOptions& options,
+                                    std::uint64_t command_count) {
+  const TimePoint deadline =
+      options.capture_time.value_or(current_.link->endpoint.get_time()) + options.lifetime;
+  // A channel that has used the next link stays there, or its order would be lost.
+  const bool takes_next_link =
+      is_changing() && (deadline >= current_.long_batch.deadline || next_.used_channels[channel]);
+  Route& route = takes_next_link ? next_ : current_;
+  const SendResult result = route.link->endpoint.send_batch(batch, options);
+  if (!result) {
+    return result;
+  }
+  route.used_channels.set(channel);
+  min_lifetime_ = std::min(min_lifetime_, options.lifetime);
   std::size_t total_size = 0;
   for (const Payload payload : batch) {
     total_size += payload.size();
   }
-  if (total_size > kMaxPayloadSize) {
-    large_batch_ = {command_count, std::max(deadline, large_batch_.deadline)};
+  if (total_size > kMaxPayloadSize && options.lifetime > min_lifetime_) {
+    route.long_batch = {command_count, std::max(deadline, route.long_batch.deadline)};
   }
+  return result;
 }
 
 void CommandRoute::handle_answer(const Link& link, const BarrierAnswer& answer) {
-  if (&link == link_ && answer.command_count >= large_batch_.command_count) {
-    large_batch_ = {};
+  if (&link == current_.link && answer.command_count >= current_.long_batch.command_count) {
+    current_.long_batch = {};
   }
 }
 

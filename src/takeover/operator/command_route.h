@@ -1,51 +1,57 @@
 #pragma once
 
+#include "base/channel_set.h"
 #include "takeover/operator/link.h"
 
 namespace mpdgram::takeover {
 
 /// Selects the link that carries an operator's commands.
 ///
-/// A robot delivers nothing from its old gateway after a datagram from the new one, and a command
-/// can wait there only for its own lifetime. A batch of several packets may need longer than that
-/// for its two legs. So in a planned move the commands keep the old link until its gateway has
-/// transmitted the last such batch, which a barrier request and its BarrierAnswer prove.
+/// A robot delivers nothing from its old gateway after a datagram from the new one, which can wait
+/// only until its own deadline. So in a planned move, a batch takes the new link only if no long
+/// batch with a later deadline may still be on the old one. A barrier request and its BarrierAnswer
+/// prove that the old gateway has transmitted the last of those.
 class CommandRoute {
  public:
   /// Changes the link at once.
   void set_link(Link& link);
-  /// Has update_link change to `link`. In a planned move, it waits for a BarrierAnswer until
-  /// `barrier_deadline` at the latest, and only while the old gateway is responsive.
-  void request_link(Link& link, std::optional<TimePoint> barrier_deadline);
+  /// Has update_link change to `link`. In a planned move, it waits for a BarrierAnswer while the
+  /// old gateway is responsive.
+  void request_link(Link& link, bool is_planned_move);
   /// Returns true if the gateways need a LeaseRequest now: the link has changed, or a barrier is
   /// due.
   [[nodiscard]] bool update_link();
 
-  /// Records a `batch` that the link has accepted, and which ends the first `command_count`
-  /// commands.
-  void record_batch(Batch batch, std::uint64_t command_count, TimePoint deadline);
+  /// Sends `batch`, which has commands of `channel` and ends the first `command_count` ones.
+  [[nodiscard]] SendResult send_batch(ChannelId channel, Batch batch, const SendOptions& options,
+                                      std::uint64_t command_count);
   void handle_answer(const Link& link, const BarrierAnswer& answer);
 
   /// Returns true while a change of the link is pending.
-  [[nodiscard]] bool is_changing() const { return next_link_ != nullptr; }
-  /// Returns true if no BarrierAnswer covers the latest large batch. Barriers before a move spare
+  [[nodiscard]] bool is_changing() const { return next_.link != nullptr; }
+  /// Returns true if no BarrierAnswer covers the latest long batch. Barriers before a move spare
   /// it a round trip of waiting for a batch that has long arrived.
-  [[nodiscard]] bool needs_barrier() const { return large_batch_.command_count != 0; }
+  [[nodiscard]] bool needs_barrier() const { return current_.long_batch.command_count != 0; }
   /// Returns null until the robot has answered.
-  [[nodiscard]] Link* get_link() const { return link_; }
+  [[nodiscard]] Link* get_link() const { return current_.link; }
 
  private:
-  /// The latest batch of several packets that may still be on its way through `link_`.
-  struct LargeBatch {
+  /// The latest batch of several packets that may outlive later commands, until it is answered.
+  struct LongBatch {
     std::uint64_t command_count = 0;
     TimePoint deadline = TimePoint::min();  ///< The latest of this batch and the earlier ones.
     bool has_barrier = false;
   };
+  struct Route {
+    Link* link = nullptr;
+    LongBatch long_batch;
+    ChannelSet used_channels;
+  };
 
-  Link* link_ = nullptr;
-  Link* next_link_ = nullptr;
-  std::optional<TimePoint> barrier_deadline_;  ///< Empty unless the move is planned.
-  LargeBatch large_batch_;
+  Route current_;
+  Route next_;
+  bool is_planned_move_ = false;
+  Duration min_lifetime_ = kDefaultLifetime;
 };
 
 }  // namespace mpdgram::takeover

@@ -14,8 +14,6 @@ constexpr Duration kFailoverMargin = std::chrono::milliseconds{25};
 constexpr Duration kMaxArrivalInterval = std::chrono::milliseconds{105};
 /// The longest recent interval shrinks by the elapsed time divided by this.
 constexpr int kIntervalDecayDivisor = 16;
-/// Covers the robot's margin for reading a datagram, and jitter.
-constexpr Duration kBarrierMargin = std::chrono::milliseconds{25};
 /// A blocking reason is logged once it has lasted longer than an ordinary acquisition or failover.
 constexpr Duration kBlockingReasonLogDelay = std::chrono::seconds{1};
 constexpr Duration kBlockingReasonLogInterval = std::chrono::seconds{5};
@@ -87,8 +85,7 @@ void TakeoverClient::handle_relayed_datagram(Link& link, const Delivery& deliver
     }
     if (const auto* status = std::get_if<LeaseStatus>(&*message);
         status != nullptr && status->previous_epoch != 0) {
-      handle_planned_move(link.endpoint.get_time(), delivery.capture_time, status->previous_epoch,
-                          datagram.epoch);
+      handle_planned_move(status->previous_epoch, datagram.epoch);
     }
   }
   if (move_buffer_.hold_datagram(link, delivery, datagram)) {
@@ -98,17 +95,12 @@ void TakeoverClient::handle_relayed_datagram(Link& link, const Delivery& deliver
   }
 }
 
-void TakeoverClient::handle_planned_move(TimePoint now, TimePoint send_time, Epoch previous_epoch,
-                                         Epoch epoch) {
+void TakeoverClient::handle_planned_move(Epoch previous_epoch, Epoch epoch) {
   if (!lease_.is_holder()) {  // The old gateway relays no datagram that must be waited for.
     receiver_.handle_reset({previous_epoch, {ResetReason::drained, true}});
     return;
   }
-  if (std::exchange(moving_epoch_, epoch) != epoch) {
-    // The robot ends the old downlink before the first request from the new gateway expires. The
-    // status and the last command each take one trip, and the clock bounds cost two more at most.
-    barrier_deadline_ = now + kControlSendOptions.lifetime - kBarrierMargin - 2 * (now - send_time);
-  }
+  moving_epoch_ = epoch;
   if (receiver_.is_receiving(previous_epoch)) {
     move_buffer_.start_holding(previous_epoch);
   }
@@ -129,8 +121,7 @@ void TakeoverClient::handle_timeout(TimePoint now) {
 
 void TakeoverClient::route_commands(Link& link, Epoch epoch) {
   if (epoch > move_buffer_.get_previous_epoch()) {
-    route_.request_link(link,
-                        epoch == moving_epoch_ ? std::optional{barrier_deadline_} : std::nullopt);
+    route_.request_link(link, epoch == moving_epoch_);
   }
   update_route();
 }
@@ -142,31 +133,41 @@ void TakeoverClient::update_route() {
   }
 }
 
-void TakeoverClient::append_to_stream(Link& link, Delivery delivery,
+void TakeoverClient::append_to_stream(Link& link, const Delivery& delivery,
                                       const RelayedDatagram& datagram,
                                       const std::optional<ControlMessage>& message) {
   const TimePoint now = link.endpoint.get_time();
-  const auto lost_count = receiver_.handle_datagram(datagram, delivery.capture_time);
-  if (!lost_count) {
+  if (!receiver_.handle_datagram(datagram, delivery.capture_time, delivery.deadline)) {
     return;
   }
-  if (lease_.is_holder()) {
-    monitor_.count_offered(Direction::uplink, *lost_count + (message ? 0 : 1));
-    monitor_.count_missed(Direction::uplink, *lost_count);
+  if (datagram.part != RelayedPart::deferred) {  // That may come from the previous gateway.
+    record_arrival(now, link, datagram.epoch);
   }
-  robot_link_ = &link;
-  route_commands(link, datagram.epoch);
-  const Duration interval =
-      std::min(now - std::min(now, std::exchange(last_arrival_time_, now)), kMaxArrivalInterval);
-  longest_arrival_interval_ =
-      std::max(interval, longest_arrival_interval_ - interval / kIntervalDecayDivisor);
   write_stream_events();
   set_reachability(true);
   if (message) {
     handle_robot_message(now, delivery.capture_time, *message);
-  } else if (host_.get_read_channels(PeerId{})[datagram.channel]) {
+  } else if (datagram.part != RelayedPart::placeholder) {
+    write_delivery(delivery, datagram);
+  }
+}
+
+void TakeoverClient::record_arrival(TimePoint now, Link& link, Epoch epoch) {
+  robot_link_ = &link;
+  route_commands(link, epoch);
+  const Duration interval =
+      std::min(now - std::min(now, std::exchange(last_arrival_time_, now)), kMaxArrivalInterval);
+  longest_arrival_interval_ =
+      std::max(interval, longest_arrival_interval_ - interval / kIntervalDecayDivisor);
+}
+
+void TakeoverClient::write_delivery(Delivery delivery, const RelayedDatagram& datagram) {
+  if (lease_.is_holder()) {
+    monitor_.count_offered(Direction::uplink, 1);
+  }
+  if (host_.get_read_channels(PeerId{})[datagram.channel]) {
     delivery.epoch = receiver_.get_stream_epoch();
-    delivery.sequence = datagram.sequence;
+    delivery.sequence = receiver_.get_stream_sequence();
     delivery.channel = datagram.channel;
     delivery.priority = datagram.priority;
     delivery.payload = datagram.payload;
@@ -259,10 +260,16 @@ void TakeoverClient::handle_tick(TimePoint now) {
   if (now - kSilenceTimeout > last_arrival_time_) {
     set_reachability(false);
   }
+  receiver_.expire_messages(now);
+  write_stream_events();
   monitor_.start_interval();
   TakeoverHealth health = monitor_.get_health();
   health.has_duplicate = selector_.has_duplicate(now);
   reporter_.update_health(now, health);
+  const Duration relay_delay = std::max<Duration>(health.base_age - measure_max_rtt(links_), {});
+  for (const Link& link : links_) {
+    link.endpoint.set_relay_delay(relay_delay);
+  }
   send_requests();
 }
 
@@ -284,13 +291,9 @@ SendResult TakeoverClient::send_commands(Batch batch, SendOptions options) {
   }
   monitor_.count_offered(Direction::commands, batch.size());
   monitor_.set_command_lifetime(options.lifetime);
-  api::InternalRobot& endpoint = route_.get_link()->endpoint;
   const std::vector<Payload> payloads{commands.begin(), commands.end()};
-  SendResult result = endpoint.send_batch(payloads, options);
-  if (result) {
-    route_.record_batch(payloads, command_count_,
-                        options.capture_time.value_or(endpoint.get_time()) + options.lifetime);
-  } else {
+  const SendResult result = route_.send_batch(channel, payloads, options, command_count_);
+  if (!result) {
     attribute_refusal(result.error().reason, batch.size());
   }
   return result;
@@ -318,6 +321,10 @@ void TakeoverClient::attribute_refusal(RefusalReason reason, std::uint64_t count
 }
 
 void TakeoverClient::write_stream_events() {
+  if (const std::uint64_t lost_count = receiver_.take_lost_count(); lease_.is_holder()) {
+    monitor_.count_offered(Direction::uplink, lost_count);
+    monitor_.count_missed(Direction::uplink, lost_count);
+  }
   for (const Event& event : receiver_.take_events()) {
     if (std::holds_alternative<Reset>(event.detail)) {
       monitor_.record_reset();

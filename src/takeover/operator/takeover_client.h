@@ -53,10 +53,11 @@ class TakeoverClient {
   void handle_relayed_datagram(Link& link, const Delivery& delivery,
                                const RelayedDatagram& datagram);
   /// `message` is the decoded payload of a datagram on kControlChannel.
-  void append_to_stream(Link& link, Delivery delivery, const RelayedDatagram& datagram,
+  void append_to_stream(Link& link, const Delivery& delivery, const RelayedDatagram& datagram,
                         const std::optional<ControlMessage>& message);
-  /// The status that has announced the move was sent at or after `send_time`.
-  void handle_planned_move(TimePoint now, TimePoint send_time, Epoch previous_epoch, Epoch epoch);
+  void record_arrival(TimePoint now, Link& link, Epoch epoch);
+  void write_delivery(Delivery delivery, const RelayedDatagram& datagram);
+  void handle_planned_move(Epoch previous_epoch, Epoch epoch);
   void route_commands(Link& link, Epoch epoch);
   void update_route();
   /// Returns true if the robot's control message belongs to the selected instance's stream.
@@ -79,9 +80,8 @@ class TakeoverClient {
   Host& host_;
   std::deque<Link> links_;
   Link* robot_link_ = nullptr;
-  CommandRoute route_;          ///< Its link differs from `robot_link_` during a move.
-  Epoch moving_epoch_ = 0;      ///< The latest connection that has begun with a planned move.
-  TimePoint barrier_deadline_;  ///< Of that move.
+  CommandRoute route_;      ///< Its link differs from `robot_link_` during a move.
+  Epoch moving_epoch_ = 0;  ///< The latest connection that has begun with a planned move.
   MoveBuffer move_buffer_;
   RobotSelector selector_;
   LeaseClient lease_;

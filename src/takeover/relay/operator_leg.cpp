@@ -8,6 +8,7 @@ namespace {
 constexpr std::size_t kMaxWaitingBatchCount = 256;
 /// The robot's stream has one order, and does not delay the gateway's own messages.
 constexpr std::uint16_t kStreamSubchannel = 1;
+constexpr std::uint16_t kDeferredSubchannel = 2;
 
 }  // namespace
 
@@ -71,6 +72,14 @@ void OperatorLeg::handle_message(const StreamBatch& message) {
     return;
   }
   robot_worker_index_ = message.robot_worker_index;
+  if (batch.is_deferred) {
+    batch.options.priority = Priority::low;
+    batch.options.subchannel = kDeferredSubchannel;
+    if (const auto refusal = forwarder_.send_batch(peer_, batch)) {
+      drop_batch(batch, *refusal);
+    }
+    return;
+  }
   // Low priority reserves slack that a second leg does not have (journal/relay-feedback.md).
   const Priority priority = std::exchange(batch.options.priority, Priority::normal);
   batch.options.subchannel = kStreamSubchannel;

@@ -10,7 +10,8 @@ namespace mpdgram::takeover {
 ///
 /// The transport's priorities would reorder the robot's stream, so all of its batches share one,
 /// and the robot's priorities decide only what is dropped: while the link is full, batches of the
-/// stream's lowest priority are dropped, and the others wait for space.
+/// stream's lowest priority are dropped, and the others wait for space. Deferred messages get the
+/// capacity that the stream leaves.
 class OperatorLeg {
  public:
   OperatorLeg(PeerId peer, api::InternalGateway& gateway, WorkerBus& bus, Forwarder& forwarder)

@@ -16,6 +16,7 @@ struct RelayBatch {
   std::vector<EncodedMessage> messages;
   /// If the messages carry application datagrams, the token identifies their receipts. Else 0.
   SendOptions options = kControlSendOptions;
+  bool is_deferred = false;  ///< See RelayedPart.
 };
 
 /// One connection of an operator.

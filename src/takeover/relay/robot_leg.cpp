@@ -7,6 +7,10 @@ namespace {
 constexpr Duration kRequestTimeout = std::chrono::seconds{3};
 constexpr Duration kAnnouncementInterval = std::chrono::milliseconds{5};
 constexpr std::size_t kMaxWaitingCommandBatchCount = 1024;
+/// A smaller message takes at most 16 ms on an operator's link of 4 Mbit/s.
+constexpr std::size_t kMinDeferredSize = 8192;
+/// A leased robot's first status leaves together with the notice that activates its connection.
+constexpr Duration kFirstStatusDelay = std::chrono::milliseconds{25};
 
 }  // namespace
 
@@ -32,8 +36,30 @@ bool RobotLeg::handle_datagram(const Delivery& delivery) {
     ++skipped_count_;
     return false;
   }
-  uplink_.add_datagram(delivery, wrap_datagram(delivery, delivery.payload));
+  TimePoint& end_time =
+      deferral_end_times_.try_emplace(delivery.channel, TimePoint::min()).first->second;
+  if (delivery.payload.size() >= kMinDeferredSize &&
+      delivery.deadline - delivery.capture_time > kDefaultLifetime) {
+    end_time = std::max(end_time, delivery.deadline);
+  }
+  if (gateway_.get_time() <= end_time) {  // No datagram overtakes one of its own channel.
+    defer_datagram(request->route, delivery);
+  } else {
+    uplink_.add_datagram(delivery, wrap_datagram(delivery, delivery.payload));
+  }
   return true;
+}
+
+void RobotLeg::defer_datagram(const OperatorRoute& route, const Delivery& delivery) {
+  uplink_.flush_batch();
+  SendOptions options = delivery.get_relay_options(kControlChannel, delivery.priority);
+  forwarder_.post_to_operator(route,
+                              {{wrap_datagram(delivery, {}, RelayedPart::placeholder)}, options});
+  options.token = forwarder_.hold_receipts({&delivery, 1});
+  forwarder_.post_to_operator(
+      route, {.messages = {wrap_datagram(delivery, delivery.payload, RelayedPart::deferred)},
+              .options = options,
+              .is_deferred = true});
 }
 
 void RobotLeg::handle_control_message(const Delivery& delivery, const ControlMessage& message) {
@@ -80,7 +106,8 @@ void RobotLeg::handle_event(const Event& event, RobotConnection connection) {
   uplink_.flush_batch();
   lease_.forget_lease();
   connection_ = connection;
-  has_status_ = has_left_ = false;
+  connection_time_ = gateway_.get_time();
+  has_status_ = is_arriving_ = has_left_ = false;
   barrier_answer_.reset();
   downlink_source_ = DownlinkSource::applications;
   skipped_count_ = 0;
@@ -102,6 +129,9 @@ void RobotLeg::handle_message(const OperatorRequest& message) {
     return;
   }
   apply_holder_request();
+  if (is_premature(stored_request)) {
+    return;
+  }
   request.name = message.operator_name;
   const bool is_forwarded =
       forwarder_.send_message(peer_, request, message.options) && connection_.is_reachable;
@@ -234,13 +264,29 @@ bool RobotLeg::may_command(const Request& request) const {
          (request.action == LeaseAction::acquire && request.is_supervisor);
 }
 
-EncodedMessage RobotLeg::wrap_datagram(const Delivery& delivery, Payload payload) const {
+/// In a planned move, the robot ends its previous downlink before a datagram from here expires. The
+/// previous gateway forwards the requests for as long as it has the commands.
+bool RobotLeg::is_premature(const Request& request) const {
+  if (!has_status_) {
+    return request.action == LeaseAction::renew && !request.is_command_route &&
+           gateway_.get_time() < connection_time_ + kFirstStatusDelay;
+  }
+  const Request* const holder_request = find_holder_request();
+  const bool is_preempting = request.is_supervisor && request.action == LeaseAction::acquire;
+  return is_arriving_ && holder_request != nullptr && !holder_request->is_command_route &&
+         holder_request->action == LeaseAction::renew && !is_preempting;
+}
+
+EncodedMessage RobotLeg::wrap_datagram(const Delivery& delivery, Payload payload,
+                                       RelayedPart part) const {
   return encode_control_message(RelayedDatagram{delivery.epoch, delivery.sequence, skipped_count_,
-                                                delivery.channel, delivery.priority, payload});
+                                                delivery.channel, delivery.priority, payload,
+                                                part});
 }
 
 void RobotLeg::apply_status(TimePoint send_time, const LeaseStatus& status) {
   has_status_ = true;
+  is_arriving_ = status.previous_epoch != 0;
   exempt_channels_ = make_channel_set(status.exempt_channels);
   lease_.apply_status(send_time, status);
   apply_holder_request();

@@ -81,7 +81,11 @@ class RobotLeg {
   [[nodiscard]] bool is_moving_here() const {
     return connection_.epoch == 0 && gateway_.has_standby(peer_);
   }
-  [[nodiscard]] EncodedMessage wrap_datagram(const Delivery& delivery, Payload payload) const;
+  [[nodiscard]] EncodedMessage wrap_datagram(const Delivery& delivery, Payload payload,
+                                             RelayedPart part = RelayedPart::datagram) const;
+  void defer_datagram(const OperatorRoute& route, const Delivery& delivery);
+  /// Returns true if `request` must not reach the robot through this gateway yet.
+  [[nodiscard]] bool is_premature(const Request& request) const;
   void apply_status(TimePoint send_time, const LeaseStatus& status);
   void announce_standby();
   /// Tells the endpoint what follows from the holder's latest request.
@@ -97,12 +101,16 @@ class RobotLeg {
   Forwarder& forwarder_;
   Host& host_;
   RobotConnection connection_;
-  bool has_status_ = false;  ///< On that connection.
-  bool has_left_ = false;    ///< The operator was told of the end of that connection's stream.
+  TimePoint connection_time_ = TimePoint::min();
+  bool has_status_ = false;   ///< On that connection.
+  bool is_arriving_ = false;  ///< By that status, the robot still has its previous connection.
+  bool has_left_ = false;     ///< The operator was told of the end of that connection's stream.
   DownlinkSource downlink_source_ = DownlinkSource::applications;
   /// For the holder's latest barrier, until it is sent.
   std::optional<BarrierAnswer> barrier_answer_;
   std::uint32_t skipped_count_ = 0;  ///< See RelayedDatagram.
+  /// Until when a deferred message of each channel may be on its way.
+  std::map<ChannelId, TimePoint> deferral_end_times_;
   /// Ends with the connection, because the next one may be that of a robot with the same key.
   LeaseView lease_;
   ChannelSet exempt_channels_;
