@@ -1,7 +1,10 @@
 #include "lab/simulator/takeover_scenario.h"
 
+#include <cmath>
+
 #include <fmt/format.h>
 
+#include "lab/emulation/network_config.h"
 #include "lab/simulator/list_scenario.h"
 #include "lab/simulator/scenario_writer.h"
 #include "mpdgram/datagram.h"
@@ -147,21 +150,35 @@ class RollingRestartWriter : ScenarioWriter {
     write_number("duration_s", 2 + (kDrainIntervalSeconds * gateway_count));
     write_number("gateways", gateway_count);
     write_number("gateway_workers", draw_count(1, 3));
+    const bool is_driven = draw_chance(0.7);
+    const bool has_uplink_messages = draw_chance(0.4);
+    // Two legs of 35 ms leave 10 ms of the default lifetime, too little for a burst behind a
+    // message.
+    const std::uint32_t max_delay_ms = is_driven && has_uplink_messages ? 30 : 35;
     for (std::uint32_t path = draw_count(1, 2); path-- > 0;) {
       begin_table("path");
       write_path_name("name", path);
-      write_interval("delay_ms", 2, 35);
       write_number("jitter_ms", draw_count(0, 3));
-      write_number("rate_mbps", draw_magnitude(20, 100));
+      write_link(max_delay_ms, is_driven);
     }
-    const bool is_driven = draw_chance(0.7);
     begin_table("operator");
     write_string("name", "driver");
-    write_interval("delay_ms", 1, 35);
+    if (is_driven && draw_chance(0.5)) {
+      write_link(max_delay_ms, is_driven);
+    } else {
+      write_interval("delay_ms", 1, max_delay_ms);
+    }
     if (!is_driven) {  // The robot is checked end to end, although the operator comes too late.
       write_number("start_s", 1000);
     }
-    write_traffic(is_driven ? "operator" : "gateway");
+    const std::string_view peer = is_driven ? "operator" : "gateway";
+    write_traffic(peer);
+    if (draw_chance(0.5)) {
+      write_messages("down", peer);
+    }
+    if (has_uplink_messages) {
+      write_messages("up", peer);
+    }
     for (std::uint32_t gateway = 0; gateway < gateway_count; ++gateway) {
       const double at_s = 2.5 + (kDrainIntervalSeconds * gateway) + draw_magnitude(0.001, 0.2);
       begin_table("event");
@@ -180,19 +197,38 @@ class RollingRestartWriter : ScenarioWriter {
       write_string("direction", direction);
       write_string("peer", peer);
       write_string("priority", draw_element({"high", "normal"}));
-      write_number("rate_pps", draw_magnitude(20, 300));
+      // At most 40% of the slowest link, with packets of the largest size.
+      write_number("rate_pps", std::min(draw_magnitude(20, 300), std::floor(38 * min_rate_mbps_)));
       write_interval("size_bytes", 16, 1200);
       write_number("burst", direction == "up" ? draw_count(1, 6) : 1);
     }
-    if (draw_chance(0.4)) {
-      begin_table("traffic");
-      write_string("direction", "down");
-      write_string("peer", peer);
-      write_number("lifetime_ms", draw_magnitude(500, 2000));
-      write_number("rate_pps", draw_magnitude(1, 4));
-      write_number("size_bytes", draw_magnitude(10'000, 200'000));
-    }
   }
+
+  /// The checker cannot tell a move's loss from that of a rare message that no link could carry.
+  /// So the messages take at most 40% of the slowest link, and each leg 20% of their lifetime.
+  void write_messages(std::string_view direction, std::string_view peer) {
+    const double lifetime_ms = draw_magnitude(500, 2000);
+    const double rate_pps = draw_magnitude(1, 4);
+    const double max_size =
+        min_rate_mbps_ * 1e6 / 8 * 0.4 * std::min(1 / rate_pps, lifetime_ms / 2000);
+    begin_table("traffic");
+    write_string("direction", direction);
+    write_string("peer", peer);
+    write_number("lifetime_ms", lifetime_ms);
+    write_number("rate_pps", rate_pps);
+    write_number("size_bytes", std::floor(std::min(draw_magnitude(10'000, 250'000), max_size)));
+  }
+
+  /// A relay's leg of under 20 Mbit/s is shorter, by about the time that it needs for a burst.
+  void write_link(std::uint32_t max_delay_ms, bool is_leg) {
+    const double rate_mbps = draw_magnitude(4, 100);
+    min_rate_mbps_ = std::min(min_rate_mbps_, rate_mbps);
+    write_number("rate_mbps", rate_mbps);
+    const double burst_time_ms = is_leg ? std::max((60 / rate_mbps) - 3, 0.0) : 0;
+    write_interval("delay_ms", 2, max_delay_ms - static_cast<std::uint32_t>(burst_time_ms));
+  }
+
+  double min_rate_mbps_ = emulation::kUnlimitedRate;
 };
 
 }  // namespace
