@@ -58,9 +58,12 @@ void SendQueue::push_batch(TimePoint now, const QueuedBatch& batch, Batch payloa
   channel->bytes_[level] += batch.remaining_bytes;
   if (batch.lifetime <= kMaxShortLifetime) {
     short_rates_[level].add_amount(now, static_cast<double>(batch.remaining_bytes));
-    if (remaining_time <= shortest_lifetime_.remaining_time || now >= shortest_lifetime_.expiry) {
-      shortest_lifetime_ = {remaining_time, endpoint.relay_delay, now + kShortestLifetimeMemory};
+    ShortestLifetime& shortest = shortest_lifetime_;
+    if (remaining_time <= shortest.remaining_time ||
+        now - shortest.time >= kShortestLifetimeMemory) {
+      shortest = {remaining_time, endpoint.relay_delay, now};
     }
+    shortest.expiry = now + kShortestLifetimeMemory;
   }
   const bool follows_lower_priority = std::ranges::any_of(
       std::span{channel->bytes_}.subspan(level + 1), [](std::size_t bytes) { return bytes > 0; });

@@ -29,7 +29,8 @@ namespace mpdgram::send {
 struct ShortestLifetime {
   Duration remaining_time{};
   Duration relay_delay{};  ///< The part of it that a second leg needs.
-  TimePoint expiry = kDistantPast;
+  TimePoint time = kDistantPast;
+  TimePoint expiry = kDistantPast;  ///< Follows the latest of all such batches.
 };
 
 /// What remains of a batch.
