@@ -6,6 +6,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/address_checks.h"
 #include "base/error.h"
 #include "lab/emulator/emulator_worker.h"
 
@@ -22,7 +23,7 @@ Result<void> validate_config(const EmulatorConfig& config) {
     return make_error("an emulator needs at least one gateway and one worker");
   }
   for (const SocketAddress& gateway : config.gateways) {
-    if (io::is_wildcard(gateway) || gateway.port == 0 ||
+    if (is_wildcard(gateway) || gateway.port == 0 ||
         std::ranges::count(config.gateways, gateway) > 1) {
       return make_error("the gateway address {} is a wildcard, has port 0 or is repeated",
                         to_string(gateway));

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/address_checks.h"
+
 namespace mpdgram::connection {
 namespace {
 
@@ -11,7 +13,7 @@ constexpr std::uint8_t kIpv6MulticastByte = 0xFF;
 
 bool is_unicast(const SocketAddress& address) {
   const bool is_ipv4 = address.family == AddressFamily::ipv4;
-  return address.ip != SocketAddress{}.ip &&
+  return !is_wildcard(address) &&
          address.ip[0] < (is_ipv4 ? kFirstIpv4MulticastByte : kIpv6MulticastByte);
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <charconv>
 
+#include "base/address_checks.h"
 #include "base/error.h"
 #include "base/quote.h"
 #include "base/text_lines.h"
@@ -30,7 +31,7 @@ Result<void> validate_entry(const GatewayAddress& gateway) {
   }
   return split_host_port(address).and_then([&](const HostPort& parts) -> Result<void> {
     if (const auto ip_address = parse_ip_address(parts.host);
-        parts.port == 0 || (ip_address && ip_address->ip == SocketAddress{}.ip)) {
+        parts.port == 0 || (ip_address && is_wildcard(*ip_address))) {
       return make_error("{} is not an address that robots can send to", address);
     }
     return {};

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/address_checks.h"
 #include "base/prefetch.h"
 #include "daemon/common/logging.h"
 #include "runtime/io/udp_socket.h"
@@ -81,7 +82,7 @@ bool is_on_this_host(const SocketAddress& address) {
 
 EgressFlow make_egress_flow(SocketAddress source, const SocketAddress& destination,
                             ChannelCounters& counters) {
-  if (io::is_wildcard(source)) {
+  if (is_wildcard(source)) {
     const bool is_ipv4_loopback =
         destination.family == AddressFamily::ipv4 && io::is_loopback(destination);
     source.ip = is_ipv4_loopback ? decltype(source.ip){127, 0, 0, 1} : destination.ip;

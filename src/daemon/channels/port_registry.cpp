@@ -3,6 +3,7 @@
 #include <set>
 #include <vector>
 
+#include "base/address_checks.h"
 #include "base/error.h"
 #include "core/crypto/hash.h"
 #include "core/wire/byte_io.h"
@@ -132,7 +133,7 @@ Result<ChannelSocket> PortRegistry::open_socket(const std::string& robot_name,
       continue;
     }
     auto socket = open_channel_socket(config, source).map([&](ChannelSocket opened) {
-      return ChannelSocket{std::move(opened.socket), !io::is_wildcard(source)};
+      return ChannelSocket{std::move(opened.socket), !is_wildcard(source)};
     });
     if (socket ? reserve_port(owner, source.port) : ++failure_count > kMaxOpenFailureCount) {
       return socket;

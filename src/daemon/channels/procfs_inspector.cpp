@@ -9,6 +9,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include "base/address_checks.h"
 #include "base/duration_math.h"
 #include "daemon/channels/socket_inspector.h"
 #include "runtime/io/clock.h"
@@ -52,7 +53,7 @@ struct TableEntry {
                                  const SocketAddress& destination) const {
     const bool has_family =
         local.family == destination.family || local.family == AddressFamily::ipv6;
-    return (local == destination || (io::is_wildcard(local) && has_family)) &&
+    return (local == destination || (is_wildcard(local) && has_family)) &&
            (remote.port == 0 || remote == source);
   }
 };

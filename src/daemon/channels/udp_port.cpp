@@ -6,6 +6,7 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/inlined_vector.h>
 
+#include "base/address_checks.h"
 #include "base/error.h"
 #include "daemon/channels/egress_batcher.h"
 #include "daemon/channels/forward_host.h"
@@ -248,7 +249,7 @@ class UdpPort final : public ApplicationPort {
                              std::exchange(application_times_[index], kDistantPast),
                              tracker_.get_error_time(*config.forward)};
     std::erase_if(addresses, [&](const SocketAddress& address) {
-      return io::is_wildcard(address) || (config.listen && address.family != state.address.family);
+      return is_wildcard(address) || (config.listen && address.family != state.address.family);
     });
     const auto address = select_forward_address(now, state, addresses);
     if (!address) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <fstream>
 
+#include "base/address_checks.h"
 #include "base/error.h"
 #include "base/quote.h"
 #include "daemon/common/channel_ids.h"
@@ -50,7 +51,7 @@ using AddressResolver = Result<SocketAddress> (*)(std::string_view);
 
 Result<SocketAddress> resolve_forward_address(std::string_view text, AddressResolver resolve) {
   auto address = validate_remote_address(text).and_then(resolve);
-  if (address && io::is_wildcard(*address)) {
+  if (address && is_wildcard(*address)) {
     return make_error("{}: a wildcard address is not a destination; use 127.0.0.1",
                       quote_text(text));
   }

@@ -28,11 +28,6 @@ union NativeAddress {
 /// `address` is the start of a sockaddr_in or a sockaddr_in6.
 [[nodiscard]] SocketAddress read_socket_address(const sockaddr& address);
 
-/// Returns true for 0.0.0.0, :: and an unspecified address.
-[[nodiscard]] constexpr bool is_wildcard(const SocketAddress& address) {
-  return address.ip == SocketAddress{}.ip;
-}
-
 [[nodiscard]] bool is_loopback(const SocketAddress& address);
 
 }  // namespace mpdgram::io

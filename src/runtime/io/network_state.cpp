@@ -8,6 +8,7 @@
 
 #include <map>
 
+#include "base/address_checks.h"
 #include "runtime/io/udp_socket.h"
 
 namespace mpdgram::io {

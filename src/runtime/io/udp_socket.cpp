@@ -10,6 +10,7 @@
 
 #include <fmt/format.h>
 
+#include "base/address_checks.h"
 #include "base/error.h"
 #include "base/quote.h"
 #include "mpdgram/policy.h"

@@ -5,11 +5,11 @@
 
 #include <algorithm>
 
+#include "base/address_checks.h"
 #include "base/error.h"
 #include "base/path_slot.h"
 #include "base/quote.h"
 #include "core/wire/control_options.h"
-#include "runtime/io/native_address.h"
 #include "runtime/paths/path_registry.h"
 
 namespace mpdgram::paths {
@@ -169,8 +169,7 @@ std::optional<SocketAddress> find_source_address(const PathBinding& binding,
     return binding.address;
   }
   const auto source = std::ranges::find_if(sources, [&](const SocketAddress& address) {
-    return io::is_wildcard(binding.address) && has_route(address) &&
-           network.is_local_address(address);
+    return is_wildcard(binding.address) && has_route(address) && network.is_local_address(address);
   });
   return source == sources.end() ? std::nullopt : std::optional{*source};
 }

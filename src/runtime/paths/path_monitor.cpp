@@ -1,5 +1,6 @@
 #include "runtime/paths/path_monitor.h"
 
+#include "base/address_checks.h"
 #include "base/error.h"
 #include "runtime/io/background_thread.h"
 #include "runtime/io/clock.h"
@@ -19,7 +20,7 @@ std::optional<DiscoveredPaths> find_static_paths(const std::vector<PathSelector>
   NetworkView network{.has_route = [](const io::RouteQuery& /*query*/) { return true; }};
   for (const PathSelector& selector : selectors) {
     if (!selector.config.device.empty() ||
-        !(io::is_wildcard(selector.bind_address) || io::is_loopback(selector.bind_address))) {
+        !(is_wildcard(selector.bind_address) || io::is_loopback(selector.bind_address))) {
       return std::nullopt;
     }
     for (const std::string& destination : selector.destinations) {
