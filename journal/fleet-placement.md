@@ -31,6 +31,16 @@ With 18 or 36 senders, an 8-core gateway machine carried 400 robots, with at mos
 robots on each of two gateways gave 81%. A gateway machine's headroom therefore seems to shrink with the number of its peers, although
 that run also raised the load at once and not in steps.
 
+1,000 robots on 51 robot hosts and 5 gateways (ee09fee) confirm it. Their rolling restart puts 300 to 400 robots on a gateway:
+
+| Emulators, which are also robot hosts | rolling-restart (simulator: 99.80) | Other runs |
+| --- | --- | --- |
+| All 51 | 97.71 | |
+| 17 with 4 cores | 99.03, with no episode below 330 robots per gateway | ordinary-day 99.87 |
+| 10 with 4 cores | | external-faults 99.37 and 99.12 (simulator: 99.58); one emulator fell behind |
+
+So the whole fleet, whose rolling restart puts about 290 robots on a gateway, should have few emulators, with 8 cores for 100 robots.
+
 ## Choice
 
 Robots go to the robot hosts by the rule that already spread their links over the emulators (62472a9). One rule then gives both placements:
@@ -39,6 +49,13 @@ robots, which had shared two hosts and tripled their load.
 
 The cost is a finer division of a shared bottleneck. A simulation of one such slice of `carrier-outage`, with 5 or 6 robots, had 99.8% after
 the outage, like the whole. Slices do not suit scenarios that are about the bottleneck's queue.
+
+## A difference that was the emulator's
+
+On one machine, the onset scenarios matched the simulator until 2.8 s after the overload, and then every robot refused most of its video for 0.3 s,
+which cost 3 to 6 points. The time followed the event and not the connection: after two samples with refusals, a robot tries a new source port. It keeps
+receiving on the old one, but the emulator discarded the old NAT mapping, and with it a round trip of feedback. It now keeps it (ee09fee), and the dip is gone.
+With a host list, robots have fixed source ports, so those runs do not exercise the port change.
 
 ## A fleet of daemons
 

@@ -49,4 +49,9 @@ Steal time was high on hosts that were mostly idle, probably because each wakeup
 now two thirds, which still names the host that had 75%. No host reached the stall limit, and none was clearly starved, so both
 limits are checked only from below there.
 
+One host with 4 cores emulated the links of 100 robots, fell up to 711 ms behind, and had 95.5% against a median of 99.5%. It had no stall and
+6% steal time, and the run's 0.87% of late packets were within the limit, so the run was valid. A host's share of late packets does not predict its
+misses (9.1% cost nothing, 6.6% four points), but its greatest lateness does: up to 120 ms cost under a point, with one exception in 690. A host is
+now also starved if its emulator is over 300 ms late.
+
 The largest losses had no stall and no steal time at all: they came from the network. See [fleet-placement.md](fleet-placement.md).

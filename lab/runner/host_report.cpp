@@ -36,11 +36,22 @@ std::string format_host_name(const Json& host) {
                      host.at("name").get<std::string>());
 }
 
+/// The supervisor's timer does not notice an emulator that lacks the processor time for its load.
+bool has_emulator_backlog(double max_lateness_ms) {
+  return max_lateness_ms > to_milliseconds(kMinHostPause);
+}
+
 std::string format_host_load(const Json& host) {
   const auto get_percentage = [&](const char* key) { return 100 * host.at(key).get<double>(); };
-  return fmt::format("{:.1f}% stalled (longest {:.0f} ms), {:.0f}% stolen, {:.0f}% busy",
-                     get_percentage("stall_ratio"), host.at("longest_stall_ms").get<double>(),
-                     get_percentage("steal_ratio"), get_percentage("busy_ratio"));
+  std::string text =
+      fmt::format("{:.1f}% stalled (longest {:.0f} ms), {:.0f}% stolen, {:.0f}% busy",
+                  get_percentage("stall_ratio"), host.at("longest_stall_ms").get<double>(),
+                  get_percentage("steal_ratio"), get_percentage("busy_ratio"));
+  const double lateness_ms = host.value("/roles/emulator/max_lateness_ms"_json_pointer, 0.0);
+  if (has_emulator_backlog(lateness_ms)) {
+    text += fmt::format(", emulator up to {:.0f} ms late", lateness_ms);
+  }
+  return text;
 }
 
 }  // namespace
@@ -66,15 +77,16 @@ Json describe_hosts(std::span<const HostSummary> hosts,
     if (roles.contains("emulator")) {
       roles["emulator"].update(Json(nlohmann::json(emulator_health)));
     }
-    details.push_back({{"index", details.size()},
-                       {"name", placement.name},
-                       {"starved", load.is_starved()},
-                       {"stalls", load.stall_count},
-                       {"stall_ratio", load.get_stall_ratio()},
-                       {"longest_stall_ms", to_milliseconds(load.longest_stall)},
-                       {"steal_ratio", load.get_steal_ratio()},
-                       {"busy_ratio", load.get_busy_ratio()},
-                       {"roles", std::move(roles)}});
+    details.push_back(
+        {{"index", details.size()},
+         {"name", placement.name},
+         {"starved", load.is_starved() || has_emulator_backlog(emulator_health.max_lateness_ms)},
+         {"stalls", load.stall_count},
+         {"stall_ratio", load.get_stall_ratio()},
+         {"longest_stall_ms", to_milliseconds(load.longest_stall)},
+         {"steal_ratio", load.get_steal_ratio()},
+         {"busy_ratio", load.get_busy_ratio()},
+         {"roles", std::move(roles)}});
   }
   return details;
 }

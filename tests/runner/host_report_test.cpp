@@ -65,5 +65,16 @@ TEST(HostReportTest, AttributesEachMissToOneHostOfEachRole) {
               HasSubstr("emulators     99.00% on time on the median host, 70.00% on host 2 (c)"));
 }
 
+TEST(HostReportTest, EmulatorBacklogIsStarvationWithoutAnyStall) {
+  const auto make_host = [](const char* name, double lateness_ms) {
+    return HostSummary{.placement = {.name = name, .emulated_robots = {0}},
+                       .emulator_health = {.max_lateness_ms = lateness_ms}};
+  };
+  const std::vector hosts{make_host("a", 120), make_host("b", 711)};
+  EXPECT_THAT(describe_starved_hosts(describe_hosts(hosts, {})),
+              ElementsAre("host 1 (b) was starved: 0.0% stalled (longest 0 ms), 0% stolen, "
+                          "0% busy, emulator up to 711 ms late"));
+}
+
 }  // namespace
 }  // namespace mpdgram::runner
