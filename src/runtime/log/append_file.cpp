@@ -59,7 +59,7 @@ Result<void> AppendFile::finish_file(std::span<const std::byte> trailer) {
   if (::ftruncate(file_.get(), static_cast<off_t>(content_size_)) != 0) {
     return io::make_system_error("cannot truncate " + path_.string());
   }
-  return write_durably(file_, path_, trailer, content_size_);
+  return write_at_offset(file_, path_, trailer, content_size_);
 }
 
 AppendFile::WriteUnit AppendFile::get_write_unit() const {

@@ -38,6 +38,7 @@ class AppendFile {
   /// Waits for the disk. After a failure, only finish_file may be called.
   [[nodiscard]] Result<void> append_durably(std::span<const std::byte> bytes);
   /// Replaces whatever follows the last successful append with `trailer`. No call may follow.
+  /// It does not wait for the disk, because recovery replaces a trailer that a power loss removes.
   [[nodiscard]] Result<void> finish_file(std::span<const std::byte> trailer);
 
   [[nodiscard]] std::uint64_t get_content_size() const { return content_size_; }
