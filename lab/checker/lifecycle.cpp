@@ -59,6 +59,9 @@ void Lifecycle::apply_transition(history::TrueTime time, const history::Lifecycl
         lifetime.pauses.back().end = time;
       }
       break;
+    case history::Transition::stalled:
+      lifetime.stalls.push_back({time, time + record.stall_duration});
+      break;
     case history::Transition::draining:
       break;
   }
@@ -77,7 +80,9 @@ Duration Lifecycle::measure_running_time(history::ProcessId process, TimeSpan sp
     // Without an end, the process is only known to have run until its last pause.
     span.end = lifetime.pauses.empty() ? span.begin : lifetime.pauses.back().begin;
   }
-  return measure_outside(span, lifetime.pauses);
+  std::vector<TimeSpan> interruptions = lifetime.pauses;
+  interruptions.insert(interruptions.end(), lifetime.stalls.begin(), lifetime.stalls.end());
+  return measure_outside(span, std::move(interruptions));
 }
 
 history::ProcessId Lifecycle::find_incarnation(history::ProcessRole role, std::uint32_t index,

@@ -23,6 +23,7 @@ struct ProcessLifetime {
   history::TrueTime kill_time = history::kEndOfTime;
   history::TrueTime finish_time = history::kEndOfTime;
   std::vector<TimeSpan> pauses;
+  std::vector<TimeSpan> stalls;
 
   /// Whether the process must report every outcome, gap and reset.
   [[nodiscard]] bool is_finished() const { return finish_time != history::kEndOfTime; }
@@ -40,7 +41,7 @@ class Lifecycle {
     return traffic_start_;
   }
   [[nodiscard]] const ProcessLifetime& get_lifetime(history::ProcessId process) const;
-  /// Returns how much of `span` passed while `process` was neither paused nor ended.
+  /// Returns how much of `span` passed while `process` was neither paused, stalled nor ended.
   [[nodiscard]] Duration measure_running_time(history::ProcessId process, TimeSpan span) const;
   /// Returns the first incarnation of a robot or gateway that had not ended at `time`.
   [[nodiscard]] history::ProcessId find_incarnation(history::ProcessRole role, std::uint32_t index,

@@ -53,7 +53,7 @@ std::string describe_detail(const PathTableRecord& record) {
 }
 
 std::string describe_detail(const LifecycleRecord& record) {
-  constexpr std::array kNames{"killed", "paused", "resumed", "draining", "finished"};
+  constexpr std::array kNames{"killed", "paused", "resumed", "draining", "finished", "stalled"};
   return kNames.at(static_cast<std::size_t>(record.transition));
 }
 

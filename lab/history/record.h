@@ -142,12 +142,14 @@ enum class Transition : std::uint8_t {
   draining,  ///< The process was asked to shut down in order.
   finished,  ///< The process reached the end of the run or of its shutdown, and must report every
              ///< event.
+  stalled,   ///< The simulated processor time of the latest work keeps a worker from running.
 };
 
 /// The supervisor records each Transition except `finished`, which the application records.
 struct LifecycleRecord {
   ProcessId process;
   Transition transition{};
+  Duration stall_duration{};
   friend bool operator==(const LifecycleRecord&, const LifecycleRecord&) = default;
 };
 

@@ -10,6 +10,12 @@
 namespace mpdgram::simulator {
 namespace {
 
+/// The checker's time limits have a larger margin than this.
+constexpr Duration kMinStallDuration = std::chrono::milliseconds{100};
+
+}  // namespace
+namespace {
+
 using scenario::ProcessAction;
 using scenario::ProcessActionKind;
 
@@ -193,9 +199,9 @@ void SimulatedHost::apply_action(ProcessActionKind kind) {
   }
 }
 
-void SimulatedHost::record_transition(history::Transition transition) {
+void SimulatedHost::record_transition(history::Transition transition, Duration stall_duration) {
   recorders_[id_.incarnation]->append_record(
-      {shard_.now, history::kNoRobot, history::LifecycleRecord{id_, transition}});
+      {shard_.now, history::kNoRobot, history::LifecycleRecord{id_, transition, stall_duration}});
 }
 
 void SimulatedHost::start_process() {
@@ -205,7 +211,7 @@ void SimulatedHost::start_process() {
                                    ? std::make_shared<gateway::ServiceMonitor>()
                                    : nullptr;
   applied_list_change_count_ = 0;
-  if (id_.role != history::ProcessRole::gateway && !fleet_.scenario.list_changes.empty()) {
+  if (id_.role != history::ProcessRole::gateway) {
     open_membership();
   }
   for (SimulatedDisk& disk : disks_) {
@@ -225,7 +231,12 @@ void SimulatedHost::run_workers() {
       traffic_start_ ? *traffic_start_ + fleet_.scenario.duration + application::kDrainDuration
                      : history::kEndOfTime;
   for (SimulatedWorker& worker : workers_) {
+    const history::TrueTime idle_time = std::max(worker.get_driver().get_idle_time(), shard_.now);
     worker.run_if_due(end_time);
+    if (worker.get_driver().get_idle_time() > idle_time + kMinStallDuration) {
+      record_transition(history::Transition::stalled,
+                        worker.get_driver().get_idle_time() - shard_.now);
+    }
   }
   for (SimulatedWorker& worker : workers_) {
     if (!fleet_.scenario.operators.empty()) {

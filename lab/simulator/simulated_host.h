@@ -41,7 +41,7 @@ class SimulatedHost {
   void handle_arrival(emulation::Packet& packet);
   [[nodiscard]] history::TrueTime get_next_action_time() const;
   void apply_action(scenario::ProcessActionKind kind);
-  void record_transition(history::Transition transition);
+  void record_transition(history::Transition transition, Duration stall_duration = {});
   void start_process();
   void run_workers();
   void end_process();

@@ -158,8 +158,7 @@ api::InternalRobot& SimulatedWorker::open_client(const WorkerEnvironment& enviro
       .is_in_scope = [](const GatewayAddress& /*gateway*/) { return false; }};
   // The core has every gateway from the start, so that a PeerId is the gateway's index. It uses
   // only those that the membership knows.
-  for (std::uint32_t gateway = gateways.begin; environment.membership && gateway < gateways.end;
-       ++gateway) {
+  for (std::uint32_t gateway = gateways.begin; gateway < gateways.end; ++gateway) {
     config.gateways[gateway - gateways.begin].name =
         environment.fleet.get_list_entry(gateway).address;
   }

@@ -286,6 +286,14 @@ TEST_P(ViolationTest, ExcludesPauseFromResetDelay) {
   expect_violations({});
 }
 
+TEST_P(ViolationTest, ExcludesStallFromResetDelay) {
+  add_record(receiver, 1s, history::ResetRecord{connection});
+  add_record({}, 5s, history::LifecycleRecord{sender, history::Transition::stalled, 2s},
+             history::kNoRobot);
+  add_record(sender, 7s, history::ResetRecord{connection});
+  expect_violations({});
+}
+
 TEST_P(ViolationTest, StartsResetDelayAtLastPacketOfKilledPeer) {
   add_transition(sender, 1s, history::Transition::killed);
   add_record(receiver, 3s, history::DelayedPacketRecord{receiver.role, 0, 2s});
