@@ -41,8 +41,9 @@ class HandoverTest : public testing::TestWithParam<Distances> {
     };
   }
 
-  void exchange_datagrams_across_drain() {
+  void exchange_datagrams_across_drain(const std::function<void()>& before_step = [] {}) {
     for (int index = 0; index < kDatagramCount; ++index) {
+      before_step();
       if (index == 100) {
         fleet.gateways[0].core->close(fleet.get_time());
       }
@@ -81,6 +82,33 @@ TEST_P(HandoverTest, KeepsOrderWhileOldGatewayWaitsForLostDatagrams) {
   exchange_datagrams_across_drain();
   EXPECT_TRUE(std::ranges::is_sorted(uplink));
   EXPECT_TRUE(std::ranges::is_sorted(downlink));
+}
+
+TEST_P(HandoverTest, DeliversEveryLongMessageThatOldGatewayAccepts) {
+  const std::vector<std::byte> message(kMaxMessageSize);
+  const auto observe_datagram = fleet.delivery_observer;
+  int pending_count = 0;
+  fleet.delivery_observer = [&](TestNode& node, const Datagram& datagram) {
+    if (datagram.payload.size() == message.size()) {
+      --pending_count;
+    } else {
+      observe_datagram(node, datagram);
+    }
+  };
+  // The worst moment: the robot has moved, and the application does not know it yet.
+  bool has_offered = false;
+  exchange_datagrams_across_drain([&] {
+    if (fleet.robots[0].get_gateway_index() == 1 && !std::exchange(has_offered, true)) {
+      const SendResult result = fleet.gateways[0].get_core().send_batch(
+          fleet.get_time(), PeerId{0}, std::array{Payload{message}},
+          {.channel = 1, .lifetime = 2s});
+      pending_count += result ? 1 : 0;
+      EXPECT_TRUE(result || result.error().reason == RefusalReason::not_connected);
+    }
+  });
+  EXPECT_TRUE(has_offered);
+  EXPECT_EQ(pending_count, 0);
+  EXPECT_EQ(downlink.size(), kDatagramCount);
 }
 
 INSTANTIATE_TEST_SUITE_P(Distances, HandoverTest,

@@ -184,6 +184,21 @@ TEST_F(RelayTest, EndsStreamOnceWhenRobotHasLeft) {
   EXPECT_TRUE(operator_side.sent[1].decode_message<RelayedReset>().reset.is_planned_move);
 }
 
+TEST_F(RelayTest, ForwardsNoRequestWhileCommandsUsePreviousGateway) {
+  LeaseRequest request = make_acquisition();
+  request.action = LeaseAction::renew;
+  receive_message(kAlice, request);
+  EXPECT_THAT(robot_side.sent, IsEmpty());
+  LeaseStatus status = kGrantToAlice;
+  status.previous_epoch = 1;
+  receive_message(kRobot, status);
+  for (const bool is_command_route : {false, true}) {
+    request.is_command_route = is_command_route;
+    receive_message(kAlice, request);
+    EXPECT_EQ(robot_side.sent.size(), is_command_route ? 1 : 0);
+  }
+}
+
 TEST_F(RelayTest, AnswersBarrierOnceWhenQueueIsEmpty) {
   grant_lease_to_alice();
   clear_records();

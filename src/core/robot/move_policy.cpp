@@ -72,7 +72,7 @@ SearchCause MovePolicy::update_cause(TimePoint now, const endpoint::Session& ses
   const auto [is_busy, has_permanent_standby] = circumstances;
   silence_.observe_session(now, session,
                            has_permanent_standby ? kProbeSensitivity : kHandshakeSensitivity);
-  // A new connection starts without rate limits, and would displace those that keep theirs.
+  // During congestion, a new connection would take the queue for its path's base delay.
   if (silence_.is_silent() || is_draining_ || is_busy || now >= migration_offer_expiry_time_ ||
       (migration_offer_ && migration_offer_->cause != wire::MoveCause::fault &&
        (session.is_driven() || session.get_connection().get_transfer().is_congested(now)))) {

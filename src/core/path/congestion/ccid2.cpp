@@ -65,7 +65,6 @@ wire::LimitSummary Ccid2::summarize_limit(TimePoint now) const {
           .size = wire::to_summary_field((has_timed_out(now) ? 0 : window_) * kSegmentSize)};
 }
 
-/// As in RFC 9040, the window is that of the previous connection between the same host and link.
 void Ccid2::inherit_limit(const PathConditions& path, const wire::LimitSummary& limit) {
   if (limit.kind == wire::LimitSummary::Kind::window) {
     window_ = std::max(limit.size / kSegmentSize, kInitialWindow);
