@@ -71,9 +71,25 @@ Pacing exposed two faults of the queue:
 - One queue for all channels was scanned for each packet. 20,000 datagrams per second with a lifetime of 2 s took
   12 s to simulate, against 0.3 s with one queue per channel (5d3dc87).
 
-Not solved: a gateway relays a robot's stream to its operator in the robot's order, so there a message still delays
-what follows it. In the scenario above with two paths, the operator gets 100% of the stream at 100 Mbit/s, 97% at
-20 Mbit/s and 89% at 8 Mbit/s. The operator would have to number the stream itself to let control pass.
+### On a relay's legs
+
+A gateway relayed a robot's stream in the robot's order, so there a message still delayed what followed it. In the scenario above
+with two paths, the operator got 100% of the stream at 100 Mbit/s, 97% at 20 Mbit/s and 89% at 8 Mbit/s.
+
+| Option | Result |
+| --- | --- |
+| A subchannel per channel, and the operator numbers everything | Not built. A loss on the first leg has no channel, and all numbers would differ from the robot's |
+| Messages on a second subchannel of the same priority | Not built. A subchannel ranks by its oldest batch, so a lease status of 500 ms would put control behind a message |
+| **A placeholder in the stream, and the message at low priority** | Numbers differ only while a message is being passed, and a lost message is still a gap |
+
+Three more faults showed once the search had slow links. Each let a message build a queue that two legs had no time for:
+
+- A first leg gave a message a third of the slack of short-lived datagrams, but did not know that the second leg needs half of their lifetime.
+- The budget applied only above 16 packets, which are 42 ms at 4 Mbit/s, and not in a message's last 300 ms.
+- The record of the shortest lifetime expired once per second, until the next short-lived datagram.
+
+With 250 kB per second and 20 kB twice per second beside 100 datagrams per second, over 8 and 6 Mbit/s at 60 ms RTT each, 58.3% of the
+robot's datagrams were on time at 0c16164. With all but the last fix it was 99.5%, and now it is 100%.
 
 ## Reassembly
 

@@ -68,7 +68,10 @@ now waits only for the outcomes of its own datagrams. Longest time without a com
 
 About 10 ms of the difference was a retry delay of the local clients' accept loop, which took the wake-up for its stop for
 a failed accept. With one command per 2 ms and ten restarts each, the medians were 163 ms after `SIGTERM` and 152 ms after
-`SIGKILL`; at 89a4bd2 they are 152 and 146 ms. The rest is the exit's two log commits, which a crash skips.
+`SIGKILL`; at 89a4bd2 they are 152 and 146 ms. The rest was the exit's two syncs, for the last commit and for the segment's
+trailer, against one in the recovery after a crash. The trailer needs none: if a power loss removes it, recovery writes one that claims less.
+With each sync delayed by 10 ms, as on slow flash, the medians of 12 restarts went from 201 and 191 ms to 186 and 185 ms. The last
+commit keeps its sync, because a durable trailer after a torn frame would read as damage.
 
 ## The search's last failures
 
@@ -78,8 +81,8 @@ Five seeds of `mpdgram search --operators` still lost datagrams in a move, each 
 | --- | --- | --- |
 | 300740 | A relayed command had 20 ms of slack. A long message built 16 ms of queue by the estimate, of which 6 ms were the new connection's initial jitter, and the link was 15% slower than estimated | Such a message now takes at most a third of the slack of recent short-lived datagrams. Beside 256 KiB messages, control with 10 ms of slack went from 78% on time to over 99% |
 | 3101412 | Not the move. A burst came 122 ms after the previous one, on two paths 28 ms apart. The reorder buffer took it for an interrupted stream, and waited only 26 ms | That limit now applies only after 75 ms of deliveries without a pause of 75 ms |
-| 401440 | Both gateways sent an 81 kB message at once over the robot's one link. An arrival spacing of 12 ms, probably the old connection's packets, fell into the new one's first train. It estimated 4.4 Mbit/s instead of 22, and refused one datagram as `would_block` | Not fixed. The two connections would have to share one model of the link |
-| 3104894 | The scenario selects `ccid2`, whose slow start on the new connection refused 2 Mbit/s of traffic for some round trips | Not fixed: RFC 4341 prescribes the initial window |
+| 401440 | Both gateways sent an 81 kB message at once over the robot's one link. An arrival spacing of 12 ms, probably the old connection's packets, fell into the new one's first train. It estimated 4.4 Mbit/s instead of 22, and refused one datagram as `would_block` | Fixed by [inheritance](#inheriting-the-paths) |
+| 3104894 | The scenario selects `ccid2`, whose slow start on the new connection refused 2 Mbit/s of traffic for some round trips | Fixed by [inheritance](#inheriting-the-paths) of the window |
 | 3107072 | An operator's 159 kB message was still on its second leg through the old gateway when a later command through the new one was due | Fixed by [a barrier](#a-barrier-before-the-operator-switches) |
 
 The first two changes together left the regression scenarios as they were, but for the sixth digit of one ratio.
@@ -114,16 +117,59 @@ took the old route, and was still on it when the wait ended.
 The barrier is 43183e1. At that commit, the new seeds 4,100,000 to 4,101,999 had no failure. At the earlier rate of 1 in 2,000, a run
 of that size is clean about one time in three, so the table above is the better evidence.
 
-## What a move can still lose
+## One invariant
 
-**A long message from a gateway's application.** That application switches at the new gateway's `Connected`, and knows
-nothing of the old gateway's queue. Suppose that it offers a message just before, and a command just after. If the message takes longer than the
-command can wait, the order of epochs allows only one of them to arrive. No choice of the moment by the robot helps, because
-the offer may come while the robot's notice is in flight. With 200 kB every 500 ms at 8 Mbit/s, 5 of 20 drains lost the message.
-The remedy changes the contract: the application would switch on an event of the *old* gateway, raised when its queue is empty.
+Two kinds of loss remained at 0c16164, both because a move began without regard to the old connection.
 
-**Traffic on a new connection whose link is not yet measured.** This is seed 401440, the last column above, and 6 more of those
-20 drains, which lost commands. The new gateway starts from a train of a few packets, which jitter or the old connection's packets distort. Only
-401440 was traced to the estimate; the others are attributed by their time and connection. The old gateway has a
-good estimate at that moment. It could report each path's rate to the robot, which would pass it on when it activates
-the new connection, as the prior of that path's `LinkMeter`. Not built.
+**A long message from a gateway's application.** That application switches at the new gateway's `Connected`. If it offers a message
+just before and a command just after, the order of epochs lets only one arrive. With 200 kB every 500 ms at 8 Mbit/s, 14 of 40 drains lost something.
+
+No protocol can deliver both for every timing. Whatever the old gateway reports reaches the application two trips later, through the robot
+and the new gateway, and the message may be offered in between.
+
+| Option | Result |
+| --- | --- |
+| The application switches on a new event of the old gateway | Not built. Lossless, but only for applications that change, and they need a second rule for an old gateway that crashes. A UDP application gets no event |
+| Deliver the message in the new epoch | Not built. Its sequence number and outcome belong to the old connection's logs |
+| **The robot asks first. The gateway permits the move when its queue is short, and keeps it short** | Nothing accepted is lost. For one round trip a long message is refused, and can be sent again |
+
+The invariant is that a direction switches only while its old queue drains within the shortest lifetime in use. The gateway also
+withholds the permission just before a periodic source's next message, so such a source is never refused.
+
+| 200 kB at 8 Mbit/s | Drains | Before: lost | Now: lost | Now: one message refused |
+| --- | --- | --- | --- | --- |
+| Every 500 ms | 40 | 14 | 0 | 0 |
+| At random times, 1.5 per second | 200 | 43, and 3 refused | 0 | 18 |
+
+- The first budget was the whole time that a command can wait. Commands pass the message, so it finished too late. The budget is now half.
+- At first, one overdue report on the old connection started the move without the permission. On a full link with jitter that is no sign of a failure.
+- The preparation made the standby's announcement last a round trip, and an operator of a robot with sparse traffic took it for a failover. Only a failover is announced now.
+
+The barrier's time limit went too. A batch that outlives the long ones on the old link takes the new link at once, so no later message can
+prolong the barrier, and the new gateway withholds the lease requests that had forced the limit. The robot then rejected such a message,
+because it compared command numbers across channels. It now compares them per channel.
+
+## Inheriting the paths
+
+The permission carries what the old gateway knows of each path, and the robot passes it on. Its own direction uses the same summary.
+
+| Inherited | Without it |
+| --- | --- |
+| Link rate, its weight, throughput | Seed 401440. The first message ran at an assumed 24 Mbit/s, or at the rate of one distorted train |
+| Jitter | The initial 2 ms count as a train's stretch. Within 0.4 s the inherited 9.1 Mbit/s had become 13.1, and 5.0 had become 6.3 |
+| A congested limit | 40 robots offer twice their backhaul, and a gateway drains. In the next 3 s, control was 88.3 to 99.8% on time over three seeds, and its 99th percentile 124 ms. Now 100% and 64 to 66 ms, against 56 to 63 ms without a drain |
+| A policer | 10 robots behind policers of 1 Mbit/s: 200 to 330 more datagrams were sent and lost than without a drain. Now none |
+| The window of CCID 2 | Seed 3104894 |
+
+A failover inherits nothing, because a failing gateway causes delays that look like congestion. An operator's link to the next gateway
+inherits nothing either. It is measured by the first message, under the small queue budget.
+
+## The search on slow links
+
+Rolling restarts now draw links from 4 Mbit/s, a rate for the operator's link, and messages in the uplink. The first 400 had 3 failures, and most were
+no loss of a move: the same scenario without drains lost datagrams too, [beside messages](channel-order-and-long-messages.md#on-a-relays-legs).
+Some of the draws were infeasible, such as two legs of 70 ms RTT at 4 Mbit/s, and the checker attributes a rare miss near a move to the move. So slow
+legs and those with uplink messages are now drawn shorter. The earlier range remains: 35 ms on both legs from 20 Mbit/s.
+
+Simulated robots used to have a membership only in scenarios with gateway lists. Giving it to all once showed a silent reset in seed 138. That was the
+checker's error: a gateway limited to 55 packets per second spent 1.9 s on one burst of messages, and reported the timeout as soon as it ran again. Such a stall now counts like a pause.
