@@ -188,6 +188,8 @@ TEST_F(RelayTest, ForwardsNoRequestWhileCommandsUsePreviousGateway) {
   LeaseRequest request = make_acquisition();
   request.action = LeaseAction::renew;
   receive_message(kAlice, request);
+  handle_event({kRobot, 2, Connected{}});
+  receive_message(kAlice, request);
   EXPECT_THAT(robot_side.sent, IsEmpty());
   LeaseStatus status = kGrantToAlice;
   status.previous_epoch = 1;
