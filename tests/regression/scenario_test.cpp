@@ -131,7 +131,8 @@ TEST(ExtraPathTest, SecondPathThroughSameBottleneckDoesNoHarm) {
 void expect_orderly_overload(const Report& report) {
   EXPECT_GE(report.get_on_time_ratio("control"), 0.975);
   EXPECT_GE(report.get_on_time_ratio("control"), report.get_on_time_ratio("sensor") - 0.005);
-  EXPECT_GT(report.get_on_time_ratio("sensor"), report.get_on_time_ratio("video"));
+  // If no video has to yield, the links' random losses decide which flow is ahead.
+  EXPECT_GT(report.get_on_time_ratio("sensor"), std::min(report.get_on_time_ratio("video"), 0.995));
   EXPECT_GE(report.get_number("/traffic/video/complete_burst_ratio"),
             0.9 * report.get_on_time_ratio("video"));
   EXPECT_GE(report.get_number("/sent_on_time_ratio"), 0.95);
