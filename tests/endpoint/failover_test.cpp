@@ -346,7 +346,7 @@ class DistantRobotTest : public testing::Test {
       const auto robot = static_cast<PeerId>(index);
       EXPECT_LE(fleet.robots[index].offered_count - fleet.gateways[0].count_deliveries(robot) -
                     fleet.gateways[1].count_deliveries(robot),
-                45U);
+                40U);  // Jitter adds up to 5.
       if (!fleet.robots[index].get_reset_reasons().empty()) {
         EXPECT_LE((find_resumption_time(fleet, index) - fault_time) / 1ms, 280);
       }
@@ -356,7 +356,7 @@ class DistantRobotTest : public testing::Test {
   TestFleet fleet{{.robot_count = 8, .gateway_count = 2, .path_delays = {42500us}}};
 };
 
-TEST_F(DistantRobotTest, CrashCostsAtMost45Datagrams) { expect_fast_failover(); }
+TEST_F(DistantRobotTest, CrashCostsAtMost40Datagrams) { expect_fast_failover(); }
 
 TEST_F(DistantRobotTest, LossOfHandshakeAckCostsNoFurtherDatagram) {
   std::set<ConnectionId> ids;
@@ -367,6 +367,15 @@ TEST_F(DistantRobotTest, LossOfHandshakeAckCostsNoFurtherDatagram) {
   };
   expect_fast_failover();
   EXPECT_THAT(ids, testing::Not(IsEmpty()));
+}
+
+TEST_F(DistantRobotTest, LossOfFirstRequestCostsNoRoundTrip) {
+  std::set<ConnectionId> ids;
+  fleet.filter = [&](const TestPacket& packet) {
+    return !packet.has_type(wire::PacketType::request) ||
+           !ids.insert(packet.parse().header.connection_id).second;
+  };
+  expect_fast_failover();
 }
 
 TEST_F(DistantRobotTest, ModemThatBuffersThroughGapCausesNoMoveToNearerGateway) {
@@ -394,14 +403,16 @@ TEST_F(DistantRobotTest, ModemThatBuffersThroughGapCausesNoMoveToNearerGateway) 
   expect_no_reset(fleet);
 }
 
-TEST_F(DistantRobotTest, NatRebindingCausesNoMove) {
+TEST_F(DistantRobotTest, NatRebindingCausesNoMoveEvenIfFirstChallengesAreLost) {
+  const TimePoint loss_end_time = fleet.get_time() + 70ms;
   const std::uint16_t old_port = get_robot_address(0, 0).port;
   fleet.filter = [&](TestPacket& packet) {
     if (packet.is_uplink()) {
       ++packet.source.port;
       return true;
     }
-    return std::exchange(packet.destination.port, old_port) != old_port;
+    return std::exchange(packet.destination.port, old_port) != old_port &&
+           fleet.get_time() >= loss_end_time;
   };
   fleet.run_for(2s);
   expect_no_reset(fleet);

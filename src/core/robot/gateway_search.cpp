@@ -16,8 +16,9 @@ constexpr Duration kSilentCandidateDelay = 200ms;
 constexpr Duration kBusyCandidateDelay = 1s;
 /// The members have this long to answer before the first fallback is contacted.
 constexpr Duration kFallbackDelay = 2 * kSilentCandidateDelay;
-/// A failover has no time to wait for a lost Request, and repeats the first one after this time.
-constexpr Duration kFailoverRepeatDelay = 20ms;
+/// A failover has no time to wait for a lost Request, and repeats the first one after this time,
+/// which leaves enough of an early train of probes.
+constexpr Duration kFailoverRepeatDelay = 10ms;
 /// The robot count in a migration offer is soon outdated, and too many robots would then follow
 /// theirs. It is therefore sent to each gateway once, and to none after this time.
 constexpr Duration kMaxMigrationOfferAge = 500ms;
