@@ -75,6 +75,10 @@ class alignas(kCacheLineSize) Shard final : public NetworkShard {
     }
   }
 
+  void change_source_port(TimePoint now, std::uint32_t robot, std::uint8_t path) override {
+    model_.get_nat({.robot = robot, .path = path}).add_mapping(now);
+  }
+
   TimePoint get_next_arrival_time() override { return arrivals_.get_next_time(); }
 
   Packet* poll_arrival(TimePoint now) override {

@@ -29,6 +29,8 @@ class NetworkShard {
   virtual void send(TimePoint now, const Flow& flow, std::span<const std::byte> bytes) = 0;
   /// Discards the NAT mappings of `robot`, an endpoint of this shard, as new sockets do.
   virtual void reset_mappings(std::uint32_t robot) = 0;
+  /// Gives `path` of `robot` a new source port. Packets to the previous one still arrive.
+  virtual void change_source_port(TimePoint now, std::uint32_t robot, std::uint8_t path) = 0;
 
   /// Returns the time of the next known arrival at this shard, or kNever. All arrivals of a window
   /// are known when it starts, so send does not change the result. A NAT may yet drop the packet.

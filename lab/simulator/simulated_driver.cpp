@@ -33,6 +33,12 @@ void SimulatedDriver::process() {
   if (core_.get_next_timeout() <= now) {
     core_.handle_timeout(now);
   }
+  if (robot_ != nullptr) {
+    for (const PathId path : robot_->take_throttled_paths(now)) {
+      shard_.network.change_source_port(TimePoint{shard_.now}, process_.index,
+                                        static_cast<std::uint8_t>(path));
+    }
+  }
   flush();
 }
 

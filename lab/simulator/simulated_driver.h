@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/ring_queue.h"
-#include "core/endpoint/endpoint_core.h"
+#include "core/robot/robot_core.h"
 #include "lab/application/keyed_draw.h"
 #include "lab/application/test_application.h"
 #include "lab/emulation/virtual_network.h"
@@ -33,10 +33,11 @@ struct ShardContext final : application::TrueClock {
 /// Connects one core to the virtual network, and to a simulated clock, disk and processor.
 class SimulatedDriver final : public driver::Driver {
  public:
-  /// The referenced objects must outlive the driver.
+  /// The referenced objects must outlive the driver. `robot` is `core`, or null for a gateway.
   SimulatedDriver(history::ProcessId process, const SimulatedClock& clock,
-                  endpoint::EndpointCore& core, SimulatedDisk& disk, ShardContext& shard)
-      : process_(process), clock_(clock), core_(core), disk_(disk), shard_(shard) {
+                  endpoint::EndpointCore& core, robot::RobotCore* robot, SimulatedDisk& disk,
+                  ShardContext& shard)
+      : process_(process), clock_(clock), core_(core), robot_(robot), disk_(disk), shard_(shard) {
     update_wall_clock();
   }
 
@@ -75,6 +76,7 @@ class SimulatedDriver final : public driver::Driver {
   history::ProcessId process_;
   SimulatedClock clock_;
   endpoint::EndpointCore& core_;
+  robot::RobotCore* robot_;
   SimulatedDisk& disk_;
   ShardContext& shard_;
   bool is_connected_ = true;

@@ -219,8 +219,8 @@ std::unique_ptr<driver::Driver> SimulatedWorker::make_driver(const WorkerEnviron
           ? history::ProcessId{history::ProcessRole::robot,
                                environment.fleet.get_client(id_, environment.worker_index)}
           : id_;
-  auto driver = std::make_unique<SimulatedDriver>(network_id, clock, *core_, environment.disk,
-                                                  environment.shard);
+  auto driver = std::make_unique<SimulatedDriver>(network_id, clock, *core_, robot_core_,
+                                                  environment.disk, environment.shard);
   driver_ = driver.get();
   return driver;
 }

@@ -116,7 +116,7 @@ class SimulatedWorker {
   SeededRandomSource random_;
   std::unique_ptr<endpoint::EndpointCore> core_;
   gateway::GatewayCore* gateway_core_ = nullptr;
-  const robot::RobotCore* robot_core_ = nullptr;
+  robot::RobotCore* robot_core_ = nullptr;
   std::optional<paths::PathRegistry> paths_;
   SimulatedDriver* driver_ = nullptr;  ///< Owned by `endpoint_`.
   std::unique_ptr<Endpoint> endpoint_;
