@@ -15,17 +15,18 @@ void Connection::prefetch_own_state(const wire::PacketHeader& header) const {
   prefetch_members(last_receive_time_, state_.config.transfer);
   state_.transfer.prefetch_own_state(header.type == PacketType::data);
   prefetch_object(state_.paths);
-  prefetch_object(state_.peer_phase);
+  prefetch_members(state_.move_intent, state_.peer_downlink_phase);
 }
 
 void Connection::prefetch_linked_state(const wire::PacketHeader& header) const {
-  const bool is_for_data = header.type == PacketType::data;
-  if (const Path* path = state_.paths.get_path(header.source_port % kMaxSubflows)) {
+  const PathSlot slot = header.source_port % kMaxSubflows;
+  if (const Path* path = state_.paths.get_path(slot)) {
     prefetch_members(path->receive_key, path->routes);
     path->machine.prefetch_state();
     prefetch_members(path->last_receive_time, path->is_in_service);
   }
-  state_.transfer.prefetch_linked_state(is_for_data);
+  state_.transfer.prefetch_linked_state(header.type == PacketType::data ? std::optional{slot}
+                                                                        : std::nullopt);
 }
 
 void Connection::prefetch_send_state() const {

@@ -198,7 +198,7 @@ void SessionTable::handle_timeout(TimePoint now) {
     Entry& entry = *timers_.top().entry;
     prefetch_object(entry);
     set_timer(entry, kNever);
-    entry.session.get_connection().get_transfer().prefetch_linked_state(/*is_for_data=*/false);
+    entry.session.get_connection().get_transfer().prefetch_linked_state(std::nullopt);
     entry.session.get_connection().handle_timeout(now);
     schedule_entry(now, entry);
   }
