@@ -27,6 +27,7 @@ class PathModelTest : public testing::Test {
         arrival = std::max(arrival,
                            to_peer_time(departure, delay + scale_duration(jitter, jitter_share)));
         model.add_sample(now, packet, arrival, jitter / 4);
+        shaper = model.get_shaper() ? model.get_shaper() : shaper;
       }
     }
   }
@@ -42,6 +43,7 @@ class PathModelTest : public testing::Test {
   PacketNumber next_number = 0;
   std::minstd_rand random{1};
   PathModel model;
+  std::optional<TokenBucket> shaper;
 };
 
 TEST_F(PathModelTest, TrainsRevealLinkRateWhichOutlastsIdlePeriod) {
@@ -50,14 +52,16 @@ TEST_F(PathModelTest, TrainsRevealLinkRateWhichOutlastsIdlePeriod) {
   EXPECT_NEAR(model.get_capacity(now + 10s), rate, 0.05 * rate);
 }
 
-TEST_F(PathModelTest, SourceRateStaysAtShaperRateWhileBucketRefills) {
+TEST_F(PathModelTest, MeasuresShaperThatBecomesEmptyRepeatedly) {
   rate = 100e3;
   burst_size = 16e3;
   jitter = 2ms;
-  for (int cycle = 0; cycle < 2; ++cycle) {
+  for (int cycle = 0; cycle < 3; ++cycle) {
     send_trains(20, 4, 30ms);
     send_trains(100, 2, 30ms);
   }
+  EXPECT_NEAR(shaper.value().rate, rate, 0.05 * rate);
+  EXPECT_NEAR(shaper.value().depth, burst_size, 0.15 * burst_size);
   for (int second = 0; second < 30; ++second) {
     send_trains(33, 2, 30ms);
     ASSERT_NEAR(model.get_source_rate(now), rate, 0.05 * rate) << second;
@@ -66,12 +70,15 @@ TEST_F(PathModelTest, SourceRateStaysAtShaperRateWhileBucketRefills) {
   EXPECT_GT(model.get_source_rate(now), 2 * rate);
 }
 
-TEST_F(PathModelTest, SlowPeriodOfLinkIsNoShaper) {
-  rate = 100e3;
-  send_trains(30, 8, 100ms);
-  rate = 1e6;
-  send_trains(100, 8, 30ms);
-  EXPECT_GT(model.get_source_rate(now), 300e3);
+TEST_F(PathModelTest, ConstantOrVaryingLinkIsNoShaper) {
+  for (const double slow_rate : {100e3, 100e3, 150e3, 80e3, 120e3, 60e3, 100e3}) {
+    rate = slow_rate;
+    send_trains(10, 8, 200ms);
+    rate = 1e6;
+    send_trains(10, 30, 100ms);
+  }
+  send_trains(50, 100, 200ms);
+  EXPECT_FALSE(shaper);
 }
 
 TEST_F(PathModelTest, JitterIsNotMistakenForSlowLink) {

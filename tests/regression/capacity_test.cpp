@@ -55,6 +55,14 @@ TEST(CapacityTest, OverloadOfPolicerLeavesNoQueueInSender) {
   EXPECT_LE(report.get_number("/latency_ms/p99"), 40);
 }
 
+TEST(CapacityTest, LargeFramesAreNotLateBehindShapers) {
+  const Report report = simulate_load("priority = 'low', rate_pps = 630, burst = 63", R"(
+    warmup_s = 5
+    path = [{name = "a", delay_ms = 29, rate_mbps = 3.8, queue_ms = 1500, shaper_burst_bytes = 50000},
+            {name = "b", delay_ms = 35, rate_mbps = 2.1, queue_ms = 1500, shaper_burst_bytes = 50000}])");
+  expect_back_pressure(report, 555.0 / 630);
+}
+
 TEST(CapacityTest, BurstLossIsNoPolicer) {
   const Report report = simulate_load("priority = 'low', rate_pps = 330, burst = 11", R"(
     path = [{name = "a", delay_ms = 15, rate_mbps = 25, loss_percent = 5, loss_burst = 6}])");

@@ -41,15 +41,19 @@ bool PolicerModel::add_resolution(TimePoint now, const estimation::SentPacket& p
     history_.push_back({.seconds = static_cast<float>(to_seconds(interval)), .is_lost = is_lost});
   }
   history_.back().size += packet.size;
-  if (!is_lost) {
-    return countdown_ > 0 && --countdown_ == 0 && measure_bucket(now, send_rate);
-  }
-  if (packet.send_time > reset_time_) {
+  recent_losses_ -= recent_losses_ / kHistoryLength;
+  min_recent_losses_ -= min_recent_losses_ / (8 * kHistoryLength);
+  if (is_lost && packet.send_time > reset_time_) {
     ++new_loss_count_;
+    ++recent_losses_;
     // The next few deliveries exceed the level of a loss that was random.
-    countdown_ = countdown_ > 0 ? countdown_ : 3;
+    countdown_ = countdown_ == 0 && recent_losses_ > min_recent_losses_ ? 3 : countdown_;
   }
-  return false;
+  if (is_lost || countdown_ == 0 || --countdown_ > 0) {
+    return false;
+  }
+  min_recent_losses_ = now - token_time_ < kOverloadTime ? 0 : 1.2 * recent_losses_ + 1;
+  return measure_bucket(now, send_rate);
 }
 
 bool PolicerModel::measure_bucket(TimePoint now, double send_rate) {
@@ -57,8 +61,9 @@ bool PolicerModel::measure_bucket(TimePoint now, double send_rate) {
   const double weak_evidence = 0.45 * kMinEvidence;
   Fit fit = find_fit(kMinRate, max_rate, {.evidence = kMinEvidence});
   if (fit.new_evidence < weak_evidence) {
-    if (bucket_.rate_error > 0 && bucket_.rate_error < 0.03 &&
-        find_fit(0.98 * bucket_.rate, 1.02 * bucket_.rate, {}).new_evidence > weak_evidence) {
+    if (bucket_.rate > 0 && bucket_.rate_error < 0.03 &&
+        find_fit(0.98 * bucket_.rate, 1.02 * bucket_.rate, {.evidence = weak_evidence})
+                .new_evidence > weak_evidence) {
       // A loss below the measured rate shows that it was too high.
       set_bucket(now,
                  {std::min(bucket_.rate, 0.99 * rate_), bucket_.depth, bucket_.rate_error / 2});
@@ -66,8 +71,9 @@ bool PolicerModel::measure_bucket(TimePoint now, double send_rate) {
     }
     // A keyframe was truncated. To wait for the next one would cost more than an error does.
     const double min_rate = 1.5 * std::max(send_rate, kMinRate);
-    fit = find_fit(min_rate, max_rate, replay_history(min_rate, min_rate));
-    if (fit.new_evidence < weak_evidence || fit.run_length < 3) {
+    fit = replay_history(min_rate, min_rate);
+    if (fit.run_length < 3 ||
+        (fit = find_fit(min_rate, max_rate, fit)).new_evidence < weak_evidence) {
       return false;
     }
   }
@@ -151,7 +157,7 @@ void PolicerModel::set_bucket(TimePoint now, Bucket bucket) {
              std::max(bucket.rate_error, kMinRateError)};
   reset_time_ = token_time_ = now;
   new_loss_count_ = 0;
-  tokens_ = age_ = 0;
+  tokens_ = age_ = recent_losses_ = min_recent_losses_ = 0;
   rate_ = (1 - kMinRateError) * bucket_.rate;
 }
 

@@ -3,6 +3,7 @@
 #include "base/ring_queue.h"
 #include "core/path/congestion/send_limit.h"
 #include "core/path/estimation/sent_packets.h"
+#include "core/path/estimation/shaper_meter.h"
 
 namespace mpdgram::congestion {
 
@@ -13,12 +14,7 @@ namespace mpdgram::congestion {
 /// it. The model takes the rate at which that explains the most losses.
 class PolicerModel {
  public:
-  struct Bucket {
-    double rate = 0;  ///< In bytes per second.
-    double depth = 0;
-    /// The share by which the true rate may be higher.
-    double rate_error = 0;
-  };
+  using Bucket = estimation::TokenBucket;
 
   /// Takes packets in sending order. `send_rate` is the subflow's. Losses around a packet that
   /// `has_queue` are ignored. Returns true if the losses have measured a bucket.
@@ -62,6 +58,9 @@ class PolicerModel {
   /// Losses are new if they were sent after the latest measurement or queue.
   TimePoint reset_time_ = kDistantPast;
   int new_loss_count_ = 0;
+  /// A measurement is costly, so without a bucket it needs more recent losses than the last.
+  double recent_losses_ = 0;
+  double min_recent_losses_ = 0;
   /// The deliveries until the next measurement, or 0 if none is due.
   int countdown_ = 0;
   Bucket bucket_;

@@ -42,7 +42,7 @@ bool PathModel::add_sample(TimePoint now, const SentPacket& packet, PeerTime arr
       .jitter = std::min(reverse_jitter, error_.get_deviation()),
       .is_shared = is_shared};
   const bool has_queued = link_.add_sample(sample);
-  shaper_.add_sample(sample);
+  shaper_bucket_ = shaper_.add_sample(sample);
   if (packet.expected_arrival != kDistantPeerPast && !has_queued) {
     // The chain itself follows a delay step, so the error statistics must not follow it as well.
     error_.add_sample(std::clamp(arrival_time - packet.expected_arrival,

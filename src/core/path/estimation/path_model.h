@@ -43,6 +43,8 @@ class PathModel {
   /// bytes per second.
   [[nodiscard]] double get_capacity(TimePoint now) const;
   [[nodiscard]] double get_source_rate(TimePoint now) const;
+  /// Returns the shaper that the latest sample has measured, if any.
+  [[nodiscard]] const std::optional<TokenBucket>& get_shaper() const { return shaper_bucket_; }
   [[nodiscard]] const LinkMeter& get_link() const { return link_; }
   /// Returns false until a train of large packets has arrived, and again long after the last one.
   [[nodiscard]] bool is_measured(TimePoint now) const { return now - link_.get_test_time() < 1min; }
@@ -70,6 +72,7 @@ class PathModel {
 
   LinkMeter link_;
   ShaperMeter shaper_;
+  std::optional<TokenBucket> shaper_bucket_;
   RateMeter throughput_{500ms};
   RateMeter recent_throughput_{100ms};
   /// The latest packet that arrived.

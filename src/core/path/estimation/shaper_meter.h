@@ -1,11 +1,19 @@
 #pragma once
 
 #include <cmath>
+#include <optional>
 #include <utility>
 
 #include "core/path/estimation/link_meter.h"
 
 namespace mpdgram::estimation {
+
+struct TokenBucket {
+  double rate = 0;  ///< In bytes per second.
+  double depth = 0;
+  /// The share by which the true rate may be higher.
+  double rate_error = 0;
+};
 
 /// Measures a token bucket that delays its excess, such as Linux's tbf.
 ///
@@ -13,45 +21,61 @@ namespace mpdgram::estimation {
 /// same rate each time, and a link of constant rate passes no faster bursts in between.
 class ShaperMeter {
  public:
-  void add_sample(const LinkMeter::Sample& sample) {
+  /// Returns the bucket if it has become empty again.
+  [[nodiscard]] std::optional<TokenBucket> add_sample(const LinkMeter::Sample& sample) {
     const double spacing = std::max(to_seconds(sample.arrival_spacing), 0.0);
     const Duration noise = 4 * sample.jitter;
     level_ = std::max(level_ - rate_ * spacing, 0.0) + sample.size;
-    has_burst_ = has_burst_ || level_ > 3 * sample.size + rate_ * to_seconds(20ms + noise);
+    burst_size_ = std::max(burst_size_, level_ - rate_ * to_seconds(noise));
     // Two packets that were sent together show the rate if the first one had to wait.
     if (std::exchange(queue_delay_, sample.queue_delay) < 5ms + noise || !sample.is_consecutive ||
         sample.send_spacing > 1ms) {
-      return;
+      return std::nullopt;
     }
     bytes_ += sample.size;
-    if ((seconds_ += spacing) > to_seconds(30ms + 10 * noise)) {
-      const double rate = std::exchange(bytes_, 0) / std::exchange(seconds_, 0);
-      const bool agrees = std::abs(rate - rate_) < 0.1 * rate_;
-      is_shaper_ = (std::exchange(has_burst_, false) || is_shaper_) && agrees;
-      rate_ = agrees ? std::lerp(rate_, rate, 0.25) : rate;
-      level_ = 0;
-      measurement_time_ = sample.time;
+    if ((seconds_ += spacing) < to_seconds(30ms + 10 * noise)) {
+      return std::nullopt;
     }
+    const double rate = std::exchange(bytes_, 0) / std::exchange(seconds_, 0);
+    const double burst_size = std::exchange(burst_size_, 0);
+    level_ = 0;
+    if (std::abs(rate - rate_) > 0.1 * rate_) {
+      if ((burst_count_ /= 2) == 0) {
+        rate_ = rate;
+        depth_ = 0;
+      }
+      return std::nullopt;
+    }
+    rate_ = std::lerp(rate_, rate, 0.25);
+    depth_ = std::max(depth_, burst_size);
+    measurement_time_ = sample.time;
+    if (burst_size < 3 * sample.size + rate_ * to_seconds(20ms) || ++burst_count_ < 2) {
+      return std::nullopt;
+    }
+    burst_count_ = std::min(burst_count_, 6);
+    return TokenBucket{rate_, depth_, 0.32 / (1 << burst_count_)};
   }
 
-  /// Returns the lesser of `rate` and the shaper's bytes per second. Those double in a minute
+  /// Returns the lesser of `rate` and that of a likely shaper. The latter doubles in a minute
   /// without a measurement, so that a source finds the shaper's removal.
   [[nodiscard]] double limit_rate(TimePoint now, double rate) const {
     const double age = divide_durations(now - measurement_time_, 1min);
-    return is_shaper_ ? std::min(rate, rate_ * (1 + std::pow(age, 8))) : rate;
+    return burst_count_ > 0 ? std::min(rate, rate_ * (1 + std::pow(age, 8))) : rate;
   }
 
  private:
-  double rate_ = 0;
   TimePoint measurement_time_ = kDistantPast;
-  bool is_shaper_ = false;
+  double rate_ = 0;
+  double depth_ = 0;
+  /// The measurements that followed a burst and agreed with `rate_`. Each other one halves it.
+  int burst_count_ = 0;
   /// The next measurement so far.
   double bytes_ = 0;
   double seconds_ = 0;
   Duration queue_delay_{};  ///< Of the previous packet.
-  /// The bytes that have arrived ahead of `rate_`, and whether they were more than jitter explains.
+  /// The bytes that have arrived ahead of `rate_`, and their maximum less what jitter explains.
   double level_ = 0;
-  bool has_burst_ = false;
+  double burst_size_ = 0;
 };
 
 }  // namespace mpdgram::estimation
