@@ -15,6 +15,9 @@ namespace {
 /// The limits of the back-pressure guarantee.
 constexpr double kMaxWastedRatio = 0.02;
 constexpr double kMinGoodputRatio = 0.9;
+/// Random loss alone breaks up to 13% of the largest frames. Goodput need not exceed this share of
+/// what it leaves.
+constexpr double kMaxIntactGoodputRatio = 0.94;
 
 class CapacityScenarioWriter : ScenarioWriter {
  public:
@@ -55,10 +58,12 @@ class CapacityScenarioWriter : ScenarioWriter {
     write_path_name("name", path);
     write_number("delay_ms", draw_count(8, 25));
     write_number("jitter_ms", draw_count(0, 5));
-    write_number("loss_percent", draw_element({0.0, 0.1, 0.2}));
+    const double loss_percent = draw_element({0.0, 0.1, 0.2});
+    write_number("loss_percent", loss_percent);
     write_number("queue_ms", draw_magnitude(150, 1500));
     const double rate_mbps = draw_magnitude(1.5, 6);
     capacity_pps_ += rate_mbps / kPacketMegabits;
+    lost_pps_ += rate_mbps / kPacketMegabits * loss_percent / 100;
     if (kind_ == Kind::policers) {
       write_number("policer_mbps", rate_mbps);
       write_number("policer_burst_bytes", draw_magnitude(30'000, 100'000));
@@ -77,8 +82,10 @@ class CapacityScenarioWriter : ScenarioWriter {
   double write_frames(std::string_view priority, double capacity_pps) {
     const double load = draw_magnitude(1.05, 2.5);
     write_flow("data", priority, load * capacity_pps);
-    write_number("burst", draw_count(1, kFittingBatchSeconds * capacity_pps));
-    return 1 / load;
+    const double frame_size = draw_count(1, kFittingBatchSeconds * capacity_pps);
+    write_number("burst", frame_size);
+    const double intact_ratio = std::pow(1 - (lost_pps_ / capacity_pps_), frame_size);
+    return std::min(intact_ratio * kMaxIntactGoodputRatio / kMinGoodputRatio, 1.0) / load;
   }
 
   /// Writes a light flow, and batches that either all fit or are all too large.
@@ -96,6 +103,7 @@ class CapacityScenarioWriter : ScenarioWriter {
 
   Kind kind_ = draw_element({Kind::overload, Kind::large_batches, Kind::policers});
   double capacity_pps_ = 0;
+  double lost_pps_ = 0;  ///< By random loss, at that rate.
 };
 
 }  // namespace
