@@ -42,9 +42,8 @@ class LossTrendTest : public testing::Test {
 TEST_F(LossTrendTest, RoundStartsOnlyAtLoss) {
   EXPECT_FALSE(complete_round([](int) { return false; }));
   EXPECT_FALSE(trend.add_resolution(true));
-  EXPECT_EQ(trend.get_loss_count(), 1);
   EXPECT_TRUE(complete_round([](int) { return false; }));
-  EXPECT_EQ(trend.get_loss_count(), 0);
+  EXPECT_FALSE(complete_round([](int) { return false; }));
 }
 
 TEST_F(LossTrendTest, PeriodicLossIsOngoing) {

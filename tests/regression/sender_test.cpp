@@ -116,14 +116,22 @@ TEST(LevelDelayTest, UploadThatFillsShortQueueCausesNoRefusal) {
 }
 
 TEST(SharedQueueTest, RobotsWithTwoPathsThroughOneCellGetEqualShares) {
-  const Report report = simulate_parts({kVideoTraffic, R"(
-    duration_s = 25
-    warmup_s = 10
+  constexpr std::string_view kScenario = R"(
+    duration_s = 20
+    warmup_s = 8
     robots = 16
+    traffic = [{name = "control", priority = "high", rate_pps = 25, size_bytes = 300},
+               {name = "sensor", rate_pps = 30},
+               {name = "video", priority = "low", rate_pps = 150, burst = 5}]
     bottleneck = [{name = "cell", rate_mbps = 18, queue_ms = 300}]
     path = [{name = "a", delay_ms = [15, 30], jitter_ms = 3, rate_mbps = 10, via = ["cell"]},
-            {name = "b", delay_ms = [15, 30], jitter_ms = 3, rate_mbps = 10, via = ["cell"]}])"});
-  EXPECT_GE(report.get_number("/jain_index"), 0.98);
+            {name = "b", delay_ms = [15, 30], jitter_ms = 3, rate_mbps = 10, via = ["cell"]}])";
+  constexpr int kSeedCount = 6;
+  double index_sum = 0;
+  for (int seed = 211; seed < 211 + kSeedCount; ++seed) {
+    index_sum += simulate_parts({kScenario}, seed).get_number("/jain_index");
+  }
+  EXPECT_GE(index_sum / kSeedCount, 0.98);
 }
 
 TEST(SharedQueueTest, FailoverOntoFullBackhaulKeepsControlOnTime) {

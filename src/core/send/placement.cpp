@@ -3,6 +3,7 @@
 namespace mpdgram::send {
 namespace {
 
+using congestion::kMinRise;
 using path::PathEstimate;
 
 /// The longest backlog that a packet of `low`, and of any other priority, joins.
@@ -14,8 +15,6 @@ constexpr Duration kMinLargeBatchQueueBudget = 2ms;
 /// A batch that waits for a reliable path still arrives this early, and a deferred one half as
 /// early.
 constexpr Duration kMinSlack = 20ms;
-/// A batch is deferred if the rise and the time by which feedback is overdue together exceed this.
-constexpr Duration kDeferralThreshold = 5ms;
 
 /// A large batch leaves two thirds of their slack to the datagrams that follow it on `path`, for
 /// errors of the estimate. A relayed command has spent half of its lifetime already.
@@ -53,14 +52,17 @@ Duration estimate_rise(const PathEstimate& path) {
 std::optional<Duration> compute_deferral(TimePoint now, const QueuedBatch& batch,
                                          const PathEstimates& estimates) {
   const PathEstimate& path = *std::ranges::min_element(estimates, {}, estimate_rise);
-  if (estimate_rise(path) <= kDeferralThreshold || path.backlog > 3 * kDeferralThreshold) {
+  if (estimate_rise(path) <= kMinRise || path.backlog > 3 * kMinRise) {
     return 0s;
   }
-  const Duration slack = batch.deadline - now - path.predicted_delay - kMinSlack / 2 -
+  // An urgent rise does not shorten the wait. By its end a stall is over, or overload is certain.
+  const congestion::DelayRise& rise = *path.limit.rise;
+  const Duration delay = path.predicted_delay - (rise.is_urgent ? rise.height : 0s);
+  const Duration slack = batch.deadline - now - delay - kMinSlack / 2 -
                          from_seconds(static_cast<double>(batch.remaining_bytes) / path.capacity);
   // Feedback that is overdue after a rise is its second increment.
-  if (path.limit.rise->is_sustained ||
-      (std::min(path.limit.rise->height, path.overdue_time) > kDeferralThreshold &&
+  if ((rise.is_sustained && rise.is_urgent) ||
+      (std::min(rise.height, path.overdue_time) > kMinRise &&
        path.predicted_delay + path.overdue_time > kDefaultLifetime - kMinSlack / 2)) {
     return slack > kDefaultLifetime ? std::optional{slack - kDefaultLifetime} : std::nullopt;
   }

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <bit>
 #include <cstdint>
 #include <optional>
 
@@ -29,8 +28,6 @@ class LossTrend {
   [[nodiscard]] std::optional<Round> add_resolution(bool is_lost);
   /// A path that `is_limited`, or just was, needs less loss for `overload`.
   [[nodiscard]] Classification classify_round(const Round& round, bool is_limited, bool has_queue);
-  /// Returns the losses of the current round so far.
-  [[nodiscard]] int get_loss_count() const { return std::popcount(losses_); }
 
  private:
   std::uint64_t losses_ = 0;  ///< One bit per packet of the round. The lowest is the latest.

@@ -12,6 +12,8 @@ inline constexpr Duration kMinQueueDelay = 8ms;
 inline constexpr Duration kTargetDelay = 22ms;
 /// A queue that will pass this threatens deadlines.
 inline constexpr Duration kOnsetDelay = 60ms;
+/// A rate stays within this factor of its mean, unless the traffic has moved or changed.
+inline constexpr double kHeadroom = 1.4;
 
 /// Recognizes in a subflow's cross delay that a shared queue has started to grow.
 class OnsetDetector {
@@ -25,16 +27,17 @@ class OnsetDetector {
     bool is_certain = false;
   };
 
-  /// See Controller::handle_delay.
-  void add_sample(const PathConditions& path, TimePoint send_time);
+  /// See Controller::handle_delay. The previous sample was sent `interval` earlier.
+  void add_sample(const PathConditions& path, TimePoint send_time, Duration interval);
   /// Takes the peer's finding that other subflows share this one's queue.
   void handle_shared_queue(TimePoint now);
 
   /// Returns the overload that the latest sample shows, if any.
   [[nodiscard]] std::optional<Onset> find_onset(const PathConditions& path) const;
   /// The same, but only for a steep rise, and whatever the path's history.
-  [[nodiscard]] std::optional<Onset> find_steep_rise(const PathConditions& path) const;
-  [[nodiscard]] const DelayRamp::Rise& get_rise() const { return rise_; }
+  [[nodiscard]] const std::optional<Onset>& get_steep_onset() const { return steep_onset_; }
+  [[nodiscard]] TimePoint get_rise_start() const { return rise_.start; }
+  [[nodiscard]] bool has_failed_over() const { return has_failed_over_; }
   /// See SendLimit::rise.
   [[nodiscard]] std::optional<DelayRise> get_warning(TimePoint now) const;
   /// Returns the queue delay that the latest samples have in common.
@@ -48,21 +51,18 @@ class OnsetDetector {
   DelayRamp steep_ramp_{200ms};
   DelayRamp slow_ramp_{1200ms};
   DelayRamp::Rise rise_;
+  std::optional<Onset> steep_onset_;
   Duration standing_delay_{};
-  bool is_own_queue_ = false;
   bool has_failed_over_ = false;
-  /// False while the round trip is so short that deferral alone keeps the deadlines.
   bool is_urgent_ = false;
-  int sample_count_ = 0;
-  TimePoint send_time_ = kDistantPast;
-  /// The subflow's mean share of the connection's traffic.
+  /// The subflow's mean share of the connection's traffic, and the bytes in flight at that share.
   double usual_share_ = 1;
   double usual_flight_ = 0;
   /// When the subflow last filled its own link, and when the queue of a rise last vanished.
   TimePoint full_link_time_ = kDistantPast;
   TimePoint spike_time_ = kDistantPast;
   bool has_risen_ = false;
-  /// When the peer last reported a shared queue, and when the queue was last long.
+  /// When the peer last reported a shared queue, and when it last did so repeatedly.
   TimePoint report_time_ = kDistantPast;
   TimePoint shared_queue_time_ = kDistantPast;
   TimePoint long_queue_time_ = kDistantPast;

@@ -12,12 +12,15 @@ inline constexpr double kUnlimited = std::numeric_limits<double>::infinity();
 inline constexpr double kSegmentSize = 1300;
 inline constexpr double kMinRate = 8 * kSegmentSize;
 
+/// A smaller rise of the delay, above the range of its jitter, is ignored.
+inline constexpr Duration kMinRise = 5ms;
+
 /// A rise of the cross delay that has not ended, and has not yet proved to be overload.
 struct DelayRise {
   Duration height{};
-  /// It has more than one increment, so it is neither a step nor a stall, and it threatens
-  /// deadlines.
+  /// It has more than one increment, so it is neither a step nor a stall.
   bool is_sustained = false;
+  bool is_urgent = false;  ///< It threatens deadlines.
 };
 
 /// What a congestion controller allows the packets of one priority.
