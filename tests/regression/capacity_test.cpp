@@ -63,6 +63,14 @@ TEST(CapacityTest, LargeFramesAreNotLateBehindShapers) {
   expect_back_pressure(report, 555.0 / 630);
 }
 
+TEST(CapacityTest, RefusalsEndSoonAfterSlowPolicerDoes) {
+  const Report report = simulate_load("priority = 'low', rate_pps = 200, burst = 4", R"(
+    warmup_s = 12
+    path = [{name = "a", delay_ms = 15, rate_mbps = 20}]
+    event = [{at_s = 1, until_s = 4, path = "a", policer_mbps = 0.6}])");
+  EXPECT_EQ(report.get_number("/refused"), 0);
+}
+
 TEST(CapacityTest, BurstLossIsNoPolicer) {
   const Report report = simulate_load("priority = 'low', rate_pps = 330, burst = 11", R"(
     path = [{name = "a", delay_ms = 15, rate_mbps = 25, loss_percent = 5, loss_burst = 6}])");

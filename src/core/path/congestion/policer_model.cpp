@@ -13,8 +13,6 @@ constexpr std::size_t kHistoryLength = 1024;
 constexpr double kMinEvidence = 10;
 /// The least error of a measured rate. The allowed rate starts lower by as much.
 constexpr double kMinRateError = 0.005;
-/// The allowed rate doubles in this many seconds even if the measurement was precise.
-constexpr double kDoublingSeconds = 20;
 /// The bucket is overloaded if it has not been full for this long.
 constexpr Duration kOverloadTime = 1500ms;
 
@@ -61,9 +59,11 @@ bool PolicerModel::measure_bucket(TimePoint now, double send_rate) {
   const double weak_evidence = 0.45 * kMinEvidence;
   Fit fit = find_fit(kMinRate, max_rate, {.evidence = kMinEvidence});
   if (fit.new_evidence < weak_evidence) {
+    // One loss confirms a bucket whose rate was exceeded.
+    const double min_evidence = rate_ > 1.01 * bucket_.rate ? 2 : weak_evidence;
     if (bucket_.rate > 0 && bucket_.rate_error < 0.03 &&
-        find_fit(0.98 * bucket_.rate, 1.02 * bucket_.rate, {.evidence = weak_evidence})
-                .new_evidence > weak_evidence) {
+        find_fit(0.98 * bucket_.rate, 1.02 * bucket_.rate, {.evidence = min_evidence})
+                .new_evidence > min_evidence) {
       // A loss below the measured rate shows that it was too high.
       set_bucket(now,
                  {std::min(bucket_.rate, 0.99 * rate_), bucket_.depth, bucket_.rate_error / 2});
@@ -170,7 +170,9 @@ void PolicerModel::handle_packet_sent(TimePoint now, double size) {
     age_ += size / bucket_.rate;
     // A rate that may be 16% too low grows by half each second, and a precise one hardly at all.
     const double growth = 20 * bucket_.rate_error * bucket_.rate_error * age_;
-    rate_ = bucket_.rate * (1 - kMinRateError + growth + std::pow(age_ / kDoublingSeconds, 8));
+    // Each test of the rate breaks a few frames, which are the larger the higher the rate is.
+    const double doubling_seconds = std::clamp(bucket_.rate / 16e3, 6.0, 20.0);
+    rate_ = bucket_.rate * (1 - kMinRateError + growth + std::pow(age_ / doubling_seconds, 8));
   }
   assert(tokens_ <= bucket_.depth && rate_ > 0);
 }

@@ -33,14 +33,16 @@ class ShaperMeter {
       return std::nullopt;
     }
     bytes_ += sample.size;
-    if ((seconds_ += spacing) < to_seconds(30ms + 10 * noise)) {
+    seconds_ += spacing;
+    if (seconds_ < to_seconds(40ms + 10 * noise)) {
       return std::nullopt;
     }
     const double rate = std::exchange(bytes_, 0) / std::exchange(seconds_, 0);
     const double burst_size = std::exchange(burst_size_, 0);
     level_ = 0;
     if (std::abs(rate - rate_) > 0.1 * rate_) {
-      if ((burst_count_ /= 2) == 0) {
+      burst_count_ = burst_count_ * 2 / 3;
+      if (burst_count_ == 0) {
         rate_ = rate;
         depth_ = 0;
       }
@@ -67,7 +69,7 @@ class ShaperMeter {
   TimePoint measurement_time_ = kDistantPast;
   double rate_ = 0;
   double depth_ = 0;
-  /// The measurements that followed a burst and agreed with `rate_`. Each other one halves it.
+  /// The measurements that followed a burst and agreed with `rate_`. Each other one lowers it.
   int burst_count_ = 0;
   /// The next measurement so far.
   double bytes_ = 0;
