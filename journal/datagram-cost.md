@@ -143,3 +143,11 @@ ran at the same time on one machine with 8 cores and 150 robots each, and swappe
 One robot at 5,000 datagrams/s has a warm cache, and was at 1.09 (1.04 to 1.13). Prefetching only after 400 µs without
 input gave 1.05 (1.02 to 1.09). **Missed:** on a faster machine the robot is still 7 to 15% above 449e8c0
 ([figures](../docs/measurements.md#cpu-time-beside-release-020)), and the gain of prefetching there was not measured by itself.
+
+## The gateway's cold cache
+
+At b9a9d56, four alternating runs put the gateway 2 to 14% above 449e8c0 on five of six interfaces, within overlapping ranges. Packet
+counts were equal, and user space was 12% higher in the profile. c64ff24 prefetches only the path on which a datagram arrives and the
+move intent, and runs no delay controller on a path that has carried no datagram. These were not measured singly: the time of the same
+AES code varied by 20% between runs. With both builds running at once on the same cores, the ratio to 449e8c0 was then 0.96 to 1.03
+for the library with 125 robots, 0.98 to 1.00 for UDP channels with 100, and 0.97 to 1.04 for one robot. A longer tick would gain more, for latency.

@@ -101,3 +101,66 @@ At a failover, handshakes and their sequels took half of the survivor's time. Th
 capacity, and the limits cost its own robots up to 95 datagrams. Now handshakes yield beyond a queue of 12 ms, a growing
 queue first only thins the feedback, and throttling waits for a queue of 50 ms while robots connect. With 400 robots,
 about what one core could carry on that machine, the survivor's robots still lost 22 to 101 each.
+
+## Five times the capacity, on real processes
+
+A daemon with one core served 400 robots, and at 2,000 lost both aims: 36,000 to 47,000 datagrams/s, and 86 to 99.7% of
+control. The limits did work. The robots sent only their 42,000 control and driven datagrams/s, and those filled the core.
+
+### The roofline
+
+From profiles and packet counts of 0c16164 with 2,000 connections, on a busy machine. Every access to a connection then
+misses the cache and the TLB, at about 0.25 µs each. The shares of user space are estimates from a flat profile.
+
+| Work | Kernel, µs | User space, µs | Per second | Cores |
+| --- | --- | --- | --- | --- |
+| Discarding a packet | 1.5 | 1.5 | 400,000 offered | 1.2 |
+| Serving a single datagram | 9 (1.5 to receive, 7.6 to forward) | 7 | 42,000 | 0.67 |
+| A feedback packet, with its timer | 11, with loopback's delivery | 9 | 12,000 | 0.24 |
+| Other timers and sweeps | | 3 and 0.4 | 10,000 to 40,000, and 56,000 | 0.05 to 0.14 |
+| A further datagram of a burst | About 5 | About 3 | | |
+
+So discarding cannot keep up, and single datagrams cannot exceed 62,000/s even without any feedback. The aim of 60,000/s
+needs less overhead and cheaper datagrams. Only the sender can make them cheaper, by sending them together.
+
+### Changes
+
+| Change | Gain by itself |
+| --- | --- |
+| No timer for a missing frame under a limit. It never sent anything there | With the next row, 22,000 to 53,000 timers/s became 12,000 to 20,000 |
+| A connection that sends nothing is maintained every 2 ms per connection, from 200 ms to 1 s | 8,000 of those timers/s |
+| Prefetching the peers of a pass and the sessions of a sweep | Those functions were 7% of the profile. Not visible in the goodput |
+| One acknowledgement per 16 datagrams of the limit and 400 ms, instead of 8 and 200 ms | See below |
+| A limit that changes by a factor of 1.5 is reported with the next datagram | See below |
+| A stream of single datagrams waits up to 26 ms for a burst, in place of the hold for a confirmation | See below |
+| Ordinary packets are discarded at 50 ms at once, if robots have been throttled for 1 s | Not measurable: control 99.3 to 100% before, 99.6 to 100% after |
+
+ABLATION
+
+In runs that disturbed each other, no change gave 38,000 to 47,000/s, the first three 35,000 to 44,000, and those with the bursts
+39,000 to 52,000. Control alone still filled the core, so that little video was admitted. All changes together (9fda126) gave 85,000, 106,000 and 106,000/s on
+an idle machine. [Measurements](../docs/measurements.md#an-overloaded-gateway) has the current figures.
+
+The price is paid only under a limit: video waits up to 26 ms, and a failed path or gateway is noticed up to 200 ms later than before.
+Driven robots form no bursts, and their limits are too high to space their acknowledgements that far.
+
+Tried, or rejected:
+
+- Huge pages for the heap: user time over kernel time went from 0.97 to 0.94, which is noise. The host's pages may be small.
+- Bursts only while the limit is below the offered rate. 400 robots then alternated between bursts and refusals, at 95 to 97% on
+  time. With bursts under any near limit they are 100% on time.
+- A random cost for each datagram averages out over a burst, so robots that were limited together would stay in step. It is drawn once per burst.
+- Holding control traffic for a burst was not tried. It would need 50 ms.
+
+### Recovery: the gateway's drops looked like a policer
+
+With the change for [pauses](gateway-tail-latency.md#retries-after-a-pause), `GatewayLoadTest` found 98.8% on time one second
+after an overload. Earlier attempts assumed that the shares grew too slowly. A trace showed a share of 725 for robots that
+needed 200. The refusals came from single robots' congestion control, and vanished when its policer model or its loss limit was
+disabled. The gateway had discarded their packets at a steady rate and without any queue on the path, which is how a policer
+looks. A driven robot was 93.7% on time for the same reason. Which robot fitted a bucket was chance, so any change could fail the test.
+
+The Receive Limit option now has a flag for 600 ms after a discard or a queue of 50 ms, like DCCP's Drop Code 2. Losses in such
+feedback still cause loss hints, but no rate limit, lossy path or MTU search. Over 12 seeds, the worst second went from 98.2
+to 99.8%, and the worst driven robot from 93.7 to 100%. Ignoring losses under any limit would need no flag, but a limit
+that only thins the feedback can last for hours.

@@ -55,15 +55,42 @@ the frame is in its own socket, and the reports make the robot suspect both path
 94.6% in the column for 200 ms. With both changes, 2,000 real robots lost nothing after a pause of 50 ms, instead of 8 to
 14%. A pause of 400 ms still cost a driven robot 0.4 to 1.2 s, against 0.6 s in 449e8c0.
 
-That change is not merged, because `GatewayLoadTest` then finds 98.8% on time one second after an overload, where it
-expects 99%. Growing a share from 10 instead of 5 left the worst of 12 seeds unchanged. Doubling a share every 250 ms while
-the queue is empty repaired that second, but lost control traffic, and surviving robots lost 24 to 86 datagrams in a failover.
+At first that change failed `GatewayLoadTest`, for [an unrelated reason](gateway-overload.md#recovery-the-gateways-drops-looked-like-a-policer).
+Growing a share from 10 instead of 5 did not help. Doubling it every 250 ms lost control traffic, and 24 to 86 datagrams per robot in a failover.
+
+A third source was the gateway itself. After a pause of 400 ms, a simulated worker spent all its time on 7,000 probes per second,
+and read nothing: the answers to its earlier probes were in its socket. A connection that sends nothing now defers its
+probes during a backlog or a limit, to a random time 0.25 to 1.25 s after it. Before, all of them probed at once when a limit ended.
+
+Percent on time in the 3 s around a pause, as the mean of four seeds, with paths of 1 ms and, in parentheses, of 20 ms:
+
+| Pause, ms | 100 | 200 | 400 |
+| --- | --- | --- | --- |
+| 449e8c0 | 91.0 (94.8) | 78.8 (81.0) | 73.6 (71.9) |
+| 0c16164 | 81.5 (93.6) | 67.5 (69.4) | 62.8 (58.4) |
+| No reports of missing frames during a backlog | 95.9 (100) | 72.8 (79.2) | 65.8 (58.5) |
+| Also deferred probes, and the flag for drops (9fda126) | 100 (100) | 87.7 (84.2) | 78.6 (75.3) |
+
+## 3,000 connections: the host or the worker
+
+A build logged each step of the worker over 1.5 or 2 ms, beside the processors' steal time. On an idle machine no step of the
+scrapes, reloads or rotations was long. But the worker used 0.65 to 0.7 of a core, so whatever slowed it by a third built a
+queue. While two overload tests ran on other cores and shared its cache, 4 of 6 runs had a p99 of 6 to 24 ms in some phase.
+Three causes were the product's:
+
+| Cause | Change | Gain by itself |
+| --- | --- | --- |
+| The worker's own probes, 6,000/s, and as many answers | 500/s per path for all connections, but each subflow at least every 5 s | About 0.1 core, together with the rarer maintenance |
+| When a limit ended, all robots measured their links: 80,000 padded packets/s for 200 ms, at 0.9 of a core | Each waits up to 5 s, unless it refuses datagrams | Not measured by itself |
+| The maintenance of UDP channels visited all peers in one step, twice per second | Slices of 128 | Not measured by itself; 0.3% of the CPU time, so about 1.5 ms per step |
+
+Afterwards 10 of 11 runs had a p99 of 0.9 to 1.1 ms in every phase. The other had 11 ms in the phase without any action, with
+steps of up to 7 ms that we could not attribute. The few long steps of later runs had no page fault, no context switch and only
+20 to 106 timers, so we take them for the host's. Deferring the worker's probes from 50% utilization was rejected: that is an ordinary
+load, and the first command to a robot should find fresh path states.
 
 ## Log rotation and state files
 
 With one rotation per second, forced by deleting the segment, the p99 at 3,000 connections was 0.9, 2.8 and 4.5 ms in three
 runs with both changes. The threads that save `robot-epochs` and
 `channel-ports` still copy their table under a mutex that a handshake needs.
-
-[patches/backlog-reports.patch](patches/backlog-reports.patch) omits the report of a missing frame while packets wait in
-the socket. It is not applied, because `GatewayLoadTest` then recovers to 98.8% where it expects 99%.
