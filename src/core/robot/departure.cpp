@@ -25,8 +25,10 @@ TimePoint Departure::prepare(TimePoint now, const endpoint::Session& current,
   const endpoint::DepartureGate& gate = current.get_departure_gate();
   if (!has_announced_ && gate.is_open(now)) {
     announce_intent(now, current.get_id(), wire::MoveIntent::leave);
+  } else if (gate.has_long_queue()) {  // The gateway would refuse its own messages meanwhile.
+    cancel(now, current.get_id());
   }
-  if (!connection.is_departure_permitted() || gate.has_long_queue()) {
+  if (!has_announced_ || !connection.is_departure_permitted()) {
     return deadline;
   }
   // A batch that waits in the old queue would block its channel on the new connection.
