@@ -71,7 +71,8 @@ a failed accept. With one command per 2 ms and ten restarts each, the medians we
 `SIGKILL`; at 89a4bd2 they are 152 and 146 ms. The rest was the exit's two syncs, for the last commit and for the segment's
 trailer, against one in the recovery after a crash. The trailer needs none: if a power loss removes it, recovery writes one that claims less.
 With each sync delayed by 10 ms, as on slow flash, the medians of 12 restarts went from 201 and 191 ms to 186 and 185 ms. The last
-commit keeps its sync, because a durable trailer after a torn frame would read as damage.
+commit keeps its sync, because a durable trailer after a torn frame would read as damage. On a fast disk and a busy machine, the medians of 25
+were 151 and 149 ms: that commit and the threads' exits take 3 ms more than a kill.
 
 ## The search's last failures
 
@@ -143,11 +144,19 @@ withholds the permission just before a periodic source's next message, so such a
 
 - The first budget was the whole time that a command can wait. Commands pass the message, so it finished too late. The budget is now half.
 - At first, one overdue report on the old connection started the move without the permission. On a full link with jitter that is no sign of a failure.
+- While the robot waited for a long message of its own, the gateway kept refusing. The robot now withdraws its intent for that time.
 - The preparation made the standby's announcement last a round trip, and an operator of a robot with sparse traffic took it for a failover. Only a failover is announced now.
 
 The barrier's time limit went too. A batch that outlives the long ones on the old link takes the new link at once, so no later message can
 prolong the barrier, and the new gateway withholds the lease requests that had forced the limit. The robot then rejected such a message,
 because it compared command numbers across channels. It now compares them per channel.
+
+On real daemons, with 8 drains, links of 8 Mbit/s and 30 ms RTT, 50 control datagrams and 2 messages of 200 kB per second (one run each):
+
+| Lost | 0c16164 | Now |
+| --- | --- | --- |
+| From a gateway's application | 2 of 86 messages | None |
+| Between an operator and the robot, in both directions | 7 of 172 messages, 619 of 4,306 control datagrams | None |
 
 ## Inheriting the paths
 
@@ -170,6 +179,9 @@ Rolling restarts now draw links from 4 Mbit/s, a rate for the operator's link, a
 no loss of a move: the same scenario without drains lost datagrams too, [beside messages](channel-order-and-long-messages.md#on-a-relays-legs).
 Some of the draws were infeasible, such as two legs of 70 ms RTT at 4 Mbit/s, and the checker attributes a rare miss near a move to the move. So slow
 legs and those with uplink messages are now drawn shorter. The earlier range remains: 35 ms on both legs from 20 Mbit/s.
+
+Seed 118276, one of 8,000 rolling restarts, still lost six commands, 1.1 s after its move. They took the link to the permanent standby's gateway,
+so the operator had evidently followed a false alarm of a failover. That was not traced further.
 
 Simulated robots used to have a membership only in scenarios with gateway lists. Giving it to all once showed a silent reset in seed 138. That was the
 checker's error: a gateway limited to 55 packets per second spent 1.9 s on one burst of messages, and reported the timeout as soon as it ran again. Such a stall now counts like a pause.

@@ -110,12 +110,7 @@ void Session::update_state(TimePoint now) {
     update_phase(now);
     update_downlink_phase(now);
     if (state_ == SessionState::connected) {
-      update_reachability(now);
-      departure_gate_.update_state(now);
-      answer_move_intent(now);
-      if (const auto notice = is_robot_ ? connection_.poll_reader_notice() : std::nullopt) {
-        push_event(ReadChannels{list_channels(notice->channels)});
-      }
+      update_connected_state(now);
       return;
     }
     if (state_ == SessionState::closing) {
@@ -131,6 +126,15 @@ void Session::update_state(TimePoint now) {
   }
   if (const auto reason = connection_.get_reset_reason()) {
     finish(now, *reason);
+  }
+}
+
+void Session::update_connected_state(TimePoint now) {
+  update_reachability(now);
+  departure_gate_.update_state(now);
+  answer_move_intent(now);
+  if (const auto notice = is_robot_ ? connection_.poll_reader_notice() : std::nullopt) {
+    push_event(ReadChannels{list_channels(notice->channels)});
   }
 }
 

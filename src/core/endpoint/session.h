@@ -133,6 +133,7 @@ class Session {
 
  private:
   [[nodiscard]] TimePoint get_silence_deadline() const;
+  void update_connected_state(TimePoint now);
   void update_reachability(TimePoint now);
   void update_phase(TimePoint now);
   void update_downlink_phase(TimePoint now);
