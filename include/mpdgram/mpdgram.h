@@ -106,6 +106,9 @@ mpdgram_status mpdgram_robot_set_path_priority(mpdgram_endpoint* robot, const ch
 /// Reports a link state that the kernel does not know, such as a modem's loss of registration.
 mpdgram_status mpdgram_robot_set_path_available(mpdgram_endpoint* robot, const char* path_name,
                                                 bool is_available);
+/// Reports the IP bytes that wait in the modem of a path. A report is used for 100 ms.
+mpdgram_status mpdgram_robot_report_path_queue(mpdgram_endpoint* robot, const char* path_name,
+                                               size_t queued_bytes);
 
 // Gateways. Sends behave as on a robot.
 

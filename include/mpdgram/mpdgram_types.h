@@ -213,9 +213,13 @@ typedef struct mpdgram_path_config {
   /// UDP relays ("HOST:PORT") that replace the gateways' addresses: one for all, or one for each.
   const char* const* via;
   size_t via_count;
+  bool reads_socket_queue;  ///< Set it if packets wait in a qdisc or driver of this host.
 } mpdgram_path_config;
-#define MPDGRAM_PATH_CONFIG_INIT \
-  { sizeof(mpdgram_path_config), NULL, NULL, NULL, MPDGRAM_DEFAULT_PATH_PRIORITY, false, NULL, 0 }
+#define MPDGRAM_PATH_CONFIG_INIT                                                                  \
+  {                                                                                               \
+    sizeof(mpdgram_path_config), NULL, NULL, NULL, MPDGRAM_DEFAULT_PATH_PRIORITY, false, NULL, 0, \
+        false                                                                                     \
+  }
 
 typedef struct mpdgram_robot_config {
   size_t struct_size;

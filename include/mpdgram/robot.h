@@ -27,6 +27,10 @@ struct PathConfig {
   std::uint8_t priority = kDefaultPathPriority;
   /// A metered path is probed less often while it carries no datagrams.
   bool is_metered = false;
+  /// Reads how much of the path's traffic the kernel has not sent, to avoid a dip of the link
+  /// before feedback shows it. Set it if packets wait in a qdisc or driver of this host. It is off
+  /// because a driver that releases sent buffers late would look like a stalled link.
+  bool reads_socket_queue = false;
 };
 
 struct RobotConfig {
@@ -64,6 +68,10 @@ class Robot : public Endpoint {
   /// Reports a link state that the kernel does not know, such as a modem's loss of registration.
   [[nodiscard]] virtual Result<void> set_path_available(std::string_view path_name,
                                                         bool is_available) = 0;
+  /// Reports the IP bytes that wait in the modem of a path, for the same purpose as
+  /// PathConfig::reads_socket_queue. Call it every few milliseconds; a report is used for 100 ms.
+  [[nodiscard]] virtual Result<void> report_path_queue(std::string_view path_name,
+                                                       std::size_t queued_bytes) = 0;
 };
 
 [[nodiscard]] Result<std::unique_ptr<Robot>> open_robot(const RobotConfig& config);

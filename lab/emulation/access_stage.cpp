@@ -41,15 +41,12 @@ std::optional<Duration> AccessStage::admit_packet(Packet& packet, Modem& modem) 
   ready_time = std::max(ready_time, conditions_.get_sample(ready_time).handover_end);
   const Duration backlog = queue_.get_delay(ready_time);
   auto departure = queue_.enqueue_packet(
-      ready_time, packet.get_wire_size(), parameters.queue_bytes + parameters.shaper_burst_bytes,
+      ready_time, packet.get_wire_size(), sample.get_queue_capacity(),
       [this](TimePoint time) { return conditions_.get_sample(time).bits_per_second; });
   if (!departure) {
     return std::nullopt;
   }
-  // A shaper's packets depart earlier by the time that its bucket takes to fill.
-  const Duration lead =
-      std::min(*departure - ready_time, from_seconds(parameters.shaper_burst_bytes * kBitsPerByte /
-                                                     std::max(sample.bits_per_second.value, 1e3)));
+  const Duration lead = std::min(*departure - ready_time, sample.get_shaper_lead());
   *departure -= lead;
   const Duration queue_delay = ready_time - now + std::max<Duration>(backlog - lead, 0s);
   if (const auto failure_time = conditions_.find_failure(FailureLocation::path, now, *departure)) {

@@ -2,9 +2,11 @@
 
 #include <optional>
 
+#include "base/duration_math.h"
 #include "lab/emulation/network_config.h"
 #include "lab/emulation/trace.h"
 #include "lab/emulation/traffic_period.h"
+#include "lab/emulation/units.h"
 
 namespace mpdgram::emulation {
 
@@ -19,6 +21,16 @@ class LinkConditions {
     Duration delay;
     double loss_ratio;
     TimePoint handover_end = TimePoint::min();  ///< Of the latest handover that has started.
+
+    /// Returns the bytes that the access queue and a shaper's bucket hold together.
+    [[nodiscard]] double get_queue_capacity() const {
+      return parameters.queue_bytes + parameters.shaper_burst_bytes;
+    }
+    /// A shaper's packets depart earlier by the time that its bucket takes to fill.
+    [[nodiscard]] Duration get_shaper_lead() const {
+      return from_seconds(parameters.shaper_burst_bytes * kBitsPerByte /
+                          std::max(bits_per_second.value, 1e3));
+    }
   };
 
   /// `schedule` and `period` must outlive this object. Traces have position 0 at `trace_origin`.

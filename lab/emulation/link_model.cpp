@@ -120,6 +120,7 @@ void LinkModel::add_link(const LinkConfig& link, TimePoint origin) {
   const std::uint64_t handover_seed = make_random(RandomPurpose::handover, {}).draw_integer();
   const LinkConditions up{link.parameters.up, period_, trace_origin, handover_seed};
   const LinkConditions down{link.parameters.down, period_, trace_origin, handover_seed};
+  const Duration report_interval = link.parameters.up.initial.queue_report_interval;
   links_[link.robot * config_.paths.size() + link.path] = std::make_unique<Link>(Link{
       .nat = {link, period_},
       .modem = Modem{make_random(RandomPurpose::modem, {})},
@@ -127,6 +128,9 @@ void LinkModel::add_link(const LinkConfig& link, TimePoint origin) {
                         {down, make_random(RandomPurpose::loss, Direction::down)}},
       .delay_stages = {{up, make_random(RandomPurpose::propagation, Direction::up)},
                        {down, make_random(RandomPurpose::propagation, Direction::down)}},
+      .queue_reporter = report_interval > Duration{}
+                            ? std::make_unique<QueueReporter>(up, report_interval)
+                            : nullptr,
   });
 }
 

@@ -9,6 +9,7 @@
 #include "lab/emulation/delay_stage.h"
 #include "lab/emulation/nat.h"
 #include "lab/emulation/network_statistics.h"
+#include "lab/emulation/queue_reporter.h"
 
 namespace mpdgram::emulation {
 
@@ -29,6 +30,10 @@ class LinkModel {
 
   /// The functions below require a link for which this returns true.
   [[nodiscard]] bool has_link(std::uint32_t robot, std::size_t path) const;
+  /// Returns null unless the link has a `queue_report_interval`.
+  [[nodiscard]] QueueReporter* find_queue_reporter(const Flow& flow) {
+    return get_link(flow).queue_reporter.get();
+  }
   [[nodiscard]] Nat& get_nat(const Flow& flow) { return get_link(flow).nat; }
 
   /// Call it in order of `packet.time` over both directions of a link, and again if it sets
@@ -50,6 +55,7 @@ class LinkModel {
     Modem modem;
     PerDirection<AccessStage> access_stages;
     PerDirection<DelayStage> delay_stages;
+    std::unique_ptr<QueueReporter> queue_reporter;
   };
   using BottleneckInstance = PerDirection<std::unique_ptr<Bottleneck>>;
 

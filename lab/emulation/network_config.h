@@ -86,6 +86,7 @@ struct LinkParameters {
   double queue_bytes = 0;  ///< An idle link accepts one packet of any size.
   /// The bytes that may depart ahead of `bits_per_second`, as from a token bucket.
   double shaper_burst_bytes = 0;
+  Duration queue_report_interval{};  ///< 0: never. Only the initial uplink value is used.
   double policer_bits_per_second = kUnlimitedRate;
   double policer_burst_bytes = 0;
   double reorder_ratio = 0;

@@ -63,8 +63,15 @@ class alignas(kCacheLineSize) Shard final : public NetworkShard {
     Packet packet = pool_.make_packet(now, flow, bytes);
     if (flow.direction == Direction::up) {
       packet.flow.mapping = model_.get_nat(flow).refresh_mapping(now);
+      if (QueueReporter* const reporter = model_.find_queue_reporter(flow)) {
+        reporter->add_packet(now, packet.get_wire_size());
+      }
     }
     get_outbox(shared_.assignment.robot_shards[flow.robot]).sent.push_back(std::move(packet));
+  }
+
+  QueueReporter* find_queue_reporter(const Flow& flow) override {
+    return model_.has_link(flow.robot, flow.path) ? model_.find_queue_reporter(flow) : nullptr;
   }
 
   void reset_mappings(std::uint32_t robot) override {

@@ -9,6 +9,7 @@
 #include "lab/emulation/network_config.h"
 #include "lab/emulation/network_statistics.h"
 #include "lab/emulation/packet.h"
+#include "lab/emulation/queue_reporter.h"
 
 namespace mpdgram::emulation {
 
@@ -27,6 +28,8 @@ class NetworkShard {
   /// Sends a copy of `bytes` from an endpoint of this shard. `now` must be in the current window
   /// and must not decrease for one endpoint.
   virtual void send(TimePoint now, const Flow& flow, std::span<const std::byte> bytes) = 0;
+  /// Returns the reporter of a link whose robot belongs to this shard, or null if it has none.
+  [[nodiscard]] virtual QueueReporter* find_queue_reporter(const Flow& flow) = 0;
   /// Discards the NAT mappings of `robot`, an endpoint of this shard, as new sockets do.
   virtual void reset_mappings(std::uint32_t robot) = 0;
   /// Gives `path` of `robot` a new source port. Packets to the previous one still arrive.

@@ -23,6 +23,7 @@ constexpr auto kLinkKeys = std::to_array<LinkKeySyntax>({
     {LinkKey::rate_mbps, "rate_mbps", kRateLimitsMbps},
     {LinkKey::queue_ms, "queue_ms", kDelayLimitsMs},
     {LinkKey::shaper_burst_bytes, "shaper_burst_bytes", {0, 1e9}},
+    {LinkKey::queue_report_ms, "queue_report_ms", {1, 1000}},
     {LinkKey::policer_mbps, "policer_mbps", {0.001, kRateLimitsMbps.max}},
     {LinkKey::policer_burst_bytes, "policer_burst_bytes", {68, 1e9}},
     {LinkKey::reorder_percent, "reorder_percent", kPercentLimits},

@@ -50,6 +50,7 @@ class LinkResolver {
         .bits_per_second = draw_rate(LinkKey::rate_mbps),
         .queue_bytes = compute_capacity(),
         .shaper_burst_bytes = draw_number(LinkKey::shaper_burst_bytes),
+        .queue_report_interval = draw_milliseconds(LinkKey::queue_report_ms),
         .policer_bits_per_second = draw_rate(LinkKey::policer_mbps),
         .policer_burst_bytes = draw_number(LinkKey::policer_burst_bytes, kDefaultPolicerBurstBytes),
         .reorder_ratio = draw_number(LinkKey::reorder_percent) / 100,

@@ -74,6 +74,7 @@ enum class LinkKey : std::uint8_t {
   rate_mbps,
   queue_ms,
   shaper_burst_bytes,
+  queue_report_ms,
   policer_mbps,
   policer_burst_bytes,
   reorder_percent,

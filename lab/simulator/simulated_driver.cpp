@@ -25,6 +25,9 @@ constexpr double kDiscardCost = 0.25;
 void SimulatedDriver::process() {
   const TimePoint now = get_time();
   update_wall_clock();
+  if (queue_report_time_ <= shard_.now) {
+    report_queues(now);
+  }
   read_packets(now);
   while (disk_.get_next_commit_time() <= shard_.now) {
     const bool is_durable = !conditions_.is_disk_full;
@@ -82,7 +85,8 @@ history::TrueTime SimulatedDriver::get_wake_time() const {
   if (core_.has_application_output() || !receive_buffer_.empty()) {
     return shard_.now;
   }
-  return std::min(clock_.to_true_time(core_.get_next_timeout()), disk_.get_next_commit_time());
+  return std::min({clock_.to_true_time(core_.get_next_timeout()), disk_.get_next_commit_time(),
+                   queue_report_time_});
 }
 
 void SimulatedDriver::update_wall_clock() {
@@ -103,6 +107,20 @@ void SimulatedDriver::read_packets(TimePoint now) {
   }
   core_.get_load_monitor().finish_read(now, now, !receive_buffer_.empty(),
                                        [this] { return counters_; });
+}
+
+void SimulatedDriver::report_queues(TimePoint now) {
+  queue_report_time_ = history::kEndOfTime;
+  for (emulation::Flow flow{.robot = process_.index}; flow.path < emulation::kMaxPathCount;
+       ++flow.path) {
+    if (emulation::QueueReporter* const reporter = shard_.network.find_queue_reporter(flow)) {
+      if (const auto queued_bytes = reporter->poll_report(TimePoint{shard_.now})) {
+        robot_->report_path_queue(now, PathId{flow.path}, *queued_bytes);
+      }
+      queue_report_time_ =
+          std::min(queue_report_time_, reporter->get_report_time().time_since_epoch());
+    }
+  }
 }
 
 void SimulatedDriver::count_drop() {

@@ -68,6 +68,7 @@ class SimulatedDriver final : public driver::Driver {
 
   void update_wall_clock();
   void read_packets(TimePoint now);
+  void report_queues(TimePoint now);
   void count_drop();
   /// `cost` is in units of one packet.
   void charge_processor(double cost);
@@ -85,6 +86,7 @@ class SimulatedDriver final : public driver::Driver {
   emulation::RandomStream loss_stream_ = application::make_stream(
       application::DrawPurpose::gateway_loss, process_.index, shard_.now.count());
   history::TrueTime idle_time_{};
+  history::TrueTime queue_report_time_ = robot_ != nullptr ? shard_.now : history::kEndOfTime;
   history::TrueTime last_drop_time_ = history::TrueTime::min();
   endpoint::HostCounters counters_;
 };

@@ -90,6 +90,12 @@ class EndpointAdapter : public Interface {
   [[nodiscard]] bool is_closed() const final { return is_left_to_owner_ || core_.is_closed(); }
 
  protected:
+  /// Returns the time of a send.
+  TimePoint prepare_send() {
+    const TimePoint now = get_time();
+    driver_->prepare_send(now);
+    return now;
+  }
   [[nodiscard]] Core& get_core() const { return core_; }
   [[nodiscard]] const driver::Driver& get_driver() const { return *driver_; }
   void flush() { driver_->flush(); }
@@ -132,13 +138,13 @@ class RobotAdapter final : public EndpointAdapter<InternalRobot, robot::RobotCor
       : EndpointAdapter(core, std::move(driver)), paths_(paths) {}
 
   SendResult send_batch(Batch batch, const SendOptions& options) override {
-    return flush_after(get_core().send_batch(get_time(), batch, options));
+    return flush_after(get_core().send_batch(prepare_send(), batch, options));
   }
   [[nodiscard]] SendRate get_send_rate() const override {
     return get_core().get_send_rate(get_time());
   }
   SendResult send_at_once(Payload payload, const SendOptions& options) override {
-    return flush_after(get_core().send_at_once(get_time(), {&payload, 1}, options));
+    return flush_after(get_core().send_at_once(prepare_send(), {&payload, 1}, options));
   }
   void set_relay_delay(Duration delay) override { get_core().set_relay_delay(delay); }
   [[nodiscard]] bool has_queued_datagrams() const override {
@@ -165,6 +171,9 @@ class RobotAdapter final : public EndpointAdapter<InternalRobot, robot::RobotCor
   }
   Result<void> set_path_available(std::string_view path_name, bool is_available) override {
     return flush_after(paths_.set_available(get_time(), path_name, is_available));
+  }
+  Result<void> report_path_queue(std::string_view path_name, std::size_t queued_bytes) override {
+    return paths_.report_queue(get_time(), path_name, queued_bytes);
   }
 
  private:

@@ -38,6 +38,8 @@ class RobotDriver final : public driver::SocketDriver {
     return apply_selectors();
   }
 
+  void prepare_send(TimePoint now) override { binder_.report_socket_queues(now); }
+
   void complete_statistics(Statistics& statistics) const override {
     driver::SocketDriver::complete_statistics(statistics);
     if (statistics.log_error.empty() && epoch_store_.get_error()) {
@@ -82,6 +84,7 @@ class RobotDriver final : public driver::SocketDriver {
   }
 
   void process_extra_inputs(TimePoint now, bool is_readable) override {
+    prepare_send(now);
     gateway_store_->save_changes();
     if (collect_new_gateways()) {
       if (const auto result = apply_selectors(); !result) {

@@ -100,7 +100,22 @@ TEST_F(LoopbackTest, UnavailablePathIsDownAndOtherPathCarriesDatagrams) {
   EXPECT_EQ(find_path(robot, "b")->datagrams_sent, 1U);
 }
 
+TEST_F(LoopbackTest, PathWithLongReportedQueueCarriesNoDatagram) {
+  for (const auto& [full_path, empty_path] : {std::pair{"a", "b"}, {"b", "a"}}) {
+    const std::uint64_t initial_count = find_path(robot, full_path)->datagrams_sent;
+    const std::size_t expected_count = gateway.payloads.size() + 1;
+    ASSERT_TRUE(run_until([&] {
+      return robot.get_robot().report_path_queue(full_path, SIZE_MAX) &&
+             robot.get_robot().report_path_queue(empty_path, 0) &&
+             robot.get_robot().send(to_payload("frame"), kLongLifetime);
+    }));
+    EXPECT_TRUE(run_until([&] { return gateway.payloads.size() == expected_count; }));
+    EXPECT_EQ(find_path(robot, full_path)->datagrams_sent, initial_count);
+  }
+}
+
 TEST_F(LoopbackTest, RejectsInvalidPathSettings) {
+  EXPECT_FALSE(robot.get_robot().report_path_queue("unknown", 0));
   EXPECT_FALSE(robot.get_robot().set_path_priority("a", kMaxPathPriority + 1));
   EXPECT_FALSE(robot.get_robot().set_path_priority("unknown", 1));
   EXPECT_FALSE(robot.get_robot().set_path_available("unknown", true));

@@ -149,6 +149,20 @@ def test_robot_settings_reach_gateway(pair):
     assert pair.drive_until(lambda: get_settings() == (mpdgram.Profile.ECONOMY, 5, [1, 3]))
 
 
+def test_reported_queues_block_sends(pair):
+    def is_blocked(queued_bytes):
+        for path_name in ("lte-a", "lte-b"):
+            pair.robot.report_path_queue(path_name, queued_bytes)
+        try:
+            pair.robot.send(b"frame")
+        except mpdgram.RefusedError as error:
+            return error.reason == mpdgram.RefusalReason.WOULD_BLOCK
+        return False
+
+    assert pair.drive_until(lambda: is_blocked(10**9))
+    assert pair.drive_until(lambda: not is_blocked(0))
+
+
 def test_gateway_settings_reach_robot(pair):
     pair.gateway.set_profile(0, mpdgram.Profile.LOW_LATENCY)
     pair.gateway.set_weight(0, 9)

@@ -46,6 +46,7 @@ def test_key_failures(tmp_path):
 def test_unknown_name(pair):
     assert get_error_code(pair.gateway.find_robot, "robot-2") == ErrorCode.NOT_FOUND
     assert get_error_code(pair.robot.set_path_priority, "wifi", 1) == ErrorCode.NOT_FOUND
+    assert get_error_code(pair.robot.report_path_queue, "wifi", 0) == ErrorCode.NOT_FOUND
 
 
 def test_setting_without_connection(unopened_pair):

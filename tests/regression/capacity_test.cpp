@@ -71,6 +71,21 @@ TEST(CapacityTest, RefusalsEndSoonAfterSlowPolicerDoes) {
   EXPECT_EQ(report.get_number("/refused"), 0);
 }
 
+TEST(CapacityTest, ReportedQueueAvoidsDipsBeforeFeedbackShowsThem) {
+  const auto count_missed = [](std::string_view keys) {
+    const Report report =
+        simulate_load("priority = 'low', rate_pps = 200, burst = 2", fmt::format(R"(
+      path = [{{name = "a", delay_ms = 30, rate_mbps = 8, {0}}},
+              {{name = "b", delay_ms = 30, rate_mbps = 8, {0}}}]
+      event = [{{at_s = 4, until_s = 4.5, path = "a", rate_mbps = 0.05}},
+               {{at_s = 7, until_s = 7.5, path = "b", rate_mbps = 0.05}},
+               {{at_s = 10, until_s = 10.5, path = "a", rate_mbps = 0.05}}])",
+                                                                                 keys));
+    return report.get_number("/offered") - report.get_number("/delivered");
+  };
+  EXPECT_LT(count_missed("queue_report_ms = 5"), 0.6 * count_missed("jitter_ms = 0"));
+}
+
 TEST(CapacityTest, BurstLossIsNoPolicer) {
   const Report report = simulate_load("priority = 'low', rate_pps = 330, burst = 11", R"(
     path = [{name = "a", delay_ms = 15, rate_mbps = 25, loss_percent = 5, loss_burst = 6}])");

@@ -47,6 +47,7 @@ std::vector<PathConfig> read_paths(const mpdgram_path_config* element, std::size
         .via = read_array(path.via, path.via_count, "via", read_string),
         .priority = narrow_to_byte<std::uint8_t>(path.priority),
         .is_metered = path.is_metered,
+        .reads_socket_queue = path.reads_socket_queue,
     });
     // The stride of the array is the size of the caller's version of the structure.
     element = reinterpret_cast<const mpdgram_path_config*>(

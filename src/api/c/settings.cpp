@@ -46,6 +46,14 @@ mpdgram_status mpdgram_robot_set_path_available(mpdgram_endpoint* robot, const c
   });
 }
 
+mpdgram_status mpdgram_robot_report_path_queue(mpdgram_endpoint* robot, const char* path_name,
+                                               size_t queued_bytes) {
+  return guard_call([&] {
+    unwrap_result(require_robot(robot).report_path_queue(require_pointer(path_name, "path_name"),
+                                                         queued_bytes));
+  });
+}
+
 mpdgram_status mpdgram_gateway_find_robot(const mpdgram_endpoint* gateway, const char* name,
                                           mpdgram_peer_id* robot) {
   return guard_call([&] {

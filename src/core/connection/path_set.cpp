@@ -72,7 +72,8 @@ void PathSet::update_path(TimePoint now, Path& path) {
                                         .priority = path.priority,
                                         .is_metered = path.is_metered,
                                         .max_packet_size = path.mtu.get_limit(),
-                                        .validated_packet_size = path.mtu.get_validated_size()};
+                                        .validated_packet_size = path.mtu.get_validated_size(),
+                                        .local_path = path.routes.get_route().path};
   if (is_usable && was_in_service) {
     transfer_.update_path(now, slot, properties);
   } else if (is_usable) {

@@ -20,6 +20,7 @@ struct PathProperties {
   std::size_t max_packet_size = kMaxPacketSize;
   /// The largest UDP payload that is known to pass. A larger datagram prefers another path.
   std::size_t validated_packet_size = 0;
+  PathId local_path{};
 };
 
 /// An authenticated, sequence-valid Data, DataAck or Ack packet that is not a duplicate.

@@ -16,6 +16,7 @@ struct Path {
       : slot(path_slot),
         history(receive_history),
         properties(initial_properties),
+        endpoint(context.endpoint),
         sender(context, arrivals, handshake_rtt) {}
   Path(const Path&) = delete;
   Path& operator=(const Path&) = delete;
@@ -35,6 +36,7 @@ struct Path {
   PathSlot slot;
   const subflow::ReceiveHistory& history;
   PathProperties properties;
+  const EndpointContext& endpoint;
   PacketNumber greatest_sent = 0;
   /// A feedback packet must leave on this subflow at once, as the answer to a probe does.
   bool is_feedback_due = false;

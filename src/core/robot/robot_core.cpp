@@ -56,6 +56,12 @@ class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
       update_state(now);
       transmit = get_sessions().poll_transmit(now, buffer);
     }
+    if (auto& queues = get_endpoint_context().local_queues;
+        transmit && queues.contains(transmit->route.path)) {
+      queues[transmit->route.path].handle_packet_sent(
+          now,
+          static_cast<double>(transmit->size + get_ip_udp_header_size(transmit->route.remote)));
+    }
     transmit = transmit ? transmit : connector_.poll_transmit(now, buffer);
     return transmit ? transmit : learner_.poll_transmit(now, buffer);
   }
@@ -111,9 +117,16 @@ class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
     connector_.handle_path_change(now, path_id);
   }
 
+  void report_path_queue(TimePoint now, PathId path_id, std::size_t queued_bytes) override {
+    // A gigabyte is as good as a stall, and keeps the predicted delays finite.
+    get_endpoint_context().local_queues[path_id].add_report(
+        now, std::min(static_cast<double>(queued_bytes), 1e9));
+  }
+
   void remove_path(TimePoint now, PathId path_id) override {
     set_path(now, path_id, {.name = paths_[path_id].name, .link_state = LinkState::down});
     paths_.erase(path_id);
+    get_endpoint_context().local_queues.erase(path_id);
   }
 
   [[nodiscard]] PathReachability get_path_reachability(TimePoint now,

@@ -45,6 +45,7 @@ struct LocalPath {
   LinkState link_state = LinkState::up;
   std::uint8_t priority = kDefaultPathPriority;
   bool is_metered = false;
+  bool reads_socket_queue = false;  ///< For the driver. See PathConfig.
   /// If true, `gateway_addresses` are relays, and addresses from MP_ADDADDR are not tried.
   bool is_relayed = false;
   std::size_t mtu = kMaxMtu;  ///< The MTU of the interface.
@@ -77,6 +78,8 @@ class RobotCore : public endpoint::EndpointCore {
 
   /// Adds the path `path_id` or updates it.
   virtual void set_path(TimePoint now, PathId path_id, const LocalPath& path) = 0;
+  /// See Robot::report_path_queue.
+  virtual void report_path_queue(TimePoint now, PathId path_id, std::size_t queued_bytes) = 0;
   virtual void remove_path(TimePoint now, PathId path_id) = 0;
   [[nodiscard]] virtual PathReachability get_path_reachability(TimePoint now,
                                                                PathId path_id) const = 0;

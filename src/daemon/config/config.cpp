@@ -82,7 +82,8 @@ SettingSpecs list_client_settings(ServiceConfig& service, RobotConfig& endpoint,
       {"gateway", at_least_one, store_value(endpoint.gateways, parse_gateway_address),
        "PUBLIC_KEY@HOST:PORT", "A gateway of the fleet"},
       {"path", path_occurrence, store_path(endpoint.paths), "name=NAME,...",
-       "A local link: [,device=wwan0][,bind=ADDRESS][,via=HOST:PORT][,priority=3][,metered=true]"},
+       "A local link: [,device=wwan0][,bind=ADDRESS][,via=HOST:PORT][,priority=3][,metered=true]"
+       "[,socket_queue=true]"},
       {"channel", any_number, store_client_channel(service.channels), "id=ID,listen=HOST:PORT,...",
        "A UDP application: [,forward=HOST:PORT][,priority=normal][,lifetime_ms=150]"
        "[,header=true][,batch=false]"}};

@@ -169,7 +169,8 @@ SettingHandler store_path(std::vector<PathConfig>& paths) {
         {"bind", optional, store_value(path.bind, validate_bind_address)},
         {"via", any_number, store_value(path.via, validate_remote_address)},
         {"priority", optional, store_integer(path.priority, 0, kMaxPathPriority)},
-        {"metered", optional, store_value(path.is_metered, parse_boolean)}};
+        {"metered", optional, store_value(path.is_metered, parse_boolean)},
+        {"socket_queue", optional, store_value(path.reads_socket_queue, parse_boolean)}};
     if (auto result = apply_fields(specs, setting); !result) {
       return result;
     }

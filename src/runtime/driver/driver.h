@@ -19,6 +19,8 @@ class Driver {
 
   /// Passes waiting packets, log commits and expired timers to the core, and then flushes.
   virtual void process() = 0;
+  /// Passes the core what it should know at `now` before it admits a batch.
+  virtual void prepare_send(TimePoint /*now*/) {}
   /// Takes the core's packets and log batches, and arms the timer. Called after application input.
   virtual void flush() = 0;
   /// Fills in the socket and log members of `statistics`.

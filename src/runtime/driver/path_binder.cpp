@@ -100,6 +100,14 @@ std::optional<paths::PathReports> PathBinder::check_reachability(TimePoint now) 
   return reports;
 }
 
+void PathBinder::report_socket_queues(TimePoint now) {
+  for (const auto& [binding, path] : paths_) {
+    if (path.discovered.properties.reads_socket_queue) {
+      core_.report_path_queue(now, path.path_id, sockets_.estimate_unsent_bytes(path.path_id));
+    }
+  }
+}
+
 void PathBinder::change_source_port(TimePoint now, const paths::PathBinding& binding,
                                     BoundPath& path) {
   if (binding.address.port == 0) {

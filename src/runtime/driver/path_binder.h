@@ -30,6 +30,9 @@ class PathBinder {
   /// the paths' reports if one has changed.
   [[nodiscard]] std::optional<paths::PathReports> check_reachability(TimePoint now);
 
+  /// Tells the core what the sockets of the paths with `reads_socket_queue` have not yet sent.
+  void report_socket_queues(TimePoint now);
+
  private:
   struct BoundPath {
     PathId path_id{};

@@ -184,6 +184,14 @@ void SocketTable::send_batches(endpoint::EndpointCore& core, TimePoint now) {
   }
 }
 
+std::size_t SocketTable::estimate_unsent_bytes(PathId path_id) const {
+  std::size_t bytes = 0;
+  for (const Entry& entry : entries_) {
+    bytes += entry.path_id == path_id ? entry.socket.estimate_unsent_bytes() : 0;
+  }
+  return bytes;
+}
+
 std::uint64_t SocketTable::count_receive_drops() const {
   std::uint64_t count = other_drop_count_;
   for (const Entry& entry : entries_) {

@@ -42,6 +42,8 @@ class SocketTable {
   /// Sends all the packets that `core` has.
   void transmit_packets(endpoint::EndpointCore& core, TimePoint now);
 
+  /// See UdpSocket::estimate_unsent_bytes. It covers all sockets of `path_id`.
+  [[nodiscard]] std::size_t estimate_unsent_bytes(PathId path_id) const;
   /// Returns the packets that the kernel or the core's LoadMonitor has dropped so far.
   [[nodiscard]] std::uint64_t count_receive_drops() const;
   void fill_statistics(Statistics& statistics) const;

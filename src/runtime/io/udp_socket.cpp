@@ -2,7 +2,9 @@
 
 #include <linux/errqueue.h>
 #include <linux/sock_diag.h>
+#include <linux/sockios.h>
 #include <netinet/udp.h>
+#include <sys/ioctl.h>
 
 #include <cassert>
 #include <cstring>
@@ -188,6 +190,13 @@ std::uint64_t UdpSocket::get_receive_drop_count() const {
   socklen_t size = sizeof(counters);
   getsockopt(descriptor_.get(), SOL_SOCKET, SO_MEMINFO, counters.data(), &size);
   return counters[SK_MEMINFO_DROPS];
+}
+
+std::size_t UdpSocket::estimate_unsent_bytes() const {
+  int memory_size = 0;
+  ioctl(descriptor_.get(), SIOCOUTQ, &memory_size);
+  // The kernel counts buffers, and that of a packet of 1,300 bytes has 2,304.
+  return static_cast<std::size_t>(memory_size) * 1300 / 2304;
 }
 
 Result<void> UdpSocket::connect(const SocketAddress& remote) {

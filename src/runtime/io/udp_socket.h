@@ -54,6 +54,8 @@ class UdpSocket {
   [[nodiscard]] bool queues_errors() const { return queues_errors_; }
   /// Returns how many packets the kernel has dropped because the receive buffer was full.
   [[nodiscard]] std::uint64_t get_receive_drop_count() const;
+  /// Returns about how many bytes of sent packets a qdisc or driver still holds.
+  [[nodiscard]] std::size_t estimate_unsent_bytes() const;
 
   /// Accepts packets from `remote` only. Fails if there is no route to `remote`.
   [[nodiscard]] Result<void> connect(const SocketAddress& remote);

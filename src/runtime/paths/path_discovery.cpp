@@ -78,6 +78,7 @@ DiscoveredPath examine_path(const PathSelector& selector, const PathBinding& bin
                                      .link_state = robot::LinkState::down,
                                      .priority = selector.config.priority,
                                      .is_metered = selector.config.is_metered,
+                                     .reads_socket_queue = selector.config.reads_socket_queue,
                                      .is_relayed = !selector.config.via.empty(),
                                      .mtu = interface.mtu},
                       .destinations = selector.destinations};

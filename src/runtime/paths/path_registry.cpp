@@ -72,6 +72,17 @@ Result<void> PathRegistry::set_available(TimePoint now, std::string_view name, b
       now, name, [is_available](Settings& settings) { settings.is_available = is_available; });
 }
 
+Result<void> PathRegistry::report_queue(TimePoint now, std::string_view name,
+                                        std::size_t queued_bytes) {
+  const auto path = std::ranges::find(
+      paths_, name, [](const auto& entry) -> std::string_view { return entry.second.name; });
+  if (path == paths_.end()) {
+    return make_error(ErrorCode::not_found, "no path is named {}", quote_text(name));
+  }
+  core_.report_path_queue(now, path->first, queued_bytes);
+  return {};
+}
+
 void PathRegistry::publish_path(TimePoint now, PathId path_id, robot::LocalPath path) {
   const Settings& settings = settings_.at(path.name);
   path.priority = settings.priority.value_or(path.priority);

@@ -26,6 +26,9 @@ class PathRegistry {
 
   [[nodiscard]] Result<void> set_priority(TimePoint now, std::string_view name, unsigned priority);
   [[nodiscard]] Result<void> set_available(TimePoint now, std::string_view name, bool is_available);
+  /// `name` must be that of one path, and not of a group.
+  [[nodiscard]] Result<void> report_queue(TimePoint now, std::string_view name,
+                                          std::size_t queued_bytes);
   [[nodiscard]] bool is_available(PathId path_id) const {
     return settings_.at(paths_.at(path_id).name).is_available;
   }

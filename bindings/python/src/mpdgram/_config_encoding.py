@@ -62,6 +62,7 @@ def _encode_path(path: PathConfig) -> structs.mpdgram_path_config:
         bind=encode_text(path.bind),
         priority=check_uint32(path.priority, "priority"),
         is_metered=path.is_metered,
+        reads_socket_queue=path.reads_socket_queue,
         via=encode_strings(path.via, "via"),
         via_count=len(path.via),
     )

@@ -67,6 +67,7 @@ _NONBLOCKING_PROTOTYPES: _Prototypes = {
     "mpdgram_robot_set_weight": (_STATUS, _POINTER, c_uint32),
     "mpdgram_robot_set_path_priority": (_STATUS, _POINTER, c_char_p, c_uint32),
     "mpdgram_robot_set_path_available": (_STATUS, _POINTER, c_char_p, c_bool),
+    "mpdgram_robot_report_path_queue": (_STATUS, _POINTER, c_char_p, c_size_t),
     "mpdgram_client_check_attachment": (_STATUS, _POINTER),
     "mpdgram_client_find_peer": (_STATUS, _POINTER, c_char_p, _POINTER),
     "mpdgram_client_is_gateway_client": (_STATUS, _POINTER, _POINTER),

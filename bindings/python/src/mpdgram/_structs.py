@@ -79,6 +79,7 @@ class mpdgram_path_config(ctypes.Structure):
         ("is_metered", ctypes.c_bool),
         ("via", ctypes.POINTER(ctypes.c_char_p)),
         ("via_count", ctypes.c_size_t),
+        ("reads_socket_queue", ctypes.c_bool),
     ]
 
 

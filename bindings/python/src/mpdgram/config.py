@@ -62,6 +62,7 @@ class PathConfig:
     `device` is an interface name or a pattern such as "wwan*", and `bind` is a local IP address.
     `via` lists UDP relays that replace the gateways' addresses: one for all, or one for each.
     `priority` is 0 (unused), 1 (standby), 2 (secondary) or 3 to 15 (primary).
+    Set `reads_socket_queue` if packets wait in a qdisc or driver of this host.
     """
 
     name: str
@@ -70,6 +71,7 @@ class PathConfig:
     via: Sequence[str] = ()
     priority: int = DEFAULT_PATH_PRIORITY
     is_metered: bool = False
+    reads_socket_queue: bool = False
 
 
 @dataclass(frozen=True, kw_only=True)

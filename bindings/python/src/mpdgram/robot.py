@@ -66,6 +66,11 @@ class Robot(Endpoint):
         """Report a link state that the kernel does not know, such as a loss of registration."""
         self._call(library.mpdgram_robot_set_path_available, encode_text(path_name), is_available)
 
+    def report_path_queue(self, path_name: str, queued_bytes: int) -> None:
+        """Report the IP bytes that wait in the modem of a path. A report is used for 100 ms."""
+        check_uint32(queued_bytes, "queued_bytes")
+        self._call(library.mpdgram_robot_report_path_queue, encode_text(path_name), queued_bytes)
+
 
 def open_robot(config: RobotConfig) -> Robot:
     handle = c_void_p()
