@@ -76,5 +76,5 @@ Single changes, each against the build of its moment:
   backoff and its losses pass for the effect of a reduction. Requiring the queue to fall by 40% instead of 30% gave 93.5%, and failed two
   overload tests.
 - Two runs of losses always lie on a line. Fitted rates were as low as a fifth of the true one, probably because the scheduler
-  avoided the path between the runs, and the bucket overflowed. Search seeds 5159, 5431 and 5679 fail behind policers.
-- The local queue of a modem or qdisc is not yet an input of the model.
+  avoided the path between the runs, and the bucket overflowed. [token-buckets.md](token-buckets.md) replaces that fit.
+- The local queue of a modem or qdisc became an input later: [local-queue.md](local-queue.md).
