@@ -182,13 +182,12 @@ std::optional<Transmit> Connection::poll_transfer(TimePoint now, std::span<std::
     wire::encode_option(wire::MpSeq{*packet.datagram_sequence}, builder.get_writer());
   }
   wire::encode_transfer_options(packet.options, builder.get_writer());
-  Transmit transmit =
+  const Transmit sealed =
       packet.padded_size > 0
           ? builder.finish_padded_packet(path.routes.get_route(), packet.padded_size)
           : builder.finish_packet(path.routes.get_route(), packet.payload);
-  transmit.may_coalesce = packet.may_coalesce;
-  state_.transfer.handle_packet_sent(packet, builder.get_number(), transmit.size);
-  return transmit;
+  state_.transfer.handle_packet_sent(packet, builder.get_number(), sealed.size);
+  return Transmit{path.routes.get_route(), sealed.size, packet.may_coalesce};
 }
 
 void Connection::handle_timeout(TimePoint now) {

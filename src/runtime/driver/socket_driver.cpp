@@ -96,16 +96,16 @@ void SocketDriver::process() {
 void SocketDriver::flush() {
   const TimePoint now = get_time();
   sockets_.transmit_packets(*core_, now);
-  submit_log_batches();
+  submit_log_batches(now);
   update_descriptor();
 }
 
-void SocketDriver::submit_log_batches() {
-  const TimePoint now = get_time();
+void SocketDriver::submit_log_batches(TimePoint now) {
   while (core_->poll_log_batch(now, log_batch_)) {
     const WallTime wall_time = log::read_wall_time();
     for (EventRecord& record : log_batch_.events) {
-      record.time = wall_time - std::chrono::floor<WallTime::duration>(now - record.local_time);
+      record.time =
+          wall_time - std::chrono::floor<WallTime::duration>(get_time() - record.local_time);
       if (event_observer_) {
         event_observer_(record);
       }

@@ -78,7 +78,7 @@ class SocketDriver : public Driver {
   virtual void process_extra_inputs(TimePoint /*now*/, bool /*is_readable*/) {}
 
  private:
-  void submit_log_batches();
+  void submit_log_batches(TimePoint now);
   void update_descriptor();
 
   DriverOptions options_;

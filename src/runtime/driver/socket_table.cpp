@@ -149,10 +149,12 @@ std::size_t SocketTable::receive_batch(endpoint::EndpointCore& core, Entry& entr
 void SocketTable::transmit_packets(endpoint::EndpointCore& core, TimePoint now) {
   // The core names the path after it has written the packet. It writes to the batch of the previous
   // packet's socket, so only a change of path costs a copy.
+  Entry* const previous = find_entry(transmit_path_id_);
   std::span<std::byte> buffer =
-      entries_.empty() ? scratch_buffer_ : entries_.back().sender.get_batch().get_buffer();
+      previous == nullptr ? scratch_buffer_ : previous->sender.get_batch().get_buffer();
   while (std::optional<Transmit> transmit = core.poll_transmit(now, buffer)) {
     Route& route = transmit->route;
+    transmit_path_id_ = route.path;
     Entry* const entry = find_entry(route.path);
     if (entry == nullptr) {
       continue;

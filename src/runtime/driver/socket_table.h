@@ -73,6 +73,7 @@ class SocketTable {
   std::vector<Route> source_routes_;
   io::ReceiveBatch receive_batch_;
   std::array<std::byte, kMaxPacketSize> scratch_buffer_{};
+  PathId transmit_path_id_{};  ///< Of the latest packet.
   bool has_wakeups_ = true;
   std::uint64_t send_error_count_ = 0;
   /// Packets dropped under overload, or by sockets that have since been removed.
