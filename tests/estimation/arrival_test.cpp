@@ -8,16 +8,16 @@ namespace mpdgram::estimation {
 namespace {
 
 TEST(FilterTest, WindowedMinimumKeepsSampleOnlyForItsWindow) {
-  WindowedMinimum<int, 3> minimum{1s};
-  minimum.add_sample(TimePoint{}, 5);
+  WindowedMinimum<3> minimum{1s};
+  minimum.add_sample(TimePoint{}, 5ms);
   for (Duration time = 100ms; time < 3s; time += 100ms) {
-    minimum.add_sample(TimePoint{time}, 9);
-    ASSERT_EQ(minimum.get_value(), 5);
+    minimum.add_sample(TimePoint{time}, 9ms);
+    ASSERT_EQ(minimum.get_value(), 5ms);
   }
-  minimum.add_sample(TimePoint{3s}, 11);
-  EXPECT_EQ(minimum.get_value(), 9);
-  minimum.add_sample(TimePoint{1h}, 20);
-  EXPECT_EQ(minimum.get_value(), 20);
+  minimum.add_sample(TimePoint{3s}, 11ms);
+  EXPECT_EQ(minimum.get_value(), 9ms);
+  minimum.add_sample(TimePoint{1h}, 20ms);
+  EXPECT_EQ(minimum.get_value(), 20ms);
 }
 
 TEST(FilterTest, DelayStatisticsFollowStepWithoutLargeDeviation) {

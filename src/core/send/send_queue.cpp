@@ -111,7 +111,11 @@ PayloadPool::Handle SendQueue::pop_payload(ChannelQueue& channel) {
   if (--batch.remaining_count == 0) {
     channel.batches_.extract(0);
   }
-  if (channel.batches_.empty() && &channel != &channels_[--active_count_]) {
+  if (!channel.batches_.empty()) {
+    // After a hold, the next datagram follows at once and is no longer in the cache.
+    prefetch_object(channel.batches_[0]);
+    prefetch_object(*channel.payloads_.front());
+  } else if (&channel != &channels_[--active_count_]) {
     std::swap(channel, channels_[active_count_]);
   }
   return payload;

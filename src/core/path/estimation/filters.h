@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <functional>
 #include <utility>
 
 #include "base/duration_math.h"
@@ -10,44 +9,38 @@
 
 namespace mpdgram::estimation {
 
-/// The best sample, by `IsBetter`, of the latest `BucketCount` intervals of `bucket_width`.
-template <typename Value, std::size_t BucketCount, typename IsBetter>
-class WindowedExtremum {
+/// The least delay of the latest `BucketCount` intervals of `bucket_width`.
+template <std::size_t BucketCount>
+class WindowedMinimum {
  public:
-  explicit WindowedExtremum(Duration bucket_width, Value initial = {})
-      : bucket_width_(bucket_width), best_(initial) {}
+  explicit WindowedMinimum(Duration bucket_width) : bucket_width_(bucket_width) {}
 
-  void add_sample(TimePoint now, Value sample) {
+  void add_sample(TimePoint now, Duration sample) {
     if (now - bucket_start_ >= bucket_width_) {
       const auto expired_count =
           std::min<std::int64_t>((now - bucket_start_) / bucket_width_, BucketCount);
       std::shift_right(buckets_.begin(), buckets_.end(), expired_count);
       std::fill_n(buckets_.begin(), expired_count, sample);
-      best_ = *std::min_element(buckets_.begin(), buckets_.end(), IsBetter{});
+      minimum_ = std::ranges::min(buckets_);
       bucket_start_ = now;
     }
-    buckets_[0] = std::min(buckets_[0], sample, IsBetter{});
-    best_ = std::min(best_, sample, IsBetter{});
+    buckets_[0] = std::min(buckets_[0], sample);
+    minimum_ = std::min(minimum_, sample);
   }
 
-  /// Returns the extremum as of the latest sample.
-  [[nodiscard]] Value get_value() const { return best_; }
+  /// Returns the minimum as of the latest sample.
+  [[nodiscard]] Duration get_value() const { return minimum_; }
 
  private:
   Duration bucket_width_;
   TimePoint bucket_start_ = kDistantPast;
-  Value best_;
-  std::array<Value, BucketCount> buckets_{};
+  Duration minimum_{};
+  std::array<Duration, BucketCount> buckets_{};
 };
 
-template <typename Value, std::size_t BucketCount>
-using WindowedMinimum = WindowedExtremum<Value, BucketCount, std::less<>>;
-template <typename Value, std::size_t BucketCount>
-using WindowedMaximum = WindowedExtremum<Value, BucketCount, std::greater<>>;
-
 /// The delay with empty queues. It spans too little time for clock drift to matter.
-struct BaseDelayFilter : WindowedMinimum<Duration, 6> {
-  BaseDelayFilter() : WindowedMinimum<Duration, 6>(2s) {}
+struct BaseDelayFilter : WindowedMinimum<6> {
+  BaseDelayFilter() : WindowedMinimum<6>(2s) {}
 };
 
 /// The moving mean and mean deviation of a delay, as in RFC 6298, with a gain of 1/16.

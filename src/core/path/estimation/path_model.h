@@ -84,8 +84,8 @@ class PathModel {
   PeerTime earliest_end_ = kDistantPeerPast;
   TimePoint idle_time_ = kDistantPast;  ///< When a packet was last sent without a backlog.
   Duration cross_delay_{};
-  WindowedMinimum<Duration, 2> current_delay_{15ms};
-  WindowedMinimum<Duration, 2> settled_delay_{500ms};
+  WindowedMinimum<2> current_delay_{15ms};
+  WindowedMinimum<2> settled_delay_{500ms};
   BaseDelayFilter base_delay_;
   Duration mean_excess_delay_{};
   double spike_ratio_ = 0;
