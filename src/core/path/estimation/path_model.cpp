@@ -50,7 +50,6 @@ bool PathModel::add_sample(TimePoint now, const SentPacket& packet, PeerTime arr
   }
   latest_arrival_ = std::max(latest_arrival_, arrival_time);
   throughput_.add_amount(now, packet.size);
-  recent_throughput_.add_amount(to_local_time(latest_arrival_, 0s), packet.size);
   cross_delay_ = std::max(delay - link_.get_own_delay(), get_base_delay());
   current_delay_.add_sample(packet.send_time, cross_delay_);
   settled_delay_.add_sample(packet.send_time, cross_delay_);
@@ -97,8 +96,7 @@ void PathModel::extend_chains(SentPacket& packet, double capacity) {
 }
 
 bool PathModel::is_link_full(TimePoint now) const {
-  return recent_throughput_.get_rate(to_local_time(latest_arrival_, 0s)) >
-         kFullUtilization * link_.get_rate(now);
+  return throughput_.get_rate(now) > kFullUtilization * link_.get_rate(now);
 }
 
 double PathModel::get_capacity(TimePoint now) const {

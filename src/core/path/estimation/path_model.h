@@ -74,7 +74,6 @@ class PathModel {
   ShaperMeter shaper_;
   std::optional<TokenBucket> shaper_bucket_;
   RateMeter throughput_{500ms};
-  RateMeter recent_throughput_{100ms};
   /// The latest packet that arrived.
   PacketNumber latest_number_ = 0;
   TimePoint latest_send_time_ = kDistantPast;
