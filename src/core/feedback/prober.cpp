@@ -120,6 +120,9 @@ void Prober::update_overload(TimePoint now, bool is_sending,
 
 TimePoint Prober::get_earliest_probe_time(TimePoint now, const path::Path& path) const {
   const TimePoint send_time = path.sender.get_latest_request_time();
+  if (deferral_end_ <= now) {
+    return send_time + min_interval_;
+  }
   const Duration max_interval =
       path.get_liveness().is_responsive(now) || context_.endpoint.has_backlog ? kIdleInterval
                                                                               : kSparseInterval;
