@@ -1,7 +1,7 @@
 # The failover rule
 
-The first sections describe 0.1.0. [From 700 to 300 ms](#from-700-to-300-ms) describes 0.2.0, and
-[Silence from the due time](#silence-from-the-due-time) the current rule. [driven-failover.md](driven-failover.md) has
+The first sections describe 0.1.0. [From 700 to 300 ms](#from-700-to-300-ms) describes 0.2.0.
+[Silence from the due time](#silence-from-the-due-time) and [One round trip less](#one-round-trip-less) describe the current rule. [driven-failover.md](driven-failover.md) has
 the permanent standby.
 
 ## Problem
@@ -139,7 +139,7 @@ In the last row, one robot in some runs is 60 ms later than all others, probably
 On eight virtual machines with 180 robots and round trips of 30 to 85 ms, 0.2.0 had 399; 46.5 in one run of four faults.
 Three runs of the new rule had 328; 37.6, 348; 37.0 and 330; 37.2. The worst robot lost 56 to 61 datagrams, against 74.
 
-**Missed: 45 datagrams for every robot.** A failover takes a round trip for the handshake and one for the evidence,
+**Missed at first: 45 datagrams for every robot.** A failover took a round trip for the handshake and one for the evidence,
 during which the new connection gets its first clock sample. The datagrams of one more are in flight, and a held
 datagram must keep a fourth. So the mean passes 45 at a shortest round trip of about 70 ms. Tried at that round trip,
 starting from 45.5 datagrams:
@@ -163,3 +163,51 @@ Other findings:
   their own, 24 of them cost 0.2 s instead of 3 to 4 s.
 - A source port that changed between Request and Ack invalidated the cookie. Sending the Ack from the old socket would
   not cover a NAT that rebinds, so the Response's cookie now omits the port.
+
+## One round trip less
+
+The guess that four round trips are a bound was wrong. The evidence waited for the Response only because a buffering modem must not
+count, and the first datagram waited for a clock sample that the Response's cookie already contained (572ed0c).
+
+Simulated with 120 robots at 200 datagrams/s, and both paths at 85 ms plus jitter. Each row removes one part from the final design (two seeds):
+
+| Design | Slowest robot (ms) | Mean lost | Worst lost |
+| --- | --- | --- | --- |
+| Before (three seeds, 160 robots) | 355-357 | 59.1 | Not reported then |
+| **All parts** | 264-265 | 39.4 | 42 |
+| Without probes behind the Request | 355-363 | 59.0 | 61-65 |
+| Without datagrams in PARTOPEN | 339-343 | 53.6 | 57-61 |
+| Without the hold before the Response | 263-266 | 46.1 | 48 |
+
+On real processes, 45 robots with both paths at 80 ms ran three times, alternately with 0c16164. The slowest robot needed 251 to 256 ms
+instead of 340 to 350, the mean loss was 37 to 38 instead of 54 to 56, and the worst robot lost 40 to 42.
+
+The second candidate used to follow after 20 ms, so every robot made two handshakes. It now waits until the first one's answer is
+overdue. With 250 robots moving to two workers and round trips of 30 to 85 ms, the slowest needs 276 to 284 ms instead of 374 to 386, and the worst loses
+45 to 46 instead of 66 to 67. A crash of two gateways takes as long as before, because the second candidate has early probes too.
+
+| Also tried | Result |
+| --- | --- |
+| A train of Requests instead of probes | Not built. Each would take a place in the gateway's queue, and cost a full or draining gateway a key exchange |
+| Probes that a gateway answers without state | Not built. They would not wait for the handshake queue, but their replies could not be authenticated when they arrive |
+| An alarm 10 ms earlier | 39.0 instead of 39.7 lost. Not worth more false alarms |
+| Rounds 1 ms or 2 ms apart | 39.0 instead of 39.2, and 39.5 instead of 39.3, both with more outliers |
+| A release margin of 4 to 6 ms instead of 12 | Up to 0.5 less on average, and the worst robot 42 instead of 46. It is now 8 ms, on the silent gateway's round trip |
+| 26 instead of 18 early rounds | With 125 robots per worker, the worst lost 45 instead of 45 to 51. It is now 22 |
+| The first Request repeated after 10 ms instead of 20 | A robot with one path no longer pays a round trip for a lost Request |
+
+What failed:
+
+- Early probes at every alarm kept an overloaded gateway overloaded: control traffic fell from 100% on time to between 96.5 and 99.6%. They are now omitted
+  on short paths, where the tolerance for a stall sets the time anyway, and while the gateway limits the robot.
+- Omitting them for 1 s after any false alarm cost some robots in every run 60 datagrams, because clean links have false alarms too. A rate limit of one per second replaced that.
+- With a nearer candidate, the answers that a buffering modem released together moved robots. Early answers now count at most 800 per second.
+- After a NAT rebinding, acknowledgements resume only after two round trips, which the old rule just outlasted: 5 moves in 432 rebindings at 2% loss, on one path of 60 to 84 ms.
+  The gateway's address challenge now ends the silence, and there were none.
+
+The costs, on one path of 60 to 84 ms with three gateways: no false move in 16 robot-minutes each at 30% and 50% loss, with bursty loss, and with 30 stalls of
+40 to 250 ms per minute, nor in 864 gaps and 864 episodes of 70% loss. On those links the overhead rises by 2 to 7 points, from about 35%.
+A stall of 150 ms now resets most distant robots too, as it does near ones, with the same loss as before.
+
+**Still over 45:** robots whose paths are all at 85 ms lose up to 48. A worker answers 2,000 handshakes per second, so when more than about 120 robots
+move to one worker, the last ones miss their early train: with 125 robots at 85 ms the worst lost 69, and the slowest needed 389 ms (before: 418 to 455).
