@@ -378,6 +378,29 @@ TEST_F(DistantRobotTest, LossOfFirstRequestCostsNoRoundTrip) {
   expect_fast_failover();
 }
 
+TEST_F(DistantRobotTest, SendsNoPaddingDuringFailover) {
+  std::set<ConnectionId> new_ids;
+  TimePoint padding_time = kNever;
+  fleet.filter = [&](const TestPacket& packet) {
+    const wire::PacketView view = packet.parse();
+    if (packet.has_type(wire::PacketType::ack) && handshake::find_cookie(view)) {
+      new_ids.insert(view.header.connection_id);
+    } else if (packet.is_uplink() && packet.has_type(wire::PacketType::ack) &&
+               packet.bytes.size() > 300 && new_ids.contains(view.header.connection_id)) {
+      padding_time = std::min(padding_time, fleet.get_time());
+    }
+    return true;
+  };
+  for (TestRobot& robot : fleet.robots) {
+    robot.payload_sizes = {1200};
+  }
+  const TimePoint fault_time = fleet.get_time();
+  fleet.gateways[0].core.reset();
+  fleet.run_for(3s);
+  EXPECT_GT(padding_time, fault_time + 600ms);
+  EXPECT_THAT(new_ids, testing::Not(IsEmpty()));
+}
+
 TEST_F(DistantRobotTest, ModemThatBuffersThroughGapCausesNoMoveToNearerGateway) {
   for (TestGateway& gateway : fleet.gateways) {
     for (gateway.extra_delay = 0ms; gateway.extra_delay < 25ms; gateway.extra_delay += 1ms) {

@@ -37,6 +37,10 @@ constexpr Duration kIdleTimeout = 5s;
 /// It needs no timer, because even an idle robot sends keepalives.
 constexpr Duration kListCheckInterval = 5min;
 constexpr Duration kListCheckDuration = 3s;
+/// The robots of a failed gateway measure their links later and at different times, because that
+/// padding would add to their held batches in the surviving gateway's ingress queue.
+constexpr Duration kMinPaddingDelay = 500ms;
+constexpr Duration kPaddingJitter = 1500ms;
 constexpr Duration kAnswerMargin = 20ms;
 
 bool is_sending(TimePoint now, const endpoint::Session& current) {
@@ -301,6 +305,8 @@ void Connector::open_session(TimePoint now, const endpoint::SessionSetup& setup)
   }
   if (is_alarmed()) {
     session.get_connection().start_sending_early(now, setup.first_subflow.peer_time);
+    session.get_connection().get_transfer().defer_padding(now + kMinPaddingDelay +
+                                                          random_.draw_duration(kPaddingJitter));
   }
   const ConnectionId id = session.get_id();
   sessions_.commit_session(now, id);
