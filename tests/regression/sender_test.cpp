@@ -325,5 +325,29 @@ TEST(KeyframeTest, KeyframeThatFitsItsDeadlineIsNeverRefused) {
   }
 }
 
+TEST(LossPreferenceTest, TrafficMovesToPathThatLosesLessWithinThePromise) {
+  const Report report = simulate_parts({"duration_s = 40\nwarmup_s = 10\nrobots = 4", kVideoTraffic,
+                                        R"(
+    path = [{name = "a", delay_ms = 12, jitter_ms = 3, rate_mbps = 10, loss_percent = 0.4},
+            {name = "b", delay_ms = 28, jitter_ms = 3, rate_mbps = 10}])"});
+  EXPECT_GE(report.get_on_time_ratio(), 0.999);  // Equal turns would give 0.998.
+}
+
+TEST(DrivenRobotTest, CommandsOnModemsSurviveDeathOfEitherPath) {
+  for (const std::string_view name : {"a", "b"}) {
+    const Report report = simulate_parts(
+        {R"(duration_s = 13.6
+            robots = 300
+            group = [{driven = true}]
+            traffic = [{direction = "down", priority = "high", rate_pps = 10, size_bytes = 100}]
+            path = [{name = "a", delay_ms = 15, grant_interval_ms = 10, harq_percent = 10},
+                    {name = "b", delay_ms = 35, grant_interval_ms = 10, harq_percent = 10}])",
+         fmt::format("event = [{{at_s = 12, spread_s = 1, path = '{}', state = 'blackhole'}}]",
+                     name)});
+    // The promised 99%, less two standard errors of 1,500 datagrams.
+    EXPECT_GE(report.get_number("/events/0/first_500ms_on_time_ratio"), 0.985) << name;
+  }
+}
+
 }  // namespace
 }  // namespace mpdgram::simulator

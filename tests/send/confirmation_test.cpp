@@ -60,6 +60,20 @@ TEST_F(ConfirmationPlannerTest, SlowerPathGetsFewerProbes) {
   EXPECT_GE(slow_path_count, 30);  // The share in inverse proportion to the round-trip times.
 }
 
+TEST_F(ConfirmationPlannerTest, PathGetsFewerProbesOnlyIfItsLossesAreSignificant) {
+  const auto count_fast_path_probes = [this] {
+    int count = 0;
+    for (int index = 0; index < 100; ++index) {
+      count += send_probe() == paths[0].get() ? 1 : 0;
+    }
+    return count;
+  };
+  estimates[0].loss_ratio = 0.003;
+  EXPECT_GE(count_fast_path_probes(), 50);
+  estimates[0].min_loss_ratio = 0.001;
+  EXPECT_THAT(count_fast_path_probes(), testing::AllOf(testing::Gt(0), testing::Lt(10)));
+}
+
 TEST_F(ConfirmationPlannerTest, AnswerArrivesJustBeforeFrameThatCannotWait) {
   estimates.pop_back();
   for (int index = 20; index >= 0; --index) {

@@ -100,15 +100,15 @@ TEST_F(SchedulerTest, AvoidsFullLinkOnlyIfItsRateVariesAndNoTimeoutHasPassed) {
 }
 
 TEST_F(SchedulerTest, AvoidsLossierPath) {
-  fast.loss_ratio = 0.05;
+  fast.min_loss_ratio = 0.05;
   EXPECT_THAT(count_selections(), ElementsAre(0, 100));
-  slow.loss_ratio = 0.3;
+  slow.min_loss_ratio = 0.3;
   EXPECT_THAT(count_selections(), ElementsAre(100, 0));
 }
 
 TEST_F(SchedulerTest, AvoidsPathThatIsTooSlowForRemainingLifetime) {
   requirements.remaining_lifetime = 48ms;
-  fast.loss_ratio = 0.05;
+  fast.min_loss_ratio = 0.05;
   EXPECT_THAT(count_selections(), ElementsAre(100, 0));
 }
 
@@ -144,7 +144,7 @@ TEST_F(SchedulerTest, EverySchedulerPrefersHigherPathPriority) {
 }
 
 TEST_F(SchedulerTest, ReferenceSchedulersIgnoreLossAndOverdueFeedback) {
-  fast.loss_ratio = 0.5;
+  fast.min_loss_ratio = 0.5;
   fast.overdue_time = 200ms;
   EXPECT_THAT(count_selections(SchedulerKind::lowest_rtt), ElementsAre(100, 0));
   EXPECT_THAT(count_selections(SchedulerKind::round_robin), ElementsAre(50, 50));
@@ -160,7 +160,7 @@ RC_GTEST_PROP(SchedulerProperty, SelectsRemainingCandidateForAnyEstimates, ()) {
       path.priority = *rc::gen::inRange(1, 16);
       path.predicted_delay += draw_duration();
       path.overdue_time = draw_duration() - draw_duration();
-      path.loss_ratio = *rc::gen::inRange(0, 101) / 100.0;
+      path.min_loss_ratio = *rc::gen::inRange(0, 101) / 100.0;
     }
   }
   const SendRequirements requirements{.remaining_lifetime = draw_duration(),

@@ -15,6 +15,7 @@ struct PathEstimate {
   PathSlot slot = 0;
   std::uint8_t priority = kDefaultPathPriority;
   bool is_size_validated = true;
+  bool is_lossy = false;  ///< Its losses are significantly above 1%.
   /// When the peer was last heard on the path.
   TimePoint confirmation_time = kDistantPast;
   Duration smoothed_rtt{};
@@ -40,8 +41,9 @@ struct PathEstimate {
   /// The link's rate in bytes per second, and the packet's UDP payload size.
   double capacity = 0;
   double packet_size = 0;
-  /// 0 unless the path is significantly lossy.
+  /// The recent loss ratio, and the part of it that chance does not explain.
   double loss_ratio = 0;
+  double min_loss_ratio = 0;
   /// The risk that recent stalls and outages of the path repeat.
   double outage_risk = 0;
   /// The share of `capacity` that all of the connection's traffic would take.

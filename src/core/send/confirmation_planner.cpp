@@ -10,12 +10,15 @@ namespace {
 constexpr Duration kShareOffset = 200ms;
 /// A path whose delay is on average this far above its minimum has half the share.
 constexpr Duration kExcessScale = 10ms;
+/// A path's share falls by a factor of e with each step of its loss ratio above the least one, down
+/// to a few percent, which still measure it. Noise moves the shares, but not their mean.
+constexpr double kLossRatioStep = 0.0003;
 /// An awaited confirmation is planned this many RTT margins after its frame.
 constexpr double kAwaitedLag = 0.15;
 /// A confirmation is planned so that a hold can outlast its expected time by the first share of the
 /// RTT margin. With less than the second share, most timeouts of the hold would be spurious.
-constexpr double kPlannedMarginShare = 0.7;
-constexpr double kMinMarginShare = 0.4;
+constexpr double kPlannedMarginShare = 0.5;
+constexpr double kMinMarginShare = 0.2;
 /// The report of a marker is planned this many RTT margins before the confirmation.
 constexpr double kReportLead = 0.5;
 /// A marker must reach the peer this many RTT margins before the probe that requests its report.
@@ -45,9 +48,13 @@ void ConfirmationPlanner::plan_probe(TimePoint now, const PathEstimates& estimat
   for (Duration& pass : passes_) {
     pass = std::max(pass - least_pass, Duration::zero());
   }
+  const double excess_loss =
+      next.min_loss_ratio -
+      std::ranges::min(estimates, {}, &path::PathEstimate::loss_ratio).loss_ratio;
   passes_[next.slot] =
       scale_duration(next.smoothed_rtt + kShareOffset,
-                     1 + std::pow(divide_durations(next.mean_excess_delay, kExcessScale), 2));
+                     (1 + std::pow(divide_durations(next.mean_excess_delay, kExcessScale), 2)) *
+                         std::exp(std::clamp(excess_loss / kLossRatioStep, 0.0, 3.0)));
 
   const path::Path& path = *path::find_path(paths_, next.slot);
   const Duration rtt = path.get_liveness().predict_rtt();
@@ -65,9 +72,24 @@ void ConfirmationPlanner::plan_probe(TimePoint now, const PathEstimates& estimat
     const auto fastest = std::ranges::min_element(estimates, {}, &path::PathEstimate::smoothed_rtt);
     plan_marker(path, *path::find_path(paths_, fastest->slot));
   }
+  if (timing.probes_alternatives) {
+    plan_alternative_probes(now, estimates);
+  }
   const Duration max_rtt =
       std::ranges::max(estimates, {}, &path::PathEstimate::smoothed_rtt).smoothed_rtt;
   plan_time_ = latest_time_ + timing.interval / 2 - std::min(max_rtt, kDefaultLifetime);
+}
+
+void ConfirmationPlanner::plan_alternative_probes(TimePoint now, const PathEstimates& estimates) {
+  for (const auto& path : paths_) {
+    const path::PathLiveness& liveness = path->get_liveness();
+    const Duration lead = liveness.predict_rtt() + liveness.get_rtt_margin() / 2;
+    if (const auto frame_time = frames_.predict_frame(now + lead);
+        frame_time && liveness.is_responsive(now) && !path->is_disabled() &&
+        std::ranges::count(estimates, path->slot, &path::PathEstimate::slot) == 0) {
+      request_probe(*frame_time - lead, path->slot);
+    }
+  }
 }
 
 void ConfirmationPlanner::plan_marker(const path::Path& path, const path::Path& fastest) {
@@ -85,9 +107,9 @@ void ConfirmationPlanner::plan_marker(const path::Path& path, const path::Path& 
   }
 }
 
-void ConfirmationPlanner::request_probe(TimePoint now, PathSlot slot) {
+void ConfirmationPlanner::request_probe(TimePoint time, PathSlot slot) {
   if (std::ranges::count(probes_, slot, &Probe::slot) == 0) {
-    probes_.push_back({.slot = slot, .send_time = now});
+    probes_.push_back({.slot = slot, .send_time = time});
   }
 }
 
@@ -100,9 +122,11 @@ path::Path* ConfirmationPlanner::poll_probe(TimePoint now) {
     if (path != nullptr && probe.is_marker) {
       path->is_feedback_due = true;
     } else if (path != nullptr) {
-      // The path's delay and backlog may have changed since the plan was made.
+      // Only a backlog changes the plan. One late sample, as after a retransmission, must not move
+      // the confirmation beyond the hold.
       for (Confirmation& confirmation : pending_) {
-        if (confirmation.slot == probe.slot && confirmation.request_time == probe.send_time) {
+        if (confirmation.slot == probe.slot && confirmation.request_time == probe.send_time &&
+            path->sender.get_model().get_backlog(now) > 0s) {
           const TimePoint timeout = path->get_liveness().predict_timeout(now, 0s);
           confirmation.expected_time += timeout - std::exchange(confirmation.timeout, timeout);
         }

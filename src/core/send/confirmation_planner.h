@@ -22,6 +22,8 @@ class ConfirmationPlanner {
     /// How long frames wait for their confirmation. If zero, it must arrive before them.
     Duration max_hold_time{};
     bool uses_markers = false;
+    /// Whether the unused paths are confirmed just before each frame too.
+    bool probes_alternatives = false;
   };
 
   struct Confirmation {
@@ -44,7 +46,7 @@ class ConfirmationPlanner {
   /// Plans a probe on the one of `estimates` whose turn it is.
   void plan_probe(TimePoint now, const PathEstimates& estimates, const Timing& timing);
   /// Adds a probe that no batch waits for, unless `slot` has a planned one.
-  void request_probe(TimePoint now, PathSlot slot);
+  void request_probe(TimePoint time, PathSlot slot);
   /// Returns the path of a planned probe that is due, or null.
   [[nodiscard]] path::Path* poll_probe(TimePoint now);
   /// Returns the delay after which the acknowledgement of a packet sent now on `path` is the next
@@ -75,6 +77,7 @@ class ConfirmationPlanner {
                                       const Timing& timing) const;
   /// Expects a confirmation at `time`, for a probe or else for the Data packet that is sent `now`.
   void add_confirmation(TimePoint now, const path::Path& path, TimePoint time, bool needs_probe);
+  void plan_alternative_probes(TimePoint now, const PathEstimates& estimates);
   void plan_marker(const path::Path& path, const path::Path& fastest);
 
   const path::Paths& paths_;

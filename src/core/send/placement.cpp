@@ -97,7 +97,7 @@ std::optional<Duration> keep_ready_paths(TimePoint now, const QueuedBatch& batch
     }
   }
   const auto is_unneeded = [&](const PathEstimate& path) {
-    const bool is_reliable = path.loss_ratio == 0 && path.overdue_time <= 0s;
+    const bool is_reliable = !path.is_lossy && path.overdue_time <= 0s;
     const Duration time = std::max(path.predicted_delay, is_reliable ? 0s : lifetime - kMinSlack);
     double bytes = 0;
     for (const PathEstimate& busy : busy_paths) {

@@ -69,7 +69,8 @@ double estimate_risk(const path::PathEstimate& path, const SendRequirements& req
       kMaxDipRisk * std::min(path.load_ratio, 1.0) *
       std::min(divide_durations(path.mean_excess_delay, kVariableLinkQueue), 1.0);
   return dip_risk + estimate_failure_risk(path) + estimate_lateness_risk(path, requirements) +
-         path.loss_ratio + path.outage_risk + (path.is_size_validated ? 0 : kUnvalidatedSizeRisk);
+         path.min_loss_ratio + path.outage_risk +
+         (path.is_size_validated ? 0 : kUnvalidatedSizeRisk);
 }
 
 double get_penalty(const path::PathEstimate& path, const PathEstimates& estimates) {

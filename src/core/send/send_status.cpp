@@ -44,7 +44,7 @@ PathStatus get_path_status(TimePoint now, const path::Path& path, const path::Pa
   if (estimate.predicted_delay > kSlowPathDelay) {
     return PathStatus::slow;
   }
-  if (estimate.loss_ratio > 0) {
+  if (estimate.is_lossy) {
     return PathStatus::lossy;
   }
   const bool is_other_preferred = std::ranges::any_of(paths, [&](const auto& other) {
