@@ -59,3 +59,26 @@ because a command sent to the wrong gateway is lost.
   314 ms. The daemons kept the machine 50 to 80% busy even before their handshakes. With them in the idle scheduling
   class, such machines gave 137 and 165 ms.
 - A run with 188 robot daemons per machine says nothing: whole machines stopped delivering for seconds, also before a fault.
+
+## When 250 other robots fail over too
+
+The idle scheduling class hid the question of how much of the 314 ms is the product's, and it spread the others' handshakes. The benchmark now
+takes `--other-robot-cpus`. On a busy 32-core machine, with seven cores for the gateways, the driven robot and the operator:
+
+| The other robots | Runs | Commands, median and maximum (ms) |
+| --- | --- | --- |
+| None | 4 | 125, 129 |
+| 250, on other cores | 13, all four faults | 130, 145 |
+| 250, on the same seven cores | 3 | 209, 300 |
+
+So the surviving workers add 5 to 15 ms, and the rest was the wait for a processor among 250 daemons. No change to the order of a worker's
+packets was needed. Each other robot now makes one handshake instead of two ([failover-rule.md](failover-rule.md#one-round-trip-less)); its effect on these figures was not measured by itself.
+
+**The surviving gateway's network is a second cause.** On separate machines, 137 to 229 robots moved to a single survivor. Its ingress queued for 60 to
+120 ms, and driven robots with round trips of 60 to 70 ms had no command for up to 308 ms (255 at 0c16164). A simulation with 80 robots and an ingress of 1.23 times their
+load shows what a robot adds to its steady rate: 8 kB of held batches, 4 kB of padding that measures the new connection's links, and 3 kB of probes before
+its data starts. The padding now waits for 0.5 to 2 s, which lowered the queue's peak from 31-34 ms to 21-24, and the mean loss from 34-36 to 31-33 (two seeds). The held batches are what
+saves the other robots' datagrams, so they stay. Pacing their release was not built: with 120 robots and an ingress at 90%, the whole queue was only 9 to 13 ms.
+
+**Distance is a third.** The interruption is two round trips and about 55 ms, so it passes 200 ms at a shortest round trip of about 72 ms. At 84 ms the
+simulated maximum is 228 ms. Probing the standby every 10 ms all the time would save about 27 ms there (calculated). Only commands on the standby before its activation save a whole round trip.
