@@ -50,7 +50,7 @@ class Scheduler {
 template <typename Predicate>
 void remove_unless_all(PathEstimates& estimates, Predicate predicate) {
   const auto end = std::remove_if(estimates.begin(), estimates.end(), predicate);
-  if (end != estimates.begin()) {
+  if (end != estimates.begin() && end != estimates.end()) {
     estimates.erase(end, estimates.end());
   }
 }

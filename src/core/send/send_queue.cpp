@@ -75,6 +75,9 @@ void SendQueue::push_batch(TimePoint now, const QueuedBatch& batch, Batch payloa
 }
 
 SendQueue::NextChannels SendQueue::list_next_channels() {
+  if (active_count_ == 1) {
+    return {channels_.data()};
+  }
   std::ranges::sort(list_channels(), {}, [](const ChannelQueue& channel) {
     const QueuedBatch& batch = channel.batches_[0].value;
     return std::tuple{channel.get_priority(), batch.deadline, batch.next_send_id};
