@@ -1,0 +1,56 @@
+# The size of the sender
+
+## The problem
+
+The rebuilt sender was to have fewer than 0.2.0's 5,677 lines and 159 constants, and had 6,643 and 184 at 0c16164.
+The lines are those of all files in `src/core/{path,send,feedback}`, and the constants are the matches of
+`constexpr .* k[A-Z]` there. **The limit is missed.** The simplifications below removed 156 lines. Meanwhile shapers, the local
+queue, the inheritance of a path in a planned move and an overloaded gateway's feedback added more, so that the sender has about 6,950 lines and 185 constants.
+
+## What was simplified
+
+| Change | Commit | Effect on 87 short simulations |
+| --- | --- | --- |
+| One record per outgoing packet instead of four, with one size. One `Scheduler` instead of four classes | e75be95 | Identical reports |
+| A class per channel of the send queue. No start deadline, which only CCID 2 used | 0e3ca3f | Identical, except one run with CCID 2 |
+| No maximum filter and no controller factory. Padding counts with its size for utilization and black holes | 8280bed | 6 of 213 longer runs differed, and no target |
+| One throughput meter instead of two | 109020f | The same targets of `capacity/*` and two onset scenarios are met |
+
+We expected more from refactoring. The duplicates that were left are a few lines each, and the rest is mechanisms.
+
+## What each mechanism costs and gains
+
+One mechanism at a time was disabled in e75be95, with `--disable` or a temporary switch. Each run has the acceptance scenarios with at most
+24 robots on seed 11, and 20 random scenarios of each of eight kinds. The base misses 36 targets, since many need a whole fleet.
+Such runs are noisy: moving one limit by 10 µs changed one figure from 0.22 to 0.39. So the table has only large or repeated effects,
+and rows marked * are from 20 seeds with 50 robots. Figures are percent missed, and lines are approximate.
+
+| Mechanism | Lines | Case | With | Without |
+| --- | --- | --- | --- | --- |
+| Delay limit: onset detector, ramps, rate control | 670 | Control after a drop of the capacity | 0.3 | 78 |
+| Confirmation probes, with the hold | 540 | Targets missed | 36 | 57; without only the hold, 56 |
+| Policer model, before its replacement | 240 | Transmitted datagrams behind policers | 0.7 | 16 |
+| Queue correlation, which is also a statistic | 200 | Control at a shared tower | 0.2 | 1.1 |
+| Loss trend (on 76b7454, one scenario) | 125 | Transmitted datagrams on a shallow backhaul | 3.7 | 49 |
+| Frame prediction | 110 | Sparse commands, first 500 ms after a path's death | 0 | 4 to 16 |
+| Loss risk | 70 | All datagrams at the edge of the promise | 0.5 | 2.3 |
+| Outage risk | 50 | Three LTE recordings | 0.32 | 0.60 |
+| Padding trains | 70 | A link that starts slow | 10 | 100 |
+| Markers* | 45 | Frames, first 500 ms after one kind of path death | 3.2 | 4.2, and 4 more targets are missed |
+| Deferral | 45 | Control after a drop of the capacity | 0.3 | 2.3 |
+| Moving a batch whose hold timed out | 20 | Sparse commands, first 500 ms | 0 | 16 to 20 |
+| Urgent feedback, and its delay filter | 15 | Control with a flapping carrier | 1.1 | 2.9 |
+| Extending a timeout behind the peer's queue | 10 | Transmitted datagrams at a shallow buffer | 2.2 | 8.1 |
+| The slow ramp | 8 | Control in shared cells | 0.44 | 0.62 |
+
+The queue, fragmentation, outcomes, loss hints, the clock bound, feedback and CCID 2 take about 1,700 lines, and are documented features.
+The excess is over 1,200 lines, and all rows after the first two have 1,000. So the limit cannot be reached while the sender keeps both the delay limit and the confirmations.
+
+## Candidates that stay
+
+- **The earliest-completion test** of placement (16 lines) gained nothing here. With a thin or distant extra path, 12.6% were missed without it instead of 3.4%.
+- **The connection's own send-rate meter** (30 lines). The sum of the paths' meters improved control in shared cells from 1.0 to 0.8, and raised
+  the misses in the second 500 ms after a drop of the capacity from 35 to 46.
+- **The receiver's link meter** (15 lines) against a fixed spacing: inconclusive on two seeds.
+- **The three minimum-delay filters** are one class with three windows. Without the shortest, no more targets were missed, but it is only three lines.
+- **The loss ratio since the losses began** (12 lines) changed nothing here. It decides how soon a lossy primary path yields to a secondary one, which these scenarios hardly test.
