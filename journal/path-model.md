@@ -70,11 +70,8 @@ Single changes, each against the build of its moment:
 - The sender was to be smaller than 0.2.0's 5,677 lines and 159 constants. It is larger: policer, padding, placement and onset needed more
   than the surge warning and the two capacity meters gave back.
 - It also executes more instructions per datagram, mostly because every packet estimates every path anew.
-- A failover onto a backhaul that was already full still stops control for about 0.3 s.
-- An upload's slow start cannot be told from an onset, and now costs video for 3 s or longer. 0.2.0 waited for 60 ms of queue and refused nothing.
-  With 1.9 Mbit/s on a 12 Mbit/s link and a 55 ms buffer, 92.6% are on time over 10 s, against 98.5% (means of 8 seeds). The upload's own
-  backoff and its losses pass for the effect of a reduction. Requiring the queue to fall by 40% instead of 30% gave 93.5%, and failed two
-  overload tests.
+- A failover onto a full backhaul stopped control for about 0.3 s, and an upload's slow start cost video for 3 s or longer.
+  [overload-onset.md](overload-onset.md) describes how both were fixed.
 - Two runs of losses always lie on a line. Fitted rates were as low as a fifth of the true one, probably because the scheduler
   avoided the path between the runs, and the bucket overflowed. [token-buckets.md](token-buckets.md) replaces that fit.
 - The local queue of a modem or qdisc became an input later: [local-queue.md](local-queue.md).

@@ -62,9 +62,9 @@ TEST_F(DelayRampTest, RiseEndsWithRamp) {
 TEST_F(DelayRampTest, StepIsStandingDelayWithoutSustainedRise) {
   EXPECT_EQ(add_ramp(25ms, 45ms, 0), 0ms);
   EXPECT_EQ(ramp.measure_rise().height, 45ms);
-  EXPECT_EQ(ramp.get_min_delay(60ms), kBaseDelay);
+  EXPECT_EQ(ramp.find_sample(60ms).delay, kBaseDelay);
   EXPECT_EQ(add_ramp(1s, 45ms, 0), 0ms);
-  EXPECT_EQ(ramp.get_min_delay(60ms), kBaseDelay + 45ms);
+  EXPECT_EQ(ramp.find_sample(60ms).delay, kBaseDelay + 45ms);
 }
 
 TEST_F(DelayRampTest, StallHasNoSustainedRise) {

@@ -26,28 +26,22 @@ class DelayRamp {
     bool has_ended = true;
   };
 
+  struct Sample {
+    TimePoint send_time;
+    Duration delay{};  ///< The least of its own and all later ones.
+    Duration jitter{};
+  };
+
   explicit DelayRamp(Duration window) : window_(window) {}
 
   /// Takes the relative delays of packets in sending order, and the path's mean deviation.
   void add_sample(TimePoint send_time, Duration delay, Duration jitter);
-  /// Both need a sample. The second returns the least delay of the latest `duration`.
+  /// Both need a sample. The second returns the latest one that precedes the last by `duration`.
   [[nodiscard]] Rise measure_rise() const;
-  [[nodiscard]] Duration get_min_delay(Duration duration) const {
-    return find_sample(duration).delay;
-  }
-
- private:
-  struct Sample {
-    TimePoint send_time;
-    Duration delay{};
-    Duration jitter{};
-  };
-
-  /// Returns the latest sample that precedes the last one by `duration`, or the first.
   [[nodiscard]] const Sample& find_sample(Duration duration) const;
 
+ private:
   Duration window_;
-  /// Each delay is the least of its own and all later ones, so they never decrease.
   RingQueue<Sample> samples_;
 };
 

@@ -33,17 +33,14 @@ void OnsetDetector::add_sample(const PathConditions& path, TimePoint send_time, 
   }
   steep_ramp_.add_sample(send_time, model.get_cross_delay(), model.get_jitter());
   slow_ramp_.add_sample(send_time, model.get_cross_delay(), model.get_jitter());
-  standing_delay_ = steep_ramp_.get_min_delay(kOnsetDelay) - model.get_base_delay();
-  rise_ = steep_ramp_.measure_rise();
+  standing_delay_ = steep_ramp_.find_sample(kOnsetDelay).delay - model.get_base_delay();
+  const Duration previous_height = std::exchange(rise_, steep_ramp_.measure_rise()).height;
+  spike_time_ = previous_height > std::max(2 * rise_.height, 2 * kMinRise) ? path.now : spike_time_;
   // A handover and a stall may coincide, but hardly within the second after a failover.
   if (!rise_.has_ended &&
       (has_failed_over_ ? rise_.sustained_height : rise_.smooth_height) >= kMinRise) {
     steep_onset_ = {rise_.slope, model.get_cross_queue_delay() +
                                      scale_duration(path.now - send_time, rise_.slope)};
-  }
-  has_risen_ = has_risen_ || rise_.height > 2 * kMinRise;
-  if (model.get_cross_queue_delay() < kMinQueueDelay && std::exchange(has_risen_, false)) {
-    spike_time_ = path.now;
   }
   // Schedulers keep a shared queue short by using other paths, although its bottleneck is full. A
   // long queue is that of a loss-based flow, which yields. A delay with much jitter is a grant

@@ -58,10 +58,9 @@ class OnsetDetector {
   /// The subflow's mean share of the connection's traffic, and the bytes in flight at that share.
   double usual_share_ = 1;
   double usual_flight_ = 0;
-  /// When the subflow last filled its own link, and when the queue of a rise last vanished.
+  /// When the subflow last filled its own link, and when a rise last subsided.
   TimePoint full_link_time_ = kDistantPast;
   TimePoint spike_time_ = kDistantPast;
-  bool has_risen_ = false;
   /// When the peer last reported a shared queue, and when it last did so repeatedly.
   TimePoint report_time_ = kDistantPast;
   TimePoint shared_queue_time_ = kDistantPast;
