@@ -40,6 +40,8 @@ All figures are simulated, on two to six seeds, with 8 to 240 robots. Each compa
 | A reduction starts from the limit unless 1.4 times the used rate is lower | 16 robots with two paths: Jain 0.965 to 0.982. The used rate is noisy at low rates, so the slowest were cut most |
 | An ordinary reduction drains 8 ms more | Control after a severe drop 89.1 to about 90.5% (measured with drains of 1.25 and 1.5 times) |
 | Exponential growth while the queue stays empty | Shared cell 7.09 to 6.74% missed; refusals around a 300 ms dip 801 to 679 |
+| That growth replaces the additive one instead of adding to it | Control after a severe drop 90.2 to 91.6% |
+| Losses start no limit just after a long queue has vanished | Second 500 ms after a failover beside an upload, worst of 6 seeds: 97.0 to 99.5% |
 | No cancellation when the growth stops early | A fleet on modems at 1.55 times the capacity: telemetry 94.9 to 98.7% |
 | Feedback must be 50 ms overdue before a path's share counts as moved | Refusals on the highway recording 593 to 354 |
 | No failover bound for 5 s after 8 ms of jitter | Refusals after a failover to 40 ms grants 366 to 12 |

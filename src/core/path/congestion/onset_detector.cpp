@@ -45,12 +45,11 @@ void OnsetDetector::add_sample(const PathConditions& path, TimePoint send_time, 
   // Schedulers keep a shared queue short by using other paths, although its bottleneck is full. A
   // long queue is that of a loss-based flow, which yields. A delay with much jitter is a grant
   // cycle, which correlates with another one by chance.
-  long_queue_time_ = standing_delay_ > kOnsetDelay / 2 || model.get_jitter() > kMinQueueDelay
-                         ? path.now
-                         : long_queue_time_;
+  long_queue_time_ = standing_delay_ > kOnsetDelay / 2 ? path.now : long_queue_time_;
+  jitter_time_ = model.get_jitter() > kMinQueueDelay ? path.now : jitter_time_;
   if (path.now - shared_queue_time_ < kHistoryDuration &&
-      path.now - long_queue_time_ > kHistoryDuration / 2 && path.weight == 1 &&
-      kHeadroom * usual_share_ < 1) {
+      path.now - std::max(long_queue_time_, jitter_time_) > kHistoryDuration / 2 &&
+      path.weight == 1 && kHeadroom * usual_share_ < 1) {
     saturation_end_ = path.now + 1s;
   }
   usual_flight_ = usual_share_ * path.send_rate * to_seconds(path.base_rtt + kTargetDelay);

@@ -38,6 +38,7 @@ class OnsetDetector {
   [[nodiscard]] const std::optional<Onset>& get_steep_onset() const { return steep_onset_; }
   [[nodiscard]] TimePoint get_rise_start() const { return rise_.start; }
   [[nodiscard]] bool has_failed_over() const { return has_failed_over_; }
+  [[nodiscard]] TimePoint get_long_queue_time() const { return long_queue_time_; }
   /// See SendLimit::rise.
   [[nodiscard]] std::optional<DelayRise> get_warning(TimePoint now) const;
   /// Returns the queue delay that the latest samples have in common.
@@ -65,6 +66,7 @@ class OnsetDetector {
   TimePoint report_time_ = kDistantPast;
   TimePoint shared_queue_time_ = kDistantPast;
   TimePoint long_queue_time_ = kDistantPast;
+  TimePoint jitter_time_ = kDistantPast;
   TimePoint saturation_end_ = kDistantPast;
 };
 
