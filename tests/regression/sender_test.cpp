@@ -147,6 +147,21 @@ TEST(SharedQueueTest, FailoverOntoFullBackhaulKeepsControlOnTime) {
   EXPECT_GE(report.get_on_time_ratio("control"), 0.98);
 }
 
+TEST(SharedQueueTest, EarlierDelaySpikeCausesNoSecondOverloadAfterFailover) {
+  const Report report = simulate_parts({kVideoTraffic, R"(
+    duration_s = 8
+    warmup_s = 6
+    robots = 40
+    bottleneck = [{name = "backhaul", rate_mbps = 50, queue_ms = 300}]
+    path = [{name = "a", delay_ms = [15, 30], jitter_ms = 4, rate_mbps = 10},
+            {name = "b", delay_ms = [25, 40], jitter_ms = 4, rate_mbps = 10, via = ["backhaul"]}]
+    event = [{at_s = 4, until_s = 4.06, bottleneck = "backhaul", rate_mbps = 1},
+             {at_s = 6, path = "a", state = "blackhole"}])"});
+  EXPECT_GE(report.get_on_time_ratio("control"), 0.98);
+  // The backhaul carries 64% of the load.
+  EXPECT_GE(report.get_number("/events/1/next_500ms_on_time_ratio"), 0.85 * 0.64);
+}
+
 TEST(SharedQueueTest, FullRateReturnsSoonAfterShortDipOfCapacity) {
   const Report report = simulate_parts({kVideoTraffic, R"(
     duration_s = 8
