@@ -183,5 +183,9 @@ legs and those with uplink messages are now drawn shorter. The earlier range rem
 Seed 118276, one of 8,000 rolling restarts, still lost six commands, 1.1 s after its move. They took the link to the permanent standby's gateway,
 so the operator had evidently followed a false alarm of a failover. That was not traced further.
 
+About one scenario in 4,000 did not recover from its faults, because a link's rate had locked below 0.2 Mbit/s. At such a rate each paced packet seems to
+queue, and its spacing confirms the rate. A packet whose delay is far below its modelled wait now restarts the measurement. Bounding only the modelled
+wait ended the confirmation, but no sample raised the rate again.
+
 Simulated robots used to have a membership only in scenarios with gateway lists. Giving it to all once showed a silent reset in seed 138. That was the
 checker's error: a gateway limited to 55 packets per second spent 1.9 s on one burst of messages, and reported the timeout as soon as it ran again. Such a stall now counts like a pause.

@@ -52,6 +52,14 @@ TEST_F(PathModelTest, TrainsRevealLinkRateWhichOutlastsIdlePeriod) {
   EXPECT_NEAR(model.get_capacity(now + 10s), rate, 0.05 * rate);
 }
 
+TEST_F(PathModelTest, PacedStreamDoesNotConfirmRateThatIsFarTooLow) {
+  rate = 30e3;
+  send_trains(5, 10, 1s);
+  rate = 1e6;
+  send_trains(300, 1, 10ms);
+  EXPECT_GT(model.get_capacity(now), 2 * packet_size / 0.010);
+}
+
 TEST_F(PathModelTest, MeasuresShaperThatBecomesEmptyRepeatedly) {
   rate = 100e3;
   burst_size = 16e3;

@@ -46,6 +46,12 @@ bool LinkMeter::add_sample(const Sample& sample) {
   assert(sample.queue_delay >= 0s && sample.size > 0);
   const bool is_in_train = sample.send_spacing < kMaxTrainSpacing;
   const Duration wait = sample.is_shared && !is_in_train ? 0s : own_delay_ - sample.send_spacing;
+  // At a rate that is far too low, a paced stream seems to queue, and its spacing would confirm
+  // that rate. Its delay disproves it, so the measurement starts again.
+  if (wait > 2 * sample.queue_delay + kMaxSpacing / 2) {
+    *this = {};
+    return is_in_train;
+  }
   const bool has_queued = wait > 0s || is_in_train;
   train_position_ = has_queued ? train_position_ + 1 : 0;
   if (has_queued && sample.is_consecutive) {
