@@ -57,6 +57,13 @@ which cost 3 to 6 points. The time followed the event and not the connection: af
 receiving on the old one, but the emulator discarded the old NAT mapping, and with it a round trip of feedback. It now keeps it (ee09fee), and the dip is gone.
 With a host list, robots have fixed source ports, so those runs do not exercise the port change.
 
+## What only real runs showed
+
+f9a909e met the onset targets in the simulator, and missed them on real processes: driven video behind a shallow buffer had 94% instead of 99%. A real run
+connects about a second before its traffic starts. The simulator starts the traffic before the second path has joined, which gives that path another history.
+With `start_s = 1.5` on every flow, the simulator had 93.9% too, and `full-backhaul`'s control fell from 99.5 to 77%, as on real machines. Scenarios for the
+sender should therefore also be tried with an idle start, and with a later event.
+
 ## A fleet of daemons
 
 `mpdgram run` could have attached its test applications to daemons as local clients. A client's send identifiers and peers are its own, so the
@@ -66,3 +73,7 @@ channels instead, as most users do, and checks only what the applications see.
 Its first scenario had 750 robots on three gateways. After one fault, the two survivors were beyond their machines' network capacity, and the run
 measured that (80% on time). Two gateways that fail in turn keep each at or below 250 robots. Robots that started before all gateways had put
 every driven robot on the first one.
+
+Its tail depends on the machines. Commands stopped for at most 180 ms on one set (62472a9, 5 faults), 308 ms on a second (b5e09c0, 20 faults) and 479 ms on a
+third (25b2899, 10 faults). 0c16164 had 255 ms in 5 faults on the second set. Independent UDP probes there had round trips of 60 to 120 ms to the surviving gateway
+in the second of each failover, and mostly under 50 ms otherwise.
