@@ -66,7 +66,7 @@ them, would be final, and could be corrected only through that one.
 | An operator that confirmed a revocation before its robot closed the link that carried the commands | A planned move before the revocation applies: the revoked gateway would decide how long it takes | An endpoint without another gateway keeps its connection for 3 s. The robot leaves at once |
 
 The last one was simulated with 18 takeovers on three gateways, of which one is revoked, and three seeds. The longest time without a
-command was 580 to 674 ms, and is now 80 to 93 ms. One run on real processes had shown 380 ms before.
+command was 580 to 674 ms, and is now 80 to 93 ms. On real processes, four runs each gave 361 to 541 ms at 0c16164, and 95 to 115 ms now.
 
 ## What remains
 
