@@ -79,6 +79,8 @@ packets was needed. Each other robot now makes one handshake instead of two ([fa
 load shows what a robot adds to its steady rate: 8 kB of held batches, 4 kB of padding that measures the new connection's links, and 3 kB of probes before
 its data starts. The padding now waits for 0.5 to 2 s, which lowered the queue's peak from 31-34 ms to 21-24, and the mean loss from 34-36 to 31-33 (two seeds). The held batches are what
 saves the other robots' datagrams, so they stay. Pacing their release was not built: with 120 robots and an ingress at 90%, the whole queue was only 9 to 13 ms.
+A repeat on other machines with the deferred padding had a maximum of 479 ms, and the survivor's own robots had gaps of up to 194 ms. Three sets of machines gave
+180, 308 and 479 ms, which is more than the builds differ on one set, so the gain is shown only in simulation.
 
 **Distance is a third.** The interruption is two round trips and about 55 ms, so it passes 200 ms at a shortest round trip of about 72 ms. At 84 ms the
 simulated maximum is 228 ms. Probing the standby every 10 ms all the time would save about 27 ms there (calculated). Only commands on the standby before its activation save a whole round trip.
