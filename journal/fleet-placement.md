@@ -64,6 +64,16 @@ connects about a second before its traffic starts. The simulator starts the traf
 With `start_s = 1.5` on every flow, the simulator had 93.9% too, and `full-backhaul`'s control fell from 99.5 to 77%, as on real machines. Scenarios for the
 sender should therefore also be tried with an idle start, and with a later event.
 
+e56eb1b fixed the cause. These are control and driven video, in percent, of 800 robots on 44 machines, with each backhaul in 8 slices. The network
+between the machines added about 6 ms to each round trip.
+
+| Scenario | 83971b5, mean of two runs | e97d34e, one run | Simulator, e97d34e |
+| --- | --- | --- | --- |
+| shallow-buffer | 98.7, 94.7 | 99.2, 98.8 | 99.5, 99.0 |
+| flapping-carrier | 97.0, 96.7 | 98.9, 98.6 | 99.5, 99.3 |
+| across-workers | 89.6, 88.0 (one run invalid) | 97.9, 97.7 | 99.4, 99.1 |
+| full-backhaul | 78.0, 72.8 | 91.5, 89.5 | 99.5, 99.7 |
+
 ## A fleet of daemons
 
 `mpdgram run` could have attached its test applications to daemons as local clients. A client's send identifiers and peers are its own, so the
