@@ -135,11 +135,25 @@ needs less overhead and cheaper datagrams. Only the sender can make them cheaper
 | A stream of single datagrams waits up to 26 ms for a burst, in place of the hold for a confirmation | See below |
 | Ordinary packets are discarded at 50 ms at once, if robots have been throttled for 1 s | Not measurable: control 99.3 to 100% before, 99.6 to 100% after |
 
-ABLATION
+Each of the three by itself. Simulated goodput is the mean of 12 seeds at five times the capacity; the simulator's packets all cost the same,
+so bursts gain nothing there. Real goodput is that of three runs with 2,000 robots at ce7593b, on an idle machine whose speed varied.
+
+| Build | Simulated goodput | On time in the second after the end | Real goodput, 1,000/s |
+| --- | --- | --- | --- |
+| All | 4,385 | 58.8% | 53, 58, 73 |
+| With the earlier acknowledgements | 4,219 | 58.1% | 65, 76, 80 |
+| Without the prompt report | 4,357 | 54.6% | |
+| Without bursts | | | 61, 64, 74 |
+
+**The real runs show no gain for either change by itself**, and the complete build was the slowest. It ran directly after the test with
+400 robots, and the others by themselves, which we did not control for. Bursts do raise the capacity for hundreds of robots: 600 now get
+103,000 to 118,000/s, where 400 got 74,000 to 79,000.
 
 In runs that disturbed each other, no change gave 38,000 to 47,000/s, the first three 35,000 to 44,000, and those with the bursts
 39,000 to 52,000. Control alone still filled the core, so that little video was admitted. All changes together (9fda126) gave 85,000, 106,000 and 106,000/s on
-an idle machine. [Measurements](../docs/measurements.md#an-overloaded-gateway) has the current figures.
+an idle machine, and b9a9d56 gave 74,000 to 111,000 in four runs. **Missed:** in the last series the goodput was 66, 72 and 91% of that with 400
+robots, against an aim of 75%. With 3,000 robots, five times the new capacity, control alone exceeds the core, and 67 to 86% of it is on time.
+That is the roofline of single datagrams on UDP channels. [Measurements](../docs/measurements.md#an-overloaded-gateway) has the current figures.
 
 The price is paid only under a limit: video waits up to 26 ms, and a failed path or gateway is noticed up to 200 ms later than before.
 Driven robots form no bursts, and their limits are too high to space their acknowledgements that far.
