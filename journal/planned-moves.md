@@ -168,6 +168,7 @@ The permission carries what the old gateway knows of each path, and the robot pa
 | Jitter | The initial 2 ms count as a train's stretch. Within 0.4 s the inherited 9.1 Mbit/s had become 13.1, and 5.0 had become 6.3 |
 | A congested limit | 40 robots offer twice their backhaul, and a gateway drains. In the next 3 s, control was 88.3 to 99.8% on time over three seeds, and its 99th percentile 124 ms. Now 100% and 64 to 66 ms, against 56 to 63 ms without a drain |
 | A policer | 10 robots behind policers of 1 Mbit/s: 200 to 330 more datagrams were sent and lost than without a drain. Now none |
+| The policer's age | A move restarted the wait for the next test of the rate, so a policer that had ended limited seed 5100722 for over 8 s |
 | The window of CCID 2 | Seed 3104894 |
 
 A failover inherits nothing, because a failing gateway causes delays that look like congestion. An operator's link to the next gateway

@@ -38,6 +38,18 @@ TEST(PlannedMoveTest, KeepsRateLimitOfPolicerAndOfSharedBottleneck) {
   }
 }
 
+TEST(PlannedMoveTest, DoesNotProlongLimitOfPolicerThatHasEnded) {
+  const Report report = simulate_text(R"(duration_s = 13
+warmup_s = 11
+robots = 6
+gateways = 2
+path = [{name = "lte", delay_ms = 20}]
+traffic = [{rate_pps = 80, size_bytes = 1000}]
+event = [{at_s = 0, until_s = 3, path = "lte", direction = "up", policer_mbps = 0.5},
+         {at_s = 7, gateway = 0, action = "drain"}])");
+  EXPECT_GT(report.get_on_time_ratio(), kPromisedRatio);
+}
+
 struct MessageCase {
   std::string_view direction;
   std::string_view peer;

@@ -150,6 +150,7 @@ void write_fields(const PathSummaries& option, ByteWriter& writer) {
     writer.write_integer<1>(static_cast<std::uint8_t>(limit.kind));
     writer.write_integer<4>(limit.rate);
     writer.write_integer<4>(limit.size);
+    writer.write_integer<2>(limit.age_milliseconds);
   }
 }
 bool read_fields(PathSummaries& option, ByteReader& reader) {
@@ -158,7 +159,8 @@ bool read_fields(PathSummaries& option, ByteReader& reader) {
     option.paths.push_back(
         {reader.read_integer<std::uint16_t>(),
          {read_number(), read_number(), read_number(), reader.read_integer<std::uint16_t>()},
-         {reader.read_integer<LimitSummary::Kind>(), read_number(), read_number()}});
+         {reader.read_integer<LimitSummary::Kind>(), read_number(), read_number(),
+          reader.read_integer<std::uint16_t>()}});
   }
   return std::ranges::all_of(option.paths, [](const PathSummary& path) {
     return path.limit.kind <= LimitSummary::Kind::window;

@@ -34,6 +34,8 @@ struct LimitSummary {
   std::uint32_t rate = 0;
   /// In bytes: the depth of a policer's bucket, or the congestion window.
   std::uint32_t size = 0;
+  /// For how long traffic has used up a policer's tokens since its measurement.
+  std::uint16_t age_milliseconds = 0;
   friend bool operator==(const LimitSummary&, const LimitSummary&) = default;
 };
 

@@ -24,6 +24,9 @@ class PolicerModel {
   void set_bucket(TimePoint now, Bucket bucket);
   void handle_packet_sent(TimePoint now, double size);
 
+  /// The age determines when the next higher rate is tested. See `age_`.
+  [[nodiscard]] double get_age() const { return age_; }
+  void set_age(double age) { age_ = age; }
   [[nodiscard]] const Bucket& get_bucket() const { return bucket_; }
   /// Returns the allowed rate. It grows while it is in use, until losses measure the bucket again.
   [[nodiscard]] double get_rate() const { return rate_; }
