@@ -27,7 +27,7 @@ Single changes, each against the build of its moment:
 
 | Change | Gain |
 | --- | --- |
-| Under overload, a batch needs tokens to be admitted | The p99 of `policer.toml` 106 to 27 ms, at the same goodput |
+| Under overload, a batch needs tokens to be admitted | The p99 of `policer.toml` 123 to 27 ms, at the same goodput |
 | The receiver reports before missing packets push arrivals out of the Ack Vector | The 32 hardest search scenarios: 6% failed to none. Delivered packets had been missing from the replay |
 | Two losses at a known bucket confirm it without changing it | The same 32: goodput 93.1 to 94.2 |
 | A truncated keyframe takes the lowest rate that fits | Wasted with keyframes beside a clean path: 0.42 to 0.37% |

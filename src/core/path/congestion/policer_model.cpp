@@ -47,7 +47,10 @@ bool PolicerModel::add_resolution(TimePoint now, const estimation::SentPacket& p
     // The next few deliveries exceed the level of a loss that was random.
     countdown_ = countdown_ == 0 && recent_losses_ > min_recent_losses_ ? 3 : countdown_;
   }
-  if (is_lost || countdown_ == 0 || --countdown_ > 0) {
+  if (is_lost || countdown_ == 0) {
+    return false;
+  }
+  if (--countdown_ > 0) {
     return false;
   }
   min_recent_losses_ = now - token_time_ < kOverloadTime ? 0 : 1.2 * recent_losses_ + 1;
@@ -61,7 +64,7 @@ bool PolicerModel::measure_bucket(TimePoint now, double send_rate) {
   if (fit.new_evidence < weak_evidence) {
     // One loss confirms a bucket whose rate was exceeded.
     const double min_evidence = rate_ > 1.01 * bucket_.rate ? 2 : weak_evidence;
-    if (bucket_.rate > 0 && bucket_.rate_error < 0.03 &&
+    if (rate_ < 1.5 * bucket_.rate && bucket_.rate_error < 0.03 &&
         find_fit(0.98 * bucket_.rate, 1.02 * bucket_.rate, {.evidence = min_evidence})
                 .new_evidence > min_evidence) {
       // A loss below the measured rate shows that it was too high.
@@ -72,13 +75,15 @@ bool PolicerModel::measure_bucket(TimePoint now, double send_rate) {
     // A keyframe was truncated. To wait for the next one would cost more than an error does.
     const double min_rate = 1.5 * std::max(send_rate, kMinRate);
     fit = replay_history(min_rate, min_rate);
-    if (fit.run_length < 3 ||
-        (fit = find_fit(min_rate, max_rate, fit)).new_evidence < weak_evidence) {
+    fit = fit.run_length >= 3 ? find_fit(min_rate, max_rate, fit) : Fit{};
+    if (fit.new_evidence < weak_evidence) {
       return false;
     }
   }
   Bucket& bucket = fit.bucket;
-  for (bucket.rate_error = kMinRateError; bucket.rate_error < 0.1; bucket.rate_error *= 2) {
+  // Many losses can push deliveries out of the Ack Vector, and the history then lacks those.
+  bucket.rate_error = new_loss_count_ > 60 ? 8 * kMinRateError : kMinRateError;
+  for (; bucket.rate_error < 0.1; bucket.rate_error *= 2) {
     const double higher_rate = bucket.rate * (1 + 2 * bucket.rate_error);
     if (find_fit(higher_rate, 2 * max_rate, {.evidence = 0.7 * fit.evidence}).bucket.rate == 0) {
       break;
@@ -130,8 +135,9 @@ PolicerModel::Fit PolicerModel::replay_history(double min_rate, double max_rate)
       min_slow_level = slow_level;
       continue;
     }
+    level += size;
     slow_level += size;
-    if ((level += size) > depth) {
+    if (level > depth) {
       depth = level;
       slow_depth = level + (max_rate - min_rate) * busy_seconds;
     }
