@@ -33,7 +33,8 @@ Single changes, each against the build of its moment:
 | A truncated keyframe takes the lowest rate that fits | Wasted with keyframes beside a clean path: 0.42 to 0.37% |
 | Losses around a queue are no evidence | Refused beside an upload: 0.77 to 0.01% |
 | Without a bucket, a search needs more recent losses than the last one had | Instructions at 0.2% loss: 24.5 to under 4 million of 1,000 million. At 3% loss they are still 43 million |
-| A slow bucket's rate doubles in 6 s instead of 20 | Refusals end within 8 s of a short policer. For all rates, it cost 2 points of goodput with frames of 40 packets |
+| A measurement to within 10% clears the path's loss history | 82 runs of the hardest scenarios: 6% failed to none, p99 89 to 56 ms. After any measurement, keyframes beside a clean path wasted 0.45 instead of 0.39% |
+| A slow bucket's rate doubles in 5 s instead of 20 | Refusals end within 8 s of a short policer. For all rates, it cost 2 points of goodput with frames of 40 packets |
 
 Failures and wrong guesses:
 
@@ -66,4 +67,5 @@ measurement. So two measurements bound the published rate, and three start the c
 - The code is no smaller. The policer's two classes became one of about the same size, and the shaper's meter is new.
 - A bucket that the traffic has never emptied is invisible, and the published rate can be above it.
 - The replay uses send times. Policers behind a link with much jitter were not tested, because the emulator polices before the link.
+- A planned move passes on the bucket but not its age, so the test for its removal starts again.
 - A bucket that two paths share fits neither, and gets only the slower rule for other loss.

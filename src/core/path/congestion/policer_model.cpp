@@ -177,7 +177,7 @@ void PolicerModel::handle_packet_sent(TimePoint now, double size) {
     // A rate that may be 16% too low grows by half each second, and a precise one hardly at all.
     const double growth = 20 * bucket_.rate_error * bucket_.rate_error * age_;
     // Each test of the rate breaks a few frames, which are the larger the higher the rate is.
-    const double doubling_seconds = std::clamp(bucket_.rate / 16e3, 6.0, 20.0);
+    const double doubling_seconds = std::clamp(bucket_.rate / 16e3, 5.0, 20.0);
     rate_ = bucket_.rate * (1 - kMinRateError + growth + std::pow(age_ / doubling_seconds, 8));
   }
   assert(tokens_ <= bucket_.depth && rate_ > 0);
