@@ -1,6 +1,6 @@
 # The onset of overload, recovery and fairness
 
-[path-model.md](path-model.md) describes the controller at 0c16164. This entry covers 4a231e9, f9a909e and the commit that adds it.
+[path-model.md](path-model.md) describes the controller at 0c16164. This entry covers the commits from 4a231e9 to e56eb1b, and the tuning after them.
 [The manual](../docs/internals/congestion.md) describes the result.
 
 ## The problem
@@ -42,6 +42,8 @@ All figures are simulated, on two to six seeds, with 8 to 240 robots. Each compa
 | Exponential growth while the queue stays empty | Shared cell 7.09 to 6.74% missed; refusals around a 300 ms dip 801 to 679 |
 | That growth replaces the additive one instead of adding to it | Control after a severe drop 90.2 to 91.6% |
 | Losses start no limit just after a long queue has vanished | Second 500 ms after a failover beside an upload, worst of 6 seeds: 97.0 to 99.5% |
+| Growth of 90% per second | 80% took more than 1.2 s after a 300 ms dip. With 100%, control after a severe drop was 90.5 instead of 91.4% |
+| A slope above 2.7 without a failover makes the limit tentative, and a stall of both paths is no failover | A 0.5 s stall of a shared hop: 74 to 86% on time over 7 s |
 | No cancellation when the growth stops early | A fleet on modems at 1.55 times the capacity: telemetry 94.9 to 98.7% |
 | Feedback must be 50 ms overdue before a path's share counts as moved | Refusals on the highway recording 593 to 354 |
 | No failover bound for 5 s after 8 ms of jitter | Refusals after a failover to 40 ms grants 366 to 12 |
@@ -86,7 +88,9 @@ These seemed as useless, and were not:
 ## What was not achieved
 
 - Beside an upload that starts in a 75 ms buffer, 94% are on time over 10 s. 0.2.0 has 98%, because it removed each first limit with its queue,
-  which caused a second outage in true overload. For the same reason, a 0.5 s stall of a shared hop leaves 83% over 7 s, against 90% (0c16164: 78%).
+  which caused a second outage in true overload. For the same reason, a 0.5 s stall of a shared hop leaves 86% over 7 s, against 90% (0c16164: 80%).
+  A 300 ms dip to two thirds of the load leaves about 97.6%, no more than before (0c16164: 97.9%, 0.2.0: 97.4%).
+- If the robots idle before their traffic, fewer of them learn that the backhaul is full. Control then has 94.7% over 4 s instead of 99.4%.
 - With video alone and 16 robots, one seed in five has a Jain index of 0.85 to 0.95. The queue never empties, and the base delays differ by 10 ms.
   The frames' fixed phases are the likely cause.
 - Robots that start together on a full 20 ms buffer at 2.5 times its capacity have 57% of their transmitted datagrams on time (0c16164: 52%).
