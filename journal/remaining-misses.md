@@ -71,7 +71,10 @@ Percent missed in the first 500 ms, without random loss, with 10 ms grants and 1
 | With both, the confirmation is planned later and awaited more often | 0.7 | 0.7 | 0.7 | 0.9 |
 
 - One retransmitted probe raised the predicted round trip, so the next confirmation seemed to come after the hold, and the frame left on evidence 100 ms old.
-- Predicting the round trip anew whenever there is a backlog (25b2899) raised the video p99 of a driven robot on steady links from 48 to 52 ms.
+- The last two rows add only the backlog to the expected time (patches/confirmation-backlog.patch). 25b2899 instead predicts the round trip anew if
+  there is a backlog, and has 0.7, 0.6, 0.5 and 1.2. The patch lowers a driven robot's video p99 on steady links from 51 to 48 ms. It is not applied, because with it
+  `FailoverOntoFullBackhaulKeepsControlOnTime` has 94.9% instead of 98%.
+- With random loss, on seeds 901 to 903 at e2bb0be, `path-death/driven-commands` misses 0.80% and `driven-video` 0.99% on modem links.
 - Nobody had measured the slow path's death on modems. 6% of the holds time out spuriously, and their commands took a path that was probed once per second.
 - Confirming that path always raises the overhead of 100-byte commands from 490% to 620%, so it is done only where timeouts are frequent.
   With a dead standby, driven video misses 1.7% instead of 4.7%.
