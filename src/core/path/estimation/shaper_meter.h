@@ -40,7 +40,9 @@ class ShaperMeter {
     const double rate = std::exchange(bytes_, 0) / std::exchange(seconds_, 0);
     const double burst_size = std::exchange(burst_size_, 0);
     level_ = 0;
-    if (std::abs(rate - rate_) > 0.1 * rate_) {
+    const bool disagrees = std::abs(rate - rate_) > 0.1 * rate_;
+    disagreement_ratio_ = std::lerp(disagreement_ratio_, disagrees ? 1.0 : 0.0, 0.1);
+    if (disagrees) {
       burst_count_ = burst_count_ * 2 / 3;
       if (burst_count_ == 0) {
         rate_ = rate;
@@ -51,7 +53,8 @@ class ShaperMeter {
     rate_ = std::lerp(rate_, rate, 0.25);
     depth_ = std::max(depth_, burst_size);
     measurement_time_ = sample.time;
-    if (burst_size < 3 * sample.size + rate_ * to_seconds(20ms) || ++burst_count_ < 2) {
+    if (disagreement_ratio_ > 0.4 || burst_size < 3 * sample.size + rate_ * to_seconds(20ms) ||
+        ++burst_count_ < 2) {
       return std::nullopt;
     }
     burst_count_ = std::min(burst_count_, 6);
@@ -71,6 +74,8 @@ class ShaperMeter {
   double depth_ = 0;
   /// The measurements that followed a burst and agreed with `rate_`. Each other one lowers it.
   int burst_count_ = 0;
+  /// High on a radio link, where a few measurements in a row can agree by chance.
+  double disagreement_ratio_ = 0;
   /// The next measurement so far.
   double bytes_ = 0;
   double seconds_ = 0;
