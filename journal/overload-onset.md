@@ -71,7 +71,7 @@ These seemed as useless, and were not:
 - **Any spike in the last 10 s as a sign of an unstable path.** f9a909e met the targets in the simulator and missed them on real machines
   (driven video 94% behind a short buffer). There the robots idle before their traffic starts, and that common start is a spike. So the
   limits were tentative, and a second overshoot followed. With 1.5 s of idle time the simulator showed the same. Now a spike counts for 2.5 s, and
-  not after a failover: 93.9 to 99.0%.
+  for 1 s after a failover: 93.9 to 99.0%. Ignoring spikes after a failover cost the weak LTE recording 0.3 points (94.33 against 94.65%), since traffic moves often there.
 - **Unfairness as a matter of constants.** Larger reductions, longer drains, another increase, no bound on the bytes in flight and a coupling exponent
   all left the index between 0.94 and 0.97. Comparing each path's limit with its rate showed the leak at once.
 - **A rate limit instead of the bound at a full bottleneck.** It emptied the queue, so the gateway's reports stopped and the limit expired: control 78 to 83%.

@@ -74,7 +74,7 @@ std::optional<OnsetDetector::Onset> OnsetDetector::find_onset(const PathConditio
   // On a link that the subflow has filled before, a steep rise is mostly a dip of the link's rate.
   const bool has_spare_capacity = path.now - full_link_time_ > kHistoryDuration;
   const bool is_certain =
-      has_spare_capacity && (has_failed_over_ || path.now - spike_time_ > kHistoryDuration / 4);
+      has_spare_capacity && path.now - spike_time_ > (has_failed_over_ ? 1000ms : 2500ms);
   if (steep_onset_ && has_spare_capacity &&
       steep_onset_->queue_delay + path.model.get_base_delay() - rise_.start_delay > kOnsetDelay) {
     return Onset{steep_onset_->excess, steep_onset_->queue_delay, is_certain};
