@@ -60,12 +60,15 @@ determine no level.
 | **The same, after three, with fast growth at first** | 2.8, 0.70 | 7.12 |
 
 Counting tokens alone did not bound the published rate on real daemons: it reached 2.2 Mbit/s until the second path had its third
-measurement. So two measurements bound the published rate, and three start the count.
+measurement. So two measurements bound the published rate, and three start the count. One of two video runs on recorded LTE uplinks then
+had 1.35 Mbit/s instead of 1.65, probably after dips that agreed by chance. A link on which 40% of the measurements disagree now has no shaper.
 
 ## What was not achieved
 
 - The code is no smaller. The policer's two classes became one of about the same size, and the shaper's meter is new.
 - A bucket that the traffic has never emptied is invisible, and the published rate can be above it.
 - The replay uses send times. Policers behind a link with much jitter were not tested, because the emulator polices before the link.
-- A planned move passes on the bucket but not its age, so the test for its removal starts again.
+- 3 of 1,100 new capacity scenarios of the search fail, with 88% goodput. In the two that were traced, one of nine policed paths
+  was never measured, and the scheduler avoided it as lossy. Padding on such a path was not tried.
+- On a busy machine, stray measurements can discard a shaper for a moment. The published rate then reaches 3 Mbit/s behind 1.5.
 - A bucket that two paths share fits neither, and gets only the slower rule for other loss.
