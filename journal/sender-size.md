@@ -5,7 +5,7 @@
 The rebuilt sender was to have fewer than 0.2.0's 5,677 lines and 159 constants, and had 6,643 and 184 at 0c16164.
 The lines are those of all files in `src/core/{path,send,feedback}`, and the constants are the matches of
 `constexpr .* k[A-Z]` there. **The limit is missed.** The simplifications below removed 156 lines. Meanwhile shapers, the local
-queue, the inheritance of a path in a planned move and an overloaded gateway's feedback added more, so that the sender has about 6,950 lines and 185 constants.
+queue, the inheritance of a path in a planned move and an overloaded gateway's feedback added more, so that the sender has about 6,980 lines and 186 constants.
 
 ## What was simplified
 
