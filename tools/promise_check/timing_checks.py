@@ -13,6 +13,8 @@ TIMEOUT_MARGIN_S = 1.0
 RECOVERY_TIMEOUT_S = 6.0
 RECOVERY_WINDOW_S = 6.0
 MAX_STALL_DETECTION_DELAY_S = 0.1
+# A daemon that starts during a stall has seen no read, and waits 300 ms (docs/guide/channels.md).
+STALL_STARTUP_MARGIN_S = 0.2
 MIN_BATCH_RATE_FOR_FAST_FEEDBACK = 30
 
 
@@ -64,17 +66,23 @@ def measure_late_handover_ratio(history: History) -> Measurement:
 
 
 def measure_stall_detection_delay_s(history: History) -> Measurement:
-    """From the first to the last datagram that entered the socket of a paused UDP application."""
+    """From the first to the last datagram that one daemon sent to a paused UDP application."""
     delays = []
     for fault in history.faults:
         if fault.kind == "PAUSE_APPLICATION" and NODES[fault.node].has_udp_channels():
             # The recorded end follows SIGCONT, and the planned one precedes it.
             end_time = max(planned.end_time for planned in history.plan.faults[fault.node]
                            if planned.end_time <= fault.end_time)
-            times = [delivery.time for delivery in history.deliveries
-                     if delivery.node == fault.node and delivery.channel != MESSAGE_CHANNEL
-                     and fault.start_time < delivery.time < end_time]
-            delays.append(max(times) - min(times) if times else 0)
+            first_launch_id = history.find_exit(fault.node, fault.start_time).launch_id
+            times_by_launch = defaultdict(list)
+            for delivery in history.deliveries:
+                if (delivery.node == fault.node and delivery.channel != MESSAGE_CHANNEL
+                        and fault.start_time < delivery.time < end_time):
+                    launch_id = history.find_exit(fault.node, delivery.time).launch_id
+                    times_by_launch[launch_id].append(delivery.time)
+            delays.append(max((
+                max(times) - min(times) - (launch_id != first_launch_id) * STALL_STARTUP_MARGIN_S
+                for launch_id, times in times_by_launch.items()), default=0))
     return Measurement(max(delays, default=0), MAX_STALL_DETECTION_DELAY_S, len(delays))
 
 
