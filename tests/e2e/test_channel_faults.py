@@ -156,6 +156,7 @@ def test_application_on_another_host_moves_replies_and_exits(fleet, network, tmp
     hosts_path.write_text("10.5.0.3 application.test\n")
     assert send_until_received(client, address, server, b"after") == reply_address
     send_until_received(server, reply_address, client, b"command")
+    assert get_drop_count(gateway, "socket_error") == 0
 
     server.socket.close()
     send_until_dropped(client, address, gateway, "port_unreachable")

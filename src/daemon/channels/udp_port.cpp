@@ -264,6 +264,7 @@ class UdpPort final : public ApplicationPort {
         peer.channels[index]->get_egress().set_destination(*address);
       } else {
         peer.channels[index] = nullptr;  // The source address depends on the destination.
+        open_channels_or_log(peer_id, peer.context.peer_name);
       }
     }
   }
