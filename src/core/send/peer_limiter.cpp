@@ -19,7 +19,7 @@ void PeerLimiter::set_limit(TimePoint now, std::optional<wire::ReceiveLimit> lim
     high_priority_limit_ = {.events_per_second = rate, .burst_size = 1 + rate / 4};
   }
   if (limit_ && !limit) {
-    padding_time_ = now + scale_duration(kMaxPaddingDelay, context_.draw_fraction());
+    defer_padding(now + scale_duration(kMaxPaddingDelay, context_.draw_fraction()));
   }
   const double previous_rate = get_max_rate();
   if (std::exchange(limit_, limit ? std::optional{limit->rate} : std::nullopt)) {

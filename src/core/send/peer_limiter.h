@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "base/rate_limiter.h"
@@ -16,6 +17,8 @@ class PeerLimiter {
   explicit PeerLimiter(path::ConnectionContext& context) : context_(context) {}
 
   void set_limit(TimePoint now, std::optional<wire::ReceiveLimit> limit);
+  /// Until `time`, only a refusal starts a train of padding.
+  void defer_padding(TimePoint time) { padding_time_ = std::max(padding_time_, time); }
   /// Charges a batch whose first packet is being transmitted.
   void handle_batch_started(TimePoint now, Priority priority, std::size_t packet_count);
 
