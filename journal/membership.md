@@ -68,7 +68,19 @@ them, would be final, and could be corrected only through that one.
 The last one was simulated with 18 takeovers on three gateways, of which one is revoked, and three seeds. The longest time without a
 command was 580 to 674 ms, and is now 80 to 93 ms. On real processes, four runs each gave 361 to 541 ms at 0c16164, and 95 to 115 ms now.
 
+## A series of lists
+
+Each new list replaced the proposed one and its answers, and a gateway sends a list only once per connection. A revoked gateway that
+published a new version every 100 ms therefore kept 3 of its robots for the whole test of 5 minutes, at a round trip of 120 ms.
+Now a list waits until the proposed one is decided, and each gateway has one entry in that queue. The price is that a correction
+which follows a wrong list at once waits up to that decision, 2 to 5 s. It disputes the wrong list meanwhile.
+
+Rejected by reasoning: ignoring the lists of a key that the proposed list revokes, because the thief's list can revoke the others;
+and a rate limit per gateway, which only makes the displacement less likely.
+
 ## What remains
+
+A gateway with modified software can send migration offers without a pause, and each one interrupts the handshake of the standby. This was found by reading, and not tried.
 
 With two gateways A and B, a thief who has B's key *and* receives B's packets cannot be defeated by any rule. Suppose that A publishes
 "revoke B", and B then publishes a newer "revoke A". Either the thief has B and imitates an administrator who repairs A's list, or he has A and the

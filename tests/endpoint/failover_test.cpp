@@ -292,6 +292,33 @@ TEST(FailoverTest, RevocationEndsHandshakeInProgress) {
   EXPECT_THAT(fleet.gateways[2].find_events<Connected>(), IsEmpty());
 }
 
+TEST(FailoverTest, GatewayCannotHideItsRevocationBehindSeriesOfLists) {
+  TestFleet fleet{{.robot_count = 12, .gateway_count = 3, .path_delays = {60ms}}};
+  for (TestRobot& robot : fleet.robots) {
+    set_confirmed_list(robot.config, {0, 1, 2}, {});
+  }
+  fleet.start_all(20s);
+  ASSERT_GT(std::ranges::count(fleet.robots, 2U, &TestRobot::get_gateway_index), 0);
+  const auto publish_list = [&](std::size_t index, const GatewayList& list) {
+    fleet.gateways[index].get_core().publish_gateway_list(fleet.get_time(), list);
+    fleet.flush_node(fleet.gateways[index]);
+  };
+  GatewayList thief_list = fleet.robots[0].config.membership->get_directory().get_list();
+  const std::vector<GatewayAddress>& gateways = thief_list.gateways;
+  const GatewayList list{2, {gateways[0], gateways[1]}, {gateways[2].public_key}};
+  publish_list(0, list);
+  publish_list(1, list);
+  for (const TimePoint end_time = fleet.get_time() + 5min; fleet.get_time() < end_time;) {
+    thief_list.version += 2;
+    publish_list(2, thief_list);
+    fleet.run_for(100ms);
+  }
+  for (const TestRobot& robot : fleet.robots) {
+    EXPECT_EQ(robot.config.membership->get_directory().get_list().version, list.version);
+    EXPECT_NE(robot.get_gateway_index(), 2U);
+  }
+}
+
 TEST(FailoverTest, SilentFallbacksDoNotDelayMembers) {
   TestFleet fleet{{.robot_count = 6, .gateway_count = 100}};
   fleet.filter = [](const TestPacket& /*packet*/) { return false; };

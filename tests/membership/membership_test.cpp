@@ -162,6 +162,30 @@ TEST_F(MembershipTest, SpareKeyDecidesBetweenTwoGateways) {
   EXPECT_EQ(get_state(7), member);
 }
 
+TEST_F(MembershipTest, EachGatewaysListGetsItsTurnUnlessThatGatewayIsRevoked) {
+  const GatewayList list = make_list(2, {0, 1}, {2});
+  receive_list(2, make_list(8, {2, 7}));
+  receive_list(0, list);
+  receive_list(2, make_list(9, {2, 7}));
+  wait_for_decision();
+  receive_list(2, make_list(10, {2, 7}));
+  EXPECT_EQ(membership.get_queried_list(), compute_list_id(list));
+  receive_answer(1, list);
+  wait_for_decision();
+  EXPECT_EQ(get_version(), 2U);
+  EXPECT_FALSE(membership.get_queried_list());
+}
+
+TEST_F(MembershipTest, ListThatIsCorrectedAtOnceNeverApplies) {
+  const GatewayList list = make_list(3, {0, 1, 2});
+  receive_list(0, make_list(2, {7}));
+  receive_list(0, list);
+  wait_for_decision();
+  EXPECT_EQ(get_version(), 0U);
+  receive_answer(1, list);
+  EXPECT_EQ(get_version(), 3U);
+}
+
 TEST_F(MembershipTest, UndisputedListAppliesUntilGatewaysReturnAlsoAfterRestart) {
   receive_list(2, make_list(9, {2, 7}, {0, 1}));
   wait_for_decision();

@@ -61,18 +61,41 @@ void Membership::handle_list(TimePoint now, const GatewayAddress& source, std::s
   if (!is_newer_version(list->version, get_directory().get_list().version)) {
     return;
   }
-  const wire::GatewayListId list_id = compute_list_id(*list);
-  if (list_id != get_queried_list()) {
-    proposed_ = get_directory();
-    proposed_->adopt_list(*list);
-    answers_.clear();
-    decision_time_ = now + (std::ssize(list_witnesses()) + kQueryRoundCount + 1) * kQueryInterval;
+  std::erase_if(waiting_lists_, [&](const ReceivedList& waiting) {
+    return waiting.source.public_key == source.public_key;
+  });
+  waiting_lists_.push_back({source, *list});
+  if (!propose_next_list(now)) {
+    record_answer(source, compute_list_id(*list));
   }
-  handle_answer(now, source, list_id);
+  update_state(now);
+}
+
+bool Membership::propose_next_list(TimePoint now) {
+  while (decision_time_ == kNever && !waiting_lists_.empty()) {
+    const auto [source, list] = std::move(waiting_lists_.front());
+    waiting_lists_.pop_front();
+    const wire::GatewayListId list_id = compute_list_id(list);
+    if (is_newer_version(list.version, get_directory().get_list().version) &&
+        list_id != get_queried_list() && get_membership_state(source) != MembershipState::retired) {
+      proposed_ = get_directory();
+      proposed_->adopt_list(list);
+      answers_.clear();
+      decision_time_ = now + (std::ssize(list_witnesses()) + kQueryRoundCount + 1) * kQueryInterval;
+      record_answer(source, list_id);
+      return true;
+    }
+  }
+  return false;
 }
 
 void Membership::handle_answer(TimePoint now, const GatewayAddress& gateway,
                                const wire::GatewayListId& list_id) {
+  record_answer(gateway, list_id);
+  update_state(now);
+}
+
+void Membership::record_answer(const GatewayAddress& gateway, const wire::GatewayListId& list_id) {
   handle_connection(gateway);
   if (get_queried_list() && has_key(list_witnesses(), gateway.public_key)) {
     const Answer& answer = answers_[gateway.public_key] = {gateway.address, list_id};
@@ -80,7 +103,6 @@ void Membership::handle_answer(TimePoint now, const GatewayAddress& gateway,
       report_dispute(proposed_->get_list(), answer);
     }
   }
-  update_state(now);
 }
 
 void Membership::handle_connection(const GatewayAddress& gateway) {
@@ -193,6 +215,13 @@ const Membership::Answer* Membership::find_dispute(const GatewayList& list) cons
 
 void Membership::update_state(TimePoint now) {
   ++revision_;
+  evaluate_answers(now);
+  while (propose_next_list(now)) {
+    evaluate_answers(now);
+  }
+}
+
+void Membership::evaluate_answers(TimePoint now) {
   const bool is_decision_due = now >= decision_time_;
   if (is_decision_due) {
     decision_time_ = kNever;

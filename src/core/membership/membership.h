@@ -1,5 +1,6 @@
 #pragma once
 
+#include <list>
 #include <map>
 #include <optional>
 #include <string>
@@ -22,6 +23,8 @@ inline constexpr unsigned kQueryRoundCount = 4;
 ///
 /// The witnesses are the gateways of the configuration and of the confirmed lists. A received list
 /// passes through these states:
+/// - waiting: another list is proposed, and its witnesses have not had the time to answer. So no
+///   series of lists from one gateway can displace that of another.
 /// - proposed: it has no effect, while the endpoints ask the witnesses which list they publish.
 /// - confirmed: two gateways of the configuration, or two of the latest confirmed list, publish it.
 ///   That is final.
@@ -74,6 +77,14 @@ class Membership {
     wire::GatewayListId list_id;
   };
 
+  struct ReceivedList {
+    GatewayAddress source;
+    GatewayList list;
+  };
+
+  /// Returns true if a waiting list has become `proposed_`.
+  bool propose_next_list(TimePoint now);
+  void record_answer(const GatewayAddress& gateway, const wire::GatewayListId& list_id);
   [[nodiscard]] std::vector<GatewayAddress> list_witnesses() const;
   [[nodiscard]] bool is_confirmed(const GatewayList& list) const;
   /// Returns true if `quorum` of `gateways` publish `list`.
@@ -82,6 +93,7 @@ class Membership {
   /// Returns the answer of a witness that disputes `list`, or null.
   [[nodiscard]] const Answer* find_dispute(const GatewayList& list) const;
   void update_state(TimePoint now);
+  void evaluate_answers(TimePoint now);
   void use_proposal();
   void report_dispute(const GatewayList& list, const Answer& dispute);
 
@@ -90,9 +102,10 @@ class Membership {
   GatewayDirectory confirmed_;
   std::optional<GatewayDirectory> unconfirmed_;
   std::optional<GatewayDirectory> proposed_;
+  std::list<ReceivedList> waiting_lists_;  ///< The latest of each source, in order of arrival.
   /// When every witness has had the time to dispute `proposed_`. kNever afterwards.
   TimePoint decision_time_ = kNever;
-  std::map<PublicKey, Answer> answers_;  ///< Of the witnesses, since the latest list arrived.
+  std::map<PublicKey, Answer> answers_;  ///< Of the witnesses, since the latest proposal.
   std::uint64_t revision_ = 0;
   std::vector<Notice> notices_;
 };
