@@ -166,6 +166,15 @@ Tried, or rejected:
 - A random cost for each datagram averages out over a burst, so robots that were limited together would stay in step. It is drawn once per burst.
 - Holding control traffic for a burst was not tried. It would need 50 ms.
 
+### The gateway's limit looked like a throttled flow
+
+A path whose datagrams are refused for 4 s changes its source port. So every throttled robot did that on all its paths, 4, 10 and 22 s into an
+overload, and the gateway validated each new port. Now a sample does not count if the connection sent half of the gateway's limit or more.
+Ignoring samples under any limit gained the same, but would hide a carrier's policer while a limit only thins the feedback.
+
+Simulated, with a capacity of 5,500 packets/s and 16 s of overload, three seeds: the goodput rose by 1.5% with 50 robots, and by 4 to 6% with 125.
+The worst seed's control traffic went from 99.6 to 100% on time.
+
 ### Recovery: the gateway's drops looked like a policer
 
 With the change for [pauses](gateway-tail-latency.md#retries-after-a-pause), `GatewayLoadTest` found 98.8% on time one second

@@ -16,17 +16,19 @@ class ThrottleDetectorTest : public testing::Test {
       now_ += ThrottleDetector::kSampleInterval;
       path_.datagrams_sent += sent_count;
       path_.packets_lost += lost_count;
-      refused_count_ += refused_count;
-      if (detector_.check_path(now_, refused_count_, path_)) {
+      load.sent_count += sent_count;
+      load.refused_count += refused_count;
+      if (detector_.check_path(now_, load, path_)) {
         change_seconds.push_back(static_cast<int>((now_ - start) / 1s));
       }
     }
     return change_seconds;
   }
 
+  ThrottleDetector::ConnectionLoad load;
+
  private:
   TimePoint now_;
-  std::uint64_t refused_count_ = 0;
   PathStatistics path_{.subflow_id = 1};
   ThrottleDetector detector_;
 };
@@ -35,6 +37,13 @@ TEST_F(ThrottleDetectorTest, IgnoresOrdinaryLossAndOneBadSample) {
   EXPECT_THAT(run_for(60s, 400, 8, 0), testing::IsEmpty());
   EXPECT_THAT(run_for(2s, 400, 200, 0), testing::IsEmpty());
   EXPECT_THAT(run_for(60s, 400, 0, 0), testing::IsEmpty());
+}
+
+TEST_F(ThrottleDetectorTest, IgnoresMissesOnlyWhileGatewayLimitIsReached) {
+  load.peer_limit = 30;
+  EXPECT_THAT(run_for(60s, 50, 10, 350), testing::IsEmpty());
+  load.peer_limit = 800;
+  EXPECT_THAT(run_for(4s, 50, 0, 350), testing::ElementsAre(4));
 }
 
 TEST_F(ThrottleDetectorTest, BacksOffUntilPathHasRecovered) {

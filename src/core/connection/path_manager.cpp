@@ -140,11 +140,12 @@ void PathManager::check_throttling(TimePoint now, LocalPath& local) {
   }
   PathStatistics statistics{.subflow_id = local.subflow->identity.get_id()};
   state_.transfer.fill_path_statistics(now, local.subflow->identity.get_slot(), statistics);
-  const auto& refused = state_.transfer.get_counters().refused;
+  const DatagramCounters& counters = state_.transfer.get_counters();
   const std::uint64_t refused_count =
-      blocked_count_ + refused[static_cast<std::size_t>(RefusalReason::would_block)] +
-      refused[static_cast<std::size_t>(RefusalReason::expired)];
-  if (local.throttle_detector.check_path(now, refused_count, statistics)) {
+      blocked_count_ + counters.refused[static_cast<std::size_t>(RefusalReason::would_block)] +
+      counters.refused[static_cast<std::size_t>(RefusalReason::expired)];
+  if (local.throttle_detector.check_path(
+          now, {counters.sent, refused_count, state_.transfer.get_peer_limit()}, statistics)) {
     throttled_paths_.push_back(local.description.path_id);
   }
 }

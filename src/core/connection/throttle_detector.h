@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 #include <utility>
 
 #include "mpdgram/statistics.h"
@@ -11,21 +12,32 @@ namespace mpdgram::connection {
 /// police or shape one flow, which looks like a slow link. So the attempts back off exponentially.
 class ThrottleDetector {
  public:
-  static constexpr Duration kSampleInterval = std::chrono::seconds{2};
+  static constexpr std::chrono::seconds kSampleInterval{2};
+
+  /// The datagrams of all paths together.
+  struct ConnectionLoad {
+    std::uint64_t sent_count = 0;
+    std::uint64_t refused_count = 0;          ///< For lack of capacity.
+    std::optional<std::uint32_t> peer_limit;  ///< Per second.
+  };
 
   [[nodiscard]] bool is_sample_due(TimePoint now) const { return now >= sample_time_; }
 
   /// Call it when a sample is due. Returns true if `path` should change its source port now.
-  /// `refused_count` is the number of datagrams that the connection has had no capacity for.
-  [[nodiscard]] bool check_path(TimePoint now, std::uint64_t refused_count,
+  [[nodiscard]] bool check_path(TimePoint now, const ConnectionLoad& load,
                                 const PathStatistics& path) {
     sample_time_ = now + kSampleInterval;
-    const Sample sample{path.subflow_id, path.datagrams_sent + refused_count,
-                        path.packets_lost + refused_count};
+    const Sample sample{path.subflow_id, path.datagrams_sent + load.refused_count,
+                        path.packets_lost + load.refused_count, load.sent_count};
     const Sample previous = std::exchange(sample_, sample);
     const std::uint64_t missed_count = sample.missed_count - previous.missed_count;
+    // An overloaded gateway explains the misses, and would have to validate every new port.
+    const std::uint64_t send_rate =
+        (sample.connection_sent_count - previous.connection_sent_count) / kSampleInterval.count();
+    const bool is_at_peer_limit = load.peer_limit && 2 * send_rate >= *load.peer_limit;
     const bool is_throttled =
-        sample.subflow_id == previous.subflow_id && missed_count >= kMinMissedCount &&
+        sample.subflow_id == previous.subflow_id && !is_at_peer_limit &&
+        missed_count >= kMinMissedCount &&
         100 * missed_count >= kMinMissedPercent * (sample.offered_count - previous.offered_count);
     // A single sample may cover a handover or the failure of another path.
     if (!std::exchange(is_throttled_, is_throttled) || !is_throttled ||
@@ -43,6 +55,7 @@ class ThrottleDetector {
     std::uint16_t subflow_id = 0;
     std::uint64_t offered_count = 0;
     std::uint64_t missed_count = 0;
+    std::uint64_t connection_sent_count = 0;
   };
 
   static constexpr std::uint64_t kMinMissedCount = 4;

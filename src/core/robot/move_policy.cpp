@@ -108,7 +108,7 @@ TimePoint MovePolicy::get_failure_time(const endpoint::Session& session,
 bool MovePolicy::admit_early_probes(TimePoint now, const endpoint::Session& session) {
   const connection::Connection& connection = session.get_connection();
   return silence_.get_unanswered_count() >= kMinUnansweredCount &&
-         !connection.get_transfer().has_peer_limit() &&
+         !connection.get_transfer().get_peer_limit() &&
          now + 2 * connection.get_rtt_range().min > get_tolerance_end(session) &&
          early_probes_.take_token(now, kEarlyProbeLimit);
 }
