@@ -12,7 +12,7 @@
 namespace mpdgram::log {
 namespace {
 
-/// Bounds the time of a start. A crash leaves only each worker's newest segment without a trailer,
+/// Bounds the time of a start. A crash leaves only each worker's newest segments without a trailer,
 /// but a backup that is restored over a newer log leaves an older one.
 constexpr std::uint64_t kMaxInspectedSegmentsPerWorker = 256;
 
