@@ -17,6 +17,13 @@ TEST_F(PathLivenessTest, IdlePathHasNoTimeout) {
   EXPECT_EQ(liveness.get_smoothed_rtt(), 2 * kDelay);
 }
 
+TEST_F(PathLivenessTest, BaseRttNeverIncludesClockOffset) {
+  EXPECT_EQ(liveness.get_base_rtt(), 2 * kDelay);
+  Path new_path{2, history, PathProperties{}, context, 2 * kDelay};
+  receive_packet(new_path);
+  EXPECT_EQ(new_path.get_liveness().get_base_rtt(), 0s);
+}
+
 TEST_F(PathLivenessTest, TimeoutFollowsRoundTripAndRequestedDelay) {
   const TimePoint predicted_timeout = liveness.predict_timeout(now, 30ms);
   EXPECT_GT(predicted_timeout, now + 2 * kDelay + 30ms);
