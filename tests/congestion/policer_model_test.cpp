@@ -88,6 +88,15 @@ TEST_F(PolicerModelTest, RandomLossDoesNotLowerKnownRate) {
   EXPECT_GT(model.get_bucket().rate, 520e3);
 }
 
+TEST_F(PolicerModelTest, RateStaysBoundedAfterPolicerHasEnded) {
+  model.set_bucket(now, {.rate = kMinRate});
+  for (const TimePoint end = now + 30s; now < end; now += 2ms) {
+    model.handle_packet_sent(now, 2 * kPacketSize);
+  }
+  EXPECT_GT(model.get_rate(), 100e6 / 8);
+  EXPECT_LT(model.get_rate(), 10e9 / 8);
+}
+
 TEST_F(PolicerModelTest, LossesAtFullBufferAreNoPolicer) {
   const LossRule buffer = make_policer(240e3, 100e3);
   has_queue = true;

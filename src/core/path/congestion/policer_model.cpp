@@ -173,11 +173,12 @@ void PolicerModel::handle_packet_sent(TimePoint now, double size) {
   tokens_ = std::max(get_tokens(now) - size, -kSegmentSize);
   token_time_ = now;
   if (tokens_ < 0.7 * bucket_.depth) {
-    age_ += size / bucket_.rate;
-    // A rate that may be 16% too low grows by half each second, and a precise one hardly at all.
-    const double growth = 20 * bucket_.rate_error * bucket_.rate_error * age_;
     // Each test of the rate breaks a few frames, which are the larger the higher the rate is.
     const double doubling_seconds = std::clamp(bucket_.rate / 16e3, 5.0, 20.0);
+    // Large frames use up the tokens at any rate, so the growth needs a bound.
+    age_ = std::min(age_ + size / bucket_.rate, 3 * doubling_seconds);
+    // A rate that may be 16% too low grows by half each second, and a precise one hardly at all.
+    const double growth = 20 * bucket_.rate_error * bucket_.rate_error * age_;
     rate_ = bucket_.rate * (1 - kMinRateError + growth + std::pow(age_ / doubling_seconds, 8));
   }
   assert(tokens_ <= bucket_.depth && rate_ > 0);
