@@ -1,5 +1,7 @@
 #include "runtime/io/udp_socket.h"
 
+#include <sys/socket.h>
+
 #include <algorithm>
 #include <thread>
 
@@ -38,6 +40,17 @@ TEST_F(UdpSocketTest, ReportsPayloadAndSource) {
   const ReceivedPacket packet = receive_packet(receiver);
   EXPECT_TRUE(std::ranges::equal(packet.bytes, payload));
   EXPECT_EQ(packet.route.remote, sender.get_local_address());
+}
+
+TEST_F(UdpSocketTest, CountsBytesUntilKernelHasSentThem) {
+  ASSERT_TRUE(sender.connect(receiver.get_local_address()));
+  payload.resize(1300);
+  // MSG_MORE makes the kernel hold the packet, as a qdisc would, and needs no privilege.
+  ASSERT_EQ(::send(sender.get_descriptor(), payload.data(), payload.size(), MSG_MORE), 1300);
+  EXPECT_NEAR(static_cast<double>(sender.estimate_unsent_bytes()), 1300, 650);
+  ASSERT_EQ(::send(sender.get_descriptor(), payload.data(), 0, 0), 0);
+  EXPECT_EQ(receive_packet(receiver).bytes.size(), payload.size());
+  EXPECT_EQ(sender.estimate_unsent_bytes(), 0);
 }
 
 TEST_F(UdpSocketTest, ArrivalTimeIncludesWaitInSocketBuffer) {
