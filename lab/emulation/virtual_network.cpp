@@ -90,16 +90,23 @@ class alignas(kCacheLineSize) Shard final : public NetworkShard {
 
   Packet* poll_arrival(TimePoint now) override {
     while (arrivals_.get_next_time() <= now) {
-      if (polled_packet_) {
-        release_packet(*polled_packet_);
-      }
-      Packet& packet = polled_packet_.emplace(arrivals_.pop_packet());
+      Packet& packet = *poll_packet_in_flight();
       if (packet.flow.direction == Direction::up ||
           model_.get_nat(packet.flow).has_mapping(packet.time, packet.flow.mapping)) {
         return &packet;
       }
     }
     return nullptr;
+  }
+
+  Packet* poll_packet_in_flight() override {
+    if (arrivals_.get_next_time() == kNever) {
+      return nullptr;
+    }
+    if (polled_packet_) {
+      release_packet(*polled_packet_);
+    }
+    return &polled_packet_.emplace(arrivals_.pop_packet());
   }
 
   void finish_window(TimePoint window_end) override {

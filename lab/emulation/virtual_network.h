@@ -41,6 +41,8 @@ class NetworkShard {
   /// Returns the next packet with an arrival `time` of at most `now`, or null. The packet is valid
   /// until the next call of poll_arrival or finish_window, and the caller may overwrite its bytes.
   [[nodiscard]] virtual Packet* poll_arrival(TimePoint now) = 0;
+  /// Like poll_arrival, but for any arrival `time`, and also if a NAT would then drop the packet.
+  [[nodiscard]] virtual Packet* poll_packet_in_flight() = 0;
 
   /// Ends the window before `window_end`, and moves its packets through the links. Blocks until
   /// every shard has called it with the same value.

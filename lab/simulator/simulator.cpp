@@ -118,8 +118,7 @@ class Simulation {
 
   /// No gap is expected for datagrams that are still queued in the network at the end.
   void record_packets_in_flight(Shard& shard) {
-    while (const emulation::Packet* packet =
-               shard.context.network.poll_arrival(kNever - Duration{1})) {
+    while (const emulation::Packet* packet = shard.context.network.poll_packet_in_flight()) {
       if (packet->origin == emulation::PacketOrigin::sent) {
         get_destination(packet->flow).record_delay(*packet, step_end_);
       }

@@ -61,6 +61,11 @@ TEST(CapacityCheckTest, SenderMeasuresDeepTokenBuckets) {
   }
 }
 
+TEST(GapCheckTest, ExpectsNoGapForTailThatIsQueuedForClosedPort) {
+  // The backhaul falls to 66 kbit/s, and the robot changes its source port before the run ends.
+  EXPECT_EQ(simulate_generated_scenario(33706, true).failure, "");
+}
+
 constexpr std::uint64_t kSliceSize = 25;
 
 /// The parameter is the first seed of a slice.
