@@ -67,6 +67,22 @@ traffic = [{{direction = "down", peer = "operator", rate_pps = 100, size_bytes =
   }
 }
 
+// The messages delay feedback, which alarms the robots, and their sparse datagrams.
+TEST(TakeoverScenarioTest, FalseFailoverAlarmLosesNoCommand) {
+  const Report report{scenario::parse_scenario(R"(duration_s = 8
+robots = 12
+gateways = 2
+path = [{name = "lte", delay_ms = [6, 25], jitter_ms = 3, rate_mbps = 10}]
+operator = [{name = "alice", robots = [0, 12], delay_ms = [7, 12]}]
+traffic = [{direction = "down", peer = "operator", priority = "high", rate_pps = 280, size_bytes = 1000},
+           {peer = "operator", rate_pps = 31, size_bytes = 1000, burst = 4},
+           {direction = "down", peer = "operator", rate_pps = 3.2, size_bytes = 80000, lifetime_ms = 1600},
+           {peer = "operator", rate_pps = 3.4, size_bytes = 115000, lifetime_ms = 1200}])",
+                                               "alarm.toml")
+                          .value()};
+  EXPECT_EQ(report.get_value("/takeovers/commands/on_time_ratio"), 1);
+}
+
 TEST(TakeoverScenarioTest, PreemptedOperatorStaysOutAfterOutageAndRestartOfRobot) {
   const Report report = simulate_takeover(R"(
 [[operator]]

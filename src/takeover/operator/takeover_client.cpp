@@ -57,9 +57,7 @@ void TakeoverClient::handle_delivery(Link& link, const Delivery& delivery) {
     handle_timeout(link.endpoint.get_time());
   } else if (const auto* answer = std::get_if<GatewayAnswer>(&*message)) {
     link.answer = *answer;
-    if (answer->progress == RequestProgress::standby &&
-        link.endpoint.get_time() - longest_arrival_interval_ - kFailoverMargin >
-            last_arrival_time_) {
+    if (answer->progress == RequestProgress::standby && is_robot_silent(link.endpoint.get_time())) {
       route_.set_link(link);
     }
   } else if (const auto* barrier_answer = std::get_if<BarrierAnswer>(&*message)) {
@@ -159,6 +157,13 @@ void TakeoverClient::record_arrival(TimePoint now, Link& link, Epoch epoch) {
       std::min(now - std::min(now, std::exchange(last_arrival_time_, now)), kMaxArrivalInterval);
   longest_arrival_interval_ =
       std::max(interval, longest_arrival_interval_ - interval / kIntervalDecayDivisor);
+}
+
+/// Commands that follow a false alarm are lost. So the silence must be longer while the robot's
+/// gateway still answers, because the recent intervals underestimate those of irregular traffic.
+bool TakeoverClient::is_robot_silent(TimePoint now) const {
+  const int interval_count = robot_link_ != nullptr && robot_link_->is_responsive() ? 2 : 1;
+  return now - (interval_count * longest_arrival_interval_) - kFailoverMargin > last_arrival_time_;
 }
 
 void TakeoverClient::write_delivery(Delivery delivery, const RelayedDatagram& datagram) {

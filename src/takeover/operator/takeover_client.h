@@ -56,6 +56,7 @@ class TakeoverClient {
   void append_to_stream(Link& link, const Delivery& delivery, const RelayedDatagram& datagram,
                         const std::optional<ControlMessage>& message);
   void record_arrival(TimePoint now, Link& link, Epoch epoch);
+  [[nodiscard]] bool is_robot_silent(TimePoint now) const;
   void write_delivery(Delivery delivery, const RelayedDatagram& datagram);
   void handle_planned_move(Epoch previous_epoch, Epoch epoch);
   void route_commands(Link& link, Epoch epoch);
