@@ -45,6 +45,29 @@ TEST(ControlInboxTest, OrdersMessagesPerSubjectAcrossWraparound) {
   EXPECT_TRUE(inbox.accept_message({Subject::Kind::address, 2}, 0));
 }
 
+TEST(PathSummaryTest, SenderRecoversFromExtremeValuesWithinSixSeconds) {
+  using Kind = wire::LimitSummary::Kind;
+  for (const Kind kind : {Kind::none, Kind::congested, Kind::policed}) {
+    for (unsigned bits = 0; bits < 32; ++bits) {
+      // Each bit selects the minimum or the maximum of one field.
+      const auto select_value = [bits](unsigned index) {
+        return (bits >> index & 1U) != 0 ? UINT32_MAX : 1;
+      };
+      ConnectionPair pair;
+      pair.open_paths(1);
+      const wire::PathSummary summary{.subflow_id = pair.gateway.table.subflows.at(0).subflow_id,
+                                      .link = {select_value(0), select_value(1), 0,
+                                               static_cast<std::uint16_t>(select_value(2))},
+                                      .limit = {kind, select_value(3), select_value(4)}};
+      pair.robot.connection->send_message(pair.now, wire::PathSummaries{{summary}});
+      pair.advance_time(100ms);
+      const std::size_t missed_count = pair.count_missed_datagrams(300, 1000);
+      EXPECT_TRUE(missed_count > 0 || (bits & 1U) != 0) << "the summary had no effect";
+      EXPECT_EQ(pair.count_missed_datagrams(100, 1000), 0U) << bits;
+    }
+  }
+}
+
 TEST_F(SignalingTest, StandbyPriorityAppliesInBothDirections) {
   open_paths(2);
   set_path(0, 1);
