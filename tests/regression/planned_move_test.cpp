@@ -98,5 +98,22 @@ TEST_P(LongMessageMoveTest, LosesNothingAtAnyPhaseOfTheMessages) {
   }
 }
 
+TEST(PlannedMoveTest, NewGatewayDoesNotOvertakeDeferredMessageOfSameChannel) {
+  for (int delay_ms = 0; delay_ms < 500; delay_ms += 100) {
+    SCOPED_TRACE(delay_ms);
+    const Report report = simulate_text(fmt::format(R"(duration_s = 7
+gateways = 2
+path = [{{name = "lte", delay_ms = 25, rate_mbps = 30}}]
+operator = [{{name = "driver", delay_ms = 20, rate_mbps = 5}}]
+traffic = [{{peer = "operator", rate_pps = 50, size_bytes = 300}},
+           {{peer = "operator", channel = 9, rate_pps = 2, size_bytes = 150000, lifetime_ms = 1500}},
+           {{peer = "operator", channel = 9, rate_pps = 20, size_bytes = 100, lifetime_ms = 1500}}]
+event = [{{at_s = {}, gateway = 0, action = "drain"}}])",
+                                                    3 + (delay_ms / 1000.0)));
+    EXPECT_EQ(report.get_value("/takeovers/planned_moves"), 1);
+    EXPECT_EQ(report.get_value("/takeovers/uplink/on_time_ratio"), 1);
+  }
+}
+
 }  // namespace
 }  // namespace mpdgram::simulator

@@ -15,6 +15,16 @@ struct HeldDatagram {
   std::vector<std::byte> payload;
 };
 
+/// Returns a copy of `datagram` that is due shortly before its deadline.
+[[nodiscard]] inline DeadlineQueue<HeldDatagram>::Entry make_held_entry(
+    Link& link, const Delivery& delivery, const RelayedDatagram& datagram) {
+  // Leaves an application time to read the datagram.
+  constexpr Duration kReadMargin = std::chrono::milliseconds{10};
+  HeldDatagram held{&link, delivery, datagram, {datagram.payload.begin(), datagram.payload.end()}};
+  held.delivery.payload = held.datagram.payload = {};
+  return {.value = std::move(held), .deadline = delivery.deadline - kReadMargin};
+}
+
 /// Holds what a robot's new gateway relays in a planned move, until the stream from the old gateway
 /// has ended. Either gateway may be the nearer one.
 class MoveBuffer {
@@ -27,10 +37,7 @@ class MoveBuffer {
     if (previous_epoch_ == 0 || datagram.epoch <= previous_epoch_) {
       return false;
     }
-    HeldDatagram held{
-        &link, delivery, datagram, {datagram.payload.begin(), datagram.payload.end()}};
-    held.delivery.payload = held.datagram.payload = {};
-    held_.push_back({.value = std::move(held), .deadline = delivery.deadline - kReadMargin});
+    held_.push_back(make_held_entry(link, delivery, datagram));
     return true;
   }
   /// Ends the holding, and returns the oldest datagram that is still held.
@@ -47,9 +54,6 @@ class MoveBuffer {
   }
 
  private:
-  /// Leaves an application time to read a datagram.
-  static constexpr Duration kReadMargin = std::chrono::milliseconds{10};
-
   Epoch previous_epoch_ = 0;
   DeadlineQueue<HeldDatagram> held_;
 };

@@ -1,5 +1,7 @@
 #include "takeover/operator/relay_receiver.h"
 
+#include <algorithm>
+
 namespace mpdgram::takeover {
 namespace {
 
@@ -42,6 +44,11 @@ bool RelayReceiver::advance_sequence(const RelayedDatagram& datagram, TimePoint 
       datagram.skipped_count - std::exchange(skipped_count_, datagram.skipped_count);
   add_gap(missing_count, missing_count - std::min<std::uint64_t>(missing_count, skipped_count));
   return true;
+}
+
+bool RelayReceiver::awaits_message(ChannelId channel, Epoch epoch) const {
+  return std::any_of(placeholders_.begin(), placeholders_.lower_bound({epoch, 0}),
+                     [channel](const auto& entry) { return entry.second.channel == channel; });
 }
 
 void RelayReceiver::expire_messages(TimePoint now) {

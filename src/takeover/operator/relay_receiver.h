@@ -38,6 +38,8 @@ class RelayReceiver {
   [[nodiscard]] bool is_receiving(Epoch epoch) const {
     return is_connected_ && !has_left_ && epoch == epoch_;
   }
+  /// Returns true if a deferred message of `channel` from before `epoch` has yet to arrive.
+  [[nodiscard]] bool awaits_message(ChannelId channel, Epoch epoch) const;
   /// Return the numbers to deliver the latest datagram with. The epoch never decreases.
   [[nodiscard]] Epoch get_stream_epoch() const { return stream_epoch_; }
   [[nodiscard]] SequenceNumber get_stream_sequence() const { return next_stream_sequence_ - 1; }

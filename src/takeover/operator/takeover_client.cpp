@@ -76,8 +76,10 @@ void TakeoverClient::handle_relayed_datagram(Link& link, const Delivery& deliver
                                              const RelayedDatagram& datagram) {
   // A gateway relays application datagrams only from a robot that has granted this session's lease.
   const std::optional<ControlMessage> message = decode_robot_message(datagram);
-  if (message) {
+  if (message || datagram.part == RelayedPart::placeholder) {
     delivery.receipt.confirm();
+  }
+  if (message) {
     if (!check_sender(link.endpoint.get_time(), delivery.capture_time, datagram.epoch, *message)) {
       return;
     }
@@ -105,6 +107,7 @@ void TakeoverClient::handle_planned_move(Epoch previous_epoch, Epoch epoch) {
 }
 
 void TakeoverClient::handle_timeout(TimePoint now) {
+  release_successors(now);
   if (now < move_buffer_.get_release_time() &&
       receiver_.is_receiving(move_buffer_.get_previous_epoch())) {
     return;
@@ -134,6 +137,37 @@ void TakeoverClient::update_route() {
 void TakeoverClient::append_to_stream(Link& link, const Delivery& delivery,
                                       const RelayedDatagram& datagram,
                                       const std::optional<ControlMessage>& message) {
+  if (datagram.part == RelayedPart::placeholder ||
+      !receiver_.awaits_message(datagram.channel, datagram.epoch)) {
+    accept_datagram(link, delivery, datagram, message);
+  } else {  // It is deferred too, so that it displaces no message and delays no other channel.
+    auto entry = make_held_entry(link, delivery, datagram);
+    entry.channel = datagram.channel;
+    if (RelayedDatagram& held = entry.value.datagram; held.part == RelayedPart::datagram) {
+      held.part = RelayedPart::placeholder;
+      accept_datagram(link, delivery, held, std::nullopt);
+      held.part = RelayedPart::deferred;
+    }
+    successors_.push_back(std::move(entry));
+  }
+  release_successors(link.endpoint.get_time());
+}
+
+void TakeoverClient::release_successors(TimePoint now) {
+  const auto is_due = [&](const auto& entry) {
+    const RelayedDatagram& datagram = entry.value.datagram;
+    return entry.deadline <= now || !receiver_.awaits_message(datagram.channel, datagram.epoch);
+  };
+  while (const auto index = successors_.find_first(is_due)) {
+    HeldDatagram held = successors_.extract(*index);
+    held.datagram.payload = held.payload;
+    accept_datagram(*held.link, held.delivery, held.datagram, decode_robot_message(held.datagram));
+  }
+}
+
+void TakeoverClient::accept_datagram(Link& link, const Delivery& delivery,
+                                     const RelayedDatagram& datagram,
+                                     const std::optional<ControlMessage>& message) {
   const TimePoint now = link.endpoint.get_time();
   if (!receiver_.handle_datagram(datagram, delivery.capture_time, delivery.deadline)) {
     return;
@@ -266,6 +300,7 @@ void TakeoverClient::handle_tick(TimePoint now) {
     set_reachability(false);
   }
   receiver_.expire_messages(now);
+  release_successors(now);
   write_stream_events();
   monitor_.start_interval();
   TakeoverHealth health = monitor_.get_health();

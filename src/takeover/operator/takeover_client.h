@@ -37,7 +37,9 @@ class TakeoverClient {
   void handle_tick(TimePoint now);
   /// Must be called at get_next_timeout, which only handle_delivery can make earlier.
   void handle_timeout(TimePoint now);
-  [[nodiscard]] TimePoint get_next_timeout() const { return move_buffer_.get_release_time(); }
+  [[nodiscard]] TimePoint get_next_timeout() const {
+    return std::min(move_buffer_.get_release_time(), successors_.get_earliest_deadline());
+  }
   /// Each link has its own SendIds, so `options` needs a token, which the outcomes return.
   [[nodiscard]] SendResult send_commands(Batch batch, SendOptions options);
   void release_lease(TimePoint now);
@@ -55,6 +57,9 @@ class TakeoverClient {
   /// `message` is the decoded payload of a datagram on kControlChannel.
   void append_to_stream(Link& link, const Delivery& delivery, const RelayedDatagram& datagram,
                         const std::optional<ControlMessage>& message);
+  void release_successors(TimePoint now);
+  void accept_datagram(Link& link, const Delivery& delivery, const RelayedDatagram& datagram,
+                       const std::optional<ControlMessage>& message);
   void record_arrival(TimePoint now, Link& link, Epoch epoch);
   [[nodiscard]] bool is_robot_silent(TimePoint now) const;
   void write_delivery(Delivery delivery, const RelayedDatagram& datagram);
@@ -84,6 +89,8 @@ class TakeoverClient {
   CommandRoute route_;      ///< Its link differs from `robot_link_` during a move.
   Epoch moving_epoch_ = 0;  ///< The latest connection that has begun with a planned move.
   MoveBuffer move_buffer_;
+  /// Datagrams that wait for a deferred message of their channel from the previous gateway.
+  DeadlineQueue<HeldDatagram> successors_;
   RobotSelector selector_;
   LeaseClient lease_;
   RelayReceiver receiver_;
