@@ -13,9 +13,6 @@ namespace {
 /// The checker's time limits have a larger margin than this.
 constexpr Duration kMinStallDuration = std::chrono::milliseconds{100};
 
-}  // namespace
-namespace {
-
 using scenario::ProcessAction;
 using scenario::ProcessActionKind;
 

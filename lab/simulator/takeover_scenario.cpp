@@ -211,12 +211,19 @@ class RollingRestartWriter : ScenarioWriter {
     const double rate_pps = draw_magnitude(1, 4);
     const double max_size =
         min_rate_mbps_ * 1e6 / 8 * 0.4 * std::min(1 / rate_pps, lifetime_ms / 2000);
-    begin_table("traffic");
-    write_string("direction", direction);
-    write_string("peer", peer);
-    write_number("lifetime_ms", lifetime_ms);
-    write_number("rate_pps", rate_pps);
-    write_number("size_bytes", std::floor(std::min(draw_magnitude(10'000, 250'000), max_size)));
+    const auto write_flow = [&](double flow_rate_pps, double size) {
+      begin_table("traffic");
+      write_string("direction", direction);
+      write_string("peer", peer);
+      write_number("channel", kMessageChannel);
+      write_number("lifetime_ms", lifetime_ms);
+      write_number("rate_pps", flow_rate_pps);
+      write_number("size_bytes", size);
+    };
+    write_flow(rate_pps, std::floor(std::min(draw_magnitude(10'000, 250'000), max_size)));
+    if (draw_chance(0.3)) {  // These datagrams must not overtake the messages.
+      write_flow(draw_magnitude(2, 30), 100);
+    }
   }
 
   /// A relay's leg of under 20 Mbit/s is shorter, by about the time that it needs for a burst.
@@ -227,6 +234,8 @@ class RollingRestartWriter : ScenarioWriter {
     const double burst_time_ms = is_leg ? std::max((60 / rate_mbps) - 3, 0.0) : 0;
     write_interval("delay_ms", 2, max_delay_ms - static_cast<std::uint32_t>(burst_time_ms));
   }
+
+  static constexpr ChannelId kMessageChannel = 9;
 
   double min_rate_mbps_ = emulation::kUnlimitedRate;
 };
