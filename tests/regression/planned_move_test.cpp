@@ -98,6 +98,22 @@ TEST_P(LongMessageMoveTest, LosesNothingAtAnyPhaseOfTheMessages) {
   }
 }
 
+TEST(PlannedMoveTest, CommandsDoNotWaitForGatewayThatCrashesDuringItsDrain) {
+  for (int delay_ms = 10; delay_ms < 100; delay_ms += 20) {
+    const Report report = simulate_text(fmt::format(R"(duration_s = 4
+robots = 4
+gateways = 2
+path = [{{name = "lte", delay_ms = 20, rate_mbps = 8}}]
+operator = [{{name = "driver", robots = [0, 4], delay_ms = 10}}]
+traffic = [{{direction = "down", peer = "operator", priority = "high", rate_pps = 100, size_bytes = 100}},
+           {{peer = "operator", rate_pps = 100, size_bytes = 300}}]
+event = [{{at_s = 3, gateway = 0, action = "drain"}}, {{at_s = {}, gateway = 0, action = "kill"}}])",
+                                                    3 + (delay_ms / 1000.0)));
+    // A command that waits until its deadline causes a gap of over 180 ms.
+    EXPECT_LT(report.get_number("/takeovers/commands/longest_gap_ms/max"), 150) << delay_ms;
+  }
+}
+
 TEST(PlannedMoveTest, NewGatewayDoesNotOvertakeDeferredMessageOfSameChannel) {
   for (int delay_ms = 0; delay_ms < 500; delay_ms += 100) {
     SCOPED_TRACE(delay_ms);

@@ -7,6 +7,10 @@ namespace {
 constexpr Duration kDownlinkOverlap = std::chrono::seconds{1};
 /// A waiting datagram is released this long before its deadline, so that it can be read in time.
 constexpr Duration kReadMargin = std::chrono::milliseconds{15};
+/// The old gateway has failed if its answer is overdue by the first time, and the second has passed
+/// since a datagram of the new one proved that the network works.
+constexpr Duration kMaxAnswerLateness = std::chrono::milliseconds{50};
+constexpr Duration kMaxArrivalSkew = std::chrono::milliseconds{15};
 
 }  // namespace
 
@@ -51,8 +55,15 @@ void Handover::update_state(TimePoint now) {
       new_session->get_connection().get_transfer().get_earliest_receive_deadline();
   if (deadline != kNever) {
     downlink_end_time_ = std::min(downlink_end_time_, deadline - kReadMargin);
+    arrival_time_ = std::min(arrival_time_, now);
+    const TimePoint due_time = old_session->get_answer_due_time();
+    failure_time_ = due_time == kNever
+                        ? kNever
+                        : std::max(due_time + kMaxAnswerLateness, arrival_time_ + kMaxArrivalSkew);
   }
-  if (now >= downlink_end_time_ || old_session->has_received_last_datagram()) {
+  if (now >= failure_time_) {
+    finish(now);
+  } else if (now >= downlink_end_time_ || old_session->has_received_last_datagram()) {
     switch_downlink(now);
   } else if (overlap_end_time_ != kNever && (deadline != kNever || now >= overlap_end_time_)) {
     overlap_end_time_ = kNever;
@@ -69,7 +80,7 @@ void Handover::finish(TimePoint now) {
 }
 
 void Handover::switch_downlink(TimePoint now) {
-  overlap_end_time_ = downlink_end_time_ = kNever;
+  overlap_end_time_ = downlink_end_time_ = arrival_time_ = failure_time_ = kNever;
   sessions_.modify_session(
       now, old_id_, [&](endpoint::Session& session) { session.close(now, ResetReason::drained); });
   sessions_.modify_session(now, new_id_,

@@ -29,7 +29,7 @@ class Handover {
   }
   [[nodiscard]] bool is_active() const { return get_next_timeout() != kNever; }
   [[nodiscard]] TimePoint get_next_timeout() const {
-    return std::min({uplink_end_time_, overlap_end_time_, downlink_end_time_});
+    return std::min({uplink_end_time_, overlap_end_time_, downlink_end_time_, failure_time_});
   }
 
  private:
@@ -43,6 +43,10 @@ class Handover {
   /// When the robot asks the old gateway to end its downlink at the latest.
   TimePoint overlap_end_time_ = kNever;
   TimePoint downlink_end_time_ = kNever;
+  /// When the first datagram arrived on the new session.
+  TimePoint arrival_time_ = kNever;
+  /// When the old gateway counts as failed, unless it answers before.
+  TimePoint failure_time_ = kNever;
 };
 
 }  // namespace mpdgram::robot

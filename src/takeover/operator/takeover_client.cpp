@@ -90,6 +90,7 @@ void TakeoverClient::handle_relayed_datagram(Link& link, const Delivery& deliver
   }
   if (move_buffer_.hold_datagram(link, delivery, datagram)) {
     route_commands(link, datagram.epoch);
+    handle_timeout(link.endpoint.get_time());
   } else {
     append_to_stream(link, delivery, datagram, message);
   }
@@ -109,7 +110,8 @@ void TakeoverClient::handle_planned_move(Epoch previous_epoch, Epoch epoch) {
 void TakeoverClient::handle_timeout(TimePoint now) {
   release_successors(now);
   if (now < move_buffer_.get_release_time() &&
-      receiver_.is_receiving(move_buffer_.get_previous_epoch())) {
+      receiver_.is_receiving(move_buffer_.get_previous_epoch()) &&
+      (robot_link_->is_responsive() || !is_robot_silent(now))) {
     return;
   }
   receiver_.handle_reset({move_buffer_.get_previous_epoch(), {ResetReason::drained, true}});
