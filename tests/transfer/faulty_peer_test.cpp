@@ -150,5 +150,27 @@ TEST(FaultyPeerTest, PeerThatAcknowledgesNothingLeavesNoBytesInFlight) {
   EXPECT_EQ(pair.get_path_statistics(pair.gateway, 0).bytes_in_flight, 0U);
 }
 
+TEST(FaultyPeerTest, SenderRecoversFromExtremePathSummary) {
+  using enum wire::LimitSummary::Kind;
+  // Each bit selects the least or the greatest value of one field.
+  for (unsigned bits = 0; bits < 64; ++bits) {
+    SCOPED_TRACE(bits);
+    const auto get_value = [bits](unsigned bit) {
+      return (bits >> bit & 1U) == 0 ? 1 : UINT32_MAX;
+    };
+    TransferPair pair{{.path_delays = {20ms}}};
+    pair.advance_time(200ms);
+    pair.gateway.transfer->inherit_path(
+        pair.read_clock(pair.gateway), 0,
+        {.link = {get_value(0), get_value(1), get_value(2),
+                  static_cast<std::uint16_t>(get_value(2))},
+         .limit = {get_value(3) == 1 ? congested : policed, get_value(4), get_value(5),
+                   static_cast<std::uint16_t>(get_value(5))}});
+    const Load load{.interval = 40ms};
+    pair.offer_load(pair.gateway, 10s, load);
+    EXPECT_EQ(pair.measure_delivery_ratio(pair.gateway, 1s, load), 1);
+  }
+}
+
 }  // namespace
 }  // namespace mpdgram::connection
