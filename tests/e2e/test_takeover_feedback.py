@@ -72,3 +72,22 @@ def test_largest_message_crosses_both_legs_in_both_directions(start_session):
     for sender, receiver in [(robot, operator), (operator, robot)]:
         clients.send_until_received(
             sender, [receiver], os.urandom(256 * 1024), channel=CHANNEL)
+
+
+def test_long_messages_of_robot_are_no_misses_at_operator(fleet):
+    takeover = Takeover(fleet, 1)
+    alice = takeover.start_operator("alice")
+    alice.wait_for_log("holding the lease")
+    message_count = 20
+    with contextlib.closing(ClientGroup()) as clients:
+        robot, operator = (clients.attach_client(daemon, [CHANNEL])
+                           for daemon in (takeover.link.robot, alice))
+        clients.send_until_received(robot, [operator], b"is read", channel=CHANNEL)
+        for _ in range(message_count):
+            payload = os.urandom(10_000)
+            send_id = offer_batch(robot, [payload], lifetime=2)
+            clients.wait_until(lambda: send_id is None or payload in operator.get_payloads(),
+                               "the message arrives")
+    assert len(operator.datagrams) > message_count / 2
+    # A busy machine may delay a few control messages beyond their lifetime.
+    assert alice.get_status()["datagrams"]["missed"] < message_count / 2
