@@ -66,6 +66,11 @@ TEST(GapCheckTest, ExpectsNoGapForTailThatIsQueuedForClosedPort) {
   EXPECT_EQ(simulate_generated_scenario(33706, true).failure, "");
 }
 
+TEST(RecoveryCheckTest, InheritedLimitDoesNotCapPathWithoutDelaySamples) {
+  // A robot balances soon after its backhaul has recovered, over a path with 80 ms RTT.
+  EXPECT_EQ(simulate_generated_scenario(6'201'754, true).failure, "");
+}
+
 constexpr std::uint64_t kSliceSize = 25;
 
 /// The parameter is the first seed of a slice.
