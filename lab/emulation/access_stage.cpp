@@ -46,7 +46,11 @@ std::optional<Duration> AccessStage::admit_packet(Packet& packet, Modem& modem) 
   if (!departure) {
     return std::nullopt;
   }
-  const Duration lead = std::min(*departure - ready_time, sample.get_shaper_lead());
+  // The rate may change while the packet waits.
+  const Duration lead =
+      parameters.shaper_burst_bytes > 0
+          ? std::min(*departure - ready_time, conditions_.get_sample(*departure).get_shaper_lead())
+          : 0s;
   *departure -= lead;
   const Duration queue_delay = ready_time - now + std::max<Duration>(backlog - lead, 0s);
   if (const auto failure_time = conditions_.find_failure(FailureLocation::path, now, *departure)) {

@@ -19,7 +19,7 @@ class QueueReporter {
         std::max(now, sample.handover_end), size, sample.get_queue_capacity(),
         [this](TimePoint time) { return conditions_.get_sample(time).bits_per_second; });
     if (departure) {
-      packets_.push_back({*departure - sample.get_shaper_lead(), size});
+      packets_.push_back({*departure - conditions_.get_sample(*departure).get_shaper_lead(), size});
       queued_bytes_ += size;
     }
   }

@@ -92,6 +92,15 @@ TEST(LinkTest, ShaperPassesItsBurstAtOnceAndQueuesTheRest) {
   EXPECT_THAT(get_times_ms(network.collect_arrivals()), ElementsAre(20, 20, 20, 30, 40));
 }
 
+TEST(LinkTest, ShaperHoldsItsQueueUntilRateRises) {
+  TestNetwork network{
+      "delay_ms = 20\nrate_mbps = 8\nshaper_burst_bytes = 2000\n"
+      "[[event]]\nat_s = 1\nuntil_s = 1.25\npath = 'p'\nrate_mbps = 0.08"};
+  network.schedule_packets(6, 1s, 0ms);
+  // The bucket and the 250 ms at 80 kbit/s pass 4.5 packets.
+  EXPECT_NEAR(get_times_ms(network.collect_arrivals()).at(5), 1271.5, 0.1);
+}
+
 TEST(LinkTest, DropsPacketsAboveTheMtu) {
   TestNetwork network{"delay_ms = 20\nmtu_bytes = 1000"};
   network.schedule_packet(0ms, {}, std::vector<std::byte>(kTestPayloadSize + 1));
