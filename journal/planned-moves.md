@@ -171,6 +171,12 @@ The permission carries what the old gateway knows of each path, and the robot pa
 | The policer's age | A move restarted the wait for the next test of the rate, so a policer that had ended limited seed 5100722 for over 8 s |
 | The window of CCID 2 | Seed 3104894 |
 
+An inherited limit first bounded the bytes in flight by a round trip of 0, because the new path had no delay samples. At 80 ms RTT it
+refused traffic until it ended after 4.5 s (seed 6201754). It now takes the handshake's round trip.
+
+A summary is not verified. With each field at its minimum or maximum, the worst case is a policer of 12 kB/s, which limited 50 kB/s for
+about 5 s. A peer can do as much with false feedback. Robots that left a gateway with 10 or 30% loss lost no more than without inheritance (47 against 46, and 180 against 175 datagrams).
+
 A failover inherits nothing, because a failing gateway causes delays that look like congestion. An operator's link to the next gateway
 inherits nothing either. It is measured by the first message, under the small queue budget.
 
@@ -182,7 +188,7 @@ Some of the draws were infeasible, such as two legs of 70 ms RTT at 4 Mbit/s, an
 legs and those with uplink messages are now drawn shorter. The earlier range remains: 35 ms on both legs from 20 Mbit/s.
 
 Seed 118276, one of 8,000 rolling restarts, still lost six commands, 1.1 s after its move. They took the link to the permanent standby's gateway,
-so the operator had evidently followed a false alarm of a failover. That was not traced further.
+because the operator had followed a [false alarm](#false-alarms-and-crashes).
 
 About one scenario in 4,000 did not recover from its faults, because a link's rate had locked below 0.2 Mbit/s. At such a rate each paced packet seems to
 queue, and its spacing confirms the rate. A packet whose delay is far below its modelled wait now restarts the measurement. Bounding only the modelled
@@ -190,3 +196,28 @@ wait ended the confirmation, but no sample raised the rate again.
 
 Simulated robots used to have a membership only in scenarios with gateway lists. Giving it to all once showed a silent reset in seed 138. That was the
 checker's error: a gateway limited to 55 packets per second spent 1.9 s on one burst of messages, and reported the timeout as soon as it ran again. Such a stall now counts like a pause.
+
+Seed 33706 reported a tail without a gap. Its backhaul had fallen to 66 kbit/s, and the tail was still queued at the end of the run. The simulator
+exempts that, but overlooked packets for a source port that the robot had closed meanwhile.
+
+To see what the bounds hide, 600 rolling restarts were run with delays of up to 35 ms on every leg and messages up to 1.8 times as large.
+Ten had a loss near a move, and seven of those lost datagrams without a drain too. The three largest losses were examined: one link was fully
+loaded, and two had legs that leave almost none of the lifetime.
+
+## A channel with long and short datagrams
+
+The search gave each flow its own channel. When short datagrams share the channel of a robot's long messages, the new gateway's first one
+overtook a message that the old gateway was still forwarding to the operator. That happened in 13 of 20 drains with 150 kB messages on an operator's link of 5 Mbit/s.
+Holding the whole stream would end at the first deadline of control, so the operator holds only that channel. None of the 20 drains loses anything now.
+
+## False alarms and crashes
+
+A long message in each direction delays the robot's feedback and its sparse datagrams together. The robot was alarmed, and its silence exceeded the operator's
+longest recent interval, which underestimates irregular traffic. Sixty such robots lost 91 of 305,894 commands on lossless links without any move.
+While the robot's gateway still answers, the operator now waits for twice that interval, and they lose none. In a crash, 60 robots lose 2 more of 12,000
+commands, and the longest interruption is the same.
+
+The preparation prolongs the time in which a crash meets a move. The move then stays a planned one, so the first commands waited until their
+deadline for the end of the old downlink. With 20 crashes within 230 ms of a drain, at 40 ms RTT, the longest interruption was 204 ms, against 122 ms without a drain. The
+robot now stops waiting once the old gateway's answer is 50 ms overdue, which leaves 148 ms. Treating the silence as a failover
+was not built: a stall of the link would then cause a reset that stops the motors.

@@ -51,7 +51,7 @@ struct ConnectionState {
   SharedSettings settings;
   std::optional<wire::MoveRequest> move_request;
   wire::MoveIntent move_intent = wire::MoveIntent::none;
-  /// On a robot: the answer to MoveIntent::leave, until it is polled.
+  /// On a robot: the answer to MoveIntent::leave, until the next intent.
   std::unique_ptr<wire::PathSummaries> downlink_summaries;
   wire::ServiceNotice service_notice;
   std::optional<wire::ReaderNotice> reader_notice;  ///< Until it is polled.
