@@ -19,9 +19,9 @@ TEST_F(PathLivenessTest, IdlePathHasNoTimeout) {
 
 TEST_F(PathLivenessTest, BaseRttNeverIncludesClockOffset) {
   EXPECT_EQ(liveness.get_base_rtt(), 2 * kDelay);
-  Path new_path{2, history, PathProperties{}, context, 2 * kDelay};
+  Path new_path{2, history, PathProperties{}, context, 3 * kDelay};
   receive_packet(new_path);
-  EXPECT_EQ(new_path.get_liveness().get_base_rtt(), 0s);
+  EXPECT_EQ(new_path.get_liveness().get_base_rtt(), 3 * kDelay);
 }
 
 TEST_F(PathLivenessTest, TimeoutFollowsRoundTripAndRequestedDelay) {
