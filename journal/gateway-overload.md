@@ -164,6 +164,8 @@ Tried, or rejected:
 - Bursts only while the limit is below the offered rate. 400 robots then alternated between bursts and refusals, at 95 to 97% on
   time. With bursts under any near limit they are 100% on time.
 - A random cost for each datagram averages out over a burst, so robots that were limited together would stay in step. It is drawn once per burst.
+- At first the rate of datagrams decided whether they wait for a burst. Frames of seven separate calls then waited 26 ms for nothing, also under a limit
+  that only thins the feedback: 3,000 robots on 6 workers had a median latency of 28 ms, where the p99 of 449e8c0 was 6. Now the calls for one frame count as one.
 - Holding control traffic for a burst was not tried. It would need 50 ms.
 
 ### The gateway's limit looked like a throttled flow

@@ -236,6 +236,17 @@ TEST_F(PathGateTest, PeerLimitStopsProbesAndHoldsOnlySingleDatagramsForABurst) {
   EXPECT_EQ(probe_count, 0);
 }
 
+TEST_F(PathGateTest, FrameInSeveralCallsIsNotHeldForABurst) {
+  requirements.priority = Priority::low;
+  for (int frame = 0; frame < 60; ++frame, now += 35ms) {
+    for (int call = 0; call < 7; ++call, now += 20us) {
+      gate.handle_offer(now, 1, Priority::low, 200, false);
+      gate.handle_admission(now, estimates, requirements);
+      ASSERT_TRUE(frame < 10 || gate.get_hold_end(Priority::low) <= now) << frame;
+    }
+  }
+}
+
 TEST_F(PathGateTest, ProbingEndsWithTraffic) {
   measure_max_hold();
   EXPECT_TRUE(gate.is_active(now));

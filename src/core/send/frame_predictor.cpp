@@ -19,8 +19,8 @@ void FramePredictor::handle_offer(TimePoint now, std::size_t batch_size) {
   } else if (now - latest_batch_time_ < kMemoryTime) {
     return;
   }
-  if (frame_count_ > 0 && now - frame_times_.front() < 1ms) {
-    return;  // The application offers a frame in several calls.
+  if (frame_count_ > 0 && now - frame_times_.front() < kMaxCallInterval) {
+    return;
   }
   if (frame_count_ > kIntervalCount &&
       predict_frame(now - kMaxPredictionError).value_or(kNever) > now + kMaxPredictionError) {

@@ -12,6 +12,9 @@ namespace mpdgram::send {
 /// predictor follows one.
 class FramePredictor {
  public:
+  /// An application may offer one frame in several calls, which are closer together than this.
+  static constexpr Duration kMaxCallInterval = 1ms;
+
   void handle_offer(TimePoint now, std::size_t batch_size);
   /// Returns the first frame time from `earliest` on, unless the frames are irregular.
   [[nodiscard]] std::optional<TimePoint> predict_frame(TimePoint earliest) const;
