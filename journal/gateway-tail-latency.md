@@ -44,7 +44,12 @@ Simulated with 200 such robots, 8,000 packets/s of capacity and one pause, perce
 | 449e8c0 | 100 | 99.2 | 88.0 | 84.0 | 80.9 |
 | The new timeout | 97.1 | 94.8 | 91.5 | 87.4 | 84.1 |
 | Probing all paths 70 ms later again | 100 | 93.8 | 89.5 | 84.4 | 82.2 |
-| All retries of a sparse sender 60 ms later and 100 ms apart (chosen) | 99.8 | 99.8 | 99.8 | 85.9 | 84.2 |
+| All retries of a sparse sender 60 ms later and 100 ms apart | 99.8 | 99.8 | 99.8 | 85.9 | 84.2 |
+
+The first probe is no longer delayed; only the distance of 100 ms remains. The delay had a cost that nobody had measured: with `economy` and
+10 datagrams/s, 85% instead of 96% were on time in the 500 ms after a path's death, and the p99 latency was 125 ms instead of 40. Once the
+other sources below were removed, it gained nothing. Over 3 s, pauses of 60, 100, 200 and 400 ms gave 100, 100, 87.8 and 78.7% with it, and
+100, 100, 87.0 and 80.1% without. At half that capacity it was 97.8, 95.4, 79.9 and 64.1% against 93.4, 95.9, 92.3 and 78.1%.
 
 A worker also never discarded while its queue shrank at all, however slowly. It now discards if the queue would still be
 over 100 ms at the next check. By itself that changed nothing in this table, and gave 85.4 to 89.3% at 12,000 packets/s

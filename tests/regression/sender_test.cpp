@@ -318,6 +318,17 @@ TEST(LightTrafficTest, TelemetrySurvivesPathDeathWithoutProbes) {
   expect_promise_after_path_death("robots = 200\ntraffic = [{rate_pps = 10, size_bytes = 200}]");
 }
 
+TEST(LightTrafficTest, EconomyLeavesDeadPathAfterFirstTimeout) {
+  const Report report = simulate_parts({R"(
+    duration_s = 4.6
+    robots = 200
+    profile = "economy"
+    traffic = [{rate_pps = 10, size_bytes = 200}]
+    event = [{at_s = 3, spread_s = 1, path = "a", state = "blackhole"}])",
+                                        kTwoPaths});
+  EXPECT_LT(report.get_number("/events/0/lost_per_robot"), 0.7);
+}
+
 TEST(LightTrafficTest, PeriodsBeyondAcknowledgementDelaySurvivePathDeath) {
   for (const int rate_pps : {5, 2}) {
     SCOPED_TRACE(rate_pps);

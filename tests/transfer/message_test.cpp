@@ -136,6 +136,19 @@ class BlockedMessageTest : public testing::Test, public TransferPair {
   }
 };
 
+TEST(CongestionWindowTest, RefusesBatchThatHasNotStartedWithinHalfOfItsLifetime) {
+  TransferPair pair{{.policy = {.congestion = CongestionKind::ccid2}, .path_delays = {15ms}}};
+  pair.advance_time(200ms);
+  pair.set_loss_ratio(0, 1);
+  while (!pair.robot.transfer->has_queued_datagrams()) {
+    ASSERT_EQ(pair.send_batch(pair.robot), std::nullopt);
+  }
+  pair.advance_time(kDefaultLifetime / 2 - 1ms);
+  EXPECT_TRUE(pair.robot.transfer->has_queued_datagrams());
+  pair.advance_time(2ms);
+  EXPECT_FALSE(pair.robot.transfer->has_queued_datagrams());
+}
+
 TEST_F(BlockedMessageTest, FollowsPayloadLimitThatFalls) {
   update_path(0, {.max_packet_size = 1000});
   filter = [](const Host& /*sender*/, const path::OutgoingPacket& packet) {

@@ -22,8 +22,7 @@ constexpr Duration kFullAlarmDuration = 400ms;
 constexpr Duration kMaxAlarmInterval = 250ms;
 /// Prompt retries would multiply the packets of a sparse sender, so that a short queue at a gateway
 /// grows by itself. Its retries are apart by this fraction of its idle probe interval, up to this
-/// limit, and the excess over kMinRetryInterval also delays the first one
-/// (journal/gateway-tail-latency.md).
+/// limit (journal/gateway-tail-latency.md).
 constexpr int kSparseRetryDivisor = 25;
 constexpr Duration kMaxSparseRetryInterval = 100ms;
 
@@ -79,7 +78,6 @@ TimePoint Prober::get_probe_time(TimePoint now, const path::Path& path,
   }
   const Duration min_interval = std::clamp(idle_interval.value_or(0s) / kSparseRetryDivisor,
                                            kMinRetryInterval, kMaxSparseRetryInterval);
-  const Duration extra_delay = min_interval - kMinRetryInterval;
   if (const TimePoint deadline = path.get_liveness().get_unresponsive_time(); deadline != kNever) {
     // A path on which the peer is heard may work again in this direction too.
     const Duration max_interval =
@@ -88,9 +86,8 @@ TimePoint Prober::get_probe_time(TimePoint now, const path::Path& path,
         std::clamp((send_time - deadline) / 4, min_interval,
                    std::min(kMaxBackoffFactor * regular_interval, max_interval));
     const TimePoint retry_time = send_time + scale_duration(retry_interval, backoff_jitter_);
-    probe_time = send_time >= deadline
-                     ? retry_time
-                     : std::min(probe_time, std::max(deadline + extra_delay, retry_time));
+    probe_time =
+        send_time >= deadline ? retry_time : std::min(probe_time, std::max(deadline, retry_time));
   }
   if (unanswered_since_ != kNever) {
     const Duration interval =
@@ -98,7 +95,7 @@ TimePoint Prober::get_probe_time(TimePoint now, const path::Path& path,
             ? std::clamp((send_time - unanswered_since_ - kFullAlarmDuration) / 3, min_interval,
                          kMaxAlarmInterval)
             : kMaxAlarmInterval;
-    probe_time = std::min(probe_time, std::max(alarm_time_ + extra_delay, send_time + interval));
+    probe_time = std::min(probe_time, std::max(alarm_time_, send_time + interval));
   }
   if (context_.config.is_robot && keepalive_time_ < probe_time &&
       &select_keepalive_path(now) == &path) {
