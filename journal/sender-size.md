@@ -12,7 +12,7 @@ queue, the inheritance of a path in a planned move and an overloaded gateway's f
 | Change | Commit | Effect on 87 short simulations |
 | --- | --- | --- |
 | One record per outgoing packet instead of four, with one size. One `Scheduler` instead of four classes | e75be95 | Identical reports |
-| A class per channel of the send queue. No start deadline, which only CCID 2 used | 0e3ca3f | Identical, except with CCID 2. Its misses in `single-robot/silent-death` doubled, which flattered our comparison with it, so the limit was restored without the member |
+| A class per channel of the send queue. No start deadline, which only CCID 2 used | 0e3ca3f | Identical, except with CCID 2. Its misses in `single-robot/silent-death` doubled, which flattered our comparison with it, so the limit was restored |
 | No maximum filter and no controller factory. Padding counts with its size for utilization and black holes | 8280bed | 6 of 213 longer runs differed, and no target |
 | One throughput meter instead of two | 109020f | The same targets of `capacity/*` and two onset scenarios are met |
 

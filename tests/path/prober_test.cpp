@@ -67,12 +67,14 @@ TEST_F(ProberTest, TimeoutOfSilentPeerProbesAllPathsAfterGracePeriod) {
   EXPECT_GT(prober.get_probe_time(now, second, 1s), alarm_time);
 }
 
-TEST_F(ProberTest, SparseSenderRetriesLaterAndLessOften) {
+TEST_F(ProberTest, SparseSenderRetriesLessOften) {
   constexpr Duration kIdleInterval = 4s;
   probe_path(first);
-  const TimePoint probe_time = first.get_liveness().get_unresponsive_time() + 60ms;
+  EXPECT_EQ(prober.get_probe_time(now, second, kIdleInterval),
+            std::max(first.get_liveness().get_unresponsive_time(),
+                     second.sender.get_latest_request_time() + 100ms));
+  const TimePoint probe_time = now + 100ms;
   EXPECT_EQ(prober.get_probe_time(now, first, kIdleInterval), probe_time);
-  EXPECT_EQ(prober.get_probe_time(now, second, kIdleInterval), probe_time);
 
   now = probe_time;
   probe_path(first);

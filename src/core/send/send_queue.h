@@ -43,6 +43,8 @@ struct QueuedBatch {
   SendId next_send_id = 0;
   SendToken next_token = 0;
   TimePoint deadline;
+  /// Ends the wait for a congestion window, which would otherwise fill with nearly late packets.
+  TimePoint start_deadline;
   Duration lifetime{};
   std::size_t remaining_count = 0;
   std::size_t remaining_bytes = 0;  ///< By count_packet_bytes.
