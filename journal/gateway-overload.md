@@ -166,6 +166,8 @@ Tried, or rejected:
 - A random cost for each datagram averages out over a burst, so robots that were limited together would stay in step. It is drawn once per burst.
 - At first the rate of datagrams decided whether they wait for a burst. Frames of seven separate calls then waited 26 ms for nothing, also under a limit
   that only thins the feedback: 3,000 robots on 6 workers had a median latency of 28 ms, where the p99 of 449e8c0 was 6. Now the calls for one frame count as one.
+  Alternating with 800a823, the median was then 1.4 and 2.9 ms and the p99 12 and 25 ms, for 6% more CPU time and 99.6 to 99.9% on time instead of 99.8 to 99.9%.
+  A third run gave no result within 20 s, for an unknown reason; 57 shorter runs all ended. The goodput of 2,000 robots on one core was 100,000 to 112,000/s, against 83,000 to 95,000.
 - Holding control traffic for a burst was not tried. It would need 50 ms.
 
 ### The gateway's limit looked like a throttled flow
