@@ -1,7 +1,7 @@
 # The onset of overload, recovery and fairness
 
 [path-model.md](path-model.md) describes the controller at 0c16164. This entry covers the commits from 4a231e9 to e56eb1b, and the tuning after them.
-[The manual](../docs/internals/congestion.md) describes the result.
+[The manual](../docs/internals/congestion.md) describes the result. [dip-recovery.md](dip-recovery.md) replaces the growth rule and the figures for dips and stalls.
 
 ## The problem
 

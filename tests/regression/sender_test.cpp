@@ -172,6 +172,36 @@ TEST(SharedQueueTest, FullRateReturnsSoonAfterShortDipOfCapacity) {
   expect_full_rate(report, 4300ms + 1200ms, 8s);
 }
 
+/// Expects the full rate from `recovery_time` after the shared hop of 20 robots with two paths has
+/// had `rate_mbps` for 500 ms. Their load is 38 Mbit/s.
+void expect_recovery_from_dip(int rate_mbps, Duration recovery_time) {
+  constexpr std::string_view kFleet = R"(
+    duration_s = 8
+    robots = 20
+    bottleneck = [{name = "hop", rate_mbps = 100, queue_ms = 500}]
+    path = [{name = "a", delay_ms = [15, 30], jitter_ms = 3, rate_mbps = 10, via = ["hop"]},
+            {name = "b", delay_ms = [20, 35], jitter_ms = 3, rate_mbps = 10, via = ["hop"]}]
+    [[event]]
+    at_s = 4
+    until_s = 4.5
+    bottleneck = "hop"
+    direction = "up")";
+  const std::string rate = fmt::format("rate_mbps = {}", rate_mbps);
+  for (int seed = 211; seed < 215; ++seed) {
+    SCOPED_TRACE(seed);
+    expect_full_rate(simulate_parts({kVideoTraffic, kFleet, rate}, seed), 4500ms + recovery_time,
+                     8s);
+  }
+}
+
+TEST(SharedQueueTest, FullRateReturnsSoonAfterDeepDipOfCapacity) {
+  expect_recovery_from_dip(14, 1500ms);
+}
+
+TEST(SharedQueueTest, LimitEndsWithQueueAfterStallOfSharedHop) {
+  expect_recovery_from_dip(5, 500ms);
+}
+
 TEST(StallTest, RepeatedShortStallsCauseNoRefusal) {
   for (const std::string_view stall : {kLinkStall, kGatewayStall, kRobotStall}) {
     SCOPED_TRACE(stall);

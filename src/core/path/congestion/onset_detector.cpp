@@ -10,6 +10,8 @@ constexpr Duration kHistoryDuration = 10s;
 /// Below this RTT, deferral keeps the deadlines until it is clear whether a short buffer ends a
 /// rise.
 constexpr Duration kMaxSafeRtt = 95ms;
+/// A steeper rise is mostly a stall, unless the traffic that has moved to the path explains it.
+constexpr double kStallExcess = 2.7;
 
 /// A queue of the subflow's own would have drained within a second, when its link was left idle.
 bool has_lasting_queue(const estimation::PathModel& model) {
@@ -39,8 +41,10 @@ void OnsetDetector::add_sample(const PathConditions& path, TimePoint send_time, 
   // A handover and a stall may coincide, but hardly within the second after a failover.
   if (!rise_.has_ended &&
       (has_failed_over_ ? rise_.sustained_height : rise_.smooth_height) >= kMinRise) {
-    steep_onset_ = {rise_.slope, model.get_cross_queue_delay() +
-                                     scale_duration(path.now - send_time, rise_.slope)};
+    steep_onset_ = {
+        rise_.slope,
+        model.get_cross_queue_delay() + scale_duration(path.now - send_time, rise_.slope),
+        rise_.slope < std::max(kStallExcess, kHeadroom * path.traffic_share / usual_share_ - 1)};
   }
   // Schedulers keep a shared queue short by using other paths, although its bottleneck is full. A
   // long queue is that of a loss-based flow, which yields. A delay with much jitter is a grant
@@ -77,7 +81,8 @@ std::optional<OnsetDetector::Onset> OnsetDetector::find_onset(const PathConditio
       has_spare_capacity && path.now - spike_time_ > (has_failed_over_ ? 1000ms : 2500ms);
   if (steep_onset_ && has_spare_capacity &&
       steep_onset_->queue_delay + path.model.get_base_delay() - rise_.start_delay > kOnsetDelay) {
-    return Onset{steep_onset_->excess, steep_onset_->queue_delay, is_certain};
+    return Onset{steep_onset_->excess, steep_onset_->queue_delay,
+                 is_certain && steep_onset_->is_certain};
   }
   const auto rise = queue_delay > kOnsetDelay ? slow_ramp_.measure_rise() : DelayRamp::Rise{};
   if (!rise.has_ended && rise.smooth_height > 2 * kMinRise) {

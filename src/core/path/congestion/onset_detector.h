@@ -23,7 +23,7 @@ class OnsetDetector {
     double excess = 0;
     /// The queue when a reaction takes effect.
     Duration queue_delay{};
-    /// False on a path whose delay also rises and falls by itself.
+    /// False on a path whose delay also rises and falls by itself, and for a likely stall.
     bool is_certain = false;
   };
 
