@@ -87,3 +87,13 @@ every driven robot on the first one.
 Its tail depends on the machines. Commands stopped for at most 180 ms on one set (62472a9, 5 faults), 308 ms on a second (b5e09c0, 20 faults) and 479 ms on a
 third (25b2899, 10 faults). 0c16164 had 255 ms in 5 faults on the second set. Independent UDP probes there had round trips of 60 to 120 ms to the surviving gateway
 in the second of each failover, and mostly under 50 ms otherwise.
+
+## The whole fleet
+
+3,000 robots on 162 machines with this placement (9e2005f, one run of each scenario) are in docs/measurements.md. A first ordinary day had
+98.28%: one gateway's machine lost 66% of its processor time, just under the limit for a starved host, and its robots had 75%. The attribution
+named it, and with a spare in its position the day had 99.86%.
+
+In every scenario the refusals were 4 to 17 times the late datagrams, and two or three gateways had most of them. `delay-jump` and
+`rolling-restart` were 0.6 points below the simulator, and the others at most 0.3. That is the tail after a dip that
+[dip-recovery.md](dip-recovery.md) shortened afterwards; its effect on real machines is not measured.
