@@ -170,7 +170,7 @@ class LeaseClientTest : public testing::Test {
 };
 
 TEST_F(LeaseClientTest, FailsWithBlockingReasonAtAcquireDeadline) {
-  client.handle_status(kStart, kHeldByBob);
+  client.handle_status(kStart, kStart, kHeldByBob);
   client.handle_tick(kStart + 4s, "held");
   EXPECT_FALSE(client.is_finished());
   client.handle_tick(kStart + 5s, "held");
@@ -179,36 +179,56 @@ TEST_F(LeaseClientTest, FailsWithBlockingReasonAtAcquireDeadline) {
 }
 
 TEST_F(LeaseClientTest, ReacquiresLeaseAfterOutageOfAnyLength) {
-  client.handle_status(kStart, kHeldByAlice);
+  client.handle_status(kStart, kStart, kHeldByAlice);
   client.handle_tick(kStart + 3s, "silent");
   EXPECT_FALSE(client.is_holder());
   client.handle_tick(kStart + 1h, "silent");
-  client.handle_status(kStart + 1h, kHeldByAlice);
+  client.handle_status(kStart + 1h, kStart + 1h, kHeldByAlice);
+  EXPECT_TRUE(client.is_holder());
+}
+
+TEST_F(LeaseClientTest, HoldsNoLeaseThatHasExpiredInTransit) {
+  client.handle_status(kStart + kHeldByAlice.remaining_time, kStart, kHeldByAlice);
+  EXPECT_FALSE(client.is_holder());
+  EXPECT_FALSE(client.is_finished());
+}
+
+TEST(LeaseClientExpiryTest, ReportsExpiryThatRenewalEndsBeforeNextTick) {
+  std::vector<std::string> holders;
+  FakeHost host;
+  const auto record_holder = [&](const LeaseChange& change) {
+    holders.push_back(change.operator_name);
+  };
+  LeaseClient client{host, kAliceRequest.session, {host, "r1", record_holder}, kStart + 5s};
+  client.handle_status(kStart, kStart, kHeldByAlice);
+  const TimePoint renewal_time = kStart + kHeldByAlice.remaining_time + 1ms;
+  client.handle_status(renewal_time, renewal_time, kHeldByAlice);
+  EXPECT_THAT(holders, ElementsAre("alice", "", "alice"));
   EXPECT_TRUE(client.is_holder());
 }
 
 TEST_F(LeaseClientTest, FailsIfLeasePassesToAnotherOperator) {
-  client.handle_status(kStart, kHeldByAlice);
-  client.handle_status(kStart + 9s, kHeldByBob);
+  client.handle_status(kStart, kStart, kHeldByAlice);
+  client.handle_status(kStart + 9s, kStart + 9s, kHeldByBob);
   EXPECT_TRUE(client.is_finished());
   EXPECT_THAT(get_error(client.get_result()), HasSubstr("passed to operator bob"));
 }
 
 TEST_F(LeaseClientTest, FailsIfSupervisorHasComeAndGone) {
-  client.handle_status(kStart, kHeldByAlice);
+  client.handle_status(kStart, kStart, kHeldByAlice);
   client.handle_tick(kStart + 3s, "silent");
   EXPECT_EQ(client.get_request().value().action, LeaseAction::renew);
-  client.handle_status(kStart + 9s, {.is_supervisor = true, .operator_name = "sue"});
+  client.handle_status(kStart + 9s, kStart + 9s, {.is_supervisor = true, .operator_name = "sue"});
   EXPECT_THAT(get_error(client.get_result()), HasSubstr("was taken by supervisor sue"));
 }
 
 TEST_F(LeaseClientTest, RepeatsReleaseUntilRobotConfirms) {
-  client.handle_status(kStart, kHeldByAlice);
+  client.handle_status(kStart, kStart, kHeldByAlice);
   client.release_lease(kStart);
-  client.handle_status(kStart, kHeldByAlice);
+  client.handle_status(kStart, kStart, kHeldByAlice);
   EXPECT_FALSE(client.is_holder());
   EXPECT_EQ(client.get_request().value().action, LeaseAction::release);
-  client.handle_status(kStart, {});
+  client.handle_status(kStart, kStart, {});
   EXPECT_TRUE(client.is_finished());
   EXPECT_TRUE(client.get_result());
 }

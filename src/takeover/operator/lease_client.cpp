@@ -28,7 +28,12 @@ bool LeaseClient::start_acquiring() {
   return is_querying;
 }
 
-void LeaseClient::handle_status(TimePoint send_time, const LeaseStatus& status) {
+void LeaseClient::handle_status(TimePoint now, TimePoint send_time, LeaseStatus status) {
+  // The robot may have obeyed others since the previous status, or this one, ran out.
+  expire_lease(now);
+  if (send_time + status.remaining_time <= now) {
+    status.remaining_time = {};
+  }
   const bool is_own = status.session == session_ && !status.operator_name.empty();
   term_ = status.term;
   if (phase_ == Phase::releasing || phase_ == Phase::finished) {
@@ -50,18 +55,24 @@ void LeaseClient::handle_status(TimePoint send_time, const LeaseStatus& status) 
   view_.apply_status(send_time, status);
 }
 
-void LeaseClient::handle_tick(TimePoint now, std::string_view blocking_reason) {
+void LeaseClient::expire_lease(TimePoint now) {
   view_.expire_lease(now);
+  if (phase_ == Phase::holding && now >= timeout_) {
+    phase_ = Phase::expired;
+    timeout_ = kNever;
+    host_.log_message(LogLevel::warning,
+                      "{} is silent and the lease has expired; requesting it again",
+                      view_.get_robot_name());
+  }
+}
+
+void LeaseClient::handle_tick(TimePoint now, std::string_view blocking_reason) {
+  expire_lease(now);
   if (now < timeout_) {
     return;
   }
   timeout_ = kNever;
-  if (phase_ == Phase::holding) {
-    phase_ = Phase::expired;
-    host_.log_message(LogLevel::warning,
-                      "{} is silent and the lease has expired; requesting it again",
-                      view_.get_robot_name());
-  } else if (is_waiting()) {
+  if (is_waiting()) {
     fail_takeover(fmt::format("cannot take over {}: {}", view_.get_robot_name(), blocking_reason));
   } else {
     phase_ = Phase::finished;

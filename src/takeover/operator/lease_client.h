@@ -17,7 +17,7 @@ class LeaseClient {
   /// Ends the querying phase. Returns false if it had already ended.
   bool start_acquiring();
   /// Applies the robot's `status`, which it sent at or after `send_time`.
-  void handle_status(TimePoint send_time, const LeaseStatus& status);
+  void handle_status(TimePoint now, TimePoint send_time, LeaseStatus status);
   /// `blocking_reason` explains a lease that has not been acquired by the acquire deadline.
   void handle_tick(TimePoint now, std::string_view blocking_reason);
   void release_lease(TimePoint now);
@@ -42,6 +42,8 @@ class LeaseClient {
  private:
   /// In `expired`, the lease was held, and can be renewed unless another session has acquired it.
   enum class Phase : std::uint8_t { querying, acquiring, holding, expired, releasing, finished };
+
+  void expire_lease(TimePoint now);
 
   Host& host_;
   SessionId session_;

@@ -234,7 +234,7 @@ bool TakeoverClient::check_sender(TimePoint now, TimePoint send_time, Epoch epoc
 void TakeoverClient::handle_robot_message(TimePoint now, TimePoint send_time,
                                           const ControlMessage& message) {
   if (const auto* status = std::get_if<LeaseStatus>(&message)) {
-    lease_.handle_status(send_time, *status);
+    lease_.handle_status(now, send_time, *status);
     monitor_.record_status(*status, now - send_time, lease_.is_holder());
     if (lease_.is_waiting() && check_route(now).empty() && lease_.start_acquiring()) {
       send_requests();
