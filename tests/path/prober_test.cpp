@@ -75,6 +75,8 @@ TEST_F(ProberTest, SparseSenderRetriesLessOften) {
                      second.sender.get_latest_request_time() + 100ms));
   const TimePoint probe_time = now + 100ms;
   EXPECT_EQ(prober.get_probe_time(now, first, kIdleInterval), probe_time);
+  prober.handle_packet_received(now, true);  // Ends the alarm, which leaves the path's own retry.
+  EXPECT_EQ(prober.get_probe_time(now, first, kIdleInterval), probe_time);
 
   now = probe_time;
   probe_path(first);
