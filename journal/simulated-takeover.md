@@ -41,6 +41,14 @@ now have a quiet network with many operator events. Of 500 such scenarios, d626f
 The search also found a busy loop in a driven robot's probes, a flow with a long lifetime that CCID 2 refused, and
 a link rate that was estimated from pairs of small packets.
 
+## A lease that ran out in transit
+
+A search with more faults on the operators' links reported `second_driver`. An operator's link returned just as its lease expired at the robot.
+The first status still had a few milliseconds left when it was sent, and none when it arrived. The operator took the lease for held, and the
+renewal came before its next tick, so it never reported the 8 ms in which the robot obeyed a gateway's application. The operator now applies
+the expiry before each status, and to the status itself (4dd061e). That scenario failed 15 of 150 seeds before, and 0 of 600 after.
+The two parts were not measured separately; each has a unit test.
+
 ## Mistakes in the checker
 
 - The simulated gateways all offer datagrams, whereas one application behind them would use only the newest
