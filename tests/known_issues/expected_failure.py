@@ -1,0 +1,20 @@
+"""Marks the tests of the README's known issues as expected to fail."""
+
+import pytest
+
+
+class BrokenPromiseError(Exception):
+    """The only failure that `known_issue` expects. A failed `assert` is a fault of the set-up."""
+
+
+def known_issue(title, is_deterministic=False):
+    """Returns the mark of a test for the README's entry `title`.
+
+    A deterministic test fails once the issue is fixed. Any other may pass by chance.
+    """
+    return pytest.mark.xfail(reason=title, raises=BrokenPromiseError, strict=is_deterministic)
+
+
+def check_promise(is_kept, observation):
+    if not is_kept:
+        raise BrokenPromiseError(observation)
