@@ -97,13 +97,13 @@ def test_gateway_client_reaches_the_robots_of_every_worker(fleet, clients):
     assert get_refusal_reason(server.client.send, b"to whom?") == Reason.INVALID_ARGUMENT
 
 
-def test_gateway_client_follows_a_robot_to_another_worker(fleet, clients):
+def test_gateway_client_reaches_a_robot_under_each_gateway_key(fleet, clients):
     key, previous_keys = fleet.authorize_robot("r1"), [fleet.create_key(name) for name in "ab"]
     gateway = fleet.start_gateway(
         "--workers=8", *[f"--previous-key={previous.path}" for previous in previous_keys])
     server = clients.attach_client(gateway)
 
-    for gateway_key in [*previous_keys, gateway.key]:  # The gateway's key selects the worker.
+    for gateway_key in [*previous_keys, gateway.key]:
         gateway.contact = f"{gateway_key.public_key}@{gateway.address}"
         robot = fleet.start_robot(key, [gateway])
         receiver = clients.attach_client(robot, [1])

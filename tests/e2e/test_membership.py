@@ -86,6 +86,24 @@ def test_status_shows_previous_key_until_robot_has_learned_the_new_one(fleet, li
     link.send_uplink(b"under the new key")
 
 
+def test_robot_has_one_worker_under_all_keys_of_its_gateway(fleet):
+    key, server = fleet.authorize_robot("r1"), fleet.open_application()
+    previous_keys = [fleet.create_key(name) for name in "abcd"]
+    gateway = fleet.start_gateway(
+        "--workers=4", f"--channel=id=1,forward={server.address}",
+        *[f"--previous-key={previous.path}" for previous in previous_keys])
+    client, address = fleet.open_application(), fleet.allocate_address()
+    source_addresses = set()
+    for gateway_key in [*previous_keys, gateway.key]:
+        gateway.contact = f"{gateway_key.public_key}@{gateway.address}"
+        robot = fleet.start_robot(key, [gateway], f"--channel=id=1,listen={address}")
+        payload = gateway_key.name.encode()
+        source_addresses.add(send_until_received(client, address, server, payload))
+        robot.stop(signal.SIGKILL)
+    assert len(source_addresses) == 1
+    assert [peer["name"] for peer in gateway.get_status()["peers"]] == ["r1"]
+
+
 def test_invalid_or_unversioned_change_is_reported_and_not_published(fleet, link):
     gateway = link.gateways[0]
     for version, line, cause in [(1, gateway.contact, "not newer"), (2, "x", "gateways.txt:3")]:

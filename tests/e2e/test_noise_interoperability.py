@@ -79,7 +79,7 @@ class Client:
         key_pair = self.protocol.dh.generate_keypair(
             PrivateKey(base64.b64decode(key.path.read_text().partition(":")[2]))
         )
-        steering = hashlib.sha256(b"mpdgram steering" + key_pair.public.data + self.gateway_key)
+        steering = hashlib.sha256(b"mpdgram steering" + key_pair.public.data)
         self.request_id = steering.digest()[:1] + os.urandom(7)
         self.noise.initialize(
             self.protocol.pattern,
@@ -108,7 +108,7 @@ class Client:
         options = [
             (CONNECTION, self.request_id),
             (CHANGE_R, bytes([MULTIPATH_CAPABLE, 0])),
-            (CHANGE_R, bytes([EXTENSION, 3])),
+            (CHANGE_R, bytes([EXTENSION, 4])),
             (MULTIPATH, key_prefix + message[:KEY_DATA_SIZE]),
             (HANDSHAKE, bytes([self.cipher_index]) + message[KEY_DATA_SIZE:]),
         ]

@@ -137,9 +137,7 @@ TEST_F(ForgeryTest, OnlyWorkerOfSteeringByteAnswers) {
   gateway.config.worker_count = 3;
   for (const PacketType type : {PacketType::request, PacketType::data}) {
     const std::size_t expected_index =
-        handshake::derive_steering_byte(gateway.config.robots[1].public_key,
-                                        derive_public_key(gateway.config.private_keys[0])) %
-        3;
+        handshake::derive_steering_byte(gateway.config.robots[1].public_key) % 3;
     for (std::size_t index = 0; index < 3; ++index) {
       gateway.config.worker_index = index;
       fleet.start_gateway(0);

@@ -36,7 +36,7 @@ class FeatureNegotiationTest : public testing::Test {
 TEST_F(FeatureNegotiationTest, RequestHasTheRequiredChanges) {
   // Multipath Capable, extension, CCID, Sequence Window, ECN Incapable, Send Ack Vector.
   EXPECT_EQ(get_options(robot),
-            parse_hex("22040a00 22047803 01 200401f8 200903000000100000 01 20040401 22040601"));
+            parse_hex("22040a00 22047804 01 200401f8 200903000000100000 01 20040401 22040601"));
 }
 
 TEST_F(FeatureNegotiationTest, CompletesWithinTheHandshake) {
@@ -87,8 +87,8 @@ TEST_F(FeatureNegotiationTest, InvalidConfirmIsOptionError) {
 }
 
 TEST_F(FeatureNegotiationTest, FailsInsteadOfFallingBack) {
-  for (const char* options : {"", "22040a00", "22047803", "22040a10 22047803", "22040a00 22047801",
-                              "22040a00 22047802"}) {
+  for (const char* options : {"", "22040a00", "22047804", "22040a10 22047804", "22040a00 22047801",
+                              "22040a00 22047803"}) {
     EXPECT_TRUE(is_version_mismatch(
         gateway.handle_options(PacketType::request, parse_hex(options)).value()))
         << options;

@@ -147,7 +147,7 @@ std::optional<DropReason> Listener::handle_new_request(const Input& input) {
     return DropReason::unauthenticated;
   }
   if (handshake::get_steering_byte(header.connection_id) !=
-      handshake::derive_steering_byte(opened->robot_key, key->key_pair.get_public_key())) {
+      handshake::derive_steering_byte(opened->robot_key)) {
     return DropReason::malformed;
   }
   return admit_robot(input, {*key, features, noise, *opened});

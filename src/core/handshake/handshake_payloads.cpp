@@ -106,9 +106,9 @@ crypto::Secret derive_gateway_mac_key(const PublicKey& gateway_key) {
   return crypto::derive_secret(gateway_key.bytes, "mpdgram gateway mac");
 }
 
-std::uint8_t derive_steering_byte(const PublicKey& robot_key, const PublicKey& gateway_key) {
-  return std::to_integer<std::uint8_t>(crypto::compute_sha256(
-      {crypto::to_bytes("mpdgram steering"), robot_key.bytes, gateway_key.bytes})[0]);
+std::uint8_t derive_steering_byte(const PublicKey& robot_key) {
+  return std::to_integer<std::uint8_t>(
+      crypto::compute_sha256({crypto::to_bytes("mpdgram steering"), robot_key.bytes})[0]);
 }
 
 std::uint8_t get_steering_byte(ConnectionId connection_id) {

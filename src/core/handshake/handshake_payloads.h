@@ -86,10 +86,9 @@ struct OpenedResponse {
 /// Returns the key of the MAC by which a Request shows that its sender knows `gateway_key`.
 [[nodiscard]] crypto::Secret derive_gateway_mac_key(const PublicKey& gateway_key);
 
-/// Returns the first byte of every connection identifier between the two keys. It selects the
-/// gateway's worker, which therefore sees all epochs of a robot.
-[[nodiscard]] std::uint8_t derive_steering_byte(const PublicKey& robot_key,
-                                                const PublicKey& gateway_key);
+/// Returns the first byte of every connection identifier of a robot. It selects the gateway's
+/// worker, which therefore sees all epochs of the robot, under all of the gateway's keys.
+[[nodiscard]] std::uint8_t derive_steering_byte(const PublicKey& robot_key);
 [[nodiscard]] std::uint8_t get_steering_byte(ConnectionId connection_id);
 [[nodiscard]] ConnectionId draw_connection_id(std::uint8_t steering_byte, RandomSource& random);
 

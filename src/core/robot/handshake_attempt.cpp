@@ -13,8 +13,8 @@ HandshakeAttempt::HandshakeAttempt(const crypto::KeyPair& robot_key, const Peer&
     : config_(config),
       robot_key_(robot_key.get_public_key()),
       gateway_(gateway),
-      request_id_(handshake::draw_connection_id(
-          handshake::derive_steering_byte(robot_key_, gateway.public_key), random)),
+      request_id_(
+          handshake::draw_connection_id(handshake::derive_steering_byte(robot_key_), random)),
       initial_number_(subflow::draw_initial_sequence_number(random)),
       noise_(cipher, handshake::make_prologue(request_id_), robot_key, gateway.public_key, random),
       features_(true, config.policy.congestion),
