@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "lab/process/port_reservation.h"
 #include "peer_transports.h"
 
 namespace mpdgram::bench {
@@ -70,7 +71,8 @@ class RistReceiver final : public Receiver {
   }
 
  private:
-  SocketAddress address_ = find_free_address();
+  process::PortReservation port_;
+  SocketAddress address_ = port_.get_address();
   rist_ctx* context_ = nullptr;
 };
 

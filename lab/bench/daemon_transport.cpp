@@ -13,6 +13,7 @@
 #include "lab/bench/fleet_keys.h"
 #include "lab/bench/transport.h"
 #include "lab/process/forked_process.h"
+#include "lab/process/port_reservation.h"
 #include "mpdgram/client.h"
 #include "runtime/io/poller.h"
 #include "runtime/io/udp_socket.h"
@@ -101,8 +102,8 @@ class DaemonTransport final : public Transport {
     for (std::ofstream file{robots_path}; const Peer& robot : keys_.robots) {
       file << robot.name << ' ' << to_string(robot.public_key) << '\n';
     }
-    const SocketAddress gateway_address = find_free_address();
-    const SocketAddress forward_address = find_free_address();
+    const SocketAddress gateway_address = ports_.emplace_back().get_address();
+    const SocketAddress forward_address = ports_.emplace_back().get_address();
     std::vector<std::string> arguments{
         "gateway",   "--listen",  to_string(gateway_address),          "--robots",
         robots_path, "--workers", std::to_string(config_.worker_count)};
@@ -123,7 +124,7 @@ class DaemonTransport final : public Transport {
     if (!topology_.has_robot_daemons) {
       return open_cpp_sender(config_, keys_, sender);
     }
-    const SocketAddress channel_address = find_free_address();
+    const SocketAddress channel_address = ports_.emplace_back().get_address();
     std::vector<std::string> arguments{
         "robot", "--gateway",
         to_string(keys_.gateway_public_key) + "@" + to_string(sender.gateway_address), "--profile",
@@ -189,6 +190,7 @@ class DaemonTransport final : public Transport {
   LoadConfig config_;
   FleetKeys keys_;
   Topology topology_;
+  std::vector<process::PortReservation> ports_;
   std::list<process::ForkedProcess> daemons_;
 };
 

@@ -23,10 +23,6 @@ inline constexpr SocketAddress kLoopback{.ip = {127, 0, 0, 1}, .family = Address
 /// The longest that Receiver::receive_datagrams may block.
 inline constexpr std::chrono::milliseconds kReceiveTimeout{20};
 
-[[nodiscard]] inline SocketAddress find_free_address() {
-  return get_or_throw(io::UdpSocket::open({kLoopback})).get_local_address();
-}
-
 /// One robot.
 class Sender {
  public:

@@ -1,11 +1,11 @@
 mpdgram_add_test(api
   SOURCES epoch_history_test.cpp loopback_test.cpp open_test.cpp
           path_discovery_test.cpp worker_sockets_test.cpp
-  DEPENDS mpdgram_api)
+  DEPENDS mpdgram_api mpdgram_process)
 
-mpdgram_add_test(gateway_learning SOURCES membership_test.cpp DEPENDS mpdgram_api)
+mpdgram_add_test(gateway_learning SOURCES membership_test.cpp DEPENDS mpdgram_api mpdgram_process)
 
-mpdgram_add_test(steady_state SOURCES steady_state_test.cpp DEPENDS mpdgram_api OpenSSL::Crypto)
+mpdgram_add_test(steady_state SOURCES steady_state_test.cpp DEPENDS mpdgram_api mpdgram_process OpenSSL::Crypto)
 target_link_options(steady_state_test PRIVATE LINKER:--wrap=_Znwm,--wrap=pthread_mutex_lock)
 
 add_executable(exit_order exit_order.cpp)
@@ -18,5 +18,5 @@ set_tests_properties(ExitOrder.WithInstalledCiphers ExitOrder.WithIncompatibleIp
 set_tests_properties(ExitOrder.WithIncompatibleIpsecMb PROPERTIES
                      ENVIRONMENT LD_LIBRARY_PATH=${PROJECT_BINARY_DIR}/tests/crypto)
 
-mpdgram_add_test(send_batching SOURCES send_batching_test.cpp DEPENDS mpdgram_api)
+mpdgram_add_test(send_batching SOURCES send_batching_test.cpp DEPENDS mpdgram_api mpdgram_process)
 target_link_options(send_batching_test PRIVATE LINKER:--wrap=sendmmsg)

@@ -10,6 +10,8 @@
 
 #include <gtest/gtest.h>
 
+#include "base/error.h"
+#include "lab/process/port_reservation.h"
 #include "mpdgram/gateway.h"
 #include "mpdgram/robot.h"
 #include "runtime/io/temporary_directory.h"
@@ -60,7 +62,7 @@ class LoopbackFixture : public testing::Test {
 
   /// Returns the last worker.
   Application& start_gateway(std::size_t worker_count = 1) {
-    auto workers = open_gateway_workers(gateway_config, worker_count).value();
+    auto workers = get_or_throw(open_gateway_workers(gateway_config, worker_count));
     gateway_config.listen = to_string(workers.front()->get_listen_address());
     for (RobotConfig& config : robot_configs) {
       config.gateways = {{derive_public_key(gateway_config.private_key), gateway_config.listen}};
@@ -72,7 +74,7 @@ class LoopbackFixture : public testing::Test {
   }
 
   Application& connect_robot(const RobotConfig& config) {
-    Application& robot = applications.emplace_back(Application{open_robot(config).value()});
+    Application& robot = applications.emplace_back(Application{get_or_throw(open_robot(config))});
     EXPECT_TRUE(run_until([&] { return robot.has_event(Connected{}); }));
     return robot;
   }
@@ -108,9 +110,10 @@ class LoopbackFixture : public testing::Test {
   }
 
   TemporaryDirectory directory;
+  process::PortReservation gateway_port;
   GatewayConfig gateway_config{.private_key = generate_private_key(),
                                .state_directory = directory.get_path() / "gateway",
-                               .listen = "127.0.0.1:0"};
+                               .listen = to_string(gateway_port.get_address())};
   std::list<RobotConfig> robot_configs;
   std::list<Application> applications;
 };

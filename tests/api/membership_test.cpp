@@ -20,6 +20,7 @@ class MembershipTest : public LoopbackFixture {
   MembershipTest() {
     second.config.private_key = generate_private_key();
     second.config.state_directory += "-2";
+    second.config.listen = to_string(second_port.get_address());
     start_site(first);
     start_site(second);
     robot_config.gateways = {first.get_entry()};
@@ -27,7 +28,7 @@ class MembershipTest : public LoopbackFixture {
   }
 
   void start_site(Site& site) {
-    site.application = &applications.emplace_back(Application{open_gateway(site.config).value()});
+    site.application = &applications.emplace_back(Application{get_or_throw(open_gateway(site.config))});
     site.config.listen = to_string(site.get_gateway().get_listen_address());
   }
 
@@ -50,6 +51,7 @@ class MembershipTest : public LoopbackFixture {
   }
 
   RobotConfig& robot_config = add_robot();
+  process::PortReservation second_port;
   Site first{gateway_config};
   Site second{gateway_config};
   Application* robot = nullptr;

@@ -167,15 +167,22 @@ class Fleet(ProcessGroup):
         self.enter_context(application.socket)
         return application
 
-    def allocate_address(self, socket_type=socket.SOCK_DGRAM):
-        """Returns "127.0.0.1:PORT" with a free even port below the kernel's ephemeral range."""
+    def allocate_address(self, socket_type=socket.SOCK_DGRAM, port_count=1):
+        """Returns "127.0.0.1:PORT" with an even port below the kernel's ephemeral range.
+
+        `port_count` ports from it are free, and reserved among all concurrent tests until `close`.
+        """
         while True:
-            port = random.SystemRandom().randrange(10000, 32000, 2)
-            with socket.socket(type=socket_type) as probe, contextlib.suppress(OSError):
-                probe.bind(("127.0.0.1", port))
-                # An abstract socket reserves the port among all concurrent tests, until `close`.
-                self.enter_context(socket.socket(socket.AF_UNIX)).bind(f"\0mpdgram-test-{port}")
-                return f"127.0.0.1:{port}"
+            first_port = random.SystemRandom().randrange(10000, 32000, 2)
+            with contextlib.ExitStack() as locks, contextlib.suppress(OSError):
+                for port in range(first_port, first_port + port_count):
+                    lock = locks.enter_context(socket.socket(socket.AF_UNIX))
+                    lock.bind(f"\0mpdgram-test-{port}")
+                    # The probe follows the lock, so that it never occupies another test's port.
+                    with socket.socket(type=socket_type) as probe:
+                        probe.bind(("127.0.0.1", port))
+                self.enter_context(locks.pop_all())
+                return f"127.0.0.1:{first_port}"
 
     def create_key(self, name):
         return Key(name, self.directory / f"{name}.key", self.generate_key(f"{name}.key"))
