@@ -28,7 +28,8 @@ class MembershipTest : public LoopbackFixture {
   }
 
   void start_site(Site& site) {
-    site.application = &applications.emplace_back(Application{get_or_throw(open_gateway(site.config))});
+    site.application =
+        &applications.emplace_back(Application{get_or_throw(open_gateway(site.config))});
     site.config.listen = to_string(site.get_gateway().get_listen_address());
   }
 

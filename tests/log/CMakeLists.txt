@@ -1,4 +1,4 @@
 mpdgram_add_test(log
-  SOURCES format_test.cpp log_writer_test.cpp retention_test.cpp
+  SOURCES format_test.cpp live_segment_test.cpp log_writer_test.cpp retention_test.cpp
     segment_writer_test.cpp state_directory_test.cpp
   DEPENDS mpdgram_log)

@@ -20,7 +20,7 @@ constexpr Retention::SystemTime kUnsetTime{std::chrono::seconds{100}};
 class RetentionTest : public testing::Test {
  public:
   [[nodiscard]] std::filesystem::path get_segment_path(std::uint64_t segment_index) const {
-    return directory.get_path() / format_segment_name({0, segment_index});
+    return directory.get_path() / format_segment_name({0, segment_index}, 0);
   }
 
   void create_segments(const std::vector<Retention::SystemTime>& write_times) const {
@@ -43,7 +43,7 @@ class RetentionTest : public testing::Test {
   }
 
   TemporaryDirectory directory;
-  Retention retention{directory.get_path(), days{30}};
+  Retention retention{directory.get_path(), days{30}, std::make_shared<SegmentWriteTimes>()};
 };
 
 TEST_F(RetentionTest, DeletesAndReportsExpiredSegments) {
@@ -69,7 +69,7 @@ TEST_F(RetentionTest, KeepsOwnSegmentAfterClockStep) {
   create_segments({kToday - days{41}, kToday - days{40}, kToday});
   retention.add_written_segment(TimePoint{}, get_segment_path(1));
   EXPECT_THAT(apply_retention(), ElementsAre(1, 2));
-  retention = {directory.get_path(), days{30}};
+  retention = {directory.get_path(), days{30}, std::make_shared<SegmentWriteTimes>()};
   EXPECT_THAT(apply_retention(), ElementsAre(1, 2));
 }
 

@@ -5,10 +5,7 @@
 #include <gmock/gmock.h>
 
 #include "log/file_size_limit.h"
-#include "log/synthetic_traffic.h"
-#include "runtime/io/temporary_directory.h"
-#include "runtime/log/segment_directory.h"
-#include "runtime/log/segment_reader.h"
+#include "log/segment_writer_fixture.h"
 
 namespace mpdgram::log {
 namespace {
@@ -18,50 +15,7 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::SizeIs;
 
-/// The batch for sequence number 0 also opens the connection.
-LogBatch make_delivery_batch(SequenceNumber sequence) {
-  const auto opened = make_opened_record(1);
-  LogBatch batch{.ranges = {{opened.connection_id, RangeKind::delivered, {}, sequence, 0, 1}}};
-  if (sequence == 0) {
-    batch.opened.push_back(opened);
-  }
-  return batch;
-}
-
-class SegmentWriterTest : public testing::Test {
- public:
-  [[nodiscard]] std::vector<std::filesystem::path> list_segments() const {
-    return find_segments(directory.get_path()).value();
-  }
-
-  /// Returns the logged sequence numbers that a reader can attribute to the connection.
-  [[nodiscard]] std::vector<SequenceNumber> read_deliveries() const {
-    std::vector<SequenceNumber> sequences;
-    EXPECT_TRUE(read_log(directory.get_path(), [&](const Commit& commit) {
-      for (const auto& range : commit.batch.ranges) {
-        if (range.connection_id == make_opened_record(1).connection_id) {
-          sequences.push_back(range.first_sequence);
-        }
-      }
-    }));
-    return sequences;
-  }
-
-  /// Commits three deliveries to a segment each, and backdates the first two by two days.
-  void write_old_segments() const {
-    for (const SequenceNumber sequence : {0, 1, 2}) {
-      for (const auto& path : list_segments()) {
-        last_write_time(path, std::filesystem::file_time_type::clock::now() - 48h);
-      }
-      LogBatch batch = make_delivery_batch(sequence);
-      batch.opened = {make_opened_record(1)};
-      ASSERT_TRUE(SegmentWriter{config}.commit_batch({}, batch));
-    }
-  }
-
-  TemporaryDirectory directory;
-  LogConfig config{.state_directory = directory.get_path()};
-};
+using SegmentWriterTest = SegmentWriterFixture;
 
 TEST_F(SegmentWriterTest, RotatesBySizeIntoSegmentsThatAreReadableAlone) {
   config.max_segment_size = 1;
@@ -85,10 +39,9 @@ TEST_F(SegmentWriterTest, ContinuesEachWorkersNumberingAfterRestart) {
     config.worker_index = worker_index;
     ASSERT_TRUE(SegmentWriter{config}.commit_batch({}, make_delivery_batch(0)));
   }
-  const auto log_directory = directory.get_path() / kLogDirectoryName;
-  EXPECT_THAT(list_segments(), ElementsAre(log_directory / "000-0000000000.mlog",
-                                           log_directory / "000-0000000001.mlog",
-                                           log_directory / "001-0000000000.mlog"));
+  std::vector<std::optional<SegmentName>> names;
+  std::ranges::transform(list_segments(), std::back_inserter(names), parse_segment_name);
+  EXPECT_THAT(names, ElementsAre(SegmentName{0, 0}, SegmentName{0, 1}, SegmentName{1, 0}));
 }
 
 TEST_F(SegmentWriterTest, RecoversFromFullDiskThatLostTheOpenedRecord) {
@@ -119,14 +72,15 @@ TEST_F(SegmentWriterTest, StartsNewSegmentWhenLogDirectoryWasDeleted) {
   ASSERT_TRUE(writer.commit_batch({}, make_delivery_batch(0)));
   remove_all(directory.get_path() / kLogDirectoryName);
   ASSERT_TRUE(writer.commit_batch({}, make_delivery_batch(1)));
-  EXPECT_THAT(read_deliveries(), ElementsAre(1));
+  EXPECT_THAT(read_deliveries(), ElementsAre(0, 1));
 }
 
 TEST_F(SegmentWriterTest, NeverReusesNameOfArchivedSegment) {
   ASSERT_TRUE(SegmentWriter{config}.commit_batch({}, make_delivery_batch(0)));
   remove_all(directory.get_path() / kLogDirectoryName);
   ASSERT_TRUE(SegmentWriter{config}.commit_batch({}, make_delivery_batch(0)));
-  EXPECT_EQ(list_segments().front().filename(), "000-0000000001.mlog");
+  EXPECT_THAT(list_segments().front().filename().string(),
+              testing::MatchesRegex("000-0000000001-[0-9a-f]{16}.mlog"));
 }
 
 // Each change of the size costs a transaction of the file system's journal.

@@ -25,8 +25,9 @@ Result<SharedFiles> open_shared_files(const std::filesystem::path& state_directo
   });
 }
 
-Result<DriverResources> open_driver_resources(const SharedFiles& files,
-                                              const log::LogConfig& log_config) {
+Result<DriverResources> open_driver_resources(const SharedFiles& files, log::LogConfig log_config) {
+  log_config.state_lock = files.state_lock;
+  log_config.write_times = files.write_times;
   auto poller = io::Poller::open();
   auto timer = io::Timer::open();
   auto notifier = io::Notifier::open();

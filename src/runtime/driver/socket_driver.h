@@ -14,12 +14,13 @@ namespace mpdgram::driver {
 
 /// The files that the workers of one endpoint share.
 struct SharedFiles {
-  std::shared_ptr<const log::StateLock> state_lock;
+  std::shared_ptr<log::StateLock> state_lock;
   std::shared_ptr<io::PacketCapture> capture;  ///< Null without a capture file.
   /// Duplicates that keep every worker's socket open until the last worker ends. Closing one
   /// earlier would change the indices by which the kernel steers packets to the others.
   std::shared_ptr<const std::vector<io::FileDescriptor>> worker_sockets;
   std::shared_ptr<EpochHistoryFile> epoch_history;  ///< Null on a robot.
+  std::shared_ptr<log::SegmentWriteTimes> write_times = std::make_shared<log::SegmentWriteTimes>();
 };
 
 [[nodiscard]] Result<SharedFiles> open_shared_files(const std::filesystem::path& state_directory,
@@ -35,7 +36,7 @@ struct DriverResources {
 };
 
 [[nodiscard]] Result<DriverResources> open_driver_resources(const SharedFiles& files,
-                                                            const log::LogConfig& log_config);
+                                                            log::LogConfig log_config);
 
 struct DriverOptions {
   io::Clock clock;

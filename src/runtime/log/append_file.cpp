@@ -2,11 +2,13 @@
 
 #include <fcntl.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <boost/align/align_down.hpp>
 #include <boost/align/align_up.hpp>
 
+#include "runtime/io/clock.h"
 #include "runtime/log/durable_file.h"
 
 namespace mpdgram::log {
@@ -46,7 +48,9 @@ Result<void> AppendFile::append_durably(std::span<const std::byte> bytes) {
     set_direct_io(false);
     result = write_at_offset(file_, path_, sectors_, start_offset);
   }
-  return result.and_then([&] { return sync_file(file_, path_); }).map([&] {
+  result = result.and_then([&] { return sync_file(file_, path_); });
+  written_version_ = read_version();
+  return result.map([&] {
     content_size_ = end_offset;
     sectors_.resize(end_offset - start_offset);
     sectors_.erase(sectors_.begin(),
@@ -60,6 +64,31 @@ Result<void> AppendFile::finish_file(std::span<const std::byte> trailer) {
     return io::make_system_error("cannot truncate " + path_.string());
   }
   return write_at_offset(file_, path_, trailer, content_size_);
+}
+
+Result<void> AppendFile::restore_if_unlinked() {
+  struct stat status {};
+  if (::fstat(file_.get(), &status) != 0 || status.st_nlink > 0) {
+    return {};
+  }
+  set_direct_io(false);
+  std::vector<std::byte> content(static_cast<std::size_t>(status.st_size));
+  if (::pread(file_.get(), content.data(), content.size(), 0) != status.st_size) {
+    return io::make_system_error("cannot read " + path_.string());
+  }
+  return create_directories_durably(path_.parent_path()).and_then([&] {
+    return replace_file_durably(path_, content);
+  });
+}
+
+bool AppendFile::has_path() const { return is_at_path(file_, path_); }
+
+bool AppendFile::is_overwritten() const { return read_version() != written_version_; }
+
+AppendFile::Version AppendFile::read_version() const {
+  struct stat status {};
+  ::fstat(file_.get(), &status);
+  return {status.st_size, io::to_duration(status.st_mtim)};
 }
 
 AppendFile::WriteUnit AppendFile::get_write_unit() const {

@@ -8,6 +8,7 @@
 
 #include <boost/align/aligned_allocator.hpp>
 
+#include "mpdgram/clock.h"
 #include "runtime/io/file_descriptor.h"
 
 namespace mpdgram::log {
@@ -32,20 +33,31 @@ class AppendFile {
     page_with_metadata,
   };
 
-  /// `file` must be empty. Errors name `path`.
+  /// `file` must be empty, and open for reading and writing. Errors name `path`.
   AppendFile(io::FileDescriptor file, std::filesystem::path path);
 
   /// Waits for the disk. After a failure, only finish_file may be called.
   [[nodiscard]] Result<void> append_durably(std::span<const std::byte> bytes);
-  /// Replaces whatever follows the last successful append with `trailer`. No call may follow.
+  /// Replaces whatever follows the last successful append with `trailer`. No append may follow.
   /// It does not wait for the disk, because recovery replaces a trailer that a power loss removes.
   [[nodiscard]] Result<void> finish_file(std::span<const std::byte> trailer);
+  /// Writes the content to the path again if the file has no name any more. A move to another disk
+  /// or a restored backup leaves a copy there that lacks the latest appends. No append may follow.
+  [[nodiscard]] Result<void> restore_if_unlinked();
 
+  /// Returns false once the file was renamed, replaced or deleted.
+  [[nodiscard]] bool has_path() const;
+  /// Returns true if another process has written or truncated the file since the latest append.
+  [[nodiscard]] bool is_overwritten() const;
   [[nodiscard]] std::uint64_t get_content_size() const { return content_size_; }
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
   [[nodiscard]] WriteUnit get_write_unit() const;
 
  private:
+  /// The size and the modification time.
+  using Version = std::pair<std::int64_t, Duration>;
+
+  [[nodiscard]] Version read_version() const;
   void set_direct_io(bool is_enabled);
 
   io::FileDescriptor file_;
@@ -54,6 +66,7 @@ class AppendFile {
   /// How many appends in a row have written more than they passed to the kernel.
   unsigned amplified_append_count_ = 0;
   std::uint64_t content_size_ = 0;
+  Version written_version_;
   /// Between appends, the content of the last, partly filled sector.
   std::vector<std::byte, boost::alignment::aligned_allocator<std::byte, kBlockSize>> sectors_;
 };

@@ -26,6 +26,13 @@ Result<io::FileDescriptor> open_file(const std::filesystem::path& path, int flag
   return file;
 }
 
+bool is_at_path(const io::FileDescriptor& file, const std::filesystem::path& path) {
+  struct stat file_status {};
+  struct stat path_status {};
+  return ::fstat(file.get(), &file_status) == 0 && ::stat(path.c_str(), &path_status) == 0 &&
+         file_status.st_dev == path_status.st_dev && file_status.st_ino == path_status.st_ino;
+}
+
 Result<void> write_at_offset(const io::FileDescriptor& file, const std::filesystem::path& path,
                              std::span<const std::byte> bytes, std::uint64_t offset) {
   while (!bytes.empty()) {

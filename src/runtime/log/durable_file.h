@@ -14,6 +14,9 @@ namespace mpdgram::log {
 /// Calls open(2) with `flags` and O_CLOEXEC.
 [[nodiscard]] Result<io::FileDescriptor> open_file(const std::filesystem::path& path, int flags);
 
+/// Returns true if `path` leads to the open `file`, and not to a copy or to nothing.
+[[nodiscard]] bool is_at_path(const io::FileDescriptor& file, const std::filesystem::path& path);
+
 // In the next three functions, `path` only names `file` in errors.
 
 /// Writes all of `bytes`, which are not durable before sync_file.

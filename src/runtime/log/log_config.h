@@ -4,9 +4,12 @@
 #include <cstddef>
 #include <cstdint>
 #include <filesystem>
+#include <memory>
 #include <optional>
 
+#include "runtime/log/retention.h"
 #include "runtime/log/role.h"
+#include "runtime/log/state_lock.h"
 
 namespace mpdgram::log {
 
@@ -27,6 +30,9 @@ struct LogConfig {
   std::chrono::milliseconds commit_timeout = std::chrono::seconds{10};
   /// The waiting batches fail, and their ranges are discarded, when they hold more records.
   std::size_t max_backlog_records = std::size_t{1} << 18U;
+  // The workers of one endpoint share these two.
+  std::shared_ptr<StateLock> state_lock;  ///< If null, nothing is locked.
+  std::shared_ptr<SegmentWriteTimes> write_times = std::make_shared<SegmentWriteTimes>();
 };
 
 }  // namespace mpdgram::log

@@ -25,7 +25,8 @@ void set_write_times(std::span<const std::filesystem::path> paths, Retention::Sy
 }  // namespace
 
 void Retention::delete_expired_segments(TimePoint now, SystemTime wall_time) {
-  std::erase_if(write_times_,
+  const std::scoped_lock lock{write_times_->mutex};
+  std::erase_if(write_times_->by_path,
                 [&](const auto& entry) { return exceeds_period(now - entry.second); });
   std::map<std::size_t, std::vector<std::filesystem::path>> paths_by_worker;
   (void)list_log_directory(log_directory_).map([&](const auto& segments) {
@@ -56,7 +57,7 @@ std::size_t Retention::delete_from_series(std::span<const std::filesystem::path>
       continue;
     }
     const bool is_expired = exceeds_period(wall_time - write_time);
-    if (write_time < min_time || (is_expired && write_times_.contains(path))) {
+    if (write_time < min_time || (is_expired && write_times_->by_path.contains(path))) {
       misdated_paths.push_back(path);
       continue;
     }

@@ -3,11 +3,20 @@
 #include <chrono>
 #include <filesystem>
 #include <map>
+#include <memory>
+#include <mutex>
 #include <span>
 
 #include "mpdgram/clock.h"
 
 namespace mpdgram::log {
+
+/// When the workers of this process last wrote each segment, on the monotonic clock. No step of the
+/// wall clock expires these segments.
+struct SegmentWriteTimes {
+  std::mutex mutex;
+  std::map<std::filesystem::path, TimePoint> by_path;
+};
 
 /// Deletes the segments of a log directory that are provably older than a retention period.
 ///
@@ -17,12 +26,16 @@ class Retention {
  public:
   using SystemTime = std::chrono::system_clock::time_point;
 
-  Retention(std::filesystem::path log_directory, std::chrono::seconds period)
-      : log_directory_(std::move(log_directory)), period_(period) {}
+  Retention(std::filesystem::path log_directory, std::chrono::seconds period,
+            std::shared_ptr<SegmentWriteTimes> write_times)
+      : log_directory_(std::move(log_directory)),
+        period_(period),
+        write_times_(std::move(write_times)) {}
 
   /// Notes that this process last wrote the segment `path` at `now`, on the monotonic clock.
   void add_written_segment(TimePoint now, const std::filesystem::path& path) {
-    write_times_[path] = now;
+    const std::scoped_lock lock{write_times_->mutex};
+    write_times_->by_path[path] = now;
   }
 
   /// Keeps each worker's newest segment, which may be in use. A failure leaves the file for the
@@ -37,8 +50,7 @@ class Retention {
 
   std::filesystem::path log_directory_;
   std::chrono::seconds period_;
-  /// The segments that this process wrote within `period_`. No step of the wall clock expires them.
-  std::map<std::filesystem::path, TimePoint> write_times_;
+  std::shared_ptr<SegmentWriteTimes> write_times_;  ///< Only those within `period_`.
 };
 
 }  // namespace mpdgram::log

@@ -10,8 +10,9 @@ namespace mpdgram::log {
 
 namespace fs = std::filesystem;
 
-std::string format_segment_name(const SegmentName& name) {
-  return fmt::format("{:03}-{:010}{}", name.worker_index, name.segment_index, kSegmentExtension);
+std::string format_segment_name(const SegmentName& name, std::uint64_t segment_id) {
+  return fmt::format("{:03}-{:010}-{:016x}{}", name.worker_index, name.segment_index, segment_id,
+                     kSegmentExtension);
 }
 
 std::optional<SegmentName> parse_segment_name(const fs::path& path) {
@@ -22,8 +23,8 @@ std::optional<SegmentName> parse_segment_name(const fs::path& path) {
                                                                    : std::nullopt;
 }
 
-Result<std::map<SegmentName, fs::path>> list_log_directory(const fs::path& log_directory) {
-  std::map<SegmentName, fs::path> segments;
+Result<std::multimap<SegmentName, fs::path>> list_log_directory(const fs::path& log_directory) {
+  std::multimap<SegmentName, fs::path> segments;
   std::error_code error;
   for (fs::directory_iterator entry{log_directory, error};
        !error && entry != fs::directory_iterator{}; entry.increment(error)) {

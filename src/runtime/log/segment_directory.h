@@ -21,12 +21,13 @@ struct SegmentName {
   friend auto operator<=>(const SegmentName&, const SegmentName&) = default;
 };
 
-/// The results sort like the arguments.
-[[nodiscard]] std::string format_segment_name(const SegmentName& name);
+/// The results sort like `name`. `segment_id` keeps them unique, since a restored or lost state
+/// directory repeats indexes. Releases up to 0.3.0 wrote names without it.
+[[nodiscard]] std::string format_segment_name(const SegmentName& name, std::uint64_t segment_id);
 [[nodiscard]] std::optional<SegmentName> parse_segment_name(const std::filesystem::path& path);
 
 /// Returns the segments of `log_directory`, without those of its subdirectories.
-[[nodiscard]] Result<std::map<SegmentName, std::filesystem::path>> list_log_directory(
+[[nodiscard]] Result<std::multimap<SegmentName, std::filesystem::path>> list_log_directory(
     const std::filesystem::path& log_directory);
 
 /// Returns the segments at any depth below the directory `path`, sorted, or the file `path` itself.

@@ -23,22 +23,29 @@ SegmentWriter::SegmentWriter(LogConfig config)
                   fmt::format("next-segment-{:03}", config_.worker_index)),
       free_space_(log_directory_) {
   if (config_.retention) {
-    retention_.emplace(log_directory_, *config_.retention);
+    retention_.emplace(log_directory_, *config_.retention, config_.write_times);
   }
 }
 
-SegmentWriter::~SegmentWriter() { finish_segment(); }
+SegmentWriter::~SegmentWriter() {
+  finish_segment();
+  if (!finished_files_.empty()) {
+    (void)prepare_directory();
+  }
+}
 
 Result<void> SegmentWriter::commit_batch(WallTime time, const LogBatch& batch) {
   if (count_records(batch) == 0) {
     return {};
   }
+  Result<void> result;
   if (!segment_ || needs_rotation()) {
     finish_segment();
-    apply_retention();
+    result = prepare_directory().map([this] { apply_retention(); });
   }
-  auto result = check_free_space().and_then(
-      [&] { return segment_ ? write_frame(time, batch) : commit_to_new_segment(time, batch); });
+  result = result.and_then([this] { return check_free_space(); }).and_then([&] {
+    return segment_ ? commit_to_open_segment(time, batch) : commit_to_new_segment(time, batch);
+  });
   if (!result) {
     // After a failed fdatasync the kernel may have dropped the pages, and a retry would succeed.
     finish_segment();
@@ -72,10 +79,9 @@ Result<void> SegmentWriter::check_free_space() {
 }
 
 bool SegmentWriter::needs_rotation() const {
-  // Writes to a deleted file are not durable.
   return segment_->file.get_content_size() >= config_.max_segment_size ||
          std::chrono::steady_clock::now() >= segment_->rotation_time ||
-         ::access(segment_->file.get_path().c_str(), F_OK) != 0;
+         !segment_->file.has_path() || segment_->file.is_overwritten();
 }
 
 void SegmentWriter::finish_segment() {
@@ -83,17 +89,41 @@ void SegmentWriter::finish_segment() {
     return;
   }
   // After a failure, recover_segments adds a trailer at the next start.
-  (void)segment_->file.finish_file(make_segment_trailer(segment_->header, SegmentEnd::finished));
+  if (!segment_->file.is_overwritten()) {
+    (void)segment_->file.finish_file(make_segment_trailer(segment_->header, SegmentEnd::finished));
+  }
   if (retention_) {
     retention_->add_written_segment(io::read_host_time(), segment_->file.get_path());
   }
+  if (!segment_->file.has_path()) {
+    finished_files_.push_back(std::move(segment_->file));
+  }
   segment_.reset();
+}
+
+Result<void> SegmentWriter::prepare_directory() {
+  const auto locked = config_.state_lock ? config_.state_lock->lock_directory() : Result<void>{};
+  return locked.map([this] {
+    // A failure leaves the file for the next segment's start.
+    std::erase_if(finished_files_,
+                  [](AppendFile& file) { return file.restore_if_unlinked().has_value(); });
+  });
 }
 
 void SegmentWriter::apply_retention() {
   if (retention_) {
     retention_->delete_expired_segments(io::read_host_time(), std::chrono::system_clock::now());
   }
+}
+
+Result<void> SegmentWriter::commit_to_open_segment(WallTime time, const LogBatch& batch) {
+  return write_frame(time, batch).and_then([this]() -> Result<void> {
+    if (!segment_->file.has_path()) {
+      return make_error(ErrorCode::system, "{} was moved or replaced during a commit",
+                        segment_->file.get_path().string());
+    }
+    return {};
+  });
 }
 
 Result<void> SegmentWriter::commit_to_new_segment(WallTime time, const LogBatch& batch) {
@@ -134,7 +164,7 @@ Result<void> SegmentWriter::update_next_segment_index() {
 }
 
 Result<void> SegmentWriter::create_segment(const std::filesystem::path& temporary_path) {
-  auto file = open_file(temporary_path, O_WRONLY | O_CREAT | O_TRUNC);
+  auto file = open_file(temporary_path, O_RDWR | O_CREAT | O_TRUNC);
   return file.and_then(read_file_identity).map([&](std::uint64_t file_identity) {
     ::flock(file->get(), LOCK_EX);  // Tells readers that the segment may still grow.
     std::random_device random;
@@ -143,7 +173,8 @@ Result<void> SegmentWriter::create_segment(const std::filesystem::path& temporar
                                .segment_index = next_segment_index_,
                                .segment_id = std::uniform_int_distribution<std::uint64_t>{}(random),
                                .file_identity = file_identity};
-    const std::string name = format_segment_name({config_.worker_index, next_segment_index_});
+    const std::string name =
+        format_segment_name({config_.worker_index, next_segment_index_}, header.segment_id);
     segment_ = Segment{.header = header,
                        .file = {std::move(*file), log_directory_ / name},
                        .rotation_time = std::chrono::steady_clock::now() + config_.max_segment_age};

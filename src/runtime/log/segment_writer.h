@@ -42,7 +42,9 @@ class SegmentWriter {
   [[nodiscard]] Result<void> check_free_space();
   [[nodiscard]] bool needs_rotation() const;
   void finish_segment();
+  [[nodiscard]] Result<void> prepare_directory();
   void apply_retention();
+  [[nodiscard]] Result<void> commit_to_open_segment(WallTime time, const LogBatch& batch);
   [[nodiscard]] Result<void> commit_to_new_segment(WallTime time, const LogBatch& batch);
   [[nodiscard]] Result<void> update_next_segment_index();
   [[nodiscard]] Result<void> create_segment(const std::filesystem::path& temporary_path);
@@ -50,13 +52,15 @@ class SegmentWriter {
 
   LogConfig config_;
   std::filesystem::path log_directory_;
-  /// Stores `next_segment index_`, so that no name is reused after the segments were archived.
+  /// Stores `next_segment_index_`, so that the series continues after the segments were archived.
   std::filesystem::path index_path_;
   std::uint64_t next_segment_index_ = 0;
   FreeSpaceMonitor free_space_;
   std::optional<Retention> retention_;
   std::map<ConnectionId, ConnectionOpenedRecord> open_connections_;
   std::optional<Segment> segment_;
+  /// Finished segments that stay open until the directory is known to have their content.
+  std::vector<AppendFile> finished_files_;
   std::vector<std::byte> unwritten_bytes_;
 };
 

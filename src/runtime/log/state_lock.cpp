@@ -8,23 +8,13 @@
 
 namespace mpdgram::log {
 
-// The lock is on the directory itself, because a lock file cannot be created on a full disk.
-class StateLock {
- public:
-  explicit StateLock(io::FileDescriptor directory) : directory_(std::move(directory)) {}
-
- private:
-  io::FileDescriptor directory_;
-};
-
-Result<std::shared_ptr<const StateLock>> lock_state_directory(
-    const std::filesystem::path& state_directory) {
-  if (state_directory.empty()) {
-    return make_error("the state directory is not set");
+Result<void> StateLock::lock_directory() {
+  const std::scoped_lock lock{mutex_};
+  if (is_at_path(directory_, path_)) {
+    return {};
   }
-  auto directory = create_directories_durably(state_directory).and_then([&] {
-    return open_file(state_directory, O_RDONLY | O_DIRECTORY);
-  });
+  auto directory = create_directories_durably(path_).and_then(
+      [&] { return open_file(path_, O_RDONLY | O_DIRECTORY); });
   if (!directory) {
     return tl::unexpected{directory.error()};
   }
@@ -32,11 +22,21 @@ Result<std::shared_ptr<const StateLock>> lock_state_directory(
     if (errno == EWOULDBLOCK) {
       return make_error(ErrorCode::state_directory_in_use,
                         "the state directory {} is in use by another robot or gateway",
-                        state_directory.string());
+                        path_.string());
     }
-    return io::make_system_error("cannot lock " + state_directory.string());
+    return io::make_system_error("cannot lock " + path_.string());
   }
-  return std::make_shared<const StateLock>(std::move(*directory));
+  directory_ = std::move(*directory);
+  return {};
+}
+
+Result<std::shared_ptr<StateLock>> lock_state_directory(
+    const std::filesystem::path& state_directory) {
+  if (state_directory.empty()) {
+    return make_error("the state directory is not set");
+  }
+  auto lock = std::make_shared<StateLock>(state_directory);
+  return lock->lock_directory().map([&] { return lock; });
 }
 
 }  // namespace mpdgram::log

@@ -1,0 +1,110 @@
+// Operations of an administrator on the files of a running SegmentWriter.
+
+#include <set>
+
+#include "log/segment_writer_fixture.h"
+#include "runtime/log/state_lock.h"
+
+namespace mpdgram::log {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+
+class LiveSegmentTest : public SegmentWriterFixture {
+ protected:
+  fs::path log_directory = directory.get_path() / kLogDirectoryName;
+  TemporaryDirectory other_disk;
+  fs::path copy_path = other_disk.get_path() / "copy";
+};
+
+TEST_F(LiveSegmentTest, MoveToAnotherDiskLosesNoCommit) {
+  SegmentWriter writer{config};
+  ASSERT_TRUE(writer.commit_batch({}, make_delivery_batch(0)));
+  fs::copy(log_directory, copy_path);
+  ASSERT_TRUE(writer.commit_batch({}, make_delivery_batch(1)));
+  fs::remove_all(log_directory);
+  fs::create_directory_symlink(copy_path, log_directory);
+  ASSERT_TRUE(writer.commit_batch({}, make_delivery_batch(2)));
+  EXPECT_THAT(read_deliveries(), ElementsAre(0, 1, 2));
+}
+
+TEST_F(LiveSegmentTest, ReplacementByOlderCopyBeforeExitLosesNoCommit) {
+  std::optional<SegmentWriter> writer{config};
+  ASSERT_TRUE(writer->commit_batch({}, make_delivery_batch(0)));
+  fs::copy(list_segments().front(), copy_path);
+  ASSERT_TRUE(writer->commit_batch({}, make_delivery_batch(1)));
+  fs::rename(copy_path, list_segments().front());
+  writer.reset();
+  EXPECT_THAT(read_deliveries(), ElementsAre(0, 1));
+}
+
+TEST_F(LiveSegmentTest, ArchivedSegmentIsFinishedInTheArchive) {
+  SegmentWriter writer{config};
+  ASSERT_TRUE(writer.commit_batch({}, make_delivery_batch(0)));
+  fs::rename(list_segments().front(), copy_path);
+  ASSERT_TRUE(writer.commit_batch({}, make_delivery_batch(1)));
+  EXPECT_THAT(read_deliveries(), ElementsAre(1));
+  EXPECT_EQ(inspect_segment(copy_path)->end, SegmentEnd::finished);
+}
+
+TEST_F(LiveSegmentTest, CommitAfterTruncationIsReadable) {
+  SegmentWriter writer{config};
+  ASSERT_TRUE(writer.commit_batch({}, make_delivery_batch(0)));
+  for (SequenceNumber sequence = 1; sequence < 100; ++sequence) {  // Leaves the header's sector.
+    ASSERT_TRUE(writer.commit_batch({}, make_delivery_batch(sequence)));
+  }
+  fs::resize_file(list_segments().front(), 0);
+  ASSERT_TRUE(writer.commit_batch({}, make_delivery_batch(100)));
+  EXPECT_THAT(read_deliveries(), ElementsAre(100));
+}
+
+TEST_F(LiveSegmentTest, RecreatedStateDirectoryIsLocked) {
+  config.state_directory /= "state";
+  config.state_lock = lock_state_directory(config.state_directory).value();
+  SegmentWriter writer{config};
+  ASSERT_TRUE(writer.commit_batch({}, make_delivery_batch(0)));
+  fs::rename(config.state_directory, copy_path);
+  ASSERT_TRUE(writer.commit_batch({}, make_delivery_batch(1)));
+  EXPECT_FALSE(lock_state_directory(config.state_directory));
+}
+
+TEST_F(LiveSegmentTest, WritesNothingWhileAnotherEndpointHasTheStateDirectory) {
+  config.state_directory /= "state";
+  config.state_lock = lock_state_directory(config.state_directory).value();
+  SegmentWriter writer{config};
+  ASSERT_TRUE(writer.commit_batch({}, make_delivery_batch(0)));
+  fs::rename(config.state_directory, copy_path);
+  auto other_lock = lock_state_directory(config.state_directory).value();
+  EXPECT_FALSE(writer.commit_batch({}, make_delivery_batch(1)));
+  other_lock.reset();
+  EXPECT_TRUE(writer.commit_batch({}, make_delivery_batch(2)));
+  EXPECT_THAT(read_deliveries(), ElementsAre(2));
+}
+
+TEST_F(LiveSegmentTest, NameIsNotReusedAfterStateDirectoryIsLost) {
+  config.state_directory /= "state";
+  std::set<fs::path> paths;
+  for (int run = 0; run < 2; ++run) {
+    ASSERT_TRUE(SegmentWriter{config}.commit_batch({}, make_delivery_batch(0)));
+    paths.insert(list_segments().front());
+    fs::remove_all(config.state_directory);
+  }
+  EXPECT_EQ(paths.size(), 2U);
+}
+
+TEST_F(LiveSegmentTest, ClockStepExpiresNoSegmentOfAnotherWorker) {
+  config.retention = 24h;
+  config.max_segment_size = 1;
+  SegmentWriter writer{config};
+  ASSERT_TRUE(writer.commit_batch({}, make_delivery_batch(0)));
+  ASSERT_TRUE(writer.commit_batch({}, make_delivery_batch(1)));
+  fs::last_write_time(list_segments().front(), fs::file_time_type::clock::now() - 48h);
+  config.worker_index = 1;
+  ASSERT_TRUE(SegmentWriter{config}.commit_batch({}, {.opened = {make_opened_record(2)}}));
+  EXPECT_THAT(read_deliveries(), ElementsAre(0, 1));
+}
+
+}  // namespace
+}  // namespace mpdgram::log
