@@ -13,7 +13,7 @@ from namespaces import Network, find_missing_support
 
 @pytest.fixture(scope="session")
 def repository_root():
-    return Path(__file__).resolve().parents[2]
+    return Path(__file__).resolve().parents[1]
 
 
 @pytest.fixture(scope="session")
