@@ -40,11 +40,12 @@ class SegmentWriterFixture : public testing::Test {
   }
 
   /// Commits three deliveries to a segment each, and backdates the first two by two days.
-  void write_old_segments() const {
+  void write_old_segments() {
     for (const SequenceNumber sequence : {0, 1, 2}) {
       for (const auto& path : list_segments()) {
         last_write_time(path, std::filesystem::file_time_type::clock::now() - std::chrono::days{2});
       }
+      config.write_times = std::make_shared<SegmentWriteTimes>();  // As in a new process.
       LogBatch batch = make_delivery_batch(sequence);
       batch.opened = {make_opened_record(1)};
       ASSERT_TRUE(SegmentWriter{config}.commit_batch({}, batch));
