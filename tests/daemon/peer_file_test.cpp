@@ -85,6 +85,53 @@ TEST_F(PeerReloaderTest, WaitsUntilFileStopsChanging) {
   EXPECT_EQ(poll_peer_count(), std::nullopt);
 }
 
+TEST_F(PeerReloaderTest, AppendsPostponeNoRemoval) {
+  std::string robots_text = make_line("a");
+  const auto operators_path = write_file("operators", make_line("x"));
+  write_file("robots", robots_text + make_line("removed"));
+  PeerReloader both{path, operators_path, load_peers(path, operators_path).value(),
+                    [](const auto& /*peers*/) { return Result<void>{}; }};
+  write_file("operators", "");
+  const auto append_and_poll = [&](const std::string& name) {
+    robots_text += make_line(name);
+    write_file("robots", robots_text + "incomplete");
+    std::string names;
+    for (const Peer& peer : both.poll_peers(false).value_or(std::vector<Peer>{})) {
+      names += peer.name + " ";
+    }
+    return names;
+  };
+  EXPECT_EQ(append_and_poll("b"), "");
+  EXPECT_EQ(append_and_poll("c"), "a removed ");
+  EXPECT_EQ(append_and_poll("d"), "");
+  EXPECT_EQ(append_and_poll("e"), "a b c d e ");
+}
+
+TEST_F(PeerReloaderTest, SlowRewriteRevokesNobody) {
+  std::string text;
+  for (char name = 'a'; name <= 'z'; ++name) {
+    text += make_line({name});
+  }
+  write_file("robots", text);
+  PeerReloader rewritten{
+      path, {}, load_peers(path, {}).value(), [](const auto& /*peers*/) { return Result<void>{}; }};
+  for (std::size_t size = 0; size < text.size() + 200; size += 60) {
+    write_file("robots", text.substr(0, size));
+    EXPECT_EQ(rewritten.poll_peers(false), std::nullopt);
+  }
+}
+
+TEST_F(PeerReloaderTest, RetriesAfterTransientFailure) {
+  Result<void> result = make_error("too many open files");
+  PeerReloader limited{
+      path, {}, load_peers(path, {}).value(), [&](const auto& /*peers*/) { return result; }};
+  write_file("robots", make_line("b"));
+  ASSERT_FALSE(limited.poll_peers(true));
+  result = {};
+  EXPECT_TRUE(limited.poll_peers(false));
+  EXPECT_THAT(limited.get_error(), IsEmpty());
+}
+
 TEST_F(PeerReloaderTest, AppliesEmptyFileOnlyOnRequest) {
   write_file("robots", "");
   EXPECT_EQ(poll_peer_count(), std::nullopt);

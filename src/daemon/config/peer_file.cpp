@@ -17,8 +17,6 @@ constexpr std::size_t kMaxPeerFileSize = 16 << 20;
 constexpr std::string_view kSupervisorField = "supervisor";
 constexpr std::string_view kSeparators = " \t";
 
-enum class PeerFileKind : std::uint8_t { robots, operators };
-
 Result<Peer> parse_peer(std::string_view line, PeerFileKind kind) {
   std::vector<std::string> fields;
   boost::split(fields, line, boost::is_any_of(kSeparators), boost::token_compress_on);
@@ -40,8 +38,8 @@ Result<Peer> parse_peer(std::string_view line, PeerFileKind kind) {
 
 class PeerListBuilder {
  public:
-  Result<void> add_file(const std::filesystem::path& path, PeerFileKind kind) {
-    const auto text = read_text_file(path, kMaxPeerFileSize);
+  Result<void> add_file(const PeerFile& file, PeerFileKind kind) {
+    const auto& [path, text] = file;
     if (!text) {
       return tl::unexpected{text.error()};
     }
@@ -89,14 +87,35 @@ Result<std::string> parse_peer_name(std::string_view text) {
   return std::string{text};
 }
 
+PeerFile read_peer_file(const std::filesystem::path& path) {
+  return {path, path.empty() ? "" : read_text_file(path, kMaxPeerFileSize)};
+}
+
+PeerFileKind get_file_kind(const Peer& peer) {
+  return peer.role == PeerRole::robot ? PeerFileKind::robots : PeerFileKind::operators;
+}
+
+std::string format_peers(const std::vector<Peer>& peers, PeerFileKind kind) {
+  std::string text;
+  for (const Peer& peer : peers) {
+    if (get_file_kind(peer) == kind) {
+      text += fmt::format("{} {} {}\n", peer.name, to_string(peer.public_key),
+                          peer.role == PeerRole::supervisor ? kSupervisorField : "");
+    }
+  }
+  return text;
+}
+
+Result<std::vector<Peer>> parse_peers(const PeerFile& robots, const PeerFile& operators) {
+  PeerListBuilder builder;
+  return builder.add_file(robots, PeerFileKind::robots)
+      .and_then([&] { return builder.add_file(operators, PeerFileKind::operators); })
+      .map([&] { return builder.take_peers(); });
+}
+
 Result<std::vector<Peer>> load_peers(const std::filesystem::path& robots_path,
                                      const std::filesystem::path& operators_path) {
-  PeerListBuilder builder;
-  auto result = builder.add_file(robots_path, PeerFileKind::robots);
-  if (result && !operators_path.empty()) {
-    result = builder.add_file(operators_path, PeerFileKind::operators);
-  }
-  return result.map([&] { return builder.take_peers(); });
+  return parse_peers(read_peer_file(robots_path), read_peer_file(operators_path));
 }
 
 std::size_t count_robots(const std::vector<Peer>& peers) {

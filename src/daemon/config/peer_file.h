@@ -13,11 +13,26 @@
 
 namespace mpdgram::daemon {
 
+enum class PeerFileKind : std::uint8_t { robots, operators };
+
+struct PeerFile {
+  std::filesystem::path path;
+  Result<std::string> text;
+};
+
+/// An empty `path` has an empty text.
+[[nodiscard]] PeerFile read_peer_file(const std::filesystem::path& path);
+[[nodiscard]] PeerFileKind get_file_kind(const Peer& peer);
+/// Returns the text of a file of `kind` with its part of `peers`.
+[[nodiscard]] std::string format_peers(const std::vector<Peer>& peers, PeerFileKind kind);
+
 [[nodiscard]] Result<std::string> parse_peer_name(std::string_view text);
 
 /// Returns the peers of both files, which have one "NAME PUBLIC_KEY" per line. An operator's line
-/// may end with "supervisor", and `operators_path` may be empty. A name repeated in one file, or a
-/// key repeated anywhere, is an error.
+/// may end with "supervisor". A name repeated in one file, or a key repeated anywhere, is an error.
+[[nodiscard]] Result<std::vector<Peer>> parse_peers(const PeerFile& robots,
+                                                    const PeerFile& operators);
+/// Calls read_peer_file and parse_peers.
 [[nodiscard]] Result<std::vector<Peer>> load_peers(const std::filesystem::path& robots_path,
                                                    const std::filesystem::path& operators_path);
 

@@ -1,61 +1,48 @@
 #include "daemon/config/peer_reloader.h"
 
-#include <sys/stat.h>
-
-#include <algorithm>
 #include <utility>
 
 #include "base/error.h"
 #include "daemon/common/logging.h"
 #include "daemon/config/peer_file.h"
-#include "runtime/io/clock.h"
 
 namespace mpdgram::daemon {
 
 PeerReloader::PeerReloader(std::filesystem::path robots_path, std::filesystem::path operators_path,
                            std::vector<Peer> peers, Validator validate_peers)
-    : robots_path_(std::move(robots_path)),
-      operators_path_(std::move(operators_path)),
+    : robots_watcher_(std::move(robots_path), PeerFileKind::robots, peers),
+      operators_watcher_(std::move(operators_path), PeerFileKind::operators, peers),
       peers_(std::move(peers)),
       validate_peers_(std::move(validate_peers)) {}
 
 std::optional<std::vector<Peer>> PeerReloader::poll_peers(bool is_requested) {
-  const Versions versions = read_versions();
-  const bool is_stable = std::exchange(observed_versions_, versions) == versions;
-  if (!is_requested && (!is_stable || versions == loaded_versions_)) {
+  const PeerFile& robots = robots_watcher_.poll_file(peers_, is_requested);
+  const PeerFile& operators = operators_watcher_.poll_file(peers_, is_requested);
+  if (!is_requested && loaded_texts_ && robots.text == loaded_texts_->first &&
+      operators.text == loaded_texts_->second) {
     return std::nullopt;
   }
-  const auto peers = load_peers(robots_path_, operators_path_);
-  if (read_versions() != versions) {
-    return std::nullopt;
-  }
-  loaded_versions_ = versions;
+  const auto peers = parse_peers(robots, operators);
   auto result = peers.and_then(validate_peers_);
-  if (!is_requested && versions[0].size == 0 && count_robots(peers_) > 0) {
+  if (!is_requested && robots.text && robots.text->empty() && count_robots(peers_) > 0) {
     result = make_error("{}: the file is empty; send SIGHUP to revoke every robot",
-                        robots_path_.string());
+                        robots.path.string());
   }
-  error_ = result ? "" : result.error().message;
+  const std::string previous_error = std::exchange(error_, result ? "" : result.error().message);
   if (!result) {
-    log_message(LogLevel::error, "reload failed, so the previous keys apply: {}", error_);
+    if (is_requested || error_ != previous_error) {
+      log_message(LogLevel::error, "reload failed, so the previous keys apply: {}", error_);
+    }
+    loaded_texts_.reset();
     return std::nullopt;
   }
+  loaded_texts_ = {*robots.text, *operators.text};
   const bool has_changed = std::exchange(peers_, *peers) != *peers;
   if (has_changed || is_requested) {
     log_message(LogLevel::info, "reloaded the keys of {} robots and {} operators",
                 count_robots(peers_), peers_.size() - count_robots(peers_));
   }
   return has_changed ? std::optional{peers_} : std::nullopt;
-}
-
-PeerReloader::Versions PeerReloader::read_versions() const {
-  const auto read_version = [](const std::filesystem::path& path) {
-    struct stat metadata {};
-    return stat(path.c_str(), &metadata) == 0
-               ? FileVersion{metadata.st_ino, metadata.st_size, io::to_duration(metadata.st_ctim)}
-               : FileVersion{};
-  };
-  return {read_version(robots_path_), read_version(operators_path_)};
 }
 
 }  // namespace mpdgram::daemon
