@@ -31,11 +31,11 @@ Result<PrivateKey> parse_private_key_file(const std::string& file_name, std::str
                       "{}:{}: expected a private key, but found a public key", file_name,
                       line_number);
   }
-  if (!line.starts_with(crypto::kPrivateKeyPrefix) ||
-      !crypto::decode_key(line.substr(crypto::kPrivateKeyPrefix.size()), key.bytes)) {
+  if (!line.starts_with(kPrivateKeyPrefix) ||
+      !crypto::decode_key(line.substr(kPrivateKeyPrefix.size()), key.bytes)) {
     return make_error(ErrorCode::invalid_key,
                       "{}:{}: invalid private key: expected '{}' and {} characters of base64",
-                      file_name, line_number, crypto::kPrivateKeyPrefix, crypto::kKeyTextSize);
+                      file_name, line_number, kPrivateKeyPrefix, crypto::kKeyTextSize);
   }
   if (lines.size() > 1) {
     return make_error(ErrorCode::invalid_key, "{}:{}: unexpected text after the private key",
@@ -67,7 +67,7 @@ Result<PrivateKey> load_private_key(const std::filesystem::path& path) {
   if (!text) {
     const auto& [message, code] = text.error();
     return make_error(code == ErrorCode::invalid_argument ? ErrorCode::invalid_key : code, "{}",
-                      message);
+                      redact_private_keys(message));
   }
   auto key = parse_private_key_file(path.string(), *text);
   crypto::wipe_text(*text);
@@ -83,7 +83,7 @@ Result<void> save_private_key(const std::filesystem::path& path, const PrivateKe
   std::string encoded_key = crypto::encode_key(key.bytes);
   std::string text;
   text.reserve(kMaxKeyFileSize);  // A reallocation would leave a copy that is not wiped.
-  text.append(crypto::kPrivateKeyPrefix).append(encoded_key).push_back('\n');
+  text.append(kPrivateKeyPrefix).append(encoded_key).push_back('\n');
   crypto::wipe_text(encoded_key);
   const int error = write_and_close(descriptor, text);
   crypto::wipe_text(text);

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "base/quote.h"
+#include "base/redaction.h"
 #include "cli/commands.h"
 #include "daemon/common/logging.h"
 #include "runtime/io/file_descriptor.h"
@@ -12,7 +13,8 @@ namespace mpdgram::cli {
 
 int report_error(const Error& error, int exit_status) {
   // fmt::print would throw if standard error is on a full disk.
-  (void)std::fputs(fmt::format("mpdgram: {}\n", error.message).c_str(), stderr);
+  (void)std::fputs(fmt::format("mpdgram: {}\n", redact_private_keys(error.message)).c_str(),
+                   stderr);
   return exit_status;
 }
 
@@ -21,7 +23,7 @@ namespace {
 /// Lists the subcommands if none was recognized.
 std::string format_parse_error(const CLI::App* app, const CLI::Error& error) {
   if (!app->get_subcommands().empty()) {
-    return "mpdgram: " + CLI::FailureMessage::simple(app, error);
+    return "mpdgram: " + redact_private_keys(CLI::FailureMessage::simple(app, error));
   }
   const auto arguments = app->remaining();
   return arguments.empty() ? app->help()

@@ -12,7 +12,10 @@
 namespace mpdgram {
 namespace crypto {
 
-void wipe_text(std::string& text) { wipe_bytes(std::as_writable_bytes(std::span{text})); }
+void wipe_text(std::string& text) {
+  text.resize(text.capacity());  // Erased characters remain beyond the size.
+  wipe_bytes(std::as_writable_bytes(std::span{text}));
+}
 
 std::string encode_key(const KeyBytes& key) {
   std::string text(kKeyTextSize + 1, '\0');
@@ -43,7 +46,7 @@ PublicKey derive_public_key(const PrivateKey& key) { return crypto::KeyPair{key}
 std::string to_string(const PublicKey& key) { return crypto::encode_key(key.bytes); }
 
 Result<PublicKey> parse_public_key(std::string_view text) {
-  if (text.starts_with(crypto::kPrivateKeyPrefix)) {
+  if (text.starts_with(kPrivateKeyPrefix)) {
     return make_error(
         ErrorCode::invalid_key,
         "expected a public key, but found a private key; 'mpdgram keygen --public FILE' prints the "

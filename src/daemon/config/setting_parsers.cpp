@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <fstream>
 
+#include <boost/algorithm/string/trim.hpp>
+
 #include "base/address_checks.h"
 #include "base/error.h"
 #include "base/quote.h"
@@ -126,8 +128,8 @@ Result<std::filesystem::path> parse_capture_path(const Setting& setting) {
 }
 
 Result<PrivateKey> load_key_setting(const Setting& setting) {
-  if (std::error_code error;
-      setting.text.ends_with('=') && !std::filesystem::exists(*parse_file_path(setting), error)) {
+  if (std::error_code error; boost::trim_right_copy(setting.text).ends_with('=') &&
+                             !std::filesystem::exists(*parse_file_path(setting), error)) {
     // The usual error would copy the secret to the log.
     return make_error("expected the path of a key file, but found a key");
   }

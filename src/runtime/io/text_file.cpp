@@ -1,7 +1,7 @@
 #include "runtime/io/text_file.h"
 
-#include <array>
 #include <cerrno>
+#include <cstring>
 #include <fstream>
 #include <system_error>
 
@@ -13,19 +13,31 @@ namespace {
 
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 
+/// Returns `error` after wiping `text`, which may be a private key.
+Result<std::string> discard_text(std::string& text, tl::unexpected<Error> error) {
+  ::explicit_bzero(text.data(), text.size());
+  return error;
+}
+
+/// A file within the first block, such as a private key, leaves no copy in any buffer.
 Result<std::string> read_normalized_text(const std::filesystem::path& path, std::size_t max_size) {
-  std::ifstream stream{path, std::ios::binary};
+  constexpr std::size_t kBlockSize = 16384;
+  std::ifstream stream;
+  stream.rdbuf()->pubsetbuf(nullptr, 0);
+  stream.open(path, std::ios::binary);
   std::string text;
-  std::array<char, 16384> block{};
   while (stream && text.size() <= max_size) {
-    stream.read(block.data(), block.size());
-    text.append(block.data(), static_cast<std::size_t>(stream.gcount()));
+    const std::size_t offset = text.size();
+    text.resize(offset + kBlockSize);
+    stream.read(&text[offset], kBlockSize);
+    text.resize(offset + static_cast<std::size_t>(stream.gcount()));
   }
   if (text.size() > max_size) {
-    return make_error("{}: the file exceeds the limit of {} bytes", path.string(), max_size);
+    return discard_text(
+        text, make_error("{}: the file exceeds the limit of {} bytes", path.string(), max_size));
   }
   if (!stream.eof()) {
-    return io::make_system_error(path.string() + ": cannot read the file");
+    return discard_text(text, io::make_system_error(path.string() + ": cannot read the file"));
   }
   if (text.starts_with(kByteOrderMark)) {
     text.erase(0, kByteOrderMark.size());
@@ -44,7 +56,8 @@ Result<std::string> read_normalized_text(const std::filesystem::path& path, std:
 Result<std::string> read_text_file(const std::filesystem::path& path, std::size_t max_size) {
   auto text = read_normalized_text(path, max_size);
   if (text && text->find('\0') != std::string::npos) {
-    return make_error("{}: the file contains NUL bytes; save it as UTF-8 text", path.string());
+    return discard_text(
+        *text, make_error("{}: the file contains NUL bytes; save it as UTF-8 text", path.string()));
   }
   return text;
 }

@@ -1,0 +1,14 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+namespace mpdgram {
+
+/// Any 32 bytes are a valid key of either kind, so only this tells a private key from a public one.
+inline constexpr std::string_view kPrivateKeyPrefix = "mpdgram-private-key:";
+
+/// Returns `message` without the secret part of each private key that a user's input put into it.
+[[nodiscard]] std::string redact_private_keys(std::string message);
+
+}  // namespace mpdgram
