@@ -5,6 +5,7 @@
 
 #include "cli/commands.h"
 #include "daemon/config/config.h"
+#include "daemon/services/exit_guard.h"
 
 namespace mpdgram::cli {
 
@@ -21,6 +22,7 @@ Config& configure_daemon_command(CLI::App& command, Result<void> (*run_daemon)(c
   const auto config = std::make_shared<Config>();
   add_setting_options(command, daemon::list_settings(*config));
   command.callback([&command, &exit_status, config, run_daemon] {
+    daemon::block_hangup_signal();
     const auto loaded =
         apply_setting_options(command, daemon::list_settings(*config)).and_then([&] {
           return daemon::complete_config(*config);
@@ -29,6 +31,7 @@ Config& configure_daemon_command(CLI::App& command, Result<void> (*run_daemon)(c
       exit_status = report_error(loaded.error());
     } else if (command.count("--check") == 0) {
       const auto result = run_daemon(*config);
+      daemon::limit_exit_duration(result ? kExitSuccess : kExitFailure);
       exit_status = result ? kExitSuccess : report_error(result.error(), kExitFailure);
     }
   });

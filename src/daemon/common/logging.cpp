@@ -57,6 +57,8 @@ std::string escape_text(std::string_view text) {
   return result;
 }
 
+void start_logging() { (void)get_logger(); }
+
 void write_log(LogLevel level, fmt::string_view format, fmt::format_args arguments) {
   thread_local std::map<const char*, LogRateLimiter> limiters;
   const auto suppressed_count = limiters[format.data()].admit_message(io::read_host_time());

@@ -34,6 +34,9 @@ class LogRateLimiter {
 /// Returns `text` with control characters and invalid UTF-8 escaped as in a string literal.
 [[nodiscard]] std::string escape_text(std::string_view text);
 
+/// Starts the thread that writes the messages, so that no later message needs a new thread.
+void start_logging();
+
 /// Writes one escaped line, rate-limited per thread and `format`, which must be a literal.
 void write_log(LogLevel level, fmt::string_view format, fmt::format_args arguments);
 

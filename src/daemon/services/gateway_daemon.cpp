@@ -129,15 +129,16 @@ class GatewayDaemon {
 }  // namespace
 
 Result<void> run_gateway(const GatewayServiceConfig& config) {
-  return Supervisor::open(config.worker_count).and_then([&](Supervisor supervisor) {
-    return reserve_descriptors(config, config.endpoint.robots)
-        .and_then([&] {
-          return api::open_socket_gateways(config.endpoint, config.worker_count, io::Clock{});
-        })
-        .and_then([&](auto gateways) {
-          return GatewayDaemon{config, std::move(supervisor)}.run_workers(std::move(gateways));
-        });
-  });
+  return Supervisor::open(DaemonRole::gateway, config.worker_count)
+      .and_then([&](Supervisor supervisor) {
+        return reserve_descriptors(config, config.endpoint.robots)
+            .and_then([&] {
+              return api::open_socket_gateways(config.endpoint, config.worker_count, io::Clock{});
+            })
+            .and_then([&](auto gateways) {
+              return GatewayDaemon{config, std::move(supervisor)}.run_workers(std::move(gateways));
+            });
+      });
 }
 
 }  // namespace mpdgram::daemon

@@ -129,7 +129,7 @@ class OperatorService final : public Service, public PeerSender {
 
 Result<void> run_operator(const OperatorServiceConfig& config) {
   const auto lock = log::lock_state_directory(config.endpoint.state_directory);
-  auto supervisor = Supervisor::open(1);
+  auto supervisor = Supervisor::open(DaemonRole::operator_station, 1);
   auto timer = io::Timer::open();
   return check_all(lock, supervisor, timer).and_then([&] {
     Worker& worker = supervisor->get_worker(0);

@@ -110,7 +110,7 @@ class RobotService final : public Service, public PeerSender {
 }  // namespace
 
 Result<void> run_robot(const RobotServiceConfig& config) {
-  auto supervisor = Supervisor::open(1);
+  auto supervisor = Supervisor::open(DaemonRole::robot, 1);
   auto robot = api::open_socket_robot(config.endpoint, io::Clock{});
   return check_all(supervisor, robot)
       .and_then([&] { return make_robot_identity(config.endpoint.state_directory); })

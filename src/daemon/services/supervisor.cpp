@@ -1,5 +1,6 @@
 #include "daemon/services/supervisor.h"
 
+#include <algorithm>
 #include <atomic>
 #include <csignal>
 #include <thread>
@@ -22,9 +23,9 @@ constexpr Duration kMaxMetricsAge = std::chrono::milliseconds{500};
 /// Builds status reports for the main thread and the metrics thread.
 class Reporter {
  public:
-  Reporter(const DaemonIdentity& identity, SnapshotCollector& snapshots,
+  Reporter(const DaemonIdentity& identity, std::span<const std::unique_ptr<Worker>> workers,
            SharedPeerList enrolled_peers)
-      : identity_(identity), snapshots_(snapshots), enrolled_peers_(std::move(enrolled_peers)) {}
+      : identity_(identity), snapshots_(workers), enrolled_peers_(std::move(enrolled_peers)) {}
 
   void set_file_state(FileErrors errors, SharedPeerList enrolled_peers) {
     const std::scoped_lock lock{mutex_};
@@ -32,8 +33,10 @@ class Reporter {
     enrolled_peers_ = std::move(enrolled_peers);
   }
 
+  void collect_snapshots() { snapshots_.collect_windows(Duration::zero()); }
+
   /// Asks each worker whose snapshot is older than `max_age` for a new one.
-  [[nodiscard]] StatusReport get_report(Duration max_age) const {
+  [[nodiscard]] StatusReport get_report(Duration max_age) {
     const std::vector<SnapshotWindow> windows = snapshots_.collect_windows(max_age);
     const std::scoped_lock lock{mutex_};
     const TimePoint now = io::read_host_time();
@@ -45,27 +48,29 @@ class Reporter {
 
  private:
   DaemonIdentity identity_;
-  SnapshotCollector& snapshots_;
+  SnapshotCollector snapshots_;
   TimePoint start_time_ = io::read_host_time();
-  mutable std::mutex mutex_;
+  std::mutex mutex_;
   FileErrors file_errors_;
   SharedPeerList enrolled_peers_;
 };
 
 }  // namespace
 
-Result<Supervisor> Supervisor::open(std::size_t worker_count) {
+Result<Supervisor> Supervisor::open(DaemonRole role, std::size_t worker_count) {
   // A closed standard error or a file size limit must fail the write, and not end the daemon.
   (void)std::signal(SIGPIPE, SIG_IGN);
   (void)std::signal(SIGXFSZ, SIG_IGN);
   io::raise_descriptor_limit();
-  auto signals = io::SignalReader::open({SIGTERM, SIGINT, SIGHUP});
+  // An operator whose terminal has closed must not keep the lease.
+  const auto exit_guard = ExitGuard::start(role == DaemonRole::operator_station);
+  start_logging();
   auto poller = io::Poller::open();
   auto notifier = io::Notifier::open();
-  if (auto result = check_all(signals, poller, notifier); !result) {
+  if (auto result = check_all(exit_guard, poller, notifier); !result) {
     return tl::unexpected{result.error()};
   }
-  Supervisor supervisor{std::move(*signals), std::move(*poller), std::move(*notifier)};
+  Supervisor supervisor{**exit_guard, std::move(*poller), std::move(*notifier)};
   while (supervisor.workers_.size() < worker_count) {
     auto worker = Worker::open();
     if (!worker) {
@@ -76,23 +81,31 @@ Result<Supervisor> Supervisor::open(std::size_t worker_count) {
   return supervisor;
 }
 
+Supervisor::~Supervisor() {
+  // The services reset their connections first, because the metrics server takes seconds to stop.
+  for (const auto& worker : workers_) {
+    worker->set_service(nullptr);
+  }
+}
+
 Result<void> Supervisor::run_workers(const SupervisorOptions& options) {
-  SnapshotCollector snapshots{workers_};
-  Reporter reporter{options.identity, snapshots, options.get_enrolled_peers()};
+  const auto reporter =
+      std::make_shared<Reporter>(options.identity, workers_, options.get_enrolled_peers());
   const auto metrics =
       options.metrics_address
           ? open_metrics_server(*options.metrics_address,
-                                [&] { return reporter.get_report(kMaxMetricsAge); })
+                                [reporter] { return reporter->get_report(kMaxMetricsAge); })
           : nullptr;
   auto status_server = StatusServer::open(options.state_directory);
   auto result = check_all(metrics, status_server).and_then([&] {
-    return check_all(poller_.add_descriptor(signals_.get_descriptor(), 0),
+    return check_all(poller_.add_descriptor(exit_guard_.get_descriptor(), 0),
                      poller_.add_descriptor(exit_notifier_.get_descriptor(), 0),
                      poller_.add_descriptor(status_server->get_descriptor(), 0));
   });
   if (!result) {
     return result;
   }
+  metrics_server_ = *metrics;
   log_message(LogLevel::info, "{} started with public key {}", to_string(options.identity.role),
               to_string(options.identity.public_key));
 
@@ -111,38 +124,29 @@ Result<void> Supervisor::run_workers(const SupervisorOptions& options) {
 
   TimePoint maintenance_time = io::read_host_time();
   TimePoint snapshot_time = maintenance_time + SnapshotHistory::kBaselineInterval;
-  for (Requests requests; running_count > 0 && requests.stop_count < 2;) {
+  for (int stop_count = 0; running_count > 0 && stop_count < 2;) {
     (void)poller_.wait_for_events(io::get_timeout(
         io::read_host_time(), options.maintain_files ? maintenance_time : snapshot_time));
-    read_signals(options.identity.role, requests);
+    const ExitGuard::Requests requests = exit_guard_.take_requests();
+    if (std::exchange(stop_count, requests.stop_count) == 0 && requests.stop_count > 0) {
+      log_message(LogLevel::info, "shutting down; a second signal exits at once");
+      std::ranges::for_each(workers_, &Worker::request_close);
+    }
     const TimePoint now = io::read_host_time();
     if (options.maintain_files && (requests.has_reload || now >= maintenance_time)) {
-      FileErrors errors = options.maintain_files(std::exchange(requests.has_reload, false));
-      reporter.set_file_state(std::move(errors), options.get_enrolled_peers());
+      FileErrors errors = options.maintain_files(requests.has_reload);
+      reporter->set_file_state(std::move(errors), options.get_enrolled_peers());
       maintenance_time = now + kMaintenanceInterval;
     }
     if (now >= snapshot_time) {
-      snapshots.collect_windows(Duration::zero());
+      reporter->collect_snapshots();
       snapshot_time = io::read_host_time() + SnapshotHistory::kBaselineInterval;
     }
     status_server->serve_client(
-        [&] { return format_status_json(reporter.get_report(Duration::zero())); });
+        [&] { return format_status_json(reporter->get_report(Duration::zero())); });
   }
+  exit_guard_.handle_shutdown();
   return {};
-}
-
-void Supervisor::read_signals(DaemonRole role, Requests& requests) {
-  while (const auto signal_number = signals_.poll_signal()) {
-    // An operator whose terminal has closed must not keep the lease.
-    if (*signal_number == SIGHUP && role != DaemonRole::operator_station) {
-      requests.has_reload = true;
-    } else if (++requests.stop_count == 1) {
-      log_message(LogLevel::info, "shutting down; a second signal exits at once");
-      for (const auto& worker : workers_) {
-        worker->request_close();
-      }
-    }
-  }
 }
 
 }  // namespace mpdgram::daemon

@@ -6,7 +6,9 @@
 #include <optional>
 #include <vector>
 
+#include "daemon/services/exit_guard.h"
 #include "daemon/services/worker.h"
+#include "daemon/status/metrics.h"
 #include "daemon/status/status_report.h"
 
 namespace mpdgram::daemon {
@@ -30,12 +32,14 @@ template <typename Config>
           .metrics_address = config.metrics_address};
 }
 
-/// The main thread of a daemon. It starts the workers and does everything that may block: signals,
-/// files and status requests.
+/// The main thread of a daemon. It starts the workers and does everything that may block: files and
+/// status requests.
 class Supervisor {
  public:
   /// Blocks the handled signals, so it must precede every other thread, such as an endpoint's.
-  [[nodiscard]] static Result<Supervisor> open(std::size_t worker_count);
+  [[nodiscard]] static Result<Supervisor> open(DaemonRole role, std::size_t worker_count);
+  Supervisor(Supervisor&&) = default;
+  ~Supervisor();
 
   [[nodiscard]] Worker& get_worker(std::size_t index) { return *workers_[index]; }
 
@@ -44,22 +48,16 @@ class Supervisor {
   [[nodiscard]] Result<void> run_workers(const SupervisorOptions& options);
 
  private:
-  struct Requests {
-    int stop_count = 0;
-    bool has_reload = false;
-  };
-
-  Supervisor(io::SignalReader signals, io::Poller poller, io::Notifier exit_notifier)
-      : signals_(std::move(signals)),
+  Supervisor(ExitGuard& exit_guard, io::Poller poller, io::Notifier exit_notifier)
+      : exit_guard_(exit_guard),
         poller_(std::move(poller)),
         exit_notifier_(std::move(exit_notifier)) {}
 
-  void read_signals(DaemonRole role, Requests& requests);
-
-  io::SignalReader signals_;
+  ExitGuard& exit_guard_;
   io::Poller poller_;
   io::Notifier exit_notifier_;  ///< Readable once the last service is closed.
   std::vector<std::unique_ptr<Worker>> workers_;
+  std::shared_ptr<MetricsServer> metrics_server_;
 };
 
 }  // namespace mpdgram::daemon

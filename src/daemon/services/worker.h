@@ -24,7 +24,7 @@ class Worker {
   Worker(io::Poller poller, io::Timer timer, std::unique_ptr<Mailbox<SlicedTask>> mailbox);
 
   [[nodiscard]] io::Poller& get_poller() { return poller_; }
-  /// Must be called once, before the other functions below.
+  /// Must precede the other functions below. After run_loop, null destroys the service.
   void set_service(std::unique_ptr<Service> service) { service_ = std::move(service); }
   /// Only before run_loop.
   [[nodiscard]] Snapshot take_first_snapshot();

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "runtime/io/background_thread.h"
+#include "runtime/io/file_descriptor.h"
 #include "runtime/log/counter_file.h"
 
 namespace mpdgram::log {
@@ -43,7 +44,11 @@ void EpochStore::update_latest_epoch(Epoch latest_epoch) {
   const Epoch epoch = std::max(latest_epoch, first_epoch_);
   if (epoch + kBlockSize / 2 >= reservation_ && std::chrono::steady_clock::now() >= retry_time_) {
     const io::SignalBlocker signal_blocker;
-    pending_write_ = std::async(std::launch::async, write_reservation, path_, epoch + kBlockSize);
+    try {
+      pending_write_ = std::async(std::launch::async, write_reservation, path_, epoch + kBlockSize);
+    } catch (const std::system_error& error) {
+      handle_write_result(io::make_system_error("cannot start a thread", error.code().value()));
+    }
   }
 }
 

@@ -3,7 +3,6 @@
 #include <filesystem>
 #include <istream>
 #include <mutex>
-#include <optional>
 #include <string>
 #include <string_view>
 
@@ -29,11 +28,15 @@ class StateFile {
 
   /// `content` is what the file holds now.
   StateFile(std::filesystem::path path, Content content, Formatter format_content)
-      : path_(std::move(path)), format_content_(format_content), content_(std::move(content)) {}
+      : content_(std::move(content)),
+        // Formatting a copy keeps the lock short.
+        writer_(std::move(path),
+                [this, format_content] { return format_content(read_content(std::identity{})); }) {}
 
   /// Returns the result of `read` for the content, which no thread changes meanwhile.
   template <typename Reader>
-  auto read_content(Reader read) const {
+  auto read_content(Reader read) const
+      -> std::decay_t<std::invoke_result_t<Reader, const Content&>> {
     const std::scoped_lock lock{mutex_};
     return read(content_);
   }
@@ -41,29 +44,19 @@ class StateFile {
   /// Calls `modify` with the content. It returns true if it has changed it.
   void modify_content(absl::FunctionRef<bool(Content&)> modify) {
     const std::scoped_lock lock{mutex_};
-    if (!modify(content_)) {
-      return;
+    if (modify(content_)) {
+      writer_.request_write();
     }
-    if (!writer_) {
-      // Formatting a copy keeps the lock short.
-      writer_.emplace(path_, [this] { return format_content_(read_content(std::identity{})); });
-    }
-    writer_->request_write();
   }
 
   /// Returns why the latest write failed, or an empty string.
-  [[nodiscard]] std::string get_error() const {
-    const std::scoped_lock lock{mutex_};
-    return writer_ ? writer_->get_error() : "";
-  }
+  [[nodiscard]] std::string get_error() const { return writer_.get_error(); }
 
  private:
-  std::filesystem::path path_;
-  Formatter format_content_;
   mutable std::mutex mutex_;
   Content content_;
-  /// Started by the first change. Last, because its thread reads the other members.
-  std::optional<BackgroundFileWriter> writer_;
+  /// Last, because its thread reads the other members.
+  BackgroundFileWriter writer_;
 };
 
 }  // namespace mpdgram::log
