@@ -205,10 +205,10 @@ class ClientPort final : public ApplicationPort {
     const auto record = link.record;
     const ClientId client = allocate_client_id();
     auto claims = ipc::ClaimTable::map_memory(link.descriptors.claim_memory);
-    const auto result =
-        check_all(claims, poller_.add_descriptor(link.descriptors.socket.get(), client));
-    if (result) {
-      sessions_.try_emplace(client, std::move(link), std::move(*claims), context_);
+    auto registration = poller_.register_descriptor(link.descriptors.socket.get(), client);
+    if (const auto result = check_all(claims, registration)) {
+      sessions_.try_emplace(client, std::move(link), std::move(*claims), context_,
+                            std::move(*registration));
     } else {
       log_message(LogLevel::error, "{}: {}", record->name, result.error().message);
     }

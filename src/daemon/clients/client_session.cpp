@@ -20,9 +20,11 @@ constexpr Duration kSuspendedWriteInterval = 20ms;
 
 }  // namespace
 
-ClientSession::ClientSession(ClientLink link, ipc::ClaimTable claims, SessionContext& context)
+ClientSession::ClientSession(ClientLink link, ipc::ClaimTable claims, SessionContext& context,
+                             io::PollerRegistration registration)
     : record_(std::move(link.record)),
       stream_(std::move(link.descriptors.socket)),
+      registration_(std::move(registration)),
       claims_(std::move(claims)),
       context_(context) {
   ++context_.session_count;

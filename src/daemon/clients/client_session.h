@@ -33,7 +33,8 @@ struct SessionContext {
 /// again.
 class ClientSession {
  public:
-  ClientSession(ClientLink link, ipc::ClaimTable claims, SessionContext& context);
+  ClientSession(ClientLink link, ipc::ClaimTable claims, SessionContext& context,
+                io::PollerRegistration registration = {});
   ClientSession(const ClientSession&) = delete;
   ClientSession& operator=(const ClientSession&) = delete;
   ~ClientSession();
@@ -95,6 +96,7 @@ class ClientSession {
 
   std::shared_ptr<ClientRecord> record_;
   ipc::MessageStream stream_;
+  io::PollerRegistration registration_;  ///< Of `stream_`.
   ipc::ClaimTable claims_;
   SessionContext& context_;
   bool is_subscribed_ = false;

@@ -15,6 +15,12 @@ bool wait_until_readable(int descriptor, Duration timeout) {
   return ppoll(&request, 1, timeout == kNoTimeout ? nullptr : &limit, nullptr) > 0;
 }
 
+PollerRegistration::~PollerRegistration() {
+  if (poller_ >= 0) {
+    epoll_ctl(poller_, EPOLL_CTL_DEL, descriptor_, nullptr);
+  }
+}
+
 Result<Poller> Poller::open() {
   return adopt_descriptor(epoll_create1(EPOLL_CLOEXEC), "cannot create an epoll instance")
       .map([](FileDescriptor descriptor) { return Poller{std::move(descriptor)}; });
@@ -30,6 +36,12 @@ Result<void> Poller::add_descriptor(int descriptor, std::uint64_t token) {
 
 void Poller::remove_descriptor(int descriptor) {
   epoll_ctl(descriptor_.get(), EPOLL_CTL_DEL, descriptor, nullptr);
+}
+
+Result<PollerRegistration> Poller::register_descriptor(int descriptor, std::uint64_t token) {
+  return add_descriptor(descriptor, token).map([&] {
+    return PollerRegistration{descriptor_.get(), descriptor};
+  });
 }
 
 std::span<const std::uint64_t> Poller::wait_for_events(Duration timeout) {

@@ -23,6 +23,28 @@ inline constexpr Duration kNoTimeout = Duration::max();
 /// Returns true if `descriptor` becomes readable within `timeout`.
 bool wait_until_readable(int descriptor, Duration timeout);
 
+/// Removes a descriptor from its Poller on destruction, which must precede that of both. Closing a
+/// descriptor does not remove it while anything else refers to its file, such as a reader of /proc.
+class PollerRegistration {
+ public:
+  PollerRegistration() = default;
+  PollerRegistration(PollerRegistration&& other) noexcept
+      : poller_(std::exchange(other.poller_, -1)), descriptor_(other.descriptor_) {}
+  PollerRegistration& operator=(PollerRegistration&& other) noexcept {
+    std::swap(poller_, other.poller_);
+    std::swap(descriptor_, other.descriptor_);
+    return *this;
+  }
+  ~PollerRegistration();
+
+ private:
+  friend class Poller;
+  PollerRegistration(int poller, int descriptor) : poller_(poller), descriptor_(descriptor) {}
+
+  int poller_ = -1;
+  int descriptor_ = -1;
+};
+
 /// A level-triggered epoll instance that reports readable descriptors.
 class Poller {
  public:
@@ -33,6 +55,8 @@ class Poller {
 
   [[nodiscard]] Result<void> add_descriptor(int descriptor, std::uint64_t token);
   void remove_descriptor(int descriptor);
+  /// Like add_descriptor, for a descriptor that is closed while the poller is still in use.
+  [[nodiscard]] Result<PollerRegistration> register_descriptor(int descriptor, std::uint64_t token);
 
   /// Returns the tokens of readable descriptors, valid until the next call. The result is empty
   /// after `timeout` or a signal.

@@ -1,0 +1,46 @@
+// A worker's client port and its clients, on one thread.
+
+#include "daemon/clients/client_port.h"
+
+#include <unistd.h>
+
+#include <gmock/gmock.h>
+
+#include "api/client/worker_link.h"
+
+namespace mpdgram::daemon {
+namespace {
+
+class ClientPortTest : public testing::Test, public PeerSender {
+ public:
+  SendResult send_batch(PeerId /*peer*/, Batch /*batch*/, const SendOptions& /*options*/) override {
+    return SendId{};
+  }
+  [[nodiscard]] SendRate get_send_rate(PeerId /*peer*/) const override { return {}; }
+
+ protected:
+  void post_link(ipc::LinkDescriptors daemon_end) {
+    mailbox->post_message(std::make_shared<ClientLink>(
+        ClientLink{std::move(daemon_end), std::make_shared<ClientRecord>()}));
+    ports.handle_readable(0);
+  }
+
+  io::Poller poller = io::Poller::open().value();
+  PortSet ports{*this, poller, PortSet::Peers::many};
+  std::shared_ptr<ClientMailbox> mailbox = ClientMailbox::open().value();
+};
+
+TEST_F(ClientPortTest, ForgetsDetachedClientWhoseSocketIsStillReferenced) {
+  ASSERT_TRUE(add_client_port(ports, mailbox, nullptr));
+  auto [client_end, daemon_end] = ipc::create_link().value();
+  const io::FileDescriptor reference{dup(daemon_end.socket.get())};
+  post_link(std::move(daemon_end));
+  client_end = {};
+  ports.handle_readable(0);
+  ASSERT_THAT(ports.list_clients(), testing::IsEmpty());
+  EXPECT_TRUE(poller.wait_for_events(0s).empty());
+  EXPECT_NO_THROW(ports.handle_readable(0));
+}
+
+}  // namespace
+}  // namespace mpdgram::daemon
