@@ -8,6 +8,7 @@
 
 #include <fmt/format.h>
 
+#include "base/error.h"
 #include "runtime/io/clock.h"
 #include "runtime/log/counter_file.h"
 #include "runtime/log/durable_file.h"
