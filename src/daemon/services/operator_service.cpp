@@ -7,6 +7,7 @@
 #include "daemon/services/supervisor.h"
 #include "daemon/takeover/gateway_links.h"
 #include "daemon/takeover/port_host.h"
+#include "daemon/takeover/stream_epoch_store.h"
 #include "runtime/driver/system_random_source.h"
 #include "runtime/log/state_lock.h"
 
@@ -16,13 +17,16 @@ namespace {
 constexpr std::uint64_t kTakeoverTimerToken = kPortTokenCount;
 constexpr std::uint64_t kFirstLinkToken = kTakeoverTimerToken + 1;
 
-takeover::TakeoverConfig make_takeover_config(const OperatorServiceConfig& config) {
+takeover::TakeoverConfig make_takeover_config(const OperatorServiceConfig& config,
+                                              StreamEpochStore& epoch_store) {
   Duration max_lifetime = config.channels.empty() ? kMaxLifetime : kMinLifetime;
   for (const ChannelConfig& channel : config.channels) {
     max_lifetime = std::max(max_lifetime, channel.send_options.lifetime);
   }
-  return {config.robot_name, takeover::SessionId{driver::SystemRandomSource{}.draw_integer()},
-          config.acquire_timeout, max_lifetime};
+  return {
+      config.robot_name,        takeover::SessionId{driver::SystemRandomSource{}.draw_integer()},
+      config.acquire_timeout,   max_lifetime,
+      epoch_store.load_epoch(), std::bind_front(&StreamEpochStore::store_epoch, &epoch_store)};
 }
 
 /// Connects an operator's applications to one robot, through whichever gateway has the robot.
@@ -32,7 +36,8 @@ class OperatorService final : public Service, public PeerSender {
       : timer_(std::move(timer)),
         links_(poller, kFirstLinkToken, takeover_),
         ports_(*this, poller, PortSet::Peers::single),
-        takeover_(io::read_host_time(), make_takeover_config(config), host_) {}
+        epoch_store_(config.endpoint, config.robot_name),
+        takeover_(io::read_host_time(), make_takeover_config(config, epoch_store_), host_) {}
 
   [[nodiscard]] Result<void> open_sockets(const OperatorServiceConfig& config, io::Poller& poller) {
     return check_all(poller.add_descriptor(timer_.get_descriptor(), kTakeoverTimerToken),
@@ -121,6 +126,7 @@ class OperatorService final : public Service, public PeerSender {
   GatewayLinks links_;
   PortSet ports_;
   PortHost host_{ports_, ports_.get_counters(kOnlyPeer)};
+  StreamEpochStore epoch_store_;
   takeover::TakeoverClient takeover_;
   bool is_closing_ = false;
 };

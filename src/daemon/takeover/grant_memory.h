@@ -1,17 +1,14 @@
 #pragma once
 
 #include <optional>
-#include <string>
 
+#include "daemon/takeover/shared_record.h"
 #include "takeover/lease/lease.h"
 
 namespace mpdgram::daemon {
 
-/// Keeps a robot's latest grant across restarts of its daemon, in POSIX shared memory.
-///
-/// A takeover ends with the host's boot, and so does this memory. Unlike a file in the state
-/// directory, it can be written on the packet thread before the grant takes effect, and no old,
-/// empty, slow or read-only disk affects it.
+/// Keeps a robot's latest grant across restarts of its daemon. A takeover ends with the host's
+/// boot, and so does this memory.
 class GrantMemory {
  public:
   explicit GrantMemory(takeover::InstallationId installation);
@@ -22,7 +19,7 @@ class GrantMemory {
   void store_grant(const std::optional<takeover::StoredGrant>& grant) const;
 
  private:
-  std::string name_;
+  SharedRecord record_;
 };
 
 }  // namespace mpdgram::daemon

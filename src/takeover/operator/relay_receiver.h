@@ -15,6 +15,9 @@ namespace mpdgram::takeover {
 /// the datagrams that have passed it have one less.
 class RelayReceiver {
  public:
+  /// `raised_epoch` is the last get_raised_epoch of the previous takeover of this robot.
+  explicit RelayReceiver(Epoch raised_epoch = 0) : stream_epoch_(raised_epoch) {}
+
   /// Returns false if `datagram` is out of order, or is deferred and has no placeholder.
   [[nodiscard]] bool handle_datagram(const RelayedDatagram& datagram, TimePoint capture_time,
                                      TimePoint deadline);
@@ -43,6 +46,10 @@ class RelayReceiver {
   /// Return the numbers to deliver the latest datagram with. The epoch never decreases.
   [[nodiscard]] Epoch get_stream_epoch() const { return stream_epoch_; }
   [[nodiscard]] SequenceNumber get_stream_sequence() const { return next_stream_sequence_ - 1; }
+  /// Returns the stream's epoch if that is not the robot's, and otherwise 0.
+  [[nodiscard]] Epoch get_raised_epoch() const {
+    return stream_epoch_ != epoch_ ? stream_epoch_ : Epoch{};
+  }
 
  private:
   using Position = std::pair<Epoch, SequenceNumber>;

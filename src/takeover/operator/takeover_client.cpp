@@ -363,6 +363,10 @@ void TakeoverClient::attribute_refusal(RefusalReason reason, std::uint64_t count
 }
 
 void TakeoverClient::write_stream_events() {
+  if (const Epoch epoch = receiver_.get_raised_epoch();
+      std::exchange(config_.raised_epoch, epoch) != epoch) {
+    config_.store_raised_epoch(epoch);
+  }
   if (const std::uint64_t lost_count = receiver_.take_lost_count(); lease_.is_holder()) {
     monitor_.count_offered(Direction::uplink, lost_count);
     monitor_.count_missed(Direction::uplink, lost_count);

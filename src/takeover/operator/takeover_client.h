@@ -19,6 +19,10 @@ struct TakeoverConfig {
   /// The longest lifetime of the operator's channels. No lease is requested for a robot that is
   /// too distant for it.
   Duration max_lifetime = kMaxLifetime;
+  /// What the previous takeover of this robot has last passed to `store_raised_epoch`.
+  Epoch raised_epoch = 0;
+  /// Called with each new RelayReceiver::get_raised_epoch, before the applications see that epoch.
+  std::function<void(Epoch)> store_raised_epoch = [](Epoch /*epoch*/) {};
 };
 
 /// An operator's side of a takeover. It presents the links to all gateways to the applications as
@@ -93,7 +97,7 @@ class TakeoverClient {
   DeadlineQueue<HeldDatagram> successors_;
   RobotSelector selector_;
   LeaseClient lease_;
-  RelayReceiver receiver_;
+  RelayReceiver receiver_{config_.raised_epoch};
   HealthMonitor monitor_;
   HealthReporter reporter_;
   /// The commands that were offered to links, whether or not they were accepted.

@@ -1,0 +1,39 @@
+"""An operator's applications get the robot's stream with the guarantees of one connection."""
+
+import contextlib
+import shutil
+import signal
+
+import pytest
+
+from local_clients import ClientGroup, mpdgram
+from takeover import Takeover
+
+CHANNEL = 7
+
+
+@pytest.fixture
+def clients():
+    with contextlib.closing(ClientGroup()) as group:
+        yield group
+
+
+def test_epoch_does_not_decrease_after_operator_crashes_and_loses_its_disk(fleet, clients):
+    takeover = Takeover(fleet, 1)
+    alice = takeover.start_operator("alice")
+    robot, viewer = (clients.attach_client(daemon, [CHANNEL])
+                     for daemon in (takeover.link.robot, alice))
+    clients.send_until_received(robot, [viewer], b"first", channel=CHANNEL)
+
+    alice.popen.send_signal(signal.SIGSTOP)
+    takeover.link.gateway.wait_for_log("timeout")
+    alice.popen.send_signal(signal.SIGCONT)
+    clients.wait_until(lambda: viewer.get_events(mpdgram.Reset), "the operator's leg is reset")
+    clients.send_until_received(robot, [viewer], b"second", channel=CHANNEL)
+    alice.stop(signal.SIGKILL)
+    shutil.rmtree(alice.state_directory)
+    takeover.start_operator("alice")
+    clients.send_until_received(robot, [viewer], b"third", channel=CHANNEL)
+
+    epochs = [datagram.epoch for datagram in viewer.datagrams]
+    assert epochs == sorted(epochs) and epochs[0] < epochs[-1]
