@@ -52,6 +52,14 @@ TEST(LifecycleTest, SendSucceedsAsSoonAsConnectedIsReported) {
   EXPECT_THAT(fleet.gateways[0].deliveries, SizeIs(2));
 }
 
+TEST(LifecycleTest, NegativeStatedClockErrorIsRejected) {
+  TestFleet fleet;
+  fleet.robots[0].config.policy.stated_clock_error = -1ms;
+  const auto core = robot::make_robot_core(fleet.get_time(), fleet.robots[0].config, fleet.random);
+  ASSERT_FALSE(core);
+  EXPECT_THAT(core.error().message, HasSubstr("stated_clock_error"));
+}
+
 TEST(LifecycleTest, ConnectsOverAnyWorkingPath) {
   for (const std::size_t working_path : {0, 1, 2}) {
     TestFleet fleet{{.path_delays = {15ms, 25ms, 35ms}}};

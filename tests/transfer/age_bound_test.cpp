@@ -191,6 +191,17 @@ TEST(StatedClockErrorTest, CorrectionsWithinStatedErrorKeepFullLifetime) {
   }
 }
 
+TEST(StatedClockErrorTest, StepWithinTheGreaterOfTwoErrorsKeepsFullLifetime) {
+  TransferPair pair{{.policy = kStatedErrorPolicy,
+                     .gateway_policy = TransportPolicy{.stated_clock_error = 5ms},
+                     .path_delays = {50ms}}};
+  for (const Duration error : {2ms, -2ms}) {
+    pair.gateway.clock.wall_clock_error = error;
+    pair.advance_time(1min);
+    EXPECT_GE(measure_usable_lifetime_ms(pair, pair.robot), 138);
+  }
+}
+
 /// The parameter is the error of the robot's wall clock, in milliseconds.
 class ViolatedClockErrorTest : public testing::TestWithParam<int> {};
 
@@ -206,6 +217,28 @@ TEST_P(ViolatedClockErrorTest, StepCausesNoLateDelivery) {
     EXPECT_GE(measure_usable_lifetime_ms(pair, pair.robot), 98);
     EXPECT_GE(measure_usable_lifetime_ms(pair, pair.gateway), 98);
   }
+}
+
+TEST_P(ViolatedClockErrorTest, StepDuringStallOfTheLinkCausesNoLateDelivery) {
+  TransferPair pair{{.policy = kStatedErrorPolicy, .path_delays = {50ms}}};
+  pair.offer_load(pair.gateway, 2s);
+  pair.robot.links[0].busy_until = pair.now + 300ms;
+  pair.offer_load(pair.gateway, 150ms);
+  pair.robot.clock.wall_clock_error = GetParam() * 1ms;
+  pair.advance_time(1s);
+  EXPECT_GE(measure_usable_lifetime_ms(pair, pair.robot), 98);
+  EXPECT_GE(measure_usable_lifetime_ms(pair, pair.gateway), 98);
+}
+
+TEST_P(ViolatedClockErrorTest, StepWithinTheErrorOfThePeerCausesNoLateDelivery) {
+  TransferPair pair{{.policy = kStatedErrorPolicy,
+                     .gateway_policy = TransportPolicy{.stated_clock_error = 20ms},
+                     .path_delays = {50ms}}};
+  pair.advance_time(2s);
+  pair.robot.clock.wall_clock_error = GetParam() * 1ms;
+  pair.advance_time(1s);
+  EXPECT_GE(measure_usable_lifetime_ms(pair, pair.robot), 98);
+  EXPECT_GE(measure_usable_lifetime_ms(pair, pair.gateway), 98);
 }
 
 TEST_P(ViolatedClockErrorTest, InitialErrorHasNoEffectOnceCorrected) {

@@ -75,10 +75,12 @@ TransferPair::TransferPair(PairConfig config) : config_(std::move(config)) {
   robot.clock = config_.robot_clock;
   gateway.clock = config_.gateway_clock;
   for (Host* host : {&robot, &gateway}) {
+    const TransportPolicy policy =
+        host == &robot ? config_.policy : config_.gateway_policy.value_or(config_.policy);
     host->transfer.emplace(
         read_clock(*host),
         path::TransferConfig{
-            .is_robot = host == &robot, .policy = config_.policy, .random_seed = random_()},
+            .is_robot = host == &robot, .policy = policy, .random_seed = random_()},
         host->context);
   }
   for (std::size_t slot = 0; slot < config_.path_delays.size(); ++slot) {

@@ -85,6 +85,7 @@ struct Host {
 
 struct PairConfig {
   TransportPolicy policy;
+  std::optional<TransportPolicy> gateway_policy;  ///< Default: `policy`.
   std::vector<Duration> path_delays{15ms, 35ms};  ///< One way.
   HostClock robot_clock;
   HostClock gateway_clock{.origin = TimePoint{100h}};

@@ -29,6 +29,13 @@ struct Destination {
   return {};
 }
 
+[[nodiscard]] inline Result<void> validate_policy(const TransportPolicy& policy) {
+  if (const auto error = policy.stated_clock_error; error && (error < 0s || error > 1h)) {
+    return make_error("invalid stated_clock_error of {} s: expected 0 to 3600", to_seconds(*error));
+  }
+  return validate_weight(policy.weight);
+}
+
 /// A default-constructed key would work, and anybody could impersonate its owner.
 [[nodiscard]] inline Result<void> validate_private_key(const PrivateKey& key) {
   if (key.bytes == PrivateKey{}.bytes) {

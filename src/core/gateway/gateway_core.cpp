@@ -273,7 +273,7 @@ Result<void> validate_config(const GatewayCoreConfig& config) {
       return result;
     }
   }
-  return endpoint::validate_weight(config.policy.weight);
+  return endpoint::validate_policy(config.policy);
 }
 
 }  // namespace

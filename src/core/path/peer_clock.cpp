@@ -5,8 +5,6 @@ namespace {
 
 /// Keeps the arithmetic on PeerTime from overflowing, whatever timestamps a peer sends.
 constexpr Duration kMaxOffset = Duration::max() / 16;
-/// The error of two samples, in each of which two hosts read a wall clock and a monotonic one.
-constexpr Duration kWallClockReadError = 500us;
 
 }  // namespace
 
@@ -27,18 +25,9 @@ void PeerClock::add_sample(TimePoint now, PeerTime time) {
 }
 
 void PeerClock::add_wall_clock_sample(TimePoint now, PeerTime send_time, Duration transit_time,
-                                      Duration stated_error, Duration rtt) {
+                                      Duration rtt) {
   const Sample sample{now, estimation::subtract_clocks(send_time + transit_time, now)};
-  const Duration tolerance = 2 * stated_error + kWallClockReadError;
-  has_wall_clock_stepped_ =
-      has_wall_clock_stepped_ ||
-      (wall_clock_sample_ && sample.offset - wall_clock_sample_->offset >
-                                 tolerance + wall_clock_sample_->get_max_drift(now));
-  if (has_wall_clock_stepped_) {
-    return;
-  }
-  const bool is_plausible = transit_time >= -2 * tolerance && transit_time <= rtt;
-  wall_clock_sample_ = is_plausible ? std::optional{sample} : std::nullopt;
+  wall_clock_sample_ = transit_time <= rtt ? std::optional{sample} : std::nullopt;
 }
 
 PeerTime PeerClock::get_lower_bound(TimePoint local_time) const {

@@ -43,12 +43,10 @@ class PeerClock {
   /// Records that the peer's clock reads at least `time` at `now`.
   void add_sample(TimePoint now, PeerTime time);
   /// Records that, by the two wall clocks and their stated errors, the packet sent at `send_time`
-  /// took at least `transit_time`. `stated_error` is this host's, and `rtt` is the packet's path's.
-  ///
-  /// That is no proof, so only the latest sample counts, and only if `rtt` allows it. After a step
-  /// that exceeds the stated errors and would extend deadlines, all later samples are ignored.
+  /// took at least `transit_time`. That is no proof, so only the latest sample counts, and only if
+  /// the `rtt` of the packet's path allows it.
   void add_wall_clock_sample(TimePoint now, PeerTime send_time, Duration transit_time,
-                             Duration stated_error, Duration rtt);
+                             Duration rtt);
   [[nodiscard]] bool has_sample() const { return sample_time_ != kDistantPast; }
   /// Returns the least that the peer's clock reads at `local_time`, which may be in the future.
   [[nodiscard]] PeerTime get_lower_bound(TimePoint local_time) const;
@@ -67,7 +65,6 @@ class PeerClock {
   /// The peer's clock less the local one. Until the first sample, only good enough for unwrapping.
   std::optional<Duration> offset_;
   std::optional<Sample> wall_clock_sample_;
-  bool has_wall_clock_stepped_ = false;
 };
 
 }  // namespace mpdgram::path

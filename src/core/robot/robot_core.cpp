@@ -330,7 +330,7 @@ Result<void> validate_config(const RobotCoreConfig& config) {
     }
   }
   return endpoint::validate_private_key(config.private_key).and_then([&] {
-    return endpoint::validate_weight(config.policy.weight);
+    return endpoint::validate_policy(config.policy);
   });
 }
 
