@@ -320,6 +320,9 @@ void Session::end_residence() {
 }
 
 void Session::finish(TimePoint now, ResetReason reason) {
+  if (state_ <= SessionState::standby) {
+    connection_.get_transfer().disable_events();
+  }
   const SequenceNumber first_undelivered_sequence = connection_.get_transfer().finish(now);
   end_residence();
   add_counters(context_.totals.datagrams, get_statistics(now).datagrams);
