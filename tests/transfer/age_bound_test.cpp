@@ -220,14 +220,16 @@ TEST_P(ViolatedClockErrorTest, StepCausesNoLateDelivery) {
 }
 
 TEST_P(ViolatedClockErrorTest, StepDuringStallOfTheLinkCausesNoLateDelivery) {
-  TransferPair pair{{.policy = kStatedErrorPolicy, .path_delays = {50ms}}};
-  pair.offer_load(pair.gateway, 2s);
-  pair.robot.links[0].busy_until = pair.now + 300ms;
-  pair.offer_load(pair.gateway, 150ms);
-  pair.robot.clock.wall_clock_error = GetParam() * 1ms;
-  pair.advance_time(1s);
-  EXPECT_GE(measure_usable_lifetime_ms(pair, pair.robot), 98);
-  EXPECT_GE(measure_usable_lifetime_ms(pair, pair.gateway), 98);
+  for (Duration step_delay = 0ms; step_delay < 100ms; step_delay += 10ms) {
+    TransferPair pair{{.policy = kStatedErrorPolicy, .path_delays = {50ms}}};
+    pair.offer_load(pair.gateway, 2s);
+    pair.robot.links[0].busy_until = pair.now + 300ms;
+    pair.offer_load(pair.gateway, step_delay);
+    pair.robot.clock.wall_clock_error = GetParam() * 1ms;
+    pair.advance_time(1s);
+    EXPECT_GE(measure_usable_lifetime_ms(pair, pair.robot), 98);
+    EXPECT_GE(measure_usable_lifetime_ms(pair, pair.gateway), 98);
+  }
 }
 
 TEST_P(ViolatedClockErrorTest, StepWithinTheErrorOfThePeerCausesNoLateDelivery) {
