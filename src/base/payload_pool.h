@@ -11,44 +11,46 @@
 namespace mpdgram {
 
 /// Recycles payload buffers, so that the packet path does not allocate. Must outlive its handles.
-/// Only a payload above kMaxPayloadSize has an allocation of its own, which is not retained.
+/// It retains a bounded number of buffers of each size class, and none above kMaxPayloadSize.
 class PayloadPool {
  public:
   class Buffer {
    public:
     [[nodiscard]] Payload get_payload() const { return bytes_; }
     [[nodiscard]] std::span<std::byte> get_bytes() { return bytes_; }
+    void prefetch_storage() const { prefetch_members(storage_.front(), storage_.back()); }
 
    private:
     friend PayloadPool;
-    PayloadPool* pool_ = nullptr;
+    std::vector<std::unique_ptr<Buffer>>* free_list_ = nullptr;  ///< Null for a message.
     std::span<std::byte> bytes_;
-    std::vector<std::byte> message_storage_;
-    std::array<std::byte, kMaxPayloadSize> packet_storage_{};
+    std::vector<std::byte> storage_;
   };
 
   struct Recycler {
-    void operator()(Buffer* buffer) const {
-      buffer->message_storage_ = std::vector<std::byte>{};
-      buffer->pool_->free_buffers_.emplace_back(buffer);
+    void operator()(Buffer* released) const {
+      std::unique_ptr<Buffer> buffer{released};
+      if (auto* const list = buffer->free_list_; list != nullptr && list->size() < kMaxFreeCount) {
+        list->push_back(std::move(buffer));
+      }
     }
   };
   using Handle = std::unique_ptr<Buffer, Recycler>;
 
   /// Returns a buffer of `size` bytes with unspecified values.
   [[nodiscard]] Handle allocate_buffer(std::size_t size) {
-    if (free_buffers_.empty()) {
-      free_buffers_.push_back(std::make_unique<Buffer>());
-    }
-    Handle handle{free_buffers_.back().release()};
-    free_buffers_.pop_back();
-    handle->pool_ = this;
-    if (size <= kMaxPayloadSize) [[likely]] {
-      handle->bytes_ = std::span{handle->packet_storage_}.first(size);
+    const bool is_small = size <= kMaxSmallSize;
+    auto* const list = size > kMaxPayloadSize ? nullptr : &free_lists_[is_small ? 0 : 1];
+    Handle handle;
+    if (list == nullptr || list->empty()) [[unlikely]] {
+      handle.reset(std::make_unique<Buffer>().release());
+      handle->storage_.resize(is_small ? kMaxSmallSize : std::max(size, kMaxPayloadSize));
+      handle->free_list_ = list;
     } else {
-      handle->message_storage_.resize(size);
-      handle->bytes_ = handle->message_storage_;
+      handle.reset(list->back().release());
+      list->pop_back();
     }
+    handle->bytes_ = std::span{handle->storage_}.first(size);
     return handle;
   }
 
@@ -59,13 +61,17 @@ class PayloadPool {
   }
 
   void prefetch_next_buffer() const {
-    if (!free_buffers_.empty()) {
-      prefetch_object(*free_buffers_.back());
+    if (const auto& list = free_lists_.back(); !list.empty()) {
+      list.back()->prefetch_storage();
     }
   }
 
  private:
-  std::vector<std::unique_ptr<Buffer>> free_buffers_;
+  static constexpr std::size_t kMaxSmallSize = 256;
+  static constexpr std::size_t kMaxFreeCount = 8192;
+
+  /// The buffers of kMaxSmallSize, and those of kMaxPayloadSize.
+  std::array<std::vector<std::unique_ptr<Buffer>>, 2> free_lists_;
 };
 
 }  // namespace mpdgram

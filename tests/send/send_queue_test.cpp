@@ -1,5 +1,7 @@
 #include "core/send/send_queue.h"
 
+#include <ctime>
+
 #include <gmock/gmock.h>
 
 namespace mpdgram::send {
@@ -105,6 +107,36 @@ TEST_F(SendQueueTest, LaterDeadlineIsAheadOnlyOnTheSameChannel) {
   EXPECT_EQ(queue.get_bytes_ahead({.channel = 4}, {}), count_packet_bytes(100));
 }
 
+TEST_F(SendQueueTest, OnlyEarlierDeadlinesOfAnotherChannelAreAhead) {
+  push_batch(0, {.channel = 4, .lifetime = kDefaultLifetime / 2});
+  push_batch(1, {.channel = 4, .lifetime = kMaxLifetime}, {50'000});
+  EXPECT_EQ(queue.get_bytes_ahead(kSensor, TimePoint{kDefaultLifetime}), count_packet_bytes(100));
+}
+
+TEST_F(SendQueueTest, OwnWaitOfBatchDoesNotAdvanceItsPreemption) {
+  push_batch(0, {.channel = 1, .priority = Priority::low});
+  push_batch(1, {.channel = 1, .lifetime = kDefaultLifetime / 2});
+  queue.pop_payload(get_next_channel());
+  push_batch(2, kControl);
+  EXPECT_EQ(get_next_channel().get_preemption_time(), TimePoint{kDefaultLifetime / 3});
+}
+
+TEST_F(SendQueueTest, ManySubchannelsCostLittleMoreThanOne) {
+  const auto measure_processor_time = [this](int subchannel_count) {
+    constexpr std::size_t kBatchCount = 8000;
+    const std::clock_t start_time = std::clock();
+    for (std::size_t index = 0; index < kBatchCount; ++index) {
+      push_batch(index, {.subchannel = static_cast<std::uint16_t>(index % subchannel_count)});
+    }
+    const std::vector<SendId> ids = pop_all();
+    EXPECT_EQ(ids.size(), kBatchCount);
+    EXPECT_TRUE(std::ranges::is_sorted(ids));
+    return std::clock() - start_time;
+  };
+  // A time per packet that is linear in the subchannels gives a ratio of over 1,000.
+  EXPECT_LT(measure_processor_time(8000), 50 * measure_processor_time(1) + CLOCKS_PER_SEC / 20);
+}
+
 TEST_F(SendQueueTest, LongLifetimeExpectsRecentTrafficToContinue) {
   push_batch(0, kSensor, {1000});
   pop_all();
@@ -125,8 +157,8 @@ TEST_F(SendQueueTest, EmptyPayloadKeepsQueueNonEmpty) {
 TEST_F(SendQueueTest, FragmentsConsumeMessageFromItsStart) {
   push_batch(0, kSensor, {2500, 50});
   ChannelQueue& channel = get_next_channel();
-  channel.advance_offset(1000);
-  channel.advance_offset(1000);
+  queue.advance_offset(channel, 1000);
+  queue.advance_offset(channel, 1000);
   EXPECT_EQ(channel.get_remaining_payload().size(), 500);
   EXPECT_EQ(channel.get_remaining_payload().front(), std::byte{2000 % 256});
   EXPECT_EQ(queue.get_bytes(Priority::low), 550 + 2 * wire::kDataPacketOverhead);

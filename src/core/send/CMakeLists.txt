@@ -1,1 +1,1 @@
-mpdgram_add_module(send DEPENDS mpdgram_path)
+mpdgram_add_module(send DEPENDS absl::flat_hash_map mpdgram_path)

@@ -24,7 +24,7 @@ void Fragmenter::take_payload(TimePoint now, ChannelQueue& channel, const path::
         size < payload.size()) {
       payload = payload.first(size);
       packet.datagram_sequence = outcomes_.get_next_sequence();
-      channel.advance_offset(size);
+      queue_.advance_offset(channel, size);
       return;
     }
   }

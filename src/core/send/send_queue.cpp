@@ -1,64 +1,45 @@
 #include "core/send/send_queue.h"
 
-#include <numeric>
-#include <tuple>
-
 namespace mpdgram::send {
 namespace {
 
-/// A batch waits for this share of its remaining lifetime behind lower priorities of its channel.
-constexpr int kPreemptionWaitDivisor = 3;
 constexpr Duration kMaxShortLifetime = 2 * kDefaultLifetime;
 constexpr Duration kShortestLifetimeMemory = std::chrono::seconds{1};
 /// A small batch still fits a busy link, because it goes first once its deadline is the earliest.
 constexpr std::size_t kMaxPassingFactor = 4;
+/// Bounds the memory of small datagrams with long lifetimes. Batches that pass most of the queue
+/// may double it, so that a channel which has filled the queue blocks no urgent one.
+constexpr std::size_t kMaxQueuedDatagramCount = 16384;
+
+TimePoint round_sort_time(TimePoint time) {
+  return std::chrono::floor<std::chrono::duration<std::int64_t, std::ratio<1, 250>>>(time);
+}
 
 }  // namespace
 
-QueuedBatch::QueuedBatch(TimePoint now, SendId first_send_id, Batch payloads,
-                         const SendOptions& options)
-    : next_send_id(first_send_id),
-      next_token(options.token),
-      deadline(options.capture_time.value_or(now) + options.lifetime),
-      start_deadline(std::min(deadline, now + std::max(options.lifetime, kDefaultLifetime) / 2)),
-      lifetime(options.lifetime),
-      remaining_count(payloads.size()),
-      channel(options.channel),
-      priority(options.priority) {
-  for (const Payload payload : payloads) {
-    max_payload_size = std::clamp(payload.size(), max_payload_size, kMaxPayloadSize);
-    remaining_bytes += count_packet_bytes(payload.size());
-    packet_count += count_packets(payload.size());
-  }
-}
-
-void ChannelQueue::advance_offset(std::size_t size) {
-  const std::size_t remaining_size = get_remaining_payload().size();
-  remove_bytes(count_packet_bytes(remaining_size) - count_packet_bytes(remaining_size - size));
-  get_oldest_batch().offset += size;
-}
-
-void ChannelQueue::remove_bytes(std::size_t byte_count) {
-  get_oldest_batch().remaining_bytes -= byte_count;
-  bytes_[static_cast<std::size_t>(get_oldest_batch().priority)] -= byte_count;
-}
-
 void SendQueue::push_batch(TimePoint now, const QueuedBatch& batch, Batch payloads,
                            const SendOptions& options, path::EndpointContext& endpoint) {
-  ChannelQueue* channel = find_channel(options);
-  if (channel == nullptr) {
-    channels_.resize(std::max(channels_.size(), ++active_count_));
-    channel = &list_channels().back();
-    channel->key_ = make_channel_key(options);
+  std::unique_ptr<Entry>& channel = channels_[make_channel_key(options)];
+  if (channel) {
+    unindex_channel(*channel);
+  } else if (free_entries_.empty()) {
+    channel = std::make_unique<Entry>();
+  } else {
+    channel = std::move(free_entries_.back());
+    free_entries_.pop_back();
   }
-  for (const Payload payload : payloads) {
-    channel->payloads_.push_back(endpoint.payload_pool.copy_payload(payload));
-  }
-  const auto level = static_cast<std::size_t>(batch.priority);
+  channel->key = make_channel_key(options);
+  channel->push_batch(now, batch, payloads, endpoint.payload_pool);
+  index_channel(*channel);
+  datagram_count_ += payloads.size();
+  Level& level = get_level(batch.priority);
+  level.bytes += batch.remaining_bytes;
+  level.bytes_by_time[round_sort_time(channel->get_newest_batch().effective_sort_time)] +=
+      batch.remaining_bytes;
   const Duration remaining_time = batch.deadline - now;
-  channel->bytes_[level] += batch.remaining_bytes;
   if (batch.lifetime <= kMaxShortLifetime) {
-    short_rates_[level].add_amount(now, static_cast<double>(batch.remaining_bytes));
+    short_rates_[static_cast<std::size_t>(batch.priority)].add_amount(
+        now, static_cast<double>(batch.remaining_bytes));
     ShortestLifetime& shortest = shortest_lifetime_;
     if (remaining_time <= shortest.remaining_time ||
         now - shortest.time >= kShortestLifetimeMemory) {
@@ -66,83 +47,111 @@ void SendQueue::push_batch(TimePoint now, const QueuedBatch& batch, Batch payloa
     }
     shortest.expiry = now + kShortestLifetimeMemory;
   }
-  const bool follows_lower_priority = std::ranges::any_of(
-      std::span{channel->bytes_}.subspan(level + 1), [](std::size_t bytes) { return bytes > 0; });
-  channel->batches_.push_back({.value = batch,
-                               .priority = batch.priority,
-                               .deadline = follows_lower_priority
-                                               ? now + remaining_time / kPreemptionWaitDivisor
-                                               : kNever});
+}
+
+void SendQueue::index_channel(Entry& channel) {
+  const QueuedBatch& batch = channel.get_oldest_batch();
+  channel.rank = {channel.get_priority(), batch.get_sort_time(), batch.next_send_id};
+  channel.preemption_time = channel.get_preemption_time();
+  get_level(batch.priority).channels.insert(channel);
+  by_preemption_time_.insert(channel);
+}
+
+void SendQueue::unindex_channel(Entry& channel) {
+  auto& channels = get_level(channel.get_oldest_batch().priority).channels;
+  channels.erase(channels.iterator_to(channel));
+  by_preemption_time_.erase(by_preemption_time_.iterator_to(channel));
 }
 
 SendQueue::NextChannels SendQueue::list_next_channels() {
-  if (active_count_ == 1) {
-    return {channels_.data()};
-  }
-  std::ranges::sort(list_channels(), {}, [](const ChannelQueue& channel) {
-    const QueuedBatch& batch = channel.batches_[0].value;
-    return std::tuple{channel.get_priority(), batch.deadline, batch.next_send_id};
-  });
-  NextChannels next_channels;
-  for (ChannelQueue& channel : list_channels()) {
-    const QueuedBatch& batch = channel.get_oldest_batch();
-    const auto rival = std::ranges::find(next_channels, batch.priority, [](ChannelQueue* other) {
-      return other->get_oldest_batch().priority;
-    });
-    if (rival == next_channels.end()) {
-      next_channels.push_back(&channel);
-    } else if (!batch.is_first_datagram) {
-      *rival = &channel;
+  boost::container::static_vector<Level*, kPriorityCount> levels;
+  const auto get_rank = [](const Level* level) { return level->channels.begin()->rank; };
+  for (Level& level : levels_) {
+    if (!level.channels.empty()) {
+      levels.insert(std::ranges::upper_bound(levels, get_rank(&level), {}, get_rank), &level);
     }
+  }
+  NextChannels next_channels;
+  for (Level* const level : levels) {
+    next_channels.push_back(level->started_channel != nullptr ? level->started_channel
+                                                              : &*level->channels.begin());
   }
   return next_channels;
 }
 
-ChannelQueue* SendQueue::find_channel(const SendOptions& options) {
-  const auto channel =
-      std::ranges::find(list_channels(), make_channel_key(options), &ChannelQueue::key_);
-  return channel == list_channels().end() ? nullptr : &*channel;
+ChannelQueue* SendQueue::find_channel(const SendOptions& options) const {
+  const auto entry = channels_.find(make_channel_key(options));
+  return entry == channels_.end() ? nullptr : entry->second.get();
+}
+
+void SendQueue::subtract_bytes(const QueuedBatch& batch, std::size_t byte_count) {
+  Level& level = get_level(batch.priority);
+  level.bytes -= byte_count;
+  const auto entry = level.bytes_by_time.find(round_sort_time(batch.effective_sort_time));
+  entry->second -= byte_count;
+  if (entry->second == 0) {
+    level.bytes_by_time.erase(entry);
+  }
+}
+
+void SendQueue::advance_offset(ChannelQueue& channel, std::size_t size) {
+  const QueuedBatch& batch = channel.get_oldest_batch();
+  const std::size_t previous_bytes = batch.remaining_bytes;
+  channel.advance_offset(size);
+  subtract_bytes(batch, previous_bytes - batch.remaining_bytes);
 }
 
 PayloadPool::Handle SendQueue::pop_payload(ChannelQueue& channel) {
-  channel.remove_bytes(count_packet_bytes(channel.get_remaining_payload().size()));
-  PayloadPool::Handle payload = channel.payloads_.pop_front();
-  QueuedBatch& batch = channel.get_oldest_batch();
-  ++batch.next_send_id;
-  batch.next_token = advance_token(batch.next_token, 1);
-  batch.is_first_datagram = false;
-  batch.offset = 0;
-  if (--batch.remaining_count == 0) {
-    channel.batches_.extract(0);
+  auto& entry = static_cast<Entry&>(channel);
+  const QueuedBatch& batch = channel.get_oldest_batch();
+  --datagram_count_;
+  subtract_bytes(batch, count_packet_bytes(channel.get_remaining_payload().size()));
+  // A batch that is dropped may pass the started one.
+  if (Entry*& started = get_level(batch.priority).started_channel;
+      started == nullptr || started == &entry) {
+    started = batch.remaining_count > 1 ? &entry : nullptr;
   }
-  if (!channel.batches_.empty()) {
-    // After a hold, the next datagram follows at once and is no longer in the cache.
-    prefetch_object(channel.batches_[0]);
-    prefetch_object(*channel.payloads_.front());
-  } else if (&channel != &channels_[--active_count_]) {
-    std::swap(channel, channels_[active_count_]);
+  if (batch.remaining_count > 1) {
+    return channel.pop_payload();
+  }
+  unindex_channel(entry);
+  PayloadPool::Handle payload = channel.pop_payload();
+  if (!channel.empty()) {
+    index_channel(entry);
+  } else if (auto node = channels_.extract(entry.key);
+             free_entries_.size() < decltype(free_entries_)::static_capacity) {
+    free_entries_.push_back(std::move(node.mapped()));
   }
   return payload;
 }
 
+bool SendQueue::is_full(std::size_t bytes_ahead) const {
+  return datagram_count_ >=
+         (2 * bytes_ahead > get_bytes(Priority::low) ? 1 : 2) * kMaxQueuedDatagramCount;
+}
+
 std::size_t SendQueue::get_bytes(Priority priority) const {
   std::size_t byte_count = 0;
-  for (const ChannelQueue& channel : std::span{channels_}.first(active_count_)) {
-    byte_count =
-        std::accumulate(channel.bytes_.begin(),
-                        channel.bytes_.begin() + static_cast<int>(priority) + 1, byte_count);
+  for (const Level& level : std::span{levels_}.first(static_cast<std::size_t>(priority) + 1)) {
+    byte_count += level.bytes;
   }
   return byte_count;
 }
 
-std::size_t SendQueue::get_bytes_ahead(const SendOptions& options, TimePoint deadline) const {
+std::size_t SendQueue::get_bytes_ahead(const SendOptions& options, TimePoint sort_time) const {
+  if (const ChannelQueue* const channel = find_channel(options)) {
+    sort_time = std::max(sort_time, channel->get_newest_batch().effective_sort_time);
+  }
+  const Level& level = levels_[static_cast<std::size_t>(options.priority)];
   std::size_t byte_count = get_bytes(options.priority);
-  for (const ChannelQueue& channel : std::span{channels_}.first(active_count_)) {
-    if (const QueuedBatch& oldest = channel.batches_[0].value;
-        oldest.deadline > deadline && oldest.is_first_datagram &&
-        channel.key_ != make_channel_key(options)) {
-      byte_count -= channel.bytes_[static_cast<std::size_t>(options.priority)];
-    }
+  for (auto later = level.bytes_by_time.upper_bound(sort_time); later != level.bytes_by_time.end();
+       ++later) {
+    byte_count -= later->second;
+  }
+  if (level.started_channel != nullptr) {
+    const QueuedBatch& started = level.started_channel->get_oldest_batch();
+    byte_count +=
+        round_sort_time(started.effective_sort_time) > sort_time ? started.remaining_bytes : 0;
   }
   return byte_count;
 }
