@@ -77,7 +77,8 @@ struct OutcomeReport {
   friend bool operator==(const OutcomeReport&, const OutcomeReport&) = default;
 };
 
-/// A datagram would be admitted again after a would_block refusal. A larger batch may not be.
+/// Follows every would_block refusal, once a new datagram of that priority would no longer get it.
+/// It comes after 1 s at the latest, and before the connection's Reset, so a send may fail again.
 struct Writable {
   friend bool operator==(const Writable&, const Writable&) = default;
 };

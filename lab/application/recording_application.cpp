@@ -143,6 +143,8 @@ void RecordingApplication::record_event(const Event& event) {
   } else if (std::holds_alternative<Connected>(event.detail)) {
     record_now(robot, history::ConnectedRecord{connection});
     handle_connected(robot);
+  } else if (std::holds_alternative<Writable>(event.detail)) {
+    record_now(robot, history::WritableRecord{});
   }
 }
 

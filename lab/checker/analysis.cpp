@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "lab/checker/outages.h"
 #include "lab/checker/takeover_violations.h"
+#include "lab/checker/writable_events.h"
 #include "lab/scenario/network_builder.h"
 
 namespace mpdgram::checker {
@@ -31,6 +32,7 @@ Result<RobotAnalysis> analyze_robots(const AnalysisInput& input, scenario::Robot
   RobotAnalysis analysis{input.scenario};
   for (std::uint32_t robot = robots.begin; robot < robots.end; ++robot) {
     std::vector<const history::RecordStream*> streams = input.streams.by_robot[robot];
+    analysis.violations.merge_with(find_missing_writable_events(robot, streams, input.lifecycle));
     if (input.scenario.has_operator(robot)) {
       const TakeoverHistory takeover = read_takeover_history(robot, std::exchange(streams, {}));
       analysis.violations.merge_with(

@@ -153,6 +153,9 @@ class StreamReader {
         {record.receiver_role, record.gateway, {time - record.transit_time, time}});
   }
 
+  /// find_missing_writable_events reads these.
+  void read_detail(history::TrueTime /*time*/, const history::WritableRecord& /*record*/) {}
+
   /// The remaining record types describe no robot.
   void read_detail(history::TrueTime /*time*/, const auto& /*record*/) { is_valid_ = false; }
 

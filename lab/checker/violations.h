@@ -25,6 +25,7 @@ enum class Violation : std::uint8_t {
   missing_outcome,
   silent_reset,
   resent,
+  missing_writable,
   second_driver,
   preemption_undone,
   abandoned_takeover,
@@ -34,8 +35,8 @@ enum class Violation : std::uint8_t {
 /// Indexed by Violation.
 inline constexpr auto kViolationNames = std::to_array<std::string_view>(
     {"duplicate", "corrupt", "unauthenticated", "out_of_order", "late", "unreported_gap",
-     "outcome_contradiction", "missing_outcome", "silent_reset", "resent", "second_driver",
-     "preemption_undone", "abandoned_takeover", "planned_move_loss"});
+     "outcome_contradiction", "missing_outcome", "silent_reset", "resent", "missing_writable",
+     "second_driver", "preemption_undone", "abandoned_takeover", "planned_move_loss"});
 
 /// How long a running application may stay unaware that the other end has ended a connection.
 inline constexpr Duration kMaxResetDelay = std::chrono::seconds{5};

@@ -57,6 +57,8 @@ std::string describe_detail(const LifecycleRecord& record) {
   return kNames.at(static_cast<std::size_t>(record.transition));
 }
 
+std::string describe_detail(const WritableRecord& /*record*/) { return "writable"; }
+
 std::string describe_detail(const LeaseRecord& record) {
   constexpr std::array kNames{"free", "held", "released", "abandoned"};
   return fmt::format("lease {} operator={}", kNames.at(static_cast<std::size_t>(record.state)),

@@ -184,12 +184,16 @@ struct LeaseRecord {
   friend bool operator==(const LeaseRecord&, const LeaseRecord&) = default;
 };
 
+struct WritableRecord {
+  friend bool operator==(const WritableRecord&, const WritableRecord&) = default;
+};
+
 /// The index of an alternative is its type code in history files.
 using RecordDetail =
     std::variant<OfferRecord, SendResultRecord, DeliveryRecord, ConnectedRecord, ResetRecord,
                  GapRecord, OutcomeRecord, PathTableRecord, StatisticsRecord, LogRangeRecord,
                  TransmissionRecord, LifecycleRecord, TrafficStartRecord, SkippedOfferRecord,
-                 DelayedPacketRecord, LeaseRecord>;
+                 DelayedPacketRecord, LeaseRecord, WritableRecord>;
 
 /// Record::robot of a LifecycleRecord, a TrafficStartRecord and a StatisticsRecord.
 inline constexpr std::uint32_t kNoRobot = std::numeric_limits<std::uint32_t>::max();

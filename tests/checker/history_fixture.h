@@ -56,6 +56,9 @@ class HistoryFixture : public testing::Test {
     offered_counts_[sender] += count;
     add_record(sender, time, history::OfferRecord{flow, count, index});
     add_record(sender, time, history::SendResultRecord{index, is_refused});
+    if (is_refused && emits_writable) {
+      add_record(sender, time, history::WritableRecord{});
+    }
     return index;
   }
 
@@ -112,6 +115,7 @@ class HistoryFixture : public testing::Test {
   history::ProcessId receiver = kGateway;
   history::ConnectionKey connection = kConnection;
   std::uint32_t flow = 0;
+  bool emits_writable = true;  ///< Whether a Writable event follows each refused offer.
 
  private:
   history::History history_;

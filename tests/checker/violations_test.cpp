@@ -42,6 +42,23 @@ TEST_P(ViolationTest, AcceptsDeliveryLossAndRefusal) {
   expect_violations({});
 }
 
+TEST_P(ViolationTest, CountsWouldBlockWithoutWritable) {
+  emits_writable = false;
+  offer_batch(1s, 1, true);
+  add_record(sender, 6s, history::WritableRecord{});
+  offer_batch(7s, 1, true);
+  expect_violations({{"missing_writable", 2}});
+}
+
+TEST_P(ViolationTest, CountsResetBeforeWritable) {
+  emits_writable = false;
+  offer_batch(1s, 1, true);
+  add_record(sender, 2s, history::ResetRecord{connection});
+  add_record(receiver, 2s, history::ResetRecord{connection});
+  add_record(sender, 3s, history::WritableRecord{});
+  expect_violations({{"missing_writable", 1}});
+}
+
 TEST_P(ViolationTest, CountsDuplicateUnderNewSequenceNumber) {
   complete_delivery(offer_batch(1s), 1020ms);
   add_record(receiver, 1030ms, history::DeliveryRecord{connection, 1, 0s, true, {sender, 0, 0}});

@@ -71,7 +71,7 @@ std::optional<Duration> compute_deferral(TimePoint now, const QueuedBatch& batch
 
 std::optional<Duration> keep_ready_paths(TimePoint now, const QueuedBatch& batch,
                                          const SendQueue& queue, PathEstimates& estimates) {
-  if (batch.priority == Priority::high && batch.packet_count == 1) {
+  if (batch.is_sparse && batch.packet_count == 1) {
     remove_unless_all(estimates,
                       [](const PathEstimate& path) { return path.get_token_wait() > 0s; });
     return 0s;

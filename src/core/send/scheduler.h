@@ -18,6 +18,7 @@ struct SendRequirements {
   std::size_t payload_size = 0;
   Duration remaining_lifetime = kDefaultLifetime;
   path::Split split = path::Split::all;
+  bool is_sparse = false;  ///< See SparseChannelDetector.
 };
 
 using PathEstimates = boost::container::static_vector<path::PathEstimate, kMaxSubflows>;
