@@ -38,7 +38,7 @@ TEST_F(ClientPortTest, ForgetsDetachedClientWhoseSocketIsStillReferenced) {
   client_end = {};
   ports.handle_readable(0);
   ASSERT_THAT(ports.list_clients(), testing::IsEmpty());
-  EXPECT_TRUE(poller.wait_for_events(0s).empty());
+  EXPECT_TRUE(poller.wait_for_events(Duration::zero()).empty());
   EXPECT_NO_THROW(ports.handle_readable(0));
 }
 
