@@ -57,11 +57,14 @@ int run_events(const EventsArguments& arguments) {
     return report_error(result.error());
   }
   (arguments.is_json ? timeline::write_json : timeline::write_text)(std::cout, *result);
-  for (const auto& [path, bytes] : result->corrupt_ranges) {
+  for (const auto& [path, bytes] : result->input.corrupt_ranges) {
     report_error({fmt::format("{}: events may be missing: {} corrupt bytes at offset {}",
                               path.string(), bytes.size, bytes.offset)});
   }
-  return result->corrupt_ranges.empty() ? kExitSuccess : kExitFailure;
+  for (const Error& error : result->input.skipped.errors) {
+    report_error({"events may be missing: " + error.message});
+  }
+  return result->input.has_damage() ? kExitFailure : kExitSuccess;
 }
 
 }  // namespace

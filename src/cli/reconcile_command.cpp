@@ -17,7 +17,7 @@ struct ReconcileArguments {
 };
 
 int run_reconcile(const ReconcileArguments& arguments) {
-  const auto log_index = reconcile::index_logs(arguments.paths);
+  auto log_index = reconcile::index_logs(arguments.paths);
   if (!log_index) {
     return report_error(log_index.error());
   }
@@ -36,16 +36,13 @@ int run_reconcile(const ReconcileArguments& arguments) {
       is_csv ? reconcile::make_csv_writer(stream) : reconcile::make_json_writer(stream);
   const auto counts = reconcile::reconcile_logs(
       *log_index, arguments.options, [&](const auto& finding) { writer->write_finding(finding); });
-  if (!counts) {
-    return report_error(counts.error());
-  }
-  writer->finish_output(log_index->input, *counts);
+  writer->finish_output(log_index->input, counts);
   if (!stream.flush()) {
     return report_error(io::make_system_error("cannot write the output").value());
   }
-  std::cerr << reconcile::format_summary(log_index->input, *counts);
+  std::cerr << reconcile::format_summary(log_index->input, counts);
   const bool is_consistent =
-      reconcile::count_contradictions(*counts) == 0 && log_index->input.corrupt_ranges.empty();
+      reconcile::count_contradictions(counts) == 0 && !log_index->input.has_damage();
   return is_consistent ? kExitSuccess : kExitFailure;
 }
 

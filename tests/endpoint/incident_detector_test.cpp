@@ -49,6 +49,12 @@ TEST_F(IncidentDetectorTest, RecordsOutageThatOneSampleSees) {
   EXPECT_THAT(add_sample(), ElementsAre("lte/up/1", "lte//7"));
 }
 
+TEST_F(IncidentDetectorTest, DatesOneWayOutageAtTheFirstSuspicion) {
+  ASSERT_THAT(add_sample(PathStatus::suspect), IsEmpty());
+  detector.check_state(now + 250ms, sample);
+  EXPECT_EQ(log.get_pending_batch(now).events.at(0).local_time, now);
+}
+
 TEST_F(IncidentDetectorTest, RecordsRemovedPathUnreachablePeerAndDrops) {
   sample = {.is_reachable = false};
   sample.datagrams.dropped[static_cast<std::size_t>(DropReason::expired)] = 3;

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <boost/algorithm/hex.hpp>
 
+#include "base/checksum.h"
 #include "log/synthetic_traffic.h"
 #include "runtime/log/segment_reader.h"
 
@@ -178,6 +179,9 @@ TEST(LogFormatTest, ReportsCorruptHeader) {
 TEST(LogFormatTest, RejectsLaterVersion) {
   auto segment = get_golden_segment();
   segment[9] = std::byte{3};
+  const auto header = std::span{segment}.first(kGoldenHeader.get_size());
+  wire::ByteWriter{header.last(4)}.write_integer<4>(
+      compute_checksum(header.first(header.size() - 4)));
   EXPECT_THAT(parse_segment(segment, {}).error().message, HasSubstr("version is 3"));
 }
 

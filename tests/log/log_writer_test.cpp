@@ -23,7 +23,8 @@ class LogWriterTest : public testing::Test {
  public:
   /// Starts a writer whose commit of batch 1 is in progress until `first_result` is set.
   void start_with_stalled_disk(const LogConfig& config) {
-    const auto commit = [this](const LogBatch& batch) -> Result<void> {
+    const auto commit = [this](WallTime time, const LogBatch& batch) -> Result<void> {
+      commit_times.push_back(time);
       committed_batches.push_back(batch);
       if (batch.batch_id > 1) {
         return {};
@@ -60,6 +61,7 @@ class LogWriterTest : public testing::Test {
   std::promise<Result<void>> first_result;
   std::future<Result<void>> first_result_future = first_result.get_future();
   std::vector<LogBatch> committed_batches;
+  std::vector<WallTime> commit_times;
   std::uint64_t batch_count = 0;
   std::unique_ptr<LogWriter> writer;
 };
@@ -79,6 +81,25 @@ TEST_F(LogWriterTest, GroupsBatchesThatWaitForTheDisk) {
   EXPECT_EQ(get_statistics().log_delay, 0s);
   ASSERT_THAT(committed_batches, SizeIs(2));
   EXPECT_THAT(committed_batches[1].ranges, SizeIs(2));
+}
+
+TEST_F(LogWriterTest, RecordsKeepTheirTimesBehindStalledDisk) {
+  start_with_stalled_disk({.commit_timeout = 1h});
+  submit_batch({});
+  const WallTime submit_time = read_wall_time();
+  std::this_thread::sleep_for(1100ms);
+  submit_batch({});
+  first_result.set_value({});
+  writer.reset();
+  ASSERT_THAT(commit_times, SizeIs(3));
+  EXPECT_LE(commit_times[1], submit_time);
+}
+
+TEST_F(LogWriterTest, CommitTimeoutNeedsNoFurtherBatch) {
+  start_with_stalled_disk({.commit_timeout = 1ms});
+  std::this_thread::sleep_for(2ms);
+  EXPECT_THAT(get_statistics().log_error, HasSubstr("too slow"));
+  first_result.set_value({});
 }
 
 TEST_F(LogWriterTest, ReportsFailureUntilACommitSucceeds) {
@@ -137,7 +158,7 @@ TEST_F(LogWriterTest, CommitsSubmittedBatchesOnDestruction) {
 }
 
 TEST_F(LogWriterTest, MergesBatchesWithinMinimumIntervalAndCommitsThemAtTheEnd) {
-  const auto commit = [this](const LogBatch& batch) -> Result<void> {
+  const auto commit = [this](WallTime /*time*/, const LogBatch& batch) -> Result<void> {
     committed_batches.push_back(batch);
     return {};
   };
@@ -153,7 +174,7 @@ TEST_F(LogWriterTest, MergesBatchesWithinMinimumIntervalAndCommitsThemAtTheEnd) 
 }
 
 TEST_F(LogWriterTest, NewConnectionEndsMinimumInterval) {
-  const auto commit = [](const LogBatch& /*batch*/) { return Result<void>{}; };
+  const auto commit = [](WallTime /*time*/, const LogBatch& /*batch*/) { return Result<void>{}; };
   writer = start_log_writer({}, commit, [] { return 1h; }).value();
   submit_batch({});
   ASSERT_TRUE(wait_for_result());

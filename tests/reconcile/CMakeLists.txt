@@ -1,6 +1,7 @@
 mpdgram_add_test(reconcile
-  SOURCES coverage_test.cpp output_test.cpp reconciler_test.cpp
-  DEPENDS mpdgram_reconcile)
+  SOURCES coverage_test.cpp damaged_input_test.cpp output_test.cpp reconciler_test.cpp
+          timeline_test.cpp
+  DEPENDS mpdgram_timeline)
 
 add_executable(generate_fleet_logs generate_fleet_logs.cpp)
 target_include_directories(generate_fleet_logs PRIVATE ${PROJECT_SOURCE_DIR}/tests)

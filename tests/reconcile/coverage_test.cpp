@@ -136,6 +136,54 @@ TEST_F(CoverageTest, FindsWholeConnectionLostInPowerLoss) {
   EXPECT_THAT(resolve_ranges(), ElementsAre("0-30 acknowledged_but_missing"));
 }
 
+TEST_F(CoverageTest, LeavesConnectionBeforeRestoreUnverifiedAlsoAfterEarlierCrash) {
+  remove_trailer(write_complete_run());
+  log::recover_segments(gateway_log);
+  const auto other = log::make_opened_record(2);
+  ASSERT_TRUE(log::SegmentWriter{make_config(Role::gateway)}.commit_batch(
+      {}, {.opened = {other}, .closed = {{other.connection_id}}}));
+  start_connection();  // The restore removes its segment.
+  write_complete_run();
+  EXPECT_THAT(resolve_ranges(), ElementsAre("0-30 unverified"));
+}
+
+TEST_F(CoverageTest, LeavesConnectionOfAnotherWorkersArchivedSegmentUnverified) {
+  remove_trailer(write_complete_run());
+  start_connection();
+  log::LogConfig config = make_config(Role::gateway);
+  config.worker_index = 1;
+  ASSERT_TRUE(log::SegmentWriter{config}.commit_batch({}, {.opened = {opened}}));
+  remove(log::find_segments(gateway_log)->back());
+  ASSERT_TRUE(
+      log::SegmentWriter{config}.commit_batch({}, {.opened = {log::make_opened_record(2)}}));
+  write_complete_run();
+  EXPECT_THAT(resolve_ranges(), ElementsAre("0-30 unverified"));
+}
+
+TEST_F(CoverageTest, LeavesConnectionThatTheReceiverClosedUnverified) {
+  remove_trailer(write_complete_run());
+  ++opened.epoch;
+  write_segment(Role::robot, {make_range(RangeKind::acknowledged, 0, 30)},
+                {{opened.connection_id, ResetReason::closed_by_peer}});
+  write_complete_run();
+  EXPECT_THAT(resolve_ranges(), ElementsAre("0-30 unverified"));
+}
+
+TEST_F(CoverageTest, ListsDeliveriesOfDeletedSenderSegmentAsReceived) {
+  write_complete_run();
+  write_complete_run();
+  remove(log::find_segments(make_config(Role::robot).state_directory)->front());
+  EXPECT_THAT(resolve_ranges(), ElementsAre("0-30 received"));
+}
+
+TEST_F(CoverageTest, LeavesSegmentThatIsDeletedDuringTheRunUnverified) {
+  const auto segments = write_rotated_run();
+  log_index = index_logs({&directory.get_path(), 1}).value();
+  remove(segments.front());
+  EXPECT_THAT(resolve_indexed_ranges(), ElementsAre("0-10 unverified"));
+  EXPECT_FALSE(log_index.input.has_damage());
+}
+
 TEST_F(CoverageTest, FindsWholeConnectionsOfEmptiedFirstAndLastSegments) {
   resize_file(write_complete_run(), 0);
   write_complete_run();

@@ -49,6 +49,10 @@ class ReconcilerTest : public testing::Test {
   /// Returns each finding as "FIRST-END RESOLUTION".
   std::vector<std::string> resolve_ranges(const ReconcileOptions& options = {}) {
     log_index = index_logs({&directory.get_path(), 1}).value();
+    return resolve_indexed_ranges(options);
+  }
+
+  std::vector<std::string> resolve_indexed_ranges(const ReconcileOptions& options = {}) {
     std::vector<std::string> descriptions;
     const auto add_finding = [&](const Finding& finding) {
       const ResolvedRange& range = findings.emplace_back(finding).range;
@@ -56,7 +60,7 @@ class ReconcilerTest : public testing::Test {
                                          range.first_sequence + range.count,
                                          to_string(range.resolution)));
     };
-    counts = reconcile_logs(log_index, options, add_finding).value();
+    counts = reconcile_logs(log_index, options, add_finding);
     return descriptions;
   }
 

@@ -59,10 +59,14 @@ void IncidentDetector::check_state(TimePoint now, const ConnectionStatistics& st
 void IncidentDetector::check_path(TimePoint now, const std::string& name,
                                   const PathStatistics* path, PathHistory& history) {
   const bool is_suspect = path != nullptr && path->status == PathStatus::suspect;
-  history.suspect_time = is_suspect ? std::min(history.suspect_time, now) : kNever;
+  const TimePoint outage_time = std::min(history.suspect_time, now);
+  history.suspect_time = is_suspect ? outage_time : kNever;
   const std::string_view status =
       path == nullptr ? kRemovedPathDetail
                       : describe_status(*path, now - std::min(history.suspect_time, now));
+  // An outage is certain only after kSuspectDuration, but began with the suspicion.
+  const TimePoint change_time =
+      history.status == kWorkingPathDetail && status != kWorkingPathDetail ? outage_time : now;
   if (std::exchange(history.status, status) != status) {
     ++history.change_count;
   }
@@ -71,8 +75,8 @@ void IncidentDetector::check_path(TimePoint now, const std::string& name,
     if (path != nullptr && !path->socket_error.empty()) {
       detail += " (" + path->socket_error + ")";
     }
-    log_.add_event(now, {connection_id_, EventKind::path, name, std::move(detail),
-                         std::exchange(history.change_count, 0)});
+    log_.add_event(change_time, {connection_id_, EventKind::path, name, std::move(detail),
+                                 std::exchange(history.change_count, 0)});
   }
   if (path != nullptr) {
     if (std::exchange(history.subflow_id, path->subflow_id) != path->subflow_id) {

@@ -207,8 +207,9 @@ std::span<const std::byte> CommitEncoder::encode_commit(WallTime time, const Log
   append_varint(payload_, static_cast<std::uint64_t>(time.time_since_epoch().count()) & kTimeMask);
   RecordWriter writer{payload_};
   for (const auto& record : batch.opened) {
-    connection_numbers_[record.connection_id] = ++opened_count_;
-    writer.write_opened(opened_count_, record);
+    std::uint64_t& number = connection_numbers_[record.connection_id];
+    number = record.is_repeated && number != 0 ? number : ++opened_count_;
+    writer.write_opened(number, record);
   }
   for (const auto& record : batch.ranges) {
     if (record.count > 0) {
@@ -241,11 +242,14 @@ bool CommitDecoder::decode_commit(std::span<const std::byte> payload, Commit& co
   clear_records(batch);
   // Version 1 does not mark the repeated records of its first commit.
   const bool may_repeat = format_version_ == 1 && connection_ids_.empty();
+  has_lost_connection_ = false;
   RecordReader reader{input};
   while (reader.is_valid() && input.get_remaining_size() > 0) {
     const unsigned type = reader.start_record();
     const auto entry = connection_ids_.find(reader.get_connection_number());
     const auto connection_id = entry == connection_ids_.end() ? ConnectionId{} : entry->second;
+    has_lost_connection_ |= type != kOpenedType && reader.get_connection_number() != 0 &&
+                            entry == connection_ids_.end();
     if (type < kOpenedType) {
       batch.ranges.push_back(reader.read_range(connection_id, static_cast<RangeKind>(type)));
     } else if (type == kOpenedType) {

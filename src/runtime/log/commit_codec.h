@@ -53,9 +53,12 @@ class CommitDecoder {
 
   /// Replaces the content of `commit`. Returns false if `payload` is malformed.
   [[nodiscard]] bool decode_commit(std::span<const std::byte> payload, Commit& commit);
+  /// Returns true if the latest commit has a record whose connection is unknown.
+  [[nodiscard]] bool has_lost_connection() const { return has_lost_connection_; }
 
  private:
   std::uint16_t format_version_;
+  bool has_lost_connection_ = false;
   std::unordered_map<std::uint64_t, ConnectionId> connection_ids_;
 };
 

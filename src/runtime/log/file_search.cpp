@@ -1,6 +1,8 @@
 #include "runtime/log/file_search.h"
 
 #include <algorithm>
+#include <set>
+#include <utility>
 
 #include "base/error.h"
 
@@ -8,24 +10,56 @@ namespace mpdgram::log {
 
 namespace fs = std::filesystem;
 
-Result<std::vector<fs::path>> find_files(std::span<const fs::path> paths,
-                                         std::string_view extension) {
-  std::vector<fs::path> files;
-  for (const fs::path& path : paths) {
+namespace {
+
+struct FileSearch {
+  Result<void> search_directory(const fs::path& directory) {
     std::error_code error;
-    if (fs::is_regular_file(path, error)) {
-      files.push_back(path);
-      continue;
+    if (!visited_directories.insert(fs::canonical(directory, error)).second && !error) {
+      return {};  // Symbolic links may form a cycle.
     }
-    fs::recursive_directory_iterator entry{path, fs::directory_options::follow_directory_symlink,
-                                           error};
-    for (; !error && entry != fs::recursive_directory_iterator{}; entry.increment(error)) {
-      if (entry->path().extension() == extension) {
+    for (fs::directory_iterator entry{directory, error};
+         !error && entry != fs::directory_iterator{}; entry.increment(error)) {
+      if (std::error_code type_error; entry->is_directory(type_error)) {
+        subdirectories.push_back(entry->path());
+      } else if (entry->path().extension() == extension) {
         files.push_back(entry->path());
       }
     }
     if (error) {
-      return make_error("cannot list {}: {}", path.string(), error.message());
+      return make_error("cannot list {}: {}", directory.string(), error.message());
+    }
+    return {};
+  }
+
+  std::string_view extension;
+  std::vector<fs::path>& files;
+  std::vector<fs::path> subdirectories;
+  std::set<std::string> visited_directories;
+};
+
+}  // namespace
+
+Result<std::vector<fs::path>> find_files(std::span<const fs::path> paths,
+                                         std::string_view extension,
+                                         std::vector<Error>* skipped_errors) {
+  std::vector<fs::path> files;
+  FileSearch search{extension, files};
+  for (const fs::path& path : paths) {
+    if (std::error_code error; fs::is_regular_file(path, error)) {
+      files.push_back(path);
+    } else if (const auto result = search.search_directory(path); !result) {
+      return tl::unexpected{result.error()};
+    }
+  }
+  while (!search.subdirectories.empty()) {
+    for (const fs::path& directory : std::exchange(search.subdirectories, {})) {
+      if (const auto result = search.search_directory(directory); !result) {
+        if (skipped_errors == nullptr) {
+          return tl::unexpected{result.error()};
+        }
+        skipped_errors->push_back(result.error());
+      }
     }
   }
   std::ranges::sort(files);

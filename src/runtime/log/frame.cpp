@@ -23,6 +23,21 @@ std::span<const std::byte> remove_trailing_zeros(std::span<const std::byte> byte
   return bytes;
 }
 
+/// Returns true if the header's checksum is right with a known version in place of its own.
+bool has_damaged_version(std::span<const std::byte> segment) {
+  std::array<std::byte, kSegmentHeaderSize> bytes{};
+  std::copy_n(segment.begin(), std::min(segment.size(), bytes.size()), bytes.begin());
+  for (std::uint16_t version = 1; version <= kFormatVersion; ++version) {
+    const auto header = std::span{bytes}.first(SegmentHeader{.version = version}.get_size());
+    wire::ByteWriter{header.subspan(sizeof(kMagic))}.write_integer<2>(version);
+    if (wire::ByteReader{header.last(4)}.read_integer<std::uint32_t>() ==
+        compute_checksum(header.first(header.size() - 4))) {
+      return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 void append_segment_header(std::vector<std::byte>& output, const SegmentHeader& header) {
@@ -42,7 +57,8 @@ Result<std::optional<SegmentHeader>> parse_segment_header(std::span<const std::b
   wire::ByteReader reader{segment};
   const auto magic = reader.read_integer<std::uint64_t>();
   const auto version = reader.read_integer<std::uint16_t>();
-  if (reader.has_failed() || magic != kMagic) {
+  if (reader.has_failed() || magic != kMagic ||
+      (version > kFormatVersion && has_damaged_version(segment))) {
     return std::nullopt;
   }
   if (version > kFormatVersion) {

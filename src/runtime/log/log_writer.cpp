@@ -8,12 +8,12 @@
 #include <condition_variable>
 #include <deque>
 #include <mutex>
-#include <set>
 #include <thread>
 
 #include "base/error.h"
 #include "runtime/io/background_thread.h"
 #include "runtime/io/event_sources.h"
+#include "runtime/log/commit_backlog.h"
 #include "runtime/log/diagnostics.h"
 #include "runtime/log/segment_recovery.h"
 #include "runtime/log/segment_writer.h"
@@ -26,29 +26,8 @@ using SteadyClock = std::chrono::steady_clock;
 /// For this long after a connection opens, commits do not wait for the minimum interval, because
 /// the peer of the previous connection waits only briefly for its last outcomes.
 constexpr std::chrono::seconds kMoveDuration{1};
-
-void move_records(LogBatch& source, LogBatch& target) {
-  target.batch_id = std::max(target.batch_id, source.batch_id);
-  std::ranges::move(source.opened, std::back_inserter(target.opened));
-  target.ranges.insert(target.ranges.end(), source.ranges.begin(), source.ranges.end());
-  target.closed.insert(target.closed.end(), source.closed.begin(), source.closed.end());
-  std::ranges::move(source.events, std::back_inserter(target.events));
-  clear_records(source);
-}
-
-/// Reduces `backlog` to its net change of the set of open connections, which has a bounded size.
-void discard_records(LogBatch& backlog) {
-  backlog.ranges.clear();
-  backlog.events.clear();
-  std::set<ConnectionId> closed_ids;
-  for (const auto& record : backlog.closed) {
-    closed_ids.insert(record.connection_id);
-  }
-  std::erase_if(backlog.opened,
-                [&](const auto& record) { return closed_ids.erase(record.connection_id) > 0; });
-  std::erase_if(backlog.closed,
-                [&](const auto& record) { return !closed_ids.contains(record.connection_id); });
-}
+/// Records that wait behind a commit of this duration keep their own times.
+constexpr std::chrono::seconds kStallDuration{1};
 
 class ThreadedLogWriter final : public LogWriter {
  public:
@@ -67,19 +46,15 @@ class ThreadedLogWriter final : public LogWriter {
     if (batch.batch_id != 0) {
       pending_batches_.push_back({batch.batch_id, now});
     }
-    move_records(batch, backlog_);
-    has_backlog_ = true;
-    if (count_records(backlog_) > max_backlog_records_) {
-      discard_records(backlog_);
-      complete_batches(backlog_.batch_id,
+    backlog_.add_batch(read_wall_time(), batch,
+                       now - commit_start_time_.value_or(now) > kStallDuration);
+    if (backlog_.get_record_count() > max_backlog_records_) {
+      backlog_.discard_records();
+      complete_batches(kAllBatches,
                        make_error("the disk is too slow: over {} log records were discarded",
                                   max_backlog_records_));
-    } else if (!pending_batches_.empty() &&
-               now - pending_batches_.front().submit_time > commit_timeout_) {
-      complete_batches(backlog_.batch_id,
-                       make_error("the disk is too slow: a log commit took over {} ms",
-                                  commit_timeout_.count()));
     }
+    apply_commit_timeout(now);
     lock.unlock();
     backlog_changed_.notify_one();
   }
@@ -100,9 +75,10 @@ class ThreadedLogWriter final : public LogWriter {
 
   int get_descriptor() const override { return notifier_.get_descriptor(); }
 
-  void fill_statistics(Statistics& statistics) const override {
+  void fill_statistics(Statistics& statistics) override {
     const std::lock_guard lock{mutex_};
     const auto now = SteadyClock::now();
+    apply_commit_timeout(now);
     const auto submit_time = pending_batches_.empty() ? now : pending_batches_.front().submit_time;
     statistics.log_delay = now - std::min(submit_time, commit_start_time_.value_or(now));
     statistics.log_failed_commits = failed_count_;
@@ -115,26 +91,44 @@ class ThreadedLogWriter final : public LogWriter {
     SteadyClock::time_point submit_time;
   };
 
+  static constexpr auto kAllBatches = ~std::uint64_t{0};
+
+  /// Requires `mutex_`.
+  void apply_commit_timeout(SteadyClock::time_point now) {
+    if (!pending_batches_.empty() && now - pending_batches_.front().submit_time > commit_timeout_) {
+      complete_batches(kAllBatches, make_error("the disk is too slow: a log commit took over {} ms",
+                                               commit_timeout_.count()));
+    }
+  }
+
   void run_commits(const std::stop_token& stop_token) {
-    LogBatch batch;
+    Commit commit;
+    LogBatch& batch = commit.batch;
+    int slow_commit_count = 0;
     SteadyClock::time_point move_end_time;
     std::unique_lock lock{mutex_};
-    while (backlog_changed_.wait(lock, stop_token, [this] { return has_backlog_; })) {
-      std::swap(batch, backlog_);
-      has_backlog_ = false;
+    while (backlog_changed_.wait(lock, stop_token, [this] { return !backlog_.empty(); })) {
+      if (slow_commit_count > 1) {
+        backlog_.merge_commits();  // A disk that stays slow would never catch up.
+      }
+      backlog_.take_commit(commit);
       commit_start_time_ = SteadyClock::now();
       move_end_time = batch.opened.empty() ? move_end_time : *commit_start_time_ + kMoveDuration;
       lock.unlock();
-      const Result<void> result = commit_(batch);
+      const Result<void> result = commit_(commit.time, batch);
       clear_records(batch);
       lock.lock();
-      const auto next_commit_time =
-          *commit_start_time_ +
-          (*commit_start_time_ < move_end_time ? Duration{} : get_min_interval_());
+      const bool is_slow =
+          SteadyClock::now() - *commit_start_time_ > CommitBacklog::kTimeResolution / 2;
+      slow_commit_count = is_slow ? slow_commit_count + 1 : 0;
+      const auto next_commit_time = *commit_start_time_ + (*commit_start_time_ < move_end_time ||
+                                                                   backlog_.has_delayed_commits()
+                                                               ? Duration{}
+                                                               : get_min_interval_());
       commit_start_time_.reset();
       complete_batches(batch.batch_id, result);
       backlog_changed_.wait_until(lock, stop_token, next_commit_time,
-                                  [this] { return !backlog_.opened.empty(); });
+                                  [this] { return backlog_.has_opened_record(); });
     }
   }
 
@@ -160,9 +154,8 @@ class ThreadedLogWriter final : public LogWriter {
   std::atomic<bool> has_results_ = false;
   std::condition_variable_any backlog_changed_;
 
-  mutable std::mutex mutex_;  // Guards the members of this group.
-  LogBatch backlog_;
-  bool has_backlog_ = false;
+  std::mutex mutex_;  // Guards the members of this group.
+  CommitBacklog backlog_;
   std::deque<PendingBatch> pending_batches_;
   std::deque<CommitResult> results_;
   std::optional<SteadyClock::time_point> commit_start_time_;
@@ -186,7 +179,7 @@ Result<std::unique_ptr<LogWriter>> open_log_writer(const LogConfig& config) {
   const auto writer = std::make_shared<SegmentWriter>(config);
   return start_log_writer(
       config,
-      [writer](const LogBatch& batch) { return writer->commit_batch(read_wall_time(), batch); },
+      [writer](WallTime time, const LogBatch& batch) { return writer->commit_batch(time, batch); },
       [writer] { return writer->get_min_commit_interval(); });
 }
 

@@ -33,8 +33,9 @@ class LogWriter {
   /// Returns a descriptor that becomes readable when poll_commit has a result, and stays so until
   /// poll_commit returns nothing.
   [[nodiscard]] virtual int get_descriptor() const = 0;
-  /// Sets `log_delay`, `log_failed_commits` and `log_error` of `statistics`.
-  virtual void fill_statistics(Statistics& statistics) const = 0;
+  /// Sets `log_delay`, `log_failed_commits` and `log_error` of `statistics`. Also applies the
+  /// commit timeout, for an endpoint that submits nothing more.
+  virtual void fill_statistics(Statistics& statistics) = 0;
 };
 
 [[nodiscard]] WallTime read_wall_time();
@@ -44,7 +45,7 @@ class LogWriter {
 [[nodiscard]] Result<std::unique_ptr<LogWriter>> open_log_writer(const LogConfig& config);
 
 /// Makes the records of a batch durable, however long that takes.
-using CommitFunction = std::function<Result<void>(const LogBatch&)>;
+using CommitFunction = std::function<Result<void>(WallTime, const LogBatch&)>;
 /// Returns the least time from the start of the latest commit to the start of the next.
 using IntervalFunction = std::function<Duration()>;
 

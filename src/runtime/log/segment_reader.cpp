@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <fstream>
@@ -26,12 +27,33 @@ Result<void> read_at_offset(const std::filesystem::path& path, std::span<std::by
   std::ifstream stream{path, std::ios::binary};
   stream.seekg(static_cast<std::streamoff>(offset));
   if (!stream.read(reinterpret_cast<char*>(bytes.data()), std::ssize(bytes)) && !stream.eof()) {
-    return make_error("cannot read {} bytes", bytes.size());
+    return io::make_system_error("cannot read the segment");
   }
   return {};
 }
 
-/// Sets the header, the start time and the end of `file`, and reduces its size to that of the
+/// Returns the offset of the first intact frame from `offset` on, or the size of `segment`.
+std::size_t find_frame(std::span<const std::byte> segment, std::size_t offset) {
+  while (offset < segment.size() && !parse_frame(segment.subspan(offset))) {
+    ++offset;
+  }
+  return offset;
+}
+
+/// Returns the time of the last intact frame within `tail`.
+std::optional<WallTime> read_last_commit_time(std::span<const std::byte> tail,
+                                              std::uint16_t version) {
+  std::optional<WallTime> time;
+  for (std::size_t offset = 0; (offset = find_frame(tail, offset)) < tail.size();) {
+    const auto bytes = parse_frame(tail.subspan(offset)).value_or(tail);
+    wire::ByteReader payload{bytes};
+    time = read_commit_time(payload, version);
+    offset += kFrameHeaderSize + bytes.size();
+  }
+  return time;
+}
+
+/// Sets the header, the times and the end of `file`, and reduces its size to that of the
 /// content.
 Result<void> read_header_and_tail(SegmentFile& file) {
   std::vector<std::byte> bytes(std::min(file.size, kTailSize));
@@ -51,26 +73,30 @@ Result<void> read_header_and_tail(SegmentFile& file) {
           const SegmentTail tail = parse_segment_tail(*file.header, bytes);
           file.size = tail_offset + tail.content_size;
           file.end = tail.end;
+          file.end_time = read_last_commit_time(bytes, file.header->version);
         }
       });
 }
 
 auto make_error_prefixer(const std::filesystem::path& path) {
-  return [&path](const Error& error) { return Error{path.string() + ": " + error.message}; };
-}
-
-/// Returns the offset of the first intact frame from `offset` on, or the size of `segment`.
-std::size_t find_frame(std::span<const std::byte> segment, std::size_t offset) {
-  while (offset < segment.size() && !parse_frame(segment.subspan(offset))) {
-    ++offset;
-  }
-  return offset;
+  return [&path](const Error& error) {
+    return Error{path.string() + ": " + error.message, error.code};
+  };
 }
 
 /// A power loss during a segment's first write leaves a short file or blocks of zeros.
 bool is_header_torn(std::span<const std::byte> segment) {
   return segment.size() < kSegmentHeaderSize ||
          (segment.front() == std::byte{0} && find_frame(segment, 0) == segment.size());
+}
+
+void add_corrupt_range(SegmentDamage& damage, ByteRange range) {
+  std::vector<ByteRange>& ranges = damage.corrupt_ranges;
+  if (!ranges.empty() && ranges.back().offset + ranges.back().size == range.offset) {
+    ranges.back().size += range.size;
+  } else {
+    ranges.push_back(range);
+  }
 }
 
 }  // namespace
@@ -95,10 +121,13 @@ Result<SegmentDamage> parse_segment(std::span<const std::byte> segment,
         payload ? offset + kFrameHeaderSize + payload->size() : find_frame(segment, offset + 1);
     if (payload && decoder.decode_commit(*payload, commit)) {
       visitor(commit);
+      if (decoder.has_lost_connection()) {
+        add_corrupt_range(damage, {offset, end_offset - offset});
+      }
     } else if (!payload && end_offset == segment.size()) {
       damage.torn_size = content_size - offset;
     } else {
-      damage.corrupt_ranges.push_back({offset, end_offset - offset});
+      add_corrupt_range(damage, {offset, end_offset - offset});
     }
     offset = end_offset;
   }
@@ -111,9 +140,10 @@ Result<SegmentFile> inspect_segment(const std::filesystem::path& path) {
     return tl::unexpected{file.error()};
   }
   const bool has_writer = ::flock(file->get(), LOCK_SH | LOCK_NB) != 0 && errno == EWOULDBLOCK;
-  std::error_code error;
-  const std::size_t size = std::filesystem::file_size(path, error);
-  if (error || size > kMaxFileSize) {
+  struct stat status {};
+  ::fstat(file->get(), &status);
+  const auto size = static_cast<std::size_t>(status.st_size);
+  if (!S_ISREG(status.st_mode) || size > kMaxFileSize) {
     return make_error("{}: a segment is a regular file of at most {} bytes", path.string(),
                       kMaxFileSize);
   }

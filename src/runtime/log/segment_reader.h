@@ -42,6 +42,7 @@ struct SegmentFile {
   bool has_writer = false;              ///< Whether a running endpoint was appending to the file.
   std::optional<SegmentEnd> end;        ///< Nothing without a trailer.
   std::optional<WallTime> start_time;   ///< Of the first commit, whose checksum is not verified.
+  std::optional<WallTime> end_time;     ///< Of the last commit, unless that is large or damaged.
 };
 
 [[nodiscard]] Result<SegmentFile> inspect_segment(const std::filesystem::path& path);

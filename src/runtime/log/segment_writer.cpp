@@ -30,7 +30,7 @@ SegmentWriter::SegmentWriter(LogConfig config)
 
 SegmentWriter::~SegmentWriter() {
   finish_segment();
-  if (!finished_files_.empty()) {
+  if (!unfinished_segments_.empty()) {
     (void)prepare_directory();
   }
 }
@@ -89,25 +89,29 @@ void SegmentWriter::finish_segment() {
   if (!segment_) {
     return;
   }
-  // After a failure, recover_segments adds a trailer at the next start.
-  if (!segment_->file.is_overwritten()) {
-    (void)segment_->file.finish_file(make_segment_trailer(segment_->header, SegmentEnd::finished));
-  }
   if (retention_) {
     retention_->add_written_segment(io::read_host_time(), segment_->file.get_path());
   }
-  if (!segment_->file.has_path()) {
-    finished_files_.push_back(std::move(segment_->file));
+  if (segment_->file.is_overwritten()) {
+    segment_->end = SegmentEnd::restored;
+  }
+  if (!(write_trailer(*segment_) && segment_->file.has_path()) &&
+      unfinished_segments_.size() < kMaxUnfinishedSegmentCount) {
+    unfinished_segments_.push_back(std::move(*segment_));
   }
   segment_.reset();
+}
+
+Result<void> SegmentWriter::write_trailer(Segment& segment) {
+  return segment.file.finish_file(make_segment_trailer(segment.header, segment.end));
 }
 
 Result<void> SegmentWriter::prepare_directory() {
   const auto locked = config_.state_lock ? config_.state_lock->lock_directory() : Result<void>{};
   return locked.map([this] {
-    // A failure leaves the file for the next segment's start.
-    std::erase_if(finished_files_,
-                  [](AppendFile& file) { return file.restore_if_unlinked().has_value(); });
+    unfinished_segments_.remove_if([](Segment& segment) {
+      return write_trailer(segment) && segment.file.restore_if_unlinked();
+    });
   });
 }
 
@@ -184,7 +188,16 @@ Result<void> SegmentWriter::create_segment(const std::filesystem::path& temporar
 }
 
 Result<void> SegmentWriter::write_frame(WallTime time, const LogBatch& batch) {
-  append_frame(unwritten_bytes_, segment_->encoder.encode_commit(time, batch));
+  // The next frame repeats each opening, so that damage to one frame costs only its own records.
+  LogBatch frame_batch = batch;
+  for (ConnectionOpenedRecord& record : std::exchange(segment_->previous_openings, batch.opened)) {
+    if (open_connections_.contains(record.connection_id)) {
+      record.is_repeated = true;
+      frame_batch.opened.insert(frame_batch.opened.end() - std::ssize(batch.opened),
+                                std::move(record));
+    }
+  }
+  append_frame(unwritten_bytes_, segment_->encoder.encode_commit(time, frame_batch));
   auto result = segment_->file.append_durably(unwritten_bytes_);
   unwritten_bytes_.clear();
   return result;

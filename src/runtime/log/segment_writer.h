@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <list>
 #include <map>
 #include <optional>
 #include <vector>
@@ -37,8 +38,14 @@ class SegmentWriter {
     AppendFile file;
     std::chrono::steady_clock::time_point rotation_time;
     CommitEncoder encoder;
+    std::vector<ConnectionOpenedRecord> previous_openings;  ///< Those of the latest frame.
+    SegmentEnd end = SegmentEnd::finished;
   };
 
+  /// Bounds the descriptors. recover_segments gives the others a trailer at the next start.
+  static constexpr std::size_t kMaxUnfinishedSegmentCount = 4;
+
+  [[nodiscard]] static Result<void> write_trailer(Segment& segment);
   [[nodiscard]] Result<void> check_free_space();
   [[nodiscard]] bool needs_rotation() const;
   void finish_segment();
@@ -59,8 +66,8 @@ class SegmentWriter {
   std::optional<Retention> retention_;
   std::map<ConnectionId, ConnectionOpenedRecord> open_connections_;
   std::optional<Segment> segment_;
-  /// Finished segments that stay open until the directory is known to have their content.
-  std::vector<AppendFile> finished_files_;
+  /// They lack their trailer or their name. Each start of a segment and the exit try again.
+  std::list<Segment> unfinished_segments_;
   std::vector<std::byte> unwritten_bytes_;
 };
 

@@ -1,16 +1,32 @@
 #include "runtime/reconcile/coverage.h"
 
 namespace mpdgram::reconcile {
+namespace {
+
+/// Returns false if the reason in one end's log shows that its peer outlived the connection.
+bool may_follow_peer_crash(std::optional<ResetReason> reason) {
+  using enum ResetReason;
+  return !reason || reason == timeout || reason == gateway_failed || reason == peer_restarted ||
+         reason == superseded;
+}
+
+}  // namespace
 
 Coverage::Coverage(const SegmentIndex& log_index, bool is_snapshot) : log_index_(log_index) {
   for (std::size_t index = 0; index < log_index.segments.size(); ++index) {
     add_segment(index, is_snapshot);
   }
+  find_holes();
   for (const auto& [key, connection] : log_index.connections) {
     for (const Role role : kRoles) {
       if (!connection.appearances[role].empty()) {
         add_connection({{role, key.get_key(role)}, key.robot_key, key.epoch},
                        connection.appearances[role]);
+        for (const Appearance& appearance : connection.appearances[role]) {
+          states_[appearance.segment_index].has_open_connection |=
+              !connection.reset_reasons[role] ||
+              &appearance != &connection.appearances[role].back();
+        }
       }
     }
   }
@@ -34,6 +50,20 @@ void Coverage::add_segment(std::size_t index, bool is_snapshot) {
     chains_with_empty_end_.erase(state.chain_start);
   }
   states_.push_back(state);
+}
+
+void Coverage::find_holes() {
+  // The next index and the latest start time of each directory and worker.
+  std::map<std::pair<std::filesystem::path, std::size_t>, std::pair<std::uint64_t, WallTime>>
+      series;
+  for (const auto& [file, name, predecessor] : log_index_.segments) {
+    auto& [next_index, time] = series[{file.path.parent_path(), name.worker_index}];
+    if (name.segment_index > next_index) {
+      holes_.insert({file.path.parent_path(), {time, file.start_time.value_or(WallTime::max())}});
+    }
+    next_index = name.segment_index + 1;
+    time = file.start_time.value_or(time);
+  }
 }
 
 Coverage::Tail Coverage::classify_tail(std::size_t segment_index, bool is_snapshot) const {
@@ -62,6 +92,7 @@ std::vector<SequenceInterval> Coverage::get_covered_sequences(const ConnectionKe
   const std::vector<Appearance>& appearances = connection.appearances[receiver];
   if (appearances.empty()) {
     const bool is_lost =
+        may_follow_peer_crash(connection.reset_reasons[get_peer_role(receiver)]) &&
         is_lost_in_crash({{receiver, key.get_key(receiver)}, key.robot_key, key.epoch});
     return {is_lost ? SequenceInterval{0, log::kSequenceLimit} : SequenceInterval{}};
   }
@@ -85,14 +116,31 @@ std::vector<SequenceInterval> Coverage::get_covered_sequences(const ConnectionKe
   return intervals;
 }
 
+SequenceInterval Coverage::get_unlogged_sends(const ConnectionKey& key, Role sender) const {
+  const std::vector<Appearance>& appearances = log_index_.connections.at(key).appearances[sender];
+  if (appearances.empty() || states_[appearances.back().segment_index].tail != Tail::crashed) {
+    return {};
+  }
+  SequenceNumber logged_end = 0;
+  for (const Appearance& appearance : appearances) {
+    logged_end = std::max(logged_end, appearance.sent_by[sender].sequences.end);
+  }
+  return {logged_end, log::kSequenceLimit};
+}
+
 bool Coverage::is_empty(std::size_t segment_index) const {
   return !log_index_.segments[segment_index].file.header;
 }
 
 bool Coverage::is_opening(const Appearance& appearance) const {
   const InputSegment& segment = log_index_.segments[appearance.segment_index];
-  return !appearance.is_repeated ||
-         states_[appearance.segment_index].chain_start != appearance.segment_index ||
+  // Version 1 does not mark openings. Otherwise, a finished predecessor without the connection is
+  // of another history.
+  const bool follows_start =
+      states_[appearance.segment_index].chain_start != appearance.segment_index &&
+      (segment.file.header->version < log::kTrailerVersion ||
+       states_[*segment.predecessor].tail == Tail::crashed);
+  return !appearance.is_repeated || follows_start ||
          (segment.name.segment_index == 0 && appearance.delivered.empty());
 }
 
@@ -114,10 +162,26 @@ bool Coverage::is_lost_in_crash(const EpochKey& key) const {
     return (next == first && logs_with_empty_start_.contains(endpoint)) ||
            (next == end && logs_with_empty_end_.contains(endpoint));
   }
-  const SegmentState& before = states_[std::prev(next)->second->back().segment_index];
-  const SegmentState& after = states_[next->second->front().segment_index];
-  return before.chain_start == after.chain_start &&
-         before.earlier_crash_count < after.earlier_crash_count;
+  const std::size_t before = std::prev(next)->second->back().segment_index;
+  const std::size_t after = next->second->front().segment_index;
+  return states_[before].chain_start == states_[after].chain_start &&
+         states_[before].earlier_crash_count < states_[after].earlier_crash_count &&
+         !may_lack_run(before, after);
+}
+
+bool Coverage::may_lack_run(std::size_t earlier_index, std::size_t later_index) const {
+  const std::vector<InputSegment>& segments = log_index_.segments;
+  for (auto index = segments[later_index].predecessor; index >= earlier_index;
+       index = segments[*index].predecessor) {
+    if (states_[*index].tail == Tail::finished && !states_[*index].has_open_connection) {
+      return true;
+    }
+  }
+  const auto [first, end] = holes_.equal_range(segments[later_index].file.path.parent_path());
+  return std::any_of(first, end, [&](const auto& hole) {
+    return hole.second.first <= segments[later_index].file.start_time &&
+           hole.second.second >= segments[earlier_index].file.start_time;
+  });
 }
 
 }  // namespace mpdgram::reconcile

@@ -1,7 +1,7 @@
 #pragma once
 
 // An acknowledged datagram without a delivery record is a contradiction only if the inputs include
-// the part of the receiver's log that must hold the record. This file decides that, without clocks.
+// the part of the receiver's log that must hold the record. This file decides that.
 
 #include <map>
 #include <set>
@@ -21,6 +21,8 @@ class Coverage {
   /// on the connection `key`, unless its disk has lost synced writes.
   [[nodiscard]] std::vector<SequenceInterval> get_covered_sequences(const ConnectionKey& key,
                                                                     Role receiver) const;
+  /// Returns the sequence numbers that `sender` may have sent between its last commit and a crash.
+  [[nodiscard]] SequenceInterval get_unlogged_sends(const ConnectionKey& key, Role sender) const;
 
  private:
   enum class Tail : std::uint8_t {
@@ -33,6 +35,7 @@ class Coverage {
     /// The earliest segment from which the inputs are uninterrupted up to this one.
     std::size_t chain_start = 0;
     std::size_t earlier_crash_count = 0;  ///< Since `chain_start`.
+    bool has_open_connection = false;  ///< At its end. A finished segment then ended by rotation.
   };
   /// A role, and the key of the endpoint in that role.
   using EndpointKey = std::pair<Role, PublicKey>;
@@ -41,17 +44,24 @@ class Coverage {
 
   [[nodiscard]] Tail classify_tail(std::size_t segment_index, bool is_snapshot) const;
   void add_segment(std::size_t index, bool is_snapshot);
+  void find_holes();
   void add_connection(const EpochKey& key, const std::vector<Appearance>& appearances);
   [[nodiscard]] bool is_empty(std::size_t segment_index) const;
   [[nodiscard]] bool is_opening(const Appearance& appearance) const;
   [[nodiscard]] bool is_successor(std::size_t earlier_index, std::size_t later_index) const;
   /// For a connection that the receiver's segments do not mention at all.
   [[nodiscard]] bool is_lost_in_crash(const EpochKey& key) const;
+  /// Returns true if a run of the writer between two segments of one chain may be missing from the
+  /// inputs: a backup may have been restored after an orderly exit, or another worker's series has
+  /// a hole.
+  [[nodiscard]] bool may_lack_run(std::size_t earlier_index, std::size_t later_index) const;
 
   const SegmentIndex& log_index_;
   std::vector<SegmentState> states_;             ///< Parallel to SegmentIndex::segments.
   std::set<std::size_t> chains_with_empty_end_;  ///< Their `chain_start`.
   std::map<EpochKey, const std::vector<Appearance>*> appearances_;
+  /// By directory, the start times of the segments before and after each hole in a worker's series.
+  std::multimap<std::filesystem::path, std::pair<WallTime, WallTime>> holes_;
   std::set<EndpointKey> logs_with_empty_start_;
   std::set<EndpointKey> logs_with_empty_end_;
 };

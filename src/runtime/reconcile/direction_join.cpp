@@ -55,11 +55,12 @@ struct Evidence {
   StatementCursor delivered;
   StatementCursor gap;
   StatementCursor covered;
+  StatementCursor unlogged;
 
   SequenceNumber advance_to(SequenceNumber position) {
     return std::min({sent.advance_to(position), acknowledged.advance_to(position),
                      delivered.advance_to(position), gap.advance_to(position),
-                     covered.advance_to(position)});
+                     covered.advance_to(position), unlogged.advance_to(position)});
   }
 
   /// Returns nothing if no log shows that the datagram was transmitted.
@@ -70,8 +71,12 @@ struct Evidence {
     if (delivered.is_stated() && gap.is_stated()) {
       return Resolution::delivered_and_in_gap;
     }
+    if (delivered.is_stated() && acknowledged.is_stated()) {
+      return Resolution::confirmed;
+    }
     if (delivered.is_stated()) {
-      return acknowledged.is_stated() ? Resolution::confirmed : Resolution::delivered;
+      return sent.is_stated() || unlogged.is_stated() ? Resolution::delivered
+                                                      : Resolution::received;
     }
     if (acknowledged.is_stated() && gap.is_stated()) {
       return Resolution::acknowledged_but_in_gap;
@@ -95,8 +100,9 @@ bool is_continuation(const ResolvedRange& range, const ResolvedRange& next) {
 
 }  // namespace
 
-DirectionJoin::DirectionJoin(SequenceInterval window, std::span<const SequenceInterval> covered)
-    : window_(window) {
+DirectionJoin::DirectionJoin(SequenceInterval window, std::span<const SequenceInterval> covered,
+                             SequenceInterval unlogged_sends)
+    : window_(window), unlogged_sends_(unlogged_sends) {
   for (const SequenceInterval& sequences : covered) {
     if (!sequences.empty()) {
       covered_.push_back({sequences});
@@ -132,7 +138,8 @@ void DirectionJoin::resolve_ranges(const RangeVisitor& visitor) const {
                     .acknowledged = make_cursor(RangeKind::acknowledged),
                     .delivered = make_cursor(RangeKind::delivered),
                     .gap = make_cursor(RangeKind::gap),
-                    .covered = StatementCursor{covered_}};
+                    .covered = StatementCursor{covered_},
+                    .unlogged = StatementCursor{{Statement{unlogged_sends_}}}};
   std::vector<ResolvedRange> ranges;
   for (SequenceNumber first = 0, end = 0; first < log::kSequenceLimit; first = end) {
     end = evidence.advance_to(first);

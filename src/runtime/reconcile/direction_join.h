@@ -23,9 +23,12 @@ class DirectionJoin {
     LogTime log_time;  ///< Of a `sent` record.
   };
 
-  /// Whatever the receiver logged about `covered` is known to be among the inputs.
-  DirectionJoin(SequenceInterval window, std::span<const SequenceInterval> covered);
+  /// Whatever the receiver logged about `covered` is known to be among the inputs. The sender
+  /// crashed before it could log `unlogged_sends`.
+  DirectionJoin(SequenceInterval window, std::span<const SequenceInterval> covered,
+                SequenceInterval unlogged_sends);
 
+  void discard_coverage() { covered_.clear(); }
   /// Ignores the part of `record` outside the window.
   void add_record(LogTime time, const RangeRecord& record);
   /// Calls `visitor` in order of sequence number, once for every datagram known to be transmitted.
@@ -34,6 +37,7 @@ class DirectionJoin {
  private:
   SequenceInterval window_;
   std::vector<Statement> covered_;
+  SequenceInterval unlogged_sends_;
   std::array<std::vector<Statement>, kSequencedKindCount> statements_by_kind_;
 };
 

@@ -80,7 +80,7 @@ enum class Resolution : std::uint8_t {
   // The sender was told `delivered`.
   confirmed,   ///< The receiver logged the delivery.
   unverified,  ///< That part of the receiver's log is not among the inputs.
-  // The sender's log is not among the inputs.
+  // That part of the sender's log is not among the inputs.
   received,  ///< The receiver logged the delivery.
   // Contradictions.
   acknowledged_but_missing,

@@ -10,6 +10,8 @@
 namespace mpdgram::reconcile {
 namespace {
 
+constexpr auto kAmbiguousIndex = ~std::size_t{0};
+
 log::SegmentName get_segment_name(const log::SegmentFile& file) {
   return file.header ? log::SegmentName{file.header->worker_index, file.header->segment_index}
                      : log::parse_segment_name(file.path).value_or(log::SegmentName{});
@@ -33,7 +35,11 @@ std::vector<InputSegment> merge_copies(std::vector<InputSegment> copies) {
       segments.push_back(copy);
     }
     const std::filesystem::path directory = copy.file.path.parent_path();
-    indexes_by_location.try_emplace({copy.name, directory}, index);
+    // After a restore, an archive has two segments with one index, and either may be the
+    // predecessor.
+    std::size_t& location =
+        indexes_by_location.try_emplace({copy.name, directory}, index).first->second;
+    location = location == index ? index : kAmbiguousIndex;
     const auto predecessor = indexes_by_location.find(
         {{copy.name.worker_index, copy.name.segment_index - 1}, directory});
     if (predecessor != indexes_by_location.end() && predecessor->second < index) {
@@ -45,19 +51,22 @@ std::vector<InputSegment> merge_copies(std::vector<InputSegment> copies) {
 
 }  // namespace
 
-Result<std::vector<InputSegment>> find_input_segments(
-    std::span<const std::filesystem::path> paths) {
-  const auto segment_paths = log::find_files(paths, log::kSegmentExtension);
+Result<std::vector<InputSegment>> find_input_segments(std::span<const std::filesystem::path> paths,
+                                                      SkippedInput& skipped) {
+  const auto segment_paths = log::find_files(paths, log::kSegmentExtension, &skipped.errors);
   if (!segment_paths) {
     return tl::unexpected{segment_paths.error()};
   }
   std::vector<InputSegment> copies;
   for (const auto& path : *segment_paths) {
-    const auto file = log::inspect_segment(path);
-    if (!file) {
-      return tl::unexpected{file.error()};
+    if (const auto file = log::inspect_segment(path)) {
+      copies.push_back({*file, get_segment_name(*file)});
+    } else {
+      skipped.add_segment_error(file.error());
     }
-    copies.push_back({*file, get_segment_name(*file)});
+  }
+  if (copies.empty() && !skipped.errors.empty()) {
+    return tl::unexpected{skipped.errors.back()};
   }
   if (copies.empty()) {
     return make_error("found no log segments (*{}) in the given paths", log::kSegmentExtension);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <filesystem>
 #include <optional>
 #include <span>
@@ -10,6 +11,20 @@
 
 namespace mpdgram::reconcile {
 
+/// What the inputs lack. The results are those of inputs without it.
+struct SkippedInput {
+  std::vector<Error> errors;
+  /// Whether a segment exists and cannot be read. Retention may delete one at any time.
+  bool has_unreadable_segment = false;
+
+  void add_segment_error(const Error& error) {
+    if (std::ranges::count(errors, error.message, &Error::message) == 0) {
+      errors.push_back(error);
+    }
+    has_unreadable_segment |= error.code != ErrorCode::not_found;
+  }
+};
+
 struct InputSegment {
   log::SegmentFile file;
   log::SegmentName name;  ///< From the header, or else from the file name.
@@ -18,8 +33,8 @@ struct InputSegment {
 };
 
 /// Returns the segments that are, or are below, `paths`, sorted by name. Of several copies of one
-/// segment, it returns the longest. Fails if there is no segment at all.
+/// segment, it returns the longest. Fails if no segment at all is readable.
 [[nodiscard]] Result<std::vector<InputSegment>> find_input_segments(
-    std::span<const std::filesystem::path> paths);
+    std::span<const std::filesystem::path> paths, SkippedInput& skipped);
 
 }  // namespace mpdgram::reconcile

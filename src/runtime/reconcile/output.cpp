@@ -102,6 +102,10 @@ class JsonWriter final : public FindingWriter {
       corruption.push_back(
           {{"file", path.string()}, {"offset", bytes.offset}, {"size", bytes.size}});
     }
+    Json& skipped = summary["skipped"] = Json::array();
+    for (const Error& error : input.skipped.errors) {
+      skipped.push_back(error.message);
+    }
     stream_ << "\n],\"summary\":" << format_json(summary) << "}\n";
   }
 
@@ -152,6 +156,9 @@ std::string format_summary(const InputSummary& input, const ResolutionCounts& co
   for (const auto& [path, bytes] : input.corrupt_ranges) {
     text +=
         fmt::format("{}: {} corrupt bytes at offset {}\n", path.string(), bytes.size, bytes.offset);
+  }
+  for (const Error& error : input.skipped.errors) {
+    text += fmt::format("skipped: {}\n", error.message);
   }
   return text;
 }

@@ -19,7 +19,8 @@ class Pass {
     for (const Window& window : windows) {
       const Role receiver = get_peer_role(window.sender);
       DirectionJoin& join = joins_[*window.key][window.sender].emplace_back(
-          window.sequences, coverage.get_covered_sequences(*window.key, receiver));
+          window.sequences, coverage.get_covered_sequences(*window.key, receiver),
+          coverage.get_unlogged_sends(*window.key, window.sender));
       if (const auto first = log_index.connections.at(*window.key).first_undelivered[receiver]) {
         join.add_record({}, {.kind = RangeKind::gap,
                              .first_sequence = *first,
@@ -28,17 +29,17 @@ class Pass {
     }
   }
 
-  Result<void> read_segments(const std::set<std::size_t>& segment_indexes) {
+  void read_segments(const std::set<std::size_t>& segment_indexes, SkippedInput& skipped) {
     for (const std::size_t segment_index : segment_indexes) {
       const log::SegmentFile& file = log_index_.segments[segment_index].file;
       joins_by_id_.clear();
       const auto damage = log::read_segment(
           file, [&](const log::Commit& commit) { add_commit(file.header->role, commit); });
       if (!damage) {
-        return tl::unexpected{damage.error()};
+        skipped.add_segment_error(damage.error());
+        discard_coverage(segment_index, file.header->role);
       }
     }
-    return {};
   }
 
   void resolve_windows(ResolutionCounts& counts, const FindingVisitor& visitor) const {
@@ -49,12 +50,7 @@ class Pass {
           finding.names[role] = to_string(key.get_key(role));
         }
       }
-      const auto report_range = [&](ResolvedRange range) {
-        const Role sender = finding.sender;
-        if (range.resolution == Resolution::delivered &&
-            !log_index_.writer_keys[sender].contains(finding.connection.get_key(sender))) {
-          range.resolution = Resolution::received;
-        }
+      const auto report_range = [&](const ResolvedRange& range) {
         counts[static_cast<std::size_t>(range.resolution)] += range.count;
         finding.range = range;
         if (range.resolution != Resolution::confirmed) {
@@ -72,6 +68,15 @@ class Pass {
 
  private:
   using JoinsBySender = PerRole<std::vector<DirectionJoin>>;
+
+  void discard_coverage(std::size_t segment_index, Role writer) {
+    for (auto& [key, joins] : joins_) {
+      if (std::ranges::count(log_index_.connections.at(key).appearances[writer], segment_index,
+                             &Appearance::segment_index) > 0) {
+        std::ranges::for_each(joins[get_peer_role(writer)], &DirectionJoin::discard_coverage);
+      }
+    }
+  }
 
   void add_commit(Role writer, const log::Commit& commit) {
     for (const auto& record : commit.batch.opened) {
@@ -101,16 +106,13 @@ std::uint64_t count_contradictions(const ResolutionCounts& counts) {
                          counts.end(), std::uint64_t{0});
 }
 
-Result<ResolutionCounts> reconcile_logs(const SegmentIndex& log_index,
-                                        const ReconcileOptions& options,
-                                        const FindingVisitor& visitor) {
+ResolutionCounts reconcile_logs(SegmentIndex& log_index, const ReconcileOptions& options,
+                                const FindingVisitor& visitor) {
   ResolutionCounts counts{};
   const Coverage coverage{log_index, options.is_snapshot};
   for (const PassPlan& plan : plan_passes(log_index, options.max_interval_count)) {
     Pass pass{log_index, coverage, plan.windows};
-    if (const auto result = pass.read_segments(plan.segment_indexes); !result) {
-      return tl::unexpected{result.error()};
-    }
+    pass.read_segments(plan.segment_indexes, log_index.input.skipped);
     pass.resolve_windows(counts, visitor);
   }
   return counts;

@@ -22,9 +22,10 @@ using ResolutionCounts = std::array<std::uint64_t, kResolutionCount>;
 using FindingVisitor = std::function<void(const Finding&)>;
 
 /// Joins the logs of `log_index`. Calls `visitor` for every range that is not `confirmed`, within
-/// each pass in order of connection, sender and sequence number.
-[[nodiscard]] Result<ResolutionCounts> reconcile_logs(const SegmentIndex& log_index,
-                                                      const ReconcileOptions& options,
-                                                      const FindingVisitor& visitor);
+/// each pass in order of connection, sender and sequence number. Adds each segment that it cannot
+/// read to `log_index.input.skipped`.
+[[nodiscard]] ResolutionCounts reconcile_logs(SegmentIndex& log_index,
+                                              const ReconcileOptions& options,
+                                              const FindingVisitor& visitor);
 
 }  // namespace mpdgram::reconcile

@@ -60,6 +60,7 @@ class SegmentIndexer {
       if (const auto entry = cursors_.find(record.connection_id); entry != cursors_.end()) {
         entry->second.connection->first_undelivered[file_.header->role] =
             std::min<SequenceNumber>(record.first_undelivered_sequence, log::kSequenceLimit);
+        entry->second.connection->reset_reasons[file_.header->role] = record.reason;
       }
     }
   }
@@ -69,7 +70,10 @@ class SegmentIndexer {
     const ConnectionKey key = make_connection_key(record);
     ConnectionIndex& connection = log_index_.connections[key];
     connection.names[get_peer_role(role)] = record.peer_name;
-    connection.appearances[role].push_back({segment_index_, record.is_repeated});
+    std::vector<Appearance>& appearances = connection.appearances[role];
+    if (appearances.empty() || appearances.back().segment_index != segment_index_) {
+      appearances.push_back({segment_index_, record.is_repeated});
+    }
     cursors_[record.connection_id].connection = &connection;
     log_index_.writer_keys[role].insert(key.get_key(role));
   }
@@ -104,16 +108,21 @@ class SegmentIndexer {
 }  // namespace
 
 Result<SegmentIndex> index_logs(std::span<const std::filesystem::path> paths) {
-  return find_input_segments(paths).and_then(index_segments);
+  SkippedInput skipped;
+  return find_input_segments(paths, skipped).map([&](std::vector<InputSegment> segments) {
+    return index_segments(std::move(segments), std::move(skipped));
+  });
 }
 
-Result<SegmentIndex> index_segments(std::vector<InputSegment> segments) {
-  SegmentIndex log_index{.segments = std::move(segments)};
+SegmentIndex index_segments(std::vector<InputSegment> segments, SkippedInput skipped) {
+  SegmentIndex log_index{.segments = std::move(segments), .input = {.skipped = std::move(skipped)}};
   for (std::size_t index = 0; index < log_index.segments.size(); ++index) {
-    const log::SegmentFile& file = log_index.segments[index].file;
+    log::SegmentFile& file = log_index.segments[index].file;
     const auto damage = SegmentIndexer{log_index, index}.read_segment();
     if (!damage) {
-      return tl::unexpected{damage.error()};
+      log_index.input.skipped.add_segment_error(damage.error());
+      file.end = log::SegmentEnd::restored;  // It lacks the original's commits.
+      continue;
     }
     log_index.input.byte_count += file.size;
     log_index.input.torn_tail_count += damage->torn_size > 0 ? 1 : 0;

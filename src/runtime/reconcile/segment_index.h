@@ -33,6 +33,7 @@ struct ConnectionIndex {
   PerRole<std::vector<Appearance>> appearances;  ///< In each end's log, oldest first.
   /// From each end's ConnectionClosedRecord.
   PerRole<std::optional<SequenceNumber>> first_undelivered;
+  PerRole<std::optional<ResetReason>> reset_reasons;
 };
 
 struct CorruptRange {
@@ -47,6 +48,11 @@ struct InputSummary {
   std::uint64_t refused_count = 0;
   std::size_t torn_tail_count = 0;
   std::vector<CorruptRange> corrupt_ranges;
+  SkippedInput skipped;
+
+  [[nodiscard]] bool has_damage() const {
+    return !corrupt_ranges.empty() || skipped.has_unreadable_segment;
+  }
 };
 
 struct SegmentIndex {
@@ -56,7 +62,7 @@ struct SegmentIndex {
   InputSummary input;
 };
 
-[[nodiscard]] Result<SegmentIndex> index_segments(std::vector<InputSegment> segments);
+[[nodiscard]] SegmentIndex index_segments(std::vector<InputSegment> segments, SkippedInput skipped);
 /// Reads the segments that find_input_segments returns for `paths`.
 [[nodiscard]] Result<SegmentIndex> index_logs(std::span<const std::filesystem::path> paths);
 

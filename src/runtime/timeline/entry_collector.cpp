@@ -17,10 +17,20 @@ bool is_counted_kind(std::string_view kind) {
 
 }  // namespace
 
-Result<void> EntryCollector::read_segment(const log::SegmentFile& file) {
+Result<void> EntryCollector::read_segment(const reconcile::InputSegment& segment) {
+  const log::SegmentFile& file = segment.file;
   role_ = file.header->role;
-  const auto writer = names_.writers.find(file.path.parent_path());
-  writer_name_ = writer == names_.writers.end() ? "" : writer->second;
+  const std::filesystem::path directory = get_state_directory(file);
+  const auto writer = names_.writer_keys[role_].find(directory);
+  if (writer == names_.writer_keys[role_].end()) {
+    writer_name_ = directory.filename();
+  } else if (role_ == log::Role::robot) {
+    writer_name_ = names_.get_robot_name(writer->second, latest_epochs_[writer->second]);
+  } else {
+    writer_name_ = names_.gateways.at(writer->second);
+  }
+  has_unmarked_openings_ =
+      file.header->version == 1 && (segment.predecessor || segment.name.segment_index == 0);
   connections_.clear();
   open_connection_id_ = {};
   std::optional<WallTime> last_time;
@@ -103,26 +113,37 @@ void EntryCollector::add_commit(const log::Commit& commit) {
 }
 
 void EntryCollector::add_opened(WallTime time, const ConnectionOpenedRecord& record) {
-  if (!robot_keys_.contains(record.robot_key)) {
+  const std::string name = names_.get_robot_name(record.robot_key, record.epoch);
+  if (role_ == log::Role::robot) {
+    latest_epochs_[record.robot_key] = record.epoch;
+    writer_name_ = name;
+  }
+  if (!robot_keys_.contains(record.robot_key) || is_other_name(name)) {
     return;
   }
   connections_[record.connection_id] = record;
   open_connection_id_ = record.connection_id;
-  if (!record.is_repeated) {
+  const bool is_first = listed_connections_.emplace(role_, record.connection_id).second;
+  if (!record.is_repeated || (is_first && has_unmarked_openings_)) {
     add_entry(record.connection_id, {.time = time, .kind = "connected"});
   }
+}
+
+bool EntryCollector::is_other_name(const std::string& name) const {
+  return !query_.robot.empty() && name != query_.robot && !parse_public_key(query_.robot);
 }
 
 void EntryCollector::add_entry(ConnectionId connection_id, Entry entry) {
   const auto connection = connections_.find(connection_id);
   if (entry.time < query_.since || entry.time > query_.until ||
-      (connection == connections_.end() && role_ == log::Role::gateway && !query_.has_all_robots)) {
+      (connection == connections_.end() &&
+       (role_ == log::Role::gateway ? !query_.has_all_robots : is_other_name(writer_name_)))) {
     return;
   }
   entry.end_time = entry.time;
   entry.source = role_;
   if (connection != connections_.end()) {
-    entry.robot = names_.robots.at(connection->second.robot_key);
+    entry.robot = names_.get_robot_name(connection->second.robot_key, connection->second.epoch);
     entry.gateway = names_.gateways.at(connection->second.gateway_key);
     entry.epoch = connection->second.epoch;
   } else {

@@ -17,7 +17,7 @@ class EntryCollector {
       : names_(names), robot_keys_(robot_keys), query_(query) {}
 
   /// The segments of one writer must be read in order.
-  [[nodiscard]] Result<void> read_segment(const log::SegmentFile& file);
+  [[nodiscard]] Result<void> read_segment(const reconcile::InputSegment& segment);
   /// Returns the entries in order of time.
   [[nodiscard]] std::vector<Entry> take_entries();
 
@@ -31,6 +31,8 @@ class EntryCollector {
   void add_gateway_crash(Interval segment);
   void add_commit(const log::Commit& commit);
   void add_opened(WallTime time, const ConnectionOpenedRecord& record);
+  /// Returns true if the query selects by a name, and `name` is another.
+  [[nodiscard]] bool is_other_name(const std::string& name) const;
   /// Completes `entry`, and adds it if it is about a selected robot and within the time range.
   void add_entry(ConnectionId connection_id, Entry entry);
 
@@ -43,10 +45,14 @@ class EntryCollector {
   std::map<std::tuple<log::Role, std::string, ConnectionId, std::string_view, std::string>,
            std::size_t>
       runs_;
+  std::map<PublicKey, Epoch> latest_epochs_;  ///< In each robot's own log.
+  std::set<std::pair<log::Role, ConnectionId>> listed_connections_;
 
   // Of the current segment.
   log::Role role_ = log::Role::robot;
   ConnectionId open_connection_id_{};
+  /// Version 1 does not tell new connections from repeated ones, but the previous segment does.
+  bool has_unmarked_openings_ = false;
   std::string writer_name_;
   std::map<ConnectionId, ConnectionOpenedRecord> connections_;  ///< Of the selected robots.
 };

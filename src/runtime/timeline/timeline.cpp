@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "base/quote.h"
+#include "runtime/log/log_config.h"
 #include "runtime/timeline/entry_collector.h"
 
 namespace mpdgram::timeline {
@@ -15,26 +16,63 @@ using reconcile::SegmentIndex;
 
 /// An event may precede its commit by this much on a slow disk.
 constexpr std::chrono::minutes kMaxCommitDelay{1};
+constexpr Epoch kLatestEpoch{~std::uint64_t{0}};
 
-/// Drops the segments that lie outside the range, evaluated by their start and their successor's.
+/// The clock may step within a segment, but each commit is within a segment's duration after the
+/// first one or before the last one.
+bool may_overlap_range(const log::SegmentFile& file, const Query& query) {
+  if (!file.start_time || !file.end_time) {
+    return true;
+  }
+  const auto max_duration = log::LogConfig{}.max_segment_age;
+  const auto overlaps = [&](WallTime start_time) {
+    return start_time - kMaxCommitDelay <= query.until && start_time + max_duration >= query.since;
+  };
+  return overlaps(*file.start_time) || overlaps(*file.end_time - max_duration) ||
+         (*file.start_time <= query.until && *file.end_time >= query.since);
+}
+
 std::vector<InputSegment> select_segments(const std::vector<InputSegment>& segments,
                                           const Query& query) {
-  std::vector<WallTime> end_times(segments.size(), WallTime::max());
-  for (const InputSegment& segment : segments) {
-    if (segment.predecessor && segment.file.start_time) {
-      end_times[*segment.predecessor] = *segment.file.start_time;
-    }
-  }
   std::vector<InputSegment> selected;
-  for (std::size_t index = 0; index < segments.size(); ++index) {
-    const WallTime start_time = segments[index].file.start_time.value_or(WallTime{});
-    const bool has_clock_step = end_times[index] < start_time;
-    if (has_clock_step ||
-        (start_time - kMaxCommitDelay <= query.until && end_times[index] >= query.since)) {
-      selected.push_back({segments[index].file, segments[index].name});
+  std::vector<std::optional<std::size_t>> selected_indexes;
+  for (const auto& [file, name, predecessor] : segments) {
+    selected_indexes.emplace_back();
+    if (may_overlap_range(file, query)) {
+      selected_indexes.back() = selected.size();
+      selected.push_back({file, name, predecessor ? selected_indexes[*predecessor] : std::nullopt});
     }
   }
   return selected;
+}
+
+bool is_selected(const reconcile::ConnectionKey& key, const reconcile::ConnectionIndex& connection,
+                 const std::string& robot) {
+  return robot == connection.names.robot || robot == to_string(key.robot_key);
+}
+
+bool has_role(const InputSegment& segment, log::Role role) {
+  return segment.file.header && segment.file.header->role == role;
+}
+
+/// Returns true if a robot of `log_index` or of `query` lacks a key or a name that another of
+/// `all_segments` may have. That is so for a robot without a connection in the time range.
+bool lacks_names(const SegmentIndex& log_index, const NameTable& names,
+                 const std::vector<InputSegment>& all_segments, const Query& query) {
+  if (!query.robot.empty() && std::ranges::none_of(log_index.connections, [&](const auto& entry) {
+        return is_selected(entry.first, entry.second, query.robot);
+      })) {
+    return true;
+  }
+  const bool has_gateway_log = std::ranges::any_of(all_segments, [](const InputSegment& segment) {
+    return has_role(segment, log::Role::gateway);
+  });
+  return std::ranges::any_of(log_index.segments, [&](const InputSegment& segment) {
+    const auto writer = names.writer_keys.robot.find(get_state_directory(segment.file));
+    return has_role(segment, log::Role::robot) &&
+           (writer == names.writer_keys.robot.end() ||
+            (has_gateway_log && !names.robots.contains(writer->second)));
+  });
 }
 
 /// Returns the keys of the robots that `query` selects. A robot that had no connection has none.
@@ -44,9 +82,9 @@ Result<std::set<PublicKey>> select_robots(const SegmentIndex& log_index, const N
   const std::set<PublicKey>& keys_with_log = log_index.writer_keys.robot;
   std::set<PublicKey> keys;
   for (const auto& [key, connection] : log_index.connections) {
-    const bool is_match =
-        robot.empty() ? keys_with_log.empty() || keys_with_log.contains(key.robot_key)
-                      : robot == connection.names.robot || robot == to_string(key.robot_key);
+    const bool is_match = robot.empty()
+                              ? keys_with_log.empty() || keys_with_log.contains(key.robot_key)
+                              : is_selected(key, connection, robot);
     if (is_match || query.has_all_robots) {
       keys.insert(key.robot_key);
     }
@@ -54,11 +92,11 @@ Result<std::set<PublicKey>> select_robots(const SegmentIndex& log_index, const N
   if (robot.empty() && !query.has_all_robots && keys.size() > 1) {
     return make_error(
         "the logs mention {} robots, such as {}; choose one with --robot, or use --all-robots",
-        keys.size(), quote_text(names.robots.at(*keys.begin())));
+        keys.size(), quote_text(names.get_robot_name(*keys.begin(), kLatestEpoch)));
   }
   if (!robot.empty() && keys.empty()) {
     return make_error(
-        "the logs have no connection of the robot {} in this time range; only a gateway's log "
+        "the logs have no connection of the robot {}; only a gateway's log "
         "has names, and a robot's own log needs no --robot",
         quote_text(robot));
   }
@@ -67,8 +105,9 @@ Result<std::set<PublicKey>> select_robots(const SegmentIndex& log_index, const N
 
 /// Returns the segments with connections of `robot_keys`, and the robot's segments without any.
 std::set<std::size_t> find_robot_segments(const SegmentIndex& log_index,
-                                          const std::set<PublicKey>& robot_keys,
-                                          bool has_every_robot_log) {
+                                          const std::set<PublicKey>& robot_keys, const Query& query,
+                                          const NameTable& names,
+                                          reconcile::SkippedInput& skipped) {
   std::set<std::size_t> indexes;
   std::set<std::size_t> other_indexes;
   std::set<std::filesystem::path> directories;
@@ -81,13 +120,20 @@ std::set<std::size_t> find_robot_segments(const SegmentIndex& log_index,
     }
   }
   for (const std::size_t index : indexes) {
-    directories.insert(log_index.segments[index].file.path.parent_path());
+    directories.insert(get_state_directory(log_index.segments[index].file));
   }
   for (std::size_t index = 0; index < log_index.segments.size(); ++index) {
-    const log::SegmentFile& file = log_index.segments[index].file;
-    if (file.header && file.header->role == log::Role::robot && !other_indexes.contains(index) &&
-        (has_every_robot_log || directories.contains(file.path.parent_path()))) {
+    if (!has_role(log_index.segments[index], log::Role::robot) || other_indexes.contains(index)) {
+      continue;
+    }
+    const auto directory = get_state_directory(log_index.segments[index].file);
+    if (query.has_all_robots || robot_keys.empty() || directories.contains(directory)) {
       indexes.insert(index);
+    } else if (query.robot.empty() && !names.writer_keys.robot.contains(directory)) {
+      skipped.add_segment_error(
+          {fmt::format("{} has no connection, so its robot is unknown; use --all-robots",
+                       directory.string()),
+           ErrorCode::not_found});
     }
   }
   return indexes;
@@ -96,28 +142,37 @@ std::set<std::size_t> find_robot_segments(const SegmentIndex& log_index,
 }  // namespace
 
 Result<Timeline> read_timeline(std::span<const std::filesystem::path> paths, const Query& query) {
-  const auto log_index = reconcile::find_input_segments(paths).and_then([&](const auto& segments) {
-    return reconcile::index_segments(select_segments(segments, query));
-  });
-  if (!log_index) {
-    return tl::unexpected{log_index.error()};
+  reconcile::SkippedInput skipped;
+  const auto segments = reconcile::find_input_segments(paths, skipped);
+  if (!segments) {
+    return tl::unexpected{segments.error()};
   }
-  const NameTable names = build_name_table(*log_index);
-  const auto robot_keys = select_robots(*log_index, names, query);
+  SegmentIndex log_index = reconcile::index_segments(select_segments(*segments, query), skipped);
+  NameTable names = build_name_table(log_index);
+  if (log_index.segments.size() < segments->size() &&
+      lacks_names(log_index, names, *segments, query)) {
+    log_index = reconcile::index_segments(*segments, skipped);
+    names = build_name_table(log_index);
+  }
+  const auto robot_keys = select_robots(log_index, names, query);
   if (!robot_keys) {
     return tl::unexpected{robot_keys.error()};
   }
+  Timeline timeline{.has_all_robots = query.has_all_robots, .input = log_index.input};
   EntryCollector collector{names, *robot_keys, query};
   for (const std::size_t index :
-       find_robot_segments(*log_index, *robot_keys, query.robot.empty())) {
-    if (const auto result = collector.read_segment(log_index->segments[index].file); !result) {
-      return tl::unexpected{result.error()};
+       find_robot_segments(log_index, *robot_keys, query, names, timeline.input.skipped)) {
+    if (const auto result = collector.read_segment(log_index.segments[index]); !result) {
+      timeline.input.skipped.add_segment_error(result.error());
     }
   }
-  return Timeline{
-      query.has_all_robots,
-      query.has_all_robots || robot_keys->empty() ? "" : names.robots.at(*robot_keys->begin()),
-      collector.take_entries(), log_index->input.corrupt_ranges};
+  timeline.entries = collector.take_entries();
+  if (!query.robot.empty() && !parse_public_key(query.robot)) {
+    timeline.robot = query.robot;
+  } else if (!query.has_all_robots && !robot_keys->empty()) {
+    timeline.robot = names.get_robot_name(*robot_keys->begin(), kLatestEpoch);
+  }
+  return timeline;
 }
 
 }  // namespace mpdgram::timeline

@@ -39,7 +39,7 @@ struct Timeline {
   bool has_all_robots = false;
   std::string robot;           ///< As in Entry. Empty if `has_all_robots`.
   std::vector<Entry> entries;  ///< In order of `time`.
-  std::vector<reconcile::CorruptRange> corrupt_ranges;
+  reconcile::InputSummary input;
 };
 
 /// Reads the segments that are, or are below, `paths`, except those outside the query's time range.

@@ -1,0 +1,40 @@
+# W10: `reconcile` reports false contradictions and hides damage
+
+## Found by
+
+A model that tested storage.
+
+## Symptom
+
+After an earlier crash, a restore or an archived segment gave hundreds of `acknowledged_but_missing`. Deliveries of a
+deleted segment of the sender were listed as `unknown`. One bit in a first frame lost 2,041 deliveries, reported as 117
+bytes. One second of `EIO` left a `crash` that never occurred.
+
+## Cause
+
+Any crash between a robot's neighbouring connections counted as proof that a missing connection was lost. `received`
+depended on the sender having no log at all. A connection's opening was in one frame. A failed trailer was never written
+again.
+
+## Fix
+
+- A connection that the receiver's log lacks altogether is a contradiction only if the sender's reset reason allows a
+  crash, no orderly exit lies between its neighbours, and no worker's series has a hole there. A predecessor that is
+  ambiguous, or that finished without the connection, proves nothing.
+- A delivery without a `sent` record is `received`, unless it follows the last record of a crashed sender.
+- The next frame repeats each opening under the same number, which format 2 allows. Frames whose opening is lost count
+  as corrupt.
+- A segment stays open until its trailer is written.
+
+A robot's whole first or last connection that a disk has lost stays `unverified`. No fix exists: the files equal those
+after archiving the segment that had it (`LeavesConnectionOfMissingSegmentAfterCrashUnverified`). For the same reason, a
+crashed run whose only segments are the newest of their workers, and are not given, still reads as a loss after an
+earlier crash.
+
+## Test
+
+`CoverageTest.LeavesConnection*`, `ListsDeliveriesOfDeletedSenderSegmentAsReceived` and `DamagedInputTest`.
+
+## Cost
+
+About 100 bytes per connection and segment.

@@ -1,0 +1,36 @@
+# W12: `events` omits, misdates or misattributes events
+
+## Found by
+
+A model that tested storage.
+
+## Symptom
+
+`--since` omitted an incident before a reboot with an old clock, and could not name a robot that was offline. A former
+holder's crash was listed under a reassigned name. A reset was dated 6.9 s late behind a stalled disk, and a one-way
+outage 290 ms late. Format 1 logs had no `connected`. A stalled disk caused no message once the endpoint was idle.
+
+## Cause
+
+A segment's end was its successor's start. Names came from the selected segments, one per key. Records got the time of
+their commit. An outage was dated when it became certain. The commit timeout was checked only when a batch was
+submitted.
+
+## Fix
+
+Segments are selected by their own first and last commits, with a segment's duration as the margin for a clock step. All
+segments are indexed if the selection lacks a name, and a name belongs to a key from an epoch on. An outage is dated at
+the first suspicion.
+
+Behind a commit that has lasted 1 s, the backlog keeps one commit per 200 ms, and merges them only if the disk stays
+slow. Several frames in one write were rejected, since a power loss could then tear any of them, and a time per record
+would have changed the format.
+
+## Test
+
+`TimelineTest`, `LogWriterTest.RecordsKeepTheirTimesBehindStalledDisk` and `CommitTimeoutNeedsNoFurtherBatch`,
+`IncidentDetectorTest.DatesOneWayOutageAtTheFirstSuspicion`, and `test_events_lists_each_connection_of_format_1`.
+
+## Cost
+
+A query reads up to two more hours of segments, and all of them for a robot that was offline throughout.

@@ -1,0 +1,68 @@
+#include "runtime/log/commit_backlog.h"
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+namespace mpdgram::log {
+namespace {
+
+void move_records(LogBatch& source, LogBatch& target) {
+  target.batch_id = std::max(target.batch_id, source.batch_id);
+  std::ranges::move(source.opened, std::back_inserter(target.opened));
+  target.ranges.insert(target.ranges.end(), source.ranges.begin(), source.ranges.end());
+  target.closed.insert(target.closed.end(), source.closed.begin(), source.closed.end());
+  std::ranges::move(source.events, std::back_inserter(target.events));
+  clear_records(source);
+}
+
+}  // namespace
+
+void CommitBacklog::add_batch(WallTime time, LogBatch& batch, bool is_delayed) {
+  if (!is_delayed || count_records(newest_.batch) == 0) {
+    newest_.time = time;
+  } else if (std::chrono::abs(time - newest_.time) > kTimeResolution) {
+    delayed_commits_.push_back(std::exchange(newest_, {time}));
+  }
+  record_count_ += count_records(batch);
+  move_records(batch, newest_.batch);
+  has_newest_ = true;
+}
+
+void CommitBacklog::take_commit(Commit& commit) {
+  if (delayed_commits_.empty()) {
+    std::swap(commit, newest_);
+    has_newest_ = false;
+  } else {
+    commit = std::move(delayed_commits_.front());
+    delayed_commits_.pop_front();
+  }
+  record_count_ -= count_records(commit.batch);
+}
+
+void CommitBacklog::merge_commits() {
+  LogBatch merged;
+  for (Commit& commit : std::exchange(delayed_commits_, {})) {
+    move_records(commit.batch, merged);
+  }
+  move_records(newest_.batch, merged);
+  newest_.batch = std::move(merged);
+}
+
+void CommitBacklog::discard_records() {
+  merge_commits();
+  LogBatch& backlog = newest_.batch;
+  backlog.ranges.clear();
+  backlog.events.clear();
+  std::set<ConnectionId> closed_ids;
+  for (const auto& record : backlog.closed) {
+    closed_ids.insert(record.connection_id);
+  }
+  std::erase_if(backlog.opened,
+                [&](const auto& record) { return closed_ids.erase(record.connection_id) > 0; });
+  std::erase_if(backlog.closed,
+                [&](const auto& record) { return !closed_ids.contains(record.connection_id); });
+  record_count_ = count_records(backlog);
+}
+
+}  // namespace mpdgram::log

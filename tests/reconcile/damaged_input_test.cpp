@@ -1,0 +1,74 @@
+#include <fstream>
+
+#include "log/file_size_limit.h"
+#include "reconcile/reconciler_fixture.h"
+
+namespace mpdgram::reconcile {
+namespace {
+
+using testing::ElementsAre;
+using testing::SizeIs;
+
+class DamagedInputTest : public ReconcilerTest {
+ protected:
+  void damage_byte(std::size_t offset) const {
+    std::fstream{segment}.seekp(static_cast<std::streamoff>(offset)).put('x');
+  }
+
+  void add_intact_segment() {
+    ++opened.epoch;
+    write_segment(Role::gateway, {make_range(RangeKind::delivered, 0, 5)});
+  }
+
+  std::filesystem::path segment = write_segment(
+      Role::gateway,
+      {make_range(RangeKind::delivered, 0, 10), make_range(RangeKind::delivered, 10, 20)});
+};
+
+TEST_F(DamagedInputTest, FirstFrameCostsOnlyItsOwnRecords) {
+  damage_byte(log::kSegmentHeaderSize);
+  EXPECT_THAT(resolve_ranges(), ElementsAre("0-20 received"));
+  EXPECT_THAT(log_index.input.corrupt_ranges, SizeIs(1));
+}
+
+TEST_F(DamagedInputTest, FramesWithoutTheirOpeningCountAsCorrupt) {
+  damage_byte(log::kSegmentHeaderSize);
+  resolve_ranges();
+  damage_byte(log::kSegmentHeaderSize + log_index.input.corrupt_ranges.at(0).bytes.size);
+  resolve_ranges();
+  EXPECT_EQ(log_index.input.corrupt_ranges.at(0).bytes.size,
+            file_size(segment) - log::kSegmentHeaderSize - log::kSegmentTrailerSize);
+}
+
+TEST_F(DamagedInputTest, DamagedVersionIsCorruption) {
+  damage_byte(8);
+  add_intact_segment();
+  EXPECT_THAT(resolve_ranges(), ElementsAre("0-5 received"));
+  EXPECT_THAT(log_index.input.corrupt_ranges, SizeIs(1));
+}
+
+TEST_F(DamagedInputTest, UnreadableSegmentIsReportedAndSkipped) {
+  damage_byte(8);
+  damage_byte(12);
+  add_intact_segment();
+  EXPECT_THAT(resolve_ranges(), ElementsAre("0-5 received"));
+  EXPECT_THAT(format_summary(log_index.input, counts), testing::HasSubstr(segment.string()));
+  EXPECT_TRUE(log_index.input.has_damage());
+}
+
+TEST_F(DamagedInputTest, FailedTrailerIsWrittenWhenTheDiskRecovers) {
+  const log::LogConfig config = make_config(Role::robot);
+  log::SegmentWriter writer{config};
+  const LogBatch batch{.opened = {opened}};
+  ASSERT_TRUE(writer.commit_batch({}, batch));
+  std::optional<log::FileSizeLimit> limit{std::in_place, 1};
+  const auto result = writer.commit_batch({}, batch);
+  limit.reset();
+  ASSERT_FALSE(result);
+  ASSERT_TRUE(writer.commit_batch({}, batch));
+  EXPECT_EQ(log::inspect_segment(log::find_segments(config.state_directory)->front())->end,
+            log::SegmentEnd::finished);
+}
+
+}  // namespace
+}  // namespace mpdgram::reconcile
