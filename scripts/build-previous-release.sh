@@ -4,7 +4,7 @@
 set -euo pipefail
 source "$(dirname "$0")/common.sh"
 
-readonly release_commit=449e8c09bba5e1fcd6d24bb5ff529cfea8cb2191 # 0.2.0
+readonly release_commit=5c6b174b4d993a1f275f1df32caab99f971dbdb2 # 0.3.0
 readonly directory=$PWD/build-previous
 
 install_packages build

@@ -39,7 +39,7 @@ def binaries(old_prefix, mpdgram_binary):
 
 
 def test_old_examples_build_with_documented_cmake_call(old_prefix, old_examples, new_prefix, fleet):
-    manual = (old_prefix / "share/doc/mpdgram/docs/installation.md").read_text()
+    manual = (old_prefix / "share/doc/mpdgram/docs/guide/installation.md").read_text()
     pattern = r"find_package\(mpdgram .*"
     project = old_examples / "CMakeLists.txt"
     project.write_text(re.sub(pattern, re.search(pattern, manual)[0], project.read_text()))
@@ -48,23 +48,18 @@ def test_old_examples_build_with_documented_cmake_call(old_prefix, old_examples,
     wait_for_more_datagrams(gateway)
 
 
-def test_old_c_source_runs_on_new_library(old_examples, new_prefix, fleet, monkeypatch):
-    for compiler, source in [(["cc"], old_examples / "c/safe_stop.c"),
-                             (["c++", "-std=c++20"], old_examples / "cpp/command_gateway.cpp")]:
-        run_command(*compiler, source, f"-I{new_prefix}/include", f"-L{new_prefix}/lib",
+@pytest.mark.parametrize("is_rebuilt", [False, True])
+def test_old_c_program_runs_on_new_library(old_prefix, old_examples, new_prefix, fleet, monkeypatch,
+                                           is_rebuilt):
+    for compiler, source, prefix in [
+        (["cc"], old_examples / "c/safe_stop.c", new_prefix if is_rebuilt else old_prefix),
+        (["c++", "-std=c++20"], old_examples / "cpp/command_gateway.cpp", new_prefix),
+    ]:
+        run_command(*compiler, source, f"-I{prefix}/include", f"-L{prefix}/lib",
                     "-lmpdgram", "-o", old_examples / source.stem)
     monkeypatch.setenv("LD_LIBRARY_PATH", str(new_prefix / "lib"))
     _, robot = start_examples(fleet, old_examples, "safe_stop")
     robot.wait_for_log("moving: forward")
-
-
-def test_old_c_executable_does_not_load_new_library(old_prefix, old_examples, new_prefix):
-    executable = old_examples / "safe_stop"
-    run_command("cc", old_examples / "c/safe_stop.c", f"-I{old_prefix}/include",
-                f"-L{old_prefix}/lib", "-lmpdgram", "-o", executable)
-    result = subprocess.run(executable, env={"LD_LIBRARY_PATH": str(new_prefix / "lib")},
-                            capture_output=True, text=True)
-    assert "libmpdgram.so.1: cannot open shared object file" in result.stderr
 
 
 def test_old_python_example_runs_on_new_package(old_examples, new_prefix, monkeypatch):
