@@ -24,8 +24,9 @@ class TimelineTest : public ReconcilerTest {
   /// Returns each entry as "ROBOT KIND".
   [[nodiscard]] std::vector<std::string> list_entries(const timeline::Query& query) const {
     std::vector<std::string> texts;
-    for (const auto result = timeline::read_timeline({&directory.get_path(), 1}, query).value();
-         const timeline::Entry& entry : result.entries) {
+    const auto result = timeline::read_timeline({&directory.get_path(), 1}, query).value();
+    texts.reserve(result.entries.size());
+    for (const timeline::Entry& entry : result.entries) {
       texts.push_back(fmt::format("{} {}", entry.robot, entry.kind));
     }
     return texts;
@@ -45,6 +46,8 @@ TEST_F(TimelineTest, FindsEventBetweenTwoStartsWithAnOldClock) {
 TEST_F(TimelineTest, NamesRobotWithoutConnectionInTheTimeRange) {
   write_run(Role::gateway, kIncidentTime - 48h, {.opened = {log::make_opened_record(1, "r1")}});
   write_run(Role::robot, kIncidentTime - 48h, {.opened = {opened}});
+  write_run(Role::gateway, kIncidentTime - 24h, make_refusal());
+  write_run(Role::robot, kIncidentTime - 24h, make_refusal());
   write_run(Role::robot, kIncidentTime, make_refusal());
   EXPECT_THAT(list_entries({.has_all_robots = true, .since = kIncidentTime}),
               ElementsAre("r1 refused"));

@@ -102,9 +102,8 @@ class JsonWriter final : public FindingWriter {
       corruption.push_back(
           {{"file", path.string()}, {"offset", bytes.offset}, {"size", bytes.size}});
     }
-    Json& skipped = summary["skipped"] = Json::array();
     for (const Error& error : input.skipped.errors) {
-      skipped.push_back(error.message);
+      summary["skipped"].push_back(error.message);
     }
     stream_ << "\n],\"summary\":" << format_json(summary) << "}\n";
   }
