@@ -78,9 +78,23 @@ which follows a wrong list at once waits up to that decision, 2 to 5 s. It dispu
 Rejected by reasoning: ignoring the lists of a key that the proposed list revokes, because the thief's list can revoke the others;
 and a rate limit per gateway, which only makes the displacement less likely.
 
-## What remains
+## Generations
 
-A gateway with modified software can send migration offers without a pause, and each one interrupts the handshake of the standby. This was found by reading, and not tried.
+The twice-patched rule failed in six more ways (`bugs/A11-one-key-controls-robot.md`). A random search over the invariants in
+docs/guide/membership.md found a violation in 115 of 200 seeds, so the rule was replaced, along with the queue and the periodic standby above.
+
+| Problem | Rejected | Chosen |
+| --- | --- | --- |
+| A robot that knows only one surviving key can never confirm, so its witnesses stay the dead and revoked ones | Making the list final after a time, or once its own gateways agree: a thief with two keys of his own then needs one short interception. Letting the surviving key hold off the revoked one: the thief wins at its next restart | A stack of generations. The new gateways vote on later lists, and two voters of an earlier generation can always end the later ones |
+| What ends an established generation | Any two earlier keys that dispute it: the thief's permanent dispute and an honest gateway that is a second ahead in a rollout are two | Two that publish the *same* list. A thief can only join an honest gateway's list |
+| Confirming a list also confirmed the gateways of earlier unconfirmed ones | | The confirming generation adopts the list itself |
+| Lists displace each other, and disputes never end | Expiry by age: every tunnel would let a disputed list apply | All published lists are judged at once. An answer expires after three missed queries, between which another gateway answered |
+| The robot's gateway can disturb the standby that carries a second list, and the standby's gateway may be the stale one | Ignoring migration offers during the check: false alarms do the same. Leaving a gateway that seems to withhold a list: a slow rollout would interrupt takeovers | Queries return the list in parts of 128 bytes, and go to all gateways. Computed for 3,000 robots and 12 gateways: 11 queries per second, gateway and path |
+
+The price: one returning gateway no longer frees a robot from a thief who has established a list with two keys of his own. The robot sees
+the same packets as when a revoked key returns after the fleet has moved on, and only in that case does it reach two honest gateways.
+
+## What remains
 
 With two gateways A and B, a thief who has B's key *and* receives B's packets cannot be defeated by any rule. Suppose that A publishes
 "revoke B", and B then publishes a newer "revoke A". Either the thief has B and imitates an administrator who repairs A's list, or he has A and the

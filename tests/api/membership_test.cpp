@@ -92,7 +92,9 @@ TEST_F(MembershipTest, BadListsStrandNoRobot) {
                                    std::to_string(first.get_gateway().get_listen_address().port)});
     }
     ASSERT_TRUE(second.get_gateway().set_gateway_list(list));
-    publish_list(first, list);
+    ASSERT_TRUE(first.get_gateway().set_gateway_list(list));
+    ASSERT_TRUE(run_until(
+        [&] { return robot->endpoint->get_statistics().gateway_list_version == version; }));
   }
   EXPECT_EQ(robot->endpoint->get_statistics().connections_established, 1U);
   first.stop_gateway();

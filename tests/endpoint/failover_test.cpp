@@ -319,6 +319,31 @@ TEST(FailoverTest, GatewayCannotHideItsRevocationBehindSeriesOfLists) {
   }
 }
 
+TEST(FailoverTest, GatewayCannotHideItsRevocationByInterruptingSearches) {
+  TestFleet fleet{{.gateway_count = 3, .path_delays = {5ms}}};
+  TestRobot& robot = fleet.robots[0];
+  set_confirmed_list(robot.config, {0, 1, 2}, {});
+  fleet.start_all();
+  const std::size_t thief_index = robot.get_gateway_index();
+  GatewayList list = robot.config.membership->get_directory().get_list();
+  ++list.version;
+  list.revoked_keys = {list.gateways[thief_index].public_key};
+  list.gateways.erase(list.gateways.begin() + static_cast<std::ptrdiff_t>(thief_index));
+  for (const std::size_t index : {(thief_index + 1) % 3, (thief_index + 2) % 3}) {
+    fleet.gateways[index].extra_delay = 150ms;
+    fleet.gateways[index].get_core().publish_gateway_list(fleet.get_time(), list);
+  }
+  // Each false alarm ends the robot's handshakes before a distant gateway can answer them.
+  fleet.filter = [&](const TestPacket& packet) {
+    return packet.is_uplink() || packet.get_gateway_index() != thief_index ||
+           fleet.get_time().time_since_epoch() % 250ms >= 150ms;
+  };
+  fleet.start_traffic(20ms);
+  fleet.run_for(5min);
+  EXPECT_THAT(robot.get_reset_reasons(), ElementsAre(ResetReason::revoked));
+  EXPECT_NE(robot.get_gateway_index(), thief_index);
+}
+
 TEST(FailoverTest, SilentFallbacksDoNotDelayMembers) {
   TestFleet fleet{{.robot_count = 6, .gateway_count = 100}};
   fleet.filter = [](const TestPacket& /*packet*/) { return false; };

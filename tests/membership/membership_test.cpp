@@ -1,7 +1,9 @@
 #include "core/membership/membership.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include "base/checksum.h"
 #include "core/membership/gateway_groups.h"
 #include "core/membership/gateway_list_text.h"
 #include "membership/test_gateways.h"
@@ -49,6 +51,15 @@ class MembershipTest : public testing::Test {
   [[nodiscard]] std::uint64_t get_version() const {
     return membership.get_directory().get_list().version;
   }
+  [[nodiscard]] std::vector<GatewayAddress> list_urgent_witnesses() const {
+    std::vector<GatewayAddress> gateways;
+    for (const Witness& witness : membership.get_witnesses()) {
+      if (witness.frequency == QueryFrequency::urgent) {
+        gateways.push_back(witness.gateway);
+      }
+    }
+    return gateways;
+  }
 
   TimePoint now;
   Membership membership{{}, make_list(0, {0, 1, 2}).gateways};
@@ -57,19 +68,18 @@ class MembershipTest : public testing::Test {
 TEST_F(MembershipTest, ListAppliesOnceSecondGatewayPublishesItInAnyOrder) {
   receive_list(0, make_list(1, {0, 1, 7}));
   EXPECT_EQ(get_state(7), retired);
-  EXPECT_THAT(membership.list_due_witnesses(),
-              testing::UnorderedElementsAre(make_gateway(1), make_gateway(2)));
+  EXPECT_THAT(list_urgent_witnesses(), testing::IsSupersetOf({make_gateway(1), make_gateway(2)}));
   receive_answer(1, make_list(1, {7, 1, 0}));
   EXPECT_EQ(get_state(7), member);
   EXPECT_EQ(get_state(2), fallback);
-  EXPECT_FALSE(membership.get_queried_list());
+  EXPECT_THAT(list_urgent_witnesses(), testing::IsEmpty());
 }
 
 TEST_F(MembershipTest, SoleGatewayNeedsNoWitness) {
   restart_robot({0});
   receive_list(0, make_list(1, {0, 1}));
   EXPECT_EQ(get_state(1), member);
-  EXPECT_FALSE(membership.get_queried_list());
+  EXPECT_THAT(list_urgent_witnesses(), testing::IsEmpty());
   receive_list(0, make_list(2, {0, 7}));
   EXPECT_EQ(get_state(7), retired);
 }
@@ -147,7 +157,7 @@ TEST_F(MembershipTest, ThiefCannotUndoRevocationThatBothOfTwoGatewaysPublished) 
   restart_robot({0, 1});
   receive_answer(1, thief_list);
   EXPECT_EQ(get_state(1), retired);
-  EXPECT_THAT(membership.list_due_witnesses(), testing::IsEmpty());
+  EXPECT_THAT(list_urgent_witnesses(), testing::IsEmpty());
 }
 
 TEST_F(MembershipTest, SpareKeyDecidesBetweenTwoGateways) {
@@ -169,11 +179,11 @@ TEST_F(MembershipTest, EachGatewaysListGetsItsTurnUnlessThatGatewayIsRevoked) {
   receive_list(2, make_list(9, {2, 7}));
   wait_for_decision();
   receive_list(2, make_list(10, {2, 7}));
-  EXPECT_EQ(membership.get_queried_list(), compute_list_id(list));
+  EXPECT_THAT(list_urgent_witnesses(), Contains(make_gateway(1)));
   receive_answer(1, list);
   wait_for_decision();
   EXPECT_EQ(get_version(), 2U);
-  EXPECT_FALSE(membership.get_queried_list());
+  EXPECT_THAT(list_urgent_witnesses(), testing::IsEmpty());
 }
 
 TEST_F(MembershipTest, ListThatIsCorrectedAtOnceNeverApplies) {
@@ -181,9 +191,11 @@ TEST_F(MembershipTest, ListThatIsCorrectedAtOnceNeverApplies) {
   receive_list(0, make_list(2, {7}));
   receive_list(0, list);
   wait_for_decision();
-  EXPECT_EQ(get_version(), 0U);
+  EXPECT_THAT(membership.take_notices(), testing::ElementsAre(testing::Field(
+                                             &Membership::Notice::text, HasSubstr("version 3"))));
   receive_answer(1, list);
   EXPECT_EQ(get_version(), 3U);
+  EXPECT_EQ(get_state(7), retired);
 }
 
 TEST_F(MembershipTest, UndisputedListAppliesUntilGatewaysReturnAlsoAfterRestart) {
@@ -193,7 +205,7 @@ TEST_F(MembershipTest, UndisputedListAppliesUntilGatewaysReturnAlsoAfterRestart)
   restart_robot();
   EXPECT_EQ(get_state(0), retired);
   EXPECT_EQ(get_state(7), member);
-  EXPECT_THAT(membership.list_due_witnesses(), Contains(make_gateway(0)));
+  EXPECT_THAT(list_urgent_witnesses(), Contains(make_gateway(0)));
 
   receive_answer(0, make_list(3, {0, 1}, {2}));
   EXPECT_EQ(get_state(0), member);
@@ -208,7 +220,7 @@ TEST_F(MembershipTest, NewerListRepairsWrongRevocationThatAllGatewaysPublished) 
   receive_answer(2, wrong_list);
   wait_for_decision();
   ASSERT_EQ(get_state(0), retired);
-  EXPECT_THAT(membership.list_due_witnesses(), Contains(make_gateway(0)));
+  EXPECT_THAT(list_urgent_witnesses(), Contains(make_gateway(0)));
   receive_answer(0, make_list(3, {0, 1}));
   EXPECT_EQ(get_state(0), member);
 }
@@ -251,6 +263,58 @@ TEST_F(MembershipTest, NoSeriesOfBadListsDisplacesVerifiedGateway) {
   EXPECT_EQ(membership.get_directory().list_gateways().size(), kMaxGatewayListSize + 2);
 }
 
+TEST_F(MembershipTest, ListIsNotAnnouncedWhileItsOwnGatewaysCanUndoIt) {
+  confirm_list(make_list(1, {0, 1, 2}));
+  const GatewayList list = make_list(2, {7, 1, 2, 8});
+  receive_list(0, list);
+  wait_for_decision();
+  EXPECT_EQ(get_version(), 2U);
+  EXPECT_EQ(membership.get_confirmed_list_id().version, 1U);
+  receive_answer(7, list);
+  receive_answer(8, list);
+  EXPECT_EQ(membership.get_confirmed_list_id().version, 1U);
+  receive_list(7, make_list(3, {7, 8}));
+  receive_answer(8, make_list(3, {7, 8}));
+  EXPECT_EQ(membership.get_confirmed_list_id().version, 3U);
+}
+
+TEST_F(MembershipTest, OwnerOfStolenKeyOutvotesEstablishedListInFleetOfTwo) {
+  restart_robot({0, 1});
+  GatewayList thief_list = make_list(9, {1, 7}, {0});
+  thief_list.gateways[0].address = "192.0.2.1:7000";
+  receive_list(1, thief_list);
+  wait_for_decision();
+  receive_answer(7, thief_list);
+  const GatewayList list = make_list(2, {0, 8}, {1});
+  receive_list(1, list);
+  membership.handle_answer(now, thief_list.gateways[0], compute_list_id(thief_list));
+  ASSERT_EQ(get_state(7), member);
+  receive_answer(0, list);
+  EXPECT_EQ(get_state(7), retired);
+  EXPECT_EQ(get_state(8), member);
+}
+
+TEST_F(MembershipTest, NoSeriesOfUnconfirmedListsDisplacesEstablishedOne) {
+  const GatewayList list = make_list(1, {3, 4, 5});
+  receive_list(0, list);
+  wait_for_decision();
+  receive_answer(3, list);
+  receive_answer(4, list);
+  for (unsigned number = 5; number < 50; number += 2) {
+    restart_robot();
+    const GatewayList thief_list = make_list(number, {number + 1, number + 2}, {3, 4});
+    receive_list(number, thief_list);
+    wait_for_decision();
+    receive_answer(number + 1, thief_list);
+    receive_answer(number + 2, thief_list);
+    ASSERT_EQ(get_version(), number);
+  }
+  receive_answer(3, list);
+  receive_answer(4, list);
+  EXPECT_EQ(get_version(), 1U);
+  EXPECT_EQ(get_state(6), retired);
+}
+
 TEST_F(MembershipTest, TextRoundTripsAndAnyDamageVoidsOnlyTheVersion) {
   confirm_list(make_list(1, {0, 1, 4}));
   confirm_list(make_list(2, {0, 3}, {2}));
@@ -267,6 +331,24 @@ TEST_F(MembershipTest, TextRoundTripsAndAnyDamageVoidsOnlyTheVersion) {
     membership = {{}, {}, damaged_text};
     EXPECT_EQ(get_version(), 0U);
     EXPECT_THAT(membership.get_directory().list_gateways(), Contains(make_gateway(3)));
+  }
+}
+
+TEST_F(MembershipTest, ReadsFilesOfEarlierReleasesCompletely) {
+  const auto format_entry = [](unsigned number) {
+    return format_gateway_entry(make_gateway(number));
+  };
+  const std::string text_of_0_2 = fmt::format(
+      "version 4\n{0}\n{1}\nrevoked {3}\nformer {2}\nverified {1}\nretired {3}\n", format_entry(0),
+      format_entry(3), format_entry(4), to_string(make_gateway(2).public_key));
+  const std::string text_of_0_3 =
+      text_of_0_2 + fmt::format("unconfirmed version 5\nunconfirmed {}\nunconfirmed former {}\n",
+                                format_entry(5), format_entry(0));
+  for (const auto& [lines, version] : {std::pair{text_of_0_2, 4U}, std::pair{text_of_0_3, 5U}}) {
+    const std::string text = fmt::format("checksum {:08x}\n{}", compute_checksum(lines), lines);
+    membership = {{}, {}, text};
+    EXPECT_EQ(get_version(), version);
+    EXPECT_EQ(membership.format_text(), text);
   }
 }
 

@@ -28,7 +28,11 @@ class GatewayListPublisher {
     return list_ ? list_->id : wire::GatewayListId{};
   }
 
-  /// Clears `uses_previous_key` if the robot has learned the current key.
+  [[nodiscard]] std::string_view get_list_text() const {
+    return list_ ? list_->text : std::string_view{};
+  }
+
+  /// Clears `uses_previous_key` if the robot has confirmed a list with the current key.
   void complete_statistics(ConnectionStatistics& connection) const {
     if (has_current_key_ && connection.gateway_list_version == get_list_id().version &&
         !connection.has_conflicting_gateway_list) {

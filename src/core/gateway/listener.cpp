@@ -218,7 +218,10 @@ std::optional<DropReason> Listener::admit_robot(const Input& input,
   }
   if (payload.epoch == handshake::kListQueryEpoch) {
     send_rejection(
-        {.code = handshake::RejectionCode::list_query, .list_id = publisher_.get_list_id()});
+        {.code = handshake::RejectionCode::list_query,
+         .list_id = publisher_.get_list_id(),
+         .list_part = handshake::seal_list_part(payload.header_key, publisher_.get_list_text(),
+                                                payload.list_part_number, random_)});
     return std::nullopt;
   }
   const bool can_accept = is_accepting_ && has_capacity(*robot);

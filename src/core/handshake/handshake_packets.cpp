@@ -9,6 +9,7 @@ using wire::OptionType;
 using wire::PacketType;
 
 constexpr std::size_t kRejectionSize = 33;
+constexpr std::size_t kMaxRejectionSize = kRejectionSize + SealedListPart::static_capacity;
 
 template <typename WriteOptions>
 HandshakePacket encode_packet(const wire::PacketHeader& header, WriteOptions write_options) {
@@ -129,12 +130,14 @@ HandshakePacket encode_reset(const wire::PacketHeader& received, const wire::Res
 }
 
 HandshakePacket encode_rejection(const wire::PacketHeader& request, const Rejection& rejection) {
-  std::array<std::byte, kRejectionSize> body{};
+  std::array<std::byte, kMaxRejectionSize> buffer{};
+  const auto body = std::span{buffer}.first(kRejectionSize + rejection.list_part.size());
   wire::ByteWriter writer{body};
   writer.write_integer<1>(static_cast<std::uint8_t>(rejection.code));
   writer.write_integer<8>(rejection.highest_epoch);
   writer.write_integer<8>(rejection.list_id.version);
   writer.write_bytes(rejection.list_id.digest);
+  writer.write_bytes({rejection.list_part.data(), rejection.list_part.size()});
   const auto code = rejection.code == RejectionCode::full ? wire::ResetCode::too_busy
                                                           : wire::ResetCode::connection_refused;
   return encode_reset(request, {code}, {.type = OptionType::handshake, .body = body});
@@ -164,7 +167,7 @@ std::optional<ResponseContent> decode_response(const wire::PacketView& view) {
 
 std::optional<Rejection> decode_rejection(const wire::PacketView& view) {
   const auto body = wire::find_option(view.options, OptionType::handshake);
-  if (!body || body->size() != kRejectionSize) {
+  if (!body || body->size() < kRejectionSize || body->size() > kMaxRejectionSize) {
     return std::nullopt;
   }
   wire::ByteReader reader{*body};
@@ -173,6 +176,7 @@ std::optional<Rejection> decode_rejection(const wire::PacketView& view) {
                       {reader.read_integer<std::uint64_t>()}};
   auto& digest = rejection.list_id.digest;
   std::ranges::copy(reader.read_bytes(digest.size()), digest.begin());
+  rejection.list_part.assign(body->begin() + kRejectionSize, body->end());
   if (rejection.code > RejectionCode::list_query || rejection.highest_epoch > kMaxRememberedEpoch) {
     return std::nullopt;
   }

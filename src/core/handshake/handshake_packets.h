@@ -6,6 +6,7 @@
 
 #include "base/path_slot.h"
 #include "core/handshake/handshake_payloads.h"
+#include "core/handshake/list_part.h"
 #include "core/subflow/feature_negotiation.h"
 #include "core/wire/multipath_options.h"
 
@@ -44,6 +45,7 @@ struct Rejection {
   RejectionCode code = RejectionCode::unauthorized;
   Epoch highest_epoch = 0;      ///< For `stale_epoch`: the robot must exceed it.
   wire::GatewayListId list_id;  ///< For `list_query`: the list that the gateway publishes.
+  SealedListPart list_part;     ///< For `list_query`: the requested part of that list.
 };
 
 /// Returns the MP_KEY option whose key data is the start of `noise_message`.

@@ -40,7 +40,8 @@ NoiseRequest seal_request(crypto::NoiseInitiator& noise, const RequestPayload& p
   writer.write_bytes(payload.header_key.bytes);
   const MigrationOffer move = payload.migration_offer.value_or(MigrationOffer{});
   writer.write_integer<1>(static_cast<std::uint8_t>(move.cause));
-  writer.write_integer<4>(move.robot_count);
+  writer.write_integer<4>(payload.epoch == kListQueryEpoch ? payload.list_part_number
+                                                           : move.robot_count);
   writer.write_integer<1>(move.gateway_count);
   writer.write_integer<4>(move.services.working);
   writer.write_integer<4>(move.services.failing);
@@ -66,7 +67,9 @@ std::optional<OpenedRequest> open_request(crypto::NoiseResponder& noise,
       reader.read_integer<std::uint32_t>(),
       reader.read_integer<std::uint8_t>(),
       {reader.read_integer<wire::ServiceSet>(), reader.read_integer<wire::ServiceSet>()}};
-  if (move.cause != wire::MoveCause::drain) {
+  if (payload.epoch == kListQueryEpoch) {
+    payload.list_part_number = move.robot_count;
+  } else if (move.cause != wire::MoveCause::drain) {
     payload.migration_offer = move;
   }
   payload.software_version = read_software_version(reader);

@@ -40,6 +40,8 @@ struct RequestPayload {
   /// Set if the robot has a working gateway, and moves only because that sent it a migration offer.
   std::optional<MigrationOffer> migration_offer;
   SoftwareVersion software_version = get_software_version();
+  /// With kListQueryEpoch: the part of the list to return, counted from 1, or 0 for none.
+  std::uint32_t list_part_number = 0;
 
   /// Returns false if a field has a value that this version does not define.
   [[nodiscard]] bool is_supported() const;

@@ -79,7 +79,8 @@ void GatewayDirectory::adopt_list(const GatewayList& list) {
 
 void GatewayDirectory::record_connection(const GatewayAddress& gateway) {
   // A gateway that only the configuration names is not kept: deleting it there must take effect.
-  if (has_gateway(gateway)) {
+  // A known one keeps its position, so that the periodic queries do not rewrite the file.
+  if (has_gateway(gateway) && std::ranges::count(verified_gateways_, gateway) == 0) {
     move_to_front(verified_gateways_, gateway);
   }
   if (std::ranges::count(list_.gateways, gateway.public_key, &GatewayAddress::public_key) == 0) {
@@ -103,6 +104,14 @@ std::vector<GatewayAddress> GatewayDirectory::list_gateways() const {
   std::vector<GatewayAddress> gateways = list_.gateways;
   gateways.insert(gateways.end(), verified_gateways_.begin(), verified_gateways_.end());
   gateways.insert(gateways.end(), former_gateways_.begin(), former_gateways_.end());
+  return gateways;
+}
+
+std::vector<GatewayAddress> GatewayDirectory::remove_retired(
+    std::vector<GatewayAddress> gateways) const {
+  std::erase_if(gateways, [&](const GatewayAddress& gateway) {
+    return get_membership_state(gateway) == MembershipState::retired;
+  });
   return gateways;
 }
 

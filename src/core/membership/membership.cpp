@@ -1,12 +1,11 @@
 #include "core/membership/membership.h"
 
 #include <algorithm>
-#include <set>
+#include <functional>
+#include <map>
 
 #include <fmt/format.h>
 
-#include "base/checksum.h"
-#include "base/text_lines.h"
 #include "core/membership/gateway_list_text.h"
 #include "core/membership/rendezvous.h"
 
@@ -14,43 +13,29 @@ namespace mpdgram::membership {
 namespace {
 
 constexpr std::size_t kQuorum = 2;
-constexpr std::string_view kUnconfirmedKeyword = "unconfirmed";
-
-std::string format_checksum_line(std::string_view text) {
-  return fmt::format("checksum {:08x}\n", compute_checksum(text));
-}
 
 bool has_key(std::span<const GatewayAddress> gateways, const PublicKey& key) {
   return std::ranges::count(gateways, key, &GatewayAddress::public_key) > 0;
+}
+
+bool is_revoked(const GatewayList& list, const GatewayAddress& gateway) {
+  return std::ranges::count(list.revoked_keys, gateway.public_key) > 0;
+}
+
+template <typename Range>
+bool has_list_id(const Range& elements, const wire::GatewayListId& list_id) {
+  return std::ranges::any_of(elements,
+                             [&](const auto& element) { return element.list_id == list_id; });
 }
 
 }  // namespace
 
 Membership::Membership(const PublicKey& own_key, std::vector<GatewayAddress> configured_gateways,
                        std::string_view saved_text)
-    : own_key_(own_key), configured_gateways_(std::move(configured_gateways)) {
-  const bool is_intact =
-      saved_text.starts_with(format_checksum_line(saved_text.substr(saved_text.find('\n') + 1)));
-  for (const TextLine& line : split_content_lines(saved_text)) {
-    if (const auto [keyword, rest] = split_keyword(line.text); keyword != kUnconfirmedKeyword) {
-      confirmed_.parse_line(line.text);
-    } else if (is_intact) {
-      (unconfirmed_ ? *unconfirmed_ : unconfirmed_.emplace()).parse_line(rest);
-    }
-  }
-  if (!is_intact) {
-    confirmed_.clear_version();
-  }
-}
-
-std::string Membership::format_text() const {
-  std::string text = confirmed_.format_text();
-  const std::string unconfirmed_text = unconfirmed_ ? unconfirmed_->format_text() : "";
-  for (const TextLine& line : split_content_lines(unconfirmed_text)) {
-    text += fmt::format("{} {}\n", kUnconfirmedKeyword, line.text);
-  }
-  return format_checksum_line(text) + text;
-}
+    : own_key_(own_key),
+      configured_gateways_(std::move(configured_gateways)),
+      generations_(parse_generations(saved_text)),
+      witnesses_(list_witnesses()) {}
 
 void Membership::handle_list(TimePoint now, const GatewayAddress& source, std::string_view text) {
   const auto list = parse_gateway_list(text, "the gateway list from " + source.address);
@@ -58,59 +43,48 @@ void Membership::handle_list(TimePoint now, const GatewayAddress& source, std::s
     notices_.push_back({true, list.error().message});
     return;
   }
-  if (!is_newer_version(list->version, get_directory().get_list().version)) {
-    return;
+  const wire::GatewayListId list_id = compute_list_id(*list);
+  if (needs_list(list_id)) {
+    const auto pass_length = static_cast<int>(std::min(witnesses_.size(), kMaxPassLength));
+    proposals_.push_back(
+        {*list, list_id, now + (pass_length + kQueryRoundCount + 1) * kQueryInterval});
+    ++query_revision_;
   }
-  std::erase_if(waiting_lists_, [&](const ReceivedList& waiting) {
-    return waiting.source.public_key == source.public_key;
-  });
-  waiting_lists_.push_back({source, *list});
-  if (!propose_next_list(now)) {
-    record_answer(source, compute_list_id(*list));
-  }
-  update_state(now);
-}
-
-bool Membership::propose_next_list(TimePoint now) {
-  while (decision_time_ == kNever && !waiting_lists_.empty()) {
-    const auto [source, list] = std::move(waiting_lists_.front());
-    waiting_lists_.pop_front();
-    const wire::GatewayListId list_id = compute_list_id(list);
-    if (is_newer_version(list.version, get_directory().get_list().version) &&
-        list_id != get_queried_list() && get_membership_state(source) != MembershipState::retired) {
-      proposed_ = get_directory();
-      proposed_->adopt_list(list);
-      answers_.clear();
-      decision_time_ = now + (std::ssize(list_witnesses()) + kQueryRoundCount + 1) * kQueryInterval;
-      record_answer(source, list_id);
-      return true;
-    }
-  }
-  return false;
+  handle_answer(now, source, list_id);
 }
 
 void Membership::handle_answer(TimePoint now, const GatewayAddress& gateway,
                                const wire::GatewayListId& list_id) {
-  record_answer(gateway, list_id);
-  update_state(now);
+  // Most answers are those of the periodic queries, and change nothing.
+  if (record_connection(gateway) || needs_answers() || is_newer_list(list_id)) {
+    answers_.record_answer(gateway, list_id);
+    update_state(now);
+  }
 }
 
-void Membership::record_answer(const GatewayAddress& gateway, const wire::GatewayListId& list_id) {
-  handle_connection(gateway);
-  if (get_queried_list() && has_key(list_witnesses(), gateway.public_key)) {
-    const Answer& answer = answers_[gateway.public_key] = {gateway.address, list_id};
-    if (proposed_ && decision_time_ == kNever && list_id != get_queried_list()) {
-      report_dispute(proposed_->get_list(), answer);
-    }
+void Membership::handle_unanswered_query(const GatewayAddress& gateway) {
+  if (answers_.record_miss(gateway)) {
+    ++query_revision_;
+    ++revision_;
   }
 }
 
 void Membership::handle_connection(const GatewayAddress& gateway) {
-  (unconfirmed_ ? *unconfirmed_ : confirmed_).record_connection(gateway);
-  if (proposed_) {
-    proposed_->record_connection(gateway);
+  if (record_connection(gateway)) {
+    witnesses_ = list_witnesses();
   }
+  ++query_revision_;  // An outage may have ended.
   ++revision_;
+}
+
+bool Membership::record_connection(const GatewayAddress& gateway) {
+  bool has_changed = false;
+  for (Generation& generation : generations_) {
+    const GatewayDirectory previous_directory = generation.directory;
+    generation.directory.record_connection(gateway);
+    has_changed |= generation.directory != previous_directory;
+  }
+  return has_changed;
 }
 
 void Membership::handle_timeout(TimePoint now) {
@@ -119,93 +93,146 @@ void Membership::handle_timeout(TimePoint now) {
   }
 }
 
+wire::GatewayListId Membership::get_confirmed_list_id() const {
+  const auto& listed_gateways = get_directory().get_list().gateways;
+  if (listed_gateways.size() == 1 &&
+      answers_.count_publishers(listed_gateways, generations_.back().list_id) == 1) {
+    return generations_.back().list_id;
+  }
+  const std::size_t established_index = get_established_index();
+  const GatewayList& list = generations_[established_index].directory.get_list();
+  const auto is_listed = [&](const GatewayAddress& voter) {
+    return has_key(list.gateways, voter.public_key);
+  };
+  for (std::size_t index = 0; index < established_index; ++index) {
+    for (const auto& voters : list_voter_sets(index)) {
+      if (generations_[index].is_established &&
+          std::cmp_greater_equal(std::ranges::count_if(voters, is_listed), kQuorum)) {
+        return generations_[index].list_id;
+      }
+    }
+  }
+  return generations_[established_index].list_id;
+}
+
 MembershipState Membership::get_membership_state(const GatewayAddress& gateway) const {
   const bool is_known =
       std::ranges::count(configured_gateways_, gateway) > 0 || get_directory().has_gateway(gateway);
   return is_known ? get_directory().get_membership_state(gateway) : MembershipState::retired;
 }
 
-std::optional<wire::GatewayListId> Membership::get_queried_list() const {
-  const auto& directory = proposed_ ? proposed_ : unconfirmed_;
-  return directory ? std::optional{compute_list_id(directory->get_list())} : std::nullopt;
-}
-
-std::vector<GatewayAddress> Membership::list_due_witnesses() const {
-  const auto list_id = get_queried_list();
-  std::vector<GatewayAddress> witnesses = list_witnesses();
-  const GatewayList& list = proposed_ ? proposed_->get_list() : get_directory().get_list();
-  // A revoked gateway can send its correction only as an answer, so it is always asked again.
-  std::erase_if(witnesses, [&](const GatewayAddress& witness) {
-    const auto answer = answers_.find(witness.public_key);
-    return !list_id || (answer != answers_.end() && answer->second.list_id == list_id &&
-                        std::ranges::count(list.revoked_keys, witness.public_key) == 0);
-  });
-  // Those that the new list omits have often been switched off.
-  std::ranges::stable_partition(witnesses, [&](const GatewayAddress& witness) {
-    return has_key(list.gateways, witness.public_key);
+std::vector<Witness> Membership::list_witnesses() const {
+  using enum QueryFrequency;
+  const GatewayList& newest_list =
+      proposals_.empty() ? get_directory().get_list() : proposals_.back().list;
+  std::map<std::tuple<bool, crypto::Digest, std::string>, Witness> ranking;
+  const auto add_witnesses = [&](std::span<const GatewayAddress> gateways, std::size_t index,
+                                 QueryFrequency frequency) {
+    for (const GatewayAddress& gateway : gateways) {
+      // Those that the newest list omits have often been switched off.
+      const std::tuple rank{!has_key(newest_list.gateways, gateway.public_key),
+                            compute_rendezvous_score(own_key_, gateway.public_key),
+                            gateway.address};
+      Witness& witness = ranking.try_emplace(rank, Witness{gateway, index}).first->second;
+      witness.frequency = std::max(witness.frequency, frequency);
+    }
+  };
+  for (std::size_t index = 0; index < generations_.size(); ++index) {
+    for (const auto& voters : list_voter_sets(index)) {
+      add_witnesses(voters, index, index + 1 < generations_.size() ? urgent : periodic);
+    }
+    add_witnesses(list_trusted_gateways(index), index, is_deciding() ? urgent : never);
+  }
+  std::vector<Witness> witnesses;
+  witnesses.reserve(ranking.size());
+  for (auto& [rank, witness] : ranking) {
+    witnesses.push_back(std::move(witness));
+  }
+  std::ranges::stable_partition(witnesses, [&](const Witness& witness) {
+    return std::ranges::count(answers_.get_answers(), witness.gateway, &Answer::gateway) == 0;
   });
   return witnesses;
 }
 
-std::vector<GatewayAddress> Membership::list_witnesses() const {
-  std::vector<GatewayAddress> gateways = confirmed_.list_gateways();
-  gateways.insert(gateways.end(), configured_gateways_.begin(), configured_gateways_.end());
-  std::map<std::tuple<MembershipState, crypto::Digest, std::string>, GatewayAddress> ranking;
-  for (const GatewayAddress& gateway : gateways) {
-    const MembershipState state = confirmed_.get_membership_state(gateway);
-    if (state != MembershipState::retired) {
-      const crypto::Digest score = compute_rendezvous_score(own_key_, gateway.public_key);
-      ranking[{state, score, gateway.address}] = gateway;
+bool Membership::needs_list(const wire::GatewayListId& list_id) const {
+  return is_newer_list(list_id) && !has_list_id(proposals_, list_id);
+}
+
+bool Membership::is_newer_list(const wire::GatewayListId& list_id) const {
+  return !has_list_id(generations_, list_id) &&
+         std::ranges::any_of(generations_, [&](const Generation& generation) {
+           return is_newer_version(list_id.version, generation.list_id.version);
+         });
+}
+
+std::size_t Membership::get_established_index() const {
+  std::size_t index = generations_.size() - 1;
+  while (!generations_[index].is_established) {
+    --index;
+  }
+  return index;
+}
+
+std::vector<GatewayAddress> Membership::list_trusted_gateways(std::size_t last_index) const {
+  std::vector<GatewayAddress> trusted_gateways;
+  for (std::size_t index = get_established_index(); index <= last_index; ++index) {
+    const GatewayDirectory& directory = generations_[index].directory;
+    for (const auto& gateways : {directory.list_gateways(), configured_gateways_}) {
+      std::ranges::move(directory.remove_retired(gateways), std::back_inserter(trusted_gateways));
     }
   }
-  gateways.clear();
-  for (const auto& [rank, gateway] : ranking) {
-    gateways.push_back(gateway);
+  return trusted_gateways;
+}
+
+/// Keys from different sets may be the current and the previous key of one gateway.
+std::vector<std::vector<GatewayAddress>> Membership::list_voter_sets(std::size_t index) const {
+  const GatewayDirectory& directory = generations_[index].directory;
+  if (index > 0) {
+    return {directory.get_list().gateways};
   }
-  return gateways;
+  return {directory.get_list().gateways, directory.remove_retired(configured_gateways_)};
 }
 
-bool Membership::is_confirmed(const GatewayList& list) const {
-  // Keys from different sets may be the current and the previous key of one gateway.
-  const auto& listed_gateways = confirmed_.get_list().gateways;
-  return has_quorum(list, listed_gateways, listed_gateways.size() == 1 ? 1 : kQuorum) ||
-         has_quorum(list, configured_gateways_,
-                    configured_gateways_.size() == 1 && listed_gateways.size() <= 1 ? 1 : kQuorum);
-}
-
-bool Membership::has_quorum(const GatewayList& list, std::span<const GatewayAddress> gateways,
-                            std::size_t quorum) const {
-  const wire::GatewayListId list_id = compute_list_id(list);
-  const auto is_revoked = [&](const GatewayAddress& gateway) {
-    return std::ranges::count(list.revoked_keys, gateway.public_key) > 0;
-  };
-  // A key can confirm its own revocation, which its thief then cannot undo. A list that revokes
-  // several is more likely wrong, and they must remain able to publish its correction.
-  const bool counts_revoked_keys = std::ranges::count_if(gateways, is_revoked) == 1;
-  std::set<std::string_view> addresses;
-  for (const GatewayAddress& gateway : gateways) {
-    const auto answer = answers_.find(gateway.public_key);
-    if (answer != answers_.end() && answer->second.list_id == list_id &&
-        (counts_revoked_keys || !is_revoked(gateway))) {
-      addresses.insert(gateway.address);
+bool Membership::is_confirmed(std::size_t index, const Proposal& proposal) const {
+  const Generation& generation = generations_[index];
+  if (!is_newer_version(proposal.list.version, generation.list_id.version)) {
+    return false;
+  }
+  // In a fleet of one, that gateway decides, until a later generation has shown two.
+  const auto& listed_gateways = generation.directory.get_list().gateways;
+  const bool is_fleet_of_one = listed_gateways.size() <= 1 && index >= get_established_index();
+  for (auto& voters : list_voter_sets(index)) {
+    const bool is_sole_voter = is_fleet_of_one && voters.size() == 1 &&
+                               (voters == listed_gateways || voters == configured_gateways_);
+    // A key can confirm its own revocation, which its thief then cannot undo. A list that revokes
+    // several is more likely wrong, and they must remain able to publish its correction.
+    const auto is_revoked_voter = std::bind_front(is_revoked, std::cref(proposal.list));
+    if (std::ranges::count_if(voters, is_revoked_voter) > 1) {
+      std::erase_if(voters, is_revoked_voter);
+    }
+    if (answers_.count_publishers(voters, proposal.list_id) >= (is_sole_voter ? 1 : kQuorum)) {
+      return true;
     }
   }
-  return addresses.size() >= quorum;
+  return false;
 }
 
-const Membership::Answer* Membership::find_dispute(const GatewayList& list) const {
+const Membership::Answer* Membership::find_dispute(std::size_t index, const GatewayList& list,
+                                                   std::span<const Answer> answers) const {
   const wire::GatewayListId list_id = compute_list_id(list);
-  const auto queried_list_id = get_queried_list();
-  const std::vector<GatewayAddress> witnesses = list_witnesses();
+  const std::vector<GatewayAddress> trusted_gateways = list_trusted_gateways(index);
   // One gateway cannot veto its revocation with an old list, unless the list also adds a key.
-  bool can_overrule = std::ranges::all_of(list.gateways, [&](const GatewayAddress& gateway) {
-    return has_key(witnesses, gateway.public_key);
+  const bool can_overrule = std::ranges::all_of(list.gateways, [&](const GatewayAddress& gateway) {
+    return has_key(trusted_gateways, gateway.public_key);
   });
-  for (const auto& [key, answer] : answers_) {
-    if (answer.list_id == list_id || answer.list_id == queried_list_id) {
+  std::optional<PublicKey> overruled_key;
+  for (const Answer& answer : answers) {
+    const PublicKey& key = answer.gateway.public_key;
+    if (answer.list_id == list_id || !has_key(trusted_gateways, key)) {
       continue;
     }
-    if (!std::exchange(can_overrule, false) || std::ranges::count(list.revoked_keys, key) == 0 ||
+    if (!can_overrule || std::exchange(overruled_key, key).value_or(key) != key ||
+        !is_revoked(list, answer.gateway) ||
         is_newer_version(answer.list_id.version, list.version)) {
       return &answer;
     }
@@ -215,55 +242,188 @@ const Membership::Answer* Membership::find_dispute(const GatewayList& list) cons
 
 void Membership::update_state(TimePoint now) {
   ++revision_;
-  evaluate_answers(now);
-  while (propose_next_list(now)) {
-    evaluate_answers(now);
+  while (apply_quorum() || apply_undisputed_proposal(now) || apply_dispute(now)) {
+    ++query_revision_;
   }
+  for (Generation& generation : generations_) {
+    generation.is_established |= answers_.count_publishers(generation.directory.get_list().gateways,
+                                                           generation.list_id) >= kQuorum;
+  }
+  answers_.record_list_in_use(generations_.back().list_id);
+  remove_obsolete_state(now);
 }
 
-void Membership::evaluate_answers(TimePoint now) {
-  const bool is_decision_due = now >= decision_time_;
-  if (is_decision_due) {
-    decision_time_ = kNever;
-  }
-  if (proposed_) {
-    const Answer* dispute = find_dispute(proposed_->get_list());
-    if (is_confirmed(proposed_->get_list()) || (decision_time_ == kNever && dispute == nullptr)) {
-      use_proposal();
-    } else if (is_decision_due) {
-      report_dispute(proposed_->get_list(), *dispute);
+bool Membership::apply_quorum() {
+  for (std::size_t index = 0; index < generations_.size(); ++index) {
+    if (const auto proposal = find_confirmed_list(index)) {
+      if (proposal->list_id != generations_.back().list_id) {
+        report_list(proposal->list, true);
+      }
+      generations_.resize(index + 1);
+      generations_.back().is_established |=
+          answers_.count_publishers(get_directory().get_list().gateways, proposal->list_id) >=
+          kQuorum;
+      adopt_list(*proposal);
+      return true;
+    }
+    if (const Answer* dispute = find_quorum_for_old_list(index)) {
+      remove_generations_after(index, *dispute);
+      return true;
     }
   }
-  if (!unconfirmed_) {
-    return;
+  return false;
+}
+
+std::optional<Membership::Proposal> Membership::find_confirmed_list(std::size_t index) const {
+  for (const Proposal& proposal : proposals_) {
+    if (is_confirmed(index, proposal)) {
+      return proposal;
+    }
   }
-  if (is_confirmed(unconfirmed_->get_list())) {
-    confirmed_ = *std::exchange(unconfirmed_, std::nullopt);
-  } else if (const Answer* dispute = find_dispute(unconfirmed_->get_list())) {
-    report_dispute(unconfirmed_->get_list(), *dispute);
-    proposed_ = proposed_.value_or(*unconfirmed_);
-    unconfirmed_.reset();
+  for (const Generation& later : std::span{generations_}.subspan(index + 1)) {
+    if (Proposal proposal{later.directory.get_list(), later.list_id};
+        is_confirmed(index, proposal)) {
+      return proposal;
+    }
+  }
+  return std::nullopt;
+}
+
+const Membership::Answer* Membership::find_quorum_for_old_list(std::size_t index) const {
+  if (index + 1 == generations_.size()) {
+    return nullptr;
+  }
+  for (const auto& voters : list_voter_sets(index)) {
+    for (const Answer& answer : answers_.get_answers()) {
+      if (!is_newer_version(answer.list_id.version, generations_[index].list_id.version) &&
+          has_key(voters, answer.gateway.public_key) &&
+          answers_.count_publishers(voters, answer.list_id) >= kQuorum) {
+        return &answer;
+      }
+    }
+  }
+  return nullptr;
+}
+
+bool Membership::apply_undisputed_proposal(TimePoint now) {
+  for (const Proposal& proposal : proposals_) {
+    const auto is_trusted_publisher = [&](const Answer& answer) {
+      return answer.list_id == proposal.list_id &&
+             get_membership_state(answer.gateway) != MembershipState::retired;
+    };
+    if (now < proposal.decision_time ||
+        !is_newer_version(proposal.list.version, generations_.back().list_id.version) ||
+        std::ranges::none_of(answers_.get_answers(), is_trusted_publisher)) {
+      continue;
+    }
+    if (const Answer* dispute =
+            find_dispute(generations_.size() - 1, proposal.list, answers_.get_answers())) {
+      report_dispute(proposal.list_id, *dispute);
+      continue;
+    }
+    report_list(proposal.list, false);
+    add_generation();
+    adopt_list(proposal);
+    return true;
+  }
+  return false;
+}
+
+bool Membership::apply_dispute(TimePoint now) {
+  // A gateway that has followed the lists so far, or is ahead of the robot, disputes nothing yet.
+  std::vector<Answer> answers;
+  for (const Answer& answer : answers_.get_answers()) {
+    const auto proposal = std::ranges::find(proposals_, answer.list_id, &Proposal::list_id);
+    if (!answer.has_agreed && (proposal == proposals_.end() || now >= proposal->decision_time)) {
+      answers.push_back(answer);
+    }
+  }
+  for (std::size_t index = get_established_index(); index + 1 < generations_.size(); ++index) {
+    if (const Answer* dispute = find_dispute(index, get_directory().get_list(), answers)) {
+      remove_generations_after(index, *dispute);
+      return true;
+    }
+  }
+  return false;
+}
+
+void Membership::add_generation() {
+  Generation generation{get_directory()};
+  if (generations_.size() == kMaxGenerationCount) {
+    // No series of lists displaces an early generation that is established.
+    const auto first = std::ranges::find(generations_, false, &Generation::is_established);
+    generations_.erase(std::min(first, generations_.end() - 1));
+  }
+  generations_.push_back(std::move(generation));
+}
+
+void Membership::adopt_list(const Proposal& proposal) {
+  Generation& generation = generations_.back();
+  generation.directory.adopt_list(proposal.list);
+  generation.list_id = proposal.list_id;
+  reported_list_ids_.clear();
+  for (const Answer& answer : answers_.get_answers()) {
+    generation.directory.record_connection(answer.gateway);
+  }
+  std::erase_if(proposals_,
+                [&](const Proposal& other) { return other.list_id == generation.list_id; });
+}
+
+void Membership::remove_generations_after(std::size_t index, const Answer& dispute) {
+  std::erase(reported_list_ids_, generations_.back().list_id);
+  report_dispute(generations_.back().list_id, dispute);
+  generations_.resize(index + 1);
+}
+
+void Membership::remove_obsolete_state(TimePoint now) {
+  std::vector<GatewayAddress> gateways;
+  std::ranges::transform(list_witnesses(), std::back_inserter(gateways), &Witness::gateway);
+  answers_.retain_answers(gateways);
+  const auto is_unpublished = [&](const wire::GatewayListId& list_id) {
+    return !has_list_id(answers_.get_answers(), list_id);
+  };
+  std::erase_if(reported_list_ids_, is_unpublished);
+  std::erase_if(proposals_, [&](const Proposal& proposal) {
+    return is_unpublished(proposal.list_id) || !is_newer_list(proposal.list_id);
+  });
+  if (!needs_answers()) {
+    answers_ = {};  // No urgent query would keep them current.
+  }
+  witnesses_ = list_witnesses();
+  decision_time_ = kNever;
+  for (const Proposal& proposal : proposals_) {
+    if (proposal.decision_time > now) {
+      decision_time_ = std::min(decision_time_, proposal.decision_time);
+    }
   }
 }
 
-void Membership::use_proposal() {
-  unconfirmed_ = std::exchange(proposed_, std::nullopt);
-  decision_time_ = kNever;
-  const GatewayList& list = unconfirmed_->get_list();
-  std::string text = fmt::format("learned version {} of the gateway list", list.version);
-  for (const GatewayAddress& witness : list_witnesses()) {
-    if (std::ranges::count(list.revoked_keys, witness.public_key) > 0) {
-      text += "; it revokes " + format_gateway_entry(witness);
+bool Membership::is_deciding() const {
+  return !generations_.back().is_established ||
+         std::ranges::any_of(answers_.get_answers(),
+                             [&](const Answer& answer) { return is_newer_list(answer.list_id); });
+}
+
+void Membership::report_list(const GatewayList& list, bool is_confirmed) {
+  std::string text = fmt::format("learned version {} of the gateway list{}", list.version,
+                                 is_confirmed ? "" : ", which no second gateway has confirmed");
+  for (const Witness& witness : witnesses_) {
+    if (is_revoked(list, witness.gateway)) {
+      text += "; it revokes " + format_gateway_entry(witness.gateway);
     }
   }
   notices_.push_back({false, text});
 }
 
-void Membership::report_dispute(const GatewayList& list, const Answer& dispute) {
+void Membership::report_dispute(const wire::GatewayListId& list_id, const Answer& dispute) {
+  if (list_id == dispute.list_id || std::ranges::count(reported_list_ids_, list_id) > 0) {
+    return;
+  }
+  reported_list_ids_.push_back(list_id);
   notices_.push_back(
       {true, fmt::format("version {} of the gateway list is not used until two gateways publish "
                          "it, because {} publishes another list, of version {}",
-                         list.version, dispute.address, dispute.list_id.version)});
+                         list_id.version, dispute.gateway.address, dispute.list_id.version)});
 }
 
 }  // namespace mpdgram::membership

@@ -32,11 +32,6 @@ constexpr Duration kFailoverReleaseMargin = 8ms;
 /// An earlier start would delay them for too long when only the other paths have failed.
 constexpr Duration kEarlyHoldTime = 45ms;
 constexpr Duration kIdleTimeout = 5s;
-/// A gateway with a stolen key does not publish its own revocation, so every robot regularly keeps
-/// a standby for long enough to receive another gateway's list.
-/// It needs no timer, because even an idle robot sends keepalives.
-constexpr Duration kListCheckInterval = 5min;
-constexpr Duration kListCheckDuration = 3s;
 /// The robots of a failed gateway measure their links later and at different times, because that
 /// padding would add to their held batches in the surviving gateway's ingress queue.
 constexpr Duration kMinPaddingDelay = 500ms;
@@ -81,9 +76,6 @@ Connector::Connector(TimePoint now, const RobotCoreConfig& config, const LocalPa
       permanent_standby_(sessions),
       search_(config, paths, events, random) {
   search_.start(now, {cause_});
-  if (config.membership) {
-    list_check_time_ = now + kListCheckInterval / 2 + random.draw_duration(kListCheckInterval / 2);
-  }
 }
 
 std::optional<DropReason> Connector::handle_packet(TimePoint now, const ReceivedPacket& packet,
@@ -134,13 +126,6 @@ void Connector::update_state(TimePoint now) {
   }
   if (now >= hold_.end_time) {
     hold_ = {};
-  }
-  if (now - kListCheckDuration >= list_check_time_) {
-    const endpoint::Session* standby = permanent_standby_.find_session();
-    if (standby == nullptr ||
-        !standby->get_connection().get_gateway_list_exchange().is_receiving()) {
-      list_check_time_ = now + kListCheckInterval;
-    }
   }
   handover_.update_state(now);
   if (cause_ == SearchCause::migration_offer && !search_.is_active() && !standby_id_) {
@@ -200,7 +185,7 @@ Duration Connector::get_transit_time() const {
 bool Connector::needs_permanent_standby(TimePoint now, const endpoint::Session& current) const {
   // A robot that sends nothing notices a failure only at a keepalive, so a standby would gain
   // little.
-  return (current.is_driven() && is_sending(now, current)) || now >= list_check_time_;
+  return current.is_driven() && is_sending(now, current);
 }
 
 SearchCause Connector::determine_cause(TimePoint now) {

@@ -86,8 +86,6 @@ class Connector {
   bool is_stopped_ = false;
   TimePoint activation_time_ = kNever;
   Hold hold_;
-  /// When a robot with a Membership next opens a standby, to receive a second gateway's list.
-  TimePoint list_check_time_ = kNever;
   TimePoint departure_time_ = kNever;  ///< When to leave the only gateway, which is draining.
   SequenceNumber departure_receive_count_ = 0;  ///< When that time was set.
   /// The gateway, creation time and round-trip time of the newest session.

@@ -2,25 +2,23 @@
 
 #include <algorithm>
 
-#include "core/membership/gateway_list_text.h"
-
 namespace mpdgram::robot {
 namespace {
 
 /// Bounds the memory that lists can take. A restart reclaims the PeerIds of forgotten gateways.
 constexpr std::size_t kMaxPeerCount = 8 * kMaxGatewayListSize;
-/// The pause between two passes over the witnesses doubles from the first value to the second.
-constexpr Duration kMinPassInterval = std::chrono::seconds{1};
-constexpr Duration kMaxPassInterval = std::chrono::seconds{60};
+/// Each later generation has its own limit, so that a thief's lists leave space for the fleet's.
+constexpr std::size_t kMaxUnconfirmedPeerCount = 2 * kMaxGatewayListSize;
 /// An endpoint with no other gateway is an operator's link. It keeps a revoked gateway for this
 /// time, in which its robot confirms the list too and leaves, so that the commands do not stop.
 constexpr Duration kSoleGatewayRevocationDelay = std::chrono::seconds{3};
 
 }  // namespace
 
-GatewayLearner::GatewayLearner(const RobotCoreConfig& config, const LocalPaths& paths,
-                               endpoint::SessionTable& sessions, RandomSource& random)
-    : config_(config), paths_(paths), sessions_(sessions), random_(random) {
+GatewayLearner::GatewayLearner(TimePoint now, const RobotCoreConfig& config,
+                               const LocalPaths& paths, endpoint::SessionTable& sessions,
+                               RandomSource& random)
+    : config_(config), sessions_(sessions), poller_(now, config, paths, random) {
   for (const Peer& gateway : config.gateways) {
     gateways_.push_back({gateway.public_key, gateway.name});
   }
@@ -45,15 +43,9 @@ std::optional<std::vector<KnownGateway>> GatewayLearner::update_gateways(
     return std::nullopt;
   }
   applied_revision_ = config_.membership->get_revision();
-  const membership::GatewayDirectory& directory = config_.membership->get_directory();
-  list_id_ = membership::compute_list_id(directory.get_list());
-  for (const GatewayAddress& gateway : directory.list_gateways()) {
-    if (gateways_.size() < kMaxPeerCount && std::ranges::count(gateways_, gateway) == 0 &&
-        (!config_.is_in_scope || config_.is_in_scope(gateway))) {
-      gateways_.push_back(gateway);
-    }
-  }
-  schedule_queries(now);
+  list_version_ = config_.membership->get_directory().get_list().version;
+  confirmed_list_id_ = config_.membership->get_confirmed_list_id();
+  update_witnesses(now);
   exchange_lists(now, current, standby_id);
   std::vector<KnownGateway> table = make_table();
   abort_retired_sessions(now, table);
@@ -92,11 +84,11 @@ void GatewayLearner::exchange_lists(TimePoint now, const endpoint::Session* curr
 
 void GatewayLearner::exchange_list(TimePoint now, const endpoint::Session& source) {
   const auto& exchange = source.get_connection().get_gateway_list_exchange();
-  if (!exchange.has_list() && exchange.get_robot_list_id() == list_id_) {
+  if (!exchange.has_list() && exchange.get_robot_list_id() == confirmed_list_id_) {
     return;
   }
   sessions_.modify_session(now, source.get_id(), [&](endpoint::Session& session) {
-    session.get_connection().announce_gateway_list(now, list_id_);
+    session.get_connection().announce_gateway_list(now, confirmed_list_id_);
     if (const auto text = session.get_connection().poll_gateway_list()) {
       config_.membership->handle_list(now, get_gateway(session.get_peer()), *text);
     }
@@ -126,88 +118,29 @@ std::vector<KnownGateway> GatewayLearner::make_table() const {
   return table;
 }
 
-void GatewayLearner::schedule_queries(TimePoint now) {
-  const auto list_id = config_.membership->get_queried_list();
-  if (std::exchange(queried_list_, list_id) != list_id) {
-    queries_.clear();
-    due_witnesses_.clear();
-    pass_interval_ = kMinPassInterval;
-    // The whole fleet receives a list at once.
-    query_time_ = list_id ? now + random_.draw_duration(membership::kQueryInterval) : kNever;
+void GatewayLearner::update_witnesses(TimePoint now) {
+  std::vector<ListPoller::Target> targets;
+  for (const membership::Witness& witness : config_.membership->get_witnesses()) {
+    const std::size_t index = std::ranges::find(gateways_, witness.gateway) - gateways_.begin();
+    std::size_t& peer_count = peer_counts_.at(witness.generation_index);
+    if (index == gateways_.size() &&
+        peer_count < (witness.generation_index == 0 ? kMaxPeerCount : kMaxUnconfirmedPeerCount) &&
+        (!config_.is_in_scope || config_.is_in_scope(witness.gateway))) {
+      gateways_.push_back(witness.gateway);
+      ++peer_count;
+    }
+    if (index < gateways_.size()) {
+      targets.push_back({static_cast<PeerId>(index), witness});
+    }
   }
+  poller_.set_targets(now, targets);
 }
 
 void GatewayLearner::handle_timeout(TimePoint now) {
   if (config_.membership) {
     config_.membership->handle_timeout(now);
+    poller_.handle_timeout(now);
   }
-  if (now < query_time_) {
-    return;
-  }
-  const bool is_new_pass = due_witnesses_.empty() && queries_.empty();
-  if (is_new_pass) {
-    due_witnesses_ = config_.membership->list_due_witnesses();
-    std::erase_if(due_witnesses_, [&](const GatewayAddress& witness) {
-      return std::ranges::count(gateways_, witness) == 0;
-    });
-    std::ranges::reverse(due_witnesses_);
-  }
-  std::erase_if(queries_, [](const HandshakeAttempt& query) {
-    return query.get_round_count() == membership::kQueryRoundCount;
-  });
-  if (!due_witnesses_.empty()) {
-    start_query(due_witnesses_.back());
-    due_witnesses_.pop_back();
-  }
-  for (HandshakeAttempt& query : queries_) {
-    query.start_round(paths_);
-  }
-  query_time_ = now + membership::kQueryInterval;
-  if (queries_.empty()) {
-    pause_queries(now);
-  }
-}
-
-void GatewayLearner::pause_queries(TimePoint now) {
-  query_time_ = now + pass_interval_;
-  pass_interval_ = std::min(2 * pass_interval_, kMaxPassInterval);
-}
-
-void GatewayLearner::start_query(const GatewayAddress& witness) {
-  const auto peer = static_cast<PeerId>(std::ranges::find(gateways_, witness) - gateways_.begin());
-  queries_.emplace_back(crypto::KeyPair{config_.private_key},
-                        Peer{witness.address, witness.public_key}, config_.get_cipher(),
-                        path::TransferConfig{.peer = peer, .epoch = handshake::kListQueryEpoch},
-                        random_);
-}
-
-bool GatewayLearner::handle_packet(TimePoint now, const ReceivedPacket& packet,
-                                   const wire::PacketView& view) {
-  const auto query =
-      std::ranges::find(queries_, view.header.connection_id, &HandshakeAttempt::get_request_id);
-  if (query == queries_.end()) {
-    return false;
-  }
-  const auto reply = query->handle_packet(packet, view);
-  if (const auto* rejection = std::get_if<handshake::Rejection>(&reply)) {
-    if (rejection->code == handshake::RejectionCode::list_query) {
-      config_.membership->handle_answer(now, get_gateway(query->get_gateway()), rejection->list_id);
-    }
-    queries_.erase(query);
-    if (queries_.empty() && due_witnesses_.empty()) {
-      pause_queries(now);
-    }
-  }
-  return true;
-}
-
-std::optional<Transmit> GatewayLearner::poll_transmit(TimePoint now, std::span<std::byte> buffer) {
-  for (HandshakeAttempt& query : queries_) {
-    if (auto transmit = query.poll_transmit(now, buffer)) {
-      return transmit;
-    }
-  }
-  return std::nullopt;
 }
 
 }  // namespace mpdgram::robot

@@ -1,11 +1,11 @@
 #pragma once
 
-#include <list>
+#include <array>
 #include <vector>
 
 #include "core/endpoint/session_table.h"
 #include "core/robot/gateway_table.h"
-#include "core/robot/handshake_attempt.h"
+#include "core/robot/list_poller.h"
 
 namespace mpdgram::robot {
 
@@ -14,7 +14,7 @@ namespace mpdgram::robot {
 class GatewayLearner {
  public:
   /// The references must outlive the learner.
-  GatewayLearner(const RobotCoreConfig& config, const LocalPaths& paths,
+  GatewayLearner(TimePoint now, const RobotCoreConfig& config, const LocalPaths& paths,
                  endpoint::SessionTable& sessions, RandomSource& random);
 
   /// Returns the gateway table if it may have changed. Aborts the sessions of retired gateways.
@@ -22,15 +22,19 @@ class GatewayLearner {
       TimePoint now, ConnectionId current_id, std::optional<ConnectionId> standby_id);
   /// Returns false if the packet is not the reply to a query.
   [[nodiscard]] bool handle_packet(TimePoint now, const ReceivedPacket& packet,
-                                   const wire::PacketView& view);
+                                   const wire::PacketView& view) {
+    return poller_.handle_packet(now, packet, view);
+  }
   void handle_timeout(TimePoint now);
-  [[nodiscard]] std::optional<Transmit> poll_transmit(TimePoint now, std::span<std::byte> buffer);
+  [[nodiscard]] std::optional<Transmit> poll_transmit(TimePoint now, std::span<std::byte> buffer) {
+    return poller_.poll_transmit(now, buffer);
+  }
   [[nodiscard]] TimePoint get_next_timeout() const {
-    return std::min({query_time_, revocation_time_,
+    return std::min({poller_.get_next_timeout(), revocation_time_,
                      config_.membership ? config_.membership->get_next_timeout() : kNever});
   }
   /// Returns the version of the list in use, or 0.
-  [[nodiscard]] std::uint64_t get_list_version() const { return list_id_.version; }
+  [[nodiscard]] std::uint64_t get_list_version() const { return list_version_; }
   void prefetch_state() const {
     if (config_.membership) {
       config_.membership->prefetch_state();
@@ -45,26 +49,22 @@ class GatewayLearner {
                       std::optional<ConnectionId> standby_id);
   void exchange_list(TimePoint now, const endpoint::Session& source);
   void abort_retired_sessions(TimePoint now, std::span<const KnownGateway> table);
-  void schedule_queries(TimePoint now);
-  void pause_queries(TimePoint now);
-  void start_query(const GatewayAddress& witness);
+  /// Gives each witness in the scope of this core a PeerId, and passes them to the poller.
+  void update_witnesses(TimePoint now);
   [[nodiscard]] std::vector<KnownGateway> make_table() const;
 
   const RobotCoreConfig& config_;
-  const LocalPaths& paths_;
   endpoint::SessionTable& sessions_;
-  RandomSource& random_;
   std::vector<GatewayAddress> gateways_;  ///< Indexed by PeerId, so it only grows.
   std::optional<PeerId> current_gateway_;
   std::optional<std::uint64_t> applied_revision_;
-  wire::GatewayListId list_id_;
+  /// What the robot announces. A gateway's status must not count on a list that may cease to apply.
+  wire::GatewayListId confirmed_list_id_;
+  std::uint64_t list_version_ = 0;
   TimePoint revocation_time_ = kNever;  ///< When the sessions of retired gateways end.
-
-  std::optional<wire::GatewayListId> queried_list_;
-  std::vector<GatewayAddress> due_witnesses_;  ///< The rest of the present pass over the witnesses.
-  std::list<HandshakeAttempt> queries_;
-  TimePoint query_time_ = kNever;
-  Duration pass_interval_{};
+  ListPoller poller_;
+  /// How many of `gateways_` each generation has added.
+  std::array<std::size_t, membership::kMaxGenerationCount> peer_counts_{};
 };
 
 }  // namespace mpdgram::robot

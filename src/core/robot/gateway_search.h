@@ -13,7 +13,7 @@ enum class SearchCause : std::uint8_t {
   silence,          ///< The gateway's answer is overdue.
   drain,            ///< The gateway requires the robot to leave.
   migration_offer,  ///< The robot may leave, if another gateway would serve it better.
-  precaution,       ///< The robot is driven or checks for a list, and lacks its standby.
+  precaution,       ///< The robot is driven, and lacks its standby.
 };
 
 struct SearchGoal {

@@ -9,7 +9,8 @@ namespace mpdgram::robot {
 HandshakeAttempt::HandshakeAttempt(const crypto::KeyPair& robot_key, const Peer& gateway,
                                    crypto::Cipher cipher, const path::TransferConfig& config,
                                    RandomSource& random,
-                                   std::optional<handshake::MigrationOffer> migration_offer)
+                                   std::optional<handshake::MigrationOffer> migration_offer,
+                                   std::uint32_t list_part_number)
     : config_(config),
       robot_key_(robot_key.get_public_key()),
       gateway_(gateway),
@@ -22,8 +23,8 @@ HandshakeAttempt::HandshakeAttempt(const crypto::KeyPair& robot_key, const Peer&
   random.fill_bytes(header_key_.bytes);
   content_.cipher = cipher;
   content_.message = handshake::seal_request(
-      noise_,
-      {config.epoch, config.policy.profile, config.policy.weight, header_key_, migration_offer});
+      noise_, {config.epoch, config.policy.profile, config.policy.weight, header_key_,
+               migration_offer, get_software_version(), list_part_number});
 }
 
 void HandshakeAttempt::start_round(const LocalPaths& paths) {

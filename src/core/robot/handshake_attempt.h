@@ -35,7 +35,8 @@ class HandshakeAttempt {
   /// `config.peer` is the index of `gateway`. The Response supplies `config.connection_id`.
   HandshakeAttempt(const crypto::KeyPair& robot_key, const Peer& gateway, crypto::Cipher cipher,
                    const path::TransferConfig& config, RandomSource& random,
-                   std::optional<handshake::MigrationOffer> migration_offer = std::nullopt);
+                   std::optional<handshake::MigrationOffer> migration_offer = std::nullopt,
+                   std::uint32_t list_part_number = 0);
 
   [[nodiscard]] ConnectionId get_request_id() const { return request_id_; }
   [[nodiscard]] PeerId get_gateway() const { return config_.peer; }
@@ -48,6 +49,10 @@ class HandshakeAttempt {
   void start_probe_round(const LocalPaths& paths, unsigned round) { queue_packets(paths, round); }
   [[nodiscard]] std::optional<Transmit> poll_transmit(TimePoint now, std::span<std::byte> buffer);
   [[nodiscard]] Reply handle_packet(const ReceivedPacket& packet, const wire::PacketView& view);
+  [[nodiscard]] std::optional<std::string> open_list_part(
+      const handshake::SealedListPart& part) const {
+    return handshake::open_list_part(header_key_, part);
+  }
 
  private:
   struct Request {

@@ -46,9 +46,9 @@ void GatewayLinks::update_links(TimePoint now) {
   }
   applied_revision_ = membership.get_revision();
   next_update_time_ = now + kLinkUpdateInterval;
-  for (const GatewayAddress& gateway : membership.get_directory().list_gateways()) {
-    if (needs_link(groups_.assign_group(gateway))) {
-      add_learned_link(gateway);
+  for (const membership::Witness& witness : std::vector{membership.get_witnesses()}) {
+    if (needs_link(groups_.assign_group(witness.gateway))) {
+      add_learned_link(witness.gateway);
     }
   }
   const bool has_reached_listed_gateway = std::ranges::any_of(links_, [](const auto& entry) {

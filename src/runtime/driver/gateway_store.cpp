@@ -9,7 +9,7 @@ namespace mpdgram::driver {
 namespace {
 
 constexpr const char* kStoreFileName = "learned-gateways";
-constexpr std::size_t kMaxStoreFileSize = 1 << 19;
+constexpr std::size_t kMaxStoreFileSize = membership::kMaxGenerationCount << 18U;
 
 }  // namespace
 
