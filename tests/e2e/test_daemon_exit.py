@@ -56,6 +56,15 @@ def test_blocked_reload_does_not_prevent_exit(fleet):
         assert gateway.stop() == 0
 
 
+def test_blocked_operators_file_delays_no_revocation_of_a_robot(fleet, link):
+    os.mkfifo(fleet.directory / "fifo")
+    os.rename(fleet.directory / "fifo", fleet.operators_path)
+    with open(fleet.operators_path, "w"):  # Returns once the gateway is reading.
+        fleet.robots_path.write_text("# nobody\n")
+        link.robot.wait_for_log("revoked")
+        wait_until(lambda: "does not answer a read" in link.gateway.run_status(), "the error")
+
+
 def test_hangup_while_settings_are_read_is_a_reload(fleet):
     key_path = fleet.directory / "fifo"
     os.mkfifo(key_path)

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "log/file_size_limit.h"
 #include "log/segment_writer_fixture.h"
 #include "runtime/log/state_lock.h"
 
@@ -92,6 +93,23 @@ TEST_F(LiveSegmentTest, NameIsNotReusedAfterStateDirectoryIsLost) {
     fs::remove_all(config.state_directory);
   }
   EXPECT_EQ(paths.size(), 2U);
+}
+
+TEST_F(LiveSegmentTest, UnwritableIndexFileFailsNoCommit) {
+  fs::create_directory(directory.get_path() / "next-segment-000");
+  EXPECT_TRUE(SegmentWriter{config}.commit_batch({}, make_delivery_batch(0)));
+  EXPECT_THAT(read_deliveries(), ElementsAre(0));
+}
+
+TEST_F(LiveSegmentTest, FailedSegmentHasNoTrailerUntilItHasSuccessor) {
+  SegmentWriter writer{config};
+  ASSERT_TRUE(writer.commit_batch({}, make_delivery_batch(0)));
+  const fs::path segment = list_segments().front();
+  std::optional<FileSizeLimit> limit{std::in_place, inspect_segment(segment)->size + 20};
+  const auto result = writer.commit_batch({}, make_delivery_batch(1));
+  limit.reset();
+  ASSERT_FALSE(result);
+  EXPECT_EQ(inspect_segment(segment)->end, std::nullopt);
 }
 
 TEST_F(LiveSegmentTest, ClockStepExpiresNoSegmentOfAnotherWorker) {

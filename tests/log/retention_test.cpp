@@ -65,6 +65,14 @@ TEST_F(RetentionTest, KeepsSegmentOlderThanItsPredecessorAlsoOnceThatIsDeleted) 
   EXPECT_THAT(apply_retention(days{1}), ElementsAre(1, 2));
 }
 
+TEST_F(RetentionTest, KeepsSegmentsOfEarlierRunDuringForwardClockStep) {
+  create_segments({kToday, kToday});
+  ASSERT_THAT(apply_retention(), ElementsAre(0, 1));
+  retention.delete_expired_segments(TimePoint{}, kToday + days{60});
+  EXPECT_THAT(apply_retention(), ElementsAre(0, 1));
+  EXPECT_THAT(apply_retention(days{31}), ElementsAre(1));
+}
+
 TEST_F(RetentionTest, KeepsOwnSegmentAfterClockStep) {
   create_segments({kToday - days{41}, kToday - days{40}, kToday});
   retention.add_written_segment(TimePoint{}, get_segment_path(1));

@@ -40,6 +40,19 @@ TEST_F(DamagedInputTest, FramesWithoutTheirOpeningCountAsCorrupt) {
             file_size(segment) - log::kSegmentHeaderSize - log::kSegmentTrailerSize);
 }
 
+TEST_F(DamagedInputTest, IntactCopyReplacesCorruptOne) {
+  copy_file(segment, directory.get_path() / "second-copy.mlog");
+  damage_byte(file_size(segment) - 60);
+  EXPECT_THAT(resolve_ranges(), ElementsAre("0-20 received"));
+  EXPECT_TRUE(log_index.input.has_damage());
+}
+
+TEST_F(DamagedInputTest, GapWithoutSentRecordIsListed) {
+  write_segment(Role::gateway, {make_range(RangeKind::gap, 20, 25)},
+                {{opened.connection_id, ResetReason::closed, 25}});
+  EXPECT_THAT(resolve_ranges(), ElementsAre("0-20 received", "20-25 not_delivered"));
+}
+
 TEST_F(DamagedInputTest, DamagedVersionIsCorruption) {
   damage_byte(8);
   add_intact_segment();

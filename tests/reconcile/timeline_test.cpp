@@ -1,6 +1,7 @@
 #include "runtime/timeline/timeline.h"
 
 #include "reconcile/reconciler_fixture.h"
+#include "runtime/log/segment_recovery.h"
 
 namespace mpdgram::reconcile {
 namespace {
@@ -52,6 +53,22 @@ TEST_F(TimelineTest, NamesRobotWithoutConnectionInTheTimeRange) {
   EXPECT_THAT(list_entries({.has_all_robots = true, .since = kIncidentTime}),
               ElementsAre("r1 refused"));
   EXPECT_THAT(list_entries({.robot = "r1", .since = kIncidentTime}), ElementsAre("r1 refused"));
+}
+
+TEST_F(TimelineTest, ListsCrashAfterReconnectionAtStartOfSegment) {
+  auto second = log::make_opened_record(1, "r1");
+  const auto first = second;
+  second.connection_id = ConnectionId{2};
+  {
+    log::SegmentWriter writer{make_rotating_config(Role::gateway)};
+    ASSERT_TRUE(writer.commit_batch(kIncidentTime, {.opened = {first}}));
+    ASSERT_TRUE(writer.commit_batch(kIncidentTime,
+                                    {.opened = {second}, .closed = {{first.connection_id}}}));
+  }
+  const auto segment = log::find_segments(directory.get_path())->back();
+  resize_file(segment, file_size(segment) - log::kSegmentTrailerSize);
+  log::recover_segments(segment.parent_path());
+  EXPECT_THAT(list_entries({.robot = "r1"}), testing::Contains("r1 crash"));
 }
 
 TEST_F(TimelineTest, NameSelectsOnlyTheTimeInWhichRobotHadIt) {

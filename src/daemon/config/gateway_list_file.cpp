@@ -9,7 +9,6 @@
 namespace mpdgram::daemon {
 
 Result<GatewayList> load_gateway_list(const std::filesystem::path& path) {
-  constexpr std::size_t kMaxGatewaysFileSize = 1 << 18;
   return read_text_file(path, kMaxGatewaysFileSize).and_then([&](const std::string& text) {
     return membership::parse_gateway_list(text, path.string());
   });
@@ -19,7 +18,14 @@ std::optional<GatewayList> GatewayListReloader::poll_list(bool is_requested) {
   if (path_.empty()) {
     return std::nullopt;
   }
-  const auto loaded_list = load_gateway_list(path_);
+  const auto text = reader_.read_text();
+  if (!text) {
+    error_ = reader_.get_stall_error();
+    return std::nullopt;
+  }
+  const auto loaded_list = text->and_then([this](const std::string& content) {
+    return membership::parse_gateway_list(content, path_.string());
+  });
   const GatewayList list = loaded_list.value_or(GatewayList{});
   if (std::exchange(observed_list_, list) != list && !is_requested) {
     return std::nullopt;

@@ -3,9 +3,12 @@
 #include <filesystem>
 #include <optional>
 
+#include "daemon/config/background_file_reader.h"
 #include "mpdgram/gateway_list.h"
 
 namespace mpdgram::daemon {
+
+inline constexpr std::size_t kMaxGatewaysFileSize = 1 << 18;
 
 [[nodiscard]] Result<GatewayList> load_gateway_list(const std::filesystem::path& path);
 
@@ -24,6 +27,7 @@ class GatewayListReloader {
 
  private:
   std::filesystem::path path_;
+  BackgroundFileReader reader_{path_, kMaxGatewaysFileSize};
   GatewayList list_;
   GatewayList observed_list_;
   std::string error_;

@@ -13,7 +13,6 @@
 namespace mpdgram::daemon {
 namespace {
 
-constexpr std::size_t kMaxPeerFileSize = 16 << 20;
 constexpr std::string_view kSupervisorField = "supervisor";
 constexpr std::string_view kSeparators = " \t";
 

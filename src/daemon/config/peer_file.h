@@ -13,6 +13,8 @@
 
 namespace mpdgram::daemon {
 
+inline constexpr std::size_t kMaxPeerFileSize = 16 << 20;
+
 enum class PeerFileKind : std::uint8_t { robots, operators };
 
 struct PeerFile {

@@ -9,10 +9,16 @@ namespace mpdgram::daemon {
 
 PeerFileWatcher::PeerFileWatcher(std::filesystem::path path, PeerFileKind kind,
                                  const std::vector<Peer>& peers)
-    : kind_(kind), accepted_file_{std::move(path), format_peers(peers, kind)} {}
+    : reader_(path, kMaxPeerFileSize),
+      kind_(kind),
+      accepted_file_{std::move(path), format_peers(peers, kind)} {}
 
 const PeerFile& PeerFileWatcher::poll_file(const std::vector<Peer>& peers, bool is_requested) {
-  PeerFile file = read_peer_file(accepted_file_.path);
+  auto result = reader_.read_text();
+  if (!result) {
+    return accepted_file_;
+  }
+  PeerFile file{accepted_file_.path, std::move(*result)};
   const std::string text = file.text ? *file.text : file.text.error().message;
   if (std::exchange(observed_text_, text) == text || is_requested) {
     poll_count_ = 0;

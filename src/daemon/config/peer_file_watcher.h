@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "daemon/config/background_file_reader.h"
 #include "daemon/config/peer_file.h"
 
 namespace mpdgram::daemon {
@@ -22,11 +23,13 @@ class PeerFileWatcher {
   /// Reads the file, and returns the content that counts. If `is_requested`, that is the present
   /// one.
   [[nodiscard]] const PeerFile& poll_file(const std::vector<Peer>& peers, bool is_requested);
+  [[nodiscard]] std::string get_stall_error() const { return reader_.get_stall_error(); }
 
  private:
   [[nodiscard]] std::vector<PublicKey> list_missing_keys(const std::vector<Peer>& peers,
                                                          const std::string& text) const;
 
+  BackgroundFileReader reader_;
   PeerFileKind kind_;
   PeerFile accepted_file_;
   std::optional<std::string> observed_text_;  ///< Or the error message.

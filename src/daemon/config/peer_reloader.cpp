@@ -45,4 +45,14 @@ std::optional<std::vector<Peer>> PeerReloader::poll_peers(bool is_requested) {
   return has_changed ? std::optional{peers_} : std::nullopt;
 }
 
+std::string PeerReloader::get_error() const {
+  for (const auto& error :
+       {robots_watcher_.get_stall_error(), operators_watcher_.get_stall_error()}) {
+    if (!error.empty()) {
+      return error;
+    }
+  }
+  return error_;
+}
+
 }  // namespace mpdgram::daemon

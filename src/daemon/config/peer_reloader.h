@@ -27,7 +27,7 @@ class PeerReloader {
   /// shell redirection leaves until its command prints, is an error.
   [[nodiscard]] std::optional<std::vector<Peer>> poll_peers(bool is_requested);
   /// Returns why the latest reload failed, or an empty string.
-  [[nodiscard]] const std::string& get_error() const { return error_; }
+  [[nodiscard]] std::string get_error() const;
 
  private:
   PeerFileWatcher robots_watcher_;

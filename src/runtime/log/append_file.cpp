@@ -58,12 +58,14 @@ Result<void> AppendFile::append_durably(std::span<const std::byte> bytes) {
   });
 }
 
-Result<void> AppendFile::finish_file(std::span<const std::byte> trailer) {
+Result<void> AppendFile::finish_file(std::span<const std::byte> trailer, bool is_durable) {
   set_direct_io(false);
   if (::ftruncate(file_.get(), static_cast<off_t>(content_size_)) != 0) {
     return io::make_system_error("cannot truncate " + path_.string());
   }
-  return write_at_offset(file_, path_, trailer, content_size_);
+  return write_at_offset(file_, path_, trailer, content_size_).and_then([&] {
+    return is_durable ? sync_file(file_, path_) : Result<void>{};
+  });
 }
 
 Result<void> AppendFile::restore_if_unlinked() {

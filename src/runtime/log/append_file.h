@@ -39,8 +39,9 @@ class AppendFile {
   /// Waits for the disk. After a failure, only finish_file may be called.
   [[nodiscard]] Result<void> append_durably(std::span<const std::byte> bytes);
   /// Replaces whatever follows the last successful append with `trailer`. No append may follow.
-  /// It does not wait for the disk, because recovery replaces a trailer that a power loss removes.
-  [[nodiscard]] Result<void> finish_file(std::span<const std::byte> trailer);
+  /// Waits for the disk only if `is_durable`. Recovery replaces a trailer that a power loss
+  /// removes.
+  [[nodiscard]] Result<void> finish_file(std::span<const std::byte> trailer, bool is_durable);
   /// Writes the content to the path again if the file has no name any more. A move to another disk
   /// or a restored backup leaves a copy there that lacks the latest appends. No append may follow.
   [[nodiscard]] Result<void> restore_if_unlinked();

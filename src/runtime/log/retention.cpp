@@ -36,7 +36,7 @@ void Retention::delete_expired_segments(TimePoint now, SystemTime wall_time) {
   });
   std::size_t deleted_count = 0;
   for (const auto& [worker_index, paths] : paths_by_worker) {
-    deleted_count += delete_from_series(paths, wall_time);
+    deleted_count += delete_from_series(paths, now, wall_time);
   }
   if (deleted_count > 0) {
     report_diagnostic(Severity::info, fmt::format("log retention: deleted {} of the segments in {}",
@@ -45,7 +45,7 @@ void Retention::delete_expired_segments(TimePoint now, SystemTime wall_time) {
 }
 
 std::size_t Retention::delete_from_series(std::span<const std::filesystem::path> paths,
-                                          SystemTime wall_time) const {
+                                          TimePoint now, SystemTime wall_time) const {
   std::size_t deleted_count = 0;
   SystemTime min_time = kMinValidTime;  // A segment is not older than its predecessors.
   std::vector<std::filesystem::path> misdated_paths;
@@ -63,7 +63,11 @@ std::size_t Retention::delete_from_series(std::span<const std::filesystem::path>
     }
     min_time = write_time;
     set_write_times(std::exchange(misdated_paths, {}), write_time);
-    if (is_expired && path != paths.back() && std::filesystem::remove(path, error)) {
+    const auto estimate =
+        write_times_->estimates_by_path.try_emplace(path, now - (wall_time - write_time)).first;
+    if (is_expired && exceeds_period(now - estimate->second) && path != paths.back() &&
+        std::filesystem::remove(path, error)) {
+      write_times_->estimates_by_path.erase(estimate);
       ++deleted_count;
     }
   }

@@ -16,6 +16,8 @@ namespace mpdgram::log {
 struct SegmentWriteTimes {
   std::mutex mutex;
   std::map<std::filesystem::path, TimePoint> by_path;
+  /// For the segments of earlier runs, from their ages when this process first saw them.
+  std::map<std::filesystem::path, TimePoint> estimates_by_path;
 };
 
 /// Deletes the segments of a log directory that are provably older than a retention period.
@@ -45,7 +47,7 @@ class Retention {
  private:
   /// Handles the `paths` of one worker, oldest first, and returns how many it deleted.
   [[nodiscard]] std::size_t delete_from_series(std::span<const std::filesystem::path> paths,
-                                               SystemTime wall_time) const;
+                                               TimePoint now, SystemTime wall_time) const;
   [[nodiscard]] bool exceeds_period(Duration age) const;
 
   std::filesystem::path log_directory_;

@@ -29,27 +29,30 @@ SegmentWriter::SegmentWriter(LogConfig config)
 }
 
 SegmentWriter::~SegmentWriter() {
-  finish_segment();
-  if (!unfinished_segments_.empty()) {
-    (void)prepare_directory();
-  }
+  end_segment();
+  finish_segments();
 }
 
 Result<void> SegmentWriter::commit_batch(WallTime time, const LogBatch& batch) {
   if (count_records(batch) == 0) {
     return {};
   }
-  Result<void> result;
-  if (!segment_ || needs_rotation()) {
-    finish_segment();
-    result = prepare_directory().map([this] { apply_retention(); });
+  if (segment_ && needs_rotation()) {
+    // Without a durable trailer, its open connections would seem to have ended in a crash.
+    segment_->needs_durable_trailer = true;
+    end_segment();
+    finish_segments();
   }
+  auto result = segment_ ? Result<void>{} : lock_directory().map([this] { apply_retention(); });
   result = result.and_then([this] { return check_free_space(); }).and_then([&] {
-    return segment_ ? commit_to_open_segment(time, batch) : commit_to_new_segment(time, batch);
+    return segment_ ? commit_to_open_segment(time, batch)
+                    : commit_to_new_segment(time, batch).map([this] { finish_segments(); });
   });
-  if (!result) {
+  if (!result && segment_) {
     // After a failed fdatasync the kernel may have dropped the pages, and a retry would succeed.
-    finish_segment();
+    // The trailer waits for the next segment, so that a crash until then still shows.
+    segment_->needs_durable_trailer = true;
+    end_segment();
   }
   for (const auto& record : batch.opened) {
     open_connections_[record.connection_id] = record;
@@ -85,7 +88,7 @@ bool SegmentWriter::needs_rotation() const {
          !segment_->file.has_path() || segment_->file.is_overwritten();
 }
 
-void SegmentWriter::finish_segment() {
+void SegmentWriter::end_segment() {
   if (!segment_) {
     return;
   }
@@ -95,24 +98,24 @@ void SegmentWriter::finish_segment() {
   if (segment_->file.is_overwritten()) {
     segment_->end = SegmentEnd::restored;
   }
-  if (!(write_trailer(*segment_) && segment_->file.has_path()) &&
-      unfinished_segments_.size() < kMaxUnfinishedSegmentCount) {
-    unfinished_segments_.push_back(std::move(*segment_));
+  if (unfinished_segments_.size() == kMaxUnfinishedSegmentCount) {
+    unfinished_segments_.pop_front();
   }
+  unfinished_segments_.push_back(std::move(*segment_));
   segment_.reset();
 }
 
-Result<void> SegmentWriter::write_trailer(Segment& segment) {
-  return segment.file.finish_file(make_segment_trailer(segment.header, segment.end));
+void SegmentWriter::finish_segments() {
+  unfinished_segments_.remove_if([this](Segment& segment) {
+    AppendFile& file = segment.file;
+    return file.finish_file(make_segment_trailer(segment.header, segment.end),
+                            segment.needs_durable_trailer) &&
+           (file.has_path() || (lock_directory() && file.restore_if_unlinked()));
+  });
 }
 
-Result<void> SegmentWriter::prepare_directory() {
-  const auto locked = config_.state_lock ? config_.state_lock->lock_directory() : Result<void>{};
-  return locked.map([this] {
-    unfinished_segments_.remove_if([](Segment& segment) {
-      return write_trailer(segment) && segment.file.restore_if_unlinked();
-    });
-  });
+Result<void> SegmentWriter::lock_directory() const {
+  return config_.state_lock ? config_.state_lock->lock_directory() : Result<void>{};
 }
 
 void SegmentWriter::apply_retention() {
@@ -139,13 +142,18 @@ Result<void> SegmentWriter::commit_to_new_segment(WallTime time, const LogBatch&
   // The file gets its name once its first frame is durable, so an empty segment proves data loss.
   const auto temporary_path = log_directory_ / fmt::format(".{:03}.tmp", config_.worker_index);
   // Storing the index also syncs the state directory, and with it the log directory's entry.
+  // The records do not depend on the index itself.
   auto result =
       create_directories_durably(log_directory_)
           .and_then([&] { return update_next_segment_index(); })
           .and_then([&] { return create_segment(temporary_path); })
           .and_then([&] { return write_frame(time, first_batch); })
           .and_then([&] { return rename_durably(temporary_path, segment_->file.get_path()); })
-          .and_then([&] { return write_counter_file(index_path_, next_segment_index_ + 1); });
+          .and_then([&] {
+            return write_counter_file(index_path_, next_segment_index_ + 1)
+                       ? Result<void>{}
+                       : sync_directory(config_.state_directory);
+          });
   if (result) {
     ++next_segment_index_;
   } else if (segment_) {

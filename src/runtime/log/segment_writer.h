@@ -40,16 +40,18 @@ class SegmentWriter {
     CommitEncoder encoder;
     std::vector<ConnectionOpenedRecord> previous_openings;  ///< Those of the latest frame.
     SegmentEnd end = SegmentEnd::finished;
+    bool needs_durable_trailer = false;
   };
 
   /// Bounds the descriptors. recover_segments gives the others a trailer at the next start.
   static constexpr std::size_t kMaxUnfinishedSegmentCount = 4;
 
-  [[nodiscard]] static Result<void> write_trailer(Segment& segment);
   [[nodiscard]] Result<void> check_free_space();
   [[nodiscard]] bool needs_rotation() const;
-  void finish_segment();
-  [[nodiscard]] Result<void> prepare_directory();
+  /// Moves the current segment to `unfinished_segments_`.
+  void end_segment();
+  void finish_segments();
+  [[nodiscard]] Result<void> lock_directory() const;
   void apply_retention();
   [[nodiscard]] Result<void> commit_to_open_segment(WallTime time, const LogBatch& batch);
   [[nodiscard]] Result<void> commit_to_new_segment(WallTime time, const LogBatch& batch);

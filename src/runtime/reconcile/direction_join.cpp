@@ -56,19 +56,22 @@ struct Evidence {
   StatementCursor gap;
   StatementCursor covered;
   StatementCursor unlogged;
+  StatementCursor after_close;
 
   SequenceNumber advance_to(SequenceNumber position) {
     return std::min({sent.advance_to(position), acknowledged.advance_to(position),
                      delivered.advance_to(position), gap.advance_to(position),
-                     covered.advance_to(position), unlogged.advance_to(position)});
+                     covered.advance_to(position), unlogged.advance_to(position),
+                     after_close.advance_to(position)});
   }
 
   /// Returns nothing if no log shows that the datagram was transmitted.
   [[nodiscard]] std::optional<Resolution> get_resolution() const {
+    const bool is_undelivered = gap.is_stated() || after_close.is_stated();
     if (delivered.is_stated_twice()) {
       return Resolution::delivered_twice;
     }
-    if (delivered.is_stated() && gap.is_stated()) {
+    if (delivered.is_stated() && is_undelivered) {
       return Resolution::delivered_and_in_gap;
     }
     if (delivered.is_stated() && acknowledged.is_stated()) {
@@ -78,14 +81,14 @@ struct Evidence {
       return sent.is_stated() || unlogged.is_stated() ? Resolution::delivered
                                                       : Resolution::received;
     }
-    if (acknowledged.is_stated() && gap.is_stated()) {
+    if (acknowledged.is_stated() && is_undelivered) {
       return Resolution::acknowledged_but_in_gap;
     }
     if (acknowledged.is_stated()) {
       return covered.is_stated() ? Resolution::acknowledged_but_missing : Resolution::unverified;
     }
-    if (sent.is_stated()) {
-      return gap.is_stated() ? Resolution::not_delivered : Resolution::indeterminate;
+    if (sent.is_stated() || gap.is_stated()) {
+      return is_undelivered ? Resolution::not_delivered : Resolution::indeterminate;
     }
     return std::nullopt;
   }
@@ -139,7 +142,8 @@ void DirectionJoin::resolve_ranges(const RangeVisitor& visitor) const {
                     .delivered = make_cursor(RangeKind::delivered),
                     .gap = make_cursor(RangeKind::gap),
                     .covered = StatementCursor{covered_},
-                    .unlogged = StatementCursor{{Statement{unlogged_sends_}}}};
+                    .unlogged = StatementCursor{{Statement{unlogged_sends_}}},
+                    .after_close = StatementCursor{{Statement{undelivered_}}}};
   std::vector<ResolvedRange> ranges;
   for (SequenceNumber first = 0, end = 0; first < log::kSequenceLimit; first = end) {
     end = evidence.advance_to(first);

@@ -28,6 +28,8 @@ class DirectionJoin {
   DirectionJoin(SequenceInterval window, std::span<const SequenceInterval> covered,
                 SequenceInterval unlogged_sends);
 
+  /// The receiver closed the connection, and delivered nothing from `first` on.
+  void set_first_undelivered(SequenceNumber first) { undelivered_ = {first, log::kSequenceLimit}; }
   void discard_coverage() { covered_.clear(); }
   /// Ignores the part of `record` outside the window.
   void add_record(LogTime time, const RangeRecord& record);
@@ -38,6 +40,7 @@ class DirectionJoin {
   SequenceInterval window_;
   std::vector<Statement> covered_;
   SequenceInterval unlogged_sends_;
+  SequenceInterval undelivered_;
   std::array<std::vector<Statement>, kSequencedKindCount> statements_by_kind_;
 };
 

@@ -17,6 +17,42 @@ log::SegmentName get_segment_name(const log::SegmentFile& file) {
                      : log::parse_segment_name(file.path).value_or(log::SegmentName{});
 }
 
+std::size_t count_intact_bytes(const log::SegmentFile* file) {
+  const auto damage = log::read_segment(*file, [](const log::Commit& /*commit*/) {});
+  if (!damage) {
+    return 0;
+  }
+  std::size_t size = file->size;
+  for (const log::ByteRange& range : damage->corrupt_ranges) {
+    size -= std::min(size, range.size);
+  }
+  return size;
+}
+
+/// Removes and reports each corrupt copy of a segment, if another copy has more intact bytes.
+void remove_corrupt_copies(std::vector<InputSegment>& copies, SkippedInput& skipped) {
+  std::map<std::uint64_t, std::vector<log::SegmentFile*>> files_by_id;
+  for (InputSegment& copy : copies) {
+    if (copy.file.header) {
+      files_by_id[copy.file.header->segment_id].push_back(&copy.file);
+    }
+  }
+  for (const auto& [segment_id, files] : files_by_id) {
+    if (files.size() < 2) {
+      continue;
+    }
+    std::vector<std::size_t> intact_sizes(files.size());
+    std::ranges::transform(files, intact_sizes.begin(), count_intact_bytes);
+    for (std::size_t index = 0; index < files.size(); ++index) {
+      if (intact_sizes[index] < std::min(files[index]->size, std::ranges::max(intact_sizes))) {
+        skipped.add_segment_error({std::exchange(files[index]->path, {}).string() +
+                                   ": this copy is corrupt, so another is read"});
+      }
+    }
+  }
+  std::erase_if(copies, [](const InputSegment& copy) { return copy.file.path.empty(); });
+}
+
 std::vector<InputSegment> merge_copies(std::vector<InputSegment> copies) {
   // Of equally long copies, one that the writer finished tells most.
   std::ranges::stable_sort(copies, {}, [](const InputSegment& copy) {
@@ -71,6 +107,7 @@ Result<std::vector<InputSegment>> find_input_segments(std::span<const std::files
   if (copies.empty()) {
     return make_error("found no log segments (*{}) in the given paths", log::kSegmentExtension);
   }
+  remove_corrupt_copies(copies, skipped);
   return merge_copies(std::move(copies));
 }
 

@@ -22,9 +22,7 @@ class Pass {
           window.sequences, coverage.get_covered_sequences(*window.key, receiver),
           coverage.get_unlogged_sends(*window.key, window.sender));
       if (const auto first = log_index.connections.at(*window.key).first_undelivered[receiver]) {
-        join.add_record({}, {.kind = RangeKind::gap,
-                             .first_sequence = *first,
-                             .count = log::kSequenceLimit - *first});
+        join.set_first_undelivered(*first);
       }
     }
   }

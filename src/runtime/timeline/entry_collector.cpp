@@ -32,7 +32,7 @@ Result<void> EntryCollector::read_segment(const reconcile::InputSegment& segment
   has_unmarked_openings_ =
       file.header->version == 1 && (segment.predecessor || segment.name.segment_index == 0);
   connections_.clear();
-  open_connection_id_ = {};
+  open_connection_ids_.clear();
   std::optional<WallTime> last_time;
   const auto damage = log::read_segment(file, [&](const log::Commit& commit) {
     last_time = commit.time;
@@ -42,7 +42,8 @@ Result<void> EntryCollector::read_segment(const reconcile::InputSegment& segment
     if (query_.has_all_robots && role_ == log::Role::gateway) {
       add_gateway_crash({file.start_time.value_or(*last_time), *last_time});
     } else {
-      add_entry(open_connection_id_, {.time = *last_time, .kind = "crash"});
+      add_entry(open_connection_ids_.empty() ? ConnectionId{} : open_connection_ids_.back(),
+                {.time = *last_time, .kind = "crash"});
     }
   }
   return damage.map([](const log::SegmentDamage& /*reported_by_log_index*/) {});
@@ -103,9 +104,7 @@ void EntryCollector::add_commit(const log::Commit& commit) {
     }
   }
   for (const auto& record : commit.batch.closed) {
-    if (record.connection_id == open_connection_id_) {
-      open_connection_id_ = {};
-    }
+    std::erase(open_connection_ids_, record.connection_id);
     add_entry(
         record.connection_id,
         {.time = commit.time, .kind = "reset", .subject = std::string{to_string(record.reason)}});
@@ -122,7 +121,7 @@ void EntryCollector::add_opened(WallTime time, const ConnectionOpenedRecord& rec
     return;
   }
   connections_[record.connection_id] = record;
-  open_connection_id_ = record.connection_id;
+  open_connection_ids_.push_back(record.connection_id);
   const bool is_first = listed_connections_.emplace(role_, record.connection_id).second;
   if (!record.is_repeated || (is_first && has_unmarked_openings_)) {
     add_entry(record.connection_id, {.time = time, .kind = "connected"});

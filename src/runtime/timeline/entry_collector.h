@@ -50,7 +50,7 @@ class EntryCollector {
 
   // Of the current segment.
   log::Role role_ = log::Role::robot;
-  ConnectionId open_connection_id_{};
+  std::vector<ConnectionId> open_connection_ids_;
   /// Version 1 does not tell new connections from repeated ones, but the previous segment does.
   bool has_unmarked_openings_ = false;
   std::string writer_name_;
