@@ -33,6 +33,14 @@ std::uint64_t draw_process_id(const ApplicationContext& context) {
   return make_stream(DrawPurpose::takeover_id, role, index, incarnation).draw_integer();
 }
 
+std::optional<takeover::StoredGrant> shift_expiry(std::optional<takeover::StoredGrant> grant,
+                                                  Duration offset) {
+  if (grant) {
+    grant->expiry += offset;
+  }
+  return grant;
+}
+
 /// Records what takeover logic passes to the applications, and gives it the daemons' ticks.
 class HostApplication : public RecordingApplication, protected takeover::Host {
  public:
@@ -94,21 +102,28 @@ class OperatedRobotApplication final : public HostApplication {
       : HostApplication(context, robot),
         robot_(robot),
         configurator_(context.scenario, context.process.index, robot),
-        server_(make_config(context, stored_grant), robot, *this) {}
+        server_(make_config(context, robot, stored_grant), robot, *this) {}
 
   void start_shutdown(Endpoint& /*endpoint*/) override { server_.start_shutdown(); }
 
  private:
   static takeover::LeaseServerConfig make_config(
-      const ApplicationContext& context, std::optional<takeover::StoredGrant>& stored_grant) {
+      const ApplicationContext& context, const Endpoint& robot,
+      std::optional<takeover::StoredGrant>& stored_grant) {
+    // A host has one clock, but each simulated process has its own. So this stores the true time.
+    const auto get_clock_offset = [&robot, &clock = context.clock] {
+      return robot.get_time().time_since_epoch() - clock.get_true_time();
+    };
     const auto is_exempt = [](const scenario::Traffic& flow) { return flow.is_lease_exempt; };
     return {.lease = {.exempt_channels = list_flow_channels(context.scenario, is_exempt)},
             .identity = {takeover::InstanceId{draw_process_id(context)},
                          takeover::InstallationId{context.process.index}},
             .policy = apply_scenario_policy({}, context.scenario),
             .uplink_lifetime = context.scenario.deadline,
-            .previous_grant = stored_grant,
-            .store_grant = [&stored_grant](const auto& grant) { stored_grant = grant; }};
+            .previous_grant = shift_expiry(stored_grant, get_clock_offset()),
+            .store_grant = [&stored_grant, get_clock_offset](const auto& grant) {
+              stored_grant = shift_expiry(grant, -get_clock_offset());
+            }};
   }
 
   void poll_endpoint() override {

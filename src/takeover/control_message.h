@@ -4,6 +4,7 @@
 // transport authenticates them, and any of them may be lost. docs/internals/takeover.md has the
 // exchange.
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <string_view>
@@ -18,20 +19,29 @@ namespace mpdgram::takeover {
 /// Reserved for the messages that the daemons exchange with each other.
 inline constexpr ChannelId kControlChannel = 255;
 /// The high four bits of each message's first byte. The low four bits are the message's type.
-inline constexpr std::uint8_t kControlVersion = 2;
+inline constexpr std::uint8_t kControlVersion = 3;
 
 /// For the messages that carry no application datagram.
 inline constexpr SendOptions kControlSendOptions{.channel = kControlChannel,
                                                  .priority = Priority::high,
                                                  .lifetime = std::chrono::milliseconds{500}};
 
+/// Returns kControlSendOptions with `lifetime`, within its limits. A distant operator gives its
+/// requests a longer one, and the answers take theirs.
+[[nodiscard]] constexpr SendOptions make_control_options(Duration lifetime) {
+  SendOptions options = kControlSendOptions;
+  options.lifetime = std::clamp(lifetime, kControlSendOptions.lifetime, kMaxLifetime);
+  return options;
+}
+
 /// The send tokens from this one are the takeover's. The daemons' applications have lower ones.
 inline constexpr SendToken kFirstTakeoverToken = SendToken{3} << 62U;
 
-/// Returns the SendOptions::subchannel of the commands on `channel`. Commands thus keep the order
-/// of their own channel, and wait neither for other channels nor for control messages.
-[[nodiscard]] constexpr std::uint16_t get_command_subchannel(ChannelId channel) {
-  return channel + 1;
+/// Returns the SendOptions::subchannel, on both legs, of an application's commands on `channel` and
+/// `subchannel`. They thus wait neither for other commands nor for control messages.
+[[nodiscard]] constexpr std::uint16_t get_command_subchannel(ChannelId channel,
+                                                             std::uint16_t subchannel = 0) {
+  return 1 + channel + kControlChannel * (subchannel % 256);
 }
 
 /// A random identifier of one run of `mpdgram operator`.
@@ -65,7 +75,7 @@ struct LeaseRequest {
   InstanceId instance{};
   std::uint32_t term = 0;
   bool is_supervisor = false;       ///< Set by the gateway.
-  std::uint64_t command_count = 0;  ///< The commands that the session has sent.
+  std::uint64_t command_count = 0;  ///< The commands that the session has accepted.
   bool is_command_route = false;    ///< Further commands may follow through this gateway.
   /// Asks for a BarrierAnswer. Such a request has overtaken none of the `command_count` commands.
   bool is_barrier = false;
@@ -76,6 +86,11 @@ struct LeaseRequest {
   std::string_view name;
   /// To a gateway, the channels that the operator's applications read. To a robot, empty.
   std::vector<ChannelId> read_channels;
+  /// The deadlines of this many of the session's first commands have passed.
+  std::uint64_t expired_command_count = 0;
+  /// The oldest connection of the robot whose end the operator has not learned, or 0.
+  Epoch robot_epoch = 0;
+  Milliseconds gateway_age{};  ///< Set by the gateway to the request's age bound there.
 };
 
 /// A robot's answer to every LeaseRequest. It also starts each connection of a leased robot.
@@ -99,6 +114,9 @@ struct LeaseStatus {
   std::string_view operator_name;  ///< Empty if the robot knows of no grant.
   /// The channels on which the gateway's applications may send during a lease.
   std::vector<ChannelId> exempt_channels;
+  /// What the robot's leg has added to the latest request's age bound. The gateway adds the
+  /// `gateway_age` of each recipient's request.
+  Milliseconds request_age{};
 };
 
 /// An application datagram from an operator, through a gateway, to a robot.
@@ -107,6 +125,11 @@ struct Command {
   std::uint64_t number = 0;  ///< Counts the session's commands from 0.
   ChannelId channel = 0;
   Payload payload;
+  std::uint16_t subchannel = 0;
+  /// One more than the number of the previous command with the same get_command_subchannel, or 0.
+  std::uint64_t predecessor_end = 0;
+  bool starts_batch = true;
+  bool ends_batch = true;
 };
 
 /// The robot's stream has one order, so a long message would delay all that follows it. It leaves a
@@ -124,6 +147,8 @@ struct RelayedDatagram {
   Priority priority = Priority::normal;
   Payload payload;
   RelayedPart part = RelayedPart::datagram;
+  bool starts_batch = true;
+  bool ends_batch = true;
 };
 
 /// Tells an operator that the robot's connection to this gateway has ended, or that no datagram of
@@ -131,6 +156,9 @@ struct RelayedDatagram {
 struct RelayedReset {
   Epoch epoch = 0;
   Reset reset;
+  /// The `sequence` and the `skipped_count` that a further RelayedDatagram would have.
+  SequenceNumber end_sequence = 0;
+  std::uint32_t skipped_count = 0;
 };
 
 /// What a gateway did with a LeaseRequest, in the order of the request's progress.
@@ -150,7 +178,8 @@ struct GatewayAnswer {
 };
 
 /// Tells a robot that its gateway did not receive or could not forward datagrams of the lease's
-/// holder. It stands for them in the sequence numbers, so its own loss is a gap too.
+/// holder. The robot would find that from the commands' numbers, but this gives the gap a
+/// sequence number before the next command.
 struct RelayedGap {};
 
 /// Tells an operator of datagrams that a gateway or the robot has refused or discarded.

@@ -45,7 +45,7 @@ struct DirectionHealth {
 struct TakeoverHealth {
   DirectionHealth commands;
   DirectionHealth uplink;
-  /// The age bound of a small datagram after both legs.
+  /// The age bound of a small datagram after both legs, in the slower direction.
   Milliseconds base_age{};
   /// Two running robots have just answered to the robot's name.
   bool has_duplicate = false;

@@ -8,7 +8,7 @@ bool LeaseView::apply_status(TimePoint send_time, const LeaseStatus& status) {
   const std::string_view holder_name = status.is_held() ? status.operator_name : "";
   const SessionId session = status.is_held() ? status.session : SessionId{};
   const bool is_supervisor = status.is_held() && status.is_supervisor;
-  const bool has_changed = holder_name != holder_name_ || session != session_;
+  const bool has_changed = is_change(status);
   if (has_changed && send_time >= expiry_) {
     log_holder("expired", "lost the lease, which expired");
   } else if (has_changed && is_supervisor) {

@@ -32,6 +32,11 @@ class LeaseView {
   /// Ends the view of a lease that may continue elsewhere.
   void forget_lease();
 
+  /// Returns what apply_status would.
+  [[nodiscard]] bool is_change(const LeaseStatus& status) const {
+    return status.is_held() ? status.operator_name != holder_name_ || status.session != session_
+                            : !holder_name_.empty() || session_ != SessionId{};
+  }
   [[nodiscard]] const std::string& get_robot_name() const { return robot_name_; }
   /// Returns an empty string if nobody holds the lease.
   [[nodiscard]] const std::string& get_holder_name() const { return holder_name_; }

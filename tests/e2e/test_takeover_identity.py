@@ -2,6 +2,7 @@
 
 import itertools
 import signal
+import threading
 
 import pytest
 
@@ -48,6 +49,21 @@ def test_clone_gets_no_command_and_is_reported_everywhere(fleet, gateway_count):
         "every daemon logs the duplicate", link, alice, clone,
     )
     assert all(has_cause(daemon, DUPLICATE_CAUSE) for daemon in daemons)
+
+
+def test_no_takeover_starts_before_distant_gateway_has_answered(fleet):
+    takeover = Takeover(fleet, 2)
+    distant_gateway = find_other_gateway(takeover.link)
+    clone = start_clone(takeover, distant_gateway)
+
+    distant_gateway.popen.send_signal(signal.SIGSTOP)
+    resumption = threading.Timer(0.4, distant_gateway.popen.send_signal, [signal.SIGCONT])
+    resumption.start()
+    alice = takeover.start_operator("alice")
+    resumption.join()
+
+    alice.wait_for_log("waiting: two running robots")
+    assert "acquired the lease" not in takeover.link.robot.read_log() + clone.read_log()
 
 
 def test_robots_that_displace_each_other_are_reported_without_operator(fleet):

@@ -125,6 +125,27 @@ state = "blackhole")");
   EXPECT_EQ(report.get_value("/takeovers/grants"), 3);
 }
 
+TEST(TakeoverScenarioTest, WaitingOperatorDoesNotDisplaceHolderAfterPause) {
+  for (std::uint64_t seed = 1; seed <= 12; ++seed) {
+    const Report report = simulate_takeover(fmt::format(R"(
+[[operator]]
+name = "nearer"
+start_s = {}
+timeout_s = 60
+[[event]]
+at_s = 3
+until_s = 6.4
+action = "pause"
+[[event]]
+at_s = 9
+operator = "nearer"
+action = "drain")",
+                                                        1 + 0.008 * static_cast<double>(seed)),
+                                            seed);
+    EXPECT_GE(report.get_value("/takeovers/last_second/delivered"), 190) << seed;
+  }
+}
+
 TEST(TakeoverScenarioTest, RobotObeysUntilItsOrderlyExit) {
   const auto measure_gap_ms = [](std::string_view action) {
     return simulate_takeover(

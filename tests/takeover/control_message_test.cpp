@@ -10,7 +10,7 @@ using namespace std::string_view_literals;
 
 TEST(ControlMessageTest, HasDocumentedEncoding) {
   const std::vector<std::pair<ControlMessage, std::string_view>> cases{
-      {Unsupported{.first_byte = 0x31}, "\x20\2\x31"sv},
+      {Unsupported{.first_byte = 0x31}, "\x30\3\x31"sv},
       {LeaseRequest{SessionId{7},
                     LeaseAction::release,
                     InstanceId{5},
@@ -23,9 +23,13 @@ TEST(ControlMessageTest, HasDocumentedEncoding) {
                     {{4, MissCause::too_slow}, {3, MissCause::robot_link_full}, 258ms, true},
                     {259, false},
                     "r",
-                    {9}},
-       "\x21\0\0\0\0\0\0\0\7\2\0\0\0\0\0\0\0\5\0\0\0\4\1\0\0\0\0\0\0\0\6\1\0\0\0\0\3"
-       "\4\1\3\2\0\0\1\2\1\0\0\0\0\0\0\1\3\0\0\0\0\1r\0\0\0\1\11"sv},
+                    {9},
+                    2,
+                    3,
+                    4ms},
+       "\x31\0\0\0\0\0\0\0\7\2\0\0\0\0\0\0\0\5\0\0\0\4\1\0\0\0\0\0\0\0\6\1\0\0\0\0\3"
+       "\4\1\3\2\0\0\1\2\1\0\0\0\0\0\0\1\3\0\0\0\0\1r\0\0\0\1\11"
+       "\0\0\0\0\0\0\0\2\0\0\0\0\0\0\0\3\0\0\0\4"sv},
       {LeaseStatus{{InstanceId{5}, InstallationId{4}},
                    true,
                    2,
@@ -36,19 +40,22 @@ TEST(ControlMessageTest, HasDocumentedEncoding) {
                    6,
                    3ms,
                    "o",
-                   {9}},
-       "\x22\0\0\0\0\0\0\0\5\0\0\0\0\0\0\0\4\1\0\0\0\0\0\0\0\2\0\0\0\3\0\0\0\0\0\0\0\7\0\0\1\2\0"
-       "\0\0\0\0\0\0\0\6\0\0\0\3\0\0\0\1o\0\0\0\1\11"sv},
-      {Command{SessionId{7}, 6, 3, to_payload("p")},
-       "\x23\0\0\0\0\0\0\0\7\0\0\0\0\0\0\0\6\3\0\0\0\1p"sv},
-      {RelayedDatagram{5, 6, 4, 3, Priority::low, to_payload("p"), RelayedPart::deferred},
-       "\x24\0\0\0\0\0\0\0\5\0\0\0\0\0\0\0\6\0\0\0\4\3\2\0\0\0\1p\2"sv},
-      {RelayedReset{5, {ResetReason::timeout, true}}, "\x25\0\0\0\0\0\0\0\5\2\1"sv},
-      {GatewayAnswer{RequestProgress::forwarded, true}, "\x26\4\1"sv},
-      {RelayedLoss{5, 6, 3}, "\x29\0\0\0\0\0\0\0\5\0\0\0\0\0\0\0\6\0\0\0\3"sv},
-      {BarrierAnswer{6}, "\x2a\0\0\0\0\0\0\0\6"sv},
-      {RelayedGap{}, "\x27"sv},
-      {DropReport{Direction::uplink, MissCause::too_large, 5}, "\x28\1\4\0\0\0\5"sv}};
+                   {9},
+                   4ms},
+       "\x32\0\0\0\0\0\0\0\5\0\0\0\0\0\0\0\4\1\0\0\0\0\0\0\0\2\0\0\0\3\0\0\0\0\0\0\0\7\0\0\1\2\0"
+       "\0\0\0\0\0\0\0\6\0\0\0\3\0\0\0\1o\0\0\0\1\11\0\0\0\4"sv},
+      {Command{SessionId{7}, 6, 3, to_payload("p"), 2, 5, false, true},
+       "\x33\0\0\0\0\0\0\0\7\0\0\0\0\0\0\0\6\3\0\0\0\1p\0\2\0\0\0\0\0\0\0\5\0\1"sv},
+      {RelayedDatagram{5, 6, 4, 3, Priority::low, to_payload("p"), RelayedPart::deferred, true,
+                       false},
+       "\x34\0\0\0\0\0\0\0\5\0\0\0\0\0\0\0\6\0\0\0\4\3\2\0\0\0\1p\2\1\0"sv},
+      {RelayedReset{5, {ResetReason::timeout, true}, 6, 4},
+       "\x35\0\0\0\0\0\0\0\5\2\1\0\0\0\0\0\0\0\6\0\0\0\4"sv},
+      {GatewayAnswer{RequestProgress::forwarded, true}, "\x36\4\1"sv},
+      {RelayedLoss{5, 6, 3}, "\x39\0\0\0\0\0\0\0\5\0\0\0\0\0\0\0\6\0\0\0\3"sv},
+      {BarrierAnswer{6}, "\x3a\0\0\0\0\0\0\0\6"sv},
+      {RelayedGap{}, "\x37"sv},
+      {DropReport{Direction::uplink, MissCause::too_large, 5}, "\x38\1\4\0\0\0\5"sv}};
   for (const auto& [message, expected_bytes] : cases) {
     EXPECT_EQ(to_text(encode_control_message(message)), expected_bytes);
     const ControlMessage decoded = decode_control_message(to_payload(expected_bytes)).value();
@@ -57,8 +64,8 @@ TEST(ControlMessageTest, HasDocumentedEncoding) {
 }
 
 TEST(ControlMessageTest, AnswersTruncationOtherVersionUnknownTypeAndInvalidFields) {
-  for (const std::string_view bytes :
-       {"\x23\0\0"sv, "\x17"sv, "\x2f"sv, "\x26\5\0"sv, "\x25\0\0\0\0\0\0\0\5\77\0"sv}) {
+  for (const std::string_view bytes : {"\x33\0\0"sv, "\x27"sv, "\x3f"sv, "\x36\5\0"sv,
+                                       "\x35\0\0\0\0\0\0\0\5\77\0\0\0\0\0\0\0\0\6\0\0\0\4"sv}) {
     const auto message = decode_control_message(to_payload(bytes));
     ASSERT_FALSE(message) << testing::PrintToString(bytes);
     EXPECT_EQ(message.error().first_byte, bytes.front());
@@ -68,7 +75,7 @@ TEST(ControlMessageTest, AnswersTruncationOtherVersionUnknownTypeAndInvalidField
 }
 
 TEST(ControlMessageTest, DecodesUnsupportedOfAnyVersion) {
-  EXPECT_EQ(decode_message_as<Unsupported>(to_payload("\x30\3\x21"sv)).value().version, 3);
+  EXPECT_EQ(decode_message_as<Unsupported>(to_payload("\x40\4\x31"sv)).value().version, 4);
 }
 
 TEST(RelayReceiverTest, ReportsGapAndDropsOlderSequenceNumber) {
@@ -79,6 +86,14 @@ TEST(RelayReceiverTest, ReportsGapAndDropsOlderSequenceNumber) {
   EXPECT_FALSE(receiver.handle_datagram({.epoch = 1, .sequence = 11}, {}, kNever));
   EXPECT_THAT(receiver.take_events(),
               ElementsAre(Event{{}, 1, Connected{}}, Event{{}, 1, Gap{11, 2}}));
+}
+
+TEST(RelayReceiverTest, ReportsLossAtStartOfNextConnection) {
+  RelayReceiver receiver;
+  EXPECT_TRUE(receiver.handle_datagram({.epoch = 1, .sequence = 10}, {}, kNever));
+  receiver.handle_reset({1, {ResetReason::drained, true}});
+  EXPECT_TRUE(receiver.handle_datagram({.epoch = 2, .sequence = 82}, {}, kNever));
+  EXPECT_THAT(receiver.take_events(), testing::Contains(Event{{}, 2, Gap{0, 82}}));
 }
 
 TEST(RelayReceiverTest, SkippedDatagramsAreNoLoss) {
@@ -203,7 +218,9 @@ TEST_F(DeferredMessageTest, ArrivesInNextEpochAfterPlannedMove) {
   EXPECT_EQ(receive_part(2, 0, 0), 0);
   EXPECT_EQ(receive_message(), 1);
   EXPECT_EQ(receiver.get_stream_epoch(), 2);
-  EXPECT_THAT(receiver.take_events(), ElementsAre(Event{{}, 1, reset}, Event{{}, 2, Connected{}}));
+  EXPECT_THAT(receiver.take_events(), ElementsAre(Event{{}, 2, Connected{}}, Event{{}, 1, reset}));
+  EXPECT_TRUE(receive_part(2, 1, kControlChannel));
+  EXPECT_EQ(receive_part(2, 2, 0), 2);
 }
 
 TEST_F(DeferredMessageTest, IsDroppedAfterOtherReset) {

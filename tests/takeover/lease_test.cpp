@@ -73,7 +73,7 @@ TEST_F(LeaseTest, PreemptionOutlastsSupervisor) {
   EXPECT_EQ(apply_request(1s, kAliceRenewal), "");
   EXPECT_EQ(apply_request(1s, kAliceRequest, 0), "");
   EXPECT_EQ(lease.get_status(kStart + 1s).operator_name, "supervisor-1");
-  EXPECT_EQ(lease.get_stored_grant(kStart + 1s), std::nullopt);
+  EXPECT_EQ(lease.get_stored_grant(), std::nullopt);
 }
 
 TEST_F(LeaseTest, RenewsExpiredLeaseUnlessAnotherSessionHasHeldIt) {
@@ -93,13 +93,32 @@ TEST_F(LeaseTest, LatestHolderComesFirstAfterOutageOfRobot) {
 TEST_F(LeaseTest, NextProcessContinuesOnlyLatestGrant) {
   apply_request(0s, kAliceRequest);
   apply_request(1s, kSupervisorRequest);
-  const StoredGrant grant = lease.get_stored_grant(kStart + 1s).value();
+  const StoredGrant grant = lease.get_stored_grant().value();
   lease = {kIdentity, 3s};
   EXPECT_EQ(apply_request(2s, kAliceRenewal), "");
   lease.restore_grant(kStart + 2s, grant);
   EXPECT_TRUE(lease.admit_command(kStart + 2s, {kSupervisorRequest.session}));
   EXPECT_EQ(apply_request(2s, kBobRequest), "supervisor-1");
   EXPECT_EQ(apply_request(9s, kAliceRenewal), "");
+}
+
+TEST_F(LeaseTest, NextProcessDoesNotProlongLease) {
+  apply_request(0s, kAliceRequest);
+  const StoredGrant grant = lease.get_stored_grant().value();
+  lease = {kIdentity, 3s};
+  lease.restore_grant(kStart + 2s, grant);
+  EXPECT_TRUE(lease.is_held(kStart + 3s - 1ns));
+  EXPECT_FALSE(lease.is_held(kStart + 3250ms));
+  EXPECT_EQ(apply_request(10s, kAliceRenewal), "alice");
+}
+
+TEST_F(LeaseTest, ReleaseWaitsForEarlierCommand) {
+  apply_request(0s, kAliceRequest);
+  LeaseRequest release = kAliceRelease;
+  release.command_count = 1;
+  EXPECT_EQ(apply_request(1s, release), "alice");
+  EXPECT_TRUE(lease.admit_command(kStart + 1s, {release.session}));
+  EXPECT_EQ(apply_request(1s, release), "");
 }
 
 TEST_F(LeaseTest, RunsFromSendTimeOfRequest) {

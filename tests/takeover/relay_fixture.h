@@ -19,6 +19,13 @@ inline LeaseRequest make_acquisition(SessionId session = kSession) {
   return {.session = session, .action = LeaseAction::acquire, .name = "r1", .read_channels = {2}};
 }
 
+inline LeaseRequest make_renewal() {
+  LeaseRequest request = make_acquisition();
+  request.action = LeaseAction::renew;
+  request.is_command_route = true;
+  return request;
+}
+
 class FakeReceiver final : public api::ForwardingReceiver {
  public:
   std::optional<TakenDatagram> take_datagram() override { return std::nullopt; }
@@ -70,7 +77,7 @@ class FakeGateway : public api::InternalGateway {
   [[nodiscard]] const Peer* get_peer(PeerId peer) const override {
     return &peers_.at(static_cast<std::size_t>(peer));
   }
-  [[nodiscard]] TimePoint get_time() const override { return kStart; }
+  [[nodiscard]] TimePoint get_time() const override { return now; }
 
   void record_event(std::optional<PeerId> /*peer*/, const EventRecord& /*record*/) override {}
 
@@ -98,6 +105,18 @@ class FakeGateway : public api::InternalGateway {
   MOCK_METHOD(Result<void>, set_gateway_list, (const GatewayList&), (override));
   MOCK_METHOD(Result<void>, set_robots, (const std::vector<Peer>&), (override));
 
+  template <typename Message>
+  [[nodiscard]] std::vector<Message> list_messages() const {
+    std::vector<Message> messages;
+    for (const SentDatagram& datagram : sent) {
+      if (const auto message = decode_message_as<Message>(to_payload(datagram.bytes))) {
+        messages.push_back(*message);
+      }
+    }
+    return messages;
+  }
+
+  TimePoint now = kStart;
   std::vector<SentDatagram> sent;
   std::vector<std::size_t> batch_sizes;
   bool is_refusing = false;

@@ -156,6 +156,7 @@ TEST_F(RelayTest, CommandsWaitForRobotWithStandbyConnection) {
   receive_message(kAlice, Command{kSession});
   EXPECT_THAT(robot_side.sent, IsEmpty());
   handle_event({kRobot, 2, Connected{}});
+  receive_message(kRobot, kGrantToAlice);
   EXPECT_EQ(robot_side.sent.at(0).decode_message<Command>().session, kSession);
 }
 

@@ -1,7 +1,6 @@
 #include "daemon/takeover/robot_identity.h"
 
 #include <sys/stat.h>
-#include <sys/utsname.h>
 
 #include <fmt/format.h>
 
@@ -15,21 +14,19 @@ namespace mpdgram::daemon {
 
 Result<takeover::RobotIdentity> make_robot_identity(const std::filesystem::path& state_directory) {
   constexpr std::size_t kMaxBootIdSize = 64;
-  // Containers share the boot identifier and may use equal paths, but not the host name or the
-  // parent's inode. The directory's own inode would change when the directory is created again.
+  // Containers share the boot identifier and may use equal paths, but not the parent's inode. The
+  // directory's own inode would change when it is created again, and the host name at any time.
   std::error_code error;
   const std::filesystem::path path = std::filesystem::canonical(state_directory, error);
   struct stat parent {};
-  utsname system{};
-  if (error || stat(path.parent_path().c_str(), &parent) != 0 || uname(&system) != 0) {
+  if (error || stat(path.parent_path().c_str(), &parent) != 0) {
     return io::make_system_error(fmt::format("cannot identify {}", state_directory.string()),
                                  error ? error.value() : errno);
   }
   return read_text_file("/proc/sys/kernel/random/boot_id", kMaxBootIdSize)
       .map([&](const std::string& boot_id) {
-        const crypto::Digest digest = crypto::compute_sha256(
-            {crypto::to_bytes(fmt::format("{} {} {} {} {}", boot_id, std::data(system.nodename),
-                                          parent.st_dev, parent.st_ino, path.string()))});
+        const crypto::Digest digest = crypto::compute_sha256({crypto::to_bytes(
+            fmt::format("{} {} {} {}", boot_id, parent.st_dev, parent.st_ino, path.string()))});
         return takeover::RobotIdentity{
             takeover::InstanceId{driver::SystemRandomSource{}.draw_integer()},
             wire::ByteReader{digest}.read_integer<takeover::InstallationId>()};

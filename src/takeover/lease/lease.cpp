@@ -8,19 +8,21 @@ namespace {
 
 /// Ten requests of the latest holder, which may also have to learn of the robot's new gateway.
 constexpr Duration kReservationDuration = std::chrono::seconds{1};
+using StoredExpiryUnit = std::chrono::duration<std::int64_t, std::ratio<1, 4>>;
 
 }  // namespace
 
 void Lease::restore_grant(TimePoint now, const StoredGrant& grant) {
   grant_ = {grant.session, grant.operator_name, grant.is_supervisor,
-            grant.is_held ? now + duration_ : TimePoint::min()};
+            std::min(grant.expiry, now + duration_)};
 }
 
-std::optional<StoredGrant> Lease::get_stored_grant(TimePoint now) const {
+std::optional<StoredGrant> Lease::get_stored_grant() const {
   if (!grant_.session) {
     return std::nullopt;
   }
-  return StoredGrant{*grant_.session, grant_.operator_name, grant_.is_supervisor, is_held(now)};
+  return StoredGrant{*grant_.session, grant_.operator_name, grant_.is_supervisor,
+                     std::chrono::ceil<StoredExpiryUnit>(grant_.expiry)};
 }
 
 void Lease::handle_request(TimePoint now, TimePoint send_time, const LeaseRequest& request) {
@@ -31,33 +33,21 @@ void Lease::handle_request(TimePoint now, TimePoint send_time, const LeaseReques
   if (request.action == LeaseAction::query || !is_granted_to(request)) {
     return;
   }
-  if (request.action == LeaseAction::release) {
+  grant_.commands.handle_request(request);
+  if (request.action == LeaseAction::release &&
+      grant_.commands.has_settled(request.command_count)) {
     grant_.session.reset();
     grant_.expiry = TimePoint::min();
     return;
   }
   grant_.is_supervisor = request.is_supervisor;
   grant_.expiry = std::max(grant_.expiry, send_time + duration_);
-  grant_.command_count = grant_.command_count.value_or(request.command_count);
-  grant_.missed_command_count =
-      request.command_count - std::min(request.command_count, *grant_.command_count);
 }
 
 void Lease::handle_reconnect(TimePoint now) { reservation_end_ = now + kReservationDuration; }
 
 bool Lease::admit_command(TimePoint now, const Command& command) {
-  if (!is_held(now) || command.session != grant_.session) {
-    return false;
-  }
-  std::uint64_t& latest_number = grant_.command_numbers[command.channel];
-  if (command.number < latest_number) {
-    return false;
-  }
-  latest_number = command.number;
-  if (grant_.command_count) {
-    ++*grant_.command_count;
-  }
-  return true;
+  return is_held(now) && command.session == grant_.session && grant_.commands.add_command(command);
 }
 
 LeaseStatus Lease::get_status(TimePoint now) const {
@@ -66,7 +56,7 @@ LeaseStatus Lease::get_status(TimePoint now) const {
           .session = grant_.session.value_or(SessionId{}),
           .remaining_time = std::chrono::ceil<Milliseconds>(std::max(grant_.expiry, now) - now),
           .is_supervisor = grant_.is_supervisor,
-          .missed_command_count = grant_.missed_command_count,
+          .missed_command_count = grant_.commands.get_missed_count(),
           .operator_name = grant_.operator_name};
 }
 

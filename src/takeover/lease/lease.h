@@ -1,10 +1,9 @@
 #pragma once
 
-#include <map>
 #include <optional>
 #include <string>
 
-#include "takeover/control_message.h"
+#include "takeover/lease/command_ledger.h"
 
 namespace mpdgram::takeover {
 
@@ -14,7 +13,7 @@ struct StoredGrant {
   SessionId session{};
   std::string operator_name;
   bool is_supervisor = false;
-  bool is_held = false;  ///< False if the lease has expired.
+  TimePoint expiry = TimePoint::min();  ///< Rounded up, so that few renewals change it.
   friend bool operator==(const StoredGrant&, const StoredGrant&) = default;
 };
 
@@ -31,17 +30,19 @@ class Lease {
   /// Continues with the grant of the robot's previous process.
   void restore_grant(TimePoint now, const StoredGrant& grant);
   /// Returns nothing unless some session can renew the lease.
-  [[nodiscard]] std::optional<StoredGrant> get_stored_grant(TimePoint now) const;
+  [[nodiscard]] std::optional<StoredGrant> get_stored_grant() const;
 
   /// Applies `request`, which the operator sent at or after `send_time`. The lease runs from
   /// `send_time`, so a delayed request cannot prolong it. A supervisor preempts any holder that is
-  /// not a supervisor.
+  /// not a supervisor. A release is a renewal while commands before it can still arrive.
   void handle_request(TimePoint now, TimePoint send_time, const LeaseRequest& request);
   /// Gives the latest holder time to renew a lease that expired while no request could arrive.
   void handle_reconnect(TimePoint now);
   /// Returns true, and counts `command`, if its session holds the lease and no later command of its
-  /// channel has arrived.
+  /// subchannel has arrived.
   [[nodiscard]] bool admit_command(TimePoint now, const Command& command);
+  /// Returns true if a command of the holder was found to be lost since the previous call.
+  [[nodiscard]] bool take_command_loss() { return grant_.commands.take_loss(); }
 
   /// The name in the result is valid until the next call of handle_request.
   [[nodiscard]] LeaseStatus get_status(TimePoint now) const;
@@ -56,12 +57,7 @@ class Lease {
     std::string operator_name;
     bool is_supervisor = false;
     TimePoint expiry = TimePoint::min();
-    /// The session's commands that have arrived, or that preceded its first request to this
-    /// process.
-    std::optional<std::uint64_t> command_count;
-    std::uint64_t missed_command_count = 0;
-    /// Of each channel's latest command, which may have come through another gateway.
-    std::map<ChannelId, std::uint64_t> command_numbers;
+    CommandLedger commands;
   };
 
   [[nodiscard]] bool is_granted_to(const LeaseRequest& request) const {

@@ -9,6 +9,9 @@ namespace {
 constexpr Duration kDisplacementReportDuration = std::chrono::seconds{3};
 /// Covers the group commits of a gateway and an operator, and their delivery reports.
 constexpr Duration kShutdownTimeout = std::chrono::seconds{1};
+/// A process that has not run for this long was paused.
+constexpr Duration kMinPauseDuration = 2 * kTickInterval;
+constexpr Duration kStatusRepeatInterval = std::chrono::milliseconds{20};
 
 }  // namespace
 
@@ -20,7 +23,8 @@ LeaseServer::LeaseServer(LeaseServerConfig config, api::InternalRobot& robot, Ho
       view_(
           host, "robot",
           [this](const LeaseChange& change) {
-            host_.write_event({PeerId{}, epoch_, change}, change.operator_name);
+            host_.write_event({PeerId{}, is_connected_ ? epoch_ : Epoch{}, change},
+                              change.operator_name);
           },
           [this](const EventRecord& record) { robot_.record_event(std::nullopt, record); }) {
   if (stored_grant_) {
@@ -31,10 +35,15 @@ LeaseServer::LeaseServer(LeaseServerConfig config, api::InternalRobot& robot, Ho
 void LeaseServer::handle_delivery(const Delivery& delivery) {
   const TimePoint now = robot_.get_time();
   const std::string& gateway_name = robot_.get_peer(delivery.peer)->name;
+  detect_pause(now);
   apply_lease_change(now);
   if (delivery.channel != kControlChannel) {
     const bool is_exempt = std::ranges::count(config_.lease.exempt_channels, delivery.channel) > 0;
-    write_command(is_exempt || !lease_.is_held(now), delivery, gateway_name);
+    if (is_exempt || !lease_.is_held(now)) {
+      host_.write_delivery(delivery, gateway_name);
+    } else {
+      drop_command(now, delivery);
+    }
     return;
   }
   const auto message = decode_control_message(delivery.payload);
@@ -43,20 +52,32 @@ void LeaseServer::handle_delivery(const Delivery& delivery) {
     return;
   }
   if (const auto* command = std::get_if<Command>(&*message)) {
-    Delivery unwrapped = delivery;
-    unwrapped.channel = command->channel;
-    unwrapped.payload = command->payload;
-    write_command(lease_.admit_command(now, *command), unwrapped, get_holder_name());
+    handle_command(now, delivery, *command);
     return;
   }
   delivery.receipt.confirm();
   if (const auto* request = std::get_if<LeaseRequest>(&*message)) {
-    handle_request(now, delivery.capture_time, *request);
+    handle_request(now, delivery, *request);
   } else if (const auto* loss = std::get_if<RelayedLoss>(&*message)) {
     robot_.report_loss(loss->epoch, loss->first_sequence, loss->count);
   } else if (std::holds_alternative<RelayedGap>(*message)) {
-    host_.write_event({delivery.peer, delivery.epoch, Gap{delivery.sequence, 1}}, gateway_name);
+    gaps_.write_gap(now, delivery, gateway_name);
   }
+}
+
+void LeaseServer::handle_command(TimePoint now, const Delivery& delivery, const Command& command) {
+  if (!lease_.admit_command(now, command)) {
+    drop_command(now, delivery);
+    return;
+  }
+  gaps_.handle_command(now, delivery, lease_.take_command_loss(),
+                       robot_.get_peer(delivery.peer)->name);
+  Delivery unwrapped = delivery;
+  unwrapped.channel = command.channel;
+  unwrapped.payload = command.payload;
+  unwrapped.starts_batch = command.starts_batch;
+  unwrapped.ends_batch = command.ends_batch;
+  host_.write_delivery(unwrapped, get_holder_name());
 }
 
 void LeaseServer::handle_event(const Event& event) {
@@ -72,7 +93,9 @@ void LeaseServer::handle_event(const Event& event) {
     return;
   }
   const TimePoint now = robot_.get_time();
-  if (std::holds_alternative<Reset>(event.detail)) {
+  if (const auto* gap = std::get_if<Gap>(&event.detail)) {
+    gaps_.record_gap(now, event.epoch, *gap);
+  } else if (std::holds_alternative<Reset>(event.detail)) {
     is_connected_ = is_connected_ && event.epoch != epoch_;
     previous_epoch_ = 0;
   }
@@ -83,7 +106,8 @@ void LeaseServer::handle_event(const Event& event) {
     epoch_ = event.epoch;
     lease_.handle_reconnect(now);
     apply_lease_change(now);
-    if (lease_.is_held(now) || now < displacement_expiry_) {
+    is_status_due_ = true;
+    if (stored_grant_ || now < displacement_expiry_) {
       send_status(now);
     }
   } else if (event.detail == EventDetail{Reset{ResetReason::superseded}} && event.epoch == epoch_) {
@@ -94,7 +118,9 @@ void LeaseServer::handle_event(const Event& event) {
 }
 
 void LeaseServer::handle_tick(TimePoint now) {
+  detect_pause(now);
   apply_lease_change(now);
+  repeat_first_status(now);
   continue_shutdown(now);
 }
 
@@ -119,6 +145,9 @@ SendResult LeaseServer::send_batch(Batch batch, const SendOptions& options) {
   if (shutdown_deadline_ != kNever) {
     return tl::unexpected{Refusal{RefusalReason::not_connected}};
   }
+  if (is_status_due_ && !get_holder_name().empty()) {
+    repeat_first_status(robot_.get_time());
+  }
   SendResult result = robot_.send_batch(batch, options);
   if (result) {
     pending_outcome_count_ += batch.size();
@@ -134,8 +163,15 @@ SendRate LeaseServer::get_send_rate() const {
                           &SendRate::bits_per_second);
 }
 
-void LeaseServer::handle_request(TimePoint now, TimePoint send_time, const LeaseRequest& request) {
-  lease_.handle_request(now, send_time, request);
+void LeaseServer::handle_request(TimePoint now, const Delivery& delivery,
+                                 const LeaseRequest& request) {
+  is_status_due_ = is_status_due_ && delivery.epoch != epoch_;
+  control_options_ = make_control_options(delivery.deadline - delivery.capture_time);
+  const auto age = std::chrono::ceil<Milliseconds>(now - delivery.capture_time);
+  request_age_ = age - std::min(age, request.gateway_age);
+  lease_.handle_request(now, delivery.capture_time, request);
+  gaps_.handle_control_message(now, delivery, lease_.take_command_loss(),
+                               robot_.get_peer(delivery.peer)->name);
   apply_lease_change(now);
   send_status(now);
   if (lease_.is_held_by(now, request)) {
@@ -149,17 +185,20 @@ void LeaseServer::handle_request(TimePoint now, TimePoint send_time, const Lease
   }
 }
 
-void LeaseServer::write_command(bool is_permitted, const Delivery& delivery,
-                                std::string_view sender_name) {
-  if (is_permitted) {
-    host_.write_delivery(delivery, sender_name);
-  } else {
-    host_.count_drops(HostDropReason::not_lease_holder, 1);
+void LeaseServer::drop_command(TimePoint now, const Delivery& delivery) {
+  host_.count_drops(HostDropReason::not_lease_holder, 1);
+  gaps_.write_gap(now, delivery, robot_.get_peer(delivery.peer)->name);
+}
+
+/// A pause keeps requests from the lease as an outage does, but causes no event.
+void LeaseServer::detect_pause(TimePoint now) {
+  if (now - kMinPauseDuration > std::exchange(run_time_, now)) {
+    lease_.handle_reconnect(now);
   }
 }
 
 void LeaseServer::apply_lease_change(TimePoint now) {
-  if (auto grant = lease_.get_stored_grant(now); grant != stored_grant_) {
+  if (auto grant = lease_.get_stored_grant(); grant != stored_grant_) {
     stored_grant_ = std::move(grant);
     config_.store_grant(stored_grant_);
   }
@@ -188,8 +227,17 @@ std::uint64_t LeaseServer::take_unconsumed_count() {
   return count - std::exchange(unconsumed_count_, count);
 }
 
+void LeaseServer::repeat_first_status(TimePoint now) {
+  if (is_status_due_ && is_connected_ && lease_.is_held(now) &&
+      now >= status_time_ + kStatusRepeatInterval) {
+    send_status(now);
+  }
+}
+
 void LeaseServer::send_status(TimePoint now) {
+  status_time_ = now;
   LeaseStatus status = lease_.get_status(now);
+  status.request_age = request_age_;
   status.has_duplicate = now < displacement_expiry_;
   status.previous_epoch = previous_epoch_;
   status.uplink_lifetime = std::chrono::floor<Milliseconds>(config_.uplink_lifetime);
@@ -199,7 +247,7 @@ void LeaseServer::send_status(TimePoint now) {
 
 bool LeaseServer::send_message(const ControlMessage& message) {
   // A new gateway relays nothing before the status, which must therefore precede held datagrams.
-  return robot_.send_at_once(encode_control_message(message), kControlSendOptions).has_value();
+  return robot_.send_at_once(encode_control_message(message), control_options_).has_value();
 }
 
 }  // namespace mpdgram::takeover

@@ -4,6 +4,7 @@
 
 #include "api/internal_endpoint.h"
 #include "takeover/drop_counters.h"
+#include "takeover/lease/command_gap_writer.h"
 #include "takeover/lease/lease.h"
 #include "takeover/lease_policy.h"
 #include "takeover/lease_view.h"
@@ -50,12 +51,15 @@ class LeaseServer {
   }
 
  private:
-  void handle_request(TimePoint now, TimePoint send_time, const LeaseRequest& request);
-  void write_command(bool is_permitted, const Delivery& delivery, std::string_view sender_name);
+  void handle_command(TimePoint now, const Delivery& delivery, const Command& command);
+  void handle_request(TimePoint now, const Delivery& delivery, const LeaseRequest& request);
+  void drop_command(TimePoint now, const Delivery& delivery);
+  void detect_pause(TimePoint now);
   void apply_lease_change(TimePoint now);
   void continue_shutdown(TimePoint now);
   void count_refusal(RefusalReason reason, std::uint64_t count);
   [[nodiscard]] std::uint64_t take_unconsumed_count();
+  void repeat_first_status(TimePoint now);
   void send_status(TimePoint now);
   bool send_message(const ControlMessage& message);
 
@@ -65,6 +69,7 @@ class LeaseServer {
   Lease lease_;
   std::optional<StoredGrant> stored_grant_ = config_.previous_grant;
   LeaseView view_;
+  CommandGapWriter gaps_{host_};
   HealthReporter health_{host_, "robot"};
   std::optional<SendRate> operator_rate_;
   DropCounters drops_;
@@ -72,6 +77,12 @@ class LeaseServer {
   Epoch epoch_ = 0;           ///< Of the latest connection.
   Epoch previous_epoch_ = 0;  ///< See LeaseStatus.
   bool is_connected_ = false;
+  /// No request has arrived on the latest connection, so its gateway may have no status.
+  bool is_status_due_ = false;
+  TimePoint status_time_ = TimePoint::min();  ///< Of the latest status.
+  TimePoint run_time_ = kNever;               ///< Of the latest tick or delivery.
+  SendOptions control_options_ = kControlSendOptions;
+  Milliseconds request_age_{};               ///< See LeaseStatus.
   std::uint64_t pending_outcome_count_ = 0;  ///< Of the applications' datagrams.
   TimePoint shutdown_deadline_ = kNever;
   /// Until then, statuses report that another robot has displaced this one.

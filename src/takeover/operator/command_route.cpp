@@ -35,28 +35,23 @@ bool CommandRoute::update_link() {
   return true;
 }
 
-SendResult CommandRoute::send_batch(ChannelId channel, Batch batch, const SendOptions& options,
-                                    std::uint64_t command_count) {
-  const TimePoint deadline =
-      options.capture_time.value_or(current_.link->endpoint.get_time()) + options.lifetime;
+Link& CommandRoute::select_link(const SendOptions& options) const {
   // A channel that has used the next link stays there, or its order would be lost.
   const bool takes_next_link =
-      is_changing() && (deadline >= current_.long_batch.deadline || next_.used_channels[channel]);
-  Route& route = takes_next_link ? next_ : current_;
-  const SendResult result = route.link->endpoint.send_batch(batch, options);
-  if (!result) {
-    return result;
-  }
-  route.used_channels.set(channel);
+      is_changing() && (current_.link->compute_deadline(options) >= current_.long_batch.deadline ||
+                        next_.used_channels[options.channel]);
+  return takes_next_link ? *next_.link : *current_.link;
+}
+
+void CommandRoute::record_batch(const Link& link, const SendOptions& options,
+                                std::uint64_t command_count) {
+  Route& route = &link == next_.link ? next_ : current_;
+  route.used_channels.set(options.channel);
   min_lifetime_ = std::min(min_lifetime_, options.lifetime);
-  std::size_t total_size = 0;
-  for (const Payload payload : batch) {
-    total_size += payload.size();
+  if (options.lifetime > min_lifetime_) {
+    route.long_batch = {command_count,
+                        std::max(link.compute_deadline(options), route.long_batch.deadline)};
   }
-  if (total_size > kMaxPayloadSize && options.lifetime > min_lifetime_) {
-    route.long_batch = {command_count, std::max(deadline, route.long_batch.deadline)};
-  }
-  return result;
 }
 
 void CommandRoute::handle_answer(const Link& link, const BarrierAnswer& answer) {

@@ -22,9 +22,10 @@ class CommandRoute {
   /// due.
   [[nodiscard]] bool update_link();
 
-  /// Sends `batch`, which has commands of `channel` and ends the first `command_count` ones.
-  [[nodiscard]] SendResult send_batch(ChannelId channel, Batch batch, const SendOptions& options,
-                                      std::uint64_t command_count);
+  /// Returns the link for a batch with the application's `options`.
+  [[nodiscard]] Link& select_link(const SendOptions& options) const;
+  /// Notes that `link` has accepted that batch, which ends the first `command_count` commands.
+  void record_batch(const Link& link, const SendOptions& options, std::uint64_t command_count);
   void handle_answer(const Link& link, const BarrierAnswer& answer);
 
   /// Returns true while a change of the link is pending.
@@ -36,7 +37,7 @@ class CommandRoute {
   [[nodiscard]] Link* get_link() const { return current_.link; }
 
  private:
-  /// The latest batch of several packets that may outlive later commands, until it is answered.
+  /// The latest batch that may outlive later commands, until it is answered.
   struct LongBatch {
     std::uint64_t command_count = 0;
     TimePoint deadline = TimePoint::min();  ///< The latest of this batch and the earlier ones.

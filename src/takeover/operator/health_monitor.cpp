@@ -31,7 +31,8 @@ void HealthMonitor::attribute_misses(const DropReport& report) {
 
 void HealthMonitor::record_status(const LeaseStatus& status, Duration age_bound,
                                   bool is_own_lease) {
-  age_bounds_.push_back(age_bound);
+  uplink_.age_bounds.push_back(age_bound);
+  commands_.age_bounds.push_back(status.request_age);
   uplink_.lifetime = status.uplink_lifetime;
   // A request can overtake commands of a lower priority, so a miss must be in two statuses.
   const std::uint64_t reported_count = is_own_lease ? status.missed_command_count : 0;
@@ -50,14 +51,17 @@ void HealthMonitor::start_interval() {
   uplink_.intervals.push_back();
 }
 
-TakeoverHealth HealthMonitor::get_health() const {
-  const Duration base_age =
-      age_bounds_.empty() ? Duration{} : *std::min_element(age_bounds_.begin(), age_bounds_.end());
-  return {evaluate_meter(commands_, base_age), evaluate_meter(uplink_, base_age),
-          std::chrono::ceil<Milliseconds>(base_age)};
+Duration HealthMonitor::Meter::get_base_age() const {
+  return age_bounds.empty() ? Duration{} : *std::min_element(age_bounds.begin(), age_bounds.end());
 }
 
-DirectionHealth HealthMonitor::evaluate_meter(const Meter& meter, Duration base_age) {
+TakeoverHealth HealthMonitor::get_health() const {
+  return {
+      evaluate_meter(commands_), evaluate_meter(uplink_),
+      std::chrono::ceil<Milliseconds>(std::max(commands_.get_base_age(), uplink_.get_base_age()))};
+}
+
+DirectionHealth HealthMonitor::evaluate_meter(const Meter& meter) {
   Interval sum;
   for (std::size_t index = 0; index < kIntervalCount; ++index) {
     const Interval& interval = meter.intervals[index];
@@ -81,7 +85,7 @@ DirectionHealth HealthMonitor::evaluate_meter(const Meter& meter, Duration base_
       static_cast<MissCause>(std::ranges::max_element(sum.cause_counts) - sum.cause_counts.begin());
   const bool may_be_lateness = cause == MissCause::lost || cause == MissCause::robot_link_full ||
                                cause == MissCause::operator_link_full;
-  if (may_be_lateness && base_age + kMinLifetimeSlack > meter.lifetime) {
+  if (may_be_lateness && meter.get_base_age() + kMinLifetimeSlack > meter.lifetime) {
     cause = MissCause::too_slow;
   }
   const std::uint64_t percent =

@@ -29,6 +29,10 @@ class HealthMonitor {
 
   /// Leaves `has_duplicate` false.
   [[nodiscard]] TakeoverHealth get_health() const;
+  /// Returns the age bound of a small datagram in `direction` after both legs.
+  [[nodiscard]] Duration get_base_age(Direction direction) const {
+    return (direction == Direction::commands ? commands_ : uplink_).get_base_age();
+  }
 
  private:
   struct Interval {
@@ -43,16 +47,18 @@ class HealthMonitor {
   struct Meter {
     boost::circular_buffer<Interval> intervals{kIntervalCount, Interval{}};
     Duration lifetime = kDefaultLifetime;
+    boost::circular_buffer<Duration> age_bounds{kAgeSampleCount};
+
+    [[nodiscard]] Duration get_base_age() const;
   };
 
   [[nodiscard]] Meter& get_meter(Direction direction) {
     return direction == Direction::commands ? commands_ : uplink_;
   }
-  [[nodiscard]] static DirectionHealth evaluate_meter(const Meter& meter, Duration base_age);
+  [[nodiscard]] static DirectionHealth evaluate_meter(const Meter& meter);
 
   Meter commands_;
   Meter uplink_;
-  boost::circular_buffer<Duration> age_bounds_{kAgeSampleCount};
   std::uint64_t reported_missed_count_ = 0;  ///< In the previous status.
   std::uint64_t counted_missed_count_ = 0;
 };

@@ -79,10 +79,10 @@ void LeaseClient::handle_tick(TimePoint now, std::string_view blocking_reason) {
   }
 }
 
-void LeaseClient::release_lease(TimePoint now) {
+void LeaseClient::release_lease(TimePoint command_deadline) {
   if (phase_ != Phase::finished) {
     phase_ = phase_ == Phase::querying ? Phase::finished : Phase::releasing;
-    timeout_ = now + kReleaseTimeout;
+    timeout_ = command_deadline + kReleaseTimeout;
   }
 }
 

@@ -20,7 +20,8 @@ class LeaseClient {
   void handle_status(TimePoint now, TimePoint send_time, LeaseStatus status);
   /// `blocking_reason` explains a lease that has not been acquired by the acquire deadline.
   void handle_tick(TimePoint now, std::string_view blocking_reason);
-  void release_lease(TimePoint now);
+  /// No command can arrive after `command_deadline`, which is not in the past.
+  void release_lease(TimePoint command_deadline);
   /// Ends the takeover with the error `message`, unless it has ended.
   void fail_takeover(std::string_view message);
 

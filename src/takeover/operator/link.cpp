@@ -8,6 +8,11 @@
 namespace mpdgram::takeover {
 namespace {
 
+/// A gateway that takes longer for its first handshake counts as unreachable.
+constexpr Duration kFirstConnectionTimeout = std::chrono::milliseconds{800};
+/// A robot that takes longer to answer a forwarded request counts as having no lease support.
+constexpr Duration kFirstStatusTimeout = std::chrono::seconds{1};
+
 std::string describe_progress(RequestProgress progress, std::string_view gateway_name) {
   switch (progress) {
     case RequestProgress::not_operator:
@@ -36,6 +41,8 @@ void Link::handle_event(const Event& event) {
     is_connected = true;
     is_unauthorized = false;
     answer.reset();
+    has_status = false;
+    connection_time = endpoint.get_time();
   } else if (std::holds_alternative<Reset>(event.detail) && event.epoch == epoch) {
     is_connected = false;
   } else if (const auto* rejected = std::get_if<Rejected>(&event.detail)) {
@@ -55,22 +62,36 @@ bool Link::is_responsive() const {
 
 void Link::send_message(const ControlMessage& message) const {
   if (is_connected) {
-    (void)endpoint.send(encode_control_message(message), kControlSendOptions);
+    (void)endpoint.send(encode_control_message(message), control_options);
   }
+}
+
+Duration Link::measure_rtt() const {
+  std::optional<Duration> rtt;
+  for (const ConnectionStatistics& connection : endpoint.get_statistics().connections) {
+    for (const PathStatistics& path : connection.paths) {
+      if (path.smoothed_rtt > Duration{}) {
+        rtt = std::min(path.smoothed_rtt, rtt.value_or(Duration::max()));
+      }
+    }
+  }
+  return rtt.value_or(Duration{});
+}
+
+bool Link::awaits_answer(TimePoint now) const {
+  if (!is_connected) {
+    return epoch == 0 && !is_unauthorized && now < connection_time + kFirstConnectionTimeout;
+  }
+  // A gateway that does not have the robot stays silent, so it gets the time for two requests.
+  const bool has_robot = answer && answer->progress == RequestProgress::forwarded;
+  return !has_status &&
+         now < connection_time + measure_rtt() + (has_robot ? kFirstStatusTimeout : kTickInterval);
 }
 
 Duration measure_max_rtt(const std::deque<Link>& links) {
   Duration max_rtt{};
   for (const Link& link : links) {
-    for (const ConnectionStatistics& connection : link.endpoint.get_statistics().connections) {
-      std::optional<Duration> rtt;
-      for (const PathStatistics& path : connection.paths) {
-        if (path.smoothed_rtt > Duration{}) {
-          rtt = std::min(path.smoothed_rtt, rtt.value_or(Duration::max()));
-        }
-      }
-      max_rtt = std::max(max_rtt, rtt.value_or(Duration{}));
-    }
+    max_rtt = std::max(max_rtt, link.measure_rtt());
   }
   return max_rtt;
 }

@@ -18,15 +18,29 @@ struct Link {
   bool is_unauthorized = false;  ///< The gateway has rejected the latest handshake.
   /// The latest answer on the current connection.
   std::optional<GatewayAnswer> answer;
+  bool has_status = false;  ///< A robot has answered on the current connection.
+  /// When the current connection began. Before the first one, when the link was added.
+  TimePoint connection_time = endpoint.get_time();
+  SendOptions control_options = kControlSendOptions;
 
   void handle_event(const Event& event);
   /// Returns true if the gateway's feedback is on time on some path.
   [[nodiscard]] bool is_responsive() const;
+  /// Returns the round-trip time on the fastest path, or 0 without a connection.
+  [[nodiscard]] Duration measure_rtt() const;
+  /// Returns true if a robot at this gateway may not have had the time to answer a request yet.
+  [[nodiscard]] bool awaits_answer(TimePoint now) const;
+  /// Returns the deadline of a batch that is sent now with `options`, which need not be valid.
+  [[nodiscard]] TimePoint compute_deadline(const SendOptions& options) const {
+    const TimePoint now = endpoint.get_time();
+    return std::min(options.capture_time.value_or(now), now) +
+           std::clamp(options.lifetime, kMinLifetime, kMaxLifetime);
+  }
   /// A refusal is ignored, because the operator repeats its messages.
   void send_message(const ControlMessage& message) const;
 };
 
-/// Returns the round-trip time of the most distant connected gateway, on its fastest path.
+/// Returns the round-trip time of the most distant connected gateway.
 [[nodiscard]] Duration measure_max_rtt(const std::deque<Link>& links);
 /// Returns why no robot answers, evaluated by the gateway at which requests progress furthest.
 [[nodiscard]] std::string describe_silence(const std::deque<Link>& links);

@@ -6,10 +6,21 @@ namespace mpdgram::takeover {
 namespace {
 
 constexpr Reset kPlannedReset{.reason = ResetReason::drained, .is_planned_move = true};
+constexpr Reset kInterruptedMoveReset{.reason = ResetReason::drained};
 /// A connection has 48-bit sequence numbers. A larger one could make the stream's numbers wrap.
 constexpr SequenceNumber kMaxSequence = std::uint64_t{1} << 62U;
 
 }  // namespace
+
+template <typename Predicate>
+void RelayReceiver::drop_placeholders(Predicate predicate) {
+  const std::size_t count = std::erase_if(placeholders_, [&](const auto& entry) {
+    const bool is_dropped = predicate(entry.first, entry.second);
+    current_.excess_count += is_dropped && entry.first.first != current_.epoch ? 1 : 0;
+    return is_dropped;
+  });
+  add_gap(current_, count, count);
+}
 
 bool RelayReceiver::handle_datagram(const RelayedDatagram& datagram, TimePoint capture_time,
                                     TimePoint deadline) {
@@ -22,28 +33,42 @@ bool RelayReceiver::handle_datagram(const RelayedDatagram& datagram, TimePoint c
     placeholders_[position] = {datagram.channel, deadline};
     return true;
   }
-  const std::size_t overtaken_count = std::erase_if(placeholders_, [&](const auto& entry) {
-    return entry.first < position && entry.second.channel == datagram.channel;
+  drop_placeholders([&](const Position& earlier, const Placeholder& placeholder) {
+    return earlier < position && placeholder.channel == datagram.channel;
   });
-  add_gap(overtaken_count, overtaken_count);
-  ++next_stream_sequence_;
+  current_.excess_count += datagram.epoch != current_.epoch ? 1 : 0;
+  if (datagram.channel == kControlChannel && current_.excess_count > 0) {
+    --current_.excess_count;
+  } else {
+    ++current_.next_stream_sequence;
+  }
   return true;
 }
 
 bool RelayReceiver::advance_sequence(const RelayedDatagram& datagram, TimePoint capture_time) {
-  if (Position{datagram.epoch, datagram.sequence} < Position{epoch_, next_sequence_} ||
+  if (Position{datagram.epoch, datagram.sequence} <
+          Position{current_.epoch, current_.next_sequence} ||
       datagram.sequence > kMaxSequence || capture_time < restart_time_) {
     return false;
   }
-  if (!is_connected_ || datagram.epoch != epoch_) {
+  if (current_.state == State::ended || datagram.epoch != current_.epoch) {
     start_connection(datagram);
   }
-  const std::uint64_t missing_count =
-      datagram.sequence - std::exchange(next_sequence_, datagram.sequence + 1);
-  const std::uint32_t skipped_count =
-      datagram.skipped_count - std::exchange(skipped_count_, datagram.skipped_count);
-  add_gap(missing_count, missing_count - std::min<std::uint64_t>(missing_count, skipped_count));
+  skip_to(current_, datagram.sequence, datagram.skipped_count);
+  ++current_.next_sequence;
   return true;
+}
+
+void RelayReceiver::skip_to(Connection& connection, SequenceNumber sequence,
+                            std::uint32_t skipped_count) {
+  if (sequence < connection.next_sequence || sequence > kMaxSequence) {
+    return;
+  }
+  const std::uint64_t missing_count = sequence - std::exchange(connection.next_sequence, sequence);
+  const std::uint32_t unread_count =
+      skipped_count - std::exchange(connection.skipped_count, skipped_count);
+  add_gap(connection, missing_count,
+          missing_count - std::min<std::uint64_t>(missing_count, unread_count));
 }
 
 bool RelayReceiver::awaits_message(ChannelId channel, Epoch epoch) const {
@@ -51,66 +76,102 @@ bool RelayReceiver::awaits_message(ChannelId channel, Epoch epoch) const {
                      [channel](const auto& entry) { return entry.second.channel == channel; });
 }
 
+Epoch RelayReceiver::get_unended_epoch() const {
+  if (previous_.state == State::leaving) {
+    return previous_.epoch;
+  }
+  return current_.state <= State::leaving ? current_.epoch : Epoch{};
+}
+
 void RelayReceiver::expire_messages(TimePoint now) {
-  const std::size_t expired_count = std::erase_if(
-      placeholders_, [now](const auto& entry) { return entry.second.deadline < now; });
-  add_gap(expired_count, expired_count);
-  if (has_left_ && placeholders_.empty()) {
-    end_connection(kPlannedReset);
+  drop_placeholders([now](const Position& /*position*/, const Placeholder& placeholder) {
+    return placeholder.deadline < now;
+  });
+  const auto is_stalled = [now](Connection& connection) {
+    if (connection.state == State::leaving || connection.state == State::left) {
+      connection.move_deadline = std::min(connection.move_deadline, now + kMaxLifetime);
+    }
+    return now >= connection.move_deadline;
+  };
+  if (is_stalled(previous_)) {
+    add_reset(previous_, kInterruptedMoveReset);
+  }
+  if (is_stalled(current_)) {
+    end_connection(kInterruptedMoveReset);
   }
 }
 
 void RelayReceiver::handle_robot_restart(TimePoint now, Epoch epoch) {
-  if (epoch <= epoch_) {
-    epoch_ = 0;
+  end_connection({ResetReason::superseded});
+  if (epoch <= current_.epoch) {
+    current_.epoch = 0;
     restart_time_ = now;
-    placeholders_.clear();
   }
 }
 
 void RelayReceiver::start_connection(const RelayedDatagram& datagram) {
-  if (std::exchange(has_left_, false)) {
-    add_event(kPlannedReset);
-  } else {
+  if (current_.state == State::receiving) {
     end_connection({ResetReason::superseded});
   }
-  epoch_ = datagram.epoch;
-  stream_epoch_ = std::max(epoch_, stream_epoch_ + 1);
-  is_connected_ = true;
-  next_sequence_ = next_stream_sequence_ = datagram.sequence;
-  add_event(Connected{});
+  add_reset(previous_, kInterruptedMoveReset);
+  previous_ = current_;
+  current_ = {.state = State::receiving,
+              .epoch = datagram.epoch,
+              .stream_epoch = std::max(datagram.epoch, previous_.stream_epoch + 1)};
+  // The stream joins the first connection, or one that has had a Reset, at its current number.
+  if (previous_.next_sequence == 0 || datagram.epoch == previous_.epoch) {
+    current_.next_sequence = current_.next_stream_sequence = datagram.sequence;
+    current_.skipped_count = datagram.skipped_count;
+  }
+  add_event(current_, Connected{});
+  if (previous_.state == State::left) {
+    add_reset(previous_, kPlannedReset);
+  }
 }
 
 void RelayReceiver::handle_reset(const RelayedReset& reset) {
-  if (reset.epoch != epoch_) {
-    return;
+  if (previous_.state == State::leaving && reset.epoch == previous_.epoch) {
+    skip_to(previous_, reset.end_sequence, reset.skipped_count);
+    add_reset(previous_, reset.reset);
+  } else if (current_.state <= State::leaving && reset.epoch == current_.epoch) {
+    skip_to(current_, reset.end_sequence, reset.skipped_count);
+    if (reset.reset.is_planned_move) {
+      current_.state = State::left;
+    } else {
+      end_connection(reset.reset);
+    }
   }
-  if (reset.reset.is_planned_move && !placeholders_.empty()) {
-    has_left_ = true;
-  } else {
-    end_connection(reset.reset);
+}
+
+void RelayReceiver::stop_receiving(Epoch epoch) {
+  if (is_receiving(epoch)) {
+    current_.state = State::leaving;
   }
 }
 
 void RelayReceiver::end_connection(const Reset& reset) {
-  has_left_ = false;
   placeholders_.clear();
-  if (std::exchange(is_connected_, false)) {
-    add_event(reset);
-  }
+  add_reset(previous_, kInterruptedMoveReset);
+  add_reset(current_, reset);
 }
 
-void RelayReceiver::add_gap(std::uint64_t count, std::uint64_t lost_count) {
+void RelayReceiver::add_gap(Connection& connection, std::uint64_t count, std::uint64_t lost_count) {
   if (lost_count > 0) {
-    add_event(Gap{next_stream_sequence_, count});
+    add_event(connection, Gap{connection.next_stream_sequence, count});
   }
-  next_stream_sequence_ += count;
+  connection.next_stream_sequence += count;
   lost_count_ += lost_count;
 }
 
-void RelayReceiver::add_event(const EventDetail& detail) {
+void RelayReceiver::add_reset(Connection& connection, const Reset& reset) {
+  if (std::exchange(connection.state, State::ended) != State::ended) {
+    add_event(connection, reset);
+  }
+}
+
+void RelayReceiver::add_event(const Connection& connection, const EventDetail& detail) {
   Event& event = events_.emplace_back();
-  event.epoch = stream_epoch_;
+  event.epoch = connection.stream_epoch;
   event.detail = detail;
 }
 

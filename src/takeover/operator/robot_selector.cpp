@@ -65,6 +65,13 @@ bool RobotSelector::may_select(TimePoint now, const Instance& candidate,
          });
 }
 
+bool RobotSelector::is_ambiguous() const {
+  return selected_ && std::ranges::any_of(instances_, [this](const auto& entry) {
+           return entry.first != selected_ && entry.second.last_send_time + kInstanceSilence >=
+                                                  instances_.at(*selected_).last_send_time;
+         });
+}
+
 bool RobotSelector::is_replaced() const {
   return selected_ && std::ranges::any_of(instances_, [this](const auto& entry) {
            return !entry.second.is_duplicate &&

@@ -21,6 +21,8 @@ class RobotSelector {
   [[nodiscard]] std::optional<InstanceId> get_selected_instance() const { return selected_; }
   /// Returns true if there is recent proof that two instances are running.
   [[nodiscard]] bool has_duplicate(TimePoint now) const { return now < duplicate_expiry_; }
+  /// Returns true if another instance has answered about as recently as the selected one.
+  [[nodiscard]] bool is_ambiguous() const;
   /// Returns true if the selected instance is silent, and a robot answers that never ran beside it.
   [[nodiscard]] bool is_replaced() const;
 

@@ -14,6 +14,8 @@ constexpr Duration kFailoverMargin = std::chrono::milliseconds{25};
 constexpr Duration kMaxArrivalInterval = std::chrono::milliseconds{105};
 /// The longest recent interval shrinks by the elapsed time divided by this.
 constexpr int kIntervalDecayDivisor = 16;
+/// After this silence, the lifetime of the requests may be too short for the distance.
+constexpr Duration kDistanceTimeout = std::chrono::seconds{1};
 /// A blocking reason is logged once it has lasted longer than an ordinary acquisition or failover.
 constexpr Duration kBlockingReasonLogDelay = std::chrono::seconds{1};
 constexpr Duration kBlockingReasonLogInterval = std::chrono::seconds{5};
@@ -31,10 +33,12 @@ std::optional<ControlMessage> decode_robot_message(const RelayedDatagram& datagr
 TakeoverClient::TakeoverClient(TimePoint now, TakeoverConfig config, Host& host)
     : config_(std::move(config)),
       host_(host),
-      lease_(host, config_.session,
-             {host, config_.robot_name, [this](const auto& change) { write_event(change); }},
-             now + config_.acquire_timeout),
+      lease_(
+          host, config_.session,
+          {host, config_.robot_name, [this](const auto& change) { events_.write_event(change); }},
+          now + config_.acquire_timeout),
       reporter_(host, config_.robot_name),
+      start_time_(now),
       blocking_reason_log_time_(now + kBlockingReasonLogDelay) {}
 
 void TakeoverClient::handle_delivery(Link& link, const Delivery& delivery) {
@@ -52,13 +56,18 @@ void TakeoverClient::handle_delivery(Link& link, const Delivery& delivery) {
   }
   delivery.receipt.confirm();
   if (const auto* reset = std::get_if<RelayedReset>(&*message)) {
-    receiver_.handle_reset(*reset);
+    // A copy of the robot at another gateway can have the same epoch.
+    if (&link == robot_link_ ||
+        (&link == previous_link_ && !receiver_.is_receiving(reset->epoch))) {
+      receiver_.handle_reset(*reset);
+    }
     write_stream_events();
     handle_timeout(link.endpoint.get_time());
   } else if (const auto* answer = std::get_if<GatewayAnswer>(&*message)) {
     link.answer = *answer;
     if (answer->progress == RequestProgress::standby && is_robot_silent(link.endpoint.get_time())) {
       route_.set_link(link);
+      unblock_senders();
     }
   } else if (const auto* barrier_answer = std::get_if<BarrierAnswer>(&*message)) {
     route_.handle_answer(link, *barrier_answer);
@@ -80,6 +89,7 @@ void TakeoverClient::handle_relayed_datagram(Link& link, const Delivery& deliver
     delivery.receipt.confirm();
   }
   if (message) {
+    link.has_status = true;
     if (!check_sender(link.endpoint.get_time(), delivery.capture_time, datagram.epoch, *message)) {
       return;
     }
@@ -98,7 +108,7 @@ void TakeoverClient::handle_relayed_datagram(Link& link, const Delivery& deliver
 
 void TakeoverClient::handle_planned_move(Epoch previous_epoch, Epoch epoch) {
   if (!lease_.is_holder()) {  // The old gateway relays no datagram that must be waited for.
-    receiver_.handle_reset({previous_epoch, {ResetReason::drained, true}});
+    receiver_.stop_receiving(previous_epoch);
     return;
   }
   moving_epoch_ = epoch;
@@ -114,7 +124,7 @@ void TakeoverClient::handle_timeout(TimePoint now) {
       (robot_link_->is_responsive() || !is_robot_silent(now))) {
     return;
   }
-  receiver_.handle_reset({move_buffer_.get_previous_epoch(), {ResetReason::drained, true}});
+  receiver_.stop_receiving(move_buffer_.get_previous_epoch());
   while (auto held = move_buffer_.release_datagram()) {
     held->datagram.payload = held->payload;
     append_to_stream(*held->link, held->delivery, held->datagram,
@@ -133,14 +143,14 @@ void TakeoverClient::route_commands(Link& link, Epoch epoch) {
 void TakeoverClient::update_route() {
   if (route_.update_link()) {
     send_requests(route_.is_changing() ? route_.get_link() : nullptr);
+    unblock_senders();
   }
 }
 
 void TakeoverClient::append_to_stream(Link& link, const Delivery& delivery,
                                       const RelayedDatagram& datagram,
                                       const std::optional<ControlMessage>& message) {
-  if (datagram.part == RelayedPart::placeholder ||
-      !receiver_.awaits_message(datagram.channel, datagram.epoch)) {
+  if (datagram.part == RelayedPart::placeholder || !awaits_predecessor(datagram)) {
     accept_datagram(link, delivery, datagram, message);
   } else {  // It is deferred too, so that it displaces no message and delays no other channel.
     auto entry = make_held_entry(link, delivery, datagram);
@@ -158,7 +168,7 @@ void TakeoverClient::append_to_stream(Link& link, const Delivery& delivery,
 void TakeoverClient::release_successors(TimePoint now) {
   const auto is_due = [&](const auto& entry) {
     const RelayedDatagram& datagram = entry.value.datagram;
-    return entry.deadline <= now || !receiver_.awaits_message(datagram.channel, datagram.epoch);
+    return entry.deadline <= now || !awaits_predecessor(datagram);
   };
   while (const auto index = successors_.find_first(is_due)) {
     HeldDatagram held = successors_.extract(*index);
@@ -177,8 +187,10 @@ void TakeoverClient::accept_datagram(Link& link, const Delivery& delivery,
   if (datagram.part != RelayedPart::deferred) {  // That may come from the previous gateway.
     record_arrival(now, link, datagram.epoch);
   }
+  has_stream_started_ = has_stream_started_ || !message;
   write_stream_events();
-  set_reachability(true);
+  is_robot_reachable_ = true;
+  events_.set_reachability(true);
   if (message) {
     handle_robot_message(now, delivery.capture_time, *message);
   } else if (datagram.part != RelayedPart::placeholder) {
@@ -187,7 +199,9 @@ void TakeoverClient::accept_datagram(Link& link, const Delivery& delivery,
 }
 
 void TakeoverClient::record_arrival(TimePoint now, Link& link, Epoch epoch) {
-  robot_link_ = &link;
+  if (robot_link_ != &link) {
+    previous_link_ = std::exchange(robot_link_, &link);
+  }
   route_commands(link, epoch);
   const Duration interval =
       std::min(now - std::min(now, std::exchange(last_arrival_time_, now)), kMaxArrivalInterval);
@@ -212,6 +226,9 @@ void TakeoverClient::write_delivery(Delivery delivery, const RelayedDatagram& da
     delivery.channel = datagram.channel;
     delivery.priority = datagram.priority;
     delivery.payload = datagram.payload;
+    delivery.starts_batch = datagram.starts_batch;
+    delivery.ends_batch = datagram.ends_batch;
+    events_.record_delivery(delivery.deadline);
     host_.write_delivery(delivery, config_.robot_name);
   }
 }
@@ -219,10 +236,15 @@ void TakeoverClient::write_delivery(Delivery delivery, const RelayedDatagram& da
 bool TakeoverClient::check_sender(TimePoint now, TimePoint send_time, Epoch epoch,
                                   const ControlMessage& message) {
   if (const auto* status = std::get_if<LeaseStatus>(&message)) {
-    if (selector_.record_status(now, send_time, *status, status->session == config_.session)) {
+    // The datagrams of a new instance start its connection if its first status is lost.
+    const bool has_started = epoch != status_epoch_ && receiver_.is_receiving(epoch);
+    if (selector_.record_status(now, send_time, *status, status->session == config_.session) &&
+        !has_started) {
       receiver_.handle_robot_restart(now, epoch);
     }
-    return status->identity.instance == selector_.get_selected_instance();
+    const bool is_selected = status->identity.instance == selector_.get_selected_instance();
+    status_epoch_ = is_selected ? epoch : status_epoch_;
+    return is_selected;
   }
   if (const auto* unsupported = std::get_if<Unsupported>(&message)) {
     incompatibility_ = describe_unsupported(*unsupported, "the robot");
@@ -235,6 +257,7 @@ void TakeoverClient::handle_robot_message(TimePoint now, TimePoint send_time,
                                           const ControlMessage& message) {
   if (const auto* status = std::get_if<LeaseStatus>(&message)) {
     lease_.handle_status(now, send_time, *status);
+    has_stream_started_ = has_stream_started_ || lease_.is_holder();
     monitor_.record_status(*status, now - send_time, lease_.is_holder());
     if (lease_.is_waiting() && check_route(now).empty() && lease_.start_acquiring()) {
       send_requests();
@@ -268,18 +291,27 @@ void TakeoverClient::handle_event(Link& link, const Event& event) {
     if (report->outcome == Outcome::refused) {
       attribute_refusal(report->refusal_reason, report->count);
     }
-    write_event(*report);
+    for (const OutcomeReport& range : commands_.handle_report(link, *report)) {
+      events_.write_event(range, &link);
+    }
   } else if (const auto* hint = std::get_if<LossHint>(&event.detail);
              hint != nullptr && hint->first_token != 0) {
-    write_event(*hint);
-  } else if (&link != robot_link_) {
-    return;
+    for (const LossHint& range : commands_.handle_hint(link, *hint)) {
+      events_.write_event(range, &link);
+    }
   } else if (const auto* reset = std::get_if<Reset>(&event.detail)) {
-    receiver_.end_connection({reset->reason});
+    handle_link_reset(link, *reset);
+  } else if (std::holds_alternative<Writable>(event.detail)) {
+    unblock_senders();
+  }
+}
+
+void TakeoverClient::handle_link_reset(const Link& link, const Reset& reset) {
+  const bool is_closed = lease_.is_finished() && std::ranges::none_of(links_, &Link::is_connected);
+  if (is_closed || (&link == robot_link_ && !receiver_.has_left())) {
+    receiver_.end_connection({reset.reason});
     write_stream_events();
     handle_timeout(link.endpoint.get_time());
-  } else if (std::holds_alternative<Writable>(event.detail)) {
-    write_event(event.detail);
   }
 }
 
@@ -299,23 +331,31 @@ void TakeoverClient::handle_tick(TimePoint now) {
     blocking_reason_log_time_ = now + kBlockingReasonLogInterval;
   }
   if (now - kSilenceTimeout > last_arrival_time_) {
-    set_reachability(false);
+    is_robot_reachable_ = false;
+    events_.set_reachability(false);
   }
   receiver_.expire_messages(now);
   release_successors(now);
   write_stream_events();
+  events_.release_resets(now);
+  commands_.remove_old_commands(now);
   monitor_.start_interval();
   TakeoverHealth health = monitor_.get_health();
   health.has_duplicate = selector_.has_duplicate(now);
   reporter_.update_health(now, health);
-  const Duration relay_delay = std::max<Duration>(health.base_age - measure_max_rtt(links_), {});
-  for (const Link& link : links_) {
+  const Duration relay_delay =
+      std::max<Duration>(monitor_.get_base_age(Direction::commands) - measure_max_rtt(links_), {});
+  const bool is_silent =
+      now - kDistanceTimeout > (robot_link_ != nullptr ? last_arrival_time_ : start_time_);
+  for (Link& link : links_) {
+    link.control_options =
+        make_control_options(is_silent ? kMaxLifetime : 2 * Duration{health.base_age});
     link.endpoint.set_relay_delay(relay_delay);
   }
   send_requests();
 }
 
-SendResult TakeoverClient::send_commands(Batch batch, SendOptions options) {
+SendResult TakeoverClient::send_commands(Batch batch, const SendOptions& options) {
   // A supervisor's commands follow its request at once, so the robot is never without commands.
   const bool is_preempting =
       lease_.is_preemption_pending() && robot_link_->answer && robot_link_->answer->is_supervisor;
@@ -324,25 +364,27 @@ SendResult TakeoverClient::send_commands(Batch batch, SendOptions options) {
     return tl::unexpected{Refusal{RefusalReason::not_lease_holder}};
   }
   update_route();
-  const ChannelId channel = std::exchange(options.channel, kControlChannel);
-  options.subchannel = get_command_subchannel(channel);
-  std::vector<EncodedMessage> commands;
-  for (const Payload payload : batch) {
-    commands.push_back(
-        encode_control_message(Command{config_.session, command_count_++, channel, payload}));
-  }
+  const std::vector<EncodedMessage> commands = commands_.encode_commands(batch, options);
+  const std::vector<Payload> payloads{commands.begin(), commands.end()};
+  SendOptions link_options = options;
+  link_options.channel = kControlChannel;
+  link_options.subchannel = get_command_subchannel(options.channel, options.subchannel);
+  const Link& link = route_.select_link(options);
+  const SendResult result = link.endpoint.send_batch(payloads, link_options);
   monitor_.count_offered(Direction::commands, batch.size());
   monitor_.set_command_lifetime(options.lifetime);
-  const std::vector<Payload> payloads{commands.begin(), commands.end()};
-  const SendResult result = route_.send_batch(channel, payloads, options, command_count_);
-  if (!result) {
+  if (result) {
+    commands_.add_commands(link, *result, batch.size(), options);
+    route_.record_batch(link, options, commands_.get_command_count());
+  } else {
+    monitor_.count_missed(Direction::commands, batch.size());
     attribute_refusal(result.error().reason, batch.size());
   }
   return result;
 }
 
 void TakeoverClient::release_lease(TimePoint now) {
-  lease_.release_lease(now);
+  lease_.release_lease(std::max(now, commands_.get_latest_deadline()));
   send_requests();
 }
 
@@ -357,6 +399,7 @@ TakeoverDiagnosis TakeoverClient::get_diagnosis(TimePoint now) const {
 }
 
 void TakeoverClient::attribute_refusal(RefusalReason reason, std::uint64_t count) {
+  is_blocked_ = is_blocked_ || reason == RefusalReason::would_block;
   monitor_.attribute_misses({Direction::commands,
                              to_miss_cause(reason, MissCause::operator_link_full),
                              static_cast<std::uint32_t>(count)});
@@ -375,30 +418,34 @@ void TakeoverClient::write_stream_events() {
     if (std::holds_alternative<Reset>(event.detail)) {
       monitor_.record_reset();
     }
-    // Without the lease only statuses are relayed, so the other sequence numbers are no losses.
-    if (lease_.is_holder() || !std::holds_alternative<Gap>(event.detail)) {
-      host_.write_event(event, config_.robot_name);
+    if (has_stream_started_ || !std::holds_alternative<Gap>(event.detail)) {
+      events_.write_stream_event(event, robot_link_);
+    }
+    if (std::holds_alternative<Connected>(event.detail)) {
+      unblock_senders();
     }
   }
 }
 
-void TakeoverClient::write_event(const EventDetail& detail) {
-  host_.write_event({PeerId{}, receiver_.get_stream_epoch(), detail}, config_.robot_name);
-}
-
-void TakeoverClient::set_reachability(bool is_reachable) {
-  if (std::exchange(is_robot_reachable_, is_reachable) != is_reachable) {
-    write_event(Reachability{is_reachable});
+void TakeoverClient::unblock_senders() {
+  if (std::exchange(is_blocked_, false)) {
+    events_.write_event(Writable{});
   }
 }
 
-void TakeoverClient::send_requests(const Link* only_link) const {
+void TakeoverClient::send_requests(const Link* only_link) {
   auto request = lease_.get_request();
   if (!request) {
     return;
   }
   request->instance = selector_.get_selected_instance().value_or(InstanceId{});
-  request->command_count = command_count_;
+  const TimePoint now = links_.front().endpoint.get_time();
+  if (lease_.is_waiting() && selector_.has_duplicate(now)) {
+    request->action = LeaseAction::query;
+  }
+  request->command_count = commands_.get_command_count();
+  request->expired_command_count = commands_.count_expired_commands(now);
+  request->robot_epoch = receiver_.get_unended_epoch();
   request->operator_rtt = std::chrono::ceil<Milliseconds>(measure_max_rtt(links_));
   request->health = reporter_.get_health();
   request->read_channels = list_channels(host_.get_read_channels(PeerId{}));
@@ -418,6 +465,10 @@ std::string TakeoverClient::check_route(TimePoint now) const {
   }
   if (robot_link_ == nullptr) {
     return incompatibility_.empty() ? describe_silence(links_) : incompatibility_;
+  }
+  if (selector_.is_ambiguous() ||
+      std::ranges::any_of(links_, [now](const Link& link) { return link.awaits_answer(now); })) {
+    return "another robot may still answer to its name";
   }
   const Milliseconds base_age = monitor_.get_health().base_age;
   return config_.max_lifetime < base_age ? describe_distance(base_age) : "";

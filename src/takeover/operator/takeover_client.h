@@ -3,6 +3,7 @@
 #include <string>
 
 #include "takeover/operator/command_route.h"
+#include "takeover/operator/event_sequencer.h"
 #include "takeover/operator/health_monitor.h"
 #include "takeover/operator/lease_client.h"
 #include "takeover/operator/link.h"
@@ -45,7 +46,7 @@ class TakeoverClient {
     return std::min(move_buffer_.get_release_time(), successors_.get_earliest_deadline());
   }
   /// Each link has its own SendIds, so `options` needs a token, which the outcomes return.
-  [[nodiscard]] SendResult send_commands(Batch batch, SendOptions options);
+  [[nodiscard]] SendResult send_commands(Batch batch, const SendOptions& options);
   void release_lease(TimePoint now);
 
   /// Returns the link through which the robot last sent, or the first one until it has answered.
@@ -61,6 +62,11 @@ class TakeoverClient {
   /// `message` is the decoded payload of a datagram on kControlChannel.
   void append_to_stream(Link& link, const Delivery& delivery, const RelayedDatagram& datagram,
                         const std::optional<ControlMessage>& message);
+  /// Returns true if `datagram` must wait for a deferred message or a placeholder.
+  [[nodiscard]] bool awaits_predecessor(const RelayedDatagram& datagram) const {
+    return receiver_.awaits_message(datagram.channel, datagram.epoch) ||
+           receiver_.awaits_placeholder(datagram);
+  }
   void release_successors(TimePoint now);
   void accept_datagram(Link& link, const Delivery& delivery, const RelayedDatagram& datagram,
                        const std::optional<ControlMessage>& message);
@@ -77,10 +83,11 @@ class TakeoverClient {
   void handle_drop_report(const DropReport& report, std::string_view reporter_name);
   void attribute_refusal(RefusalReason reason, std::uint64_t count);
   void write_stream_events();
-  void write_event(const EventDetail& detail);
-  void set_reachability(bool is_reachable);
+  void handle_link_reset(const Link& link, const Reset& reset);
+  /// Has the applications try again if a batch was refused as would_block.
+  void unblock_senders();
   /// Sends the request on all links, or only on `only_link`.
-  void send_requests(const Link* only_link = nullptr) const;
+  void send_requests(const Link* only_link = nullptr);
   /// Returns why the lease may not be requested yet, or an empty string.
   [[nodiscard]] std::string check_route(TimePoint now) const;
   /// Returns why the lease is not held or the robot is not heard, or an empty string.
@@ -90,18 +97,24 @@ class TakeoverClient {
   Host& host_;
   std::deque<Link> links_;
   Link* robot_link_ = nullptr;
-  CommandRoute route_;      ///< Its link differs from `robot_link_` during a move.
+  const Link* previous_link_ = nullptr;  ///< The `robot_link_` before the latest change.
+  CommandRoute route_;                   ///< Its link differs from `robot_link_` during a move.
   Epoch moving_epoch_ = 0;  ///< The latest connection that has begun with a planned move.
+  Epoch status_epoch_ = 0;  ///< Of the selected instance's latest status.
   MoveBuffer move_buffer_;
-  /// Datagrams that wait for a deferred message of their channel from the previous gateway.
+  /// Datagrams that satisfy awaits_predecessor.
   DeadlineQueue<HeldDatagram> successors_;
   RobotSelector selector_;
+  CommandTracker commands_{config_.session};
+  EventSequencer events_{host_, config_.robot_name, commands_};
   LeaseClient lease_;
   RelayReceiver receiver_{config_.raised_epoch};
   HealthMonitor monitor_;
   HealthReporter reporter_;
-  /// The commands that were offered to links, whether or not they were accepted.
-  std::uint64_t command_count_ = 0;
+  bool is_blocked_ = false;
+  /// Before the first grant only statuses are relayed, so the other numbers are no losses.
+  bool has_stream_started_ = false;
+  TimePoint start_time_;
   std::string incompatibility_;  ///< Describes the latest Unsupported message.
   TimePoint blocking_reason_log_time_;
   TimePoint last_arrival_time_ = kNever;  ///< Of the robot's datagrams.

@@ -16,10 +16,13 @@ bool continues_batch(const Delivery& first, const Delivery& next) {
 
 }  // namespace
 
-void BatchAssembler::add_datagram(const Delivery& delivery, EncodedMessage message) {
-  if (!deliveries_.empty() && !continues_batch(deliveries_.front(), delivery)) {
+void BatchAssembler::add_datagram(const Delivery& delivery, EncodedMessage message,
+                                  std::uint16_t subchannel) {
+  if (!deliveries_.empty() &&
+      (!continues_batch(deliveries_.front(), delivery) || subchannel != subchannel_)) {
     flush_batch();
   }
+  subchannel_ = subchannel;
   deliveries_.emplace_back(delivery).payload = {};
   messages_.push_back(std::move(message));
   if (delivery.ends_batch || messages_.size() == kMaxBatchSize) {
@@ -36,6 +39,16 @@ void BatchAssembler::handle_event(const Event& event) {
   }
 }
 
+void BatchAssembler::flush_overdue_batch(TimePoint now) {
+  if (deliveries_.empty()) {
+    return;
+  }
+  if (const Delivery& first = deliveries_.front();
+      now >= first.deadline - (first.deadline - first.capture_time) / 2) {
+    flush_batch();
+  }
+}
+
 void BatchAssembler::flush_batch() {
   if (deliveries_.empty()) {
     return;
@@ -48,7 +61,7 @@ void BatchAssembler::flush_batch() {
   }
   RelayBatch batch{std::exchange(messages_, {}),
                    earliest.get_relay_options(kControlChannel, earliest.priority)};
-  batch.options.subchannel = get_command_subchannel(earliest.channel);
+  batch.options.subchannel = get_command_subchannel(earliest.channel, subchannel_);
   batch.options.token = forwarder_.hold_receipts(deliveries);
   forward_batch_(earliest.epoch, batch);
 }

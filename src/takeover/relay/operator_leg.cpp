@@ -5,10 +5,12 @@
 namespace mpdgram::takeover {
 namespace {
 
-constexpr std::size_t kMaxWaitingBatchCount = 256;
+/// For the waiting messages that have no application datagram. It is counted in full packets.
+constexpr std::size_t kMaxWaitingControlBytes = 256 * kMaxPayloadSize;
+/// An operator sends ten requests per second, and a few more in a move.
+constexpr RateLimit kRequestLimit{.events_per_second = 40, .burst_size = 40};
 /// The robot's stream has one order, and does not delay the gateway's own messages.
 constexpr std::uint16_t kStreamSubchannel = 1;
-constexpr std::uint16_t kDeferredSubchannel = 2;
 
 }  // namespace
 
@@ -19,20 +21,28 @@ void OperatorLeg::handle_command(const Delivery& delivery, const Command& comman
   }
   Delivery unwrapped = delivery;
   unwrapped.channel = command.channel;
-  commands_.add_datagram(unwrapped, {delivery.payload.begin(), delivery.payload.end()});
+  commands_.add_datagram(unwrapped, {delivery.payload.begin(), delivery.payload.end()},
+                         command.subchannel);
 }
 
 void OperatorLeg::handle_request(const Delivery& delivery, LeaseRequest request) {
   commands_.flush_batch();
-  drops_.flush_reports(
-      [this](const DropReport& report) { return forwarder_.send_message(peer_, report); });
+  const TimePoint now = gateway_.get_time();
+  if (!request_limiter_.take_token(now, kRequestLimit)) {
+    return;
+  }
+  control_options_ = make_control_options(delivery.deadline - delivery.capture_time);
+  drops_.flush_reports([this](const DropReport& report) {
+    return forwarder_.send_message(peer_, report, control_options_);
+  });
   if (!gateway_.find_robot(request.name)) {
-    forwarder_.send_message(peer_, GatewayAnswer{RequestProgress::unknown_robot});
+    forwarder_.send_message(peer_, GatewayAnswer{RequestProgress::unknown_robot}, control_options_);
     return;
   }
   session_ = request.session;
   request.is_supervisor = get_identity().role == PeerRole::supervisor;
   request.operator_rate = gateway_.get_send_rate(peer_);
+  request.gateway_age = std::chrono::ceil<Milliseconds>(now - delivery.capture_time);
   std::string robot_name{std::exchange(request.name, {})};
   const RelayMessage message = OperatorRequest{
       get_route(delivery.epoch), get_identity().name, std::move(robot_name), std::move(request),
@@ -52,7 +62,6 @@ void OperatorLeg::handle_event(const Event& event) {
     // The new connection may belong to the takeover of another robot.
     epoch_ = event.epoch;
     session_.reset();
-    lowest_priority_ = Priority::high;
     drops_ = {};
     while (const auto batch = waiting_batches_.pop_due(kNever)) {
       forwarder_.discard_batch(*batch);
@@ -72,22 +81,61 @@ void OperatorLeg::handle_message(const StreamBatch& message) {
     return;
   }
   robot_worker_index_ = message.robot_worker_index;
-  if (batch.is_deferred) {
-    batch.options.priority = Priority::low;
-    batch.options.subchannel = kDeferredSubchannel;
-    if (const auto refusal = forwarder_.send_batch(peer_, batch)) {
-      drop_batch(batch, *refusal);
-    }
-    return;
+  if (!batch.options.capture_time) {  // It is a message of this gateway.
+    batch.options = control_options_;
   }
-  // Low priority reserves slack that a second leg does not have (journal/relay-feedback.md).
-  const Priority priority = std::exchange(batch.options.priority, Priority::normal);
-  batch.options.subchannel = kStreamSubchannel;
-  lowest_priority_ = std::max(lowest_priority_, priority);
-  const bool may_wait = batch.options.token == 0 || priority != lowest_priority_;
-  waiting_batches_.push_back({std::move(batch)});
+  if (batch.options.token != 0) {
+    batch_deadlines_[static_cast<std::size_t>(batch.options.priority)] =
+        gateway_.get_time() + batch.options.lifetime;
+  }
+  if (batch.is_deferred) {
+    send_deferred_batch(std::move(batch));
+  } else {
+    send_stream_batch(std::move(batch));
+  }
+}
+
+bool OperatorLeg::has_lower_traffic(Priority priority) const {
+  return std::ranges::any_of(
+      std::span{batch_deadlines_}.subspan(static_cast<std::size_t>(priority) + 1),
+      [now = gateway_.get_time()](TimePoint deadline) { return now < deadline; });
+}
+
+void OperatorLeg::send_deferred_batch(RelayBatch batch) {
+  // A message yields to the stream's datagrams of its own priority, unless they would split a
+  // batch.
+  if (batch.messages.size() == 1 && !has_lower_traffic(batch.options.priority)) {
+    batch.options.priority = Priority::low;
+  }
+  batch.options.subchannel += kStreamSubchannel;
+  // While the stream waits, the batch would overtake its placeholders.
   send_waiting_batches();
-  if (waiting_batches_.size() > (may_wait ? kMaxWaitingBatchCount : 0)) {
+  if (const auto refusal = waiting_batches_.empty() ? forwarder_.send_batch(peer_, batch)
+                                                    : RefusalReason::would_block) {
+    drop_batch(batch, *refusal);
+  }
+}
+
+void OperatorLeg::send_stream_batch(RelayBatch batch) {
+  const Priority priority = batch.options.priority;
+  const bool has_datagrams = batch.options.token != 0;
+  batch.options.subchannel = kStreamSubchannel;
+  send_waiting_batches();
+  if (const auto index = waiting_batches_.find_first(
+          [](const auto& entry) { return entry.value.options.token != 0; })) {
+    if (waiting_batches_[*index].value.options.priority < priority) {
+      drop_batch(batch, RefusalReason::would_block);
+      return;
+    }
+    drop_batch(waiting_batches_.extract(*index), RefusalReason::would_block);
+  }
+  // A wait costs lifetime, and gains only the capacity that a lower priority would take.
+  const bool may_wait = has_datagrams ? has_lower_traffic(priority)
+                                      : waiting_batches_.get_total_size() < kMaxWaitingControlBytes;
+  const std::size_t size = has_datagrams ? 0 : std::max(batch.count_bytes(), kMaxPayloadSize);
+  waiting_batches_.push_back({.value = std::move(batch), .size = size});
+  send_waiting_batches();
+  if (!may_wait && !waiting_batches_.empty()) {
     drop_batch(waiting_batches_.extract(waiting_batches_.size() - 1), RefusalReason::would_block);
   }
 }

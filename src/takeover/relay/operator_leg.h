@@ -1,6 +1,10 @@
 #pragma once
 
+#include <array>
+
 #include "base/deadline_queue.h"
+#include "base/duration_math.h"
+#include "base/rate_limiter.h"
 #include "takeover/drop_counters.h"
 #include "takeover/relay/batch_assembler.h"
 
@@ -8,10 +12,10 @@ namespace mpdgram::takeover {
 
 /// The half of the relay that faces one operator.
 ///
-/// The transport's priorities would reorder the robot's stream, so all of its batches share one,
-/// and the robot's priorities decide only what is dropped: while the link is full, batches of the
-/// stream's lowest priority are dropped, and the others wait for space. Deferred messages get the
-/// capacity that the stream leaves.
+/// The robot's stream has one subchannel, so that its priorities do not reorder it. They decide
+/// what is dropped: a batch that finds the link full waits until the next one of its priority or a
+/// higher one arrives, and lower priorities are dropped meanwhile. Deferred messages have other
+/// subchannels.
 class OperatorLeg {
  public:
   OperatorLeg(PeerId peer, api::InternalGateway& gateway, WorkerBus& bus, Forwarder& forwarder)
@@ -31,6 +35,10 @@ class OperatorLeg {
     return {bus_.get_worker_index(), peer_, epoch};
   }
   void post_commands(Epoch epoch, const RelayBatch& batch);
+  /// Returns true if the robot has recently sent a batch with a lower priority than `priority`.
+  [[nodiscard]] bool has_lower_traffic(Priority priority) const;
+  void send_deferred_batch(RelayBatch batch);
+  void send_stream_batch(RelayBatch batch);
   void send_waiting_batches();
   void drop_batch(const RelayBatch& batch, RefusalReason reason);
 
@@ -43,7 +51,10 @@ class OperatorLeg {
   std::size_t robot_worker_index_ = 0;
   BatchAssembler commands_{forwarder_, std::bind_front(&OperatorLeg::post_commands, this)};
   DeadlineQueue<RelayBatch> waiting_batches_;
-  Priority lowest_priority_ = Priority::high;
+  /// Until when the latest batch of each Priority may be on the link.
+  std::array<TimePoint, kPriorityCount> batch_deadlines_{kDistantPast, kDistantPast, kDistantPast};
+  SendOptions control_options_ = kControlSendOptions;  ///< With the latest request's lifetime.
+  RateLimiter request_limiter_;
   DropCounters drops_;
 };
 

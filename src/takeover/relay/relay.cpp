@@ -21,11 +21,13 @@ bool is_relay_feedback(const Event& event) {
 
 void update_connection(RobotConnection& connection, const Event& event) {
   if (std::holds_alternative<Connected>(event.detail)) {
-    connection = {event.epoch};
+    connection = {.epoch = event.epoch,
+                  .last_reset = connection.last_reset,
+                  .lease_change_limiter = connection.lease_change_limiter};
   } else if (event.epoch != connection.epoch) {
     return;
   } else if (std::holds_alternative<Reset>(event.detail)) {
-    connection = {};
+    connection.epoch = 0;
   } else if (const auto* reachability = std::get_if<Reachability>(&event.detail)) {
     connection.is_reachable = reachability->is_reachable;
   }
@@ -52,14 +54,21 @@ void Relay::handle_event(PeerRole role, const Event& event) {
     get_operator_leg(event.peer).handle_event(event);
     return;
   }
-  if (!is_relay_feedback(event)) {
+  RobotConnection& connection = get_connection(event.peer);
+  RobotLeg* const leg = find_value(robot_legs_, event.peer);
+  const auto* const reset = std::get_if<Reset>(&event.detail);
+  if (reset == nullptr && !is_relay_feedback(event)) {
     host_.write_event(event, gateway_.get_peer(event.peer)->name);
   }
   forwarder_.handle_feedback(event);
-  RobotConnection& connection = get_connection(event.peer);
+  if (leg != nullptr) {
+    leg->handle_event(event);
+  } else if (reset != nullptr) {
+    connection.last_reset = {event.epoch, {reset->reason}};
+  }
   update_connection(connection, event);
-  if (RobotLeg* const leg = find_value(robot_legs_, event.peer)) {
-    leg->handle_event(event, connection);
+  if (reset != nullptr) {  // It follows the LeaseChange that it causes.
+    host_.write_event(event, gateway_.get_peer(event.peer)->name);
   }
   if (std::holds_alternative<Connected>(event.detail)) {
     announce_readers(event.peer);

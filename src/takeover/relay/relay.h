@@ -1,7 +1,7 @@
 #pragma once
 
+#include <deque>
 #include <map>
-#include <vector>
 
 #include "takeover/relay/operator_leg.h"
 #include "takeover/relay/robot_leg.h"
@@ -57,7 +57,7 @@ class Relay {
   WorkerBus& bus_;
   Host& host_;
   Forwarder forwarder_{gateway_, bus_, host_};
-  std::vector<RobotConnection> connections_;  ///< By PeerId.
+  std::deque<RobotConnection> connections_;  ///< By PeerId. The legs refer to them.
   std::uint64_t reader_version_ = 0;
   /// The robots before this index may not know of the latest change of the readers.
   std::size_t reader_cursor_ = 0;

@@ -17,6 +17,14 @@ struct RelayBatch {
   /// If the messages carry application datagrams, the token identifies their receipts. Else 0.
   SendOptions options = kControlSendOptions;
   bool is_deferred = false;  ///< See RelayedPart.
+
+  [[nodiscard]] std::size_t count_bytes() const {
+    std::size_t byte_count = 0;
+    for (const EncodedMessage& message : messages) {
+      byte_count += message.size();
+    }
+    return byte_count;
+  }
 };
 
 /// One connection of an operator.

@@ -6,15 +6,20 @@ namespace {
 /// How long a gateway keeps an operator's request that is not repeated.
 constexpr Duration kRequestTimeout = std::chrono::seconds{3};
 constexpr Duration kAnnouncementInterval = std::chrono::milliseconds{5};
-constexpr std::size_t kMaxWaitingCommandBatchCount = 1024;
-/// A smaller message takes at most 16 ms on an operator's link of 4 Mbit/s.
-constexpr std::size_t kMinDeferredSize = 8192;
+/// For each direction, while the robot's status is awaited. It is counted in full packets.
+constexpr std::size_t kMaxWaitingBytes = kMaxBatchBytes;
+/// A robot repeats its status on every tick while it gets no request on its new connection.
+constexpr Duration kArrivalTimeout = 5 * kTickInterval;
+/// For all operators together, because each status answers all of them.
+constexpr RateLimit kQueryLimit{.events_per_second = 20, .burst_size = 10};
+/// Each change causes log records and events, and only a faulty robot reports more.
+constexpr RateLimit kLeaseChangeLimit{.events_per_second = 5, .burst_size = 30};
 /// A leased robot's first status leaves together with the notice that activates its connection.
 constexpr Duration kFirstStatusDelay = std::chrono::milliseconds{25};
 
 }  // namespace
 
-RobotLeg::RobotLeg(PeerId peer, RobotConnection connection, api::InternalGateway& gateway,
+RobotLeg::RobotLeg(PeerId peer, RobotConnection& connection, api::InternalGateway& gateway,
                    Forwarder& forwarder, Host& host)
     : peer_(peer),
       gateway_(gateway),
@@ -32,99 +37,119 @@ RobotLeg::RobotLeg(PeerId peer, RobotConnection connection, api::InternalGateway
 
 bool RobotLeg::handle_datagram(const Delivery& delivery) {
   const Request* const request = find_holder_request();
-  if (request == nullptr || !request->read_channels[delivery.channel]) {
-    ++skipped_count_;
+  connection_.next_sequence = std::max(connection_.next_sequence, delivery.sequence + 1);
+  if (request == nullptr) {
+    return hold_early_datagram(delivery);
+  }
+  if (!request->read_channels[delivery.channel]) {
+    ++connection_.skipped_count;
     return false;
   }
-  TimePoint& end_time =
-      deferral_end_times_.try_emplace(delivery.channel, TimePoint::min()).first->second;
-  if (delivery.payload.size() >= kMinDeferredSize &&
-      delivery.deadline - delivery.capture_time > kDefaultLifetime) {
-    end_time = std::max(end_time, delivery.deadline);
-  }
-  if (gateway_.get_time() <= end_time) {  // No datagram overtakes one of its own channel.
-    defer_datagram(request->route, delivery);
-  } else {
-    uplink_.add_datagram(delivery, wrap_datagram(delivery, delivery.payload));
-  }
+  uplink_.add_datagram(gateway_.get_time(), delivery, request->operator_rate);
   return true;
 }
 
-void RobotLeg::defer_datagram(const OperatorRoute& route, const Delivery& delivery) {
-  uplink_.flush_batch();
-  SendOptions options = delivery.get_relay_options(kControlChannel, delivery.priority);
-  forwarder_.post_to_operator(route,
-                              {{wrap_datagram(delivery, {}, RelayedPart::placeholder)}, options});
-  options.token = forwarder_.hold_receipts({&delivery, 1});
-  forwarder_.post_to_operator(
-      route, {.messages = {wrap_datagram(delivery, delivery.payload, RelayedPart::deferred)},
-              .options = options,
-              .is_deferred = true});
+bool RobotLeg::hold_early_datagram(const Delivery& delivery) {
+  if (early_datagrams_.get_total_size() >= kMaxWaitingBytes ||
+      std::ranges::none_of(requests_,
+                           [this](const auto& entry) { return awaits_status(entry.second); })) {
+    return false;
+  }
+  EarlyDatagram early{delivery, {delivery.payload.begin(), delivery.payload.end()}};
+  early.delivery.payload = {};
+  early_datagrams_.push_back(
+      {.value = std::move(early), .size = std::max(delivery.payload.size(), kMaxPayloadSize)});
+  return get_read_channels()[delivery.channel];
 }
 
 void RobotLeg::handle_control_message(const Delivery& delivery, const ControlMessage& message) {
-  uplink_.flush_batch();
-  EncodedMessage public_answer;  // For the operators to whom the lease was not granted.
+  connection_.next_sequence = std::max(connection_.next_sequence, delivery.sequence + 1);
   const auto* const status = std::get_if<LeaseStatus>(&message);
-  if (status != nullptr) {
-    apply_status(delivery.capture_time, *status);
-    LeaseStatus public_status = *status;
-    public_status.session = {};
-    public_answer = encode_control_message(public_status);
-  } else if (std::holds_alternative<Unsupported>(message)) {
-    public_answer = encode_control_message(message);
+  if (status != nullptr && !apply_status(delivery.capture_time, *status)) {
+    return;
   }
+  uplink_.flush_stream();
   const Request* const holder_request = find_holder_request();
   const SendOptions options =
       delivery.get_relay_options(kControlChannel, kControlSendOptions.priority);
   for (const auto& [operator_name, request] : requests_) {
-    const bool is_own = status == nullptr ? &request == holder_request
-                                          : request.session == status->session &&
-                                                operator_name == status->operator_name;
-    const Payload payload = is_own ? delivery.payload : public_answer;
-    if (!payload.empty()) {
-      forwarder_.post_to_operator(request.route, {{wrap_datagram(delivery, payload)}, options});
+    ControlMessage answer = message;
+    if (auto* const own_status = std::get_if<LeaseStatus>(&answer)) {
+      own_status->request_age += request.gateway_age;
+      if (request.session != status->session || operator_name != status->operator_name) {
+        own_status->session = {};
+      }
+    } else if (&request != holder_request && !std::holds_alternative<Unsupported>(message)) {
+      continue;
     }
+    forwarder_.post_to_operator(
+        request.route,
+        {{uplink_.wrap_datagram(delivery, encode_control_message(answer))}, options});
   }
 }
 
-void RobotLeg::handle_event(const Event& event, RobotConnection connection) {
+void RobotLeg::handle_event(const Event& event) {
   uplink_.handle_event(event);
-  if (const Request* const request = find_holder_request()) {
-    if (const auto* report = std::get_if<OutcomeReport>(&event.detail);
-        report != nullptr && report->outcome == Outcome::refused &&
-        is_relay_token(report->first_token)) {
+  const bool is_current = event.epoch == connection_.epoch;
+  const auto* const reset = std::get_if<Reset>(&event.detail);
+  if (const auto* report = std::get_if<OutcomeReport>(&event.detail)) {
+    if (const Request* const request = find_holder_request(); request != nullptr &&
+                                                              report->outcome == Outcome::refused &&
+                                                              is_relay_token(report->first_token)) {
       report_refusal(request->route, report->refusal_reason, report->count);
-    } else if (const auto* reset = std::get_if<Reset>(&event.detail)) {
-      forwarder_.post_to_operator(request->route, RelayedReset{event.epoch, *reset});
     }
+  } else if (const auto* gap = std::get_if<Gap>(&event.detail); gap != nullptr && is_current) {
+    connection_.next_sequence =
+        std::max(connection_.next_sequence, gap->first_sequence + gap->count);
+  } else if (reset != nullptr) {
+    post_reset(event.epoch, *reset);
   }
-  if (connection.epoch == connection_.epoch) {
-    connection_ = connection;
+  if (is_current ? reset == nullptr : !std::holds_alternative<Connected>(event.detail)) {
     return;
   }
-  uplink_.flush_batch();
+  flush_uplink();
   lease_.forget_lease();
-  connection_ = connection;
   connection_time_ = gateway_.get_time();
-  has_status_ = is_arriving_ = has_left_ = false;
+  proof_.reset();
+  early_datagrams_ = {};
+  has_left_ = false;
   barrier_answer_.reset();
   downlink_source_ = DownlinkSource::applications;
-  skipped_count_ = 0;
-  retry_waiting_commands();
+}
+
+void RobotLeg::flush_uplink() {
+  uplink_.flush_stream();
+  uplink_.flush_deferred_batches(kNever);
+}
+
+void RobotLeg::post_reset(Epoch epoch, const Reset& reset) {
+  flush_uplink();
+  connection_.last_reset =
+      epoch == connection_.epoch
+          ? RelayedReset{epoch, reset, connection_.next_sequence, connection_.skipped_count}
+          : RelayedReset{epoch, {reset.reason}};
+  for (const auto& [operator_name, request] : requests_) {
+    forwarder_.post_to_operator(request.route, connection_.last_reset);
+  }
 }
 
 void RobotLeg::handle_message(const OperatorRequest& message) {
-  LeaseRequest request = message.request;
+  const LeaseRequest& request = message.request;
   const TimePoint send_time = *message.options.capture_time;
-  const Request& stored_request = requests_[message.operator_name] = {
-      message.route,
-      request.session,
-      request.action,
-      request.is_supervisor,
-      request.is_command_route,
-      make_channel_set(std::exchange(request.read_channels, {})),
-      send_time + kRequestTimeout};
+  const Request& stored_request =
+      requests_[message.operator_name] = {message.route,
+                                          request.session,
+                                          request.action,
+                                          request.is_supervisor,
+                                          request.is_command_route,
+                                          make_channel_set(request.read_channels),
+                                          send_time + kRequestTimeout,
+                                          request.instance,
+                                          request.operator_rate,
+                                          request.gateway_age};
+  if (request.robot_epoch != 0 && request.robot_epoch == connection_.last_reset.epoch) {
+    forwarder_.post_to_operator(message.route, connection_.last_reset);
+  }
   if (connection_.epoch == 0) {
     return;
   }
@@ -132,9 +157,7 @@ void RobotLeg::handle_message(const OperatorRequest& message) {
   if (is_premature(stored_request)) {
     return;
   }
-  request.name = message.operator_name;
-  const bool is_forwarded =
-      forwarder_.send_message(peer_, request, message.options) && connection_.is_reachable;
+  const bool is_forwarded = forward_request(message, stored_request) && connection_.is_reachable;
   if (&stored_request == find_holder_request()) {
     health_.update_health(send_time, request.health);
     if (request.is_barrier) {
@@ -150,22 +173,43 @@ void RobotLeg::handle_message(const OperatorRequest& message) {
   }
 }
 
+bool RobotLeg::forward_request(const OperatorRequest& message, const Request& stored_request) {
+  LeaseRequest request = message.request;
+  if (!may_change_lease(stored_request)) {
+    if (!query_limiter_.take_token(gateway_.get_time(), kQueryLimit)) {
+      return true;
+    }
+    request.action = LeaseAction::query;
+    request.session = {};
+    request.instance = {};
+  }
+  request.name = message.operator_name;
+  request.read_channels.clear();
+  return forwarder_.send_message(peer_, request, message.options);
+}
+
 void RobotLeg::handle_message(const CommandBatch& message) {
   const RelayBatch& batch = message.batch;
   const Request* const request = find_request(message.operator_name);
-  if (request == nullptr || !may_command(*request)) {
+  std::optional refusal = RefusalReason::not_connected;
+  if (request != nullptr && awaits_status(*request)) {
+    if ((connection_.epoch != 0 || is_moving_here()) &&
+        waiting_commands_.get_total_size() < kMaxWaitingBytes &&
+        gateway_.get_time() < *batch.options.capture_time + batch.options.lifetime) {
+      waiting_commands_.push_back(
+          {.value = message, .size = std::max(batch.count_bytes(), kMaxPayloadSize)});
+      return;
+    }
+  } else if (request != nullptr && may_command(*request)) {
+    send_pending_gap();
+    refusal = forwarder_.send_batch(peer_, batch);
+  } else {
     host_.count_drops(HostDropReason::not_lease_holder, batch.messages.size());
     forwarder_.discard_batch(batch);
     post_drops(message.route, MissCause::not_lease_holder, batch.messages.size());
     return;
   }
-  if (is_moving_here() && waiting_commands_.size() < kMaxWaitingCommandBatchCount &&
-      gateway_.get_time() < *batch.options.capture_time + batch.options.lifetime) {
-    waiting_commands_.push_back({message});
-    return;
-  }
-  send_pending_gap();
-  if (const auto refusal = forwarder_.send_batch(peer_, batch)) {
+  if (refusal) {
     forwarder_.discard_batch(batch);
     report_refusal(message.route, *refusal, batch.messages.size());
   }
@@ -180,17 +224,12 @@ void RobotLeg::handle_message(const CommandGap& message) {
 
 void RobotLeg::send_notices() {
   announce_standby();
-  const Request* const request = find_holder_request();
-  if (request == nullptr) {
-    return;
-  }
   if (!has_left_ && gateway_.has_left(peer_)) {
     has_left_ = true;
-    uplink_.flush_batch();
-    forwarder_.post_to_operator(request->route,
-                                RelayedReset{connection_.epoch, {ResetReason::drained, true}});
+    post_reset(connection_.epoch, {ResetReason::drained, true});
   }
-  if (barrier_answer_ && !gateway_.has_queued_datagrams(peer_)) {
+  if (const Request* const request = find_holder_request();
+      request != nullptr && barrier_answer_ && !gateway_.has_queued_datagrams(peer_)) {
     forwarder_.post_to_operator(request->route, *std::exchange(barrier_answer_, std::nullopt));
   }
 }
@@ -225,7 +264,13 @@ void RobotLeg::announce_standby() {
 
 void RobotLeg::remove_expired_state(TimePoint now) {
   std::erase_if(requests_, [now](const auto& entry) { return entry.second.expiry <= now; });
-  lease_.expire_lease(now);
+  if (!has_left_) {  // Otherwise the statuses take the new gateway, and commands still this one.
+    lease_.expire_lease(now);
+  }
+  while (!early_datagrams_.empty() && early_datagrams_[0].value.delivery.deadline <= now) {
+    early_datagrams_.extract(0);
+  }
+  uplink_.flush_deferred_batches(now);
   apply_holder_request();
   retry_waiting_commands();
 }
@@ -239,7 +284,7 @@ ChannelSet RobotLeg::get_read_channels() const {
   ChannelSet channels;
   for (const auto& [operator_name, request] : requests_) {
     // Before the status too, so that a move does not pause a camera.
-    if (may_command(request)) {
+    if (may_command(request) || awaits_status(request)) {
       channels |= request.read_channels;
     }
   }
@@ -257,42 +302,57 @@ const RobotLeg::Request* RobotLeg::find_holder_request() const {
 }
 
 /// The robot checks each command's session, which no other operator is told. So commands need not
-/// wait for the status that confirms a supervisor's grant, or the lease on a new connection.
+/// wait for the status that confirms a supervisor's grant.
 bool RobotLeg::may_command(const Request& request) const {
-  return &request == find_holder_request() ||
-         (request.action == LeaseAction::renew && !has_status_) ||
-         (request.action == LeaseAction::acquire && request.is_supervisor);
+  return &request == find_holder_request() || (request.action == LeaseAction::acquire &&
+                                               request.is_supervisor && may_change_lease(request));
+}
+
+bool RobotLeg::may_change_lease(const Request& request) const {
+  if (!proof_ || request.action == LeaseAction::query) {
+    return false;
+  }
+  const bool is_available =
+      get_holder_name().empty() || (request.is_supervisor && !lease_.is_held_by_supervisor());
+  return request.session == proof_->session ||
+         (request.action != LeaseAction::renew && request.instance == proof_->instance &&
+          is_available);
 }
 
 /// In a planned move, the robot ends its previous downlink before a datagram from here expires. The
 /// previous gateway forwards the requests for as long as it has the commands.
 bool RobotLeg::is_premature(const Request& request) const {
-  if (!has_status_) {
+  if (!proof_) {
     return request.action == LeaseAction::renew && !request.is_command_route &&
            gateway_.get_time() < connection_time_ + kFirstStatusDelay;
   }
   const Request* const holder_request = find_holder_request();
   const bool is_preempting = request.is_supervisor && request.action == LeaseAction::acquire;
-  return is_arriving_ && holder_request != nullptr && !holder_request->is_command_route &&
-         holder_request->action == LeaseAction::renew && !is_preempting;
+  return gateway_.get_time() < arrival_end_time_ && holder_request != nullptr &&
+         !holder_request->is_command_route && holder_request->action >= LeaseAction::release &&
+         !is_preempting;
 }
 
-EncodedMessage RobotLeg::wrap_datagram(const Delivery& delivery, Payload payload,
-                                       RelayedPart part) const {
-  return encode_control_message(RelayedDatagram{delivery.epoch, delivery.sequence, skipped_count_,
-                                                delivery.channel, delivery.priority, payload,
-                                                part});
-}
-
-void RobotLeg::apply_status(TimePoint send_time, const LeaseStatus& status) {
-  has_status_ = true;
-  is_arriving_ = status.previous_epoch != 0;
+bool RobotLeg::apply_status(TimePoint send_time, const LeaseStatus& status) {
+  const TimePoint now = gateway_.get_time();
+  if (status.is_held() && lease_.is_change(status) &&
+      !connection_.lease_change_limiter.take_token(now, kLeaseChangeLimit)) {
+    return false;
+  }
+  proof_ = {status.identity.instance, status.session};
+  arrival_end_time_ = status.previous_epoch != 0 ? now + kArrivalTimeout : TimePoint::min();
   exempt_channels_ = make_channel_set(status.exempt_channels);
   lease_.apply_status(send_time, status);
   apply_holder_request();
   if (status.has_duplicate) {
     health_.record_duplicate(send_time);
   }
+  while (auto early = early_datagrams_.pop_due(kNever)) {
+    early->delivery.payload = early->payload;
+    handle_datagram(early->delivery);
+  }
+  retry_waiting_commands();
+  return true;
 }
 
 void RobotLeg::post_uplink(Epoch /*epoch*/, const RelayBatch& batch) {
@@ -311,12 +371,11 @@ void RobotLeg::retry_waiting_commands() {
 
 void RobotLeg::report_refusal(const OperatorRoute& route, RefusalReason reason,
                               std::uint64_t count) {
-  has_pending_gap_ = true;
+  has_pending_gap_ = connection_.epoch != 0 || is_moving_here();
   // Without a status, the lifetime was spent on the move and not on the distance.
-  post_drops(
-      route,
-      has_status_ ? to_miss_cause(reason, MissCause::robot_link_full) : MissCause::disconnected,
-      count);
+  post_drops(route,
+             proof_ ? to_miss_cause(reason, MissCause::robot_link_full) : MissCause::disconnected,
+             count);
 }
 
 void RobotLeg::post_drops(const OperatorRoute& route, MissCause cause, std::uint64_t count) {

@@ -5,35 +5,32 @@
 #include "base/channel_set.h"
 #include "base/deadline_queue.h"
 #include "takeover/lease_view.h"
-#include "takeover/relay/batch_assembler.h"
+#include "takeover/relay/uplink_relay.h"
 
 namespace mpdgram::takeover {
-
-/// A robot's connection to this gateway, as its events describe it.
-struct RobotConnection {
-  Epoch epoch = 0;  ///< 0 if there is none.
-  bool is_reachable = true;
-};
 
 /// The half of the relay that faces one robot. It exists only while operators request the robot,
 /// or while the robot reports a lease.
 ///
 /// A robot whose gateway is silent opens a standby connection a round trip or two before it moves.
 /// Its operator is told at once, so commands already wait here when the robot connects.
+///
+/// Any connection may be that of a copy with the robot's key. It gets neither a command nor a
+/// session until its status has shown that it is the robot which the operator has selected.
 class RobotLeg {
  public:
-  RobotLeg(PeerId peer, RobotConnection connection, api::InternalGateway& gateway,
+  RobotLeg(PeerId peer, RobotConnection& connection, api::InternalGateway& gateway,
            Forwarder& forwarder, Host& host);
   RobotLeg(const RobotLeg&) = delete;
   RobotLeg& operator=(const RobotLeg&) = delete;
-  ~RobotLeg() { uplink_.flush_batch(); }
+  ~RobotLeg() { flush_uplink(); }
 
   // From the robot.
   /// Returns true if the datagram is relayed to the holder of the lease.
   bool handle_datagram(const Delivery& delivery);
   void handle_control_message(const Delivery& delivery, const ControlMessage& message);
-  /// `connection` is the state after `event`.
-  void handle_event(const Event& event, RobotConnection connection);
+  /// Call it before `event` changes the RobotConnection.
+  void handle_event(const Event& event);
 
   // From the operators' legs.
   void handle_message(const OperatorRequest& message);
@@ -72,6 +69,19 @@ class RobotLeg {
     bool is_command_route = false;
     ChannelSet read_channels;
     TimePoint expiry;
+    InstanceId instance{};
+    SendRate operator_rate;
+    Milliseconds gateway_age{};
+  };
+  /// What the latest status on the current connection has named.
+  struct RobotProof {
+    InstanceId instance{};
+    SessionId session{};
+  };
+  /// A datagram that has arrived before the connection's first status.
+  struct EarlyDatagram {
+    Delivery delivery;
+    std::vector<std::byte> payload;
   };
 
   [[nodiscard]] const Request* find_request(const std::string& operator_name) const;
@@ -81,12 +91,21 @@ class RobotLeg {
   [[nodiscard]] bool is_moving_here() const {
     return connection_.epoch == 0 && gateway_.has_standby(peer_);
   }
-  [[nodiscard]] EncodedMessage wrap_datagram(const Delivery& delivery, Payload payload,
-                                             RelayedPart part = RelayedPart::datagram) const;
-  void defer_datagram(const OperatorRoute& route, const Delivery& delivery);
+  /// Returns true if `request` is of a takeover that the next status may continue.
+  [[nodiscard]] bool awaits_status(const Request& request) const {
+    return !proof_ && request.action >= LeaseAction::release;
+  }
+  /// Returns true if the connected robot is the one that `request` is for, and could grant it.
+  [[nodiscard]] bool may_change_lease(const Request& request) const;
+  /// Returns false if the robot's leg refuses the request.
+  [[nodiscard]] bool forward_request(const OperatorRequest& message, const Request& stored_request);
+  [[nodiscard]] bool hold_early_datagram(const Delivery& delivery);
+  void flush_uplink();
+  void post_reset(Epoch epoch, const Reset& reset);
   /// Returns true if `request` must not reach the robot through this gateway yet.
   [[nodiscard]] bool is_premature(const Request& request) const;
-  void apply_status(TimePoint send_time, const LeaseStatus& status);
+  /// Returns false if `status` exceeds the limit of lease changes, and is ignored.
+  [[nodiscard]] bool apply_status(TimePoint send_time, const LeaseStatus& status);
   void announce_standby();
   /// Tells the endpoint what follows from the holder's latest request.
   void apply_holder_request();
@@ -100,26 +119,26 @@ class RobotLeg {
   api::InternalGateway& gateway_;
   Forwarder& forwarder_;
   Host& host_;
-  RobotConnection connection_;
+  RobotConnection& connection_;
   TimePoint connection_time_ = TimePoint::min();
-  bool has_status_ = false;   ///< On that connection.
-  bool is_arriving_ = false;  ///< By that status, the robot still has its previous connection.
-  bool has_left_ = false;     ///< The operator was told of the end of that connection's stream.
+  std::optional<RobotProof> proof_;
+  /// Until then, the robot counts as still having its previous connection.
+  TimePoint arrival_end_time_ = TimePoint::min();
+  bool has_left_ = false;  ///< The operator was told of the end of that connection's stream.
   DownlinkSource downlink_source_ = DownlinkSource::applications;
   /// For the holder's latest barrier, until it is sent.
   std::optional<BarrierAnswer> barrier_answer_;
-  std::uint32_t skipped_count_ = 0;  ///< See RelayedDatagram.
-  /// Until when a deferred message of each channel may be on its way.
-  std::map<ChannelId, TimePoint> deferral_end_times_;
   /// Ends with the connection, because the next one may be that of a robot with the same key.
   LeaseView lease_;
   ChannelSet exempt_channels_;
   HealthReporter health_;
   std::map<std::string, Request> requests_;  ///< By operator name.
   DeadlineQueue<CommandBatch> waiting_commands_;
+  DeadlineQueue<EarlyDatagram> early_datagrams_;
+  RateLimiter query_limiter_;
   bool has_pending_gap_ = false;
   TimePoint announcement_time_ = TimePoint::min();
-  BatchAssembler uplink_{forwarder_, std::bind_front(&RobotLeg::post_uplink, this)};
+  UplinkRelay uplink_{connection_, forwarder_, std::bind_front(&RobotLeg::post_uplink, this)};
 };
 
 }  // namespace mpdgram::takeover

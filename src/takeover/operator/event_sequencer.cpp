@@ -1,0 +1,64 @@
+#include "takeover/operator/event_sequencer.h"
+
+#include <algorithm>
+
+namespace mpdgram::takeover {
+
+template <typename Predicate>
+void EventSequencer::write_resets(Predicate predicate) {
+  for (auto connection = connections_.begin(); connection != connections_.end();) {
+    if (!connection->reset || !predicate(*connection)) {
+      ++connection;
+      continue;
+    }
+    for (const OutcomeReport& report : commands_.abandon_commands(connection->link)) {
+      host_.write_event({PeerId{}, connection->epoch, report}, robot_name_);
+    }
+    host_.write_event({PeerId{}, connection->epoch, *connection->reset}, robot_name_);
+    connection = connections_.erase(connection);
+  }
+}
+
+void EventSequencer::write_stream_event(const Event& event, const Link* link) {
+  if (const auto* reset = std::get_if<Reset>(&event.detail)) {
+    std::ranges::find(connections_, event.epoch, &Connection::epoch)->reset = *reset;
+    write_resets([&](const Connection& connection) {
+      return !reset->is_planned_move && connection.epoch <= event.epoch;
+    });
+    return;
+  }
+  host_.write_event(event, robot_name_);
+  if (std::holds_alternative<Connected>(event.detail)) {
+    write_resets([link](const Connection& connection) { return connection.link == link; });
+    connections_.push_back({event.epoch, link});
+  }
+}
+
+void EventSequencer::record_delivery(TimePoint deadline) {
+  TimePoint& read_deadline = connections_.back().read_deadline;
+  read_deadline = std::max(read_deadline, deadline);
+}
+
+void EventSequencer::write_event(const EventDetail& detail, const Link* link) {
+  Epoch epoch = connections_.empty() ? Epoch{} : connections_.back().epoch;
+  if (const auto connection = std::ranges::find(connections_, link, &Connection::link);
+      connection != connections_.end()) {
+    epoch = connection->epoch;
+  }
+  host_.write_event({PeerId{}, epoch, detail}, robot_name_);
+}
+
+void EventSequencer::set_reachability(bool is_reachable) {
+  if (!connections_.empty() &&
+      std::exchange(connections_.back().is_reachable, is_reachable) != is_reachable) {
+    write_event(Reachability{is_reachable});
+  }
+}
+
+void EventSequencer::release_resets(TimePoint now) {
+  write_resets([&](const Connection& connection) {
+    return connection.read_deadline < now && !commands_.has_pending_outcomes(connection.link);
+  });
+}
+
+}  // namespace mpdgram::takeover

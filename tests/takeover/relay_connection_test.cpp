@@ -1,0 +1,58 @@
+// The relay at the start and the end of a robot's connection.
+
+#include "takeover/relay_fixture.h"
+
+namespace mpdgram::takeover {
+namespace {
+
+TEST_F(RelayTest, ForwardsRequestsAgainIfRobotStopsReportingItsMove) {
+  LeaseStatus status = kGrantToAlice;
+  status.previous_epoch = 1;
+  receive_message(kRobot, status);
+  robot_side.now += 1s;
+  LeaseRequest request = make_renewal();
+  request.is_command_route = false;
+  receive_message(kAlice, request);
+  EXPECT_EQ(robot_side.list_messages<LeaseRequest>().size(), 1);
+}
+
+TEST_F(RelayTest, RelaysDatagramsThatPrecedeFirstStatusOnlyIfItNamesTheSession) {
+  for (const bool is_selected_robot : {false, true}) {
+    handle_event({kRobot, is_selected_robot ? 3U : 2U, Connected{}});
+    receive_message(kAlice, make_renewal());
+    receive_uplink(kRobot, "frame");
+    EXPECT_THAT(operator_side.sent, IsEmpty());
+    receive_message(kRobot, is_selected_robot ? kGrantToAlice : LeaseStatus{});
+    EXPECT_EQ(operator_side.list_messages<RelayedDatagram>().at(0).channel,
+              is_selected_robot ? 2 : kControlChannel);
+  }
+}
+
+TEST_F(RelayTest, TellsOperatorOfResetAfterLeaseHasExpired) {
+  receive_message(kAlice, make_renewal());
+  receive_message(kRobot, LeaseStatus{.session = kSession, .operator_name = "alice"});
+  handle_event({kRobot, 1, Reset{ResetReason::timeout}});
+  run_workers();
+  EXPECT_EQ(operator_side.list_messages<RelayedReset>().at(0).reset.reason, ResetReason::timeout);
+}
+
+TEST_F(RelayTest, EndsLeaseBeforeReset) {
+  grant_lease_to_alice();
+  host.events.clear();
+  handle_event({kRobot, 1, Reset{}});
+  EXPECT_THAT(host.events, ElementsAre(Event{kRobot, 1, LeaseChange{}}, Event{kRobot, 1, Reset{}}));
+}
+
+TEST_F(RelayTest, ForwardsCommandsWithoutStatusesAfterRobotHasLeft) {
+  receive_message(kAlice, make_renewal());
+  receive_message(kRobot,
+                  LeaseStatus{.session = kSession, .remaining_time = 1s, .operator_name = "alice"});
+  robot_side.departed_robot = kRobot;
+  robot_relay.send_notices();
+  robot_relay.handle_tick(kStart + 2s);
+  receive_message(kAlice, Command{kSession});
+  EXPECT_EQ(robot_side.list_messages<Command>().size(), 1);
+}
+
+}  // namespace
+}  // namespace mpdgram::takeover
