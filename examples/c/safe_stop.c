@@ -8,6 +8,7 @@
 
 #include <mpdgram/mpdgram.h>
 
+static const uint8_t kCommandChannel = 0;
 static const int64_t kCommandTimeoutNs = 200000000;
 static const int kPollTimeoutMs = 10;
 
@@ -56,6 +57,9 @@ static void stop_motors(Motors* motors, const char* reason) {
 static void apply_commands(mpdgram_endpoint* robot, Motors* motors) {
   mpdgram_datagram command = MPDGRAM_DATAGRAM_INIT;
   while (check_status(mpdgram_receive(robot, &command)) == MPDGRAM_OK) {
+    if (command.channel != kCommandChannel) {
+      continue;
+    }
     if (!motors->is_moving) {
       printf("moving: %.*s\n", (int)command.payload.size, (const char*)command.payload.data);
     }

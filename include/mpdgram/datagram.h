@@ -17,12 +17,16 @@ namespace mpdgram {
 using Epoch = Ordinal<struct EpochTag>;
 /// Numbers the transmitted datagrams of one direction of a connection, consecutively from 0.
 using SequenceNumber = Ordinal<struct SequenceNumberTag>;
+/// Stands for a sequence number that is not known. No datagram has it.
+inline constexpr SequenceNumber kNoSequence = ~std::uint64_t{0};
 /// Numbers the datagrams passed to send, refused ones too, consecutively from 0. A robot has one
 /// counter, and a gateway has one per robot. Counters continue across reconnects.
 using SendId = Ordinal<struct SendIdTag>;
 using SendToken = std::uint64_t;
 /// An application-defined label. All channels of a connection share one sequence.
 using ChannelId = std::uint8_t;
+/// Carries the daemons' own messages. No application receives it: its datagrams are in a Gap.
+inline constexpr ChannelId kReservedChannel = 255;
 
 using Payload = std::span<const std::byte>;
 /// Datagrams that are admitted together or not at all, such as the slices of a video frame.

@@ -88,6 +88,10 @@ void Receiver::handle_progress(TimePoint now, const wire::SenderProgress& progre
 
 std::optional<Datagram> Receiver::receive(TimePoint now) {
   auto datagram = take_datagram(now);
+  for (; datagram && datagram->channel == kReservedChannel; datagram = take_datagram(now)) {
+    settle_datagram(datagram->sequence, Disposition::unread);
+    context_.emit_event(Gap{datagram->sequence, 1});
+  }
   if (datagram) {
     settle_datagram(datagram->sequence, Disposition::delivered);
   }

@@ -5,6 +5,7 @@
 namespace mpdgram::daemon {
 
 using takeover::kControlChannel;
+static_assert(kControlChannel == kReservedChannel);
 inline constexpr ChannelId kMaxChannelId = kControlChannel - 1;
 
 }  // namespace mpdgram::daemon
