@@ -1,6 +1,7 @@
 #include <fcntl.h>
 
 #include "api/adapter.h"
+#include "api/config_validation.h"
 #include "api/socket_endpoints.h"
 #include "base/error.h"
 #include "runtime/driver/socket_driver.h"
@@ -82,6 +83,9 @@ Result<std::unique_ptr<InternalGateway>> open_worker(const GatewayConfig& config
 
 Result<std::vector<std::unique_ptr<InternalGateway>>> open_socket_gateways(
     const GatewayConfig& config, std::size_t worker_count, const io::Clock& clock) {
+  if (const auto valid = validate_durations(config); !valid) {
+    return tl::unexpected{valid.error()};
+  }
   auto sockets = io::resolve_address(config.listen).and_then([&](const SocketAddress& address) {
     return driver::open_worker_sockets(address, worker_count, config.policy.dscp);
   });

@@ -1,6 +1,7 @@
 #include <sys/auxv.h>
 
 #include "api/adapter.h"
+#include "api/config_validation.h"
 #include "api/socket_endpoints.h"
 #include "runtime/driver/path_binder.h"
 #include "runtime/driver/socket_driver.h"
@@ -144,6 +145,9 @@ robot::RobotCoreConfig make_core_config(const RobotConfig& config, Epoch first_e
 Result<std::unique_ptr<InternalRobot>> open_socket_robot(const RobotConfig& config,
                                                          const io::Clock& clock,
                                                          MembershipOptions membership) {
+  if (const auto valid = validate_durations(config); !valid) {
+    return tl::unexpected{valid.error()};
+  }
   auto selectors = paths::make_path_selectors(config);
   if (!selectors) {
     return tl::unexpected{selectors.error()};

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <chrono>
+
+#include "base/error.h"
+#include "mpdgram/clock.h"
+
+namespace mpdgram::api {
+
+inline constexpr std::chrono::seconds kMaxLogRetention = std::chrono::days{36500};
+inline constexpr Duration kMaxStatedClockError = std::chrono::seconds{1};
+
+/// Checks the ranges of the durations in a RobotConfig or a GatewayConfig.
+template <typename Config>
+[[nodiscard]] Result<void> validate_durations(const Config& config) {
+  if (const auto retention = config.log_retention;
+      retention && (retention->count() < 1 || *retention > kMaxLogRetention)) {
+    return make_error("invalid log_retention of {} s: expected 1 to {} s", retention->count(),
+                      kMaxLogRetention.count());
+  }
+  if (const auto error = config.policy.stated_clock_error;
+      error && (error->count() < 0 || *error > kMaxStatedClockError)) {
+    return make_error("invalid stated_clock_error of {} ns: expected 0 to {} ns", error->count(),
+                      kMaxStatedClockError.count());
+  }
+  return {};
+}
+
+}  // namespace mpdgram::api
