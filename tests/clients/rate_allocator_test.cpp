@@ -38,5 +38,16 @@ TEST(RateAllocatorTest, SubtractsOnlyTheTrafficOfApplicationsWithoutDemand) {
   EXPECT_EQ(allocator.get_share(1, 500'000), 0);
 }
 
+TEST(RateAllocatorTest, ShareIsIndependentOfTheRequestInterval) {
+  for (const auto interval : {20ms, 300ms, 900ms, 1010ms, 3000ms}) {
+    RateAllocator allocator;
+    for (auto time = 0ms; time < 10s; time += interval) {
+      allocator.measure_other_traffic(TimePoint{time}, 125 * time.count());  // 1 Mbit/s.
+      allocator.set_demand(TimePoint{time}, 1, 5'000'000);
+    }
+    EXPECT_NEAR(allocator.get_share(1, 3'000'000), 2'000'000, 1000) << interval.count();
+  }
+}
+
 }  // namespace
 }  // namespace mpdgram::daemon

@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "base/rate_meter.h"
+#include "base/duration_math.h"
 
 namespace mpdgram::daemon {
 
@@ -35,7 +35,7 @@ class RateAllocator {
   };
 
   std::vector<Demand> demands_;  ///< Sorted by `rate`.
-  RateMeter other_rate_{kAveragingTime};
+  double other_rate_ = 0;
   TimePoint sample_time_ = kDistantPast;
   /// The total at `sample_time_`, plus what the clients with a demand have sent since.
   std::uint64_t attributed_byte_count_ = 0;
