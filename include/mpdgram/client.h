@@ -13,7 +13,7 @@
 
 namespace mpdgram {
 
-/// The one peer of a robot or operator daemon: the current gateway, or the leased robot.
+/// The current gateway of a robot daemon, or the robot of whichever operator daemon is running.
 inline constexpr PeerId kDefaultPeer{std::numeric_limits<std::uint32_t>::max()};
 inline constexpr Duration kDefaultReplyTimeout = std::chrono::milliseconds{20};
 inline constexpr Duration kMaxReplyTimeout = std::chrono::minutes{1};
@@ -21,7 +21,7 @@ inline constexpr Duration kMaxReplyTimeout = std::chrono::minutes{1};
 struct ClientConfig {
   /// The daemon's client socket, or the directory that has it as client.sock.
   std::filesystem::path socket_path;
-  /// The channels to receive. A client may send on any channel.
+  /// The channels to receive. A client may send on any channel but kReservedChannel.
   std::vector<ChannelId> channels;
   /// For a gateway daemon, the names of the only robots that this client sees. Empty: all.
   std::vector<std::string> robots;
@@ -38,6 +38,9 @@ struct ClientConfig {
 /// If the daemon ends, the outstanding outcomes are `unknown` and each connection has a Reset. The
 /// client attaches again when the daemon returns. Its PeerId and SendId values are its own, with
 /// one SendId counter for all peers, and stay valid throughout. Closing it ends no connection.
+///
+/// A PeerId always stands for the same peer, and a send to a robot reaches no other robot. A robot
+/// daemon chooses its gateway itself, so its client may name any gateway to reach the current one.
 class Client : public Endpoint {
  public:
   [[nodiscard]] virtual SendResult send_batch(PeerId peer, Batch batch,

@@ -33,6 +33,8 @@
 #define MPDGRAM_NEVER INT64_MAX
 /// The value of an optional time or duration that is absent.
 #define MPDGRAM_UNSET INT64_MIN
+/// The `first_sequence` of a client's outcome if its daemon ended before it reported one.
+#define MPDGRAM_NO_SEQUENCE UINT64_MAX
 
 // Each enumeration has the values and meanings of the C++ enumeration with the same name.
 

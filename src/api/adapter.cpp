@@ -3,6 +3,7 @@
 #include <new>
 #include <utility>
 
+#include "api/close_tracker.h"
 #include "core/crypto/aead.h"
 #include "core/membership/gateway_list_text.h"
 #include "runtime/io/process_owner.h"
@@ -40,7 +41,10 @@ class EndpointAdapter : public Interface {
     return std::min(core_.get_next_timeout(), driver_->get_next_timeout());
   }
 
-  void process() final { driver_->process(); }
+  void process() final {
+    driver_->process();
+    close_tracker_.record_process(core_.is_closed());
+  }
 
   std::optional<Datagram> receive() final {
     return poll_output([this] { return core_.receive(get_time()); });
@@ -54,6 +58,7 @@ class EndpointAdapter : public Interface {
     }
   }
   std::optional<Event> poll_event() final {
+    close_tracker_.record_poll();
     auto event = poll_output([this] { return core_.poll_event(); });
     if (const auto* rejected = event ? std::get_if<Rejected>(&event->detail) : nullptr) {
       record_event(event->peer, {.kind = EventKind::rejection,
@@ -87,7 +92,10 @@ class EndpointAdapter : public Interface {
       flush();
     }
   }
-  [[nodiscard]] bool is_closed() const final { return is_left_to_owner_ || core_.is_closed(); }
+  [[nodiscard]] bool is_closed() const final {
+    return is_left_to_owner_ ||
+           close_tracker_.is_closed(core_.is_closed(), core_.has_application_output());
+  }
 
  protected:
   /// Returns the time of a send.
@@ -127,6 +135,7 @@ class EndpointAdapter : public Interface {
   Core& core_;
   std::unique_ptr<driver::Driver> driver_;
   bool is_flush_due_ = false;
+  CloseTracker close_tracker_;
   io::ProcessOwner owner_;
   bool is_left_to_owner_ = false;
 };

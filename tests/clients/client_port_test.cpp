@@ -6,7 +6,7 @@
 
 #include <gmock/gmock.h>
 
-#include "api/client/worker_link.h"
+#include "daemon/clients/peer_summary.h"
 
 namespace mpdgram::daemon {
 namespace {
@@ -31,7 +31,8 @@ class ClientPortTest : public testing::Test, public PeerSender {
 };
 
 TEST_F(ClientPortTest, ForgetsDetachedClientWhoseSocketIsStillReferenced) {
-  ASSERT_TRUE(add_client_port(ports, mailbox, nullptr));
+  ASSERT_TRUE(
+      add_client_port(ports, mailbox, ipc::PeerKind::robots, [](PeerId) { return Peer{}; }));
   auto [client_end, daemon_end] = ipc::create_link().value();
   const io::FileDescriptor reference{dup(daemon_end.socket.get())};
   post_link(std::move(daemon_end));
@@ -40,6 +41,24 @@ TEST_F(ClientPortTest, ForgetsDetachedClientWhoseSocketIsStillReferenced) {
   ASSERT_THAT(ports.list_clients(), testing::IsEmpty());
   EXPECT_TRUE(poller.wait_for_events(Duration::zero()).empty());
   EXPECT_NO_THROW(ports.handle_readable(0));
+}
+
+TEST(PeerSummaryTest, KeepsTheNewConnectionAndTheLeaseThroughAMove) {
+  PeerSummary summary;
+  for (const Event& event : std::vector<Event>{{{}, 1, Connected{}},
+                                               {{}, 1, LeaseChange{"alice"}},
+                                               {{}, 2, Connected{}},
+                                               {{}, 2, ReadChannels{{10}}},
+                                               {{}, 1, ReadChannels{}},
+                                               {{}, 1, Reset{}}}) {
+    summary.handle_event(event, {});
+  }
+  std::vector<Event> events;
+  std::ranges::transform(summary.get_entries(), std::back_inserter(events),
+                         &PeerSummary::Entry::event);
+  EXPECT_EQ(events,
+            (std::vector<Event>{
+                {{}, 0, LeaseChange{"alice"}}, {{}, 2, Connected{}}, {{}, 2, ReadChannels{{10}}}}));
 }
 
 }  // namespace

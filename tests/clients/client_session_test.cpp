@@ -17,7 +17,8 @@ struct AttachedClient {
   AttachedClient(std::pair<ipc::LinkDescriptors, ipc::LinkDescriptors> ends,
                  SessionContext& context)
       : link(std::move(ends.first.socket),
-             ipc::ClaimTable::map_memory(ends.first.claim_memory).value(), {}, true, state),
+             ipc::ClaimTable::map_memory(ends.first.claim_memory).value(), {},
+             ipc::PeerKind::gateways, state),
         session({{std::move(ends.second.socket)}, std::make_shared<ClientRecord>()},
                 ipc::ClaimTable::map_memory(ends.second.claim_memory).value(), context) {
     EXPECT_TRUE(session.set_subscription({.channels = {0}}));
@@ -139,6 +140,42 @@ TEST_F(ClientSessionTest, CoalescesWritesExceptForHighPriority) {
   EXPECT_EQ(count_received_after(Priority::low), 3);
   now += 2ms;
   EXPECT_EQ(count_received_after(Priority::low), 5);
+}
+
+TEST_F(ClientSessionTest, DatagramDiscardedAtResetDoesNotHoldItsClaim) {
+  AttachedClient& client = attach_client();
+  write_datagram();
+  client.session.write_event({.detail = Reset{}});
+  client.session.flush(now);
+  client.link.exchange_messages();
+  while (client.state.poll_event()) {
+  }
+  client.session.flush(now);
+  EXPECT_FALSE(client.session.is_waiting());
+}
+
+TEST_F(ClientSessionTest, WritableFollowsDelayedRefusalAndLossOfTheDaemon) {
+  AttachedClient& client = attach_client();
+  const auto get_last_event = [&] {
+    client.session.flush(now);
+    client.link.exchange_messages();
+    EventDetail detail;
+    while (const auto event = client.state.poll_event()) {
+      detail = event->detail;
+    }
+    return detail;
+  };
+  const OutcomeReport refusal{0, 1, Outcome::refused, 0, RefusalReason::would_block};
+  client.session.write_event({.detail = refusal});
+  client.session.write_event({.detail = Writable{}});
+  EXPECT_EQ(get_last_event(), EventDetail{Writable{}});
+
+  client.session.write_event({.detail = refusal});
+  EXPECT_EQ(get_last_event(), EventDetail{refusal});
+  client.link.abandon_sends();
+  client.state.reset_connections(ResetReason::daemon_lost);
+  client.state.add_event({.epoch = 1, .detail = Connected{}});
+  EXPECT_EQ(get_last_event(), EventDetail{Writable{}});
 }
 
 TEST_F(ClientSessionTest, SecondSubscriptionEndsSession) {

@@ -43,5 +43,17 @@ TEST_F(ClientStateTest, ReportsEveryDiscardedDatagramBeforeQueuedReset) {
   EXPECT_EQ(state.get_statistics().datagrams.missed, 3);
 }
 
+TEST_F(ClientStateTest, PlannedResetWaitsForUnreadDatagrams) {
+  const Reset reset{ResetReason::drained, true};
+  add_datagram(0, kNever);
+  state.add_event({.detail = reset});
+  state.add_event({.epoch = 1, .detail = Connected{}});
+
+  EXPECT_EQ(poll_events(), (std::vector<EventDetail>{Connected{}, Connected{}}));
+  EXPECT_TRUE(state.receive_datagram());
+  EXPECT_EQ(poll_events(), std::vector<EventDetail>{reset});
+  EXPECT_FALSE(state.has_output());
+}
+
 }  // namespace
 }  // namespace mpdgram::api

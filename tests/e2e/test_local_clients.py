@@ -400,7 +400,7 @@ def check_invalid_sends(client):
     assert get_refusal_reason(client.send, bytes(1 << 23)) == Reason.TOO_LARGE
     for batch in ([], [b"x"] * (mpdgram.MAX_BATCH_SIZE + 1)):
         assert get_refusal_reason(client.send_batch, batch) == Reason.INVALID_ARGUMENT
-    for options in ({"channel": 255}, {"lifetime": 3}, {"priority": 9}, {"peer": 5},
+    for options in ({"channel": 255}, {"lifetime": 3}, {"peer": 5},
                     {"capture_time": client.get_time() + 60}):
         assert get_refusal_reason(client.send, b"x", **options) == Reason.INVALID_ARGUMENT
 

@@ -30,7 +30,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   io::Poller poller = io::Poller::open().value();
   daemon::PortSet ports{sender, poller, daemon::PortSet::Peers::single};
   const std::shared_ptr mailbox = daemon::ClientMailbox::open().value();
-  if (!daemon::add_client_port(ports, mailbox, nullptr)) {
+  if (!daemon::add_client_port(ports, mailbox, ipc::PeerKind::gateways,
+                               [](PeerId) { return Peer{}; })) {
     std::abort();
   }
   auto [client_end, daemon_end] = ipc::create_link().value();

@@ -12,8 +12,11 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   ipc::ClaimTable claims = ipc::ClaimTable::map_memory(client_end.claim_memory).value();
   claims.open_claim(1);
   api::ClientState state;
-  api::WorkerLink link{
-      std::move(client_end.socket), std::move(claims), {.reply_timeout = {}}, false, state};
+  api::WorkerLink link{std::move(client_end.socket),
+                       std::move(claims),
+                       {.reply_timeout = {}},
+                       ipc::PeerKind::robots,
+                       state};
   SendId next_send_id = 0;
   wire::ByteReader input{std::as_bytes(std::span{data, size})};
   while (input.get_remaining_size() > 0 && !link.is_broken()) {

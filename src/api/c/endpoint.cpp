@@ -132,13 +132,9 @@ mpdgram_status mpdgram_get_peer(mpdgram_endpoint* endpoint, mpdgram_peer_id peer
                                 mpdgram_peer* identity) {
   return guard_call([&] {
     auto& output = *require_pointer(identity, "identity");
-    const Peer* match = require_endpoint(endpoint).get_peer(PeerId{peer});
-    if (match == nullptr) {
-      throw CallError(MPDGRAM_ERROR_NOT_FOUND,
-                      {fmt::format("no peer has the identifier {}", peer), ErrorCode::not_found});
-    }
-    endpoint->peer_name = match->name;
-    output = {endpoint->peer_name.c_str(), std::bit_cast<mpdgram_public_key>(match->public_key)};
+    const Peer& match = require_peer(require_endpoint(endpoint), peer);
+    output = {endpoint->peer_names.insert(match.name).first->c_str(),
+              std::bit_cast<mpdgram_public_key>(match.public_key)};
   });
 }
 

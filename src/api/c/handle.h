@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <string>
 
 #include "api/c/arguments.h"
@@ -16,7 +17,7 @@ struct mpdgram_endpoint {
   mpdgram::Gateway* gateway = nullptr;  ///< `endpoint`, if it is a gateway.
   mpdgram::Client* client = nullptr;    ///< `endpoint`, if it is a client.
   std::string listen_address;
-  std::string peer_name;
+  std::set<std::string> peer_names;
   mpdgram::api::c::Arena event_arena;
   mpdgram::api::c::Arena statistics_arena;
 };
@@ -53,6 +54,15 @@ namespace mpdgram::api::c {
     reject_argument("client", describe_handle(*handle));
   }
   return *handle->client;
+}
+
+inline const Peer& require_peer(const Endpoint& endpoint, mpdgram_peer_id peer) {
+  const Peer* const identity = endpoint.get_peer(PeerId{peer});
+  if (identity == nullptr) {
+    throw CallError(MPDGRAM_ERROR_NOT_FOUND,
+                    {fmt::format("no peer has the identifier {}", peer), ErrorCode::not_found});
+  }
+  return *identity;
 }
 
 }  // namespace mpdgram::api::c

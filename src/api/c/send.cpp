@@ -11,6 +11,7 @@ static_assert(MPDGRAM_MAX_FRAGMENT_SIZE == kMaxPayloadSize);
 static_assert(MPDGRAM_MAX_PAYLOAD_SIZE == kMaxMessageSize);
 static_assert(MPDGRAM_MAX_BATCH_BYTES == kMaxBatchBytes);
 static_assert(PeerId{MPDGRAM_DEFAULT_PEER} == kDefaultPeer);
+static_assert(MPDGRAM_NO_SEQUENCE == kNoSequence);
 static_assert(MPDGRAM_MAX_BATCH_SIZE == kMaxBatchSize);
 static_assert(MPDGRAM_DEFAULT_LIFETIME_NS == kDefaultLifetime.count());
 
@@ -31,7 +32,7 @@ SendOptions read_send_options(const mpdgram_send_options* caller_options) {
   const auto input = read_versioned(caller_options, MPDGRAM_SEND_OPTIONS_INIT, "options");
   return {
       .channel = input.channel,
-      .priority = narrow_to_byte<Priority>(input.priority),
+      .priority = require_enumerator<Priority>(input.priority, "priority"),
       .lifetime = Duration{input.lifetime_ns},
       .capture_time =
           std::optional<TimePoint>{read_optional_duration<Duration>(input.capture_time_ns)},
@@ -107,6 +108,7 @@ mpdgram_status mpdgram_gateway_get_send_rate_sized(const mpdgram_endpoint* gatew
                                                    mpdgram_peer_id robot, mpdgram_send_rate* rate,
                                                    size_t rate_size) {
   return guard_call([&] {
+    require_peer(require_gateway(gateway), robot);
     write_send_rate(require_gateway(gateway).get_send_rate(PeerId{robot}), rate, rate_size);
   });
 }
@@ -134,6 +136,9 @@ mpdgram_status mpdgram_client_request_rate_share_sized(mpdgram_endpoint* client,
                                                        uint64_t max_bits_per_second,
                                                        mpdgram_send_rate* rate, size_t rate_size) {
   return guard_call([&] {
+    if (peer != MPDGRAM_DEFAULT_PEER) {
+      require_peer(require_client(client), peer);
+    }
     write_send_rate(require_client(client).request_rate_share(PeerId{peer}, max_bits_per_second),
                     rate, rate_size);
   });

@@ -2,29 +2,25 @@
 
 #include <algorithm>
 
+#include "mpdgram/client.h"
 #include "runtime/io/clock.h"
 
 namespace mpdgram::api {
 
-PeerId ClientState::add_peer(const Peer& identity) {
+PeerId ClientState::add_peer(const Peer& identity, bool is_gateway) {
   const auto [first, last] = peer_ids_.equal_range(identity.name);
   const auto match = std::find_if(
       first, last, [&](const auto& entry) { return *get_peer(entry.second) == identity; });
-  const PeerId peer = match == last ? static_cast<PeerId>(peers_.size()) : match->second;
-  if (match == last) {
-    peers_.push_back(identity);
-  } else {
-    peer_ids_.erase(match);
+  if (match != last) {
+    return match->second;
   }
-  peer_ids_.emplace(identity.name, peer);  // The last entry of a name has its current key.
+  const auto peer = static_cast<PeerId>(peers_.size());
+  peers_.push_back(identity);
+  peer_ids_.emplace(identity.name, peer);
+  if (is_gateway) {
+    gateways_.insert(peer);
+  }
   return peer;
-}
-
-PeerId ClientState::set_only_peer(const Peer& identity) {
-  peers_.resize(std::max<std::size_t>(peers_.size(), 1));
-  peers_.front() = identity;
-  peer_ids_ = {{identity.name, PeerId{}}};
-  return PeerId{};
 }
 
 void ClientState::add_datagram(PeerId peer, const ipc::DatagramOffer& offer,
@@ -38,11 +34,21 @@ void ClientState::add_datagram(PeerId peer, const ipc::DatagramOffer& offer,
   datagram.offer.payload = datagram.payload;
   datagram.offer.source.peer = peer;
   datagrams_.push_back(std::move(datagram));
+  ++added_datagram_count_;
 }
 
 void ClientState::add_event(Event event) {
   apply_event(event);
-  events_.push_back(std::move(event));
+  if (const auto* reset = std::get_if<Reset>(&event.detail);
+      reset != nullptr && reset->is_planned_move && !datagrams_.empty()) {
+    deferred_resets_.push_back({std::move(event), added_datagram_count_});
+  } else if (std::holds_alternative<Connected>(event.detail) &&
+             blocked_peers_.erase(event.peer) + blocked_peers_.erase(kDefaultPeer) > 0) {
+    events_.push_back({event.peer, event.epoch, Connected{}});
+    events_.push_back({event.peer, event.epoch, Writable{}});
+  } else {
+    events_.push_back(std::move(event));
+  }
 }
 
 void ClientState::count_refusals(RefusalReason reason, std::uint64_t count) {
@@ -55,6 +61,9 @@ void ClientState::apply_event(const Event& event) {
   if (std::holds_alternative<Connected>(event.detail)) {
     connections_[key] = {.peer = event.peer, .epoch = event.epoch};
     ++totals_.connections_established;
+    if (const Peer* const identity = get_peer(event.peer)) {
+      connected_peer_ids_[identity->name] = event.peer;
+    }
   } else if (const auto* reset = std::get_if<Reset>(&event.detail)) {
     connections_.erase(key);
     unpolled_resets_.insert(key);
@@ -62,11 +71,6 @@ void ClientState::apply_event(const Event& event) {
   } else if (const auto* reachability = std::get_if<Reachability>(&event.detail)) {
     if (const auto connection = connections_.find(key); connection != connections_.end()) {
       connection->second.is_reachable = reachability->is_reachable;
-    }
-  } else if (const auto* change = std::get_if<LeaseChange>(&event.detail)) {
-    leased_peers_.erase(event.peer);
-    if (!change->operator_name.empty()) {
-      leased_peers_.insert(key);
     }
   } else if (const auto* gap = std::get_if<Gap>(&event.detail)) {
     counters.missed += gap->count;
@@ -89,9 +93,6 @@ void ClientState::discard_expired_datagrams(TimePoint now) {
 }
 
 void ClientState::reset_connections(ResetReason reason) {
-  for (const auto& [peer, epoch] : std::exchange(leased_peers_, {})) {
-    add_event({peer, epoch, LeaseChange{}});
-  }
   while (!connections_.empty()) {
     const auto [peer, epoch] = connections_.begin()->first;
     add_event({peer, epoch, Reset{reason}});
@@ -123,9 +124,10 @@ std::optional<Datagram> ClientState::receive_datagram() {
 }
 
 void ClientState::discard_datagram(QueuedDatagram& datagram) {
-  if (std::exchange(datagram.claims, nullptr) == nullptr) {
+  if (datagram.claims == nullptr) {
     return;
   }
+  std::exchange(datagram.claims, nullptr)->release_claim(datagram.offer.claim);
   free_payloads_.push_back(std::move(datagram.payload));
   const ipc::DatagramSource& source = datagram.offer.source;
   // No event follows a connection's Reset.
@@ -147,6 +149,10 @@ void ClientState::discard_datagrams(ConnectionKey connection) {
 }
 
 std::optional<Event> ClientState::poll_event() {
+  while (!deferred_resets_.empty() &&
+         deferred_resets_.front().datagram_count + datagrams_.size() <= added_datagram_count_) {
+    events_.push_back(deferred_resets_.pop_front().event);
+  }
   // A pending gap waits for the queued events, because one may be its connection's Connected.
   if (events_.empty()) {
     return pending_gaps_.empty() ? std::nullopt : std::optional{pop_gap(pending_gaps_.begin())};
@@ -179,6 +185,9 @@ const Peer* ClientState::get_peer(PeerId peer) const {
 }
 
 std::optional<PeerId> ClientState::find_peer(std::string_view name) const {
+  if (const auto entry = connected_peer_ids_.find(name); entry != connected_peer_ids_.end()) {
+    return entry->second;
+  }
   const auto [first, last] = peer_ids_.equal_range(name);
   return first == last ? std::nullopt : std::optional{std::prev(last)->second};
 }

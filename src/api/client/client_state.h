@@ -19,23 +19,25 @@ namespace mpdgram::api {
 class ClientState {
  public:
   /// Returns the PeerId of `identity`, which is the same in every call.
-  PeerId add_peer(const Peer& identity);
-  /// For a daemon with one peer, whose PeerId is 0 whatever its identity.
-  PeerId set_only_peer(const Peer& identity);
+  PeerId add_peer(const Peer& identity, bool is_gateway);
+  [[nodiscard]] bool is_gateway(PeerId peer) const { return gateways_.contains(peer); }
   void add_datagram(PeerId peer, const ipc::DatagramOffer& offer,
                     const std::shared_ptr<ipc::ClaimTable>& claims);
   void add_event(Event event);
   void count_refusals(RefusalReason reason, std::uint64_t count);
   /// Bounds the memory of an application that does not call receive_datagram.
   void discard_expired_datagrams(TimePoint now);
-  /// Reports the end of every lease and connection, when the client leaves its daemon.
+  /// Reports Writable after the next Connected of `peer`, or of any peer if it is kDefaultPeer.
+  void defer_writable(PeerId peer) { blocked_peers_.insert(peer); }
+  /// Reports the end of every connection, when the client leaves its daemon.
   void reset_connections(ResetReason reason);
 
   [[nodiscard]] std::optional<Datagram> receive_datagram();
   [[nodiscard]] std::optional<Event> poll_event();
-  [[nodiscard]] bool has_output() const {
-    return !datagrams_.empty() || !events_.empty() || !pending_gaps_.empty();
+  [[nodiscard]] bool has_events() const {
+    return !events_.empty() || !pending_gaps_.empty() || !deferred_resets_.empty();
   }
+  [[nodiscard]] bool has_output() const { return !datagrams_.empty() || has_events(); }
 
   [[nodiscard]] const Peer* get_peer(PeerId peer) const;
   [[nodiscard]] std::optional<PeerId> find_peer(std::string_view name) const;
@@ -50,6 +52,12 @@ class ClientState {
     std::shared_ptr<ipc::ClaimTable> claims;  ///< Null once the datagram is discarded.
   };
 
+  /// The Reset of a planned move, which waits for its connection's queued datagrams.
+  struct DeferredReset {
+    Event event;
+    std::uint64_t datagram_count = 0;  ///< The value of `added_datagram_count_` at its arrival.
+  };
+
   /// Reports `datagram` in a Gap, unless it was discarded before.
   void discard_datagram(QueuedDatagram& datagram);
   void discard_datagrams(ConnectionKey connection);
@@ -58,12 +66,17 @@ class ClientState {
 
   std::deque<Peer> peers_;  ///< Indexed by PeerId.
   std::multimap<std::string, PeerId, std::less<>> peer_ids_;
+  std::set<PeerId> gateways_;
+  std::map<std::string, PeerId, std::less<>>
+      connected_peer_ids_;  ///< Of each name's latest Connected.
   std::map<ConnectionKey, ConnectionStatistics> connections_;
   std::multiset<ConnectionKey> unpolled_resets_;
   std::map<ConnectionKey, GapAccumulator>
-      pending_gaps_;                      ///< Of discarded datagrams. None is empty.
-  std::map<PeerId, Epoch> leased_peers_;  ///< With the epoch of the latest LeaseChange.
+      pending_gaps_;  ///< Of discarded datagrams. None is empty.
+  std::set<PeerId> blocked_peers_;
   RingQueue<QueuedDatagram> datagrams_;
+  std::uint64_t added_datagram_count_ = 0;
+  RingQueue<DeferredReset> deferred_resets_;
   RingQueue<Event> events_;
   std::vector<std::byte> received_payload_;
   std::vector<std::vector<std::byte>> free_payloads_;

@@ -1,9 +1,12 @@
 // The Client of the public API: attachment to a daemon, and the choice of a worker for each call.
 
+#include <sys/socket.h>
+
 #include <algorithm>
 #include <deque>
 
 #include "api/client/worker_link.h"
+#include "api/close_tracker.h"
 #include "base/error.h"
 #include "runtime/io/clock.h"
 #include "runtime/io/event_sources.h"
@@ -36,6 +39,8 @@ class LocalClient final : public Client {
         poller_(std::move(poller)),
         timer_(std::move(timer)),
         notifier_(std::move(notifier)) {}
+
+  ~LocalClient() override { shut_down_links(); }
 
   Result<void> wait_until_attached() {
     const TimePoint deadline = get_time() + kAttachTimeout;
@@ -83,6 +88,7 @@ class LocalClient final : public Client {
       attachment_error_ = {"the client is closed", ErrorCode::not_connected};
       detach_from_daemon(ResetReason::closed);
     }
+    close_tracker_.record_process(has_ended());
     update_descriptor();
   }
 
@@ -96,6 +102,7 @@ class LocalClient final : public Client {
   }
 
   std::optional<Event> poll_event() override {
+    close_tracker_.record_poll();
     auto event = state_.poll_event();
     update_notifier();
     return event;
@@ -103,7 +110,7 @@ class LocalClient final : public Client {
 
   SendResult send_batch(PeerId peer, Batch batch, const SendOptions& options) override {
     const SendId first_send_id = std::exchange(next_send_id_, next_send_id_ + batch.size());
-    const auto refusal_reason = offer_batch(resolve_peer(peer), first_send_id, batch, options);
+    const auto refusal_reason = offer_batch(peer, first_send_id, batch, options);
     update_descriptor();
     if (!refusal_reason) {
       return first_send_id;
@@ -113,7 +120,6 @@ class LocalClient final : public Client {
   }
 
   SendRate request_rate_share(PeerId peer, std::uint64_t max_bits_per_second) override {
-    peer = resolve_peer(peer);
     WorkerLink* const link = find_link(peer);
     const SendRate rate =
         link != nullptr ? link->request_rate_share(peer, max_bits_per_second) : SendRate{};
@@ -137,15 +143,18 @@ class LocalClient final : public Client {
     }
     close_deadline_ = std::min(close_deadline_, get_time() + kClientCloseTimeout);
     process();
+    close_tracker_.record_poll();  // That call was not the application's.
   }
   [[nodiscard]] bool is_closed() const override {
-    return close_deadline_ != kNever && links_.empty();
+    return close_tracker_.is_closed(has_ended(), state_.has_events());
   }
 
  private:
   /// The token of a link is its index.
   static constexpr std::uint64_t kOtherToken = ~std::uint64_t{0};
   static constexpr std::uint64_t kAttachResponseToken = kOtherToken - 1;
+
+  [[nodiscard]] bool has_ended() const { return close_deadline_ != kNever && links_.empty(); }
 
   [[nodiscard]] bool is_attached() const {
     return !links_.empty() && std::ranges::all_of(links_, &WorkerLink::is_subscribed);
@@ -196,17 +205,17 @@ class LocalClient final : public Client {
   }
 
   Result<void> open_links(ipc::AttachResponse& attach_response) {
-    if (attach_response.has_default_peer && !config_.robots.empty()) {
+    if (attach_response.peer_kind != ipc::PeerKind::robots && !config_.robots.empty()) {
       return make_error("only a client of a gateway daemon can select robots");
     }
-    is_gateway_client_ = !attach_response.has_default_peer;
+    is_gateway_client_ = attach_response.peer_kind == ipc::PeerKind::robots;
     Result<void> result;
     for (ipc::LinkDescriptors& link : attach_response.links) {
       result =
           result.and_then([&] { return ipc::ClaimTable::map_memory(link.claim_memory); })
               .and_then([&](ipc::ClaimTable claims) {
                 links_.emplace_back(std::move(link.socket), std::move(claims), config_,
-                                    attach_response.has_default_peer, state_);
+                                    attach_response.peer_kind, state_);
                 return poller_.add_descriptor(links_.back().get_descriptor(), links_.size() - 1);
               });
     }
@@ -217,6 +226,15 @@ class LocalClient final : public Client {
   void close_connection() {
     poller_.remove_descriptor(connection_.get());
     connection_ = {};
+  }
+
+  /// Ends the attachment even if a forked child has copies of the sockets.
+  void shut_down_links() {
+    if (!owner_.is_inherited()) {
+      for (const WorkerLink& link : links_) {
+        shutdown(link.get_descriptor(), SHUT_WR);
+      }
+    }
   }
 
   /// Closes this process's copy without changing the epoll instance, the sockets or the claims.
@@ -241,13 +259,10 @@ class LocalClient final : public Client {
       link.abandon_sends();
       poller_.remove_descriptor(link.get_descriptor());
     }
+    shut_down_links();
     links_.clear();
     state_.reset_connections(reason);
     attach_time_ = get_time() + kAttachInterval;
-  }
-
-  [[nodiscard]] PeerId resolve_peer(PeerId peer) const {
-    return peer == kDefaultPeer && !is_gateway_client_ ? PeerId{} : peer;
   }
 
   WorkerLink* find_link(PeerId peer) {
@@ -259,7 +274,8 @@ class LocalClient final : public Client {
   std::optional<RefusalReason> offer_batch(PeerId peer, SendId first_send_id, Batch batch,
                                            const SendOptions& options) {
     if (batch.empty() || advance_token(options.token, batch.size() - 1) < options.token ||
-        (get_peer(peer) == nullptr && is_attached())) {
+        (is_attached() &&
+         (peer == kDefaultPeer ? is_gateway_client_ : get_peer(peer) == nullptr))) {
       return RefusalReason::invalid_argument;
     }
     WorkerLink* const link = find_link(peer);
@@ -274,7 +290,7 @@ class LocalClient final : public Client {
     if (is_left_to_owner_) {
       return;
     }
-    TimePoint expiry = is_closed() ? kNever : std::min(attach_time_, close_deadline_);
+    TimePoint expiry = has_ended() ? kNever : std::min(attach_time_, close_deadline_);
     if (std::ranges::any_of(links_, &WorkerLink::has_backlog)) {
       expiry = get_time() + kBacklogRetryInterval;
     }
@@ -310,6 +326,7 @@ class LocalClient final : public Client {
   TimePoint timer_expiry_ = kNever;
   bool is_gateway_client_ = false;
   bool is_notified_ = false;
+  CloseTracker close_tracker_;
   io::ProcessOwner owner_;
   bool is_left_to_owner_ = false;
 };

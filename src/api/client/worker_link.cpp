@@ -13,22 +13,45 @@ constexpr Duration kMinTokenRetention = 2 * kMaxLifetime;
 }  // namespace
 
 WorkerLink::WorkerLink(io::FileDescriptor socket, ipc::ClaimTable claims,
-                       const ClientConfig& config, bool has_default_peer, ClientState& state)
+                       const ClientConfig& config, ipc::PeerKind peer_kind, ClientState& state)
     : stream_(std::move(socket)),
       claims_(std::make_shared<ipc::ClaimTable>(std::move(claims))),
       reply_timeout_(config.reply_timeout),
-      has_default_peer_(has_default_peer),
+      peer_kind_(peer_kind),
       state_(state) {
   stream_.append_message<ipc::ClientMessage>(ipc::Subscription{config.channels, config.robots});
   stream_.flush_output();
 }
 
+Event WorkerLink::Route::make_event(EventDetail detail) const {
+  if (connections.empty()) {
+    return {announced_peer, 0, std::move(detail)};
+  }
+  return {connections.rbegin()->second, connections.rbegin()->first, std::move(detail)};
+}
+
+PeerId WorkerLink::Route::get_peer(Epoch epoch) const {
+  const auto connection = connections.find(epoch);
+  return connection != connections.end() ? connection->second : make_event().peer;
+}
+
+std::optional<PeerId> WorkerLink::find_worker_peer(PeerId peer) const {
+  if (peer_kind_ != ipc::PeerKind::robots && !routes_.empty() &&
+      (peer == kDefaultPeer ||
+       (peer_kind_ == ipc::PeerKind::gateways && state_.is_gateway(peer)))) {
+    return routes_.begin()->first;
+  }
+  const auto entry = worker_peers_.find(peer);
+  return entry == worker_peers_.end() ? std::nullopt : std::optional{entry->second};
+}
+
 std::optional<std::pair<bool, Epoch>> WorkerLink::rank_route(PeerId peer) const {
-  const auto route = routes_.find(peer);
-  if (route == routes_.end()) {
+  const auto worker_peer = find_worker_peer(peer);
+  if (!worker_peer) {
     return std::nullopt;
   }
-  return std::pair{route->second.is_connected, route->second.epoch};
+  const Route& route = routes_.at(*worker_peer);
+  return std::pair{!route.connections.empty(), route.latest_epoch};
 }
 
 void WorkerLink::exchange_messages() {
@@ -39,20 +62,23 @@ void WorkerLink::exchange_messages() {
        ++count) {
   }
   while (!has_backlog() && !blocked_peers_.empty()) {
-    add_event(blocked_peers_.extract(blocked_peers_.begin()).value(), Writable{});
+    Route& route = routes_.at(blocked_peers_.extract(blocked_peers_.begin()).value());
+    add_event(route, route.make_event(Writable{}));
   }
 }
 
 std::optional<RefusalReason> WorkerLink::send_batch(PeerId peer, SendId first_send_id, Batch batch,
                                                     const SendOptions& options) {
+  const PeerId worker_peer = find_worker_peer(peer).value_or(kDefaultPeer);
   stream_.flush_output();
   if (has_backlog()) {
-    blocked_peers_.insert(peer);
+    blocked_peers_.insert(worker_peer);
+    routes_.at(worker_peer).awaits_writable = true;
     return RefusalReason::would_block;
   }
   const TimePoint now = io::read_host_time();
   if (!stream_.append_message<ipc::ClientMessage>(
-          ipc::SendRequest{routes_.at(peer).worker_peer,
+          ipc::SendRequest{worker_peer,
                            first_send_id,
                            {options.channel, options.priority, options.lifetime,
                             options.capture_time.value_or(now), options.subchannel},
@@ -60,7 +86,7 @@ std::optional<RefusalReason> WorkerLink::send_batch(PeerId peer, SendId first_se
     return RefusalReason::too_large;
   }
   for (std::size_t index = 0; index < batch.size(); ++index) {
-    outstanding_sends_.emplace_hint(outstanding_sends_.end(), first_send_id + index, peer);
+    outstanding_sends_.emplace_hint(outstanding_sends_.end(), first_send_id + index, worker_peer);
   }
   add_tokens(now, first_send_id, batch.size(), options.token);
   wait_for_reply();
@@ -68,7 +94,7 @@ std::optional<RefusalReason> WorkerLink::send_batch(PeerId peer, SendId first_se
 }
 
 SendRate WorkerLink::request_rate_share(PeerId peer, std::uint64_t max_bits_per_second) {
-  const PeerId worker_peer = routes_.at(peer).worker_peer;
+  const PeerId worker_peer = find_worker_peer(peer).value_or(kDefaultPeer);
   if (!has_backlog()) {
     stream_.append_message<ipc::ClientMessage>(ipc::RateRequest{worker_peer, max_bits_per_second});
     wait_for_reply();
@@ -101,13 +127,31 @@ void WorkerLink::wait_for_reply() {
 }
 
 void WorkerLink::abandon_sends() {
-  for (const auto& [send_id, peer] : std::exchange(outstanding_sends_, {})) {
-    add_range_events(peer, routes_.at(peer).epoch, OutcomeReport{send_id, 1, Outcome::unknown});
+  for (const auto& [send_id, worker_peer] : std::exchange(outstanding_sends_, {})) {
+    const Event event = routes_.at(worker_peer).make_event();
+    add_range_events(event.peer, event.epoch,
+                     OutcomeReport{send_id, 1, Outcome::unknown, kNoSequence});
+  }
+  for (const auto& [worker_peer, route] : routes_) {
+    if (route.is_leased) {
+      state_.add_event(route.make_event(LeaseChange{}));
+    }
+    if (route.awaits_writable) {
+      state_.defer_writable(peer_kind_ == ipc::PeerKind::robots ? route.announced_peer
+                                                                : kDefaultPeer);
+    }
   }
 }
 
-void WorkerLink::add_event(PeerId peer, EventDetail detail) {
-  state_.add_event({peer, routes_.at(peer).epoch, std::move(detail)});
+void WorkerLink::add_event(Route& route, Event event) {
+  if (std::holds_alternative<Reset>(event.detail)) {
+    route.connections.erase(event.epoch);
+  } else if (std::holds_alternative<Writable>(event.detail)) {
+    route.awaits_writable = false;
+  } else if (const auto* change = std::get_if<LeaseChange>(&event.detail)) {
+    route.is_leased = !change->operator_name.empty();
+  }
+  state_.add_event(std::move(event));
 }
 
 template <typename Detail>
@@ -150,28 +194,30 @@ void WorkerLink::remove_outstanding_sends(SendId first_send_id, std::uint64_t co
   }
 }
 
-std::optional<PeerId> WorkerLink::find_client_peer(PeerId worker_peer) {
-  const auto entry = client_peers_.find(worker_peer);
-  if (entry == client_peers_.end()) {
+WorkerLink::Route* WorkerLink::find_route(PeerId worker_peer) {
+  const auto entry = routes_.find(worker_peer);
+  if (entry == routes_.end()) {
     stream_.mark_broken();
-    return std::nullopt;
+    return nullptr;
   }
-  return entry->second;
+  return &entry->second;
 }
 
 void WorkerLink::handle_message(const ipc::SubscriptionReply& /*reply*/) { ++reply_count_; }
 
 void WorkerLink::handle_message(const ipc::SendReply& reply) {
   const bool is_awaited = ++reply_count_ == awaited_request_;
-  if (reply.is_accepted) {
+  const auto send = outstanding_sends_.find(reply.first_send_id);
+  if (reply.is_accepted || send == outstanding_sends_.end()) {
     return;
   }
+  Route& route = routes_.at(send->second);
+  route.awaits_writable |= reply.refusal_reason == RefusalReason::would_block;
   if (is_awaited) {
     awaited_refusal_ = reply.refusal_reason;
-  } else if (const auto send = outstanding_sends_.find(reply.first_send_id);
-             send != outstanding_sends_.end()) {
-    const PeerId peer = send->second;
-    add_range_events(peer, routes_.at(peer).epoch,
+  } else {
+    const Event event = route.make_event();
+    add_range_events(event.peer, event.epoch,
                      OutcomeReport{.first_send_id = reply.first_send_id,
                                    .count = reply.count,
                                    .outcome = Outcome::refused,
@@ -186,41 +232,39 @@ void WorkerLink::handle_message(const ipc::RateReply& reply) {
 }
 
 void WorkerLink::handle_message(const ipc::PeerIdentity& message) {
-  const PeerId peer = has_default_peer_ ? state_.set_only_peer(message.identity)
-                                        : state_.add_peer(message.identity);
-  client_peers_[message.peer] = peer;
-  routes_.try_emplace(peer, Route{message.peer});
+  const PeerId peer = state_.add_peer(message.identity, peer_kind_ == ipc::PeerKind::gateways);
+  routes_[message.peer].announced_peer = peer;
+  worker_peers_.try_emplace(peer, message.peer);
 }
 
 void WorkerLink::handle_message(const ipc::DatagramOffer& offer) {
-  if (const auto peer = find_client_peer(offer.source.peer)) {
-    state_.add_datagram(*peer, offer, claims_);
+  if (const Route* const route = find_route(offer.source.peer)) {
+    state_.add_datagram(route->get_peer(offer.source.epoch), offer, claims_);
   }
 }
 
 void WorkerLink::handle_message(Event event) {
-  const auto peer = find_client_peer(event.peer);
-  if (!peer) {
+  Route* const route = find_route(event.peer);
+  if (route == nullptr) {
     return;
   }
-  event.peer = *peer;
+  if (std::holds_alternative<Connected>(event.detail)) {
+    route->connections[event.epoch] = route->announced_peer;
+    route->latest_epoch = event.epoch;
+    // The worker has several PeerId values for an identity that was renamed and restored.
+    worker_peers_[route->announced_peer] = event.peer;
+  }
+  event.peer = std::holds_alternative<Rejected>(event.detail) ? route->announced_peer
+                                                              : route->get_peer(event.epoch);
   if (const auto* report = std::get_if<OutcomeReport>(&event.detail)) {
+    route->awaits_writable |= ipc::reports_would_block(*report);
     remove_outstanding_sends(report->first_send_id, report->count);
     add_range_events(event.peer, event.epoch, *report);
-    return;
-  }
-  if (const auto* hint = std::get_if<LossHint>(&event.detail)) {
+  } else if (const auto* hint = std::get_if<LossHint>(&event.detail)) {
     add_range_events(event.peer, event.epoch, *hint);
-    return;
+  } else {
+    add_event(*route, std::move(event));
   }
-  Route& route = routes_.at(event.peer);
-  if (std::holds_alternative<Connected>(event.detail)) {
-    route.epoch = event.epoch;
-    route.is_connected = true;
-  } else if (std::holds_alternative<Reset>(event.detail) && event.epoch == route.epoch) {
-    route.is_connected = false;
-  }
-  state_.add_event(std::move(event));
 }
 
 }  // namespace mpdgram::api

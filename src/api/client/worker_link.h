@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <set>
@@ -9,17 +10,19 @@
 
 #include "api/client/client_state.h"
 #include "mpdgram/client.h"
+#include "runtime/ipc/attach_response.h"
 #include "runtime/ipc/message_stream.h"
 
 namespace mpdgram::api {
 
 /// A local client's link to one worker of a daemon. It turns calls into requests, and the worker's
-/// messages into the client's state. Its functions take the client's PeerId values.
+/// messages into the client's state. Its functions take the client's PeerId values, or
+/// kDefaultPeer.
 class WorkerLink {
  public:
   /// Sends the subscription of `config`. `state` must outlive the link.
   WorkerLink(io::FileDescriptor socket, ipc::ClaimTable claims, const ClientConfig& config,
-             bool has_default_peer, ClientState& state);
+             ipc::PeerKind peer_kind, ClientState& state);
 
   [[nodiscard]] int get_descriptor() const { return stream_.get_descriptor(); }
   [[nodiscard]] bool is_subscribed() const { return reply_count_ > 0; }
@@ -27,8 +30,8 @@ class WorkerLink {
   /// Whether exchange_messages is due again soon, although the descriptor may not become readable.
   [[nodiscard]] bool has_backlog() const { return stream_.get_backlog_size() > 0; }
   [[nodiscard]] bool has_outstanding_outcomes() const { return !outstanding_sends_.empty(); }
-  /// Returns nothing unless the worker knows `peer`. Of the workers that do, as after a change of
-  /// the gateway's key, the one with the greatest result serves it now.
+  /// Returns nothing unless the worker knows `peer`. Of the workers that do, the one with the
+  /// greatest result serves it now.
   [[nodiscard]] std::optional<std::pair<bool, Epoch>> rank_route(PeerId peer) const;
 
   void exchange_messages();
@@ -36,14 +39,22 @@ class WorkerLink {
   [[nodiscard]] std::optional<RefusalReason> send_batch(PeerId peer, SendId first_send_id,
                                                         Batch batch, const SendOptions& options);
   [[nodiscard]] SendRate request_rate_share(PeerId peer, std::uint64_t max_bits_per_second);
-  /// Reports the outstanding outcomes as unknown.
+  /// Reports the outstanding outcomes as unknown and the leases as ended, before a detachment.
   void abandon_sends();
 
  private:
+  /// The state of one PeerId of the worker.
   struct Route {
-    PeerId worker_peer{};
-    Epoch epoch{};  ///< Of the latest connection.
-    bool is_connected = false;
+    PeerId announced_peer{};  ///< Of the latest PeerIdentity.
+    std::map<Epoch, PeerId> connections;
+    Epoch latest_epoch{};
+    bool is_leased = false;
+    bool awaits_writable = false;
+
+    /// Returns an event of the newest connection, or with epoch 0 if there is none.
+    [[nodiscard]] Event make_event(EventDetail detail = {}) const;
+    /// Returns the peer of the connection `epoch`, or that of make_event if it does not exist.
+    [[nodiscard]] PeerId get_peer(Epoch epoch) const;
   };
   /// An accepted batch for which the application gave a token.
   struct TokenRange {
@@ -54,9 +65,10 @@ class WorkerLink {
 
   /// Sends the request that was just appended, and handles messages until its reply or the timeout.
   void wait_for_reply();
-  /// Breaks the link if the worker has not announced `worker_peer`.
-  [[nodiscard]] std::optional<PeerId> find_client_peer(PeerId worker_peer);
-  void add_event(PeerId peer, EventDetail detail);
+  [[nodiscard]] std::optional<PeerId> find_worker_peer(PeerId peer) const;
+  /// Breaks the link, and returns null, if the worker has not announced `worker_peer`.
+  [[nodiscard]] Route* find_route(PeerId worker_peer);
+  void add_event(Route& route, Event event);
   /// Adds the events for `detail`, a range of SendId values, with the application's tokens.
   template <typename Detail>
   void add_range_events(PeerId peer, Epoch epoch, Detail detail);
@@ -73,15 +85,15 @@ class WorkerLink {
   ipc::MessageStream stream_;
   std::shared_ptr<ipc::ClaimTable> claims_;
   Duration reply_timeout_;
-  bool has_default_peer_;
+  ipc::PeerKind peer_kind_;
   ClientState& state_;
-  absl::flat_hash_map<PeerId, Route> routes_;
-  absl::flat_hash_map<PeerId, PeerId> client_peers_;  ///< By the worker's PeerId.
-  absl::btree_map<SendId, PeerId> outstanding_sends_;
-  absl::btree_map<SendId, TokenRange> tokens_;  ///< By the SendId after the batch.
+  absl::flat_hash_map<PeerId, Route> routes_;          ///< By the worker's PeerId.
+  absl::flat_hash_map<PeerId, PeerId> worker_peers_;   ///< By the client's PeerId.
+  absl::btree_map<SendId, PeerId> outstanding_sends_;  ///< With the worker's PeerId.
+  absl::btree_map<SendId, TokenRange> tokens_;         ///< By the SendId after the batch.
   /// The latest replies, by the worker's PeerId and by whether they are a share.
   absl::flat_hash_map<std::pair<PeerId, bool>, SendRate> rates_;
-  /// The peers whose sends were refused because of the backlog.
+  /// The worker's peers whose sends were refused because of the backlog.
   std::set<PeerId> blocked_peers_;
   // The worker answers every request, in order.
   std::uint64_t request_count_ = 1;

@@ -8,7 +8,6 @@
 #include "daemon/common/logging.h"
 #include "runtime/io/background_thread.h"
 #include "runtime/io/poller.h"
-#include "runtime/io/unix_socket.h"
 
 namespace mpdgram::daemon {
 namespace {
@@ -28,7 +27,7 @@ std::shared_ptr<ClientRecord> make_client_record(const io::FileDescriptor& conne
 }  // namespace
 
 Result<std::shared_ptr<ClientListener>> ClientListener::open(
-    const std::filesystem::path& socket_path, std::size_t worker_count, bool has_default_peer) {
+    const std::filesystem::path& socket_path, std::size_t worker_count, ipc::PeerKind peer_kind) {
   std::vector<std::unique_ptr<ClientMailbox>> mailboxes;
   while (mailboxes.size() < worker_count) {
     auto mailbox = ClientMailbox::open();
@@ -37,30 +36,29 @@ Result<std::shared_ptr<ClientListener>> ClientListener::open(
     }
     mailboxes.push_back(std::move(*mailbox));
   }
-  return io::listen_at_path(socket_path).map([&](io::FileDescriptor socket) {
-    return std::make_shared<ClientListener>(std::move(socket), std::move(mailboxes),
-                                            has_default_peer);
+  return io::listen_at_path(socket_path).map([&](io::UnixListener socket) {
+    return std::make_shared<ClientListener>(std::move(socket), std::move(mailboxes), peer_kind);
   });
 }
 
-ClientListener::ClientListener(io::FileDescriptor socket,
+ClientListener::ClientListener(io::UnixListener socket,
                                std::vector<std::unique_ptr<ClientMailbox>> mailboxes,
-                               bool has_default_peer)
+                               ipc::PeerKind peer_kind)
     : socket_(std::move(socket)),
       mailboxes_(std::move(mailboxes)),
-      has_default_peer_(has_default_peer),
+      peer_kind_(peer_kind),
       thread_(io::start_background_thread(std::bind_front(&ClientListener::accept_clients, this))) {
 }
 
 void ClientListener::accept_clients(const std::stop_token& stop_token) {
-  const std::stop_callback interrupt_wait{stop_token,
-                                          [this] { shutdown(socket_.get(), SHUT_RDWR); }};
+  const std::stop_callback interrupt_wait{
+      stop_token, [this] { shutdown(socket_.get_descriptor(), SHUT_RDWR); }};
   while (true) {
-    io::wait_until_readable(socket_.get(), io::kNoTimeout);
+    io::wait_until_readable(socket_.get_descriptor(), io::kNoTimeout);
     if (stop_token.stop_requested()) {
       return;
     }
-    const io::FileDescriptor connection = io::accept_connection(socket_);
+    const io::FileDescriptor connection = socket_.accept_connection();
     if (!connection.is_open()) {
       std::this_thread::sleep_for(kAcceptRetryInterval);
       continue;
@@ -79,7 +77,7 @@ Result<void> ClientListener::attach_client(const io::FileDescriptor& connection,
   if (records_.size() >= kMaxClientCount) {
     return make_error("{} clients are attached, which is the limit", kMaxClientCount);
   }
-  ipc::AttachResponse attach_response{has_default_peer_};
+  ipc::AttachResponse attach_response{peer_kind_};
   std::vector<ipc::LinkDescriptors> worker_ends;
   while (worker_ends.size() < mailboxes_.size()) {
     auto ends = ipc::create_link();

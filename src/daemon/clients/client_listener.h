@@ -8,6 +8,7 @@
 
 #include "daemon/clients/client_record.h"
 #include "daemon/common/mailbox.h"
+#include "runtime/io/unix_socket.h"
 #include "runtime/ipc/attach_response.h"
 
 namespace mpdgram::daemon {
@@ -26,12 +27,11 @@ using ClientMailbox = Mailbox<std::shared_ptr<ClientLink>>;
 /// Accepts local clients on a thread of its own, and links each of them to every worker.
 class ClientListener {
  public:
-  /// `has_default_peer` is true for a robot or an operator.
   [[nodiscard]] static Result<std::shared_ptr<ClientListener>> open(
-      const std::filesystem::path& socket_path, std::size_t worker_count, bool has_default_peer);
+      const std::filesystem::path& socket_path, std::size_t worker_count, ipc::PeerKind peer_kind);
 
-  ClientListener(io::FileDescriptor socket, std::vector<std::unique_ptr<ClientMailbox>> mailboxes,
-                 bool has_default_peer);
+  ClientListener(io::UnixListener socket, std::vector<std::unique_ptr<ClientMailbox>> mailboxes,
+                 ipc::PeerKind peer_kind);
 
   [[nodiscard]] ClientMailbox& get_mailbox(std::size_t worker_index) {
     return *mailboxes_[worker_index];
@@ -42,9 +42,9 @@ class ClientListener {
   Result<void> attach_client(const io::FileDescriptor& connection,
                              const std::shared_ptr<ClientRecord>& record);
 
-  io::FileDescriptor socket_;
+  io::UnixListener socket_;
   std::vector<std::unique_ptr<ClientMailbox>> mailboxes_;
-  bool has_default_peer_;
+  ipc::PeerKind peer_kind_;
   std::vector<std::weak_ptr<ClientRecord>> records_;
   std::jthread thread_;
 };

@@ -22,16 +22,17 @@ constexpr Duration kGatewayWriteInterval = std::chrono::milliseconds{2};
 
 class ClientPort final : public ApplicationPort {
  public:
-  ClientPort(PortSet& ports, std::shared_ptr<ClientMailbox> mailbox, const Endpoint* gateway,
-             io::Poller poller, io::Timer timer)
+  ClientPort(PortSet& ports, std::shared_ptr<ClientMailbox> mailbox, ipc::PeerKind peer_kind,
+             PeerResolver resolve_peer, io::Poller poller, io::Timer timer)
       : ports_(ports),
         mailbox_(std::move(mailbox)),
-        gateway_(gateway),
+        resolve_peer_(std::move(resolve_peer)),
         poller_(std::move(poller)),
         timer_(std::move(timer)),
-        context_{ports, gateway != nullptr ? kGatewayWriteInterval : Duration::zero()} {
-    if (gateway_ == nullptr) {
-      peers_.try_emplace(kOnlyPeer);
+        context_{ports,
+                 peer_kind == ipc::PeerKind::robots ? kGatewayWriteInterval : Duration::zero()} {
+    if (peer_kind != ipc::PeerKind::robots) {
+      peers_[kOnlyPeer].identity = resolve_peer_(kOnlyPeer);
     }
   }
 
@@ -88,11 +89,12 @@ class ClientPort final : public ApplicationPort {
     advance_position(delivery.peer, delivery.epoch, delivery.sequence + 1);
   }
 
-  void handle_event(const Event& event, std::string_view peer_name) override {
+  void handle_event(const Event& event, std::string_view /*peer_name*/) override {
     const auto [entry, is_new] = peers_.try_emplace(event.peer);
     PeerState& peer = entry->second;
-    if (is_new || (gateway_ == nullptr && std::holds_alternative<Connected>(event.detail))) {
-      peer.identity = is_new ? *gateway_->get_peer(event.peer) : Peer{std::string{peer_name}};
+    if (is_new || std::holds_alternative<Connected>(event.detail) ||
+        std::holds_alternative<Rejected>(event.detail)) {
+      peer.identity = resolve_peer_(event.peer);
       for (auto& [client, session] : sessions_) {
         session.add_peer(event.peer, peer.identity);
       }
@@ -106,7 +108,7 @@ class ClientPort final : public ApplicationPort {
       write_to_sender(event, *hint);
       return;
     }
-    peer.summary.handle_event(event);
+    peer.summary.handle_event(event, peer.identity);
     for (auto& [client, session] : sessions_) {
       session.write_event(event);
     }
@@ -221,7 +223,10 @@ class ClientPort final : public ApplicationPort {
     }
     for (const auto& [peer, state] : peers_) {
       session.add_peer(peer, state.identity);
-      for (const Event& event : state.summary.get_events()) {
+      for (const auto& [event, identity] : state.summary.get_entries()) {
+        if (std::holds_alternative<Connected>(event.detail)) {
+          session.add_peer(peer, identity);
+        }
         session.write_event(event);
       }
     }
@@ -293,7 +298,7 @@ class ClientPort final : public ApplicationPort {
 
   PortSet& ports_;
   std::shared_ptr<ClientMailbox> mailbox_;  ///< Keeps the listener running.
-  const Endpoint* gateway_;                 ///< Null for a robot or an operator.
+  PeerResolver resolve_peer_;
   io::Poller poller_;
   io::Timer timer_;
   TimerState timer_state_ = TimerState::idle;
@@ -305,25 +310,31 @@ class ClientPort final : public ApplicationPort {
 
 }  // namespace
 
-Result<void> add_client_port(PortSet& ports, const std::filesystem::path& socket_path) {
-  return ClientListener::open(socket_path, 1, true).and_then([&](auto listener) {
-    return add_client_port(ports, std::move(listener), 0, nullptr);
+Result<void> add_client_port(PortSet& ports, const std::filesystem::path& socket_path,
+                             ipc::PeerKind peer_kind, PeerResolver resolve_peer) {
+  return ClientListener::open(socket_path, 1, peer_kind).and_then([&](const auto& listener) {
+    return add_client_port(ports,
+                           std::shared_ptr<ClientMailbox>{listener, &listener->get_mailbox(0)},
+                           peer_kind, std::move(resolve_peer));
   });
 }
 
 Result<void> add_client_port(PortSet& ports, std::shared_ptr<ClientListener> listener,
                              std::size_t worker_index, const Endpoint* gateway) {
   ClientMailbox* const mailbox = &listener->get_mailbox(worker_index);
-  return add_client_port(ports, {std::move(listener), mailbox}, gateway);
+  return add_client_port(ports, std::shared_ptr<ClientMailbox>{std::move(listener), mailbox},
+                         ipc::PeerKind::robots,
+                         [gateway](PeerId peer) { return *gateway->get_peer(peer); });
 }
 
 Result<void> add_client_port(PortSet& ports, std::shared_ptr<ClientMailbox> mailbox,
-                             const Endpoint* gateway) {
+                             ipc::PeerKind peer_kind, PeerResolver resolve_peer) {
   auto poller = io::Poller::open();
   auto timer = io::Timer::open();
   return check_all(poller, timer).and_then([&] {
-    auto port = std::make_unique<ClientPort>(ports, std::move(mailbox), gateway, std::move(*poller),
-                                             std::move(*timer));
+    auto port =
+        std::make_unique<ClientPort>(ports, std::move(mailbox), peer_kind, std::move(resolve_peer),
+                                     std::move(*poller), std::move(*timer));
     return port->add_descriptors().and_then([&] { return ports.add_port(std::move(port)); });
   });
 }

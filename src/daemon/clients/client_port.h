@@ -2,6 +2,8 @@
 
 // The ApplicationPort of the local clients.
 
+#include <functional>
+
 #include "daemon/channels/port_set.h"
 #include "daemon/clients/client_listener.h"
 
@@ -14,16 +16,20 @@ template <typename Config>
              : config.client_socket_path;
 }
 
+/// Returns the current identity of a peer of a PortSet. Only that of a robot's gateway changes: it
+/// is the gateway of the latest Connected or Rejected event.
+using PeerResolver = std::function<Peer(PeerId)>;
+
 /// Listens at `socket_path`, and adds the clients to the `ports` of a robot or an operator.
-[[nodiscard]] Result<void> add_client_port(PortSet& ports,
-                                           const std::filesystem::path& socket_path);
+[[nodiscard]] Result<void> add_client_port(PortSet& ports, const std::filesystem::path& socket_path,
+                                           ipc::PeerKind peer_kind, PeerResolver resolve_peer);
 
 /// Adds the clients of `listener` to the `ports` of the worker that runs `gateway`.
 [[nodiscard]] Result<void> add_client_port(PortSet& ports, std::shared_ptr<ClientListener> listener,
                                            std::size_t worker_index, const Endpoint* gateway);
 
-/// Adds the clients whose links arrive in `mailbox`. `gateway` is null for a robot or an operator.
+/// Adds the clients whose links arrive in `mailbox`.
 [[nodiscard]] Result<void> add_client_port(PortSet& ports, std::shared_ptr<ClientMailbox> mailbox,
-                                           const Endpoint* gateway);
+                                           ipc::PeerKind peer_kind, PeerResolver resolve_peer);
 
 }  // namespace mpdgram::daemon

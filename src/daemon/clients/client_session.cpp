@@ -101,6 +101,10 @@ void ClientSession::write_event(const Event& event) {
       (std::holds_alternative<Writable>(event.detail) && blocked_peers_.erase(event.peer) == 0)) {
     return;
   }
+  if (const auto* report = std::get_if<OutcomeReport>(&event.detail);
+      report != nullptr && ipc::reports_would_block(*report)) {
+    await_writable(event.peer);
+  }
   const auto* gap = std::get_if<Gap>(&event.detail);
   if (is_suspended()) {
     const std::pair connection{event.peer, event.epoch};
@@ -157,10 +161,13 @@ std::size_t ClientSession::get_backlog_limit() const {
 bool ClientSession::settle_claims(TimePoint now) {
   std::uint64_t delivered_count = 0;
   std::uint64_t expired_count = 0;
+  bool has_missed_deadline = false;
   while (!open_claims_.empty()) {
     bool is_taken = claims_.is_taken(first_open_claim_);
     if (!is_taken) {
-      if (now <= open_claims_.front().deadline) {
+      if (now > open_claims_.front().deadline) {
+        has_missed_deadline = true;
+      } else if (!claims_.is_released(first_open_claim_)) {
         break;  // The client takes its claims in order.
       }
       is_taken = !claims_.revoke_claim(first_open_claim_);
@@ -185,7 +192,7 @@ bool ClientSession::settle_claims(TimePoint now) {
     log_message(LogLevel::warning, "{}: did not receive a datagram within its lifetime",
                 record_->name);
   }
-  return expired_count > 0;
+  return has_missed_deadline;
 }
 
 void ClientSession::suspend_deliveries() {

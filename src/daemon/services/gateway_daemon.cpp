@@ -72,7 +72,8 @@ class GatewayDaemon {
  private:
   Result<void> open_client_listener() {
     const GatewayServiceConfig& config = context_.config;
-    return ClientListener::open(get_client_socket_path(config), config.worker_count, false)
+    return ClientListener::open(get_client_socket_path(config), config.worker_count,
+                                ipc::PeerKind::robots)
         .map([this](auto listener) { context_.clients = std::move(listener); });
   }
 

@@ -40,9 +40,11 @@ class OperatorService final : public Service, public PeerSender {
         takeover_(io::read_host_time(), make_takeover_config(config, epoch_store_), host_) {}
 
   [[nodiscard]] Result<void> open_sockets(const OperatorServiceConfig& config, io::Poller& poller) {
-    return check_all(poller.add_descriptor(timer_.get_descriptor(), kTakeoverTimerToken),
-                     add_udp_port(ports_, config.channels),
-                     add_client_port(ports_, get_client_socket_path(config)))
+    return check_all(
+               poller.add_descriptor(timer_.get_descriptor(), kTakeoverTimerToken),
+               add_udp_port(ports_, config.channels),
+               add_client_port(ports_, get_client_socket_path(config), ipc::PeerKind::leased_robot,
+                               [robot = Peer{config.robot_name}](PeerId) { return robot; }))
         .and_then([&] { return links_.open_links(config.endpoint); });
   }
 

@@ -41,8 +41,10 @@ class RobotService final : public Service, public PeerSender {
   }
 
   [[nodiscard]] Result<void> open_ports() {
-    return check_all(add_udp_port(ports_, config_.channels),
-                     add_client_port(ports_, get_client_socket_path(config_)));
+    return check_all(
+        add_udp_port(ports_, config_.channels),
+        add_client_port(ports_, get_client_socket_path(config_), ipc::PeerKind::gateways,
+                        [this](PeerId) { return *robot_->get_peer(latest_event_peer_); }));
   }
 
   void handle_readable(std::uint64_t token) override {
@@ -95,6 +97,7 @@ class RobotService final : public Service, public PeerSender {
     if (std::holds_alternative<Connected>(event.detail)) {
       gateway_name_ = gateway_name;
     }
+    latest_event_peer_ = event.peer;
     lease_.handle_event(event);
   }
 
@@ -103,6 +106,7 @@ class RobotService final : public Service, public PeerSender {
   PortSet ports_;
   ConnectionSnapshot state_;
   std::string gateway_name_ = "-";  ///< Of the latest connection.
+  PeerId latest_event_peer_{};
   PortHost host_{ports_, ports_.get_counters(kOnlyPeer)};
   takeover::LeaseServer lease_;
 };

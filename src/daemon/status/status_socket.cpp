@@ -8,7 +8,6 @@
 #include "base/error.h"
 #include "runtime/io/clock.h"
 #include "runtime/io/poller.h"
-#include "runtime/io/unix_socket.h"
 
 namespace mpdgram::daemon {
 namespace {
@@ -22,12 +21,13 @@ constexpr const char* kStatusSocketName = "status.sock";
 }  // namespace
 
 Result<StatusServer> StatusServer::open(const std::filesystem::path& state_directory) {
-  return io::listen_at_path(state_directory / kStatusSocketName)
-      .map([](io::FileDescriptor listener) { return StatusServer{std::move(listener)}; });
+  return io::listen_at_path(state_directory / kStatusSocketName).map([](io::UnixListener listener) {
+    return StatusServer{std::move(listener)};
+  });
 }
 
 void StatusServer::serve_client(absl::FunctionRef<std::string()> make_document) const {
-  const io::FileDescriptor client = io::accept_connection(listener_);
+  const io::FileDescriptor client = listener_.accept_connection();
   if (!client.is_open()) {
     return;
   }

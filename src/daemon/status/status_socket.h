@@ -8,7 +8,7 @@
 
 #include <absl/functional/function_ref.h>
 
-#include "runtime/io/file_descriptor.h"
+#include "runtime/io/unix_socket.h"
 
 namespace mpdgram::daemon {
 
@@ -18,14 +18,14 @@ class StatusServer {
   [[nodiscard]] static Result<StatusServer> open(const std::filesystem::path& state_directory);
 
   /// The descriptor is readable while a client is waiting.
-  [[nodiscard]] int get_descriptor() const { return listener_.get(); }
+  [[nodiscard]] int get_descriptor() const { return listener_.get_descriptor(); }
   /// Sends the result of `make_document` to a waiting client, if any, for at most one second.
   void serve_client(absl::FunctionRef<std::string()> make_document) const;
 
  private:
-  explicit StatusServer(io::FileDescriptor listener) : listener_(std::move(listener)) {}
+  explicit StatusServer(io::UnixListener listener) : listener_(std::move(listener)) {}
 
-  io::FileDescriptor listener_;
+  io::UnixListener listener_;
 };
 
 /// Returns the document of the daemon that uses `state_directory`.

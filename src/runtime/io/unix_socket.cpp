@@ -4,11 +4,11 @@
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/un.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <algorithm>
-#include <array>
-#include <span>
+#include <vector>
 
 #include <fmt/format.h>
 
@@ -69,16 +69,50 @@ bool bind_to_file(const FileDescriptor& socket, const sockaddr_un& address) {
          bind_to_address(socket, address) && chmod(address.sun_path, kUnixSocketMode) == 0;
 }
 
-/// Returns true if the peer could have opened a file of this process with kUnixSocketMode.
-bool is_peer_permitted(const FileDescriptor& socket) {
-  const ucred peer = read_peer_credentials(socket);
-  std::array<gid_t, 256> groups{};
-  socklen_t size = sizeof(groups);
+std::vector<gid_t> read_peer_groups(const FileDescriptor& socket) {
+  socklen_t size = 0;
+  getsockopt(socket.get(), SOL_SOCKET, SO_PEERGROUPS, nullptr, &size);  // Sets the required size.
+  std::vector<gid_t> groups(size / sizeof(gid_t));
   if (getsockopt(socket.get(), SOL_SOCKET, SO_PEERGROUPS, groups.data(), &size) != 0) {
-    size = 0;
+    groups.clear();
   }
-  return peer.uid == 0 || peer.uid == geteuid() || peer.gid == getegid() ||
-         std::ranges::count(std::span{groups}.first(size / sizeof(gid_t)), getegid()) > 0;
+  groups.push_back(read_peer_credentials(socket).gid);
+  return groups;
+}
+
+bool can_enter_directory(const std::filesystem::path& directory, uid_t user,
+                         const std::vector<gid_t>& groups) {
+  struct stat status {};
+  if (stat(directory.c_str(), &status) != 0) {
+    return false;
+  }
+  if (status.st_uid == user) {
+    return (status.st_mode & S_IXUSR) != 0;
+  }
+  // With an access control list, the mode does not tell which other users are excluded.
+  return getxattr(directory.c_str(), "system.posix_acl_access", nullptr, 0) <= 0 &&
+         (status.st_mode & (std::ranges::count(groups, status.st_gid) > 0 ? S_IXGRP : S_IXOTH)) !=
+             0;
+}
+
+/// Returns true if the peer could have opened a file with kUnixSocketMode that this process had
+/// created in `directory`.
+bool is_peer_permitted(const FileDescriptor& socket, const std::filesystem::path& directory) {
+  const uid_t user = read_peer_credentials(socket).uid;
+  if (user == 0 || user == geteuid()) {
+    return true;
+  }
+  const std::vector<gid_t> groups = read_peer_groups(socket);
+  std::filesystem::path ancestor;
+  for (const std::filesystem::path& component : directory) {
+    if (!can_enter_directory(ancestor /= component, user, groups)) {
+      return false;
+    }
+  }
+  struct stat status {};
+  return stat(directory.c_str(), &status) == 0 &&
+         std::ranges::count(groups, (status.st_mode & S_ISGID) != 0 ? status.st_gid : getegid()) >
+             0;
 }
 
 bool has_abstract_name(const FileDescriptor& socket) {
@@ -97,19 +131,25 @@ ucred read_peer_credentials(const FileDescriptor& socket) {
   return credentials;
 }
 
-Result<FileDescriptor> listen_at_path(const std::filesystem::path& path) {
+Result<UnixListener> listen_at_path(const std::filesystem::path& path) {
   const std::string operation = "cannot create " + path.string();
   return locate_socket(path, operation)
-      .and_then([&](const SocketLocation& location) -> Result<FileDescriptor> {
+      .and_then([&](const SocketLocation& location) -> Result<UnixListener> {
+        // In another user's directory, EACCES means a wrong path rather than a read-only one.
+        const auto is_read_only = [&] {
+          return errno == EROFS || (errno == EACCES && location.directory_owner == geteuid());
+        };
         FileDescriptor socket = create_unix_socket();
         const bool is_bound =
             socket.is_open() &&
             (bind_to_file(socket, location.file_address) ||
-             (errno == EROFS && bind_to_address(socket, location.abstract_address)));
+             (is_read_only() && bind_to_address(socket, location.abstract_address)));
         if (!is_bound || listen(socket.get(), SOMAXCONN) != 0) {
           return make_system_error(operation);
         }
-        return socket;
+        std::error_code ignored_error;  // With an empty path, no other user is permitted.
+        return UnixListener{std::move(socket),
+                            std::filesystem::canonical(("." / path).parent_path(), ignored_error)};
       });
 }
 
@@ -132,11 +172,12 @@ Result<FileDescriptor> connect_to_path(const std::filesystem::path& path,
       });
 }
 
-FileDescriptor accept_connection(const FileDescriptor& listener) {
+FileDescriptor UnixListener::accept_connection() const {
   while (true) {
     FileDescriptor connection{
-        accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC)};
-    if (!connection.is_open() || !has_abstract_name(listener) || is_peer_permitted(connection)) {
+        accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC)};
+    if (!connection.is_open() || !has_abstract_name(socket_) ||
+        is_peer_permitted(connection, directory_)) {
       return connection;
     }
   }

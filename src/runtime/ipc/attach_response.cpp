@@ -22,7 +22,7 @@ constexpr Duration kClockTolerance = std::chrono::milliseconds{1};
 /// The layout is the same in every protocol version.
 struct AttachResponseHeader {
   std::uint32_t version = kProtocolVersion;
-  std::uint32_t has_default_peer = 0;
+  std::uint32_t peer_kind = 0;
   TimePoint send_time = io::read_host_time();
   std::array<char, 240> rejection_cause{};
 };
@@ -87,7 +87,8 @@ Result<void> send_attach_response(const io::FileDescriptor& connection,
     return make_error("a client can attach to at most {} workers", kMaxDescriptorCount / 2);
   }
   const std::size_t size = std::span{descriptors}.size_bytes();
-  AttachResponseMessage message{{.has_default_peer = attach_response.has_default_peer ? 1U : 0U}};
+  AttachResponseMessage message{
+      {.peer_kind = static_cast<std::uint32_t>(attach_response.peer_kind)}};
   message.native.msg_controllen = CMSG_SPACE(size);
   cmsghdr* const control = CMSG_FIRSTHDR(&message.native);
   control->cmsg_len = CMSG_LEN(size);
@@ -110,12 +111,16 @@ Result<AttachResponse> receive_attach_response(const io::FileDescriptor& connect
                                                TimePoint start_time) {
   AttachResponseMessage message;
   const ssize_t size = recvmsg(connection.get(), &message.native, MSG_CMSG_CLOEXEC);
+  if (size == 0 || (size < 0 && errno == ECONNRESET)) {
+    return make_error(ErrorCode::not_connected, "the daemon closed the connection");
+  }
   if (size < 0) {
     return io::make_system_error("cannot read the daemon's attach response");
   }
   AttachResponseHeader& header = message.header;
   header.rejection_cause.back() = '\0';
-  AttachResponse attach_response{header.has_default_peer != 0, adopt_links(message.native)};
+  AttachResponse attach_response{static_cast<PeerKind>(header.peer_kind),
+                                 adopt_links(message.native)};
   // A greater version is text, such as that of the status socket.
   if (size != sizeof(header) || header.version > std::numeric_limits<std::uint16_t>::max()) {
     return make_error("it is not the client socket of an mpdgram daemon");

@@ -21,9 +21,15 @@ struct LinkDescriptors {
   io::FileDescriptor claim_memory;  ///< For a ClaimTable.
 };
 
+/// The peers that a daemon offers to its clients.
+enum class PeerKind : std::uint8_t {
+  robots,        ///< Of a gateway, which has no default peer.
+  leased_robot,  ///< Of an operator.
+  gateways,      ///< Of a robot. They share one PeerId of the worker.
+};
+
 struct AttachResponse {
-  /// True for a robot or an operator, which accepts kDefaultPeer.
-  bool has_default_peer = false;
+  PeerKind peer_kind = PeerKind::robots;
   std::vector<LinkDescriptors> links;
 };
 

@@ -30,7 +30,12 @@ class ClaimTable {
   [[nodiscard]] bool take_claim(ClaimNumber number) {
     return get_slot(number).compare_exchange_strong(number, kTaken);
   }
+  /// For the client, which will not take the claim. Later claims then need not wait for its expiry.
+  void release_claim(ClaimNumber number) {
+    get_slot(number).compare_exchange_strong(number, kRevoked);
+  }
   [[nodiscard]] bool is_taken(ClaimNumber number) const { return get_slot(number) == kTaken; }
+  [[nodiscard]] bool is_released(ClaimNumber number) const { return get_slot(number) == kRevoked; }
   /// For the daemon. Returns false if the client has taken the claim.
   [[nodiscard]] bool revoke_claim(ClaimNumber number) {
     return get_slot(number).exchange(kRevoked) != kTaken;

@@ -65,7 +65,8 @@ struct RateReply {
   SendRate rate;
 };
 
-/// Precedes the first other message about `peer`.
+/// Precedes the first other message about `peer`. A robot daemon repeats it before the Connected or
+/// Rejected of another gateway. Existing connections keep their identity.
 struct PeerIdentity {
   PeerId peer{};
   Peer identity;
@@ -96,5 +97,10 @@ struct DatagramOffer {
 
 using DaemonMessage =
     std::variant<SubscriptionReply, SendReply, RateReply, PeerIdentity, DatagramOffer, Event>;
+
+/// Returns true if the client that gets `report` is owed a Writable event.
+[[nodiscard]] inline bool reports_would_block(const OutcomeReport& report) {
+  return report.outcome == Outcome::refused && report.refusal_reason == RefusalReason::would_block;
+}
 
 }  // namespace mpdgram::ipc
