@@ -23,6 +23,13 @@ install(FILES ${PROJECT_BINARY_DIR}/mpdgram.pc DESTINATION ${CMAKE_INSTALL_LIBDI
 
 install(DIRECTORY bindings/python/src/mpdgram DESTINATION ${MPDGRAM_INSTALL_PYTHONDIR}
         PATTERN __pycache__ EXCLUDE)
+cmake_path(ABSOLUTE_PATH MPDGRAM_INSTALL_PYTHONDIR BASE_DIRECTORY ${CMAKE_INSTALL_PREFIX}
+           OUTPUT_VARIABLE python_directory)
+file(RELATIVE_PATH library_directory ${python_directory}/mpdgram ${CMAKE_INSTALL_FULL_LIBDIR})
+file(GENERATE OUTPUT ${PROJECT_BINARY_DIR}/library-location
+     CONTENT "${library_directory}/$<TARGET_SONAME_FILE_NAME:mpdgram_shared>")
+install(FILES ${PROJECT_BINARY_DIR}/library-location
+        DESTINATION ${MPDGRAM_INSTALL_PYTHONDIR}/mpdgram)
 if(MPDGRAM_BUILD_GSTREAMER)
   install(TARGETS gstmpdgram DESTINATION ${CMAKE_INSTALL_LIBDIR}/gstreamer-1.0 COMPONENT gstreamer)
 endif()

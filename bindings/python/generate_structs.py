@@ -10,7 +10,12 @@ PREAMBLE = '''\
 
 import ctypes
 '''
-LIMITS = {"UINT32_MAX": "2**32 - 1", "INT64_MAX": "2**63 - 1", "INT64_MIN": "-(2**63)"}
+LIMITS = {
+    "UINT32_MAX": "2**32 - 1",
+    "UINT64_MAX": "2**64 - 1",
+    "INT64_MAX": "2**63 - 1",
+    "INT64_MIN": "-(2**63)",
+}
 
 
 def convert_constant(value: str) -> str:

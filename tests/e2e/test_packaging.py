@@ -99,3 +99,11 @@ def test_pip_installs_typed_python_package(repository_root, prefix, tmp_path, mo
     example = prefix / "share/doc/mpdgram/examples/python/loopback_echo.py"
     assert "echoed" in run_command(sys.executable, example)
     assert "Success" in run_command(sys.executable, "-m", "mypy", "--strict", example)
+
+
+def test_installed_python_package_finds_the_library_of_its_prefix(prefix, monkeypatch):
+    for name in ("MPDGRAM_LIBRARY", "LD_LIBRARY_PATH"):
+        monkeypatch.delenv(name, raising=False)
+    monkeypatch.setenv("PYTHONPATH", str(prefix / "lib/python3/dist-packages"))
+    program = "import mpdgram; print(open('/proc/self/maps').read())"
+    assert f"{prefix}/lib/libmpdgram.so" in run_command(sys.executable, "-B", "-c", program)

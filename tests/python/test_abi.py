@@ -12,7 +12,7 @@ import pytest
 
 import mpdgram
 from mpdgram import _structs
-from mpdgram.datagram import encode_send_options
+from mpdgram.datagram import SendOptions, encode_send_options
 
 # Each enumeration, the prefix of its C constants, and the noun in its mpdgram_get_*_name function.
 ENUMERATIONS = [
@@ -62,7 +62,7 @@ def test_generated_structures_are_current(include_directory):
 
 
 def test_packed_send_options_match_c_structure():
-    packed_options = encode_send_options(7, 2, 0.5, 3, 9, 4)
+    packed_options = encode_send_options(SendOptions(0, 7, 2, 0.5, 3, 9, 4), 0)
     options = _structs.mpdgram_send_options.from_buffer_copy(packed_options)
     values = [getattr(options, name) for name, _ in options._fields_]
     assert values == [ctypes.sizeof(options), 7, 2, 500_000_000, 3_000_000_000, 9, 4]

@@ -1,6 +1,7 @@
 import asyncio
 import contextlib
 import functools
+import time
 from unittest import mock
 
 import pytest
@@ -89,3 +90,39 @@ async def test_exception_in_event_handler_aborts_endpoint_and_propagates(pair):
             pair.robot.abort()
             await driver.receive()
     assert pair.gateway.is_closed
+
+
+@pytest.mark.parametrize("error_class", [mpdgram.ClosedError, KeyError])
+@run_in_event_loop
+async def test_exception_in_event_handler_ends_any_wait_of_the_block(pair, error_class):
+    with pytest.raises(error_class, match="from the handler"):
+        handler = mock.Mock(side_effect=error_class("from the handler"))
+        async with mpdgram.AsyncDriver(pair.gateway, on_event=handler):
+            pair.robot.abort()
+            await asyncio.sleep(10)
+            handler.record_end_of_block()
+    handler.record_end_of_block.assert_not_called()
+
+
+@run_in_event_loop
+async def test_other_tasks_run_while_a_datagram_is_always_ready(unopened_pair):
+    unopened_pair.open_gateway()
+    async with mpdgram.AsyncDriver(unopened_pair.gateway) as driver:
+        other_task = asyncio.create_task(asyncio.sleep(0.01))
+        deadline = time.monotonic() + 5
+        with mock.patch.object(unopened_pair.gateway, "receive", lambda: "datagram"):
+            while not other_task.done():
+                assert time.monotonic() < deadline
+                await driver.receive()
+
+
+@run_in_event_loop
+async def test_drives_endpoint_that_reuses_the_descriptor_of_an_aborted_one(tmp_path):
+    config = mpdgram.ClientConfig(socket_path=tmp_path, allows_absent_daemon=True)
+    aborted_client = mpdgram.open_client(config)
+    async with mpdgram.AsyncDriver(aborted_client):
+        aborted_client.abort()
+        client, is_processed = mpdgram.open_client(config), asyncio.Event()
+        async with mpdgram.AsyncDriver(client):
+            with mock.patch.object(client, "process", is_processed.set):
+                await asyncio.wait_for(is_processed.wait(), 10)

@@ -17,9 +17,9 @@ def get_connection(endpoint):
     "payload", [b"", b"a\0b", bytearray(1200), memoryview(array.array("H", [1, 2, 3]))[::2]]
 )
 def test_datagram_arrives_with_payload_channel_and_identity(pair, payload):
-    pair.send_until_accepted(pair.robot.send, payload, channel=255)
+    pair.send_until_accepted(pair.robot.send, payload, channel=254)
     [datagram] = pair.wait_for_datagrams(pair.gateway, 1)
-    assert (datagram.payload, datagram.channel, datagram.sequence) == (bytes(payload), 255, 0)
+    assert (datagram.payload, datagram.channel, datagram.sequence) == (bytes(payload), 254, 0)
     assert datagram.epoch == get_connection(pair.robot).epoch
     expected_peer = mpdgram.Peer("robot-1", pair.robot_key.derive_public_key())
     assert pair.gateway.get_peer(datagram.peer) == expected_peer
@@ -89,7 +89,6 @@ def test_outcome_and_statistics_report_a_delivery(pair):
     [
         (mpdgram.MAX_MESSAGE_SIZE + 1, {}, mpdgram.RefusalReason.TOO_LARGE),
         (1, {"lifetime": 0}, mpdgram.RefusalReason.INVALID_ARGUMENT),
-        (1, {"priority": 256}, mpdgram.RefusalReason.INVALID_ARGUMENT),
     ],
 )
 def test_refusal_raises_and_is_counted(pair, size, options, expected_reason):
@@ -113,10 +112,11 @@ def test_full_windows_raise_would_block_and_writable_follows(pair):
 
 @pytest.mark.parametrize(
     "options",
-    [{"channel": 256}, {"priority": -1}, {"lifetime": math.inf}, {"capture_time": math.nan}],
+    [{"channel": 256}, {"priority": -1}, {"priority": 3}, {"priority": 256},
+     {"lifetime": math.inf}, {"capture_time": math.nan}],
 )
 def test_send_option_is_never_truncated(pair, options):
-    with pytest.raises(ValueError, match="out of range"):
+    with pytest.raises(ValueError, match="out of range|priority has the unknown value"):
         pair.robot.send(b"frame", **options)
 
 

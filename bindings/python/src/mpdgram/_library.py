@@ -4,6 +4,7 @@ import ctypes
 import os
 from collections.abc import Iterable
 from ctypes import c_bool, c_char_p, c_int, c_int32, c_int64, c_size_t, c_uint32, c_void_p
+from pathlib import Path
 from typing import Any
 
 from ._structs import UNSET
@@ -83,9 +84,19 @@ _NONBLOCKING_PROTOTYPES: _Prototypes = {
 }
 
 
+def _find_library() -> str:
+    """Prefer the library that `cmake --install` has put under the same prefix as this package."""
+    location_file = Path(__file__).resolve().with_name("library-location")
+    if location_file.exists():
+        path = location_file.parent / location_file.read_text()
+        if path.exists():
+            return str(path)
+    return "libmpdgram.so.2"
+
+
 def _load_library(loader: type[ctypes.CDLL], prototypes: _Prototypes) -> ctypes.CDLL:
     try:
-        loaded_library = loader(os.environ.get("MPDGRAM_LIBRARY") or "libmpdgram.so.2")
+        loaded_library = loader(os.environ.get("MPDGRAM_LIBRARY") or _find_library())
     except OSError as error:
         raise ImportError(
             f"{error}; install libmpdgram or set MPDGRAM_LIBRARY to its path"

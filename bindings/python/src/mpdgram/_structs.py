@@ -16,6 +16,7 @@ DEFAULT_REPLY_TIMEOUT_NS = 20000000
 DEFAULT_PEER = 2**32 - 1
 NEVER = 2**63 - 1
 UNSET = -(2**63)
+NO_SEQUENCE = 2**64 - 1
 
 
 class mpdgram_public_key(ctypes.Structure):

@@ -1,8 +1,10 @@
 """Drives an endpoint from an asyncio event loop."""
 
 import asyncio
+import os
+import sys
 from collections.abc import Callable
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from .datagram import Datagram
 from .endpoint import PROCESS_INTERVAL, Endpoint
@@ -10,6 +12,10 @@ from .errors import ClosedError
 from .events import Connected, Event, Reset
 
 _Value = TypeVar("_Value")
+
+# The time in seconds for a failure to reach the block through a waiting call, such as one inside
+# asyncio.wait_for. After that, the block is taken to await something else.
+_FAILURE_PROPAGATION_TIME = 0.01
 
 
 class AsyncDriver:
@@ -26,7 +32,6 @@ class AsyncDriver:
         self, endpoint: Endpoint, on_event: Callable[[Event], object] | None = None
     ) -> None:
         self._endpoint = endpoint
-        self._descriptor = endpoint.fileno()
         self._event_handlers = [] if on_event is None else [on_event]
         # The peer and epoch of each connection. Two overlap while a robot changes gateways.
         self._connections: set[tuple[int, int]] = set()
@@ -34,17 +39,27 @@ class AsyncDriver:
         self._receiver_count = 0
         self._is_running = False
         self._failure: Exception | None = None
+        # The task inside the block, until it has seen the failure.
+        self._block_task: asyncio.Task[Any] | None = None
+        self._cancelled_task: asyncio.Task[Any] | None = None
+        self._yield_time = 0.0
 
     async def __aenter__(self) -> "AsyncDriver":
         self._loop = asyncio.get_running_loop()
         connections = self._endpoint.get_statistics().connections
         self._connections = {(connection.peer, connection.epoch) for connection in connections}
+        # An abort closes the endpoint's own descriptor, whose number can then be reused at once.
+        self._descriptor = os.dup(self._endpoint.fileno())
+        self._block_task = asyncio.current_task()
         self._is_running = True
         self._watch_descriptor()
         self._endpoint.add_shutdown_callback(self._handle_shutdown)
         return self
 
     async def __aexit__(self, *exception_info: object) -> None:
+        self._block_task = None
+        if sys.version_info >= (3, 11) and self._cancelled_task is not None:
+            self._cancelled_task.uncancel()
         try:
             if not self._endpoint.is_closed:
                 self._endpoint.start_shutdown()
@@ -66,6 +81,9 @@ class AsyncDriver:
         """Wait for the next datagram. Raises ClosedError once the endpoint is closed."""
         self._receiver_count += 1
         try:
+            if self._is_running and self._loop.time() >= self._yield_time:
+                await asyncio.sleep(0)  # Other tasks also run if a datagram is always ready.
+                self._yield_time = self._loop.time() + PROCESS_INTERVAL
             return await self._wait_until(self._endpoint.receive)
         finally:
             self._receiver_count -= 1
@@ -100,6 +118,8 @@ class AsyncDriver:
             waiter = self._loop.create_future()
             self._waiters.append(waiter)
             await waiter
+        if asyncio.current_task() is self._block_task:
+            self._block_task = None
         raise self._failure
 
     def _watch_descriptor(self) -> None:
@@ -113,16 +133,13 @@ class AsyncDriver:
             self._endpoint.process()
             for event in iter(self._endpoint.poll_event, None):
                 self._dispatch_event(event)
+            has_unread_output = self._receiver_count == 0 and self._endpoint.wait_until_readable(0)
         except ClosedError:
-            self._stop_driving()
-        except Exception as error:
-            self._failure = error
-            self._stop_driving()
-            self._endpoint.abort()
+            has_unread_output = False
         self._wake_waiters()
         if self._endpoint.is_closed:
             self._stop_driving()
-        elif self._receiver_count == 0 and self._endpoint.wait_until_readable(0):
+        elif has_unread_output:
             # A datagram that no task takes keeps the descriptor readable. Avoid a busy loop.
             self._loop.remove_reader(self._descriptor)
             self._loop.call_later(PROCESS_INTERVAL, self._watch_descriptor)
@@ -136,8 +153,18 @@ class AsyncDriver:
             self._connections.add((event.peer, event.epoch))
         elif isinstance(event, Reset):
             self._connections.discard((event.peer, event.epoch))
-        for handle_event in self._event_handlers:
-            handle_event(event)
+        try:
+            for handle_event in self._event_handlers:
+                handle_event(event)
+        except Exception as error:
+            self._failure = error
+            self._endpoint.abort()
+            self._loop.call_later(_FAILURE_PROPAGATION_TIME, self._cancel_block)
+
+    def _cancel_block(self) -> None:
+        """Make the block exit, which raises the failure in place of the cancellation."""
+        if self._block_task is not None and self._block_task.cancel():
+            self._cancelled_task = self._block_task
 
     def _wake_waiters(self) -> None:
         waiters, self._waiters = self._waiters, []
@@ -149,4 +176,5 @@ class AsyncDriver:
         if self._is_running:
             self._is_running = False
             self._loop.remove_reader(self._descriptor)
+            os.close(self._descriptor)
             self._wake_waiters()

@@ -16,7 +16,14 @@ from ._library import (
     library,
 )
 from ._structs import DEFAULT_PEER, DEFAULT_REPLY_TIMEOUT_NS, mpdgram_client_config
-from .datagram import DEFAULT_LIFETIME, Payload, encode_batch, encode_payload, encode_send_options
+from .datagram import (
+    DEFAULT_LIFETIME,
+    Payload,
+    SendOptions,
+    encode_batch,
+    encode_payload,
+    read_call_time,
+)
 from .endpoint import Endpoint
 from .enums import Priority
 from .errors import InvalidArgumentError
@@ -60,9 +67,11 @@ class Client(Endpoint):
     ) -> int:
         """Send to `peer`, as in Robot.send."""
         check_uint32(peer, "peer")
+        options = SendOptions(
+            read_call_time(), channel, priority, lifetime, capture_time, token, subchannel
+        )
         data = encode_payload(payload)
-        options = encode_send_options(channel, priority, lifetime, capture_time, token, subchannel)
-        return self._call_send(blocking_library.mpdgram_client_send, peer, data, len(data), options)
+        return self._call_send(blocking_library.mpdgram_client_send, options, peer, data, len(data))
 
     def send_batch(
         self,
@@ -78,10 +87,12 @@ class Client(Endpoint):
     ) -> int:
         """Send to `peer`, as in Robot.send_batch."""
         check_uint32(peer, "peer")
+        options = SendOptions(
+            read_call_time(), channel, priority, lifetime, capture_time, token, subchannel
+        )
         batch, count = encode_batch(payloads)
-        options = encode_send_options(channel, priority, lifetime, capture_time, token, subchannel)
         function = blocking_library.mpdgram_client_send_batch
-        return self._call_send(function, peer, batch, count, options)
+        return self._call_send(function, options, peer, batch, count)
 
     def get_send_rate(self, *, peer: int = DEFAULT_PEER) -> SendRate:
         """Return the rate for all applications of the connection together."""

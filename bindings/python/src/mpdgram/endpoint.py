@@ -1,27 +1,26 @@
 """The operations that robots and gateways have in common."""
 
-import os
-import select
-import threading
+import contextlib
+import math
 import time
 import weakref
 from collections.abc import Callable
 from ctypes import POINTER, byref, c_void_p, sizeof
-from typing import Any, NoReturn, TypeVar
+from typing import Any, TypeVar
 
 from . import _structs as structs
+from ._handle import Handle
 from ._library import (
     NANOSECONDS_PER_SECOND,
     STATUS_OK,
-    blocking_library,
     check_status,
     check_uint32,
     decode_text,
     library,
 )
-from .datagram import Datagram
-from .enums import Priority, RefusalReason
-from .errors import ClosedError, RefusedError, WouldBlockError
+from .datagram import Datagram, SendOptions, decode_datagram, encode_send_options
+from .enums import RefusalReason
+from .errors import ClosedError, InvalidArgumentError, RefusedError, WouldBlockError
 from .events import Event, decode_event
 from .keys import Peer, PublicKey
 from .statistics import SendRate, Statistics, decode_send_rate, decode_statistics
@@ -30,17 +29,7 @@ _Self = TypeVar("_Self", bound="Endpoint")
 
 # The time in seconds between calls of `process` while unread output keeps the descriptor readable.
 PROCESS_INTERVAL = 0.001
-
-_endpoints: "weakref.WeakSet[Endpoint]" = weakref.WeakSet()
-
-
-def _replace_locks() -> None:
-    """A forked child lacks the threads that may have held the locks."""
-    for endpoint in _endpoints:
-        endpoint._lock = threading.RLock()
-
-
-os.register_at_fork(after_in_child=_replace_locks)
+_MAX_POLL_TIMEOUT_MS = 2**31 - 1
 
 
 class Endpoint:
@@ -55,15 +44,15 @@ class Endpoint:
     """
 
     def __init__(self, handle: c_void_p) -> None:
-        self._handle: c_void_p | None = handle
-        self._finalizer = weakref.finalize(self, blocking_library.mpdgram_destroy, handle)
+        self._handle = Handle(handle)
+        weakref.finalize(self, self._handle.release).atexit = False
         self._shutdown_callbacks: list[Callable[[], object]] = []
-        # Guards the handle, the reusable structures below and the memory that the library lends.
-        self._lock = threading.RLock()
+        self._is_closing = False
         self._datagram = structs.mpdgram_datagram(struct_size=sizeof(structs.mpdgram_datagram))
         self._event = structs.mpdgram_event(struct_size=sizeof(structs.mpdgram_event))
-        self._send_result = structs.mpdgram_send_result()
-        _endpoints.add(self)
+        # The library lends memory until the next such call, which a signal handler must not make.
+        self._is_taking_output = False
+        self._lent_statistics: Any = None
 
     def __enter__(self: _Self) -> _Self:
         return self
@@ -92,82 +81,75 @@ class Endpoint:
         if timeout is None or timeout > 0:
             self.wait_until_readable(timeout)
         self._call(library.mpdgram_process)
+        self._end_waits_if_closed()
 
     def wait_until_readable(self, timeout: float | None) -> bool:
-        """Return whether the descriptor is readable within `timeout` seconds."""
-        poller = select.poll()
-        poller.register(self, select.POLLIN)
-        return bool(poller.poll(None if timeout is None else max(timeout, 0) * 1000))
+        """Return whether the descriptor is readable, or a shutdown ends, within `timeout`."""
+        if timeout is None or timeout * 1000 > _MAX_POLL_TIMEOUT_MS:
+            return self._handle.wait_until_readable(None)
+        if math.isnan(timeout):
+            raise InvalidArgumentError("timeout is not a number")
+        return self._handle.wait_until_readable(max(timeout, 0) * 1000)
 
     def receive(self) -> Datagram | None:
         """Return the next datagram that is provably on time, or None. Does not block."""
-        with self._lock:
-            output = self._datagram
-            status = library.mpdgram_receive(self._get_handle(), byref(output))
-            if status != STATUS_OK:
-                check_status(status)
-                return None
-            payload = output.payload
-            return Datagram(
-                output.peer,
-                output.epoch,
-                output.sequence,
-                output.channel,
-                output.age_bound_ns / NANOSECONDS_PER_SECOND,
-                output.remaining_lifetime_ns / NANOSECONDS_PER_SECOND,
-                payload.data[: payload.size],
-                Priority(output.priority),
-                output.starts_batch,
-                output.ends_batch,
-            )
+        datagram: Datagram | None = self._handle.run_call(
+            self._take_output, library.mpdgram_receive, self._datagram, decode_datagram
+        )
+        return datagram
 
     def poll_event(self) -> Event | None:
         """Return the next event, or None. Does not block."""
-        with self._lock:
-            status = library.mpdgram_poll_event(self._get_handle(), byref(self._event))
-            check_status(status)
-            return decode_event(self._event) if status == STATUS_OK else None
+        event: Event | None = self._handle.run_call(
+            self._take_output, library.mpdgram_poll_event, self._event, decode_event
+        )
+        self._end_waits_if_closed()
+        return event
 
     def get_peer(self, peer: int) -> Peer:
         """Return the identity of `peer`, or raise NotFoundError."""
         identity = structs.mpdgram_peer()
-        with self._lock:
-            self._call(library.mpdgram_get_peer, check_uint32(peer, "peer"), byref(identity))
+
+        def read_peer(pointer: c_void_p) -> Peer:
+            check_status(library.mpdgram_get_peer(pointer, peer, byref(identity)))
             return Peer(decode_text(identity.name), PublicKey(bytes(identity.public_key)))
 
+        check_uint32(peer, "peer")
+        return self._handle.run_call(read_peer)
+
     def get_statistics(self) -> Statistics:
-        statistics = POINTER(structs.mpdgram_statistics)()
-        with self._lock:
-            self._call(library.mpdgram_get_statistics, byref(statistics))
-            return decode_statistics(statistics.contents)
+        return self._handle.run_call(self._read_statistics)
 
     def start_shutdown(self) -> None:
         """Start an orderly shutdown. Drive the endpoint until `is_closed` to see every outcome."""
         self._call(library.mpdgram_close)
+        self._is_closing = True
+        self._end_waits_if_closed()
         self._run_shutdown_callbacks()
 
     @property
     def is_closed(self) -> bool:
         """Whether the shutdown is complete."""
-        with self._lock:
-            return self._handle is None or bool(library.mpdgram_is_closed(self._handle))
+        try:
+            return bool(self._handle.run_call(library.mpdgram_is_closed))
+        except ClosedError:
+            return True
 
     def close(self) -> None:
         """Complete an orderly shutdown, which takes bounded time, and free the endpoint."""
         try:
             if not self.is_closed:
-                self.start_shutdown()
-            while not self.is_closed:
-                self.process()
-                time.sleep(PROCESS_INTERVAL)
+                with contextlib.suppress(ClosedError):  # Another thread may close it too.
+                    self.start_shutdown()
+                    while not self.is_closed:
+                        self.process()
+                        time.sleep(PROCESS_INTERVAL)
         finally:
             self.abort()
 
     def abort(self) -> None:
         """Reset the remaining connections, commit the log and free the endpoint."""
-        with self._lock:
-            self._handle = None
-            self._finalizer()
+        self._handle.release()
         self._run_shutdown_callbacks()
 
     def add_shutdown_callback(self, callback: Callable[[], object]) -> None:
@@ -178,32 +160,63 @@ class Endpoint:
         for callback in self._shutdown_callbacks:
             callback()
 
-    def _get_handle(self) -> c_void_p:
-        if self._handle is None:
-            raise ClosedError("the endpoint is closed")
-        return self._handle
+    def _end_waits_if_closed(self) -> None:
+        if self._is_closing and self.is_closed:
+            self._handle.end_waits()
+
+    def _take_output(
+        self,
+        pointer: c_void_p,
+        function: Callable[..., int],
+        output: Any,
+        decode_output: Callable[[Any], Any],
+    ) -> Any:
+        if self._is_taking_output:
+            return None
+        try:
+            self._is_taking_output = True
+            status = function(pointer, byref(output))
+            if status == STATUS_OK:
+                return decode_output(output)
+            check_status(status)
+            return None
+        finally:
+            self._is_taking_output = False
+
+    def _read_statistics(self, pointer: c_void_p) -> Statistics:
+        interrupted_statistics = self._lent_statistics
+        if interrupted_statistics:  # Neither None nor a null pointer.
+            return decode_statistics(interrupted_statistics.contents)
+        try:
+            statistics = self._lent_statistics = POINTER(structs.mpdgram_statistics)()
+            check_status(library.mpdgram_get_statistics(pointer, byref(statistics)))
+            return decode_statistics(statistics.contents)
+        finally:
+            self._lent_statistics = interrupted_statistics
 
     def _query(self, function: Callable[..., Any]) -> Any:
-        with self._lock:
-            return function(self._get_handle())
+        return self._handle.run_call(function)
 
     def _call(self, function: Callable[..., int], *arguments: object) -> None:
-        with self._lock:
-            check_status(function(self._get_handle(), *arguments))
+        check_status(self._handle.run_call(function, *arguments))
 
-    def _call_send(self, function: Callable[..., int], *arguments: object) -> int:
-        with self._lock:
-            status = function(self._get_handle(), *arguments, byref(self._send_result))
-            if status != STATUS_OK:
-                self._raise_send_error(status)
-            first_send_id: int = self._send_result.first_send_id
+    def _call_send(
+        self, function: Callable[..., int], options: SendOptions, *arguments: object
+    ) -> int:
+        result = structs.mpdgram_send_result()
+
+        def send_batch(pointer: c_void_p) -> int:
+            encoded_options = encode_send_options(options, library.mpdgram_get_time(pointer))
+            return function(pointer, *arguments, encoded_options, byref(result))
+
+        status = self._handle.run_call(send_batch)
+        first_send_id: int = result.first_send_id
+        if status == STATUS_OK:
             return first_send_id
-
-    def _raise_send_error(self, status: int) -> NoReturn:
         check_status(status)
-        reason = RefusalReason(self._send_result.refusal_reason)
+        reason = RefusalReason(result.refusal_reason)
         error_class = WouldBlockError if reason == RefusalReason.WOULD_BLOCK else RefusedError
-        raise error_class(reason, self._send_result.first_send_id)
+        raise error_class(reason, first_send_id)
 
     def _query_send_rate(self, function: Callable[..., int], *arguments: object) -> SendRate:
         rate = structs.mpdgram_send_rate()

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from typing import Any, NamedTuple
 
 from ._library import decode_text
-from ._structs import mpdgram_event
+from ._structs import NO_SEQUENCE, mpdgram_event
 from .enums import Outcome, RefusalReason, RejectionReason, ResetReason
 
 
@@ -57,7 +57,8 @@ class Gap(Event):
 class OutcomeReport(Event):
     """The one outcome of each of the `count` accepted datagrams from `first_send_id`.
 
-    Refused datagrams have a `refusal_reason`, and the others have a `first_sequence`.
+    Refused datagrams have a `refusal_reason`, and the others have a `first_sequence`, except
+    those that were outstanding when a client lost its daemon.
     Their tokens are consecutive from `first_token`, which is 0 if they were sent without one.
     """
 
@@ -124,7 +125,7 @@ def _decode_outcome_report(event: mpdgram_event) -> tuple[object, ...]:
         event.first_send_id,
         event.count,
         Outcome(event.outcome),
-        None if is_refused else event.first_sequence,
+        None if is_refused or event.first_sequence == NO_SEQUENCE else event.first_sequence,
         RefusalReason(event.refusal_reason) if is_refused else None,
         event.first_token,
     )

@@ -6,7 +6,14 @@ from ctypes import byref, c_char_p, c_uint32, c_void_p
 from ._config_encoding import encode_gateway_config, encode_gateway_list, encode_robots
 from ._library import blocking_library, check_status, check_uint32, encode_text, library
 from .config import GatewayConfig, GatewayList
-from .datagram import DEFAULT_LIFETIME, Payload, encode_batch, encode_payload, encode_send_options
+from .datagram import (
+    DEFAULT_LIFETIME,
+    Payload,
+    SendOptions,
+    encode_batch,
+    encode_payload,
+    read_call_time,
+)
 from .endpoint import Endpoint
 from .enums import Priority, Profile
 from .keys import Peer
@@ -30,9 +37,11 @@ class Gateway(Endpoint):
     ) -> int:
         """Send to `robot`, as in Robot.send."""
         check_uint32(robot, "robot")
+        options = SendOptions(
+            read_call_time(), channel, priority, lifetime, capture_time, token, subchannel
+        )
         data = encode_payload(payload)
-        options = encode_send_options(channel, priority, lifetime, capture_time, token, subchannel)
-        return self._call_send(library.mpdgram_gateway_send, robot, data, len(data), options)
+        return self._call_send(library.mpdgram_gateway_send, options, robot, data, len(data))
 
     def send_batch(
         self,
@@ -48,9 +57,11 @@ class Gateway(Endpoint):
     ) -> int:
         """Send to `robot`, as in Robot.send_batch."""
         check_uint32(robot, "robot")
+        options = SendOptions(
+            read_call_time(), channel, priority, lifetime, capture_time, token, subchannel
+        )
         batch, count = encode_batch(payloads)
-        options = encode_send_options(channel, priority, lifetime, capture_time, token, subchannel)
-        return self._call_send(library.mpdgram_gateway_send_batch, robot, batch, count, options)
+        return self._call_send(library.mpdgram_gateway_send_batch, options, robot, batch, count)
 
     def get_send_rate(self, robot: int) -> SendRate:
         check_uint32(robot, "robot")
@@ -65,9 +76,12 @@ class Gateway(Endpoint):
     def get_listen_address(self) -> str:
         """Return "IP_ADDRESS:PORT", with the actual port if the configured one is 0."""
         address = c_char_p()
-        with self._lock:
-            self._call(library.mpdgram_gateway_get_listen_address, byref(address))
+
+        def read_address(pointer: c_void_p) -> str:
+            check_status(library.mpdgram_gateway_get_listen_address(pointer, byref(address)))
             return (address.value or b"").decode()
+
+        return self._handle.run_call(read_address)
 
     def set_profile(self, robot: int, profile: Profile) -> None:
         """Set the profile of the current connection of `robot`. Raises Error without one."""

@@ -6,7 +6,14 @@ from ctypes import byref, c_void_p
 from ._config_encoding import encode_robot_config
 from ._library import blocking_library, check_status, check_uint32, encode_text, library
 from .config import RobotConfig
-from .datagram import DEFAULT_LIFETIME, Payload, encode_batch, encode_payload, encode_send_options
+from .datagram import (
+    DEFAULT_LIFETIME,
+    Payload,
+    SendOptions,
+    encode_batch,
+    encode_payload,
+    read_call_time,
+)
 from .endpoint import Endpoint
 from .enums import Priority, Profile
 from .statistics import SendRate
@@ -30,9 +37,11 @@ class Robot(Endpoint):
 
         It is never delivered later than `lifetime` seconds after `capture_time` (default: now).
         """
+        options = SendOptions(
+            read_call_time(), channel, priority, lifetime, capture_time, token, subchannel
+        )
         data = encode_payload(payload)
-        options = encode_send_options(channel, priority, lifetime, capture_time, token, subchannel)
-        return self._call_send(library.mpdgram_robot_send, data, len(data), options)
+        return self._call_send(library.mpdgram_robot_send, options, data, len(data))
 
     def send_batch(
         self,
@@ -46,8 +55,10 @@ class Robot(Endpoint):
         subchannel: int = 0,
     ) -> int:
         """Send all `payloads` or none, and return the first of their consecutive identifiers."""
-        options = encode_send_options(channel, priority, lifetime, capture_time, token, subchannel)
-        return self._call_send(library.mpdgram_robot_send_batch, *encode_batch(payloads), options)
+        options = SendOptions(
+            read_call_time(), channel, priority, lifetime, capture_time, token, subchannel
+        )
+        return self._call_send(library.mpdgram_robot_send_batch, options, *encode_batch(payloads))
 
     def get_send_rate(self) -> SendRate:
         return self._query_send_rate(library.mpdgram_robot_get_send_rate_sized)

@@ -1,0 +1,105 @@
+"""Owns an endpoint of the C API, which threads, signal handlers and finalizers all may call."""
+
+import atexit
+import os
+import select
+import threading
+import weakref
+from collections.abc import Callable
+from ctypes import c_void_p
+from typing import TypeVar
+
+from ._library import blocking_library, library
+from .errors import ClosedError
+
+_Value = TypeVar("_Value")
+
+
+class _ClosedAtExitError(ClosedError, SystemExit):
+    """Ends a daemon thread without a traceback, whose output could abort the exiting process."""
+
+
+class _Notifier:
+    """An eventfd that stays open while any waiting thread refers to it."""
+
+    def __init__(self) -> None:
+        self.descriptor = os.eventfd(0)
+        weakref.finalize(self, os.close, self.descriptor).atexit = False
+
+
+class Handle:
+    def __init__(self, pointer: c_void_p) -> None:
+        self._pointer: c_void_p | None = pointer
+        self._is_released = False
+        self._is_in_call = False
+        self._error_class = ClosedError
+        self._notifier: _Notifier | None = _Notifier()
+        # Reentrant, because a signal handler can interrupt a call.
+        self._lock = threading.RLock()
+        _handles.add(self)
+
+    def run_call(self, function: Callable[..., _Value], *arguments: object) -> _Value:
+        """Return `function(pointer, *arguments)`. The endpoint is not freed before it returns."""
+        # After the exit hook, the interpreter may stop a daemon thread that holds the lock.
+        self._check_open()
+        with self._lock:
+            was_in_call = self._is_in_call
+            try:
+                self._is_in_call = True
+                self._check_open()
+                return function(self._pointer, *arguments)
+            finally:
+                self._is_in_call = was_in_call
+                if self._is_released:
+                    self.release()
+
+    def release(self) -> None:
+        """Fail all later calls, and free the endpoint once no interrupted call uses it."""
+        if self._notifier is None:
+            return
+        with self._lock:
+            self._is_released = True
+            self.end_waits()
+            if not self._is_in_call:
+                pointer, self._pointer = self._pointer, None
+                blocking_library.mpdgram_destroy(pointer)
+                self._notifier = None
+
+    def wait_until_readable(self, timeout_ms: float | None) -> bool:
+        notifier = self._notifier
+        poller = select.poll()
+        poller.register(self.run_call(library.mpdgram_get_descriptor), select.POLLIN)
+        if notifier is not None:
+            poller.register(notifier.descriptor, select.POLLIN)
+        return bool(poller.poll(timeout_ms))
+
+    def end_waits(self) -> None:
+        """Make current and later calls of `wait_until_readable` return."""
+        if notifier := self._notifier:
+            os.eventfd_write(notifier.descriptor, 1)
+
+    def _check_open(self) -> None:
+        if self._is_released:
+            raise self._error_class("the endpoint is closed")
+
+
+_handles: "weakref.WeakSet[Handle]" = weakref.WeakSet()
+
+
+def _separate_from_parent() -> None:
+    """A forked child lacks the threads that may have held the locks, and must not wake them."""
+    for handle in _handles:
+        handle._lock = threading.RLock()
+        handle._is_in_call = False
+        handle._notifier = handle._notifier and _Notifier()
+
+
+def _release_handles() -> None:
+    for handle in list(_handles):
+        handle._error_class = _ClosedAtExitError
+        handle.release()
+
+
+os.register_at_fork(after_in_child=_separate_from_parent)
+# The exit handlers that an application registers after its import can still use their endpoints.
+atexit.register(_release_handles)

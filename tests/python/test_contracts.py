@@ -1,0 +1,53 @@
+"""The reserved channel, the ranges of settings, unknown peers and the last events."""
+
+import socket
+import threading
+import time
+
+import pytest
+
+import mpdgram
+from loopback_pair import TIMEOUT_S
+
+
+@pytest.mark.parametrize("settings", [
+    {"log_retention": -1},
+    {"log_retention": 0},
+    {"log_retention": 1e18},
+    {"policy": mpdgram.TransportPolicy(stated_clock_error=-0.001)},
+    {"policy": mpdgram.TransportPolicy(stated_clock_error=1e9)},
+])
+def test_duration_out_of_range_is_rejected(unopened_pair, settings):
+    with pytest.raises(mpdgram.Error, match="invalid (log_retention|stated_clock_error)"):
+        unopened_pair.open_gateway(**settings)
+    unopened_pair.open_gateway()
+    with pytest.raises(mpdgram.Error, match="invalid (log_retention|stated_clock_error)"):
+        unopened_pair.open_robot(**settings)
+
+
+def test_rate_of_unknown_peer_is_not_found(unopened_pair):
+    unopened_pair.open_gateway()
+    with pytest.raises(mpdgram.NotFoundError):
+        unopened_pair.gateway.get_send_rate(99)
+
+
+def test_daemon_that_exits_before_its_response_counts_as_absent(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    with socket.create_server("client.sock", family=socket.AF_UNIX) as listener:
+        threading.Thread(target=lambda: listener.accept()[0].close()).start()
+        config = mpdgram.ClientConfig(socket_path=tmp_path, allows_absent_daemon=True)
+        with mpdgram.open_client(config) as client, pytest.raises(mpdgram.Error) as failure:
+            client.check_attachment()
+    assert failure.value.code == mpdgram.ErrorCode.NOT_CONNECTED
+
+
+def test_is_closed_only_after_the_last_event(pair):
+    pair.send_until_accepted(pair.robot.send, b"never taken")
+    pair.robot.start_shutdown()
+    pair.gateway.abort()
+    events, deadline = [], time.monotonic() + TIMEOUT_S
+    while not pair.robot.is_closed:
+        assert time.monotonic() < deadline
+        events.append(pair.robot.poll_event())
+        pair.robot.process(0.01)
+    assert isinstance(events[-1], mpdgram.Reset)
