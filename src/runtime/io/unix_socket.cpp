@@ -105,7 +105,8 @@ bool is_peer_permitted(const FileDescriptor& socket, const std::filesystem::path
   const std::vector<gid_t> groups = read_peer_groups(socket);
   std::filesystem::path ancestor;
   for (const std::filesystem::path& component : directory) {
-    if (!can_enter_directory(ancestor /= component, user, groups)) {
+    ancestor /= component;
+    if (!can_enter_directory(ancestor, user, groups)) {
       return false;
     }
   }

@@ -15,7 +15,7 @@ from .errors import ClosedError
 _Value = TypeVar("_Value")
 
 
-class _ClosedAtExitError(ClosedError, SystemExit):
+class _ClosedAtExitError(ClosedError, SystemExit):  # type: ignore[misc]
     """Ends a daemon thread without a traceback, whose output could abort the exiting process."""
 
 
@@ -23,7 +23,7 @@ class _Notifier:
     """An eventfd that stays open while any waiting thread refers to it."""
 
     def __init__(self) -> None:
-        self.descriptor = os.eventfd(0)
+        self.descriptor = os.eventfd(0)  # type: ignore[attr-defined]
         weakref.finalize(self, os.close, self.descriptor).atexit = False
 
 
@@ -76,7 +76,7 @@ class Handle:
     def end_waits(self) -> None:
         """Make current and later calls of `wait_until_readable` return."""
         if notifier := self._notifier:
-            os.eventfd_write(notifier.descriptor, 1)
+            os.eventfd_write(notifier.descriptor, 1)  # type: ignore[attr-defined]
 
     def _check_open(self) -> None:
         if self._is_released:
