@@ -21,7 +21,8 @@ again.
 - A connection that the receiver's log lacks altogether is a contradiction only if the sender's reset reason allows a
   crash, no orderly exit lies between its neighbours, and no worker's series has a hole there. A predecessor that is
   ambiguous, or that finished without the connection, proves nothing.
-- A delivery without a `sent` record is `received`, unless it follows the last record of a crashed sender.
+- If the sender's series has a hole, a delivery without a `sent` record is `received`, unless it follows the last record
+  before a crash. Without that condition, the promise check found the sends of a full disk listed as `received`.
 - The next frame repeats each opening under the same number, which format 2 allows. Frames whose opening is lost count
   as corrupt.
 - A segment stays open until its trailer is written.

@@ -41,8 +41,7 @@ Result<std::vector<HostArchive>> read_archives(std::span<const std::filesystem::
       return tl::unexpected{archive.error()};
     }
     if (!archives.empty() && get_run_id(*archive) != get_run_id(archives.front())) {
-      return make_error("{} and {} are from different runs", files->front().string(),
-                        file.string());
+      return make_error("{} and {} are from different runs", files->front(), file);
     }
     if (host_indices.insert(archive->host_index).second) {
       archives.push_back(std::move(*archive));

@@ -39,6 +39,11 @@ TEST_F(EpochHistoryTest, ReportsAndRetriesFailedWrite) {
             7U);
 }
 
+TEST_F(EpochHistoryTest, GatewayStartsWithUnreadableFile) {
+  std::filesystem::create_directories(gateway_config.state_directory / "robot-epochs");
+  EXPECT_TRUE(open_gateway(gateway_config));
+}
+
 TEST_F(EpochHistoryTest, NamesDamagedLineAndKeepsTheOthers) {
   const log::DiagnosticRecorder diagnostics;
   const PublicKey robot_key = derive_public_key(generate_private_key());

@@ -46,6 +46,16 @@ TEST_F(ConfigTest, OptionReplacesAllValuesOfTheFile) {
   EXPECT_THAT(config.endpoint.paths, ElementsAre(testing::Field(&PathConfig::name, "c")));
 }
 
+TEST_F(ConfigTest, RejectsSettingsThatWorkOnNoHost) {
+  const std::string zero_key = to_string(PublicKey{});
+  const auto key_path = write_file("zero.key", "mpdgram-private-key:" + zero_key);
+  EXPECT_FALSE(load_robot("channel = ['id=1,listen=0.0.0.0:5000', 'id=2,listen=127.0.0.1:5000']"));
+  EXPECT_FALSE(load_robot("path = ['name=a,bind=127.0.0.1:4000', 'name=b,bind=127.0.0.1:4000']"));
+  EXPECT_FALSE(load_robot("", {{.name = "gateway", .text = zero_key + "@host:7000"}}));
+  EXPECT_FALSE(load_robot("", {{.name = "key", .text = key_path}}));
+  EXPECT_FALSE(load_robot("", {{.name = "state_dir", .text = key_path / "state"}}));
+}
+
 TEST_F(ConfigTest, ConvertsUnits) {
   const auto config = load_robot("log_retention_days = 0.5\nclock_error_ms = 2").value();
   EXPECT_EQ(config.endpoint.log_retention, 12h);

@@ -48,10 +48,8 @@ TEST_F(ReconcilerTest, TreatsCloseAsGapButNotRecordsLostBeforeIt) {
 }
 
 TEST_F(ReconcilerTest, SplitsRangeWhereSendIdentifiersSkipOrWereNotLogged) {
-  const auto segment = write_segment(
-      Role::robot,
-      {make_range(sent, 0, 5), make_range(refused, 5, 105), make_range(sent, 5, 8, 100)});
-  resize_file(segment, file_size(segment) - log::kSegmentTrailerSize);  // The robot crashed.
+  write_segment(Role::robot,
+                {make_range(sent, 0, 5), make_range(refused, 5, 105), make_range(sent, 5, 8, 100)});
   write_segment(Role::gateway, {make_range(delivered, 0, 10)});
   ASSERT_THAT(resolve_ranges(), ElementsAre("0-5 delivered", "5-8 delivered", "8-10 delivered"));
   EXPECT_EQ(findings[0].range.first_send_id, 0);

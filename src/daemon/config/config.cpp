@@ -7,11 +7,11 @@
 
 #include "base/error.h"
 #include "base/quote.h"
+#include "daemon/config/config_checks.h"
 #include "daemon/config/gateway_list_file.h"
 #include "daemon/config/peer_file.h"
 #include "daemon/config/setting_parsers.h"
 #include "runtime/io/resolver.h"
-#include "runtime/paths/path_discovery.h"
 
 namespace mpdgram::daemon {
 namespace {
@@ -87,21 +87,6 @@ SettingSpecs list_client_settings(ServiceConfig& service, RobotConfig& endpoint,
       {"channel", any_number, store_client_channel(service.channels), "id=ID,listen=HOST:PORT,...",
        "A UDP application: [,forward=HOST:PORT][,priority=normal][,lifetime_ms=150]"
        "[,header=true][,batch=false]"}};
-}
-
-/// Finds the faults that would fail open_robot, so that --check reports them too.
-Result<void> check_client_config(const RobotConfig& config) {
-  const PublicKey own_key = derive_public_key(config.private_key);
-  for (const GatewayAddress& gateway : config.gateways) {
-    if (gateway.public_key == own_key) {
-      return make_error("gateway {}: expected the gateway's public key, but found this host's own",
-                        gateway.address);
-    }
-    if (std::ranges::count(config.gateways, gateway.public_key, &GatewayAddress::public_key) > 1) {
-      return make_error("gateway {}: its public key is listed twice", gateway.address);
-    }
-  }
-  return paths::make_path_selectors(config).map([](const auto& /*selectors*/) {});
 }
 
 /// Returns the directory of the XDG Base Directory Specification for a user's state files.
@@ -180,14 +165,14 @@ Result<void> complete_config(GatewayServiceConfig& config) {
     }
     config.gateway_list = std::move(*list);
   }
-  return load_peers(config.robots_path, config.operators_path).map([&](std::vector<Peer> peers) {
-    config.endpoint.robots = std::move(peers);
-  });
+  return load_peers(config.robots_path, config.operators_path)
+      .and_then([&](std::vector<Peer> peers) {
+        config.endpoint.robots = std::move(peers);
+        return check_config(config);
+      });
 }
 
-Result<void> complete_config(RobotServiceConfig& config) {
-  return check_client_config(config.endpoint);
-}
+Result<void> complete_config(RobotServiceConfig& config) { return check_config(config); }
 
 Result<void> complete_config(OperatorServiceConfig& config) {
   RobotConfig& endpoint = config.endpoint;
@@ -205,7 +190,7 @@ Result<void> complete_config(OperatorServiceConfig& config) {
                                   fmt::join(std::span{key.bytes}.first(kKeyPrefixSize), ""));
   }
   return parse_peer_name(config.robot_name).and_then([&](const auto&) {
-    return check_client_config(endpoint);
+    return check_config(config);
   });
 }
 

@@ -6,6 +6,7 @@
 #include <fmt/format.h>
 
 #include "core/handshake/handshake_payloads.h"
+#include "runtime/log/diagnostics.h"
 
 namespace mpdgram::driver {
 namespace {
@@ -37,9 +38,13 @@ Result<std::shared_ptr<EpochHistoryFile>> EpochHistoryFile::open(
     }
     return fields && robot_key;
   };
-  return log::read_state_lines(path, kMaxEpochFileSize, "PUBLIC_KEY EPOCH", parse_line).map([&] {
-    return std::make_shared<EpochHistoryFile>(path, std::move(epochs));
-  });
+  if (const auto result =
+          log::read_state_lines(path, kMaxEpochFileSize, "PUBLIC_KEY EPOCH", parse_line);
+      !result) {
+    log::report_diagnostic(log::Severity::warning,
+                           result.error().message + "; the robots' earlier epochs are unknown");
+  }
+  return std::make_shared<EpochHistoryFile>(path, std::move(epochs));
 }
 
 EpochHistoryFile::EpochHistoryFile(std::filesystem::path path, Epochs epochs)

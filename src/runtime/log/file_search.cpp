@@ -33,17 +33,17 @@ struct FileSearch {
   }
 
   std::string_view extension;
-  std::vector<fs::path>& files;
+  std::vector<std::string>& files;
   std::vector<fs::path> subdirectories;
   std::set<std::string> visited_directories;
 };
 
 }  // namespace
 
-Result<std::vector<fs::path>> find_files(std::span<const fs::path> paths,
-                                         std::string_view extension,
-                                         std::vector<Error>* skipped_errors) {
-  std::vector<fs::path> files;
+Result<std::vector<std::string>> find_files(std::span<const fs::path> paths,
+                                            std::string_view extension,
+                                            std::vector<Error>* skipped_errors) {
+  std::vector<std::string> files;
   FileSearch search{extension, files};
   for (const fs::path& path : paths) {
     if (std::error_code error; fs::is_regular_file(path, error)) {

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <span>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -12,7 +13,7 @@ namespace mpdgram::log {
 /// Returns, sorted, the regular files among `paths`, and the files with `extension` at any depth
 /// below the other `paths`. If `skipped_errors` is set, it gets the failure of each subdirectory
 /// that cannot be listed.
-[[nodiscard]] Result<std::vector<std::filesystem::path>> find_files(
+[[nodiscard]] Result<std::vector<std::string>> find_files(
     std::span<const std::filesystem::path> paths, std::string_view extension,
     std::vector<Error>* skipped_errors = nullptr);
 

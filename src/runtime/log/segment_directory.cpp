@@ -39,7 +39,9 @@ Result<std::multimap<SegmentName, fs::path>> list_log_directory(const fs::path& 
 }
 
 Result<std::vector<fs::path>> find_segments(const fs::path& path) {
-  return find_files({&path, 1}, kSegmentExtension);
+  return find_files({&path, 1}, kSegmentExtension).map([](const auto& files) {
+    return std::vector<fs::path>{files.begin(), files.end()};
+  });
 }
 
 }  // namespace mpdgram::log

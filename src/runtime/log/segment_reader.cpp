@@ -78,10 +78,8 @@ Result<void> read_header_and_tail(SegmentFile& file) {
       });
 }
 
-auto make_error_prefixer(const std::filesystem::path& path) {
-  return [&path](const Error& error) {
-    return Error{path.string() + ": " + error.message, error.code};
-  };
+auto make_error_prefixer(const std::string& path) {
+  return [path](const Error& error) { return Error{path + ": " + error.message, error.code}; };
 }
 
 /// A power loss during a segment's first write leaves a short file or blocks of zeros.

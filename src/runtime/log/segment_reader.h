@@ -36,7 +36,11 @@ using CommitVisitor = std::function<void(const Commit&)>;
 
 /// The state of a segment's file at one time.
 struct SegmentFile {
-  std::filesystem::path path;
+  [[nodiscard]] std::string get_directory() const {
+    return std::filesystem::path{path}.parent_path();
+  }
+
+  std::string path;                     ///< A std::filesystem::path takes several times the memory.
   std::size_t size = 0;                 ///< Without the padding and the trailer.
   std::optional<SegmentHeader> header;  ///< Nothing if it is torn or corrupt.
   bool has_writer = false;              ///< Whether a running endpoint was appending to the file.

@@ -57,9 +57,9 @@ void Coverage::find_holes() {
   std::map<std::pair<std::filesystem::path, std::size_t>, std::pair<std::uint64_t, WallTime>>
       series;
   for (const auto& [file, name, predecessor] : log_index_.segments) {
-    auto& [next_index, time] = series[{file.path.parent_path(), name.worker_index}];
+    auto& [next_index, time] = series[{file.get_directory(), name.worker_index}];
     if (name.segment_index > next_index) {
-      holes_.insert({file.path.parent_path(), {time, file.start_time.value_or(WallTime::max())}});
+      holes_.insert({file.get_directory(), {time, file.start_time.value_or(WallTime::max())}});
     }
     next_index = name.segment_index + 1;
     time = file.start_time.value_or(time);
@@ -77,6 +77,10 @@ Coverage::Tail Coverage::classify_tail(std::size_t segment_index, bool is_snapsh
 
 void Coverage::add_connection(const EpochKey& key, const std::vector<Appearance>& appearances) {
   appearances_[key] = &appearances;
+  if (holes_.contains(
+          log_index_.segments[appearances.front().segment_index].file.get_directory())) {
+    logs_with_holes_.insert(std::get<EndpointKey>(key));
+  }
   const std::size_t chain_start = states_[appearances.front().segment_index].chain_start;
   if (is_empty(chain_start) && log_index_.segments[chain_start].name.segment_index == 0) {
     logs_with_empty_start_.insert(std::get<EndpointKey>(key));
@@ -117,6 +121,11 @@ std::vector<SequenceInterval> Coverage::get_covered_sequences(const ConnectionKe
 }
 
 SequenceInterval Coverage::get_unlogged_sends(const ConnectionKey& key, Role sender) const {
+  const PublicKey& sender_key = key.get_key(sender);
+  if (log_index_.writer_keys[sender].contains(sender_key) &&
+      !logs_with_holes_.contains({sender, sender_key})) {
+    return {0, log::kSequenceLimit};
+  }
   const std::vector<Appearance>& appearances = log_index_.connections.at(key).appearances[sender];
   if (appearances.empty() || states_[appearances.back().segment_index].tail != Tail::crashed) {
     return {};
@@ -177,7 +186,7 @@ bool Coverage::may_lack_run(std::size_t earlier_index, std::size_t later_index) 
       return true;
     }
   }
-  const auto [first, end] = holes_.equal_range(segments[later_index].file.path.parent_path());
+  const auto [first, end] = holes_.equal_range(segments[later_index].file.get_directory());
   return std::any_of(first, end, [&](const auto& hole) {
     return hole.second.first <= segments[later_index].file.start_time &&
            hole.second.second >= segments[earlier_index].file.start_time;

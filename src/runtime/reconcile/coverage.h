@@ -21,7 +21,9 @@ class Coverage {
   /// on the connection `key`, unless its disk has lost synced writes.
   [[nodiscard]] std::vector<SequenceInterval> get_covered_sequences(const ConnectionKey& key,
                                                                     Role receiver) const;
-  /// Returns the sequence numbers that `sender` may have sent between its last commit and a crash.
+  /// Returns the sequence numbers that `sender` may have sent without a record, as before a crash
+  /// or with a full disk. Any other missing record may be in a segment that is not among the
+  /// inputs.
   [[nodiscard]] SequenceInterval get_unlogged_sends(const ConnectionKey& key, Role sender) const;
 
  private:
@@ -62,6 +64,7 @@ class Coverage {
   std::map<EpochKey, const std::vector<Appearance>*> appearances_;
   /// By directory, the start times of the segments before and after each hole in a worker's series.
   std::multimap<std::filesystem::path, std::pair<WallTime, WallTime>> holes_;
+  std::set<EndpointKey> logs_with_holes_;
   std::set<EndpointKey> logs_with_empty_start_;
   std::set<EndpointKey> logs_with_empty_end_;
 };

@@ -24,7 +24,7 @@ class DirectionJoin {
   };
 
   /// Whatever the receiver logged about `covered` is known to be among the inputs. The sender
-  /// crashed before it could log `unlogged_sends`.
+  /// may have failed to log `unlogged_sends`.
   DirectionJoin(SequenceInterval window, std::span<const SequenceInterval> covered,
                 SequenceInterval unlogged_sends);
 

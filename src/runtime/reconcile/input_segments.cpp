@@ -45,8 +45,8 @@ void remove_corrupt_copies(std::vector<InputSegment>& copies, SkippedInput& skip
     std::ranges::transform(files, intact_sizes.begin(), count_intact_bytes);
     for (std::size_t index = 0; index < files.size(); ++index) {
       if (intact_sizes[index] < std::min(files[index]->size, std::ranges::max(intact_sizes))) {
-        skipped.add_segment_error({std::exchange(files[index]->path, {}).string() +
-                                   ": this copy is corrupt, so another is read"});
+        skipped.add_segment_error(
+            {std::exchange(files[index]->path, {}) + ": this copy is corrupt, so another is read"});
       }
     }
   }
@@ -60,9 +60,14 @@ std::vector<InputSegment> merge_copies(std::vector<InputSegment> copies) {
                       copy.file.end};
   });
   std::vector<InputSegment> segments;
+  segments.reserve(copies.size());
   std::map<std::uint64_t, std::size_t> indexes_by_id;
-  std::map<std::pair<log::SegmentName, std::filesystem::path>, std::size_t> indexes_by_location;
+  std::map<std::pair<log::SegmentName, std::string>, std::size_t> indexes_by_location;
   for (const InputSegment& copy : copies) {
+    const log::SegmentName previous_name{copy.name.worker_index,
+                                         std::max<std::uint64_t>(copy.name.segment_index, 1) - 1};
+    indexes_by_location.erase(indexes_by_location.begin(),
+                              indexes_by_location.lower_bound({previous_name, ""}));
     std::size_t index = segments.size();
     if (copy.file.header) {
       index = indexes_by_id.try_emplace(copy.file.header->segment_id, index).first->second;
@@ -70,7 +75,7 @@ std::vector<InputSegment> merge_copies(std::vector<InputSegment> copies) {
     if (index == segments.size()) {
       segments.push_back(copy);
     }
-    const std::filesystem::path directory = copy.file.path.parent_path();
+    const std::string directory = copy.file.get_directory();
     // After a restore, an archive has two segments with one index, and either may be the
     // predecessor.
     std::size_t& location =
@@ -89,12 +94,13 @@ std::vector<InputSegment> merge_copies(std::vector<InputSegment> copies) {
 
 Result<std::vector<InputSegment>> find_input_segments(std::span<const std::filesystem::path> paths,
                                                       SkippedInput& skipped) {
-  const auto segment_paths = log::find_files(paths, log::kSegmentExtension, &skipped.errors);
+  auto segment_paths = log::find_files(paths, log::kSegmentExtension, &skipped.errors);
   if (!segment_paths) {
     return tl::unexpected{segment_paths.error()};
   }
   std::vector<InputSegment> copies;
-  for (const auto& path : *segment_paths) {
+  copies.reserve(segment_paths->size());
+  for (const auto& path : std::exchange(*segment_paths, {})) {
     if (const auto file = log::inspect_segment(path)) {
       copies.push_back({*file, get_segment_name(*file)});
     } else {
