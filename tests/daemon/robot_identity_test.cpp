@@ -25,7 +25,7 @@ TEST_F(RobotIdentityTest, InstallationSurvivesEmptyDirectoryButNotCopy) {
 TEST_F(RobotIdentityTest, GrantMemoryKeepsLatestGrantOfItsInstallation) {
   const auto installation = make_robot_identity(get_directory()).value().installation;
   const takeover::StoredGrant grant{takeover::SessionId{7}, std::string(kMaxPeerNameSize, 's'),
-                                    true, true};
+                                    true, TimePoint{std::chrono::seconds{5}}};
   GrantMemory{installation}.store_grant(takeover::StoredGrant{takeover::SessionId{6}, "alice"});
   GrantMemory{installation}.store_grant(grant);
   EXPECT_EQ(GrantMemory{installation}.load_grant(), grant);
