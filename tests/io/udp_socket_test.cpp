@@ -53,6 +53,36 @@ TEST_F(UdpSocketTest, CountsBytesUntilKernelHasSentThem) {
   EXPECT_EQ(sender.estimate_unsent_bytes(), 0);
 }
 
+TEST_F(UdpSocketTest, IcmpErrorDuringReceiveCallKeepsAgeOfBacklog) {
+  receiver =
+      UdpSocket::open({.local_address = make_address("127.0.0.1"), .queues_errors = true}).value();
+  UdpSocket rejecting = UdpSocket::open({make_address("127.0.0.1")}).value();
+  ASSERT_TRUE(rejecting.connect(sender.get_local_address()));
+  const std::jthread error_source{[&](const std::stop_token& stop_token) {
+    while (!stop_token.stop_requested()) {
+      receiver.send_to(rejecting.get_local_address(), payload);
+      std::ignore = receiver.poll_error({});
+    }
+  }};
+  ReceiveBatch batch{16};
+  for (int round = 0; round < 100; ++round) {
+    for (int count = 0; count < 100; ++count) {
+      sender.send_to(receiver.get_local_address(), payload);
+    }
+    const TimePoint max_arrival_time = read_host_time() + 4ms;
+    std::this_thread::sleep_for(5ms);
+    std::vector<TimePoint> arrival_times;
+    while (arrival_times.size() < 100 && read_host_time() < max_arrival_time + 10s) {
+      std::ranges::transform(receiver.receive(batch), std::back_inserter(arrival_times),
+                             &ReceivedPacket::arrival_time);
+    }
+    // The kernel enables timestamps asynchronously, so the first rounds may have none.
+    if (arrival_times.at(0) <= max_arrival_time) {
+      ASSERT_LE(arrival_times.at(50), max_arrival_time);
+    }
+  }
+}
+
 TEST_F(UdpSocketTest, ArrivalTimeIncludesWaitInSocketBuffer) {
   // The kernel enables timestamps asynchronously, so the first packets may have none.
   Duration age{};

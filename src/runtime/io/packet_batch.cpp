@@ -11,6 +11,8 @@ namespace {
 /// Holds any UDP_GRO message. The excess keeps the buffers of a batch in different cache sets.
 constexpr std::size_t kCoalescedMessageSize = (std::size_t{1} << 16U) + kMaxPacketSize;
 
+}  // namespace
+
 void set_source_address(msghdr& header, const SocketAddress& source) {
   header.msg_controllen = 0;
   switch (source.family) {
@@ -26,8 +28,6 @@ void set_source_address(msghdr& header, const SocketAddress& source) {
       break;
   }
 }
-
-}  // namespace
 
 MessageArray::MessageArray(std::size_t capacity, std::size_t packet_size)
     : packet_size_(packet_size),

@@ -30,6 +30,9 @@ void append_control_message(msghdr& header, int level, int type, const Value& va
   std::memcpy(CMSG_DATA(control), &value, sizeof(value));
 }
 
+/// Replaces the control messages of `header` with one for the IP address of `source`, if specified.
+void set_source_address(msghdr& header, const SocketAddress& source);
+
 /// `capacity` message headers, each with an address, control data and `packet_size` bytes.
 class MessageArray {
  public:

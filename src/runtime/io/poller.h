@@ -48,6 +48,8 @@ class PollerRegistration {
 /// A level-triggered epoll instance that reports readable descriptors.
 class Poller {
  public:
+  static constexpr std::size_t kMaxEventCount = 64;
+
   [[nodiscard]] static Result<Poller> open();
 
   /// The descriptor is readable while any added descriptor is.
@@ -63,8 +65,6 @@ class Poller {
   [[nodiscard]] std::span<const std::uint64_t> wait_for_events(Duration timeout);
 
  private:
-  static constexpr std::size_t kMaxEventCount = 64;
-
   explicit Poller(FileDescriptor descriptor) : descriptor_(std::move(descriptor)) {}
 
   FileDescriptor descriptor_;

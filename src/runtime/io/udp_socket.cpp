@@ -1,6 +1,7 @@
 #include "runtime/io/udp_socket.h"
 
 #include <linux/errqueue.h>
+#include <linux/net_tstamp.h>
 #include <linux/sock_diag.h>
 #include <linux/sockios.h>
 #include <netinet/udp.h>
@@ -25,6 +26,9 @@ namespace {
 constexpr int kMaxErrorsPerPoll = 64;
 /// Holds an error with its sender's address, a timestamp and the packet's destination.
 constexpr std::size_t kErrorControlSize = 256;
+/// Holds the control messages of all SegmentOptions.
+constexpr std::size_t kSendControlSize =
+    CMSG_SPACE(sizeof(in6_pktinfo)) + 2 * CMSG_SPACE(sizeof(std::uint32_t));
 /// The DSCP is the upper six bits of the TOS or Traffic Class field.
 constexpr unsigned kDscpShift = 2;
 
@@ -121,16 +125,30 @@ SocketAddress read_destination(const cmsghdr& control, std::uint16_t port) {
   return from_native_address(native);
 }
 
-int send_segmented(int descriptor, std::span<const std::span<const std::byte>> segments) {
+int send_segmented(int descriptor, std::span<const std::span<const std::byte>> segments,
+                   const SegmentOptions& options = {}) {
   std::array<iovec, kMaxSegmentCount> vectors{};
   for (std::size_t index = 0; index < segments.size(); ++index) {
     vectors[index] = {const_cast<std::byte*>(segments[index].data()), segments[index].size()};
   }
-  alignas(cmsghdr) std::array<std::byte, CMSG_SPACE(sizeof(std::uint16_t))> control{};
+  alignas(cmsghdr) std::array<std::byte, kSendControlSize> control{};
   msghdr header{
       .msg_iov = vectors.data(), .msg_iovlen = segments.size(), .msg_control = control.data()};
-  append_control_message(header, SOL_UDP, UDP_SEGMENT,
-                         static_cast<std::uint16_t>(segments.front().size()));
+  // Without an address, a connected socket skips the route lookup (journal/udp-channels.md).
+  NativeAddress destination = to_native_address(options.destination);
+  if (options.destination.family != AddressFamily::unspecified) {
+    header.msg_name = &destination;
+    header.msg_namelen = destination.get_size();
+  }
+  set_source_address(header, options.source);
+  if (segments.size() > 1) {
+    append_control_message(header, SOL_UDP, UDP_SEGMENT,
+                           static_cast<std::uint16_t>(segments.front().size()));
+  }
+  if (options.requests_copy) {
+    append_control_message(header, SOL_SOCKET, SO_TIMESTAMPING,
+                           std::uint32_t{SOF_TIMESTAMPING_TX_SOFTWARE});
+  }
   return sendmsg(descriptor, &header, 0) < 0 ? errno : 0;
 }
 
@@ -207,12 +225,21 @@ Result<void> UdpSocket::connect(const SocketAddress& remote) {
   return {};
 }
 
+void UdpSocket::disconnect() {
+  const sockaddr none{.sa_family = AF_UNSPEC};
+  std::ignore = ::connect(descriptor_.get(), &none, sizeof(none));
+}
+
 std::span<ReceivedPacket> UdpSocket::receive(ReceiveBatch& batch, const Clock& clock) {
   const ClockSample sample = read_clock_sample();
   const std::span<mmsghdr> headers = batch.messages_.get_headers();
   const int result = recvmmsg(descriptor_.get(), headers.data(), headers.size(), 0, nullptr);
   batch.message_count_ = static_cast<std::size_t>(std::max(result, 0));
-  const bool is_empty = result < 0 ? errno == EAGAIN : !batch.is_full();
+  // An ICMP error also ends the call before the batch is full.
+  const bool is_empty =
+      result < 0 ? errno == EAGAIN
+                 : !batch.is_full() && !(queues_errors_ &&
+                                         wait_until_readable(descriptor_.get(), Duration::zero()));
 
   batch.packets_.clear();
   for (std::size_t index = 0; index < batch.message_count_; ++index) {
@@ -284,29 +311,48 @@ std::optional<std::size_t> UdpSocket::query_interface_mtu(SendBatch& batch) {
   return report && report->is_local ? std::optional{report->mtu} : std::nullopt;
 }
 
+std::optional<QueuedError> UdpSocket::poll_error(std::span<std::byte> buffer) {
+  alignas(cmsghdr) std::array<std::byte, kErrorControlSize> controls{};
+  NativeAddress destination{};
+  iovec vector{buffer.data(), buffer.size()};
+  msghdr header{.msg_name = &destination,
+                .msg_namelen = sizeof(destination),
+                .msg_iov = &vector,
+                .msg_iovlen = 1,
+                .msg_control = controls.data(),
+                .msg_controllen = controls.size()};
+  const ssize_t size = recvmsg(descriptor_.get(), &header, MSG_ERRQUEUE);
+  if (size < 0) {
+    return std::nullopt;
+  }
+  QueuedError result{.destination = from_native_address(destination),
+                     .bytes = buffer.first(static_cast<std::size_t>(size))};
+  for (cmsghdr* control = CMSG_FIRSTHDR(&header); control != nullptr;
+       control = CMSG_NXTHDR(&header, control)) {
+    const std::pair<int, int> kind{control->cmsg_level, control->cmsg_type};
+    if (kind != std::pair{SOL_IP, IP_RECVERR} && kind != std::pair{SOL_IPV6, IPV6_RECVERR}) {
+      continue;
+    }
+    const auto error = read_control_value<sock_extended_err>(*control);
+    result.error_number = static_cast<int>(error.ee_errno);
+    result.mtu = error.ee_info;
+    if (error.ee_origin == SO_EE_ORIGIN_TIMESTAMPING) {
+      result.origin = QueuedError::Origin::frame_copy;
+    } else if (error.ee_origin != SO_EE_ORIGIN_LOCAL) {
+      result.origin = QueuedError::Origin::icmp;
+    }
+  }
+  return result;
+}
+
 std::optional<PacketTooBig> UdpSocket::poll_packet_too_big(std::span<std::byte> buffer) {
   for (int count = 0; count < kMaxErrorsPerPoll; ++count) {
-    alignas(cmsghdr) std::array<std::byte, kErrorControlSize> controls{};
-    iovec vector{buffer.data(), buffer.size()};
-    msghdr header{.msg_iov = &vector,
-                  .msg_iovlen = 1,
-                  .msg_control = controls.data(),
-                  .msg_controllen = controls.size()};
-    const ssize_t size = recvmsg(descriptor_.get(), &header, MSG_ERRQUEUE);
-    if (size < 0) {
+    const auto error = poll_error(buffer);
+    if (!error) {
       break;
     }
-    for (cmsghdr* control = CMSG_FIRSTHDR(&header); control != nullptr;
-         control = CMSG_NXTHDR(&header, control)) {
-      const std::pair<int, int> kind{control->cmsg_level, control->cmsg_type};
-      if (kind != std::pair{SOL_IP, IP_RECVERR} && kind != std::pair{SOL_IPV6, IPV6_RECVERR}) {
-        continue;
-      }
-      if (const auto error = read_control_value<sock_extended_err>(*control);
-          error.ee_errno == EMSGSIZE) {
-        return PacketTooBig{buffer.first(static_cast<std::size_t>(size)), error.ee_info,
-                            error.ee_origin == SO_EE_ORIGIN_LOCAL};
-      }
+    if (error->error_number == EMSGSIZE) {
+      return PacketTooBig{error->bytes, error->mtu, error->origin == QueuedError::Origin::local};
     }
   }
   return std::nullopt;
@@ -319,9 +365,12 @@ int UdpSocket::send_to(const SocketAddress& remote, std::span<const std::byte> b
   return result < 0 ? errno : 0;
 }
 
-int UdpSocket::send_segments(std::span<const std::span<const std::byte>> segments) {
+int UdpSocket::send_segments(std::span<const std::span<const std::byte>> segments,
+                             const SegmentOptions& options) {
   assert(!segments.empty() && segments.size() <= kMaxSegmentCount);
-  return has_segmentation() ? send_segmented(descriptor_.get(), segments) : EOPNOTSUPP;
+  return segments.size() == 1 || has_segmentation()
+             ? send_segmented(descriptor_.get(), segments, options)
+             : EOPNOTSUPP;
 }
 
 }  // namespace mpdgram::io

@@ -44,6 +44,25 @@ struct SendFailures {
   int error_number = 0;  ///< The errno value of the last failure.
 };
 
+struct SegmentOptions {
+  SocketAddress source;       ///< Unspecified: the kernel selects the IP address.
+  SocketAddress destination;  ///< Unspecified: the connected address.
+  /// If true, a device that supports transmit timestamps queues a copy of the frame for poll_error.
+  bool requests_copy = false;
+};
+
+/// An entry of a socket's error queue.
+struct QueuedError {
+  enum class Origin : std::uint8_t { local, icmp, frame_copy };
+
+  Origin origin = Origin::local;
+  int error_number = 0;
+  std::size_t mtu = 0;        ///< With EMSGSIZE.
+  SocketAddress destination;  ///< Of the packet. Not set for `frame_copy`.
+  /// The start of the UDP payload for `icmp`, or of the frame for `frame_copy`.
+  std::span<const std::byte> bytes;
+};
+
 /// A bound UDP socket that never blocks.
 class UdpSocket {
  public:
@@ -59,6 +78,9 @@ class UdpSocket {
 
   /// Accepts packets from `remote` only. Fails if there is no route to `remote`.
   [[nodiscard]] Result<void> connect(const SocketAddress& remote);
+  /// Undoes connect, and its selection of the source address. The socket keeps its port only if
+  /// UdpSocketOptions::local_address named it.
+  void disconnect();
 
   /// Returns the waiting packets, with arrival times on `clock`. They are valid until `batch` is
   /// used again. More packets may be waiting only if `batch` is full.
@@ -72,16 +94,20 @@ class UdpSocket {
   int send_until_error(SendBatch& batch);
   /// Returns the MTU that made send_until_error fail on `batch` with EMSGSIZE.
   [[nodiscard]] std::optional<std::size_t> query_interface_mtu(SendBatch& batch);
+  /// Takes the oldest queued error. Its bytes are in `buffer`.
+  [[nodiscard]] std::optional<QueuedError> poll_error(std::span<std::byte> buffer);
   /// Takes queued errors up to the first one about a packet's size, and returns that one. Its bytes
   /// are in `buffer`, and are empty unless it came by ICMP.
   [[nodiscard]] std::optional<PacketTooBig> poll_packet_too_big(std::span<std::byte> buffer);
   /// Transmits one packet. Returns 0 or the errno value.
   int send_to(const SocketAddress& remote, std::span<const std::byte> bytes);
-  /// Transmits each of `segments` as a packet to the connected address, with one pass through the
-  /// kernel's network stack (UDP_SEGMENT). They have one size, except that the last may be shorter,
-  /// and none is empty. Returns 0, or the errno value if nothing was sent, as on a route whose MTU
-  /// requires fragmentation, or on a kernel without UDP_SEGMENT.
-  int send_segments(std::span<const std::span<const std::byte>> segments);
+  /// Transmits each of `segments` as a packet, with one pass through the kernel's network stack
+  /// (UDP_SEGMENT). Several have one size, except that the last may be shorter, and are not empty.
+  /// Returns 0 or the errno value. Nothing is sent on a route whose MTU requires fragmentation, or
+  /// on a kernel without UDP_SEGMENT. After an error of the device's queue, such as ENOBUFS, some
+  /// of the packets may have been sent.
+  int send_segments(std::span<const std::span<const std::byte>> segments,
+                    const SegmentOptions& options = {});
 
  private:
   UdpSocket(FileDescriptor descriptor, const SocketAddress& local_address);
