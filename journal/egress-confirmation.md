@@ -91,3 +91,24 @@ when that is empty, so a reader that was 71 ms behind looked 142 ms behind, and 
 Only the first wait after the application had caught up is learned. Otherwise a reader that is too slow would raise its own timeout
 with its backlog. The second longest recent wait counts, so one stall teaches nothing. The first version allowed 1.25 s until it had seen 8 reads,
 and an application that never read got 250 commands; 300 ms still covers five reads per second from the first datagram.
+
+## Proof of arrival
+
+An empty queue also describes a socket that the datagram never entered: NAT, a firewall and `SO_REUSEPORT` all lie between the
+send and the socket that a lookup names. A UDP socket has no count of received datagrams.
+
+| Option | Result |
+| --- | --- |
+| Observe loopback addresses only | Not built: an application on the host's LAN address would lose `delivered`, and rules also apply to loopback |
+| See each datagram in the queue | Not built alone: a waiting application on the same core reads before the send call returns |
+| A malformed probe that raises a drop counter | Not built: it needs a raw socket for IPv4, and wakes the application |
+| A transmit timestamp (chosen for NAT) | The kernel returns the frame as the device sent it, so it shows the device and the addresses after NAT |
+| `InReceives` less `InDelivers` of the namespace (chosen for firewalls) | Loopback delivers within the send call, so no increase around it proves that the datagram passed. A reading takes 26 us, or 34 us for IPv6 |
+| A lookup with each flow's own addresses | Not built: a lookup has no packet, so it ignores a steering program |
+| A listing of all sockets on the address (chosen for groups) | Each other member must have read what it held after the send, or have had a constant queue for 300 ms |
+
+The counters name no socket. Making every datagram near any discarded packet `unknown` would let a port scan degrade a
+gateway, and two readings for each of 50,000 sends per second would take 2.6 cores. So up to 400 sends per second have readings of their own,
+and stand for the rest when packets were discarded. With no discarded packet the proof is exact at any rate.
+
+The listing also replaced the rule that only an empty group proves a read without `udp_diag`. Two readers with different phases are never empty together.

@@ -31,8 +31,13 @@ class Receipt {
       state_->unconfirmed_disposition = disposition;
     }
   }
-  /// States that no application wants the datagram, so that it does not count as missed.
-  void mark_unread() const { mark_unknown(Disposition::unread); }
+  /// States that no application wants the datagram, so that it does not count as missed. It does
+  /// not undo mark_unknown of another copy.
+  void mark_unread() const {
+    if (state_ && state_->unconfirmed_disposition == Disposition::dropped) {
+      state_->unconfirmed_disposition = Disposition::unread;
+    }
+  }
 
  private:
   struct State : boost::intrusive_ref_counter<State, boost::thread_unsafe_counter> {

@@ -108,18 +108,6 @@ TEST(StallDetectionTest, BoundsBacklogOfReaderThatIsTooSlow) {
   }
 }
 
-TEST(ConsumerQueueTest, OnlyEmptyGroupProvesRead) {
-  ConsumerQueue queue{kStart, {.is_group = true}};
-  queue.handle_send({1, 100});
-  queue.handle_sample(kStart + 2ms, {.queue_size = 832, .is_group = true});
-  const std::uint64_t end_offset = queue.get_write_offset();
-  queue.handle_send({4, 4000});
-  queue.handle_sample(kStart + 4ms, {.queue_size = 832, .is_group = true});
-  EXPECT_LT(queue.get_read_offset(), end_offset);
-  queue.handle_sample(kStart + 6ms, {.is_group = true});
-  EXPECT_GE(queue.get_read_offset(), end_offset);
-}
-
 TEST(ConsumerQueueTest, DroppedDatagramsProveNoRead) {
   ConsumerQueue queue{kStart, {}};
   queue.handle_sample(kStart, {.queue_size = 832});

@@ -97,6 +97,14 @@ TEST_F(PortRegistryTest, ReplacesPortThatAnotherSocketHolds) {
   EXPECT_NE(get_source(registry, "r1").port, holder.socket.get_local_address().port);
 }
 
+TEST_F(PortRegistryTest, NeverBindsPortOfApplication) {
+  PortRegistry registry{get_directory()};
+  std::array channels{config, config};
+  channels[1].forward->port = get_source(registry, "r1").port;
+  EXPECT_NE(registry.open_socket("r1", config, channels).value().socket.get_local_address().port,
+            channels[1].forward->port);
+}
+
 TEST_F(PortRegistryTest, EqualNameInAnotherFleetDoesNotDisplaceRobot) {
   PortRegistry registry{get_directory()};
   const SocketAddress expected = get_source(registry, "r1");

@@ -227,8 +227,10 @@ TEST_F(UdpChannelTest, DatagramIsUnknownIfApplicationExitsWithoutReadingIt) {
 
 TEST_F(UdpChannelTest, StallAppliesToOtherWorkerAfterFirstFlowIsRemoved) {
   const auto backlogs = std::make_shared<BacklogRegistry>();
-  EgressTracker first{open_socket_inspector().value(), backlogs};
-  EgressTracker second{open_socket_inspector().value(), backlogs};
+  EgressTracker first{open_socket_inspector().value(), InputCounterReader::open().value(),
+                      backlogs};
+  EgressTracker second{open_socket_inspector().value(), InputCounterReader::open().value(),
+                       backlogs};
   const SocketAddress address = application.get_local_address();
   ChannelCounters counters;
   EgressFlow flow = make_egress_flow(address, address, counters);
@@ -364,7 +366,8 @@ TEST_F(UdpChannelTest, EachDatagramOfBatchHasHeader) {
 
 TEST_F(UdpChannelTest, SendsBatchIfKernelRefusesSegmentation) {
   config.forward = application.get_local_address();
-  EgressTracker tracker{open_socket_inspector().value(), std::make_shared<BacklogRegistry>()};
+  EgressTracker tracker{open_socket_inspector().value(), InputCounterReader::open().value(),
+                        std::make_shared<BacklogRegistry>()};
   HeaderEncoder encoder;
   ChannelContext context{kOnlyPeer, "r1", ports, ports.get_counters(kOnlyPeer), tracker, encoder};
   UdpChannel channel{context, config, open_channel_socket(config).value()};

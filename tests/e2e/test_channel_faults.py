@@ -1,33 +1,11 @@
 """UDP applications that stall, exit, move or share a channel with another sender."""
 
-import json
 import time
 
 import pytest
 
-from daemons import HEADER, parse_record, send_until_received, wait_for_record, wait_until
-
-
-def get_drop_count(daemon, reason):
-    return daemon.get_status()["channels"]["dropped"].get(reason, 0)
-
-
-def send_until_dropped(sender, address, daemon, reason, payload=b"dropped"):
-    expected_count = get_drop_count(daemon, reason) + 3
-
-    def send_once():
-        sender.send_datagram(payload, address)
-        return get_drop_count(daemon, reason) >= expected_count
-
-    wait_until(send_once, f"datagrams are dropped as {reason}")
-
-
-def reconcile_logs(fleet, *daemons):
-    for daemon in daemons:
-        assert daemon.stop() == 0
-    result = fleet.run_command("reconcile", *[daemon.state_directory for daemon in daemons])
-    assert result.returncode == 0, result.stderr
-    return json.loads(result.stdout)["summary"]
+from channel_checks import get_drop_count, reconcile_logs, send_until_dropped
+from daemons import HEADER, parse_record, send_until_received, wait_for_record
 
 
 def test_logs_confirm_exactly_what_a_stalled_application_got(fleet, link):

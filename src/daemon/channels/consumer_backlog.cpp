@@ -13,4 +13,18 @@ std::shared_ptr<ConsumerBacklog> BacklogRegistry::find_or_create_backlog(std::ui
   return backlog;
 }
 
+void BacklogRegistry::add_error(TimePoint now, const SocketAddress& destination) {
+  const std::scoped_lock lock{mutex_};
+  std::erase_if(error_times_,
+                [&](const auto& entry) { return now > entry.second + 2 * kIcmpErrorValidity; });
+  TimePoint& error_time = error_times_.try_emplace(destination, now).first->second;
+  error_time = std::max(error_time, now);
+}
+
+TimePoint BacklogRegistry::get_error_time(const SocketAddress& destination) {
+  const std::scoped_lock lock{mutex_};
+  const auto entry = error_times_.find(destination);
+  return entry == error_times_.end() ? kDistantPast : entry->second;
+}
+
 }  // namespace mpdgram::daemon

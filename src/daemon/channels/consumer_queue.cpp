@@ -11,6 +11,8 @@ namespace {
 constexpr std::size_t kFreeSpaceDivisor = 4;
 /// An application has caught up if no datagram has waited longer than this.
 constexpr Duration kMaxCaughtUpDelay = 20ms;
+/// A queue that grew by more between two reads is that of an application which has paused.
+constexpr std::size_t kMaxGrowthFactor = 8;
 /// A read is dated to the previous sample, but not further back, since the daemon may have paused.
 constexpr Duration kMaxReadBackdating = 10ms;
 
@@ -22,6 +24,12 @@ std::size_t get_max_charge(const SendSize& size) {
 }
 
 }  // namespace
+
+std::unique_lock<std::mutex> ConsumerQueue::lock_backlog() {
+  std::unique_lock lock{backlog_->mutex};
+  released_charge_ = backlog_->released_charge;
+  return lock;
+}
 
 void ConsumerQueue::handle_sample(TimePoint now, const SocketSample& sample) {
   ConsumerBacklog& backlog = *backlog_;
@@ -48,8 +56,15 @@ void ConsumerQueue::handle_sample(TimePoint now, const SocketSample& sample) {
   delay_ = measure_wait(now, kDistantPast);
   if (has_read) {
     backlog.read_time = std::max(backlog.sample_time, now - kMaxReadBackdating);
-    backlog.has_caught_up = delay_ <= kMaxCaughtUpDelay;
+    if (std::exchange(backlog.has_caught_up, delay_ <= kMaxCaughtUpDelay)) {
+      backlog.lag_start_time = backlog.read_time;
+    }
+    const std::size_t previous_size = std::exchange(backlog.remaining_size, sample.queue_size);
+    backlog.is_growing = !backlog.has_caught_up && sample.queue_size > previous_size &&
+                         sample.queue_size <= kMaxGrowthFactor * previous_size;
   }
+  is_growing_ = backlog.is_growing;
+  lag_duration_ = backlog.has_caught_up ? 0s : backlog.read_time - backlog.lag_start_time;
   idle_time_ = measure_wait(now, backlog.read_time);
   stall_timeout_ = backlog.stall_timeout.get_timeout();
   backlog.sample_time = now;
@@ -75,10 +90,7 @@ void ConsumerQueue::update_offsets(const SocketSample& sample) {
   write_offset_ = std::max(backlog_->write_offset + (is_lossless ? sent_charge : 0),
                            backlog_->read_offset + sample.queue_size);
   backlog_->write_offset = write_offset_;
-  // The sockets of a group are not one FIFO, so only an empty group proves a read.
-  if (!sample.is_group || sample.queue_size == 0) {
-    backlog_->read_offset = write_offset_ - sample.queue_size;
-  }
+  backlog_->read_offset = write_offset_ - sample.queue_size;
   read_offset_ = backlog_->read_offset;
 }
 
@@ -89,14 +101,32 @@ bool ConsumerQueue::is_stalled(Duration min_timeout) const {
   return idle_time_ + kMinSampleInterval >= timeout || delay_ >= 2 * timeout;
 }
 
-void ConsumerQueue::handle_send(const SendSize& size) {
-  min_sent_charge_ += get_min_charge(size);
+void ConsumerQueue::handle_send(const SendSize& size, bool has_entered) {
+  min_sent_charge_ += has_entered ? get_min_charge(size) : 0;
   sent_.datagram_count += size.datagram_count;
   sent_.byte_count += size.byte_count;
 }
 
 bool ConsumerQueue::has_capacity(const SendSize& size) const {
-  const std::size_t used_size = sample_.queue_size + kFreeSpaceDivisor * get_max_charge(sent_);
+  return has_capacity(size, backlog_->reserved_charge);
+}
+
+bool ConsumerQueue::reserve_capacity(const SendSize& size) {
+  const std::uint64_t charge = get_max_charge(size);
+  sole_reserved_charge_ = backlog_->released_charge + charge;
+  for (std::uint64_t reserved = backlog_->reserved_charge; has_capacity(size, reserved);) {
+    if (backlog_->reserved_charge.compare_exchange_weak(reserved, reserved + charge)) {
+      reservation_size_ = charge;
+      return true;
+    }
+  }
+  return false;
+}
+
+bool ConsumerQueue::has_capacity(const SendSize& size, std::uint64_t reserved_charge) const {
+  const std::size_t used_size =
+      sample_.queue_size + std::max<std::size_t>(kFreeSpaceDivisor * get_max_charge(sent_),
+                                                 reserved_charge - released_charge_);
   // An empty queue takes one datagram of any size.
   return !sample_.max_queue_size || used_size + get_max_charge(size) <= *sample_.max_queue_size ||
          (used_size == 0 && size.datagram_count == 1);

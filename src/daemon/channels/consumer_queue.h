@@ -23,21 +23,39 @@ class ConsumerQueue {
 
   /// Hold the lock from taking a sample until handle_sample returns: reordered samples of a
   /// growing queue would count as a read.
-  [[nodiscard]] std::unique_lock<std::mutex> lock_backlog() const {
-    return std::unique_lock{backlog_->mutex};
-  }
+  [[nodiscard]] std::unique_lock<std::mutex> lock_backlog();
   void handle_sample(TimePoint now, const SocketSample& sample);
   /// These two precede and follow each send call.
   void prepare_send() { discard_sampled_charge(); }
-  void handle_send(const SendSize& size);
+  /// Without `has_entered`, the datagrams may have gone elsewhere.
+  void handle_send(const SendSize& size, bool has_entered = true);
 
   /// Returns true if `size` can be sent without a new sample.
   [[nodiscard]] bool has_capacity(const SendSize& size) const;
+  /// Like has_capacity, and keeps the other workers from using that space.
+  [[nodiscard]] bool reserve_capacity(const SendSize& size);
+  /// Ends the reservation, since later samples include its datagrams if they were sent.
+  void release_capacity() { backlog_->released_charge += std::exchange(reservation_size_, 0); }
+  /// Returns true if no other worker has been sending since reserve_capacity.
+  [[nodiscard]] bool is_sole_sender() const {
+    return backlog_->reserved_charge == sole_reserved_charge_;
+  }
+  /// Returns true if the latest sample left under a quarter of the buffer.
+  [[nodiscard]] bool is_nearly_full() const {
+    return sample_.max_queue_size && sample_.queue_size > *sample_.max_queue_size / 4 * 3;
+  }
   /// Returns the age of the oldest unread datagram of any worker, as of the latest sample.
   [[nodiscard]] Duration get_delay() const { return delay_; }
   /// Returns true if, as of the latest sample, the application has stopped reading or is falling
   /// behind. It is allowed at least `min_timeout`.
   [[nodiscard]] bool is_stalled(Duration min_timeout) const;
+  /// Returns true if the application keeps reading, and yet has a backlog as old as its timeout.
+  [[nodiscard]] bool is_overloaded() const {
+    return lag_duration_ >= stall_timeout_ / 2 && delay_ >= stall_timeout_;
+  }
+  /// Returns true if the latest read left a larger backlog than the previous one.
+  [[nodiscard]] bool is_growing() const { return is_growing_; }
+  [[nodiscard]] Duration get_stall_timeout() const { return stall_timeout_; }
   /// What was sent before the latest sample has been read once get_read_offset reaches the present
   /// value of get_write_offset.
   [[nodiscard]] std::uint64_t get_write_offset() const { return write_offset_; }
@@ -46,6 +64,7 @@ class ConsumerQueue {
   [[nodiscard]] TimePoint get_sample_time() const { return sample_time_; }
 
  private:
+  [[nodiscard]] bool has_capacity(const SendSize& size, std::uint64_t reserved_charge) const;
   void discard_sampled_charge();
   void update_offsets(const SocketSample& sample);
 
@@ -55,11 +74,16 @@ class ConsumerQueue {
   std::size_t min_sent_charge_ = 0;
   std::uint64_t backlog_sample_count_ = 0;
   SendSize sent_;  ///< Since `sample_`.
+  std::uint64_t reservation_size_ = 0;
+  std::uint64_t sole_reserved_charge_ = 0;
   // The state of `backlog_` at `sample_`.
+  std::uint64_t released_charge_ = 0;
   std::uint64_t write_offset_ = 0;
   std::uint64_t read_offset_ = 0;
   Duration delay_{};
-  Duration idle_time_{};  ///< For how long a datagram has waited without any read.
+  Duration idle_time_{};     ///< For how long a datagram has waited without any read.
+  Duration lag_duration_{};  ///< For how long the application has read without catching up.
+  bool is_growing_ = false;
   Duration stall_timeout_{};
   std::shared_ptr<ConsumerBacklog> backlog_;
 };

@@ -22,8 +22,6 @@ constexpr std::size_t kPortCount = 32768;
 constexpr std::size_t kMaxAssignedPortCount = kPortCount / 4 * 3;
 /// This many hashed ports have other owners only if nearly all ports are reserved.
 constexpr std::size_t kCandidateCount = 256;
-/// More consecutive failures than this have a cause other than the port.
-constexpr int kMaxOpenFailureCount = 16;
 constexpr std::uint8_t kLoopbackNetwork = 127;
 
 std::uint16_t derive_port(std::string_view robot_name, ChannelId channel,
@@ -106,8 +104,9 @@ void PortRegistry::assign_ports(std::span<const Peer> peers,
   }
   for (const Owner& owner : owners) {
     for (std::size_t index = 0; index < kCandidateCount; ++index) {
+      const std::uint16_t port = derive_port(owner.first, owner.second, index);
       if (count_reserved_ports() >= kMaxAssignedPortCount ||
-          reserve_port(owner, derive_port(owner.first, owner.second, index))) {
+          (!is_configured_port(port, channels) && reserve_port(owner, port))) {
         break;
       }
     }
@@ -123,19 +122,20 @@ void PortRegistry::release_ports_except(std::span<const Owner> current_owners) {
 }
 
 Result<ChannelSocket> PortRegistry::open_socket(const std::string& robot_name,
-                                                const ChannelConfig& config) {
+                                                const ChannelConfig& config,
+                                                std::span<const ChannelConfig> channels) {
   const Owner owner{robot_name, config.send_options.channel};
   SocketAddress source = derive_ip_address(robot_name, config);
-  int failure_count = 0;
   for (std::size_t index = 0; index < kCandidateCount; ++index) {
     source.port = derive_port(robot_name, owner.second, index);
-    if (!is_available(owner, source.port)) {
+    if (is_configured_port(source.port, channels) || !is_available(owner, source.port)) {
       continue;
     }
     auto socket = open_channel_socket(config, source).map([&](ChannelSocket opened) {
       return ChannelSocket{std::move(opened.socket), !is_wildcard(source)};
     });
-    if (socket ? reserve_port(owner, source.port) : ++failure_count > kMaxOpenFailureCount) {
+    if (socket ? reserve_port(owner, source.port)
+               : socket.error().code != ErrorCode::address_in_use) {
       return socket;
     }
   }

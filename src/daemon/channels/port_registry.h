@@ -31,8 +31,10 @@ class PortRegistry {
   [[nodiscard]] std::string get_save_error() const { return file_.get_error(); }
 
   /// Opens a socket on the channel's port. If another process has that, reserves an additional one.
+  /// Avoids the configured ports of `channels`.
   [[nodiscard]] Result<ChannelSocket> open_socket(const std::string& robot_name,
-                                                  const ChannelConfig& config);
+                                                  const ChannelConfig& config,
+                                                  std::span<const ChannelConfig> channels = {});
 
  private:
   /// Both return false if `port` has another owner.

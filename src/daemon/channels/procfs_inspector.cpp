@@ -8,8 +8,8 @@
 #include <string>
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_set.h>
 
-#include "base/address_checks.h"
 #include "base/duration_math.h"
 #include "daemon/channels/socket_inspector.h"
 #include "runtime/io/clock.h"
@@ -43,22 +43,7 @@ SocketAddress read_address(std::istream& fields) {
   return address;
 }
 
-struct TableEntry {
-  SocketAddress local;
-  SocketAddress remote;  ///< With port 0 unless the socket is connected.
-  SocketSample sample;
-
-  /// The table has neither IPV6_V6ONLY, nor the bound device, nor the choice of SO_REUSEPORT.
-  [[nodiscard]] bool may_receive(const SocketAddress& source,
-                                 const SocketAddress& destination) const {
-    const bool has_family =
-        local.family == destination.family || local.family == AddressFamily::ipv6;
-    return (local == destination || (is_wildcard(local) && has_family)) &&
-           (remote.port == 0 || remote == source);
-  }
-};
-
-std::optional<TableEntry> parse_entry(const std::string& line) {
+std::optional<ListedSocket> parse_entry(const std::string& line) {
   std::istringstream fields{line};
   const auto skip_fields = [&](int count) {
     for (std::string field; count > 0; --count) {
@@ -66,7 +51,7 @@ std::optional<TableEntry> parse_entry(const std::string& line) {
     }
   };
   skip_fields(1);  // sl
-  TableEntry entry{read_address(fields), read_address(fields)};
+  ListedSocket entry{read_address(fields), read_address(fields)};
   skip_fields(1);  // st
   fields.ignore(std::ssize(line), ':') >> std::hex >> entry.sample.queue_size;
   skip_fields(4);  // tr:tm->when, retrnsmt, uid, timeout
@@ -92,13 +77,20 @@ class ProcfsInspector final : public SocketInspector {
     return sum_entries(source, destination);
   }
 
+  std::optional<std::vector<ListedSocket>> list_sockets(const SocketAddress& destination) override {
+    return select_entries(destination);
+  }
+
   [[nodiscard]] Duration get_sample_interval() const override {
     return kMinSampleInterval + kSampleIntervalPerSocket * std::ssize(entries_);
   }
 
  private:
+  /// By local port and inode, because the kernel repeats a line if a socket opens during the read.
+  using Entries = absl::btree_map<std::pair<std::uint16_t, std::uint64_t>, ListedSocket>;
+
   void read_tables() {
-    entries_.clear();
+    const Entries previous_entries = std::exchange(entries_, {});
     for (const char* path : {kIpv4TablePath, kIpv6TablePath}) {
       std::ifstream file{path};
       std::string line;
@@ -110,28 +102,61 @@ class ProcfsInspector final : public SocketInspector {
       }
     }
     read_time_ = io::read_host_time();
+    update_idle_cookies(previous_entries);
+  }
+
+  void update_idle_cookies(const Entries& previous_entries) {
+    absl::flat_hash_set<std::uint16_t> joined_ports;
+    for (const auto& [key, entry] : entries_) {
+      if (!previous_entries.contains(key)) {
+        joined_ports.insert(entry.local.port);
+      }
+    }
+    const auto previous_cookies = std::exchange(idle_cookies_, {});
+    for (const auto& [key, entry] : entries_) {
+      if (entry.sample.queue_size > 0 && (joined_ports.contains(entry.local.port) ||
+                                          (previous_cookies.contains(entry.sample.cookie) &&
+                                           previous_entries.at(key).sample == entry.sample))) {
+        idle_cookies_.insert(entry.sample.cookie);
+      }
+    }
+  }
+
+  [[nodiscard]] std::vector<ListedSocket> select_entries(const SocketAddress& destination) const {
+    std::vector<ListedSocket> selected;
+    for (auto position = entries_.lower_bound({destination.port, 0});
+         position != entries_.end() && position->first.first == destination.port; ++position) {
+      if (position->second.accepts_destination(destination)) {
+        selected.push_back(position->second);
+      }
+    }
+    return selected;
   }
 
   [[nodiscard]] std::optional<SocketSample> sum_entries(const SocketAddress& source,
                                                         const SocketAddress& destination) const {
+    std::vector<ListedSocket> candidates = select_entries(destination);
+    std::erase_if(candidates, [&](const auto& entry) { return !entry.accepts_source(source); });
+    const auto is_idle = [&](const auto& entry) {
+      return idle_cookies_.contains(entry.sample.cookie);
+    };
+    if (!std::ranges::all_of(candidates, is_idle)) {
+      std::erase_if(candidates, is_idle);
+    }
     std::optional<SocketSample> sum;
-    for (auto position = entries_.lower_bound({destination.port, 0});
-         position != entries_.end() && position->first.first == destination.port; ++position) {
-      const TableEntry& entry = position->second;
-      if (!entry.may_receive(source, destination)) {
-        continue;
-      }
+    for (const ListedSocket& entry : candidates) {
       const SocketSample others = sum.value_or(SocketSample{});
       sum = SocketSample{.cookie = others.cookie + entry.sample.cookie,
                          .queue_size = others.queue_size + entry.sample.queue_size,
-                         .drop_count = others.drop_count + entry.sample.drop_count,
-                         .is_group = sum.has_value()};
+                         .drop_count = others.drop_count + entry.sample.drop_count};
     }
     return sum;
   }
 
-  /// By local port and inode, because the kernel repeats a line if a socket opens during the read.
-  absl::btree_map<std::pair<std::uint16_t, std::uint64_t>, TableEntry> entries_;
+  Entries entries_;
+  /// The sockets whose backlog has not changed since another one was bound to their port, such as
+  /// that of a hung instance of the application.
+  absl::flat_hash_set<std::uint64_t> idle_cookies_;
   TimePoint read_time_ = kDistantPast;
 };
 

@@ -14,6 +14,8 @@ namespace mpdgram::daemon {
 namespace {
 
 constexpr std::uint32_t kLoopbackInterfaceIndex = 1;
+/// The kernel fills no more than the largest buffer that a receive call has offered.
+constexpr std::size_t kDumpBufferSize = 8192;
 
 int read_memory_attribute(const nlattr* attribute, void* output) {
   if (mnl_attr_get_type(attribute) == INET_DIAG_SKMEMINFO) {
@@ -26,6 +28,33 @@ int read_memory_attribute(const nlattr* attribute, void* output) {
   return MNL_CB_OK;
 }
 
+SocketAddress read_diag_address(int family, const void* ip, std::uint16_t port) {
+  io::NativeAddress native{};
+  if (family == AF_INET) {
+    native.ipv4 = {AF_INET, port};
+    std::memcpy(&native.ipv4.sin_addr, ip, sizeof(in_addr));
+  } else {
+    native.ipv6 = {AF_INET6, port};
+    std::memcpy(&native.ipv6.sin6_addr, ip, sizeof(in6_addr));
+  }
+  return io::from_native_address(native);
+}
+
+ListedSocket parse_answer(const nlmsghdr* message) {
+  const auto& answer = *static_cast<const inet_diag_msg*>(mnl_nlmsg_get_payload(message));
+  ListedSocket socket{
+      read_diag_address(answer.idiag_family, answer.id.idiag_src, answer.id.idiag_sport),
+      read_diag_address(answer.idiag_family, answer.id.idiag_dst, answer.id.idiag_dport)};
+  std::memcpy(&socket.sample.cookie, answer.id.idiag_cookie, sizeof(socket.sample.cookie));
+  mnl_attr_parse(message, sizeof(answer), read_memory_attribute, &socket.sample);
+  return socket;
+}
+
+int append_answer(const nlmsghdr* message, void* output) {
+  static_cast<std::vector<ListedSocket>*>(output)->push_back(parse_answer(message));
+  return MNL_CB_OK;
+}
+
 class SockDiagInspector final : public SocketInspector {
  public:
   explicit SockDiagInspector(io::NetlinkSocket socket) : socket_(std::move(socket)) {}
@@ -33,43 +62,74 @@ class SockDiagInspector final : public SocketInspector {
   std::optional<SocketSample> find_socket(const SocketAddress& source,
                                           const SocketAddress& destination,
                                           Duration max_age) override;
+  std::optional<std::vector<ListedSocket>> list_sockets(const SocketAddress& destination) override;
   [[nodiscard]] Duration get_sample_interval() const override { return kMinSampleInterval; }
 
  private:
+  /// The kernel answers within the call. Returns false after an error.
+  [[nodiscard]] bool send_request(AddressFamily family, std::uint16_t flags,
+                                  const inet_diag_sockid& id);
+
   io::NetlinkSocket socket_;
+  alignas(nlmsghdr) std::array<std::byte, kDumpBufferSize> buffer_{};
 };
+
+bool SockDiagInspector::send_request(AddressFamily family, std::uint16_t flags,
+                                     const inet_diag_sockid& id) {
+  nlmsghdr* const message = mnl_nlmsg_put_header(buffer_.data());
+  message->nlmsg_type = SOCK_DIAG_BY_FAMILY;
+  message->nlmsg_flags = NLM_F_REQUEST | flags;
+  auto& request = *static_cast<inet_diag_req_v2*>(
+      mnl_nlmsg_put_extra_header(message, sizeof(inet_diag_req_v2)));
+  request.sdiag_family = io::to_native_family(family);
+  request.sdiag_protocol = IPPROTO_UDP;
+  request.idiag_ext = 1U << (INET_DIAG_SKMEMINFO - 1U);
+  request.idiag_states = ~0U;
+  request.id = id;
+  return mnl_socket_sendto(socket_.get(), message, message->nlmsg_len) >= 0;
+}
 
 std::optional<SocketSample> SockDiagInspector::find_socket(const SocketAddress& source,
                                                            const SocketAddress& destination,
                                                            Duration /*max_age*/) {
-  std::array<std::uint32_t, 256> buffer{};
-  nlmsghdr* const message = mnl_nlmsg_put_header(buffer.data());
-  message->nlmsg_type = SOCK_DIAG_BY_FAMILY;
-  message->nlmsg_flags = NLM_F_REQUEST;
-  auto& request = *static_cast<inet_diag_req_v2*>(
-      mnl_nlmsg_put_extra_header(message, sizeof(inet_diag_req_v2)));
-  request.sdiag_family = io::to_native_family(destination.family);
-  request.sdiag_protocol = IPPROTO_UDP;
-  request.idiag_ext = 1U << (INET_DIAG_SKMEMINFO - 1U);
   // Unlike for TCP, source and destination are those of an arriving datagram.
-  request.id = {.idiag_sport = htons(source.port),
-                .idiag_dport = htons(destination.port),
-                .idiag_if = kLoopbackInterfaceIndex,
-                .idiag_cookie = {INET_DIAG_NOCOOKIE, INET_DIAG_NOCOOKIE}};
-  std::memcpy(request.id.idiag_src, source.ip.data(), source.ip.size());
-  std::memcpy(request.id.idiag_dst, destination.ip.data(), destination.ip.size());
-
-  // The kernel answers within the send call.
-  if (mnl_socket_sendto(socket_.get(), message, message->nlmsg_len) < 0 ||
-      mnl_socket_recvfrom(socket_.get(), buffer.data(), sizeof(buffer)) <= 0 ||
+  inet_diag_sockid id{.idiag_sport = htons(source.port),
+                      .idiag_dport = htons(destination.port),
+                      .idiag_if = kLoopbackInterfaceIndex,
+                      .idiag_cookie = {INET_DIAG_NOCOOKIE, INET_DIAG_NOCOOKIE}};
+  std::memcpy(id.idiag_src, source.ip.data(), source.ip.size());
+  std::memcpy(id.idiag_dst, destination.ip.data(), destination.ip.size());
+  const auto* const message = reinterpret_cast<const nlmsghdr*>(buffer_.data());
+  if (!send_request(destination.family, 0, id) ||
+      mnl_socket_recvfrom(socket_.get(), buffer_.data(), buffer_.size()) <= 0 ||
       message->nlmsg_type != SOCK_DIAG_BY_FAMILY) {
     return std::nullopt;
   }
-  const auto& answer = *static_cast<const inet_diag_msg*>(mnl_nlmsg_get_payload(message));
-  SocketSample sample;
-  std::memcpy(&sample.cookie, answer.id.idiag_cookie, sizeof(sample.cookie));
-  mnl_attr_parse(message, sizeof(answer), read_memory_attribute, &sample);
-  return sample;
+  return parse_answer(message).sample;
+}
+
+std::optional<std::vector<ListedSocket>> SockDiagInspector::list_sockets(
+    const SocketAddress& destination) {
+  std::vector<ListedSocket> sockets;
+  const auto append_family = [&](AddressFamily family) {
+    int status = send_request(family, NLM_F_DUMP, {.idiag_sport = htons(destination.port)})
+                     ? MNL_CB_OK
+                     : MNL_CB_ERROR;
+    while (status == MNL_CB_OK) {
+      const ssize_t size = mnl_socket_recvfrom(socket_.get(), buffer_.data(), buffer_.size());
+      status = size <= 0 ? MNL_CB_ERROR
+                         : mnl_cb_run(buffer_.data(), size, 0, 0, append_answer, &sockets);
+    }
+    return status == MNL_CB_STOP;
+  };
+  // A dual-stack socket also receives IPv4.
+  if (!append_family(AddressFamily::ipv6) ||
+      (destination.family == AddressFamily::ipv4 && !append_family(AddressFamily::ipv4))) {
+    return std::nullopt;
+  }
+  std::erase_if(sockets,
+                [&](const auto& socket) { return !socket.accepts_destination(destination); });
+  return sockets;
 }
 
 }  // namespace

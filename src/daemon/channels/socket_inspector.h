@@ -3,8 +3,9 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <vector>
 
-#include "mpdgram/address.h"
+#include "base/address_checks.h"
 #include "mpdgram/clock.h"
 #include "mpdgram/result.h"
 
@@ -18,8 +19,24 @@ struct SocketSample {
   std::size_t queue_size = 0;
   std::optional<std::size_t> max_queue_size;
   std::uint32_t drop_count = 0;
-  /// If true, the members are sums over several sockets, of which any may be the receiver.
-  bool is_group = false;
+  friend bool operator==(const SocketSample&, const SocketSample&) = default;
+};
+
+struct ListedSocket {
+  SocketAddress local;
+  SocketAddress remote;  ///< With port 0 unless the socket is connected.
+  SocketSample sample;
+
+  /// Considers neither IPV6_V6ONLY, nor the bound device, nor the choice of SO_REUSEPORT.
+  [[nodiscard]] bool accepts_destination(const SocketAddress& destination) const {
+    const bool has_family =
+        local.family == destination.family || local.family == AddressFamily::ipv6;
+    return local == destination ||
+           (is_wildcard(local) && has_family && local.port == destination.port);
+  }
+  [[nodiscard]] bool accepts_source(const SocketAddress& source) const {
+    return remote.port == 0 || remote == source;
+  }
 };
 
 /// Reads the state of other processes' UDP sockets, which needs no privilege.
@@ -28,10 +45,15 @@ class SocketInspector {
   virtual ~SocketInspector() = default;
 
   /// Returns the socket of this network namespace that would receive a datagram from `source` to
-  /// the local address `destination`, if any. The result is at most `max_age` old.
+  /// the local address `destination`, if any, or the sum over the candidates if that is not known.
+  /// The result is at most `max_age` old.
   [[nodiscard]] virtual std::optional<SocketSample> find_socket(const SocketAddress& source,
                                                                 const SocketAddress& destination,
                                                                 Duration max_age) = 0;
+  /// Returns all sockets that accept `destination`, or nothing after an error. The result is no
+  /// older than that of the latest find_socket.
+  [[nodiscard]] virtual std::optional<std::vector<ListedSocket>> list_sockets(
+      const SocketAddress& destination) = 0;
   /// Returns the interval between fresh samples at which their cost stays small.
   [[nodiscard]] virtual Duration get_sample_interval() const = 0;
 };

@@ -18,18 +18,7 @@ constexpr std::size_t kMaxReadCount = 256;
 constexpr SendSize kOverflowCheckThreshold{32, 32'000};
 /// An application whose socket cannot be observed keeps a channel for this long after it sent.
 constexpr Duration kUnobservedApplicationTimeout = 3s;
-
-/// Without this, only a connected socket reports ICMP errors, and only those of a closed port.
-Result<void> enable_error_queue(const io::UdpSocket& socket, AddressFamily family) {
-  const auto enable = [&, value = 1](int level, int name) {
-    return setsockopt(socket.get_descriptor(), level, name, &value, sizeof(value)) == 0;
-  };
-  if (!enable(IPPROTO_IP, IP_RECVERR) ||
-      (family == AddressFamily::ipv6 && !enable(IPPROTO_IPV6, IPV6_RECVERR))) {
-    return io::make_system_error("cannot set IP_RECVERR");
-  }
-  return {};
-}
+constexpr int kMaxBindCount = 16;
 
 }  // namespace
 
@@ -37,9 +26,18 @@ io::ReceiveBatch make_ingress_batch() {
   return io::ReceiveBatch{kReceiveCallCapacity, kMaxUdpPayloadSize};
 }
 
+bool is_configured_port(std::uint16_t port, std::span<const ChannelConfig> channels) {
+  return std::ranges::any_of(channels, [&](const ChannelConfig& config) {
+    return (config.forward && config.forward->port == port) ||
+           (config.listen && config.listen->port == port);
+  });
+}
+
 Result<ChannelSocket> open_channel_socket(const ChannelConfig& config,
                                           const SocketAddress& source) {
-  io::UdpSocketOptions options{.allows_fragmentation = true};
+  // Without the error queue, only a connected socket reports ICMP errors, and only those of a
+  // closed port.
+  io::UdpSocketOptions options{.allows_fragmentation = true, .queues_errors = true};
   if (config.listen) {
     options.local_address = *config.listen;
     options.receive_buffer_size = kListenBufferSize;
@@ -48,8 +46,10 @@ Result<ChannelSocket> open_channel_socket(const ChannelConfig& config,
   }
   auto socket = io::UdpSocket::open(options);
   const auto result = socket.and_then([&](io::UdpSocket& opened) {
-    return check_all(enable_error_queue(opened, options.local_address.family),
-                     config.listen ? Result<void>{} : opened.connect(*config.forward));
+    const auto connected = config.listen ? Result<void>{} : opened.connect(*config.forward);
+    // No later route makes a broadcast address usable.
+    const bool is_usable = connected || connected.error().code != ErrorCode::permission_denied;
+    return is_usable ? Result<void>{} : connected;
   });
   if (!result) {
     return make_error(result.error().code, "channel {}: {}", config.send_options.channel,
@@ -58,10 +58,32 @@ Result<ChannelSocket> open_channel_socket(const ChannelConfig& config,
   return ChannelSocket{std::move(*socket)};
 }
 
+Result<ChannelSocket> open_channel_socket(const ChannelConfig& config,
+                                          std::span<const ChannelConfig> channels) {
+  if (config.listen) {
+    return open_channel_socket(config, *config.listen);
+  }
+  const auto open_on_port = [&](std::uint16_t port) -> Result<ChannelSocket> {
+    if (is_configured_port(port, channels)) {
+      return make_error("the free port {} is that of a channel", port);
+    }
+    return open_channel_socket(config, SocketAddress{.port = port});
+  };
+  for (int attempt_count = 1;; ++attempt_count) {
+    const auto free_port =
+        io::UdpSocket::open({.local_address = {.family = config.forward->family}})
+            .map([](const io::UdpSocket& probe) { return probe.get_local_address().port; });
+    if (auto socket = free_port.and_then(open_on_port); socket || attempt_count == kMaxBindCount) {
+      return socket;
+    }
+  }
+}
+
 UdpChannel::UdpChannel(ChannelContext& context, const ChannelConfig& config, ChannelSocket socket)
     : context_(context),
       config_(config),
       socket_(std::move(socket.socket)),
+      registration_(std::move(socket.registration)),
       identifies_peer_(socket.identifies_peer) {
   if (config.forward) {
     egress_.set_destination(*config.forward);

@@ -12,12 +12,20 @@ struct ChannelSocket {
   io::UdpSocket socket;
   /// False if the socket's address may have belonged to another peer.
   bool identifies_peer = true;
+  io::PollerRegistration registration;
 };
 
-/// Binds to `config.listen`. Without it, binds to `source` (default: any) and accepts datagrams
-/// from `config.forward` only.
+/// Returns true if one of `channels` forwards to `port` or listens on it. As a source port, it
+/// would keep the application from starting, and could receive the application's datagrams.
+[[nodiscard]] bool is_configured_port(std::uint16_t port, std::span<const ChannelConfig> channels);
+
+/// Binds to `config.listen`. Without it, binds to `source`, whose port must not be 0, and accepts
+/// datagrams from `config.forward` only. A missing route is no error, since it may appear later.
 [[nodiscard]] Result<ChannelSocket> open_channel_socket(const ChannelConfig& config,
-                                                        const SocketAddress& source = {});
+                                                        const SocketAddress& source);
+/// Like open_channel_socket, on any source port other than the configured ones of `channels`.
+[[nodiscard]] Result<ChannelSocket> open_channel_socket(
+    const ChannelConfig& config, std::span<const ChannelConfig> channels = {});
 
 /// The socket through which one channel of one peer reaches a UDP application.
 class UdpChannel {
@@ -50,6 +58,7 @@ class UdpChannel {
   ChannelContext& context_;
   const ChannelConfig& config_;
   io::UdpSocket socket_;
+  io::PollerRegistration registration_;
   UdpEgress egress_{context_, config_, socket_};
   bool identifies_peer_;
   BurstAssembler bursts_{config_.batches_bursts};

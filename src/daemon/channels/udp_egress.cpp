@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include <absl/cleanup/cleanup.h>
+
+#include "daemon/channels/loopback_frame.h"
 #include "daemon/common/logging.h"
 
 namespace mpdgram::daemon {
@@ -12,12 +15,32 @@ constexpr std::size_t kMaxPendingGapCount = 512;
 /// Leaves space for datagrams in the buffer of an application that has just resumed.
 constexpr std::size_t kMaxGapBurstSize = 32;
 
+/// Returns true if a send of several datagrams that failed with `error_number` has sent none.
+bool precedes_transmission(int error_number) {
+  constexpr std::array kErrorNumbers{EAGAIN, ECONNREFUSED, EHOSTUNREACH, EINVAL,
+                                     EIO,    EMSGSIZE,     ENETUNREACH,  EOPNOTSUPP};
+  return std::ranges::count(kErrorNumbers, error_number) > 0;
+}
+
 }  // namespace
 
 void UdpEgress::set_destination(const SocketAddress& destination) {
   remove_flow();
   flow_ = make_egress_flow(socket_.get_local_address(), destination, context_.counters);
   flow_->trusts_network = config_.trusts_network;
+  route_source_ = find_route_source(destination);
+  if (!config_.listen) {
+    socket_.disconnect();
+    if (!socket_.connect(destination)) {
+      route_source_.reset();
+    }
+  }
+}
+
+void UdpEgress::follow_route(const std::optional<SocketAddress>& route_source) {
+  if (route_source && route_source != route_source_) {
+    set_destination(*config_.forward);
+  }
 }
 
 void UdpEgress::remove_flow() {
@@ -58,6 +81,8 @@ std::optional<ChannelDropReason> UdpEgress::try_send(std::span<const Delivery> d
   if (const auto reason = context_.tracker.check_send(check_time, *flow_, size, lifetime)) {
     return reason;
   }
+  const absl::Cleanup cleanup = [this] { EgressTracker::finish_send(*flow_); };
+  const bool is_traced = EgressTracker::prepare_send(check_time, *flow_);
 
   const TimePoint now = io::read_host_time();
   std::array<Payload, io::kMaxSegmentCount> datagrams;
@@ -71,9 +96,29 @@ std::optional<ChannelDropReason> UdpEgress::try_send(std::span<const Delivery> d
                                                             delivery.channel, context_.peer_name)
                            : delivery.payload;
   }
-  send_error_number_ = send_datagrams(std::span{datagrams}.first(deliveries.size()));
+  send_error_number_ = send_datagrams(std::span{datagrams}.first(deliveries.size()), is_traced);
+  return handle_send_result(now, size, deliveries, is_traced);
+}
+
+std::optional<ChannelDropReason> UdpEgress::handle_send_result(TimePoint now, const SendSize& size,
+                                                               std::span<const Delivery> deliveries,
+                                                               bool is_traced) {
   if (send_error_number_ != 0) {
-    return ChannelDropReason::socket_error;
+    if (deliveries.size() == 1 || precedes_transmission(send_error_number_)) {
+      return ChannelDropReason::socket_error;
+    }
+    for (const Delivery& delivery : deliveries) {
+      delivery.receipt.mark_unknown();
+    }
+    context_.counters.count_drops(ChannelDropReason::unconfirmed, deliveries.size());
+    return std::nullopt;
+  }
+  if (is_traced) {
+    flow_->is_direct = false;  // Until read_errors finds the frame.
+    // This host rejects a datagram for a closed port within the send call.
+    if (read_errors() >= deliveries.size() && flow_->is_direct && !flow_->socket) {
+      return ChannelDropReason::port_unreachable;
+    }
   }
   context_.tracker.handle_send(now, *flow_, size, deliveries);
   if (flow_->socket || !flow_->is_local) {  // Otherwise this was the probe of a closed port.
@@ -112,6 +157,7 @@ void UdpEgress::write_pending_gaps(TimePoint now) {
       return;
     }
     write_oldest_gap();
+    EgressTracker::finish_send(*flow_);
   }
 }
 
@@ -145,31 +191,31 @@ void UdpEgress::write_notice(const HeaderRecord& record) {
   }
 }
 
-int UdpEgress::send_datagrams(std::span<const Payload> datagrams) {
-  const Payload first = datagrams.front();
-  int error_number = 0;
-  if (datagrams.size() > 1) {
-    error_number = socket_.send_segments(datagrams);
-  } else if (config_.listen) {
-    error_number = socket_.send_to(flow_->destination, first);
-  } else if (send(socket_.get_descriptor(), first.data(), first.size(), 0) < 0) {
-    // Without an address, a connected socket skips the route lookup (journal/udp-channels.md).
-    error_number = errno;
-  }
+int UdpEgress::send_datagrams(std::span<const Payload> datagrams, bool is_traced) {
+  const int error_number = socket_.send_segments(
+      datagrams, {.destination = config_.listen ? flow_->destination : SocketAddress{},
+                  .requests_copy = is_traced});
   if (error_number != 0) {
     read_errors();
   }
-  return error_number;
+  return error_number == EDESTADDRREQ ? ENETUNREACH : error_number;  // connect has failed.
 }
 
-void UdpEgress::read_errors() {
-  io::NativeAddress destination{};
-  msghdr message{.msg_name = &destination, .msg_namelen = sizeof(destination)};
-  while (recvmsg(socket_.get_descriptor(), &message, MSG_ERRQUEUE) >= 0) {
-    if (flow_ && flow_->destination == io::from_native_address(destination)) {
+std::size_t UdpEgress::read_errors() {
+  using Origin = io::QueuedError::Origin;
+  std::size_t icmp_count = 0;
+  std::array<std::byte, kMaxFrameHeaderSize> buffer{};
+  while (const auto error = socket_.poll_error(buffer)) {
+    if (flow_ && error->origin == Origin::frame_copy) {
+      const auto source = find_loopback_source(error->bytes, flow_->destination);
+      flow_->is_direct = source.has_value();
+      flow_->source = source.value_or(flow_->source);
+    } else if (flow_ && error->origin == Origin::icmp && error->destination == flow_->destination) {
       context_.tracker.handle_icmp_error(io::read_host_time(), *flow_);
+      ++icmp_count;
     }
   }
+  return icmp_count;
 }
 
 }  // namespace mpdgram::daemon

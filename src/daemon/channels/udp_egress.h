@@ -32,8 +32,10 @@ class UdpEgress {
   UdpEgress& operator=(const UdpEgress&) = delete;
   ~UdpEgress() { remove_flow(); }
 
-  /// Without `config.listen`, the socket must be connected to `destination`.
+  /// Without `config.listen`, also connects the socket to `destination`.
   void set_destination(const SocketAddress& destination);
+  /// Sets the destination again if `route_source`, a result of find_route_source, is a new one.
+  void follow_route(const std::optional<SocketAddress>& route_source);
   /// Returns null before set_destination.
   [[nodiscard]] EgressFlow* get_flow() { return flow_ ? &*flow_ : nullptr; }
 
@@ -45,21 +47,25 @@ class UdpEgress {
   void write_notice(const HeaderRecord& record);
   /// Tells the application about the datagrams that this channel dropped, once it reads again.
   void write_pending_gaps(TimePoint now);
-  /// Empties the socket's error queue.
-  void read_errors();
+  /// Empties the socket's error queue. Returns the number of ICMP errors of the destination.
+  std::size_t read_errors();
 
  private:
   void remove_flow();
   void write_oldest_gap();
+  /// Returns a reason only if it is certain that no application gets any of `deliveries`.
   [[nodiscard]] std::optional<ChannelDropReason> try_send(std::span<const Delivery> deliveries);
+  [[nodiscard]] std::optional<ChannelDropReason> handle_send_result(
+      TimePoint now, const SendSize& size, std::span<const Delivery> deliveries, bool is_traced);
   /// Returns 0 or the errno value.
-  int send_datagrams(std::span<const Payload> datagrams);
+  int send_datagrams(std::span<const Payload> datagrams, bool is_traced = false);
   void handle_drop(const Delivery& delivery, ChannelDropReason reason);
 
   ChannelContext& context_;
   const ChannelConfig& config_;
   io::UdpSocket& socket_;
   std::optional<EgressFlow> flow_;
+  std::optional<SocketAddress> route_source_;  ///< At set_destination.
   int send_error_number_ = 0;
   std::optional<ChannelDropReason> logged_drop_reason_;  ///< Since the latest successful send.
   std::map<Epoch, GapAccumulator> pending_gaps_;         ///< None is empty. Empty without `flow_`.

@@ -20,16 +20,18 @@ namespace {
 constexpr std::uint64_t kTokensPerPeer = 256;
 constexpr std::uint64_t kTimerToken = kTokensPerPeer << 32U;
 constexpr Duration kMaintenanceInterval = 500ms;
-constexpr std::size_t kPeersPerSlice = 128;
+/// Bounds the time that the maintenance takes from the worker's traffic at once.
+constexpr Duration kSliceDuration = 500us;
 
-using SocketOpener =
-    std::function<Result<ChannelSocket>(const std::string& peer_name, const ChannelConfig&)>;
+using SocketOpener = std::function<Result<ChannelSocket>(
+    const std::string& peer_name, const ChannelConfig&, std::span<const ChannelConfig> channels)>;
 
 struct UdpPortResources {
   io::Poller poller;
   io::Timer timer;
   io::Notifier lookup_notifier;
   std::unique_ptr<SocketInspector> inspector;
+  InputCounterReader counter_reader;
   std::shared_ptr<BacklogRegistry> backlogs;
 };
 
@@ -43,7 +45,8 @@ class UdpPort final : public ApplicationPort {
         open_socket_(std::move(open_socket)),
         poller_(std::move(resources.poller)),
         timer_(std::move(resources.timer)),
-        tracker_(std::move(resources.inspector), std::move(resources.backlogs)) {
+        tracker_(std::move(resources.inspector), std::move(resources.counter_reader),
+                 std::move(resources.backlogs)) {
     const auto notifier = std::make_shared<io::Notifier>(std::move(resources.lookup_notifier));
     for (std::size_t index = 0; index < configs_.size(); ++index) {
       channels_.set(configs_[index].send_options.channel);
@@ -72,7 +75,8 @@ class UdpPort final : public ApplicationPort {
   void handle_readable() override {
     // Read first, so that everything that has arrived by `now` is handled before the timeouts.
     const TimePoint now = io::read_host_time();
-    for (const std::uint64_t token : poller_.wait_for_events(Duration::zero())) {
+    const auto tokens = poller_.wait_for_events(Duration::zero());
+    for (const std::uint64_t token : tokens) {
       if (token == kTimerToken) {
         timer_expiry_ = kNever;
         continue;
@@ -86,7 +90,7 @@ class UdpPort final : public ApplicationPort {
       }
     }
     offer_bursts(now);
-    tracker_.handle_timeout(now);
+    tracker_.handle_timeout(now, tokens.size() == io::Poller::kMaxEventCount);
     if (now >= maintenance_time_) {
       maintain_channels(now);
     }
@@ -175,12 +179,14 @@ class UdpPort final : public ApplicationPort {
 
   Result<void> open_channel(PeerChannels& peer, std::size_t index) {
     const auto token = static_cast<std::uint64_t>(peer.context.peer) * kTokensPerPeer + index;
-    return open_socket_(peer.context.peer_name, configs_[index])
+    return open_socket_(peer.context.peer_name, configs_[index], configs_)
         .and_then([&](ChannelSocket opened) {
-          return poller_.add_descriptor(opened.socket.get_descriptor(), token).map([&] {
-            peer.channels[index] =
-                std::make_unique<UdpChannel>(peer.context, configs_[index], std::move(opened));
-          });
+          return poller_.register_descriptor(opened.socket.get_descriptor(), token)
+              .map([&](io::PollerRegistration registration) {
+                opened.registration = std::move(registration);
+                peer.channels[index] =
+                    std::make_unique<UdpChannel>(peer.context, configs_[index], std::move(opened));
+              });
         });
   }
 
@@ -212,13 +218,18 @@ class UdpPort final : public ApplicationPort {
 
   /// Maintains the next slice of the peers. The maintenance stays due until the last one.
   void maintain_channels(TimePoint now) {
-    auto next = peer_order_.lower_bound(maintenance_cursor_);
-    for (std::size_t count = 0; count < kPeersPerSlice && next != peer_order_.end(); ++count) {
-      maintain_peer(now, peers_.at(*next++));
+    if (maintenance_cursor_ == PeerId{}) {
+      std::ranges::transform(configs_, route_sources_.begin(), [](const ChannelConfig& config) {
+        return config.forward ? find_route_source(*config.forward) : std::nullopt;
+      });
     }
-    if (next != peer_order_.end()) {
-      maintenance_cursor_ = *next;
-      return;
+    const TimePoint end_time = io::read_host_time() + kSliceDuration;
+    for (auto next = peer_order_.lower_bound(maintenance_cursor_); next != peer_order_.end();) {
+      maintain_peer(now, peers_.at(*next));
+      if (++next != peer_order_.end() && io::read_host_time() >= end_time) {
+        maintenance_cursor_ = *next;
+        return;
+      }
     }
     maintenance_cursor_ = {};
     maintenance_time_ = now + kMaintenanceInterval;
@@ -230,15 +241,15 @@ class UdpPort final : public ApplicationPort {
   }
 
   void maintain_peer(TimePoint now, const PeerChannels& peer) {
+    open_channels_or_log(peer.context.peer, peer.context.peer_name);
     for (std::size_t index = 0; index < configs_.size(); ++index) {
       if (const auto& channel = peer.channels[index]) {
+        channel->get_egress().follow_route(route_sources_[index]);
         channel->write_reports(now);
         if (!configs_[index].forward_host.empty()) {
           application_times_[index] =
               std::max(application_times_[index], channel->get_application_time());
         }
-      } else {
-        open_channels_or_log(peer.context.peer, peer.context.peer_name);
       }
     }
   }
@@ -292,6 +303,8 @@ class UdpPort final : public ApplicationPort {
   PeerId maintenance_cursor_{};  ///< The first peer of the next slice.
   /// By channel index: the latest UdpChannel::get_application_time in the current maintenance.
   std::vector<TimePoint> application_times_ = std::vector(configs_.size(), kDistantPast);
+  /// By channel index: the result of find_route_source in the current maintenance.
+  std::vector<std::optional<SocketAddress>> route_sources_{configs_.size()};
   EgressTracker tracker_;
   HeaderEncoder encoder_;
   absl::node_hash_map<PeerId, PeerChannels> peers_;
@@ -309,21 +322,24 @@ Result<std::unique_ptr<UdpPort>> open_udp_port(PortSet& ports,
   auto timer = io::Timer::open();
   auto notifier = io::Notifier::open();
   auto inspector = open_socket_inspector();
-  return check_all(poller, timer, notifier, inspector)
+  auto counter_reader = InputCounterReader::open();
+  return check_all(poller, timer, notifier, inspector, counter_reader)
       .and_then([&] { return poller->add_descriptor(timer->get_descriptor(), kTimerToken); })
       .map([&] {
         return std::make_unique<UdpPort>(
             ports, configs, std::move(open_socket),
             UdpPortResources{std::move(*poller), std::move(*timer), std::move(*notifier),
-                             std::move(*inspector), std::move(backlogs)});
+                             std::move(*inspector), std::move(*counter_reader),
+                             std::move(backlogs)});
       });
 }
 
 }  // namespace
 
 Result<void> add_udp_port(PortSet& ports, std::span<const ChannelConfig> configs) {
-  const auto open_socket = [](const std::string& /*peer_name*/, const ChannelConfig& config) {
-    return open_channel_socket(config);
+  const auto open_socket = [](const std::string& /*peer_name*/, const ChannelConfig& config,
+                              std::span<const ChannelConfig> channels) {
+    return open_channel_socket(config, channels);
   };
   return open_udp_port(ports, configs, open_socket, std::make_shared<BacklogRegistry>())
       .and_then([&](std::unique_ptr<UdpPort> port) {

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "daemon/channels/channel_counters.h"
+#include "daemon/channels/consumer_share.h"
+#include "daemon/channels/delivery.h"
+#include "daemon/channels/firewall_monitor.h"
+
+namespace mpdgram::daemon {
+
+class ObservedSocket;
+
+/// The datagrams from one of the daemon's sockets to one destination.
+struct EgressFlow {
+  SocketAddress source;
+  SocketAddress destination;
+  bool is_local = false;
+  ChannelCounters* counters = nullptr;
+  bool trusts_network = false;  ///< See ChannelConfig.
+  /// The loopback device sent the latest traced datagram to `destination`. NAT may lead a local
+  /// address elsewhere, even if a socket is bound to it.
+  bool is_direct = false;
+  /// Flows to one address reach different sockets with SO_REUSEPORT or connect(2).
+  std::shared_ptr<ObservedSocket> socket;
+  std::unique_ptr<ConsumerShare> share;  ///< Of `socket`.
+  FlowChecks checks;
+  TimePoint lookup_time = kDistantPast;
+  TimePoint error_time = kDistantPast;
+};
+
+/// `source` is the address to which the daemon's socket is bound.
+[[nodiscard]] EgressFlow make_egress_flow(SocketAddress source, const SocketAddress& destination,
+                                          ChannelCounters& counters);
+[[nodiscard]] bool is_on_this_host(const SocketAddress& address);
+/// Returns the IP address from which this host sends to `destination`, or nothing without a route.
+[[nodiscard]] std::optional<SocketAddress> find_route_source(const SocketAddress& destination);
+
+/// A datagram that has left the daemon. Its receipt is already marked as unknown.
+struct SentDatagram {
+  Receipt receipt;
+  EgressFlow* flow = nullptr;  ///< Null after detach_datagrams.
+  TimePoint send_time;
+  // The following members are for an observed socket.
+  std::size_t payload_size = 0;
+  ArrivalEvidence evidence;
+  std::uint64_t end_offset = 0;  ///< In its ConsumerQueue.
+
+  void confirm_delivery() const;
+  void count_drop(ChannelDropReason reason = ChannelDropReason::unconfirmed) const;
+};
+
+/// Removes the references to `flow` from `datagrams`. Their receipts are still settled later.
+template <typename Container>
+void detach_datagrams(Container& datagrams, const EgressFlow& flow) {
+  for (std::size_t index = 0; index < datagrams.size(); ++index) {
+    if (datagrams[index].flow == &flow) {
+      datagrams[index].flow = nullptr;
+      ++flow.counters->forwarded;
+    }
+  }
+}
+
+}  // namespace mpdgram::daemon

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "daemon/channels/consumer_queue.h"
+#include "daemon/channels/egress_flow.h"
+#include "daemon/channels/receiver_group.h"
+
+namespace mpdgram::daemon {
+
+/// An application's socket in this network namespace, and one worker's datagrams for it.
+///
+/// The socket is sampled before and after the sends. A datagram is delivered once it has passed the
+/// firewall, the socket has dropped nothing and has been read up to it, and no other socket on the
+/// address can have it. None is sent while the socket is full or stalled.
+class ObservedSocket {
+ public:
+  /// `sample` is the result of a lookup for `flow`. The references must outlive the object.
+  ObservedSocket(TimePoint now, const EgressFlow& flow, const SocketSample& sample,
+                 std::shared_ptr<ConsumerBacklog> backlog, SocketInspector& inspector,
+                 FirewallMonitor& firewall);
+
+  void take_sample(TimePoint now);
+  /// Takes a sample if the latest one is `max_age` old, or shows no capacity for `size`.
+  void refresh_sample(TimePoint now, Duration max_age, const SendSize& size = {});
+
+  /// Returns why datagrams of `size` and `lifetime` must not be sent now. Otherwise reserves their
+  /// space until finish_send.
+  [[nodiscard]] std::optional<ChannelDropReason> check_send(TimePoint now, EgressFlow& flow,
+                                                            const SendSize& size,
+                                                            Duration lifetime);
+  /// Directly precedes a send call. Returns true if the send is a checked one.
+  [[nodiscard]] bool prepare_send(TimePoint now, const EgressFlow& flow);
+  /// Directly follows that call if it succeeded. Settles `deliveries` later.
+  void handle_send(TimePoint send_time, EgressFlow& flow, const SendSize& size,
+                   std::span<const Delivery> deliveries);
+  void finish_send() { queue_.release_capacity(); }
+  /// Settles the datagrams that the latest sample decides. Returns true if further samples are due.
+  [[nodiscard]] bool settle_datagrams(TimePoint now);
+  void remove_flow(const EgressFlow& flow);
+
+  [[nodiscard]] bool is_closed() const { return is_closed_; }
+  [[nodiscard]] bool has_backlog() const { return !is_closed_ && queue_.get_delay() > 0s; }
+  /// Returns when another socket last appeared on the address.
+  [[nodiscard]] TimePoint get_join_time() const { return group_.get_join_time(); }
+
+ private:
+  [[nodiscard]] std::optional<std::size_t> read_queue_size();
+  [[nodiscard]] ArrivalEvidence collect_evidence(TimePoint send_time, EgressFlow& flow);
+  void release_share(TimePoint now, const SentDatagram& datagram) const;
+  void collect_reads();
+  [[nodiscard]] Proof prove_delivery(TimePoint now, const SentDatagram& datagram);
+
+  // The addresses of one flow that reaches the socket.
+  SocketAddress source_;
+  SocketAddress destination_;
+  SocketInspector& inspector_;
+  FirewallMonitor& firewall_;
+  ConsumerQueue queue_;
+  ReceiverGroup group_;
+  SocketChecks checks_;
+  bool is_closed_ = false;
+  bool is_send_checked_ = false;
+  std::optional<std::size_t> queue_size_before_send_;
+  std::vector<SentDatagram> unsampled_;  ///< Sent since the latest sample.
+  RingQueue<SentDatagram> unread_;       ///< The socket has not dropped them.
+  RingQueue<SentDatagram> unproven_;     ///< Read in time, if they entered this socket.
+};
+
+}  // namespace mpdgram::daemon

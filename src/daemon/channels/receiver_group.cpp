@@ -1,0 +1,66 @@
+#include "daemon/channels/receiver_group.h"
+
+#include <algorithm>
+
+#include "daemon/channels/stall_timeout.h"
+
+namespace mpdgram::daemon {
+
+void ReceiverGroup::Member::update_queue(TimePoint now, const ListedSocket& listed) {
+  const SocketSample previous = std::exchange(socket, listed).sample;
+  const std::size_t queue_size = listed.sample.queue_size;
+  listed_time = now;
+  if (queue_size != previous.queue_size) {
+    change_time = now;
+  }
+  if (listed.sample.drop_count != previous.drop_count) {
+    loss_time = now;
+  }
+  read_offset += previous.queue_size - std::min(queue_size, previous.queue_size);
+  entries.push_back({now, read_offset + queue_size});
+  while (!entries.empty() && entries.front().end_offset <= read_offset) {
+    drain_time = entries.pop_front().time;
+  }
+  while (!entries.empty() && now > entries.front().time + kMaxStallTimeout) {
+    entries.pop_front();
+  }
+}
+
+void ReceiverGroup::update_members(TimePoint now, std::span<const ListedSocket> sockets) {
+  for (const ListedSocket& socket : sockets) {
+    const auto [entry, is_new] = members_.try_emplace(socket.sample.cookie);
+    entry->second.update_queue(now, socket);
+    join_time_ = is_new ? now : join_time_;
+  }
+  for (auto& [cookie, member] : members_) {
+    if (member.listed_time == update_time_) {
+      member.loss_time = now;
+    }
+  }
+  absl::erase_if(members_, [&](const auto& entry) {
+    return entry.second.listed_time < now && now > entry.second.loss_time + kMaxStallTimeout;
+  });
+  update_time_ = now;
+}
+
+Proof ReceiverGroup::prove_others_drained(std::uint64_t cookie, const SocketAddress& source,
+                                          TimePoint send_time) const {
+  Proof proof = update_time_ > send_time ? Proof::complete : Proof::pending;
+  for (const auto& [member_cookie, member] : members_) {
+    if (member_cookie == cookie || !member.socket.accepts_source(source)) {
+      continue;
+    }
+    if (member.loss_time > send_time || update_time_ > send_time + kMaxStallTimeout) {
+      return Proof::failed;
+    }
+    // The queue of a hung application is never empty, and would have grown with the datagram.
+    const bool is_constant = member.change_time <= send_time &&
+                             update_time_ >= member.change_time + kInitialStallTimeout;
+    if (member.listed_time == update_time_ && member.drain_time <= send_time && !is_constant) {
+      proof = Proof::pending;
+    }
+  }
+  return proof;
+}
+
+}  // namespace mpdgram::daemon

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <span>
+
+#include <absl/container/flat_hash_map.h>
+
+#include "base/duration_math.h"
+#include "daemon/channels/consumer_backlog.h"
+#include "daemon/channels/proof.h"
+#include "daemon/channels/socket_inspector.h"
+
+namespace mpdgram::daemon {
+
+/// All sockets that may receive the datagrams for one address. A lookup does not prove which of
+/// them got a datagram: they come and go, and a program may steer an SO_REUSEPORT group.
+class ReceiverGroup {
+ public:
+  /// `sockets` were listed at or after `now`.
+  void update_members(TimePoint now, std::span<const ListedSocket> sockets);
+  /// Proves that no socket other than `cookie` holds or has lost a datagram from `source`.
+  [[nodiscard]] Proof prove_others_drained(std::uint64_t cookie, const SocketAddress& source,
+                                           TimePoint send_time) const;
+
+  [[nodiscard]] bool has_several_members() const { return members_.size() > 1; }
+  [[nodiscard]] TimePoint get_update_time() const { return update_time_; }
+  /// Returns when a new member was last found.
+  [[nodiscard]] TimePoint get_join_time() const { return join_time_; }
+
+ private:
+  struct Member {
+    void update_queue(TimePoint now, const ListedSocket& listed);
+
+    ListedSocket socket;
+    std::uint64_t read_offset = 0;  ///< The sum of the decreases of its queue.
+    RingQueue<ConsumerBacklog::Entry> entries;
+    TimePoint drain_time = kDistantPast;  ///< What it had queued at this time has been read.
+    // Each of these is the time of the latest update that showed the state.
+    TimePoint listed_time = kDistantPast;
+    TimePoint change_time = kDistantPast;  ///< The size of its queue had changed.
+    TimePoint loss_time = kDistantPast;    ///< It had dropped a datagram, or was closed.
+  };
+
+  absl::flat_hash_map<std::uint64_t, Member> members_;  ///< By cookie, with the recently closed.
+  TimePoint update_time_ = kDistantPast;
+  TimePoint join_time_ = kDistantPast;
+};
+
+}  // namespace mpdgram::daemon

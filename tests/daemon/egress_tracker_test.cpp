@@ -1,0 +1,268 @@
+// The egress of a gateway's workers, for several robots that share one application.
+
+#include <linux/filter.h>
+
+#include <deque>
+#include <map>
+#include <thread>
+
+#include "daemon/channels/udp_channel.h"
+#include "daemon/support.h"
+
+namespace mpdgram::daemon {
+namespace {
+
+using InspectorOpener = Result<std::unique_ptr<SocketInspector>> (*)();
+
+class EgressTrackerTest : public testing::TestWithParam<InspectorOpener>,
+                          public PeerSender,
+                          public api::ForwardingReceiver {
+ public:
+  SendResult send_batch(PeerId /*peer*/, Batch /*batch*/, const SendOptions& /*options*/) override {
+    return SendId{};
+  }
+  [[nodiscard]] SendRate get_send_rate(PeerId /*peer*/) const override { return {}; }
+  std::optional<TakenDatagram> take_datagram() override { return std::nullopt; }
+  void settle_datagram(const DeliveryId& id, Disposition disposition) override {
+    dispositions[id.sequence] = disposition;
+  }
+
+ protected:
+  struct Robot {
+    Robot(EgressTrackerTest& test, EgressTracker& tracker)
+        : context{kOnlyPeer, "r1", test.ports, counters, tracker, test.encoder},
+          channel{context, test.config, open_channel_socket(test.config).value()} {}
+
+    ChannelCounters counters;
+    ChannelContext context;
+    UdpChannel channel;
+  };
+
+  EgressTrackerTest() {
+    const auto backlogs = std::make_shared<BacklogRegistry>();
+    while (trackers.size() < 8) {
+      trackers.emplace_back(GetParam()().value(), InputCounterReader::open().value(), backlogs);
+    }
+  }
+
+  /// No other test binds to the address, so no other socket joins the group.
+  io::UdpSocket open_member(int receive_buffer_size = 100'000) {
+    SocketAddress address = parse_ip_address("127.0.0.0").value();
+    const auto process_id = static_cast<unsigned>(getpid());
+    address.ip = {127, 255, static_cast<std::uint8_t>(process_id >> 7U),
+                  static_cast<std::uint8_t>(process_id % 128)};
+    auto socket = io::UdpSocket::open({.local_address = config.forward.value_or(address),
+                                       .receive_buffer_size = receive_buffer_size,
+                                       .reuses_port = true})
+                      .value();
+    config.forward = socket.get_local_address();
+    return socket;
+  }
+
+  Robot& add_robot(std::size_t worker_index = 0) {
+    return robots.emplace_back(*this, trackers.at(worker_index));
+  }
+
+  /// Returns false if the daemon drops the datagram.
+  bool write_datagram(Robot& robot) {
+    const TimePoint deadline = io::read_host_time() + 1h;
+    const SequenceNumber sequence = next_sequence++;
+    const std::array<std::byte, 1200> payload{};
+    robot.channel.get_egress().write_deliveries(
+        std::array{Delivery{.sequence = sequence,
+                            .capture_time = deadline - lifetime,
+                            .deadline = deadline,
+                            .payload = payload,
+                            .receipt = {*this, {.sequence = sequence}}}});
+    return !dispositions.contains(sequence);
+  }
+
+  void run_trackers() {
+    for (EgressTracker& tracker : trackers) {
+      tracker.handle_timeout(io::read_host_time());
+    }
+  }
+
+  /// Reads `application` until every datagram is settled. Returns how many were delivered.
+  std::size_t count_delivered(io::UdpSocket& application) {
+    const TimePoint deadline = io::read_host_time() + 20s;
+    while (dispositions.size() < next_sequence && io::read_host_time() < deadline) {
+      read_count += application.receive(storage).size();
+      run_trackers();
+      std::this_thread::sleep_for(1ms);
+    }
+    EXPECT_EQ(dispositions.size(), std::exchange(next_sequence, 0));
+    return std::ranges::count(std::exchange(dispositions, {}), Disposition::delivered,
+                              &decltype(dispositions)::value_type::second);
+  }
+
+  ChannelConfig config;
+  Duration lifetime = 1h;
+  SequenceNumber next_sequence = 0;
+  std::size_t read_count = 0;
+  std::map<SequenceNumber, Disposition> dispositions;
+  io::ReceiveBatch storage{256};
+  io::Poller poller = io::Poller::open().value();
+  PortSet ports{*this, poller, PortSet::Peers::many};
+  HeaderEncoder encoder;
+  std::deque<EgressTracker> trackers;
+  std::deque<Robot> robots;
+};
+
+TEST_P(EgressTrackerTest, DatagramsForNewMemberThatExitsUnreadAreNotDelivered) {
+  io::UdpSocket application = open_member();
+  while (robots.size() < 32) {
+    write_datagram(add_robot());
+  }
+  ASSERT_EQ(count_delivered(application), 32);
+
+  for (int restart_count = 0; restart_count < 8; ++restart_count) {
+    read_count = 0;
+    std::optional<io::UdpSocket> second = open_member();
+    for (Robot& robot : robots) {
+      write_datagram(robot);
+    }
+    read_count += application.receive(storage).size();
+    std::this_thread::sleep_for(30ms);
+    run_trackers();
+    second.reset();
+    const std::size_t delivered_count = count_delivered(application);
+    EXPECT_LE(delivered_count, read_count);
+    EXPECT_LT(read_count, 32);
+  }
+}
+
+TEST_P(EgressTrackerTest, DatagramsThatProgramSteersToUnreadMemberAreNotDelivered) {
+  io::UdpSocket application = open_member();
+  const io::UdpSocket second = open_member();
+  sock_filter select_second = BPF_STMT(BPF_RET | BPF_K, 1);
+  const sock_fprog program{1, &select_second};
+  ASSERT_EQ(setsockopt(second.get_descriptor(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program,
+                       sizeof(program)),
+            0);
+  for (int count = 0; count < 16; ++count) {
+    write_datagram(add_robot());
+  }
+  EXPECT_EQ(count_delivered(application), 0);
+}
+
+TEST_P(EgressTrackerTest, DatagramsForGroupWhoseMembersAllReadAreDelivered) {
+  io::UdpSocket application = open_member();
+  io::UdpSocket second = open_member();
+  for (int count = 0; count < 16; ++count) {
+    write_datagram(add_robot());
+  }
+  std::ignore = second.receive(storage);
+  EXPECT_EQ(count_delivered(application), 16);
+}
+
+TEST_P(EgressTrackerTest, LateReadDuringPauseOfDaemonIsNotDelivered) {
+  io::UdpSocket application = open_member();
+  write_datagram(add_robot());
+  std::this_thread::sleep_for(kMaxStallTimeout);
+  EXPECT_EQ(count_delivered(application), 0);
+  EXPECT_EQ(read_count, 1);
+}
+
+TEST_P(EgressTrackerTest, SentDatagramIsUnknownAfterExit) {
+  const io::UdpSocket application = open_member();
+  write_datagram(add_robot());
+  robots.clear();
+  trackers.clear();
+  EXPECT_EQ(dispositions.at(0), Disposition::unknown);
+}
+
+TEST_P(EgressTrackerTest, WorkersShareIcmpErrors) {
+  open_member();
+  const TimePoint start_time = io::read_host_time();
+  write_datagram(add_robot(0));
+  EXPECT_GE(trackers.at(1).get_error_time(*config.forward), start_time);
+}
+
+INSTANTIATE_TEST_SUITE_P(DefaultAndProcfs, EgressTrackerTest,
+                         testing::Values(open_socket_inspector, open_procfs_inspector));
+
+/// Only sock_diag shows the size of a socket's buffer.
+class SharedBufferTest : public EgressTrackerTest {
+ protected:
+  void SetUp() override {
+    if (!open_sock_diag_inspector()) {
+      GTEST_SKIP() << "the kernel has no udp_diag";
+    }
+  }
+};
+
+TEST_P(SharedBufferTest, FloodingRobotLeavesSpaceForOthers) {
+  io::UdpSocket application = open_member();
+  Robot& flooding = add_robot(0);
+  Robot& other = add_robot(1);
+  write_datagram(other);
+  ASSERT_EQ(count_delivered(application), 1);
+  for (int count = 0; count < 500; ++count) {
+    write_datagram(flooding);
+  }
+  EXPECT_FALSE(write_datagram(flooding));
+  EXPECT_TRUE(write_datagram(other));
+}
+
+TEST_P(SharedBufferTest, WorkersDoNotOverfillSocketTogether) {
+  io::UdpSocket application = open_member();
+  for (std::size_t index = 0; index < trackers.size(); ++index) {
+    write_datagram(add_robot(index));
+  }
+  count_delivered(application);
+  for (std::size_t index = 0; index < 400; ++index) {
+    write_datagram(robots.at(index % robots.size()));
+  }
+  EXPECT_EQ(application.get_receive_drop_count(), 0);
+  EXPECT_GT(count_delivered(application), 50);
+}
+
+INSTANTIATE_TEST_SUITE_P(Default, SharedBufferTest, testing::Values(open_socket_inspector));
+
+/// The socket of an application with an unlimited buffer, which reads 10 datagrams per millisecond.
+TEST(ConsumerShareTest, FloodingRobotDoesNotDelayOthers) {
+  constexpr std::size_t kCharge = 2304;
+  const auto backlog = std::make_shared<ConsumerBacklog>();
+  ConsumerQueue queue{kStart, {}, backlog};
+  ConsumerShare flooding{backlog};
+  ConsumerShare other{backlog};
+  std::deque<std::pair<ConsumerShare*, TimePoint>> unread;
+  std::map<const ConsumerShare*, int> on_time_counts;
+  for (TimePoint now = kStart; now < kStart + 10s; now += 1ms) {
+    for (int count = 0; count < 10 && !unread.empty(); ++count) {
+      const auto [share, send_time] = unread.front();
+      unread.pop_front();
+      share->remove_datagram(queue, 1200, now - send_time);
+      on_time_counts[share] += now - send_time < kDefaultLifetime ? 1 : 0;
+    }
+    queue.handle_sample(now, {.queue_size = unread.size() * kCharge});
+    for (int count = 0; count < 21; ++count) {
+      ConsumerShare& share = count == 0 ? other : flooding;
+      if (!share.check_send(now, queue, kMinStallTimeout)) {
+        queue.handle_send({1, 1200});
+        share.add_datagram(1200);
+        unread.emplace_back(&share, now);
+      }
+    }
+  }
+  EXPECT_GT(on_time_counts[&other], 9'900);
+  EXPECT_GT(on_time_counts[&flooding], 85'000);
+}
+
+TEST(ReceiverGroupTest, MemberMustReadWhatItHadQueuedAfterSend) {
+  ReceiverGroup group;
+  const auto prove_after = [&](Duration time, std::size_t first_size, std::size_t second_size) {
+    group.update_members(kStart + time, std::array{ListedSocket{.sample = {1, first_size}},
+                                                   ListedSocket{.sample = {2, second_size}}});
+    return group.prove_others_drained(3, {}, kStart + 1ms);
+  };
+  EXPECT_EQ(prove_after(0ms, 0, 0), Proof::pending);
+  EXPECT_EQ(prove_after(2ms, 832, 0), Proof::pending);
+  EXPECT_EQ(prove_after(4ms, 832, 9000), Proof::pending);
+  EXPECT_EQ(prove_after(1000ms, 832, 0), Proof::pending);
+  EXPECT_EQ(prove_after(1002ms, 0, 832), Proof::complete);
+}
+
+}  // namespace
+}  // namespace mpdgram::daemon
