@@ -27,6 +27,9 @@ state lock stayed on the renamed directory.
 - Before each new segment, the lock moves to the directory that has the path now. If another endpoint has it, commits
   fail.
 
+The previous segment is written back too, because a rotation can fall into the move. A move that outlasts a whole
+segment can still lose that one.
+
 Records that somebody overwrites in place cannot be restored. Small state files are still written by path while another
 endpoint has taken a renamed directory's path.
 

@@ -15,12 +15,14 @@ A reload needed both files unchanged for two polls, and a failed reload counted 
 
 ## Fix
 
-Each file has its own `PeerFileWatcher`, which compares content, and a failed reload is repeated at each poll. A file
-that keeps changing applies once it has lacked the same keys in four polls.
+Each file has its own `PeerFileWatcher`, which compares content, and a failed reload is repeated at each poll. While a
+file keeps changing, a content applies once none of the keys that it lacks has returned in four polls.
 
-A plain limit on the wait was rejected: a script that rewrites 3,000 lines in 20 s would revoke most of the fleet.
-During such a rewrite the set of missing keys shrinks, and during appends it does not. A rewrite that writes only new
-keys for 2 s revokes the rest until it reaches them, as one that pauses for 1 s always has.
+A plain limit on the wait was rejected: a script that rewrites 3,000 lines in 20 s would revoke most of the fleet. The
+first version required an unchanged set of missing keys. A model that tested it broke it twice: repeated removals
+postponed each other, and a rewrite that began with new keys revoked the old ones. A content that lacks the list's last
+keys now counts only if the file was replaced and lacks at most eight. Removing the last keys in place, while appends
+continue, looks exactly like a rewrite, and waits for a pause or `SIGHUP`.
 
 ## Test
 

@@ -22,7 +22,8 @@ Segments are selected by their own first and last commits, with a segment's dura
 segments are indexed if the selection lacks a name, and a name belongs to a key from an epoch on. An outage is dated at
 the first suspicion.
 
-Behind a commit that has lasted 1 s, the backlog keeps one commit per 200 ms, and merges them only if the disk stays
+Behind a commit that has lasted 1 s, the backlog keeps one commit per 200 ms, and merges those that remain 0.5 s after
+the stall. Merging by the duration of a sync delayed outcomes by 17 s on a disk that was moderately
 slow. Several frames in one write were rejected, since a power loss could then tear any of them, and a time per record
 would have changed the format.
 

@@ -12,7 +12,8 @@ namespace mpdgram::api {
 
 /// For the endpoints of an operator, which share what they learn and use one gateway each.
 struct MembershipOptions {
-  /// Null: the endpoint has its own, in its state directory.
+  /// Null: the endpoint has its own, in its state directory. Otherwise, it opens with
+  /// log::DiskAccess::deferred.
   std::shared_ptr<driver::GatewayStore> store;
   /// See robot::RobotCoreConfig::is_in_scope.
   std::function<bool(const GatewayAddress&)> is_in_scope;

@@ -152,12 +152,14 @@ Result<std::unique_ptr<InternalRobot>> open_socket_robot(const RobotConfig& conf
   if (!selectors) {
     return tl::unexpected{selectors.error()};
   }
+  const auto disk_access = membership.store ? log::DiskAccess::deferred : log::DiskAccess::blocking;
   auto resources =
-      driver::open_shared_files(config.state_directory, config.capture_file)
+      driver::open_shared_files(config.state_directory, config.capture_file, disk_access)
           .and_then([&](const driver::SharedFiles& files) {
             return driver::open_driver_resources(files, {.state_directory = config.state_directory,
                                                          .role = log::Role::robot,
-                                                         .retention = config.log_retention});
+                                                         .retention = config.log_retention,
+                                                         .disk_access = disk_access});
           });
   if (!resources) {
     return tl::unexpected{resources.error()};
@@ -165,7 +167,8 @@ Result<std::unique_ptr<InternalRobot>> open_socket_robot(const RobotConfig& conf
   if (!membership.store) {
     membership.store = std::make_shared<driver::GatewayStore>(config);
   }
-  log::EpochStore epoch_store{config.state_directory};
+  log::EpochStore epoch_store{config.state_directory, std::chrono::system_clock::now(),
+                              disk_access};
   auto random = std::make_unique<driver::SystemRandomSource>();
   auto core_owner = robot::make_robot_core(
       clock.get_time(), make_core_config(config, epoch_store.get_first_epoch(), membership),

@@ -104,7 +104,7 @@ TEST_F(PeerReloaderTest, AppendsPostponeNoRemoval) {
   EXPECT_EQ(append_and_poll("b"), "");
   EXPECT_EQ(append_and_poll("c"), "a removed ");
   EXPECT_EQ(append_and_poll("d"), "");
-  EXPECT_EQ(append_and_poll("e"), "a b c d e ");
+  EXPECT_EQ(append_and_poll("e"), "a b ");
 }
 
 TEST_F(PeerReloaderTest, SlowRewriteRevokesNobody) {
@@ -119,6 +119,31 @@ TEST_F(PeerReloaderTest, SlowRewriteRevokesNobody) {
     write_file("robots", text.substr(0, size));
     EXPECT_EQ(rewritten.poll_peers(false), std::nullopt);
   }
+}
+
+TEST_F(PeerReloaderTest, SlowRewriteThatStartsWithNewKeysRevokesNobody) {
+  ASSERT_EQ(poll_peer_count(true), std::nullopt);
+  std::string text = make_line("new");
+  for (int index = 0; index < 10; ++index) {
+    write_file("robots", text += "# more\n");
+    EXPECT_EQ(poll_peer_count(), std::nullopt);
+  }
+}
+
+TEST_F(PeerReloaderTest, RemovalsPostponeNoRemoval) {
+  std::string text;
+  for (char name = 'a'; name <= 'j'; ++name) {
+    text += make_line({name});
+  }
+  write_file("robots", text);
+  PeerReloader edited{
+      path, {}, load_peers(path, {}).value(), [](const auto& /*peers*/) { return Result<void>{}; }};
+  std::optional<std::vector<Peer>> peers;
+  for (int index = 0; index < 4; ++index) {
+    write_file("robots", text.erase(0, text.find('\n') + 1));
+    peers = edited.poll_peers(false);
+  }
+  EXPECT_EQ(peers.value_or(std::vector<Peer>{}).size(), 9U);
 }
 
 TEST_F(PeerReloaderTest, RetriesAfterTransientFailure) {

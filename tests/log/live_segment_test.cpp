@@ -4,6 +4,7 @@
 
 #include "log/file_size_limit.h"
 #include "log/segment_writer_fixture.h"
+#include "runtime/log/log_writer.h"
 #include "runtime/log/state_lock.h"
 
 namespace mpdgram::log {
@@ -29,6 +30,32 @@ TEST_F(LiveSegmentTest, MoveToAnotherDiskLosesNoCommit) {
   fs::create_directory_symlink(copy_path, log_directory);
   ASSERT_TRUE(writer.commit_batch({}, make_delivery_batch(2)));
   EXPECT_THAT(read_deliveries(), ElementsAre(0, 1, 2));
+}
+
+TEST_F(LiveSegmentTest, MoveAcrossRotationLosesNoCommit) {
+  config.max_segment_size = 1000;
+  SegmentWriter writer{config};
+  SequenceNumber count = 0;
+  ASSERT_TRUE(writer.commit_batch({}, make_delivery_batch(count++)));
+  fs::copy(log_directory, copy_path);
+  while (list_segments().size() < 2) {
+    ASSERT_TRUE(writer.commit_batch({}, make_delivery_batch(count++)));
+  }
+  fs::remove_all(log_directory);
+  fs::create_directory_symlink(copy_path, log_directory);
+  ASSERT_TRUE(writer.commit_batch({}, make_delivery_batch(count++)));
+  EXPECT_EQ(read_deliveries().size(), std::uint64_t{count});
+}
+
+TEST_F(LiveSegmentTest, ClockStepBeforeFirstCommitExpiresNoSegment) {
+  for (int run = 0; run < 2; ++run) {
+    ASSERT_TRUE(SegmentWriter{config}.commit_batch({}, make_delivery_batch(0)));
+  }
+  config.retention = 24h;
+  open_log_writer(config).value().reset();
+  fs::last_write_time(list_segments().front(), fs::file_time_type::clock::now() - 48h);
+  ASSERT_TRUE(SegmentWriter{config}.commit_batch({}, make_delivery_batch(0)));
+  EXPECT_EQ(list_segments().size(), 3U);
 }
 
 TEST_F(LiveSegmentTest, ReplacementByOlderCopyBeforeExitLosesNoCommit) {

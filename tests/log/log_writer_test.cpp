@@ -27,6 +27,7 @@ class LogWriterTest : public testing::Test {
       commit_times.push_back(time);
       committed_batches.push_back(batch);
       if (batch.batch_id > 1) {
+        std::this_thread::sleep_for(commit_duration);
         return {};
       }
       commit_started.set_value();
@@ -62,6 +63,7 @@ class LogWriterTest : public testing::Test {
   std::future<Result<void>> first_result_future = first_result.get_future();
   std::vector<LogBatch> committed_batches;
   std::vector<WallTime> commit_times;
+  std::chrono::milliseconds commit_duration{0};
   std::uint64_t batch_count = 0;
   std::unique_ptr<LogWriter> writer;
 };
@@ -93,6 +95,19 @@ TEST_F(LogWriterTest, RecordsKeepTheirTimesBehindStalledDisk) {
   writer.reset();
   ASSERT_THAT(commit_times, SizeIs(3));
   EXPECT_LE(commit_times[1], submit_time);
+}
+
+TEST_F(LogWriterTest, SlowDiskCatchesUpInFewCommitsAfterStall) {
+  commit_duration = 80ms;
+  start_with_stalled_disk({.commit_timeout = 1h});
+  std::this_thread::sleep_for(1s);
+  for (int index = 0; index < 11; ++index) {
+    std::this_thread::sleep_for(210ms);
+    submit_batch({});
+  }
+  first_result.set_value({});
+  writer.reset();
+  EXPECT_LE(committed_batches.size(), 9U);
 }
 
 TEST_F(LogWriterTest, CommitTimeoutNeedsNoFurtherBatch) {

@@ -1,5 +1,7 @@
 #include "daemon/config/background_file_reader.h"
 
+#include <sys/stat.h>
+
 #include <condition_variable>
 #include <mutex>
 #include <utility>
@@ -19,7 +21,10 @@ struct BackgroundFileReader::SharedState {
       }
       lock.unlock();
       auto text = read_text_file(path, max_size);
+      struct stat status {};
+      ::stat(path.c_str(), &status);
       lock.lock();
+      inode = status.st_ino;
       result = std::move(text);
       is_requested = false;
       changed.notify_all();
@@ -30,6 +35,7 @@ struct BackgroundFileReader::SharedState {
   std::condition_variable changed;
   bool is_requested = false;
   bool is_closed = false;
+  std::uint64_t inode = 0;
   std::optional<Result<std::string>> result;
 };
 
@@ -61,6 +67,11 @@ std::optional<Result<std::string>> BackgroundFileReader::read_text() {
   }
   is_stalled_ = !state_->result;
   return std::exchange(state_->result, std::nullopt);
+}
+
+std::uint64_t BackgroundFileReader::get_inode() const {
+  const std::scoped_lock lock{state_->mutex};
+  return state_->inode;
 }
 
 std::string BackgroundFileReader::get_stall_error() const {

@@ -26,6 +26,8 @@ class BackgroundFileReader {
   [[nodiscard]] std::optional<Result<std::string>> read_text();
   /// Returns a message while read_text returns nothing, and otherwise an empty string.
   [[nodiscard]] std::string get_stall_error() const;
+  /// Returns the inode of the latest result.
+  [[nodiscard]] std::uint64_t get_inode() const;
 
  private:
   struct SharedState;

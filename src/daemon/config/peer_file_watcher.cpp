@@ -1,5 +1,6 @@
 #include "daemon/config/peer_file_watcher.h"
 
+#include <algorithm>
 #include <iterator>
 #include <set>
 #include <sstream>
@@ -21,17 +22,34 @@ const PeerFile& PeerFileWatcher::poll_file(const std::vector<Peer>& peers, bool 
   PeerFile file{accepted_file_.path, std::move(*result)};
   const std::string text = file.text ? *file.text : file.text.error().message;
   if (std::exchange(observed_text_, text) == text || is_requested) {
-    poll_count_ = 0;
+    candidate_text_.reset();
     accepted_file_ = std::move(file);
+    accepted_inode_ = reader_.get_inode();
   } else if (file.text) {
     const std::string complete_lines = text.substr(0, text.rfind('\n') + 1);
-    const auto missing_keys = list_missing_keys(peers, complete_lines);
-    poll_count_ = std::exchange(missing_keys_, missing_keys) == missing_keys ? poll_count_ + 1 : 1;
-    if (poll_count_ >= kMinPollCount) {
-      accepted_file_.text = complete_lines;
+    const auto previous_keys =
+        std::exchange(missing_keys_, list_missing_keys(peers, complete_lines));
+    if (!candidate_text_ || !std::ranges::includes(missing_keys_, previous_keys)) {
+      candidate_text_ = may_be_incomplete(peers) ? std::nullopt : std::optional{complete_lines};
+      candidate_inode_ = reader_.get_inode();
+      poll_count_ = 0;
+    }
+    if (candidate_text_ && ++poll_count_ == kMinPollCount) {
+      accepted_file_.text = *std::exchange(candidate_text_, std::nullopt);
+      accepted_inode_ = candidate_inode_;
     }
   }
   return accepted_file_;
+}
+
+bool PeerFileWatcher::may_be_incomplete(const std::vector<Peer>& peers) const {
+  std::ptrdiff_t tail_size = 0;
+  for (const Peer& peer : peers) {
+    if (get_file_kind(peer) == kind_) {
+      tail_size = std::ranges::binary_search(missing_keys_, peer.public_key) ? tail_size + 1 : 0;
+    }
+  }
+  return tail_size > (reader_.get_inode() == accepted_inode_ ? 0 : kMaxRemovedTailSize);
 }
 
 std::vector<PublicKey> PeerFileWatcher::list_missing_keys(const std::vector<Peer>& peers,
@@ -44,6 +62,7 @@ std::vector<PublicKey> PeerFileWatcher::list_missing_keys(const std::vector<Peer
       keys.push_back(peer.public_key);
     }
   }
+  std::ranges::sort(keys);
   return keys;
 }
 

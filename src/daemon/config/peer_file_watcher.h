@@ -11,11 +11,14 @@ namespace mpdgram::daemon {
 /// Decides which content of a robots or operators file counts.
 ///
 /// A half-written file would revoke the peers that it lacks. A content therefore counts once two
-/// consecutive polls read it. A file that keeps changing counts once it has lacked the same peers
-/// in kMinPollCount polls: a rewrite in progress restores peers, and appends of new ones do not.
+/// consecutive polls read it. If the file keeps changing, a content counts once no peer that it
+/// lacks has returned in kMinPollCount polls, unless it may be a rewrite that has not yet reached
+/// the last peers.
 class PeerFileWatcher {
  public:
   static constexpr int kMinPollCount = 4;
+  /// A file that was replaced, as by `sed -i`, may lack this many of its last peers.
+  static constexpr std::ptrdiff_t kMaxRemovedTailSize = 8;
 
   /// `peers` is the list in use. With an empty `path`, the content stays empty.
   PeerFileWatcher(std::filesystem::path path, PeerFileKind kind, const std::vector<Peer>& peers);
@@ -28,13 +31,17 @@ class PeerFileWatcher {
  private:
   [[nodiscard]] std::vector<PublicKey> list_missing_keys(const std::vector<Peer>& peers,
                                                          const std::string& text) const;
+  [[nodiscard]] bool may_be_incomplete(const std::vector<Peer>& peers) const;
 
   BackgroundFileReader reader_;
   PeerFileKind kind_;
   PeerFile accepted_file_;
   std::optional<std::string> observed_text_;  ///< Or the error message.
   std::vector<PublicKey> missing_keys_;
-  int poll_count_ = 0;  ///< Of consecutive polls with a changed content and `missing_keys_`.
+  std::uint64_t accepted_inode_ = 0;
+  std::optional<std::string> candidate_text_;
+  std::uint64_t candidate_inode_ = 0;
+  int poll_count_ = 0;  ///< Since `candidate_text_` was read.
 };
 
 }  // namespace mpdgram::daemon

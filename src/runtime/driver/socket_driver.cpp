@@ -14,8 +14,12 @@ constexpr std::uint64_t kExtraToken = kTimerToken + 3;
 }  // namespace
 
 Result<SharedFiles> open_shared_files(const std::filesystem::path& state_directory,
-                                      const std::filesystem::path& capture_file) {
-  return log::lock_state_directory(state_directory).and_then([&](auto lock) -> Result<SharedFiles> {
+                                      const std::filesystem::path& capture_file,
+                                      log::DiskAccess disk_access) {
+  const auto state_lock = disk_access == log::DiskAccess::blocking
+                              ? log::lock_state_directory(state_directory)
+                              : nullptr;
+  return state_lock.and_then([&](auto lock) -> Result<SharedFiles> {
     if (capture_file.empty()) {
       return SharedFiles{lock, nullptr};
     }

@@ -23,8 +23,9 @@ struct SharedFiles {
   std::shared_ptr<log::SegmentWriteTimes> write_times = std::make_shared<log::SegmentWriteTimes>();
 };
 
-[[nodiscard]] Result<SharedFiles> open_shared_files(const std::filesystem::path& state_directory,
-                                                    const std::filesystem::path& capture_file);
+[[nodiscard]] Result<SharedFiles> open_shared_files(
+    const std::filesystem::path& state_directory, const std::filesystem::path& capture_file,
+    log::DiskAccess disk_access = log::DiskAccess::blocking);
 
 /// The operating system resources of one SocketDriver.
 struct DriverResources {

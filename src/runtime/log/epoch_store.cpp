@@ -6,6 +6,7 @@
 #include "runtime/io/background_thread.h"
 #include "runtime/io/file_descriptor.h"
 #include "runtime/log/counter_file.h"
+#include "runtime/log/durable_file.h"
 
 namespace mpdgram::log {
 namespace {
@@ -13,7 +14,9 @@ namespace {
 constexpr std::chrono::seconds kRetryInterval{10};
 
 Result<Epoch> write_reservation(const std::filesystem::path& path, Epoch reservation) {
-  return write_counter_file(path, reservation).map([&] { return reservation; });
+  return create_directories_durably(path.parent_path())
+      .and_then([&] { return write_counter_file(path, reservation); })
+      .map([&] { return reservation; });
 }
 
 Epoch to_epoch(std::chrono::system_clock::time_point wall_time) {
@@ -24,14 +27,16 @@ Epoch to_epoch(std::chrono::system_clock::time_point wall_time) {
 }  // namespace
 
 EpochStore::EpochStore(const std::filesystem::path& state_directory,
-                       std::chrono::system_clock::time_point wall_time)
+                       std::chrono::system_clock::time_point wall_time, DiskAccess disk_access)
     : path_(state_directory / "epoch"),
       first_epoch_(std::max<Epoch>(read_counter_file(path_), to_epoch(wall_time))) {
   // A greater lead means that the clock is wrong, or was.
   if (const std::uint64_t lead_ms = first_epoch_ - to_epoch(wall_time); lead_ms <= 2 * kBlockSize) {
     std::this_thread::sleep_for(std::chrono::milliseconds{lead_ms});
   }
-  handle_write_result(write_reservation(path_, first_epoch_ + kBlockSize));
+  if (disk_access == DiskAccess::blocking) {
+    handle_write_result(write_reservation(path_, first_epoch_ + kBlockSize));
+  }
 }
 
 void EpochStore::update_latest_epoch(Epoch latest_epoch) {

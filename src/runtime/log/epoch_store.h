@@ -8,6 +8,7 @@
 #include "mpdgram/datagram.h"
 #include "mpdgram/result.h"
 #include "runtime/log/diagnostics.h"
+#include "runtime/log/log_config.h"
 
 namespace mpdgram::log {
 
@@ -23,10 +24,12 @@ class EpochStore {
   static constexpr Epoch kBlockSize = 256;
 
   /// Reads the reservation and writes the next one, waiting for the disk and the clock. The caller
-  /// must hold the StateLock of `state_directory`.
+  /// must hold the StateLock of `state_directory`. With DiskAccess::deferred, update_latest_epoch
+  /// writes.
   explicit EpochStore(
       const std::filesystem::path& state_directory,
-      std::chrono::system_clock::time_point wall_time = std::chrono::system_clock::now());
+      std::chrono::system_clock::time_point wall_time = std::chrono::system_clock::now(),
+      DiskAccess disk_access = DiskAccess::blocking);
 
   /// Returns the greater of the stored reservation and the wall time in milliseconds.
   [[nodiscard]] Epoch get_first_epoch() const { return first_epoch_; }

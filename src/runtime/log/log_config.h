@@ -16,6 +16,10 @@ namespace mpdgram::log {
 /// The subdirectory of a state directory that holds the segments.
 inline constexpr const char* kLogDirectoryName = "log";
 
+/// Whether opening an endpoint waits for the disk. An operator opens endpoints on its packet
+/// thread, below a state directory that it has locked, so other threads do their writes.
+enum class DiskAccess : std::uint8_t { blocking, deferred };
+
 struct LogConfig {
   std::filesystem::path state_directory;
   Role role = Role::robot;
@@ -30,6 +34,7 @@ struct LogConfig {
   std::chrono::milliseconds commit_timeout = std::chrono::seconds{10};
   /// The waiting batches fail, and their ranges are discarded, when they hold more records.
   std::size_t max_backlog_records = std::size_t{1} << 18U;
+  DiskAccess disk_access = DiskAccess::blocking;
   // The workers of one endpoint share these two.
   std::shared_ptr<StateLock> state_lock;  ///< If null, nothing is locked.
   std::shared_ptr<SegmentWriteTimes> write_times = std::make_shared<SegmentWriteTimes>();

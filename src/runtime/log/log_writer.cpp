@@ -28,17 +28,23 @@ using SteadyClock = std::chrono::steady_clock;
 constexpr std::chrono::seconds kMoveDuration{1};
 /// Records that wait behind a commit of this duration keep their own times.
 constexpr std::chrono::seconds kStallDuration{1};
+/// After this time, the rest of them are one commit, because new outcomes wait behind them.
+constexpr std::chrono::milliseconds kMaxCatchUpDuration{500};
 
 class ThreadedLogWriter final : public LogWriter {
  public:
   ThreadedLogWriter(const LogConfig& config, CommitFunction commit,
-                    IntervalFunction get_min_interval, io::Notifier notifier)
+                    IntervalFunction get_min_interval, std::function<void()> prepare_log,
+                    io::Notifier notifier)
       : commit_timeout_(config.commit_timeout),
         max_backlog_records_(config.max_backlog_records),
         commit_(std::move(commit)),
         get_min_interval_(std::move(get_min_interval)),
         notifier_(std::move(notifier)),
-        thread_([this](const std::stop_token& stop_token) { run_commits(stop_token); }) {}
+        thread_([this, prepare = std::move(prepare_log)](const std::stop_token& stop_token) {
+          prepare();
+          run_commits(stop_token);
+        }) {}
 
   void submit_batch(LogBatch& batch) override {
     const auto now = SteadyClock::now();
@@ -104,13 +110,15 @@ class ThreadedLogWriter final : public LogWriter {
   void run_commits(const std::stop_token& stop_token) {
     Commit commit;
     LogBatch& batch = commit.batch;
-    int slow_commit_count = 0;
+    SteadyClock::time_point stall_end_time;
     SteadyClock::time_point move_end_time;
     std::unique_lock lock{mutex_};
     while (backlog_changed_.wait(lock, stop_token, [this] { return !backlog_.empty(); })) {
-      if (slow_commit_count > 1) {
-        backlog_.merge_commits();  // A disk that stays slow would never catch up.
+      if (backlog_.has_delayed_commits() &&
+          SteadyClock::now() - stall_end_time > kMaxCatchUpDuration) {
+        backlog_.merge_commits();
       }
+      const bool is_delayed = backlog_.has_delayed_commits();
       backlog_.take_commit(commit);
       commit_start_time_ = SteadyClock::now();
       move_end_time = batch.opened.empty() ? move_end_time : *commit_start_time_ + kMoveDuration;
@@ -118,9 +126,7 @@ class ThreadedLogWriter final : public LogWriter {
       const Result<void> result = commit_(commit.time, batch);
       clear_records(batch);
       lock.lock();
-      const bool is_slow =
-          SteadyClock::now() - *commit_start_time_ > CommitBacklog::kTimeResolution / 2;
-      slow_commit_count = is_slow ? slow_commit_count + 1 : 0;
+      stall_end_time = is_delayed ? stall_end_time : SteadyClock::now();
       const auto next_commit_time = *commit_start_time_ + (*commit_start_time_ < move_end_time ||
                                                                    backlog_.has_delayed_commits()
                                                                ? Duration{}
@@ -173,22 +179,32 @@ WallTime read_wall_time() {
 }
 
 Result<std::unique_ptr<LogWriter>> open_log_writer(const LogConfig& config) {
-  if (config.worker_index == 0) {
-    recover_segments(config.state_directory / kLogDirectoryName);
+  const auto log_directory = config.state_directory / kLogDirectoryName;
+  const bool is_deferred = config.disk_access == DiskAccess::deferred;
+  if (config.worker_index == 0 && !is_deferred) {
+    recover_segments(log_directory);
   }
   const auto writer = std::make_shared<SegmentWriter>(config);
   return start_log_writer(
       config,
       [writer](WallTime time, const LogBatch& batch) { return writer->commit_batch(time, batch); },
-      [writer] { return writer->get_min_commit_interval(); });
+      [writer] { return writer->get_min_commit_interval(); },
+      [=] {
+        if (is_deferred) {
+          recover_segments(log_directory);
+        }
+        writer->observe_segments();
+      });
 }
 
 Result<std::unique_ptr<LogWriter>> start_log_writer(const LogConfig& config, CommitFunction commit,
-                                                    IntervalFunction get_min_interval) {
+                                                    IntervalFunction get_min_interval,
+                                                    std::function<void()> prepare_log) {
   return io::Notifier::open().map([&](io::Notifier notifier) -> std::unique_ptr<LogWriter> {
     const io::SignalBlocker signal_blocker;
     return std::make_unique<ThreadedLogWriter>(config, std::move(commit),
-                                               std::move(get_min_interval), std::move(notifier));
+                                               std::move(get_min_interval), std::move(prepare_log),
+                                               std::move(notifier));
   });
 }
 

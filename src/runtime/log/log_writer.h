@@ -50,8 +50,9 @@ using CommitFunction = std::function<Result<void>(WallTime, const LogBatch&)>;
 using IntervalFunction = std::function<Duration()>;
 
 /// Returns a writer with the limits of `config` that calls `commit` instead of writing segments.
+/// Its thread first calls `prepare_log`.
 [[nodiscard]] Result<std::unique_ptr<LogWriter>> start_log_writer(
     const LogConfig& config, CommitFunction commit,
-    IntervalFunction get_min_interval = Duration::zero);
+    IntervalFunction get_min_interval = Duration::zero, std::function<void()> prepare_log = [] {});
 
 }  // namespace mpdgram::log

@@ -15,6 +15,13 @@ namespace {
 constexpr Retention::SystemTime kMinValidTime =
     std::chrono::sys_days{std::chrono::year{2025} / 1 / 1};
 
+/// Returns the greatest time after a failure.
+Retention::SystemTime read_write_time(const std::filesystem::path& path) {
+  std::error_code error;
+  const auto time = std::filesystem::last_write_time(path, error);
+  return error ? Retention::SystemTime::max() : std::chrono::file_clock::to_sys(time);
+}
+
 void set_write_times(std::span<const std::filesystem::path> paths, Retention::SystemTime time) {
   for (const auto& path : paths) {
     std::error_code error;
@@ -23,6 +30,17 @@ void set_write_times(std::span<const std::filesystem::path> paths, Retention::Sy
 }
 
 }  // namespace
+
+void Retention::observe_segments(TimePoint now, SystemTime wall_time) {
+  const std::scoped_lock lock{write_times_->mutex};
+  (void)list_log_directory(log_directory_).map([&](const auto& segments) {
+    for (const auto& [name, path] : segments) {
+      if (const auto write_time = read_write_time(path); write_time <= wall_time) {
+        write_times_->estimates_by_path.try_emplace(path, now - (wall_time - write_time));
+      }
+    }
+  });
+}
 
 void Retention::delete_expired_segments(TimePoint now, SystemTime wall_time) {
   const std::scoped_lock lock{write_times_->mutex};
@@ -51,9 +69,8 @@ std::size_t Retention::delete_from_series(std::span<const std::filesystem::path>
   std::vector<std::filesystem::path> misdated_paths;
   for (const auto& path : paths) {
     std::error_code error;
-    const SystemTime write_time =
-        std::chrono::file_clock::to_sys(std::filesystem::last_write_time(path, error));
-    if (error || write_time > wall_time) {
+    const SystemTime write_time = read_write_time(path);
+    if (write_time > wall_time) {
       continue;
     }
     const bool is_expired = exceeds_period(wall_time - write_time);

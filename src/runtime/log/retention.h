@@ -40,6 +40,9 @@ class Retention {
     write_times_->by_path[path] = now;
   }
 
+  /// Notes the ages of the present segments, so that no later step of the wall clock expires them.
+  void observe_segments(TimePoint now, SystemTime wall_time);
+
   /// Keeps each worker's newest segment, which may be in use. A failure leaves the file for the
   /// next call. `now` and `wall_time` are the same instant.
   void delete_expired_segments(TimePoint now, SystemTime wall_time);

@@ -52,6 +52,9 @@ Result<void> SegmentWriter::commit_batch(WallTime time, const LogBatch& batch) {
     // After a failed fdatasync the kernel may have dropped the pages, and a retry would succeed.
     // The trailer waits for the next segment, so that a crash until then still shows.
     segment_->needs_durable_trailer = true;
+    if (segment_->file.has_path()) {
+      previous_file_.reset();  // Deleting it must free its space on a full disk.
+    }
     end_segment();
   }
   for (const auto& record : batch.opened) {
@@ -108,10 +111,24 @@ void SegmentWriter::end_segment() {
 void SegmentWriter::finish_segments() {
   unfinished_segments_.remove_if([this](Segment& segment) {
     AppendFile& file = segment.file;
-    return file.finish_file(make_segment_trailer(segment.header, segment.end),
-                            segment.needs_durable_trailer) &&
-           (file.has_path() || (lock_directory() && file.restore_if_unlinked()));
+    if (!file.finish_file(make_segment_trailer(segment.header, segment.end),
+                          segment.needs_durable_trailer)) {
+      return false;
+    }
+    if (!file.has_path() &&
+        !(lock_directory() && (!previous_file_ || previous_file_->restore_if_unlinked()) &&
+          file.restore_if_unlinked())) {
+      return false;
+    }
+    previous_file_ = file.has_path() ? std::optional{std::move(file)} : std::nullopt;
+    return true;
   });
+}
+
+void SegmentWriter::observe_segments() {
+  if (retention_) {
+    retention_->observe_segments(io::read_host_time(), std::chrono::system_clock::now());
+  }
 }
 
 Result<void> SegmentWriter::lock_directory() const {

@@ -27,6 +27,8 @@ class SegmentWriter {
   SegmentWriter& operator=(const SegmentWriter&) = delete;
   ~SegmentWriter();
 
+  /// Calls Retention::observe_segments.
+  void observe_segments();
   /// Succeeds once the records of `batch` are durable.
   [[nodiscard]] Result<void> commit_batch(WallTime time, const LogBatch& batch);
   /// Returns how long after the start of a commit the next one should start at the earliest.
@@ -70,6 +72,8 @@ class SegmentWriter {
   std::optional<Segment> segment_;
   /// They lack their trailer or their name. Each start of a segment and the exit try again.
   std::list<Segment> unfinished_segments_;
+  /// The latest finished segment. A move to another disk may have copied it before its last commit.
+  std::optional<AppendFile> previous_file_;
   std::vector<std::byte> unwritten_bytes_;
 };
 
