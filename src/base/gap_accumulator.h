@@ -32,13 +32,16 @@ class GapAccumulator {
     skip_to(sequence);
     next_sequence_ = std::max(next_sequence_, sequence + 1);
   }
-  /// Removes and returns the gap with the lowest numbers.
+  /// Returns the gap with the lowest numbers.
+  [[nodiscard]] std::optional<Gap> peek_gap() const {
+    return gaps_.empty() ? std::nullopt : std::optional{gaps_.front()};
+  }
+  /// Removes and returns the result of peek_gap.
   [[nodiscard]] std::optional<Gap> pop_gap() {
-    if (gaps_.empty()) {
-      return std::nullopt;
+    const auto gap = peek_gap();
+    if (gap) {
+      gaps_.erase(gaps_.begin());
     }
-    const Gap gap = gaps_.front();
-    gaps_.erase(gaps_.begin());
     return gap;
   }
 

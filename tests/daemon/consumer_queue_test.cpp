@@ -108,6 +108,29 @@ TEST(StallDetectionTest, BoundsBacklogOfReaderThatIsTooSlow) {
   }
 }
 
+TEST(StallDetectionTest, LearnsIntervalFromSparseDatagramsThatWaitBriefly) {
+  StallTimeoutEstimator estimator;
+  for (int index = 0; index < 10; ++index) {
+    estimator.add_read(kStart + index * 1s, 40ms);
+  }
+  EXPECT_GT(estimator.get_timeout(), 1s);
+  for (int index = 1; index <= 3; ++index) {
+    estimator.add_read(kStart + 9s + index * 50ms, 40ms);
+  }
+  EXPECT_EQ(estimator.get_timeout(), kMinStallTimeout);
+}
+
+TEST(StallDetectionTest, AllowsTwiceTheTimeoutForReadingBurst) {
+  ConsumerQueue queue{kStart, {}};
+  const SocketSample sample{.queue_size = 50'000};
+  queue.handle_send({22, 26'400});
+  queue.handle_sample(kStart + 2ms, sample);
+  queue.handle_sample(kStart + 1500ms, sample);
+  EXPECT_FALSE(queue.is_stalled(1s));
+  queue.handle_sample(kStart + 2s, sample);
+  EXPECT_TRUE(queue.is_stalled(1s));
+}
+
 TEST(ConsumerQueueTest, DroppedDatagramsProveNoRead) {
   ConsumerQueue queue{kStart, {}};
   queue.handle_sample(kStart, {.queue_size = 832});

@@ -30,7 +30,8 @@ class EgressTrackerTest : public testing::TestWithParam<InspectorOpener>,
  protected:
   struct Robot {
     Robot(EgressTrackerTest& test, EgressTracker& tracker)
-        : context{kOnlyPeer, "r1", test.ports, counters, tracker, test.encoder},
+        : context{kOnlyPeer, "r1",         test.ports,       counters,
+                  tracker,   test.encoder, test.refusal_log, test.has_notices},
           channel{context, test.config, open_channel_socket(test.config).value()} {}
 
     ChannelCounters counters;
@@ -105,6 +106,8 @@ class EgressTrackerTest : public testing::TestWithParam<InspectorOpener>,
   io::Poller poller = io::Poller::open().value();
   PortSet ports{*this, poller, PortSet::Peers::many};
   HeaderEncoder encoder;
+  RefusalLog refusal_log;
+  bool has_notices = false;
   std::deque<EgressTracker> trackers;
   std::deque<Robot> robots;
 };

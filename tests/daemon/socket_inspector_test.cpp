@@ -60,6 +60,24 @@ TEST_P(SocketInspectorTest, IgnoresSocketThatIsClosedOrConnectedElsewhere) {
   EXPECT_FALSE(find_socket(peer, destination));
 }
 
+TEST(ProcfsInspectorTest, OmitsBacklogOfHungInstanceUntilItGrows) {
+  const auto inspector = open_procfs_inspector().value();
+  io::UdpSocket hung = open_socket("127.0.7.7", {.reuses_port = true});
+  const SocketAddress address = hung.get_local_address();
+  hung.send_to(address, to_payload("a"));
+  EXPECT_GT(inspector->find_socket(address, address, {}).value().queue_size, 0);
+
+  io::UdpSocket replacement =
+      io::UdpSocket::open({.local_address = address, .reuses_port = true}).value();
+  EXPECT_EQ(inspector->find_socket(address, address, {}).value().queue_size, 0);
+  for (int count = 0; count < 40; ++count) {
+    open_socket("127.0.7.7").send_to(address, to_payload("b"));
+  }
+  io::ReceiveBatch storage;
+  std::ignore = replacement.receive(storage);
+  EXPECT_GT(inspector->find_socket(address, address, {}).value().queue_size, 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(DefaultAndProcfs, SocketInspectorTest,
                          testing::Values(open_socket_inspector, open_procfs_inspector));
 

@@ -2,10 +2,13 @@
 
 #include <libmnl/libmnl.h>
 #include <linux/inet_diag.h>
+#include <sys/syscall.h>
 
 #include <map>
+#include <set>
 #include <thread>
 
+#include "core/wire/byte_io.h"
 #include "daemon/channels/delivery_batch.h"
 #include "daemon/channels/forward_host.h"
 #include "daemon/channels/port_token.h"
@@ -31,6 +34,15 @@ extern "C" ssize_t mnl_socket_sendto(const mnl_socket* socket, const void* reque
   return send(mnl_socket_get_fd(socket), bytes.data(), size, 0);
 }
 
+Duration send_delay{};
+
+/// Replaces the C library's function, so that the process can pause once before a send call.
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+extern "C" ssize_t sendmsg(int descriptor, const msghdr* message, int flags) {
+  std::this_thread::sleep_for(std::exchange(send_delay, {}));
+  return syscall(SYS_sendmsg, descriptor, message, flags);
+}
+
 io::UdpSocket open_application(io::UdpSocketOptions options = {}) {
   if (options.local_address.family == AddressFamily::unspecified) {
     options.local_address = parse_ip_address("127.0.0.1").value();
@@ -45,6 +57,7 @@ class UdpChannelTest : public testing::Test, public PeerSender, public api::Forw
       return tl::unexpected{Refusal{*refusal_reason}};
     }
     accepted_token = options.token;
+    batch_size = batch.size();
     std::ranges::transform(batch, std::back_inserter(sent_texts), to_text);
     return SendId{sent_texts.size() - batch.size()};
   }
@@ -130,6 +143,7 @@ class UdpChannelTest : public testing::Test, public PeerSender, public api::Forw
   std::optional<RefusalReason> refusal_reason;
   std::vector<std::string> sent_texts;
   SendToken accepted_token = 0;
+  std::size_t batch_size = 0;
   std::uint64_t next_sequence = 0;
   std::map<std::uint64_t, Disposition> dispositions;
   io::ReceiveBatch storage{256};
@@ -264,6 +278,74 @@ TEST_F(UdpChannelTest, UnreadNoticesAreNoStall) {
   EXPECT_THAT(list_dispositions(), ElementsAre(Disposition::dropped, Disposition::delivered));
 }
 
+class FullSocketTest : public UdpChannelTest, public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    has_udp_diag = GetParam();
+    config.has_header = true;
+    application = open_application({.receive_buffer_size = 106'496});
+    open_channel();
+  }
+  void TearDown() override { has_udp_diag = true; }
+};
+
+TEST_P(FullSocketTest, NoticesWaitForSpaceInTheirOrder) {
+  std::vector<std::string> expected;
+  const auto write_event = [&](const Event& event) {
+    ports.handle_event(event, "r1");
+    expected.push_back(encode_notice(make_header_record(event).value()));
+  };
+  for (SequenceNumber sequence = 0; sequence < 800; sequence += 2) {
+    write_event({.epoch = 1, .detail = Gap{sequence, 1}});
+  }
+  write_event({.epoch = 1, .detail = Reset{}});
+  write_event({.epoch = 2, .detail = Connected{}});
+  EXPECT_EQ(read_application(expected.size()), expected);
+}
+
+TEST_P(FullSocketTest, DatagramsThatDoNotFitAreInGapNotice) {
+  for (int index = 0; index < 200; ++index) {
+    write_channel(std::string(1200, 'x'));
+  }
+  std::set<SequenceNumber> reported;
+  run_until([&] {
+    for (const ReceivedPacket& packet : application.receive(storage)) {
+      const auto count = wire::ByteReader{packet.bytes.subspan(4)}.read_integer<std::uint32_t>();
+      const auto first = wire::ByteReader{packet.bytes.subspan(16)}.read_integer<SequenceNumber>();
+      for (SequenceNumber sequence = first; sequence < first + count; ++sequence) {
+        reported.insert(sequence);
+      }
+    }
+    return reported.size() == 200;
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutUdpDiag, FullSocketTest, testing::Bool());
+
+TEST_F(UdpChannelTest, DatagramThatEntersSocketAfterDeadlineIsUnknown) {
+  open_channel();
+  send_delay = 1100ms;
+  write_channel("late", 1s);
+  EXPECT_THAT(read_application(1), ElementsAre("late"));
+  EXPECT_THAT(list_dispositions(), ElementsAre(Disposition::unknown));
+}
+
+TEST_F(UdpChannelTest, ReadLimitDoesNotSplitFrame) {
+  config.listen = parse_ip_address("127.0.7.6").value();
+  const SocketAddress address = open_channel();
+  io::UdpSocket other = open_application();
+  // A frame is one only if the test is not preempted while it writes.
+  for (int attempt = 0; attempt < 20 && batch_size != 10; ++attempt) {
+    sent_texts.clear();
+    for (int index = 0; index < 260; ++index) {
+      (index < 250 ? other : application).send_to(address, to_payload("a"));
+    }
+    std::this_thread::sleep_for(5ms);
+    run_until([&] { return sent_texts.size() == 260; });
+  }
+  EXPECT_EQ(batch_size, 10);
+}
+
 class WithoutUdpDiagTest : public UdpChannelTest {
  protected:
   void SetUp() override {
@@ -294,6 +376,18 @@ TEST_F(WithoutUdpDiagTest, StopsDuringStall) {
   EXPECT_THAT(list_dispositions(), ElementsAre(Disposition::unknown));
   write_channel("stale");
   EXPECT_EQ(list_dispositions().back(), Disposition::dropped);
+}
+
+TEST_F(WithoutUdpDiagTest, DualStackChannelFindsConnectedIpv4Application) {
+  config.listen = parse_ip_address("::").value();
+  const SocketAddress address = open_channel();
+  ASSERT_EQ(get_error(application.connect(address)), "");
+  EgressTracker tracker{open_socket_inspector().value(), InputCounterReader::open().value(),
+                        std::make_shared<BacklogRegistry>()};
+  ChannelCounters counters;
+  EgressFlow flow = make_egress_flow({.port = address.port, .family = AddressFamily::ipv6},
+                                     *config.forward, counters);
+  EXPECT_TRUE(tracker.look_up_socket(io::read_host_time(), flow));
 }
 
 TEST_F(WithoutUdpDiagTest, SecondSenderGetsChannelOnlyAfterFirstHasExited) {
@@ -369,7 +463,10 @@ TEST_F(UdpChannelTest, SendsBatchIfKernelRefusesSegmentation) {
   EgressTracker tracker{open_socket_inspector().value(), InputCounterReader::open().value(),
                         std::make_shared<BacklogRegistry>()};
   HeaderEncoder encoder;
-  ChannelContext context{kOnlyPeer, "r1", ports, ports.get_counters(kOnlyPeer), tracker, encoder};
+  RefusalLog refusal_log;
+  bool has_notices = false;
+  ChannelContext context{kOnlyPeer, "r1",    ports,       ports.get_counters(kOnlyPeer),
+                         tracker,   encoder, refusal_log, has_notices};
   UdpChannel channel{context, config, open_channel_socket(config).value()};
   // Segmentation requires UDP checksums.
   const int is_enabled = 1;

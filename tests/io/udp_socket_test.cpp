@@ -1,6 +1,7 @@
 #include "runtime/io/udp_socket.h"
 
 #include <sys/socket.h>
+#include <sys/syscall.h>
 
 #include <algorithm>
 #include <thread>
@@ -18,6 +19,16 @@ SocketAddress make_address(std::string_view ip_address, std::uint16_t port = 0) 
   SocketAddress address = parse_ip_address(ip_address).value();
   address.port = port;
   return address;
+}
+
+thread_local std::chrono::seconds wall_clock_offset{};
+
+/// Replaces the C library's function. The kernel's timestamps have no offset.
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+extern "C" int clock_gettime(clockid_t clock, timespec* time) {
+  const auto result = syscall(SYS_clock_gettime, clock, time);
+  time->tv_sec += clock == CLOCK_REALTIME ? wall_clock_offset.count() : 0;
+  return static_cast<int>(result);
 }
 
 class UdpSocketTest : public testing::Test {
@@ -81,6 +92,17 @@ TEST_F(UdpSocketTest, IcmpErrorDuringReceiveCallKeepsAgeOfBacklog) {
       ASSERT_LE(arrival_times.at(50), max_arrival_time);
     }
   }
+}
+
+TEST_F(UdpSocketTest, BackwardClockStepBeforeIdleCheckAgesNoPacket) {
+  wall_clock_offset = 1s;
+  receiver = UdpSocket::open({make_address("127.0.0.1")}).value();
+  wall_clock_offset = 0s;
+  std::this_thread::sleep_for(1100ms);
+  receiver.update_empty_time();
+  const TimePoint send_time = read_host_time();
+  ASSERT_EQ(sender.send_to(receiver.get_local_address(), payload), 0);
+  EXPECT_GT(receive_packet(receiver).arrival_time, send_time - 500ms);
 }
 
 TEST_F(UdpSocketTest, ArrivalTimeIncludesWaitInSocketBuffer) {

@@ -21,6 +21,7 @@ void BurstAssembler::append_datagram(TimePoint arrival_time, const SocketAddress
                bytes_.begin() + static_cast<std::ptrdiff_t>(std::exchange(popped_size_, 0)));
   bytes_.insert(bytes_.end(), payload.begin(), payload.end());
   datagram_sizes_.push_back(payload.size());
+  hold_time_ = kDistantPast;
 
   const Entry& previous = bursts_.empty() ? popped_ : bursts_.back();
   const bool is_adjacent = is_enabled_ && source == previous.source &&
@@ -41,7 +42,8 @@ TimePoint BurstAssembler::get_completion_time() const {
   if (bursts_.size() > 1 || !is_framed(burst.capture_time)) {
     return kDistantPast;
   }
-  return std::min(burst.last_arrival_time + kMaxGap, burst.capture_time + kMaxDuration);
+  return std::max(hold_time_,
+                  std::min(burst.last_arrival_time + kMaxGap, burst.capture_time + kMaxDuration));
 }
 
 BurstAssembler::Burst BurstAssembler::pop_burst() {

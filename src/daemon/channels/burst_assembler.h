@@ -38,6 +38,9 @@ class BurstAssembler {
   /// Copies `payload`.
   void append_datagram(TimePoint arrival_time, const SocketAddress& source, Payload payload);
 
+  /// Keeps the last burst open for kMaxGap, because the socket may have the rest of it.
+  void hold_last_burst(TimePoint now) { hold_time_ = now + kMaxGap; }
+
   [[nodiscard]] bool is_empty() const { return bursts_.empty(); }
   /// Return the times of the first burst, which must exist.
   [[nodiscard]] TimePoint get_capture_time() const { return bursts_.front().capture_time; }
@@ -64,6 +67,7 @@ class BurstAssembler {
   std::size_t popped_size_ = 0;
   std::vector<Payload> batch_;
   Entry popped_;
+  TimePoint hold_time_ = kDistantPast;  ///< Until the next append_datagram.
   /// When two datagrams last arrived within kMaxGap.
   TimePoint frame_time_ = kDistantPast;
   /// The capture time of the refused frame to which `popped_` belongs.

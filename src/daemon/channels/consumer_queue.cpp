@@ -13,6 +13,11 @@ constexpr std::size_t kFreeSpaceDivisor = 4;
 constexpr Duration kMaxCaughtUpDelay = 20ms;
 /// A queue that grew by more between two reads is that of an application which has paused.
 constexpr std::size_t kMaxGrowthFactor = 8;
+/// The default of net.core.rmem_default.
+constexpr std::size_t kDefaultBufferSize = 212'992;
+/// A burst has at least 8 datagrams of 1,200 bytes, which were sent within this time.
+constexpr std::size_t kMinBurstSize = 18'000;
+constexpr Duration kMaxBurstDuration = 20ms;
 /// A read is dated to the previous sample, but not further back, since the daemon may have paused.
 constexpr Duration kMaxReadBackdating = 10ms;
 
@@ -65,12 +70,28 @@ void ConsumerQueue::handle_sample(TimePoint now, const SocketSample& sample) {
   }
   is_growing_ = backlog.is_growing;
   lag_duration_ = backlog.has_caught_up ? 0s : backlog.read_time - backlog.lag_start_time;
-  idle_time_ = measure_wait(now, backlog.read_time);
+  idle_time_ = starts_with_burst() ? 0s : measure_wait(now, backlog.read_time);
   stall_timeout_ = backlog.stall_timeout.get_timeout();
   backlog.sample_time = now;
+  peak_size_ = std::max(peak_size_, sample.queue_size);
+  has_overflowed_ = sample.queue_size > 0 && sample.queue_size >= sample_.queue_size &&
+                    (has_overflowed_ || sample.drop_count != sample_.drop_count);
   sample_ = sample;
   sample_time_ = now;
   sent_ = {};
+}
+
+/// Returns true if the oldest unread datagrams are a burst, and at least a third of the queue. The
+/// kernel shows no read until the application has read the whole burst.
+bool ConsumerQueue::starts_with_burst() const {
+  const auto& entries = backlog_->entries;
+  std::size_t burst_size = 0;
+  for (std::size_t index = 0;
+       index < entries.size() && entries[index].time <= entries.front().time + kMaxBurstDuration;
+       ++index) {
+    burst_size = entries[index].end_offset - read_offset_;
+  }
+  return burst_size >= std::max<std::size_t>(kMinBurstSize, (write_offset_ - read_offset_) / 3);
 }
 
 /// Another worker's sample may have seen the sends so far, and they must not count twice.
@@ -109,6 +130,12 @@ void ConsumerQueue::handle_send(const SendSize& size, bool has_entered) {
 
 bool ConsumerQueue::has_capacity(const SendSize& size) const {
   return has_capacity(size, backlog_->reserved_charge);
+}
+
+bool ConsumerQueue::may_be_full() const {
+  const std::size_t used_size = sample_.queue_size + (backlog_->reserved_charge - released_charge_);
+  return !sample_.max_queue_size &&
+         (has_overflowed_ || used_size > std::max(kDefaultBufferSize, peak_size_) / 8 * 7);
 }
 
 bool ConsumerQueue::reserve_capacity(const SendSize& size) {

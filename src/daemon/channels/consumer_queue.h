@@ -44,6 +44,8 @@ class ConsumerQueue {
   [[nodiscard]] bool is_nearly_full() const {
     return sample_.max_queue_size && sample_.queue_size > *sample_.max_queue_size / 4 * 3;
   }
+  /// Returns true if the samples lack the size of the buffer, and suggest that it has no space.
+  [[nodiscard]] bool may_be_full() const;
   /// Returns the age of the oldest unread datagram of any worker, as of the latest sample.
   [[nodiscard]] Duration get_delay() const { return delay_; }
   /// Returns true if, as of the latest sample, the application has stopped reading or is falling
@@ -66,6 +68,7 @@ class ConsumerQueue {
  private:
   [[nodiscard]] bool has_capacity(const SendSize& size, std::uint64_t reserved_charge) const;
   void discard_sampled_charge();
+  [[nodiscard]] bool starts_with_burst() const;
   void update_offsets(const SocketSample& sample);
 
   SocketSample sample_;
@@ -73,7 +76,9 @@ class ConsumerQueue {
   /// A lower bound on the memory of the sends that began after the backlog had this many samples.
   std::size_t min_sent_charge_ = 0;
   std::uint64_t backlog_sample_count_ = 0;
-  SendSize sent_;  ///< Since `sample_`.
+  std::size_t peak_size_ = 0;    ///< Of the queue, in any sample.
+  bool has_overflowed_ = false;  ///< Since the queue last shrank.
+  SendSize sent_;                ///< Since `sample_`.
   std::uint64_t reservation_size_ = 0;
   std::uint64_t sole_reserved_charge_ = 0;
   // The state of `backlog_` at `sample_`.

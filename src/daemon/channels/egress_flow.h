@@ -7,6 +7,7 @@
 #include "daemon/channels/consumer_share.h"
 #include "daemon/channels/delivery.h"
 #include "daemon/channels/firewall_monitor.h"
+#include "daemon/channels/notice_queue.h"
 
 namespace mpdgram::daemon {
 
@@ -18,7 +19,8 @@ struct EgressFlow {
   SocketAddress destination;
   bool is_local = false;
   ChannelCounters* counters = nullptr;
-  bool trusts_network = false;  ///< See ChannelConfig.
+  bool trusts_network = false;     ///< See ChannelConfig.
+  NoticeQueue* notices = nullptr;  ///< Null without a header.
   /// The loopback device sent the latest traced datagram to `destination`. NAT may lead a local
   /// address elsewhere, even if a socket is bound to it.
   bool is_direct = false;
@@ -45,6 +47,8 @@ struct SentDatagram {
   // The following members are for an observed socket.
   std::size_t payload_size = 0;
   ArrivalEvidence evidence;
+  Epoch epoch = 0;
+  SequenceNumber sequence = 0;
   std::uint64_t end_offset = 0;  ///< In its ConsumerQueue.
 
   void confirm_delivery() const;

@@ -21,9 +21,7 @@ constexpr int kReadinessAgeFactor = 20;
 
 }  // namespace
 
-std::optional<ChannelDropReason> EgressTracker::check_send(TimePoint now, EgressFlow& flow,
-                                                           const SendSize& size,
-                                                           Duration lifetime) {
+bool EgressTracker::refresh_flow(TimePoint now, EgressFlow& flow, const SendSize& size) {
   const Duration interval = inspector_->get_sample_interval();
   if (flow.socket) {
     flow.socket->refresh_sample(now, interval, size);
@@ -36,11 +34,16 @@ std::optional<ChannelDropReason> EgressTracker::check_send(TimePoint now, Egress
   if (is_lookup_due && look_up_socket(now, flow, interval)) {
     flow.socket->refresh_sample(now, interval, size);  // The socket may already be stalled.
   }
-  if (!flow.socket) {
-    const bool is_refused = flow.is_local && now < flow.error_time + kClosedPortProbeInterval;
-    return is_refused ? std::optional{ChannelDropReason::port_unreachable} : std::nullopt;
+  return flow.socket || !flow.is_local || now >= flow.error_time + kClosedPortProbeInterval;
+}
+
+std::optional<ChannelDropReason> EgressTracker::check_send(TimePoint now, EgressFlow& flow,
+                                                           const SendSize& size,
+                                                           Duration lifetime) {
+  if (!refresh_flow(now, flow, size)) {
+    return ChannelDropReason::port_unreachable;
   }
-  return flow.socket->check_send(now, flow, size, lifetime);
+  return flow.socket ? flow.socket->check_send(now, flow, size, lifetime) : std::nullopt;
 }
 
 bool EgressTracker::prepare_send(TimePoint now, const EgressFlow& flow) {
@@ -71,10 +74,15 @@ void EgressTracker::finish_send(const EgressFlow& flow) {
   }
 }
 
-void EgressTracker::prepare_notice(TimePoint now, const EgressFlow& flow) {
-  if (flow.socket) {
+std::optional<ChannelDropReason> EgressTracker::check_notice(TimePoint now, EgressFlow& flow,
+                                                             const SendSize& size, bool is_urgent) {
+  if (flow.socket) {  // The notice could otherwise hide that the queue was emptied.
     flow.socket->refresh_sample(now, inspector_->get_sample_interval() - kMinSampleInterval);
   }
+  if (!refresh_flow(now, flow, size)) {
+    return ChannelDropReason::port_unreachable;
+  }
+  return flow.socket ? flow.socket->check_notice(now, flow, size, is_urgent) : std::nullopt;
 }
 
 void EgressTracker::handle_icmp_error(TimePoint now, EgressFlow& flow) {

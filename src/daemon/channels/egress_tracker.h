@@ -42,8 +42,9 @@ class EgressTracker {
                    std::span<const Delivery> deliveries);
   /// Must follow a check_send that allowed a send, whether or not that took place.
   static void finish_send(const EgressFlow& flow);
-  /// Precedes the send of a notice, which could otherwise hide that the queue was emptied.
-  void prepare_notice(TimePoint now, const EgressFlow& flow);
+  /// Like check_send, for a notice. One that `is_urgent` does not wait for the end of a stall.
+  [[nodiscard]] std::optional<ChannelDropReason> check_notice(TimePoint now, EgressFlow& flow,
+                                                              const SendSize& size, bool is_urgent);
   void handle_icmp_error(TimePoint now, EgressFlow& flow);
   /// Must precede the destruction of `flow`.
   void remove_flow(EgressFlow& flow);
@@ -51,6 +52,10 @@ class EgressTracker {
   /// Returns true if a socket in this network namespace receives `flow`, or did so within
   /// `max_age`.
   [[nodiscard]] bool look_up_socket(TimePoint now, EgressFlow& flow, Duration max_age = {});
+  /// Returns true if a socket of this network namespace is bound to `destination`.
+  [[nodiscard]] bool has_socket(const SocketAddress& destination) {
+    return is_on_this_host(destination) && inspector_->find_socket(destination, destination, {});
+  }
   /// Returns true if the socket at `destination` exists and is empty, or is on another host.
   [[nodiscard]] bool is_ready(const SocketAddress& destination);
   /// Returns when any flow of any worker to `destination` last got an ICMP error, if recently.
@@ -63,6 +68,8 @@ class EgressTracker {
   [[nodiscard]] TimePoint get_next_timeout() const { return next_timeout_; }
 
  private:
+  /// Brings the socket of `flow` and its sample up to date. Returns false for a closed local port.
+  [[nodiscard]] bool refresh_flow(TimePoint now, EgressFlow& flow, const SendSize& size);
   void sweep_sockets(TimePoint now);
   void settle_unobserved(const SentDatagram& datagram);
 

@@ -42,9 +42,12 @@ void ObservedSocket::take_sample(TimePoint now) {
     if (is_lossless) {
       datagram.end_offset = queue_.get_write_offset();
       unread_.push_back(std::move(datagram));
-    } else {
-      release_share(now, datagram);
-      datagram.count_drop();
+      continue;
+    }
+    release_share(now, datagram);
+    datagram.count_drop();
+    if (!is_closed_ && datagram.flow != nullptr && datagram.flow->notices != nullptr) {
+      datagram.flow->notices->add_notice({RecordType::gap, 1, datagram.epoch, datagram.sequence});
     }
   }
   unsampled_.clear();
@@ -68,6 +71,16 @@ std::optional<ChannelDropReason> ObservedSocket::check_send(TimePoint now, Egres
                                        : std::optional{ChannelDropReason::application_overflow};
 }
 
+std::optional<ChannelDropReason> ObservedSocket::check_notice(TimePoint now, EgressFlow& flow,
+                                                              const SendSize& size,
+                                                              bool is_urgent) {
+  if (queue_.may_be_full() ||
+      (is_urgent ? !queue_.reserve_capacity(size) : queue_.is_nearly_full())) {
+    return ChannelDropReason::application_overflow;
+  }
+  return is_urgent ? std::nullopt : check_send(now, flow, size, kDefaultLifetime);
+}
+
 bool ObservedSocket::prepare_send(TimePoint now, const EgressFlow& flow) {
   is_send_checked_ = checks_.select_send(now, flow.checks);
   if (is_send_checked_) {
@@ -85,7 +98,8 @@ void ObservedSocket::handle_send(TimePoint send_time, EgressFlow& flow, const Se
       size, evidence.kind >= ArrivalEvidence::Kind::predicted && !group_.has_several_members());
   for (const Delivery& delivery : deliveries) {
     flow.share->add_datagram(delivery.payload.size());
-    unsampled_.push_back({delivery.receipt, &flow, send_time, delivery.payload.size(), evidence});
+    unsampled_.push_back({delivery.receipt, &flow, send_time, delivery.payload.size(), evidence,
+                          delivery.epoch, delivery.sequence});
   }
 }
 

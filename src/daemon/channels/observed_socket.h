@@ -30,6 +30,9 @@ class ObservedSocket {
   [[nodiscard]] std::optional<ChannelDropReason> check_send(TimePoint now, EgressFlow& flow,
                                                             const SendSize& size,
                                                             Duration lifetime);
+  /// See EgressTracker.
+  [[nodiscard]] std::optional<ChannelDropReason> check_notice(TimePoint now, EgressFlow& flow,
+                                                              const SendSize& size, bool is_urgent);
   /// Directly precedes a send call. Returns true if the send is a checked one.
   [[nodiscard]] bool prepare_send(TimePoint now, const EgressFlow& flow);
   /// Directly follows that call if it succeeded. Settles `deliveries` later.

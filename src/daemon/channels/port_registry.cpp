@@ -39,7 +39,7 @@ std::uint16_t derive_port(std::string_view robot_name, ChannelId channel,
 SocketAddress derive_ip_address(std::string_view robot_name, const ChannelConfig& config) {
   const SocketAddress& forward = *config.forward;
   SocketAddress address{.family = forward.family};
-  if (forward.family != AddressFamily::ipv4) {
+  if (!has_robot_addresses(config, forward)) {
     return address;
   }
   if (forward.ip[0] == kLoopbackNetwork) {
@@ -84,6 +84,11 @@ std::string format_ports(const PortRegistry::Owners& owners) {
 }
 
 }  // namespace
+
+bool has_robot_addresses(const ChannelConfig& config, const SocketAddress& forward) {
+  return forward.family == AddressFamily::ipv4 &&
+         (forward.ip[0] == kLoopbackNetwork || config.source_network);
+}
 
 PortRegistry::PortRegistry(const std::filesystem::path& state_directory)
     : file_(state_directory / kPortFileName, read_ports(state_directory / kPortFileName),

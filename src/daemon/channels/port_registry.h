@@ -10,6 +10,9 @@
 
 namespace mpdgram::daemon {
 
+/// Returns true if each robot has an IP address of its own towards `forward`.
+[[nodiscard]] bool has_robot_addresses(const ChannelConfig& config, const SocketAddress& forward);
+
 /// Gives each robot and channel of a gateway a source address of its own.
 ///
 /// A UDP application sends its commands to that address, also after the gateway has restarted with

@@ -45,6 +45,7 @@ class PortSet {
   [[nodiscard]] std::vector<ClientSnapshot> list_clients() const;
 
   // Called by the ports.
+  [[nodiscard]] bool has_single_peer() const { return has_single_peer_; }
   [[nodiscard]] SendResult send_batch(PeerId peer, Batch batch, const SendOptions& options);
   [[nodiscard]] SendRate get_send_rate(PeerId peer) const { return sender_.get_send_rate(peer); }
   /// Returns the payload bytes that send_batch has accepted from all ports.

@@ -1,7 +1,5 @@
 #include "daemon/channels/refusal_reporter.h"
 
-#include "daemon/common/logging.h"
-
 namespace mpdgram::daemon {
 namespace {
 
@@ -30,15 +28,9 @@ void RefusalReporter::write_reports(TimePoint now) {
         {.type = RecordType::refused, .count = count, .payload = std::as_bytes(std::span{reason})});
   }
   for (const auto& [reason, count] : message_.take_counts(now, kMessageInterval)) {
-    std::string_view remedy;
-    if (reason == to_string(ChannelDropReason::unidentified_robot)) {
-      remedy =
-          ": a port alone does not identify a robot; forward to 127.0.0.1, or set source_network, "
-          "or set header=true and start each reply with this robot's header";
-    }
-    log_message(LogLevel::warning, "{}: channel {}: refused {} datagrams as {}{}",
-                context_.peer_name, channel_, count, reason, remedy);
+    context_.refusal_log.add_refusals(context_.peer_name, channel_, reason, count);
   }
+  context_.refusal_log.write_message(now);
 }
 
 std::map<std::string_view, std::uint64_t> RefusalReporter::PendingReport::take_counts(

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <utility>
 
 namespace mpdgram::daemon {
 namespace {
@@ -10,6 +11,8 @@ constexpr std::uint64_t kMinReadCount = 8;
 /// A wait is forgotten after both this time and this many reads.
 constexpr Duration kWaitRetention = std::chrono::seconds{3};
 constexpr std::uint64_t kRetentionReadCount = 16;
+/// An application that waits for its datagrams reads within this time, even on a busy host.
+constexpr Duration kMaxPromptWait = std::chrono::milliseconds{10};
 
 }  // namespace
 
@@ -30,6 +33,19 @@ void StallTimeoutEstimator::add_read(TimePoint now, Duration wait) {
   if (long_waits_.size() > 1) {
     timeout_ = std::max(timeout_, long_waits_[1].timeout);
   }
+  add_interval(now, wait);
+}
+
+/// With sparse traffic, the waits are only a part of the application's interval, of which the time
+/// between two reads is an upper bound. Denser traffic corrects the bound within three reads.
+void StallTimeoutEstimator::add_interval(TimePoint now, Duration wait) {
+  const Duration interval = now - std::exchange(read_time_, now);
+  interval_timeouts_[read_count_ % interval_timeouts_.size()] =
+      read_count_ > 1 && wait > kMaxPromptWait ? std::min(interval * 3 / 2, kMaxStallTimeout)
+                                               : Duration::zero();
+  auto timeouts = interval_timeouts_;
+  std::ranges::sort(timeouts, std::greater{});
+  timeout_ = std::max(timeout_, timeouts[1]);
 }
 
 }  // namespace mpdgram::daemon

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <vector>
 
@@ -28,7 +29,13 @@ class StallTimeoutEstimator {
     std::uint64_t read_index = 0;
   };
 
+  void add_interval(TimePoint now, Duration wait);
+
   std::vector<LongWait> long_waits_;  ///< The recent ones, longest first.
+  /// For each of the latest reads, a timeout that allows for the time since the previous one, or 0
+  /// if the read was prompt.
+  std::array<Duration, 4> interval_timeouts_{};
+  TimePoint read_time_;
   std::uint64_t read_count_ = 0;
   Duration timeout_ = kInitialStallTimeout;
 };

@@ -40,6 +40,7 @@ Result<ChannelSocket> open_channel_socket(const ChannelConfig& config,
   io::UdpSocketOptions options{.allows_fragmentation = true, .queues_errors = true};
   if (config.listen) {
     options.local_address = *config.listen;
+    options.reports_destination = true;
     options.receive_buffer_size = kListenBufferSize;
   } else {
     options.local_address = {source.ip, source.port, config.forward->family};
@@ -98,7 +99,8 @@ TimePoint UdpChannel::get_application_time() {
 
 void UdpChannel::read_datagrams(TimePoint now, io::ReceiveBatch& storage) {
   SendSize total;
-  for (bool has_more = true; has_more && total.datagram_count < kMaxReadCount;) {
+  bool has_more = true;
+  while (has_more && total.datagram_count < kMaxReadCount) {
     const std::span<const ReceivedPacket> packets = socket_.receive(storage);
     for (const ReceivedPacket& packet : packets) {
       handle_datagram(now, packet);
@@ -106,6 +108,9 @@ void UdpChannel::read_datagrams(TimePoint now, io::ReceiveBatch& storage) {
     }
     total.datagram_count += packets.size();
     has_more = packets.size() == storage.get_capacity();
+  }
+  if (has_more) {
+    bursts_.hold_last_burst(io::read_host_time());
   }
   if (total.datagram_count == 0) {
     egress_.read_errors();
@@ -122,11 +127,13 @@ void UdpChannel::handle_datagram(TimePoint now, const ReceivedPacket& packet) {
   const SocketAddress& source = packet.route.remote;
   const EgressFlow* const flow = egress_.get_flow();
   if (flow != nullptr && source == flow->destination) {
+    egress_.set_source(packet.route.local);
     receive_time_ = now;
   } else if (!config_.listen) {
     return;  // The kernel does not filter the packets that arrived between bind and connect.
   } else if (!config_.forward && may_replace_destination(now, source)) {
     egress_.set_destination(source);
+    egress_.set_source(packet.route.local);
     receive_time_ = now;
   }
   ++context_.counters.received;
@@ -200,7 +207,7 @@ void UdpChannel::handle_event(const Event& event) {
 
 void UdpChannel::write_reports(TimePoint now) {
   refusals_.write_reports(now);
-  egress_.write_pending_gaps(now);
+  socket_.update_empty_time();
 }
 
 }  // namespace mpdgram::daemon

@@ -45,7 +45,7 @@ class UdpChannel {
   /// Sends the first of get_bursts() to the peer, or reports its refusal.
   void offer_burst(TimePoint now);
   void handle_event(const Event& event);
-  /// Writes the notices and messages that were held back.
+  /// Writes the refusals that were held back. Call it at least once per second.
   void write_reports(TimePoint now);
 
  private:

@@ -10,10 +10,8 @@
 namespace mpdgram::daemon {
 namespace {
 
-/// Beyond this, the last gap grows over the sequence numbers of other channels.
-constexpr std::size_t kMaxPendingGapCount = 512;
-/// Leaves space for datagrams in the buffer of an application that has just resumed.
-constexpr std::size_t kMaxGapBurstSize = 32;
+/// Gaps and refusals leave the application's buffer and time to datagrams, and to other robots.
+constexpr RateLimit kNoticeLimit{.events_per_second = 2000, .burst_size = 32};
 
 /// Returns true if a send of several datagrams that failed with `error_number` has sent none.
 bool precedes_transmission(int error_number) {
@@ -24,16 +22,37 @@ bool precedes_transmission(int error_number) {
 
 }  // namespace
 
+UdpEgress::~UdpEgress() {
+  notice_limiter_ = {};
+  write_pending_notices();
+  for (; !notices_.is_empty(); notices_.remove_first_notice()) {
+    if (const HeaderRecord record = notices_.get_first_notice(); is_state_change(record.type)) {
+      send_notice(record);  // It may still fit.
+    }
+  }
+  remove_flow();
+}
+
 void UdpEgress::set_destination(const SocketAddress& destination) {
   remove_flow();
+  source_ = {};
   flow_ = make_egress_flow(socket_.get_local_address(), destination, context_.counters);
   flow_->trusts_network = config_.trusts_network;
+  flow_->notices = config_.has_header ? &notices_ : nullptr;
   route_source_ = find_route_source(destination);
   if (!config_.listen) {
     socket_.disconnect();
     if (!socket_.connect(destination)) {
       route_source_.reset();
     }
+  }
+}
+
+void UdpEgress::set_source(const SocketAddress& source) {
+  if (source != SocketAddress{} && source != source_) {
+    source_ = source;
+    flow_->source = source;
+    flow_->lookup_time = kDistantPast;
   }
 }
 
@@ -69,19 +88,27 @@ std::optional<ChannelDropReason> UdpEgress::try_send(std::span<const Delivery> d
   if (!flow_) {
     return ChannelDropReason::no_destination;
   }
+  if (const SocketAddress& bound = socket_.get_local_address();
+      flow_->is_local && is_wildcard(bound) && bound.port == flow_->destination.port) {
+    return ChannelDropReason::port_unreachable;  // The channel would read it back.
+  }
   const std::size_t header_size =
       config_.has_header ? kFixedHeaderSize + context_.peer_name.size() : 0;
   SendSize size{deliveries.size()};
   for (const Delivery& delivery : deliveries) {
     size.byte_count += header_size + delivery.payload.size();
   }
+  write_pending_notices();
   const TimePoint check_time = io::read_host_time();
-  write_pending_gaps(check_time);
   const Duration lifetime = deliveries.front().deadline - deliveries.front().capture_time;
   if (const auto reason = context_.tracker.check_send(check_time, *flow_, size, lifetime)) {
     return reason;
   }
   const absl::Cleanup cleanup = [this] { EgressTracker::finish_send(*flow_); };
+  if (notices_.has_state_change()) {
+    return send_error_number_ != 0 ? ChannelDropReason::socket_error
+                                   : ChannelDropReason::application_overflow;
+  }
   const bool is_traced = EgressTracker::prepare_send(check_time, *flow_);
 
   const TimePoint now = io::read_host_time();
@@ -103,22 +130,30 @@ std::optional<ChannelDropReason> UdpEgress::try_send(std::span<const Delivery> d
 std::optional<ChannelDropReason> UdpEgress::handle_send_result(TimePoint now, const SendSize& size,
                                                                std::span<const Delivery> deliveries,
                                                                bool is_traced) {
+  const auto mark_unconfirmed = [&] {
+    context_.counters.count_drops(ChannelDropReason::unconfirmed, deliveries.size());
+    for (const Delivery& delivery : std::exchange(deliveries, {})) {
+      delivery.receipt.mark_unknown();
+    }
+  };
   if (send_error_number_ != 0) {
     if (deliveries.size() == 1 || precedes_transmission(send_error_number_)) {
       return ChannelDropReason::socket_error;
     }
-    for (const Delivery& delivery : deliveries) {
-      delivery.receipt.mark_unknown();
-    }
-    context_.counters.count_drops(ChannelDropReason::unconfirmed, deliveries.size());
+    mark_unconfirmed();
     return std::nullopt;
   }
+  const TimePoint end_time = io::read_host_time();
   if (is_traced) {
     flow_->is_direct = false;  // Until read_errors finds the frame.
     // This host rejects a datagram for a closed port within the send call.
     if (read_errors() >= deliveries.size() && flow_->is_direct && !flow_->socket) {
       return ChannelDropReason::port_unreachable;
     }
+  }
+  // The daemon may have paused between its check of the deadline and the send call.
+  if (end_time > std::ranges::min_element(deliveries, {}, &Delivery::deadline)->deadline) {
+    mark_unconfirmed();
   }
   context_.tracker.handle_send(now, *flow_, size, deliveries);
   if (flow_->socket || !flow_->is_local) {  // Otherwise this was the probe of a closed port.
@@ -143,60 +178,65 @@ void UdpEgress::handle_drop(const Delivery& delivery, ChannelDropReason reason) 
   if (!config_.has_header) {
     return;
   }
-  pending_gaps_.try_emplace(delivery.epoch, 0, kMaxPendingGapCount)
-      .first->second.add_gap({delivery.sequence, 1});
+  notices_.add_notice({RecordType::gap, 1, delivery.epoch, delivery.sequence});
   if (reason == ChannelDropReason::expired) {
-    write_pending_gaps(io::read_host_time());
-  }
-}
-
-void UdpEgress::write_pending_gaps(TimePoint now) {
-  const std::size_t notice_size = kFixedHeaderSize + context_.peer_name.size();
-  for (std::size_t count = 1; count <= kMaxGapBurstSize && !pending_gaps_.empty(); ++count) {
-    if (context_.tracker.check_send(now, *flow_, {count, count * notice_size}, kDefaultLifetime)) {
-      return;
-    }
-    write_oldest_gap();
-    EgressTracker::finish_send(*flow_);
-  }
-}
-
-void UdpEgress::write_oldest_gap() {
-  const auto oldest = pending_gaps_.begin();
-  const Gap gap = oldest->second.pop_gap().value_or(Gap{});
-  write_notice({RecordType::gap, gap.count, oldest->first, gap.first_sequence});
-  if (oldest->second.empty()) {
-    pending_gaps_.erase(oldest);
+    write_pending_notices();
   }
 }
 
 void UdpEgress::write_event(const Event& event) {
   if (const auto record = make_header_record(event)) {
-    while (record->type == RecordType::reset && !pending_gaps_.empty()) {
-      write_oldest_gap();
-    }
     write_notice(*record);
   }
 }
 
 void UdpEgress::write_notice(const HeaderRecord& record) {
-  if (!config_.has_header || !flow_) {
-    return;
+  if (config_.has_header && flow_) {
+    notices_.add_notice(record);
+    write_pending_notices();
   }
-  context_.tracker.prepare_notice(io::read_host_time(), *flow_);
+}
+
+void UdpEgress::write_pending_notices() {
+  for (; !notices_.is_empty(); notices_.remove_first_notice()) {
+    if (!write_first_notice()) {
+      context_.has_notices = true;
+      return;
+    }
+  }
+}
+
+bool UdpEgress::write_first_notice() {
+  const TimePoint now = io::read_host_time();
+  const bool is_urgent = notices_.has_state_change();
+  if (!is_urgent && !notice_limiter_.has_token(now, kNoticeLimit)) {
+    return false;
+  }
+  const SendSize size{1, kFixedHeaderSize + context_.peer_name.size()};
+  if (const auto reason = context_.tracker.check_notice(now, *flow_, size, is_urgent)) {
+    // An application that starts later has no use for the history of the connections.
+    return is_urgent && reason == ChannelDropReason::port_unreachable;
+  }
+  notice_limiter_.take_token(now, kNoticeLimit);
+  const bool is_sent = send_notice(notices_.get_first_notice());
+  EgressTracker::finish_send(*flow_);
+  return is_sent;
+}
+
+bool UdpEgress::send_notice(const HeaderRecord& record) {
   const Payload notice =
       context_.encoder.encode_record(record, config_.send_options.channel, context_.peer_name);
-  if (send_datagrams({&notice, 1}) != 0) {
-    send_datagrams({&notice, 1});
-  }
+  // A send call fails once with the ICMP error of an earlier datagram.
+  send_error_number_ = send_datagrams({&notice, 1}) == 0 ? 0 : send_datagrams({&notice, 1});
+  return send_error_number_ == 0;
 }
 
 int UdpEgress::send_datagrams(std::span<const Payload> datagrams, bool is_traced) {
   const int error_number = socket_.send_segments(
-      datagrams, {.destination = config_.listen ? flow_->destination : SocketAddress{},
-                  .requests_copy = is_traced});
-  if (error_number != 0) {
-    read_errors();
+      datagrams, {source_, config_.listen ? flow_->destination : SocketAddress{}, is_traced});
+  if (error_number != 0 && read_errors() == 0 && source_ != SocketAddress{} &&
+      (error_number == EINVAL || error_number == ENETUNREACH)) {
+    source_ = {};  // A broadcast address, or a removed one.
   }
   return error_number == EDESTADDRREQ ? ENETUNREACH : error_number;  // connect has failed.
 }

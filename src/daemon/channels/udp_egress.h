@@ -1,13 +1,12 @@
 #pragma once
 
-#include <map>
 #include <optional>
 #include <string>
 
-#include "base/gap_accumulator.h"
 #include "daemon/channels/channel_header.h"
 #include "daemon/channels/egress_tracker.h"
 #include "daemon/channels/port_set.h"
+#include "daemon/channels/refusal_log.h"
 #include "daemon/config/config.h"
 #include "runtime/io/udp_socket.h"
 
@@ -21,6 +20,8 @@ struct ChannelContext {
   ChannelCounters& counters;
   EgressTracker& tracker;
   HeaderEncoder& encoder;
+  RefusalLog& refusal_log;
+  bool& has_notices;  ///< Set if a channel may need UdpEgress::write_pending_notices.
 };
 
 /// The direction of a UDP channel towards the application.
@@ -30,10 +31,13 @@ class UdpEgress {
       : context_(context), config_(config), socket_(socket) {}
   UdpEgress(const UdpEgress&) = delete;
   UdpEgress& operator=(const UdpEgress&) = delete;
-  ~UdpEgress() { remove_flow(); }
+  ~UdpEgress();
 
   /// Without `config.listen`, also connects the socket to `destination`.
   void set_destination(const SocketAddress& destination);
+  /// Sends from the IP address to which the destination has sent, since an application may have
+  /// connected to it. `source` is unspecified unless the socket is bound to a wildcard address.
+  void set_source(const SocketAddress& source);
   /// Sets the destination again if `route_source`, a result of find_route_source, is a new one.
   void follow_route(const std::optional<SocketAddress>& route_source);
   /// Returns null before set_destination.
@@ -44,15 +48,18 @@ class UdpEgress {
   void write_deliveries(std::span<const Delivery> deliveries);
   /// Tells the application about `event` if the channel has a header.
   void write_event(const Event& event);
+  /// The payload must have static storage.
   void write_notice(const HeaderRecord& record);
-  /// Tells the application about the datagrams that this channel dropped, once it reads again.
-  void write_pending_gaps(TimePoint now);
+  /// Writes the queued notices for which the application has space.
+  void write_pending_notices();
   /// Empties the socket's error queue. Returns the number of ICMP errors of the destination.
   std::size_t read_errors();
 
  private:
   void remove_flow();
-  void write_oldest_gap();
+  /// Returns false if the notice must stay in the queue.
+  [[nodiscard]] bool write_first_notice();
+  bool send_notice(const HeaderRecord& record);
   /// Returns a reason only if it is certain that no application gets any of `deliveries`.
   [[nodiscard]] std::optional<ChannelDropReason> try_send(std::span<const Delivery> deliveries);
   [[nodiscard]] std::optional<ChannelDropReason> handle_send_result(
@@ -68,7 +75,9 @@ class UdpEgress {
   std::optional<SocketAddress> route_source_;  ///< At set_destination.
   int send_error_number_ = 0;
   std::optional<ChannelDropReason> logged_drop_reason_;  ///< Since the latest successful send.
-  std::map<Epoch, GapAccumulator> pending_gaps_;         ///< None is empty. Empty without `flow_`.
+  SocketAddress source_;                       ///< Unspecified: the kernel selects the IP address.
+  NoticeQueue notices_{context_.has_notices};  ///< Empty without `flow_`.
+  RateLimiter notice_limiter_;
 };
 
 }  // namespace mpdgram::daemon

@@ -20,6 +20,7 @@ namespace {
 constexpr std::uint64_t kTokensPerPeer = 256;
 constexpr std::uint64_t kTimerToken = kTokensPerPeer << 32U;
 constexpr Duration kMaintenanceInterval = 500ms;
+constexpr Duration kNoticeRetryInterval = 15ms;
 /// Bounds the time that the maintenance takes from the worker's traffic at once.
 constexpr Duration kSliceDuration = 500us;
 
@@ -91,6 +92,9 @@ class UdpPort final : public ApplicationPort {
     }
     offer_bursts(now);
     tracker_.handle_timeout(now, tokens.size() == io::Poller::kMaxEventCount);
+    if (now >= notice_time_) {
+      write_pending_notices();
+    }
     if (now >= maintenance_time_) {
       maintain_channels(now);
     }
@@ -149,8 +153,14 @@ class UdpPort final : public ApplicationPort {
  private:
   struct PeerChannels {
     PeerChannels(UdpPort& port, PeerId peer, std::string_view name)
-        : context{peer,          std::string{name}, port.ports_, port.ports_.get_counters(peer),
-                  port.tracker_, port.encoder_},
+        : context{peer,
+                  std::string{name},
+                  port.ports_,
+                  port.ports_.get_counters(peer),
+                  port.tracker_,
+                  port.encoder_,
+                  port.refusal_log_,
+                  port.has_notices_},
           channels(port.configs_.size()) {}
 
     ChannelContext context;
@@ -216,6 +226,18 @@ class UdpPort final : public ApplicationPort {
     }
   }
 
+  void write_pending_notices() {
+    has_notices_ = false;
+    notice_time_ = kNever;
+    for (const auto& [peer_id, peer] : peers_) {
+      for (const auto& channel : peer.channels) {
+        if (channel) {
+          channel->get_egress().write_pending_notices();
+        }
+      }
+    }
+  }
+
   /// Maintains the next slice of the peers. The maintenance stays due until the last one.
   void maintain_channels(TimePoint now) {
     if (maintenance_cursor_ == PeerId{}) {
@@ -232,6 +254,7 @@ class UdpPort final : public ApplicationPort {
       }
     }
     maintenance_cursor_ = {};
+    refusal_log_.write_message(now);
     maintenance_time_ = now + kMaintenanceInterval;
     for (auto& [index, host] : forward_hosts_) {
       host.request_lookup(now);
@@ -254,13 +277,25 @@ class UdpPort final : public ApplicationPort {
     }
   }
 
+  [[nodiscard]] bool is_usable_forward(const ChannelConfig& config, const SocketAddress& address) {
+    if (is_wildcard(address) || !can_forward_to(config, address) || !find_route_source(address)) {
+      return false;
+    }
+    // Bare replies would end, so the application must evidently have no other address.
+    const bool ends_identification = !ports_.has_single_peer() &&
+                                     has_robot_addresses(config, *config.forward) &&
+                                     !has_robot_addresses(config, address);
+    return !ends_identification ||
+           (tracker_.has_socket(address) && !tracker_.has_socket(*config.forward));
+  }
+
   void follow_forward_host(TimePoint now, std::size_t index, std::vector<SocketAddress> addresses) {
     ChannelConfig& config = configs_[index];
     const ForwardState state{*config.forward,
                              std::exchange(application_times_[index], kDistantPast),
                              tracker_.get_error_time(*config.forward)};
     std::erase_if(addresses, [&](const SocketAddress& address) {
-      return is_wildcard(address) || (config.listen && address.family != state.address.family);
+      return !is_usable_forward(config, address);
     });
     const auto address = select_forward_address(now, state, addresses);
     if (!address) {
@@ -281,7 +316,10 @@ class UdpPort final : public ApplicationPort {
   }
 
   void update_timer() {
-    TimePoint expiry = std::min(maintenance_time_, tracker_.get_next_timeout());
+    if (has_notices_ && notice_time_ == kNever) {
+      notice_time_ = io::read_host_time() + kNoticeRetryInterval;
+    }
+    TimePoint expiry = std::min({maintenance_time_, notice_time_, tracker_.get_next_timeout()});
     for (const UdpChannel* channel : ingress_channels_) {
       expiry = std::min(expiry, channel->get_bursts().get_completion_time());
     }
@@ -307,6 +345,9 @@ class UdpPort final : public ApplicationPort {
   std::vector<std::optional<SocketAddress>> route_sources_{configs_.size()};
   EgressTracker tracker_;
   HeaderEncoder encoder_;
+  RefusalLog refusal_log_;
+  bool has_notices_ = false;
+  TimePoint notice_time_ = kNever;
   absl::node_hash_map<PeerId, PeerChannels> peers_;
   absl::btree_set<PeerId> peer_order_;  ///< The keys of `peers_`.
   io::ReceiveBatch ingress_batch_ = make_ingress_batch();

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/address_checks.h"
 #include "daemon/config/settings.h"
 #include "mpdgram/gateway.h"
 #include "mpdgram/robot.h"
@@ -42,6 +43,13 @@ struct ChannelConfig {
   /// that loss is negligible; see journal/egress-confirmation.md.
   bool trusts_network = false;
 };
+
+/// Returns false if the socket on `config.listen` lacks the address family of `address`.
+[[nodiscard]] inline bool can_forward_to(const ChannelConfig& config,
+                                         const SocketAddress& address) {
+  return !config.listen || config.listen->family == address.family ||
+         (config.listen->family == AddressFamily::ipv6 && is_wildcard(*config.listen));
+}
 
 struct ServiceConfig {
   std::vector<ChannelConfig> channels;

@@ -83,6 +83,21 @@ Result<Ipv4Network> parse_source_network(std::string_view text) {
 }
 
 /// Parses the fields that every channel has, and those in `specs`, which refer to `channel` too.
+/// Replaces a `forward` that `listen` cannot reach with another address of the host, if it has one.
+bool match_listen_family(ChannelConfig& channel) {
+  if (!channel.forward || can_forward_to(channel, *channel.forward)) {
+    return true;
+  }
+  for (const SocketAddress& address :
+       io::resolve_addresses(channel.forward_host).value_or(std::vector<SocketAddress>{})) {
+    if (can_forward_to(channel, address)) {
+      channel.forward = address;
+      return true;
+    }
+  }
+  return false;
+}
+
 Result<void> parse_channel(const Setting& setting, SettingSpecs specs, ChannelConfig& channel,
                            const std::vector<ChannelConfig>& earlier_channels) {
   SendOptions& options = channel.send_options;
@@ -97,6 +112,9 @@ Result<void> parse_channel(const Setting& setting, SettingSpecs specs, ChannelCo
                 {"trust_network", optional, store_value(channel.trusts_network, parse_boolean)}});
   if (auto result = apply_fields(specs, setting); !result) {
     return result;
+  }
+  if (!match_listen_family(channel)) {
+    return make_setting_error(setting, "forward has no address in the address family of listen");
   }
   if (channel.listen == channel.forward) {
     return make_setting_error(setting, channel.listen ? "listen and forward must differ"

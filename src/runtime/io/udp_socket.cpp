@@ -271,6 +271,13 @@ std::span<ReceivedPacket> UdpSocket::receive(ReceiveBatch& batch, const Clock& c
   return batch.packets_;
 }
 
+void UdpSocket::update_empty_time() {
+  const ClockSample sample = read_clock_sample();
+  if (!wait_until_readable(descriptor_.get(), Duration::zero())) {
+    empty_sample_ = sample;
+  }
+}
+
 SendFailures UdpSocket::send(SendBatch& batch) {
   SendFailures failures;
   while (const int error_number = send_until_error(batch)) {

@@ -86,6 +86,10 @@ class UdpSocket {
   /// used again. More packets may be waiting only if `batch` is full.
   [[nodiscard]] std::span<ReceivedPacket> receive(ReceiveBatch& batch, const Clock& clock = {});
 
+  /// Notes that no packet is waiting, if so. On a socket that stays idle over a backward step of
+  /// the wall clock, the next packet otherwise counts as older by that step.
+  void update_empty_time();
+
   /// Transmits and empties `batch`. A packet that the kernel refuses is dropped, and does not
   /// affect the others.
   SendFailures send(SendBatch& batch);

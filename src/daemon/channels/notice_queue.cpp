@@ -1,0 +1,65 @@
+#include "daemon/channels/notice_queue.h"
+
+#include <algorithm>
+
+namespace mpdgram::daemon {
+namespace {
+
+/// Beyond this, the last gap grows over the sequence numbers of other channels.
+constexpr std::size_t kMaxPendingGapCount = 512;
+/// Beyond this, the oldest change of reachability is discarded, or else the oldest notice.
+constexpr std::size_t kMaxNoticeCount = 256;
+
+}  // namespace
+
+void NoticeQueue::add_notice(const HeaderRecord& record) {
+  has_notices_ = true;
+  const auto find_entry = [&](const auto& predicate) {
+    return std::ranges::find_if(entries_, predicate, &Entry::record);
+  };
+  auto entry = find_entry([&](const HeaderRecord& queued) {
+    return !is_state_change(record.type) && queued.type == record.type &&
+           queued.epoch == record.epoch && std::ranges::equal(queued.payload, record.payload);
+  });
+  if (entry != entries_.end()) {
+    entry->record.count += record.count;
+  } else {
+    const auto successor = find_entry([&](const HeaderRecord& queued) {
+      return record.type == RecordType::gap && queued.type == RecordType::reset &&
+             queued.epoch == record.epoch;
+    });
+    entry = entries_.insert(successor, {record, GapAccumulator{0, kMaxPendingGapCount}});
+  }
+  if (record.type == RecordType::gap) {
+    entry->gaps.add_gap({record.sequence, record.count});
+  }
+  if (entries_.size() > kMaxNoticeCount) {
+    const auto oldest = find_entry([](const HeaderRecord& queued) {
+      return queued.type == RecordType::unreachable || queued.type == RecordType::reachable;
+    });
+    entries_.erase(oldest < entries_.end() - 1 ? oldest : entries_.begin());
+  }
+}
+
+HeaderRecord NoticeQueue::get_first_notice() const {
+  HeaderRecord record = entries_.front().record;
+  if (const auto gap = entries_.front().gaps.peek_gap()) {
+    record.sequence = gap->first_sequence;
+    record.count = gap->count;
+  }
+  return record;
+}
+
+void NoticeQueue::remove_first_notice() {
+  GapAccumulator& gaps = entries_.front().gaps;
+  if (!gaps.pop_gap() || gaps.empty()) {
+    entries_.erase(entries_.begin());
+  }
+}
+
+bool NoticeQueue::has_state_change() const {
+  return std::ranges::any_of(entries_,
+                             [](const Entry& entry) { return is_state_change(entry.record.type); });
+}
+
+}  // namespace mpdgram::daemon

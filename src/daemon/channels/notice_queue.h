@@ -1,0 +1,40 @@
+#pragma once
+
+#include <vector>
+
+#include "base/gap_accumulator.h"
+#include "daemon/channels/channel_header.h"
+
+namespace mpdgram::daemon {
+
+/// The notices of one channel that wait for space in the application's socket, in their order.
+class NoticeQueue {
+ public:
+  /// add_notice sets `has_notices`, which must outlive the queue.
+  explicit NoticeQueue(bool& has_notices) : has_notices_(has_notices) {}
+
+  /// Merges gaps by epoch, and refusals by reason. The payload must have static storage.
+  void add_notice(const HeaderRecord& record);
+  /// These two need a notice in the queue.
+  [[nodiscard]] HeaderRecord get_first_notice() const;
+  void remove_first_notice();
+
+  [[nodiscard]] bool is_empty() const { return entries_.empty(); }
+  /// Returns true if a notice other than a gap or a refusal waits. No datagram may overtake it.
+  [[nodiscard]] bool has_state_change() const;
+
+ private:
+  struct Entry {
+    HeaderRecord record;
+    GapAccumulator gaps;  ///< Not empty if `record` is a gap.
+  };
+
+  bool& has_notices_;
+  std::vector<Entry> entries_;
+};
+
+[[nodiscard]] constexpr bool is_state_change(RecordType type) {
+  return type != RecordType::gap && type != RecordType::refused;
+}
+
+}  // namespace mpdgram::daemon
