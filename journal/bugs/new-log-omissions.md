@@ -24,6 +24,9 @@ trailer only with its successor or at the exit. A failed index write fails no co
 it. A rotation syncs its trailer. Of several copies, the one with the most intact bytes is read, and corrupt ones are
 reported.
 
+A model that tested this found that the open, failed segment kept its space after it was archived, so a full disk stayed
+full. Its content now moves to memory, and is written back only where it leaves the log its free space.
+
 ## Test
 
 `GapWithoutSentRecordIsListed`, `ListsCrashAfterReconnectionAtStartOfSegment`,

@@ -58,6 +58,25 @@ TEST_F(LiveSegmentTest, ClockStepBeforeFirstCommitExpiresNoSegment) {
   EXPECT_EQ(list_segments().size(), 3U);
 }
 
+TEST_F(LiveSegmentTest, DeletedSegmentOccupiesNoSpaceWhileCommitsFail) {
+  SegmentWriter writer{config};
+  ASSERT_TRUE(writer.commit_batch({}, make_delivery_batch(0)));
+  const fs::path segment = list_segments().front();
+  std::optional<FileSizeLimit> limit{std::in_place, 1};
+  const auto result = writer.commit_batch({}, make_delivery_batch(1));
+  limit.reset();
+  ASSERT_FALSE(result);
+  fs::remove(segment);
+  fs::create_directory(log_directory / ".000.tmp");  // Fails the next segment.
+  ASSERT_FALSE(writer.commit_batch({}, make_delivery_batch(2)));
+  for (const auto& entry : fs::directory_iterator{"/proc/self/fd"}) {
+    EXPECT_FALSE(read_symlink(entry).string().starts_with(segment.string()));
+  }
+  fs::remove(log_directory / ".000.tmp");
+  ASSERT_TRUE(writer.commit_batch({}, make_delivery_batch(3)));
+  EXPECT_THAT(read_deliveries(), ElementsAre(0, 3));
+}
+
 TEST_F(LiveSegmentTest, ReplacementByOlderCopyBeforeExitLosesNoCommit) {
   std::optional<SegmentWriter> writer{config};
   ASSERT_TRUE(writer->commit_batch({}, make_delivery_batch(0)));

@@ -1,6 +1,7 @@
 #include "runtime/log/append_file.h"
 
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -68,7 +69,7 @@ Result<void> AppendFile::finish_file(std::span<const std::byte> trailer, bool is
   });
 }
 
-Result<void> AppendFile::restore_if_unlinked() {
+Result<std::vector<std::byte>> AppendFile::read_if_unlinked() {
   struct stat status {};
   if (::fstat(file_.get(), &status) != 0 || status.st_nlink > 0) {
     return {};
@@ -78,8 +79,33 @@ Result<void> AppendFile::restore_if_unlinked() {
   if (::pread(file_.get(), content.data(), content.size(), 0) != status.st_size) {
     return io::make_system_error("cannot read " + path_.string());
   }
-  return create_directories_durably(path_.parent_path()).and_then([&] {
-    return replace_file_durably(path_, content);
+  return content;
+}
+
+Result<void> AppendFile::restore_if_unlinked() {
+  return read_if_unlinked().and_then([this](const auto& content) -> Result<void> {
+    if (content.empty()) {
+      return {};
+    }
+    return create_directories_durably(path_.parent_path()).and_then([&] {
+      return replace_file_durably(path_, content);
+    });
+  });
+}
+
+Result<void> AppendFile::release_if_unlinked() {
+  if (is_in_memory_) {
+    return {};
+  }
+  return read_if_unlinked().and_then([this](const auto& content) -> Result<void> {
+    if (content.empty()) {
+      return {};
+    }
+    io::FileDescriptor memory{::memfd_create("mpdgram-segment", MFD_CLOEXEC)};
+    return write_at_offset(memory, path_, content, 0).map([&] {
+      file_ = std::move(memory);
+      is_in_memory_ = true;
+    });
   });
 }
 

@@ -45,6 +45,8 @@ class AppendFile {
   /// Writes the content to the path again if the file has no name any more. A move to another disk
   /// or a restored backup leaves a copy there that lacks the latest appends. No append may follow.
   [[nodiscard]] Result<void> restore_if_unlinked();
+  /// Moves the content to memory if the file has no name any more, which frees its disk space.
+  [[nodiscard]] Result<void> release_if_unlinked();
 
   /// Returns false once the file was renamed, replaced or deleted.
   [[nodiscard]] bool has_path() const;
@@ -58,12 +60,15 @@ class AppendFile {
   /// The size and the modification time.
   using Version = std::pair<std::int64_t, Duration>;
 
+  /// Returns no bytes if the file still has a name.
+  [[nodiscard]] Result<std::vector<std::byte>> read_if_unlinked();
   [[nodiscard]] Version read_version() const;
   void set_direct_io(bool is_enabled);
 
   io::FileDescriptor file_;
   std::filesystem::path path_;
   bool is_direct_ = false;
+  bool is_in_memory_ = false;
   /// How many appends in a row have written more than they passed to the kernel.
   unsigned amplified_append_count_ = 0;
   std::uint64_t content_size_ = 0;

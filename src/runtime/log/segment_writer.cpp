@@ -43,6 +43,9 @@ Result<void> SegmentWriter::commit_batch(WallTime time, const LogBatch& batch) {
     end_segment();
     finish_segments();
   }
+  for (Segment& segment : unfinished_segments_) {
+    (void)segment.file.release_if_unlinked();
+  }
   auto result = segment_ ? Result<void>{} : lock_directory().map([this] { apply_retention(); });
   result = result.and_then([this] { return check_free_space(); }).and_then([&] {
     return segment_ ? commit_to_open_segment(time, batch)
@@ -79,9 +82,10 @@ Duration SegmentWriter::get_min_commit_interval() const {
   return unit == page ? kPageInterval : kPageWithMetadataInterval;
 }
 
-Result<void> SegmentWriter::check_free_space() {
+Result<void> SegmentWriter::check_free_space(std::uint64_t write_size) {
   std::error_code error;
-  const auto space = std::filesystem::space(log_directory_, error);
+  auto space = std::filesystem::space(log_directory_, error);
+  space.available -= std::min<std::uint64_t>(space.available, write_size);
   return error ? Result<void>{} : free_space_.check_space(space);  // It may not exist yet.
 }
 
@@ -115,9 +119,9 @@ void SegmentWriter::finish_segments() {
                           segment.needs_durable_trailer)) {
       return false;
     }
-    if (!file.has_path() &&
-        !(lock_directory() && (!previous_file_ || previous_file_->restore_if_unlinked()) &&
-          file.restore_if_unlinked())) {
+    if (!file.has_path() && !(lock_directory() && check_free_space(file.get_content_size()) &&
+                              (!previous_file_ || previous_file_->restore_if_unlinked()) &&
+                              file.restore_if_unlinked())) {
       return false;
     }
     previous_file_ = file.has_path() ? std::optional{std::move(file)} : std::nullopt;

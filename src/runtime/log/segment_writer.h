@@ -48,7 +48,7 @@ class SegmentWriter {
   /// Bounds the descriptors. recover_segments gives the others a trailer at the next start.
   static constexpr std::size_t kMaxUnfinishedSegmentCount = 4;
 
-  [[nodiscard]] Result<void> check_free_space();
+  [[nodiscard]] Result<void> check_free_space(std::uint64_t write_size = 0);
   [[nodiscard]] bool needs_rotation() const;
   /// Moves the current segment to `unfinished_segments_`.
   void end_segment();
