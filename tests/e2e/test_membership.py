@@ -165,3 +165,23 @@ def test_operator_follows_added_gateway_and_its_new_key(fleet, link, operator_ke
     assert operator.stop() == 0
     operator.start()
     send_until_received(console, address, link.client, b"after a restart")
+
+
+def test_operator_keeps_the_gateways_of_two_fleets_apart(fleet, operator_key):
+    key = fleet.authorize_robot("r1")
+    gateways = []
+    for version, name in enumerate(["staging", "production"], start=1):
+        path = fleet.directory / f"{name}.txt"
+        path.write_text(f"version {version}\n{make_unused_entry(fleet, f'unused-{name}')}")
+        gateways.append(fleet.start_gateway(f"--gateways={path}", name=name))
+        path.write_text(f"version {10 * version}\n{gateways[-1].contact}")
+        wait_for_list(gateways[-1], version=10 * version)
+    staging, production = gateways
+    fleet.start_robot(key, [production])
+
+    for gateway, version in [(production, 20), (staging, 10), (production, 20)]:
+        operator = fleet.start_operator(operator_key, "r1", [gateway], "--timeout-s=30",
+                                        f"--channel=id=1,listen={fleet.allocate_address()}")
+        wait_for_list(operator, version=version)
+        assert [peer["name"] for peer in operator.get_status()["peers"]] == [str(gateway.address)]
+        operator.stop()

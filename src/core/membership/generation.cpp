@@ -14,6 +14,7 @@ namespace {
 /// A line starts with this once for each earlier generation.
 constexpr std::string_view kUnconfirmedPrefix = "unconfirmed ";
 constexpr std::string_view kEstablishedLine = "established";
+constexpr std::string_view kConfiguredKeyword = "configured";
 
 std::string format_checksum_line(std::string_view text) {
   return fmt::format("checksum {:08x}\n", compute_checksum(text));
@@ -21,10 +22,10 @@ std::string format_checksum_line(std::string_view text) {
 
 }  // namespace
 
-std::string format_generations(std::span<const Generation> generations) {
-  std::string text = generations.front().directory.format_text();
+std::string format_saved_state(const SavedState& state) {
+  std::string text = state.generations.front().directory.format_text();
   std::string prefix;
-  for (const Generation& generation : generations.subspan(1)) {
+  for (const Generation& generation : std::span{state.generations}.subspan(1)) {
     prefix += kUnconfirmedPrefix;
     const std::string directory_text = generation.directory.format_text();
     for (const TextLine& line : split_content_lines(directory_text)) {
@@ -34,13 +35,21 @@ std::string format_generations(std::span<const Generation> generations) {
       text += fmt::format("{}{}\n", prefix, kEstablishedLine);
     }
   }
+  for (const PublicKey& key : state.configured_keys) {
+    text += fmt::format("{} {}\n", kConfiguredKeyword, to_string(key));
+  }
   return format_checksum_line(text) + text;
 }
 
-std::vector<Generation> parse_generations(std::string_view text) {
+SavedState parse_saved_state(std::string_view text) {
   const bool is_intact = text.starts_with(format_checksum_line(text.substr(text.find('\n') + 1)));
   std::vector<Generation> generations{{.is_established = true}};
+  std::vector<PublicKey> configured_keys;
   for (const TextLine& line : split_content_lines(text)) {
+    if (const auto [keyword, value] = split_keyword(line.text); keyword == kConfiguredKeyword) {
+      configured_keys.push_back(parse_public_key(value).value_or(PublicKey{}));
+      continue;
+    }
     std::size_t index = 0;
     std::string_view rest = line.text;
     for (; rest.starts_with(kUnconfirmedPrefix); ++index) {
@@ -54,11 +63,12 @@ std::vector<Generation> parse_generations(std::string_view text) {
   }
   if (!is_intact) {
     generations.front().directory.clear_version();
+    configured_keys.clear();
   }
   for (Generation& generation : generations) {
     generation.list_id = compute_list_id(generation.directory.get_list());
   }
-  return generations;
+  return {std::move(generations), std::move(configured_keys)};
 }
 
 }  // namespace mpdgram::membership

@@ -16,10 +16,16 @@ struct Generation {
   bool is_established = false;
 };
 
-/// Returns the content of `learned-gateways`.
-[[nodiscard]] std::string format_generations(std::span<const Generation> generations);
+/// The content of `learned-gateways`.
+struct SavedState {
+  std::vector<Generation> generations;
+  /// Of the configuration under which the lists were learned. Releases up to 0.3.0 saved none.
+  std::vector<PublicKey> configured_keys;
+};
+
+[[nodiscard]] std::string format_saved_state(const SavedState& state);
 /// Returns at least one generation. Of a damaged `text`, that has the readable gateways of the
 /// first generation, and no version.
-[[nodiscard]] std::vector<Generation> parse_generations(std::string_view text);
+[[nodiscard]] SavedState parse_saved_state(std::string_view text);
 
 }  // namespace mpdgram::membership

@@ -34,8 +34,15 @@ Membership::Membership(const PublicKey& own_key, std::vector<GatewayAddress> con
                        std::string_view saved_text)
     : own_key_(own_key),
       configured_gateways_(std::move(configured_gateways)),
-      generations_(parse_generations(saved_text)),
+      generations_(parse_saved_state(saved_text).generations),
       witnesses_(list_witnesses()) {}
+
+std::string Membership::format_text() const {
+  SavedState state{generations_};
+  std::ranges::transform(configured_gateways_, std::back_inserter(state.configured_keys),
+                         &GatewayAddress::public_key);
+  return format_saved_state(state);
+}
 
 void Membership::handle_list(TimePoint now, const GatewayAddress& source, std::string_view text) {
   const auto list = parse_gateway_list(text, "the gateway list from " + source.address);

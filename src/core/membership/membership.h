@@ -53,7 +53,7 @@ class Membership {
   /// is damaged, its readable gateways are used, and the list is learned again.
   Membership(const PublicKey& own_key, std::vector<GatewayAddress> configured_gateways,
              std::string_view saved_text = {});
-  [[nodiscard]] std::string format_text() const { return format_generations(generations_); }
+  [[nodiscard]] std::string format_text() const;
 
   /// Takes the text of the list that `source` publishes.
   void handle_list(TimePoint now, const GatewayAddress& source, std::string_view text);

@@ -30,7 +30,7 @@ RobotConfig select_gateway(RobotConfig config, std::size_t gateway_index) {
 
 Result<void> GatewayLinks::open_links(const RobotConfig& config) {
   config_ = config;
-  store_ = std::make_shared<driver::GatewayStore>(config);
+  store_ = std::make_shared<driver::GatewayStore>(config, /*is_operator=*/true);
   groups_ = membership::GatewayGroups{config.gateways};
   Result<void> result;
   for (std::size_t index = 0; result && index < config.gateways.size(); ++index) {
