@@ -4,6 +4,7 @@
 
 #include "core/gateway/load/request_pacer.h"
 #include "core/handshake/handshake_packets.h"
+#include "core/robot/handshake_attempt.h"
 #include "core/wire/control_options.h"
 #include "endpoint/hostile_peer.h"
 
@@ -205,6 +206,97 @@ TEST(HandshakeForgeryTest, CorruptedOrRedirectedCopiesThatArriveFirstDoNotStopHa
   EXPECT_EQ(statistics.connections.at(0).paths.at(0).remote_address, get_robot_address(0, 0));
 }
 
+TEST(HandshakeForgeryTest, CopiesThatArriveFirstGetNoMoreBytesThanTheyHave) {
+  TestFleet fleet;
+  std::vector<std::size_t> copy_sizes;
+  fleet.filter = [&](const TestPacket& packet) {
+    if (packet.is_uplink()) {
+      const TestPacket copy{get_third_party_address(copy_sizes.size()), packet.destination,
+                            packet.bytes};
+      copy_sizes.push_back(packet.bytes.size());
+      fleet.schedule_action(fleet.get_time() + 1ms, [&, copy] { fleet.deliver_packet(copy); });
+    }
+    // Lost Responses make the robot repeat its join.
+    return packet.destination != get_robot_address(0, 1) || copy_sizes.size() > 100;
+  };
+  fleet.start_traffic(20ms);
+  fleet.start_all(5s);
+  std::map<SocketAddress, std::size_t> reply_sizes;
+  for (const TestPacket& reply : fleet.third_party_packets) {
+    reply_sizes[reply.destination] += reply.bytes.size();
+  }
+  EXPECT_GT(reply_sizes.size(), 100U);
+  for (std::size_t index = 0; index < copy_sizes.size(); ++index) {
+    EXPECT_LE(reply_sizes[get_third_party_address(index)], copy_sizes[index]) << index;
+  }
+  const auto statistics = fleet.gateways[0].core->get_statistics(fleet.get_time());
+  EXPECT_EQ(statistics.connections.at(0).paths.at(1).remote_address, get_robot_address(0, 1));
+}
+
+/// A gateway's private key lets its thief make the Requests of any robot, but not complete them.
+TEST(HandshakeForgeryTest, RequestsInRobotsNameDoNotKeepItOut) {
+  for (const Duration interval : {2ms, 110ms}) {
+    TestFleet fleet{{.path_delays = {150ms}}};
+    const robot::RobotCoreConfig& config = fleet.robots[0].config;
+    const robot::LocalPaths paths{{PathId{0}, fleet.robots[0].paths[0]}};
+    fleet.start_gateway(0);
+    std::array<std::byte, kMaxPacketSize> buffer{};
+    for (Duration time{}; time < 2500ms; time += interval) {
+      for (const Epoch epoch : {Epoch{1000} + time / 1ms, Epoch{500}}) {
+        robot::HandshakeAttempt attempt{crypto::KeyPair{config.private_key},
+                                        config.gateways[0],
+                                        config.get_cipher(),
+                                        {.epoch = epoch},
+                                        fleet.random};
+        attempt.start_round(paths);
+        const auto request =
+            std::span{buffer}.first(attempt.poll_transmit({}, buffer).value().size);
+        fleet.deliver_packet(
+            {get_third_party_address(), get_gateway_address(0), {request.begin(), request.end()}});
+      }
+      if (time >= 1s) {
+        fleet.start_all(0s);
+      }
+      fleet.run_for(interval);
+    }
+    EXPECT_THAT(fleet.robots[0].find_events<Connected>(), SizeIs(1)) << interval / 1ms;
+  }
+}
+
+/// Sends a Request that only a public-key operation shows to be invalid.
+void send_flood_request(TestFleet& fleet, const crypto::Secret& mac_key,
+                        const SocketAddress& source,
+                        const std::optional<handshake::Cookie>& cookie) {
+  handshake::RequestContent content{.cookie = cookie};
+  fleet.random.fill_bytes(content.message);
+  auto request = handshake::encode_request(ConnectionId{1}, 0, {true, {}}, content);
+  handshake::append_mac({}, request);
+  handshake::append_mac(mac_key, request);
+  fleet.deliver_packet({source, get_gateway_address(0), {request.begin(), request.end()}});
+}
+
+TEST(HandshakeForgeryTest, FloodFromSeveralRealHostsLeavesRobotsTheirShare) {
+  TestFleet fleet{{.robot_count = 20, .path_delays = {15ms}}};
+  fleet.start_gateway(0);
+  const auto mac_key =
+      handshake::derive_gateway_mac_key(fleet.robots[0].config.gateways[0].public_key);
+  std::map<SocketAddress, std::optional<handshake::Cookie>> cookies;
+  fleet.filter = [&](const TestPacket& packet) {
+    cookies[packet.destination] = handshake::find_cookie(packet.parse());
+    return true;
+  };
+  for (int index = 0; index < 40'000; ++index) {
+    SocketAddress source = get_third_party_address(index % 40);
+    source.port = index % 4000;
+    send_flood_request(fleet, mac_key, source, cookies[source]);
+    if (index == 10'000) {
+      fleet.start_all(0s);
+    }
+    fleet.run_for(25us);
+  }
+  EXPECT_THAT(fleet.gateways[0].find_events<Connected>(), SizeIs(20));
+}
+
 /// The parameter says whether the flood comes from one real host, which can echo cookies, or from
 /// forged addresses.
 class HandshakeFloodTest : public testing::TestWithParam<bool> {};
@@ -224,12 +316,7 @@ TEST_P(HandshakeFloodTest, GetsBoundedProcessorTimeWhileRobotsConnect) {
   for (int index = 0; index < 20'000; ++index) {
     SocketAddress source = get_third_party_address(GetParam() ? 0 : index);
     source.port = index % 1000;
-    handshake::RequestContent content{.cookie = cookies[source]};
-    fleet.random.fill_bytes(content.message);
-    auto request = handshake::encode_request(ConnectionId{1}, 0, {true, {}}, content);
-    handshake::append_mac({}, request);
-    handshake::append_mac(mac_key, request);
-    fleet.deliver_packet({source, get_gateway_address(0), {request.begin(), request.end()}});
+    send_flood_request(fleet, mac_key, source, cookies[source]);
     if (index == 2000) {
       fleet.start_all(0s);
     }

@@ -69,6 +69,10 @@ TEST(IsolationTest, HandshakeFloodOfOneRobotHoldsOneReservation) {
   fleet.start_robot(1);
   fleet.run_for(200ms);
   EXPECT_THAT(fleet.robots[1].find_events<Connected>(), testing::SizeIs(1));
+  // A cookie, with which the gateway answers the other Requests, has no state.
+  std::erase_if(fleet.third_party_packets, [](const TestPacket& packet) {
+    return packet.parse().header.reset.code == wire::ResetCode::bad_init_cookie;
+  });
   EXPECT_THAT(fleet.third_party_packets.size(), testing::AllOf(testing::Gt(0), testing::Le(13)));
 }
 

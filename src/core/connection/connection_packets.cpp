@@ -98,6 +98,9 @@ std::optional<DropReason> Connection::authenticate_packet(TimePoint now,
   } else if (view.header.type != PacketType::request) {
     path->routes.record_packet(number);
   }
+  if (may_change_route || !path->is_in_service) [[unlikely]] {
+    path->routes.add_credit(received.route, received.bytes.size());
+  }
   if (is_replayed) {
     return DropReason::replayed;
   }
@@ -108,6 +111,21 @@ std::optional<DropReason> Connection::process_packet(TimePoint now, Path& path,
                                                      const ReceivedPacket& received,
                                                      const InboundPacket& packet) {
   const auto [type, number, acknowledgement_number] = packet.numbers;
+  if (type == PacketType::sync && path.machine.get_state() == subflow::State::request)
+      [[unlikely]] {
+    if (!std::exchange(path.pads_requests, true)) {
+      path.last_receive_time = now;
+      if (std::ranges::count(path.join_addresses, received.route.remote) != 0) {
+        // The next Request goes to that address.
+        auto& addresses = path.join_addresses;
+        std::swap(*std::ranges::find(addresses, received.route.remote),
+                  addresses[path.sent.packet_count % addresses.size()]);
+      }
+      path.machine.repeat_request();
+      has_control_output_ = true;
+    }
+    return std::nullopt;
+  }
   if (!path.machine.accept_packet(now, packet.numbers)) [[unlikely]] {
     has_control_output_ = true;
     return DropReason::sequence_invalid;

@@ -14,6 +14,8 @@ using wire::PacketType;
 
 /// MP_RTT only informs observers, since each end measures its own RTT.
 constexpr Duration kRttReportInterval = std::chrono::seconds{30};
+/// The size of a join's Response, which a gateway sends only for as many bytes of Requests.
+constexpr std::size_t kJoinRequestSize = 160;
 
 Transmit build_subflow_packet(const ConnectionState& state, Path& path, const ControlPacket& packet,
                               const Route& route, std::span<std::byte> buffer) {
@@ -43,23 +45,43 @@ Transmit build_subflow_packet(const ConnectionState& state, Path& path, const Co
     default:
       write_handshake_options(state, path, packet.type, writer);
   }
-  return builder.finish_packet(route);
+  return packet.type == PacketType::request && path.pads_requests
+             ? builder.finish_padded_packet(route, kJoinRequestSize)
+             : builder.finish_packet(route);
+}
+
+/// Returns nothing if `route` is not validated, and has sent fewer bytes than `packet` has. A Sync
+/// replaces such a Response, and asks the robot for a padded Request.
+std::optional<Transmit> build_permitted_packet(const ConnectionState& state, Path& path,
+                                               const ControlPacket& packet, const Route& route,
+                                               std::span<std::byte> buffer) {
+  const auto build_packet = [&](const ControlPacket& candidate) {
+    const Transmit transmit = build_subflow_packet(state, path, candidate, route, buffer);
+    return path.routes.take_credit(route, transmit.size) ? std::optional{transmit} : std::nullopt;
+  };
+  const auto transmit = build_packet(packet);
+  return transmit || packet.type != PacketType::response ? transmit
+                                                         : build_packet({PacketType::sync});
 }
 
 std::optional<Transmit> poll_subflow_packet(TimePoint now, const ConnectionState& state, Path& path,
                                             std::span<std::byte> buffer) {
-  if (const auto packet = path.machine.poll_packet(now)) {
+  while (const auto packet = path.machine.poll_packet(now)) {
     Route route = path.routes.get_route();
     if (packet->type == PacketType::request) {
       route.remote = path.join_addresses[path.sent.packet_count % path.join_addresses.size()];
     }
-    return build_subflow_packet(state, path, *packet, route, buffer);
+    if (auto transmit = build_permitted_packet(state, path, *packet, route, buffer)) {
+      return transmit;
+    }
   }
-  if (const auto challenge = path.routes.poll_challenge()) {
+  while (const auto challenge = path.routes.poll_challenge()) {
     const bool is_joining = path.machine.get_state() == subflow::State::respond;
     const ControlPacket packet{.type = is_joining ? PacketType::response : PacketType::sync,
                                .challenge_token = challenge->token};
-    return build_subflow_packet(state, path, packet, challenge->route, buffer);
+    if (auto transmit = build_permitted_packet(state, path, packet, challenge->route, buffer)) {
+      return transmit;
+    }
   }
   return std::nullopt;
 }

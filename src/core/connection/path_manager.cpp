@@ -204,6 +204,7 @@ void PathManager::join_path(TimePoint now, LocalPath& local) {
   local.join = &start_join(now, state_, allocate_subflow_number(), local.description.path_id,
                            addresses, interval + state_.random.draw_duration(interval / 4));
   local.join->address_id = *address_id;
+  local.join->pads_requests = local.failed_join_count < kMaxRequestDoublingCount;
   local.response_time.reset();
   describe_subflow(local.description, *local.join);
 }

@@ -36,6 +36,8 @@ struct Path : subflow::Subflow {
   std::vector<std::byte> init_cookie;  ///< The robot echoes it until the subflow opens.
   /// The Requests of a robot's join go to these in rotation. The first Response selects one.
   std::vector<SocketAddress> join_addresses;
+  /// False on a path that seems dead, where that saves traffic and costs one more round trip.
+  bool pads_requests = true;
   TimePoint next_rtt_report_time = kNever;
 };
 

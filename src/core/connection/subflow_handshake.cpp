@@ -127,7 +127,8 @@ std::optional<DropReason> accept_join(TimePoint now, ConnectionState& state,
                                  StateMachine::start_respond(now, sequence, make_features(state)),
                                  received.route);
   path.nonces = JoinNonces{state.draw_nonce()};
-  path.routes = subflow::RouteValidator{{received.route, state.random.draw_integer()}};
+  path.routes =
+      subflow::RouteValidator{{received.route, state.random.draw_integer()}, received.bytes.size()};
   path.received.count_packet(received.route, received.bytes.size());
   if (options.error) {
     path.machine.reset(*options.error);

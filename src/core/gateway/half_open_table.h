@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <map>
 
 #include <absl/container/flat_hash_map.h>
 
@@ -12,7 +13,7 @@ namespace mpdgram::gateway {
 
 /// Whether a Request's epoch exceeds those of all earlier Requests with its key. A replayed Request
 /// is never `fresh`. After a forged Request with a huge epoch, the robot's own ones are not either.
-/// The two kinds have separate state and rate limits, so that neither case locks the robot out.
+/// The two kinds have separate rate limits, so that neither case delays the robot.
 enum class Freshness : std::uint8_t { fresh, overtaken };
 
 /// A handshake that the gateway has answered. It answers repeated Requests from this state, without
@@ -22,42 +23,54 @@ struct HalfOpenHandshake {
   endpoint::SessionSetup setup;
   crypto::Secret header_key;
   handshake::NoiseResponse response{};
-  Freshness freshness = Freshness::fresh;
+  /// The host whose cookie admitted the Request beyond its robot's rate limit, if any.
+  SocketAddress validated_host;
   TimePoint expiry_time;
   RateLimiter packet_limiter;
   bool is_confirmed = false;
 };
 
-/// The latest handshake of each robot and Freshness, for kLifetime. The number of robots bounds its
-/// size.
+/// The answered handshakes, for kLifetime, so their rate bounds its size. None displaces another
+/// before it is confirmed, because the thief of a gateway's key can forge any robot's Requests.
 class HalfOpenTable {
  public:
   static constexpr Duration kLifetime = std::chrono::seconds{5};
 
-  /// Replaces the handshake of the same robot and Freshness. Both identifiers of `handshake` must
-  /// be unused.
+  /// Both identifiers of `handshake` must be unused.
   HalfOpenHandshake& add_handshake(TimePoint now, HalfOpenHandshake handshake);
   /// Wipes the connection's secret. Only find_by_request_id finds `handshake` afterwards. The
-  /// robot's other handshake is removed.
+  /// robot's other handshakes are removed, except those with a greater epoch.
   void confirm_handshake(HalfOpenHandshake& handshake);
   void remove_handshakes(PeerId robot);
   void remove_expired_handshakes(TimePoint now);
 
   [[nodiscard]] HalfOpenHandshake* find_by_request_id(ConnectionId request_id) const;
   [[nodiscard]] HalfOpenHandshake* find_by_connection_id(ConnectionId connection_id) const;
-  [[nodiscard]] bool has_unconfirmed_handshake(PeerId robot) const;
-  [[nodiscard]] std::size_t get_unconfirmed_count() const { return by_connection_id_.size(); }
+  [[nodiscard]] std::size_t count_handshakes(PeerId robot,
+                                             const SocketAddress& validated_host) const {
+    return by_source_.count({robot, validated_host});
+  }
+  [[nodiscard]] bool has_unconfirmed_handshake(PeerId robot) const {
+    return unconfirmed_counts_.contains(robot);
+  }
+  /// Returns the number of robots with an unconfirmed handshake.
+  [[nodiscard]] std::size_t get_unconfirmed_count() const { return unconfirmed_counts_.size(); }
   [[nodiscard]] TimePoint get_next_expiry_time() const;
 
  private:
   using Index = absl::flat_hash_map<ConnectionId, HalfOpenHandshake*>;
-  using Slot = std::pair<PeerId, Freshness>;
+  using SourceIndex =
+      std::multimap<std::pair<PeerId, SocketAddress>, std::list<HalfOpenHandshake>::iterator>;
 
-  void clear_slot(Slot slot);
+  template <typename Predicate>
+  void remove_handshakes(PeerId robot, Predicate is_obsolete);
+  SourceIndex::iterator remove_handshake(SourceIndex::iterator entry);
+  void remove_connection_id(const HalfOpenHandshake& handshake);
   static HalfOpenHandshake* find_in_index(const Index& index, ConnectionId id);
 
   std::list<HalfOpenHandshake> handshakes_;  ///< In order of expiry.
-  absl::flat_hash_map<Slot, std::list<HalfOpenHandshake>::iterator> by_slot_;
+  SourceIndex by_source_;
+  absl::flat_hash_map<PeerId, std::size_t> unconfirmed_counts_;
   Index by_request_id_;
   Index by_connection_id_;
 };

@@ -15,6 +15,8 @@ constexpr RateLimit kUnauthenticatedReplyLimit{.events_per_second = 20'000, .bur
 /// Enough for the rounds of FailoverEvidence on every path.
 constexpr RateLimit kHalfOpenPacketLimit{.events_per_second = 500, .burst_size = 128};
 constexpr RateLimit kRobotHandshakeLimit{.events_per_second = 10, .burst_size = 10};
+/// Forged Requests can exhaust that limit. A host that returns a cookie may have this many more.
+constexpr std::size_t kMaxHandshakesPerHost = 4;
 
 /// A Request ends with the MAC under the header key, and then the one under the gateway's MAC key.
 bool has_authentic_header(const crypto::Secret& header_key, crypto::ByteView request) {
@@ -186,17 +188,21 @@ std::optional<DropReason> Listener::handle_probe(const Input& input) {
 bool Listener::charge_budget(const Input& input) {
   const SocketAddress& source = input.packet.route.remote;
   const bool has_valid_cookie = cookies_.verify_cookie(input.now, source, input.view).has_value();
-  const auto decision =
-      load_.get_handshake_budget().admit_request(input.now, source, has_valid_cookie);
+  const auto decision = load_.get_handshake_budget().admit_request(
+      input.now, source, has_valid_cookie, load_.get_request_pacer().get_queue_size());
   if (decision == load::HandshakeBudget::Decision::demand_cookie) {
-    // Not rate-limited, or a flood from forged addresses would deny robots their cookies.
-    const handshake::Cookie cookie =
-        cookies_.make_cookie(input.now, source, input.view.header.connection_id);
-    replies_.push_reply(input.packet, handshake::encode_reset(
-                                          input.view.header, {ResetCode::bad_init_cookie},
-                                          {.type = wire::OptionType::init_cookie, .body = cookie}));
+    demand_cookie(input);
   }
   return decision == load::HandshakeBudget::Decision::process;
+}
+
+/// Not rate-limited, or a flood from forged addresses would deny robots their cookies.
+void Listener::demand_cookie(const Input& input) {
+  const handshake::Cookie cookie =
+      cookies_.make_cookie(input.now, input.packet.route.remote, input.view.header.connection_id);
+  replies_.push_reply(input.packet, handshake::encode_reset(
+                                        input.view.header, {ResetCode::bad_init_cookie},
+                                        {.type = wire::OptionType::init_cookie, .body = cookie}));
 }
 
 std::optional<DropReason> Listener::admit_robot(const Input& input,
@@ -247,11 +253,19 @@ std::optional<DropReason> Listener::admit_robot(const Input& input,
   const Freshness freshness =
       payload.epoch > record.highest_requested_epoch ? Freshness::fresh : Freshness::overtaken;
   RateLimiter& limiter = record.handshake_limiters[static_cast<std::size_t>(freshness)];
+  SocketAddress validated_host;
   if (!limiter.take_token(input.now, kRobotHandshakeLimit)) {
-    return DropReason::rate_limited;
+    if (!cookies_.verify_cookie(input.now, input.packet.route.remote, input.view)) {
+      demand_cookie(input);
+      return DropReason::rate_limited;
+    }
+    validated_host = load::get_host(input.packet.route.remote);
+    if (half_open_.count_handshakes(*robot, validated_host) >= kMaxHandshakesPerHost) {
+      return DropReason::rate_limited;
+    }
   }
   record.highest_requested_epoch = std::max(record.highest_requested_epoch, payload.epoch);
-  accept_request(input, request, *robot, freshness);
+  accept_request(input, request, *robot, validated_host);
   return std::nullopt;
 }
 
@@ -264,7 +278,7 @@ bool Listener::has_capacity(PeerId robot) const {
 }
 
 void Listener::accept_request(const Input& input, const AuthenticatedRequest& request, PeerId robot,
-                              Freshness freshness) {
+                              const SocketAddress& validated_host) {
   const wire::PacketHeader& header = input.view.header;
   const handshake::RequestPayload& payload = request.content.payload;
   // The robot must not choose it: anybody can obtain the reset token of an unused identifier.
@@ -303,7 +317,7 @@ void Listener::accept_request(const Input& input, const AuthenticatedRequest& re
   setup.is_operator = identity.role != PeerRole::robot;
   send_response(
       input, half_open_.add_handshake(input.now, {header.connection_id, setup, payload.header_key,
-                                                  response, freshness}));
+                                                  response, validated_host}));
 }
 
 void Listener::send_response(const Input& input, const HalfOpenHandshake& handshake) {

@@ -57,10 +57,11 @@ class Listener {
                                                     HalfOpenHandshake& handshake);
   std::optional<DropReason> handle_probe(const Input& input);
   [[nodiscard]] bool charge_budget(const Input& input);
+  void demand_cookie(const Input& input);
   std::optional<DropReason> admit_robot(const Input& input, const AuthenticatedRequest& request);
   [[nodiscard]] bool has_capacity(PeerId robot) const;
   void accept_request(const Input& input, const AuthenticatedRequest& request, PeerId robot,
-                      Freshness freshness);
+                      const SocketAddress& validated_host);
   void send_response(const Input& input, const HalfOpenHandshake& handshake);
   std::optional<DropReason> handle_confirmation(const Input& input, HalfOpenHandshake& handshake);
   void record_epoch(RobotRecord& robot, Epoch epoch);

@@ -39,6 +39,7 @@ bool RouteValidator::select_route(std::uint64_t token, PacketNumber number) {
     return false;
   }
   greatest_number_ = number;
+  current_credit_.reset();
   std::erase_if(candidates_,
                 [&](const UnvalidatedRoute& entry) { return entry.challenge.token == token; });
   return true;
@@ -67,6 +68,30 @@ std::optional<RouteValidator::Challenge> RouteValidator::poll_challenge() {
     }
   }
   return std::nullopt;
+}
+
+void RouteValidator::add_credit(const Route& route, std::size_t size) {
+  if (std::size_t* credit = find_credit(route)) {
+    *credit += size;
+  }
+}
+
+bool RouteValidator::take_credit(const Route& route, std::size_t size) {
+  std::size_t* credit = find_credit(route);
+  if (credit == nullptr || *credit < size) {
+    return credit == nullptr;
+  }
+  *credit -= size;
+  return true;
+}
+
+std::size_t* RouteValidator::find_credit(const Route& route) {
+  if (route == current_.route) {
+    return current_credit_ ? &*current_credit_ : nullptr;
+  }
+  const auto candidate = std::ranges::find_if(
+      candidates_, [&](const UnvalidatedRoute& entry) { return entry.challenge.route == route; });
+  return candidate != candidates_.end() ? &candidate->credit : nullptr;
 }
 
 }  // namespace mpdgram::subflow

@@ -14,7 +14,8 @@ namespace mpdgram::subflow {
 ///
 /// Anyone can send a copy of an authentic packet from another address. Therefore a new route
 /// receives only challenges, at most one per packet from it, until it returns a challenge's token
-/// in a packet that is newer than every packet from the current route.
+/// in a packet that is newer than every packet from the current route. Until then it gets no more
+/// bytes than it has sent.
 class RouteValidator {
  public:
   /// A route, and a random token that is sent to no other route.
@@ -23,7 +24,10 @@ class RouteValidator {
     std::uint64_t token = 0;
   };
 
-  explicit RouteValidator(const Challenge& current) : current_(current) {}
+  /// With `credit`, `current` is not validated either, and has sent that many bytes.
+  explicit RouteValidator(const Challenge& current,
+                          std::optional<std::size_t> credit = std::nullopt)
+      : current_(current), current_credit_(credit) {}
 
   [[nodiscard]] const Route& get_route() const { return current_.route; }
   [[nodiscard]] std::uint64_t get_token() const { return current_.token; }
@@ -45,6 +49,10 @@ class RouteValidator {
   /// there is no such route.
   bool select_route(std::uint64_t token, PacketNumber number);
   [[nodiscard]] std::optional<Challenge> poll_challenge();
+  /// Records an authentic packet of `size` bytes from `route`.
+  void add_credit(const Route& route, std::size_t size);
+  /// Returns false if `route` is not validated, and has sent too little for a packet of `size`.
+  [[nodiscard]] bool take_credit(const Route& route, std::size_t size);
 
  private:
   struct UnvalidatedRoute {
@@ -52,12 +60,16 @@ class RouteValidator {
     PacketNumber greatest_number = 0;
     TimePoint next_challenge_time;
     bool is_challenge_due = false;
+    std::size_t credit = 0;
   };
 
+  /// Returns null for a validated or unknown route.
+  [[nodiscard]] std::size_t* find_credit(const Route& route);
   UnvalidatedRoute& find_or_add_candidate(TimePoint now, const Route& route, RandomSource& random);
 
   Challenge current_;
   PacketNumber greatest_number_ = 0;
+  std::optional<std::size_t> current_credit_;
   std::vector<UnvalidatedRoute> candidates_;
 };
 

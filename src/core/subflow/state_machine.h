@@ -66,6 +66,8 @@ class StateMachine {
   void queue_ack() { queue_packet({wire::PacketType::ack}); }
   /// Queues a Sync, which the peer answers on this subflow.
   void request_answer() { queue_packet({wire::PacketType::sync}); }
+  /// In REQUEST, makes the next Request due at once.
+  void repeat_request() { timer_.start(); }
   /// Starts the close handshake, or ends the subflow at once if it is not yet in PARTOPEN.
   void close();
   /// Enters CLOSED and queues a Reset.

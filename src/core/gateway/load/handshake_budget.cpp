@@ -16,18 +16,21 @@ constexpr RateLimit kHostLimit{kTotalRate * 3 / 4, RequestPacer::kCapacity / 16}
 constexpr RateLimit kSocketLimit{.events_per_second = 10, .burst_size = 4};
 constexpr std::size_t kLimiterCount = 4096;
 constexpr std::size_t kIpv6PrefixSize = 8;
+/// Each queued Request beyond this many lowers every host's rate, so that the busiest hosts share
+/// the budget equally, and the queue keeps space for the others.
+constexpr int kFairQueueSize = RequestPacer::kCapacity * 3 / 4;
 
-/// Returns the IPv4 address or the IPv6 /64 prefix of `address`.
+}  // namespace
+
 SocketAddress get_host(SocketAddress address) {
   address.port = 0;
   std::ranges::fill(std::span{address.ip}.subspan(kIpv6PrefixSize), 0);
   return address;
 }
 
-}  // namespace
-
 HandshakeBudget::Decision HandshakeBudget::admit_request(TimePoint now, const SocketAddress& source,
-                                                         bool has_valid_cookie) {
+                                                         bool has_valid_cookie,
+                                                         std::size_t queue_size) {
   if (!arrival_limiter_.take_token(now, kOverloadThreshold)) {
     overload_end_time_ = now + kOverloadDuration;
   }
@@ -38,7 +41,8 @@ HandshakeBudget::Decision HandshakeBudget::admit_request(TimePoint now, const So
   if (!has_valid_cookie) {
     return Decision::demand_cookie;
   }
-  return take_source_tokens(now, source) ? Decision::process : Decision::drop;
+  const int excess = std::max(static_cast<int>(queue_size) - kFairQueueSize, 0);
+  return take_source_tokens(now, source, 1 + excess) ? Decision::process : Decision::drop;
 }
 
 std::size_t HandshakeBudget::compute_limiter_index(const SocketAddress& address) const {
@@ -47,13 +51,17 @@ std::size_t HandshakeBudget::compute_limiter_index(const SocketAddress& address)
   return wire::ByteReader{hash}.read_integer<std::uint32_t>() % kLimiterCount;
 }
 
-bool HandshakeBudget::take_source_tokens(TimePoint now, const SocketAddress& source) {
+bool HandshakeBudget::take_source_tokens(TimePoint now, const SocketAddress& source,
+                                         int host_cost) {
   socket_limiters_.resize(kLimiterCount);
   host_limiters_.resize(kLimiterCount);
   RateLimiter& socket_limiter = socket_limiters_[compute_limiter_index(source)];
   RateLimiter& host_limiter = host_limiters_[compute_limiter_index(get_host(source))];
-  return socket_limiter.has_token(now, kSocketLimit) && host_limiter.take_token(now, kHostLimit) &&
-         socket_limiter.take_token(now, kSocketLimit);
+  if (!host_limiter.has_token(now, kHostLimit) || !socket_limiter.take_token(now, kSocketLimit)) {
+    return false;
+  }
+  host_limiter.charge_tokens(now, kHostLimit, host_cost);
+  return true;
 }
 
 }  // namespace mpdgram::load

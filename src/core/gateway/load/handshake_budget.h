@@ -9,6 +9,9 @@
 
 namespace mpdgram::load {
 
+/// Returns the IPv4 address or the IPv6 /64 prefix of `address`.
+[[nodiscard]] SocketAddress get_host(SocketAddress address);
+
 /// Divides the rate of RequestPacer between sources when more Requests arrive than it can queue.
 /// Its memory is fixed (journal/handshake-admission.md).
 class HandshakeBudget {
@@ -19,12 +22,13 @@ class HandshakeBudget {
 
   [[nodiscard]] bool is_overloaded(TimePoint now) const { return now < overload_end_time_; }
   /// Decides on a new handshake from `source`, and charges it if the decision is `process`.
+  /// `queue_size` is that of the RequestPacer.
   [[nodiscard]] Decision admit_request(TimePoint now, const SocketAddress& source,
-                                       bool has_valid_cookie);
+                                       bool has_valid_cookie, std::size_t queue_size);
 
  private:
   [[nodiscard]] std::size_t compute_limiter_index(const SocketAddress& address) const;
-  [[nodiscard]] bool take_source_tokens(TimePoint now, const SocketAddress& source);
+  [[nodiscard]] bool take_source_tokens(TimePoint now, const SocketAddress& source, int host_cost);
 
   crypto::Secret hash_key_;
   RateLimiter arrival_limiter_;

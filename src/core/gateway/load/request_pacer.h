@@ -36,6 +36,7 @@ class RequestPacer {
   [[nodiscard]] bool is_lagging(TimePoint now) const { return now < lag_end_time_; }
   void handle_lag(TimePoint now) { lag_end_time_ = now + kLagTimeout; }
 
+  [[nodiscard]] std::size_t get_queue_size() const { return requests_.size(); }
   /// Returns false if the queue is full.
   [[nodiscard]] bool defer_request(const ReceivedPacket& packet) {
     if (requests_.size() == kCapacity) {
