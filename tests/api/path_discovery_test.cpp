@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "runtime/driver/path_binder.h"
+
 namespace mpdgram::api {
 namespace {
 
@@ -99,9 +101,25 @@ TEST_F(PathDiscoveryTest, FindsRouteThatOnlyOneSourceAddressSelects) {
   network.has_route = [=](const io::RouteQuery& query) { return query.source == routed_source; };
   const auto path = discover_configured_paths({{"lte", "wwan0"}}).begin()->second;
   EXPECT_EQ(path.properties.link_state, LinkState::up);
-  EXPECT_THAT(path.source_addresses, ElementsAre(Pair(kIpv4Gateway, routed_source)));
+  EXPECT_THAT(path.routing.source_addresses,
+              ElementsAre(Pair(kIpv4Gateway, ElementsAre(routed_source))));
   EXPECT_THAT(discover_states({{"lte", "wwan0", "192.168.8.100"}}),
               ElementsAre(Pair("lte", LinkState::no_route)));
+}
+
+TEST_F(PathDiscoveryTest, DeviceThatHasVanishedSinceItsDiscoveryIsNoError) {
+  add_interface("vanished0");
+  SeededRandomSource random{1};
+  const robot::RobotCoreConfig config{
+      .private_key = generate_private_key(),
+      .gateways = {{"gateway.test:7000", derive_public_key(generate_private_key())}}};
+  const auto core = robot::make_robot_core({}, config, random).value();
+  io::Poller poller = io::Poller::open().value();
+  driver::SocketTable sockets{poller, {}, 8, nullptr};
+  paths::PathRegistry registry{*core};
+  driver::PathBinder binder{*core, sockets, registry, 0};
+  EXPECT_TRUE(binder.update_paths({}, discover_configured_paths({{"lte", "vanished0"}})));
+  EXPECT_EQ(core->get_statistics({}).unconnected_paths.at(0).status, PathStatus::socket_error);
 }
 
 }  // namespace

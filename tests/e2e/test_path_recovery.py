@@ -63,6 +63,22 @@ def test_path_leaves_broken_flow_while_another_path_works(network, deployment, d
     deployment.wait_for_working_paths("lte/wwan0")
 
 
+def test_path_returns_to_its_port_if_new_flows_are_refused(network, deployment):
+    modem = network.modems[0]
+    modem.attach_device()
+    deployment.start_daemons(PRIMARY)
+    deployment.wait_for_working_paths("primary")
+    port = get_source_port(deployment, "primary")
+    modem.drop_packets("")
+    deployment.stream_until(
+        lambda: len(network.robot.run_script("ss -Hlun dev wwan0").splitlines()) > 1,
+        "the path has a new port")
+    modem.run_script("nft 'flush chain inet modem faults; "
+                     "add rule inet modem faults ct state new drop'")
+    deployment.wait_for_lossless_stream()
+    assert get_source_port(deployment, "primary") == port
+
+
 def test_robot_connects_despite_stale_dnat_entry(network, deployment):
     def translate_to(address):
         network.gateway.run_script(
@@ -163,6 +179,86 @@ def test_false_answer_disturbs_no_path_and_no_restart(network, deployment, name_
     deployment.exchange_datagrams()
 
 
+def test_false_addresses_on_the_link_take_no_send_buffer(network, deployment, name_server, fleet):
+    network.modems[0].attach_device()
+    name_server.addresses = [f"192.168.8.{number}" for number in range(70, 78)]
+    other_gateways = [f"--gateway={fleet.create_key(name).public_key}@{name}.test:7000"
+                      for name in "abcd"]
+    # A driven robot keeps searching for a standby.
+    deployment.start_daemons(PRIMARY, robot_arguments=["--weight=8", *other_gateways])
+    deployment.wait_for_lossless_stream()
+    deployment.send_stream(600)
+    assert "192.168.8.77" in network.robot.run_script("ip neighbor show nud all")
+    assert deployment.robot.get_status()["socket_send_errors"] == 0
+
+
+def test_robot_reaches_named_gateway_on_its_link(network, deployment, name_server):
+    network.modems[0].attach_device()
+    network.modems[0].run_script(
+        "nft 'add chain inet modem front { type nat hook prerouting priority -100; "
+        f"udp dport 7000 dnat ip to {GATEWAY_IPV4}; }}'")
+    name_server.addresses = [PORTAL]
+    deployment.start_daemons(PRIMARY, host=GATEWAY_NAME)
+    deployment.exchange_datagrams()
+    assert deployment.robot.get_status()["connections_established"] == 1
+
+
+def test_silent_path_keeps_its_verified_address(network, deployment, name_server):
+    network.attach_modems()
+    name_server.addresses = [GATEWAY_IPV4, GATEWAY_SECOND_IPV4]
+    for modem, address in zip(network.modems, name_server.addresses):
+        modem.drop_packets(f"ip daddr {address}")
+    deployment.start_daemons(ALL_MODEMS, host=GATEWAY_NAME)
+    cache_path = deployment.robot.state_directory / "gateway-addresses"
+    deployment.stream_until(
+        lambda: cache_path.exists() and cache_path.read_text().count("192.0.2.") == 2,
+        "both addresses are verified")
+    name_server.addresses = [PORTAL]
+    name_server.clients.clear()
+    network.modems[1].drop_packets("udp dport 7000")
+    deployment.stream_until(lambda: "100.64.1.2" in name_server.clients, "the path is silent")
+    deployment.robot.stop()
+
+    network.modems[1].run_script("nft flush chain inet modem faults")
+    network.modems[1].drop_packets(f"ip daddr {GATEWAY_SECOND_IPV4}")
+    network.modems[0].detach_device()
+    deployment.robot.start()
+    deployment.exchange_datagrams()
+
+
+def test_handshake_tries_advertised_address_that_has_worked(network, deployment):
+    network.modems[0].attach_device()
+    deployment.start_daemons(PRIMARY, gateway_arguments=["--advertise", GATEWAY_SECOND_IPV4])
+    deployment.wait_for_lossless_stream()
+    network.modems[0].drop_packets(f"ip daddr {GATEWAY_IPV4}")
+    deployment.wait_for_lossless_stream()
+    deployment.robot.stop()
+    deployment.robot.start()
+    deployment.exchange_datagrams()
+
+
+def test_move_does_not_depend_on_system_resolver(
+    network, deployment, name_server, start_name_server, fleet, tmp_path
+):
+    network.attach_modems()
+    network.modems[0].drop_packets("")
+    network.modems[0].run_script(f"ip address add {NAME_SERVER} dev lo")
+    start_name_server(network.modems[0], NAME_SERVER, PORTAL)
+    list_path = tmp_path / "gateways"
+    list_path.write_text(f"version 1\n{fleet.create_key('unused').public_key}@{PORTAL}:1")
+    deployment.start_daemons(ALL_MODEMS, gateway_arguments=[f"--gateways={list_path}"])
+    second = fleet.start_gateway(name="second", listen="0.0.0.0:7001",
+                                 prefix=network.gateway.prefix)
+    list_path.write_text(f"version 2\n{deployment.gateway.contact}\n"
+                         f"{second.key.public_key}@{GATEWAY_NAME}:7001")
+    deployment.robot.wait_for_log("learned version 2")
+    assert deployment.gateway.stop() == 0
+    deployment.robot.wait_for_log(f"{GATEWAY_NAME}:7001: connected")
+    deployment.robot.wait_for_log("reset (drained)")
+    log = deployment.robot.read_log()
+    assert log.index(f"{GATEWAY_NAME}:7001: connected") < log.index("reset (drained)")
+
+
 def test_damaged_address_cache_is_replaced(network, deployment, name_server, tmp_path):
     cache_path = tmp_path / "robot.state" / "gateway-addresses"
     cache_path.parent.mkdir()
@@ -197,6 +293,37 @@ def test_path_uses_route_in_source_selected_table(
         f"ip {family} rule add from {source} table 7",
     )
     deployment.start_daemons(ALL_MODEMS, host=host, listen="[::]")
+    deployment.exchange_datagrams()
+
+
+def test_path_uses_labelled_address(network, deployment):
+    network.modems[0].attach_device(address="192.168.8.100/24 label wwan0lte")
+    deployment.start_daemons(PRIMARY)
+    deployment.exchange_datagrams()
+
+
+def test_path_uses_route_in_port_selected_table(network, deployment):
+    network.modems[0].attach_device(has_route=False)
+    network.robot.run_script(
+        "for device in all wwan0; do echo 0 > /proc/sys/net/ipv4/conf/$device/rp_filter; done",
+        f"ip route add default via {network.modems[0].router} dev wwan0 table 7",
+        "ip rule add ipproto 17 dport 7000 table 7",
+    )
+    deployment.start_daemons(PRIMARY)
+    deployment.exchange_datagrams()
+
+
+def test_ipv6_path_uses_deprecated_address_of_its_own_device(network, deployment):
+    network.modems[0].attach_device(address="fd00:8::50/64 preferred_lft 0")
+    network.modems[1].attach_device(address="2001:db8:9::51/64", has_route=False)
+    deployment.start_daemons(PRIMARY, host=f"[{GATEWAY_IPV6}]", listen="[::]")
+    deployment.exchange_datagrams()
+
+
+def test_ipv6_path_leaves_source_address_that_carrier_rejects(network, deployment):
+    network.modems[0].attach_device(address="fd00:8::50/64")
+    network.robot.run_script("ip address add 2001:db8:9::50/64 dev wwan0")
+    deployment.start_daemons(PRIMARY, host=f"[{GATEWAY_IPV6}]", listen="[::]")
     deployment.exchange_datagrams()
 
 

@@ -104,6 +104,12 @@ std::optional<DropReason> Connection::authenticate_packet(TimePoint now,
   if (is_replayed) {
     return DropReason::replayed;
   }
+  if (view.header.type == PacketType::sync && path->machine.get_state() == subflow::State::request)
+      [[unlikely]] {
+    pad_join_requests(now, *path, received.route.remote);
+    has_control_output_ = true;
+    return std::nullopt;
+  }
   return process_packet(now, *path, received, packet);
 }
 
@@ -111,21 +117,6 @@ std::optional<DropReason> Connection::process_packet(TimePoint now, Path& path,
                                                      const ReceivedPacket& received,
                                                      const InboundPacket& packet) {
   const auto [type, number, acknowledgement_number] = packet.numbers;
-  if (type == PacketType::sync && path.machine.get_state() == subflow::State::request)
-      [[unlikely]] {
-    if (!std::exchange(path.pads_requests, true)) {
-      path.last_receive_time = now;
-      if (std::ranges::count(path.join_addresses, received.route.remote) != 0) {
-        // The next Request goes to that address.
-        auto& addresses = path.join_addresses;
-        std::swap(*std::ranges::find(addresses, received.route.remote),
-                  addresses[path.sent.packet_count % addresses.size()]);
-      }
-      path.machine.repeat_request();
-      has_control_output_ = true;
-    }
-    return std::nullopt;
-  }
   if (!path.machine.accept_packet(now, packet.numbers)) [[unlikely]] {
     has_control_output_ = true;
     return DropReason::sequence_invalid;

@@ -100,6 +100,18 @@ Path& start_join(TimePoint now, ConnectionState& state, std::uint64_t subflow_nu
   return path;
 }
 
+void pad_join_requests(TimePoint now, Path& path, const SocketAddress& remote) {
+  if (std::exchange(path.pads_requests, true)) {
+    return;
+  }
+  path.last_receive_time = now;
+  std::vector<SocketAddress>& addresses = path.join_addresses;
+  if (const auto address = std::ranges::find(addresses, remote); address != addresses.end()) {
+    std::swap(*address, addresses[path.sent.packet_count % addresses.size()]);
+  }
+  path.machine.repeat_request();
+}
+
 std::optional<DropReason> accept_join(TimePoint now, ConnectionState& state,
                                       const ReceivedPacket& received,
                                       const wire::PacketView& view) {

@@ -39,4 +39,7 @@ void handle_handshake_options(ConnectionState& state, Path& path, const wire::Pa
 void write_handshake_options(const ConnectionState& state, const Path& path, wire::PacketType type,
                              wire::ByteWriter& writer);
 
+/// Answers a gateway's Sync to a join's unpadded Request: a padded one goes to `remote` at once.
+void pad_join_requests(TimePoint now, Path& path, const SocketAddress& remote);
+
 }  // namespace mpdgram::connection

@@ -174,6 +174,11 @@ bool Connector::is_moving(TimePoint now) const {
          permanent_standby_.is_answering() || now >= hold_.start_time;
 }
 
+bool Connector::is_search_unanswered(TimePoint now) const {
+  return cause_ == SearchCause::drain && search_.is_active() && !standby_id_ &&
+         now - cause_time_ > kDrainJitter + kFailedGatewayDelay;
+}
+
 Duration Connector::get_transit_time() const {
   // A batch that is released before a failover can only arrive at the silent gateway.
   const endpoint::Session* current = is_alarmed() ? sessions_.find_session(current_id_) : nullptr;

@@ -43,6 +43,8 @@ class Connector {
   }
   /// Returns true if datagrams should wait, as far as their lifetime allows, for a move to end.
   [[nodiscard]] bool is_moving(TimePoint now) const;
+  /// Returns true if the robot should have found another gateway by now.
+  [[nodiscard]] bool is_search_unanswered(TimePoint now) const;
   /// Returns the remaining lifetime at which a held batch can wait no longer.
   [[nodiscard]] Duration get_transit_time() const;
   /// Returns the old session's send rate during a planned move, and 0 otherwise.

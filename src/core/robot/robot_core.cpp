@@ -135,7 +135,8 @@ class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
     if (current == nullptr || !current->is_reachable()) {
       return {};
     }
-    return {current->get_peer(), current->get_connection().find_responsive_address(now, path_id)};
+    return {current->get_peer(), current->get_connection().find_responsive_address(now, path_id),
+            connector_.is_search_unanswered(now)};
   }
 
   std::vector<PathId> take_throttled_paths(TimePoint now) override {

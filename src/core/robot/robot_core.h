@@ -58,6 +58,8 @@ struct PathReachability {
   std::optional<PeerId> gateway;
   /// The address at which that gateway answers on the path, if it does.
   std::optional<SocketAddress> responsive_address;
+  /// Whether the robot must leave that gateway, and no other one answers.
+  bool is_search_unanswered = false;
   friend bool operator==(const PathReachability&, const PathReachability&) = default;
 };
 

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 
+#include "base/address_checks.h"
 #include "base/error.h"
 #include "base/quote.h"
+#include "runtime/io/native_address.h"
 
 namespace mpdgram::driver {
 namespace {
@@ -17,12 +19,31 @@ constexpr Duration kSilenceReportDelay = std::chrono::milliseconds{700};
 constexpr Duration kSourcePortTimeout = std::chrono::seconds{2};
 /// A path that has been responsive for this long no longer receives on its previous ports.
 constexpr Duration kPreviousPortTimeout = std::chrono::seconds{3};
+/// A new port is given up if the path has been responsive for this long without it.
+constexpr Duration kUnansweredPortTimeout = std::chrono::seconds{1};
+/// On a silent path, the previous port repeats only some packets. A gateway that still receives
+/// from it, but cannot answer there, would otherwise have no reason to change ports.
+constexpr unsigned kSilentCopyInterval = 2;
+constexpr int kNeighborSendBufferSize = 1 << 20;
 
 /// Returns [::], which carries both families, or 0.0.0.0 if the kernel has no IPv6.
 SocketAddress get_wildcard_address() {
   constexpr SocketAddress kDualStack{.family = AddressFamily::ipv6};
   return io::is_local_address(kDualStack) ? kDualStack
                                           : SocketAddress{.family = AddressFamily::ipv4};
+}
+
+Result<io::UdpSocket> open_path_socket(const paths::PathBinding& binding, int send_buffer_size,
+                                       std::uint8_t dscp) {
+  const bool has_address = binding.address.family != AddressFamily::unspecified;
+  return io::UdpSocket::open(
+      {.local_address = has_address ? binding.address : get_wildcard_address(),
+       .device = binding.device,
+       .receive_buffer_size = kPathReceiveBufferSize,
+       .send_buffer_size = send_buffer_size,
+       .queues_errors = true,
+       .accepts_coalesced = true,
+       .dscp = dscp});
 }
 
 }  // namespace
@@ -48,12 +69,19 @@ Result<void> PathBinder::update_paths(TimePoint now, const paths::DiscoveredPath
     if (!path.has_socket && properties.link_state != robot::LinkState::down) {
       if (const auto opened = open_socket(now, binding, path); !opened) {
         properties.socket_error = opened.error().message;
-        result = make_error(opened.error().code, "path {}: {}", quote_text(binding.path_name),
-                            opened.error().message);
+        if (opened.error().code != ErrorCode::address_unavailable ||
+            io::is_loopback(binding.address) ||
+            (binding.device.empty() && is_wildcard(binding.address))) {
+          result = make_error(opened.error().code, "path {}: {}", quote_text(binding.path_name),
+                              opened.error().message);
+        }
         properties.link_state = robot::LinkState::down;
       }
     }
-    sockets_.set_source_addresses(path.path_id, discovered_path.source_addresses);
+    if (!path.has_neighbor_socket && !discovered_path.routing.unverified_neighbors.empty()) {
+      open_neighbor_socket(binding, path);
+    }
+    sockets_.set_routing(path.path_id, discovered_path.routing);
     registry_.set_path(now, path.path_id, properties);
   }
   return result;
@@ -62,19 +90,23 @@ Result<void> PathBinder::update_paths(TimePoint now, const paths::DiscoveredPath
 Result<void> PathBinder::open_socket(TimePoint now, const paths::PathBinding& binding,
                                      BoundPath& path) {
   path.socket_open_time = now;
-  const bool has_address = binding.address.family != AddressFamily::unspecified;
-  return io::UdpSocket::open(
-             {.local_address = has_address ? binding.address : get_wildcard_address(),
-              .device = binding.device,
-              .receive_buffer_size = kPathReceiveBufferSize,
-              .send_buffer_size = kSendBufferSize,
-              .queues_errors = true,
-              .accepts_coalesced = true,
-              .dscp = dscp_})
+  return open_path_socket(binding, kSendBufferSize, dscp_)
       .and_then([&](io::UdpSocket socket) {
         return sockets_.add_socket(path.path_id, std::move(socket));
       })
       .map([&path] { path.has_socket = true; });
+}
+
+void PathBinder::open_neighbor_socket(const paths::PathBinding& binding, BoundPath& path) {
+  paths::PathBinding any_port = binding;
+  any_port.address.port = 0;
+  // After a failure, the next update tries again.
+  path.has_neighbor_socket =
+      open_path_socket(any_port, kNeighborSendBufferSize, dscp_)
+          .and_then([&](io::UdpSocket socket) {
+            return sockets_.add_neighbor_socket(path.path_id, std::move(socket));
+          })
+          .has_value();
 }
 
 std::optional<paths::PathReports> PathBinder::check_reachability(TimePoint now) {
@@ -110,9 +142,21 @@ void PathBinder::report_socket_queues(TimePoint now) {
 
 void PathBinder::change_source_port(TimePoint now, const paths::PathBinding& binding,
                                     BoundPath& path) {
-  if (binding.address.port == 0) {
-    // After a failure, the current socket stays in use.
-    static_cast<void>(open_socket(now, binding, path));
+  // After a failure, the current socket stays in use.
+  if (binding.address.port == 0 && open_socket(now, binding, path)) {
+    // The first new port keeps the source address, because a broken flow is the likelier fault.
+    sockets_.set_source_offset(path.path_id, path.is_silent ? path.silent_port_count++ : 0);
+  }
+}
+
+void PathBinder::check_new_port(TimePoint now, BoundPath& path) {
+  if (!sockets_.has_unanswered_socket(path.path_id)) {
+    return;
+  }
+  sockets_.set_copy_interval(path.path_id, path.is_silent ? kSilentCopyInterval : 1);
+  if (!path.is_silent &&
+      now - std::max(path.transition_time, path.socket_open_time) >= kUnansweredPortTimeout) {
+    sockets_.restore_oldest_socket(path.path_id);
   }
 }
 
@@ -124,13 +168,15 @@ bool PathBinder::check_path(TimePoint now, const paths::PathBinding& binding, Bo
                          path.discovered.properties.link_state == robot::LinkState::up;
   if (std::exchange(path.is_silent, is_silent) != is_silent) {
     path.transition_time = now;
+    path.silent_port_count = 0;
   }
   const Duration port_age = now - std::max(path.transition_time, path.socket_open_time);
-  if (!is_silent && port_age >= kPreviousPortTimeout) {
-    sockets_.remove_previous_sockets(path.path_id);
-  }
   if (is_silent && port_age >= kSourcePortTimeout) {
     change_source_port(now, binding, path);
+  }
+  check_new_port(now, path);
+  if (!is_silent && port_age >= kPreviousPortTimeout) {
+    sockets_.remove_previous_sockets(path.path_id);
   }
   if (is_silent && now - path.transition_time < kSilenceReportDelay) {
     return false;

@@ -16,6 +16,7 @@ inline constexpr int kPathReceiveBufferSize = 1 << 20;
 ///
 /// A NAT, firewall or load balancer creates a flow's entry on its first packet, and each retry
 /// refreshes that entry, even a wrong one. A new source port gets a new one (RFC 6773 section 3.8).
+/// It may also refuse new flows, so the previous port keeps sending until the new one is answered.
 class PathBinder {
  public:
   PathBinder(robot::RobotCore& core, SocketTable& sockets, paths::PathRegistry& registry,
@@ -23,7 +24,8 @@ class PathBinder {
       : core_(core), sockets_(sockets), registry_(registry), dscp_(dscp) {}
 
   /// Replaces the paths with `discovered`. A path whose socket cannot be opened is unusable until a
-  /// later call opens it, and the result is that failure.
+  /// later call opens it, and the result is that failure, unless its device or address has just
+  /// vanished.
   Result<void> update_paths(TimePoint now, const paths::DiscoveredPaths& discovered);
 
   /// Changes the source port of each path that has been silent or throttled for too long. Returns
@@ -38,13 +40,18 @@ class PathBinder {
     PathId path_id{};
     paths::DiscoveredPath discovered;
     bool has_socket = false;
+    bool has_neighbor_socket = false;
     TimePoint socket_open_time;
+    std::size_t silent_port_count = 0;  ///< The new ports during the present silence.
     bool is_silent = false;     ///< Whether the path can send, and its gateway does not answer.
     TimePoint transition_time;  ///< When `is_silent` last changed.
     paths::PathReport report;
   };
 
   Result<void> open_socket(TimePoint now, const paths::PathBinding& binding, BoundPath& path);
+  void open_neighbor_socket(const paths::PathBinding& binding, BoundPath& path);
+  /// Returns to the previous port if only that is answered.
+  void check_new_port(TimePoint now, BoundPath& path);
   void change_source_port(TimePoint now, const paths::PathBinding& binding, BoundPath& path);
   /// Returns true if `path.report` has changed.
   bool check_path(TimePoint now, const paths::PathBinding& binding, BoundPath& path);

@@ -31,17 +31,27 @@ Result<void> SocketTable::add_socket(PathId path_id, io::UdpSocket socket,
   });
 }
 
+Result<void> SocketTable::add_neighbor_socket(PathId path_id, io::UdpSocket socket) {
+  Entry entry{path_id, std::move(socket), {receive_batch_.get_capacity(), {}}};
+  entry.is_for_neighbors = true;
+  return update_polling(entry, has_wakeups_).map([&] { entries_.push_back(std::move(entry)); });
+}
+
 void SocketTable::remove_sockets(PathId path_id) {
+  for (Entry& entry : entries_) {
+    entry.is_for_neighbors &= entry.path_id != path_id;
+  }
   close_sockets(path_id, 0, 0);
-  set_source_addresses(path_id, {});
+  set_routing(path_id, {});
 }
 
 void SocketTable::close_sockets(PathId path_id, std::ptrdiff_t oldest_count,
                                 std::ptrdiff_t newest_count) {
-  const auto end_index = std::ranges::count(entries_, path_id, &Entry::path_id) - newest_count;
+  const auto is_of_path = [&](const Entry& entry) { return entry.is_ordinary_socket(path_id); };
+  const auto end_index = std::ranges::count_if(entries_, is_of_path) - newest_count;
   auto entry = entries_.begin();
   for (std::ptrdiff_t index = 0; index < end_index; ++index) {
-    entry = std::ranges::find(entry, entries_.end(), path_id, &Entry::path_id);
+    entry = std::find_if(entry, entries_.end(), is_of_path);
     if (index < oldest_count) {
       ++entry;
       continue;
@@ -52,20 +62,55 @@ void SocketTable::close_sockets(PathId path_id, std::ptrdiff_t oldest_count,
   }
 }
 
-void SocketTable::set_source_addresses(PathId path_id,
-                                       const std::map<SocketAddress, SocketAddress>& addresses) {
-  std::erase_if(source_routes_, [&](const Route& route) { return route.path == path_id; });
-  for (const auto& [destination, source] : addresses) {
-    source_routes_.push_back({path_id, source, destination});
-  }
+bool SocketTable::has_unanswered_socket(PathId path_id) {
+  const Entry* const entry = find_entry(path_id);
+  return entry != nullptr && !entry->has_received && entry != &get_oldest_entry(path_id);
 }
 
-void SocketTable::apply_source_address(Route& route) const {
-  for (const Route& source_route : source_routes_) {
-    if (source_route.path == route.path && source_route.remote == route.remote) {
-      route.local = source_route.local;
+void SocketTable::set_copy_interval(PathId path_id, unsigned interval) {
+  find_entry(path_id)->copy_interval = interval;
+}
+
+void SocketTable::set_source_offset(PathId path_id, std::size_t offset) {
+  find_entry(path_id)->source_index = get_oldest_entry(path_id).source_index + offset;
+}
+
+void SocketTable::set_routing(PathId path_id, const paths::PathRouting& routing) {
+  const auto previous = routings_.extract(path_id);
+  const bool has_new_sources =
+      previous && std::ranges::any_of(previous.mapped().source_addresses, [&](const auto& old) {
+        const auto current = routing.source_addresses.find(old.first);
+        return current != routing.source_addresses.end() && current->second != old.second;
+      });
+  for (Entry& entry : entries_) {
+    if (has_new_sources && entry.path_id == path_id) {
+      entry.source_index = 0;
     }
   }
+  if (!routing.source_addresses.empty() || !routing.unverified_neighbors.empty()) {
+    routings_.emplace(path_id, routing);
+  }
+  std::erase_if(answered_neighbors_, [&](const auto& neighbor) {
+    return neighbor.first == path_id && !routing.unverified_neighbors.contains(neighbor.second);
+  });
+}
+
+Route SocketTable::apply_source_address(Route route, const Entry& entry) const {
+  const auto routing = routings_.find(route.path);
+  if (routing == routings_.end()) {
+    return route;
+  }
+  const auto& addresses = routing->second.source_addresses;
+  auto sources = addresses.find(route.remote);
+  if (sources == addresses.end()) {
+    // An advertised address presumably needs the same source as the known ones.
+    sources = std::ranges::find(addresses, route.remote.family,
+                                [](const auto& other) { return other.first.family; });
+  }
+  if (sources != addresses.end()) {
+    route.local = sources->second[entry.source_index % sources->second.size()];
+  }
+  return route;
 }
 
 void SocketTable::set_wakeups_enabled(bool is_enabled) {
@@ -89,9 +134,32 @@ Result<void> SocketTable::update_polling(Entry& entry, bool is_polled) {
 }
 
 SocketTable::Entry* SocketTable::find_entry(PathId path_id) {
-  const auto entry =
-      std::ranges::find(entries_.rbegin(), entries_.rend(), path_id, &Entry::path_id);
+  const auto entry = std::find_if(entries_.rbegin(), entries_.rend(), [&](const Entry& other) {
+    return other.is_ordinary_socket(path_id);
+  });
   return entry == entries_.rend() ? nullptr : &*entry;
+}
+
+SocketTable::Entry& SocketTable::get_oldest_entry(PathId path_id) {
+  return *std::ranges::find_if(
+      entries_, [&](const Entry& entry) { return entry.is_ordinary_socket(path_id); });
+}
+
+SocketTable::Entry* SocketTable::select_entry(const Route& route) {
+  if (is_unverified_neighbor(route) && !answered_neighbors_.contains({route.path, route.remote}))
+      [[unlikely]] {
+    for (Entry& entry : entries_) {
+      if (entry.path_id == route.path && entry.is_for_neighbors) {
+        return &entry;
+      }
+    }
+  }
+  return find_entry(route.path);
+}
+
+bool SocketTable::is_unverified_neighbor(const Route& route) const {
+  const auto routing = routings_.find(route.path);
+  return routing != routings_.end() && routing->second.unverified_neighbors.contains(route.remote);
 }
 
 void SocketTable::mark_readable(PathId path_id) {
@@ -136,6 +204,10 @@ std::size_t SocketTable::receive_batch(endpoint::EndpointCore& core, Entry& entr
       core.prefetch_state(packets[index + kPrefetchDistance]);
     }
     packet.route.path = entry.path_id;
+    entry.has_received = true;
+    if (entry.is_for_neighbors && is_unverified_neighbor(packet.route)) [[unlikely]] {
+      answered_neighbors_.emplace(entry.path_id, packet.route.remote);
+    }
     if (capture_) {
       capture_->record_packet(io::Direction::received,
                               get_local_address(packet.route, entry.socket), packet.route.remote,
@@ -155,7 +227,7 @@ void SocketTable::transmit_packets(endpoint::EndpointCore& core, TimePoint now) 
   while (std::optional<Transmit> transmit = core.poll_transmit(now, buffer)) {
     Route& route = transmit->route;
     transmit_path_id_ = route.path;
-    Entry* const entry = find_entry(route.path);
+    Entry* const entry = select_entry(route);
     if (entry == nullptr) {
       continue;
     }
@@ -164,7 +236,10 @@ void SocketTable::transmit_packets(endpoint::EndpointCore& core, TimePoint now) 
       capture_->record_packet(io::Direction::sent, get_local_address(route, entry->socket),
                               route.remote, packet);
     }
-    apply_source_address(route);
+    if (!entry->has_received && !entry->is_for_neighbors) [[unlikely]] {
+      copy_to_oldest_socket(*entry, route, packet);
+    }
+    route = apply_source_address(route, *entry);
     io::SendBatch& batch = entry->sender.get_batch();
     if (packet.data() == batch.get_buffer().data()) {
       batch.commit_packet(route, packet.size(), transmit->may_coalesce);
@@ -180,16 +255,27 @@ void SocketTable::transmit_packets(endpoint::EndpointCore& core, TimePoint now) 
   send_batches(core, now);
 }
 
-void SocketTable::send_batches(endpoint::EndpointCore& core, TimePoint now) {
-  for (Entry& entry : entries_) {
-    send_error_count_ += entry.sender.send_batch(entry.socket, core, now);
+void SocketTable::copy_to_oldest_socket(const Entry& entry, const Route& route,
+                                        std::span<const std::byte> packet) {
+  // The batch of `entry` has at least as many packets, and so is full first.
+  Entry& oldest = get_oldest_entry(entry.path_id);
+  if (&oldest != &entry && entry.transmission_count % entry.copy_interval == 0) {
+    oldest.sender.get_batch().append_packet(apply_source_address(route, oldest), packet, false);
   }
+}
+
+void SocketTable::send_batches(endpoint::EndpointCore& core, TimePoint now) {
+  // A gateway answers a new port only if its packet arrives before the copy.
+  std::for_each(entries_.rbegin(), entries_.rend(), [&](Entry& entry) {
+    entry.transmission_count += entry.sender.get_batch().is_empty() ? 0 : 1;
+    send_error_count_ += entry.sender.send_batch(entry.socket, core, now);
+  });
 }
 
 std::size_t SocketTable::estimate_unsent_bytes(PathId path_id) const {
   std::size_t bytes = 0;
   for (const Entry& entry : entries_) {
-    bytes += entry.path_id == path_id ? entry.socket.estimate_unsent_bytes() : 0;
+    bytes += entry.is_ordinary_socket(path_id) ? entry.socket.estimate_unsent_bytes() : 0;
   }
   return bytes;
 }

@@ -9,6 +9,7 @@
 #include "runtime/io/packet_capture.h"
 #include "runtime/io/poller.h"
 #include "runtime/io/udp_socket.h"
+#include "runtime/paths/path_discovery.h"
 
 namespace mpdgram::driver {
 
@@ -26,9 +27,19 @@ class SocketTable {
                                         SendSocketOpener open_send_socket = {});
   void remove_previous_sockets(PathId path_id) { close_sockets(path_id, 0, 1); }
   void remove_sockets(PathId path_id);
-  /// Sets the source IP address of the packets of `path_id`, by destination.
-  void set_source_addresses(PathId path_id,
-                            const std::map<SocketAddress, SocketAddress>& addresses);
+  /// Makes `path_id` send from its oldest socket again, and closes the others.
+  void restore_oldest_socket(PathId path_id) { close_sockets(path_id, 1, 0); }
+  /// Returns true if `path_id` has several sockets, and the newest has received nothing.
+  [[nodiscard]] bool has_unanswered_socket(PathId path_id);
+  /// While that is so, the oldest socket repeats the packets of every `interval`th transmission.
+  void set_copy_interval(PathId path_id, unsigned interval);
+  /// Makes the newest socket use the source address that is `offset` after that of the oldest.
+  void set_source_offset(PathId path_id, std::size_t offset);
+
+  void set_routing(PathId path_id, const paths::PathRouting& routing);
+  /// Makes `path_id` send to its unverified neighbors from `socket`, until they answer. Their
+  /// packets then take no space from the others.
+  [[nodiscard]] Result<void> add_neighbor_socket(PathId path_id, io::UdpSocket socket);
   /// While `is_enabled` is false, arriving packets do not make the poller readable, and
   /// receive_packets reads every socket.
   void set_wakeups_enabled(bool is_enabled);
@@ -42,7 +53,7 @@ class SocketTable {
   /// Sends all the packets that `core` has.
   void transmit_packets(endpoint::EndpointCore& core, TimePoint now);
 
-  /// See UdpSocket::estimate_unsent_bytes. It covers all sockets of `path_id`.
+  /// See UdpSocket::estimate_unsent_bytes. It covers the ordinary sockets of `path_id`.
   [[nodiscard]] std::size_t estimate_unsent_bytes(PathId path_id) const;
   /// Returns the packets that the kernel or the core's LoadMonitor has dropped so far.
   [[nodiscard]] std::uint64_t count_receive_drops() const;
@@ -55,13 +66,28 @@ class SocketTable {
     PacketSender sender;
     bool is_polled = false;
     bool is_readable = false;
+    bool is_for_neighbors = false;
+    bool has_received = false;
+    unsigned copy_interval = 1;
+    unsigned transmission_count = 0;  ///< The batches that it has sent.
+    std::size_t source_index = 0;     ///< Modulo the number of a destination's source addresses.
+
+    [[nodiscard]] bool is_ordinary_socket(PathId id) const {
+      return path_id == id && !is_for_neighbors;
+    }
   };
 
   /// Returns the newest socket of `path_id`, or null.
   [[nodiscard]] Entry* find_entry(PathId path_id);
   /// Closes the sockets of `path_id`, except its `oldest_count` oldest and `newest_count` newest.
   void close_sockets(PathId path_id, std::ptrdiff_t oldest_count, std::ptrdiff_t newest_count);
-  void apply_source_address(Route& route) const;
+  [[nodiscard]] Entry& get_oldest_entry(PathId path_id);
+  [[nodiscard]] bool is_unverified_neighbor(const Route& route) const;
+  /// Returns the socket that sends on `route`, or null.
+  [[nodiscard]] Entry* select_entry(const Route& route);
+  [[nodiscard]] Route apply_source_address(Route route, const Entry& entry) const;
+  void copy_to_oldest_socket(const Entry& entry, const Route& route,
+                             std::span<const std::byte> packet);
   Result<void> update_polling(Entry& entry, bool is_polled);
   std::size_t receive_batch(endpoint::EndpointCore& core, Entry& entry);
   void send_batches(endpoint::EndpointCore& core, TimePoint now);
@@ -69,8 +95,9 @@ class SocketTable {
   io::Poller& poller_;
   io::Clock clock_;
   std::shared_ptr<io::PacketCapture> capture_;
-  std::vector<Entry> entries_;  ///< Oldest first.
-  std::vector<Route> source_routes_;
+  std::vector<Entry> entries_;                     ///< Oldest first.
+  std::map<PathId, paths::PathRouting> routings_;  ///< Only those that are not empty.
+  std::set<std::pair<PathId, SocketAddress>> answered_neighbors_;
   io::ReceiveBatch receive_batch_;
   std::array<std::byte, kMaxPacketSize> scratch_buffer_{};
   PathId transmit_path_id_{};  ///< Of the latest packet.

@@ -18,7 +18,8 @@ struct Interface {
   unsigned index = 0;
   bool is_running = false;  ///< Administratively up, and with a carrier.
   std::size_t mtu = kMaxMtu;
-  std::vector<SocketAddress> addresses;  ///< Except link-local IPv6 addresses.
+  /// Except link-local IPv6 addresses. Deprecated ones are last.
+  std::vector<SocketAddress> addresses;
 };
 
 /// Returns the interfaces, sorted by name.
@@ -36,6 +37,10 @@ struct RouteQuery {
 /// Returns false if the kernel finds no route. A successful send does not prove that it has one: on
 /// a socket bound to a device, IPv4 assumes that an unroutable destination is on the link.
 [[nodiscard]] bool has_route(const RouteQuery& query);
+
+/// Returns true if the route is a subnet's, without a router, so that packets may wait for the
+/// destination's own answer to ARP or neighbor discovery.
+[[nodiscard]] bool is_on_link(const RouteQuery& query);
 
 using NetlinkSocket = std::unique_ptr<mnl_socket, int (*)(mnl_socket*)>;
 

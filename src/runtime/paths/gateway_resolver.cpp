@@ -38,11 +38,19 @@ void GatewayResolver::set_destinations(const std::vector<PathSelector>& selector
   }
 }
 
-DestinationAddresses GatewayResolver::collect_addresses(TimePoint now) {
-  DestinationAddresses addresses = literal_addresses_;
+NetworkView GatewayResolver::collect_addresses(TimePoint now) {
+  NetworkView network{.addresses = literal_addresses_};
+  DestinationAddresses& addresses = network.addresses;
+  for (const auto& [destination, host] : hosts_) {
+    addresses.try_emplace(destination);
+  }
+  std::set<SocketAddress> trusted_addresses;
+  for (auto& [destination, candidates] : addresses) {
+    append_new_addresses(verified_addresses_.get_addresses(destination), candidates);
+    trusted_addresses.insert(candidates.begin(), candidates.end());
+  }
   for (auto& [destination, host] : hosts_) {
     host.update_addresses(now);
-    append_new_addresses(verified_addresses_.get_addresses(destination), addresses[destination]);
     append_new_addresses(host.get_addresses(), addresses[destination]);
   }
   for (auto& [binding, lookups] : path_lookups_) {
@@ -53,21 +61,25 @@ DestinationAddresses GatewayResolver::collect_addresses(TimePoint now) {
       append_new_addresses(answer, addresses[std::get<std::string>(query)]);
     }
   }
-  return addresses;
+  for (const auto& [destination, candidates] : addresses) {
+    for (const SocketAddress& address : candidates) {
+      if (!trusted_addresses.contains(address)) {
+        network.unverified_addresses.insert(address);
+      }
+    }
+  }
+  return network;
 }
 
 void GatewayResolver::update_lookups(TimePoint now, const DiscoveredPaths& paths,
                                      const PathReports& reports, const NetworkView& network) {
   std::erase_if(path_lookups_, [&](const auto& entry) { return !paths.contains(entry.first); });
-  std::map<std::string, std::set<SocketAddress>> responsive_addresses;
   for (const auto& [binding, path] : paths) {
     const PathReport report = reports.contains(binding) ? reports.at(binding) : PathReport{};
-    if (const auto [gateway, address] = report.reachability; gateway && address) {
+    if (const auto [gateway, address, is_searching] = report.reachability; gateway && address) {
       const std::string& destination = path.destinations[static_cast<std::size_t>(*gateway)];
-      // An address from MP_ADDADDR is valid for its connection only.
-      if (hosts_.contains(destination) &&
-          std::ranges::count(network.addresses.at(destination), *address) != 0) {
-        responsive_addresses[destination].insert(*address);
+      if (parse_socket_address(destination).value_or(SocketAddress{}) != *address) {
+        verified_addresses_.add_address(destination, {*address, binding.path_name});
       }
     }
     PathLookups& lookups = path_lookups_[binding];
@@ -80,24 +92,48 @@ void GatewayResolver::update_lookups(TimePoint now, const DiscoveredPaths& paths
     if (lookups.is_unanswered && now >= lookups.next_lookup_time) {
       lookups.next_lookup_time = now + kPathLookupInterval;
       start_lookups(now, binding, destinations, network, lookups);
+    } else if (report.reachability.responsive_address) {
+      if (const auto names = take_due_new_names(now, path, lookups); !names.empty()) {
+        start_lookups(now, binding, names, network, lookups);
+      }
     }
   }
-  for (const auto& [destination, addresses] : responsive_addresses) {
-    verified_addresses_.update_addresses(destination, addresses);
+}
+
+std::set<std::string> GatewayResolver::take_due_new_names(TimePoint now, const DiscoveredPath& path,
+                                                          PathLookups& lookups) const {
+  std::set<std::string> names;
+  for (const std::string& destination : path.destinations) {
+    if (hosts_.contains(destination) && verified_addresses_.get_addresses(destination).empty()) {
+      names.insert(destination);
+    }
   }
+  for (const auto& [query, answer] : lookups.answers) {
+    names.erase(std::get<std::string>(query));
+  }
+  if (!std::ranges::includes(std::exchange(lookups.new_names, names), names)) {
+    lookups.new_name_lookup_interval = kPathLookupInterval;
+  } else if (names.empty() || now < lookups.new_name_lookup_time) {
+    return {};
+  }
+  // The name of a former gateway may never resolve again.
+  lookups.new_name_lookup_interval *= 2;
+  lookups.new_name_lookup_time = now + lookups.new_name_lookup_interval;
+  return names;
 }
 
 std::set<std::string> GatewayResolver::list_unanswered_names(const DiscoveredPath& path,
                                                              const PathReport& report) const {
   std::set<std::string> names;
-  if (report.reachability.responsive_address || !report.is_available ||
+  const bool is_searching = report.reachability.is_search_unanswered;
+  if ((report.reachability.responsive_address && !is_searching) || !report.is_available ||
       path.properties.link_state == robot::LinkState::down) {
     return names;
   }
   for (std::size_t index = 0; index < path.destinations.size(); ++index) {
     const auto gateway = static_cast<PeerId>(index);
     if (hosts_.contains(path.destinations[index]) &&
-        report.reachability.gateway.value_or(gateway) == gateway) {
+        (is_searching || report.reachability.gateway.value_or(gateway) == gateway)) {
       names.insert(path.destinations[index]);
     }
   }
@@ -115,12 +151,12 @@ void GatewayResolver::start_lookups(TimePoint now, const PathBinding& binding,
   for (const auto& [name_server, scope] : name_servers) {
     const std::string& device = binding.device.empty() ? scope : binding.device;
     // The kernel chooses the link-local source of a query that has a scope.
-    const auto source =
-        scope.empty() ? find_source_address(binding, name_server, network) : SocketAddress{};
-    if (!source || (!scope.empty() && scope != device)) {
+    const auto sources = scope.empty() ? list_source_addresses(binding, name_server, network)
+                                       : std::vector{SocketAddress{}};
+    if (sources.empty() || (!scope.empty() && scope != device)) {
       continue;
     }
-    auto resolver = io::LinkResolver::open({name_server, device, *source}, poller_);
+    auto resolver = io::LinkResolver::open({name_server, device, sources.front()}, poller_);
     if (!resolver) {
       continue;  // The next call tries again.
     }

@@ -29,8 +29,8 @@ using PathReports = std::map<PathBinding, PathReport>;
 ///
 /// No answer is trusted, and none displaces that of another source. The sources are the addresses
 /// that have authenticated, the system's resolver, and each name server as seen over each path. The
-/// handshake finds the true address among them. Only a path that gets no answer from its gateway
-/// sends queries.
+/// handshake finds the true address among them. A path sends queries only for a name that is new to
+/// it, while it gets no answer from its gateway, or while the robot finds no other gateway.
 class GatewayResolver {
  public:
   /// `poller` becomes readable, or `notifier` is notified, when an answer arrives.
@@ -40,8 +40,8 @@ class GatewayResolver {
 
   /// Resolves the destinations of `selectors` from now on. Unchanged ones keep their addresses.
   void set_destinations(const std::vector<PathSelector>& selectors);
-  /// Takes the answers that have arrived, and returns the value of NetworkView::addresses.
-  [[nodiscard]] DestinationAddresses collect_addresses(TimePoint now);
+  /// Takes the answers that have arrived, and returns a view that has only their addresses.
+  [[nodiscard]] NetworkView collect_addresses(TimePoint now);
   /// Records the addresses that `reports` verify, and starts the lookups that are due.
   void update_lookups(TimePoint now, const DiscoveredPaths& paths, const PathReports& reports,
                       const NetworkView& network);
@@ -60,11 +60,19 @@ class GatewayResolver {
     std::multimap<TimePoint, std::unique_ptr<io::LinkResolver>> resolvers;
     TimePoint next_lookup_time;
     bool is_unanswered = false;
+    /// For the names that have neither an answer on this path nor a verified address.
+    std::set<std::string> new_names;
+    TimePoint new_name_lookup_time;
+    Duration new_name_lookup_interval{};
   };
 
   void start_lookups(TimePoint now, const PathBinding& binding,
                      const std::set<std::string>& destinations, const NetworkView& network,
                      PathLookups& lookups);
+  /// Returns the new names of `path` if their lookup is due, so that a move does not depend on the
+  /// system's resolver.
+  [[nodiscard]] std::set<std::string> take_due_new_names(TimePoint now, const DiscoveredPath& path,
+                                                         PathLookups& lookups) const;
   /// Returns the host names of `path` that `report` shows to need a lookup.
   [[nodiscard]] std::set<std::string> list_unanswered_names(const DiscoveredPath& path,
                                                             const PathReport& report) const;

@@ -22,6 +22,10 @@ bool is_pattern(const std::string& device) {
   return device.find_first_of("*?[") != std::string::npos;
 }
 
+bool is_unique_local(const SocketAddress& address) {
+  return address.family == AddressFamily::ipv6 && (address.ip[0] & 0xFEU) == 0xFC;
+}
+
 Result<void> validate_destination(const std::string& destination) {
   const auto parts = split_host_port(destination);
   if (!parts) {
@@ -91,12 +95,18 @@ DiscoveredPath examine_path(const PathSelector& selector, const PathBinding& bin
   path.properties.link_state = robot::LinkState::no_route;
   for (std::size_t index = 0; index < selector.destinations.size(); ++index) {
     for (const SocketAddress& destination : network.addresses.at(selector.destinations[index])) {
-      if (const auto source = find_source_address(binding, destination, network)) {
-        path.properties.gateway_addresses[index].push_back(destination);
-        path.properties.link_state = robot::LinkState::up;
-        if (*source != binding.address) {
-          path.source_addresses[destination] = *source;
-        }
+      const auto sources = list_source_addresses(binding, destination, network);
+      if (sources.empty()) {
+        continue;
+      }
+      path.properties.gateway_addresses[index].push_back(destination);
+      path.properties.link_state = robot::LinkState::up;
+      if (sources.front() != binding.address) {
+        path.routing.source_addresses[destination] = sources;
+      }
+      if (network.unverified_addresses.contains(destination) &&
+          network.is_on_link({destination, sources.front(), binding.interface_index})) {
+        path.routing.unverified_neighbors.insert(destination);
       }
     }
   }
@@ -145,12 +155,12 @@ Result<std::vector<PathSelector>> make_path_selectors(const RobotConfig& config)
   return selectors;
 }
 
-std::optional<SocketAddress> find_source_address(const PathBinding& binding,
+std::vector<SocketAddress> list_source_addresses(const PathBinding& binding,
                                                  const SocketAddress& destination,
                                                  const NetworkView& network) {
   if (binding.address.family != AddressFamily::unspecified &&
       binding.address.family != destination.family) {
-    return std::nullopt;
+    return {};
   }
   std::vector<SocketAddress> sources;
   const auto interface =
@@ -160,19 +170,25 @@ std::optional<SocketAddress> find_source_address(const PathBinding& binding,
         interface->addresses, std::back_inserter(sources),
         [&](const SocketAddress& source) { return source.family == destination.family; });
     if (sources.empty()) {
-      return std::nullopt;
+      return {};
     }
   }
-  const auto has_route = [&](const SocketAddress& source) {
+  const auto has_route = [&](SocketAddress source) {
+    source.port = binding.address.port;
     return network.has_route({destination, source, binding.interface_index});
   };
-  if (has_route(binding.address)) {
-    return binding.address;
+  const bool needs_no_rule = has_route(binding.address);
+  if (sources.empty() || !is_wildcard(binding.address) ||
+      (needs_no_rule && destination.family == AddressFamily::ipv4)) {
+    return needs_no_rule ? std::vector{binding.address} : std::vector<SocketAddress>{};
   }
-  const auto source = std::ranges::find_if(sources, [&](const SocketAddress& address) {
-    return is_wildcard(binding.address) && has_route(address) && network.is_local_address(address);
+  std::erase_if(sources, [&](const SocketAddress& source) {
+    return !(needs_no_rule || has_route(source)) || !network.is_local_address(source);
   });
-  return source == sources.end() ? std::nullopt : std::optional{*source};
+  std::ranges::stable_partition(sources, [&](const SocketAddress& source) {
+    return is_unique_local(source) == is_unique_local(destination);
+  });
+  return sources;
 }
 
 DiscoveredPaths discover_paths(const std::vector<PathSelector>& selectors,

@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -39,6 +40,9 @@ struct NetworkView {
   DestinationAddresses addresses;
   std::function<bool(const SocketAddress&)> is_local_address = io::is_local_address;
   std::function<bool(const io::RouteQuery&)> has_route = io::has_route;
+  std::function<bool(const io::RouteQuery&)> is_on_link = io::is_on_link;
+  /// Those of `addresses` that only a name server has stated.
+  std::set<SocketAddress> unverified_addresses;
 };
 
 /// What a path's socket is bound to. Two modems may have the same address, and a modem may return
@@ -51,18 +55,27 @@ struct PathBinding {
   friend auto operator<=>(const PathBinding&, const PathBinding&) = default;
 };
 
+/// How a path's sockets send to the gateway addresses that need more than the kernel's defaults.
+struct PathRouting {
+  /// By gateway address, the source addresses to try in turn.
+  std::map<SocketAddress, std::vector<SocketAddress>> source_addresses;
+  /// Unverified addresses on the path's link. If nobody has one, its packets stay in the socket's
+  /// send buffer until ARP or neighbor discovery fails.
+  std::set<SocketAddress> unverified_neighbors;
+};
+
 struct DiscoveredPath {
   robot::LocalPath properties;
   std::vector<std::string> destinations;  ///< As in PathSelector.
-  /// The source address for each gateway address that has no route without one.
-  std::map<SocketAddress, SocketAddress> source_addresses;
+  PathRouting routing;
 };
 
 using DiscoveredPaths = std::map<PathBinding, DiscoveredPath>;
 
-/// Returns the source address with which `binding` has a route to `destination`: `binding.address`,
-/// or an address of its interface if only a routing rule for that source leads to a route.
-[[nodiscard]] std::optional<SocketAddress> find_source_address(const PathBinding& binding,
+/// Returns the source addresses with which `binding` has a route to `destination`, best first. That
+/// is `binding.address`, unless only a routing rule for an address of its interface leads to a
+/// route, or the kernel could choose the IPv6 address of another interface.
+[[nodiscard]] std::vector<SocketAddress> list_source_addresses(const PathBinding& binding,
                                                                const SocketAddress& destination,
                                                                const NetworkView& network);
 

@@ -112,7 +112,7 @@ TimePoint PathMonitor::refresh_paths() {
   if (listener_.poll_change()) {
     resolver_.handle_network_change(now);
   }
-  NetworkView network{.addresses = resolver_.collect_addresses(now)};
+  NetworkView network = resolver_.collect_addresses(now);
   auto interfaces = io::list_interfaces();
   if (!interfaces) {
     return now + kRefreshInterval;  // The previous paths stay in use.
