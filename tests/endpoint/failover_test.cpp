@@ -272,6 +272,33 @@ TEST(FailoverTest, PathAsksForNewSourcePortWhileBatchesWouldBlock) {
   EXPECT_THAT(core.take_throttled_paths(fleet.get_time()), ElementsAre(PathId{0}));
 }
 
+TEST(FailoverTest, HandshakeCompletesOnPathWithLongRoundTrip) {
+  for (const Duration delay : {800ms, 1400ms}) {
+    TestFleet fleet{{.gateway_count = 2, .path_delays = {delay}}};
+    fleet.start_all(15s);
+    EXPECT_THAT(fleet.robots[0].find_events<Connected>(), SizeIs(1)) << delay / 1ms;
+  }
+}
+
+TEST(FailoverTest, GapThatEndsOnLongDeadPathKeepsConnection) {
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    TestFleet fleet{{.gateway_count = 2, .path_delays = {30ms, 30ms}, .seed = seed}};
+    fleet.robots[0].config.policy.weight = seed % 2 == 0 ? 1 : kMaxWeight;
+    std::optional<std::size_t> working_path = 0;
+    fleet.filter = [&](const TestPacket& packet) {
+      return packet.get_path_index() == working_path;
+    };
+    fleet.start_all(7s + 100ms * static_cast<int>(seed));
+    fleet.start_traffic(5ms);
+    fleet.run_for(1s);
+    working_path.reset();
+    fleet.run_for(500ms);
+    working_path = 1;
+    fleet.run_for(2s);
+    EXPECT_THAT(fleet.robots[0].get_reset_reasons(), IsEmpty()) << seed;
+  }
+}
+
 TEST(FailoverTest, RevocationEndsHandshakeInProgress) {
   TestFleet fleet{{.gateway_count = 3}};
   robot::RobotCoreConfig& config = fleet.robots[0].config;

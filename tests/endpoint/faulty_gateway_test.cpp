@@ -5,6 +5,7 @@
 #include <gmock/gmock.h>
 
 #include "endpoint/test_fleet.h"
+#include "known_issues/expected_failure.h"
 
 namespace mpdgram::endpoint {
 namespace {
@@ -37,7 +38,7 @@ class FaultyGatewayTest : public testing::TestWithParam<ServiceFault> {
           (packet.is_uplink() ? inbound_lossy : outbound_lossy)
               .contains(packet.get_gateway_index()) ||
           lossy_robots.contains((packet.is_uplink() ? packet.source : packet.destination).ip[3]);
-      return !is_lossy || fleet.random.draw_integer() % 5 != 0;
+      return !is_lossy || fleet.random.draw_integer() % loss_period != 0;
     };
     initial_connection_count_ = count_connections();
   }
@@ -82,6 +83,7 @@ class FaultyGatewayTest : public testing::TestWithParam<ServiceFault> {
   std::set<std::size_t> inbound_lossy;
   std::set<std::size_t> outbound_lossy;
   std::set<std::size_t> lossy_robots;
+  std::uint64_t loss_period = 5;  ///< A lossy node loses one of this many packets.
 
  private:
   std::size_t initial_connection_count_ = 0;
@@ -176,6 +178,40 @@ TEST_F(FaultyGatewayTest, ChannelThatNobodyReadsPreventsNeitherBalanceNorEscape)
   EXPECT_GE(count_robots(0), 5);
 }
 
+TEST_F(FaultyGatewayTest, GatewayWithSixPercentLossLosesItsRobotsWithinFiveSeconds) {
+  fleet.start_traffic(10ms);
+  fleet.run_for(5s);
+  loss_period = 16;
+  set_fault(0, ServiceFault::inbound_loss);
+  ASSERT_GE(count_robots(0), 4);
+  fleet.run_for(5s);
+  expect_known_issue("Robots leave a gateway with 6 to 8% loss slowly", count_robots(0) == 0,
+                     std::to_string(count_robots(0)) + " robots remain after 5 s");
+}
+
+TEST_F(FaultyGatewayTest, NobodyMovesIfAllGatewaysLoseThreePercent) {
+  loss_period = 33;
+  inbound_lossy = {0, 1, 2};
+  fleet.run_for(30s);
+  EXPECT_EQ(count_moves(), 0U);
+}
+
+TEST_F(FaultyGatewayTest, RepairedGatewayRegainsRobotsDespiteChannelThatNobodyReads) {
+  constexpr ChannelId kUnreadChannel = 3;
+  fleet.robots[1].channels = {kUnreadChannel};
+  const std::size_t index = fleet.robots[1].get_gateway_index();
+  for (TestGateway& gateway : fleet.gateways) {
+    gateway.unread_channels = {kUnreadChannel};
+  }
+  fleet.run_for(11s);
+  fleet.gateways[index].unread_channels.insert({kControlChannel, kVideoChannel});
+  fleet.run_for(5s);
+  ASSERT_EQ(count_robots(index), 1);
+  fleet.gateways[index].unread_channels = {kUnreadChannel};
+  fleet.run_for(30s);
+  EXPECT_GE(count_robots(index), 5);
+}
+
 /// One robot and two gateways, of which it has used only the first.
 class SoleRobotTest : public testing::Test {
  public:
@@ -221,6 +257,13 @@ TEST_F(SoleRobotTest, FindsFirstRepairedGatewayAfterLongCommonFault) {
 TEST_F(SoleRobotTest, LeavesAbsentApplicationAlthoughAnotherChannelIsDelivered) {
   fleet.robots[0].channels.push_back(kVideoChannel);
   EXPECT_EQ(run_with_applications(false, true), 1U);
+}
+
+TEST_F(SoleRobotTest, LeavesFailingLogForGatewayWhoseApplicationHasReturned) {
+  run_with_applications(false, true);
+  ASSERT_EQ(run_with_applications(true, true), 1U);
+  fleet.gateways[1 - first_index].is_log_durable = false;
+  EXPECT_EQ(run_with_applications(true, true), 2U);
 }
 
 TEST_F(SoleRobotTest, StaysIfAllApplicationsStopAndStartTogether) {

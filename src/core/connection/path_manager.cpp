@@ -76,6 +76,7 @@ void PathManager::remove_path(TimePoint now, PathId path_id) {
 }
 
 void PathManager::update_subflows(TimePoint now) {
+  update_reachability(now);
   for (LocalPath& local : local_paths_) {
     if (local.join != nullptr) {
       update_join(now, local);
@@ -90,6 +91,26 @@ void PathManager::update_subflows(TimePoint now) {
       join_path(now, local);
     }
   }
+}
+
+void PathManager::update_reachability(TimePoint now) {
+  const bool is_unreachable = std::ranges::none_of(
+      local_paths_, [&](const LocalPath& local) { return is_responsive(now, local); });
+  if (std::exchange(is_unreachable_, is_unreachable) || !is_unreachable) {
+    return;
+  }
+  for (LocalPath& local : local_paths_) {
+    if (local.failed_join_count > 0) {
+      local.next_join_time = now;
+      if (!local.response_time) {
+        release_subflow(now, local.join);
+      }
+    }
+  }
+}
+
+unsigned PathManager::get_doubling_count(const LocalPath& local) const {
+  return is_unreachable_ ? 0 : std::min(local.failed_join_count, kMaxRequestDoublingCount);
 }
 
 void PathManager::update_join(TimePoint now, LocalPath& local) {
@@ -199,18 +220,18 @@ void PathManager::join_path(TimePoint now, LocalPath& local) {
   if (!address_id || addresses.empty() || state_.paths.list_paths().size() == kMaxSubflows) {
     return;
   }
-  const Duration interval =
-      kInitialRequestInterval * (1U << std::min(local.failed_join_count, kMaxRequestDoublingCount));
+  const Duration interval = kInitialRequestInterval * (1U << get_doubling_count(local));
   local.join = &start_join(now, state_, allocate_subflow_number(), local.description.path_id,
                            addresses, interval + state_.random.draw_duration(interval / 4));
   local.join->address_id = *address_id;
-  local.join->pads_requests = local.failed_join_count < kMaxRequestDoublingCount;
+  local.join->pads_requests = get_doubling_count(local) < kMaxRequestDoublingCount;
   local.response_time.reset();
   describe_subflow(local.description, *local.join);
 }
 
 void PathManager::defer_join(TimePoint now, LocalPath& local) {
-  const unsigned doubling_count = std::min(++local.failed_join_count, kMaxRequestDoublingCount);
+  ++local.failed_join_count;
+  const unsigned doubling_count = get_doubling_count(local);
   local.next_join_time =
       now + kMinRejoinDelay * (1U << doubling_count) + state_.random.draw_duration(kRejoinJitter);
 }

@@ -64,6 +64,9 @@ class PathManager {
   [[nodiscard]] bool has_subflow_ended(TimePoint now, const LocalPath& local) const;
   [[nodiscard]] bool is_responsive(TimePoint now, const LocalPath& local) const;
   [[nodiscard]] static bool needs_join(TimePoint now, const LocalPath& local);
+  /// Ends the joins' backoff when no subflow is responsive, since any path may return first.
+  void update_reachability(TimePoint now);
+  [[nodiscard]] unsigned get_doubling_count(const LocalPath& local) const;
   void update_join(TimePoint now, LocalPath& local);
   void update_subflow(TimePoint now, LocalPath& local);
   void check_throttling(TimePoint now, LocalPath& local);
@@ -75,6 +78,7 @@ class PathManager {
 
   ConnectionState& state_;
   std::vector<LocalPath> local_paths_;
+  bool is_unreachable_ = false;
   std::uint64_t blocked_count_ = 0;
   std::vector<PathId> throttled_paths_;
   std::uint64_t latest_subflow_number_ = wire::kFirstSubflowId;

@@ -58,13 +58,23 @@ void ServiceMonitor::set_readiness(TimePoint now, const ChannelReadiness& readin
 }
 
 bool ServiceMonitor::admit_offer(TimePoint now, const handshake::MigrationOffer& offer) {
-  const bool is_worse = (offer.services.working & suspect_) != 0;
-  if (offer.cause == wire::MoveCause::fault) {
-    return !is_worse && (offer.services.failing & working_) != 0;
+  wire::ServiceSet worse_services = offer.services.working & suspect_;
+  const bool is_fault = offer.cause == wire::MoveCause::fault;
+  if (is_fault) {
+    if ((offer.services.failing & working_) == 0) {
+      return false;
+    }
+    worse_services &= ~working_;
   }
-  TimePoint trial_time = trial_time_;
-  return !is_worse || (now >= trial_time &&
-                       trial_time_.compare_exchange_strong(trial_time, now + kTrialTimeout));
+  for (std::size_t index = 0; index < trial_times_.size(); ++index) {
+    if ((worse_services >> index & 1U) != 0 &&
+        (now < trial_times_[index].load() || (is_fault && counts_.used[index] > 0))) {
+      return false;
+    }
+  }
+  TimePoint trial_time = next_trial_time_;
+  return worse_services == 0 || (now >= trial_time && next_trial_time_.compare_exchange_strong(
+                                                          trial_time, now + kTrialTimeout));
 }
 
 void ServiceMonitor::update_states(TimePoint now) {
@@ -122,7 +132,7 @@ void ServiceMonitor::update_state(TimePoint now, std::size_t index) {
   const bool is_working =
       trend.good_since <= now - kConfirmationTime || ((working_ & service) != 0 && is_good);
   if (is_bad || (is_failing && failing_count > 0)) {
-    trial_time_ = now + kTrialInterval;
+    trial_times_[index] = now + kTrialInterval;
   }
   assign_service(working_, service, is_working);
   assign_service(failing_, service, is_failing);

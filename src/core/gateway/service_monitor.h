@@ -22,7 +22,7 @@ class ServiceMonitor {
   /// Call it every kReadinessInterval, on one worker.
   void set_readiness(TimePoint now, const ChannelReadiness& readiness);
   /// Returns true if this gateway would serve the robot no worse than the offering one does, and
-  /// better if the cause is a fault. A failing gateway also takes an occasional robot for balance,
+  /// better if the cause is a fault. A failing gateway also takes an occasional robot,
   /// without which it could not notice its recovery.
   [[nodiscard]] bool admit_offer(TimePoint now, const handshake::MigrationOffer& offer);
   /// Returns the services that work and those that fail. The state of the others is unknown.
@@ -53,7 +53,9 @@ class ServiceMonitor {
   std::atomic<wire::ServiceSet> suspect_ = 0;
   /// The failing services that have failed for several robots.
   std::atomic<wire::ServiceSet> widespread_ = 0;
-  std::atomic<TimePoint> trial_time_ = kNever;
+  /// When a robot may try each service again, and when the latest trial has timed out.
+  std::array<std::atomic<TimePoint>, 32> trial_times_{};
+  std::atomic<TimePoint> next_trial_time_ = TimePoint::min();
   /// The worker that changes this to kNever has `trends_` and the states to itself.
   std::atomic<TimePoint> update_time_ = TimePoint::min();
   std::array<Trend, 32> trends_;

@@ -22,9 +22,11 @@ constexpr Duration kFailoverRepeatDelay = 10ms;
 /// The robot count in a migration offer is soon outdated, and too many robots would then follow
 /// theirs. It is therefore sent to each gateway once, and to none after this time.
 constexpr Duration kMaxMigrationOfferAge = 500ms;
-/// The lifetimes of a handshake. Both are shorter than the gateway's half-open state.
+/// The lifetimes of a handshake. All are shorter than the gateway's half-open state.
 constexpr Duration kSilentAttemptTimeout = 1500ms;
 constexpr Duration kAnsweredAttemptTimeout = 3s;
+/// For one handshake at a time, once a search is this old, in case the round trip is long.
+constexpr Duration kSlowAttemptTimeout = 4s;
 /// Retransmission intervals grow linearly. Each is jittered down to half its value.
 constexpr Duration kInitialRoundInterval = 100ms;
 constexpr Duration kMaxRoundInterval = 300ms;
@@ -42,7 +44,7 @@ Duration get_retry_delay(RejectionReason reason) {
 }  // namespace
 
 TimePoint GatewaySearch::Candidate::get_expiry_time() const {
-  return start_time + (has_reply ? kAnsweredAttemptTimeout : kSilentAttemptTimeout);
+  return start_time + std::max(has_reply ? kAnsweredAttemptTimeout : Duration{}, timeout);
 }
 
 GatewaySearch::GatewaySearch(const RobotCoreConfig& config, const LocalPaths& paths,
@@ -260,9 +262,14 @@ GatewaySearch::Candidate* GatewaySearch::add_candidate(TimePoint now, Cycle& cyc
                                       .policy = config_.policy,
                                       .random_seed = random_.draw_integer()};
     const Peer& identity = *gateways_.find_identity(gateway);
+    const bool is_slow =
+        now - start_time_ >= kSlowAttemptTimeout &&
+        std::ranges::count(candidates_, kSlowAttemptTimeout, &Candidate::timeout) == 0;
+    const Duration timeout = is_slow ? kSlowAttemptTimeout : kSilentAttemptTimeout;
     candidates_.push_back({.attempt{key_pair_, identity, config_.get_cipher(), config, random_,
                                     make_migration_offer()},
                            .start_time = now,
+                           .timeout = timeout,
                            .round_time = now});
     return &candidates_.back();
   }

@@ -70,6 +70,7 @@ class GatewaySearch {
   struct Candidate {
     HandshakeAttempt attempt;
     TimePoint start_time;
+    Duration timeout{};    ///< Without a reply.
     TimePoint round_time;  ///< Of the next Requests. kNever once the gateway has accepted them.
     bool has_reply = false;
     CandidateProber prober;

@@ -1,0 +1,114 @@
+#include <fmt/format.h>
+
+#include "core/membership/gateway_groups.h"
+#include "endpoint/test_fleet.h"
+#include "known_issues/expected_failure.h"
+#include "membership/test_gateways.h"
+
+namespace mpdgram::endpoint {
+namespace {
+
+TEST(MembershipIssuesTest, EpochIncreasesAtAnotherGatewayAfterLossOfDiskAndClock) {
+  TestFleet fleet{{.gateway_count = 2}};
+  TestRobot& robot = fleet.robots[0];
+  robot.config.first_epoch = 1000;
+  fleet.start_all();
+  fleet.gateways[robot.get_gateway_index()].core.reset();
+  robot.config.first_epoch = 1;
+  fleet.start_robot(0);
+  fleet.run_for(2s);
+  const auto connections = robot.find_events<Connected>();
+  ASSERT_EQ(connections.size(), 2U);
+  expect_known_issue(
+      "An epoch can decrease after a robot loses its disk and clock",
+      connections[1].epoch > connections[0].epoch,
+      fmt::format("epoch {} follows {}", connections[1].epoch, connections[0].epoch));
+}
+
+TEST(MembershipIssuesTest, GatewayAtFormerAddressOfAnotherHasItsOwnLink) {
+  const GatewayAddress original = membership::make_gateway(0);
+  const GatewayAddress other = membership::make_gateway(1);
+  membership::GatewayGroups groups{std::array{original}};
+  ASSERT_EQ(groups.assign_group({original.public_key, other.address}), 0U);
+  expect_known_issue("A reused address hides a gateway from operators",
+                     groups.assign_group({other.public_key, original.address}) != 0,
+                     "two gateways share one link");
+}
+
+TEST(MembershipIssuesTest, ChangesOfUnusablePathDoNotDelayFailover) {
+  TestFleet fleet{{.gateway_count = 2, .path_delays = {20ms, 30ms, 5ms}}};
+  TestRobot& robot = fleet.robots[0];
+  fleet.filter = [](const TestPacket& packet) { return packet.get_path_index() != 2; };
+  fleet.start_traffic(5ms);
+  fleet.start_all(3s);
+  ASSERT_EQ(robot.find_events<Connected>().size(), 1U);
+  fleet.gateways[robot.get_gateway_index()].core.reset();
+  for (int step = 0; step < 4; ++step) {
+    robot.get_core().set_path(fleet.get_time(), PathId{2},
+                              step % 2 == 0 ? robot::LocalPath{"path-2"} : robot.paths[2]);
+    fleet.run_for(300ms);
+  }
+  expect_known_issue("A flapping unused device delays a failover",
+                     robot.find_events<Connected>().size() == 2, "no failover in 1.2 s");
+}
+
+TEST(MembershipIssuesTest, PathThatBlocksFlowsAfterFirstPacketDoesNotDelayHandshake) {
+  TestFleet fleet{{.path_delays = {5ms, 20ms}}};
+  int packet_count = 0;
+  fleet.filter = [&](const TestPacket& packet) {
+    return packet.get_path_index() != 0 || !packet.is_uplink() || ++packet_count == 1;
+  };
+  fleet.start_all(600ms);
+  ASSERT_GT(packet_count, 1);
+  expect_known_issue("A path that passes only a flow's first packet delays the handshake",
+                     !fleet.robots[0].find_events<Connected>().empty(), "no connection in 600 ms");
+}
+
+TEST(MembershipIssuesTest, RobotStaysIfApplicationOfSparseSendersGatewayStopsToo) {
+  TestFleet fleet{{.robot_count = 2, .gateway_count = 2}};
+  fleet.filter = [](const TestPacket& packet) {
+    return !packet.is_uplink() || packet.source.ip[3] == packet.get_gateway_index();
+  };
+  fleet.start_all(5s);
+  fleet.filter = nullptr;
+  const std::array<std::byte, 100> payload{};
+  for (int step = 0; step < 48; ++step) {
+    const bool has_application = step < 34;
+    for (std::size_t index = 0; index < 2; ++index) {
+      TestGateway& gateway = fleet.gateways[index];
+      gateway.unread_channels = has_application ? std::set<ChannelId>{} : std::set<ChannelId>{0};
+      gateway.get_core().set_readiness(fleet.get_time(),
+                                       {ChannelSet{}.set(0), ChannelSet{}.set(0, has_application)});
+      if (index == 0 || step % 16 == 0) {
+        (void)fleet.robots[index].get_core().send_batch(fleet.get_time(),
+                                                        std::array<Payload, 1>{payload}, {});
+        fleet.flush_node(fleet.robots[index]);
+      }
+    }
+    fleet.run_for(250ms);
+  }
+  ASSERT_EQ(fleet.gateways[1].count_deliveries(PeerId{1}), 3U);
+  expect_known_issue("A gateway misjudges its application if its robots are driven or send rarely",
+                     fleet.robots[0].find_events<Connected>().size() == 1,
+                     "a robot moved for a fault of both gateways");
+}
+
+TEST(MembershipIssuesTest, DeviceWithMtuBelow576CarriesLargeDatagrams) {
+  constexpr std::size_t kMtu = 552;
+  TestFleet fleet{{.path_delays = {15ms}}};
+  fleet.robots[0].paths[0].mtu = kMtu;
+  fleet.robots[0].payload_sizes = {1200};
+  fleet.filter = [](const TestPacket& packet) {
+    return !packet.is_uplink() ||
+           packet.bytes.size() + get_ip_udp_header_size(packet.source) <= kMtu;
+  };
+  fleet.start_all();
+  ASSERT_EQ(fleet.gateways[0].find_events<Connected>().size(), 1U);
+  fleet.start_traffic(20ms);
+  fleet.run_for(5s);
+  expect_known_issue("A device with an MTU below 576 carries no large datagram",
+                     !fleet.gateways[0].deliveries.empty(), "no delivery in 5 s");
+}
+
+}  // namespace
+}  // namespace mpdgram::endpoint
