@@ -5,11 +5,14 @@
 #include <atomic>
 #include <string>
 
+#include "bindings/gstreamer/caps_fields.h"
+
 namespace mpdgram::gstreamer {
 namespace {
 
 /// Theora's caps, which contain its stream headers, have about 7 KB.
 constexpr std::size_t kMaxCapsSize = std::size_t{16} * 1024;
+constexpr int kMaxFieldCount = 64;
 /// One structure. Its arrays must be well-formed, because GStreamer leaks the others.
 constexpr const char* kCapsPattern = R"regex(
   \A [A-Za-z] [\w/.+-]{0,63}+
@@ -94,7 +97,12 @@ Owned<GstCaps> parse_untrusted_caps(std::string_view text) {
   }
   g_type_ensure(GST_TYPE_VIDEO_MULTIVIEW_FLAGSET);
   Owned<GstCaps> caps{gst_caps_from_string(terminated_text.c_str())};
-  return caps && gst_caps_is_fixed(caps.get()) != FALSE ? std::move(caps) : nullptr;
+  if (!caps || gst_caps_is_fixed(caps.get()) == FALSE ||
+      gst_structure_n_fields(gst_caps_get_structure(caps.get(), 0)) > kMaxFieldCount) {
+    return nullptr;
+  }
+  remove_unsafe_fields(gst_caps_get_structure(caps.get(), 0));
+  return caps;
 }
 
 }  // namespace mpdgram::gstreamer

@@ -38,6 +38,18 @@ TEST_F(StreamCapsTest, RejectsNestedOversizedAndUnfixedCaps) {
   }
 }
 
+TEST_F(StreamCapsTest, RemovesFieldsThatADecoderOrMuxerCannotTrust) {
+  const std::string safe_text = "video/x-h264,width=640,framerate=30/1,codec_data=(buffer)0164";
+  const Owned<GstCaps> expected_caps{gst_caps_from_string(safe_text.c_str())};
+  for (const char* field :
+       {"interlace-mode=alternate", "interlace-mode=fields", "pixel-aspect-ratio=0/1",
+        "pixel-aspect-ratio=-1/1", "height=0", "height=2000000000", "height=tall", "views=2",
+        "multiview-mode=separated", "streamheader=1", "colorimetry=(string)NULL"}) {
+    const Owned<GstCaps> caps = parse_untrusted_caps(safe_text + "," + field);
+    EXPECT_TRUE(caps && gst_caps_is_strictly_equal(caps.get(), expected_caps.get())) << field;
+  }
+}
+
 // In a child process, because the limit is that of the process.
 TEST_F(StreamCapsTest, LimitsTheNamesThatGlibKeepsForEver) {
   const auto count_accepted_names = [] {
