@@ -58,7 +58,7 @@ TEST(PeerSummaryTest, KeepsTheNewConnectionAndTheLeaseThroughAMove) {
                          &PeerSummary::Entry::event);
   EXPECT_EQ(events,
             (std::vector<Event>{
-                {{}, 0, LeaseChange{"alice"}}, {{}, 2, Connected{}}, {{}, 2, ReadChannels{{10}}}}));
+                {{}, 2, Connected{}}, {{}, 2, ReadChannels{{10}}}, {{}, 2, LeaseChange{"alice"}}}));
 }
 
 }  // namespace

@@ -14,6 +14,18 @@ PeerId ClientState::add_peer(const Peer& identity, bool is_gateway) {
   if (match != last) {
     return match->second;
   }
+  // A robot announces an empty identity until its first connection, which then supplies it.
+  if (is_gateway && !gateways_.empty()) {
+    const PeerId latest = *gateways_.rbegin();
+    Peer& latest_identity = peers_[static_cast<std::size_t>(latest)];
+    if (latest_identity.name.empty()) {
+      latest_identity = identity;
+      peer_ids_.emplace(identity.name, latest);
+    }
+    if (identity.name.empty() || identity == latest_identity) {
+      return latest;
+    }
+  }
   const auto peer = static_cast<PeerId>(peers_.size());
   peers_.push_back(identity);
   peer_ids_.emplace(identity.name, peer);

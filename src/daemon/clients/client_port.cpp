@@ -32,7 +32,9 @@ class ClientPort final : public ApplicationPort {
         context_{ports,
                  peer_kind == ipc::PeerKind::robots ? kGatewayWriteInterval : Duration::zero()} {
     if (peer_kind != ipc::PeerKind::robots) {
-      peers_[kOnlyPeer].identity = resolve_peer_(kOnlyPeer);
+      // A robot has no gateway yet.
+      peers_[kOnlyPeer].identity =
+          peer_kind == ipc::PeerKind::gateways ? Peer{} : resolve_peer_(kOnlyPeer);
     }
   }
 
@@ -108,9 +110,13 @@ class ClientPort final : public ApplicationPort {
       write_to_sender(event, *hint);
       return;
     }
-    peer.summary.handle_event(event, peer.identity);
+    Event shared_event = event;
+    if (auto* const readers = std::get_if<ReadChannels>(&shared_event.detail)) {
+      std::erase(readers->channels, kReservedChannel);  // See PeerState::reader_parity.
+    }
+    peer.summary.handle_event(shared_event, peer.identity);
     for (auto& [client, session] : sessions_) {
-      session.write_event(event);
+      session.write_event(shared_event);
     }
     if (const auto* gap = std::get_if<Gap>(&event.detail)) {
       advance_position(event.peer, event.epoch, gap->first_sequence + gap->count);
@@ -167,6 +173,9 @@ class ClientPort final : public ApplicationPort {
     Peer identity;
     PeerSummary summary;
     RateAllocator rates;
+    /// Changes with each client that starts to read a leased robot. It is announced as the state of
+    /// kReservedChannel, so that the robot gets ReadChannels although no other channel is new.
+    bool reader_parity = false;
   };
 
   [[nodiscard]] const Routes* find_routes(PeerId peer) const {
@@ -177,6 +186,7 @@ class ClientPort final : public ApplicationPort {
     Routes& routes = entry->second.routes;
     if (routes.version != context_.routing_version) {
       routes = {context_.routing_version};
+      routes.channels[kReservedChannel] = entry->second.reader_parity;
       for (auto& [client, session] : sessions_) {
         const ChannelSet channels = session.has_peer(peer) ? session.get_channels() : ChannelSet{};
         routes.channels |= channels;
@@ -221,8 +231,10 @@ class ClientPort final : public ApplicationPort {
     if (!session.set_subscription(subscription)) {
       return;
     }
-    for (const auto& [peer, state] : peers_) {
+    for (auto& [peer, state] : peers_) {
       session.add_peer(peer, state.identity);
+      state.reader_parity ^=
+          state.summary.is_leased() && session.has_peer(peer) && session.get_channels().any();
       for (const auto& [event, identity] : state.summary.get_entries()) {
         if (std::holds_alternative<Connected>(event.detail)) {
           session.add_peer(peer, identity);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 #include <vector>
 
 #include "mpdgram/events.h"
@@ -17,23 +18,34 @@ class PeerSummary {
 
   void handle_event(const Event& event, const Peer& identity) {
     if (holds_any<Reset>(event)) {
-      // A lease outlasts its connection.
-      for (Entry& entry : entries_) {
-        if (entry.event.epoch == event.epoch && holds_any<LeaseChange>(entry.event)) {
-          entry.event.epoch = 0;
-        }
-      }
       std::erase_if(entries_, [&](const Entry& entry) { return entry.event.epoch == event.epoch; });
-    } else if (holds_any<Connected, Reachability, PathTable, LeaseChange, ReadChannels>(event)) {
+    } else if (holds_any<LeaseChange>(event)) {
+      lease_ = event;
+    } else if (holds_any<Connected, Reachability, PathTable, ReadChannels>(event)) {
       std::erase_if(entries_, [&](const Entry& entry) {
         return entry.event.detail.index() == event.detail.index() &&
-               (entry.event.epoch == event.epoch || holds_any<LeaseChange>(event));
+               entry.event.epoch == event.epoch;
       });
       entries_.push_back({event, identity});
     }
   }
 
-  [[nodiscard]] const std::vector<Entry>& get_entries() const { return entries_; }
+  /// A lease outlasts its connection, so it comes last, with the newest epoch or 0.
+  [[nodiscard]] std::vector<Entry> get_entries() const {
+    std::vector<Entry> entries = entries_;
+    if (lease_) {
+      Epoch epoch = 0;
+      for (const Entry& entry : entries_) {
+        epoch = std::max(epoch, entry.event.epoch);
+      }
+      entries.push_back({{lease_->peer, epoch, lease_->detail}});
+    }
+    return entries;
+  }
+
+  [[nodiscard]] bool is_leased() const {
+    return lease_ && !std::get<LeaseChange>(lease_->detail).operator_name.empty();
+  }
 
  private:
   template <typename... Details>
@@ -42,6 +54,7 @@ class PeerSummary {
   }
 
   std::vector<Entry> entries_;
+  std::optional<Event> lease_;
 };
 
 }  // namespace mpdgram::daemon
