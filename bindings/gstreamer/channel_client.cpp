@@ -64,11 +64,15 @@ std::unique_ptr<Client> open_channel_client(GstElement* element, const ChannelSe
                       ("The property `socket` selects the daemon."));
     return nullptr;
   }
-  if ((*client)->is_gateway_client() && config.robots.empty()) {
-    GST_ELEMENT_ERROR(element, RESOURCE, SETTINGS, ("%s", kMissingRobotText), (nullptr));
+  if (lacks_robot_name(**client, settings)) {
+    post_missing_robot_error(element);
     return nullptr;
   }
   return std::move(*client);
+}
+
+void post_missing_robot_error(GstElement* element) {
+  GST_ELEMENT_ERROR(element, RESOURCE, SETTINGS, ("%s", kMissingRobotText), (nullptr));
 }
 
 std::optional<PeerId> find_channel_peer(const Client& client, const ChannelSettings& settings) {

@@ -33,6 +33,10 @@ struct ChannelSettings {
 /// Returns null after it has posted an error message on `element`.
 [[nodiscard]] std::unique_ptr<Client> open_channel_client(GstElement* element,
                                                           const ChannelSettings& settings);
+[[nodiscard]] inline bool lacks_robot_name(const Client& client, const ChannelSettings& settings) {
+  return client.is_gateway_client() && settings.robot_name.empty();
+}
+void post_missing_robot_error(GstElement* element);
 /// Returns nothing if the robot of `settings` has never been connected.
 [[nodiscard]] std::optional<PeerId> find_channel_peer(const Client& client,
                                                       const ChannelSettings& settings);

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <memory>
+#include <mutex>
 
 #include "bindings/gstreamer/encoder_control.h"
 #include "mpdgram/clock.h"
@@ -15,9 +16,11 @@ class EncoderInput {
   explicit EncoderInput(EncoderControl encoder);
   EncoderInput(const EncoderInput&) = delete;
   EncoderInput& operator=(const EncoderInput&) = delete;
-  /// Restores the encoder's own bit rate, which the next start reads again.
+  /// Restores the encoder's own settings, which the next start reads again.
   ~EncoderInput();
 
+  /// Returns the bit rate that the application has set on the running encoder, or 0 if it has not.
+  [[nodiscard]] std::uint64_t get_bitrate_limit() const { return state_->bitrate_limit; }
   void set_bitrate(std::uint64_t bitrate) const { state_->bitrate = bitrate; }
   void request_keyframe() const { state_->is_keyframe_due = true; }
   /// Drops raw frames, which lowers the frame rate, whereas dropping an encoded frame freezes the
@@ -29,8 +32,13 @@ class EncoderInput {
   struct State {
     explicit State(EncoderControl control) : encoder(std::move(control)) {}
     [[nodiscard]] GstPadProbeReturn handle_frame();
+    void detect_bitrate_change();
 
+    std::mutex mutex;  ///< Guards the next three members.
     EncoderControl encoder;
+    std::uint64_t expected_bitrate = encoder.get_bitrate();
+    bool is_stopped = false;
+    std::atomic<std::uint64_t> bitrate_limit = 0;
     std::atomic<std::uint64_t> bitrate = 0;  ///< 0: no change is pending.
     std::atomic<bool> is_keyframe_due = false;
     std::atomic<gint64> drop_end_time_us = 0;

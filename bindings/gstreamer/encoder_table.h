@@ -46,7 +46,7 @@ inline constexpr auto kEncoderTable = std::to_array<EncoderTraits>({
                          "vbv-bufsize={buffer}\""},
     {.factory_pattern = "openh264enc",
      .bitrate_property = "bitrate",
-     .default_settings = "settings, rate-control=bitrate"},
+     .default_settings = "settings, rate-control=bitrate, max-bitrate={bitrate}"},
     {.factory_pattern = "vp?enc",
      .bitrate_property = "target-bitrate",
      .default_settings = kVpxSettings},

@@ -15,6 +15,7 @@ constexpr std::size_t kHeaderSize = 16;
 /// From the zero byte that ends the caps to the preamble.
 constexpr std::size_t kAttributesSize = 24;
 constexpr std::uint8_t kNonReferenceFlag = 1;
+constexpr std::uint8_t kSeparateHeaderFlag = 2;
 constexpr std::int64_t kNoTimestamp = std::numeric_limits<std::int64_t>::min();
 /// About 18 years. The limit keeps sums of timestamps from overflowing.
 constexpr std::int64_t kMaxTimestamp = std::int64_t{1} << 59U;
@@ -31,7 +32,10 @@ void append_bytes(std::vector<std::byte>& bytes, Payload payload) {
 
 void append_attributes(std::vector<std::byte>& bytes, const FrameMessage& message) {
   bytes.push_back({});
-  append_integer(bytes, message.is_reference ? 0 : kNonReferenceFlag, 1);
+  append_integer(bytes,
+                 (message.is_reference ? 0U : kNonReferenceFlag) |
+                     (message.has_separate_header ? kSeparateHeaderFlag : 0U),
+                 1);
   append_integer(bytes, message.reference_distance, 2);
   append_integer(
       bytes, std::clamp<std::int64_t>(message.pipeline_delay / microseconds{1}, 0, UINT32_MAX), 4);
@@ -59,7 +63,9 @@ std::optional<Duration> take_timestamp(Payload& bytes) {
 /// `bytes` has at least kAttributesSize bytes.
 void read_attributes(Payload bytes, FrameMessage& message) {
   bytes = bytes.subspan(1);
-  message.is_reference = (take_integer(bytes, 1) & kNonReferenceFlag) == 0;
+  const std::uint64_t flags = take_integer(bytes, 1);
+  message.is_reference = (flags & kNonReferenceFlag) == 0;
+  message.has_separate_header = (flags & kSeparateHeaderFlag) != 0;
   message.reference_distance = take_integer(bytes, 2);
   message.pipeline_delay = microseconds{take_integer(bytes, 4)};
   message.presentation_time = take_timestamp(bytes);
@@ -70,7 +76,8 @@ void read_attributes(Payload bytes, FrameMessage& message) {
 }  // namespace
 
 std::vector<std::byte> encode_frame_message(const FrameMessage& message) {
-  const bool is_frame = message.type <= MessageType::delta_frame;
+  const bool is_frame =
+      message.type <= MessageType::delta_frame || message.type == MessageType::keyframe_header;
   const std::size_t metadata_size =
       message.caps.size() + (is_frame ? kAttributesSize + message.preamble.size() : 0);
   std::vector<std::byte> bytes;
@@ -94,7 +101,7 @@ std::optional<FrameMessage> decode_frame_message(Payload bytes) {
   FrameMessage message{.type = static_cast<MessageType>(take_integer(bytes, 1))};
   const std::size_t metadata_size = take_integer(bytes, 4);
   message.frame_number = take_integer(bytes, 8);
-  if (message.type < MessageType::keyframe || message.type > MessageType::stall_report ||
+  if (message.type < MessageType::keyframe || message.type > MessageType::keyframe_header ||
       metadata_size > bytes.size()) {
     return std::nullopt;
   }

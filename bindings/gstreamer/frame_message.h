@@ -16,6 +16,7 @@ enum class MessageType : std::uint8_t {
   delta_frame = 2,
   keyframe_request = 3,
   stall_report = 4,
+  keyframe_header = 5,  ///< The caps and the preamble of a keyframe that has no room for them.
 };
 
 struct FrameMessage {
@@ -25,6 +26,8 @@ struct FrameMessage {
   std::uint64_t frame_number = 0;
   /// Whether later frames may depend on this one.
   bool is_reference = true;
+  /// Whether the keyframe_header with the same number has `caps` and `preamble`.
+  bool has_separate_header = false;
   /// `frame_number` less the number of the latest reference frame before this one.
   std::uint16_t reference_distance = 1;
   /// The time from the capture to the start of the frame's lifetime.

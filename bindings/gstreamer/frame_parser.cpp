@@ -46,6 +46,7 @@ class NalUnitParser : public FrameParser {
     }
     result.is_reference |= has_parameter_set;  // Later frames may use it.
     if (result.is_keyframe && !has_sequence_header) {
+      result.lacks_parameter_sets = parameter_sets_.empty() && length_size_ == 0;
       for (const Bytes& unit : parameter_sets_) {
         result.preamble.insert(result.preamble.end(), unit.begin(), unit.end());
       }
@@ -274,6 +275,12 @@ class Av1Parser final : public FrameParser {
   ParserPointer<GstAV1Parser> parser_{gst_av1_parser_new(), gst_av1_parser_free};
 };
 
+/// Many image encoders flag no buffer as a keyframe.
+class ImageParser final : public FrameParser {
+ public:
+  FrameDependencies parse_frame(Payload /*frame*/) override { return {.is_keyframe = true}; }
+};
+
 }  // namespace
 
 std::unique_ptr<FrameParser> make_frame_parser(const GstCaps* caps) {
@@ -290,6 +297,9 @@ std::unique_ptr<FrameParser> make_frame_parser(const GstCaps* caps) {
   }
   if (name == "video/x-vp9") {
     return std::make_unique<Vp9Parser>();
+  }
+  if (name.starts_with("image/")) {
+    return std::make_unique<ImageParser>();
   }
   return name == "video/x-av1" ? std::make_unique<Av1Parser>(structure) : nullptr;
 }

@@ -16,6 +16,8 @@ struct FrameDependencies {
   bool is_reference = true;
   /// What must precede a keyframe when decoding starts at it.
   std::vector<std::byte> preamble;
+  /// Whether it is a keyframe whose parameter sets were dropped upstream, and so is undecodable.
+  bool lacks_parameter_sets = false;
 };
 
 /// Finds the dependencies of the frames of one stream in their bitstream. Buffer flags do not
@@ -28,7 +30,7 @@ class FrameParser {
   [[nodiscard]] virtual FrameDependencies parse_frame(Payload frame) = 0;
 };
 
-/// Returns null unless `caps` are those of H.264, H.265, VP8, VP9 or AV1.
+/// Returns null unless `caps` are those of H.264, H.265, VP8, VP9, AV1 or still images.
 [[nodiscard]] std::unique_ptr<FrameParser> make_frame_parser(const GstCaps* caps);
 
 }  // namespace mpdgram::gstreamer

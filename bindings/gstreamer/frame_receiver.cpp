@@ -19,6 +19,9 @@ FrameReceiver::FrameReceiver(Client& client, ChannelSettings settings)
 
 std::optional<ReceivedFrame> FrameReceiver::receive_frame() {
   client_.process();
+  if (lacks_robot_name(client_, settings_)) {
+    return std::nullopt;
+  }
   while (const auto datagram = client_.receive()) {
     const auto message = decode_frame_message(datagram->payload);
     if (!message) {
@@ -27,6 +30,8 @@ std::optional<ReceivedFrame> FrameReceiver::receive_frame() {
       if (message->frame_number < kStallCauseCount) {
         record_cause(static_cast<StallCause>(message->frame_number));
       }
+    } else if (message->type == MessageType::keyframe_header) {
+      keyframe_header_.assign(datagram->payload.begin(), datagram->payload.end());
     } else if (message->type != MessageType::keyframe_request) {
       if (auto frame = handle_frame(*message, *datagram)) {
         return frame;
@@ -42,18 +47,30 @@ std::optional<ReceivedFrame> FrameReceiver::receive_frame() {
   return std::nullopt;
 }
 
-std::optional<ReceivedFrame> FrameReceiver::handle_frame(const FrameMessage& message,
+void FrameReceiver::reset_stream() {
+  reference_number_.reset();
+  caps_.clear();
+}
+
+std::optional<ReceivedFrame> FrameReceiver::handle_frame(FrameMessage message,
                                                          const Datagram& datagram) {
+  bool lacks_header = false;
+  if (message.has_separate_header) {
+    const FrameMessage header = decode_frame_message(keyframe_header_).value_or(FrameMessage{});
+    lacks_header = header.frame_number != message.frame_number;
+    message.caps = header.caps;
+    message.preamble = header.preamble;
+  }
   ReceivedFrame frame{
       .message = message,
       .age_bound = datagram.age_bound,
       .lifetime = datagram.age_bound + datagram.remaining_lifetime,
       .is_discontinuous = message.frame_number - message.reference_distance != reference_number_};
   const bool is_keyframe = message.type == MessageType::keyframe;
-  if (frame.is_discontinuous && !is_keyframe) {
+  if (lacks_header || (frame.is_discontinuous && !is_keyframe)) {
     reference_number_.reset();
     record_cause(StallCause::undecodable_frames);
-    request_keyframe(message.frame_number);
+    request_keyframe(message.frame_number, frame.lifetime);
     return std::nullopt;
   }
   if (is_keyframe && !message.caps.empty() && message.caps != caps_) {
@@ -67,6 +84,16 @@ std::optional<ReceivedFrame> FrameReceiver::handle_frame(const FrameMessage& mes
   }
   if (message.is_reference) {
     reference_number_ = message.frame_number;
+  }
+  // An H.264 keyframe is an IDR picture, across which nothing refers.
+  if (is_keyframe) {
+    min_presentation_time_ = frame.is_discontinuous && !caps_.starts_with("video/x-h264")
+                                 ? message.presentation_time
+                                 : std::nullopt;
+  } else if (message.presentation_time && message.presentation_time < min_presentation_time_) {
+    return std::nullopt;
+  } else {
+    min_presentation_time_.reset();
   }
   return frame;
 }
@@ -90,13 +117,15 @@ void FrameReceiver::record_cause(StallCause cause) {
   cause_times_.at(static_cast<std::size_t>(cause)) = client_.get_time();
 }
 
-void FrameReceiver::request_keyframe(std::uint64_t frame_number) {
+void FrameReceiver::request_keyframe(std::uint64_t frame_number, Duration frame_lifetime) {
   if (const TimePoint now = client_.get_time(); now >= next_request_time_) {
     next_request_time_ = now + kMinRequestInterval;
     // A later frame repeats a request that is refused or lost.
     (void)client_.send(*find_channel_peer(client_, settings_),
                        encode_frame_message({MessageType::keyframe_request, frame_number}),
-                       {.channel = settings_.channel, .priority = Priority::high});
+                       {.channel = settings_.channel,
+                        .priority = Priority::high,
+                        .lifetime = std::clamp(frame_lifetime, kDefaultLifetime, kMaxLifetime)});
   }
 }
 

@@ -30,20 +30,25 @@ class FrameReceiver {
 
   /// Call it when the client's descriptor is readable. The result is valid until the next call.
   [[nodiscard]] std::optional<ReceivedFrame> receive_frame();
+  /// The decoder has lost its state, or has not got frames that receive_frame returned.
+  void reset_stream();
   /// Returns the best explanation for a lack of frames in the last kStallDuration.
   [[nodiscard]] StallCause find_stall_cause() const;
 
  private:
-  [[nodiscard]] std::optional<ReceivedFrame> handle_frame(const FrameMessage& message,
+  [[nodiscard]] std::optional<ReceivedFrame> handle_frame(FrameMessage message,
                                                           const Datagram& datagram);
   void record_cause(StallCause cause);
-  void request_keyframe(std::uint64_t frame_number);
+  void request_keyframe(std::uint64_t frame_number, Duration frame_lifetime);
 
   Client& client_;
   ChannelSettings settings_;
   std::string caps_;
   /// Of the latest reference frame, while the decoder has all frames that later ones depend on.
   std::optional<std::uint64_t> reference_number_;
+  /// Of a keyframe that followed a loss. Frames to be shown before it depend on the lost ones.
+  std::optional<Duration> min_presentation_time_;
+  std::vector<std::byte> keyframe_header_;  ///< The latest such message.
   TimePoint next_request_time_ = TimePoint::min();
   std::array<TimePoint, kStallCauseCount> cause_times_;  ///< Of the latest evidence for each.
 };

@@ -14,6 +14,7 @@ constexpr Duration kRetryInterval = 4ms;
 constexpr double kMaxQueueingShare = 0.4;
 /// More than are sent within the longest lifetime.
 constexpr std::size_t kMaxSentFrameCount = 512;
+constexpr std::size_t kMaxFrameSize = std::size_t{256} * 1024;
 constexpr Duration kStallReportInterval = 500ms;
 
 }  // namespace
@@ -29,6 +30,7 @@ void FrameSender::send_frame(FrameMessage message, Duration age) {
   read_feedback();  // This frame may answer it.
   const TimePoint now = client_.get_time();
   const bool is_keyframe = message.type == MessageType::keyframe;
+  has_input_ = true;
   stall_detector_.handle_input(now, is_keyframe);
   message.frame_number = next_frame_number_++;
   message.reference_distance =
@@ -44,9 +46,19 @@ void FrameSender::send_frame(FrameMessage message, Duration age) {
     keyframes_.require_keyframe();
     return;
   }
-  queue_.push_back({{message.frame_number, is_keyframe, message.is_reference},
-                    now - age,
-                    encode_frame_message(message)});
+  std::vector<std::byte> bytes = encode_frame_message(message);
+  if (is_keyframe && bytes.size() > kMaxFrameSize && message.frame.size() <= kMaxFrameSize) {
+    queue_.push_back({{message.frame_number},
+                      now - age,
+                      encode_frame_message({.type = MessageType::keyframe_header,
+                                            .frame_number = message.frame_number,
+                                            .caps = std::exchange(message.caps, {}),
+                                            .preamble = std::exchange(message.preamble, {})})});
+    message.has_separate_header = true;
+    bytes = encode_frame_message(message);
+  }
+  queue_.push_back(
+      {{message.frame_number, is_keyframe, message.is_reference}, now - age, std::move(bytes)});
   send_queued_frames();
 }
 
@@ -102,7 +114,7 @@ void FrameSender::read_feedback() {
     }
   }
   while (const auto event = client_.poll_event()) {
-    handle_event(event->detail);
+    handle_event(event->epoch, event->detail);
   }
 }
 
@@ -118,7 +130,7 @@ EncoderRequests FrameSender::process_feedback() {
   send_queued_frames();
   const TimePoint now = client_.get_time();
   report_stall(now);
-  const bool is_keyframe_due = keyframes_.poll_request(now);
+  const bool is_keyframe_due = has_input_ && keyframes_.poll_request(now);
   return {update_bitrate(is_keyframe_due), is_keyframe_due};
 }
 
@@ -131,7 +143,13 @@ Duration FrameSender::get_skip_duration() const {
                   queue_.empty() ? 0s : 2 * kRateQueryInterval);
 }
 
-void FrameSender::handle_event(const EventDetail& event) {
+void FrameSender::handle_event(Epoch epoch, const EventDetail& event) {
+  if (std::holds_alternative<Connected>(event)) {
+    epoch_ = epoch;
+    is_watched_ = true;
+  } else if (const auto* change = std::get_if<LeaseChange>(&event)) {
+    is_leased_ = !change->operator_name.empty();
+  }
   if (const auto* report = std::get_if<OutcomeReport>(&event)) {
     for (const auto& [send_id, frame] : find_sent_frames(report->first_send_id, report->count)) {
       handle_outcome(frame, *report);
@@ -144,10 +162,12 @@ void FrameSender::handle_event(const EventDetail& event) {
              std::holds_alternative<LeaseChange>(event)) {
     keyframes_.require_keyframe();
     keyframes_.reset_backoff();
-  } else if (const auto* readers = std::get_if<ReadChannels>(&event)) {
+  } else if (const auto* readers = std::get_if<ReadChannels>(&event);
+             readers != nullptr && epoch == epoch_) {
     const bool was_watched = std::exchange(
         is_watched_, std::ranges::binary_search(readers->channels, settings_.channel));
-    if (is_watched_ && !was_watched) {
+    // During a lease, the event may announce a viewer whose own requests are refused.
+    if (is_watched_ && (!was_watched || is_leased_)) {
       keyframes_.require_keyframe();
       keyframes_.reset_backoff();
     }

@@ -39,6 +39,8 @@ class FrameSender {
   void send_frame(FrameMessage message, Duration age);
   /// Frames may be missing before the next call of send_frame, so it is useless unless a keyframe.
   void handle_discontinuity();
+  /// The pipeline is playing, so a lack of frames is a stall.
+  void expect_input() { stall_detector_.expect_input(client_.get_time()); }
   /// No frame is expected until the next call of send_frame.
   void handle_pause() { stall_detector_.suspend_input_timeout(); }
 
@@ -76,7 +78,7 @@ class FrameSender {
                                  sent_frames_.lower_bound(first_send_id + count)};
   }
   void read_feedback();
-  void handle_event(const EventDetail& event);
+  void handle_event(Epoch epoch, const EventDetail& event);
   void handle_outcome(const FrameIdentity& frame, const OutcomeReport& report);
   void handle_refusal(const FrameIdentity& frame, RefusalReason reason);
   void handle_loss(const FrameIdentity& frame);
@@ -96,6 +98,9 @@ class FrameSender {
   std::uint64_t reference_number_ = 0;
   bool has_references_ = false;  ///< Whether the references of the next delta frame were accepted.
   bool is_watched_ = true;       ///< Until the daemon knows.
+  bool is_leased_ = false;
+  bool has_input_ = false;
+  Epoch epoch_ = 0;  ///< Of the latest Connected.
   std::optional<StallCause> stall_cause_;
   TimePoint next_report_time_ = TimePoint::min();
 };

@@ -8,7 +8,9 @@ namespace mpdgram::gstreamer {
 namespace {
 
 /// A longer delay becomes the usual one after this many frames.
-constexpr std::size_t kWindowSize = 8;
+constexpr std::ptrdiff_t kWindowSize = 8;
+/// Frames that always come in bursts resemble a backlog, so they need this many.
+constexpr std::ptrdiff_t kHistorySize = 128;
 /// A smaller decrease between the halves of the window is jitter.
 constexpr Duration kMinDrainedDelay = std::chrono::milliseconds{10};
 
@@ -16,29 +18,40 @@ constexpr Duration kMinDrainedDelay = std::chrono::milliseconds{10};
 
 Duration PipelineDelayEstimator::update_delay(Duration age) {
   if (ages_.empty()) {
-    ages_.assign(kWindowSize, age);
+    ages_.assign(kHistorySize, age);
   }
   ages_.pop_front();
   ages_.push_back(age);
-  delay_ = is_draining() ? std::min(delay_, age) : get_extrapolated_minimum();
+  // The median also shows a backlog that a further stall has interrupted.
+  if (!is_falling(kWindowSize) && get_median_step() * (kWindowSize / 2) >= -kMinDrainedDelay) {
+    delay_ = get_extrapolated_minimum();
+  } else if (!is_falling(kHistorySize)) {
+    delay_ = std::max(delay_, std::ranges::min(ages_));
+  }
+  delay_ = std::min(delay_, age);
   return delay_;
 }
 
-bool PipelineDelayEstimator::is_draining() const {
-  const auto middle = ages_.begin() + kWindowSize / 2;
+bool PipelineDelayEstimator::is_falling(std::ptrdiff_t count) const {
+  const auto middle = ages_.end() - count / 2;
   return *std::min_element(middle, ages_.end()) + kMinDrainedDelay <
-         *std::min_element(ages_.begin(), middle);
+         *std::min_element(ages_.end() - count, middle);
+}
+
+Duration PipelineDelayEstimator::get_median_step() const {
+  std::vector<Duration> steps(kWindowSize);
+  std::adjacent_difference(ages_.end() - kWindowSize, ages_.end(), steps.begin());
+  const auto median = steps.begin() + kWindowSize / 2;
+  std::nth_element(steps.begin() + 1, median, steps.end());
+  return *median;
 }
 
 Duration PipelineDelayEstimator::get_extrapolated_minimum() const {
-  std::vector<Duration> steps(kWindowSize);
-  std::adjacent_difference(ages_.begin(), ages_.end(), steps.begin());
-  const auto median = steps.begin() + kWindowSize / 2;
-  std::nth_element(steps.begin() + 1, median, steps.end());
-  const Duration drift = std::max(*median, Duration::zero());
-  return std::accumulate(
-      ages_.begin() + 1, ages_.end(), ages_.front(),
-      [&](Duration minimum, Duration age) { return std::min(minimum + drift, age); });
+  const Duration drift = std::max(get_median_step(), Duration::zero());
+  const auto first = ages_.end() - kWindowSize;
+  return std::accumulate(first + 1, ages_.end(), *first, [&](Duration minimum, Duration age) {
+    return std::min(minimum + drift, age);
+  });
 }
 
 }  // namespace mpdgram::gstreamer

@@ -15,8 +15,10 @@ class PipelineDelayEstimator {
   [[nodiscard]] Duration update_delay(Duration age);
 
  private:
-  /// Whether the recent ages are falling, as they do while a backlog in the pipeline drains.
-  [[nodiscard]] bool is_draining() const;
+  /// Whether the last `count` ages are falling, as they do while a backlog in the pipeline drains.
+  [[nodiscard]] bool is_falling(std::ptrdiff_t count) const;
+  /// Returns the median difference between consecutive recent ages.
+  [[nodiscard]] Duration get_median_step() const;
   /// Returns the least of the recent ages, each extrapolated to the latest frame.
   [[nodiscard]] Duration get_extrapolated_minimum() const;
 

@@ -48,6 +48,7 @@ Sink::Sink(GstBaseSink* element, std::unique_ptr<Client> client, SinkSettings se
   if (const auto encoder = EncoderControl::find_upstream(element->sinkpad)) {
     configure_encoder(*encoder);
   }
+  feedback_thread_ = std::jthread{std::bind_front(&Sink::run_feedback_loop, this)};
 }
 
 void Sink::configure_encoder(const EncoderControl& encoder) const {
@@ -69,23 +70,51 @@ void Sink::set_caps(const GstCaps* caps) {
   parser_ = make_frame_parser(caps);
 }
 
-void Sink::start_feedback() {
+void Sink::attach_encoder() {
   auto encoder = EncoderControl::find_upstream(element_->sinkpad);
-  if (const std::uint64_t max_bitrate = get_max_bitrate(encoder ? &*encoder : nullptr);
-      max_bitrate > 0) {
-    const std::scoped_lock lock{mutex_};
-    sender_.start_rate_control(
-        {settings_.min_bitrate, max_bitrate, encoder && encoder->get_traits().restarts_at_change});
-  } else if (encoder) {
+  const std::uint64_t max_bitrate = get_max_bitrate(encoder ? &*encoder : nullptr);
+  if (max_bitrate == 0 && encoder) {
     post_warning(GST_ELEMENT(element_),
                  std::string{"The bit rate does not follow the network, because "} +
                      encoder->get_name() + " has none set. Set its `" +
                      encoder->get_traits().bitrate_property + "`, or the sink's `max-bitrate`.");
   }
   if (encoder) {
+    const std::scoped_lock lock{mutex_};
+    restarts_at_change_ = encoder->get_traits().restarts_at_change;
     encoder_input_.emplace(std::move(*encoder));
   }
-  feedback_thread_ = std::jthread{std::bind_front(&Sink::run_feedback_loop, this)};
+  if (max_bitrate > 0) {
+    const std::scoped_lock lock{mutex_};
+    sender_.start_rate_control({settings_.min_bitrate, max_bitrate, restarts_at_change_});
+  }
+}
+
+void Sink::follow_bitrate_limit() {
+  const std::uint64_t limit = encoder_input_ ? encoder_input_->get_bitrate_limit() : 0;
+  if (std::exchange(bitrate_limit_, limit) != limit && limit > 0) {
+    const std::uint64_t max_bitrate =
+        settings_.max_bitrate > 0 ? std::min(settings_.max_bitrate, limit) : limit;
+    sender_.start_rate_control({settings_.min_bitrate, max_bitrate, restarts_at_change_});
+  }
+}
+
+Duration Sink::update_paused_duration(GstBuffer* buffer) {
+  GstElement* const element = GST_ELEMENT(element_);
+  const Duration duration = pauses_.update_base_time(Duration{gst_element_get_base_time(element)});
+  gboolean is_live = FALSE;
+  if (duration > Duration::zero()) {
+    GstQuery* const query = gst_query_new_latency();
+    if (gst_pad_peer_query(element_->sinkpad, query) != FALSE) {
+      gst_query_parse_latency(query, &is_live, nullptr, nullptr);
+    }
+    gst_query_unref(query);
+  }
+  if (is_live != FALSE) {
+    pauses_.add_pause(Duration{gst_element_get_current_running_time(element)}, duration);
+  }
+  const auto time = to_running_time(element_->segment, GST_BUFFER_DTS_OR_PTS(buffer));
+  return time ? pauses_.get_paused_duration_since(*time) : Duration::zero();
 }
 
 GstFlowReturn Sink::send_buffer(GstBuffer* buffer) {
@@ -95,15 +124,19 @@ GstFlowReturn Sink::send_buffer(GstBuffer* buffer) {
     return GST_FLOW_ERROR;
   }
   const Payload frame = std::as_bytes(std::span{map.data, map.size});
-  const FrameDependencies dependencies =
+  FrameDependencies dependencies =
       parser_ ? parser_->parse_frame(frame)
               : FrameDependencies{!GST_BUFFER_FLAG_IS_SET(buffer, GST_BUFFER_FLAG_DELTA_UNIT)};
-  const Duration age = std::max(get_buffer_age(element_, buffer), Duration::zero());
+  dependencies.is_keyframe &= !dependencies.lacks_parameter_sets;
+  const Duration paused_duration = update_paused_duration(buffer);
+  const Duration age =
+      std::max(get_buffer_age(element_, buffer), Duration::zero()) + paused_duration;
   const Duration usual_age = delay_estimator_.update_delay(age);
   const FrameMessage message{
       .type = dependencies.is_keyframe ? MessageType::keyframe : MessageType::delta_frame,
       .is_reference = dependencies.is_reference,
-      .pipeline_delay = get_timestamp_age(element_, GST_BUFFER_PTS(buffer)) - (age - usual_age),
+      .pipeline_delay =
+          get_timestamp_age(element_, GST_BUFFER_PTS(buffer)) + paused_duration - (age - usual_age),
       .presentation_time = to_running_time(element_->segment, GST_BUFFER_PTS(buffer)),
       .decode_time = to_running_time(element_->segment, GST_BUFFER_DTS(buffer)),
       .caps = dependencies.is_keyframe ? caps_ : std::string_view{},
@@ -111,8 +144,11 @@ GstFlowReturn Sink::send_buffer(GstBuffer* buffer) {
       .frame = frame};
   {
     const std::scoped_lock lock{mutex_};
-    if (GST_BUFFER_IS_DISCONT(buffer)) {
+    if (GST_BUFFER_IS_DISCONT(buffer) || dependencies.lacks_parameter_sets) {
       sender_.handle_discontinuity();
+    }
+    if (dependencies.lacks_parameter_sets && encoder_input_ && restarts_at_change_) {
+      encoder_input_->set_bitrate(status_.target_bitrate);  // The restart writes them again.
     }
     sender_.send_frame(message, age - usual_age);
     update_frame_skipping();
@@ -126,15 +162,31 @@ GstFlowReturn Sink::send_buffer(GstBuffer* buffer) {
                      "tune=zerolatency), a queue is full, or the timestamps lag the clock.");
   }
   // The first buffer shows that the pipeline is linked, and that the encoder is running.
-  if (!feedback_thread_.joinable()) {
-    start_feedback();
+  if (!std::exchange(has_buffer_, true)) {
+    attach_encoder();
   }
   return GST_FLOW_OK;
 }
 
-void Sink::handle_pause() {
+void Sink::handle_flush() {
+  has_ended_ = false;
+  pauses_ = {};
   const std::scoped_lock lock{mutex_};
-  sender_.handle_pause();
+  sender_.handle_discontinuity();
+}
+
+// Until its sink has had a buffer, a pipeline may not even start the sink's change to PLAYING.
+bool Sink::expects_input() const {
+  Owned<GstObject> pipeline;
+  GstObject* object = GST_OBJECT(element_);
+  while (GstObject* const parent = gst_object_get_parent(object)) {
+    pipeline.reset(parent);
+    object = parent;
+  }
+  GST_OBJECT_LOCK(object);
+  const GstState target_state = GST_STATE_TARGET(object);
+  GST_OBJECT_UNLOCK(object);
+  return target_state == GST_STATE_PLAYING && !has_ended_;
 }
 
 void Sink::run_feedback_loop(const std::stop_token& stop_token) {
@@ -145,7 +197,15 @@ void Sink::run_feedback_loop(const std::stop_token& stop_token) {
 }
 
 Duration Sink::process_feedback() {
+  const bool is_playing = expects_input();
   std::unique_lock lock{mutex_};
+  if (is_playing) {
+    sender_.expect_input();
+  } else {
+    sender_.handle_pause();
+  }
+  follow_bitrate_limit();
+  const EncoderInput* const input = encoder_input_ ? &*encoder_input_ : nullptr;
   const EncoderRequests requests = sender_.process_feedback();
   update_frame_skipping();
   std::optional<std::string> warning;
@@ -157,10 +217,10 @@ Duration Sink::process_feedback() {
   const Duration poll_interval = sender_.get_poll_interval();
   lock.unlock();
   if (requests.bitrate) {
-    set_bitrate(*requests.bitrate);
+    set_bitrate(input, *requests.bitrate);
   }
   if (requests.is_keyframe_due) {
-    request_keyframe();
+    request_keyframe(input);
   }
   if (warning) {
     post_warning(GST_ELEMENT(element_), *warning);
@@ -174,19 +234,19 @@ void Sink::update_frame_skipping() const {
   }
 }
 
-void Sink::request_keyframe() const {
+void Sink::request_keyframe(const EncoderInput* input) const {
   GST_DEBUG_OBJECT(element_, "requesting a keyframe");
   gst_pad_push_event(element_->sinkpad,
                      gst_video_event_new_upstream_force_key_unit(GST_CLOCK_TIME_NONE, TRUE, 0));
-  if (encoder_input_) {
-    encoder_input_->request_keyframe();
+  if (input != nullptr) {
+    input->request_keyframe();
   }
 }
 
-void Sink::set_bitrate(std::uint64_t bitrate) const {
+void Sink::set_bitrate(const EncoderInput* input, std::uint64_t bitrate) const {
   GST_DEBUG_OBJECT(element_, "setting the bit rate to %" G_GUINT64_FORMAT, bitrate);
-  if (encoder_input_) {
-    encoder_input_->set_bitrate(bitrate);
+  if (input != nullptr) {
+    input->set_bitrate(bitrate);
   }
   status_.target_bitrate = bitrate;
   g_object_notify(G_OBJECT(element_), "target-bitrate");

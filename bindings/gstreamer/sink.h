@@ -9,6 +9,7 @@
 #include "bindings/gstreamer/encoder_input.h"
 #include "bindings/gstreamer/frame_parser.h"
 #include "bindings/gstreamer/frame_sender.h"
+#include "bindings/gstreamer/pause_history.h"
 #include "bindings/gstreamer/pipeline_delay.h"
 #include "bindings/gstreamer/stall_warner.h"
 
@@ -39,12 +40,17 @@ class Sink {
 
   void set_caps(const GstCaps* caps);
   [[nodiscard]] GstFlowReturn send_buffer(GstBuffer* buffer);
-  /// No buffer is expected until the next one comes.
-  void handle_pause();
+  void handle_end_of_stream() { has_ended_ = true; }
+  void handle_flush();
 
  private:
   void configure_encoder(const EncoderControl& encoder) const;
-  void start_feedback();
+  void attach_encoder();
+  /// Requires the lock.
+  void follow_bitrate_limit();
+  /// Returns for how long `buffer` has waited in a paused live pipeline.
+  [[nodiscard]] Duration update_paused_duration(GstBuffer* buffer);
+  [[nodiscard]] bool expects_input() const;
   [[nodiscard]] std::uint64_t get_max_bitrate(const EncoderControl* encoder) const;
   void run_feedback_loop(const std::stop_token& stop_token);
   /// Holds the lock only while it asks the sender, because the calls that follow reach the
@@ -52,20 +58,26 @@ class Sink {
   Duration process_feedback();
   /// Requires the lock.
   void update_frame_skipping() const;
-  void request_keyframe() const;
-  void set_bitrate(std::uint64_t bitrate) const;
+  // `input` is null without an encoder.
+  void request_keyframe(const EncoderInput* input) const;
+  void set_bitrate(const EncoderInput* input, std::uint64_t bitrate) const;
 
   GstBaseSink* element_;
   SinkSettings settings_;
   SinkStatus& status_;
-  std::optional<EncoderInput> encoder_input_;
+  std::atomic<bool> has_ended_ = false;
   // For the streaming thread.
   std::string caps_;
   std::unique_ptr<FrameParser> parser_;
   PipelineDelayEstimator delay_estimator_;
+  PauseHistory pauses_;
+  bool has_buffer_ = false;
   bool has_warned_of_delay_ = false;
 
-  std::mutex mutex_;  ///< Guards the next three members.
+  std::mutex mutex_;  ///< Guards the next six members.
+  std::optional<EncoderInput> encoder_input_;
+  bool restarts_at_change_ = false;
+  std::uint64_t bitrate_limit_ = 0;  ///< See EncoderInput::get_bitrate_limit.
   std::unique_ptr<Client> client_;
   FrameSender sender_;
   StallWarner warner_;

@@ -79,7 +79,7 @@ struct SinkState {
 
   SinkSettings settings;
   SinkStatus status;
-  std::optional<Sink> sink;  ///< From the state READY.
+  std::optional<Sink> sink;  ///< From the state PAUSED.
 };
 
 struct MpdgramSink {
@@ -140,18 +140,25 @@ void install_sink_properties(GObjectClass* object_class) {
                             G_MAXUINT, 0, G_PARAM_READABLE));
 }
 
-void override_sink_functions(GstBaseSinkClass* sink_class) {
-  sink_class->start = [](GstBaseSink* element) -> gboolean {
-    SinkState& state = get_state(element);
-    if (auto client = open_channel_client(GST_ELEMENT(element), state.settings)) {
-      state.sink.emplace(element, std::move(client), state.settings, state.status);
+// GstBaseSink calls `start` before READY, in which the properties may still change.
+GstStateChangeReturn change_sink_state(GstElement* element, GstStateChange transition) {
+  SinkState& state = get_state(element);
+  if (transition == GST_STATE_CHANGE_READY_TO_PAUSED) {
+    auto client = open_channel_client(element, state.settings);
+    if (!client) {
+      return GST_STATE_CHANGE_FAILURE;
     }
-    return state.sink.has_value();
-  };
-  sink_class->stop = [](GstBaseSink* element) -> gboolean {
-    get_state(element).sink.reset();
-    return TRUE;
-  };
+    state.sink.emplace(GST_BASE_SINK(element), std::move(client), state.settings, state.status);
+  }
+  const GstStateChangeReturn result =
+      GST_ELEMENT_CLASS(mpdgram_sink_parent_class)->change_state(element, transition);
+  if (GST_STATE_TRANSITION_NEXT(transition) <= GST_STATE_READY) {
+    state.sink.reset();
+  }
+  return result;
+}
+
+void override_sink_functions(GstBaseSinkClass* sink_class) {
   sink_class->get_caps = [](GstBaseSink*, GstCaps* filter) {
     return restrict_to_whole_frames(filter).release();
   };
@@ -164,7 +171,9 @@ void override_sink_functions(GstBaseSinkClass* sink_class) {
   };
   sink_class->event = [](GstBaseSink* element, GstEvent* event) {
     if (GST_EVENT_TYPE(event) == GST_EVENT_EOS) {
-      get_state(element).sink->handle_pause();
+      get_state(element).sink->handle_end_of_stream();
+    } else if (GST_EVENT_TYPE(event) == GST_EVENT_FLUSH_STOP) {
+      get_state(element).sink->handle_flush();
     }
     return GST_BASE_SINK_CLASS(mpdgram_sink_parent_class)->event(element, event);
   };
@@ -181,6 +190,8 @@ void override_sink_functions(GstBaseSinkClass* sink_class) {
 
 void mpdgram_sink_init(MpdgramSink* self) {
   self->state = new SinkState;
+  // After a seek, the frames before the segment are the references of the first ones in it.
+  gst_base_sink_set_drop_out_of_segment(&self->parent, FALSE);
   gst_base_sink_set_processing_deadline(&self->parent, 0);
 }
 
@@ -197,14 +208,7 @@ void mpdgram_sink_class_init(MpdgramSinkClass* klass) {
   };
   install_sink_properties(object_class);
   override_sink_functions(&klass->parent);
-  GST_ELEMENT_CLASS(klass)->change_state = [](GstElement* element, GstStateChange transition) {
-    const GstStateChangeReturn result =
-        GST_ELEMENT_CLASS(mpdgram_sink_parent_class)->change_state(element, transition);
-    if (transition == GST_STATE_CHANGE_PLAYING_TO_PAUSED) {
-      get_state(element).sink->handle_pause();
-    }
-    return result;
-  };
+  GST_ELEMENT_CLASS(klass)->change_state = change_sink_state;
 
   static GstStaticPadTemplate pad_template =
       GST_STATIC_PAD_TEMPLATE("sink", GST_PAD_SINK, GST_PAD_ALWAYS, GST_STATIC_CAPS_ANY);

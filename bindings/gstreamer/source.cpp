@@ -1,16 +1,21 @@
 #include "bindings/gstreamer/source.h"
 
+#include <functional>
+
 namespace mpdgram::gstreamer {
 namespace {
 
 using namespace std::chrono_literals;
 
 constexpr Duration kStallCheckInterval = 250ms;
+constexpr Duration kPrefetchInterval = 4ms;
+constexpr std::size_t kMaxQueuedBufferCount = 256;
+/// Limits how long a frame with a wrong timestamp can wait.
+constexpr Duration kMaxReorderingDelay = 500ms;
 /// The sum of a datagram's age bound and remaining lifetime varies by less than this.
 constexpr Duration kLifetimeTolerance = 5ms;
 
-/// A sink that waits for a buffer's timestamp plus the latency also blocks the source. The drift
-/// and the latency together are one lifetime, so that the next frame does not expire meanwhile.
+/// The drift and the latency together are one lifetime.
 Duration get_max_drift(Duration lifetime) { return lifetime / 3; }
 
 }  // namespace
@@ -34,21 +39,44 @@ bool Source::start_receiver() {
 }
 
 void Source::stop_receiver() {
+  prefetch_thread_ = {};
+  queue_.clear();
   gst_poll_remove_fd(poll_.get(), &descriptor_);
   receiver_.reset();
   client_.reset();
 }
 
 GstFlowReturn Source::wait_for_buffer(GstBuffer** buffer) {
+  const std::scoped_lock lock{mutex_};
   StallWarner warner;
   TimePoint check_time = client_->get_time() + FrameReceiver::kStallDuration;
-  while (gst_poll_wait(poll_.get(), kStallCheckInterval.count()) >= 0 || errno != EBUSY) {
-    if (const auto frame = receiver_->receive_frame()) {
-      if (frame->new_caps && gst_base_src_set_caps(element_, frame->new_caps.get()) == FALSE) {
+  while (gst_poll_wait(poll_.get(), queue_.empty() ? kStallCheckInterval.count() : 0) >= 0 ||
+         errno != EBUSY) {
+    // In PAUSED, the base class would hold a returned buffer until PLAYING.
+    const TimePoint wait_time = client_->get_time();
+    if (const GstFlowReturn result = gst_base_src_wait_playing(element_); result != GST_FLOW_OK) {
+      return result;
+    }
+    check_time += client_->get_time() - wait_time;
+    if (is_flushed_.exchange(false) || has_expired_buffer()) {
+      queue_.clear();
+      receiver_->reset_stream();
+    }
+    if (!queue_.empty() || enqueue_frame()) {
+      QueuedBuffer next = std::move(queue_.front());
+      queue_.pop_front();
+      if (next.new_caps && gst_base_src_set_caps(element_, next.new_caps.get()) == FALSE) {
         return GST_FLOW_NOT_NEGOTIATED;
       }
-      *buffer = make_buffer(*frame);
+      if (display_latency_.load() > 0s && !prefetch_thread_.joinable()) {
+        prefetch_thread_ = std::jthread{std::bind_front(&Source::run_prefetch_loop, this)};
+      }
+      *buffer = next.buffer.release();
       return GST_FLOW_OK;
+    }
+    if (lacks_robot_name(*client_, settings_)) {
+      post_missing_robot_error(GST_ELEMENT(element_));
+      return GST_FLOW_ERROR;
     }
     if (const TimePoint now = client_->get_time(); now >= check_time) {
       check_time = now + kStallCheckInterval;
@@ -59,6 +87,39 @@ GstFlowReturn Source::wait_for_buffer(GstBuffer** buffer) {
     }
   }
   return GST_FLOW_FLUSHING;
+}
+
+bool Source::enqueue_frame() {
+  auto frame = receiver_->receive_frame();
+  if (!frame) {
+    return false;
+  }
+  Owned<GstBuffer> buffer{make_buffer(*frame)};
+  Duration remaining_time = frame->lifetime - frame->age_bound;
+  if (const Duration latency = display_latency_;
+      latency > 0s && GST_BUFFER_PTS_IS_VALID(buffer.get())) {
+    const Duration lead{GST_CLOCK_DIFF(gst_element_get_current_running_time(GST_ELEMENT(element_)),
+                                       GST_BUFFER_PTS(buffer.get()))};
+    remaining_time = std::max(remaining_time, std::min(lead, kMaxReorderingDelay) + latency);
+  }
+  queue_.push_back(
+      {std::move(buffer), std::move(frame->new_caps), client_->get_time() + remaining_time});
+  return true;
+}
+
+bool Source::has_expired_buffer() const {
+  return !queue_.empty() && client_->get_time() > queue_.front().expiry_time;
+}
+
+void Source::run_prefetch_loop(const std::stop_token& stop_token) {
+  while (!stop_token.stop_requested()) {
+    std::this_thread::sleep_for(kPrefetchInterval);
+    // A pipeline that has stalled takes no more frames, so that they do not count as delivered.
+    const std::unique_lock lock{mutex_, std::try_to_lock};
+    while (lock && !has_expired_buffer() && queue_.size() < kMaxQueuedBufferCount &&
+           enqueue_frame()) {
+    }
+  }
 }
 
 GstBuffer* Source::make_buffer(const ReceivedFrame& frame) {

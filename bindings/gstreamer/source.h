@@ -3,6 +3,9 @@
 #include <gst/base/gstbasesrc.h>
 
 #include <atomic>
+#include <deque>
+#include <mutex>
+#include <thread>
 
 #include "bindings/gstreamer/frame_receiver.h"
 #include "bindings/gstreamer/stall_warner.h"
@@ -23,9 +26,25 @@ class Source {
   [[nodiscard]] bool start_receiver();
   void stop_receiver();
   void set_flushing(bool is_flushing) { gst_poll_set_flushing(poll_.get(), is_flushing); }
+  /// The decoder has lost its references.
+  void handle_flush() { is_flushed_ = true; }
+  /// `latency` is how long after its timestamp a buffer is shown, or 0 without a synchronized sink.
+  void set_display_latency(Duration latency) { display_latency_ = latency; }
   [[nodiscard]] GstFlowReturn wait_for_buffer(GstBuffer** buffer);
 
  private:
+  struct QueuedBuffer {
+    Owned<GstBuffer> buffer;
+    Owned<GstCaps> new_caps;
+    /// The frame's deadline, or the time at which a synchronized sink shows it if that is later.
+    TimePoint expiry_time;
+  };
+
+  /// Returns false if the receiver has no frame.
+  bool enqueue_frame();
+  [[nodiscard]] bool has_expired_buffer() const;
+  /// Receives while a synchronized sink blocks the streaming thread, so that no frame expires.
+  void run_prefetch_loop(const std::stop_token& stop_token);
   [[nodiscard]] GstBuffer* make_buffer(const ReceivedFrame& frame);
   void set_timestamps(GstBuffer* buffer, const ReceivedFrame& frame);
 
@@ -34,11 +53,16 @@ class Source {
   Owned<GstCaps> unix_time_caps_{gst_caps_new_empty_simple("timestamp/x-unix")};
   Owned<GstPoll> poll_{gst_poll_new(TRUE)};
   GstPollFD descriptor_ = GST_POLL_FD_INIT;
+  std::mutex mutex_;  ///< Guards the next four members.
+  std::deque<QueuedBuffer> queue_;
   std::unique_ptr<Client> client_;
   std::optional<FrameReceiver> receiver_;
   TimestampMapper timestamps_;
   std::atomic<Duration> pipeline_delay_{};
   std::atomic<Duration> lifetime_{kDefaultLifetime};  ///< The longest of any frame.
+  std::atomic<Duration> display_latency_{};
+  std::atomic<bool> is_flushed_ = false;
+  std::jthread prefetch_thread_;
 };
 
 }  // namespace mpdgram::gstreamer

@@ -52,6 +52,17 @@ void override_source_functions(GstBaseSrcClass* source_class) {
   source_class->negotiate = nullptr;  // The caps come with each keyframe.
 }
 
+GstPadProbeReturn observe_event(GstPad* /*pad*/, GstPadProbeInfo* info, gpointer element) {
+  GstEvent* const event = gst_pad_probe_info_get_event(info);
+  if (GST_EVENT_TYPE(event) == GST_EVENT_FLUSH_STOP) {
+    get_source(element).handle_flush();
+  } else if (GstClockTime latency = 0; GST_EVENT_TYPE(event) == GST_EVENT_LATENCY) {
+    gst_event_parse_latency(event, &latency);
+    get_source(element).set_display_latency(Duration{latency});
+  }
+  return GST_PAD_PROBE_OK;
+}
+
 }  // namespace
 
 void mpdgram_src_init(MpdgramSrc* self) {
@@ -59,6 +70,10 @@ void mpdgram_src_init(MpdgramSrc* self) {
   self->source = new Source{element};
   gst_base_src_set_live(element, TRUE);
   gst_base_src_set_format(element, GST_FORMAT_TIME);
+  gst_pad_add_probe(
+      element->srcpad,
+      static_cast<GstPadProbeType>(GST_PAD_PROBE_TYPE_EVENT_BOTH | GST_PAD_PROBE_TYPE_EVENT_FLUSH),
+      observe_event, self, nullptr);
 }
 
 void mpdgram_src_class_init(MpdgramSrcClass* klass) {

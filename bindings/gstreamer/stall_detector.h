@@ -17,6 +17,7 @@ class StallDetector {
     input_time_ = now;
     keyframe_time_ = is_keyframe ? now : keyframe_time_;
   }
+  void expect_input(TimePoint now) { input_time_ = std::min(input_time_, now); }
   /// No input is expected while the pipeline is paused or has ended.
   void suspend_input_timeout() { input_time_ = kNever; }
   void handle_failure(TimePoint now, StallCause cause) {

@@ -16,7 +16,9 @@ class ScriptedClient final : public Client {
  public:
   explicit ScriptedClient(const TimePoint& now) : now_(now) {}
 
-  SendResult send_batch(PeerId /*peer*/, Batch batch, const SendOptions& /*options*/) override {
+  SendResult send_batch(PeerId /*peer*/, Batch batch, const SendOptions& options) override {
+    lifetime = options.lifetime;
+    EXPECT_LE(batch[0].size(), kMaxMessageSize);
     const SendId send_id = next_send_id++;
     if (refusal_reason) {
       return tl::unexpected{Refusal{*refusal_reason, send_id}};
@@ -32,7 +34,7 @@ class ScriptedClient final : public Client {
     }
     payload_ = std::move(inbox_.front());
     inbox_.pop_front();
-    return Datagram{.payload = payload_};
+    return Datagram{.remaining_lifetime = received_lifetime, .payload = payload_};
   }
   std::optional<Event> poll_event() override { return std::exchange(event, std::nullopt); }
   SendRate request_rate_share(PeerId /*peer*/, std::uint64_t max_rate) override {
@@ -57,6 +59,8 @@ class ScriptedClient final : public Client {
   SendId next_send_id = 0;
   std::optional<RefusalReason> refusal_reason;
   bool is_lossy = false;
+  Duration lifetime{};  ///< Of the latest send.
+  Duration received_lifetime{};
   std::optional<Event> event;
   std::uint64_t rate = 10'000'000;
 
@@ -124,6 +128,46 @@ TEST_F(FrameExchangeTest, LostReferenceFrameFreezesUntilRequestedKeyframe) {
 
   EXPECT_EQ(run_encoder(90ms), 1);
   EXPECT_THAT(received_numbers_, ElementsAre(1, 4, 5));
+}
+
+TEST_F(FrameExchangeTest, LeadingFramesOfAnOpenGopAreDroppedOnlyAfterALoss) {
+  for (const bool is_lossy : {false, true}) {
+    robot_.is_lossy = is_lossy;
+    send_frame();
+    robot_.is_lossy = false;
+    send_frame({.type = MessageType::keyframe, .presentation_time = 2s});
+    send_frame({.type = MessageType::delta_frame, .presentation_time = 1s});
+    send_frame({.type = MessageType::delta_frame, .presentation_time = 3s});
+  }
+  EXPECT_THAT(received_numbers_, ElementsAre(1, 2, 3, 4, 5, 7, 9));
+}
+
+TEST_F(FrameExchangeTest, LargestKeyframeArrivesWithItsCaps) {
+  const std::vector<std::byte> bytes(std::size_t{256} * 1024);
+  sender_.send_frame({.caps = "video/x-raw,format=GRAY8,width=512,height=512", .frame = bytes}, 0s);
+  const ReceivedFrame frame = receiver_.receive_frame().value_or(ReceivedFrame{});
+  EXPECT_EQ(frame.message.frame.size(), bytes.size());
+  EXPECT_NE(frame.new_caps, nullptr);
+}
+
+TEST_F(FrameExchangeTest, KeyframeRequestHasTheLifetimeOfTheFrames) {
+  viewer_.received_lifetime = 600ms;
+  robot_.is_lossy = true;
+  send_frame();
+  robot_.is_lossy = false;
+  send_frame();
+  EXPECT_EQ(viewer_.lifetime, 600ms);
+}
+
+TEST_F(FrameExchangeTest, ReadersOfAPreviousConnectionSuspendNothing) {
+  FrameSender sender{robot_, {{}, Priority::low, 150ms, 100ms, true}, 100};
+  for (const Event& event :
+       {Event{{}, 0, ReadChannels{}}, Event{{}, 1, Connected{}}, Event{{}, 0, ReadChannels{}}}) {
+    robot_.event = event;
+    sender.send_frame({}, 0s);
+  }
+  send_frame({.type = MessageType::keyframe});
+  EXPECT_THAT(received_numbers_, ElementsAre(1, 101, 102, 2));
 }
 
 TEST_F(FrameExchangeTest, BrieflyBlockedFrameIsSentLaterAndInputIsSkipped) {

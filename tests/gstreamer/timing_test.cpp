@@ -36,6 +36,20 @@ TEST_F(PipelineDelayTest, ChargesEveryFrameOfADrainingBacklog) {
   }
 }
 
+TEST_F(PipelineDelayTest, ChargesABacklogThatASecondStallInterrupts) {
+  charge_frames(20, 3033ms, -25ms);
+  for (Duration age = 2683ms; age > 33ms; age -= 25ms) {
+    ASSERT_EQ(charge_frames(1, age, 0ms), age - 33ms);
+  }
+}
+
+TEST_F(PipelineDelayTest, AcceptsALongerDelayOfFramesThatComeInBursts) {
+  for (int burst = 0; burst < 40; ++burst) {
+    charge_frames(4, 1099ms, -33ms);
+  }
+  EXPECT_EQ(charge_frames(4, 1099ms, -33ms), 0ms);
+}
+
 TEST_F(PipelineDelayTest, AcceptsTheLagOfCountedTimestampsAfterAPause) {
   EXPECT_EQ(charge_frames(7, 233ms, 0ms), 200ms);
   EXPECT_EQ(charge_frames(1, 233ms, 0ms), 0ms);

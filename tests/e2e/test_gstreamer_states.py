@@ -1,0 +1,198 @@
+"""The video elements through seeks, flushes, state changes and changes of their settings."""
+
+import signal
+import time
+
+import pytest
+
+from daemons import wait_until
+from pipelines import CAMERA, ENCODER, RAW_CAPS, Gst, Pipelines, Recording
+
+
+@pytest.fixture
+def pipelines():
+    with Pipelines() as instance:
+        yield instance
+
+
+def change_state(pipeline, *states):
+    for state in states:
+        pipeline.pipeline.set_state(state)
+
+
+def restart_daemon(daemon, sender):
+    """Makes the rate of `sender` fall to its minimum, and rise again."""
+    daemon.stop(signal.SIGKILL)
+    wait_until(lambda: sender.get_element("end").get_property("target-bitrate") == 100, "a dip")
+    sender.wait_for_frames(3)
+    daemon.start()
+
+
+def test_seek_in_a_recording_skips_no_reference(link, pipelines, tmp_path):
+    path = tmp_path / "recording.mkv"
+    writer = pipelines.start_pipeline(
+        f"videotestsrc num-buffers=600 pattern=snow ! {RAW_CAPS} ! {ENCODER} key-int-max=60 "
+        f"! identity name=end ! matroskamux ! filesink location={path}")
+    writer.pipeline.get_bus().timed_pop_filtered(Gst.CLOCK_TIME_NONE, Gst.MessageType.EOS)
+    writer.close()
+    receiver = pipelines.start_receiver(link.gateway)
+    sender = pipelines.start_sender(
+        link.robot, "lifetime=2000", "matroskademux", f"filesrc location={path}")
+    receiver.wait_for_frames()
+
+    assert sender.pipeline.seek_simple(Gst.Format.TIME, Gst.SeekFlags.FLUSH, 11 * Gst.SECOND)
+    receiver.wait_for_frames()
+
+    indices = {frame.checksum: index for index, frame in enumerate(writer.frames)}
+    frames = list(receiver.frames)
+    for previous, frame in zip(frames, frames[1:]):
+        assert frame.is_keyframe or indices[frame.checksum] == indices[previous.checksum] + 1
+
+
+def test_keyframe_follows_a_flush_of_the_viewer(link, pipelines):
+    receiver = pipelines.start_receiver(link.gateway)
+    pipelines.start_sender(link.robot)
+    receiver.wait_for_frames(30)
+
+    receiver.get_element("source").send_event(Gst.Event.new_flush_start())
+    time.sleep(0.1)
+    frame_count = len(receiver.frames)
+    receiver.get_element("source").send_event(Gst.Event.new_flush_stop(False))
+    receiver.wait_for_frames(1)
+
+    assert receiver.frames[frame_count].is_keyframe
+
+
+@pytest.mark.parametrize("paused_end", ["sender", "receiver"])
+def test_frame_from_before_a_pause_is_not_passed_on(link, pipelines, paused_end):
+    receiver = pipelines.start_receiver(link.gateway)
+    sender = pipelines.start_sender(
+        link.robot, "lifetime=500",
+        f"{ENCODER} ! queue name=delay min-threshold-buffers=3 ! identity sleep-time=1000")
+    encoded_frames = Recording(sender.get_element("delay"))
+    receiver.wait_for_frames(20)
+    paused = sender if paused_end == "sender" else receiver
+
+    change_state(paused, Gst.State.PAUSED)
+    time.sleep(0.4)
+    stale_checksums = {frame.checksum for frame in list(encoded_frames)}
+    time.sleep(0.8)
+    frame_count = len(receiver.frames)
+    change_state(paused, Gst.State.PLAYING)
+    receiver.wait_for_frames()
+
+    assert stale_checksums.isdisjoint(frame.checksum for frame in receiver.frames[frame_count:])
+
+
+def test_source_without_robot_fails_when_its_gateway_starts(link, pipelines):
+    link.gateway.stop(signal.SIGKILL)
+    receiver = pipelines.start_receiver(link.gateway, "")
+    pipelines.start_sender(link.robot, encoder="jpegenc")
+    link.gateway.start()
+
+    wait_until(lambda: receiver.frames or "error: The daemon" in "".join(receiver.read_messages()),
+               "an error")
+    assert receiver.frames == []
+
+
+def test_sink_uses_the_channel_that_was_set_in_ready(link, pipelines):
+    receiver = pipelines.start_receiver(link.gateway, "robot=r1 channel=11")
+    sender = pipelines.start_sender(link.robot)
+    change_state(sender, Gst.State.READY)
+    sender.get_element("end").set_property("channel", 11)
+    change_state(sender, Gst.State.PLAYING)
+
+    receiver.wait_for_frames()
+
+
+def test_viewer_on_the_gateway_gets_a_keyframe_during_a_takeover(fleet, pipelines):
+    key, link = fleet.authorize_operator("alice"), fleet.start_link()
+    pipelines.start_sender(link.robot)
+    operator = fleet.start_operator(key, "r1", link.gateways, "--timeout-s=30")
+    pipelines.start_receiver(operator, "").wait_for_frames(30)
+
+    for _ in range(2):
+        pipelines.start_receiver(link.gateway).wait_for_frames()
+
+
+def test_display_with_a_long_latency_loses_no_frames(link, pipelines):
+    receiver = pipelines.start_pipeline(
+        f"mpdgramsrc socket={link.gateway.state_directory} robot=r1 "
+        f"! fakesink name=end sync=true processing-deadline={Gst.SECOND}")
+    pipelines.start_sender(link.robot, "lifetime=600")
+
+    receiver.wait_for_frames(20)
+    assert sum(frame.is_discontinuous for frame in list(receiver.frames)) == 1
+
+
+def test_recording_of_openh264_survives_changes_of_the_bit_rate(link, pipelines):
+    receiver = pipelines.start_receiver(link.gateway, decoder="h264parse ! matroskamux")
+    sender = pipelines.start_sender(link.robot, encoder="openh264enc bitrate=1500000",
+                                    camera=CAMERA.replace("snow", "ball"))
+    receiver.wait_for_frames()
+    restart_daemon(link.robot, sender)
+
+    receiver.wait_for_frames()
+    assert not any(message.startswith("error") for message in receiver.read_messages())
+
+
+def test_picture_returns_after_new_parameter_sets_were_dropped(link, pipelines):
+    receiver = pipelines.start_receiver(link.gateway, decoder="avdec_h265 max-threads=1")
+    sender = pipelines.start_sender(
+        link.robot, "lifetime=1000 min-bitrate=300",
+        "x265enc tune=zerolatency speed-preset=ultrafast bitrate=300 ! valve name=valve",
+        f"videotestsrc is-live=true ! capsfilter name=format caps={RAW_CAPS}")
+    receiver.wait_for_frames()
+
+    valve = sender.get_element("valve")
+    valve.set_property("drop", True)
+    dropped_frames = Recording(valve)
+    caps = Gst.Caps.from_string(RAW_CAPS.replace("120", "96"))
+    sender.get_element("format").set_property("caps", caps)
+    wait_until(lambda: len(dropped_frames) >= 10, "frames are dropped")
+    valve.set_property("drop", False)
+
+    wait_until(lambda: receiver.pictures[-1].size < receiver.pictures[0].size, "a smaller picture")
+
+
+def test_bit_rate_that_the_application_sets_is_the_new_maximum(link, pipelines):
+    receiver, sender = pipelines.start_receiver(link.gateway), pipelines.start_sender(link.robot)
+    sink = sender.get_element("end")
+    receiver.wait_for_frames()
+    link.robot.stop(signal.SIGKILL)
+    wait_until(lambda: sender.get_encoder_property() == 100, "the minimum")
+    sender.get_element("encoder").set_property("bitrate", 300)
+    link.robot.start()
+
+    wait_until(lambda: sink.get_property("target-bitrate") >= 300, "the rate rises")
+    receiver.wait_for_frames(20)
+    assert max(sender.get_encoder_property(), sink.get_property("target-bitrate")) <= 300
+
+
+def test_stop_restores_the_keyframe_interval_of_av1enc(link, pipelines):
+    sender = pipelines.start_sender(
+        link.robot, camera=f"{CAMERA} ! valve name=valve",
+        encoder="av1enc name=encoder usage-profile=realtime cpu-used=8 keyframe-max-dist=120")
+    valve = sender.get_element("valve")
+    sender.get_element("encoder").connect("notify::keyframe-max-dist", lambda *_: (
+        valve.set_property("drop", sender.get_encoder_property("keyframe-max-dist") == 0)))
+    sender.wait_for_frames(1)
+    link.robot.stop(signal.SIGKILL)
+    wait_until(lambda: valve.get_property("drop"), "a keyframe request")
+
+    sender.close()
+    assert sender.get_encoder_property("keyframe-max-dist") == 120
+
+
+def test_sink_warns_of_a_camera_that_never_gives_a_frame(link, pipelines):
+    sender = pipelines.start_sender(link.robot, camera=f"{CAMERA} ! valve drop=true")
+
+    sender.wait_for_message("no frames from its camera")
+
+
+def test_images_need_no_keyframe_flag(link, pipelines):
+    receiver = pipelines.start_receiver(link.gateway)
+    pipelines.start_sender(link.robot, encoder="videoconvert ! pngenc",
+                           camera=CAMERA.replace("snow", "ball"))
+
+    receiver.wait_for_frames()
