@@ -8,7 +8,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kStallCheckInterval = 250ms;
-constexpr Duration kPrefetchInterval = 4ms;
+constexpr Duration kPrefetchInterval = 10ms;
 constexpr std::size_t kMaxQueuedBufferCount = 256;
 /// Limits how long a frame with a wrong timestamp can wait.
 constexpr Duration kMaxReorderingDelay = 500ms;
@@ -34,6 +34,7 @@ bool Source::start_receiver() {
     descriptor_.fd = client_->get_descriptor();
     gst_poll_add_fd(poll_.get(), &descriptor_);
     gst_poll_fd_ctl_read(poll_.get(), &descriptor_, TRUE);
+    prefetch_thread_ = std::jthread{std::bind_front(&Source::run_prefetch_loop, this)};
   }
   return client_ != nullptr;
 }
@@ -63,16 +64,7 @@ GstFlowReturn Source::wait_for_buffer(GstBuffer** buffer) {
       receiver_->reset_stream();
     }
     if (!queue_.empty() || enqueue_frame()) {
-      QueuedBuffer next = std::move(queue_.front());
-      queue_.pop_front();
-      if (next.new_caps && gst_base_src_set_caps(element_, next.new_caps.get()) == FALSE) {
-        return GST_FLOW_NOT_NEGOTIATED;
-      }
-      if (display_latency_.load() > 0s && !prefetch_thread_.joinable()) {
-        prefetch_thread_ = std::jthread{std::bind_front(&Source::run_prefetch_loop, this)};
-      }
-      *buffer = next.buffer.release();
-      return GST_FLOW_OK;
+      return pop_buffer(buffer);
     }
     if (lacks_robot_name(*client_, settings_)) {
       post_missing_robot_error(GST_ELEMENT(element_));
@@ -89,6 +81,16 @@ GstFlowReturn Source::wait_for_buffer(GstBuffer** buffer) {
   return GST_FLOW_FLUSHING;
 }
 
+GstFlowReturn Source::pop_buffer(GstBuffer** buffer) {
+  QueuedBuffer next = std::move(queue_.front());
+  queue_.pop_front();
+  if (next.new_caps && gst_base_src_set_caps(element_, next.new_caps.get()) == FALSE) {
+    return GST_FLOW_NOT_NEGOTIATED;
+  }
+  *buffer = next.buffer.release();
+  return GST_FLOW_OK;
+}
+
 bool Source::enqueue_frame() {
   auto frame = receiver_->receive_frame();
   if (!frame) {
@@ -100,7 +102,8 @@ bool Source::enqueue_frame() {
       latency > 0s && GST_BUFFER_PTS_IS_VALID(buffer.get())) {
     const Duration lead{GST_CLOCK_DIFF(gst_element_get_current_running_time(GST_ELEMENT(element_)),
                                        GST_BUFFER_PTS(buffer.get()))};
-    remaining_time = std::max(remaining_time, std::min(lead, kMaxReorderingDelay) + latency);
+    remaining_time = std::max(remaining_time, std::min(lead, kMaxReorderingDelay) + latency +
+                                                  get_max_drift(frame->lifetime));
   }
   queue_.push_back(
       {std::move(buffer), std::move(frame->new_caps), client_->get_time() + remaining_time});
@@ -114,6 +117,9 @@ bool Source::has_expired_buffer() const {
 void Source::run_prefetch_loop(const std::stop_token& stop_token) {
   while (!stop_token.stop_requested()) {
     std::this_thread::sleep_for(kPrefetchInterval);
+    if (display_latency_.load() == 0s) {
+      continue;
+    }
     // A pipeline that has stalled takes no more frames, so that they do not count as delivered.
     const std::unique_lock lock{mutex_, std::try_to_lock};
     while (lock && !has_expired_buffer() && queue_.size() < kMaxQueuedBufferCount &&

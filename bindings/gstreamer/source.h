@@ -40,6 +40,7 @@ class Source {
     TimePoint expiry_time;
   };
 
+  [[nodiscard]] GstFlowReturn pop_buffer(GstBuffer** buffer);
   /// Returns false if the receiver has no frame.
   bool enqueue_frame();
   [[nodiscard]] bool has_expired_buffer() const;
