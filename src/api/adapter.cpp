@@ -25,13 +25,15 @@ class EndpointAdapter : public Interface {
     driver_->flush();
   }
 
-  /// A forked child leaks its copy: the destructor would reset the parent's connections, and wait
+  /// A forked child leaks its memory: the destructor would reset the parent's connections, and wait
   /// for threads that the child does not have.
   // NOLINTNEXTLINE(misc-new-delete-overloads,cert-dcl54-cpp): the global operator new matches.
   static void operator delete(EndpointAdapter* adapter, std::destroying_delete_t /*tag*/) {
     if (!adapter->owner_.is_inherited()) {
       adapter->~EndpointAdapter();
       ::operator delete(adapter);
+    } else {
+      adapter->driver_->close_inherited_descriptors();
     }
   }
 

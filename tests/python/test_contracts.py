@@ -1,5 +1,6 @@
 """The reserved channel, the ranges of settings, unknown peers and the last events."""
 
+import multiprocessing
 import socket
 import threading
 import time
@@ -39,6 +40,25 @@ def test_daemon_that_exits_before_its_response_counts_as_absent(tmp_path, monkey
         with mpdgram.open_client(config) as client, pytest.raises(mpdgram.Error) as failure:
             client.check_attachment()
     assert failure.value.code == mpdgram.ErrorCode.NOT_CONNECTED
+
+
+def test_forked_child_that_closed_its_copies_holds_no_lock_or_port(pair):
+    def close_copies():
+        pair.close()
+        is_closed.set()
+        time.sleep(600)
+
+    context, address = multiprocessing.get_context("fork"), pair.gateway.get_listen_address()
+    is_closed, child = context.Event(), context.Process(target=close_copies)
+    child.start()
+    try:
+        assert is_closed.wait(TIMEOUT_S)
+        pair.send_until_accepted(pair.robot.send, b"the parent is not affected")
+        pair.wait_for_datagrams(pair.gateway, 1)
+        pair.gateway.abort()
+        pair.open_gateway(listen=address)
+    finally:
+        child.kill()
 
 
 def test_is_closed_only_after_the_last_event(pair):
