@@ -2,6 +2,7 @@
 
 import contextlib
 import multiprocessing
+import re
 import signal
 import time
 
@@ -75,6 +76,22 @@ def test_clients_reach_a_robot_whose_rename_was_undone(link, fleet, clients):
     for index, sender in enumerate((server, clients.attach_client(link.gateway))):
         peer = sender.client.find_peer("r1")
         clients.send_until_received(sender, [robot], b"stop %d" % index, peer=peer)
+
+
+def test_clients_cannot_take_the_descriptors_of_robots(fleet, clients):
+    keys, server = [fleet.authorize_robot(name) for name in "ab"], fleet.open_application()
+    arguments = ["--workers=8", *(f"--channel=id={n},forward={server.address}" for n in range(40))]
+    with pytest.raises(AssertionError, match="file descriptors") as failure:
+        fleet.start_gateway(*arguments, name="failed", prefix=["prlimit", "--nofile=100"])
+    limit = re.search(r"need (\d+) file descriptors", str(failure.value))[1]
+    gateway = fleet.start_gateway(*arguments, prefix=["prlimit", f"--nofile={limit}"])
+    clients.attach_client(gateway)
+    with pytest.raises(mpdgram.Error, match="the robots need the remaining file descriptors"):
+        clients.attach_client(gateway)
+    for key in keys:
+        fleet.start_robot(key, [gateway])
+    assert len(gateway.get_status()["peers"]) == 2
+    assert "Too many open files" not in gateway.read_log()
 
 
 def test_refusal_without_a_connection_has_epoch_zero(link, clients):

@@ -77,6 +77,12 @@ Result<void> ClientListener::attach_client(const io::FileDescriptor& connection,
   if (records_.size() >= kMaxClientCount) {
     return make_error("{} clients are attached, which is the limit", kMaxClientCount);
   }
+  if ((records_.size() + 1) * mailboxes_.size() > descriptor_budget_) {
+    return make_error(
+        "the robots need the remaining file descriptors, and each client needs {}; "
+        "raise the limit (ulimit -n, or LimitNOFILE in systemd)",
+        mailboxes_.size());
+  }
   ipc::AttachResponse attach_response{peer_kind_};
   std::vector<ipc::LinkDescriptors> worker_ends;
   while (worker_ends.size() < mailboxes_.size()) {

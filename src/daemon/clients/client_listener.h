@@ -37,6 +37,9 @@ class ClientListener {
     return *mailboxes_[worker_index];
   }
 
+  /// Rejects a client if the links of all clients would need more than `count` descriptors.
+  void set_descriptor_budget(std::size_t count) { descriptor_budget_ = count; }
+
  private:
   void accept_clients(const std::stop_token& stop_token);
   Result<void> attach_client(const io::FileDescriptor& connection,
@@ -46,6 +49,7 @@ class ClientListener {
   std::vector<std::unique_ptr<ClientMailbox>> mailboxes_;
   ipc::PeerKind peer_kind_;
   std::vector<std::weak_ptr<ClientRecord>> records_;
+  std::atomic<std::size_t> descriptor_budget_ = SIZE_MAX;
   std::jthread thread_;
 };
 

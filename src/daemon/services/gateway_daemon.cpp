@@ -21,14 +21,15 @@ namespace {
 constexpr std::size_t kReservedDescriptorCount = 32;
 constexpr std::size_t kReservedDescriptorsPerWorker = 16;
 
-Result<void> reserve_descriptors(const GatewayServiceConfig& config,
-                                 const std::vector<Peer>& peers) {
+/// Returns how many descriptors are left for local clients. One client's are among the reserved.
+Result<std::size_t> reserve_descriptors(const GatewayServiceConfig& config,
+                                        const std::vector<Peer>& peers) {
   const std::size_t robot_count =
       std::min(count_robots(peers), config.endpoint.max_connections * config.worker_count);
   const std::size_t required_count = robot_count * config.channels.size() +
                                      config.worker_count * kReservedDescriptorsPerWorker +
                                      kReservedDescriptorCount;
-  rlimit limit{};
+  rlimit limit{RLIM_INFINITY, RLIM_INFINITY};
   if (getrlimit(RLIMIT_NOFILE, &limit) == 0 && limit.rlim_cur < required_count) {
     return make_error(
         "{} robots with {} channels need {} file descriptors, but the limit is {}; raise it "
@@ -36,7 +37,7 @@ Result<void> reserve_descriptors(const GatewayServiceConfig& config,
         robot_count, config.channels.size(), required_count, limit.rlim_cur);
   }
   io::reserve_descriptors(required_count);
-  return {};
+  return limit.rlim_cur - required_count + config.worker_count;
 }
 
 class GatewayDaemon {
@@ -44,7 +45,7 @@ class GatewayDaemon {
   GatewayDaemon(const GatewayServiceConfig& config, Supervisor supervisor)
       : context_{config, PortRegistry{config.endpoint.state_directory}},
         reloader_(config.robots_path, config.operators_path, config.endpoint.robots,
-                  [&config](const auto& peers) { return reserve_descriptors(config, peers); }),
+                  [this](const auto& peers) { return divide_descriptors(peers); }),
         list_reloader_(config.gateways_path, config.gateway_list),
         supervisor_(std::move(supervisor)) {}
 
@@ -70,11 +71,20 @@ class GatewayDaemon {
   }
 
  private:
+  Result<void> divide_descriptors(const std::vector<Peer>& peers) const {
+    return reserve_descriptors(context_.config, peers).map([this](std::size_t spare_count) {
+      if (context_.clients) {
+        context_.clients->set_descriptor_budget(spare_count);
+      }
+    });
+  }
+
   Result<void> open_client_listener() {
     const GatewayServiceConfig& config = context_.config;
     return ClientListener::open(get_client_socket_path(config), config.worker_count,
                                 ipc::PeerKind::robots)
-        .map([this](auto listener) { context_.clients = std::move(listener); });
+        .map([this](auto listener) { context_.clients = std::move(listener); })
+        .and_then([&] { return divide_descriptors(config.endpoint.robots); });
   }
 
   Result<void> add_service(std::unique_ptr<api::InternalGateway> gateway) {
@@ -133,7 +143,7 @@ Result<void> run_gateway(const GatewayServiceConfig& config) {
   return Supervisor::open(DaemonRole::gateway, config.worker_count)
       .and_then([&](Supervisor supervisor) {
         return reserve_descriptors(config, config.endpoint.robots)
-            .and_then([&] {
+            .and_then([&](std::size_t /*spare_count*/) {
               return api::open_socket_gateways(config.endpoint, config.worker_count, io::Clock{});
             })
             .and_then([&](auto gateways) {
