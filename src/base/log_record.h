@@ -66,8 +66,9 @@ enum class EventKind : std::uint8_t {
   reachability,  ///< Nothing, and whether the peer is reachable.
   rejection,     ///< A gateway, and its RejectionReason.
   lease,         ///< An operator, and what happened to the lease.
+  commands,      ///< See CommandRange.
 };
-inline constexpr std::size_t kEventKindCount = 6;
+inline constexpr std::size_t kEventKindCount = 7;
 
 /// Evidence for the analysis of an incident. No outcome depends on it.
 struct EventRecord {

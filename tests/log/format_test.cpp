@@ -87,7 +87,7 @@ ParsedSegment collect_commits(std::span<const std::byte> segment) {
   return parsed;
 }
 
-TEST(LogFormatTest, WritesGoldenSegmentOfVersion2) {
+TEST(LogFormatTest, WritesGoldenSegmentOfVersion3) {
   constexpr SegmentHeader kHeader{Role::gateway, 2, 3, 0x1122334455667788, 0x99};
   std::vector<std::byte> segment;
   append_segment_header(segment, kHeader);
@@ -97,7 +97,13 @@ TEST(LogFormatTest, WritesGoldenSegmentOfVersion2) {
   }
   std::ranges::copy(make_segment_trailer(kHeader, SegmentEnd::finished),
                     std::back_inserter(segment));
-  EXPECT_EQ(segment, get_golden_segment(kGoldenVersion2Hex));
+  // These commits differ from version 2 only in the header.
+  auto expected = get_golden_segment(kGoldenVersion2Hex);
+  expected[9] = std::byte{3};
+  const auto header = std::span{expected}.first(kHeader.get_size());
+  wire::ByteWriter{header.last(4)}.write_integer<4>(
+      compute_checksum(header.first(header.size() - 4)));
+  EXPECT_EQ(segment, expected);
 }
 
 void expect_golden_commits(std::span<const std::byte> segment) {
@@ -178,11 +184,11 @@ TEST(LogFormatTest, ReportsCorruptHeader) {
 
 TEST(LogFormatTest, RejectsLaterVersion) {
   auto segment = get_golden_segment();
-  segment[9] = std::byte{3};
+  segment[9] = std::byte{4};
   const auto header = std::span{segment}.first(kGoldenHeader.get_size());
   wire::ByteWriter{header.last(4)}.write_integer<4>(
       compute_checksum(header.first(header.size() - 4)));
-  EXPECT_THAT(parse_segment(segment, {}).error().message, HasSubstr("version is 3"));
+  EXPECT_THAT(parse_segment(segment, {}).error().message, HasSubstr("version is 4"));
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <numeric>
 #include <unordered_map>
 
+#include "runtime/reconcile/command_index.h"
 #include "runtime/reconcile/coverage.h"
 #include "runtime/reconcile/direction_join.h"
 #include "runtime/reconcile/pass_plan.h"
@@ -33,6 +34,7 @@ class Pass {
       joins_by_id_.clear();
       const auto damage = log::read_segment(
           file, [&](const log::Commit& commit) { add_commit(file.header->role, commit); });
+      index_segment_commands();
       if (!damage) {
         skipped.add_segment_error(damage.error());
         discard_coverage(segment_index, file.header->role);
@@ -41,6 +43,12 @@ class Pass {
   }
 
   void resolve_windows(ResolutionCounts& counts, const FindingVisitor& visitor) const {
+    const auto report_finding = [&](const Finding& finding) {
+      counts[static_cast<std::size_t>(finding.range.resolution)] += finding.range.count;
+      if (finding.range.resolution != Resolution::confirmed) {
+        visitor(finding);
+      }
+    };
     for (const auto& [key, joins] : joins_) {
       Finding finding{.connection = key, .names = log_index_.connections.at(key).names};
       for (const Role role : kRoles) {
@@ -48,11 +56,13 @@ class Pass {
           finding.names[role] = to_string(key.get_key(role));
         }
       }
+      const auto commands = commands_.find(&joins);
       const auto report_range = [&](const ResolvedRange& range) {
-        counts[static_cast<std::size_t>(range.resolution)] += range.count;
         finding.range = range;
-        if (range.resolution != Resolution::confirmed) {
-          visitor(finding);
+        if (commands != commands_.end() && finding.sender == Role::robot) {
+          commands->second.split_finding(finding, report_finding);
+        } else {
+          report_finding(finding);
         }
       };
       for (const Role sender : kRoles) {
@@ -76,7 +86,21 @@ class Pass {
     }
   }
 
+  /// A segment is of one endpoint and one run, so its connections have distinct SendId values.
+  void index_segment_commands() {
+    for (const CommandRange& range : std::exchange(segment_commands_, {})) {
+      for (const auto& [connection_id, joins] : joins_by_id_) {
+        commands_[joins].add_range(range);
+      }
+    }
+  }
+
   void add_commit(Role writer, const log::Commit& commit) {
+    for (const EventRecord& record : commit.batch.events) {
+      if (const auto range = decode_command_range(record)) {
+        segment_commands_.push_back(*range);
+      }
+    }
     for (const auto& record : commit.batch.opened) {
       joins_by_id_.erase(record.connection_id);
       if (const auto entry = joins_.find(make_connection_key(record)); entry != joins_.end()) {
@@ -95,6 +119,8 @@ class Pass {
   const SegmentIndex& log_index_;
   std::map<ConnectionKey, JoinsBySender> joins_;
   std::unordered_map<ConnectionId, JoinsBySender*> joins_by_id_;  ///< For the current segment.
+  std::vector<CommandRange> segment_commands_;
+  std::unordered_map<const JoinsBySender*, CommandIndex> commands_;
 };
 
 }  // namespace

@@ -7,7 +7,7 @@ namespace mpdgram::timeline {
 namespace {
 
 constexpr std::array<std::string_view, kEventKindCount> kEventKindNames{
-    "path", "loss", "drop", "peer", "rejected", "lease"};
+    "path", "loss", "drop", "peer", "rejected", "lease", "commands"};
 /// Counted events that follow each other within this interval are one entry.
 constexpr std::chrono::milliseconds kMaxRunInterval{600};
 
@@ -84,6 +84,9 @@ void EntryCollector::add_commit(const log::Commit& commit) {
     add_opened(event == commit.batch.events.end() ? commit.time : event->time, record);
   }
   for (const auto& record : commit.batch.events) {
+    if (record.kind == EventKind::commands) {
+      continue;  // Only reconciliation needs it.
+    }
     add_entry(record.connection_id, {.time = record.time,
                                      .kind = kEventKindNames[static_cast<std::size_t>(record.kind)],
                                      .subject = record.subject,

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/command_range.h"
+
 namespace mpdgram::takeover {
 
 template <typename Predicate>
@@ -12,7 +14,7 @@ void EventSequencer::write_resets(Predicate predicate) {
       continue;
     }
     for (const OutcomeReport& report : commands_.abandon_commands(connection->link)) {
-      host_.write_event({PeerId{}, connection->epoch, report}, robot_name_);
+      write_link_event(connection->epoch, report, connection->link);
     }
     host_.write_event({PeerId{}, connection->epoch, *connection->reset}, robot_name_);
     connection = connections_.erase(connection);
@@ -44,6 +46,16 @@ void EventSequencer::write_event(const EventDetail& detail, const Link* link) {
   if (const auto connection = std::ranges::find(connections_, link, &Connection::link);
       connection != connections_.end()) {
     epoch = connection->epoch;
+  }
+  write_link_event(epoch, detail, link);
+}
+
+void EventSequencer::write_link_event(Epoch epoch, const EventDetail& detail, const Link* link) {
+  if (const auto* report = std::get_if<OutcomeReport>(&detail);
+      report != nullptr && report->outcome == Outcome::unknown && link != nullptr) {
+    link->endpoint.record_event(
+        std::nullopt, encode_command_range(
+                          {epoch, report->first_sequence, report->first_send_id, report->count}));
   }
   host_.write_event({PeerId{}, epoch, detail}, robot_name_);
 }

@@ -39,6 +39,8 @@ class EventSequencer {
   /// Ends the connections that have a `reset` and satisfy `predicate`.
   template <typename Predicate>
   void write_resets(Predicate predicate);
+  /// Also logs which commands on `link` an unknown outcome refers to.
+  void write_link_event(Epoch epoch, const EventDetail& detail, const Link* link);
 
   Host& host_;
   std::string robot_name_;

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <map>
+
+#include "base/command_range.h"
+#include "runtime/reconcile/reconciler.h"
+
+namespace mpdgram::reconcile {
+
+/// Gives the rows of one connection of an operator the epochs and numbers that its applications
+/// saw.
+class CommandIndex {
+ public:
+  void add_range(const CommandRange& range) { ranges_[range.first_send_id + range.count] = range; }
+  /// Passes `finding` to `visitor` in parts, of which those in a CommandRange are renumbered.
+  void split_finding(Finding finding, const FindingVisitor& visitor) const;
+
+ private:
+  std::map<SendId, CommandRange> ranges_;  ///< By the SendId after the range.
+};
+
+}  // namespace mpdgram::reconcile
