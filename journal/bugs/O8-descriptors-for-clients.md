@@ -18,6 +18,8 @@ The required count omitted the clients, which need one descriptor per worker eac
 The listener accepts only as many clients as the limit leaves room for, and tells the others why. Reserving
 for 128 clients was rejected, because gateways that start today would have refused to.
 
+A worker also holds 18 descriptors when idle, and only 16 were reserved. The reserve is now 24.
+
 ## Test
 
 `test_clients_cannot_take_the_descriptors_of_robots` in `tests/e2e/test_client_peers.py`.
