@@ -125,7 +125,8 @@ void RecordingApplication::record_delivery(const Datagram& datagram, history::Tr
   context_.recorder.append_record(
       {call_time, get_robot(datagram.peer),
        history::DeliveryRecord{get_connection(datagram.peer, datagram.epoch), datagram.sequence,
-                               call_duration, id.has_value(), id.value_or(history::DatagramId{})}});
+                               call_duration, id.has_value(), id.value_or(history::DatagramId{}),
+                               datagram.starts_batch, datagram.ends_batch}});
 }
 
 void RecordingApplication::record_event(const Event& event) {
@@ -138,7 +139,7 @@ void RecordingApplication::record_event(const Event& event) {
   } else if (const auto* table = std::get_if<PathTable>(&event.detail)) {
     record_now(robot, history::PathTableRecord{connection, compute_digest(*table)});
   } else if (const auto* reset = std::get_if<Reset>(&event.detail)) {
-    record_now(robot, history::ResetRecord{connection, reset->reason});
+    record_now(robot, history::ResetRecord{connection, reset->reason, reset->is_planned_move});
     handle_reset(robot);
   } else if (std::holds_alternative<Connected>(event.detail)) {
     record_now(robot, history::ConnectedRecord{connection});

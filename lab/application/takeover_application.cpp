@@ -76,7 +76,10 @@ class HostApplication : public RecordingApplication, protected takeover::Host {
                        delivery.channel,
                        {},
                        {},
-                       delivery.payload},
+                       delivery.payload,
+                       delivery.priority,
+                       delivery.starts_batch,
+                       delivery.ends_batch},
                       get_context().clock.get_true_time());
       delivery.receipt.confirm();
     }
@@ -235,6 +238,7 @@ class OperatorApplication final : public HostApplication {
                  takeover::SessionId{draw_process_id(context)}, definition_.acquire_timeout},
                 *this) {
     add_link(first_link);
+    client_.announce_readers();
   }
 
   takeover::Link& add_link(api::InternalRobot& endpoint) {

@@ -20,7 +20,12 @@ class TakeoverReader {
 
   void read_detail(history::TrueTime time, const history::OfferRecord& offer) {
     auto& datagrams = history_.senders[process_];
-    datagrams.insert(datagrams.end(), offer.count, {time, offer.flow});
+    for (std::uint32_t index = 0; index < offer.count; ++index) {
+      datagrams.push_back({.offer_time = time,
+                           .flow = offer.flow,
+                           .starts_batch = index == 0,
+                           .ends_batch = index + 1 == offer.count});
+    }
     latest_offer_ = offer;
   }
 
@@ -104,7 +109,7 @@ const TakeoverHistory::Datagram* TakeoverHistory::find_datagram(
 
 TakeoverHistory read_takeover_history(std::uint32_t robot,
                                       std::span<const history::RecordStream* const> streams) {
-  TakeoverHistory history{robot};
+  TakeoverHistory history{robot, {streams.begin(), streams.end()}};
   for (const history::RecordStream* stream : streams) {
     TakeoverReader reader{history, stream->get_process()};
     stream->visit_records([&](const history::Record& record) { reader.read_record(record); });

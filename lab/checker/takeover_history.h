@@ -19,6 +19,8 @@ struct TakeoverHistory {
     Outcome outcome = Outcome::unknown;
     RefusalReason refusal_reason{};  ///< If `outcome` is refused.
     bool is_received = false;
+    bool starts_batch = true;
+    bool ends_batch = true;
   };
   struct Delivery {
     history::TrueTime time{};
@@ -43,6 +45,7 @@ struct TakeoverHistory {
   [[nodiscard]] const Datagram* find_datagram(const history::DatagramId& id) const;
 
   std::uint32_t robot = 0;
+  std::vector<const history::RecordStream*> streams;
   std::map<history::ProcessId, std::vector<Datagram>> senders;  ///< By offer index.
   std::vector<Delivery> deliveries;                             ///< In order of time.
   std::vector<Grant> grants;                                    ///< In order of time.

@@ -7,6 +7,7 @@
 
 #include "base/duration_math.h"
 #include "lab/checker/planned_moves.h"
+#include "lab/checker/relayed_stream.h"
 
 namespace mpdgram::checker {
 namespace {
@@ -42,6 +43,9 @@ class TakeoverChecker {
       report(Violation::planned_move_loss, datagram->offer_time,
              "a planned move lost a datagram of {} from {}", scenario_.traffic[datagram->flow].name,
              describe_process(sender));
+    }
+    for (const StreamFault& fault : find_stream_faults(history_, scenario_)) {
+      report(fault.violation, fault.time, "{}", fault.description);
     }
     return violations_;
   }

@@ -75,6 +75,8 @@ struct DeliveryRecord {
   /// Whether payload and channel are exactly those of `datagram`, which is meaningless otherwise.
   bool is_intact = true;
   DatagramId datagram;
+  bool starts_batch = true;
+  bool ends_batch = true;
   friend bool operator==(const DeliveryRecord&, const DeliveryRecord&) = default;
 };
 
@@ -86,6 +88,7 @@ struct ConnectedRecord {
 struct ResetRecord {
   ConnectionKey connection;
   ResetReason reason{};
+  bool is_planned_move = false;
   friend bool operator==(const ResetRecord&, const ResetRecord&) = default;
 };
 

@@ -51,6 +51,11 @@ enum class InstanceId : std::uint64_t {};
 /// Identifies a state directory's location on one host, from its boot to its shutdown.
 enum class InstallationId : std::uint64_t {};
 
+/// The first bytes of a gateway's public key.
+enum class GatewayId : std::uint64_t {};
+
+[[nodiscard]] GatewayId get_gateway_id(const Peer& gateway);
+
 /// Distinguishes robots that have the same key or name. Neither part is stored in a file, so a
 /// copy of a robot's disk has another identity.
 struct RobotIdentity {
@@ -66,6 +71,20 @@ struct Unsupported {
 
 /// An operator that has once held the lease sends only `renew` and `release`.
 enum class LeaseAction : std::uint8_t { query, acquire, release, renew };
+
+/// What an operator knows of both directions of its takeover.
+struct OperatorState {
+  /// The deadlines of this many of the session's first commands have passed.
+  std::uint64_t expired_command_count = 0;
+  /// The oldest connection of the robot whose end the operator has not learned, or 0.
+  Epoch robot_epoch = 0;
+  std::uint32_t reader_version = 0;  ///< Counts the additions to the read channels.
+  bool has_queued_commands = false;  ///< The request may have passed the end of a batch.
+  /// The robot's `move_target`, once the takeover can follow it there without a loss. Otherwise 0.
+  GatewayId move_target{};
+  /// The robot's gateway does not answer the operator, and this one does.
+  bool is_cut_off = false;
+};
 
 /// Idempotent, and repeated by the operator.
 struct LeaseRequest {
@@ -86,11 +105,8 @@ struct LeaseRequest {
   std::string_view name;
   /// To a gateway, the channels that the operator's applications read. To a robot, empty.
   std::vector<ChannelId> read_channels;
-  /// The deadlines of this many of the session's first commands have passed.
-  std::uint64_t expired_command_count = 0;
-  /// The oldest connection of the robot whose end the operator has not learned, or 0.
-  Epoch robot_epoch = 0;
   Milliseconds gateway_age{};  ///< Set by the gateway to the request's age bound there.
+  OperatorState state;
 };
 
 /// A robot's answer to every LeaseRequest. It also starts each connection of a leased robot.
@@ -117,6 +133,9 @@ struct LeaseStatus {
   /// What the robot's leg has added to the latest request's age bound. The gateway adds the
   /// `gateway_age` of each recipient's request.
   Milliseconds request_age{};
+  /// Set by the gateway to that of the recipient's latest request.
+  std::uint32_t reader_version = 0;
+  GatewayId move_target{};  ///< Of the planned move that the robot prepares, or 0.
 };
 
 /// An application datagram from an operator, through a gateway, to a robot.

@@ -27,6 +27,19 @@ bool LeaseView::apply_status(TimePoint send_time, const LeaseStatus& status) {
   return has_changed;
 }
 
+bool LeaseView::expire_lease(TimePoint now, bool is_robot_reachable) {
+  if (now < expiry_ || holder_name_.empty()) {
+    return false;
+  }
+  if (is_robot_reachable) {
+    return apply_status(now, {});
+  }
+  host_.log_message(LogLevel::info, "{}: is silent, so the lease of {} no longer applies here",
+                    robot_name_, holder_name_);
+  forget_lease();
+  return true;
+}
+
 void LeaseView::forget_lease() {
   if (!std::exchange(holder_name_, {}).empty()) {
     apply_status(expiry_, {});

@@ -27,8 +27,9 @@ class LeaseView {
   /// Applies `status`, which the robot sent at or after `send_time`. Returns true if the lease has
   /// ended or has passed to another session.
   bool apply_status(TimePoint send_time, const LeaseStatus& status);
-  /// Returns true if this call ends the lease.
-  bool expire_lease(TimePoint now) { return now >= expiry_ && apply_status(now, {}); }
+  /// Returns true if this call ends the view. The lease of a robot that is not reachable may
+  /// continue at another gateway, so its expiry is not logged.
+  bool expire_lease(TimePoint now, bool is_robot_reachable = true);
   /// Ends the view of a lease that may continue elsewhere.
   void forget_lease();
 

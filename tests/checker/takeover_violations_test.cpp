@@ -115,6 +115,25 @@ TEST_F(TakeoverViolationsTest, FindsFaultsOfDatagramsEndToEnd) {
                                              "outcome_contradiction", "missing_outcome"));
 }
 
+TEST_F(TakeoverViolationsTest, FindsFaultsOfRelayedStream) {
+  receiver = kAlice;
+  add_record(kAlice, 0s, history::ConnectedRecord{kConnection});
+  for (std::uint32_t index = 0; index < 3; ++index) {
+    add_outcome(offer_batch(1s), Outcome::unknown);
+  }
+  receive_datagram(0, 1010ms);
+  report_gap(1, 1010ms);
+  receive_datagram(2, 1010ms);
+  EXPECT_THAT(list_violations(), IsEmpty());
+  add_record(kAlice, 1500ms, history::ResetRecord{kConnection});
+  add_outcome(offer_batch(2s, 2), Outcome::unknown);
+  add_outcome(4, Outcome::unknown);
+  receive_datagram(4, 2010ms);
+  add_outcome(offer_batch(6s), Outcome::unknown);
+  receive_datagram(5, 6010ms);
+  EXPECT_THAT(list_violations(), ElementsAre("unreported_gap", "event_order", "wrong_batch_flags"));
+}
+
 TEST_F(TakeoverViolationsTest, BlamesPlannedMoveUnlessFlowAlsoMissesOutsideIt) {
   move_robot(5s);
   sender = kAlice;

@@ -37,3 +37,15 @@ def test_epoch_does_not_decrease_after_operator_crashes_and_loses_its_disk(fleet
 
     epochs = [datagram.epoch for datagram in viewer.datagrams]
     assert epochs == sorted(epochs) and epochs[0] < epochs[-1]
+
+
+def test_new_reader_gets_first_answer_or_gap(fleet, clients):
+    takeover = Takeover(fleet, 1)
+    alice = takeover.start_operator("alice")
+    robot = clients.attach_client(takeover.link.robot, [CHANNEL])
+    for channel in range(10, 16):
+        console = clients.attach_client(alice, [channel])
+        clients.send_until_received(console, [robot], bytes([channel]), channel=CHANNEL)
+        robot.client.send(b"answer", channel=channel, lifetime=2)
+        clients.wait_until(lambda: console.datagrams or console.get_events(mpdgram.Gap),
+                           "the answer arrives or is in a gap")

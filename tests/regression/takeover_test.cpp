@@ -146,6 +146,17 @@ action = "drain")",
   }
 }
 
+TEST(TakeoverScenarioTest, ReportsLossesOnLossyLegsAndAcrossExpiry) {
+  const Report report = simulate_takeover(R"(loss_percent = 2
+[[event]]
+at_s = 3
+until_s = 6.3
+path = "lte"
+state = "blackhole")");
+  EXPECT_LT(report.get_number("/takeovers/uplink/on_time_ratio"), 0.8);
+  EXPECT_GE(report.get_value("/takeovers/last_second/delivered"), 180);
+}
+
 TEST(TakeoverScenarioTest, RobotObeysUntilItsOrderlyExit) {
   const auto measure_gap_ms = [](std::string_view action) {
     return simulate_takeover(

@@ -36,6 +36,14 @@ TEST_F(RelayTest, TellsOperatorOfResetAfterLeaseHasExpired) {
   EXPECT_EQ(operator_side.list_messages<RelayedReset>().at(0).reset.reason, ResetReason::timeout);
 }
 
+TEST_F(RelayTest, LogsNoExpiryForSilentRobot) {
+  grant_lease_to_alice();
+  handle_event({kRobot, 1, Reachability{false}});
+  robot_relay.handle_tick(kStart + 3s);
+  EXPECT_THAT(robot_relay.get_lease_holder(kRobot), IsEmpty());
+  EXPECT_THAT(host.log, testing::Not(HasSubstr("expired")));
+}
+
 TEST_F(RelayTest, EndsLeaseBeforeReset) {
   grant_lease_to_alice();
   host.events.clear();

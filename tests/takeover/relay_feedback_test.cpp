@@ -39,6 +39,34 @@ TEST_F(RelayTest, DropsLowestPriorityOnFullLinkAndTellsRobot) {
   EXPECT_EQ(operator_side.sent[0].decode_message<RelayedDatagram>().sequence, 6);
 }
 
+TEST_F(RelayTest, DropsRestOfInterruptedBatchWithItsFirstPart) {
+  grant_lease_to_alice();
+  operator_side.is_refusing = true;
+  receive_slices({3});
+  receive_message(kRobot, kGrantToAlice);
+  operator_side.is_refusing = false;
+  receive_slices({4, 5, 6, 7, 8});
+  EXPECT_THAT(operator_side.batch_sizes, ElementsAre(1, 3));  // The status and the next frame.
+}
+
+TEST_F(RelayTest, DefersBatchOfMessagesWholeAndAboveLowerPriority) {
+  grant_lease_to_alice();
+  receive_slices({0, 1, 2});
+  clear_records();
+  const std::string message(10'000, 'm');
+  for (const bool is_last : {false, true}) {
+    Delivery delivery = make_delivery(kRobot, 2, to_payload(message));
+    delivery.deadline = kStart + 1s;
+    delivery.priority = Priority::high;
+    delivery.starts_batch = !is_last;
+    delivery.ends_batch = is_last;
+    handle_delivery(delivery);
+    run_workers();
+  }
+  EXPECT_THAT(operator_side.batch_sizes, ElementsAre(1, 1, 2));
+  EXPECT_EQ(operator_side.sent.back().options.priority, Priority::high);
+}
+
 TEST_F(RelayTest, PassesLossHintOfOperatorLegToRobotWithoutSettling) {
   grant_lease_to_alice();
   clear_records();

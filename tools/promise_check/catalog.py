@@ -8,7 +8,8 @@ from collections.abc import Callable, Iterator
 from dataclasses import replace
 from typing import Any
 
-from . import control_checks, delivery_checks, move_checks, outcome_checks, timing_checks
+from . import (control_checks, delivery_checks, move_checks, outcome_checks, relay_checks,
+               timing_checks)
 from .history import History, is_operator
 from .plan import LEASED_ROBOT, SUPERVISOR
 
@@ -72,6 +73,11 @@ def merge_operator_processes(history: History) -> History:
         record for record in history.exits if record.signal or not is_operator(record.node)])
 
 
+def lose_relayed_datagrams_silently(history: History) -> History:
+    return replace(history, gaps=[], deliveries=[
+        delivery for delivery in history.deliveries if delivery.sequence % 20 != 0])
+
+
 SAFETY_CHECKS: dict[Callable[[History], Iterator[str]], Mutation] = {
     delivery_checks.check_no_duplicate: repeat_record("deliveries"),
     delivery_checks.check_integrity:
@@ -100,6 +106,11 @@ SAFETY_CHECKS: dict[Callable[[History], Iterator[str]], Mutation] = {
         remove_records("deliveries", lambda delivery: delivery.sender.startswith("gateway")),
     control_checks.check_planned_move_flag:
         change_field("events", "is_planned_move", lambda _: True),
+    relay_checks.check_relayed_losses_have_gaps: lose_relayed_datagrams_silently,
+    relay_checks.check_relayed_batch_flags:
+        change_field("deliveries", "batch_flags", lambda _: [False, False]),
+    relay_checks.check_operator_event_order:
+        change_field("outcomes", "epoch", lambda outcome: outcome.epoch - 1),
     outcome_checks.check_one_outcome: remove_records("outcomes", lambda item: item.sequence == 0),
     outcome_checks.check_acknowledged_was_received:
         change_field("outcomes", "outcome", lambda _: "delivered"),

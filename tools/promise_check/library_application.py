@@ -119,7 +119,8 @@ class LibraryApplication:
         self._recorder.write_record(records.Delivery(
             self._node.name, robot, datagram.epoch, datagram.sequence, sender,
             get_payload_id(datagram.payload), datagram.channel, zlib.crc32(datagram.payload),
-            datagram.age_bound, call_time, return_time))
+            datagram.age_bound, call_time, return_time,
+            [datagram.starts_batch, datagram.ends_batch]))
         return True
 
     def _send_batch(self, batch: Batch) -> None:
@@ -132,10 +133,11 @@ class LibraryApplication:
             first_send_id = self._call_send(batch, capture_time)
         except mpdgram.RefusedError as error:
             first_send_id, refusal = error.first_send_id, error.reason.name.lower()
+        last_send_id = first_send_id + len(batch.payloads) - 1
         for send_id, payload in enumerate(batch.payloads, first_send_id):
             self._recorder.write_record(records.SendResult(
                 self._launch_id, batch.robot, get_payload_id(payload), wall_capture_time, send_id,
-                refusal))
+                refusal, [send_id == first_send_id, send_id == last_send_id]))
 
     def _call_send(self, batch: Batch, capture_time: float) -> int:
         channel = CHANNELS[batch.channel]

@@ -31,6 +31,7 @@ class SendResult(NamedTuple):
     capture_time: float
     send_id: int | None
     refusal: str | None
+    batch_flags: list[bool] | None = None  # `starts_batch` and `ends_batch`.
 
 
 class Delivery(NamedTuple):
@@ -47,6 +48,7 @@ class Delivery(NamedTuple):
     age_bound_s: float
     earliest_time: float
     time: float
+    batch_flags: list[bool] | None = None  # As in SendResult.
 
 
 class Gap(NamedTuple):

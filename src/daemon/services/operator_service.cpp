@@ -51,6 +51,7 @@ class OperatorService final : public Service, public PeerSender {
   void handle_readable(std::uint64_t token) override {
     if (token < kPortTokenCount) {
       ports_.handle_readable(token);
+      takeover_.announce_readers();
       return;
     }
     if (token == kTakeoverTimerToken) {

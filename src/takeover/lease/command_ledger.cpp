@@ -33,8 +33,8 @@ bool CommandLedger::add_command(const Command& command) {
 void CommandLedger::handle_request(const LeaseRequest& request) {
   arrived_count_ = arrived_count_.value_or(request.command_count);
   missed_count_ = request.command_count - std::min(request.command_count, *arrived_count_);
-  settled_count_ = settled_count_.value_or(request.expired_command_count);
-  expire_commands(request.expired_command_count);
+  settled_count_ = settled_count_.value_or(request.state.expired_command_count);
+  expire_commands(request.state.expired_command_count);
 }
 
 bool CommandLedger::settle_command(std::uint64_t number) {

@@ -120,7 +120,7 @@ void LeaseServer::handle_event(const Event& event) {
 void LeaseServer::handle_tick(TimePoint now) {
   detect_pause(now);
   apply_lease_change(now);
-  repeat_first_status(now);
+  repeat_status(now);
   continue_shutdown(now);
 }
 
@@ -146,7 +146,7 @@ SendResult LeaseServer::send_batch(Batch batch, const SendOptions& options) {
     return tl::unexpected{Refusal{RefusalReason::not_connected}};
   }
   if (is_status_due_ && !get_holder_name().empty()) {
-    repeat_first_status(robot_.get_time());
+    repeat_status(robot_.get_time());
   }
   SendResult result = robot_.send_batch(batch, options);
   if (result) {
@@ -227,8 +227,8 @@ std::uint64_t LeaseServer::take_unconsumed_count() {
   return count - std::exchange(unconsumed_count_, count);
 }
 
-void LeaseServer::repeat_first_status(TimePoint now) {
-  if (is_status_due_ && is_connected_ && lease_.is_held(now) &&
+void LeaseServer::repeat_status(TimePoint now) {
+  if (is_connected_ && (lease_.is_held(now) ? is_status_due_ : now < announced_expiry_) &&
       now >= status_time_ + kStatusRepeatInterval) {
     send_status(now);
   }
@@ -237,6 +237,9 @@ void LeaseServer::repeat_first_status(TimePoint now) {
 void LeaseServer::send_status(TimePoint now) {
   status_time_ = now;
   LeaseStatus status = lease_.get_status(now);
+  if (status.is_held()) {
+    announced_expiry_ = now + status.remaining_time;
+  }
   status.request_age = request_age_;
   status.has_duplicate = now < displacement_expiry_;
   status.previous_epoch = previous_epoch_;

@@ -59,7 +59,7 @@ class LeaseServer {
   void continue_shutdown(TimePoint now);
   void count_refusal(RefusalReason reason, std::uint64_t count);
   [[nodiscard]] std::uint64_t take_unconsumed_count();
-  void repeat_first_status(TimePoint now);
+  void repeat_status(TimePoint now);
   void send_status(TimePoint now);
   bool send_message(const ControlMessage& message);
 
@@ -80,7 +80,9 @@ class LeaseServer {
   /// No request has arrived on the latest connection, so its gateway may have no status.
   bool is_status_due_ = false;
   TimePoint status_time_ = TimePoint::min();  ///< Of the latest status.
-  TimePoint run_time_ = kNever;               ///< Of the latest tick or delivery.
+  /// Until then, a gateway that has missed the end of the lease refuses its applications' commands.
+  TimePoint announced_expiry_ = TimePoint::min();
+  TimePoint run_time_ = kNever;  ///< Of the latest tick or delivery.
   SendOptions control_options_ = kControlSendOptions;
   Milliseconds request_age_{};               ///< See LeaseStatus.
   std::uint64_t pending_outcome_count_ = 0;  ///< Of the applications' datagrams.

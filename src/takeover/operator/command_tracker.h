@@ -33,7 +33,7 @@ class CommandTracker {
   void remove_old_commands(TimePoint now);
 
   [[nodiscard]] std::uint64_t get_command_count() const { return command_count_; }
-  /// See LeaseRequest::expired_command_count.
+  /// See OperatorState::expired_command_count.
   [[nodiscard]] std::uint64_t count_expired_commands(TimePoint now);
   /// Returns when no command can arrive any longer.
   [[nodiscard]] TimePoint get_latest_deadline() const { return latest_deadline_; }

@@ -156,7 +156,7 @@ void RelayReceiver::end_connection(const Reset& reset) {
 }
 
 void RelayReceiver::add_gap(Connection& connection, std::uint64_t count, std::uint64_t lost_count) {
-  if (lost_count > 0) {
+  if ((reports_skips_ ? count : lost_count) > 0) {
     add_event(connection, Gap{connection.next_stream_sequence, count});
   }
   connection.next_stream_sequence += count;

@@ -35,6 +35,9 @@ class RelayReceiver {
   /// with a greater epoch.
   void end_connection(const Reset& reset);
 
+  /// While this is set, a datagram that the gateway has skipped as unread may have had a reader.
+  void set_reports_skips(bool reports_skips) { reports_skips_ = reports_skips; }
+
   /// Returns the Connected, Gap and Reset events that precede the latest datagram. A gap with a
   /// loss also covers the datagrams of unread channels around it. A Reset is a planned move only
   /// after the next Connected, and if all losses of its connection are in gaps.
@@ -54,7 +57,7 @@ class RelayReceiver {
     return datagram.part == RelayedPart::deferred && is_receiving(datagram.epoch) &&
            datagram.sequence >= current_.next_sequence;
   }
-  /// See LeaseRequest::robot_epoch.
+  /// See OperatorState::robot_epoch.
   [[nodiscard]] Epoch get_unended_epoch() const;
   /// Return the numbers to deliver the latest datagram with. The epoch never decreases.
   [[nodiscard]] Epoch get_stream_epoch() const { return current_.stream_epoch; }
@@ -99,6 +102,7 @@ class RelayReceiver {
 
   Connection current_;
   Connection previous_;  ///< It is `leaving` or `ended`.
+  bool reports_skips_ = false;
   std::uint64_t lost_count_ = 0;
   std::map<Position, Placeholder> placeholders_;
   /// A datagram with an earlier capture time may be from the robot's previous process.

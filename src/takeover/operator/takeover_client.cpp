@@ -258,6 +258,7 @@ void TakeoverClient::handle_robot_message(TimePoint now, TimePoint send_time,
   if (const auto* status = std::get_if<LeaseStatus>(&message)) {
     lease_.handle_status(now, send_time, *status);
     has_stream_started_ = has_stream_started_ || lease_.is_holder();
+    receiver_.set_reports_skips(status->reader_version != reader_version_);
     monitor_.record_status(*status, now - send_time, lease_.is_holder());
     if (lease_.is_waiting() && check_route(now).empty() && lease_.start_acquiring()) {
       send_requests();
@@ -363,6 +364,7 @@ SendResult TakeoverClient::send_commands(Batch batch, const SendOptions& options
     host_.count_drops(HostDropReason::not_lease_holder, batch.size());
     return tl::unexpected{Refusal{RefusalReason::not_lease_holder}};
   }
+  announce_readers();  // The answer to a command must find its reader.
   update_route();
   const std::vector<EncodedMessage> commands = commands_.encode_commands(batch, options);
   const std::vector<Payload> payloads{commands.begin(), commands.end()};
@@ -381,6 +383,15 @@ SendResult TakeoverClient::send_commands(Batch batch, const SendOptions& options
     attribute_refusal(result.error().reason, batch.size());
   }
   return result;
+}
+
+void TakeoverClient::announce_readers() {
+  const ChannelSet channels = host_.get_read_channels(PeerId{});
+  if ((channels & ~std::exchange(read_channels_, channels)).any()) {
+    ++reader_version_;
+    receiver_.set_reports_skips(true);
+    send_requests();
+  }
 }
 
 void TakeoverClient::release_lease(TimePoint now) {
@@ -444,16 +455,18 @@ void TakeoverClient::send_requests(const Link* only_link) {
     request->action = LeaseAction::query;
   }
   request->command_count = commands_.get_command_count();
-  request->expired_command_count = commands_.count_expired_commands(now);
-  request->robot_epoch = receiver_.get_unended_epoch();
+  request->state.expired_command_count = commands_.count_expired_commands(now);
+  request->state.robot_epoch = receiver_.get_unended_epoch();
   request->operator_rtt = std::chrono::ceil<Milliseconds>(measure_max_rtt(links_));
   request->health = reporter_.get_health();
   request->read_channels = list_channels(host_.get_read_channels(PeerId{}));
+  request->state.reader_version = reader_version_;
   for (const Link& link : links_) {
     if (only_link == nullptr || &link == only_link) {
       request->is_command_route = &link == route_.get_link();
+      request->state.has_queued_commands = link.endpoint.has_queued_datagrams();
       request->is_barrier = request->is_command_route && route_.needs_barrier() &&
-                            !link.endpoint.has_queued_datagrams();
+                            !request->state.has_queued_commands;
       link.send_message(*request);
     }
   }

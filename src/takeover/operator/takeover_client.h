@@ -47,6 +47,8 @@ class TakeoverClient {
   }
   /// Each link has its own SendIds, so `options` needs a token, which the outcomes return.
   [[nodiscard]] SendResult send_commands(Batch batch, const SendOptions& options);
+  /// Tells the gateways at once if an application reads a further channel.
+  void announce_readers();
   void release_lease(TimePoint now);
 
   /// Returns the link through which the robot last sent, or the first one until it has answered.
@@ -111,6 +113,8 @@ class TakeoverClient {
   RelayReceiver receiver_{config_.raised_epoch};
   HealthMonitor monitor_;
   HealthReporter reporter_;
+  ChannelSet read_channels_;          ///< Those of the latest announce_readers.
+  std::uint32_t reader_version_ = 0;  ///< See OperatorState.
   bool is_blocked_ = false;
   /// Before the first grant only statuses are relayed, so the other numbers are no losses.
   bool has_stream_started_ = false;

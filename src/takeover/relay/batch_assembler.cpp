@@ -63,6 +63,10 @@ void BatchAssembler::flush_batch() {
                    earliest.get_relay_options(kControlChannel, earliest.priority)};
   batch.options.subchannel = get_command_subchannel(earliest.channel, subchannel_);
   batch.options.token = forwarder_.hold_receipts(deliveries);
+  auto& interrupted = interrupted_batches_[static_cast<std::size_t>(earliest.priority)];
+  batch.is_continuation = interrupted && continues_batch(*interrupted, earliest);
+  earliest.receipt = {};
+  interrupted = deliveries.back().ends_batch ? std::nullopt : std::optional{earliest};
   forward_batch_(earliest.epoch, batch);
 }
 

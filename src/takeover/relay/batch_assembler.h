@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <functional>
 
 #include "takeover/relay/forwarder.h"
@@ -37,6 +38,8 @@ class BatchAssembler {
   std::vector<Delivery> deliveries_;  ///< Without their payloads.
   std::vector<EncodedMessage> messages_;
   std::uint16_t subchannel_ = 0;
+  /// By Priority: the first datagram of the latest batch, if that was forwarded without its end.
+  std::array<std::optional<Delivery>, kPriorityCount> interrupted_batches_;
 };
 
 }  // namespace mpdgram::takeover

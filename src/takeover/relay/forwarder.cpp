@@ -87,9 +87,11 @@ void Forwarder::post_to_operator(const OperatorRoute& route, const RelayBatch& b
   }
 }
 
-std::optional<RefusalReason> Forwarder::send_batch(PeerId peer, const RelayBatch& batch) {
-  const std::vector<Payload> payloads{batch.messages.begin(), batch.messages.end()};
-  const SendResult result = gateway_.send_batch(peer, payloads, batch.options);
+std::optional<RefusalReason> Forwarder::send_batch(PeerId peer,
+                                                   std::span<const EncodedMessage> messages,
+                                                   const SendOptions& options) {
+  const std::vector<Payload> payloads{messages.begin(), messages.end()};
+  const SendResult result = gateway_.send_batch(peer, payloads, options);
   return result ? std::nullopt : std::optional{result.error().reason};
 }
 

@@ -40,8 +40,10 @@ class Forwarder {
   }
 
   // The second leg.
-  /// Returns the reason if `batch` is refused, which leaves its receipts unsettled.
-  [[nodiscard]] std::optional<RefusalReason> send_batch(PeerId peer, const RelayBatch& batch);
+  /// Returns the reason if `messages` are refused, which leaves their receipts unsettled.
+  [[nodiscard]] std::optional<RefusalReason> send_batch(PeerId peer,
+                                                        std::span<const EncodedMessage> messages,
+                                                        const SendOptions& options);
   /// Returns true if `message` is accepted.
   bool send_message(PeerId peer, const ControlMessage& message,
                     const SendOptions& options = kControlSendOptions);

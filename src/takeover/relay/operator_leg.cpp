@@ -26,8 +26,8 @@ void OperatorLeg::handle_command(const Delivery& delivery, const Command& comman
 }
 
 void OperatorLeg::handle_request(const Delivery& delivery, LeaseRequest request) {
-  commands_.flush_batch();
   const TimePoint now = gateway_.get_time();
+  commands_.flush_overdue_batches(request.state.has_queued_commands ? now : kNever);
   if (!request_limiter_.take_token(now, kRequestLimit)) {
     return;
   }
@@ -85,14 +85,44 @@ void OperatorLeg::handle_message(const StreamBatch& message) {
     batch.options = control_options_;
   }
   if (batch.options.token != 0) {
-    batch_deadlines_[static_cast<std::size_t>(batch.options.priority)] =
-        gateway_.get_time() + batch.options.lifetime;
+    const auto index = static_cast<std::size_t>(batch.options.priority);
+    batch_deadlines_[index] = gateway_.get_time() + batch.options.lifetime;
+    if (batch.is_continuation && !finish_previous_part(batch.options.priority)) {
+      drop_batch(batch, RefusalReason::would_block);
+      return;
+    }
   }
   if (batch.is_deferred) {
     send_deferred_batch(std::move(batch));
   } else {
     send_stream_batch(std::move(batch));
   }
+}
+
+std::optional<std::size_t> OperatorLeg::find_waiting_datagrams() const {
+  return waiting_batches_.find_first(
+      [](const auto& entry) { return entry.value.options.token != 0; });
+}
+
+bool OperatorLeg::finish_previous_part(Priority priority) {
+  send_waiting_batches();
+  if (const auto index = find_waiting_datagrams();
+      index && waiting_batches_[*index].value.options.priority == priority) {
+    drop_batch(waiting_batches_.extract(*index), RefusalReason::would_block);
+  }
+  return !is_dropped_[static_cast<std::size_t>(priority)];
+}
+
+std::optional<RefusalReason> OperatorLeg::send_batch(const RelayBatch& batch) {
+  SendOptions options = batch.options;
+  if (batch.is_continuation && !batch.is_deferred) {  // It may use the link's reserve.
+    options.priority = Priority::high;
+  }
+  const auto refusal = forwarder_.send_batch(peer_, batch.messages, options);
+  if (!refusal && options.token != 0) {
+    is_dropped_[static_cast<std::size_t>(batch.options.priority)] = false;
+  }
+  return refusal;
 }
 
 bool OperatorLeg::has_lower_traffic(Priority priority) const {
@@ -110,8 +140,8 @@ void OperatorLeg::send_deferred_batch(RelayBatch batch) {
   batch.options.subchannel += kStreamSubchannel;
   // While the stream waits, the batch would overtake its placeholders.
   send_waiting_batches();
-  if (const auto refusal = waiting_batches_.empty() ? forwarder_.send_batch(peer_, batch)
-                                                    : RefusalReason::would_block) {
+  if (const auto refusal =
+          waiting_batches_.empty() ? send_batch(batch) : RefusalReason::would_block) {
     drop_batch(batch, *refusal);
   }
 }
@@ -121,8 +151,7 @@ void OperatorLeg::send_stream_batch(RelayBatch batch) {
   const bool has_datagrams = batch.options.token != 0;
   batch.options.subchannel = kStreamSubchannel;
   send_waiting_batches();
-  if (const auto index = waiting_batches_.find_first(
-          [](const auto& entry) { return entry.value.options.token != 0; })) {
+  if (const auto index = find_waiting_datagrams()) {
     if (waiting_batches_[*index].value.options.priority < priority) {
       drop_batch(batch, RefusalReason::would_block);
       return;
@@ -156,7 +185,7 @@ void OperatorLeg::post_commands(Epoch epoch, const RelayBatch& batch) {
 
 void OperatorLeg::send_waiting_batches() {
   while (!waiting_batches_.empty()) {
-    const auto refusal = forwarder_.send_batch(peer_, waiting_batches_[0].value);
+    const auto refusal = send_batch(waiting_batches_[0].value);
     if (refusal == RefusalReason::would_block) {
       return;
     }
@@ -169,6 +198,7 @@ void OperatorLeg::send_waiting_batches() {
 
 void OperatorLeg::drop_batch(const RelayBatch& batch, RefusalReason reason) {
   if (batch.options.token != 0) {
+    is_dropped_[static_cast<std::size_t>(batch.options.priority)] = true;
     forwarder_.discard_batch(batch);
     drops_.count_drops(Direction::uplink, to_miss_cause(reason, MissCause::operator_link_full),
                        batch.messages.size());

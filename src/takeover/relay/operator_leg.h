@@ -6,7 +6,7 @@
 #include "base/duration_math.h"
 #include "base/rate_limiter.h"
 #include "takeover/drop_counters.h"
-#include "takeover/relay/batch_assembler.h"
+#include "takeover/relay/priority_assembler.h"
 
 namespace mpdgram::takeover {
 
@@ -37,6 +37,11 @@ class OperatorLeg {
   void post_commands(Epoch epoch, const RelayBatch& batch);
   /// Returns true if the robot has recently sent a batch with a lower priority than `priority`.
   [[nodiscard]] bool has_lower_traffic(Priority priority) const;
+  /// Returns the index of the one waiting batch that has the robot's datagrams.
+  [[nodiscard]] std::optional<std::size_t> find_waiting_datagrams() const;
+  /// Ends the wait of the latest batch with `priority`. Returns true if that was sent.
+  [[nodiscard]] bool finish_previous_part(Priority priority);
+  [[nodiscard]] std::optional<RefusalReason> send_batch(const RelayBatch& batch);
   void send_deferred_batch(RelayBatch batch);
   void send_stream_batch(RelayBatch batch);
   void send_waiting_batches();
@@ -49,10 +54,12 @@ class OperatorLeg {
   Epoch epoch_ = 0;                   ///< Of the latest connection.
   std::optional<SessionId> session_;  ///< Of the latest request on that connection.
   std::size_t robot_worker_index_ = 0;
-  BatchAssembler commands_{forwarder_, std::bind_front(&OperatorLeg::post_commands, this)};
+  PriorityAssembler commands_{forwarder_, std::bind_front(&OperatorLeg::post_commands, this)};
   DeadlineQueue<RelayBatch> waiting_batches_;
   /// Until when the latest batch of each Priority may be on the link.
   std::array<TimePoint, kPriorityCount> batch_deadlines_{kDistantPast, kDistantPast, kDistantPast};
+  /// Whether the latest batch of each Priority was dropped.
+  std::array<bool, kPriorityCount> is_dropped_{};
   SendOptions control_options_ = kControlSendOptions;  ///< With the latest request's lifetime.
   RateLimiter request_limiter_;
   DropCounters drops_;

@@ -17,6 +17,8 @@ struct RelayBatch {
   /// If the messages carry application datagrams, the token identifies their receipts. Else 0.
   SendOptions options = kControlSendOptions;
   bool is_deferred = false;  ///< See RelayedPart.
+  /// It is the rest of the previous batch of its priority, which another datagram has interrupted.
+  bool is_continuation = false;
 
   [[nodiscard]] std::size_t count_bytes() const {
     std::size_t byte_count = 0;

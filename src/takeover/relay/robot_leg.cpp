@@ -76,6 +76,7 @@ void RobotLeg::handle_control_message(const Delivery& delivery, const ControlMes
     ControlMessage answer = message;
     if (auto* const own_status = std::get_if<LeaseStatus>(&answer)) {
       own_status->request_age += request.gateway_age;
+      own_status->reader_version = request.reader_version;
       if (request.session != status->session || operator_name != status->operator_name) {
         own_status->session = {};
       }
@@ -146,8 +147,9 @@ void RobotLeg::handle_message(const OperatorRequest& message) {
                                           send_time + kRequestTimeout,
                                           request.instance,
                                           request.operator_rate,
-                                          request.gateway_age};
-  if (request.robot_epoch != 0 && request.robot_epoch == connection_.last_reset.epoch) {
+                                          request.gateway_age,
+                                          request.state.reader_version};
+  if (request.state.robot_epoch != 0 && request.state.robot_epoch == connection_.last_reset.epoch) {
     forwarder_.post_to_operator(message.route, connection_.last_reset);
   }
   if (connection_.epoch == 0) {
@@ -202,7 +204,7 @@ void RobotLeg::handle_message(const CommandBatch& message) {
     }
   } else if (request != nullptr && may_command(*request)) {
     send_pending_gap();
-    refusal = forwarder_.send_batch(peer_, batch);
+    refusal = forwarder_.send_batch(peer_, batch.messages, batch.options);
   } else {
     host_.count_drops(HostDropReason::not_lease_holder, batch.messages.size());
     forwarder_.discard_batch(batch);
@@ -265,7 +267,7 @@ void RobotLeg::announce_standby() {
 void RobotLeg::remove_expired_state(TimePoint now) {
   std::erase_if(requests_, [now](const auto& entry) { return entry.second.expiry <= now; });
   if (!has_left_) {  // Otherwise the statuses take the new gateway, and commands still this one.
-    lease_.expire_lease(now);
+    lease_.expire_lease(now, connection_.is_reachable);
   }
   while (!early_datagrams_.empty() && early_datagrams_[0].value.delivery.deadline <= now) {
     early_datagrams_.extract(0);

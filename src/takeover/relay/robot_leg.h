@@ -72,6 +72,7 @@ class RobotLeg {
     InstanceId instance{};
     SendRate operator_rate;
     Milliseconds gateway_age{};
+    std::uint32_t reader_version = 0;
   };
   /// What the latest status on the current connection has named.
   struct RobotProof {

@@ -14,14 +14,6 @@ constexpr std::size_t kMinDeferredSize = 8192;
 constexpr Duration kMaxStreamBacklog = std::chrono::milliseconds{50};
 constexpr std::size_t kMinBackloggedDeferredSize = 512;
 
-BatchAssembler make_deferred_assembler(Forwarder& forwarder,
-                                       const BatchAssembler::BatchSink& post_batch) {
-  return {forwarder, [post_batch](Epoch epoch, RelayBatch batch) {
-            batch.is_deferred = true;
-            post_batch(epoch, batch);
-          }};
-}
-
 }  // namespace
 
 UplinkRelay::UplinkRelay(const RobotConnection& connection, Forwarder& forwarder,
@@ -29,9 +21,10 @@ UplinkRelay::UplinkRelay(const RobotConnection& connection, Forwarder& forwarder
     : connection_(connection),
       post_batch_(post_batch),
       stream_(forwarder, post_batch),
-      deferred_{make_deferred_assembler(forwarder, post_batch),
-                make_deferred_assembler(forwarder, post_batch),
-                make_deferred_assembler(forwarder, post_batch)} {}
+      deferred_(forwarder, [post_batch](Epoch epoch, RelayBatch batch) {
+        batch.is_deferred = true;
+        post_batch(epoch, batch);
+      }) {}
 
 void UplinkRelay::add_datagram(TimePoint now, const Delivery& delivery, SendRate operator_rate) {
   const std::size_t size = delivery.payload.size();
@@ -47,35 +40,21 @@ void UplinkRelay::add_datagram(TimePoint now, const Delivery& delivery, SendRate
       delivery.deadline - delivery.capture_time > kDefaultLifetime) {
     end_time = std::max(end_time, delivery.deadline);
   }
-  const bool is_deferred = now <= end_time;  // No datagram overtakes one of its own channel.
-  BatchAssembler& own_assembler = deferred_[static_cast<std::size_t>(delivery.priority)];
-  for (BatchAssembler& assembler : deferred_) {
-    if (&assembler == &own_assembler ? !is_deferred : assembler.has_channel(delivery.channel)) {
-      assembler.flush_batch();
-    }
-  }
-  if (!is_deferred) {
+  if (now > end_time) {  // No datagram overtakes one of its own channel.
+    deferred_.flush_batch(delivery.priority);
     stream_.add_datagram(delivery, wrap_datagram(delivery, delivery.payload));
     return;
   }
   stream_.flush_batch();
   post_batch_(delivery.epoch, {{wrap_datagram(delivery, {}, RelayedPart::placeholder)},
                                delivery.get_relay_options(kControlChannel, delivery.priority)});
-  own_assembler.add_datagram(delivery,
-                             wrap_datagram(delivery, delivery.payload, RelayedPart::deferred));
+  deferred_.add_datagram(delivery,
+                         wrap_datagram(delivery, delivery.payload, RelayedPart::deferred));
 }
 
 void UplinkRelay::handle_event(const Event& event) {
   stream_.handle_event(event);
-  for (BatchAssembler& assembler : deferred_) {
-    assembler.handle_event(event);
-  }
-}
-
-void UplinkRelay::flush_deferred_batches(TimePoint now) {
-  for (BatchAssembler& assembler : deferred_) {
-    assembler.flush_overdue_batch(now);
-  }
+  deferred_.handle_event(event);
 }
 
 EncodedMessage UplinkRelay::wrap_datagram(const Delivery& delivery, Payload payload,

@@ -1,9 +1,8 @@
 #pragma once
 
-#include <array>
 #include <map>
 
-#include "takeover/relay/batch_assembler.h"
+#include "takeover/relay/priority_assembler.h"
 #include "takeover/relay/robot_connection.h"
 
 namespace mpdgram::takeover {
@@ -21,7 +20,7 @@ class UplinkRelay {
   /// Forwards the stream's incomplete batch, so that no control message overtakes it.
   void flush_stream() { stream_.flush_batch(); }
   /// Forwards the deferred batches that can wait no longer for their ends.
-  void flush_deferred_batches(TimePoint now);
+  void flush_deferred_batches(TimePoint now) { deferred_.flush_overdue_batches(now); }
 
   [[nodiscard]] EncodedMessage wrap_datagram(const Delivery& delivery, Payload payload,
                                              RelayedPart part = RelayedPart::datagram) const;
@@ -30,7 +29,7 @@ class UplinkRelay {
   const RobotConnection& connection_;
   BatchAssembler::BatchSink post_batch_;
   BatchAssembler stream_;
-  std::array<BatchAssembler, kPriorityCount> deferred_;  ///< By Priority.
+  PriorityAssembler deferred_;
   /// Until when a deferred message of each channel may be on its way.
   std::map<ChannelId, TimePoint> deferral_end_times_;
   /// When the operator's leg would have transmitted all datagrams so far.

@@ -1,0 +1,82 @@
+"""Safety checks of what passes between the leased robot and its operators."""
+
+import bisect
+from collections import defaultdict
+from collections.abc import Iterator
+from itertools import pairwise
+
+from .history import History, is_operator
+from .plan import LEASE_DURATION_S, NODES
+from .records import ConnectionEvent, Delivery, Gap, Offer, Outcome
+
+
+def is_relayed(delivery: Delivery) -> bool:
+    return is_operator(delivery.node) or is_operator(delivery.sender)
+
+
+def group_transmitted_offers(history: History) -> dict[tuple[str, int], list[Offer]]:
+    """Return the offers that a delivery or an outcome shows to have left, by node and channel."""
+    payload_ids = {delivery.payload_id for delivery in history.deliveries}
+    for outcome in history.outcomes:
+        result = history.results_by_send_id.get((outcome.launch_id, outcome.robot, outcome.send_id))
+        if result and outcome.outcome != "refused" and outcome.sequence:
+            payload_ids.add(result.payload_id)
+    offers = defaultdict(list)
+    for offer in history.offers:
+        if offer.payload_id in payload_ids:
+            offers[offer.node, offer.channel].append(offer)
+    return offers
+
+
+def list_notice_times(history: History, receiver: str, sender: str) -> list[float]:
+    """Return the times of the gaps and the unplanned resets, and of the takeover's restarts."""
+    first_events = {event.launch_id: event for event in reversed(history.events)}
+    notices: list[Gap | ConnectionEvent] = [*history.gaps, *first_events.values(), *(
+        event for event in history.events if event.kind == "reset" and not event.is_planned_move)]
+    return sorted([notice.time for notice in notices if notice.node == receiver]
+                  + [record.time for record in history.exits if record.node in (receiver, sender)])
+
+
+def check_relayed_losses_have_gaps(history: History) -> Iterator[str]:
+    """Each loss between two deliveries of a channel has a gap or an unplanned reset."""
+    flows = defaultdict(list)
+    for delivery in filter(is_relayed, history.deliveries):
+        flows[delivery.node, delivery.sender, delivery.channel].append(delivery)
+    offers_by_flow = group_transmitted_offers(history)
+    for (node, sender, channel), deliveries in flows.items():
+        times = list_notice_times(history, node, sender)
+        offers = offers_by_flow[sender, channel]
+        for previous, delivery in pairwise(deliveries):
+            index = bisect.bisect(offers, previous.payload_id, key=lambda offer: offer.payload_id)
+            end_time = delivery.time + LEASE_DURATION_S
+            if (0 < index < len(offers) and offers[index].payload_id < delivery.payload_id
+                    and end_time < deliveries[-1].time
+                    and not any(offers[index - 1].time <= time <= end_time for time in times)):
+                yield f"{offers[index]} was lost before {delivery}, without a gap or a reset"
+
+
+def check_relayed_batch_flags(history: History) -> Iterator[str]:
+    for delivery in filter(is_relayed, history.deliveries):
+        result = history.results_by_payload.get(delivery.payload_id)
+        if (result and result.batch_flags is not None
+                and delivery.batch_flags not in (None, result.batch_flags)):
+            yield f"{delivery} has other batch flags than {result}"
+
+
+def check_operator_event_order(history: History) -> Iterator[str]:
+    """An operator's client gets each event between the start and the reset of its connection."""
+    records: list[ConnectionEvent | Gap | Outcome] = [
+        *history.events, *history.gaps, *history.outcomes]
+    open_epochs: dict[str, set[int]] = defaultdict(set)
+    for record in sorted((record for record in records if record.epoch != 0
+                          and is_operator(record.node) and NODES[record.node].has_client),
+                         key=lambda record: record.time):
+        epochs = open_epochs[record.node]
+        if isinstance(record, ConnectionEvent) and record.kind == "connected":
+            epochs.add(record.epoch)
+        elif record.epoch not in epochs:
+            yield f"{record} is outside its connection"
+        elif isinstance(record, ConnectionEvent) and record.kind == "reset":
+            if record.is_planned_move and record.epoch == max(epochs):
+                yield f"{record} follows no newer connection"
+            epochs.remove(record.epoch)
