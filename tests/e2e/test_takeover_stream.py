@@ -49,3 +49,12 @@ def test_new_reader_gets_first_answer_or_gap(fleet, clients):
         robot.client.send(b"answer", channel=channel, lifetime=2)
         clients.wait_until(lambda: console.datagrams or console.get_events(mpdgram.Gap),
                            "the answer arrives or is in a gap")
+
+
+def test_largest_message_passes_in_both_directions(fleet, clients):
+    takeover = Takeover(fleet, 1)
+    robot, console = (clients.attach_client(daemon, [CHANNEL])
+                      for daemon in (takeover.link.robot, takeover.start_operator("alice")))
+    for sender, receiver in ((robot, console), (console, robot)):
+        clients.send_until_received(sender, [receiver], b"ready", channel=CHANNEL)
+        clients.send_until_received(sender, [receiver], bytes(262_208), channel=CHANNEL)

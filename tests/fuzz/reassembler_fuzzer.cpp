@@ -12,7 +12,7 @@ namespace {
 Payload get_message_bytes(std::size_t offset, std::size_t size) {
   constexpr std::size_t kPeriod = 251;
   static const auto pattern = [] {
-    std::vector<std::byte> bytes(kMaxMessageSize + kPeriod);
+    std::vector<std::byte> bytes(kMaxMessageSize + wire::kMaxRelayHeaderSize + kPeriod);
     for (std::size_t index = 0; index < bytes.size(); ++index) {
       bytes[index] = static_cast<std::byte>(1 + index % kPeriod);
     }

@@ -48,7 +48,8 @@ TEST_F(ReassemblerTest, RejectsInvalidSizes) {
   EXPECT_EQ(add_fragment(reassembler, {0, 3000, 0, 1}, wire::kMinFragmentSize - 1),
             DropReason::malformed);
   EXPECT_EQ(add_fragment(reassembler, {3000, 3000, 0, 2}, 0), DropReason::malformed);
-  EXPECT_EQ(add_fragment(reassembler, {0, kMaxMessageSize + 1, 0, 3}), DropReason::malformed);
+  EXPECT_EQ(add_fragment(reassembler, {0, kMaxMessageSize + wire::kMaxRelayHeaderSize + 1, 0, 3}),
+            DropReason::malformed);
 }
 
 TEST_F(ReassemblerTest, FragmentCostsOnePacketUntilItsDeadline) {

@@ -50,8 +50,9 @@ std::optional<DropReason> Reassembler::store_fragment(Message& message,
                                                       const wire::Fragment& fragment,
                                                       Payload payload) {
   const std::size_t end = fragment.offset + payload.size();
-  if (fragment.message_size != message.size || message.size > kMaxMessageSize ||
-      end > message.size || payload.size() < (end == message.size ? 1 : wire::kMinFragmentSize)) {
+  if (fragment.message_size != message.size ||
+      message.size > kMaxMessageSize + wire::kMaxRelayHeaderSize || end > message.size ||
+      payload.size() < (end == message.size ? 1 : wire::kMinFragmentSize)) {
     return DropReason::malformed;
   }
   const auto next = message.fragments.lower_bound(end);

@@ -55,6 +55,9 @@ std::optional<DropReason> Receiver::store_payload(TimePoint now, SequenceNumber 
     datagram.payload = context_.endpoint.payload_pool.copy_payload(payload);
     return buffer_.insert_datagram(now, sequence, std::move(datagram), hints);
   }
+  if (fragment->message_size > kMaxMessageSize && datagram.channel != kReservedChannel) {
+    return DropReason::malformed;
+  }
   const bool is_last = fragment->offset + payload.size() == fragment->message_size;
   if (!is_last) {
     buffer_.record_progress(now, sequence, hints);
