@@ -37,10 +37,6 @@ std::optional<ControlMessage> read_message(Payload fields) {
 
 }  // namespace
 
-GatewayId get_gateway_id(const Peer& gateway) {
-  return wire::ByteReader{gateway.public_key.bytes}.read_integer<GatewayId>();
-}
-
 EncodedMessage encode_control_message(const ControlMessage& message) {
   return std::visit(
       [&](const auto& value) {

@@ -51,11 +51,6 @@ enum class InstanceId : std::uint64_t {};
 /// Identifies a state directory's location on one host, from its boot to its shutdown.
 enum class InstallationId : std::uint64_t {};
 
-/// The first bytes of a gateway's public key.
-enum class GatewayId : std::uint64_t {};
-
-[[nodiscard]] GatewayId get_gateway_id(const Peer& gateway);
-
 /// Distinguishes robots that have the same key or name. Neither part is stored in a file, so a
 /// copy of a robot's disk has another identity.
 struct RobotIdentity {
@@ -80,10 +75,6 @@ struct OperatorState {
   Epoch robot_epoch = 0;
   std::uint32_t reader_version = 0;  ///< Counts the additions to the read channels.
   bool has_queued_commands = false;  ///< The request may have passed the end of a batch.
-  /// The robot's `move_target`, once the takeover can follow it there without a loss. Otherwise 0.
-  GatewayId move_target{};
-  /// The robot's gateway does not answer the operator, and this one does.
-  bool is_cut_off = false;
 };
 
 /// Idempotent, and repeated by the operator.
@@ -135,7 +126,6 @@ struct LeaseStatus {
   Milliseconds request_age{};
   /// Set by the gateway to that of the recipient's latest request.
   std::uint32_t reader_version = 0;
-  GatewayId move_target{};  ///< Of the planned move that the robot prepares, or 0.
 };
 
 /// An application datagram from an operator, through a gateway, to a robot.
