@@ -24,15 +24,6 @@ constexpr std::string_view kTwoPaths = R"(
   path = [{name = "a", delay_ms = 12, jitter_ms = 3, rate_mbps = 10},
           {name = "b", delay_ms = 28, jitter_ms = 3, rate_mbps = 10}])";
 
-/// Simulates the scenario whose TOML text is the concatenation of `parts`.
-Report simulate_parts(std::initializer_list<std::string_view> parts, int seed = 211) {
-  std::string text = fmt::format("seed = {}\nclock_offset_ms = 5000\nclock_drift_ppm = 40", seed);
-  for (const std::string_view part : parts) {
-    text.append("\n").append(part);
-  }
-  return Report{scenario::parse_scenario(text, "sender.toml").value()};
-}
-
 /// Returns events with `keys` that last `duration_s`, every `period_s` from 3 to 10 s.
 std::string repeat_event(std::string_view keys, double duration_s, double period_s) {
   std::string text;
