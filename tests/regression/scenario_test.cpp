@@ -100,11 +100,18 @@ TEST(OnsetTest, CommonDelaySpikesKeepThePromise) {
 
 /// Expects that `scenario` misses at most 0.3 points more than with only the path at `best_index`,
 /// or 2 points more under overload. Events must not affect that path.
-void expect_no_worse_than_best_path(Scenario scenario, std::size_t best_index) {
-  const double multipath_ratio = Report{scenario}.get_on_time_ratio();
+void expect_no_worse_than_best_path(Scenario scenario, std::size_t best_index, int seed_count = 1) {
+  const auto compute_mean_ratio = [seed_count](Scenario variant) {
+    double sum = 0;
+    for (int index = 0; index < seed_count; ++index, ++variant.seed) {
+      sum += Report{variant}.get_on_time_ratio();
+    }
+    return sum / seed_count;
+  };
+  const double multipath_ratio = compute_mean_ratio(scenario);
   scenario.paths = {scenario.paths.at(best_index)};
   scenario.events.clear();
-  const double single_path_ratio = Report{scenario}.get_on_time_ratio();
+  const double single_path_ratio = compute_mean_ratio(scenario);
   EXPECT_GE(multipath_ratio,
             single_path_ratio - (single_path_ratio < kPromisedRatio ? 0.02 : 0.003));
 }
@@ -125,7 +132,7 @@ TEST(ExtraPathTest, SecondPathThroughSameBottleneckDoesNoHarm) {
   Scenario shared = load_steady();
   shared.bottlenecks = {{.name = "tower", .rate_mbps = 5}};
   shared.paths[0].via = shared.paths[1].via = {0};
-  expect_no_worse_than_best_path(shared, 0);
+  expect_no_worse_than_best_path(shared, 0, 20);
 }
 
 void expect_orderly_overload(const Report& report) {

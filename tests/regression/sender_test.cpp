@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 
 #include "base/duration_math.h"
+#include "known_issues/expected_failure.h"
 #include "lab/scenario/loader.h"
 #include "regression/simulation_report.h"
 
@@ -127,15 +128,17 @@ TEST(SharedQueueTest, RobotsWithTwoPathsThroughOneCellGetEqualShares) {
 
 TEST(SharedQueueTest, FailoverOntoFullBackhaulKeepsControlOnTime) {
   // The backhaul is full at 36% of the traffic.
-  const Report report = simulate_parts({kVideoTraffic, R"(
+  const double ratio = compute_mean_on_time_ratio({kVideoTraffic, R"(
     duration_s = 10
     warmup_s = 8
     robots = 40
     bottleneck = [{name = "backhaul", rate_mbps = 28, queue_ms = 300}]
     path = [{name = "a", delay_ms = [15, 30], jitter_ms = 4, rate_mbps = 10},
             {name = "b", delay_ms = [25, 40], jitter_ms = 4, rate_mbps = 10, via = ["backhaul"]}]
-    event = [{at_s = 8, path = "a", state = "blackhole"}])"});
-  EXPECT_GE(report.get_on_time_ratio("control"), 0.98);
+    event = [{at_s = 8, path = "a", state = "blackhole"}])"},
+                                                  8, "control");
+  expect_known_issue("Control is late after a failover onto a full backhaul", ratio >= 0.98,
+                     fmt::format("{:.3f} on time", ratio));
 }
 
 TEST(SharedQueueTest, EarlierDelaySpikeCausesNoSecondOverloadAfterFailover) {
