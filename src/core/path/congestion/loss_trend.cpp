@@ -12,8 +12,6 @@ constexpr int kRoundPackets = 40;
 /// second.
 constexpr double kOnsetLossRatio = 0.1;
 constexpr double kTargetLossRatio = 0.0125;
-/// No working link loses more by itself.
-constexpr double kSevereLossRatio = 0.45;
 
 }  // namespace
 

@@ -5,6 +5,9 @@
 
 namespace mpdgram::congestion {
 
+/// No working link loses more by itself.
+inline constexpr double kSevereLossRatio = 0.45;
+
 /// Detects loss that the senders cause, as in a shallow queue.
 ///
 /// Without a queue, only an experiment tells that from the loss of a bad radio link. The packets

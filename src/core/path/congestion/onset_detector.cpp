@@ -12,6 +12,10 @@ constexpr Duration kHistoryDuration = 10s;
 constexpr Duration kMaxSafeRtt = 95ms;
 /// A steeper rise is mostly a stall, unless the traffic that has moved to the path explains it.
 constexpr double kStallExcess = 2.7;
+/// The mean deviation of the delay that an overloaded queue causes by itself.
+constexpr Duration kQueueJitter = 5ms;
+/// A bottleneck without any queue for this long is not full.
+constexpr Duration kQueueMemory = 3s;
 
 /// A queue of the subflow's own would have drained within a second, when its link was left idle.
 bool has_lasting_queue(const estimation::PathModel& model) {
@@ -26,6 +30,8 @@ void OnsetDetector::add_sample(const PathConditions& path, TimePoint send_time, 
                            std::min(divide_durations(interval, 2s), 1.0));
   has_failed_over_ = path.traffic_share > kHeadroom * usual_share_;
   is_urgent_ = has_failed_over_ || path.base_rtt + model.get_cross_queue_delay() > kMaxSafeRtt;
+  mean_jitter_ += scale_duration(model.get_jitter() - mean_jitter_,
+                                 std::min(divide_durations(interval, 2s), 1.0));
   steep_onset_.reset();
   if (model.is_link_full(path.now) && !has_lasting_queue(model)) {
     // The queue is the subflow's own, which the queue budgets bound.
@@ -49,14 +55,19 @@ void OnsetDetector::add_sample(const PathConditions& path, TimePoint send_time, 
   // Schedulers keep a shared queue short by using other paths, although its bottleneck is full. A
   // long queue is that of a loss-based flow, which yields. A delay with much jitter is a grant
   // cycle, which correlates with another one by chance.
+  queue_time_ = standing_delay_ > kMinRise ? path.now : queue_time_;
   long_queue_time_ = standing_delay_ > kOnsetDelay / 2 ? path.now : long_queue_time_;
   jitter_time_ = model.get_jitter() > kMinQueueDelay ? path.now : jitter_time_;
   if (path.now - shared_queue_time_ < kHistoryDuration &&
       path.now - std::max(long_queue_time_, jitter_time_) > kHistoryDuration / 2 &&
-      path.weight == 1 && kHeadroom * usual_share_ < 1) {
+      path.now - queue_time_ < kQueueMemory && path.weight == 1 && kHeadroom * usual_share_ < 1) {
     saturation_end_ = path.now + 1s;
   }
   usual_flight_ = usual_share_ * path.send_rate * to_seconds(path.base_rtt + kTargetDelay);
+}
+
+Duration OnsetDetector::get_jitter_allowance() const {
+  return std::clamp<Duration>(4 * (mean_jitter_ - kQueueJitter), 0s, kOnsetDelay / 2);
 }
 
 void OnsetDetector::handle_shared_queue(TimePoint now) {
