@@ -26,6 +26,15 @@ class CapacityProber {
     packet_size_ = std::clamp(bytes / remaining_count_, max_packet_size / 3, max_packet_size);
   }
 
+  /// Starts a train of about `bytes`, unless that is 0.
+  void start_train(TimePoint now, std::size_t bytes, std::size_t max_packet_size) {
+    if (bytes > 0) {
+      start_time_ = now;
+      remaining_count_ = 1 + bytes / max_packet_size;
+      packet_size_ = bytes / remaining_count_;
+    }
+  }
+
   /// Returns the UDP payload size of the train's next packet, or 0 after its last one.
   [[nodiscard]] std::size_t poll_packet_size() {
     if (is_finished()) {

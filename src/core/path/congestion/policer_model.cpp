@@ -172,7 +172,7 @@ void PolicerModel::handle_packet_sent(TimePoint now, double size) {
   // A packet that is sent without tokens is dropped, and so leaves no lasting debt.
   tokens_ = std::max(get_tokens(now) - size, -kSegmentSize);
   token_time_ = now;
-  if (tokens_ < 0.7 * bucket_.depth) {
+  if (is_in_use(now)) {
     // Each test of the rate breaks a few frames, which are the larger the higher the rate is.
     const double doubling_seconds = std::clamp(bucket_.rate / 16e3, 5.0, 20.0);
     // Large frames use up the tokens at any rate, so the growth needs a bound.

@@ -30,6 +30,10 @@ class PolicerModel {
   [[nodiscard]] const Bucket& get_bucket() const { return bucket_; }
   /// Returns the allowed rate. It grows while it is in use, until losses measure the bucket again.
   [[nodiscard]] double get_rate() const { return rate_; }
+  /// Returns true if the traffic needs the bucket's rate.
+  [[nodiscard]] bool is_in_use(TimePoint now) const {
+    return get_tokens(now) < 0.7 * bucket_.depth;
+  }
   [[nodiscard]] SendLimit get_limit(TimePoint now, Priority priority) const;
 
  private:

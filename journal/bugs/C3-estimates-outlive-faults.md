@@ -1,0 +1,47 @@
+# Estimates refused traffic long after their fault
+
+## Found by
+
+Two models that tested timing and the library.
+
+## Symptom
+
+After a fault of a few seconds, an idle link refused up to all video, for seconds to minutes.
+
+## Cause
+
+In six places, an estimate caused refusals or excluded a path, and only the missing traffic could have corrected it.
+
+## Fix
+
+These are all estimates that can refuse traffic or exclude a path. The figures are percent on time from 5 s after the fault (2.5 s for the MTU), simulated on 20 seeds.
+
+| Estimate | Way back | Before | After |
+| --- | --- | --- | --- |
+| Limit by delay | Ends 4.5 s after the last queue. New: jitter above that of a queue raises the thresholds | 44.8 | 99.8 |
+| Limit by loss | The same after 13.5 s. New: severe loss without a queue does not slow its growth. With 30 ms of jitter, and on a modem | 86.2, 87.5 | 99.9, 98.5 |
+| The same in an MTU black hole | New: a lower MTU ends the limit and the loss history | 74.8 | 99.8 |
+| Token bucket | The rate grows while it is in use. New: padding tests a bucket that no batch fits | 29.8 | 99.9 |
+| Link rate | Padding after a refusal. New: also for batches under 1,200 bytes | 4.2 | 100 |
+| Full shared bottleneck | New: needs a queue in the last 3 s. First 500 ms of a failover | 63.0 | 99.4 |
+| Lossy path | New: ends when six expected runs of losses are absent | 91.5 | 99.9 |
+| Base delay, outage risk, failed path | Probes continue; a window of 1 s and a decay of 20 s | | |
+| The peer's limit | Each feedback packet replaces it | | |
+
+What failed:
+
+- Counting refusals as use of a token bucket admitted whole frames as its test: 56% after the bucket's end, and control fell from 99.8 to 97.3% while it lasted.
+- An allowance from 6 ms of jitter instead of 5 left 94.7% on the modem.
+- Requiring a queue of 8 ms instead of 5 cost control 0.8 points in a failover onto a full backhaul.
+- Padding after refusals of control datagrams cost them 8 points on a 128 kbit/s link, so sparse batches start none.
+
+Not fixed: the second after a dip of a shared hop (69%, see [dip-recovery.md](../dip-recovery.md)), and a policer whose tokens are in use, which takes
+5 to 20 s to outgrow (95.8% over the 22 s from 5 s after the end of one of 1 Mbit/s).
+
+## Test
+
+`tests/regression/recovery_test.cpp`.
+
+## Cost
+
+While a bucket refuses every frame, its depth is spent on padding every 2 s, and control loses 0.1 points.

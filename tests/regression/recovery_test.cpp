@@ -1,0 +1,92 @@
+// No estimate refuses traffic or excludes a path for long after its fault, in virtual time.
+
+#include "known_issues/expected_failure.h"
+#include "regression/simulation_report.h"
+
+namespace mpdgram::simulator {
+namespace {
+
+void expect_promise_after_warmup(std::initializer_list<std::string_view> parts) {
+  EXPECT_GE(compute_mean_on_time_ratio(parts, 5), kPromisedRatio);
+}
+
+TEST(RecoveryTest, JitterDoesNotRenewRateLimit) {
+  expect_promise_after_warmup({R"(
+    duration_s = 20
+    warmup_s = 11
+    path = [{name = "a", delay_ms = 15, rate_mbps = 10, queue_ms = 50, up = {jitter_ms = 50}}]
+    event = [{at_s = 4, until_s = 6, path = "a", direction = "up", rate_mbps = 0.5}])"});
+}
+
+TEST(RecoveryTest, FramesThatExceededTokenBucketReturnAfterItsEnd) {
+  for (const std::string_view bucket : {"rate_mbps = 0.5\nshaper_burst_bytes = 8000",
+                                        "policer_mbps = 0.5\npolicer_burst_bytes = 8000"}) {
+    SCOPED_TRACE(bucket);
+    expect_promise_after_warmup({R"(
+      duration_s = 25
+      warmup_s = 18
+      traffic = [{priority = "high", rate_pps = 20, size_bytes = 200},
+                 {priority = "low", rate_pps = 180, burst = 12}]
+      path = [{name = "a", delay_ms = 20, jitter_ms = 3, rate_mbps = 10, queue_ms = 50}]
+      [[event]]
+      at_s = 3
+      until_s = 13
+      path = "a"
+      direction = "up")",
+                                 bucket});
+  }
+}
+
+TEST(RecoveryTest, SmallBatchesReturnAfterSlowStart) {
+  expect_promise_after_warmup({R"(
+    duration_s = 20
+    warmup_s = 7
+    traffic = [{rate_pps = 20, size_bytes = 500, burst = 2}]
+    path = [{name = "a", delay_ms = 48, rate_mbps = 10}]
+    event = [{at_s = 0, until_s = 2, path = "a", direction = "up", rate_mbps = 0.15}])"});
+}
+
+TEST(RecoveryTest, PastDipDoesNotLimitFailover) {
+  expect_promise_after_warmup({kMixedTraffic, R"(
+    duration_s = 18
+    warmup_s = 16
+    robots = 8
+    bottleneck = [{name = "backhaul", rate_mbps = 100, queue_ms = 50}]
+    path = [{name = "a", delay_ms = 30, jitter_ms = 3, rate_mbps = 10, via = ["backhaul"]},
+            {name = "b", delay_ms = 20, jitter_ms = 3, rate_mbps = 10}]
+    event = [{at_s = 3, until_s = 6, bottleneck = "backhaul", rate_mbps = 1},
+             {at_s = 16, path = "b", state = "blackhole"}])"});
+}
+
+TEST(RecoveryTest, PathIsUsedAgainAfterItsLosses) {
+  expect_promise_after_warmup({kMixedTraffic, R"(
+    duration_s = 25
+    warmup_s = 19
+    path = [{name = "a", delay_ms = 20, rate_mbps = 10}, {name = "b", delay_ms = 20, rate_mbps = 10}]
+    event = [{at_s = 3, until_s = 13, path = "a", loss_percent = 50},
+             {at_s = 18, path = "b", loss_percent = 10}])"});
+}
+
+TEST(RecoveryTest, LimitEndsWithMtuSearch) {
+  expect_promise_after_warmup({kMixedTraffic, R"(
+    duration_s = 10
+    warmup_s = 5.5
+    path = [{name = "a", delay_ms = 20, jitter_ms = 3, rate_mbps = 10}]
+    event = [{at_s = 3, path = "a", mtu_bytes = 1280}])"});
+}
+
+TEST(RecoveryTest, FullRateReturnsWithinRoundTripsAfterDip) {
+  const double ratio = compute_mean_on_time_ratio({kMixedTraffic, R"(
+    duration_s = 5.8
+    warmup_s = 4.8
+    robots = 8
+    bottleneck = [{name = "backhaul", rate_mbps = 40, queue_ms = 100}]
+    path = [{name = "a", delay_ms = 20, jitter_ms = 3, rate_mbps = 10, via = ["backhaul"]}]
+    event = [{at_s = 4, until_s = 4.5, bottleneck = "backhaul", rate_mbps = 4.2}])"},
+                                                  5);
+  expect_known_issue("Refusals outlast a dip of a shared hop", ratio >= kPromisedRatio,
+                     fmt::format("{:.3f} on time", ratio));
+}
+
+}  // namespace
+}  // namespace mpdgram::simulator
