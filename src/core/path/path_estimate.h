@@ -16,6 +16,8 @@ struct PathEstimate {
   std::uint8_t priority = kDefaultPathPriority;
   bool is_size_validated = true;
   bool is_lossy = false;  ///< Its losses are significantly above 1%.
+  /// Datagrams on a faster path may make the receiver give up on this one's.
+  bool may_be_overtaken = false;
   /// When the peer was last heard on the path.
   TimePoint confirmation_time = kDistantPast;
   Duration smoothed_rtt{};

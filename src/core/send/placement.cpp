@@ -15,6 +15,10 @@ constexpr Duration kMinLargeBatchQueueBudget = 2ms;
 /// A batch that waits for a reliable path still arrives this early, and a deferred one half as
 /// early.
 constexpr Duration kMinSlack = 20ms;
+/// A datagram with more time left waits for every path that the scheduler uses.
+constexpr Duration kMaxUrgentLifetime = kDefaultLifetime - kMinSlack / 2;
+
+bool is_reliable(const PathEstimate& path) { return !path.is_lossy && path.overdue_time <= 0s; }
 
 /// A large batch leaves two thirds of their slack to the datagrams that follow it on `path`, for
 /// errors of the estimate. A relayed command has spent half of its lifetime already.
@@ -49,6 +53,26 @@ Duration estimate_rise(const PathEstimate& path) {
 
 }  // namespace
 
+void mark_overtaken_paths(TimePoint now, const ShortestLifetime& shortest, ReorderKind reorder,
+                          PathEstimates& estimates) {
+  const bool has_reordering = reorder != ReorderKind::none;
+  if (has_reordering && (now >= shortest.expiry || shortest.remaining_time > kMaxUrgentLifetime)) {
+    return;
+  }
+  for (PathEstimate& path : estimates) {
+    path.may_be_overtaken = std::ranges::any_of(estimates, [&](const PathEstimate& other) {
+      // A hold may use up half of the slack, and the receiver needs a margin.
+      const Duration slack = has_reordering ? shortest.remaining_time - other.base_delay : 0s;
+      const Duration max_wait = std::max<Duration>(slack / 2 - kMinSlack / 4, 0s);
+      const bool is_other_used =
+          other.priority >= path.priority ||
+          (has_reordering && path.base_delay + kMinSlack / 2 > shortest.remaining_time);
+      return is_reliable(other) && is_other_used && slack >= 0s &&
+             path.base_delay > other.base_delay + max_wait;
+    });
+  }
+}
+
 std::optional<Duration> compute_deferral(TimePoint now, const QueuedBatch& batch,
                                          const PathEstimates& estimates) {
   const PathEstimate& path = *std::ranges::min_element(estimates, {}, estimate_rise);
@@ -77,12 +101,6 @@ std::optional<Duration> keep_ready_paths(TimePoint now, const QueuedBatch& batch
     return 0s;
   }
   const Duration lifetime = batch.deadline - now;
-  if (batch.lifetime > kDefaultLifetime) {
-    // Later datagrams with the default lifetime would wait for this one at the receiver.
-    remove_unless_all(estimates, [](const PathEstimate& path) {
-      return path.predicted_delay - path.backlog > kDefaultLifetime;
-    });
-  }
   remove_unless_all(estimates,
                     [&](const PathEstimate& path) { return path.earliest_delay > lifetime; });
   if (estimates.front().earliest_delay > lifetime) {
@@ -97,8 +115,8 @@ std::optional<Duration> keep_ready_paths(TimePoint now, const QueuedBatch& batch
     }
   }
   const auto is_unneeded = [&](const PathEstimate& path) {
-    const bool is_reliable = !path.is_lossy && path.overdue_time <= 0s;
-    const Duration time = std::max(path.predicted_delay, is_reliable ? 0s : lifetime - kMinSlack);
+    const bool is_safe = is_reliable(path) && !path.may_be_overtaken;
+    const Duration time = std::max(path.predicted_delay, is_safe ? 0s : lifetime - kMinSlack);
     double bytes = 0;
     for (const PathEstimate& busy : busy_paths) {
       bytes += busy.count_deliverable_bytes(time - (busy.predicted_delay - busy.earliest_delay));

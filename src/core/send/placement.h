@@ -7,6 +7,11 @@
 
 namespace mpdgram::send {
 
+/// Sets PathEstimate::may_be_overtaken where the receiver would not wait for a packet, once a later
+/// one with the `shortest` lifetime has arrived on a faster path.
+void mark_overtaken_paths(TimePoint now, const ShortestLifetime& shortest, ReorderKind reorder,
+                          PathEstimates& estimates);
+
 /// Returns for how long `batch`, which has not started, waits for a rise of the delay on all
 /// `estimates` to end, or nothing if it must be refused. After a false alarm the batch is still on
 /// time, and in overload it never enters the queue that it would share with control traffic.

@@ -19,6 +19,8 @@ constexpr double kMaxStallRisk = 0.6;
 constexpr Duration kCertainFailureTime = 250ms;
 /// The risk of a datagram that is larger than any that the path is known to carry.
 constexpr double kUnvalidatedSizeRisk = 0.25;
+/// The risk of a path for whose datagrams the receiver may not wait.
+constexpr double kOvertakingRisk = 0.1;
 /// The prediction error of a path without jitter or a queue.
 constexpr Duration kMinPredictionError = 15ms;
 /// A message is late if any of its fragments is, so it leaves a path earlier as the slack shrinks.
@@ -130,7 +132,8 @@ void Scheduler::keep_preferred(PathEstimates& estimates,
     return;
   }
   keep_cheapest(estimates, 1.5, kRiskMargin, [&](const path::PathEstimate& path) {
-    return estimate_risk(path, requirements) + get_penalty(path, estimates);
+    return estimate_risk(path, requirements) + get_penalty(path, estimates) +
+           (path.may_be_overtaken ? kOvertakingRisk : 0);
   });
   remove_unless_all(estimates,
                     [](const path::PathEstimate& path) { return path.overdue_time > 0s; });

@@ -18,6 +18,7 @@ struct SendRequirements {
   std::size_t payload_size = 0;
   Duration remaining_lifetime = kDefaultLifetime;
   path::Split split = path::Split::all;
+  Duration lifetime = kDefaultLifetime;
   bool is_sparse = false;  ///< See SparseChannelDetector.
 };
 

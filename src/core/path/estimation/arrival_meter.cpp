@@ -5,7 +5,8 @@
 namespace mpdgram::estimation {
 namespace {
 
-constexpr Duration kMaxReorderTolerance = 40ms;
+/// The deadlines of the waiting datagrams end a longer wait anyway.
+constexpr Duration kMaxReorderTolerance = kDefaultLifetime;
 constexpr Duration kReorderToleranceTimeout = 30s;
 
 }  // namespace
