@@ -19,7 +19,7 @@ These are all estimates that can refuse traffic or exclude a path. The figures a
 | Estimate | Way back | Before | After |
 | --- | --- | --- | --- |
 | Limit by delay | Ends 4.5 s after the last queue. New: jitter above that of a queue raises the thresholds | 44.8 | 99.8 |
-| Limit by loss | The same after 13.5 s. New: severe loss without a queue does not slow its growth. With 30 ms of jitter, and on a modem | 86.2, 87.5 | 99.9, 98.5 |
+| Limit by loss | The same after 13.5 s. New: severe loss without a queue does not slow its growth. With 30 ms of jitter, and on a modem | 86.2, 87.5 | 99.9, 99.4 |
 | The same in an MTU black hole | New: a lower MTU ends the limit and the loss history | 74.8 | 99.8 |
 | Token bucket | The rate grows while it is in use. New: padding tests a bucket that no batch fits | 29.8 | 99.9 |
 | Link rate | Padding after a refusal. New: also for batches under 1,200 bytes | 4.2 | 100 |
@@ -31,6 +31,8 @@ These are all estimates that can refuse traffic or exclude a path. The figures a
 What failed:
 
 - Counting refusals as use of a token bucket admitted whole frames as its test: 56% after the bucket's end, and control fell from 99.8 to 97.3% while it lasted.
+- The jitter allowance alone cut control in a long overload of a 4 Mbit/s backhaul from 98.7 to 83.3%, since that queue varies as much as jitter does. Only one existing test showed it.
+  Using the jitter from before the limit gave 95.8%. A long queue now suspends the allowance, so it does not help with jitter above 60 ms.
 - An allowance from 6 ms of jitter instead of 5 left 94.7% on the modem.
 - Requiring a queue of 8 ms instead of 5 cost control 0.8 points in a failover onto a full backhaul.
 - Padding after refusals of control datagrams cost them 8 points on a 128 kbit/s link, so sparse batches start none.

@@ -12,8 +12,6 @@ constexpr Duration kHistoryDuration = 10s;
 constexpr Duration kMaxSafeRtt = 95ms;
 /// A steeper rise is mostly a stall, unless the traffic that has moved to the path explains it.
 constexpr double kStallExcess = 2.7;
-/// The mean deviation of the delay that an overloaded queue causes by itself.
-constexpr Duration kQueueJitter = 5ms;
 /// A bottleneck without any queue for this long is not full.
 constexpr Duration kQueueMemory = 3s;
 
@@ -30,8 +28,6 @@ void OnsetDetector::add_sample(const PathConditions& path, TimePoint send_time, 
                            std::min(divide_durations(interval, 2s), 1.0));
   has_failed_over_ = path.traffic_share > kHeadroom * usual_share_;
   is_urgent_ = has_failed_over_ || path.base_rtt + model.get_cross_queue_delay() > kMaxSafeRtt;
-  mean_jitter_ += scale_duration(model.get_jitter() - mean_jitter_,
-                                 std::min(divide_durations(interval, 2s), 1.0));
   steep_onset_.reset();
   if (model.is_link_full(path.now) && !has_lasting_queue(model)) {
     // The queue is the subflow's own, which the queue budgets bound.
@@ -64,10 +60,6 @@ void OnsetDetector::add_sample(const PathConditions& path, TimePoint send_time, 
     saturation_end_ = path.now + 1s;
   }
   usual_flight_ = usual_share_ * path.send_rate * to_seconds(path.base_rtt + kTargetDelay);
-}
-
-Duration OnsetDetector::get_jitter_allowance() const {
-  return std::clamp<Duration>(4 * (mean_jitter_ - kQueueJitter), 0s, kOnsetDelay / 2);
 }
 
 void OnsetDetector::handle_shared_queue(TimePoint now) {

@@ -43,8 +43,6 @@ class OnsetDetector {
   [[nodiscard]] std::optional<DelayRise> get_warning(TimePoint now) const;
   /// Returns the queue delay that the latest samples have in common.
   [[nodiscard]] Duration get_standing_delay() const { return standing_delay_; }
-  /// Returns the part of a queue delay that the jitter of the path may explain.
-  [[nodiscard]] Duration get_jitter_allowance() const;
   /// Returns the usual bytes in flight if the bottleneck has no room for more, or kUnlimited.
   [[nodiscard]] double get_max_flight(TimePoint now) const {
     return now < saturation_end_ ? usual_flight_ : kUnlimited;
@@ -56,7 +54,6 @@ class OnsetDetector {
   DelayRamp::Rise rise_;
   std::optional<Onset> steep_onset_;
   Duration standing_delay_{};
-  Duration mean_jitter_{};  ///< Over the last seconds.
   bool has_failed_over_ = false;
   bool is_urgent_ = false;
   /// The subflow's mean share of the connection's traffic, and the bytes in flight at that share.
