@@ -11,6 +11,9 @@
 
 namespace mpdgram {
 
+/// About 80 full-size packets, which bounds what a stalled modem holds.
+inline constexpr int kRobotSendBufferSize = 96 << 10;
+
 /// A larger MTU is not used.
 inline constexpr std::size_t kMaxMtu = 1500;
 /// The largest UDP payload that the core sends or accepts: kMaxMtu over IPv4.

@@ -85,6 +85,25 @@ TEST_F(SlowLinkTest, WritableFollowsWhenTheConnectionEnds) {
   EXPECT_EQ(robot.get_events<Writable>().size(), 1U);
 }
 
+TEST(SendBufferTest, BacklogOfFastLinkFitsTheSocketOfTheRobot) {
+  TransferPair pair{{.path_delays = {1ms}}};
+  Link& link = pair.robot.links[0];
+  link.rate_mbps = 100;
+  link.max_queue_delay = 80 * 120us;  // The buffer holds 80 packets of the full size.
+  pair.advance_time(1s);
+  EXPECT_EQ(
+      pair.measure_delivery_ratio(pair.robot, 5s, {.interval = 500ms, .payload_size = 256 << 10}),
+      1);
+}
+
+TEST(ReorderNoneTest, KeyframeThatFitsOnePathIsNotSplit) {
+  TransferPair pair{{.policy = {.reorder = ReorderKind::none}, .path_delays = {10ms, 30ms}}};
+  pair.robot.links[0].rate_mbps = pair.robot.links[1].rate_mbps = 5;
+  pair.advance_time(1s);
+  pair.offer_load(pair.robot, 1s, {.interval = 100ms, .batch_size = 6});
+  EXPECT_EQ(pair.measure_delivery_ratio(pair.robot, 5s, {.interval = 500ms, .batch_size = 35}), 1);
+}
+
 TEST(QueueLengthTest, SmallDatagramsFillOnlyBoundedQueueWhichShorterLifetimesStillEnter) {
   TransferPair pair;
   pair.advance_time(1s);

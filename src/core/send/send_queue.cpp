@@ -1,15 +1,21 @@
 #include "core/send/send_queue.h"
 
+#include <bit>
+
 namespace mpdgram::send {
 namespace {
 
-constexpr Duration kMaxShortLifetime = 2 * kDefaultLifetime;
 constexpr Duration kShortestLifetimeMemory = std::chrono::seconds{1};
 /// A small batch still fits a busy link, because it goes first once its deadline is the earliest.
 constexpr std::size_t kMaxPassingFactor = 4;
 /// Bounds the memory of small datagrams with long lifetimes. Batches that pass most of the queue
 /// may double it, so that a channel which has filled the queue blocks no urgent one.
 constexpr std::size_t kMaxQueuedDatagramCount = 16384;
+
+/// Returns 0 up to kMaxShortLifetime, and one more for each doubling.
+std::size_t get_lifetime_class(Duration lifetime) {
+  return std::bit_width(static_cast<std::size_t>((lifetime - 1ns) / kMaxShortLifetime));
+}
 
 TimePoint round_sort_time(TimePoint time) {
   return std::chrono::floor<std::chrono::duration<std::int64_t, std::ratio<1, 250>>>(time);
@@ -37,9 +43,9 @@ void SendQueue::push_batch(TimePoint now, const QueuedBatch& batch, Batch payloa
   level.bytes_by_time[round_sort_time(channel->get_newest_batch().effective_sort_time)] +=
       batch.remaining_bytes;
   const Duration remaining_time = batch.deadline - now;
+  level.rates[get_lifetime_class(batch.lifetime)].add_amount(
+      now, static_cast<double>(batch.remaining_bytes));
   if (batch.lifetime <= kMaxShortLifetime) {
-    short_rates_[static_cast<std::size_t>(batch.priority)].add_amount(
-        now, static_cast<double>(batch.remaining_bytes));
     ShortestLifetime& shortest = shortest_lifetime_;
     if (remaining_time <= shortest.remaining_time ||
         now - shortest.time >= kShortestLifetimeMemory) {
@@ -158,16 +164,16 @@ std::size_t SendQueue::get_bytes_ahead(const SendOptions& options, TimePoint sor
 
 std::size_t SendQueue::estimate_passing_bytes(TimePoint now, const SendOptions& options,
                                               std::size_t batch_bytes) const {
-  if (options.lifetime <= kMaxShortLifetime) {
-    return 0;
+  double byte_count = 0;
+  for (std::size_t index = 0; index < get_lifetime_class(options.lifetime); ++index) {
+    // The same priority passes only while its deadlines are earlier.
+    for (std::size_t level = 0; level <= static_cast<std::size_t>(options.priority); ++level) {
+      const Duration lead =
+          kDefaultLifetime * (static_cast<Priority>(level) < options.priority ? 1 : 1 << index);
+      byte_count += levels_[level].rates[index].get_rate(now) * to_seconds(options.lifetime - lead);
+    }
   }
-  double rate = 0;
-  for (const RateMeter& meter :
-       std::span{short_rates_}.first(static_cast<std::size_t>(options.priority) + 1)) {
-    rate += meter.get_rate(now);
-  }
-  return std::min(static_cast<std::size_t>(rate * to_seconds(options.lifetime - kDefaultLifetime)),
-                  kMaxPassingFactor * batch_bytes);
+  return std::min(static_cast<std::size_t>(byte_count), kMaxPassingFactor * batch_bytes);
 }
 
 }  // namespace mpdgram::send

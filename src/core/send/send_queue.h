@@ -16,6 +16,8 @@
 
 namespace mpdgram::send {
 
+inline constexpr Duration kMaxShortLifetime = 2 * kDefaultLifetime;
+
 /// The least time that a recent batch with a short lifetime had left when it was admitted.
 struct ShortestLifetime {
   Duration remaining_time{};
@@ -57,8 +59,8 @@ class SendQueue {
   [[nodiscard]] std::size_t get_bytes(Priority priority) const;
   /// Returns those of them that would precede a new batch with `options` and `sort_time`.
   [[nodiscard]] std::size_t get_bytes_ahead(const SendOptions& options, TimePoint sort_time) const;
-  /// Returns how many bytes with short lifetimes are expected to arrive and to pass a new batch of
-  /// `batch_bytes` with `options`, before its deadline.
+  /// Returns how many bytes with shorter lifetimes are expected to arrive and to pass a new batch
+  /// of `batch_bytes` with `options`, before its deadline.
   [[nodiscard]] std::size_t estimate_passing_bytes(TimePoint now, const SendOptions& options,
                                                    std::size_t batch_bytes) const;
   /// Describes the traffic that may have to follow a batch through a link's queue.
@@ -100,6 +102,9 @@ class SendQueue {
     std::size_t bytes = 0;
     /// By effective sort time, which is rounded so that the number of elements is bounded.
     boost::container::flat_map<TimePoint, std::size_t> bytes_by_time;
+    /// The admitted bytes per second, by lifetime class.
+    std::array<RateMeter, 4> rates{RateMeter{kRateTime}, RateMeter{kRateTime}, RateMeter{kRateTime},
+                                   RateMeter{kRateTime}};
   };
 
   [[nodiscard]] Level& get_level(Priority priority) {
@@ -109,9 +114,6 @@ class SendQueue {
   void unindex_channel(Entry& channel);
   void subtract_bytes(const QueuedBatch& batch, std::size_t byte_count);
 
-  /// The bytes per second of the batches with short lifetimes, by priority.
-  std::array<RateMeter, kPriorityCount> short_rates_{RateMeter{kRateTime}, RateMeter{kRateTime},
-                                                     RateMeter{kRateTime}};
   ShortestLifetime shortest_lifetime_;
   std::size_t datagram_count_ = 0;
   /// The channels with batches, and a few others that keep their storage.

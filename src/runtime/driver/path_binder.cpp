@@ -10,8 +10,6 @@
 namespace mpdgram::driver {
 namespace {
 
-/// About 80 full-size packets, which bounds what a stalled modem holds.
-constexpr int kSendBufferSize = 96 << 10;
 constexpr Duration kLivenessCheckInterval = std::chrono::milliseconds{100};
 /// How long a path is unresponsive before it is reported as such, which starts DNS queries.
 constexpr Duration kSilenceReportDelay = std::chrono::milliseconds{700};
@@ -90,7 +88,7 @@ Result<void> PathBinder::update_paths(TimePoint now, const paths::DiscoveredPath
 Result<void> PathBinder::open_socket(TimePoint now, const paths::PathBinding& binding,
                                      BoundPath& path) {
   path.socket_open_time = now;
-  return open_path_socket(binding, kSendBufferSize, dscp_)
+  return open_path_socket(binding, kRobotSendBufferSize, dscp_)
       .and_then([&](io::UdpSocket socket) {
         return sockets_.add_socket(path.path_id, std::move(socket));
       })

@@ -1,0 +1,74 @@
+// Flows with different lifetimes share a connection, and the receiver discards nothing that could
+// have been on time, in virtual time.
+
+#include "regression/simulation_report.h"
+
+namespace mpdgram::simulator {
+namespace {
+
+TEST(LifetimeMixTest, UrgentDatagramsDiscardNoPredecessorsOnSlowerPath) {
+  for (const std::string_view traffic :
+       {"rate_pps = 180\nburst = 6", "rate_pps = 1\nsize_bytes = 200000\nlifetime_ms = 2000"}) {
+    const Report report = simulate_parts({R"(
+      duration_s = 15
+      path = [{name = "a", delay_ms = 15, rate_mbps = 5}, {name = "b", delay_ms = 45, rate_mbps = 5}]
+      [[traffic]]
+      priority = "high"
+      rate_pps = 50
+      size_bytes = 200
+      lifetime_ms = 55
+      [[traffic]]
+      name = "other")",
+                                          traffic});
+    EXPECT_GE(report.get_on_time_ratio("other"), kPromisedRatio) << traffic;
+  }
+}
+
+TEST(LifetimeMixTest, PacketsThatAreReorderedWithinTheirLifetimeAreDelivered) {
+  EXPECT_GE(compute_mean_on_time_ratio({R"(
+    duration_s = 10
+    path = [{name = "a", delay_ms = 10, up = {reorder_percent = 3, reorder_ms = 50}}])"},
+                                       3),
+            kPromisedRatio);
+}
+
+TEST(LifetimeMixTest, GatewayLeavesTimeForTheOperatorsLegAfterPathDeath) {
+  const Report report = simulate_parts({R"(
+    duration_s = 5.6
+    robots = 30
+    traffic = [{peer = "operator"}]
+    operator = [{name = "office", delay_ms = 20}]
+    path = [{name = "a", delay_ms = 20, jitter_ms = 3}, {name = "b", delay_ms = 20, jitter_ms = 3}]
+    event = [{at_s = 4, spread_s = 1, path = "a", state = "blackhole"}])"});
+  // The path dies with at most 23 ms of datagrams, and 1% of the next 500 ms may miss.
+  EXPECT_LE(report.get_number("/takeovers/uplink/offered") -
+                report.get_number("/takeovers/uplink/delivered"),
+            30 * 200 * (0.023 + 0.005));
+}
+
+TEST(LifetimeMixTest, MessageThatCannotArriveIsNotStarted) {
+  for (const std::string_view setup : {R"(
+      path = [{name = "a", delay_ms = 15, rate_mbps = 2}, {name = "b", delay_ms = 200, rate_mbps = 20}]
+      traffic = [{rate_pps = 20, burst = 2},
+                 {rate_pps = 0.6, size_bytes = 250000, lifetime_ms = 1000, start_s = 3}])",
+                                       R"(
+      path = [{name = "a", delay_ms = 15, rate_mbps = 2}]
+      traffic = [{rate_pps = 120, burst = 4, lifetime_ms = 400},
+                 {priority = "low", rate_pps = 0.4, size_bytes = 250000, lifetime_ms = 2000, start_s = 3}])"}) {
+    EXPECT_EQ(simulate_parts({"duration_s = 15", setup}).get_number("/sent_on_time_ratio"), 1)
+        << setup;
+  }
+}
+
+TEST(LifetimeMixTest, StreamOfLongMessagesLeavesRoomForControlOfItsPriority) {
+  EXPECT_GE(compute_mean_on_time_ratio({R"(
+    duration_s = 10
+    traffic = [{name = "control", rate_pps = 50, size_bytes = 200},
+               {rate_pps = 20, size_bytes = 50000, lifetime_ms = 1000}]
+    path = [{name = "a", delay_ms = 15, rate_mbps = 5}])"},
+                                       3, "control"),
+            kPromisedRatio);
+}
+
+}  // namespace
+}  // namespace mpdgram::simulator
