@@ -121,7 +121,9 @@ std::optional<Duration> keep_ready_paths(TimePoint now, const QueuedBatch& batch
     for (const PathEstimate& busy : busy_paths) {
       bytes += busy.count_deliverable_bytes(time - (busy.predicted_delay - busy.earliest_delay));
     }
-    return bytes >= static_cast<double>(queue.get_bytes(batch.priority)) ||
+    // The batches behind this one are no reason to risk the loss of its rest.
+    const std::size_t needed_bytes = path.may_be_overtaken && batch.has_started() ? batch.remaining_bytes : queue.get_bytes(batch.priority);
+    return bytes >= static_cast<double>(needed_bytes) ||
            compute_wait(now, path, batch, queue) > 0s;
   };
   if (!busy_paths.empty()) {
