@@ -17,7 +17,7 @@ and the tolerance for reordering had a fixed bound.
 ## Fix
 
 `mark_overtaken_paths` marks the paths for which the receiver would not wait. They take only what the others cannot deliver; excluding them would have refused traffic that needs both links.
-A gateway leaves 65 ms for the second leg of a takeover, and the reorder tolerance may reach a lifetime. Simulated, 20 seeds, percent on time:
+The reorder tolerance may reach a lifetime. Simulated, 20 seeds, percent on time:
 
 | Case | Before | After |
 | --- | --- | --- |
@@ -25,9 +25,9 @@ A gateway leaves 65 ms for the second leg of a takeover, and the reorder toleran
 | Video beside control with 50 ms | 56.3 | 100 |
 | Messages beside control with 55 ms | 44.2 | 100 |
 | 3% reordered by 50 ms | 97.6 | 99.9 |
-| To an operator at 40 ms RTT, over 3.6 s with a path death | 98.7 | 99.6 |
 
-The reserve is a constant because the core does not know the operator's distance. A second leg above about 60 ms RTT still loses what waited behind a gap.
+A constant reserve of 65 ms for a driven robot's second leg raised the share that reached an operator at 40 ms RTT from 98.7 to 99.6%. It was removed, because it
+cost a robot with handovers and a near receiver a whole point (99.0 to 98.0%).
 The first urgent datagram after a second without one can still discard its predecessors.
 
 ## Test
@@ -36,4 +36,4 @@ The first urgent datagram after a second without one can still discard its prede
 
 ## Cost
 
-With 30 ms of jitter and 20 handovers per minute on both paths, an operator next to the gateway gets 99.74 instead of 100%.
+While urgent datagrams flow, paths with unequal delays take no turns.

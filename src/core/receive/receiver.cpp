@@ -7,10 +7,6 @@ namespace {
 
 /// How late the timers of an overloaded endpoint may be. One pass over its connections takes 20 ms.
 constexpr Duration kOverloadTimerMargin = 40ms;
-/// In a takeover, a gateway leaves this much of a lifetime to the second leg, but still waits this
-/// long for a missing datagram.
-constexpr Duration kMaxRelayReserve = 65ms;
-constexpr Duration kMinRelayedWait = 30ms;
 
 /// Like expand_number, but never before 0, where the sequence starts.
 template <unsigned Bits>
@@ -44,18 +40,10 @@ void Receiver::handle_datagram(TimePoint now, const path::IncomingPacket& packet
                     {packet.slot, reorder_tolerance, option.predecessor_slots});
   if (drop_reason) {
     count_drops(*drop_reason, 1);
-  } else if (const Duration reserve = compute_reserve(deadline - now); reserve > 0s) {
-    buffer_.expect_datagrams(now, sequence, deadline - reserve);
+  } else if (is_overloaded_) {
+    buffer_.expect_datagrams(now, sequence, deadline - kOverloadTimerMargin);
   }
   discard_if_stopped();
-}
-
-Duration Receiver::compute_reserve(Duration remaining_lifetime) const {
-  const bool is_relayed =
-      !context_.config.is_robot && path::is_driven(context_.config.policy.weight);
-  return std::max(
-      is_overloaded_ ? kOverloadTimerMargin : 0s,
-      is_relayed ? std::min(remaining_lifetime - kMinRelayedWait, kMaxRelayReserve) : 0s);
 }
 
 std::optional<DropReason> Receiver::store_payload(TimePoint now, SequenceNumber sequence,

@@ -47,8 +47,6 @@ class Receiver {
   void prefetch_state() const { buffer_.prefetch_state(); }
 
  private:
-  /// Returns how long before its deadline a datagram must stop waiting for its predecessors.
-  [[nodiscard]] Duration compute_reserve(Duration remaining_lifetime) const;
   /// Buffers `payload`, which is all or a `fragment` of `datagram`, or returns why it was dropped.
   std::optional<DropReason> store_payload(TimePoint now, SequenceNumber sequence, Payload payload,
                                           const std::optional<wire::Fragment>& fragment,
