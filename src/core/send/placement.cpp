@@ -122,9 +122,10 @@ std::optional<Duration> keep_ready_paths(TimePoint now, const QueuedBatch& batch
       bytes += busy.count_deliverable_bytes(time - (busy.predicted_delay - busy.earliest_delay));
     }
     // The batches behind this one are no reason to risk the loss of its rest.
-    const std::size_t needed_bytes = path.may_be_overtaken && batch.has_started() ? batch.remaining_bytes : queue.get_bytes(batch.priority);
-    return bytes >= static_cast<double>(needed_bytes) ||
-           compute_wait(now, path, batch, queue) > 0s;
+    const std::size_t needed_bytes = path.may_be_overtaken && batch.has_started()
+                                         ? batch.remaining_bytes
+                                         : queue.get_bytes(batch.priority);
+    return bytes >= static_cast<double>(needed_bytes) || compute_wait(now, path, batch, queue) > 0s;
   };
   if (!busy_paths.empty()) {
     estimates.erase(std::remove_if(estimates.begin(), estimates.end(), is_unneeded),
