@@ -30,6 +30,9 @@ Simulated, 20 seeds: about 2 Mbit/s of `high` datagrams beside 20 small stops pe
 | Shared, 1 Mbit/s per robot | 26.9 to 99.9% | 42.9 to 41.6% |
 | Policer of 1 Mbit/s | 89.0 to 99.9% | 43.1 to 44.8% |
 
+At first, all subchannels above 0 shared a meter. A model that tested this saw 65% of an operator's stops arrive beside its
+own flood, since all commands are subchannels of one channel. The first 32 now have a meter each (`SparseChannelTest`).
+
 ## Test
 
 `HighFloodTest` and `SlowLinkTest.BurstOfSingleHighDatagramsIsRefusedInsteadOfLate` in `tests/transfer/back_pressure_test.cpp`.

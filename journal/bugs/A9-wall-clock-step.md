@@ -21,6 +21,9 @@ beyond its statement, its bounds on the true time cover the clock both before an
 A step of 5 s or more is not added, since the check against the round trip rejects such an error, and a clock that is first set after the start should keep its benefit.
 A negative `stated_clock_error` is now an error.
 
+A model that tested this stepped a clock by -10 s and back to -40 ms. Both steps were ignored as evident errors, and 58 of
+318 commands were late. Steps now add up, and count from the nearest earlier setting (`WallClockBoundsTest`).
+
 ## Test
 
 `StepDuringStallOfTheLinkCausesNoLateDelivery`, `StepWithinTheErrorOfThePeerCausesNoLateDelivery` and `StepWithinTheGreaterOfTwoErrorsKeepsFullLifetime` in

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <utility>
+#include <vector>
 
 #include "core/path/peer_clock.h"
 
@@ -25,7 +26,7 @@ class WallClock {
     const Duration max_drift =
         scale_duration(now - std::exchange(read_time_, now), PeerClock::kMaxDrift);
     if (std::chrono::abs(step) > 2 * stated_error + kReadError + max_drift) {
-      total_step_ += std::chrono::abs(step) < kMinEvidentError ? step : 0s;
+      add_step(step);
     }
     const Duration time = now.time_since_epoch() + offset;
     return {std::min(time, time - total_step_) - stated_error,
@@ -38,10 +39,29 @@ class WallClock {
   /// An error this large exceeds every round trip, so PeerClock rejects its samples. A clock that
   /// is set for the first time thus keeps its stated error.
   static constexpr Duration kMinEvidentError = 5s;
+  static constexpr std::size_t kMaxReferenceCount = 16;
+
+  /// Large steps can add up to a small one, so each is compared with the earlier settings.
+  void add_step(Duration step) {
+    step_sum_ += step;
+    const auto reference = std::ranges::find_if(references_, [this](Duration sum) {
+      return std::chrono::abs(step_sum_ - sum) < kMinEvidentError;
+    });
+    if (reference != references_.end()) {
+      total_step_ = step_sum_ - *reference;
+      return;
+    }
+    total_step_ = 0s;
+    references_.resize(std::min(references_.size() + 1, kMaxReferenceCount));
+    references_.back() = step_sum_;
+  }
 
   std::optional<Duration> offset_;
   TimePoint read_time_ = kDistantPast;
-  Duration total_step_{};
+  Duration step_sum_{};
+  /// The first value of `step_sum_` in each range that the clock has had.
+  std::vector<Duration> references_{Duration{}};
+  Duration total_step_{};  ///< From the nearby reference.
 };
 
 }  // namespace mpdgram::path

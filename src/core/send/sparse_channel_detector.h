@@ -17,12 +17,17 @@ class SparseChannelDetector {
   /// offered more than its own, all of them would fit in a share of `link_rate` (bytes/s).
   [[nodiscard]] bool classify_offer(TimePoint now, const SendOptions& options, std::size_t bytes,
                                     double link_rate) {
-    // A channel's subchannels above 0 count as one, which bounds the number of meters.
-    const int key = 2 * options.channel + (options.subchannel > 0 ? 1 : 0);
-    if (std::ranges::find(channels_, key, &Channel::key) == channels_.end()) {
+    int key = (options.channel << 16) + options.subchannel;
+    if (std::ranges::count(channels_, key, &Channel::key) == 0) {
       std::erase_if(channels_,
                     [now](const Channel& other) { return other.rate.get_rate(now) < 1; });
-      channels_.push_back({key});
+      // Further subchannels of a channel share a meter, which bounds their number.
+      key = channels_.size() < kMaxSubchannelCount
+                ? key
+                : -1 - 2 * options.channel - (options.subchannel > 0 ? 1 : 0);
+      if (std::ranges::count(channels_, key, &Channel::key) == 0) {
+        channels_.push_back({key});
+      }
     }
     RateMeter& meter = std::ranges::find(channels_, key, &Channel::key)->rate;
     // The first packet counts only for later batches, so a single one is sparse on any link.
@@ -41,6 +46,7 @@ class SparseChannelDetector {
   /// The product of these is the longest queue that a burst of sparse batches causes.
   static constexpr double kMaxShare = 0.4;
   static constexpr Duration kRateTime = 100ms;
+  static constexpr std::size_t kMaxSubchannelCount = 32;
 
   struct Channel {
     int key = 0;

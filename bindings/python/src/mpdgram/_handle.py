@@ -15,10 +15,6 @@ from .errors import ClosedError
 _Value = TypeVar("_Value")
 
 
-class _ClosedAtExitError(ClosedError, SystemExit):  # type: ignore[misc]
-    """Ends a daemon thread without a traceback, whose output could abort the exiting process."""
-
-
 class _Notifier:
     """An eventfd that stays open while any waiting thread refers to it."""
 
@@ -32,7 +28,7 @@ class Handle:
         self._pointer: c_void_p | None = pointer
         self._is_released = False
         self._is_in_call = False
-        self._error_class = ClosedError
+        self._is_exiting = False
         self._notifier: _Notifier | None = _Notifier()
         # Reentrant, because a signal handler can interrupt a call.
         self._lock = threading.RLock()
@@ -80,7 +76,11 @@ class Handle:
 
     def _check_open(self) -> None:
         if self._is_released:
-            raise self._error_class("the endpoint is closed")
+            if self._is_exiting and threading.current_thread() is not threading.main_thread():
+                # Only this exact class ends a thread without a traceback, whose output could abort
+                # the exiting process.
+                raise SystemExit
+            raise ClosedError("the endpoint is closed")
 
 
 _handles: "weakref.WeakSet[Handle]" = weakref.WeakSet()
@@ -96,7 +96,7 @@ def _separate_from_parent() -> None:
 
 def _release_handles() -> None:
     for handle in list(_handles):
-        handle._error_class = _ClosedAtExitError
+        handle._is_exiting = True
         handle.release()
 
 
