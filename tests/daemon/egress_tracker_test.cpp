@@ -8,6 +8,7 @@
 
 #include "daemon/channels/udp_channel.h"
 #include "daemon/support.h"
+#include "known_issues/expected_failure.h"
 
 namespace mpdgram::daemon {
 namespace {
@@ -133,6 +134,27 @@ TEST_P(EgressTrackerTest, DatagramsForNewMemberThatExitsUnreadAreNotDelivered) {
     EXPECT_LE(delivered_count, read_count);
     EXPECT_LT(read_count, 32);
   }
+}
+
+TEST_P(EgressTrackerTest, ReadDatagramsAreDeliveredWhileOtherSocketsOpenAndClose) {
+  const std::jthread other_program{[](const std::stop_token& stop_token) {
+    for (std::deque<io::UdpSocket> sockets; !stop_token.stop_requested(); sockets.clear()) {
+      while (sockets.size() < 300) {
+        sockets.push_back(io::UdpSocket::open({parse_ip_address("127.0.0.1").value()}).value());
+      }
+    }
+  }};
+  io::UdpSocket application = open_member();
+  Robot& robot = add_robot();
+  for (const TimePoint end = io::read_host_time() + 3s; io::read_host_time() < end;) {
+    write_datagram(robot);
+    if (count_delivered(application) == 0) {
+      expect_known_issue("Other sockets can make a UDP channel's outcomes unknown", false,
+                         "a datagram was not confirmed");
+      return;
+    }
+  }
+  EXPECT_GT(read_count, 0U);
 }
 
 TEST_P(EgressTrackerTest, DatagramsThatProgramSteersToUnreadMemberAreNotDelivered) {
