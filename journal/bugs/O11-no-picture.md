@@ -43,3 +43,6 @@ Two models that tested the video elements and the connectors.
 
 During a takeover, each new reader costs every watched camera one keyframe. A gateway's viewer that stalls
 during a takeover still waits for the next keyframe.
+
+A viewer that starts on the gateway during a takeover is still open: it passes the project's test, but the case that first showed
+it still has no picture for 9 s. The cause is unknown.
