@@ -51,6 +51,8 @@ struct Transmit {
   std::size_t size = 0;
   /// The packet may pass through the kernel as one unit with its neighbors (UDP_SEGMENT).
   bool may_coalesce = false;
+  /// The packet has a datagram or a fragment of one, and so must be sent only once.
+  bool has_datagram = false;
 };
 
 /// A report that a packet from poll_transmit exceeded an MTU.

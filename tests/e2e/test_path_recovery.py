@@ -1,6 +1,7 @@
 """Paths recover from stale middlebox state, false or missing DNS answers and changed MTUs."""
 
 import contextlib
+import re
 import time
 
 import pytest
@@ -61,6 +62,23 @@ def test_path_leaves_broken_flow_while_another_path_works(network, deployment, d
         lambda: get_source_port(deployment, "lte/wwan0") != port, "the gateway uses a new flow"
     )
     deployment.wait_for_working_paths("lte/wwan0")
+
+
+def test_throttled_path_changes_its_port_without_repeating_datagrams(network, deployment):
+    modem = network.modems[0]
+    modem.attach_device()
+    deployment.start_daemons(PRIMARY)
+    deployment.wait_for_working_paths("primary")
+    port = get_source_port(deployment, "primary")
+    # A DCCP Data packet has the value 5 at offset 8 of the UDP payload.
+    modem.run_script(
+        "nft 'add rule inet modem faults iifname lan udp dport 7000 @th,128,8 == 5 counter'")
+    modem.drop_packets(f"iifname lan meta l4proto udp ct reply proto-dst {port} numgen inc mod 8 0")
+    deployment.stream_until(
+        lambda: get_source_port(deployment, "primary") != port, "the gateway uses a new flow")
+    rules = modem.run_script("nft list chain inet modem faults")
+    packet_count = int(re.search(r"counter packets (\d+)", rules)[1])
+    assert 0 < packet_count <= get_paths(deployment.robot)["primary"]["datagrams_sent"]
 
 
 def test_path_returns_to_its_port_if_new_flows_are_refused(network, deployment):

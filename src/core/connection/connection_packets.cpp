@@ -196,7 +196,8 @@ std::optional<Transmit> Connection::poll_transfer(TimePoint now, std::span<std::
           ? builder.finish_padded_packet(path.routes.get_route(), packet.padded_size)
           : builder.finish_packet(path.routes.get_route(), packet.payload);
   state_.transfer.handle_packet_sent(packet, builder.get_number(), sealed.size);
-  return Transmit{path.routes.get_route(), sealed.size, packet.may_coalesce};
+  return Transmit{path.routes.get_route(), sealed.size, packet.may_coalesce,
+                  packet.datagram_sequence.has_value()};
 }
 
 void Connection::handle_timeout(TimePoint now) {

@@ -19,7 +19,7 @@ constexpr Duration kSourcePortTimeout = std::chrono::seconds{2};
 constexpr Duration kPreviousPortTimeout = std::chrono::seconds{3};
 /// A new port is given up if the path has been responsive for this long without it.
 constexpr Duration kUnansweredPortTimeout = std::chrono::seconds{1};
-/// On a silent path, the previous port repeats only some packets. A gateway that still receives
+/// On a silent path, the previous port repeats only some probes. A gateway that still receives
 /// from it, but cannot answer there, would otherwise have no reason to change ports.
 constexpr unsigned kSilentCopyInterval = 2;
 constexpr int kNeighborSendBufferSize = 1 << 20;
@@ -151,7 +151,7 @@ void PathBinder::check_new_port(TimePoint now, BoundPath& path) {
   if (!sockets_.has_unanswered_socket(path.path_id)) {
     return;
   }
-  sockets_.set_copy_interval(path.path_id, path.is_silent ? kSilentCopyInterval : 1);
+  sockets_.test_newest_socket(path.path_id, path.is_silent ? kSilentCopyInterval : 1);
   if (!path.is_silent &&
       now - std::max(path.transition_time, path.socket_open_time) >= kUnansweredPortTimeout) {
     sockets_.restore_oldest_socket(path.path_id);

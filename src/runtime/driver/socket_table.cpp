@@ -67,8 +67,10 @@ bool SocketTable::has_unanswered_socket(PathId path_id) {
   return entry != nullptr && !entry->has_received && entry != &get_oldest_entry(path_id);
 }
 
-void SocketTable::set_copy_interval(PathId path_id, unsigned interval) {
-  find_entry(path_id)->copy_interval = interval;
+void SocketTable::test_newest_socket(PathId path_id, unsigned copy_interval) {
+  Entry& entry = *find_entry(path_id);
+  entry.copy_interval = copy_interval;
+  entry.is_test_due = true;
 }
 
 void SocketTable::set_source_offset(PathId path_id, std::size_t offset) {
@@ -145,7 +147,8 @@ SocketTable::Entry& SocketTable::get_oldest_entry(PathId path_id) {
       entries_, [&](const Entry& entry) { return entry.is_ordinary_socket(path_id); });
 }
 
-SocketTable::Entry* SocketTable::select_entry(const Route& route) {
+SocketTable::Entry* SocketTable::select_entry(const Transmit& transmit) {
+  const Route& route = transmit.route;
   if (is_unverified_neighbor(route) && !answered_neighbors_.contains({route.path, route.remote}))
       [[unlikely]] {
     for (Entry& entry : entries_) {
@@ -154,7 +157,12 @@ SocketTable::Entry* SocketTable::select_entry(const Route& route) {
       }
     }
   }
-  return find_entry(route.path);
+  Entry* const newest = find_entry(route.path);
+  if (newest == nullptr || newest->has_received) {
+    return newest;
+  }
+  const bool is_test = std::exchange(newest->is_test_due, false);
+  return transmit.has_datagram && !is_test ? &get_oldest_entry(route.path) : newest;
 }
 
 bool SocketTable::is_unverified_neighbor(const Route& route) const {
@@ -227,7 +235,7 @@ void SocketTable::transmit_packets(endpoint::EndpointCore& core, TimePoint now) 
   while (std::optional<Transmit> transmit = core.poll_transmit(now, buffer)) {
     Route& route = transmit->route;
     transmit_path_id_ = route.path;
-    Entry* const entry = select_entry(route);
+    Entry* const entry = select_entry(*transmit);
     if (entry == nullptr) {
       continue;
     }
@@ -236,8 +244,10 @@ void SocketTable::transmit_packets(endpoint::EndpointCore& core, TimePoint now) 
       capture_->record_packet(io::Direction::sent, get_local_address(route, entry->socket),
                               route.remote, packet);
     }
-    if (!entry->has_received && !entry->is_for_neighbors) [[unlikely]] {
+    bool is_copy_batch_full = false;
+    if (!entry->has_received && !entry->is_for_neighbors && !transmit->has_datagram) [[unlikely]] {
       copy_to_oldest_socket(*entry, route, packet);
+      is_copy_batch_full = get_oldest_entry(route.path).sender.get_batch().is_full();
     }
     route = apply_source_address(route, *entry);
     io::SendBatch& batch = entry->sender.get_batch();
@@ -246,7 +256,7 @@ void SocketTable::transmit_packets(endpoint::EndpointCore& core, TimePoint now) 
     } else {
       batch.append_packet(route, packet, transmit->may_coalesce);
     }
-    if (batch.is_full()) {
+    if (batch.is_full() || is_copy_batch_full) {
       send_batches(core, now);
       now = clock_.get_time();
     }
@@ -257,7 +267,6 @@ void SocketTable::transmit_packets(endpoint::EndpointCore& core, TimePoint now) 
 
 void SocketTable::copy_to_oldest_socket(const Entry& entry, const Route& route,
                                         std::span<const std::byte> packet) {
-  // The batch of `entry` has at least as many packets, and so is full first.
   Entry& oldest = get_oldest_entry(entry.path_id);
   if (&oldest != &entry && entry.transmission_count % entry.copy_interval == 0) {
     oldest.sender.get_batch().append_packet(apply_source_address(route, oldest), packet, false);

@@ -31,8 +31,10 @@ class SocketTable {
   void restore_oldest_socket(PathId path_id) { close_sockets(path_id, 1, 0); }
   /// Returns true if `path_id` has several sockets, and the newest has received nothing.
   [[nodiscard]] bool has_unanswered_socket(PathId path_id);
-  /// While that is so, the oldest socket repeats the packets of every `interval`th transmission.
-  void set_copy_interval(PathId path_id, unsigned interval);
+  /// While that is so, the oldest socket sends the datagrams. The newest sends the other packets,
+  /// and the oldest repeats those of every `copy_interval`th transmission. After each call, the
+  /// newest sends the next packet of either kind, so that it can be answered.
+  void test_newest_socket(PathId path_id, unsigned copy_interval);
   /// Makes the newest socket use the source address that is `offset` after that of the oldest.
   void set_source_offset(PathId path_id, std::size_t offset);
 
@@ -68,6 +70,7 @@ class SocketTable {
     bool is_readable = false;
     bool is_for_neighbors = false;
     bool has_received = false;
+    bool is_test_due = false;
     unsigned copy_interval = 1;
     unsigned transmission_count = 0;  ///< The batches that it has sent.
     std::size_t source_index = 0;     ///< Modulo the number of a destination's source addresses.
@@ -83,8 +86,8 @@ class SocketTable {
   void close_sockets(PathId path_id, std::ptrdiff_t oldest_count, std::ptrdiff_t newest_count);
   [[nodiscard]] Entry& get_oldest_entry(PathId path_id);
   [[nodiscard]] bool is_unverified_neighbor(const Route& route) const;
-  /// Returns the socket that sends on `route`, or null.
-  [[nodiscard]] Entry* select_entry(const Route& route);
+  /// Returns the socket that sends `transmit`, or null.
+  [[nodiscard]] Entry* select_entry(const Transmit& transmit);
   [[nodiscard]] Route apply_source_address(Route route, const Entry& entry) const;
   void copy_to_oldest_socket(const Entry& entry, const Route& route,
                              std::span<const std::byte> packet);
