@@ -28,3 +28,6 @@ until the queue has been larger, and the datagrams of a sample with drops get a 
 
 The kernel does not say which datagram it dropped, so the notice after an overflow can include some that were read.
 Notices are lost if the socket is still full when the daemon exits or releases the robot.
+
+Each channel now has its own queue of notices, so the copies of one notice are no longer adjacent. The promise check had assumed
+that they were, and reported `gaps_are_exclusive`. It now counts each notice per channel, and a repetition on any channel is a violation.

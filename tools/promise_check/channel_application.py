@@ -5,6 +5,7 @@ import socket
 import struct
 import time
 import zlib
+from collections import Counter, defaultdict
 
 from . import records
 from .plan import CHANNELS, GATEWAY_NAMES, Address, Node, Plan, Role
@@ -30,7 +31,7 @@ class ChannelApplication:
             self._socket.setsockopt(socket.SOL_SOCKET, option, value)
         self._socket.bind(node.get_application_address())
         self._latest_send_times: dict[str, tuple[float, float]] = {}
-        self._previous_notices: dict[tuple[str, int], tuple[tuple[int, ...], int]] = {}
+        self._notice_counts: dict[tuple[object, ...], Counter[int]] = defaultdict(Counter)
         # A gateway's application keeps sending to the last address that it saw for each robot.
         self._destinations: dict[str, dict[int, Address]] = {}
         if node.role != Role.GATEWAY:
@@ -82,20 +83,20 @@ class ChannelApplication:
             self._recorder.write_record(records.Delivery(
                 *connection, sequence, peer, get_payload_id(payload), channel, zlib.crc32(payload),
                 age_us / 1e6, earliest_time, arrival_time))
-        elif self._is_repeated_notice(robot, channel, (message_type, epoch, sequence, count)):
-            return
         elif message_type == GAP_TYPE:
             for missing_sequence in range(sequence, sequence + count):
-                self._recorder.write_record(
-                    records.Gap(*connection, missing_sequence, arrival_time))
+                if self._count_notice(channel, (*connection, message_type, missing_sequence)):
+                    self._recorder.write_record(
+                        records.Gap(*connection, missing_sequence, arrival_time))
         elif message_type in EVENT_KINDS:
-            self._recorder.write_record(records.ConnectionEvent(
-                *connection, self._launch_id, peer, EVENT_KINDS[message_type], arrival_time,
-                count == 1))
+            if self._count_notice(channel, (*connection, message_type, count)):
+                self._recorder.write_record(records.ConnectionEvent(
+                    *connection, self._launch_id, peer, EVENT_KINDS[message_type], arrival_time,
+                    count == 1))
 
-    def _is_repeated_notice(self, robot: str, channel: int, notice: tuple[int, ...]) -> bool:
-        """Return whether `notice` is the copy for `channel` of the previous one of its type."""
-        key = (robot, notice[0])  # Each channel writes its pending gaps before its reset.
-        previous_notice, previous_channel = self._previous_notices.get(key, ((), 0))
-        self._previous_notices[key] = (notice, channel)
-        return notice == previous_notice and channel > previous_channel
+    def _count_notice(self, channel: int, notice: tuple[object, ...]) -> bool:
+        """Return False for the copy of a notice that another channel has already had as often."""
+        counts = self._notice_counts[notice]
+        previous_max_count = max(counts.values(), default=0)
+        counts[channel] += 1
+        return counts[channel] > previous_max_count
