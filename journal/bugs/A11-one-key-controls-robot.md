@@ -34,3 +34,13 @@ the fleet's list again. The new rule passes 4,000. `GatewayCannotHideItsRevocati
 
 Each robot sends one query per gateway and path every 280 s, instead of one standby connection. A list that a thief has established with
 two keys of his own now ends only when two honest gateways answer, where one was enough.
+
+## A late confirmation forgot revocations
+
+A model that tested this fix found that a generation which confirmed a list dropped the revocations of the later ones. Once the fleet's list
+omitted the `revoked` line, the revoked key could repeat that list, confirm it with the one surviving gateway, and return as a fallback. The confirming
+generation now keeps those revocations, behind its own. The search now drops `revoked` lines too: 41 of 2,000 seeds failed before, and none does now.
+It also checks that one reachable honest gateway keeps a thief's own keys out. `LateConfirmationKeepsRevocationsOfKeysThatItsListOmits` is the short case.
+
+The price is that a thief's revocation of an unlisted key, such as a spare, outlasts his list until a list names that key. The robot cannot tell
+that case from the first: in both, a key that a later generation has retired confirms a list that omits it.

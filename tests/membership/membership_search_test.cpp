@@ -68,8 +68,10 @@ class MembershipSearch {
   void run_for(Duration duration) {
     fleet_.run_for(duration);
     for (const PublicKey& key : fleet_.take_connected_keys()) {
-      check_invariant(was_partitioned_ || !forbidden_keys_.contains(key),
-                      "safety: the robot connected to a foreign or revoked key");
+      check_invariant(was_isolated_ || !foreign_keys_.contains(key),
+                      "safety: the robot connected to a foreign key");
+      check_invariant(was_partitioned_ || !retired_keys_.contains(key),
+                      "safety: the robot connected to a revoked key");
     }
   }
   void run_for_random_time() {
@@ -191,7 +193,7 @@ class MembershipSearch {
       fleet_.start_gateway(host, {key}, {});
       thief_entries_.push_back(ChangingFleet::make_entry(host, key));
       if (host != 0) {
-        forbidden_keys_.insert(derive_public_key(key));
+        foreign_keys_.insert(derive_public_key(key));
       }
     }
     fleet_.interception = {victim.host, 0};
@@ -231,6 +233,7 @@ class MembershipSearch {
         fleet_.unreachable_hosts.insert(member.host);
       }
     }
+    was_isolated_ |= fleet_.unreachable_hosts.contains(members_[0].host);
   }
 
   /// A gap that hides the thief too must not make the robot forget the disputes that it has heard.
@@ -291,7 +294,8 @@ class MembershipSearch {
     std::vector<GatewayAddress> gateways = membership.get_directory().list_gateways();
     gateways.insert(gateways.end(), configured_gateways_.begin(), configured_gateways_.end());
     for (const GatewayAddress& gateway : gateways) {
-      if ((forbidden_keys_.contains(gateway.public_key) ||
+      if ((foreign_keys_.contains(gateway.public_key) ||
+           retired_keys_.contains(gateway.public_key) ||
            std::ranges::count(revoked_keys_, gateway.public_key) > 0) &&
           membership.get_membership_state(gateway) != MembershipState::retired) {
         return "convergence: the robot still trusts a foreign or revoked key";
@@ -312,13 +316,17 @@ class MembershipSearch {
       run_step();
     }
     check_invariant(find_divergence().empty(), find_divergence());
-    was_partitioned_ = false;
-    forbidden_keys_.insert(revoked_keys_.begin(), revoked_keys_.end());
+    was_partitioned_ = was_isolated_ = false;
+    retired_keys_.insert(revoked_keys_.begin(), revoked_keys_.end());
     for (Duration time{}; time < 70s; time += 2s) {
       run_step();
     }
     check_invariant(find_divergence().empty(), "stability: the robot left the fleet's list again");
     has_list_ = true;
+    if (draw_flag()) {
+      record_step("later lists omit the revocations so far");
+      revoked_keys_.clear();
+    }
   }
 
   SeededRandomSource random_;
@@ -333,10 +341,11 @@ class MembershipSearch {
   /// The stolen key at its own address and at the thief's, and then the thief's own keys.
   std::vector<GatewayAddress> thief_entries_;
   std::uint64_t thief_version_ = 0;
-  /// The thief's own keys, and those whose revocation the robot has learned.
-  std::set<PublicKey> forbidden_keys_;
+  std::set<PublicKey> foreign_keys_;  ///< The thief's own.
+  std::set<PublicKey> retired_keys_;  ///< Those whose revocation the robot has learned.
   bool has_list_ = false;
   bool was_partitioned_ = false;  ///< Since the robot last had the fleet's list.
+  bool was_isolated_ = false;     ///< Likewise, from the first member.
   std::string steps_;
   std::string violation_;
 };
@@ -356,6 +365,8 @@ TEST_P(MembershipSearchTest, OneKeyNeverControlsRobotThatReachesTwoHonestGateway
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, MembershipSearchTest, testing::Range<std::uint64_t>(0, kTestCount));
+// In this history, a revoked key confirms a list that omits its revocation.
+INSTANTIATE_TEST_SUITE_P(Regressions, MembershipSearchTest, testing::Values(61));
 
 }  // namespace
 }  // namespace mpdgram::membership

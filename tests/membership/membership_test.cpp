@@ -1,5 +1,7 @@
 #include "core/membership/membership.h"
 
+#include <numeric>
+
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
@@ -233,6 +235,37 @@ TEST_F(MembershipTest, ConfirmedRevocationIsFinalUntilKeyIsListed) {
   EXPECT_EQ(get_state(2), retired);
   confirm_list(make_list(3, {0, 1, 2}));
   EXPECT_EQ(get_state(2), member);
+}
+
+TEST_F(MembershipTest, LateConfirmationKeepsRevocationsOfKeysThatItsListOmits) {
+  for (const bool is_list_in_use : {true, false}) {
+    membership = {{}, make_list(0, {0, 1, 2}).gateways};
+    const GatewayList revoking_list = make_list(2, {0, 7, 8}, {1, 2});
+    receive_list(0, revoking_list);
+    wait_for_decision();
+    receive_answer(7, revoking_list);
+    const GatewayList list = make_list(3, {0, 1, 7, 8});
+    receive_list(0, list);
+    if (is_list_in_use) {
+      receive_answer(7, list);
+    }
+    receive_answer(2, list);
+    restart_robot();
+    ASSERT_EQ(membership.get_confirmed_list_id().version, 3U);
+    EXPECT_EQ(get_state(1), member);
+    EXPECT_EQ(get_state(2), retired);
+  }
+}
+
+TEST_F(MembershipTest, UnconfirmedRevocationsDisplaceNoConfirmedOne) {
+  confirm_list(make_list(1, {0, 1, 3}, {2}));
+  std::vector<unsigned> revoked_numbers(kMaxGatewayListSize);
+  std::iota(revoked_numbers.begin(), revoked_numbers.end(), 100);
+  receive_list(3, make_list(9, {3}, revoked_numbers));
+  wait_for_decision();
+  const GatewayList list = make_list(10, {0, 1});
+  confirm_list(list);
+  EXPECT_EQ(get_state(2), retired);
 }
 
 TEST_F(MembershipTest, RevokedGatewayCannotVetoWithOldList) {

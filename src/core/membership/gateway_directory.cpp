@@ -77,21 +77,39 @@ void GatewayDirectory::adopt_list(const GatewayList& list) {
   list_ = list;
 }
 
+void GatewayDirectory::add_retired_keys(std::span<const PublicKey> keys) {
+  for (const PublicKey& key : keys) {
+    if (retired_keys_.size() < kMaxGatewayListSize && !is_listed(key) &&
+        std::ranges::count(retired_keys_, key) == 0) {
+      remove_fallbacks(key);
+      retired_keys_.push_back(key);
+    }
+  }
+}
+
 void GatewayDirectory::record_connection(const GatewayAddress& gateway) {
   // A gateway that only the configuration names is not kept: deleting it there must take effect.
   // A known one keeps its position, so that the periodic queries do not rewrite the file.
   if (has_gateway(gateway) && std::ranges::count(verified_gateways_, gateway) == 0) {
     move_to_front(verified_gateways_, gateway);
   }
-  if (std::ranges::count(list_.gateways, gateway.public_key, &GatewayAddress::public_key) == 0) {
+  if (!is_listed(gateway.public_key)) {
     return;
   }
   for (const PublicKey& key : list_.revoked_keys) {
-    const auto has_key = [&](const GatewayAddress& other) { return other.public_key == key; };
-    std::erase_if(former_gateways_, has_key);
-    std::erase_if(verified_gateways_, has_key);
+    remove_fallbacks(key);
     move_to_front(retired_keys_, key);
   }
+}
+
+bool GatewayDirectory::is_listed(const PublicKey& key) const {
+  return std::ranges::count(list_.gateways, key, &GatewayAddress::public_key) > 0;
+}
+
+void GatewayDirectory::remove_fallbacks(const PublicKey& key) {
+  const auto has_key = [&](const GatewayAddress& gateway) { return gateway.public_key == key; };
+  std::erase_if(former_gateways_, has_key);
+  std::erase_if(verified_gateways_, has_key);
 }
 
 bool GatewayDirectory::has_gateway(const GatewayAddress& gateway) const {

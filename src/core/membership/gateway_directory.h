@@ -33,11 +33,14 @@ class GatewayDirectory {
   void clear_version();
 
   void adopt_list(const GatewayList& list);
+  /// Retires those of `keys` that the list does not name, as far as they displace no other key.
+  void add_retired_keys(std::span<const PublicKey> keys);
   /// Records that `gateway` has authenticated itself.
   void record_connection(const GatewayAddress& gateway);
 
   /// The version is 0 if there is no list.
   [[nodiscard]] const GatewayList& get_list() const { return list_; }
+  [[nodiscard]] const std::vector<PublicKey>& get_retired_keys() const { return retired_keys_; }
   /// Returns true if list_gateways has `gateway`.
   [[nodiscard]] bool has_gateway(const GatewayAddress& gateway) const;
   /// Returns the members and then the fallbacks, with possible repetitions.
@@ -50,6 +53,9 @@ class GatewayDirectory {
   friend bool operator==(const GatewayDirectory&, const GatewayDirectory&) = default;
 
  private:
+  [[nodiscard]] bool is_listed(const PublicKey& key) const;
+  void remove_fallbacks(const PublicKey& key);
+
   GatewayList list_;
   // The following are bounded, and have the most recent element first.
   std::vector<GatewayAddress> former_gateways_;    ///< Those of earlier lists.

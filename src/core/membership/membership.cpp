@@ -263,14 +263,7 @@ void Membership::update_state(TimePoint now) {
 bool Membership::apply_quorum() {
   for (std::size_t index = 0; index < generations_.size(); ++index) {
     if (const auto proposal = find_confirmed_list(index)) {
-      if (proposal->list_id != generations_.back().list_id) {
-        report_list(proposal->list, true);
-      }
-      generations_.resize(index + 1);
-      generations_.back().is_established |=
-          answers_.count_publishers(get_directory().get_list().gateways, proposal->list_id) >=
-          kQuorum;
-      adopt_list(*proposal);
+      adopt_confirmed_list(index, *proposal);
       return true;
     }
     if (const Answer* dispute = find_quorum_for_old_list(index)) {
@@ -374,6 +367,23 @@ void Membership::adopt_list(const Proposal& proposal) {
   }
   std::erase_if(proposals_,
                 [&](const Proposal& other) { return other.list_id == generation.list_id; });
+}
+
+void Membership::adopt_confirmed_list(std::size_t index, const Proposal& proposal) {
+  if (proposal.list_id != generations_.back().list_id) {
+    report_list(proposal.list, true);
+  }
+  // A key that only the ending generations have retired may be one of the two voters, and must not
+  // end its revocation by repeating a list that no longer mentions it.
+  std::vector<PublicKey> retired_keys;
+  for (const Generation& later : std::span{generations_}.subspan(index + 1)) {
+    std::ranges::copy(later.directory.get_retired_keys(), std::back_inserter(retired_keys));
+  }
+  generations_.resize(index + 1);
+  generations_.back().is_established |=
+      answers_.count_publishers(get_directory().get_list().gateways, proposal.list_id) >= kQuorum;
+  adopt_list(proposal);
+  generations_.back().directory.add_retired_keys(retired_keys);
 }
 
 void Membership::remove_generations_after(std::size_t index, const Answer& dispute) {

@@ -38,7 +38,7 @@ struct Witness {
 /// It keeps a series of generations, and uses the last. The voters of a generation are the gateways
 /// of its list. The first has the configured gateways as a second set of voters.
 /// 1. Two voters of one set that publish the same list decide: all later generations end, and their
-///    own adopts that list if it is newer.
+///    own adopts that list if it is newer, and keeps their revocations.
 /// 2. A newer list that no witness disputes for some seconds starts a generation.
 /// 3. One witness of an earlier generation ends that by a dispute, until it is established.
 class Membership {
@@ -124,6 +124,8 @@ class Membership {
   void add_generation();
   /// Makes `proposal` the list of the last generation.
   void adopt_list(const Proposal& proposal);
+  /// Makes `proposal` the list of the generation `index`, and ends the later ones.
+  void adopt_confirmed_list(std::size_t index, const Proposal& proposal);
   void remove_generations_after(std::size_t index, const Answer& dispute);
   void remove_obsolete_state(TimePoint now);
   void report_list(const GatewayList& list, bool is_confirmed);
