@@ -15,14 +15,15 @@ The default state directory depends only on the key, and `learned-gateways` was 
 
 ## Fix
 
-The file records the configured keys. An endpoint uses the first file that has one of its configured keys, so each fleet keeps its own.
-Making the directory depend on the configuration was rejected, because every edit would lose the learned gateways and revocations.
+The file records the configured keys, and each fleet keeps its own. At first any key in the file matched. A second tester showed that
+a gateway which had moved from production to staging then still selected production, as a former or revoked key. Even a listed key can be outdated, so an
+operator now uses only a file with exactly its configured keys. A new file inherits the revocations of its configured keys.
 A robot keeps an older release's file without that record, since it may be its only way to connect.
 
 ## Test
 
-`test_operator_keeps_the_gateways_of_two_fleets_apart` in `tests/e2e/test_membership.py`.
+`test_operator_keeps_the_gateways_of_two_fleets_apart` in `tests/e2e/test_membership.py`, and `GatewayStoreTest`.
 
 ## Cost
 
-A robot whose configuration is replaced by gateways that it has never heard of learns the list anew.
+A robot whose configuration is replaced by gateways that it has never heard of learns the list anew, and so does an operator after any change of its keys.

@@ -14,36 +14,77 @@ namespace {
 constexpr const char* kStoreFileName = "learned-gateways";
 constexpr std::size_t kMaxStoreFileSize = membership::kMaxGenerationCount << 18U;
 
-std::string read_store_file(const std::filesystem::path& path) {
-  return read_optional_text_file(path, kMaxStoreFileSize).value_or("");
+bool has_configured_key(const RobotConfig& config, std::span<const PublicKey> keys) {
+  return std::ranges::any_of(config.gateways, [&](const GatewayAddress& gateway) {
+    return std::ranges::count(keys, gateway.public_key) > 0;
+  });
 }
 
-bool is_of_other_fleet(const std::string& text, const RobotConfig& config, bool is_operator) {
-  const membership::SavedState state = membership::parse_saved_state(text);
-  return !state.generations.back().directory.list_gateways().empty() &&
-         (is_operator || !state.configured_keys.empty()) &&
-         std::ranges::none_of(config.gateways, [&](const GatewayAddress& gateway) {
-           return text.find(to_string(gateway.public_key)) != std::string::npos;
-         });
+bool lists_configured_gateway(const membership::SavedState& state, const RobotConfig& config) {
+  const GatewayList& list = state.generations.back().directory.get_list();
+  return std::ranges::any_of(config.gateways, [&](const GatewayAddress& gateway) {
+    return membership::find_same_gateway(list.gateways, gateway).has_value();
+  });
 }
 
-std::filesystem::path select_store_file(const RobotConfig& config, bool is_operator) {
-  std::filesystem::path path = config.state_directory / kStoreFileName;
-  for (int number = 2; is_of_other_fleet(read_store_file(path), config, is_operator); ++number) {
-    path.replace_filename(fmt::format("{}-{}", kStoreFileName, number));
+/// A shared key proves nothing, because its gateway may have moved to another fleet.
+bool can_operator_use(const membership::SavedState& state, const RobotConfig& config) {
+  return state.configured_keys.empty()
+             ? lists_configured_gateway(state, config)
+             : std::ranges::is_permutation(state.configured_keys, config.gateways, {}, {},
+                                           &GatewayAddress::public_key);
+}
+
+/// A robot errs towards keeping its gateways, because nobody may be able to reach it otherwise.
+bool can_robot_use(const membership::SavedState& state, const RobotConfig& config) {
+  return state.configured_keys.empty() || has_configured_key(config, state.configured_keys) ||
+         has_configured_key(config, state.generations.back().directory.get_retired_keys()) ||
+         lists_configured_gateway(state, config);
+}
+
+/// Returns the text of a new file, in which the configured ones of `retired_keys` stay revoked.
+std::string format_initial_text(const RobotConfig& config,
+                                std::span<const PublicKey> retired_keys) {
+  membership::SavedState state = membership::parse_saved_state({});
+  for (const GatewayAddress& gateway : config.gateways) {
+    if (std::ranges::count(retired_keys, gateway.public_key) > 0) {
+      state.generations.front().directory.add_retired_keys(std::array{gateway.public_key});
+      log::report_diagnostic(
+          log::Severity::warning,
+          fmt::format("the gateway {} is not used, because a gateway list in {} revokes its key",
+                      gateway.address, config.state_directory.string()));
+    }
   }
-  return path;
+  return membership::format_saved_state(state);
 }
 
 }  // namespace
 
-GatewayStore::GatewayStore(const RobotConfig& config, bool is_operator)
-    : GatewayStore(config, select_store_file(config, is_operator)) {}
+GatewayStore::StoreFile GatewayStore::select_file(const RobotConfig& config, bool is_operator) {
+  std::filesystem::path path = config.state_directory / kStoreFileName;
+  std::vector<PublicKey> retired_keys;
+  for (int number = 2;; ++number) {
+    std::string text = read_optional_text_file(path, kMaxStoreFileSize).value_or("");
+    const membership::SavedState state = membership::parse_saved_state(text);
+    const membership::GatewayDirectory& directory = state.generations.back().directory;
+    if (directory.list_gateways().empty()) {
+      return {path, format_initial_text(config, retired_keys)};
+    }
+    if (is_operator ? can_operator_use(state, config) : can_robot_use(state, config)) {
+      return {path, std::move(text)};
+    }
+    std::ranges::copy(directory.get_retired_keys(), std::back_inserter(retired_keys));
+    path.replace_filename(fmt::format("{}-{}", kStoreFileName, number));
+  }
+}
 
-GatewayStore::GatewayStore(const RobotConfig& config, const std::filesystem::path& path)
+GatewayStore::GatewayStore(const RobotConfig& config, bool is_operator)
+    : GatewayStore(config, select_file(config, is_operator)) {}
+
+GatewayStore::GatewayStore(const RobotConfig& config, const StoreFile& file)
     : membership_(std::make_shared<membership::Membership>(derive_public_key(config.private_key),
-                                                           config.gateways, read_store_file(path))),
-      file_(path, membership_->format_text(), [](const std::string& text) { return text; }) {}
+                                                           config.gateways, file.text)),
+      file_(file.path, membership_->format_text(), [](const std::string& text) { return text; }) {}
 
 void GatewayStore::save_changes() {
   for (const auto& [is_warning, text] : membership_->take_notices()) {

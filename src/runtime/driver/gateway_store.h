@@ -10,12 +10,10 @@ namespace mpdgram::driver {
 
 /// A Membership that is kept in a state directory. The endpoints of one thread may share it.
 ///
-/// Each fleet has a file of its own. A file belongs to the fleet of a configuration if it has one
-/// of the configured keys, so that no endpoint follows the list of a fleet that it used before.
+/// Each fleet has a file of its own, so that no endpoint follows the list of a fleet that it used
+/// before. An operator, who would risk driving the wrong robot, has one per set of configured keys.
 class GatewayStore {
  public:
-  /// A robot also keeps a file that does not say to which fleet it belongs, because nobody may be
-  /// able to reach it otherwise. An operator would risk driving the wrong robot.
   explicit GatewayStore(const RobotConfig& config, bool is_operator = false);
 
   [[nodiscard]] const std::shared_ptr<membership::Membership>& get_membership() const {
@@ -27,7 +25,13 @@ class GatewayStore {
   [[nodiscard]] std::string get_error() const { return file_.get_error(); }
 
  private:
-  GatewayStore(const RobotConfig& config, const std::filesystem::path& path);
+  struct StoreFile {
+    std::filesystem::path path;
+    std::string text;
+  };
+
+  [[nodiscard]] static StoreFile select_file(const RobotConfig& config, bool is_operator);
+  GatewayStore(const RobotConfig& config, const StoreFile& file);
 
   std::shared_ptr<membership::Membership> membership_;
   std::uint64_t saved_revision_ = 0;

@@ -1,0 +1,66 @@
+#include "runtime/driver/gateway_store.h"
+
+#include <gtest/gtest.h>
+
+#include "core/membership/gateway_list_text.h"
+#include "log/diagnostic_recorder.h"
+#include "membership/test_gateways.h"
+#include "runtime/io/temporary_directory.h"
+
+namespace mpdgram::driver {
+namespace {
+
+using membership::make_gateway;
+
+/// The gateways 0 to 3 were one fleet. Its list now omits 2, revokes 3, and adds 4.
+class GatewayStoreTest : public testing::TestWithParam<bool> {
+ protected:
+  void SetUp() override {
+    GatewayStore store = open_store({0, 1});
+    for (const GatewayList& list :
+         {GatewayList{1, make_gateways({0, 1, 2, 3})},
+          GatewayList{2, make_gateways({0, 1, 4}), {make_gateway(3).public_key}}}) {
+      for (const GatewayAddress& gateway : make_gateways({0, 1})) {
+        store.get_membership()->handle_list({}, gateway, membership::format_gateway_list(list));
+      }
+    }
+    store.save_changes();
+  }
+
+  static std::vector<GatewayAddress> make_gateways(const std::vector<unsigned>& numbers) {
+    std::vector<GatewayAddress> gateways;
+    std::ranges::transform(numbers, std::back_inserter(gateways), make_gateway);
+    return gateways;
+  }
+  [[nodiscard]] static bool is_operator() { return GetParam(); }
+  [[nodiscard]] GatewayStore open_store(const std::vector<unsigned>& configured_numbers) const {
+    RobotConfig config;
+    config.gateways = make_gateways(configured_numbers);
+    config.state_directory = directory.get_path();
+    return GatewayStore{config, is_operator()};
+  }
+  [[nodiscard]] bool keeps_list(const std::vector<unsigned>& configured_numbers) const {
+    return open_store(configured_numbers).get_membership()->get_directory().get_list().version == 2;
+  }
+
+  log::DiagnosticRecorder diagnostics;
+  TemporaryDirectory directory;
+};
+
+TEST_P(GatewayStoreTest, GatewayThatHasMovedToAnotherFleetDoesNotSelectList) {
+  EXPECT_FALSE(keeps_list({2, 9}));
+  for (const unsigned number : {1, 3, 4}) {
+    EXPECT_EQ(keeps_list({number, 9}), !is_operator()) << number;
+  }
+  EXPECT_TRUE(keeps_list({1, 0}));
+}
+
+TEST_P(GatewayStoreTest, RevocationOutlastsChangeOfConfiguration) {
+  EXPECT_EQ(open_store({3, 9}).get_membership()->get_membership_state(make_gateway(3)),
+            membership::MembershipState::retired);
+}
+
+INSTANTIATE_TEST_SUITE_P(RobotAndOperator, GatewayStoreTest, testing::Bool());
+
+}  // namespace
+}  // namespace mpdgram::driver
