@@ -5,6 +5,7 @@
 #include "api/loopback_fixture.h"
 #include "log/diagnostic_recorder.h"
 #include "runtime/driver/epoch_history_file.h"
+#include "runtime/log/epoch_store.h"
 
 namespace mpdgram::api {
 namespace {
@@ -24,6 +25,14 @@ TEST_F(EpochHistoryTest, RestartedGatewayRaisesEpochOfRobotWithoutDiskAndClock) 
   std::filesystem::remove_all(config.state_directory);
   start_gateway(2);
   EXPECT_GT(connect_robot(config).events.back().epoch, previous_epoch);
+}
+
+TEST_F(EpochHistoryTest, ClockEpochIsThatOfRobotWhichStartsNow) {
+  const auto history = driver::EpochHistoryFile::open(directory.get_path()).value();
+  const Epoch earlier_epoch = history->read_clock_epoch();
+  const Epoch first_epoch = log::EpochStore{directory.get_path()}.get_first_epoch();
+  EXPECT_LE(earlier_epoch, first_epoch);
+  EXPECT_GE(history->read_clock_epoch(), first_epoch);
 }
 
 TEST_F(EpochHistoryTest, ReportsAndRetriesFailedWrite) {

@@ -1,21 +1,32 @@
-// Only a confirmed handshake may change which epochs a gateway accepts.
+// Which epochs a gateway accepts. Only a confirmed handshake may change that.
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include "core/robot/handshake_attempt.h"
 #include "endpoint/test_fleet.h"
+#include "known_issues/expected_failure.h"
 
 namespace mpdgram::endpoint {
 namespace {
 
+/// Its wall clock is `clock_epoch` at its construction, and follows the time of `fleet`.
 class MemoryEpochHistory final : public gateway::EpochHistory {
  public:
+  explicit MemoryEpochHistory(const TestFleet& fleet, Epoch clock_epoch = 0)
+      : fleet_(fleet), clock_origin_(fleet.get_time() - std::chrono::milliseconds{clock_epoch}) {}
+
   [[nodiscard]] Epoch get_highest_epoch(const PublicKey& /*robot_key*/) const override {
     return epoch_;
   }
   void record_epoch(const PublicKey& /*robot_key*/, Epoch epoch) override { epoch_ = epoch; }
+  [[nodiscard]] Epoch read_clock_epoch() const override {
+    return (fleet_.get_time() - clock_origin_) / 1ms;
+  }
 
  private:
+  const TestFleet& fleet_;
+  TimePoint clock_origin_;
   Epoch epoch_{};
 };
 
@@ -43,8 +54,8 @@ class EpochTest : public testing::Test {
     return fleet.gateways[0].core->get_statistics(fleet.get_time()).connections.at(0).epoch;
   }
 
-  MemoryEpochHistory history;
   TestFleet fleet;
+  MemoryEpochHistory history{fleet};
 };
 
 TEST_F(EpochTest, UnacknowledgedRequestWithHugeEpochChangesNothing) {
@@ -75,6 +86,54 @@ TEST_F(EpochTest, ConnectionWithEpochThatCannotBeExceededDoesNotLockRobotOut) {
   fleet.start_robot(0);
   fleet.run_for(100ms);
   EXPECT_EQ(get_connected_epoch(), 1000U);
+}
+
+constexpr Epoch kClockEpoch = 100'000;
+
+/// Returns the epochs of a robot that starts twice, and meets another gateway each time.
+std::vector<Epoch> connect_to_two_gateways(const std::array<Epoch, 2>& first_epochs,
+                                           Duration path_delay = 15ms) {
+  TestFleet fleet{{.gateway_count = 2, .path_delays = {path_delay}}};
+  std::array histories{MemoryEpochHistory{fleet, kClockEpoch},
+                       MemoryEpochHistory{fleet, kClockEpoch}};
+  for (std::size_t index = 0; index < 2; ++index) {
+    fleet.gateways[index].config.epoch_history = &histories.at(index);
+    fleet.robots[0].config.first_epoch = first_epochs.at(index);
+    fleet.start_gateway(index);
+    fleet.start_robot(0);
+    fleet.run_for(5s);
+    EXPECT_EQ(fleet.count_drops(fleet.gateways[index], DropReason::stale_epoch), 0U);
+    fleet.gateways[index].core.reset();
+  }
+  std::vector<Epoch> epochs;
+  for (const auto& event : fleet.robots[0].find_events<Connected>()) {
+    epochs.push_back(event.epoch);
+  }
+  return epochs;
+}
+
+TEST(ClockEpochTest, EpochIncreasesAtAnotherGatewayAfterLossOfDiskAndClock) {
+  for (const Duration path_delay : {15ms, 600ms}) {
+    for (const auto& first_epochs :
+         {std::array<Epoch, 2>{kClockEpoch, 1}, {kClockEpoch, kClockEpoch}, {1000, 1000}}) {
+      const std::vector<Epoch> epochs = connect_to_two_gateways(first_epochs, path_delay);
+      ASSERT_EQ(epochs.size(), 2U);
+      EXPECT_GT(epochs[1], epochs[0]);
+    }
+  }
+}
+
+TEST(ClockEpochTest, RobotWithCorrectClockKeepsItsEpoch) {
+  EXPECT_THAT(connect_to_two_gateways({kClockEpoch, kClockEpoch + 5000}),
+              testing::ElementsAre(testing::Le(kClockEpoch + 1), testing::Le(kClockEpoch + 5001)));
+}
+
+TEST(ClockEpochTest, EpochIncreasesAtAnotherGatewayAfterClockWasAheadAndDiskIsLost) {
+  const std::vector<Epoch> epochs = connect_to_two_gateways({10 * kClockEpoch, kClockEpoch + 5000});
+  ASSERT_EQ(epochs.size(), 2U);
+  expect_known_issue("An epoch can decrease if a clock was ahead and a robot loses its disk",
+                     epochs[1] > epochs[0],
+                     fmt::format("epoch {} follows {}", epochs[1], epochs[0]));
 }
 
 }  // namespace

@@ -1,5 +1,3 @@
-#include <fmt/format.h>
-
 #include "core/membership/gateway_groups.h"
 #include "endpoint/test_fleet.h"
 #include "known_issues/expected_failure.h"
@@ -7,23 +5,6 @@
 
 namespace mpdgram::endpoint {
 namespace {
-
-TEST(MembershipIssuesTest, EpochIncreasesAtAnotherGatewayAfterLossOfDiskAndClock) {
-  TestFleet fleet{{.gateway_count = 2}};
-  TestRobot& robot = fleet.robots[0];
-  robot.config.first_epoch = 1000;
-  fleet.start_all();
-  fleet.gateways[robot.get_gateway_index()].core.reset();
-  robot.config.first_epoch = 1;
-  fleet.start_robot(0);
-  fleet.run_for(2s);
-  const auto connections = robot.find_events<Connected>();
-  ASSERT_EQ(connections.size(), 2U);
-  expect_known_issue(
-      "An epoch can decrease after a robot loses its disk and clock",
-      connections[1].epoch > connections[0].epoch,
-      fmt::format("epoch {} follows {}", connections[1].epoch, connections[0].epoch));
-}
 
 TEST(MembershipIssuesTest, GatewayAtFormerAddressOfAnotherHasItsOwnLink) {
   const GatewayAddress original = membership::make_gateway(0);

@@ -14,6 +14,9 @@ class EpochHistory {
   /// Returns 0 for a robot that has never connected.
   [[nodiscard]] virtual Epoch get_highest_epoch(const PublicKey& robot_key) const = 0;
   virtual void record_epoch(const PublicKey& robot_key, Epoch epoch) = 0;
+  /// Returns the wall clock in milliseconds. No epoch is ahead of it while no clock has been, so it
+  /// also bounds those that other gateways have accepted.
+  [[nodiscard]] virtual Epoch read_clock_epoch() const = 0;
 };
 
 }  // namespace mpdgram::gateway

@@ -17,6 +17,8 @@ constexpr RateLimit kHalfOpenPacketLimit{.events_per_second = 500, .burst_size =
 constexpr RateLimit kRobotHandshakeLimit{.events_per_second = 10, .burst_size = 10};
 /// Forged Requests can exhaust that limit. A host that returns a cookie may have this many more.
 constexpr std::size_t kMaxHandshakesPerHost = 4;
+/// A robot whose clock is right, and which connects this soon after its start, needs no new epoch.
+constexpr Epoch kMaxFirstEpochAgeMs = 500;
 
 /// A Request ends with the MAC under the header key, and then the one under the gateway's MAC key.
 bool has_authentic_header(const crypto::Secret& header_key, crypto::ByteView request) {
@@ -243,12 +245,11 @@ std::optional<DropReason> Listener::admit_robot(const Input& input,
     return DropReason::gateway_full;
   }
   RobotRecord& record = robots_[*robot];
-  if (epoch_history_ != nullptr) {
-    record.highest_epoch = epoch_history_->get_highest_epoch(record.identity.public_key);
-  }
-  if (payload.epoch <= record.highest_epoch) {
-    send_rejection({handshake::RejectionCode::stale_epoch, record.highest_epoch});
-    return DropReason::stale_epoch;
+  if (const auto epoch = find_epoch_to_exceed(record, payload)) {
+    send_rejection({handshake::RejectionCode::stale_epoch, *epoch});
+    // An epoch is also behind the clock if the robot has merely waited for a link.
+    return payload.epoch <= record.highest_epoch ? std::optional{DropReason::stale_epoch}
+                                                 : std::nullopt;
   }
   const Freshness freshness =
       payload.epoch > record.highest_requested_epoch ? Freshness::fresh : Freshness::overtaken;
@@ -267,6 +268,19 @@ std::optional<DropReason> Listener::admit_robot(const Input& input,
   record.highest_requested_epoch = std::max(record.highest_requested_epoch, payload.epoch);
   accept_request(input, request, *robot, validated_host);
   return std::nullopt;
+}
+
+std::optional<Epoch> Listener::find_epoch_to_exceed(RobotRecord& robot,
+                                                    const handshake::RequestPayload& payload) {
+  Epoch clock_epoch = 0;
+  if (epoch_history_ != nullptr) {
+    robot.highest_epoch = epoch_history_->get_highest_epoch(robot.identity.public_key);
+    clock_epoch = payload.is_epoch_unverified ? epoch_history_->read_clock_epoch() : Epoch{};
+  }
+  if (payload.epoch > robot.highest_epoch && payload.epoch + kMaxFirstEpochAgeMs >= clock_epoch) {
+    return std::nullopt;
+  }
+  return std::max(robot.highest_epoch, clock_epoch);
 }
 
 /// An unconfirmed handshake reserves a connection, so that its confirmation cannot be refused.

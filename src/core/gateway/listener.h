@@ -59,6 +59,9 @@ class Listener {
   [[nodiscard]] bool charge_budget(const Input& input);
   void demand_cookie(const Input& input);
   std::optional<DropReason> admit_robot(const Input& input, const AuthenticatedRequest& request);
+  /// Updates the highest epoch of `robot`. Returns nothing unless the epoch of `payload` is stale.
+  [[nodiscard]] std::optional<Epoch> find_epoch_to_exceed(RobotRecord& robot,
+                                                          const handshake::RequestPayload& payload);
   [[nodiscard]] bool has_capacity(PeerId robot) const;
   void accept_request(const Input& input, const AuthenticatedRequest& request, PeerId robot,
                       const SocketAddress& validated_host);

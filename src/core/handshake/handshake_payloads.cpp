@@ -9,6 +9,7 @@ namespace mpdgram::handshake {
 namespace {
 
 constexpr unsigned kSteeringByteShift = 56;
+constexpr std::uint64_t kUnverifiedEpochFlag = std::uint64_t{1} << 63U;
 
 SoftwareVersion read_software_version(wire::ByteReader& reader) {
   SoftwareVersion version{};
@@ -34,7 +35,7 @@ std::array<std::byte, 16> make_prologue(ConnectionId request_id) {
 NoiseRequest seal_request(crypto::NoiseInitiator& noise, const RequestPayload& payload) {
   std::array<std::byte, RequestPayload::kSize> plaintext{};
   wire::ByteWriter writer{plaintext};
-  writer.write_integer<8>(payload.epoch);
+  writer.write_integer<8>(payload.epoch | (payload.is_epoch_unverified ? kUnverifiedEpochFlag : 0));
   writer.write_integer<1>(static_cast<std::uint8_t>(payload.profile));
   writer.write_integer<1>(payload.weight);
   writer.write_bytes(payload.header_key.bytes);
@@ -58,9 +59,11 @@ std::optional<OpenedRequest> open_request(crypto::NoiseResponder& noise,
   std::array<std::byte, RequestPayload::kSize> plaintext{};
   const auto robot_key = noise.read_request(message, plaintext);
   wire::ByteReader reader{plaintext};
-  RequestPayload payload{.epoch = reader.read_integer<Epoch>(),
+  const auto epoch_field = reader.read_integer<std::uint64_t>();
+  RequestPayload payload{.epoch = epoch_field & ~kUnverifiedEpochFlag,
                          .profile = reader.read_integer<Profile>(),
-                         .weight = reader.read_integer<std::uint8_t>()};
+                         .weight = reader.read_integer<std::uint8_t>(),
+                         .is_epoch_unverified = (epoch_field & kUnverifiedEpochFlag) != 0};
   std::ranges::copy(reader.read_bytes(crypto::kSecretSize), payload.header_key.bytes.begin());
   const MigrationOffer move{
       reader.read_integer<wire::MoveCause>(),

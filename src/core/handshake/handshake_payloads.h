@@ -42,6 +42,8 @@ struct RequestPayload {
   SoftwareVersion software_version = get_software_version();
   /// With kListQueryEpoch: the part of the list to return, counted from 1, or 0 for none.
   std::uint32_t list_part_number = 0;
+  /// Set until a gateway has compared an epoch of this process with its wall clock.
+  bool is_epoch_unverified = false;
 
   /// Returns false if a field has a value that this version does not define.
   [[nodiscard]] bool is_supported() const;

@@ -266,11 +266,13 @@ GatewaySearch::Candidate* GatewaySearch::add_candidate(TimePoint now, Cycle& cyc
         now - start_time_ >= kSlowAttemptTimeout &&
         std::ranges::count(candidates_, kSlowAttemptTimeout, &Candidate::timeout) == 0;
     const Duration timeout = is_slow ? kSlowAttemptTimeout : kSilentAttemptTimeout;
-    candidates_.push_back({.attempt{key_pair_, identity, config_.get_cipher(), config, random_,
-                                    make_migration_offer()},
-                           .start_time = now,
-                           .timeout = timeout,
-                           .round_time = now});
+    const RequestOptions options{.migration_offer = make_migration_offer(),
+                                 .is_epoch_unverified = is_epoch_unverified_};
+    candidates_.push_back(
+        {.attempt{key_pair_, identity, config_.get_cipher(), config, random_, options},
+         .start_time = now,
+         .timeout = timeout,
+         .round_time = now});
     return &candidates_.back();
   }
   return nullptr;
@@ -331,7 +333,8 @@ void GatewaySearch::handle_rejection(TimePoint now, CandidateIterator candidate,
       }
       break;
     case handshake::RejectionCode::stale_epoch:
-      // The robot has lost its counter, so the epochs of all its handshakes are suspect.
+      // The robot may have lost its counter, so the epochs of all its handshakes are suspect.
+      is_epoch_unverified_ = false;
       next_epoch_ = std::max(next_epoch_, rejection.highest_epoch + 1);
       for (Cycle* cycle : {&members_, &fallbacks_}) {
         if (const auto entry = std::ranges::find(cycle->gateways, candidate->attempt.get_gateway());
@@ -350,6 +353,7 @@ std::optional<endpoint::SessionSetup> GatewaySearch::handle_acceptance(
   if (candidate->is_accepted()) {
     return std::nullopt;
   }
+  is_epoch_unverified_ = false;
   candidate->has_reply = true;
   candidate->round_time = kNever;
   candidate->prober.handle_answer(now, 0, acceptance.setup.first_subflow.send_time);

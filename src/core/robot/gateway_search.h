@@ -122,6 +122,7 @@ class GatewaySearch {
   std::size_t next_migration_offer_index_ = 0;
   std::map<PeerId, TimePoint> retry_times_;
   Epoch next_epoch_;
+  bool is_epoch_unverified_ = true;
 };
 
 }  // namespace mpdgram::robot

@@ -8,9 +8,7 @@ namespace mpdgram::robot {
 
 HandshakeAttempt::HandshakeAttempt(const crypto::KeyPair& robot_key, const Peer& gateway,
                                    crypto::Cipher cipher, const path::TransferConfig& config,
-                                   RandomSource& random,
-                                   std::optional<handshake::MigrationOffer> migration_offer,
-                                   std::uint32_t list_part_number)
+                                   RandomSource& random, const RequestOptions& options)
     : config_(config),
       robot_key_(robot_key.get_public_key()),
       gateway_(gateway),
@@ -22,9 +20,10 @@ HandshakeAttempt::HandshakeAttempt(const crypto::KeyPair& robot_key, const Peer&
       gateway_mac_key_(handshake::derive_gateway_mac_key(gateway.public_key)) {
   random.fill_bytes(header_key_.bytes);
   content_.cipher = cipher;
-  content_.message = handshake::seal_request(
-      noise_, {config.epoch, config.policy.profile, config.policy.weight, header_key_,
-               migration_offer, get_software_version(), list_part_number});
+  content_.message =
+      handshake::seal_request(noise_, {config.epoch, config.policy.profile, config.policy.weight,
+                                       header_key_, options.migration_offer, get_software_version(),
+                                       options.list_part_number, options.is_epoch_unverified});
 }
 
 void HandshakeAttempt::start_round(const LocalPaths& paths) {

@@ -10,6 +10,13 @@
 
 namespace mpdgram::robot {
 
+/// The fields of handshake::RequestPayload that most Requests leave empty.
+struct RequestOptions {
+  std::optional<handshake::MigrationOffer> migration_offer;
+  std::uint32_t list_part_number = 0;
+  bool is_epoch_unverified = false;
+};
+
 /// A robot's handshake with one gateway: one Noise message and one epoch, sent in rounds of one
 /// Request per path. Rounds of probes may follow the first of them at once, and cost the gateway no
 /// public-key operation. The caller schedules the rounds.
@@ -35,8 +42,7 @@ class HandshakeAttempt {
   /// `config.peer` is the index of `gateway`. The Response supplies `config.connection_id`.
   HandshakeAttempt(const crypto::KeyPair& robot_key, const Peer& gateway, crypto::Cipher cipher,
                    const path::TransferConfig& config, RandomSource& random,
-                   std::optional<handshake::MigrationOffer> migration_offer = std::nullopt,
-                   std::uint32_t list_part_number = 0);
+                   const RequestOptions& options = {});
 
   [[nodiscard]] ConnectionId get_request_id() const { return request_id_; }
   [[nodiscard]] PeerId get_gateway() const { return config_.peer; }

@@ -134,8 +134,7 @@ void ListPoller::start_query(PeerId peer, const GatewayAddress& gateway,
                            config_.get_cipher(),
                            {.peer = peer, .epoch = handshake::kListQueryEpoch},
                            random_,
-                           std::nullopt,
-                           static_cast<std::uint32_t>(part_number)};
+                           {.list_part_number = static_cast<std::uint32_t>(part_number)}};
   attempt.start_round(paths_);
   queries_.emplace(peer, Query{gateway, std::move(attempt), std::move(download)});
 }

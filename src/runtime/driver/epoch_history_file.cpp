@@ -7,6 +7,7 @@
 
 #include "core/handshake/handshake_payloads.h"
 #include "runtime/log/diagnostics.h"
+#include "runtime/log/epoch_store.h"
 
 namespace mpdgram::driver {
 namespace {
@@ -62,6 +63,10 @@ void EpochHistoryFile::record_epoch(const PublicKey& robot_key, Epoch epoch) {
     Epoch& highest_epoch = epochs[robot_key];
     return std::exchange(highest_epoch, std::max(highest_epoch, epoch)) < epoch;
   });
+}
+
+Epoch EpochHistoryFile::read_clock_epoch() const {
+  return log::to_epoch(std::chrono::system_clock::now());
 }
 
 }  // namespace mpdgram::driver

@@ -24,6 +24,7 @@ class EpochHistoryFile final : public gateway::EpochHistory {
 
   [[nodiscard]] Epoch get_highest_epoch(const PublicKey& robot_key) const override;
   void record_epoch(const PublicKey& robot_key, Epoch epoch) override;
+  [[nodiscard]] Epoch read_clock_epoch() const override;
   /// Returns why the latest write failed, or an empty string.
   [[nodiscard]] std::string get_error() const { return file_.get_error(); }
 

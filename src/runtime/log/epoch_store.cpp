@@ -19,12 +19,12 @@ Result<Epoch> write_reservation(const std::filesystem::path& path, Epoch reserva
       .map([&] { return reservation; });
 }
 
+}  // namespace
+
 Epoch to_epoch(std::chrono::system_clock::time_point wall_time) {
   const auto elapsed = std::chrono::floor<std::chrono::milliseconds>(wall_time.time_since_epoch());
   return std::max<std::int64_t>(elapsed.count(), 1);
 }
-
-}  // namespace
 
 EpochStore::EpochStore(const std::filesystem::path& state_directory,
                        std::chrono::system_clock::time_point wall_time, DiskAccess disk_access)

@@ -12,9 +12,12 @@
 
 namespace mpdgram::log {
 
+/// Returns `wall_time` in milliseconds, and at least 1.
+[[nodiscard]] Epoch to_epoch(std::chrono::system_clock::time_point wall_time);
+
 /// Keeps a robot's epochs increasing across restarts. The state directory stores a reservation: a
-/// value above every epoch in use. The wall clock and the gateways' highest known epoch stand in
-/// when the reservation is lost or cannot be written, so no failure here stops the robot.
+/// value above every epoch in use. The wall clock, and a gateway's clock and highest epoch, stand
+/// in when the reservation is lost or cannot be written, so no failure here stops the robot.
 ///
 /// The wall clock can stand in only while no epoch is ahead of it. Handshakes are much rarer than
 /// milliseconds, and a restart within the previous reservation waits for the clock to reach it.

@@ -1,0 +1,30 @@
+# W15: an epoch decreases after a robot loses its disk and clock
+
+## Found by
+
+A model that read the epoch store, and one that ran random faults with clock steps and old disks.
+
+## Symptom
+
+The robot's epoch decreased or repeated at a gateway that had not stored the previous one, so applications got sequence 0 after 240.
+
+## Cause
+
+Without its file and its clock, the robot learned only the highest epoch that one gateway had stored.
+
+## Fix
+
+Epochs follow the wall clock, so a gateway's clock bounds those of all gateways. A process marks its epochs as unverified until a
+gateway has answered one. A gateway rejects such an epoch as stale if it is over 500 ms behind its clock, and returns the clock.
+
+It remains open if a clock was ahead: that epoch is above every clock, and gateways share no state, so after the loss of the disk nothing that
+the robot meets knows it. Ignoring the robot's clock was rejected, because one gateway with a slow clock would then lower the epochs of robots with correct ones.
+
+## Test
+
+`ClockEpochTest` in `tests/endpoint/epoch_test.cpp`.
+
+## Cost
+
+One more round trip and handshake for a process whose first Request arrives over 500 ms after its start. A gateway whose clock is ahead now
+passes that lead on to the robots that start there, which matters only if they lose their disk before the time has passed.
