@@ -89,7 +89,7 @@ class HostApplication : public RecordingApplication, protected takeover::Host {
   }
   [[nodiscard]] std::uint64_t count_unconsumed_datagrams() const final { return 0; }
   void count_drops(takeover::HostDropReason /*reason*/, std::uint64_t /*count*/) final {}
-  void write_log(takeover::LogLevel /*level*/, fmt::string_view /*format*/,
+  void write_log(takeover::LogLevel /*level*/, const LogStatement& /*statement*/,
                  fmt::format_args /*arguments*/) final {}
 
  private:

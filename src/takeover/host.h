@@ -7,6 +7,7 @@
 
 #include "api/delivery.h"
 #include "base/channel_set.h"
+#include "base/log_statement.h"
 #include "runtime/log/diagnostics.h"
 
 namespace mpdgram::takeover {
@@ -36,11 +37,10 @@ class Host {
   /// Returns how many datagrams from write_delivery have reached no application so far.
   [[nodiscard]] virtual std::uint64_t count_unconsumed_datagrams() const = 0;
   virtual void count_drops(HostDropReason reason, std::uint64_t count) = 0;
-  /// `format` is a literal.
-  virtual void write_log(LogLevel level, fmt::string_view format, fmt::format_args arguments) = 0;
+  virtual void write_log(LogLevel level, const LogStatement& statement, fmt::format_args arguments) = 0;
 
   template <typename... Arguments>
-  void log_message(LogLevel level, fmt::format_string<const Arguments&...> format,
+  void log_message(LogLevel level, LogFormat<Arguments...> format,
                    const Arguments&... arguments) {
     write_log(level, format, fmt::make_format_args(arguments...));
   }

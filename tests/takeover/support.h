@@ -33,8 +33,8 @@ class FakeHost final : public Host {
   void count_drops(HostDropReason reason, std::uint64_t count) override {
     drop_counts[reason] += count;
   }
-  void write_log(LogLevel /*level*/, fmt::string_view format, fmt::format_args arguments) override {
-    log += fmt::vformat(format, arguments) + "\n";
+  void write_log(LogLevel /*level*/, const LogStatement& statement, fmt::format_args arguments) override {
+    log += fmt::vformat(statement.format, arguments) + "\n";
   }
 
   ChannelSet read_channels;

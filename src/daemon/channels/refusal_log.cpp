@@ -43,8 +43,7 @@ void RefusalLog::write_sums(std::size_t count) {
     }
   }
   if (!sums.empty()) {
-    // The rate limit is per format, and no other message has this one.
-    log_message(LogLevel::warning, "{0:s}{1:s}", sums, remedy);
+    log_message(LogLevel::warning, "{}{}", sums, remedy);
   }
 }
 

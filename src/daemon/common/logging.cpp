@@ -59,13 +59,14 @@ std::string escape_text(std::string_view text) {
 
 void start_logging() { (void)get_logger(); }
 
-void write_log(LogLevel level, fmt::string_view format, fmt::format_args arguments) {
-  thread_local std::map<const char*, LogRateLimiter> limiters;
-  const auto suppressed_count = limiters[format.data()].admit_message(io::read_host_time());
+void write_log(LogLevel level, const LogStatement& statement, fmt::format_args arguments) {
+  thread_local std::map<std::pair<const char*, int>, LogRateLimiter> limiters;
+  const auto suppressed_count =
+      limiters[{statement.file_name, statement.line_number}].admit_message(io::read_host_time());
   if (!suppressed_count) {
     return;
   }
-  std::string line = escape_text(fmt::vformat(format, arguments));
+  std::string line = escape_text(fmt::vformat(statement.format, arguments));
   if (*suppressed_count > 0) {
     line += fmt::format(" ({} similar messages suppressed)", *suppressed_count);
   }

@@ -9,6 +9,7 @@
 
 #include <fmt/format.h>
 
+#include "base/log_statement.h"
 #include "base/rate_limiter.h"
 #include "runtime/log/diagnostics.h"
 
@@ -37,12 +38,11 @@ class LogRateLimiter {
 /// Starts the thread that writes the messages, so that no later message needs a new thread.
 void start_logging();
 
-/// Writes one escaped line, rate-limited per thread and `format`, which must be a literal.
-void write_log(LogLevel level, fmt::string_view format, fmt::format_args arguments);
+/// Writes one escaped line, rate-limited per thread and `statement`.
+void write_log(LogLevel level, const LogStatement& statement, fmt::format_args arguments);
 
 template <typename... Arguments>
-void log_message(LogLevel level, fmt::format_string<const Arguments&...> format,
-                 const Arguments&... arguments) {
+void log_message(LogLevel level, LogFormat<Arguments...> format, const Arguments&... arguments) {
   write_log(level, format, fmt::make_format_args(arguments...));
 }
 

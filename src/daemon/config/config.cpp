@@ -30,7 +30,7 @@ SettingSpecs concatenate_specs(SettingSpecs first, const SettingSpecs& second) {
   return first;
 }
 
-/// The HTTP server of Debian's prometheus-cpp is built without IPv6.
+/// Returns the first IPv4 address of `text`.
 Result<SocketAddress> resolve_metrics_address(std::string_view text) {
   return io::resolve_addresses(text).and_then([&](const auto& addresses) -> Result<SocketAddress> {
     const auto address = std::ranges::find(addresses, AddressFamily::ipv4, &SocketAddress::family);

@@ -9,6 +9,7 @@
 #include "daemon/common/logging.h"
 #include "daemon/services/snapshot_collector.h"
 #include "daemon/status/metrics.h"
+#include "daemon/status/metrics_server.h"
 #include "daemon/status/status_json.h"
 #include "daemon/status/status_socket.h"
 #include "runtime/io/clock.h"
@@ -20,7 +21,7 @@ constexpr Duration kMaintenanceInterval = std::chrono::milliseconds{500};
 /// Scrapes are unauthenticated, so their rate must not determine the workers' load.
 constexpr Duration kMaxMetricsAge = std::chrono::milliseconds{500};
 
-/// Builds status reports for the main thread and the metrics thread.
+/// Builds status reports for the threads of the status and metrics servers.
 class Reporter {
  public:
   Reporter(const DaemonIdentity& identity, std::span<const std::unique_ptr<Worker>> workers,
@@ -82,7 +83,6 @@ Result<Supervisor> Supervisor::open(DaemonRole role, std::size_t worker_count) {
 }
 
 Supervisor::~Supervisor() {
-  // The services reset their connections first, because the metrics server takes seconds to stop.
   for (const auto& worker : workers_) {
     worker->set_service(nullptr);
   }
@@ -91,21 +91,22 @@ Supervisor::~Supervisor() {
 Result<void> Supervisor::run_workers(const SupervisorOptions& options) {
   const auto reporter =
       std::make_shared<Reporter>(options.identity, workers_, options.get_enrolled_peers());
-  const auto metrics =
-      options.metrics_address
-          ? open_metrics_server(*options.metrics_address,
-                                [reporter] { return reporter->get_report(kMaxMetricsAge); })
-          : nullptr;
-  auto status_server = StatusServer::open(options.state_directory);
-  auto result = check_all(metrics, status_server).and_then([&] {
+  const auto make_metrics = [reporter] {
+    return format_metrics(reporter->get_report(kMaxMetricsAge));
+  };
+  auto metrics_server = options.metrics_address
+                            ? open_metrics_server(*options.metrics_address, make_metrics)
+                            : nullptr;
+  auto status_server = open_status_server(options.state_directory, [reporter] {
+    return format_status_json(reporter->get_report(Duration::zero()));
+  });
+  auto result = check_all(metrics_server, status_server).and_then([&] {
     return check_all(poller_.add_descriptor(exit_guard_.get_descriptor(), 0),
-                     poller_.add_descriptor(exit_notifier_.get_descriptor(), 0),
-                     poller_.add_descriptor(status_server->get_descriptor(), 0));
+                     poller_.add_descriptor(exit_notifier_.get_descriptor(), 0));
   });
   if (!result) {
     return result;
   }
-  metrics_server_ = *metrics;
   log_message(LogLevel::info, "{} started with public key {}", to_string(options.identity.role),
               to_string(options.identity.public_key));
 
@@ -142,10 +143,11 @@ Result<void> Supervisor::run_workers(const SupervisorOptions& options) {
       reporter->collect_snapshots();
       snapshot_time = io::read_host_time() + SnapshotHistory::kBaselineInterval;
     }
-    status_server->serve_client(
-        [&] { return format_status_json(reporter->get_report(Duration::zero())); });
   }
   exit_guard_.handle_shutdown();
+  // A request in progress needs the workers' threads.
+  metrics_server->reset();
+  status_server->reset();
   return {};
 }
 

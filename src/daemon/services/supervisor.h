@@ -8,7 +8,6 @@
 
 #include "daemon/services/exit_guard.h"
 #include "daemon/services/worker.h"
-#include "daemon/status/metrics.h"
 #include "daemon/status/status_report.h"
 
 namespace mpdgram::daemon {
@@ -19,7 +18,7 @@ struct SupervisorOptions {
   std::filesystem::path state_directory;
   std::optional<SocketAddress> metrics_address;
   /// If set, runs on the main thread about twice a second, and with `true` after SIGHUP. It
-  /// must not write to a disk, whose stall would then delay revocations and status requests.
+  /// must not write to a disk, whose stall would then delay revocations.
   std::function<FileErrors(bool is_reload_requested)> maintain_files;
   /// Runs on the main thread at the start, and after each `maintain_files`.
   std::function<SharedPeerList()> get_enrolled_peers = [] { return nullptr; };
@@ -32,8 +31,8 @@ template <typename Config>
           .metrics_address = config.metrics_address};
 }
 
-/// The main thread of a daemon. It starts the workers and does everything that may block: files and
-/// status requests.
+/// The main thread of a daemon. It starts the workers and the servers of the status and the
+/// metrics, and maintains the files.
 class Supervisor {
  public:
   /// Blocks the handled signals, so it must precede every other thread, such as an endpoint's.
@@ -57,7 +56,6 @@ class Supervisor {
   io::Poller poller_;
   io::Notifier exit_notifier_;  ///< Readable once the last service is closed.
   std::vector<std::unique_ptr<Worker>> workers_;
-  std::shared_ptr<MetricsServer> metrics_server_;
 };
 
 }  // namespace mpdgram::daemon

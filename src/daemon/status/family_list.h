@@ -11,7 +11,7 @@
 
 namespace mpdgram::daemon {
 
-/// The values must be valid UTF-8. The exposer escapes them.
+/// The values must be valid UTF-8. The serializer escapes them.
 using Labels = std::vector<prometheus::ClientMetric::Label>;
 
 /// Builds the metric families of one scrape.

@@ -2,12 +2,10 @@
 
 #include "daemon/status/metrics.h"
 
-#include <prometheus/exposer.h>
+#include <prometheus/text_serializer.h>
 
 #include "base/duration_math.h"
-#include "base/error.h"
 #include "base/software_version.h"
-#include "daemon/common/logging.h"
 #include "daemon/status/family_list.h"
 #include "daemon/status/membership_report.h"
 #include "daemon/status/robot_metrics.h"
@@ -110,61 +108,22 @@ void add_service_family(FamilyList& list, wire::ServiceNotice states) {
   }
 }
 
-class ReportCollectable final : public prometheus::Collectable {
- public:
-  explicit ReportCollectable(std::function<StatusReport()> get_report)
-      : get_report_(std::move(get_report)) {}
-
-  [[nodiscard]] std::vector<prometheus::MetricFamily> Collect() const override {
-    const StatusReport report = get_report_();
-    FamilyList list;
-    add_host_families(list, report);
-    add_peer_families(list, report);
-    add_membership_families(list, report);
-    add_datagram_families(list, report);
-    if (report.identity.role == DaemonRole::robot) {
-      add_own_link_families(list, report);
-    } else if (report.identity.role == DaemonRole::gateway) {
-      add_gateway_families(list, report);
-      add_service_family(list, report.snapshots.front()->service_states);
-      add_fleet_families(list, report);
-    }
-    return list.take_families();
-  }
-
- private:
-  std::function<StatusReport()> get_report_;
-};
-
 }  // namespace
 
-class MetricsServer {
- public:
-  MetricsServer(SocketAddress address, std::function<StatusReport()> get_report)
-      : collectable_(std::make_shared<ReportCollectable>(std::move(get_report))),
-        // The timeout keeps a silent client from occupying a thread for long.
-        exposer_(std::vector<std::string>{"listening_ports", to_string(address), "num_threads", "2",
-                                          "request_timeout_ms", "2000"}) {
-    exposer_.RegisterCollectable(collectable_);
-    address.port = static_cast<std::uint16_t>(exposer_.GetListeningPorts().front());
-    log_message(LogLevel::info, "metrics at http://{}/metrics", to_string(address));
+std::string format_metrics(const StatusReport& report) {
+  FamilyList list;
+  add_host_families(list, report);
+  add_peer_families(list, report);
+  add_membership_families(list, report);
+  add_datagram_families(list, report);
+  if (report.identity.role == DaemonRole::robot) {
+    add_own_link_families(list, report);
+  } else if (report.identity.role == DaemonRole::gateway) {
+    add_gateway_families(list, report);
+    add_service_family(list, report.snapshots.front()->service_states);
+    add_fleet_families(list, report);
   }
-
- private:
-  std::shared_ptr<prometheus::Collectable> collectable_;
-  prometheus::Exposer exposer_;
-};
-
-Result<std::shared_ptr<MetricsServer>> open_metrics_server(
-    const SocketAddress& address, std::function<StatusReport()> get_report) {
-  try {
-    return std::make_shared<MetricsServer>(address, std::move(get_report));
-  } catch (const std::runtime_error&) {
-    return make_error(
-        "cannot serve metrics at {}: the TCP port is in use or not permitted, or the "
-        "address is not local",
-        to_string(address));
-  }
+  return prometheus::TextSerializer{}.Serialize(list.take_families());
 }
 
 }  // namespace mpdgram::daemon

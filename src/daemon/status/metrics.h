@@ -1,17 +1,12 @@
 #pragma once
 
-#include <functional>
-#include <memory>
+#include <string>
 
 #include "daemon/status/status_report.h"
 
 namespace mpdgram::daemon {
 
-/// An HTTP server for Prometheus, which runs on its own threads until it is destroyed.
-class MetricsServer;
-
-/// Serves /metrics at `address`. Each scrape calls `get_report`, which must be thread-safe.
-[[nodiscard]] Result<std::shared_ptr<MetricsServer>> open_metrics_server(
-    const SocketAddress& address, std::function<StatusReport()> get_report);
+/// Returns `report` in the text format of Prometheus.
+[[nodiscard]] std::string format_metrics(const StatusReport& report);
 
 }  // namespace mpdgram::daemon

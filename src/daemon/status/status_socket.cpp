@@ -1,47 +1,34 @@
 #include "daemon/status/status_socket.h"
 
-#include <poll.h>
 #include <sys/socket.h>
 
 #include <array>
 
 #include "base/error.h"
-#include "runtime/io/clock.h"
 #include "runtime/io/poller.h"
+#include "runtime/io/unix_socket.h"
 
 namespace mpdgram::daemon {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kSendTimeout = 1s;
+/// These descriptors are part of a gateway's reserve.
+constexpr std::size_t kMaxStatusConnectionCount = 4;
 constexpr Duration kReceiveTimeout = 5s;
 constexpr const char* kStatusSocketName = "status.sock";
 
 }  // namespace
 
-Result<StatusServer> StatusServer::open(const std::filesystem::path& state_directory) {
-  return io::listen_at_path(state_directory / kStatusSocketName).map([](io::UnixListener listener) {
-    return StatusServer{std::move(listener)};
+Result<std::unique_ptr<ResponseServer>> open_status_server(
+    const std::filesystem::path& state_directory, std::function<std::string()> make_document) {
+  return io::listen_at_path(state_directory / kStatusSocketName).map([&](io::UnixListener socket) {
+    const auto listener = std::make_shared<const io::UnixListener>(std::move(socket));
+    return std::make_unique<ResponseServer>(ResponseServer::Config{
+        listener->get_descriptor(), [listener] { return listener->accept_connection(); },
+        [make_document](std::string_view /*request*/) { return make_document(); },
+        kMaxStatusConnectionCount});
   });
-}
-
-void StatusServer::serve_client(absl::FunctionRef<std::string()> make_document) const {
-  const io::FileDescriptor client = listener_.accept_connection();
-  if (!client.is_open()) {
-    return;
-  }
-  const std::string document = make_document();
-  const TimePoint deadline = io::read_host_time() + kSendTimeout;
-  pollfd request{.fd = client.get(), .events = POLLOUT};
-  for (std::string_view rest = document; !rest.empty();) {
-    poll(&request, 1, static_cast<int>(io::get_timeout(io::read_host_time(), deadline) / 1ms));
-    const ssize_t sent_size = send(client.get(), rest.data(), rest.size(), MSG_NOSIGNAL);
-    if (sent_size <= 0) {
-      return;
-    }
-    rest.remove_prefix(static_cast<std::size_t>(sent_size));
-  }
 }
 
 Result<std::string> fetch_status(const std::filesystem::path& state_directory) {

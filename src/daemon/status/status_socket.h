@@ -6,27 +6,14 @@
 #include <filesystem>
 #include <string>
 
-#include <absl/functional/function_ref.h>
-
-#include "runtime/io/unix_socket.h"
+#include "daemon/status/response_server.h"
 
 namespace mpdgram::daemon {
 
-class StatusServer {
- public:
-  /// Replaces the socket of a previous process. The caller must hold the directory's lock.
-  [[nodiscard]] static Result<StatusServer> open(const std::filesystem::path& state_directory);
-
-  /// The descriptor is readable while a client is waiting.
-  [[nodiscard]] int get_descriptor() const { return listener_.get_descriptor(); }
-  /// Sends the result of `make_document` to a waiting client, if any, for at most one second.
-  void serve_client(absl::FunctionRef<std::string()> make_document) const;
-
- private:
-  explicit StatusServer(io::UnixListener listener) : listener_(std::move(listener)) {}
-
-  io::UnixListener listener_;
-};
+/// Replaces the socket of a previous process, and serves it until the result is destroyed. The
+/// caller must hold the directory's lock. Each client calls `make_document` on the server's thread.
+[[nodiscard]] Result<std::unique_ptr<ResponseServer>> open_status_server(
+    const std::filesystem::path& state_directory, std::function<std::string()> make_document);
 
 /// Returns the document of the daemon that uses `state_directory`.
 [[nodiscard]] Result<std::string> fetch_status(const std::filesystem::path& state_directory);

@@ -20,9 +20,9 @@ void PortHost::count_drops(takeover::HostDropReason reason, std::uint64_t count)
   counters_.count_drops(kReasons[static_cast<std::size_t>(reason)], count);
 }
 
-void PortHost::write_log(takeover::LogLevel level, fmt::string_view format,
+void PortHost::write_log(takeover::LogLevel level, const LogStatement& statement,
                          fmt::format_args arguments) {
-  daemon::write_log(level, format, arguments);
+  daemon::write_log(level, statement, arguments);
 }
 
 }  // namespace mpdgram::daemon

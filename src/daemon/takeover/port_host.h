@@ -25,7 +25,7 @@ class PortHost final : public takeover::Host {
   }
   [[nodiscard]] std::uint64_t count_unconsumed_datagrams() const override;
   void count_drops(takeover::HostDropReason reason, std::uint64_t count) override;
-  void write_log(takeover::LogLevel level, fmt::string_view format,
+  void write_log(takeover::LogLevel level, const LogStatement& statement,
                  fmt::format_args arguments) override;
 
  private:
