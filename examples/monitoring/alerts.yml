@@ -10,28 +10,69 @@ groups:
 
       # 1 for each robot that some gateway hears.
       - record: robot:mpdgram_online
-        expr: group by (robot) (robot:mpdgram_health > 0)
+        expr: group by (robot) (mpdgram_robot_online)
 
-      # 1 for each robot that fell silent in the past hour, instead of closing its connection.
+      # In Unix time: when a gateway heard each robot, and when a robot closed its connection.
+      - record: robot_instance:mpdgram_online_time
+        expr: max by (robot, instance) (timestamp(mpdgram_robot_online))
+      - record: robot:mpdgram_close_time
+        expr: >
+          max by (robot)
+          (timestamp(mpdgram_robot_close_age_seconds) - mpdgram_robot_close_age_seconds)
+
+      # When each robot was last heard that has disappeared in the past hour without closing its
+      # connection. The margin of two seconds covers the age of a scrape's samples.
+      - record: robot:mpdgram_silence_time
+        expr: >
+          max by (robot) (max_over_time(robot_instance:mpdgram_online_time[1h]))
+          unless robot:mpdgram_online
+          unless max_over_time(robot:mpdgram_close_time[1h]) + 2
+          >= max by (robot) (max_over_time(robot_instance:mpdgram_online_time[1h]))
+
+      # 1 for each of them that is still enrolled. If no gateway answers, that is assumed.
       - record: robot:mpdgram_lost
         expr: >
-          group by (robot) (last_over_time(robot:mpdgram_health[1h]) == 0)
-          and on (robot) mpdgram_robot_enrolled
+          group by (robot) (robot:mpdgram_silence_time and on (robot) mpdgram_robot_enrolled
+                            or robot:mpdgram_silence_time unless on () up{job="mpdgram"} == 1)
+
+      # The paths that the gateways report. A `device` pattern names its paths NAME/INTERFACE, and
+      # `carrier` is the NAME.
+      - record: robot_carrier_path:mpdgram_usable
+        expr: >
+          label_replace(
+            max by (robot, path)
+              (mpdgram_robot_path_usable and on (robot, instance) mpdgram_robot_online),
+            "carrier", "$1", "path", "([^/]*).*")
+      - record: robot_carrier:mpdgram_usable_paths
+        expr: sum by (robot, carrier) (robot_carrier_path:mpdgram_usable)
 
       # Whether each path of the online robots works. A robot that connects during an outage does
-      # not tell its gateway of the failed path, so the paths of the past hour count too.
+      # not tell its gateway of the failed path, so the paths of the past hour count too, unless
+      # another interface has replaced them.
       - record: robot_path:mpdgram_usable
         expr: >
-          (max by (robot, path) (mpdgram_robot_path_usable)
-           or 0 * max by (robot, path) (last_over_time(mpdgram_robot_path_usable[1h])))
+          (robot_carrier_path:mpdgram_usable
+           or 0 * last_over_time(robot_carrier_path:mpdgram_usable[1h])
+           unless on (robot, carrier) robot_carrier:mpdgram_usable_paths
+           >= max_over_time(robot_carrier:mpdgram_usable_paths[1h]))
           and on (robot) robot:mpdgram_online
 
+      # Robots leave a Wi-Fi network in normal operation. Exclude your own such path names here.
+      - record: robot_path:mpdgram_monitored
+        expr: robot_path:mpdgram_usable{path!~"(?i)(.*/)?(wi-?fi|wlan).*"}
+
+      # The same by NAME alone, because interface names can differ from robot to robot.
+      - record: robot_carrier:mpdgram_usable
+        expr: >
+          label_replace(min by (robot, carrier) (robot_path:mpdgram_monitored),
+                        "path", "$1", "carrier", "(.*)")
+
       - alert: MpdgramFleetOffline
-        expr: count(group by (robot) (mpdgram_robot_enrolled)) unless count(robot:mpdgram_online)
+        expr: count(up{job="mpdgram"} == 1) unless count(robot:mpdgram_online)
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: None of the {{ $value }} enrolled robots is connected.
+          summary: No robot is connected to any of the {{ $value }} gateways that answer.
 
       - alert: MpdgramRobotsLost
         expr: >
@@ -42,11 +83,12 @@ groups:
         annotations:
           summary: "{{ $value }} robots have fallen silent, and have reached no gateway since."
 
-      # Robots leave a Wi-Fi network in normal operation. Exclude your own such path names here.
       - alert: MpdgramCarrierOutage
         expr: >
-          count by (path) (robot_path:mpdgram_usable{path!~"(?i)wi-?fi.*|wlan.*"} == 0) >= 3
-          > 0.2 * count by (path) (robot_path:mpdgram_usable)
+          count by (path) (robot_path:mpdgram_monitored == 0) >= 3
+          > 0.2 * count by (path) (robot_path:mpdgram_monitored)
+          or count by (path) (robot_carrier:mpdgram_usable == 0) >= 3
+          > 0.2 * count by (path) (robot_carrier:mpdgram_usable)
         for: 1m
         labels: {severity: warning}
         annotations:
@@ -59,21 +101,46 @@ groups:
         annotations:
           summary: The gateway does not answer scrapes.
 
-      # A channel that nobody has read anywhere, such as that of unwatched cameras, is no fault.
+      # The balance gives an empty gateway some of another one's robots within half a minute.
+      - alert: MpdgramGatewayUnreachable
+        expr: >
+          up{job="mpdgram"} == 1
+          unless on (instance) mpdgram_robot_online
+          unless on (instance) rate(mpdgram_robot_uplink_bytes_total[1m]) > 0
+          unless on (instance) ALERTS{alertname="MpdgramGatewayCannotDeliver"}
+          and on () count by (instance) (mpdgram_robot_online) >= 3
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: The gateway answers scrapes, but no robot reaches it.
+
+      # A channel that nobody has read anywhere, such as that of unwatched cameras, is no fault, and
+      # neither is one on which no robot sends. The last line keeps the alert firing after the time
+      # in which the service worked has left the window.
       - alert: MpdgramGatewayCannotDeliver
         expr: >
-          mpdgram_service_working == 0 and on (service)
-          (mpdgram_service_working == 1 or avg_over_time(mpdgram_service_working[1h]) > 0.5)
+          mpdgram_service_working == 0
+          and on (service) (mpdgram_service_used or mpdgram_service_expected)
+          and on (service)
+          (mpdgram_service_working == 1 or avg_over_time(mpdgram_service_working[1h]) > 0.5
+           or mpdgram_service_expected and on (service)
+           last_over_time(ALERTS{alertname="MpdgramGatewayCannotDeliver", alertstate="firing"}[1h]))
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: The gateway's service {{ $labels.service }} fails for most robots that use it.
 
-      - alert: MpdgramUplinkMisses
+      # A robot refuses a datagram that would be late. Other refusals are backpressure.
+      - record: instance:mpdgram_uplink_missed:rate
         expr: >
-          rate(mpdgram_datagrams_missed_total[1m])
-          / (rate(mpdgram_datagrams_missed_total[1m]) + rate(mpdgram_datagrams_delivered_total[1m]))
-          > 0.01
+          rate(mpdgram_datagrams_missed_total[1m]) + sum without (reason)
+          (rate(mpdgram_uplink_refused_total{reason="paths_too_slow"}[1m]))
+      - record: instance:mpdgram_uplink_missed:ratio
+        expr: >
+          instance:mpdgram_uplink_missed:rate
+          / (instance:mpdgram_uplink_missed:rate + rate(mpdgram_datagrams_arrived_total[1m]))
+      - alert: MpdgramUplinkMisses
+        expr: instance:mpdgram_uplink_missed:ratio > 0.01
         for: 2m
         labels: {severity: critical}
         annotations:
@@ -130,7 +197,9 @@ groups:
           summary: The gateway does not keep up with its packets.
 
       - alert: MpdgramDiskFailing
-        expr: rate(mpdgram_log_failed_commits_total[1m]) > 0 or mpdgram_log_delay_seconds > 1
+        expr: >
+          mpdgram_log_failing == 1 or rate(mpdgram_log_failed_commits_total[1m]) > 0
+          or mpdgram_log_delay_seconds > 1
         for: 2m
         labels: {severity: warning}
         annotations:

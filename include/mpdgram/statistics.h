@@ -13,7 +13,8 @@
 
 namespace mpdgram {
 
-/// Whether a path carries this end's datagrams, and if not, why.
+/// Whether a path carries this end's datagrams, and if not, why. On a gateway, `lossy` and `slow`
+/// also apply if the robot reports them of the uplink.
 enum class PathStatus : std::uint8_t {
   active,
   link_down,     ///< The interface is absent or down, or has no address.
@@ -67,8 +68,8 @@ struct PathStatistics {
   std::uint8_t priority = kDefaultPathPriority;
   Duration smoothed_rtt{};
   Duration min_rtt{};
-  Duration queue_delay{};                     ///< In the sending direction.
-  double loss_ratio = 0;                      ///< In the sending direction.
+  Duration queue_delay{};  ///< In the sending direction.
+  double loss_ratio = 0;   ///< In the sending direction, or in the one that `status` describes.
   std::uint64_t congestion_window_bytes = 0;  ///< Rate limit, or else capacity, times the RTT.
   std::uint64_t bytes_in_flight = 0;
   std::size_t max_payload_size = 0;
@@ -80,7 +81,7 @@ struct PathStatistics {
   std::uint64_t packets_lost = 0;
   std::uint64_t bytes_sent = 0;
   std::uint64_t bytes_received = 0;
-  /// Time since the latest packet arrived. `status` describes the sending direction only.
+  /// Time since the latest packet arrived. `status` does not depend on it.
   Duration receive_silence{};
   std::string socket_error;  ///< The cause of PathStatus::socket_error.
 };

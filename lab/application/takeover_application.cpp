@@ -87,7 +87,6 @@ class HostApplication : public RecordingApplication, protected takeover::Host {
   void write_event(const Event& event, std::string_view /*peer_name*/) override {
     record_event(event);
   }
-  [[nodiscard]] std::uint64_t count_unconsumed_datagrams() const final { return 0; }
   void count_drops(takeover::HostDropReason /*reason*/, std::uint64_t /*count*/) final {}
   void write_log(takeover::LogLevel /*level*/, const LogStatement& /*statement*/,
                  fmt::format_args /*arguments*/) final {}

@@ -254,13 +254,19 @@ class GatewayAdapter final : public EndpointAdapter<InternalGateway, gateway::Ga
   void set_readiness(const ChannelReadiness& readiness) override {
     get_core().set_readiness(get_time(), readiness);
   }
-  [[nodiscard]] wire::ServiceNotice get_service_states() const override {
+  [[nodiscard]] gateway::ServiceStates get_service_states() const override {
     return get_core().get_service_states();
   }
   [[nodiscard]] Statistics get_sampled_totals() const override {
     Statistics totals = get_core().get_sampled_totals();
     get_driver().complete_statistics(totals);
     return totals;
+  }
+  [[nodiscard]] RobotCounters get_robot_totals() const override {
+    return get_core().get_robot_totals();
+  }
+  [[nodiscard]] DatagramCounters get_reported_counters(PeerId robot) const override {
+    return get_core().get_reported_counters(robot);
   }
 
  private:

@@ -6,8 +6,9 @@
 #include "base/disposition.h"
 #include "base/downlink_source.h"
 #include "base/link_usage.h"
+#include "base/robot_counters.h"
 #include "core/gateway/peer_changes.h"
-#include "core/wire/control_options.h"
+#include "core/gateway/service_states.h"
 #include "mpdgram/gateway.h"
 #include "mpdgram/robot.h"
 
@@ -82,10 +83,14 @@ class InternalGateway : public InternalEndpoint<Gateway> {
   /// Returns no `connections`, and counts each one as of its latest sample_statistics or its end.
   /// No total ever decreases.
   [[nodiscard]] virtual Statistics get_sampled_totals() const = 0;
+  /// Likewise, for the connections of robots only.
+  [[nodiscard]] virtual RobotCounters get_robot_totals() const = 0;
+  /// Returns the `missed` and `refused` that `robot` has reported on its current connection.
+  [[nodiscard]] virtual DatagramCounters get_reported_counters(PeerId robot) const = 0;
 
   /// See gateway::ServiceMonitor for these two.
   virtual void set_readiness(const ChannelReadiness& readiness) = 0;
-  [[nodiscard]] virtual wire::ServiceNotice get_service_states() const = 0;
+  [[nodiscard]] virtual gateway::ServiceStates get_service_states() const = 0;
 };
 
 }  // namespace mpdgram::api

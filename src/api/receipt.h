@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <utility>
 
 #include <boost/smart_ptr/intrusive_ptr.hpp>
@@ -8,6 +9,17 @@
 #include "api/internal_endpoint.h"
 
 namespace mpdgram::api {
+
+/// Counts the datagrams of some receipts that no application has got.
+class DropTally {
+ public:
+  /// Returns how many were settled as `dropped` or `unread` since the previous call.
+  [[nodiscard]] std::uint64_t take_count() { return std::exchange(*count_, 0); }
+
+ private:
+  friend class Receipt;
+  std::shared_ptr<std::uint64_t> count_ = std::make_shared<std::uint64_t>(0);
+};
 
 /// The ownership of settling one taken datagram, shared by everything that may pass it to an
 /// application.
@@ -38,6 +50,12 @@ class Receipt {
       state_->unconfirmed_disposition = Disposition::unread;
     }
   }
+  /// Replaces the tally that counts the datagram if it is dropped. The receipt may outlive `tally`.
+  void set_drop_tally(const DropTally& tally) const {
+    if (state_) {
+      state_->drop_count = tally.count_;
+    }
+  }
 
  private:
   struct State : boost::intrusive_ref_counter<State, boost::thread_unsafe_counter> {
@@ -49,6 +67,10 @@ class Receipt {
 
     void settle_datagram(Disposition disposition) {
       if (receiver != nullptr) {
+        if (drop_count &&
+            (disposition == Disposition::dropped || disposition == Disposition::unread)) {
+          ++*drop_count;
+        }
         std::exchange(receiver, nullptr)->settle_datagram(id, disposition);
       }
     }
@@ -56,6 +78,7 @@ class Receipt {
     ForwardingReceiver* receiver;  ///< Null once the datagram is settled.
     DeliveryId id;
     Disposition unconfirmed_disposition = Disposition::dropped;
+    std::shared_ptr<std::uint64_t> drop_count;
   };
 
   boost::intrusive_ptr<State> state_;

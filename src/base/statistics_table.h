@@ -36,7 +36,7 @@ void visit_datagram_statistics(auto visit, auto&... structs) {
   MPDGRAM_ROW(sent, counter, "Datagrams transmitted.");
   MPDGRAM_ROW(acknowledged, counter, "Sent datagrams with confirmed delivery.");
   MPDGRAM_ROW(unknown, counter, "Sent datagrams without confirmed delivery.");
-  MPDGRAM_ROW(delivered, counter, "Datagrams received on time.");
+  MPDGRAM_ROW(delivered, counter, "Datagrams received on time, and passed to an application.");
   MPDGRAM_ROW(missed, counter, "Incoming datagrams that were lost or late.");
 }
 

@@ -94,7 +94,7 @@ struct LeaseRequest {
   SendRate operator_rate;  ///< Set by the gateway to its send rate towards the operator.
   /// To a gateway, the robot's name. To a robot, the operator's, as authenticated by the gateway.
   std::string_view name;
-  /// To a gateway, the channels that the operator's applications read. To a robot, empty.
+  /// The channels that the operator's applications read.
   std::vector<ChannelId> read_channels;
   Milliseconds gateway_age{};  ///< Set by the gateway to the request's age bound there.
   OperatorState state;

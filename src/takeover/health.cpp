@@ -18,7 +18,7 @@ std::string_view get_traffic_name(Direction direction) {
   return direction == Direction::commands ? "commands" : "datagrams to the operator";
 }
 
-std::string describe_miss_cause(MissCause cause, Milliseconds base_age) {
+std::string describe_miss_cause(Direction direction, MissCause cause, Milliseconds base_age) {
   switch (cause) {
     case MissCause::lost:
       break;
@@ -35,7 +35,9 @@ std::string describe_miss_cause(MissCause cause, Milliseconds base_age) {
     case MissCause::not_lease_holder:
       return "the robot had not confirmed the lease; wait for it";
     case MissCause::not_consumed:
-      return "no application on the robot reads them; check the robot's channels and applications";
+      return fmt::format(
+          "no application on the {0} reads them; check the {0}'s channels and applications",
+          direction == Direction::commands ? "robot" : "operator station");
     case MissCause::gateway_overloaded:
       return "the gateway is overloaded; add workers or gateways";
   }
@@ -46,7 +48,7 @@ std::string describe_direction(Direction direction, const TakeoverHealth& health
   const DirectionHealth& state = health.get_direction(direction);
   return fmt::format("{}% of the {} did not arrive in the last 5 s: {}", state.miss_percent,
                      get_traffic_name(direction),
-                     describe_miss_cause(state.cause, health.base_age));
+                     describe_miss_cause(direction, state.cause, health.base_age));
 }
 
 }  // namespace
@@ -77,7 +79,7 @@ std::string describe_distance(Milliseconds base_age) {
 std::string describe_drops(Direction direction, MissCause cause, std::uint32_t count,
                            Milliseconds base_age) {
   return fmt::format("{} {}: {}", count, get_traffic_name(direction),
-                     describe_miss_cause(cause, base_age));
+                     describe_miss_cause(direction, cause, base_age));
 }
 
 void HealthReporter::update_health(TimePoint now, const TakeoverHealth& health) {

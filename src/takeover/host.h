@@ -34,14 +34,12 @@ class Host {
   /// The host confirms the receipt once an application has the datagram.
   virtual void write_delivery(const Delivery& delivery, std::string_view sender_name) = 0;
   virtual void write_event(const Event& event, std::string_view peer_name) = 0;
-  /// Returns how many datagrams from write_delivery have reached no application so far.
-  [[nodiscard]] virtual std::uint64_t count_unconsumed_datagrams() const = 0;
   virtual void count_drops(HostDropReason reason, std::uint64_t count) = 0;
-  virtual void write_log(LogLevel level, const LogStatement& statement, fmt::format_args arguments) = 0;
+  virtual void write_log(LogLevel level, const LogStatement& statement,
+                         fmt::format_args arguments) = 0;
 
   template <typename... Arguments>
-  void log_message(LogLevel level, LogFormat<Arguments...> format,
-                   const Arguments&... arguments) {
+  void log_message(LogLevel level, LogFormat<Arguments...> format, const Arguments&... arguments) {
     write_log(level, format, fmt::make_format_args(arguments...));
   }
 };

@@ -89,6 +89,28 @@ TEST_F(StatusTest, UnwatchedCameraIsNoFault) {
   EXPECT_EQ(get_report().peers.at(0).health, Health::ok);
 }
 
+TEST_F(StatusTest, SlightLossOfUnwatchedCameraIsNoFault) {
+  PeerSnapshot& robot = add_robot("r1");
+  robot.channels.count_drops(ChannelDropReason::unconfigured_channel, 10000);
+  robot.connection.datagrams.missed = 50;
+  EXPECT_EQ(get_report().peers.at(0).health, Health::ok);
+}
+
+TEST_F(StatusTest, ConfirmedControlMessagesAreNoDeliveries) {
+  ConnectionSnapshot& state = add_robot("r1").state;
+  const auto add_outcomes = [&](Outcome outcome, std::uint64_t count, SendToken token) {
+    state.handle_event(
+        {PeerId{}, 1, OutcomeReport{.count = count, .outcome = outcome, .first_token = token}},
+        "r1");
+  };
+  add_outcomes(Outcome::delivered, 50, 0);
+  add_outcomes(Outcome::unknown, 20, 1);
+  latest.peers[0].connection.datagrams = {.acknowledged = 50, .unknown = 60};
+  EXPECT_FALSE(has_stopped_confirming(get_report().peers.at(0)));
+  add_outcomes(Outcome::delivered, 1, 21);
+  EXPECT_TRUE(has_stopped_confirming(get_report().peers.at(0)));
+}
+
 TEST_F(StatusTest, ClosedForwardPortIsNoFaultWhileOperatorReceives) {
   PeerSnapshot& robot = add_robot("r1");
   robot.channels.count_drops(ChannelDropReason::port_unreachable);
@@ -130,6 +152,18 @@ TEST(StatusViewTest, RejectsTruncatedDocument) {
 
 TEST(LoggingTest, EscapesControlCharactersOnly) {
   EXPECT_EQ(escape_text("\"a\\b\"\n\x1b\xff\xc3\xa9"), "\"a\\b\"\\n\\x1b\\xff\xc3\xa9");
+}
+
+TEST(LoggingDeathTest, MessagesWithEqualFormatsHaveSeparateLimits) {
+  testing::FLAGS_gtest_death_test_style = "threadsafe";
+  const auto log_and_exit = [] {
+    for (int index = 0; index < 2 * LogRateLimiter::kBurstSize; ++index) {
+      log_message(LogLevel::warning, "{}: {}", index, "frequent");
+    }
+    log_message(LogLevel::warning, "{}: {}", "r1", "rare");
+    std::exit(0);  // NOLINT(concurrency-mt-unsafe): the static logger writes its queue.
+  };
+  EXPECT_EXIT(log_and_exit(), testing::ExitedWithCode(0), "r1: rare");
 }
 
 TEST(LoggingTest, LimitsRateAndCountsSuppressedMessages) {

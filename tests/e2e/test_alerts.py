@@ -263,4 +263,11 @@ def test_each_alert_fires_for_its_fault_and_none_in_a_rolling_restart(site, moni
         assert {series["robot"] for series in lost_robots} == set(ROBOT_NAMES)
 
     check_returned_robots_are_not_lost(site, other_gateway, site.gateways[index])
+    for robot in site.robots:
+        robot.start()
+    with site.expect_alerts(GatewayUnreachable=selector):
+        # No robot knows the new address, so the gateway is as unreachable as behind a firewall.
+        other_gateway.command[other_gateway.command.index(other_gateway.address)] = (
+            fleet.allocate_address())
+        other_gateway.start()
     assert site.tested_alerts == site.prometheus.list_alert_names()

@@ -1,7 +1,14 @@
 """Every daemon of a takeover reports what does not arrive, with the cause and the remedy."""
 
+import contextlib
+import re
 import signal
+import time
 
+import pytest
+
+from daemons import Daemon, Fleet, UdpApplication
+from local_clients import ClientGroup
 from takeover import Takeover, has_cause, send_command, send_until
 
 
@@ -52,6 +59,47 @@ def test_commands_without_application_on_robot_are_reported(fleet):
     alice = takeover.start_operator("alice", "--timeout-s=30", f"--channel=id=2,listen={address}")
     alice.command_address = address
     wait_for_cause(takeover, alice, "commands did not arrive", "no application on the robot")
+
+
+def test_stalled_viewer_is_reported_by_every_daemon(fleet: Fleet) -> None:
+    takeover = Takeover(fleet, 1)
+    alice, link = takeover.start_operator("alice"), takeover.link
+    send_command(alice, link, b"drive")
+    send_until(lambda: all(has_cause(daemon, "no application on the operator station reads")
+                           for daemon in (alice, link.gateway, link.robot)),
+               "every status has the cause", (link.client, link.robot_address, bytes(1000)))
+
+
+def find_max_miss_percent(operator: Daemon, *streams: tuple[UdpApplication, str, bytes]) -> int:
+    """Sends `streams` for 6 s. Returns the largest share that the operator's status then has."""
+    end_time = time.monotonic() + 6
+    send_until(lambda: time.monotonic() > end_time, "the end of the streams", *streams)
+    return max(map(int, re.findall(r"(\d+)% of the .*? did not arrive", operator.run_status())),
+               default=0)
+
+
+def test_stalled_client_beside_working_application_misses_no_command(fleet: Fleet) -> None:
+    takeover = Takeover(fleet, 1)
+    alice, link = takeover.start_operator("alice", fields=",lifetime_ms=1000"), takeover.link
+    send_command(alice, link, b"drive")
+    with contextlib.closing(ClientGroup()) as clients:
+        clients.attach_client(link.robot, [1])
+        assert find_max_miss_percent(alice, (alice.console, alice.command_address, b"drive"),
+                                     (link.client, link.robot_address, b"state")) < 30
+
+
+@pytest.mark.parametrize("impairment", ["loss_percent = 2", "rate_mbps = 0.3"])
+def test_channel_that_operator_does_not_read_adds_no_misses(fleet: Fleet, impairment: str) -> None:
+    key, operator_key = fleet.authorize_robot("r1"), fleet.authorize_operator("alice")
+    gateway, address = fleet.start_gateway(), fleet.allocate_address()
+    _, paths = fleet.start_emulator(f'[[path]]\nname = "lte"\ndelay_ms = 5\n{impairment}\n',
+                                    [gateway])
+    fleet.start_robot(key, [gateway], *paths, f"--channel=id=2,listen={address},priority=low")
+    alice = fleet.start_operator(operator_key, "r1", [gateway], "--timeout-s=30",
+                                 f"--channel=id=1,listen={fleet.allocate_address()}")
+    alice.wait_for_log("holding the lease")
+    camera_stream = (fleet.open_application(), address, bytes(1000))
+    assert find_max_miss_percent(alice, camera_stream, camera_stream) < 30
 
 
 def test_robot_without_lease_support_is_named_as_cause(fleet, mpdgram_binary):

@@ -49,6 +49,22 @@ TEST_F(QueueCorrelatorTest, DetectsSharedQueueWithinTwoSecondsUntilSamplesAreSta
   EXPECT_FALSE(is_shared(now + 5s, first));
 }
 
+TEST_F(QueueCorrelatorTest, SharingHoldsWhileQueueStandsAndEndsWithIt) {
+  ASSERT_TRUE(detect_sharing(true));
+  ASSERT_TRUE(correlator.check_sharing(now, first));
+  const auto run_with_delay = [this](Duration queue_delay) {
+    for (const TimePoint end_time = now + 20s; now < end_time; now += 10ms) {
+      first.add_sample(now, queue_delay, {});
+      second->add_sample(now, queue_delay, {});
+    }
+  };
+  run_with_delay(30ms);
+  ASSERT_FALSE(is_shared(now, first));
+  EXPECT_TRUE(correlator.check_sharing(now, first));
+  run_with_delay(0ms);
+  EXPECT_FALSE(correlator.check_sharing(now, first));
+}
+
 TEST_F(QueueCorrelatorTest, IndependentQueuesAreRarelyFlagged) {
   int flagged_count = 0;
   for (int trial = 0; trial < 500; ++trial) {

@@ -44,9 +44,9 @@ class CheckingHost final : public Host {
     check_delivery_(delivery);
   }
   void write_event(const Event& /*event*/, std::string_view /*peer_name*/) override {}
-  [[nodiscard]] std::uint64_t count_unconsumed_datagrams() const override { return 0; }
   void count_drops(HostDropReason /*reason*/, std::uint64_t /*count*/) override {}
-  void write_log(LogLevel /*level*/, const LogStatement& statement, fmt::format_args arguments) override {
+  void write_log(LogLevel /*level*/, const LogStatement& statement,
+                 fmt::format_args arguments) override {
     require(fmt::vformat(statement.format, arguments).find('\n') == std::string::npos);
   }
 

@@ -1,5 +1,6 @@
 #include "takeover/operator/health_monitor.h"
 
+#include "takeover/lease/relayed_send_ids.h"
 #include "takeover/support.h"
 
 namespace mpdgram::takeover {
@@ -43,6 +44,38 @@ TEST_F(HealthMonitorTest, ToleratesOnePercent) {
     run_intervals(1, 1);
     EXPECT_EQ(monitor.get_health().uplink.miss_percent, 0);
   }
+}
+
+struct StreamCase {
+  StreamCounts counts;  ///< Per interval, of which one arrival is a status.
+  int expected_percent = 0;
+};
+
+TEST(HealthMonitorStreamTest, WeighsLossesByWhatTheirLegCarries) {
+  for (const auto& [counts, expected_percent] :
+       {StreamCase{{.arrived = 1, .unread = 198, .lost = 1}, 0},
+        StreamCase{{.arrived = 1, .unread = 179, .lost = 20}, 10},
+        StreamCase{{.arrived = 4, .unread = 500, .lost = 1, .second_leg_gaps = 1}, 20},
+        StreamCase{{.arrived = 1, .unread = 500, .lost = 3, .gateway_drops = 3}, 100}}) {
+    HealthMonitor monitor;
+    for (int index = 0; index < 50; ++index) {
+      monitor.count_offered(Direction::uplink, counts.arrived - 1);
+      monitor.count_stream(counts);
+      monitor.start_interval();
+    }
+    EXPECT_EQ(monitor.get_health().uplink.miss_percent, expected_percent) << counts.lost;
+  }
+}
+
+TEST(RelayedSendIdsTest, CountsOverlapWithRecentBatches) {
+  RelayedSendIds ids;
+  ids.add_batch(kStart, 10, 2);
+  ids.add_batch(kStart, 12, 3);
+  ids.add_batch(kStart + 1s, 20, 5);
+  EXPECT_EQ(ids.count_members(0, 10), 0);
+  EXPECT_EQ(ids.count_members(14, 8), 3);
+  ids.add_batch(kStart + kMaxLifetime + 1ms, 30, 1);
+  EXPECT_EQ(ids.count_members(0, 40), 6);
 }
 
 TEST_F(HealthMonitorTest, IgnoresCommandsThatRequestOvertook) {

@@ -85,14 +85,14 @@ TEST_F(RelayTest, PassesLossHintThatFollowsOutcome) {
   handle_event({kAlice, 1, LossHint{0, 1, 0, token}});
   run_workers();
   EXPECT_EQ(robot_side.sent.at(0).decode_message<RelayedLoss>().first_sequence, 42);
-  EXPECT_THAT(receiver.dispositions, ElementsAre(Disposition::unknown));
+  EXPECT_THAT(receiver.dispositions, ElementsAre(Disposition::unobserved));
 }
 
 TEST_F(RelayTest, SettlesCommandWithOutcomeOfSecondLeg) {
   grant_lease_to_alice();
   for (const auto& [outcome, expected_disposition] :
        {std::pair{Outcome::delivered, Disposition::delivered},
-        {Outcome::unknown, Disposition::unknown},
+        {Outcome::unknown, Disposition::unobserved},
         {Outcome::refused, Disposition::dropped}}) {
     receive_message(kAlice, Command{kSession});
     EXPECT_THAT(receiver.dispositions, IsEmpty());

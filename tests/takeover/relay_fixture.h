@@ -86,7 +86,9 @@ class FakeGateway : public api::InternalGateway {
   MOCK_METHOD(std::optional<ConnectionStatistics>, sample_statistics, (PeerId), (override));
   MOCK_METHOD(std::optional<LinkUsage>, sample_link_usage, (const LinkUsage*), (override));
   MOCK_METHOD(void, set_readiness, (const ChannelReadiness&), (override));
-  MOCK_METHOD(wire::ServiceNotice, get_service_states, (), (const, override));
+  MOCK_METHOD(gateway::ServiceStates, get_service_states, (), (const, override));
+  MOCK_METHOD(RobotCounters, get_robot_totals, (), (const, override));
+  MOCK_METHOD(DatagramCounters, get_reported_counters, (PeerId), (const, override));
   MOCK_METHOD(Statistics, get_sampled_totals, (), (const, override));
   MOCK_METHOD(std::optional<TakenDatagram>, take_datagram, (), (override));
   MOCK_METHOD(void, settle_datagram, (const DeliveryId&, Disposition), (override));

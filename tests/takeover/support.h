@@ -29,11 +29,11 @@ class FakeHost final : public Host {
   void write_event(const Event& event, std::string_view /*peer_name*/) override {
     events.push_back(event);
   }
-  [[nodiscard]] std::uint64_t count_unconsumed_datagrams() const override { return 0; }
   void count_drops(HostDropReason reason, std::uint64_t count) override {
     drop_counts[reason] += count;
   }
-  void write_log(LogLevel /*level*/, const LogStatement& statement, fmt::format_args arguments) override {
+  void write_log(LogLevel /*level*/, const LogStatement& statement,
+                 fmt::format_args arguments) override {
     log += fmt::vformat(statement.format, arguments) + "\n";
   }
 

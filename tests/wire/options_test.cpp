@@ -101,6 +101,9 @@ TEST(OptionsTest, ControlSuboptionsHaveTheDocumentedLayout) {
       {ReaderNotice{ChannelSet{0x201}.set(255)},
        "7d23 0c 0102 0000000000000000000000000000 000000000000000000000000000000 80"},
       {ServiceNotice{kLogService, 2}, "7d0b 0b 80000000 00000002"},
+      {HealthReport{258, {1, 0, 0, 2}, {{3, PathStatus::lossy, 40}}},
+       "7d3d 0e 000000000102 000000000001 000000000000 000000000000 000000000002 000000000000"
+       "000000000000 000000000000 000000000000 0003 08 28"},
       {MoveIntent::leave, "7d04 0a 02"},
       {PathSummaries{{{258, {1, 2, 3, 6}, {LimitSummary::Kind::policed, 4, 5, 7}}}},
        "7d1e 0d 0102 00000001 00000002 00000003 0006 02 00000004 00000005 0007"},

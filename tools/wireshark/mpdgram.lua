@@ -279,6 +279,11 @@ option_parsers[125] = define_suboptions({
     define_integer("services.failing", "Failing", 4)),
   define_option("readers", "Reader Notice", define_bytes("readers.channels", "Channels")),
   define_option("path_summaries", "Path Summaries", define_bytes("path_summaries.entries", "Entries")),
+  define_option("health", "Health Report", define_integer("health.missed", "Datagrams missed", 6),
+    define_bytes("health.refused", "Datagrams refused, by reason", 48),
+    define_repetition(define_sequence(define_integer("health.subflow", "Subflow", 2),
+      define_integer("health.status", "Uplink status", 1, { [8] = "lossy", [9] = "slow" }),
+      define_integer("health.loss", "Loss (%)", 1)))),
 })
 
 option_parsers[126] = define_option("handshake", "Handshake", define_bytes("handshake.data", "Data"))

@@ -32,6 +32,19 @@ void remove_finished_paths(TimePoint now, ConnectionState& state) {
   }
 }
 
+/// Adds the robot's `report` of the uplink to the gateway's `statistics` of the downlink.
+void add_uplink_fault(const wire::HealthReport& report, PathStatistics& statistics) {
+  const auto fault =
+      std::ranges::find(report.faults, statistics.subflow_id, &wire::UplinkFault::subflow_id);
+  const PathStatus status = statistics.status;
+  if (fault != report.faults.end() &&
+      (status == PathStatus::active || status == PathStatus::standby ||
+       status == PathStatus::suspect)) {
+    statistics.status = fault->status;
+    statistics.loss_ratio = std::max(statistics.loss_ratio, fault->loss_percent / 100.0);
+  }
+}
+
 }  // namespace
 
 Connection::Connection(TimePoint now, const ConnectionConfig& config,
@@ -333,6 +346,7 @@ void Connection::fill_health(TimePoint now, ConnectionStatistics& statistics) co
                                 .receive_silence = now - path->last_receive_time});
     if (path->is_in_service) {
       state_.transfer.fill_path_statistics(now, path->identity.get_slot(), statistics.paths.back());
+      add_uplink_fault(state_.health_report, statistics.paths.back());
     }
   }
   if (path_manager_) {

@@ -109,6 +109,16 @@ class Connection {
   /// Robot only: has both ends start from what `previous` knows of each path.
   void inherit_paths(TimePoint now, const Connection& previous);
   [[nodiscard]] wire::ServiceNotice get_service_notice() const { return state_.service_notice; }
+  [[nodiscard]] const wire::HealthReport& get_health_report() const { return state_.health_report; }
+  /// Calls `operation(path_name, start_time)` for each path whose incoming packets have resumed
+  /// after an outage since the previous call.
+  void take_ended_outages(auto operation) {
+    for (Path* path : state_.paths.list_paths()) {
+      if (path->outage_start_time != kNever) {
+        operation(path->name, std::exchange(path->outage_start_time, kNever));
+      }
+    }
+  }
   [[nodiscard]] std::optional<wire::ReaderNotice> poll_reader_notice() {
     return std::exchange(state_.reader_notice, std::nullopt);
   }

@@ -123,7 +123,7 @@ std::optional<DropReason> Connection::process_packet(TimePoint now, Path& path,
   }
   // A packet that has waited in the socket shows only that the peer was alive when it arrived.
   last_receive_time_ = std::max(last_receive_time_, received.arrival_time);
-  path.last_receive_time = now;
+  path.record_arrival(now, number);
   path.received.count_packet(received.route, received.bytes.size());
 
   wire::TransferOptions transfer_options;

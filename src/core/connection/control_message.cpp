@@ -29,6 +29,9 @@ struct SubjectVisitor {
   Subject operator()(const wire::PathSummaries& /*message*/) const {
     return {Subject::Kind::path_summaries};
   }
+  Subject operator()(const wire::HealthReport& /*message*/) const {
+    return {Subject::Kind::health};
+  }
   Subject operator()(const wire::PhaseNotice& message) const {
     return {Subject::Kind::phase, static_cast<std::uint8_t>(message.is_for_downlink())};
   }

@@ -21,7 +21,7 @@ using ControlMessage =
     std::variant<wire::MpAddAddress, wire::MpRemoveAddress, PriorityUpdate, wire::Setting,
                  wire::MoveRequest, wire::PhaseNotice, wire::GatewayListId,
                  wire::GatewayListFragment, wire::MoveIntent, wire::ServiceNotice,
-                 wire::ReaderNotice, wire::PathSummaries>;
+                 wire::ReaderNotice, wire::PathSummaries, wire::HealthReport>;
 
 /// What a message is about. It supersedes earlier messages with an equal subject.
 struct Subject {
@@ -34,6 +34,7 @@ struct Subject {
     service,
     readers,
     path_summaries,
+    health,
     gateway_list
   };
 

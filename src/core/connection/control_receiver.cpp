@@ -66,6 +66,12 @@ struct MessageHandler {
     }
   }
 
+  void operator()(const wire::HealthReport& message) const {
+    if (!state.is_robot()) {
+      state.health_report = message;
+    }
+  }
+
   void operator()(const wire::GatewayListId& message) const {
     if (!state.is_robot()) {
       state.gateway_list.handle_list_id(message);

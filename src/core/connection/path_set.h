@@ -24,7 +24,21 @@ struct JoinNonces {
 struct Path : subflow::Subflow {
   using Subflow::Subflow;
 
+  /// Records the arrival of the authenticated packet `number`.
+  void record_arrival(TimePoint now, PacketNumber number) {
+    // An end that sends no datagrams may expect no acknowledgement during a short outage.
+    constexpr Duration kMinOutageDuration = std::chrono::milliseconds{200};
+    constexpr PacketNumber kMinOutageLossCount = 3;
+    if (is_in_service && now - last_receive_time >= kMinOutageDuration &&
+        number > last_receive_number + kMinOutageLossCount) [[unlikely]] {
+      outage_start_time = last_receive_time;
+    }
+    last_receive_time = now;
+    last_receive_number = std::max(last_receive_number, number);
+  }
+
   TimePoint last_receive_time;
+  PacketNumber last_receive_number = 0;
   /// Whether the Transfer uses the subflow and the PathTable lists it.
   bool is_in_service = false;
   bool may_send_early = false;  ///< If true, it is in service in PARTOPEN too.
@@ -39,6 +53,7 @@ struct Path : subflow::Subflow {
   /// False on a path that seems dead, where that saves traffic and costs one more round trip.
   bool pads_requests = true;
   TimePoint next_rtt_report_time = kNever;
+  TimePoint outage_start_time = kNever;  ///< See Connection::take_ended_outages.
 };
 
 /// Owns the subflows of a connection, and keeps the Transfer's view of them up to date.

@@ -56,6 +56,20 @@ void IncidentDetector::check_state(TimePoint now, const ConnectionStatistics& st
   }
 }
 
+void IncidentDetector::record_ended_outage(TimePoint now, const std::string& name,
+                                           TimePoint start_time) {
+  const auto entry = paths_.find(name);
+  if (entry != paths_.end() && entry->second.status == kWorkingPathDetail &&
+      entry->second.change_time <= start_time) {
+    PathHistory& history = entry->second;
+    history.suspect_time = start_time;
+    const PathStatistics path{.subflow_id = history.subflow_id,
+                              .status = PathStatus::suspect,
+                              .receive_silence = std::min(now - start_time, kMaxPathSilence)};
+    check_path(now, name, &path, history);
+  }
+}
+
 void IncidentDetector::check_path(TimePoint now, const std::string& name,
                                   const PathStatistics* path, PathHistory& history) {
   const bool is_suspect = path != nullptr && path->status == PathStatus::suspect;
@@ -69,6 +83,7 @@ void IncidentDetector::check_path(TimePoint now, const std::string& name,
       history.status == kWorkingPathDetail && status != kWorkingPathDetail ? outage_time : now;
   if (std::exchange(history.status, status) != status) {
     ++history.change_count;
+    history.change_time = now;
   }
   if (history.change_count > 0 && history.limiter.take_token(now, kRecordLimit)) {
     std::string detail{status};

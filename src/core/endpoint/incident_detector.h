@@ -34,6 +34,9 @@ class IncidentDetector {
   /// Logs what has changed since the previous call. It reads only `is_reachable`, the drop counts
   /// and `paths` of `state`.
   void check_state(TimePoint now, const ConnectionStatistics& state);
+  /// Logs that no packet arrived on the path `name` from `start_time` until `now`, unless
+  /// check_state has seen a part of that outage. The next check_state logs its end.
+  void record_ended_outage(TimePoint now, const std::string& name, TimePoint start_time);
 
  private:
   /// How much of a counter has been recorded.
@@ -45,6 +48,7 @@ class IncidentDetector {
     std::uint16_t subflow_id = 0;
     TimePoint suspect_time = kNever;  ///< Since when the path has been `suspect`.
     std::string_view status;
+    TimePoint change_time;  ///< Of `status`.
     /// The changes of `status` since the last record of it.
     std::uint64_t change_count = 0;
     RateLimiter limiter;

@@ -211,6 +211,12 @@ ConnectionStatistics Session::get_statistics(TimePoint now) const {
   return statistics;
 }
 
+void Session::fill_health(TimePoint now, ConnectionStatistics& statistics) const {
+  connection_.fill_health(now, statistics);
+  statistics.is_reachable = is_reachable_;
+  add_counters(statistics.datagrams, refusals_);
+}
+
 TimePoint Session::get_silence_start() const {
   // The data plane does not see the packets of path management.
   const TimePoint answer_time = connection_.get_last_answer_time();

@@ -68,6 +68,7 @@ class Session {
   [[nodiscard]] SessionState get_state() const { return state_; }
   /// Returns true from the activation until the robot leaves or the session ends.
   [[nodiscard]] bool is_active() const { return is_active_; }
+  [[nodiscard]] bool is_robot() const { return is_robot_; }
   [[nodiscard]] bool is_operator() const { return is_operator_; }
   /// A weight above the default marks a robot that an operator drives.
   [[nodiscard]] bool is_driven() const { return path::is_driven(connection_.get_weight()); }
@@ -130,6 +131,8 @@ class Session {
 
   void count_refusals(RefusalReason reason, std::uint64_t count);
   [[nodiscard]] ConnectionStatistics get_statistics(TimePoint now) const;
+  /// Like Connection::fill_health, with `is_reachable` and all refusals.
+  void fill_health(TimePoint now, ConnectionStatistics& statistics) const;
 
  private:
   [[nodiscard]] TimePoint get_silence_deadline() const;

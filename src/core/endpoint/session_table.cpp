@@ -275,17 +275,23 @@ TimePoint SessionTable::get_next_timeout() const {
 }
 
 void SessionTable::check_incidents(TimePoint now, Entry& entry) {
-  const Session& session = entry.session;
+  Session& session = entry.session;
   if (std::exchange(entry.incident_check_time, now + kIncidentCheckInterval) == TimePoint::min()) {
     newest_connections_[session.get_peer()] = newest_connections_[std::nullopt] = session.get_id();
   }
+  session.get_connection().take_ended_outages([&](const std::string& name, TimePoint start_time) {
+    entry.incidents.record_ended_outage(now, name, start_time);
+    entry.healthy_check_time = now;
+  });
   const std::size_t responsive_count = session.get_connection().count_responsive_paths(now);
   if (now < entry.healthy_check_time && responsive_count == entry.path_count &&
       session.is_reachable()) {
     return;
   }
-  session.get_connection().fill_health(now, health_);
-  health_.is_reachable = session.is_reachable();
+  session.fill_health(now, health_);
+  if (session.is_robot()) {
+    report_health(now, entry);
+  }
   if (list_unconnected_paths_) {
     list_unconnected_paths_(health_.paths);
     unconnected_incidents_.reset();
@@ -295,6 +301,16 @@ void SessionTable::check_incidents(TimePoint now, Entry& entry) {
   entry.path_count = health_.paths.size();
   const bool is_healthy = responsive_count == entry.path_count && session.is_reachable();
   entry.healthy_check_time = is_healthy ? now + kHealthyCheckInterval : now;
+}
+
+void SessionTable::report_health(TimePoint now, Entry& entry) {
+  connection::Connection& connection = entry.session.get_connection();
+  connection::Transfer& transfer = connection.get_transfer();
+  if (const auto report =
+          entry.health_reports.poll_report(now, health_, transfer.get_receiver().get_gap_count(),
+                                           transfer.get_peer_limit().has_value())) {
+    connection.send_message(now, *report);
+  }
 }
 
 void SessionTable::check_unconnected_paths(TimePoint now) {
@@ -328,10 +344,21 @@ std::optional<ConnectionStatistics> SessionTable::sample_statistics(TimePoint no
     return std::nullopt;
   }
   ConnectionStatistics statistics = entry->session.get_statistics(now);
-  subtract_counters(sampled_counters_,
-                    std::exchange(entry->sampled_counters, statistics.datagrams));
-  add_counters(sampled_counters_, statistics.datagrams);
+  record_sample(*entry, statistics.datagrams);
   return statistics;
+}
+
+void SessionTable::record_sample(Entry& entry, const DatagramCounters& counters) {
+  DatagramCounters increase = counters;
+  subtract_counters(increase, std::exchange(entry.sampled_counters, counters));
+  add_counters(sampled_counters_, increase);
+  if (!entry.session.is_operator()) {
+    add_counters(robot_totals_.local, increase);
+    const DatagramCounters report = to_counters(entry.session.get_connection().get_health_report());
+    increase = report;
+    subtract_counters(increase, std::exchange(entry.sampled_report, report));
+    add_counters(robot_totals_.reported, increase);
+  }
 }
 
 std::optional<LinkUsage> SessionTable::sample_link_usage(TimePoint now, const LinkUsage* previous) {
@@ -374,6 +401,8 @@ void SessionTable::schedule_entry(TimePoint now, Entry& entry) {
     check_incidents(now, entry);
   } else if (state == SessionState::finished && entry.position != 0) {
     live_entries_.erase(std::exchange(entry.position, 0));
+    entry.session.fill_health(now, health_);
+    record_sample(entry, health_.datagrams);
     subtract_counters(sampled_counters_, entry.sampled_counters);
   }
 }

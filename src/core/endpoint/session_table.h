@@ -10,6 +10,8 @@
 #include <boost/heap/d_ary_heap.hpp>
 #include <boost/intrusive/list.hpp>
 
+#include "base/robot_counters.h"
+#include "core/endpoint/health_report_builder.h"
 #include "core/endpoint/incident_detector.h"
 #include "core/endpoint/load_monitor.h"
 #include "core/endpoint/peer_load.h"
@@ -127,6 +129,8 @@ class SessionTable {
                                                            const LinkUsage* previous);
   /// Returns the sum of the latest samples of the sessions that have not finished.
   [[nodiscard]] const DatagramCounters& get_sampled_counters() const { return sampled_counters_; }
+  /// Counts each robot's session as of its latest sample or its end.
+  [[nodiscard]] const RobotCounters& get_robot_totals() const { return robot_totals_; }
 
  private:
   struct Entry;
@@ -153,7 +157,9 @@ class SessionTable {
     std::size_t path_count = 0;  ///< At the latest complete check for incidents.
     Session session;
     IncidentDetector incidents;
+    HealthReportBuilder health_reports;
     DatagramCounters sampled_counters;
+    DatagramCounters sampled_report;
   };
   template <Hook Entry::*Member>
   using EntryList =
@@ -169,6 +175,10 @@ class SessionTable {
   /// Runs the next slice of `sweep`, and returns true if that was the last one.
   bool advance_sweep(TimePoint now, Sweep& sweep);
   void check_incidents(TimePoint now, Entry& entry);
+  /// Robot only: tells the gateway of the changes in `health_`.
+  void report_health(TimePoint now, Entry& entry);
+  /// Makes `counters` the latest sample of `entry`, and updates the sums.
+  void record_sample(Entry& entry, const DatagramCounters& counters);
   [[nodiscard]] Entry* find_live_entry(ConnectionId id) const;
   /// Returns the first datagram that `read` gets from the readable sessions, in turns of at most
   /// `turn_size` datagrams.
@@ -198,6 +208,7 @@ class SessionTable {
   std::uint32_t load_update_number_ = 0;
   LoadOperation update_load_;
   DatagramCounters sampled_counters_;
+  RobotCounters robot_totals_;
 
   PathLister list_unconnected_paths_;
   std::optional<IncidentDetector> unconnected_incidents_;

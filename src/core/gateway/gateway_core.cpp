@@ -192,7 +192,7 @@ class GatewayCoreImpl final : public endpoint::BasicCore<GatewayCore> {
     services_->set_readiness(now, readiness);
   }
 
-  [[nodiscard]] wire::ServiceNotice get_service_states() const override {
+  [[nodiscard]] ServiceStates get_service_states() const override {
     return services_->get_states();
   }
 
@@ -201,6 +201,18 @@ class GatewayCoreImpl final : public endpoint::BasicCore<GatewayCore> {
     add_counters(totals.datagrams, get_sessions().get_sampled_counters());
     complete_totals(totals);
     return totals;
+  }
+
+  [[nodiscard]] RobotCounters get_robot_totals() const override {
+    return get_sessions().get_robot_totals();
+  }
+
+  [[nodiscard]] DatagramCounters get_reported_counters(PeerId robot) const override {
+    const endpoint::Session* session =
+        get_sessions().find_session(robots_[robot].destination.connection_id);
+    return session == nullptr
+               ? DatagramCounters{}
+               : endpoint::to_counters(session->get_connection().get_health_report());
   }
 
   void close(TimePoint now) override {

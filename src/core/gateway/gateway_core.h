@@ -9,10 +9,12 @@
 #include "base/channel_set.h"
 #include "base/downlink_source.h"
 #include "base/random_source.h"
+#include "base/robot_counters.h"
 #include "core/endpoint/endpoint_core.h"
 #include "core/gateway/epoch_history.h"
 #include "core/gateway/peer_changes.h"
 #include "core/gateway/service_monitor.h"
+#include "core/gateway/service_states.h"
 #include "mpdgram/gateway.h"
 
 namespace mpdgram::gateway {
@@ -64,9 +66,11 @@ class GatewayCore : public endpoint::EndpointCore {
   [[nodiscard]] virtual std::optional<ConnectionStatistics> sample_statistics(TimePoint now,
                                                                               PeerId robot) = 0;
   [[nodiscard]] virtual Statistics get_sampled_totals() const = 0;
+  [[nodiscard]] virtual RobotCounters get_robot_totals() const = 0;
+  [[nodiscard]] virtual DatagramCounters get_reported_counters(PeerId robot) const = 0;
   /// See ServiceMonitor for these two.
   virtual void set_readiness(TimePoint now, const ChannelReadiness& readiness) = 0;
-  [[nodiscard]] virtual wire::ServiceNotice get_service_states() const = 0;
+  [[nodiscard]] virtual ServiceStates get_service_states() const = 0;
   /// Sends `list` to each robot that has or connects with an older list.
   virtual void publish_gateway_list(TimePoint now, const GatewayList& list) = 0;
 };

@@ -77,6 +77,17 @@ bool ServiceMonitor::admit_offer(TimePoint now, const handshake::MigrationOffer&
                                                           trial_time, now + kTrialTimeout));
 }
 
+ServiceStates ServiceMonitor::get_states() const {
+  wire::ServiceSet used = 0;
+  for (std::size_t index = 0; index < counts_.used.size(); ++index) {
+    used |= counts_.used[index] > 0 ? 1U << index : 0;
+  }
+  return {.working = working_ & (used | ready_ | wire::kLogService),
+          .failing = failing_,
+          .used = used,
+          .expected = expected_ | ~wire::kChannelServices};
+}
+
 void ServiceMonitor::update_states(TimePoint now) {
   TimePoint update_time = update_time_;
   if (now < update_time || !update_time_.compare_exchange_strong(update_time, kNever)) {

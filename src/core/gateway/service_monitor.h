@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/endpoint/session.h"
+#include "core/gateway/service_states.h"
 #include "core/handshake/handshake_payloads.h"
 
 namespace mpdgram::gateway {
@@ -25,8 +26,7 @@ class ServiceMonitor {
   /// better if the cause is a fault. A failing gateway also takes an occasional robot,
   /// without which it could not notice its recovery.
   [[nodiscard]] bool admit_offer(TimePoint now, const handshake::MigrationOffer& offer);
-  /// Returns the services that work and those that fail. The state of the others is unknown.
-  [[nodiscard]] wire::ServiceNotice get_states() const { return {working_, failing_}; }
+  [[nodiscard]] ServiceStates get_states() const;
 
  private:
   /// Since when the counts of one service have been good or bad without interruption.

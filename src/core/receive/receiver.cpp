@@ -157,6 +157,7 @@ void Receiver::report_gap_until(SequenceNumber end) {
   if (const auto gap = gaps_.pop_gap()) {
     ledger_.append_range(gap->count, false);
     context_.counters.missed += gap->count;
+    gap_count_ += gap->count;
     context_.emit_event(*gap);
   }
 }

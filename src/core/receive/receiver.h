@@ -43,6 +43,8 @@ class Receiver {
     return std::min(buffer_.get_next_timeout(), reassembler_.get_next_timeout());
   }
 
+  /// Returns how many datagrams were lost or late, without those that were taken and then dropped.
+  [[nodiscard]] std::uint64_t get_gap_count() const { return gap_count_; }
   [[nodiscard]] const reorder::ReorderBuffer& get_buffer() const { return buffer_; }
   void prefetch_state() const { buffer_.prefetch_state(); }
 
@@ -61,6 +63,7 @@ class Receiver {
   path::ConnectionContext& context_;
   DeliveryLedger& ledger_;
   GapAccumulator gaps_{ledger_.get_end()};
+  std::uint64_t gap_count_ = 0;
   bool is_stopped_ = false;
   bool is_overloaded_ = false;
   reorder::ReorderBuffer buffer_;

@@ -6,6 +6,9 @@ namespace {
 constexpr std::size_t kTypicalPayloadSize = 1200;
 /// A path's status is `slow` if a typical payload would exceed this delay.
 constexpr Duration kSlowPathDelay = kDefaultLifetime * 9 / 10;
+/// A path's status is `lossy` for at most this long after a loss. The scheduler avoids it for
+/// longer, because an avoided path has too few packets to prove its recovery.
+constexpr Duration kLossyStatusDuration = std::chrono::seconds{10};
 /// A path's status is `standby` if another path carries this multiple of its rate.
 constexpr double kStandbyRateRatio = 20;
 /// Leaves capacity for headers and for the variation of frame sizes.
@@ -44,7 +47,7 @@ PathStatus get_path_status(TimePoint now, const path::Path& path, const path::Pa
   if (estimate.predicted_delay > kSlowPathDelay) {
     return PathStatus::slow;
   }
-  if (estimate.is_lossy) {
+  if (estimate.is_lossy && now < path.sender.get_latest_loss_time() + kLossyStatusDuration) {
     return PathStatus::lossy;
   }
   const bool is_other_preferred = std::ranges::any_of(paths, [&](const auto& other) {

@@ -167,6 +167,33 @@ bool read_fields(PathSummaries& option, ByteReader& reader) {
   });
 }
 
+void write_fields(const HealthReport& option, ByteWriter& writer) {
+  writer.write_integer<6>(option.missed_count);
+  for (const std::uint64_t count : option.refused_counts) {
+    writer.write_integer<6>(count);
+  }
+  for (const UplinkFault& fault : option.faults) {
+    writer.write_integer<2>(fault.subflow_id);
+    writer.write_integer<1>(static_cast<std::uint8_t>(fault.status));
+    writer.write_integer<1>(fault.loss_percent);
+  }
+}
+bool read_fields(HealthReport& option, ByteReader& reader) {
+  option.missed_count = reader.read_integer<std::uint64_t, 6>();
+  for (std::uint64_t& count : option.refused_counts) {
+    count = reader.read_integer<std::uint64_t, 6>();
+  }
+  while (reader.get_remaining_size() > 0 && option.faults.size() < kMaxSubflows) {
+    option.faults.push_back({reader.read_integer<std::uint16_t>(),
+                             reader.read_integer<PathStatus>(),
+                             reader.read_integer<std::uint8_t>()});
+  }
+  return std::ranges::all_of(option.faults, [](const UplinkFault& fault) {
+    return (fault.status == PathStatus::slow || fault.status == PathStatus::lossy) &&
+           fault.loss_percent <= 100;
+  });
+}
+
 }  // namespace
 
 void encode_option(const ControlOption& option, ByteWriter& writer) {

@@ -13,6 +13,7 @@
 #include "core/wire/path_summary.h"
 #include "mpdgram/events.h"
 #include "mpdgram/policy.h"
+#include "mpdgram/statistics.h"
 
 namespace mpdgram::wire {
 
@@ -143,11 +144,28 @@ struct ReaderNotice {
   friend bool operator==(const ReaderNotice&, const ReaderNotice&) = default;
 };
 
+/// A fault of a subflow's uplink.
+struct UplinkFault {
+  std::uint16_t subflow_id = 0;
+  PathStatus status = PathStatus::slow;  ///< `slow` or `lossy`.
+  std::uint8_t loss_percent = 0;
+  friend bool operator==(const UplinkFault&, const UplinkFault&) = default;
+};
+
+/// What only the robot can observe, for the gateway's status. The counts have 48 bits, and are of
+/// the whole connection.
+struct HealthReport {
+  std::uint64_t missed_count = 0;  ///< Downlink datagrams that were lost or late.
+  std::array<std::uint64_t, kRefusalReasonCount> refused_counts{};  ///< Uplink datagrams.
+  boost::container::static_vector<UplinkFault, kMaxSubflows> faults;
+  friend bool operator==(const HealthReport&, const HealthReport&) = default;
+};
+
 /// The index of each alternative is its subtype.
 using ControlOption =
     std::variant<SubflowNumber, PathInfo, AddressChallenge, Setting, MoveRequest, CloseReason,
                  PhaseNotice, GatewayListId, GatewayListFragment, UnsupportedMessage, MoveIntent,
-                 ServiceNotice, ReaderNotice, PathSummaries>;
+                 ServiceNotice, ReaderNotice, PathSummaries, HealthReport>;
 
 void encode_option(const ControlOption& option, ByteWriter& writer);
 /// Returns nothing if `option` has another type, an unknown subtype or an invalid value.

@@ -91,8 +91,8 @@ std::optional<Snapshot> GatewayService::poll_snapshot(TimePoint now) {
   }
   is_sampling_links_ = false;
   snapshot_.totals = gateway_->get_sampled_totals();
-  snapshot_.robot_datagrams = robot_datagrams_;
-  snapshot_.lost_datagram_count = lost_datagram_count_;
+  snapshot_.arrivals = arrivals_;
+  snapshot_.robot_totals = gateway_->get_robot_totals();
   snapshot_.service_states = gateway_->get_service_states();
   return std::exchange(snapshot_, {});
 }
@@ -116,10 +116,8 @@ bool GatewayService::sample_peers(TimePoint now) {
                                ports_.copy_counters(peer),
                                std::string{relay_.get_lease_holder(peer)}});
     snapshot_.peers.back().takeover = relay_.get_diagnosis(now, peer);
+    snapshot_.peers.back().reported = gateway_->get_reported_counters(peer);
     add_counters(snapshot_.channel_totals, snapshot_.peers.back().channels);
-    if (session.role == PeerRole::robot) {
-      add_robot_datagrams(session, snapshot_.peers.back().connection.datagrams);
-    }
     ++entry;
   }
   if (entry != session_order_.end()) {
@@ -129,13 +127,6 @@ bool GatewayService::sample_peers(TimePoint now) {
   snapshot_cursor_ = {};
   add_counters(snapshot_.channel_totals, other_counters_);
   return true;
-}
-
-void GatewayService::add_robot_datagrams(Session& session, const DatagramCounters& latest) {
-  // A new connection counts from 0, so the subtraction saturates and its first sample is omitted.
-  DatagramCounters increase = latest;
-  mpdgram::subtract_counters(increase, std::exchange(session.sampled_datagrams, latest));
-  mpdgram::add_counters(robot_datagrams_, increase);
 }
 
 bool GatewayService::sample_links() {
@@ -161,6 +152,7 @@ void GatewayService::handle_delivery(const Delivery& delivery) {
     prefetch_values(sessions_, readable_peers_);
     ports_.prefetch_peers(readable_peers_);
   }
+  ++arrivals_.arrived;
   Session& session = find_or_create_session(delivery.peer);
   if (relay_.handle_delivery(session.role, delivery)) {
     ports_.write_delivery(delivery, session.name);
@@ -170,10 +162,7 @@ void GatewayService::handle_delivery(const Delivery& delivery) {
 void GatewayService::handle_event(const Event& event) {
   Session& session = find_or_create_session(event.peer);
   session.state.handle_event(event, session.name);
-  if (const auto* hint = std::get_if<LossHint>(&event.detail);
-      hint != nullptr && session.role == PeerRole::robot) {
-    lost_datagram_count_ += hint->count;
-  }
+  arrivals_.handle_event(event);
   relay_.handle_event(session.role, event);
 }
 

@@ -57,7 +57,6 @@ class GatewayService final : public Service, public PeerSender {
     std::string name;  ///< From get_qualified_name.
     PeerRole role = PeerRole::robot;
     ConnectionSnapshot state;
-    DatagramCounters sampled_datagrams;  ///< Of a robot's connection, in the latest snapshot.
   };
 
   using SessionOrder = std::set<std::pair<std::string, PeerId>>;
@@ -65,8 +64,6 @@ class GatewayService final : public Service, public PeerSender {
   /// These add one slice to `snapshot_`, and return true if it was the last of its kind.
   bool sample_peers(TimePoint now);
   bool sample_links();
-  /// Adds the increase of `latest` since the previous sample to `robot_datagrams_`.
-  void add_robot_datagrams(Session& session, const DatagramCounters& latest);
   void handle_delivery(const Delivery& delivery);
   void handle_event(const Event& event);
   Session& find_or_create_session(PeerId peer);
@@ -84,8 +81,7 @@ class GatewayService final : public Service, public PeerSender {
   Snapshot snapshot_;
   SessionOrder::value_type snapshot_cursor_;
   bool is_sampling_links_ = false;
-  DatagramCounters robot_datagrams_;
-  std::uint64_t lost_datagram_count_ = 0;
+  ArrivalCounters arrivals_;
   TimePoint readiness_time_ = kDistantPast;  ///< When to report the ready channels again.
   /// The counts of removed sessions and of the relay.
   ChannelCounters other_counters_;

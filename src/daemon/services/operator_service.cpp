@@ -90,6 +90,7 @@ class OperatorService final : public Service, public PeerSender {
   std::optional<Snapshot> poll_snapshot(TimePoint now) override {
     Snapshot snapshot{.time = now, .channel_totals = ports_.copy_counters(kOnlyPeer)};
     snapshot.clients = ports_.list_clients();
+    snapshot.arrivals = arrivals_;
     for (const auto& [token, link] : links_) {
       Statistics statistics = link.endpoint->get_statistics();
       PeerSnapshot& peer = snapshot.peers.emplace_back(
@@ -117,16 +118,21 @@ class OperatorService final : public Service, public PeerSender {
   void process_link(GatewayLink& link) {
     process_endpoint(
         *link.endpoint,
-        [&](const Delivery& delivery) { takeover_.handle_delivery(*link.link, delivery); },
+        [&](const Delivery& delivery) {
+          ++arrivals_.arrived;
+          takeover_.handle_delivery(*link.link, delivery);
+        },
         [&](const Event& event) {
           takeover_.handle_event(*link.link, event);
           link.state.handle_event(event, link.link->name);
+          arrivals_.handle_event(event);
         });
   }
 
   io::Timer timer_;
   TimePoint timer_expiry_ = kNever;
   GatewayLinks links_;
+  ArrivalCounters arrivals_;
   PortSet ports_;
   PortHost host_{ports_, ports_.get_counters(kOnlyPeer)};
   StreamEpochStore epoch_store_;

@@ -50,7 +50,11 @@ class RobotService final : public Service, public PeerSender {
   void handle_readable(std::uint64_t token) override {
     if (token == kRobotToken) {
       process_endpoint(
-          *robot_, [this](const Delivery& delivery) { lease_.handle_delivery(delivery); },
+          *robot_,
+          [this](const Delivery& delivery) {
+            ++arrivals_.arrived;
+            lease_.handle_delivery(delivery);
+          },
           [this](const Event& event) { handle_event(event); });
       ports_.flush();
     } else {
@@ -80,6 +84,7 @@ class RobotService final : public Service, public PeerSender {
     peer.connection.send_rate = lease_.get_send_rate();
     peer.takeover = lease_.get_diagnosis(now);
     snapshot.clients = ports_.list_clients();
+    snapshot.arrivals = arrivals_;
     snapshot.link_usage = {robot_->sample_link_usage(nullptr).value_or(LinkUsage{})};
     return snapshot;
   }
@@ -94,6 +99,7 @@ class RobotService final : public Service, public PeerSender {
   void handle_event(const Event& event) {
     const std::string& gateway_name = robot_->get_peer(event.peer)->name;
     state_.handle_event(event, gateway_name);
+    arrivals_.handle_event(event);
     if (std::holds_alternative<Connected>(event.detail)) {
       gateway_name_ = gateway_name;
     }
@@ -105,6 +111,7 @@ class RobotService final : public Service, public PeerSender {
   std::unique_ptr<api::InternalRobot> robot_;
   PortSet ports_;
   ConnectionSnapshot state_;
+  ArrivalCounters arrivals_;
   std::string gateway_name_ = "-";  ///< Of the latest connection.
   PeerId latest_event_peer_{};
   PortHost host_{ports_, ports_.get_counters(kOnlyPeer)};

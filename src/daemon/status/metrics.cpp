@@ -14,7 +14,16 @@ namespace mpdgram::daemon {
 namespace {
 
 void add_datagram_families(FamilyList& list, const StatusReport& report) {
-  const DatagramCounters& datagrams = report.totals.datagrams;
+  ArrivalCounters arrivals;
+  for (const auto& snapshot : report.snapshots) {
+    arrivals.arrived += snapshot->arrivals.arrived;
+    arrivals.missed += snapshot->arrivals.missed;
+  }
+  DatagramCounters datagrams = report.totals.datagrams;
+  datagrams.missed = arrivals.missed;  // The endpoint also counts what the applications dropped.
+  list.add_family("datagrams_arrived_total",
+                  "Datagrams received on time, with or without a reader.")
+      .add_sample(arrivals.arrived);
   visit_datagram_statistics(list.make_statistic_writer("datagrams_"), datagrams);
   list.add_family("datagrams_refused_total", "Datagrams offered but never transmitted.")
       .add_samples<RefusalReason>("reason", datagrams.refused);
@@ -70,6 +79,8 @@ void add_host_families(FamilyList& list, const StatusReport& report) {
   visit_endpoint_statistics(list.make_statistic_writer(""), totals);
   list.add_family("log_delay_seconds", "How long the oldest log record has waited for the disk.")
       .add_sample(to_seconds(totals.log_delay));
+  list.add_family("log_failing", "1 from a failed commit of the log until a successful one.")
+      .add_sample(!totals.log_error.empty());
   list.add_family("reload_failed", "1 if the robots, operators or gateways file is not in use.")
       .add_sample(!report.file_errors.reload.empty());
   list.add_family("snapshot_age_seconds", "Time since the slowest worker published statistics.")
@@ -77,27 +88,28 @@ void add_host_families(FamilyList& list, const StatusReport& report) {
 }
 
 void add_gateway_families(FamilyList& list, const StatusReport& report) {
-  DatagramCounters robot_datagrams;
-  std::uint64_t lost_count = 0;
+  RobotCounters totals;
   for (const auto& snapshot : report.snapshots) {
-    mpdgram::add_counters(robot_datagrams, snapshot->robot_datagrams);
-    lost_count += snapshot->lost_datagram_count;
+    mpdgram::add_counters(totals.local, snapshot->robot_totals.local);
+    mpdgram::add_counters(totals.reported, snapshot->robot_totals.reported);
   }
-  list.add_family("commands_sent_total", "Datagrams sent to robots.")
-      .add_sample(robot_datagrams.sent);
+  list.add_family("commands_sent_total", "Datagrams sent to robots.").add_sample(totals.local.sent);
   list.add_family("commands_refused_total", "Datagrams for connected robots that were refused.")
-      .add_samples<RefusalReason>("reason", robot_datagrams.refused);
-  list.add_family("commands_lost_total", "Datagrams for robots that were probably lost or late.")
-      .add_sample(lost_count);
+      .add_samples<RefusalReason>("reason", totals.local.refused);
+  list.add_family("commands_lost_total", "Datagrams that robots have reported as lost or late.")
+      .add_sample(totals.reported.missed);
+  list.add_family("uplink_refused_total", "Datagrams that connected robots have refused to send.")
+      .add_samples<RefusalReason>("reason", totals.reported.refused);
   list.add_family("stopped_confirming_peers", "Peers that have ceased to confirm deliveries.")
       .add_sample(std::ranges::count_if(report.peers, has_stopped_confirming));
 }
 
-void add_service_family(FamilyList& list, wire::ServiceNotice states) {
-  list.add_family("service_working", "1 if a service works for most robots, and 0 if it fails.");
+/// Adds a sample for each of `services`, which is 1 if it is in `true_services`.
+void add_service_samples(FamilyList& list, wire::ServiceSet services,
+                         wire::ServiceSet true_services) {
   const auto add_service = [&](wire::ServiceSet service, std::string name) {
-    if (((states.working | states.failing) & service) != 0) {
-      list.add_sample((states.failing & service) == 0, {{"service", std::move(name)}});
+    if ((services & service) != 0) {
+      list.add_sample((true_services & service) != 0, {{"service", std::move(name)}});
     }
   };
   add_service(wire::kLogService, "log");
@@ -106,6 +118,15 @@ void add_service_family(FamilyList& list, wire::ServiceNotice states) {
   for (unsigned index = 0; index < wire::kChannelServiceCount; ++index) {
     add_service(1U << index, fmt::format("channel_{}", index));
   }
+}
+
+void add_service_families(FamilyList& list, const gateway::ServiceStates& states) {
+  list.add_family("service_working", "1 if a service works for most robots, and 0 if it fails.");
+  add_service_samples(list, states.working | states.failing, ~states.failing);
+  list.add_family("service_used", "1 while a robot uses the service.");
+  add_service_samples(list, states.used, states.used);
+  list.add_family("service_expected", "1 if the service is meant for all robots.");
+  add_service_samples(list, states.expected, states.expected);
 }
 
 }  // namespace
@@ -120,7 +141,7 @@ std::string format_metrics(const StatusReport& report) {
     add_own_link_families(list, report);
   } else if (report.identity.role == DaemonRole::gateway) {
     add_gateway_families(list, report);
-    add_service_family(list, report.snapshots.front()->service_states);
+    add_service_families(list, report.snapshots.front()->service_states);
     add_fleet_families(list, report);
   }
   return prometheus::TextSerializer{}.Serialize(list.take_families());

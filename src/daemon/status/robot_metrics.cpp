@@ -16,7 +16,8 @@ constexpr Duration kUsageExportDuration = std::chrono::minutes{10};
 /// What a gateway knows about one enrolled robot. After a replacement of the robot's key, several
 /// workers contribute.
 struct RobotRow {
-  const PeerReport* peer = nullptr;  ///< Null if the robot is not here, or has left in order.
+  const PeerReport* peer = nullptr;     ///< Null if the robot is not here, or has left in order.
+  std::optional<TimePoint> close_time;  ///< If the robot has closed its connection itself.
   std::map<std::string_view, PathUsage> usage;
   bool has_recent_usage = false;
 };
@@ -40,9 +41,16 @@ RobotRows build_rows(const StatusReport& report) {
   }
   // The peers are in order of health, so the best one of a name remains.
   for (const PeerReport& peer : report.peers) {
-    if (const auto row = rows.find(peer.snapshot->name);
-        row != rows.end() && peer.health != Health::closed) {
+    const auto row = rows.find(peer.snapshot->name);
+    if (row == rows.end()) {
+      continue;
+    }
+    const ConnectionSnapshot& state = peer.snapshot->state;
+    if (peer.health != Health::closed) {
       row->second.peer = &peer;
+    }
+    if (!state.is_connected && state.reset_reason == ResetReason::closed_by_peer) {
+      row->second.close_time = state.change_time;
     }
   }
   for (const auto& snapshot : report.snapshots) {
@@ -91,9 +99,16 @@ void add_state_families(FamilyList& list, const RobotRows& rows) {
              [&](std::string_view robot, const RobotRow& row) {
                list.add_sample(static_cast<int>(row.peer->health), make_labels(robot));
              });
+  add_family("robot_online", "1 while the robot is connected here and is heard, and else absent.",
+             [&](std::string_view robot, const RobotRow& row) {
+               const PeerSnapshot& peer = *row.peer->snapshot;
+               if (peer.state.is_connected && peer.connection.is_reachable) {
+                 list.add_sample(1, make_labels(robot));
+               }
+             });
   add_family("robot_miss_ratio", "The recent share of datagrams missed, refused or unconfirmed.",
              [&](std::string_view robot, const RobotRow& row) {
-               list.add_sample(get_miss_ratio(row.peer->recent_datagrams), make_labels(robot));
+               list.add_sample(get_miss_ratio(*row.peer), make_labels(robot));
              });
   add_family("robot_driven", "1 while the operator holds the robot's lease.",
              [&](std::string_view robot, const RobotRow& row) {
@@ -164,6 +179,12 @@ void add_fleet_families(FamilyList& list, const StatusReport& report) {
   list.add_family("robot_enrolled", "1 for each robot in the robots file.");
   for (const auto& [robot, row] : rows) {
     list.add_sample(1, make_labels(robot));
+  }
+  list.add_family("robot_close_age_seconds", "Time since the robot closed its connection itself.");
+  for (const auto& [robot, row] : rows) {
+    if (row.close_time) {
+      list.add_sample(to_seconds(report.time - *row.close_time), make_labels(robot));
+    }
   }
   add_state_families(list, rows);
   add_usage_families(list, rows);

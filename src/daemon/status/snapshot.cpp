@@ -74,6 +74,12 @@ void ConnectionSnapshot::handle_event(const Event& event, std::string_view peer_
     is_connected = true;
     change_time = io::read_host_time();
     rejection_reason.reset();
+    outcomes = {};
+  } else if (const auto* report = std::get_if<OutcomeReport>(&event.detail)) {
+    if (event.epoch == epoch && report->first_token != 0 && report->outcome != Outcome::refused) {
+      (report->outcome == Outcome::delivered ? outcomes.delivered : outcomes.unknown) +=
+          report->count;
+    }
   } else if (const auto* reset = std::get_if<Reset>(&event.detail)) {
     log_message(LogLevel::info, "{}: connection reset ({}), epoch {}", peer_name,
                 to_string(reset->reason), event.epoch);

@@ -10,12 +10,31 @@
 
 #include "base/datagram_counters.h"
 #include "base/link_usage.h"
-#include "core/wire/control_options.h"
+#include "base/robot_counters.h"
+#include "core/gateway/service_states.h"
 #include "daemon/channels/channel_counters.h"
 #include "mpdgram/statistics.h"
 #include "takeover/health.h"
 
 namespace mpdgram::daemon {
+
+/// The outcomes of the applications' datagrams, without those of a takeover's control messages.
+struct OutcomeCounters {
+  std::uint64_t delivered = 0;
+  std::uint64_t unknown = 0;
+};
+
+/// Counts incoming datagrams by what the network did, whatever the applications do with them.
+struct ArrivalCounters {
+  std::uint64_t arrived = 0;  ///< In time.
+  std::uint64_t missed = 0;   ///< Lost or late.
+
+  void handle_event(const Event& event) {
+    if (const auto* gap = std::get_if<Gap>(&event.detail)) {
+      missed += gap->count;
+    }
+  }
+};
 
 /// Follows one peer's connections through their events.
 struct ConnectionSnapshot {
@@ -24,6 +43,7 @@ struct ConnectionSnapshot {
   TimePoint change_time;                            ///< When `is_connected` last changed.
   std::optional<ResetReason> reset_reason;          ///< Of the latest connection that ended.
   std::optional<RejectionReason> rejection_reason;  ///< Of the latest handshake since then.
+  OutcomeCounters outcomes;                         ///< Of the latest connection.
 
   /// Updates the state, and logs `event` if it concerns the connection as a whole.
   void handle_event(const Event& event, std::string_view peer_name);
@@ -38,6 +58,7 @@ struct PeerSnapshot {
   /// The names of the paths that the connection had earlier, such as that of an unplugged modem.
   std::vector<std::string> removed_paths;
   takeover::TakeoverDiagnosis takeover;
+  DatagramCounters reported;  ///< On a gateway: see InternalGateway::get_reported_counters.
 };
 
 struct Snapshot {
@@ -47,10 +68,10 @@ struct Snapshot {
   std::vector<PeerSnapshot> peers;
   std::vector<ClientSnapshot> clients;  ///< Every worker has all of them.
   std::deque<LinkUsage> link_usage;     ///< A deque grows without moving its elements.
+  ArrivalCounters arrivals;
   // Only on a gateway:
-  DatagramCounters robot_datagrams;       ///< Of the robots' connections, without the operators'.
-  std::uint64_t lost_datagram_count = 0;  ///< Sent datagrams that have had a LossHint.
-  wire::ServiceNotice service_states;     ///< Every worker has the same.
+  RobotCounters robot_totals;
+  gateway::ServiceStates service_states;  ///< Every worker has the same.
 };
 
 /// A worker's latest snapshot, and an earlier one from which to compute recent rates.

@@ -95,7 +95,8 @@ Json convert_peer(const PeerReport& peer) {
           {"channels", convert_counters(snapshot.channels)},
           {"recent",
            {{"duration_ms", peer.recent_duration / 1ms},
-            {"miss_ratio", get_miss_ratio(peer.recent_datagrams)},
+            {"miss_ratio", get_miss_ratio(peer)},
+            {"refused_by_peer", convert_reasons<RefusalReason>(peer.recent_reported.refused)},
             {"datagrams", convert_counters(peer.recent_datagrams)}}},
           {"paths", std::move(paths)},
           {"removed_paths", snapshot.removed_paths}};

@@ -66,20 +66,26 @@ void diagnose_paths(std::span<const PathStatistics> paths, Messages& causes) {
   }
 }
 
-void diagnose_datagrams(const DatagramCounters& recent, const DatagramCounters& total,
-                        Messages& causes) {
+void diagnose_datagrams(const PeerReport& peer, Messages& causes) {
+  const DatagramCounters& recent = peer.recent_datagrams;
+  const std::uint64_t arrival_count = recent.delivered + peer.recent_unread_count;
   const auto report_ratio = [&](double ratio, std::string_view text, const std::string& reasons) {
     if (ratio > kMaxHealthyMissRatio) {
       causes.push_back(fmt::format("{:.1f}% {}{}", 100 * ratio, text, reasons));
     }
   };
-  report_ratio(get_ratio(recent.missed, recent.delivered), "of incoming datagrams missed",
+  report_ratio(get_ratio(recent.missed, arrival_count), "of incoming datagrams missed",
                format_reasons<DropReason>(recent.dropped));
+  const auto& peer_refusals = peer.recent_reported.refused;
+  report_ratio(get_ratio(sum_counts(peer_refusals), arrival_count + recent.missed),
+               "of incoming datagrams refused by their sender",
+               format_reasons<RefusalReason>(peer_refusals));
   report_ratio(get_ratio(sum_counts(recent.refused), recent.sent), "of outgoing datagrams refused",
                format_reasons<RefusalReason>(recent.refused));
-  report_ratio(
-      get_ratio(recent.unknown, recent.acknowledged), "of outgoing datagrams unconfirmed",
-      total.acknowledged == 0 ? " (an application on another host needs trust_network)" : "");
+  report_ratio(get_ratio(recent.unknown, recent.acknowledged), "of outgoing datagrams unconfirmed",
+               peer.snapshot->state.outcomes.delivered == 0
+                   ? " (an application on another host needs trust_network)"
+                   : "");
 }
 
 void diagnose_channels(DaemonRole role, const PeerReport& peer, Messages& causes) {
@@ -138,7 +144,7 @@ void diagnose_peer(TimePoint now, DaemonRole role, PeerReport& peer) {
     peer.causes.push_back(
         fmt::format("path {} removed (its interface is down, or it cannot rejoin)", name));
   }
-  diagnose_datagrams(peer.recent_datagrams, snapshot.connection.datagrams, peer.causes);
+  diagnose_datagrams(peer, peer.causes);
   diagnose_channels(role, peer, peer.causes);
   if (peer.health == Health::ok && !peer.causes.empty()) {
     peer.health = Health::degraded;
@@ -159,12 +165,22 @@ void append_peers(TimePoint now, const SnapshotWindow& window, StatusReport& rep
                     .recent_duration = window.latest->time -
                                        std::max(window.baseline->time, snapshot.state.change_time),
                     .recent_datagrams = snapshot.connection.datagrams,
-                    .recent_channels = snapshot.channels};
+                    .recent_channels = snapshot.channels,
+                    .recent_reported = snapshot.reported,
+                    .recent_outcomes = snapshot.state.outcomes};
     if (const PeerSnapshot* const baseline = baselines[get_key(snapshot)]) {
       subtract_counters(peer.recent_channels, baseline->channels);
       if (baseline->state.epoch == snapshot.state.epoch) {
         subtract_counters(peer.recent_datagrams, baseline->connection.datagrams);
+        subtract_counters(peer.recent_reported, baseline->reported);
+        peer.recent_outcomes.delivered -= baseline->state.outcomes.delivered;
+        peer.recent_outcomes.unknown -= baseline->state.outcomes.unknown;
       }
+    }
+    if (report.identity.role == DaemonRole::gateway) {
+      peer.recent_unread_count =
+          peer.recent_channels
+              .dropped[static_cast<std::size_t>(ChannelDropReason::unconfigured_channel)];
     }
     diagnose_peer(now, report.identity.role, peer);
     report.peers.push_back(std::move(peer));
@@ -215,8 +231,10 @@ void diagnose_daemon(const Statistics& baseline, StatusReport& report) {
 StatusReport build_status_report(TimePoint now, const DaemonIdentity& identity,
                                  std::span<const SnapshotWindow> windows,
                                  const FileErrors& file_errors) {
-  StatusReport report{
-      .identity = identity, .worker_count = windows.size(), .file_errors = file_errors};
+  StatusReport report{.identity = identity,
+                      .time = now,
+                      .worker_count = windows.size(),
+                      .file_errors = file_errors};
   Statistics baseline_totals;
   for (const SnapshotWindow& window : windows) {
     report.snapshot_age = std::max(report.snapshot_age, now - window.latest->time);
@@ -228,22 +246,23 @@ StatusReport build_status_report(TimePoint now, const DaemonIdentity& identity,
     report.snapshots.push_back(window.latest);
   }
   std::ranges::sort(report.peers, {}, [](const PeerReport& peer) {
-    const double miss_ratio =
-        peer.health == Health::degraded ? get_miss_ratio(peer.recent_datagrams) : 0;
+    const double miss_ratio = peer.health == Health::degraded ? get_miss_ratio(peer) : 0;
     return std::tuple{peer.health, -miss_ratio, std::string_view{peer.snapshot->name}};
   });
   diagnose_daemon(baseline_totals, report);
   return report;
 }
 
-double get_miss_ratio(const DatagramCounters& counters) {
-  return get_ratio(sum_counts(counters.refused) + counters.unknown + counters.missed,
-                   counters.acknowledged + counters.delivered);
+double get_miss_ratio(const PeerReport& peer) {
+  const DatagramCounters& recent = peer.recent_datagrams;
+  return get_ratio(sum_counts(recent.refused) + sum_counts(peer.recent_reported.refused) +
+                       recent.unknown + recent.missed,
+                   recent.acknowledged + recent.delivered + peer.recent_unread_count);
 }
 
 bool has_stopped_confirming(const PeerReport& peer) {
-  return peer.snapshot->connection.datagrams.acknowledged > 0 &&
-         peer.recent_datagrams.unknown > peer.recent_datagrams.acknowledged;
+  return peer.snapshot->state.is_connected && peer.snapshot->state.outcomes.delivered > 0 &&
+         peer.recent_outcomes.unknown > peer.recent_outcomes.delivered;
 }
 
 bool is_faulty(const PathStatistics& path) {

@@ -37,9 +37,13 @@ inline constexpr std::size_t kHealthCount = 4;
 
 struct PeerReport {
   std::shared_ptr<const PeerSnapshot> snapshot;
-  Duration recent_duration{};  ///< The interval that the two `recent` members count.
+  Duration recent_duration{};  ///< The interval that the `recent` members count.
   DatagramCounters recent_datagrams;
   ChannelCounters recent_channels;
+  DatagramCounters recent_reported;  ///< Of PeerSnapshot::reported.
+  OutcomeCounters recent_outcomes;
+  /// On a gateway: the datagrams that arrived on channels without a reader, which is no fault.
+  std::uint64_t recent_unread_count = 0;
   Health health = Health::ok;
   std::vector<std::string> causes;  ///< Why `health` is not `ok`.
 };
@@ -48,6 +52,7 @@ using SharedPeerList = std::shared_ptr<const std::vector<Peer>>;
 
 struct StatusReport {
   DaemonIdentity identity;
+  TimePoint time;
   Duration uptime{};
   std::size_t worker_count = 0;
   Duration snapshot_age{};  ///< Of the worker that published least recently.
@@ -65,8 +70,9 @@ struct StatusReport {
                                                std::span<const SnapshotWindow> windows,
                                                const FileErrors& file_errors);
 
-/// Returns the share of the datagrams of both directions that were refused, unconfirmed or missed.
-[[nodiscard]] double get_miss_ratio(const DatagramCounters& counters);
+/// Returns the share of the recent datagrams of both directions that were refused, unconfirmed or
+/// missed.
+[[nodiscard]] double get_miss_ratio(const PeerReport& peer);
 /// Returns true if `peer` confirmed deliveries earlier in its connection, but few of the recent
 /// ones.
 [[nodiscard]] bool has_stopped_confirming(const PeerReport& peer);

@@ -23,7 +23,6 @@ class PortHost final : public takeover::Host {
   void write_event(const Event& event, std::string_view peer_name) override {
     ports_.handle_event(event, peer_name);
   }
-  [[nodiscard]] std::uint64_t count_unconsumed_datagrams() const override;
   void count_drops(takeover::HostDropReason reason, std::uint64_t count) override;
   void write_log(takeover::LogLevel level, const LogStatement& statement,
                  fmt::format_args arguments) override;

@@ -77,6 +77,7 @@ void LeaseServer::handle_command(TimePoint now, const Delivery& delivery, const 
   unwrapped.payload = command.payload;
   unwrapped.starts_batch = command.starts_batch;
   unwrapped.ends_batch = command.ends_batch;
+  unwrapped.receipt.set_drop_tally(unconsumed_commands_);
   host_.write_delivery(unwrapped, get_holder_name());
 }
 
@@ -84,7 +85,8 @@ void LeaseServer::handle_event(const Event& event) {
   host_.write_event(event, robot_.get_peer(event.peer)->name);
   if (const auto* report = std::get_if<OutcomeReport>(&event.detail)) {
     if (report->outcome == Outcome::refused) {
-      count_refusal(report->refusal_reason, report->count);
+      count_refusal(report->refusal_reason,
+                    relayed_ids_.count_members(report->first_send_id, report->count));
     }
     pending_outcome_count_ -= report->first_token != 0 ? report->count : 0;
     if (shutdown_deadline_ != kNever) {
@@ -151,8 +153,13 @@ SendResult LeaseServer::send_batch(Batch batch, const SendOptions& options) {
   SendResult result = robot_.send_batch(batch, options);
   if (result) {
     pending_outcome_count_ += batch.size();
-  } else {
-    count_refusal(result.error().reason, batch.size());
+  }
+  if (operator_channels_[options.channel]) {
+    if (result) {
+      relayed_ids_.add_batch(robot_.get_time(), *result, batch.size());
+    } else {
+      count_refusal(result.error().reason, batch.size());
+    }
   }
   return result;
 }
@@ -177,8 +184,10 @@ void LeaseServer::handle_request(TimePoint now, const Delivery& delivery,
   if (lease_.is_held_by(now, request)) {
     health_.update_health(now, request.health);
     operator_rate_ = request.operator_rate;
+    operator_channels_ = make_channel_set(request.read_channels);
     robot_.set_relay_delay(request.operator_rtt);
-    drops_.count_drops(Direction::commands, MissCause::not_consumed, take_unconsumed_count());
+    drops_.count_drops(Direction::commands, MissCause::not_consumed,
+                       unconsumed_commands_.take_count());
     drops_.flush_reports([this](const DropReport& report) { return send_message(report); });
   } else if (request.health.has_duplicate) {
     health_.record_duplicate(now);
@@ -209,7 +218,9 @@ void LeaseServer::apply_lease_change(TimePoint now) {
   operator_rate_.reset();
   robot_.set_relay_delay({});
   drops_ = {};
-  (void)take_unconsumed_count();
+  unconsumed_commands_ = {};
+  operator_channels_.reset();
+  relayed_ids_ = {};
   const TransportPolicy policy = lease_.is_held(now)
                                      ? make_lease_policy(config_.policy, config_.lease.weight)
                                      : config_.policy;
@@ -219,12 +230,6 @@ void LeaseServer::apply_lease_change(TimePoint now) {
 
 void LeaseServer::count_refusal(RefusalReason reason, std::uint64_t count) {
   drops_.count_drops(Direction::uplink, to_miss_cause(reason, MissCause::robot_link_full), count);
-}
-
-/// Returns how many commands have reached no application since the last call.
-std::uint64_t LeaseServer::take_unconsumed_count() {
-  const std::uint64_t count = host_.count_unconsumed_datagrams();
-  return count - std::exchange(unconsumed_count_, count);
 }
 
 void LeaseServer::repeat_status(TimePoint now) {

@@ -6,6 +6,7 @@
 #include "takeover/drop_counters.h"
 #include "takeover/lease/command_gap_writer.h"
 #include "takeover/lease/lease.h"
+#include "takeover/lease/relayed_send_ids.h"
 #include "takeover/lease_policy.h"
 #include "takeover/lease_view.h"
 
@@ -58,7 +59,6 @@ class LeaseServer {
   void apply_lease_change(TimePoint now);
   void continue_shutdown(TimePoint now);
   void count_refusal(RefusalReason reason, std::uint64_t count);
-  [[nodiscard]] std::uint64_t take_unconsumed_count();
   void repeat_status(TimePoint now);
   void send_status(TimePoint now);
   bool send_message(const ControlMessage& message);
@@ -73,7 +73,9 @@ class LeaseServer {
   HealthReporter health_{host_, "robot"};
   std::optional<SendRate> operator_rate_;
   DropCounters drops_;
-  std::uint64_t unconsumed_count_ = 0;
+  api::DropTally unconsumed_commands_;
+  ChannelSet operator_channels_;  ///< Those that the holder's applications read.
+  RelayedSendIds relayed_ids_;
   Epoch epoch_ = 0;           ///< Of the latest connection.
   Epoch previous_epoch_ = 0;  ///< See LeaseStatus.
   bool is_connected_ = false;

@@ -14,7 +14,22 @@ constexpr std::size_t kUnsettledIntervalCount = 2;
 /// With less of the lifetime left than this, serialization and jitter cause misses.
 constexpr Duration kMinLifetimeSlack = std::chrono::milliseconds{20};
 
+double compute_percent(std::uint64_t count, std::uint64_t total_count) {
+  return count == 0
+             ? 0
+             : 100 * static_cast<double>(count) / static_cast<double>(std::max(count, total_count));
+}
+
 }  // namespace
+
+StreamCounts& StreamCounts::operator+=(const StreamCounts& other) {
+  arrived += other.arrived;
+  unread += other.unread;
+  lost += other.lost;
+  gateway_drops += other.gateway_drops;
+  second_leg_gaps += other.second_leg_gaps;
+  return *this;
+}
 
 void HealthMonitor::count_offered(Direction direction, std::uint64_t count) {
   get_meter(direction).intervals.back().offered_count += count;
@@ -61,6 +76,20 @@ TakeoverHealth HealthMonitor::get_health() const {
       std::chrono::ceil<Milliseconds>(std::max(commands_.get_base_age(), uplink_.get_base_age()))};
 }
 
+/// Each leg loses the operator's datagrams at the rate at which it loses all that it carries.
+double HealthMonitor::compute_miss_percent(const Interval& sum) {
+  const StreamCounts& stream = sum.stream;
+  const std::uint64_t drop_count = std::min(stream.lost, stream.gateway_drops);
+  const std::uint64_t gap_count = std::min(stream.lost - drop_count, stream.second_leg_gaps);
+  double percent = compute_percent(sum.missed_count + drop_count, sum.offered_count + drop_count);
+  for (const double leg_percent : {compute_percent(stream.lost - drop_count - gap_count,
+                                                   stream.lost + stream.arrived + stream.unread),
+                                   compute_percent(gap_count, gap_count + stream.arrived)}) {
+    percent += (100 - percent) * leg_percent / 100;
+  }
+  return percent;
+}
+
 DirectionHealth HealthMonitor::evaluate_meter(const Meter& meter) {
   Interval sum;
   for (std::size_t index = 0; index < kIntervalCount; ++index) {
@@ -71,16 +100,21 @@ DirectionHealth HealthMonitor::evaluate_meter(const Meter& meter) {
     if (index + kUnsettledIntervalCount < kIntervalCount) {
       sum.offered_count += interval.offered_count;
       sum.missed_count += interval.missed_count;
+      sum.stream += interval.stream;
+    } else {
+      sum.stream.gateway_drops += interval.stream.gateway_drops;
     }
   }
-  if (sum.missed_count < kMinFaultyMissCount || sum.missed_count <= sum.offered_count / 100) {
+  const std::uint64_t missed_count = sum.missed_count + sum.stream.lost;
+  const double percent = compute_miss_percent(sum);
+  if (missed_count < kMinFaultyMissCount || percent <= 1) {
     return {};
   }
   const std::uint64_t attributed_count =
       std::accumulate(sum.cause_counts.begin(), sum.cause_counts.end(), std::uint64_t{0});
   sum.cause_counts[static_cast<std::size_t>(sum.has_reset ? MissCause::disconnected
                                                           : MissCause::lost)] +=
-      sum.missed_count - std::min(sum.missed_count, attributed_count);
+      missed_count - std::min(missed_count, attributed_count);
   auto cause =
       static_cast<MissCause>(std::ranges::max_element(sum.cause_counts) - sum.cause_counts.begin());
   const bool may_be_lateness = cause == MissCause::lost || cause == MissCause::robot_link_full ||
@@ -88,8 +122,6 @@ DirectionHealth HealthMonitor::evaluate_meter(const Meter& meter) {
   if (may_be_lateness && meter.get_base_age() + kMinLifetimeSlack > meter.lifetime) {
     cause = MissCause::too_slow;
   }
-  const std::uint64_t percent =
-      100 * sum.missed_count / std::max(sum.offered_count, sum.missed_count);
   return {static_cast<std::uint8_t>(percent), cause};
 }
 

@@ -161,6 +161,7 @@ void RelayReceiver::add_gap(Connection& connection, std::uint64_t count, std::ui
   }
   connection.next_stream_sequence += count;
   lost_count_ += lost_count;
+  unread_count_ += count - lost_count;
 }
 
 void RelayReceiver::add_reset(Connection& connection, const Reset& reset) {

@@ -44,6 +44,8 @@ class RelayReceiver {
   [[nodiscard]] std::vector<Event> take_events();
   /// Returns how many datagrams were lost since the previous call.
   [[nodiscard]] std::uint64_t take_lost_count() { return std::exchange(lost_count_, 0); }
+  /// Likewise for the datagrams that the gateway has skipped as unread.
+  [[nodiscard]] std::uint64_t take_unread_count() { return std::exchange(unread_count_, 0); }
   /// Returns true if more datagrams of the robot's connection with `epoch` may follow in order.
   [[nodiscard]] bool is_receiving(Epoch epoch) const {
     return current_.state == State::receiving && epoch == current_.epoch;
@@ -104,6 +106,7 @@ class RelayReceiver {
   Connection previous_;  ///< It is `leaving` or `ended`.
   bool reports_skips_ = false;
   std::uint64_t lost_count_ = 0;
+  std::uint64_t unread_count_ = 0;
   std::map<Position, Placeholder> placeholders_;
   /// A datagram with an earlier capture time may be from the robot's previous process.
   TimePoint restart_time_ = TimePoint::min();

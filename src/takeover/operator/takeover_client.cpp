@@ -73,6 +73,7 @@ void TakeoverClient::handle_delivery(Link& link, const Delivery& delivery) {
     route_.handle_answer(link, *barrier_answer);
     update_route();
   } else if (const auto* report = std::get_if<DropReport>(&*message)) {
+    count_stream({.gateway_drops = report->direction == Direction::uplink ? report->count : 0});
     handle_drop_report(*report, link.name);
   } else if (const auto* loss = std::get_if<RelayedLoss>(&*message)) {
     link.endpoint.report_loss(loss->epoch, loss->first_sequence, loss->count);
@@ -188,6 +189,7 @@ void TakeoverClient::accept_datagram(Link& link, const Delivery& delivery,
     record_arrival(now, link, datagram.epoch);
   }
   has_stream_started_ = has_stream_started_ || !message;
+  count_stream({.arrived = datagram.part == RelayedPart::placeholder ? 0U : 1U});
   write_stream_events();
   is_robot_reachable_ = true;
   events_.set_reachability(true);
@@ -229,6 +231,7 @@ void TakeoverClient::write_delivery(Delivery delivery, const RelayedDatagram& da
     delivery.starts_batch = datagram.starts_batch;
     delivery.ends_batch = datagram.ends_batch;
     events_.record_delivery(delivery.deadline);
+    delivery.receipt.set_drop_tally(unconsumed_datagrams_);
     host_.write_delivery(delivery, config_.robot_name);
   }
 }
@@ -302,6 +305,9 @@ void TakeoverClient::handle_event(Link& link, const Event& event) {
     }
   } else if (const auto* reset = std::get_if<Reset>(&event.detail)) {
     handle_link_reset(link, *reset);
+  } else if (const auto* gap = std::get_if<Gap>(&event.detail);
+             gap != nullptr && &link == robot_link_) {
+    count_stream({.second_leg_gaps = gap->count});
   } else if (std::holds_alternative<Writable>(event.detail)) {
     unblock_senders();
   }
@@ -340,6 +346,9 @@ void TakeoverClient::handle_tick(TimePoint now) {
   write_stream_events();
   events_.release_resets(now);
   commands_.remove_old_commands(now);
+  const auto unconsumed_count = static_cast<std::uint32_t>(unconsumed_datagrams_.take_count());
+  monitor_.count_missed(Direction::uplink, unconsumed_count);
+  monitor_.attribute_misses({Direction::uplink, MissCause::not_consumed, unconsumed_count});
   monitor_.start_interval();
   TakeoverHealth health = monitor_.get_health();
   health.has_duplicate = selector_.has_duplicate(now);
@@ -416,15 +425,18 @@ void TakeoverClient::attribute_refusal(RefusalReason reason, std::uint64_t count
                              static_cast<std::uint32_t>(count)});
 }
 
+void TakeoverClient::count_stream(const StreamCounts& counts) {
+  if (lease_.is_holder()) {
+    monitor_.count_stream(counts);
+  }
+}
+
 void TakeoverClient::write_stream_events() {
   if (const Epoch epoch = receiver_.get_raised_epoch();
       std::exchange(config_.raised_epoch, epoch) != epoch) {
     config_.store_raised_epoch(epoch);
   }
-  if (const std::uint64_t lost_count = receiver_.take_lost_count(); lease_.is_holder()) {
-    monitor_.count_offered(Direction::uplink, lost_count);
-    monitor_.count_missed(Direction::uplink, lost_count);
-  }
+  count_stream({.unread = receiver_.take_unread_count(), .lost = receiver_.take_lost_count()});
   for (const Event& event : receiver_.take_events()) {
     if (std::holds_alternative<Reset>(event.detail)) {
       monitor_.record_reset();

@@ -84,6 +84,8 @@ class TakeoverClient {
   void handle_robot_message(TimePoint now, TimePoint send_time, const ControlMessage& message);
   void handle_drop_report(const DropReport& report, std::string_view reporter_name);
   void attribute_refusal(RefusalReason reason, std::uint64_t count);
+  /// Counts only while the lease is held, because no datagram is relayed otherwise.
+  void count_stream(const StreamCounts& counts);
   void write_stream_events();
   void handle_link_reset(const Link& link, const Reset& reset);
   /// Has the applications try again if a batch was refused as would_block.
@@ -113,6 +115,7 @@ class TakeoverClient {
   RelayReceiver receiver_{config_.raised_epoch};
   HealthMonitor monitor_;
   HealthReporter reporter_;
+  api::DropTally unconsumed_datagrams_;
   ChannelSet read_channels_;          ///< Those of the latest announce_readers.
   std::uint32_t reader_version_ = 0;  ///< See OperatorState.
   bool is_blocked_ = false;

@@ -43,7 +43,8 @@ void Forwarder::handle_settlement(const Settlement& settlement) {
     if (settlement.outcome == Outcome::delivered) {
       receipt.confirm();
     } else if (settlement.outcome == Outcome::unknown) {
-      receipt.mark_unknown();
+      // It has arrived on this leg. The second leg counts the unknown outcome.
+      receipt.mark_unknown(Disposition::unobserved);
     }
   }
   if (settlement.outcome != Outcome::unknown) {  // Otherwise a LossNotice may follow.

@@ -184,9 +184,9 @@ bool RobotLeg::forward_request(const OperatorRequest& message, const Request& st
     request.action = LeaseAction::query;
     request.session = {};
     request.instance = {};
+    request.read_channels.clear();
   }
   request.name = message.operator_name;
-  request.read_channels.clear();
   return forwarder_.send_message(peer_, request, message.options);
 }
 

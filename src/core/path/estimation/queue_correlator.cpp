@@ -20,6 +20,8 @@ constexpr std::int64_t kMaxAge = 5;
 constexpr double kMinCorrelation = 0.75;
 /// The sum of products that three full changes in common give.
 constexpr int kMinProductSum = 3 * (kMaxChange / kChangeUnit) * (kMaxChange / kChangeUnit);
+/// Several periods of the sawtooth of a bulk flow.
+constexpr Duration kSharingMemory = 60s;
 /// Bounds the time that statistics take from the packet thread.
 constexpr int kMaxComparisons = 512;
 
@@ -94,6 +96,13 @@ QueueCorrelator::Partners QueueCorrelator::count_partners(TimePoint now,
     }
   }
   return partners;
+}
+
+bool QueueCorrelator::check_sharing(TimePoint now, QueueSignature& signature) const {
+  if (count_partners(now, signature, 1).count > 0) {
+    signature.sharing_expiry_ = now + kSharingMemory;
+  }
+  return now < signature.sharing_expiry_ && signature.has_cross_traffic(now);
 }
 
 }  // namespace mpdgram::estimation

@@ -26,6 +26,7 @@ class QueueSignature : public boost::intrusive::list_base_hook<
   [[nodiscard]] bool is_overloaded() const { return is_overloaded_; }
 
  private:
+  friend class QueueCorrelator;
   static constexpr std::size_t kIntervalCount = 32;
 
   void finish_interval();
@@ -36,6 +37,7 @@ class QueueSignature : public boost::intrusive::list_base_hook<
   Duration busy_time_{};
   int sample_count_ = 0;
   bool is_overloaded_ = false;
+  TimePoint sharing_expiry_ = kDistantPast;  ///< See QueueCorrelator::check_sharing.
   Duration previous_delay_{};
   Duration mean_delay_{};
   double utilization_ = 0;
@@ -56,6 +58,9 @@ class QueueCorrelator {
   /// overloaded.
   [[nodiscard]] Partners count_partners(TimePoint now, const QueueSignature& signature,
                                         int max_count) const;
+  /// Returns true if `signature` shares its queue with another subflow. Only changes of the delay
+  /// prove that, and a standing queue has few, so the result holds while the queue persists.
+  [[nodiscard]] bool check_sharing(TimePoint now, QueueSignature& signature) const;
 
  private:
   boost::intrusive::list<QueueSignature, boost::intrusive::constant_time_size<false>> signatures_;

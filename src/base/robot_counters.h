@@ -1,0 +1,13 @@
+#pragma once
+
+#include "mpdgram/statistics.h"
+
+namespace mpdgram {
+
+/// A gateway's counts of the connections of robots, without those of operators.
+struct RobotCounters {
+  DatagramCounters local;
+  DatagramCounters reported;  ///< The robots' own counts. They report `missed` and `refused`.
+};
+
+}  // namespace mpdgram

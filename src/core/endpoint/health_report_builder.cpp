@@ -1,0 +1,49 @@
+#include "core/endpoint/health_report_builder.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace mpdgram::endpoint {
+namespace {
+
+constexpr Duration kHealthSampleInterval = std::chrono::seconds{1};
+/// All robots of an overloaded gateway refuse datagrams, and their reports add to its load.
+constexpr Duration kOverloadSampleInterval = std::chrono::seconds{4};
+
+const wire::UplinkFault* find_fault(const wire::HealthReport& report, std::uint16_t subflow_id) {
+  const auto fault = std::ranges::find(report.faults, subflow_id, &wire::UplinkFault::subflow_id);
+  return fault == report.faults.end() ? nullptr : &*fault;
+}
+
+}  // namespace
+
+std::optional<wire::HealthReport> HealthReportBuilder::poll_report(
+    TimePoint now, const ConnectionStatistics& state, std::uint64_t gap_count,
+    bool is_peer_overloaded) {
+  if (now < sample_time_) {
+    return std::nullopt;
+  }
+  sample_time_ = now + (is_peer_overloaded ? kOverloadSampleInterval : kHealthSampleInterval);
+  wire::HealthReport sample{gap_count, state.datagrams.refused};
+  wire::HealthReport report = sample;
+  for (const PathStatistics& path : state.paths) {
+    const wire::UplinkFault* const previous = find_fault(latest_sample_, path.subflow_id);
+    if (path.status == PathStatus::slow || path.status == PathStatus::lossy) {
+      sample.faults.push_back({path.subflow_id, path.status,
+                               static_cast<std::uint8_t>(std::lround(100 * path.loss_ratio))});
+    } else if (previous != nullptr &&
+               (path.status == PathStatus::suspect || path.status == PathStatus::failed)) {
+      sample.faults.push_back(*previous);  // A lossy path has these states from time to time.
+    } else {
+      continue;
+    }
+    if (previous != nullptr) {  // A fault in only one sample is a burst.
+      report.faults.push_back(sample.faults.back());
+    }
+  }
+  latest_sample_ = sample;
+  return std::exchange(latest_report_, report) != report ? std::optional{report} : std::nullopt;
+}
+
+}  // namespace mpdgram::endpoint

@@ -1,0 +1,191 @@
+"""The shipped alert rules in promtool's virtual time. test_alerts.py runs them on real daemons."""
+
+import json
+import math
+from pathlib import Path
+
+import pytest
+
+from commands import run_command
+
+INTERVAL_S = 15
+
+
+class RuleTest:
+    """The series of the gateways g0 and g1. All times are in minutes."""
+
+    def __init__(self, rules_path: Path, directory: Path) -> None:
+        self.rules_path = rules_path
+        self.directory = directory
+        self.series: list[tuple[str, dict[float, float | None], float]] = []
+
+    def add_series(self, name: str, changes: dict[float, float | None], increase: float = 0,
+                   instance: str = "g0", **labels: str) -> None:
+        """`changes` has each value by its start time. None ends the series, and `increase` is
+        added per second."""
+        pairs = ",".join(f'{label}="{value}"' for label, value in
+                         {"job": "mpdgram", "instance": instance, **labels}.items())
+        self.series.append((f"{name}{{{pairs}}}", changes, increase))
+
+    def add_gateway(self, instance: str, robot_count: int = 0, end: float = math.inf) -> None:
+        self.add_series("up", {0: 1, end: 0}, instance=instance)
+        for index in range(robot_count):
+            self.add_series("mpdgram_robot_enrolled", {0: 1, end: None}, instance=instance,
+                            robot=f"r{index}")
+
+    def add_connection(self, index: int, instance: str = "g0", start: float = 0,
+                       end: float = math.inf, health: int = 2) -> None:
+        for name, value, increase in [("online", 1, 0), ("health", health, 0),
+                                      ("uplink_bytes_total", 0, 1000)]:
+            self.add_series(f"mpdgram_robot_{name}", {start: value, end: None}, increase, instance,
+                            robot=f"r{index}")
+
+    def add_path(self, index: int, name: str, changes: dict[float, float | None]) -> None:
+        self.add_series("mpdgram_robot_path_usable", changes, robot=f"r{index}", path=name)
+
+    def add_service(self, instance: str, changes: dict[float, float | None], *flags: str) -> None:
+        self.add_series("mpdgram_service_working", changes, instance=instance, service="channel_2")
+        for flag in flags:
+            self.add_series(f"mpdgram_service_{flag}", {0: 1}, instance=instance,
+                            service="channel_2")
+
+    def check_alerts(self, time: int, *expected_names: str) -> None:
+        """Fails unless exactly the alerts `expected_names` are firing at `time`."""
+        expression_test = {
+            "expr": 'group by (alertname) (ALERTS{alertstate="firing"})', "eval_time": f"{time}m",
+            "exp_samples": [{"labels": f'{{alertname="Mpdgram{name}"}}', "value": 1}
+                            for name in expected_names]}
+        input_series = [{"series": name, "values": format_values(changes, increase, time)}
+                        for name, changes, increase in self.series]
+        path = self.directory / "test.yml"
+        path.write_text(json.dumps({
+            "rule_files": [str(self.rules_path)], "evaluation_interval": f"{INTERVAL_S}s",
+            "tests": [{"interval": f"{INTERVAL_S}s", "input_series": input_series,
+                       "promql_expr_test": [expression_test]}]}))
+        run_command("promtool", "test", "rules", path)
+
+
+def format_values(changes: dict[float, float | None], increase: float, end: int) -> str:
+    values = []
+    for time_s in range(0, 60 * end + 1, INTERVAL_S):
+        start = max((start for start in changes if 60 * start <= time_s), default=None)
+        if start is None or (value := changes[start]) is None:
+            values.append("stale")
+        else:
+            values.append(str(value + increase * (time_s - 60 * start)))
+    return " ".join(values)
+
+
+@pytest.fixture
+def rules(repository_root: Path, tmp_path: Path) -> RuleTest:
+    return RuleTest(repository_root / "examples" / "monitoring" / "alerts.yml", tmp_path)
+
+
+@pytest.fixture
+def online_rules(rules: RuleTest) -> RuleTest:
+    """Has six robots that are connected to g0."""
+    rules.add_gateway("g0", 6)
+    for index in range(6):
+        rules.add_connection(index)
+    return rules
+
+
+def test_gateway_that_no_robot_reaches_is_unreachable(online_rules: RuleTest) -> None:
+    online_rules.add_gateway("g1", 6)
+    online_rules.check_alerts(4, "GatewayUnreachable")
+    # A standby connection proves that the gateway can be reached.
+    online_rules.add_series("mpdgram_robot_uplink_bytes_total", {0: 0}, 50, "g1", robot="r0")
+    online_rules.check_alerts(4)
+
+
+def test_empty_gateway_of_tiny_fleet_is_no_fault(rules: RuleTest) -> None:
+    for instance in ("g0", "g1"):
+        rules.add_gateway(instance, 1)
+    rules.add_connection(0)
+    rules.check_alerts(10)
+
+
+def test_robots_of_crashed_gateway_are_lost(online_rules: RuleTest) -> None:
+    online_rules.add_gateway("g1", end=5)
+    for index in range(6, 9):
+        online_rules.add_series("mpdgram_robot_enrolled", {0: 1}, robot=f"r{index}")
+        online_rules.add_connection(index, "g1", end=5)
+    online_rules.check_alerts(8, "GatewayDown", "RobotsLost")
+    online_rules.check_alerts(66, "GatewayDown")
+
+
+@pytest.mark.parametrize("close_time, expected_alerts", [(5.5, []), (5, ["RobotsLost"])])
+def test_robot_is_lost_unless_it_has_closed_its_latest_connection(
+        rules: RuleTest, close_time: float, expected_alerts: list[str]) -> None:
+    for instance in ("g0", "g1"):
+        rules.add_gateway(instance, 4)
+    rules.add_connection(3)
+    for index in range(3):
+        rules.add_connection(index, "g1", start=5, end=5.5)
+        rules.add_series("mpdgram_robot_health", {0: 2, 5: 0, 7: None}, robot=f"r{index}")
+        rules.add_series("mpdgram_robot_close_age_seconds", {close_time: 5, close_time + 1: None},
+                         1, robot=f"r{index}")
+    rules.check_alerts(10, *expected_alerts)
+
+
+def test_connected_robots_with_down_takeovers_are_online(rules: RuleTest) -> None:
+    rules.add_gateway("g0", 3)
+    for index in range(3):
+        rules.add_connection(index, health=0)
+    rules.check_alerts(5)
+
+
+def test_fleet_is_offline_if_robots_file_is_empty(rules: RuleTest) -> None:
+    rules.add_gateway("g0")
+    rules.check_alerts(3, "FleetOffline")
+
+
+def test_carrier_outage_fires_for_unique_interface_names(online_rules: RuleTest) -> None:
+    for index in range(6):
+        online_rules.add_path(index, f"lte/wwx{index}a", {0: 1, 5: 0})
+        online_rules.add_path(index, f"lte/wwx{index}b", {0: 1})
+    online_rules.check_alerts(4)
+    online_rules.check_alerts(7, "CarrierOutage")
+
+
+def test_missing_modem_is_faulty_until_it_returns_with_another_name(online_rules: RuleTest) -> None:
+    for index in range(6):
+        online_rules.add_path(index, "lte/wwan0", {0: 1})
+        online_rules.add_path(index, "lte/wwan1", {0: 1, 5: None})
+        online_rules.add_path(index, "lte/wwan2", {10: 1})
+    online_rules.check_alerts(9, "CarrierOutage")
+    online_rules.check_alerts(11)
+
+
+def test_disk_is_failing_without_new_commits(online_rules: RuleTest) -> None:
+    online_rules.add_series("mpdgram_log_failed_commits_total", {0: 0, 1: 7})
+    online_rules.add_series("mpdgram_log_failing", {0: 0, 1: 1})
+    online_rules.check_alerts(10, "DiskFailing")
+
+
+@pytest.mark.parametrize("flags, expected_alerts", [
+    ([], []), (["used"], ["GatewayCannotDeliver"]), (["expected"], ["GatewayCannotDeliver"])])
+def test_failing_service_is_a_fault_only_if_it_is_needed(
+        online_rules: RuleTest, flags: list[str], expected_alerts: list[str]) -> None:
+    online_rules.add_service("g0", {0: 1}, *flags)
+    online_rules.add_service("g1", {0: 0})
+    online_rules.check_alerts(5, *expected_alerts)
+
+
+def test_service_that_fails_on_every_gateway_keeps_firing(online_rules: RuleTest) -> None:
+    for instance in ("g0", "g1"):
+        online_rules.add_service(instance, {0: 1, 10: 0, 90: 1}, "used", "expected")
+    online_rules.check_alerts(89, "GatewayCannotDeliver")
+    online_rules.check_alerts(91)
+
+
+@pytest.mark.parametrize("reason, expected_alerts",
+                         [("paths_too_slow", ["UplinkMisses"]), ("would_block", [])])
+def test_datagrams_that_would_be_late_are_uplink_misses(
+        online_rules: RuleTest, reason: str, expected_alerts: list[str]) -> None:
+    for name in ("missed", "arrived", "delivered"):
+        online_rules.add_series(f"mpdgram_datagrams_{name}_total", {0: 100})
+    for name in ("paths_too_slow", "would_block"):
+        online_rules.add_series("mpdgram_uplink_refused_total", {0: 0}, 50 * (name == reason),
+                                reason=name)
+    online_rules.check_alerts(4, *expected_alerts)
