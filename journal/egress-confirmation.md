@@ -107,8 +107,17 @@ send and the socket that a lookup names. A UDP socket has no count of received d
 | A lookup with each flow's own addresses | Not built: a lookup has no packet, so it ignores a steering program |
 | A listing of all sockets on the address (chosen for groups) | Each other member must have read what it held after the send, or have had a constant queue for 300 ms |
 
-The counters name no socket. Making every datagram near any discarded packet `unknown` would let a port scan degrade a
-gateway, and two readings for each of 50,000 sends per second would take 2.6 cores. So up to 400 sends per second have readings of their own,
-and stand for the rest when packets were discarded. With no discarded packet the proof is exact at any rate.
+The counters name no socket, and two readings for each of 50,000 sends per second would take 2.6 cores. So only some sends have readings
+of their own. At first these stood for the rest when packets were discarded, and a rule that dropped 2% gave a false `delivered`. Now
+a datagram without a proof is `unknown`, and the checked sends only decide whether it counts as missed. Every send is traced, for 1.1 us.
+
+A single reading is no count of discarded packets. `InDelivers` rises only after the transport protocol has returned, so beside 1, 2 and 4
+threads that sent to a closed port, 54%, 68% and 80% of 100,000 readings were too high, up to 127 in a row. About one was too low. Both errors
+made outcomes `unknown` in `tools/promise_check`, and could hide a discarded datagram. `DiscardHistory` therefore accepts a count only
+from two readings. That is not exact if every one of 32 readings meets a packet in flight, and a real discard then replaces it.
+
+The growth of the queue is a proof only for the sole sender. Another process is detected when the queue exceeds what the daemon has sent.
+
+One listing per observed socket saturated a worker at 120 connected sockets. One listing per worker now covers the range of all ports.
 
 The listing also replaced the rule that only an empty group proves a read without `udp_diag`. Two readers with different phases are never empty together.

@@ -30,8 +30,7 @@ clock reading after the sample.
 
 ## Cost
 
-A checked send reads the counters twice, at 26 us each on a host with 32 cores; one reading precedes the hand-over. An
+A checked send reads the counters up to three times, at 26 us each on a host with 32 cores; one reading precedes the hand-over. An
 outcome is up to 12 ms later. Datagrams that were read while the daemon was paused for over 1.25 s are `unknown`.
 
-Without `udp_diag`, other activity in the namespace can prevent a confirmation: a test failed 2 of 9 runs beside programs that
-opened and closed sockets, and 3 of 12 beside floods to a closed port. That is open, and the tests have their own namespace.
+The first fix had [faults of its own](A2-sampled-firewall-proof.md).

@@ -26,7 +26,9 @@ until the queue has been larger, and the datagrams of a sample with drops get a 
 
 ## Cost
 
-The kernel does not say which datagram it dropped, so the notice after an overflow can include some that were read.
+The kernel does not say which datagram it dropped, so the notice after an overflow included some that were read. Now a socket that
+can overflow gets single sends, with a reading of UDP's `InErrors` around each (`FullSocketTest.EachDatagramIsEitherReadOrInGapNotice`).
+That takes 80 us, so it is limited to 2,000 per second and worker.
 Notices are lost if the socket is still full when the daemon exits or releases the robot.
 
 Each channel now has its own queue of notices, so the copies of one notice are no longer adjacent. The promise check had assumed

@@ -8,7 +8,6 @@
 
 #include "daemon/channels/udp_channel.h"
 #include "daemon/support.h"
-#include "known_issues/expected_failure.h"
 
 namespace mpdgram::daemon {
 namespace {
@@ -98,6 +97,17 @@ class EgressTrackerTest : public testing::TestWithParam<InspectorOpener>,
                               &decltype(dispositions)::value_type::second);
   }
 
+  void expect_read_datagrams_delivered() {
+    io::UdpSocket application = open_member();
+    Robot& robot = add_robot();
+    for (const TimePoint end = io::read_host_time() + 2s; io::read_host_time() < end;) {
+      for (int count = 0; count < 20; ++count) {
+        write_datagram(robot);
+      }
+      ASSERT_EQ(count_delivered(application), 20);
+    }
+  }
+
   ChannelConfig config;
   Duration lifetime = 1h;
   SequenceNumber next_sequence = 0;
@@ -144,17 +154,19 @@ TEST_P(EgressTrackerTest, ReadDatagramsAreDeliveredWhileOtherSocketsOpenAndClose
       }
     }
   }};
-  io::UdpSocket application = open_member();
-  Robot& robot = add_robot();
-  for (const TimePoint end = io::read_host_time() + 3s; io::read_host_time() < end;) {
-    write_datagram(robot);
-    if (count_delivered(application) == 0) {
-      expect_known_issue("Other sockets can make a UDP channel's outcomes unknown", false,
-                         "a datagram was not confirmed");
-      return;
+  expect_read_datagrams_delivered();
+}
+
+TEST_P(EgressTrackerTest, ReadDatagramsAreDeliveredWhilePacketsGoToClosedPort) {
+  const auto send_packets = [](const std::stop_token& stop_token) {
+    SocketAddress address = parse_ip_address("127.0.7.9").value();
+    io::UdpSocket socket = io::UdpSocket::open({address}).value();
+    for (address.port = 9; !stop_token.stop_requested();) {
+      socket.send_to(address, to_payload("a"));
     }
-  }
-  EXPECT_GT(read_count, 0U);
+  };
+  const std::array other_programs{std::jthread{send_packets}, std::jthread{send_packets}};
+  expect_read_datagrams_delivered();
 }
 
 TEST_P(EgressTrackerTest, DatagramsThatProgramSteersToUnreadMemberAreNotDelivered) {
@@ -273,6 +285,46 @@ TEST(ConsumerShareTest, FloodingRobotDoesNotDelayOthers) {
   }
   EXPECT_GT(on_time_counts[&other], 9'900);
   EXPECT_GT(on_time_counts[&flooding], 85'000);
+}
+
+/// Has one connected socket for each source port and destination port, and counts the listings.
+struct CountingInspector final : SocketInspector {
+  std::optional<SocketSample> find_socket(const SocketAddress& source,
+                                          const SocketAddress& destination,
+                                          Duration /*max_age*/) override {
+    return SocketSample{.cookie = source.port * 65536U + destination.port};
+  }
+  std::optional<std::vector<ListedSocket>> list_sockets(PortRange /*ports*/) override {
+    ++listing_count;
+    return std::vector<ListedSocket>{};
+  }
+  [[nodiscard]] Duration get_sample_interval() const override { return kMinSampleInterval; }
+
+  int listing_count = 0;
+};
+
+TEST(ReceiverRegistryTest, OneListingServesAllSockets) {
+  auto inspector = std::make_unique<CountingInspector>();
+  int& listing_count = inspector->listing_count;
+  EgressTracker tracker{std::move(inspector), InputCounterReader::open().value(),
+                        std::make_shared<BacklogRegistry>()};
+  ChannelCounters counters;
+  std::deque<EgressFlow> flows;
+  for (int index = 0; index < 64; ++index) {
+    const auto make_address = [](int port) {
+      return parse_socket_address(fmt::format("127.0.0.1:{}", port)).value();
+    };
+    flows.push_back(
+        make_egress_flow(make_address(1000 + index), make_address(2000 + index % 8), counters));
+  }
+  for (const TimePoint now : {kStart, kStart + 500ms}) {
+    listing_count = 0;
+    for (EgressFlow& flow : flows) {
+      ASSERT_EQ(tracker.check_send(now, flow, {1, 1}, kDefaultLifetime), std::nullopt);
+      EgressTracker::finish_send(flow);
+    }
+  }
+  EXPECT_EQ(listing_count, 1);
 }
 
 TEST(ReceiverGroupTest, MemberMustReadWhatItHadQueuedAfterSend) {

@@ -1,5 +1,5 @@
-// A channel's outcomes depend on the packet counters and the socket table of its network namespace.
-// This gives each test process its own, so that concurrent tests do not make them `unknown`.
+// A packet that the host's firewall discards during a send can make that outcome `unknown`. This
+// gives each test process a network namespace without one.
 
 #include <net/if.h>
 #include <sched.h>

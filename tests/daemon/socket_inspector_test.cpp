@@ -60,6 +60,19 @@ TEST_P(SocketInspectorTest, IgnoresSocketThatIsClosedOrConnectedElsewhere) {
   EXPECT_FALSE(find_socket(peer, destination));
 }
 
+TEST_P(SocketInspectorTest, ListsSocketsOfPortRange) {
+  const std::array sockets{open_socket("127.0.7.8"), open_socket("::"), open_socket("127.0.7.8")};
+  for (const io::UdpSocket& socket : sockets) {
+    const SocketAddress& address = socket.get_local_address();
+    ASSERT_TRUE(find_socket(sockets[0], sockets[0].get_local_address()));
+    const auto listed = inspector->list_sockets({address.port, address.port}).value();
+    EXPECT_EQ(std::ranges::count(listed, address, &ListedSocket::local), 1);
+    EXPECT_TRUE(std::ranges::all_of(
+        listed, [&](const ListedSocket& entry) { return entry.local.port == address.port; }));
+  }
+  EXPECT_GE(inspector->list_sockets({1, UINT16_MAX}).value().size(), sockets.size());
+}
+
 TEST(ProcfsInspectorTest, OmitsBacklogOfHungInstanceUntilItGrows) {
   const auto inspector = open_procfs_inspector().value();
   io::UdpSocket hung = open_socket("127.0.7.7", {.reuses_port = true});

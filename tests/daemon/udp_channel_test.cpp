@@ -303,7 +303,7 @@ TEST_P(FullSocketTest, NoticesWaitForSpaceInTheirOrder) {
   EXPECT_EQ(read_application(expected.size()), expected);
 }
 
-TEST_P(FullSocketTest, DatagramsThatDoNotFitAreInGapNotice) {
+TEST_P(FullSocketTest, EachDatagramIsEitherReadOrInGapNotice) {
   for (int index = 0; index < 200; ++index) {
     write_channel(std::string(1200, 'x'));
   }
@@ -313,7 +313,7 @@ TEST_P(FullSocketTest, DatagramsThatDoNotFitAreInGapNotice) {
       const auto count = wire::ByteReader{packet.bytes.subspan(4)}.read_integer<std::uint32_t>();
       const auto first = wire::ByteReader{packet.bytes.subspan(16)}.read_integer<SequenceNumber>();
       for (SequenceNumber sequence = first; sequence < first + count; ++sequence) {
-        reported.insert(sequence);
+        EXPECT_TRUE(reported.insert(sequence).second) << sequence;
       }
     }
     return reported.size() == 200;

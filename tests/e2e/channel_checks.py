@@ -51,9 +51,10 @@ def open_application(fleet, host, ip_address="0.0.0.0", port=6000):
 class Uplink(namedtuple("Uplink", "client robot gateway")):
     """A robot and its gateway on one host, with `client` on the robot's channel 1."""
 
-    def send_datagrams(self, count, receiver=None):
+    def send_datagrams(self, count, receiver=None, burst_size=1):
         """Sends `count` datagrams, which `receiver` reads, and waits for their outcomes.
 
+        The sizes within a burst increase, so that the gateway sends each datagram separately.
         Returns how many were `delivered`.
         """
         def get_final_counters():
@@ -64,7 +65,9 @@ class Uplink(namedtuple("Uplink", "client robot gateway")):
 
         before = wait_until(get_final_counters, "the earlier datagrams have outcomes")
         for index in range(count):
-            self.client.send_datagram(b"%d" % index, ROBOT_ADDRESS)
+            self.client.send_datagram(b"%d" % index + bytes(index % burst_size), ROBOT_ADDRESS)
+            if (index + 1) % burst_size:
+                continue
             time.sleep(0.005)
             if receiver:
                 receiver.receive_payloads()

@@ -9,7 +9,8 @@ import pytest
 
 from channel_checks import (ROBOT_ADDRESS, attach_application_host, get_drop_count,
                             open_application, reconcile_logs, send_until_dropped, start_uplink)
-from daemons import send_until_received, wait_until
+from daemons import Fleet, send_until_received, wait_until
+from namespaces import Network
 
 
 def add_rule(host, chain_type, hook, rule):
@@ -78,6 +79,20 @@ def test_firewall_that_discards_some_datagrams_confirms_only_the_others(fleet, n
 
     delivered_count = start_uplink(fleet, host, "forward=127.0.0.1:6000").send_datagrams(6, server)
     assert 0 < delivered_count <= len(server.history) < 6
+
+
+@pytest.mark.parametrize("action", ["drop", "udp dport set 6001"])
+def test_rare_losses_at_a_high_rate_are_not_delivered(fleet: Fleet, network: Network,
+                                                      action: str) -> None:
+    host = network.gateway
+    add_rule(host, "filter", "input" if action == "drop" else "output",
+             f"udp dport 6000 numgen inc mod 50 49 {action}")
+    open_application(fleet, host, port=6001)
+    server = open_application(fleet, host)
+    uplink = start_uplink(fleet, host, "forward=127.0.0.1:6000")
+
+    delivered_count = uplink.send_datagrams(2000, server, burst_size=20)
+    assert 0 < delivered_count <= len(server.history) < 2000
 
 
 def test_oversized_message_does_not_affect_other_outcomes(fleet, network):

@@ -7,10 +7,11 @@ from . import log_reader, records
 from .delivery_checks import find_repetitions
 from .history import (History, get_incoming_stream, get_outgoing_stream, is_operator,
                       sees_whole_connections)
-from .plan import LEASED_ROBOT, NODES
+from .plan import CHANNELS, LEASED_ROBOT, NODES
 
 MAX_READ_DELAY_S = 0.05  # Of an application that is running.
 READ_TIMEOUT_S = 1.25 - MAX_READ_DELAY_S  # A daemon waits 1.25 s for a read.
+MAX_OVERDUE_SEND_COUNT = 3  # Send calls in which a running daemon is preempted past a deadline.
 
 
 def check_one_outcome(history: History) -> Iterator[str]:
@@ -87,6 +88,20 @@ def is_read_too_late(history: History, delivery: records.Delivery) -> bool:
         for fault in history.faults)
 
 
+def is_interrupted_by_pause(history: History, delivery: records.Delivery) -> bool:
+    """Return whether a pause kept a daemon from seeing that `delivery` was sent or read in time."""
+    return NODES[delivery.node].has_udp_channels() and any(
+        fault.node == delivery.node and fault.kind == "PAUSE"
+        and delivery.earliest_time - MAX_READ_DELAY_S < fault.start_time
+        < delivery.time + MAX_READ_DELAY_S for fault in history.faults)
+
+
+def is_sent_near_deadline(delivery: records.Delivery) -> bool:
+    """Return whether the deadline may have passed before a daemon's send call returned."""
+    return (NODES[delivery.node].has_udp_channels()
+            and CHANNELS[delivery.channel].lifetime_s - delivery.age_bound_s < MAX_READ_DELAY_S)
+
+
 def check_log_is_complete(history: History) -> Iterator[str]:
     """A process that exits in order, and whose disk worked, has logged all of its deliveries."""
     streams = set()
@@ -96,10 +111,17 @@ def check_log_is_complete(history: History) -> Iterator[str]:
                 event.node, "FULL_DISK", event.time, process_exit.time):
             streams.add(stream)
     logged = history.get_logged_positions(log_reader.DELIVERED)
+    overdue_sends = set()
     for position in history.deliveries_by_position.keys() - logged:
-        if position[0] in streams and not is_read_too_late(
-                history, history.deliveries_by_position[position]):
-            yield f"{position} was delivered, and not logged"
+        delivery = history.deliveries_by_position[position]
+        if (position[0] not in streams or is_read_too_late(history, delivery)
+                or is_interrupted_by_pause(history, delivery)):
+            continue
+        if is_sent_near_deadline(delivery):
+            overdue_sends.add((delivery.node, delivery.time))
+            if len(overdue_sends) <= MAX_OVERDUE_SEND_COUNT:
+                continue
+        yield f"{position} was delivered, and not logged"
 
 
 def check_reconcile(history: History) -> Iterator[str]:

@@ -32,7 +32,7 @@ std::size_t get_max_charge(const SendSize& size) {
 
 std::unique_lock<std::mutex> ConsumerQueue::lock_backlog() {
   std::unique_lock lock{backlog_->mutex};
-  released_charge_ = backlog_->released_charge;
+  next_released_charge_ = backlog_->released_charge;
   return lock;
 }
 
@@ -45,6 +45,8 @@ void ConsumerQueue::handle_sample(TimePoint now, const SocketSample& sample) {
     return std::max(end_time - start_time, Duration::zero());
   };
   const std::uint64_t previous_read_offset = backlog.read_offset;
+  detect_other_sender(sample.queue_size);
+  released_charge_ = next_released_charge_;
   update_offsets(sample);
   const bool has_sent = sent_.datagram_count > 0;
   const bool has_read = read_offset_ > previous_read_offset && (has_sent || !entries.empty());
@@ -92,6 +94,16 @@ bool ConsumerQueue::starts_with_burst() const {
     burst_size = entries[index].end_offset - read_offset_;
   }
   return burst_size >= std::max<std::size_t>(kMinBurstSize, (write_offset_ - read_offset_) / 3);
+}
+
+void ConsumerQueue::detect_other_sender(std::size_t queue_size) {
+  const std::uint64_t max_charge = backlog_->reserved_charge - reservation_size_ - released_charge_;
+  has_other_sender_ = has_other_sender_ || queue_size > sample_.queue_size + max_charge;
+}
+
+void ConsumerQueue::prepare_send(std::optional<std::size_t> queue_size) {
+  detect_other_sender(queue_size.value_or(0));
+  discard_sampled_charge();
 }
 
 /// Another worker's sample may have seen the sends so far, and they must not count twice.

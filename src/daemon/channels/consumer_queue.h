@@ -25,8 +25,8 @@ class ConsumerQueue {
   /// growing queue would count as a read.
   [[nodiscard]] std::unique_lock<std::mutex> lock_backlog();
   void handle_sample(TimePoint now, const SocketSample& sample);
-  /// These two precede and follow each send call.
-  void prepare_send() { discard_sampled_charge(); }
+  /// These two precede and follow each send call. `queue_size` is a reading that is no sample.
+  void prepare_send(std::optional<std::size_t> queue_size = std::nullopt);
   /// Without `has_entered`, the datagrams may have gone elsewhere.
   void handle_send(const SendSize& size, bool has_entered = true);
 
@@ -36,10 +36,13 @@ class ConsumerQueue {
   [[nodiscard]] bool reserve_capacity(const SendSize& size);
   /// Ends the reservation, since later samples include its datagrams if they were sent.
   void release_capacity() { backlog_->released_charge += std::exchange(reservation_size_, 0); }
-  /// Returns true if no other worker has been sending since reserve_capacity.
+  /// Returns true if no other worker has been sending since reserve_capacity, and no other process
+  /// was ever seen to send.
   [[nodiscard]] bool is_sole_sender() const {
-    return backlog_->reserved_charge == sole_reserved_charge_;
+    return !has_other_sender_ && backlog_->reserved_charge == sole_reserved_charge_;
   }
+  /// Returns true if reserve_capacity cannot keep the socket from overflowing.
+  [[nodiscard]] bool may_overflow() const { return !sample_.max_queue_size || has_other_sender_; }
   /// Returns true if the latest sample left under a quarter of the buffer.
   [[nodiscard]] bool is_nearly_full() const {
     return sample_.max_queue_size && sample_.queue_size > *sample_.max_queue_size / 4 * 3;
@@ -67,6 +70,7 @@ class ConsumerQueue {
 
  private:
   [[nodiscard]] bool has_capacity(const SendSize& size, std::uint64_t reserved_charge) const;
+  void detect_other_sender(std::size_t queue_size);
   void discard_sampled_charge();
   [[nodiscard]] bool starts_with_burst() const;
   void update_offsets(const SocketSample& sample);
@@ -78,9 +82,11 @@ class ConsumerQueue {
   std::uint64_t backlog_sample_count_ = 0;
   std::size_t peak_size_ = 0;    ///< Of the queue, in any sample.
   bool has_overflowed_ = false;  ///< Since the queue last shrank.
-  SendSize sent_;                ///< Since `sample_`.
+  bool has_other_sender_ = false;
+  SendSize sent_;  ///< Since `sample_`.
   std::uint64_t reservation_size_ = 0;
   std::uint64_t sole_reserved_charge_ = 0;
+  std::uint64_t next_released_charge_ = 0;  ///< At lock_backlog.
   // The state of `backlog_` at `sample_`.
   std::uint64_t released_charge_ = 0;
   std::uint64_t write_offset_ = 0;

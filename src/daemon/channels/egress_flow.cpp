@@ -45,6 +45,13 @@ void SentDatagram::confirm_delivery() const {
   }
 }
 
+void SentDatagram::count_unobserved() const {
+  receipt.mark_unknown(Disposition::unobserved);
+  if (flow != nullptr) {
+    ++flow->counters->forwarded;
+  }
+}
+
 void SentDatagram::count_drop(ChannelDropReason reason) const {
   if (flow != nullptr) {
     flow->counters->count_drops(reason);

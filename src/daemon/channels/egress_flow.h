@@ -21,13 +21,13 @@ struct EgressFlow {
   ChannelCounters* counters = nullptr;
   bool trusts_network = false;     ///< See ChannelConfig.
   NoticeQueue* notices = nullptr;  ///< Null without a header.
-  /// The loopback device sent the latest traced datagram to `destination`. NAT may lead a local
+  /// The loopback device sent the latest datagram to `destination`. NAT may lead a local
   /// address elsewhere, even if a socket is bound to it.
   bool is_direct = false;
   /// Flows to one address reach different sockets with SO_REUSEPORT or connect(2).
   std::shared_ptr<ObservedSocket> socket;
   std::unique_ptr<ConsumerShare> share;  ///< Of `socket`.
-  FlowChecks checks;
+  std::uint64_t failed_check_count = 0;  ///< Since a checked send last proved its arrival.
   TimePoint lookup_time = kDistantPast;
   TimePoint error_time = kDistantPast;
 };
@@ -50,8 +50,11 @@ struct SentDatagram {
   Epoch epoch = 0;
   SequenceNumber sequence = 0;
   std::uint64_t end_offset = 0;  ///< In its ConsumerQueue.
+  TimePoint read_time;           ///< Follows the sample that reached `end_offset`.
 
   void confirm_delivery() const;
+  /// For a datagram without a proof of its delivery, and without a sign of its loss.
+  void count_unobserved() const;
   void count_drop(ChannelDropReason reason = ChannelDropReason::unconfirmed) const;
 };
 

@@ -22,7 +22,7 @@ constexpr int kReadinessAgeFactor = 20;
 }  // namespace
 
 bool EgressTracker::refresh_flow(TimePoint now, EgressFlow& flow, const SendSize& size) {
-  const Duration interval = inspector_->get_sample_interval();
+  const Duration interval = observers_.inspector->get_sample_interval();
   if (flow.socket) {
     flow.socket->refresh_sample(now, interval, size);
   }
@@ -46,8 +46,10 @@ std::optional<ChannelDropReason> EgressTracker::check_send(TimePoint now, Egress
   return flow.socket ? flow.socket->check_send(now, flow, size, lifetime) : std::nullopt;
 }
 
-bool EgressTracker::prepare_send(TimePoint now, const EgressFlow& flow) {
-  return flow.socket ? flow.socket->prepare_send(now, flow) || !flow.is_direct : flow.is_local;
+void EgressTracker::prepare_send(TimePoint now, const EgressFlow& flow) {
+  if (flow.socket) {
+    flow.socket->prepare_send(now, flow);
+  }
 }
 
 void EgressTracker::handle_send(TimePoint send_time, EgressFlow& flow, const SendSize& size,
@@ -64,7 +66,7 @@ void EgressTracker::handle_send(TimePoint send_time, EgressFlow& flow, const Sen
       unobserved_.push_back({delivery.receipt, &flow, send_time});
     }
   }
-  const Duration timeout = flow.socket ? inspector_->get_sample_interval() : kIcmpTimeout;
+  const Duration timeout = flow.socket ? observers_.inspector->get_sample_interval() : kIcmpTimeout;
   next_timeout_ = std::min(next_timeout_, send_time + timeout);
 }
 
@@ -77,7 +79,8 @@ void EgressTracker::finish_send(const EgressFlow& flow) {
 std::optional<ChannelDropReason> EgressTracker::check_notice(TimePoint now, EgressFlow& flow,
                                                              const SendSize& size, bool is_urgent) {
   if (flow.socket) {  // The notice could otherwise hide that the queue was emptied.
-    flow.socket->refresh_sample(now, inspector_->get_sample_interval() - kMinSampleInterval);
+    flow.socket->refresh_sample(now,
+                                observers_.inspector->get_sample_interval() - kMinSampleInterval);
   }
   if (!refresh_flow(now, flow, size)) {
     return ChannelDropReason::port_unreachable;
@@ -99,9 +102,9 @@ void EgressTracker::remove_flow(EgressFlow& flow) {
 
 bool EgressTracker::look_up_socket(TimePoint now, EgressFlow& flow, Duration max_age) {
   flow.lookup_time = now;
-  const auto sample = flow.is_local
-                          ? inspector_->find_socket(flow.source, flow.destination, max_age)
-                          : std::nullopt;
+  const auto sample =
+      flow.is_local ? observers_.inspector->find_socket(flow.source, flow.destination, max_age)
+                    : std::nullopt;
   if (!sample) {
     flow.socket = nullptr;
     flow.share = nullptr;
@@ -109,9 +112,8 @@ bool EgressTracker::look_up_socket(TimePoint now, EgressFlow& flow, Duration max
   }
   auto& socket = sockets_[{sample->cookie, flow.destination}];
   if (!socket || socket->is_closed()) {
-    socket = std::make_shared<ObservedSocket>(now, flow, *sample,
-                                              backlogs_->find_or_create_backlog(sample->cookie),
-                                              *inspector_, firewall_);
+    socket = std::make_shared<ObservedSocket>(
+        now, flow, *sample, backlogs_->find_or_create_backlog(sample->cookie), observers_);
   }
   if (flow.socket != socket) {
     flow.socket = socket;
@@ -120,12 +122,12 @@ bool EgressTracker::look_up_socket(TimePoint now, EgressFlow& flow, Duration max
   return true;
 }
 
-bool EgressTracker::is_ready(const SocketAddress& destination) {
+bool EgressTracker::is_ready(const SocketAddress& destination) const {
   if (!is_on_this_host(destination)) {
     return true;
   }
-  const auto sample = inspector_->find_socket(
-      destination, destination, kReadinessAgeFactor * inspector_->get_sample_interval());
+  const auto sample = observers_.inspector->find_socket(
+      destination, destination, kReadinessAgeFactor * observers_.inspector->get_sample_interval());
   return sample && sample->queue_size == 0;
 }
 
@@ -160,7 +162,7 @@ void EgressTracker::handle_timeout(TimePoint now, bool may_have_errors) {
       settle_unobserved(unobserved_.pop_front());
     }
   }
-  const Duration interval = std::max(kCoarseInterval, inspector_->get_sample_interval());
+  const Duration interval = std::max(kCoarseInterval, observers_.inspector->get_sample_interval());
   next_timeout_ = active_sockets_.empty() && unobserved_.empty() ? kNever : now + interval;
 }
 
@@ -174,8 +176,7 @@ void EgressTracker::settle_unobserved(const SentDatagram& datagram) {
   } else if (flow->trusts_network) {
     datagram.confirm_delivery();
   } else {
-    datagram.receipt.mark_unknown(Disposition::unobserved);
-    ++flow->counters->forwarded;
+    datagram.count_unobserved();
     if (!std::exchange(has_logged_unobserved_, true)) {
       log_message(LogLevel::warning,
                   "{} does not lead to a socket of this network namespace, so the outcome of "

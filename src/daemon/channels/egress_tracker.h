@@ -24,8 +24,7 @@ class EgressTracker {
   /// the datagrams of all.
   EgressTracker(std::unique_ptr<SocketInspector> inspector, InputCounterReader counter_reader,
                 std::shared_ptr<BacklogRegistry> backlogs)
-      : inspector_(std::move(inspector)),
-        firewall_(std::move(counter_reader)),
+      : observers_(std::move(inspector), std::move(counter_reader)),
         backlogs_(std::move(backlogs)) {}
   EgressTracker(const EgressTracker&) = delete;
   EgressTracker& operator=(const EgressTracker&) = delete;
@@ -34,9 +33,9 @@ class EgressTracker {
   [[nodiscard]] std::optional<ChannelDropReason> check_send(TimePoint now, EgressFlow& flow,
                                                             const SendSize& size,
                                                             Duration lifetime);
-  /// Directly precedes a send that check_send has allowed. Returns true if the send must be traced,
-  /// to update EgressFlow::is_direct.
-  [[nodiscard]] static bool prepare_send(TimePoint now, const EgressFlow& flow);
+  /// Directly precedes a send that check_send has allowed. The send of a local flow must update
+  /// EgressFlow::is_direct.
+  static void prepare_send(TimePoint now, const EgressFlow& flow);
   /// Directly follows that send if it succeeded. Settles and counts `deliveries` later.
   void handle_send(TimePoint send_time, EgressFlow& flow, const SendSize& size,
                    std::span<const Delivery> deliveries);
@@ -53,11 +52,12 @@ class EgressTracker {
   /// `max_age`.
   [[nodiscard]] bool look_up_socket(TimePoint now, EgressFlow& flow, Duration max_age = {});
   /// Returns true if a socket of this network namespace is bound to `destination`.
-  [[nodiscard]] bool has_socket(const SocketAddress& destination) {
-    return is_on_this_host(destination) && inspector_->find_socket(destination, destination, {});
+  [[nodiscard]] bool has_socket(const SocketAddress& destination) const {
+    return is_on_this_host(destination) &&
+           observers_.inspector->find_socket(destination, destination, {});
   }
   /// Returns true if the socket at `destination` exists and is empty, or is on another host.
-  [[nodiscard]] bool is_ready(const SocketAddress& destination);
+  [[nodiscard]] bool is_ready(const SocketAddress& destination) const;
   /// Returns when any flow of any worker to `destination` last got an ICMP error, if recently.
   [[nodiscard]] TimePoint get_error_time(const SocketAddress& destination) const {
     return backlogs_->get_error_time(destination);
@@ -73,8 +73,7 @@ class EgressTracker {
   void sweep_sockets(TimePoint now);
   void settle_unobserved(const SentDatagram& datagram);
 
-  std::unique_ptr<SocketInspector> inspector_;
-  FirewallMonitor firewall_;
+  NetworkObservers observers_;
   std::shared_ptr<BacklogRegistry> backlogs_;
   /// By cookie and destination.
   std::map<std::pair<std::uint64_t, SocketAddress>, std::shared_ptr<ObservedSocket>> sockets_;

@@ -7,77 +7,90 @@
 namespace mpdgram::daemon {
 namespace {
 
-/// Covers every command of a robot, and costs a worker about 3% of a core for each busy socket.
+/// Covers every command of a robot, and costs a worker about 3% of a core.
 constexpr RateLimit kCheckLimit{.events_per_second = 400, .burst_size = 8};
-/// A firewall rule may concern one source address, so no flow goes unchecked for longer.
-constexpr Duration kMaxCheckInterval = 1s;
+/// Costs up to 13% of a core. A socket of the default size holds 256 small datagrams.
+constexpr RateLimit kExtraCheckLimit{.events_per_second = 1600, .burst_size = 256};
+/// The readings beyond kMinReadingCount cost up to 10% of a core.
+constexpr RateLimit kRepetitionLimit{.events_per_second = 4000, .burst_size = 128};
+/// DiscardHistory needs two readings with the same count.
+constexpr std::size_t kMinReadingCount = 2;
+constexpr std::size_t kMaxReadingCount = 2 * DiscardHistory::kWindowSize;
+/// How long a send that did not reach IP casts doubt on the later ones.
+constexpr Duration kMissingSendValidity = 1s;
 /// Three consecutive failures exceed the limit.
 constexpr double kFailureRatioGain = 1.0 / 16;
 constexpr double kMaxFailureRatio = 1.0 / 8;
-/// How long a datagram waits for the results of later checks, and for the packets that other cores
-/// were processing.
-constexpr Duration kArrivalTimeout = 50ms;
-constexpr int kMaxCounterReadCount = 3;
 
 }  // namespace
 
-bool SocketChecks::select_send(TimePoint now, const FlowChecks& flow) {
-  // A single failure is usually that of another packet, so it is checked again at once.
-  return limiter_.take_token(now, kCheckLimit) || flow.failure_count == 1 ||
-         now >= flow.check_time + kMaxCheckInterval;
-}
-
-void SocketChecks::add_result(TimePoint now, FlowChecks& flow, bool has_arrived) {
-  flow = {now, has_arrived ? 0 : flow.failure_count + 1};
+void SocketChecks::add_result(TimePoint now, ArrivalEvidence::Kind kind) {
+  const bool has_arrived = kind == ArrivalEvidence::Kind::proven;
   failure_ratio_ += kFailureRatioGain * ((has_arrived ? 0 : 1) - failure_ratio_);
-  if (failure_ratio_ > kMaxFailureRatio) {
-    loss_time_ = now;
-    failure_ratio_ = std::min(failure_ratio_, 2 * kMaxFailureRatio);  // Bounds the recovery.
+  failure_ratio_ = std::min(failure_ratio_, 2 * kMaxFailureRatio);  // Bounds the recovery.
+  missing_time_ = kind == ArrivalEvidence::Kind::missing ? now : missing_time_;
+}
+
+bool SocketChecks::has_missing_send(TimePoint send_time) const {
+  return missing_time_ + kMissingSendValidity >= send_time;
+}
+
+bool SocketChecks::predicts_arrival() const { return failure_ratio_ <= kMaxFailureRatio; }
+
+FirewallMonitor::FirewallMonitor(InputCounterReader reader) : reader_(std::move(reader)) {
+  for (const AddressFamily family : {AddressFamily::ipv4, AddressFamily::ipv6}) {
+    update_history(family, io::read_host_time());
   }
 }
 
-bool SocketChecks::predicts_arrival(const FlowChecks& flow) const {
-  return flow.failure_count == 0 && failure_ratio_ <= kMaxFailureRatio;
+void FirewallMonitor::read_counters(AddressFamily family) {
+  FamilyState& state = get_state(family);
+  state.read_time = io::read_host_time();
+  if (const auto counters = reader_.read_counters(family)) {
+    state.counters = *counters;
+    state.history.add_reading(state.read_time, *counters);
+  }
 }
 
-ArrivalEvidence::Kind FirewallMonitor::update_counters(AddressFamily family) {
-  Reading& reading = get_reading(family);
-  const InputCounters previous = reading.counters;
-  // An increase that a repeated reading no longer has was a packet on another core.
-  for (int count = 0; count < kMaxCounterReadCount; ++count) {
-    const TimePoint now = io::read_host_time();
-    const auto counters = reader_.read_counters(family);
-    if (!counters) {
-      break;
+void FirewallMonitor::update_history(AddressFamily family, TimePoint time) {
+  const FamilyState& state = get_state(family);
+  // After an earlier call for `time` has given up, all readings are repetitions.
+  const std::size_t min_count = state.read_time > time ? 0 : kMinReadingCount;
+  for (std::size_t count = 0; count < kMaxReadingCount && state.history.get_decided_time() <= time;
+       ++count) {
+    if (count >= min_count &&
+        !repetition_limiter_.take_token(io::read_host_time(), kRepetitionLimit)) {
+      return;
     }
-    reading = {now, *counters};
-    if (counters->discarded_count <= previous.discarded_count) {
-      return counters->delivered_count > previous.delivered_count ? ArrivalEvidence::Kind::proven
-                                                                  : ArrivalEvidence::Kind::missing;
-    }
+    read_counters(family);
   }
-  return ArrivalEvidence::Kind::doubtful;
 }
 
-Proof FirewallMonitor::prove_arrival(TimePoint now, TimePoint send_time, AddressFamily family,
-                                     const ArrivalEvidence& evidence, const SocketChecks& checks) {
-  if (evidence.kind == ArrivalEvidence::Kind::missing || checks.get_loss_time() >= send_time) {
-    return Proof::failed;
+bool FirewallMonitor::allow_check(TimePoint now, AddressFamily family, bool is_important) {
+  return check_limiter_.take_token(now, kCheckLimit) ||
+         ((is_important || get_history(family).has_recent_discards()) &&
+          extra_check_limiter_.take_token(now, kExtraCheckLimit));
+}
+
+void FirewallMonitor::start_check(AddressFamily family) {
+  const FamilyState& state = get_state(family);
+  const TimePoint previous_time = state.read_time;
+  read_counters(family);
+  if (state.history.get_decided_time() < previous_time) {
+    read_counters(family);  // More would delay the datagram.
   }
-  if (evidence.kind == ArrivalEvidence::Kind::proven) {
-    return Proof::complete;
+}
+
+ArrivalEvidence FirewallMonitor::finish_check(AddressFamily family, TimePoint send_time) {
+  const FamilyState& state = get_state(family);
+  const InputCounters before = state.counters;
+  update_history(family, send_time);
+  if (state.counters.delivered_count == before.delivered_count) {
+    return {ArrivalEvidence::Kind::missing};
   }
-  const Reading& reading = get_reading(family);
-  if (reading.time < now) {
-    update_counters(family);
-  }
-  if (reading.time > send_time && reading.counters.discarded_count <= evidence.discarded_count) {
-    return Proof::complete;
-  }
-  if (now < send_time + kArrivalTimeout) {
-    return Proof::pending;
-  }
-  return evidence.kind == ArrivalEvidence::Kind::predicted ? Proof::complete : Proof::failed;
+  return {state.history.excludes_discards(send_time, send_time) ? ArrivalEvidence::Kind::proven
+                                                                : ArrivalEvidence::Kind::doubtful,
+          state.counters.udp_error_count != before.udp_error_count};
 }
 
 }  // namespace mpdgram::daemon

@@ -14,28 +14,35 @@ namespace {
 
 constexpr const char* kIpv4CountersPath = "/proc/thread-self/net/snmp";
 constexpr const char* kIpv6CountersPath = "/proc/thread-self/net/snmp6";
-/// The counters of incoming packets are within this many bytes of the start of both files.
-constexpr std::size_t kCountersTextSize = 1024;
+/// The counters of IP and UDP are within this many bytes of the start of both files.
+constexpr std::size_t kCountersTextSize = 8192;
 
-std::string_view take_word(std::string_view& text) {
-  constexpr std::string_view kSeparators = " \t\n";
-  text.remove_prefix(std::min(text.find_first_not_of(kSeparators), text.size()));
-  const std::string_view word = text.substr(0, text.find_first_of(kSeparators));
-  text.remove_prefix(word.size());
-  return word;
+std::string_view take_line(std::string_view& text) {
+  const std::string_view line = text.substr(0, text.find('\n'));
+  text.remove_prefix(std::min(line.size() + 1, text.size()));
+  return line;
 }
 
-void add_counter(std::string_view name, std::string_view digits, InputCounters& counters) {
+std::string_view take_word(std::string_view& text) {
+  const auto is_space = [](char character) { return character == ' ' || character == '\t'; };
+  const char* const start = std::ranges::find_if_not(text, is_space);
+  const char* const end = std::find_if(start, text.end(), is_space);
+  text = {end, text.end()};
+  return {start, end};
+}
+
+/// `protocol` has neither the suffix ":" of IPv4 nor the suffix "6" of IPv6.
+void add_counter(std::string_view protocol, std::string_view name, std::string_view digits,
+                 InputCounters& counters) {
   std::int64_t value = 0;
   std::from_chars(digits.data(), digits.data() + digits.size(), value);
-  name.remove_prefix(name.starts_with("Ip6") ? 3 : 0);
-  if (name == "InDelivers") {
-    counters.delivered_count = value;
-  }
-  if (name == "InReceives" || name == "ReasmOKs") {
+  if (protocol == "Udp") {
+    counters.udp_error_count += name == "InErrors" ? value : 0;
+  } else if (name == "InReceives" || name == "ReasmOKs") {
     counters.discarded_count += value;
   } else if (name == "InDelivers" || name == "ReasmReqds" || name == "InAddrErrors" ||
              name.ends_with("ForwDatagrams")) {
+    counters.delivered_count += name == "InDelivers" ? value : 0;
     counters.discarded_count -= value;
   }
 }
@@ -61,14 +68,20 @@ std::optional<InputCounters> InputCounterReader::read_counters(AddressFamily fam
   if (size <= 0) {
     return std::nullopt;
   }
-  // IPv4 has a line of names and a line of values. IPv6 has a name and a value on each line.
-  std::string_view values{buffer.data(), static_cast<std::size_t>(size)};
-  std::string_view first_line = values.substr(0, is_ipv6 ? 0 : values.find('\n'));
-  values.remove_prefix(first_line.size());
+  // IPv4 has a line of names and a line of values for each protocol. IPv6 has a line per counter.
   InputCounters counters;
-  for (std::string_view& names = is_ipv6 ? values : first_line; !names.empty();) {
-    const std::string_view name = take_word(names);
-    add_counter(name, take_word(values), counters);
+  for (std::string_view text{buffer.data(), static_cast<std::size_t>(size)}; !text.empty();) {
+    std::string_view line = take_line(text);
+    const std::string_view protocol = line.substr(0, line.find(is_ipv6 ? '6' : ':'));
+    if (protocol != "Ip" && protocol != "Udp") {
+      continue;
+    }
+    line.remove_prefix(std::min(protocol.size() + 1, line.size()));
+    std::string_view values = is_ipv6 ? line : take_line(text);
+    take_word(values);  // The name for IPv6, and the protocol for IPv4.
+    while (!values.empty()) {
+      add_counter(protocol, take_word(line), take_word(values), counters);
+    }
   }
   return counters;
 }

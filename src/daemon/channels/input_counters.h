@@ -15,6 +15,9 @@ struct InputCounters {
   /// Received, and neither delivered nor forwarded. The kernel has no counter for the packets that
   /// a firewall discards, so this also includes those that another core is processing.
   std::int64_t discarded_count = 0;
+  /// Dropped by a UDP socket, usually because it was full.
+  std::int64_t udp_error_count = 0;
+  friend bool operator==(const InputCounters&, const InputCounters&) = default;
 };
 
 /// Reads /proc/net/snmp and /proc/net/snmp6, which needs no privilege and takes about 30 us.

@@ -7,19 +7,22 @@
 namespace mpdgram::daemon {
 namespace {
 
-/// A listing walks the kernel's whole table of sockets.
-constexpr Duration kListingInterval = 10ms;
+/// How long a read datagram waits for readings that exclude a discarded packet.
+constexpr Duration kDiscardProofTimeout = 200ms;
 
 }  // namespace
 
 ObservedSocket::ObservedSocket(TimePoint now, const EgressFlow& flow, const SocketSample& sample,
-                               std::shared_ptr<ConsumerBacklog> backlog, SocketInspector& inspector,
-                               FirewallMonitor& firewall)
+                               std::shared_ptr<ConsumerBacklog> backlog,
+                               NetworkObservers& observers)
     : source_(flow.source),
       destination_(flow.destination),
-      inspector_(inspector),
-      firewall_(firewall),
-      queue_(now, sample, std::move(backlog)) {
+      inspector_(*observers.inspector),
+      firewall_(observers.firewall),
+      receivers_(observers.receivers),
+      queue_(now, sample, std::move(backlog)),
+      group_(receivers_.find_or_create_group(destination_, sample.cookie)) {
+  firewall_.update_history(destination_.family, io::read_host_time());
   take_sample(now);
 }
 
@@ -33,13 +36,9 @@ void ObservedSocket::take_sample(TimePoint now) {
     queue_.handle_sample(now, *sample);
   }
   lock.unlock();
-  if (now >= group_.get_update_time() + kListingInterval) {
-    if (const auto sockets = inspector_.list_sockets(destination_)) {
-      group_.update_members(now, *sockets);
-    }
-  }
+  receivers_.update_groups(now);
   for (SentDatagram& datagram : unsampled_) {
-    if (is_lossless) {
+    if (is_lossless || (!is_closed_ && !datagram.evidence.may_have_overflowed)) {
       datagram.end_offset = queue_.get_write_offset();
       unread_.push_back(std::move(datagram));
       continue;
@@ -81,21 +80,22 @@ std::optional<ChannelDropReason> ObservedSocket::check_notice(TimePoint now, Egr
   return is_urgent ? std::nullopt : check_send(now, flow, size, kDefaultLifetime);
 }
 
-bool ObservedSocket::prepare_send(TimePoint now, const EgressFlow& flow) {
-  is_send_checked_ = checks_.select_send(now, flow.checks);
+void ObservedSocket::prepare_send(TimePoint now, const EgressFlow& flow) {
+  // A single failure is usually that of another packet, so it is checked again at once.
+  is_send_checked_ = flow.failed_check_count == 1 ||
+                     firewall_.allow_check(now, destination_.family, must_locate_overflow(flow));
   if (is_send_checked_) {
-    firewall_.update_counters(destination_.family);
+    firewall_.start_check(destination_.family);
     queue_size_before_send_ = read_queue_size();
   }
-  queue_.prepare_send();
-  return is_send_checked_;
+  queue_.prepare_send(is_send_checked_ ? queue_size_before_send_ : std::nullopt);
 }
 
 void ObservedSocket::handle_send(TimePoint send_time, EgressFlow& flow, const SendSize& size,
                                  std::span<const Delivery> deliveries) {
   const ArrivalEvidence evidence = collect_evidence(send_time, flow);
-  queue_.handle_send(
-      size, evidence.kind >= ArrivalEvidence::Kind::predicted && !group_.has_several_members());
+  queue_.handle_send(size, evidence.kind >= ArrivalEvidence::Kind::predicted &&
+                               !group_->has_several_members(flow.source));
   for (const Delivery& delivery : deliveries) {
     flow.share->add_datagram(delivery.payload.size());
     unsampled_.push_back({delivery.receipt, &flow, send_time, delivery.payload.size(), evidence,
@@ -113,19 +113,21 @@ std::optional<std::size_t> ObservedSocket::read_queue_size() {
 
 ArrivalEvidence ObservedSocket::collect_evidence(TimePoint send_time, EgressFlow& flow) {
   using Kind = ArrivalEvidence::Kind;
-  ArrivalEvidence evidence{checks_.predicts_arrival(flow.checks) ? Kind::predicted : Kind::doubtful,
-                           firewall_.get_discarded_count(destination_.family)};
   if (!flow.is_direct) {
-    evidence.kind = Kind::missing;
-  } else if (is_send_checked_) {
-    // Unlike the counters, this proof also holds while the firewall discards a flood.
-    const bool has_grown = queue_size_before_send_ && read_queue_size() > queue_size_before_send_ &&
-                           queue_.is_sole_sender();
-    evidence.kind = has_grown ? Kind::proven : firewall_.update_counters(destination_.family);
+    return {Kind::missing};
   }
-  if (is_send_checked_) {
-    checks_.add_result(send_time, flow.checks, evidence.kind == Kind::proven);
+  if (!is_send_checked_) {
+    return {flow.failed_check_count == 0 && checks_.predicts_arrival() ? Kind::predicted
+                                                                       : Kind::doubtful};
   }
+  // Unlike the counters, this proof also holds while the firewall discards a flood.
+  const bool has_grown = queue_size_before_send_ && read_queue_size() > queue_size_before_send_ &&
+                         queue_.is_sole_sender();
+  const ArrivalEvidence evidence = has_grown
+                                       ? ArrivalEvidence{Kind::proven}
+                                       : firewall_.finish_check(destination_.family, send_time);
+  checks_.add_result(send_time, evidence.kind);
+  flow.failed_check_count = evidence.kind == Kind::proven ? 0 : flow.failed_check_count + 1;
   return evidence;
 }
 
@@ -139,6 +141,7 @@ void ObservedSocket::release_share(TimePoint now, const SentDatagram& datagram) 
 void ObservedSocket::collect_reads() {
   // The daemon may have paused before the sample, so only a later time bounds that of a read.
   const TimePoint now = io::read_host_time();
+  empty_time_ = !is_closed_ && queue_.get_sample().queue_size == 0 ? now : empty_time_;
   while (!unread_.empty()) {
     const bool is_read = unread_.front().end_offset <= queue_.get_read_offset();
     const bool is_late = now >= unread_.front().send_time + kMaxStallTimeout;
@@ -147,6 +150,7 @@ void ObservedSocket::collect_reads() {
     }
     release_share(now, unread_.front());
     if (is_read && !is_late) {
+      unread_.front().read_time = now;
       unproven_.push_back(unread_.pop_front());
     } else {
       unread_.pop_front().count_drop();
@@ -154,28 +158,55 @@ void ObservedSocket::collect_reads() {
   }
 }
 
-Proof ObservedSocket::prove_delivery(TimePoint now, const SentDatagram& datagram) {
+/// Proves that no other socket got `datagram` without reading it.
+Proof ObservedSocket::prove_receiver(const SentDatagram& datagram) const {
   const EgressFlow* const flow = datagram.flow;
   // An ICMP error shows that the sampled socket may not have been the receiver.
-  if (flow != nullptr ? flow->error_time >= datagram.send_time : group_.has_several_members()) {
+  if (flow != nullptr ? flow->error_time >= datagram.send_time
+                      : group_->has_several_members(source_)) {
     return Proof::failed;
   }
-  return std::min(
-      group_.prove_others_drained(queue_.get_sample().cookie,
-                                  flow != nullptr ? flow->source : source_, datagram.send_time),
-      firewall_.prove_arrival(now, datagram.send_time, destination_.family, datagram.evidence,
-                              checks_));
+  return group_->prove_others_drained(queue_.get_sample().cookie,
+                                      flow != nullptr ? flow->source : source_, datagram.send_time);
+}
+
+/// Proves that the firewall has not discarded `datagram`. Unless the queue was seen empty, it must
+/// not have discarded a later one either, which ConsumerQueue would have taken for a read.
+Proof ObservedSocket::prove_no_discard(TimePoint now, const SentDatagram& datagram) {
+  const TimePoint send_time = datagram.send_time;
+  const bool is_proven = datagram.evidence.kind == ArrivalEvidence::Kind::proven;
+  if (!is_proven && checks_.has_missing_send(send_time)) {
+    return Proof::failed;
+  }
+  const bool was_empty = empty_time_ > send_time && empty_time_ < send_time + kMaxStallTimeout;
+  if (is_proven && was_empty) {
+    return Proof::complete;
+  }
+  const TimePoint end_time = was_empty ? send_time : datagram.read_time;
+  const DiscardHistory& history = firewall_.get_history(destination_.family);
+  if (!history.excludes_discards(send_time, end_time)) {
+    firewall_.update_history(destination_.family, std::max(now, end_time));
+  }
+  if (history.excludes_discards(send_time, end_time)) {
+    return Proof::complete;
+  }
+  return now < datagram.read_time + kDiscardProofTimeout ? Proof::pending : Proof::failed;
 }
 
 bool ObservedSocket::settle_datagrams(TimePoint now) {
-  while (!unproven_.empty()) {
-    const Proof proof = prove_delivery(now, unproven_.front());
+  for (; !unproven_.empty(); unproven_.pop_front()) {
+    const SentDatagram& datagram = unproven_.front();
+    const Proof receiver_proof = prove_receiver(datagram);
+    const Proof proof = std::min(receiver_proof, prove_no_discard(now, datagram));
     if (proof == Proof::complete) {
-      unproven_.pop_front().confirm_delivery();
-    } else if (proof == Proof::failed || now > unproven_.front().send_time + kMaxStallTimeout) {
-      unproven_.pop_front().count_drop();
-    } else {
+      datagram.confirm_delivery();
+    } else if (proof == Proof::pending && now <= datagram.send_time + kMaxStallTimeout) {
       return true;
+    } else if (receiver_proof == Proof::complete &&
+               datagram.evidence.kind >= ArrivalEvidence::Kind::predicted) {
+      datagram.count_unobserved();  // A port scan must not make robots leave the gateway.
+    } else {
+      datagram.count_drop();
     }
   }
   return !unread_.empty() || (has_backlog() && queue_.get_delay() <= kMaxLifetime);

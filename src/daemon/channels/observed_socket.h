@@ -5,9 +5,19 @@
 
 #include "daemon/channels/consumer_queue.h"
 #include "daemon/channels/egress_flow.h"
-#include "daemon/channels/receiver_group.h"
+#include "daemon/channels/receiver_registry.h"
 
 namespace mpdgram::daemon {
+
+/// What one worker learns from the kernel about all of its applications' sockets.
+struct NetworkObservers {
+  NetworkObservers(std::unique_ptr<SocketInspector> socket_inspector, InputCounterReader reader)
+      : inspector(std::move(socket_inspector)), firewall(std::move(reader)) {}
+
+  std::unique_ptr<SocketInspector> inspector;
+  FirewallMonitor firewall;
+  ReceiverRegistry receivers{*inspector};
+};
 
 /// An application's socket in this network namespace, and one worker's datagrams for it.
 ///
@@ -16,10 +26,9 @@ namespace mpdgram::daemon {
 /// address can have it. None is sent while the socket is full or stalled.
 class ObservedSocket {
  public:
-  /// `sample` is the result of a lookup for `flow`. The references must outlive the object.
+  /// `sample` is the result of a lookup for `flow`. `observers` must outlive the object.
   ObservedSocket(TimePoint now, const EgressFlow& flow, const SocketSample& sample,
-                 std::shared_ptr<ConsumerBacklog> backlog, SocketInspector& inspector,
-                 FirewallMonitor& firewall);
+                 std::shared_ptr<ConsumerBacklog> backlog, NetworkObservers& observers);
 
   void take_sample(TimePoint now);
   /// Takes a sample if the latest one is `max_age` old, or shows no capacity for `size`.
@@ -33,8 +42,8 @@ class ObservedSocket {
   /// See EgressTracker.
   [[nodiscard]] std::optional<ChannelDropReason> check_notice(TimePoint now, EgressFlow& flow,
                                                               const SendSize& size, bool is_urgent);
-  /// Directly precedes a send call. Returns true if the send is a checked one.
-  [[nodiscard]] bool prepare_send(TimePoint now, const EgressFlow& flow);
+  /// Directly precedes a send call.
+  void prepare_send(TimePoint now, const EgressFlow& flow);
   /// Directly follows that call if it succeeded. Settles `deliveries` later.
   void handle_send(TimePoint send_time, EgressFlow& flow, const SendSize& size,
                    std::span<const Delivery> deliveries);
@@ -43,29 +52,37 @@ class ObservedSocket {
   [[nodiscard]] bool settle_datagrams(TimePoint now);
   void remove_flow(const EgressFlow& flow);
 
+  /// Returns true if the socket may overflow, and the gap notices of `flow` must then name the
+  /// datagrams that it dropped.
+  [[nodiscard]] bool must_locate_overflow(const EgressFlow& flow) const {
+    return flow.notices != nullptr && queue_.may_overflow();
+  }
   [[nodiscard]] bool is_closed() const { return is_closed_; }
   [[nodiscard]] bool has_backlog() const { return !is_closed_ && queue_.get_delay() > 0s; }
   /// Returns when another socket last appeared on the address.
-  [[nodiscard]] TimePoint get_join_time() const { return group_.get_join_time(); }
+  [[nodiscard]] TimePoint get_join_time() const { return group_->get_join_time(); }
 
  private:
   [[nodiscard]] std::optional<std::size_t> read_queue_size();
   [[nodiscard]] ArrivalEvidence collect_evidence(TimePoint send_time, EgressFlow& flow);
   void release_share(TimePoint now, const SentDatagram& datagram) const;
   void collect_reads();
-  [[nodiscard]] Proof prove_delivery(TimePoint now, const SentDatagram& datagram);
+  [[nodiscard]] Proof prove_receiver(const SentDatagram& datagram) const;
+  [[nodiscard]] Proof prove_no_discard(TimePoint now, const SentDatagram& datagram);
 
   // The addresses of one flow that reaches the socket.
   SocketAddress source_;
   SocketAddress destination_;
   SocketInspector& inspector_;
   FirewallMonitor& firewall_;
+  ReceiverRegistry& receivers_;
   ConsumerQueue queue_;
-  ReceiverGroup group_;
+  std::shared_ptr<const ReceiverGroup> group_;
   SocketChecks checks_;
   bool is_closed_ = false;
   bool is_send_checked_ = false;
   std::optional<std::size_t> queue_size_before_send_;
+  TimePoint empty_time_ = kDistantPast;  ///< Follows the latest sample with an empty queue.
   std::vector<SentDatagram> unsampled_;  ///< Sent since the latest sample.
   RingQueue<SentDatagram> unread_;       ///< The socket has not dropped them.
   RingQueue<SentDatagram> unproven_;     ///< Read in time, if they entered this socket.

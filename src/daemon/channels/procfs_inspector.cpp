@@ -23,6 +23,10 @@ constexpr const char* kIpv4TablePath = "/proc/thread-self/net/udp";
 constexpr const char* kIpv6TablePath = "/proc/thread-self/net/udp6";
 /// Keeps the samples of one socket under about a tenth of the time.
 constexpr Duration kSampleIntervalPerSocket = 60us;
+/// While sockets open and close, a socket counts as closed if this many listings omit it.
+constexpr int kMaxListingCount = 16;
+/// The same for a socket that no earlier listing had. It is lower, since a port may stay closed.
+constexpr int kMaxNewSocketListingCount = 4;
 
 /// Reads "ADDRESS:PORT" in hexadecimal. ADDRESS is one or four 32-bit words in host byte order.
 SocketAddress read_address(std::istream& fields) {
@@ -66,19 +70,15 @@ class ProcfsInspector final : public SocketInspector {
   std::optional<SocketSample> find_socket(const SocketAddress& source,
                                           const SocketAddress& destination,
                                           Duration max_age) override {
-    if (io::read_host_time() < read_time_ + max_age) {
-      return sum_entries(source, destination);
+    const bool is_new_port = observed_ports_.insert(destination.port).second;
+    if (is_new_port || io::read_host_time() >= read_time_ + max_age) {
+      read_tables(source, destination);
     }
-    read_tables();
-    if (const auto sample = sum_entries(source, destination)) {
-      return sample;
-    }
-    read_tables();  // The kernel skips a line if an earlier socket closes during the read.
     return sum_entries(source, destination);
   }
 
-  std::optional<std::vector<ListedSocket>> list_sockets(const SocketAddress& destination) override {
-    return select_entries(destination);
+  std::optional<std::vector<ListedSocket>> list_sockets(PortRange ports) override {
+    return select_entries(ports);
   }
 
   [[nodiscard]] Duration get_sample_interval() const override {
@@ -89,16 +89,41 @@ class ProcfsInspector final : public SocketInspector {
   /// By local port and inode, because the kernel repeats a line if a socket opens during the read.
   using Entries = absl::btree_map<std::pair<std::uint16_t, std::uint64_t>, ListedSocket>;
 
-  void read_tables() {
-    const Entries previous_entries = std::exchange(entries_, {});
+  [[nodiscard]] static Entries list_entries() {
+    Entries entries;
     for (const char* path : {kIpv4TablePath, kIpv6TablePath}) {
       std::ifstream file{path};
       std::string line;
       std::getline(file, line);  // The column titles.
       while (std::getline(file, line)) {
         if (const auto entry = parse_entry(line)) {
-          entries_[{entry->local.port, entry->sample.cookie}] = *entry;
+          entries[{entry->local.port, entry->sample.cookie}] = *entry;
         }
+      }
+    }
+    return entries;
+  }
+
+  /// The kernel skips a line if an earlier socket closes during a listing. So listings are repeated
+  /// while an expected socket is missing, until two of them have the same sockets.
+  void read_tables(const SocketAddress& source, const SocketAddress& destination) {
+    Entries listing = list_entries();
+    const Entries previous_entries = std::exchange(entries_, listing);
+    const auto is_observed = [&](const auto& key) { return observed_ports_.contains(key.first); };
+    const auto is_missing = [&](const auto& key) {
+      return is_observed(key) && !entries_.contains(key);
+    };
+    for (int count = 1; count < kMaxListingCount; ++count) {
+      if (std::ranges::none_of(previous_entries, is_missing, &Entries::value_type::first) &&
+          (count >= kMaxNewSocketListingCount || sum_entries(source, destination))) {
+        break;
+      }
+      const Entries earlier_listing = std::exchange(listing, list_entries());
+      std::ranges::copy_if(listing, std::inserter(entries_, entries_.end()), is_missing,
+                           &Entries::value_type::first);
+      if (std::ranges::equal(listing, earlier_listing, {}, &Entries::value_type::first,
+                             &Entries::value_type::first)) {
+        break;
       }
     }
     read_time_ = io::read_host_time();
@@ -122,21 +147,21 @@ class ProcfsInspector final : public SocketInspector {
     }
   }
 
-  [[nodiscard]] std::vector<ListedSocket> select_entries(const SocketAddress& destination) const {
+  [[nodiscard]] std::vector<ListedSocket> select_entries(PortRange ports) const {
     std::vector<ListedSocket> selected;
-    for (auto position = entries_.lower_bound({destination.port, 0});
-         position != entries_.end() && position->first.first == destination.port; ++position) {
-      if (position->second.accepts_destination(destination)) {
-        selected.push_back(position->second);
-      }
+    for (auto position = entries_.lower_bound({ports.first, 0});
+         position != entries_.end() && position->first.first <= ports.last; ++position) {
+      selected.push_back(position->second);
     }
     return selected;
   }
 
   [[nodiscard]] std::optional<SocketSample> sum_entries(const SocketAddress& source,
                                                         const SocketAddress& destination) const {
-    std::vector<ListedSocket> candidates = select_entries(destination);
-    std::erase_if(candidates, [&](const auto& entry) { return !entry.accepts_source(source); });
+    std::vector<ListedSocket> candidates = select_entries({destination.port, destination.port});
+    std::erase_if(candidates, [&](const auto& entry) {
+      return !entry.accepts_destination(destination) || !entry.accepts_source(source);
+    });
     const auto is_idle = [&](const auto& entry) {
       return idle_cookies_.contains(entry.sample.cookie);
     };
@@ -154,6 +179,7 @@ class ProcfsInspector final : public SocketInspector {
   }
 
   Entries entries_;
+  absl::flat_hash_set<std::uint16_t> observed_ports_;  ///< Those passed to find_socket.
   /// The sockets whose backlog has not changed since another one was bound to their port, such as
   /// that of a hung instance of the application.
   absl::flat_hash_set<std::uint64_t> idle_cookies_;

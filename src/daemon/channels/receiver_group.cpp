@@ -41,23 +41,32 @@ void ReceiverGroup::update_members(TimePoint now, std::span<const ListedSocket> 
     return entry.second.listed_time < now && now > entry.second.loss_time + kMaxStallTimeout;
   });
   update_time_ = now;
+  index_.clear();
+  for (const auto& [cookie, member] : members_) {
+    index_.emplace(member.socket.remote.port == 0 ? SocketAddress{} : member.socket.remote, cookie);
+  }
+}
+
+Proof ReceiverGroup::prove_drained(const Member& member, TimePoint send_time) const {
+  if (member.loss_time > send_time || update_time_ > send_time + kMaxStallTimeout) {
+    return Proof::failed;
+  }
+  // The queue of a hung application is never empty, and would have grown with the datagram.
+  const bool is_constant =
+      member.change_time <= send_time && update_time_ >= member.change_time + kInitialStallTimeout;
+  return member.listed_time == update_time_ && member.drain_time <= send_time && !is_constant
+             ? Proof::pending
+             : Proof::complete;
 }
 
 Proof ReceiverGroup::prove_others_drained(std::uint64_t cookie, const SocketAddress& source,
                                           TimePoint send_time) const {
   Proof proof = update_time_ > send_time ? Proof::complete : Proof::pending;
-  for (const auto& [member_cookie, member] : members_) {
-    if (member_cookie == cookie || !member.socket.accepts_source(source)) {
-      continue;
-    }
-    if (member.loss_time > send_time || update_time_ > send_time + kMaxStallTimeout) {
-      return Proof::failed;
-    }
-    // The queue of a hung application is never empty, and would have grown with the datagram.
-    const bool is_constant = member.change_time <= send_time &&
-                             update_time_ >= member.change_time + kInitialStallTimeout;
-    if (member.listed_time == update_time_ && member.drain_time <= send_time && !is_constant) {
-      proof = Proof::pending;
+  for (const SocketAddress& remote : {SocketAddress{}, source}) {
+    for (auto [entry, end] = index_.equal_range(remote); entry != end; ++entry) {
+      if (entry->second != cookie) {
+        proof = std::min(proof, prove_drained(members_.at(entry->second), send_time));
+      }
     }
   }
   return proof;

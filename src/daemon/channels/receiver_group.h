@@ -2,6 +2,7 @@
 
 #include <span>
 
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
 #include "base/duration_math.h"
@@ -21,8 +22,11 @@ class ReceiverGroup {
   [[nodiscard]] Proof prove_others_drained(std::uint64_t cookie, const SocketAddress& source,
                                            TimePoint send_time) const;
 
-  [[nodiscard]] bool has_several_members() const { return members_.size() > 1; }
-  [[nodiscard]] TimePoint get_update_time() const { return update_time_; }
+  [[nodiscard]] bool has_member(std::uint64_t cookie) const { return members_.contains(cookie); }
+  /// Returns true if more than one socket accepts datagrams from `source`.
+  [[nodiscard]] bool has_several_members(const SocketAddress& source) const {
+    return index_.count({}) + index_.count(source) > 1;
+  }
   /// Returns when a new member was last found.
   [[nodiscard]] TimePoint get_join_time() const { return join_time_; }
 
@@ -40,7 +44,11 @@ class ReceiverGroup {
     TimePoint loss_time = kDistantPast;    ///< It had dropped a datagram, or was closed.
   };
 
+  [[nodiscard]] Proof prove_drained(const Member& member, TimePoint send_time) const;
+
   absl::flat_hash_map<std::uint64_t, Member> members_;  ///< By cookie, with the recently closed.
+  /// The cookies by the address to which the socket is connected, which may be unspecified.
+  absl::btree_multimap<SocketAddress, std::uint64_t> index_;
   TimePoint update_time_ = kDistantPast;
   TimePoint join_time_ = kDistantPast;
 };

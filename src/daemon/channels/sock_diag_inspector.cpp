@@ -3,6 +3,7 @@
 #include <linux/sock_diag.h>
 
 #include <cstring>
+#include <span>
 
 #include "base/error.h"
 #include "daemon/channels/socket_inspector.h"
@@ -62,23 +63,24 @@ class SockDiagInspector final : public SocketInspector {
   std::optional<SocketSample> find_socket(const SocketAddress& source,
                                           const SocketAddress& destination,
                                           Duration max_age) override;
-  std::optional<std::vector<ListedSocket>> list_sockets(const SocketAddress& destination) override;
+  std::optional<std::vector<ListedSocket>> list_sockets(PortRange ports) override;
   [[nodiscard]] Duration get_sample_interval() const override { return kMinSampleInterval; }
 
  private:
-  /// The kernel answers within the call. Returns false after an error.
-  [[nodiscard]] bool send_request(AddressFamily family, std::uint16_t flags,
-                                  const inet_diag_sockid& id);
+  /// Looks up `id`, or lists the sockets that pass `filter` if that is not empty. The kernel
+  /// answers within the call. Returns false after an error.
+  [[nodiscard]] bool send_request(AddressFamily family, const inet_diag_sockid& id,
+                                  std::span<const inet_diag_bc_op> filter = {});
 
   io::NetlinkSocket socket_;
   alignas(nlmsghdr) std::array<std::byte, kDumpBufferSize> buffer_{};
 };
 
-bool SockDiagInspector::send_request(AddressFamily family, std::uint16_t flags,
-                                     const inet_diag_sockid& id) {
+bool SockDiagInspector::send_request(AddressFamily family, const inet_diag_sockid& id,
+                                     std::span<const inet_diag_bc_op> filter) {
   nlmsghdr* const message = mnl_nlmsg_put_header(buffer_.data());
   message->nlmsg_type = SOCK_DIAG_BY_FAMILY;
-  message->nlmsg_flags = NLM_F_REQUEST | flags;
+  message->nlmsg_flags = NLM_F_REQUEST | (filter.empty() ? 0 : NLM_F_DUMP);
   auto& request = *static_cast<inet_diag_req_v2*>(
       mnl_nlmsg_put_extra_header(message, sizeof(inet_diag_req_v2)));
   request.sdiag_family = io::to_native_family(family);
@@ -86,6 +88,9 @@ bool SockDiagInspector::send_request(AddressFamily family, std::uint16_t flags,
   request.idiag_ext = 1U << (INET_DIAG_SKMEMINFO - 1U);
   request.idiag_states = ~0U;
   request.id = id;
+  if (!filter.empty()) {
+    mnl_attr_put(message, INET_DIAG_REQ_BYTECODE, filter.size_bytes(), filter.data());
+  }
   return mnl_socket_sendto(socket_.get(), message, message->nlmsg_len) >= 0;
 }
 
@@ -100,7 +105,7 @@ std::optional<SocketSample> SockDiagInspector::find_socket(const SocketAddress& 
   std::memcpy(id.idiag_src, source.ip.data(), source.ip.size());
   std::memcpy(id.idiag_dst, destination.ip.data(), destination.ip.size());
   const auto* const message = reinterpret_cast<const nlmsghdr*>(buffer_.data());
-  if (!send_request(destination.family, 0, id) ||
+  if (!send_request(destination.family, id) ||
       mnl_socket_recvfrom(socket_.get(), buffer_.data(), buffer_.size()) <= 0 ||
       message->nlmsg_type != SOCK_DIAG_BY_FAMILY) {
     return std::nullopt;
@@ -108,13 +113,16 @@ std::optional<SocketSample> SockDiagInspector::find_socket(const SocketAddress& 
   return parse_answer(message).sample;
 }
 
-std::optional<std::vector<ListedSocket>> SockDiagInspector::list_sockets(
-    const SocketAddress& destination) {
+std::optional<std::vector<ListedSocket>> SockDiagInspector::list_sockets(PortRange ports) {
+  // A comparison jumps by `yes` or `no` bytes, and its operand is the next `no`. A jump to the end
+  // accepts the socket, and one that is 4 bytes longer rejects it.
+  const std::array<inet_diag_bc_op, 4> filter{{{.code = INET_DIAG_BC_S_GE, .yes = 8, .no = 20},
+                                               {.no = ports.first},
+                                               {.code = INET_DIAG_BC_S_LE, .yes = 8, .no = 12},
+                                               {.no = ports.last}}};
   std::vector<ListedSocket> sockets;
   const auto append_family = [&](AddressFamily family) {
-    int status = send_request(family, NLM_F_DUMP, {.idiag_sport = htons(destination.port)})
-                     ? MNL_CB_OK
-                     : MNL_CB_ERROR;
+    int status = send_request(family, {}, filter) ? MNL_CB_OK : MNL_CB_ERROR;
     while (status == MNL_CB_OK) {
       const ssize_t size = mnl_socket_recvfrom(socket_.get(), buffer_.data(), buffer_.size());
       status = size <= 0 ? MNL_CB_ERROR
@@ -122,13 +130,9 @@ std::optional<std::vector<ListedSocket>> SockDiagInspector::list_sockets(
     }
     return status == MNL_CB_STOP;
   };
-  // A dual-stack socket also receives IPv4.
-  if (!append_family(AddressFamily::ipv6) ||
-      (destination.family == AddressFamily::ipv4 && !append_family(AddressFamily::ipv4))) {
+  if (!append_family(AddressFamily::ipv6) || !append_family(AddressFamily::ipv4)) {
     return std::nullopt;
   }
-  std::erase_if(sockets,
-                [&](const auto& socket) { return !socket.accepts_destination(destination); });
   return sockets;
 }
 

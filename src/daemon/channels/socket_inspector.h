@@ -39,6 +39,12 @@ struct ListedSocket {
   }
 };
 
+/// Includes both bounds.
+struct PortRange {
+  std::uint16_t first = 0;
+  std::uint16_t last = 0;
+};
+
 /// Reads the state of other processes' UDP sockets, which needs no privilege.
 class SocketInspector {
  public:
@@ -50,10 +56,9 @@ class SocketInspector {
   [[nodiscard]] virtual std::optional<SocketSample> find_socket(const SocketAddress& source,
                                                                 const SocketAddress& destination,
                                                                 Duration max_age) = 0;
-  /// Returns all sockets that accept `destination`, or nothing after an error. The result is no
-  /// older than that of the latest find_socket.
-  [[nodiscard]] virtual std::optional<std::vector<ListedSocket>> list_sockets(
-      const SocketAddress& destination) = 0;
+  /// Returns all sockets that are bound to one of `ports`, or nothing after an error. The result is
+  /// no older than that of the latest find_socket.
+  [[nodiscard]] virtual std::optional<std::vector<ListedSocket>> list_sockets(PortRange ports) = 0;
   /// Returns the interval between fresh samples at which their cost stays small.
   [[nodiscard]] virtual Duration get_sample_interval() const = 0;
 };

@@ -69,7 +69,9 @@ void UdpEgress::remove_flow() {
 }
 
 void UdpEgress::write_deliveries(std::span<const Delivery> deliveries) {
-  if (deliveries.size() > 1 && !config_.listen && !try_send(deliveries)) {
+  const bool needs_single_sends =
+      config_.listen || (flow_ && flow_->socket && flow_->socket->must_locate_overflow(*flow_));
+  if (deliveries.size() > 1 && !needs_single_sends && !try_send(deliveries)) {
     return;
   }
   for (const Delivery& delivery : deliveries) {
@@ -109,7 +111,7 @@ std::optional<ChannelDropReason> UdpEgress::try_send(std::span<const Delivery> d
     return send_error_number_ != 0 ? ChannelDropReason::socket_error
                                    : ChannelDropReason::application_overflow;
   }
-  const bool is_traced = EgressTracker::prepare_send(check_time, *flow_);
+  EgressTracker::prepare_send(check_time, *flow_);
 
   const TimePoint now = io::read_host_time();
   std::array<Payload, io::kMaxSegmentCount> datagrams;
@@ -123,13 +125,13 @@ std::optional<ChannelDropReason> UdpEgress::try_send(std::span<const Delivery> d
                                                             delivery.channel, context_.peer_name)
                            : delivery.payload;
   }
-  send_error_number_ = send_datagrams(std::span{datagrams}.first(deliveries.size()), is_traced);
-  return handle_send_result(now, size, deliveries, is_traced);
+  send_error_number_ =
+      send_datagrams(std::span{datagrams}.first(deliveries.size()), flow_->is_local);
+  return handle_send_result(now, size, deliveries);
 }
 
-std::optional<ChannelDropReason> UdpEgress::handle_send_result(TimePoint now, const SendSize& size,
-                                                               std::span<const Delivery> deliveries,
-                                                               bool is_traced) {
+std::optional<ChannelDropReason> UdpEgress::handle_send_result(
+    TimePoint now, const SendSize& size, std::span<const Delivery> deliveries) {
   const auto mark_unconfirmed = [&] {
     context_.counters.count_drops(ChannelDropReason::unconfirmed, deliveries.size());
     for (const Delivery& delivery : std::exchange(deliveries, {})) {
@@ -144,7 +146,7 @@ std::optional<ChannelDropReason> UdpEgress::handle_send_result(TimePoint now, co
     return std::nullopt;
   }
   const TimePoint end_time = io::read_host_time();
-  if (is_traced) {
+  if (flow_->is_local) {
     flow_->is_direct = false;  // Until read_errors finds the frame.
     // This host rejects a datagram for a closed port within the send call.
     if (read_errors() >= deliveries.size() && flow_->is_direct && !flow_->socket) {

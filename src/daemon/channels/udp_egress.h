@@ -63,7 +63,7 @@ class UdpEgress {
   /// Returns a reason only if it is certain that no application gets any of `deliveries`.
   [[nodiscard]] std::optional<ChannelDropReason> try_send(std::span<const Delivery> deliveries);
   [[nodiscard]] std::optional<ChannelDropReason> handle_send_result(
-      TimePoint now, const SendSize& size, std::span<const Delivery> deliveries, bool is_traced);
+      TimePoint now, const SendSize& size, std::span<const Delivery> deliveries);
   /// Returns 0 or the errno value.
   int send_datagrams(std::span<const Payload> datagrams, bool is_traced = false);
   void handle_drop(const Delivery& delivery, ChannelDropReason reason);
