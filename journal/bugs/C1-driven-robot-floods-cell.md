@@ -33,3 +33,6 @@ Robots that yield also let the queue reach 90 ms now and then, which the first t
 ## Cost
 
 Where cross traffic takes 80% of a cell, little of the weight remains: 16% of the driven video is on time, against 12% of its neighbours'.
+
+The robot's counter `sent` includes the takeover's own 18 messages per second. Divided by it, 13% of the transmitted datagrams seem to miss, whereas
+their outcomes show 0.2%.

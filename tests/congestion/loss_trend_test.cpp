@@ -11,17 +11,25 @@ class LossTrendTest : public testing::Test {
  protected:
   using Classification = LossTrend::Classification;
 
+  std::optional<LossTrend::Round> add_packet(bool is_lost, std::uint16_t size = 200) {
+    using enum estimation::PacketStatus;
+    estimation::SentPacket packet{.is_data = true};
+    packet.size = size;
+    packet.status = is_lost ? missing : acknowledged;
+    return trend.add_resolution(packet);
+  }
+
   /// Returns the first round among 1000 packets. `is_lost` takes a packet's index.
   std::optional<LossTrend::Round> complete_round(const std::function<bool(int)>& is_lost) {
     std::optional<LossTrend::Round> round;
     for (int index = 0; index < 1000 && !round; ++index) {
-      round = trend.add_resolution(is_lost(index));
+      round = add_packet(is_lost(index));
     }
     return round;
   }
 
   Classification classify_round(double loss_ratio) {
-    return trend.classify_round({loss_ratio, is_ongoing}, is_limited, has_queue);
+    return trend.classify_round({loss_ratio, is_ongoing}, {is_limited, has_queue});
   }
 
   /// Returns the first classification in 100 rounds with `loss_ratio`.
@@ -41,7 +49,7 @@ class LossTrendTest : public testing::Test {
 
 TEST_F(LossTrendTest, RoundStartsOnlyAtLoss) {
   EXPECT_FALSE(complete_round([](int) { return false; }));
-  EXPECT_FALSE(trend.add_resolution(true));
+  EXPECT_FALSE(add_packet(true));
   EXPECT_TRUE(complete_round([](int) { return false; }));
   EXPECT_FALSE(complete_round([](int) { return false; }));
 }
@@ -77,7 +85,7 @@ TEST_F(LossTrendTest, ModerateLossIsOverloadOnlyUnderLimit) {
 TEST_F(LossTrendTest, ExperimentCompletesWithoutLoss) {
   ASSERT_EQ(classify_persistent_loss(0.25), Classification::overload);
   const auto round = complete_round([](int) { return false; }).value();
-  EXPECT_EQ(trend.classify_round(round, true, false), Classification::none);
+  EXPECT_EQ(trend.classify_round(round, {.is_limited = true}), Classification::none);
   EXPECT_EQ(classify_persistent_loss(0.25), Classification::overload);
 }
 
@@ -87,6 +95,17 @@ TEST_F(LossTrendTest, LossThatOutlastsReductionIsToleratedUntilLinkImproves) {
   EXPECT_EQ(classify_persistent_loss(0.25), Classification::none);
   EXPECT_EQ(classify_persistent_loss(0.025), Classification::none);
   EXPECT_EQ(classify_persistent_loss(0.25), Classification::overload);
+}
+
+TEST_F(LossTrendTest, LossOfOnlyLargePacketsSinceStartNeedsThreeExperiments) {
+  for (int index = 0; index < 20; ++index) {
+    std::ignore = add_packet(index % 4 == 0, 1300);
+    std::ignore = add_packet(false);
+  }
+  ASSERT_EQ(classify_persistent_loss(0.25), Classification::overload);
+  EXPECT_EQ(classify_round(0.25), Classification::hidden_queue);
+  EXPECT_EQ(classify_round(0.25), Classification::hidden_queue);
+  EXPECT_EQ(classify_round(0.25), Classification::unresponsive);
 }
 
 TEST_F(LossTrendTest, LossWithQueueIsNeverTolerated) {

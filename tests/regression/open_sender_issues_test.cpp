@@ -11,19 +11,6 @@ void expect_known_miss(std::string_view title, double ratio, double promised_rat
   expect_known_issue(title, ratio >= promised_ratio, fmt::format("{:.3f} on time", ratio));
 }
 
-TEST(OpenSenderIssueTest, RobotsThatStartOnFullShortBufferTransmitOnlyWhatArrives) {
-  const Report report = simulate_parts({kMixedTraffic, R"(
-    duration_s = 10
-    warmup_s = 4
-    robots = 20
-    group = [{start_s = 0.5}]
-    bottleneck = [{name = "hop", rate_mbps = 15.5, queue_ms = 20}]
-    path = [{name = "a", delay_ms = [15, 30], jitter_ms = 3, rate_mbps = 10, via = ["hop"]},
-            {name = "b", delay_ms = [25, 40], jitter_ms = 3, rate_mbps = 10, via = ["hop"]}])"});
-  expect_known_miss("Short shared buffers drop transmitted datagrams",
-                    report.get_number("/sent_on_time_ratio"), 0.98);
-}
-
 TEST(OpenSenderIssueTest, RobotsKeepTheirTrafficBesideBulkFlow) {
   const double ratio = compute_mean_on_time_ratio({kMixedTraffic, R"(
     duration_s = 20

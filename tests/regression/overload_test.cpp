@@ -5,17 +5,21 @@
 namespace mpdgram::simulator {
 namespace {
 
+double get_sent_on_time_ratio(const Report& report) {
+  return report.get_number("/sent_on_time_ratio");
+}
+
 TEST(DrivenOverloadTest, YieldsToCrossTrafficThatDoesNot) {
-  EXPECT_GE(compute_mean_on_time_ratio({kMixedTraffic, R"(
+  constexpr std::string_view kScenario = R"(
     duration_s = 20
     warmup_s = 8
     group = [{driven = true}]
     bottleneck = [{name = "cell", rate_mbps = 10}]
     path = [{name = "a", delay_ms = 20, jitter_ms = 3, rate_mbps = 10, via = ["cell"]},
             {name = "b", delay_ms = 25, jitter_ms = 3, rate_mbps = 10, via = ["cell"]}]
-    event = [{at_s = 3, bottleneck = "cell", cross_traffic_mbps = 8.5}])"},
-                                       10, "control"),
-            0.98);
+    event = [{at_s = 3, bottleneck = "cell", cross_traffic_mbps = 8.5}])";
+  EXPECT_GE(compute_mean_on_time_ratio({kMixedTraffic, kScenario}, 10, "control"), 0.98);
+  EXPECT_GE(compute_mean({kMixedTraffic, kScenario}, 10, get_sent_on_time_ratio), 0.98);
 }
 
 TEST(DrivenOverloadTest, EvenTrafficDoesNotOverfillItsOwnLink) {
@@ -28,6 +32,42 @@ TEST(DrivenOverloadTest, EvenTrafficDoesNotOverfillItsOwnLink) {
     event = [{at_s = 3, path = "a", direction = "up", rate_mbps = 1.5}])"},
                                        10),
             0.85 * 0.72);
+}
+
+TEST(ShortBufferTest, RobotsThatStartOnFullBufferTransmitOnlyWhatArrives) {
+  const Report report = simulate_parts({kMixedTraffic, R"(
+    duration_s = 10
+    warmup_s = 4
+    robots = 20
+    group = [{start_s = 0.5}]
+    bottleneck = [{name = "hop", rate_mbps = 15.5, queue_ms = 20}]
+    path = [{name = "a", delay_ms = [15, 30], jitter_ms = 3, rate_mbps = 10, via = ["hop"]},
+            {name = "b", delay_ms = [25, 40], jitter_ms = 3, rate_mbps = 10, via = ["hop"]}])"});
+  EXPECT_GE(get_sent_on_time_ratio(report), 0.98);
+  EXPECT_GE(report.get_number("/bottlenecks/hop/utilization"), 0.9);
+}
+
+TEST(ShortBufferTest, TwoOverloadedHopsDropFewDatagrams) {
+  constexpr std::string_view kScenario = R"(
+    duration_s = 16
+    warmup_s = 4
+    robots = 12
+    bottleneck = [{name = "a", rate_mbps = 6, queue_ms = 20},
+                  {name = "b", rate_mbps = 6, queue_ms = 20}]
+    path = [{name = "a", delay_ms = [15, 30], jitter_ms = 3, rate_mbps = 10, via = ["a"]},
+            {name = "b", delay_ms = [25, 40], jitter_ms = 3, rate_mbps = 10, via = ["b"]}])";
+  EXPECT_GE(compute_mean({kMixedTraffic, kScenario}, 4, get_sent_on_time_ratio), 0.97);
+  // The hops carry 52% of the load.
+  EXPECT_GE(compute_mean_on_time_ratio({kMixedTraffic, kScenario}, 4), 0.9 * 0.52);
+}
+
+TEST(ShortBufferTest, RadioLossFromTheStartIsTolerated) {
+  EXPECT_GE(compute_mean_on_time_ratio({kMixedTraffic, R"(
+    duration_s = 10
+    warmup_s = 2
+    path = [{name = "a", delay_ms = 20, jitter_ms = 3, rate_mbps = 10, loss_percent = 15}])"},
+                                       10),
+            0.95 * 0.85);
 }
 
 }  // namespace

@@ -1,0 +1,43 @@
+# Short shared buffers dropped transmitted datagrams
+
+## Found by
+
+A model that tested timing.
+
+## Symptom
+
+Of the datagrams that 20 robots transmitted into a full 20 ms buffer, 53% arrived. Through two overloaded hops, 78 to 92% did.
+
+## Cause
+
+Single subflows took the buffer's losses for the radio's, tolerated them, and kept the buffer full for all others. A subflow that began
+after the buffer had filled saw no queue. A buffer for two frames overflows before a queue stands in it, and in too few runs to count as ongoing loss.
+A subflow that had mistaken the losses for a policer ignored every queue.
+
+## Fix
+
+`OverflowDetector` recognizes a full buffer by the delay next to losses. `LossTrend` repeats its experiment, with deeper reductions, where a hidden queue is likely.
+Simulated, 20 seeds, percent on time:
+
+| Case | Of those transmitted, before | After | Of those offered, before | After |
+| --- | --- | --- | --- | --- |
+| 20 robots start on the buffer | 53.8 | 99.6 | 41.0 | 43.6 |
+| 60 robots do, from 3.5 to 11.5 s later | 53.3 | 96.5 | 40.2 | 44.0 |
+| Two hops of 6 Mbit/s | 77.8 | 98.0 | 54.3 | 51.0 |
+| 15% radio loss from the start | 84.9 | 84.9 | 83.6 | 83.3 |
+
+What failed, on 6 to 10 seeds:
+
+- Five experiments on every path gave 93% in the first row, but radio loss then cost 17 more points over 18 s. Three on every path without a lossless
+  start cost the last row 18 points. Small packets tell the two apart, unless a buffer counts packets instead of bytes.
+- A lower threshold for the queue after an overflow did as well as the detector, but jitter could have renewed it without a bound.
+- Counting two losses as an overflow without a limit made robots yield 5% to a TCP flow in a 20 ms buffer.
+- Controlling the mean delay instead of the standing one gained nothing.
+
+## Test
+
+`ShortBufferTest` in `tests/regression/overload_test.cpp`, and `LossTrendTest.LossOfOnlyLargePacketsSinceStartNeedsThreeExperiments`.
+
+## Cost
+
+Hops that buffer only two frames carry 6% less. Jain's index in the first row fell from 0.88 to 0.79, which one path through that buffer had before.
