@@ -4,6 +4,8 @@
 #include <string>
 #include <utility>
 
+#include "bindings/gstreamer/upstream_pad.h"
+
 namespace mpdgram::gstreamer {
 namespace {
 
@@ -17,8 +19,7 @@ Owned<GstElement> find_upstream_encoder(GstPad* sink_pad) {
     if (GST_IS_VIDEO_ENCODER(element.get())) {
       return element;
     }
-    const Owned<GstPad> input_pad{gst_pad_get_single_internal_link(source_pad.get())};
-    source_pad.reset(input_pad ? gst_pad_get_peer(input_pad.get()) : nullptr);
+    source_pad = get_upstream_pad(source_pad.get());
   }
   return nullptr;
 }
@@ -133,6 +134,27 @@ void EncoderControl::set_bitrate(std::uint64_t bitrate) const {
   GValue value = G_VALUE_INIT;
   g_value_set_uint64(g_value_init(&value, G_TYPE_UINT64), bitrate / traits_.bits_per_unit);
   g_object_set_property(G_OBJECT(encoder_.get()), traits_.bitrate_property, &value);
+}
+
+void EncoderControl::raise_max_bitrate(std::uint64_t bitrate) {
+  if (bitrate > max_bitrate_) {
+    replace_max_bitrate(static_cast<guint>(bitrate));
+  }
+}
+
+void EncoderControl::restore_max_bitrate() { replace_max_bitrate(0); }
+
+void EncoderControl::replace_max_bitrate(guint bitrate) {
+  const char* const name = traits_.max_bitrate_property;
+  if (name == nullptr) {
+    return;
+  }
+  guint current_bitrate = 0;
+  g_object_get(encoder_.get(), name, &current_bitrate, nullptr);
+  if (current_bitrate == max_bitrate_) {
+    max_bitrate_ = bitrate;
+    g_object_set(encoder_.get(), name, bitrate, nullptr);
+  }
 }
 
 void EncoderControl::prepare_frame(bool is_keyframe_due) {

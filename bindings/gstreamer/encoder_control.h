@@ -28,6 +28,9 @@ class EncoderControl {
   /// Returns 0 if the encoder chooses its own.
   [[nodiscard]] std::uint64_t get_bitrate() const;
   void set_bitrate(std::uint64_t bitrate) const;
+  /// Raises the `max_bitrate_property` to `bitrate`, unless the application has set that property.
+  void raise_max_bitrate(std::uint64_t bitrate);
+  void restore_max_bitrate();
   /// Call it before each frame. It supplements a force-key-unit event, for encoders that ignore it.
   void prepare_frame(bool is_keyframe_due);
 
@@ -38,10 +41,12 @@ class EncoderControl {
   [[nodiscard]] bool has_started() const { return GST_STATE(encoder_.get()) > GST_STATE_READY; }
   void apply_default_setting(const char* name, const GValue* value) const;
   [[nodiscard]] Owned<GstStructure> get_controls() const;
+  void replace_max_bitrate(guint bitrate);
 
   Owned<GstElement> encoder_;
   EncoderTraits traits_;
   std::optional<gint> suspended_keyframe_interval_;
+  guint max_bitrate_ = 0;  ///< The value that this object has set.
 };
 
 }  // namespace mpdgram::gstreamer

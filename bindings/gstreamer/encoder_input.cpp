@@ -10,13 +10,32 @@ constexpr int kMaxConsecutiveDrops = 3;
 
 }  // namespace
 
+std::shared_ptr<const EncoderInput> EncoderInput::attach(EncoderControl encoder) {
+  using WeakPointer = std::weak_ptr<const EncoderInput>;
+  constexpr const char* kKey = "mpdgram-encoder-input";
+  static std::mutex mutex;
+  const std::scoped_lock lock{mutex};
+  GObject* const pad = G_OBJECT(encoder.get_input_pad());
+  const auto* const existing = static_cast<WeakPointer*>(g_object_get_data(pad, kKey));
+  auto input = existing != nullptr ? existing->lock() : nullptr;
+  if (!input) {
+    input = std::make_shared<const EncoderInput>(std::move(encoder));
+    g_object_set_data_full(pad, kKey, new WeakPointer{input},
+                           [](gpointer data) { delete static_cast<WeakPointer*>(data); });
+  }
+  return input;
+}
+
 EncoderInput::EncoderInput(EncoderControl encoder)
     : state_(std::make_shared<State>(std::move(encoder))),
       configured_bitrate_(state_->encoder.get_bitrate()),
       probe_id_(gst_pad_add_probe(
-          state_->encoder.get_input_pad(), GST_PAD_PROBE_TYPE_BUFFER,
-          [](GstPad*, GstPadProbeInfo*, gpointer data) {
-            return (*static_cast<StatePointer*>(data))->handle_frame();
+          state_->encoder.get_input_pad(),
+          GstPadProbeType(GST_PAD_PROBE_TYPE_BUFFER | GST_PAD_PROBE_TYPE_EVENT_DOWNSTREAM),
+          [](GstPad*, GstPadProbeInfo* info, gpointer data) {
+            State& state = **static_cast<StatePointer*>(data);
+            return (info->type & GST_PAD_PROBE_TYPE_BUFFER) != 0 ? state.handle_frame()
+                                                                 : state.handle_event();
           },
           new StatePointer{state_},
           [](gpointer data) { delete static_cast<StatePointer*>(data); })) {}
@@ -30,6 +49,7 @@ EncoderInput::~EncoderInput() {
   if (const std::uint64_t limit = get_bitrate_limit(); limit > 0 || configured_bitrate_ > 0) {
     state_->encoder.set_bitrate(limit > 0 ? limit : configured_bitrate_);
   }
+  state_->encoder.restore_max_bitrate();
 }
 
 void EncoderInput::drop_frames_for(Duration duration) const {
@@ -41,6 +61,16 @@ void EncoderInput::State::detect_bitrate_change() {
       current_bitrate != expected_bitrate) {
     bitrate_limit = expected_bitrate = current_bitrate;
   }
+  encoder.raise_max_bitrate(expected_bitrate);
+}
+
+// New caps restart the encoder with its current settings.
+GstPadProbeReturn EncoderInput::State::handle_event() {
+  const std::scoped_lock lock{mutex};
+  if (!is_stopped) {
+    detect_bitrate_change();
+  }
+  return GST_PAD_PROBE_OK;
 }
 
 GstPadProbeReturn EncoderInput::State::handle_frame() {
@@ -58,6 +88,7 @@ GstPadProbeReturn EncoderInput::State::handle_frame() {
     encoder.set_bitrate(bitrate_limit > 0 ? std::min(new_bitrate, bitrate_limit.load())
                                           : new_bitrate);
     expected_bitrate = encoder.get_bitrate();
+    encoder.raise_max_bitrate(expected_bitrate);
   }
   encoder.prepare_frame(is_keyframe_due.exchange(false));
   return GST_PAD_PROBE_OK;

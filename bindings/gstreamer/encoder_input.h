@@ -13,12 +13,18 @@ namespace mpdgram::gstreamer {
 /// feeds the encoder. av1enc corrupts its stream if its bit rate changes during a frame.
 class EncoderInput {
  public:
+  /// Returns the input of `encoder`, which all sinks behind it share. Otherwise each would take the
+  /// others' changes of the bit rate for those of the application.
+  [[nodiscard]] static std::shared_ptr<const EncoderInput> attach(EncoderControl encoder);
+
   explicit EncoderInput(EncoderControl encoder);
   EncoderInput(const EncoderInput&) = delete;
   EncoderInput& operator=(const EncoderInput&) = delete;
   /// Restores the encoder's own settings, which the next start reads again.
   ~EncoderInput();
 
+  /// Returns the encoder's bit rate before any sink changed it.
+  [[nodiscard]] std::uint64_t get_configured_bitrate() const { return configured_bitrate_; }
   /// Returns the bit rate that the application has set on the running encoder, or 0 if it has not.
   [[nodiscard]] std::uint64_t get_bitrate_limit() const { return state_->bitrate_limit; }
   void set_bitrate(std::uint64_t bitrate) const { state_->bitrate = bitrate; }
@@ -32,6 +38,7 @@ class EncoderInput {
   struct State {
     explicit State(EncoderControl control) : encoder(std::move(control)) {}
     [[nodiscard]] GstPadProbeReturn handle_frame();
+    [[nodiscard]] GstPadProbeReturn handle_event();
     void detect_bitrate_change();
 
     std::mutex mutex;  ///< Guards the next three members.

@@ -25,6 +25,9 @@ struct EncoderTraits {
   std::string_view default_settings = "settings";
   /// A boolean property that makes the encoder answer a keyframe request with no keyframe.
   const char* intra_refresh_property = nullptr;
+  /// A `guint` property. While it is 0, a change of the bit rate changes the stream's level, which
+  /// stops a recording. The encoder fails to start if it is below the bit rate.
+  const char* max_bitrate_property = nullptr;
 };
 
 inline constexpr std::string_view kVpxSettings =
@@ -46,7 +49,8 @@ inline constexpr auto kEncoderTable = std::to_array<EncoderTraits>({
                          "vbv-bufsize={buffer}\""},
     {.factory_pattern = "openh264enc",
      .bitrate_property = "bitrate",
-     .default_settings = "settings, rate-control=bitrate, max-bitrate={bitrate}"},
+     .default_settings = "settings, rate-control=bitrate",
+     .max_bitrate_property = "max-bitrate"},
     {.factory_pattern = "vp?enc",
      .bitrate_property = "target-bitrate",
      .default_settings = kVpxSettings},

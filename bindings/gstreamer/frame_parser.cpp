@@ -3,6 +3,7 @@
 #include <gst/codecparsers/gstav1parser.h>
 #include <gst/codecparsers/gsth264parser.h>
 #include <gst/codecparsers/gsth265parser.h>
+#include <gst/codecparsers/gstmpegvideoparser.h>
 #include <gst/codecparsers/gstvp8parser.h>
 #include <gst/codecparsers/gstvp9parser.h>
 
@@ -10,6 +11,8 @@
 #include <optional>
 #include <string_view>
 #include <utility>
+
+#include "bindings/gstreamer/owned_pointer.h"
 
 namespace mpdgram::gstreamer {
 namespace {
@@ -275,6 +278,39 @@ class Av1Parser final : public FrameParser {
   ParserPointer<GstAV1Parser> parser_{gst_av1_parser_new(), gst_av1_parser_free};
 };
 
+/// MPEG-1 and MPEG-2. mpeg2enc flags no buffer as a keyframe, and writes one sequence header.
+class MpegParser final : public FrameParser {
+ public:
+  FrameDependencies parse_frame(Payload frame) override {
+    std::optional<guint> header_offset;
+    GstMpegVideoPacket packet{};
+    while (gst_mpeg_video_parse(&packet, get_data(frame), frame.size(), packet.offset) != FALSE) {
+      const guint offset = packet.offset - kStartCodeSize;
+      if (packet.type == GST_MPEG_VIDEO_PACKET_SEQUENCE) {
+        header_offset = offset;
+      } else if (packet.type == GST_MPEG_VIDEO_PACKET_GOP) {
+        if (!header_offset) {
+          return {.is_keyframe = !sequence_header_.empty(), .preamble = sequence_header_};
+        }
+        sequence_header_.assign(frame.begin() + *header_offset, frame.begin() + offset);
+        return {.is_keyframe = true};
+      } else if (packet.type == GST_MPEG_VIDEO_PACKET_PICTURE) {
+        return {.is_keyframe = header_offset && is_intra_picture(frame.subspan(packet.offset))};
+      }
+    }
+    return {};
+  }
+
+ private:
+  static constexpr guint kStartCodeSize = 4;
+
+  static bool is_intra_picture(Payload header) {
+    return header.size() > 1 && (get_data(header)[1] >> 3U & 7U) == GST_MPEG_VIDEO_PICTURE_TYPE_I;
+  }
+
+  Bytes sequence_header_;  ///< With its extensions.
+};
+
 /// Many image encoders flag no buffer as a keyframe.
 class ImageParser final : public FrameParser {
  public:
@@ -282,6 +318,18 @@ class ImageParser final : public FrameParser {
 };
 
 }  // namespace
+
+std::string describe_coding_format(const GstCaps* caps) {
+  const GstStructure* const structure = gst_caps_get_structure(caps, 0);
+  const Owned<GstStructure> format{gst_structure_new_empty(gst_structure_get_name(structure))};
+  for (const char* const field : {"stream-format", "codec_data", "width", "height", "profile",
+                                  "chroma-format", "bit-depth-luma"}) {
+    if (const GValue* const value = gst_structure_get_value(structure, field)) {
+      gst_structure_set_value(format.get(), field, value);
+    }
+  }
+  return Owned<gchar>{gst_structure_to_string(format.get())}.get();
+}
 
 std::unique_ptr<FrameParser> make_frame_parser(const GstCaps* caps) {
   const GstStructure* const structure = gst_caps_get_structure(caps, 0);
@@ -297,6 +345,11 @@ std::unique_ptr<FrameParser> make_frame_parser(const GstCaps* caps) {
   }
   if (name == "video/x-vp9") {
     return std::make_unique<Vp9Parser>();
+  }
+  if (int version = 0; name == "video/mpeg" &&
+                       gst_structure_get_int(structure, "mpegversion", &version) != FALSE &&
+                       version <= 2) {
+    return std::make_unique<MpegParser>();
   }
   if (name.starts_with("image/")) {
     return std::make_unique<ImageParser>();

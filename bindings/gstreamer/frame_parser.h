@@ -3,6 +3,7 @@
 #include <gst/gst.h>
 
 #include <memory>
+#include <string>
 #include <vector>
 
 #include "mpdgram/datagram.h"
@@ -30,7 +31,10 @@ class FrameParser {
   [[nodiscard]] virtual FrameDependencies parse_frame(Payload frame) = 0;
 };
 
-/// Returns null unless `caps` are those of H.264, H.265, VP8, VP9, AV1 or still images.
+/// Returns the part of `caps` that cannot change without new parameter sets.
+[[nodiscard]] std::string describe_coding_format(const GstCaps* caps);
+/// Returns null unless `caps` are those of H.264, H.265, VP8, VP9, AV1, MPEG-1, MPEG-2 or still
+/// images.
 [[nodiscard]] std::unique_ptr<FrameParser> make_frame_parser(const GstCaps* caps);
 
 }  // namespace mpdgram::gstreamer

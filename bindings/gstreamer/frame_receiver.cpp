@@ -42,6 +42,8 @@ std::optional<ReceivedFrame> FrameReceiver::receive_frame() {
   while (const auto event = client_.poll_event()) {
     if (std::holds_alternative<Gap>(event->detail)) {
       record_cause(StallCause::datagrams_lost);
+    } else if (const auto* change = std::get_if<LeaseChange>(&event->detail)) {
+      is_leased_to_other_ = client_.is_gateway_client() && !change->operator_name.empty();
     }
   }
   return std::nullopt;

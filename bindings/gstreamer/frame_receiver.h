@@ -32,6 +32,10 @@ class FrameReceiver {
   [[nodiscard]] std::optional<ReceivedFrame> receive_frame();
   /// The decoder has lost its state, or has not got frames that receive_frame returned.
   void reset_stream();
+  /// Returns true if it is requesting a keyframe, and an operator's lease refuses that.
+  [[nodiscard]] bool is_request_refused() const {
+    return is_leased_to_other_ && !reference_number_ && client_.get_time() < next_request_time_;
+  }
   /// Returns the best explanation for a lack of frames in the last kStallDuration.
   [[nodiscard]] StallCause find_stall_cause() const;
 
@@ -50,6 +54,7 @@ class FrameReceiver {
   std::optional<Duration> min_presentation_time_;
   std::vector<std::byte> keyframe_header_;  ///< The latest such message.
   TimePoint next_request_time_ = TimePoint::min();
+  bool is_leased_to_other_ = false;
   std::array<TimePoint, kStallCauseCount> cause_times_;  ///< Of the latest evidence for each.
 };
 

@@ -13,16 +13,6 @@ using std::chrono::milliseconds;
 /// No camera and encoder that are fit for driving take this long.
 constexpr Duration kLongPipelineDelay = milliseconds{500};
 
-/// The decode time of a stream's first frames can be negative.
-std::optional<Duration> to_running_time(const GstSegment& segment, GstClockTime timestamp) {
-  guint64 magnitude = 0;
-  const gint sign =
-      segment.format == GST_FORMAT_TIME
-          ? gst_segment_to_running_time_full(&segment, GST_FORMAT_TIME, timestamp, &magnitude)
-          : 0;
-  return sign == 0 ? std::nullopt : std::optional{Duration{sign * static_cast<gint64>(magnitude)}};
-}
-
 Duration get_timestamp_age(GstBaseSink* element, GstClockTime timestamp) {
   const GstClockTime now = gst_element_get_current_running_time(GST_ELEMENT(element));
   const auto time = to_running_time(element->segment, timestamp);
@@ -42,6 +32,7 @@ Sink::Sink(GstBaseSink* element, std::unique_ptr<Client> client, SinkSettings se
     : element_(element),
       settings_(std::move(settings)),
       status_(status),
+      lag_meter_(element->sinkpad),
       client_(std::move(client)),
       sender_(*client_, settings_, draw_first_frame_number()) {
   // A pipeline starts from its sinks, so the encoder still accepts every setting.
@@ -67,22 +58,27 @@ std::uint64_t Sink::get_max_bitrate(const EncoderControl* encoder) const {
 
 void Sink::set_caps(const GstCaps* caps) {
   caps_ = Owned<gchar>{gst_caps_to_string(caps)}.get();
-  parser_ = make_frame_parser(caps);
+  if (std::string format = describe_coding_format(caps); format != coding_format_) {
+    coding_format_ = std::move(format);
+    parser_ = make_frame_parser(caps);
+  }
 }
 
 void Sink::attach_encoder() {
-  auto encoder = EncoderControl::find_upstream(element_->sinkpad);
-  const std::uint64_t max_bitrate = get_max_bitrate(encoder ? &*encoder : nullptr);
-  if (max_bitrate == 0 && encoder) {
-    post_warning(GST_ELEMENT(element_),
-                 std::string{"The bit rate does not follow the network, because "} +
-                     encoder->get_name() + " has none set. Set its `" +
-                     encoder->get_traits().bitrate_property + "`, or the sink's `max-bitrate`.");
-  }
-  if (encoder) {
+  std::uint64_t max_bitrate = settings_.max_bitrate;
+  if (auto encoder = EncoderControl::find_upstream(element_->sinkpad)) {
+    if (get_max_bitrate(&*encoder) == 0) {
+      post_warning(GST_ELEMENT(element_),
+                   std::string{"The bit rate does not follow the network, because "} +
+                       encoder->get_name() + " has none set. Set its `" +
+                       encoder->get_traits().bitrate_property + "`, or the sink's `max-bitrate`.");
+    }
+    const bool restarts_at_change = encoder->get_traits().restarts_at_change;
+    auto input = EncoderInput::attach(std::move(*encoder));
+    max_bitrate = max_bitrate > 0 ? max_bitrate : input->get_configured_bitrate();
     const std::scoped_lock lock{mutex_};
-    restarts_at_change_ = encoder->get_traits().restarts_at_change;
-    encoder_input_.emplace(std::move(*encoder));
+    restarts_at_change_ = restarts_at_change;
+    encoder_input_ = std::move(input);
   }
   if (max_bitrate > 0) {
     const std::scoped_lock lock{mutex_};
@@ -132,6 +128,8 @@ GstFlowReturn Sink::send_buffer(GstBuffer* buffer) {
   const Duration age =
       std::max(get_buffer_age(element_, buffer), Duration::zero()) + paused_duration;
   const Duration usual_age = delay_estimator_.update_delay(age);
+  const bool is_stale =
+      usual_age - lag_meter_.get_lag() > std::max(kLongPipelineDelay, settings_.lifetime);
   const FrameMessage message{
       .type = dependencies.is_keyframe ? MessageType::keyframe : MessageType::delta_frame,
       .is_reference = dependencies.is_reference,
@@ -150,7 +148,7 @@ GstFlowReturn Sink::send_buffer(GstBuffer* buffer) {
     if (dependencies.lacks_parameter_sets && encoder_input_ && restarts_at_change_) {
       encoder_input_->set_bitrate(status_.target_bitrate);  // The restart writes them again.
     }
-    sender_.send_frame(message, age - usual_age);
+    sender_.send_frame(message, is_stale ? age : age - usual_age);
     update_frame_skipping();
   }
   gst_buffer_unmap(buffer, &map);
@@ -159,7 +157,8 @@ GstFlowReturn Sink::send_buffer(GstBuffer* buffer) {
     post_warning(GST_ELEMENT(element_),
                  "Frames reach the sink " + std::to_string(usual_age / milliseconds{1}) +
                      " ms after their timestamps. The encoder holds them (x264enc does without "
-                     "tune=zerolatency), a queue is full, or the timestamps lag the clock.");
+                     "tune=zerolatency), a queue is full, or the timestamps lag the clock. Frames "
+                     "that are held for longer than both 500 ms and `lifetime` are dropped.");
   }
   // The first buffer shows that the pipeline is linked, and that the encoder is running.
   if (!std::exchange(has_buffer_, true)) {
@@ -205,7 +204,7 @@ Duration Sink::process_feedback() {
     sender_.handle_pause();
   }
   follow_bitrate_limit();
-  const EncoderInput* const input = encoder_input_ ? &*encoder_input_ : nullptr;
+  const EncoderInput* const input = encoder_input_.get();
   const EncoderRequests requests = sender_.process_feedback();
   update_frame_skipping();
   std::optional<std::string> warning;

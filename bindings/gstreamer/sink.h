@@ -12,6 +12,7 @@
 #include "bindings/gstreamer/pause_history.h"
 #include "bindings/gstreamer/pipeline_delay.h"
 #include "bindings/gstreamer/stall_warner.h"
+#include "bindings/gstreamer/timestamp_lag.h"
 
 namespace mpdgram::gstreamer {
 
@@ -68,14 +69,16 @@ class Sink {
   std::atomic<bool> has_ended_ = false;
   // For the streaming thread.
   std::string caps_;
+  std::string coding_format_;  ///< That of `parser_`.
   std::unique_ptr<FrameParser> parser_;
+  TimestampLagMeter lag_meter_;
   PipelineDelayEstimator delay_estimator_;
   PauseHistory pauses_;
   bool has_buffer_ = false;
   bool has_warned_of_delay_ = false;
 
   std::mutex mutex_;  ///< Guards the next six members.
-  std::optional<EncoderInput> encoder_input_;
+  std::shared_ptr<const EncoderInput> encoder_input_;
   bool restarts_at_change_ = false;
   std::uint64_t bitrate_limit_ = 0;  ///< See EncoderInput::get_bitrate_limit.
   std::unique_ptr<Client> client_;

@@ -9,6 +9,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kStallCheckInterval = 250ms;
 constexpr Duration kPrefetchInterval = 10ms;
+constexpr Duration kMinReattachInterval = 500ms;
 constexpr std::size_t kMaxQueuedBufferCount = 256;
 /// Limits how long a frame with a wrong timestamp can wait.
 constexpr Duration kMaxReorderingDelay = 500ms;
@@ -31,6 +32,7 @@ bool Source::start_receiver() {
   if (client_) {
     receiver_.emplace(*client_, settings_);
     timestamps_ = {};
+    reattach_time_ = client_->get_time() + kMinReattachInterval;
     descriptor_.fd = client_->get_descriptor();
     gst_poll_add_fd(poll_.get(), &descriptor_);
     gst_poll_fd_ctl_read(poll_.get(), &descriptor_, TRUE);
@@ -66,8 +68,7 @@ GstFlowReturn Source::wait_for_buffer(GstBuffer** buffer) {
     if (!queue_.empty() || enqueue_frame()) {
       return pop_buffer(buffer);
     }
-    if (lacks_robot_name(*client_, settings_)) {
-      post_missing_robot_error(GST_ELEMENT(element_));
+    if (!update_attachment()) {
       return GST_FLOW_ERROR;
     }
     if (const TimePoint now = client_->get_time(); now >= check_time) {
@@ -79,6 +80,18 @@ GstFlowReturn Source::wait_for_buffer(GstBuffer** buffer) {
     }
   }
   return GST_FLOW_FLUSHING;
+}
+
+bool Source::update_attachment() {
+  if (lacks_robot_name(*client_, settings_)) {
+    post_missing_robot_error(GST_ELEMENT(element_));
+    return false;
+  }
+  if (!receiver_->is_request_refused() || client_->get_time() < reattach_time_) {
+    return true;
+  }
+  stop_receiver();
+  return start_receiver();
 }
 
 GstFlowReturn Source::pop_buffer(GstBuffer** buffer) {

@@ -40,6 +40,9 @@ class Source {
     TimePoint expiry_time;
   };
 
+  /// Attaches again if a lease refuses the requests for a keyframe, because a driven robot makes
+  /// one for each new reader. Returns false after it has posted an error.
+  [[nodiscard]] bool update_attachment();
   [[nodiscard]] GstFlowReturn pop_buffer(GstBuffer** buffer);
   /// Returns false if the receiver has no frame.
   bool enqueue_frame();
@@ -54,11 +57,12 @@ class Source {
   Owned<GstCaps> unix_time_caps_{gst_caps_new_empty_simple("timestamp/x-unix")};
   Owned<GstPoll> poll_{gst_poll_new(TRUE)};
   GstPollFD descriptor_ = GST_POLL_FD_INIT;
-  std::mutex mutex_;  ///< Guards the next four members.
+  std::mutex mutex_;  ///< Guards the next five members.
   std::deque<QueuedBuffer> queue_;
   std::unique_ptr<Client> client_;
   std::optional<FrameReceiver> receiver_;
   TimestampMapper timestamps_;
+  TimePoint reattach_time_;  ///< The earliest.
   std::atomic<Duration> pipeline_delay_{};
   std::atomic<Duration> lifetime_{kDefaultLifetime};  ///< The longest of any frame.
   std::atomic<Duration> display_latency_{};

@@ -41,8 +41,20 @@ Two models that tested the video elements and the connectors.
 
 ## Cost
 
-During a takeover, each new reader costs every watched camera one keyframe. A gateway's viewer that stalls
-during a takeover still waits for the next keyframe.
+During a takeover, each new reader on the gateway costs every watched camera one keyframe, and so does each loss of a
+gateway's viewer, at most twice per second.
 
-A viewer that starts on the gateway during a takeover is still open: it passes the project's test, but the case that first showed
-it still has no picture for 9 s. The cause is unknown.
+## Faults of the first fix
+
+A model that tested the connectors found the first three.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| openh264enc failed to start after its bit rate was raised | `max-bitrate` kept the first value. A constant of 10 to 200 Mbit/s was tried, but changes the level at the first change of the rate | It follows the bit rate, and is restored at the stop |
+| No picture after a change of the frame rate | New caps discarded parameter sets that were written once | Only a change of the coding format does |
+| Two sinks behind one encoder lowered its rate for good | Each took the other's changes for the application's | They share one `EncoderInput` |
+| A gateway's viewer still waited 9 s during a takeover | The operator's daemon toggled the same bit, and the gateway ORs both sets of channels | Only a gateway toggles it |
+| A gateway's viewer did not recover from a loss during a takeover | Its requests are refused | It attaches again, and so is a new reader |
+| `mpeg2enc` gave no picture | It flags no keyframe | A parser for MPEG-1 and MPEG-2 |
+
+Each has a test in `tests/e2e/test_gstreamer_states.py` or `FrameParserTest`.

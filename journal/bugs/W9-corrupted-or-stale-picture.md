@@ -27,8 +27,9 @@ a frame's age. The delay rises only if the median step between ages is not negat
 accept frames that come in bursts, so 128 frames without a decrease raise it too. The source checks `robot` at
 each attachment, and the sink starts in PAUSED.
 
-Frames of a pipeline whose delay is steady and long are still sent, with their true capture time and a
-warning. The sink cannot tell that delay from timestamps that lag the clock.
+At the sink, a steady delay looks like timestamps that lag the clock, which must keep working. `TimestampLagMeter` measures that
+lag at the pipeline's source, so the rest of a frame's age is real. Above both 500 ms and the lifetime, the frame is dropped (K10).
+`test_steady_pipeline_delay_is_reported_and_not_charged_to_the_lifetime` had used such a delay, and now uses 270 ms.
 
 ## Test
 
@@ -37,4 +38,4 @@ warning. The sink cannot tell that delay from timestamps that lag the clock.
 
 ## Cost
 
-A pause of a live sender costs a keyframe.
+A pause of a live sender costs a keyframe. x264enc with its default lookahead gives a warning and no picture, unless `lifetime` covers its delay.

@@ -172,12 +172,11 @@ def test_bit_rate_changes_on_the_thread_that_feeds_the_encoder(fleet, pipelines)
 
 def test_steady_pipeline_delay_is_reported_and_not_charged_to_the_lifetime(link, pipelines):
     receiver = pipelines.start_receiver(link.gateway)
-    sender = pipelines.start_sender(link.robot, "", "x264enc speed-preset=veryfast rc-lookahead=20")
+    pipelines.start_sender(link.robot, "", f"{ENCODER} ! queue min-threshold-buffers=8")
 
     receiver.wait_for_frames()
 
-    assert "tune=zerolatency" in sender.wait_for_message("after their timestamps")
-    assert receiver.get_element("source").get_property("pipeline-delay") > 500
+    assert receiver.get_element("source").get_property("pipeline-delay") > 150
 
 
 def test_counted_timestamps_survive_a_pause(link, pipelines):

@@ -26,6 +26,7 @@ CODECS = {
     "vp8-temporal-layers": (f"vp8enc deadline=1 {VP8_LAYERS}", "vp8dec"),
     "vp9": ("vp9enc deadline=1 cpu-used=8 lag-in-frames=0", "vp9dec"),
     "av1": ("av1enc usage-profile=realtime cpu-used=8 keyframe-max-dist=9999", "av1dec"),
+    "mpeg2": ("mpeg2enc max-gop-size=6 min-gop-size=6", "avdec_mpeg2video max-threads=1"),
     "theora": ("theoraenc bitrate=300", "theoradec"),
 }
 

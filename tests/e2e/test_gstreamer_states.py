@@ -1,5 +1,6 @@
 """The video elements through seeks, flushes, state changes and changes of their settings."""
 
+import itertools
 import signal
 import time
 
@@ -109,10 +110,52 @@ def test_viewer_on_the_gateway_gets_a_keyframe_during_a_takeover(fleet, pipeline
     key, link = fleet.authorize_operator("alice"), fleet.start_link()
     pipelines.start_sender(link.robot)
     operator = fleet.start_operator(key, "r1", link.gateways, "--timeout-s=30")
+    operator.wait_for_log("holding the lease")
     pipelines.start_receiver(operator, "").wait_for_frames(30)
 
     for _ in range(2):
         pipelines.start_receiver(link.gateway).wait_for_frames()
+
+
+def test_paused_viewer_on_the_gateway_recovers_during_a_takeover(fleet, pipelines):
+    key, link = fleet.authorize_operator("alice"), fleet.start_link()
+    sender = pipelines.start_sender(link.robot)
+    operator = fleet.start_operator(key, "r1", link.gateways, "--timeout-s=30")
+    operator.wait_for_log("holding the lease")
+    receiver = pipelines.start_receiver(link.gateway)
+    receiver.wait_for_frames()
+    change_state(receiver, Gst.State.PAUSED)
+    sender.wait_for_frames(45)
+    change_state(receiver, Gst.State.PLAYING)
+
+    receiver.wait_for_frames()
+
+
+def test_frames_that_waited_a_second_in_the_pipeline_are_dropped(link, pipelines):
+    receiver = pipelines.start_receiver(link.gateway)
+    sender = pipelines.start_sender(
+        link.robot, "lifetime=500", f"{ENCODER} ! queue max-size-time=0 min-threshold-buffers=30")
+
+    assert "tune=zerolatency" in sender.wait_for_message("after their timestamps")
+    sender.wait_for_frames(30)
+    assert not receiver.frames
+
+
+def test_frames_whose_timestamps_lag_by_a_second_are_sent(link, pipelines):
+    receiver = pipelines.start_receiver(link.gateway)
+    sender = pipelines.start_sender(
+        link.robot, "lifetime=500", camera=f"appsrc name=camera format=time caps={RAW_CAPS}")
+    frame_indices = itertools.count()
+
+    def push_frame():
+        index = next(frame_indices)
+        buffer = Gst.Buffer.new_wrapped(bytes(160 * 180))
+        buffer.pts = index * Gst.SECOND // 30
+        time.sleep(1 if index == 5 else 0.04)
+        sender.get_element("camera").emit("push-buffer", buffer)
+        return receiver.get_element("source").get_property("pipeline-delay")
+
+    wait_until(lambda: push_frame() > 900, "a frame with a lagging timestamp")
 
 
 def test_display_with_a_long_latency_loses_no_frames(link, pipelines):
@@ -134,6 +177,54 @@ def test_recording_of_openh264_survives_changes_of_the_bit_rate(link, pipelines)
 
     receiver.wait_for_frames()
     assert not any(message.startswith("error") for message in receiver.read_messages())
+
+
+def test_openh264_starts_again_with_a_higher_bit_rate(link, pipelines):
+    receiver = pipelines.start_receiver(link.gateway)
+    sender = pipelines.start_sender(link.robot, encoder="openh264enc name=encoder bitrate=500000",
+                                    camera=CAMERA.replace("snow", "ball"))
+    receiver.wait_for_frames()
+    change_state(sender, Gst.State.NULL)
+    sender.get_element("encoder").set_property("bitrate", 1500000)
+    change_state(sender, Gst.State.PLAYING)
+
+    receiver.wait_for_frames(20)
+
+
+def test_parameter_sets_outlast_a_change_of_the_frame_rate(link, pipelines):
+    sender = pipelines.start_sender(link.robot, encoder=(
+        f"{ENCODER} ! video/x-h264,stream-format=byte-stream ! identity name=filter "
+        "! capssetter name=setter"))
+    sender.wait_for_frames(1)
+    output_pad = sender.get_element("filter").get_static_pad("src")
+
+    def remove_parameter_sets(pad, info):
+        buffer = info.get_buffer()
+        frame = buffer.extract_dup(0, buffer.get_size())
+        if b"\0\0\1\x67" not in frame:
+            return Gst.PadProbeReturn.OK
+        slices = Gst.Buffer.new_wrapped(frame[frame.index(b"\0\0\1\x65"):])
+        slices.pts, slices.dts = buffer.pts, buffer.dts
+        pad.push(slices)
+        return Gst.PadProbeReturn.DROP
+
+    output_pad.add_probe(Gst.PadProbeType.BUFFER, remove_parameter_sets)
+    caps = Gst.Caps.from_string("video/x-h264,framerate=24/1")
+    sender.get_element("setter").set_property("caps", caps)
+    sender.wait_for_frames()
+
+    receiver = pipelines.start_receiver(link.gateway, decoder="avdec_h264 max-threads=1")
+    wait_until(lambda: receiver.pictures, "a picture")
+
+
+def test_two_sinks_behind_one_encoder_return_to_its_bit_rate(link, pipelines):
+    second_sink = f"mpdgramsink socket={link.robot.state_directory} channel=1 lifetime=1000"
+    sender = pipelines.start_sender(
+        link.robot, encoder=f"{ENCODER} ! tee name=tee ! queue ! {second_sink} tee. ! queue")
+    sender.wait_for_frames()
+    restart_daemon(link.robot, sender)
+
+    wait_until(lambda: sender.get_encoder_property() == 1000, "the configured bit rate")
 
 
 def test_picture_returns_after_new_parameter_sets_were_dropped(link, pipelines):

@@ -39,6 +39,16 @@ TEST_F(FrameParserTest, H264KeyframeIsAnIdrPictureWithTheLatestParameterSets) {
   EXPECT_EQ(get_preamble(idr_slice), parameter_sets);
 }
 
+TEST_F(FrameParserTest, MpegKeyframeStartsAGopAndNeedsTheSequenceHeader) {
+  set_caps("video/mpeg,mpegversion=2");
+  const std::string sequence_header = "\0\0\1\xb3size\0\0\1\xb5profile"s;
+  const std::string gop = "\0\0\1\xb8time\0\0\1\0\1\x08slice"s;
+
+  EXPECT_EQ(get_preamble(sequence_header + gop), "");
+  EXPECT_FALSE(parse_frame("\0\0\1\0\1\x10slice"s).is_keyframe);
+  EXPECT_EQ(get_preamble(gop), sequence_header);
+}
+
 TEST_F(FrameParserTest, FrameWithAParameterSetIsAReference) {
   set_caps("video/x-h264,stream-format=byte-stream");
 

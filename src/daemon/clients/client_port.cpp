@@ -27,11 +27,11 @@ class ClientPort final : public ApplicationPort {
       : ports_(ports),
         mailbox_(std::move(mailbox)),
         resolve_peer_(std::move(resolve_peer)),
+        is_gateway_(peer_kind == ipc::PeerKind::robots),
         poller_(std::move(poller)),
         timer_(std::move(timer)),
-        context_{ports,
-                 peer_kind == ipc::PeerKind::robots ? kGatewayWriteInterval : Duration::zero()} {
-    if (peer_kind != ipc::PeerKind::robots) {
+        context_{ports, is_gateway_ ? kGatewayWriteInterval : Duration::zero()} {
+    if (!is_gateway_) {
       // A robot has no gateway yet.
       peers_[kOnlyPeer].identity =
           peer_kind == ipc::PeerKind::gateways ? Peer{} : resolve_peer_(kOnlyPeer);
@@ -233,8 +233,9 @@ class ClientPort final : public ApplicationPort {
     }
     for (auto& [peer, state] : peers_) {
       session.add_peer(peer, state.identity);
-      state.reader_parity ^=
-          state.summary.is_leased() && session.has_peer(peer) && session.get_channels().any();
+      // The gateway adds the operator's channels to its own, so an operator's parity would hide it.
+      state.reader_parity ^= is_gateway_ && state.summary.is_leased() && session.has_peer(peer) &&
+                             session.get_channels().any();
       for (const auto& [event, identity] : state.summary.get_entries()) {
         if (std::holds_alternative<Connected>(event.detail)) {
           session.add_peer(peer, identity);
@@ -311,6 +312,7 @@ class ClientPort final : public ApplicationPort {
   PortSet& ports_;
   std::shared_ptr<ClientMailbox> mailbox_;  ///< Keeps the listener running.
   PeerResolver resolve_peer_;
+  bool is_gateway_;
   io::Poller poller_;
   io::Timer timer_;
   TimerState timer_state_ = TimerState::idle;
