@@ -30,6 +30,10 @@ state lock stayed on the renamed directory.
 The previous segment is written back too, because a rotation can fall into the move. A move that outlasts a whole
 segment can still lose that one.
 
+A model that tested backups showed that an overwrite during the sync became the expected version, so that 590 of 590 later
+datagrams were `delivered` with no readable record. The version is now read before the sync and compared after it. If only the
+modification time differs, as it may on a network file system, the appended sectors are read back (`ChangeDuringSyncTest`).
+
 Records that somebody overwrites in place cannot be restored. Small state files are still written by path while another
 endpoint has taken a renamed directory's path.
 
@@ -40,4 +44,4 @@ the deleted segment's record.
 
 ## Cost
 
-Six `stat` calls per commit instead of one `access`, on the log's thread.
+Seven `stat` calls per commit instead of one `access`, on the log's thread.

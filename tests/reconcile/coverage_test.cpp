@@ -104,6 +104,23 @@ TEST_F(CoverageTest, LeavesEndOfRestoredBackupUnverified) {
   EXPECT_THAT(resolve_ranges(), ElementsAre("10-30 unverified", "0-30 unverified"));
 }
 
+TEST_F(CoverageTest, LeavesRunAfterBackupOfRecoveredLogUnverified) {
+  const auto segment = write_complete_run();
+  remove_trailer(segment);
+  log::recover_segments(gateway_log);
+  start_connection();  // The restore removes its segment.
+  replace_with_copy(segment);
+  log::recover_segments(gateway_log);
+  write_complete_run();
+  EXPECT_THAT(resolve_ranges(), ElementsAre("0-30 unverified"));
+}
+
+TEST_F(CoverageTest, LeavesBackupThatWasRestoredIntoRunningLogUnverified) {
+  write_truncated_run();  // No start has added a trailer, although a later segment exists.
+  write_complete_run();
+  EXPECT_THAT(resolve_ranges(), ElementsAre("10-30 unverified"));
+}
+
 TEST_F(CoverageTest, PrefersOriginalSegmentToRestoredCopyInLargerFile) {
   start_connection();
   const auto backup = directory.get_path() / "backup";

@@ -6,9 +6,12 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <utility>
+
 #include <boost/align/align_down.hpp>
 #include <boost/align/align_up.hpp>
 
+#include "base/error.h"
 #include "runtime/io/clock.h"
 #include "runtime/log/durable_file.h"
 
@@ -49,14 +52,34 @@ Result<void> AppendFile::append_durably(std::span<const std::byte> bytes) {
     set_direct_io(false);
     result = write_at_offset(file_, path_, sectors_, start_offset);
   }
-  result = result.and_then([&] { return sync_file(file_, path_); });
   written_version_ = read_version();
+  result = result.and_then([&] { return sync_file(file_, path_); }).and_then([&] {
+    return verify_append(start_offset, align_up(end_offset, kBlockSize));
+  });
   return result.map([&] {
     content_size_ = end_offset;
     sectors_.resize(end_offset - start_offset);
     sectors_.erase(sectors_.begin(),
                    sectors_.end() - static_cast<std::ptrdiff_t>(end_offset % kSectorSize));
   });
+}
+
+Result<void> AppendFile::verify_append(std::uint64_t offset, std::uint64_t file_size) {
+  const Version version = read_version();
+  bool is_intact = std::cmp_equal(version.first, file_size);
+  // On a network file system, the sync itself can change the modification time.
+  if (is_intact && version != written_version_) {
+    decltype(sectors_) content(sectors_.size());
+    is_intact = ::pread(file_.get(), content.data(), content.size(), static_cast<off_t>(offset)) ==
+                    std::ssize(content) &&
+                content == sectors_;
+  }
+  if (!is_intact) {
+    written_version_ = {-1, {}};
+    return make_error(ErrorCode::system, "{} was overwritten during a commit", path_.string());
+  }
+  written_version_ = version;
+  return {};
 }
 
 Result<void> AppendFile::finish_file(std::span<const std::byte> trailer, bool is_durable) {

@@ -62,6 +62,8 @@ class AppendFile {
 
   /// Returns no bytes if the file still has a name.
   [[nodiscard]] Result<std::vector<std::byte>> read_if_unlinked();
+  /// Fails unless the file has `file_size` bytes, and still has `sectors_` at `offset`.
+  [[nodiscard]] Result<void> verify_append(std::uint64_t offset, std::uint64_t file_size);
   [[nodiscard]] Version read_version() const;
   void set_direct_io(bool is_enabled);
 

@@ -16,7 +16,8 @@ namespace {
 /// but a backup that is restored over a newer log leaves an older one.
 constexpr std::uint64_t kMaxInspectedSegmentsPerWorker = 256;
 
-Result<void> recover_segment(const std::filesystem::path& path, const SegmentHeader& header) {
+Result<void> recover_segment(const std::filesystem::path& path, const SegmentHeader& header,
+                             bool has_trailer) {
   return open_file(path, O_WRONLY).and_then([&](const io::FileDescriptor& file) {
     return read_file_identity(file).and_then([&](std::uint64_t file_identity) -> Result<void> {
       struct stat status {};
@@ -24,9 +25,14 @@ Result<void> recover_segment(const std::filesystem::path& path, const SegmentHea
         return io::make_system_error("fstat");
       }
       const bool is_original = file_identity == header.file_identity;
+      if (is_original && has_trailer) {
+        return {};
+      }
+      const auto offset =
+          status.st_size - static_cast<off_t>(has_trailer ? kSegmentTrailerSize : 0);
       const auto trailer = make_segment_trailer(
           header, is_original ? SegmentEnd::interrupted : SegmentEnd::restored);
-      auto result = write_durably(file, path, trailer, status.st_size);
+      auto result = write_durably(file, path, trailer, offset);
       // Retention evaluates by the time of the last commit.
       ::futimens(file.get(), std::array{status.st_atim, status.st_mtim}.data());
       return result;
@@ -57,9 +63,13 @@ void recover_segments(const std::filesystem::path& log_directory) {
         continue;
       }
       const auto file = inspect_segment(path);
-      if (file && file->header && file->header->version >= kTrailerVersion && !file->end &&
-          !file->has_writer) {
-        (void)recover_segment(path, *file->header);
+      if (!file || !file->header || file->header->version < kTrailerVersion || file->has_writer) {
+        continue;
+      }
+      // A backup may have been taken after a crash's recovery, and before the next segment.
+      const bool is_newest = name.segment_index == newest.segment_index;
+      if (!file->end || (is_newest && file->end == SegmentEnd::interrupted)) {
+        (void)recover_segment(path, *file->header, file->end.has_value());
       }
     }
   });

@@ -15,7 +15,8 @@ namespace mpdgram::log {
 [[nodiscard]] Result<std::uint64_t> read_file_identity(const io::FileDescriptor& file);
 
 /// Appends the trailer `interrupted` or `restored` to the recent segments of `log_directory` that
-/// have neither a trailer nor a writer. A failure leaves the segment for the next call.
+/// have neither a trailer nor a writer. A worker's newest segment changes from `interrupted` to
+/// `restored` if it is a copy. A failure leaves the segment for the next call.
 void recover_segments(const std::filesystem::path& log_directory);
 
 }  // namespace mpdgram::log

@@ -10,6 +10,10 @@ bool may_follow_peer_crash(std::optional<ResetReason> reason) {
          reason == superseded;
 }
 
+bool lacks_trailer(const log::SegmentFile& file) {
+  return file.header && file.header->version >= log::kTrailerVersion && !file.end;
+}
+
 }  // namespace
 
 Coverage::Coverage(const SegmentIndex& log_index, bool is_snapshot) : log_index_(log_index) {
@@ -35,6 +39,10 @@ Coverage::Coverage(const SegmentIndex& log_index, bool is_snapshot) : log_index_
 void Coverage::add_segment(std::size_t index, bool is_snapshot) {
   SegmentState state{.tail = classify_tail(index, is_snapshot), .chain_start = index};
   const auto predecessor = log_index_.segments[index].predecessor;
+  if (predecessor && !is_empty(index) && lacks_trailer(log_index_.segments[*predecessor].file)) {
+    // A start after a crash adds the trailer, so an older copy has replaced that segment since.
+    states_[*predecessor].tail = Tail::partial;
+  }
   if (predecessor && states_[*predecessor].tail != Tail::partial) {
     SegmentState& previous = states_[*predecessor];
     if (is_empty(index) && state.tail == Tail::crashed) {
