@@ -55,6 +55,18 @@ def test_supervisor_keeps_robot_through_restarts(fleet):
     assert sue.stop() == 0
 
 
+def test_lease_continues_in_a_process_with_a_later_monotonic_clock(fleet):
+    takeover = Takeover(fleet, 1)
+    robot = takeover.link.robot
+    alice = takeover.start_operator("alice")
+    alice.wait_for_log("holding the lease")
+    robot.stop(signal.SIGKILL)
+    alice.stop(signal.SIGKILL)
+    robot.command[:0] = "unshare --map-root-user --time --monotonic=1000 --boottime=1000".split()
+    robot.start()
+    robot.wait_for_log("operator alice lost the lease, which expired")
+
+
 def test_robot_learns_which_channels_anyone_reads(fleet, clients):
     takeover = Takeover(fleet, 1)
     camera = clients.attach_client(takeover.link.robot)

@@ -105,6 +105,16 @@ def check_takeover(fleet, key, link):
     assert operator.stop() == 0
 
 
+def test_upgraded_robot_continues_the_lease_of_its_previous_process(fleet, binaries):
+    fleet.binary = binaries["old"]
+    key, link = fleet.authorize_operator("alice"), fleet.start_link()
+    fleet.start_operator(key, "r1", link.gateways).wait_for_log("holding the lease")
+    link.robot.stop(signal.SIGKILL)
+    link.robot.command[0] = str(binaries["new"])
+    link.robot.start()
+    link.robot.wait_for_log("operator alice lost the lease, which expired")
+
+
 def test_fleet_is_upgraded_without_an_outage(fleet, binaries):
     fleet.binary = binaries["old"]
     robot_keys = [fleet.authorize_robot(f"r{index}") for index in range(6)]

@@ -22,6 +22,9 @@ takeover::LeaseServerConfig make_lease_config(const RobotServiceConfig& config,
     min_lifetime = std::min(min_lifetime, channel.send_options.lifetime);
   }
   const GrantMemory memory{identity.installation};
+  if (const auto id = compute_version_1_installation_id(config.endpoint.state_directory)) {
+    memory.import_version_1_record(*id, config.lease.duration);
+  }
   return {config.lease,           identity,
           config.endpoint.policy, min_lifetime,
           memory.load_grant(),    std::bind_front(&GrantMemory::store_grant, memory)};
