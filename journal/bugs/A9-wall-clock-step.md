@@ -33,3 +33,10 @@ A model that tested this stepped a clock by -10 s and back to -40 ms. Both steps
 
 A host that has stepped keeps the wider bounds until it steps back or restarts. An endpoint no longer watches its peer's clock, so the steps of a peer that
 runs 0.3.0 go unnoticed.
+
+## A step while no connection reads the clock
+
+A model that checked recorded histories found 202 of 941 datagrams late after a step that preceded an endpoint's first connection.
+Only feedback compared readings, and after an idle time the allowed drift hid a step too. Each reading is now compared, from the
+start, and an idle endpoint with a stated error wakes once per second. The test is
+`LifecycleTest.WallClockStepBeforeFirstConnectionCausesNoLateDelivery`.

@@ -90,7 +90,8 @@ history::TrueTime SimulatedDriver::get_wake_time() const {
 }
 
 void SimulatedDriver::update_wall_clock() {
-  core_.set_wall_clock_offset(clock_.to_wall_time(shard_.now) - get_time().time_since_epoch());
+  core_.set_wall_clock_offset(get_time(),
+                              clock_.to_wall_time(shard_.now) - get_time().time_since_epoch());
 }
 
 void SimulatedDriver::read_packets(TimePoint now) {

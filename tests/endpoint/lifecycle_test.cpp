@@ -52,6 +52,23 @@ TEST(LifecycleTest, SendSucceedsAsSoonAsConnectedIsReported) {
   EXPECT_THAT(fleet.gateways[0].deliveries, SizeIs(2));
 }
 
+TEST(LifecycleTest, WallClockStepBeforeFirstConnectionCausesNoLateDelivery) {
+  TestFleet fleet{{.path_delays = {50ms}}};
+  fleet.robots[0].config.policy.stated_clock_error = 1ms;
+  fleet.gateways[0].config.policy.stated_clock_error = 1ms;
+  fleet.start_all(0s);
+  fleet.robots[0].core->set_wall_clock_offset(fleet.get_time(), 1h);
+  fleet.gateways[0].core->set_wall_clock_offset(fleet.get_time(), 1h);
+  fleet.gateways[0].core->set_wall_clock_offset(fleet.get_time(), 1h - 35ms);
+  fleet.run_for(1s);
+  for (const Duration lifetime : {150ms, 45ms}) {
+    (void)fleet.robots[0].get_core().send_batch(fleet.get_time(), kBatch, {.lifetime = lifetime});
+    fleet.flush_node(fleet.robots[0]);
+    fleet.run_for(200ms);
+    EXPECT_THAT(fleet.gateways[0].deliveries, SizeIs(2));
+  }
+}
+
 TEST(LifecycleTest, NegativeStatedClockErrorIsRejected) {
   TestFleet fleet;
   fleet.robots[0].config.policy.stated_clock_error = -1ms;

@@ -71,8 +71,12 @@ class BasicCore : public Interface {
   }
 
   void set_mechanisms(Mechanisms mechanisms) final { context_.endpoint.mechanisms = mechanisms; }
-  void set_wall_clock_offset(Duration offset) final {
+  void set_wall_clock_offset(TimePoint now, Duration offset) final {
     context_.endpoint.wall_clock_offset = offset;
+    // A step counts also while no connection reads the clock.
+    if (stated_clock_error_) {
+      context_.endpoint.wall_clock.detect_step(now, offset, *stated_clock_error_);
+    }
   }
 
   std::optional<Event> poll_event() final {
@@ -140,9 +144,10 @@ class BasicCore : public Interface {
   [[nodiscard]] bool is_closed() const final { return is_closing_ && sessions_.empty(); }
 
  protected:
-  explicit BasicCore(RandomSource& random,
-                     std::shared_ptr<ActiveSessionCount> active_session_count = nullptr)
-      : context_{.active_session_count = active_session_count
+  BasicCore(RandomSource& random, std::optional<Duration> stated_clock_error,
+            std::shared_ptr<ActiveSessionCount> active_session_count = nullptr)
+      : stated_clock_error_(stated_clock_error),
+        context_{.active_session_count = active_session_count
                                              ? std::move(active_session_count)
                                              : std::make_shared<ActiveSessionCount>()},
         sessions_(context_, random) {}
@@ -235,6 +240,7 @@ class BasicCore : public Interface {
   }
 
  private:
+  std::optional<Duration> stated_clock_error_;
   SessionContext context_;
   SessionTable sessions_;
   SessionTable::Cursor log_cursor_ = 0;

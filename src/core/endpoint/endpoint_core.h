@@ -43,7 +43,7 @@ class EndpointCore {
   virtual void record_event(TimePoint now, std::optional<PeerId> peer, EventRecord record) = 0;
   /// Sets the wall clock (since 1970) less the core's clock. With a stated clock error, call this
   /// before each group of inputs.
-  virtual void set_wall_clock_offset(Duration offset) = 0;
+  virtual void set_wall_clock_offset(TimePoint now, Duration offset) = 0;
   /// For simulations only. Call it before any other input.
   virtual void set_mechanisms(Mechanisms mechanisms) = 0;
 

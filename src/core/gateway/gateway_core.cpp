@@ -14,7 +14,7 @@ constexpr Duration kDrainTimeout = std::chrono::seconds{4};
 class GatewayCoreImpl final : public endpoint::BasicCore<GatewayCore> {
  public:
   GatewayCoreImpl(const GatewayCoreConfig& config, RandomSource& random)
-      : BasicCore(random, config.robot_count),
+      : BasicCore(random, config.policy.stated_clock_error, config.robot_count),
         publisher_(derive_public_key(config.private_keys.front())),
         load_(get_load_monitor(), get_sessions(), random),
         rebalancer_(get_sessions(), load_, get_active_session_count(), config.worker_count),

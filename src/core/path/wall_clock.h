@@ -21,13 +21,17 @@ class WallClock {
   };
 
   /// `offset` is the wall clock less `now`.
-  [[nodiscard]] Bounds compute_bounds(TimePoint now, Duration offset, Duration stated_error) {
+  void detect_step(TimePoint now, Duration offset, Duration stated_error) {
     const Duration step = offset - std::exchange(offset_, offset).value_or(offset);
     const Duration max_drift =
         scale_duration(now - std::exchange(read_time_, now), PeerClock::kMaxDrift);
     if (std::chrono::abs(step) > 2 * stated_error + kReadError + max_drift) {
       add_step(step);
     }
+  }
+
+  [[nodiscard]] Bounds compute_bounds(TimePoint now, Duration offset, Duration stated_error) {
+    detect_step(now, offset, stated_error);
     const Duration time = now.time_since_epoch() + offset;
     return {std::min(time, time - total_step_) - stated_error,
             std::max(time, time - total_step_) + stated_error};

@@ -17,7 +17,7 @@ constexpr Duration kMinSleepTime = std::chrono::microseconds{400};
 class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
  public:
   RobotCoreImpl(TimePoint now, RobotCoreConfig config, RandomSource& random)
-      : BasicCore(random),
+      : BasicCore(random, config.policy.stated_clock_error),
         config_(std::move(config)),
         connector_(now, config_, paths_, get_sessions(), get_events(), random),
         learner_(now, config_, paths_, get_sessions(), random) {

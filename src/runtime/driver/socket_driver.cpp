@@ -56,6 +56,18 @@ SocketDriver::SocketDriver(std::unique_ptr<RandomSource> random,
       random_(std::move(random)),
       core_(std::move(core)),
       sockets_(resources_.poller, options.clock, options.batch_capacity, resources_.files.capture) {
+  read_wall_clock(get_time());
+}
+
+void SocketDriver::read_wall_clock(TimePoint now) {
+  // A step cannot be told from the drift since the previous reading, so an idle endpoint reads too.
+  constexpr Duration kMaxReadInterval = std::chrono::seconds{1};
+  if (options_.needs_wall_clock) {
+    core_->set_wall_clock_offset(now, io::measure_wall_clock_offset(options_.clock));
+    if (now >= wall_clock_read_time_) {
+      wall_clock_read_time_ = now + kMaxReadInterval;
+    }
+  }
 }
 
 Result<void> SocketDriver::add_extra_descriptor(int descriptor) {
@@ -75,9 +87,7 @@ void SocketDriver::process() {
   }
 
   const TimePoint start_time = get_time();
-  if (options_.needs_wall_clock) {
-    core_->set_wall_clock_offset(io::measure_wall_clock_offset(options_.clock));
-  }
+  read_wall_clock(start_time);
   sockets_.receive_packets(*core_, options_.max_packets_per_pass);
 
   const TimePoint now = get_time();
@@ -144,7 +154,8 @@ void SocketDriver::update_descriptor() {
 
   // Under load the core's timers wait for the tick too.
   const TimePoint tick = get_next_timeout();
-  const TimePoint expiry = tick != kNever ? tick : core_->get_next_timeout();
+  const TimePoint expiry =
+      tick != kNever ? tick : std::min(core_->get_next_timeout(), wall_clock_read_time_);
   if (std::exchange(has_timer_expired_, false) || expiry != timer_expiry_) {
     resources_.timer.set_expiry(get_time(), expiry);
     timer_expiry_ = expiry;

@@ -82,6 +82,7 @@ class SocketDriver : public Driver {
 
  private:
   void submit_log_batches(TimePoint now);
+  void read_wall_clock(TimePoint now);
   void update_descriptor();
 
   DriverOptions options_;
@@ -92,6 +93,8 @@ class SocketDriver : public Driver {
   LogBatch log_batch_;
   EventObserver event_observer_;
   TimePoint timer_expiry_ = kNever;
+  TimePoint wall_clock_read_time_ =
+      options_.needs_wall_clock ? TimePoint::min() : kNever;  ///< The next.
   bool has_timer_expired_ = false;
   bool is_work_notified_ = false;
 };
