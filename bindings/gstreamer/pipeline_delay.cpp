@@ -9,7 +9,7 @@ namespace {
 
 /// A longer delay becomes the usual one after this many frames.
 constexpr std::ptrdiff_t kWindowSize = 8;
-/// Frames that always come in bursts resemble a backlog, so they need this many.
+/// Frames that always come in long bursts resemble a backlog, so they need this many.
 constexpr std::ptrdiff_t kHistorySize = 128;
 /// A smaller decrease between the halves of the window is jitter.
 constexpr Duration kMinDrainedDelay = std::chrono::milliseconds{10};
@@ -22,8 +22,11 @@ Duration PipelineDelayEstimator::update_delay(Duration age) {
   }
   ages_.pop_front();
   ages_.push_back(age);
-  // The median also shows a backlog that a further stall has interrupted.
-  if (!is_falling(kWindowSize) && get_median_step() * (kWindowSize / 2) >= -kMinDrainedDelay) {
+  steady_count_ = is_falling(kWindowSize) ? 0 : steady_count_ + 1;
+  // The median also shows a backlog that a further stall has interrupted. Short bursts of frames
+  // have a negative median too, but their least ages never fall.
+  if (steady_count_ > kWindowSize ||
+      (steady_count_ > 0 && get_median_step() * (kWindowSize / 2) >= -kMinDrainedDelay)) {
     delay_ = get_extrapolated_minimum();
   } else if (!is_falling(kHistorySize)) {
     delay_ = std::max(delay_, std::ranges::min(ages_));

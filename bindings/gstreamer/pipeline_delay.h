@@ -24,6 +24,7 @@ class PipelineDelayEstimator {
 
   std::deque<Duration> ages_;
   Duration delay_{};
+  std::ptrdiff_t steady_count_ = 0;  ///< The frames since the recent ages were last falling.
 };
 
 }  // namespace mpdgram::gstreamer

@@ -24,7 +24,8 @@ ignored properties that were set in READY.
 The sink keeps frames before the segment, and both ends treat a flush as a loss. The source drops leading
 frames after a loss, and waits for PLAYING before it receives. `PauseHistory` adds a live pipeline's pauses to
 a frame's age. The delay rises only if the median step between ages is not negative. That alone would never
-accept frames that come in bursts, so 128 frames without a decrease raise it too. The source checks `robot` at
+accept frames that come in bursts, so 128 frames without a decrease raise it too. So do nine frames whose least ages do not fall, without which
+bursts with lagging timestamps had no picture (`FollowsTheGrowingLagOfFramesThatComeInBursts`). The source checks `robot` at
 each attachment, and the sink starts in PAUSED.
 
 At the sink, a steady delay looks like timestamps that lag the clock, which must keep working. `TimestampLagMeter` measures that

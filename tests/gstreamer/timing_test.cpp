@@ -50,6 +50,12 @@ TEST_F(PipelineDelayTest, AcceptsALongerDelayOfFramesThatComeInBursts) {
   EXPECT_EQ(charge_frames(4, 1099ms, -33ms), 0ms);
 }
 
+TEST_F(PipelineDelayTest, FollowsTheGrowingLagOfFramesThatComeInBursts) {
+  for (int burst = 0; burst < 60; ++burst) {
+    EXPECT_LE(charge_frames(3, 99ms + burst * 7ms, -33ms), 21ms);
+  }
+}
+
 TEST_F(PipelineDelayTest, AcceptsTheLagOfCountedTimestampsAfterAPause) {
   EXPECT_EQ(charge_frames(7, 233ms, 0ms), 200ms);
   EXPECT_EQ(charge_frames(1, 233ms, 0ms), 0ms);
