@@ -50,3 +50,7 @@ A model that tested backups found two more, each with over 300 false `acknowledg
 
 The tests are `LeavesRunAfterBackupOfRecoveredLogUnverified` and `LeavesBackupThatWasRestoredIntoRunningLogUnverified`. The cost:
 commits that a disk lost in a crash are `unverified` if the log is moved to another disk before its next segment.
+
+An operator has one log per gateway, but its connections were ordered as one series, so a crash in one log seemed to explain a
+segment that was missing from another (`LeavesConnectionOfAnOperatorsMissingLinkUnverified`). And holes were counted per directory, so that
+an archive or a copy among the inputs turned `delivered` into `received` (`ArchiveAmongTheInputsMakesNoHoleInTheSendersLog`).

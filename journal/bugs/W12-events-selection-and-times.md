@@ -35,3 +35,9 @@ would have changed the format.
 ## Cost
 
 A query reads up to two more hours of segments, and all of them for a robot that was offline throughout.
+
+## A shared archive
+
+A model that tested archives found that `events` gave every segment of a directory to one endpoint, so that 6 of 12 crashes
+vanished. The writer now follows from the segment's own connections, or from its predecessor's
+(`TimelineTest.NamesTheWriterOfEachSegmentOfASharedArchive`).

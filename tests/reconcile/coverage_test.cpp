@@ -121,6 +121,32 @@ TEST_F(CoverageTest, LeavesBackupThatWasRestoredIntoRunningLogUnverified) {
   EXPECT_THAT(resolve_ranges(), ElementsAre("10-30 unverified"));
 }
 
+TEST_F(CoverageTest, LeavesConnectionOfAnOperatorsMissingLinkUnverified) {
+  log::LogConfig link = make_config(Role::robot);
+  link.state_directory /= "gateway-0";
+  const auto write_link_run = [&] {
+    ++opened.epoch;
+    EXPECT_TRUE(log::SegmentWriter{link}.commit_batch({}, {.opened = {opened}}));
+    return log::find_segments(link.state_directory)->back();
+  };
+  log::recover_segments(remove_trailer(write_link_run()).parent_path());
+  const PublicKey first_gateway = std::exchange(opened.gateway_key, opened.robot_key);
+  ++opened.epoch;
+  write_segment(Role::gateway, {make_range(RangeKind::acknowledged, 0, 30)});
+  opened.gateway_key = first_gateway;
+  write_link_run();
+  EXPECT_THAT(resolve_ranges(), ElementsAre("0-30 unverified"));
+}
+
+TEST_F(CoverageTest, ArchiveAmongTheInputsMakesNoHoleInTheSendersLog) {
+  const auto segment = write_complete_run();
+  write_complete_run();
+  rename(segment, directory.get_path() / segment.filename());
+  ++opened.epoch;  // The gateway crashes before it logs this connection.
+  write_segment(Role::robot, {make_range(RangeKind::delivered, 0, 5)});
+  EXPECT_THAT(resolve_ranges(), ElementsAre("0-5 delivered"));
+}
+
 TEST_F(CoverageTest, PrefersOriginalSegmentToRestoredCopyInLargerFile) {
   start_connection();
   const auto backup = directory.get_path() / "backup";

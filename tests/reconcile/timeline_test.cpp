@@ -71,6 +71,25 @@ TEST_F(TimelineTest, ListsCrashAfterReconnectionAtStartOfSegment) {
   EXPECT_THAT(list_entries({.robot = "r1"}), testing::Contains("r1 crash"));
 }
 
+TEST_F(TimelineTest, NamesTheWriterOfEachSegmentOfASharedArchive) {
+  for (const int index : {1, 2}) {
+    log::LogConfig config = make_config(Role::robot);
+    config.state_directory /= std::to_string(index);
+    const auto record = log::make_opened_record(index, fmt::format("r{}", index));
+    write_run(Role::gateway, kIncidentTime - 1h, {.opened = {record}});
+    {
+      log::SegmentWriter writer{config};
+      ASSERT_TRUE(writer.commit_batch(kIncidentTime + index * 1s, make_refusal()));
+      ASSERT_TRUE(writer.commit_batch(kIncidentTime + 1h, {.opened = {record}}));
+    }
+    const auto segment = log::find_segments(config.state_directory)->back();
+    rename(segment, directory.get_path() / segment.filename());
+  }
+  EXPECT_THAT(
+      list_entries({.has_all_robots = true, .since = kIncidentTime, .until = kIncidentTime + 1min}),
+      ElementsAre("r1 refused", "r2 refused"));
+}
+
 TEST_F(TimelineTest, NameSelectsOnlyTheTimeInWhichRobotHadIt) {
   auto record = log::make_opened_record(1, "r1");
   write_run(Role::gateway, kIncidentTime, {.opened = {record}});

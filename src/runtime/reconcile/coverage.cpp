@@ -21,11 +21,18 @@ Coverage::Coverage(const SegmentIndex& log_index, bool is_snapshot) : log_index_
     add_segment(index, is_snapshot);
   }
   find_holes();
+  find_logs_with_holes();
+  for (const auto& [key, connection] : log_index.connections) {
+    const std::vector<Appearance>& appearances = connection.appearances[Role::robot];
+    if (!appearances.empty() &&
+        is_of_operator_link(log_index.segments[appearances.front().segment_index].file)) {
+      operator_keys_.insert(key.robot_key);
+    }
+  }
   for (const auto& [key, connection] : log_index.connections) {
     for (const Role role : kRoles) {
       if (!connection.appearances[role].empty()) {
-        add_connection({{role, key.get_key(role)}, key.robot_key, key.epoch},
-                       connection.appearances[role]);
+        add_connection(make_epoch_key(key, role), connection.appearances[role]);
         for (const Appearance& appearance : connection.appearances[role]) {
           states_[appearance.segment_index].has_open_connection |=
               !connection.reset_reasons[role] ||
@@ -34,6 +41,11 @@ Coverage::Coverage(const SegmentIndex& log_index, bool is_snapshot) : log_index_
       }
     }
   }
+}
+
+Coverage::EpochKey Coverage::make_epoch_key(const ConnectionKey& key, Role writer) const {
+  const bool is_link = writer == Role::robot && operator_keys_.contains(key.robot_key);
+  return {{writer, key.get_key(writer)}, is_link ? key.gateway_key : key.robot_key, key.epoch};
 }
 
 void Coverage::add_segment(std::size_t index, bool is_snapshot) {
@@ -74,6 +86,35 @@ void Coverage::find_holes() {
   }
 }
 
+// An endpoint's segments may be spread over its `log` directory and archives.
+void Coverage::find_logs_with_holes() {
+  std::map<std::string, std::set<log::SegmentName>> names_by_directory;
+  for (const InputSegment& segment : log_index_.segments) {
+    names_by_directory[segment.file.get_directory()].insert(segment.name);
+  }
+  std::map<EndpointKey, std::set<std::string>> directories;
+  for (const auto& [key, connection] : log_index_.connections) {
+    for (const Role role : kRoles) {
+      for (const Appearance& appearance : connection.appearances[role]) {
+        directories[{role, key.get_key(role)}].insert(
+            log_index_.segments[appearance.segment_index].file.get_directory());
+      }
+    }
+  }
+  for (const auto& [endpoint, endpoint_directories] : directories) {
+    std::set<log::SegmentName> names;
+    for (const std::string& directory : endpoint_directories) {
+      names.insert(names_by_directory[directory].begin(), names_by_directory[directory].end());
+    }
+    if (std::ranges::any_of(names, [&](const log::SegmentName& name) {
+          return name.segment_index > 0 &&
+                 !names.contains({name.worker_index, name.segment_index - 1});
+        })) {
+      logs_with_holes_.insert(endpoint);
+    }
+  }
+}
+
 Coverage::Tail Coverage::classify_tail(std::size_t segment_index, bool is_snapshot) const {
   const log::SegmentFile& file = log_index_.segments[segment_index].file;
   if (file.end == log::SegmentEnd::finished) {
@@ -85,10 +126,6 @@ Coverage::Tail Coverage::classify_tail(std::size_t segment_index, bool is_snapsh
 
 void Coverage::add_connection(const EpochKey& key, const std::vector<Appearance>& appearances) {
   appearances_[key] = &appearances;
-  if (holes_.contains(
-          log_index_.segments[appearances.front().segment_index].file.get_directory())) {
-    logs_with_holes_.insert(std::get<EndpointKey>(key));
-  }
   const std::size_t chain_start = states_[appearances.front().segment_index].chain_start;
   if (is_empty(chain_start) && log_index_.segments[chain_start].name.segment_index == 0) {
     logs_with_empty_start_.insert(std::get<EndpointKey>(key));
@@ -103,9 +140,8 @@ std::vector<SequenceInterval> Coverage::get_covered_sequences(const ConnectionKe
   const ConnectionIndex& connection = log_index_.connections.at(key);
   const std::vector<Appearance>& appearances = connection.appearances[receiver];
   if (appearances.empty()) {
-    const bool is_lost =
-        may_follow_peer_crash(connection.reset_reasons[get_peer_role(receiver)]) &&
-        is_lost_in_crash({{receiver, key.get_key(receiver)}, key.robot_key, key.epoch});
+    const bool is_lost = may_follow_peer_crash(connection.reset_reasons[get_peer_role(receiver)]) &&
+                         is_lost_in_crash(make_epoch_key(key, receiver));
     return {is_lost ? SequenceInterval{0, log::kSequenceLimit} : SequenceInterval{}};
   }
   // Deliveries are logged in order, so consecutive segments cover all between their first and last.

@@ -41,12 +41,15 @@ class Coverage {
   };
   /// A role, and the key of the endpoint in that role.
   using EndpointKey = std::pair<Role, PublicKey>;
-  /// The writer of a log, the robot and the epoch.
+  /// The writer of a log, the robot and the epoch. An operator has a log for each gateway, which
+  /// then takes the position of the robot.
   using EpochKey = std::tuple<EndpointKey, PublicKey, Epoch>;
 
+  [[nodiscard]] EpochKey make_epoch_key(const ConnectionKey& key, Role writer) const;
   [[nodiscard]] Tail classify_tail(std::size_t segment_index, bool is_snapshot) const;
   void add_segment(std::size_t index, bool is_snapshot);
   void find_holes();
+  void find_logs_with_holes();
   void add_connection(const EpochKey& key, const std::vector<Appearance>& appearances);
   [[nodiscard]] bool is_empty(std::size_t segment_index) const;
   [[nodiscard]] bool is_opening(const Appearance& appearance) const;
@@ -64,6 +67,7 @@ class Coverage {
   std::map<EpochKey, const std::vector<Appearance>*> appearances_;
   /// By directory, the start times of the segments before and after each hole in a worker's series.
   std::multimap<std::filesystem::path, std::pair<WallTime, WallTime>> holes_;
+  std::set<PublicKey> operator_keys_;
   std::set<EndpointKey> logs_with_holes_;
   std::set<EndpointKey> logs_with_empty_start_;
   std::set<EndpointKey> logs_with_empty_end_;

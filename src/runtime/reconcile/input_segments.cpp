@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "runtime/log/file_search.h"
+#include "runtime/log/log_config.h"
 
 namespace mpdgram::reconcile {
 namespace {
@@ -91,6 +92,16 @@ std::vector<InputSegment> merge_copies(std::vector<InputSegment> copies) {
 }
 
 }  // namespace
+
+std::filesystem::path get_log_parent(const log::SegmentFile& file) {
+  const auto directory = std::filesystem::absolute(file.path).lexically_normal().parent_path();
+  return directory.filename() == log::kLogDirectoryName ? directory.parent_path() : directory;
+}
+
+bool is_of_operator_link(const log::SegmentFile& file) {
+  return file.header && file.header->role == log::Role::robot &&
+         get_log_parent(file).filename().string().starts_with("gateway-");
+}
 
 Result<std::vector<InputSegment>> find_input_segments(std::span<const std::filesystem::path> paths,
                                                       SkippedInput& skipped) {

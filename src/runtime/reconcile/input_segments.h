@@ -37,4 +37,9 @@ struct InputSegment {
 [[nodiscard]] Result<std::vector<InputSegment>> find_input_segments(
     std::span<const std::filesystem::path> paths, SkippedInput& skipped);
 
+/// Returns the directory of `file`, or its parent if that is a `log` directory.
+[[nodiscard]] std::filesystem::path get_log_parent(const log::SegmentFile& file);
+/// Returns true if `file` is in an operator's state directory, which has one log per gateway.
+[[nodiscard]] bool is_of_operator_link(const log::SegmentFile& file);
+
 }  // namespace mpdgram::reconcile

@@ -20,14 +20,12 @@ bool is_counted_kind(std::string_view kind) {
 Result<void> EntryCollector::read_segment(const reconcile::InputSegment& segment) {
   const log::SegmentFile& file = segment.file;
   role_ = file.header->role;
-  const std::filesystem::path directory = get_state_directory(file);
-  const auto writer = names_.writer_keys[role_].find(directory);
-  if (writer == names_.writer_keys[role_].end()) {
-    writer_name_ = directory.filename();
+  if (const auto writer = names_.find_writer(file); !writer) {
+    writer_name_ = get_state_directory(file).filename();
   } else if (role_ == log::Role::robot) {
-    writer_name_ = names_.get_robot_name(writer->second, latest_epochs_[writer->second]);
+    writer_name_ = names_.get_robot_name(*writer, latest_epochs_[*writer]);
   } else {
-    writer_name_ = names_.gateways.at(writer->second);
+    writer_name_ = names_.gateways.at(*writer);
   }
   has_unmarked_openings_ =
       file.header->version == 1 && (segment.predecessor || segment.name.segment_index == 0);

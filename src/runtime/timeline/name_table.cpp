@@ -4,8 +4,6 @@
 
 #include <fmt/format.h>
 
-#include "runtime/log/log_config.h"
-
 namespace mpdgram::timeline {
 namespace {
 
@@ -24,7 +22,33 @@ std::string get_distinct_name(const path& state_directory, const KeysByDirectory
   return suffix.substr(1);
 }
 
+/// An archive may have the segments of several endpoints, so the directory is the last resort.
+void add_writers_without_connection(const reconcile::SegmentIndex& log_index,
+                                    const reconcile::PerRole<KeysByDirectory>& keys_by_directory,
+                                    NameTable& names) {
+  for (const auto& [file, name, predecessor] : log_index.segments) {
+    if (!file.header || names.writer_keys.contains(file.header->segment_id)) {
+      continue;
+    }
+    const KeysByDirectory& keys = keys_by_directory[file.header->role];
+    const log::SegmentFile* const previous =
+        predecessor ? &log_index.segments[*predecessor].file : nullptr;
+    const bool has_same_role =
+        previous != nullptr && previous->header && previous->header->role == file.header->role;
+    if (const auto key = has_same_role ? names.find_writer(*previous) : std::nullopt) {
+      names.writer_keys[file.header->segment_id] = *key;
+    } else if (const auto entry = keys.find(get_state_directory(file)); entry != keys.end()) {
+      names.writer_keys[file.header->segment_id] = entry->second;
+    }
+  }
+}
+
 }  // namespace
+
+std::optional<PublicKey> NameTable::find_writer(const log::SegmentFile& file) const {
+  const auto entry = file.header ? writer_keys.find(file.header->segment_id) : writer_keys.end();
+  return entry != writer_keys.end() ? std::optional{entry->second} : std::nullopt;
+}
 
 std::string NameTable::get_robot_name(const PublicKey& key, Epoch epoch) const {
   const auto names = robots.find(key);
@@ -36,17 +60,13 @@ std::string NameTable::get_robot_name(const PublicKey& key, Epoch epoch) const {
 }
 
 path get_state_directory(const log::SegmentFile& file) {
-  path directory = std::filesystem::absolute(file.path).lexically_normal().parent_path();
-  if (directory.filename() == log::kLogDirectoryName) {
-    directory = directory.parent_path();
-  }
-  const bool is_operator_link = file.header && file.header->role == log::Role::robot &&
-                                directory.filename().string().starts_with("gateway-");
-  return is_operator_link ? directory.parent_path() : directory;
+  const path directory = reconcile::get_log_parent(file);
+  return reconcile::is_of_operator_link(file) ? directory.parent_path() : directory;
 }
 
 NameTable build_name_table(const reconcile::SegmentIndex& log_index) {
   NameTable names;
+  reconcile::PerRole<KeysByDirectory> keys_by_directory;
   const auto set_default = [](std::string& name, const std::string& candidate) {
     name = name.empty() ? candidate : name;
   };
@@ -57,14 +77,15 @@ NameTable build_name_table(const reconcile::SegmentIndex& log_index) {
     set_default(names.gateways[key.gateway_key], connection.names.gateway);
     for (const log::Role role : reconcile::kRoles) {
       for (const reconcile::Appearance& appearance : connection.appearances[role]) {
-        names.writer_keys[role]
-                         [get_state_directory(log_index.segments[appearance.segment_index].file)] =
-            key.get_key(role);
+        const log::SegmentFile& file = log_index.segments[appearance.segment_index].file;
+        names.writer_keys[file.header->segment_id] = key.get_key(role);
+        keys_by_directory[role][get_state_directory(file)] = key.get_key(role);
       }
     }
   }
-  for (const auto& [directory, key] : names.writer_keys.gateway) {
-    set_default(names.gateways.at(key), get_distinct_name(directory, names.writer_keys.gateway));
+  add_writers_without_connection(log_index, keys_by_directory, names);
+  for (const auto& [directory, key] : keys_by_directory.gateway) {
+    set_default(names.gateways.at(key), get_distinct_name(directory, keys_by_directory.gateway));
   }
   for (auto& [key, name] : names.gateways) {
     set_default(name, to_string(key));

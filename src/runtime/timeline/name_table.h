@@ -11,12 +11,13 @@ struct NameTable {
   /// Returns the name of `key` in a gateway's log at `epoch`, or else the nearest earlier or later
   /// one, or else the public key.
   [[nodiscard]] std::string get_robot_name(const PublicKey& key, Epoch epoch) const;
+  /// Returns the key of the endpoint that wrote `file`, if that has had a connection.
+  [[nodiscard]] std::optional<PublicKey> find_writer(const log::SegmentFile& file) const;
 
   std::map<PublicKey, std::map<Epoch, std::string>> robots;
   /// The address in a robot's log, or else the name of the gateway's state directory.
   std::map<PublicKey, std::string> gateways;
-  /// The key of the endpoint that wrote each state directory, if it had a connection.
-  reconcile::PerRole<std::map<std::filesystem::path, PublicKey>> writer_keys;
+  std::map<std::uint64_t, PublicKey> writer_keys;  ///< By segment ID.
 };
 
 /// Returns the directory that holds all logs of the endpoint that wrote `file`.

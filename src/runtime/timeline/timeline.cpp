@@ -68,10 +68,9 @@ bool lacks_names(const SegmentIndex& log_index, const NameTable& names,
     return has_role(segment, log::Role::gateway);
   });
   return std::ranges::any_of(log_index.segments, [&](const InputSegment& segment) {
-    const auto writer = names.writer_keys.robot.find(get_state_directory(segment.file));
+    const auto writer = names.find_writer(segment.file);
     return has_role(segment, log::Role::robot) &&
-           (writer == names.writer_keys.robot.end() ||
-            (has_gateway_log && !names.robots.contains(writer->second)));
+           (!writer || (has_gateway_log && !names.robots.contains(*writer)));
   });
 }
 
@@ -129,7 +128,7 @@ std::set<std::size_t> find_robot_segments(const SegmentIndex& log_index,
     const auto directory = get_state_directory(log_index.segments[index].file);
     if (query.has_all_robots || robot_keys.empty() || directories.contains(directory)) {
       indexes.insert(index);
-    } else if (query.robot.empty() && !names.writer_keys.robot.contains(directory)) {
+    } else if (query.robot.empty() && !names.find_writer(log_index.segments[index].file)) {
       skipped.add_segment_error(
           {fmt::format("{} has no connection, so its robot is unknown; use --all-robots",
                        directory.string()),
