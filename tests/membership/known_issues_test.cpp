@@ -1,20 +1,9 @@
-#include "core/membership/gateway_groups.h"
 #include "endpoint/test_fleet.h"
 #include "known_issues/expected_failure.h"
 #include "membership/test_gateways.h"
 
 namespace mpdgram::endpoint {
 namespace {
-
-TEST(MembershipIssuesTest, GatewayAtFormerAddressOfAnotherHasItsOwnLink) {
-  const GatewayAddress original = membership::make_gateway(0);
-  const GatewayAddress other = membership::make_gateway(1);
-  membership::GatewayGroups groups{std::array{original}};
-  ASSERT_EQ(groups.assign_group({original.public_key, other.address}), 0U);
-  expect_known_issue("A reused address hides a gateway from operators",
-                     groups.assign_group({other.public_key, original.address}) != 0,
-                     "two gateways share one link");
-}
 
 TEST(MembershipIssuesTest, ChangesOfUnusablePathDoNotDelayFailover) {
   TestFleet fleet{{.gateway_count = 2, .path_delays = {20ms, 30ms, 5ms}}};

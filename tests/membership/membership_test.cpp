@@ -397,5 +397,16 @@ TEST(GatewayGroupsTest, FollowsChangesOfKeyAndAddressDespiteSwappedAddresses) {
   EXPECT_EQ(groups.assign_group(make_gateway(9)), 2U);
 }
 
+TEST(GatewayGroupsTest, GatewayAtFormerAddressOfAnotherHasItsOwnGroup) {
+  const GatewayAddress moved{make_gateway(0).public_key, make_gateway(1).address};
+  const GatewayAddress added{make_gateway(1).public_key, make_gateway(0).address};
+  for (const auto& list : {std::array{moved, added}, std::array{added, moved}}) {
+    GatewayGroups groups{std::array{make_gateway(0)}};
+    groups.assign_group(list.front(), list);
+    EXPECT_EQ(groups.assign_group(moved, list), 0U);
+    EXPECT_EQ(groups.assign_group(added, list), 1U);
+  }
+}
+
 }  // namespace
 }  // namespace mpdgram::membership

@@ -47,7 +47,7 @@ void GatewayLinks::update_links(TimePoint now) {
   applied_revision_ = membership.get_revision();
   next_update_time_ = now + kLinkUpdateInterval;
   for (const membership::Witness& witness : std::vector{membership.get_witnesses()}) {
-    if (needs_link(groups_.assign_group(witness.gateway))) {
+    if (needs_link(assign_group(witness.gateway))) {
       add_learned_link(witness.gateway);
     }
   }
@@ -64,6 +64,11 @@ void GatewayLinks::update_links(TimePoint now) {
       link.endpoint->close();
     }
   }
+}
+
+std::size_t GatewayLinks::assign_group(const GatewayAddress& gateway) {
+  return groups_.assign_group(gateway,
+                              store_->get_membership()->get_directory().get_list().gateways);
 }
 
 bool GatewayLinks::needs_link(std::size_t group) const {
@@ -94,9 +99,9 @@ Result<void> GatewayLinks::add_link(RobotConfig config) {
   if (!config.capture_file.empty() && gateway_index > 0) {
     config.capture_file += fmt::format(".{}", gateway_index);
   }
-  const std::size_t group = groups_.assign_group(config.gateways.front());
+  const std::size_t group = assign_group(config.gateways.front());
   const api::MembershipOptions membership{store_, [this, group](const GatewayAddress& gateway) {
-                                            return groups_.assign_group(gateway) == group;
+                                            return assign_group(gateway) == group;
                                           }};
   return api::open_socket_robot(config, io::Clock{}, membership)
       .and_then([&](std::unique_ptr<api::InternalRobot> endpoint) {

@@ -44,6 +44,7 @@ class GatewayLinks {
   /// file.
   [[nodiscard]] Result<void> add_link(RobotConfig config);
   void add_learned_link(const GatewayAddress& gateway);
+  [[nodiscard]] std::size_t assign_group(const GatewayAddress& gateway);
   [[nodiscard]] bool needs_link(std::size_t group) const;
 
   io::Poller& poller_;
