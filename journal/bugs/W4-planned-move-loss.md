@@ -2,31 +2,38 @@
 
 ## Found by
 
-Models that tested the transport, deployment and recorded histories.
+Models that tested the transport, deployment and recorded histories, and the operator search.
 
 ## Symptom
 
-With long round trips, long messages or a small MTU, a drain cuts messages and frames, or reorders a channel.
+With long round trips, long messages or a small MTU, a drain cut messages and frames, or reordered a channel. A gateway whose key was revoked
+discarded the datagrams that waited in its reorder buffer.
 
 ## Cause
 
-The steps of a move end on timers and on estimates of the queue.
+The steps of a move ended on timers and on estimates of the queue, and the new connection started without the MTU.
 
 ## Fix
 
-The bug is open. [An attempt](../patches/planned-move-barrier.patch), which applies to ffb4323, lets each direction wait
-for the report of its last datagram, refuses what cannot wait, and passes the MTU on. The five cases that showed the bug
-passed once with it. It is not merged, because:
-- The checker counts a `would_block` during a move as a loss (operator search seed 1236), and
-  `BlamesPlannedMoveUnlessFlowAlsoMissesOutsideIt` fails.
-- Its wider search finds the old faults in only 1 of 400 seeds, and 7 of 1,600 seeds failed with it for unknown reasons.
-- Its MTU test also passes without it, and its changes to the checker and to four tests have had no second reader.
-- The takeover does not yet use its functions that delay a move until the operator is present.
+Each direction waits for the report of its last datagram, and a send call refuses a batch that could not wait that long. The new connection
+inherits the MTU and the shortest lifetime. A gateway that a robot leaves as revoked delivers what it has before the `Reset`.
+
+The wider search found more in the first version of the fix:
+
+| Fault | Change |
+| --- | --- |
+| The old gateway's wait for a path confirmation exceeded the flush time that it had promised | No such wait after the permission |
+| The report also waited for the operator's outcomes, so a driven robot refused sends for 370 ms | It waits only for channels that the gateway's applications read |
+| An MTU whose search had not finished was not inherited | The largest size that has passed is inherited |
+| A message that was the new connection's first batch delayed a short datagram | The shortest lifetime is inherited |
+| `Writable` followed the `Reset` of a new connection that failed during the move | The session owns that event |
+
+About half of the remaining failures were scenarios that lose datagrams without any move, so the search now runs that control.
 
 ## Test
 
-Expected failures in `tests/known_issues/test_move_issues.py`.
+`PlannedMoveTest`, `HandoverTest`, `tests/e2e/test_planned_moves.py`, and `mpdgram search --operators`.
 
 ## Cost
 
-With the attempt, a move refuses sends from a calculated round trip of about 65 ms, and a drain can take 1 s longer.
+A move refuses sends from a round trip of about 65 ms, for about one round trip. A drain can take 1 s longer.

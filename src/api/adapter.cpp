@@ -158,6 +158,15 @@ class RobotAdapter final : public EndpointAdapter<InternalRobot, robot::RobotCor
     return flush_after(get_core().send_at_once(prepare_send(), {&payload, 1}, options));
   }
   void set_relay_delay(Duration delay) override { get_core().set_relay_delay(delay); }
+  void set_operator_contact(OperatorContact contact) override {
+    get_core().set_operator_contact(contact);
+    flush();
+  }
+  [[nodiscard]] bool is_preparing_move() const override { return get_core().is_preparing_move(); }
+  void set_move_permitted(bool is_permitted) override {
+    get_core().set_move_permitted(is_permitted);
+    flush();
+  }
   [[nodiscard]] bool has_queued_datagrams() const override {
     return get_core().has_queued_datagrams();
   }
@@ -211,6 +220,13 @@ class GatewayAdapter final : public EndpointAdapter<InternalGateway, gateway::Ga
   [[nodiscard]] bool has_left(PeerId robot) const override { return get_core().has_left(robot); }
   [[nodiscard]] bool has_queued_datagrams(PeerId robot) const override {
     return get_core().has_queued_datagrams(robot);
+  }
+  void set_application_channels(PeerId robot, const ChannelSet& channels) override {
+    get_core().set_application_channels(get_time(), robot, channels);
+  }
+  void announce_operator(PeerId robot, OperatorPresence presence, Duration rtt) override {
+    get_core().announce_operator(get_time(), robot, presence, rtt);
+    flush();
   }
   void set_downlink_source(PeerId robot, DownlinkSource source) override {
     get_core().set_downlink_source(get_time(), robot, source);

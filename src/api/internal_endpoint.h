@@ -6,6 +6,7 @@
 #include "base/disposition.h"
 #include "base/downlink_source.h"
 #include "base/link_usage.h"
+#include "base/operator_presence.h"
 #include "base/robot_counters.h"
 #include "core/gateway/peer_changes.h"
 #include "core/gateway/service_states.h"
@@ -53,6 +54,12 @@ class InternalRobot : public InternalEndpoint<Robot> {
   /// Sets how much of each lifetime a relay needs, and a move or a long message may therefore not
   /// use.
   virtual void set_relay_delay(Duration delay) = 0;
+  /// A robot with an operator moves only to a gateway that the operator has reached, if it can
+  /// wait. It leaves a gateway for one at which its operator searches for it, if `contact` is lost.
+  virtual void set_operator_contact(OperatorContact contact) = 0;
+  [[nodiscard]] virtual bool is_preparing_move() const = 0;
+  /// While `is_permitted` is false, the preparation of a planned move lasts up to 3 s.
+  virtual void set_move_permitted(bool is_permitted) = 0;
   /// Returns true if an accepted datagram has been neither transmitted nor refused.
   [[nodiscard]] virtual bool has_queued_datagrams() const = 0;
   /// Like close, but resets the connections at once.
@@ -71,6 +78,10 @@ class InternalGateway : public InternalEndpoint<Gateway> {
   /// event if `channels` are new to that connection.
   virtual void set_read_channels(PeerId robot, const ChannelSet& channels) = 0;
   virtual void set_downlink_source(PeerId robot, DownlinkSource source) = 0;
+  /// Tells a planned move which channels of the relayed `robot` also have readers at the gateway.
+  virtual void set_application_channels(PeerId robot, const ChannelSet& channels) = 0;
+  /// Tells the standby connection of `robot`, if it has one. `rtt` is that to the operator.
+  virtual void announce_operator(PeerId robot, OperatorPresence presence, Duration rtt) = 0;
   /// Sets `peers` to a bounded number of those whose datagrams take_datagram returns next.
   virtual void list_readable_peers(std::vector<PeerId>& peers) const = 0;
 

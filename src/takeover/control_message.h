@@ -75,6 +75,9 @@ struct OperatorState {
   Epoch robot_epoch = 0;
   std::uint32_t reader_version = 0;  ///< Counts the additions to the read channels.
   bool has_queued_commands = false;  ///< The request may have passed the end of a batch.
+  bool is_searching = false;  ///< The operator has lost the robot's gateway, and not all others.
+  /// Answers LeaseStatus::awaits_readiness: no long batch is on its way, and none will follow.
+  bool is_ready_for_move = false;
 };
 
 /// Idempotent, and repeated by the operator.
@@ -89,7 +92,7 @@ struct LeaseRequest {
   bool is_command_route = false;    ///< Further commands may follow through this gateway.
   /// Asks for a BarrierAnswer. Such a request has overtaken none of the `command_count` commands.
   bool is_barrier = false;
-  Milliseconds operator_rtt{};  ///< The round-trip time to the operator's most distant gateway.
+  Milliseconds operator_rtt{};  ///< The round-trip time between the operator and this gateway.
   TakeoverHealth health;
   SendRate operator_rate;  ///< Set by the gateway to its send rate towards the operator.
   /// To a gateway, the robot's name. To a robot, the operator's, as authenticated by the gateway.
@@ -126,6 +129,9 @@ struct LeaseStatus {
   Milliseconds request_age{};
   /// Set by the gateway to that of the recipient's latest request.
   std::uint32_t reader_version = 0;
+  /// The robot prepares a planned move, in which a datagram on an exempt channel could not wait
+  /// for a long batch of commands.
+  bool awaits_readiness = false;
 };
 
 /// An application datagram from an operator, through a gateway, to a robot.

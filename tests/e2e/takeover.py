@@ -8,14 +8,16 @@ from daemons import TIMEOUT_S, send_until_received
 class Takeover:
     """A Link, the operators alice and bob, and the supervisors sue and sam."""
 
-    def __init__(self, fleet, gateway_count, gateway_arguments=(), robot_arguments=()):
+    def __init__(self, fleet, gateway_count, gateway_arguments=(), robot_arguments=(),
+                 robot_fields=""):
         self.fleet = fleet
         self.keys = {name: fleet.authorize_operator(name) for name in ("alice", "bob")}
         with open(fleet.operators_path, "a") as operators_file:
             for name in ("sue", "sam"):
                 self.keys[name] = fleet.create_key(name)
                 operators_file.write(f"{name} {self.keys[name].public_key} supervisor\n")
-        self.link = fleet.start_link(gateway_count, gateway_arguments, robot_arguments)
+        self.link = fleet.start_link(gateway_count, gateway_arguments, robot_arguments,
+                                     robot_fields=robot_fields)
         self.link.send_uplink(b"tells the robot where its application is")
 
     def start_operator(self, name, *arguments, robot_name="r1", fields=""):

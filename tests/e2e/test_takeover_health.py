@@ -40,6 +40,27 @@ def test_takeover_is_refused_unless_lifetime_covers_both_legs(fleet):
     wait_for_cause(takeover, bob, "datagrams to the operator did not arrive", "clock_error_ms")
 
 
+def test_takeover_starts_at_round_trip_above_500_ms(fleet: Fleet) -> None:
+    takeover = Takeover(fleet, 1)
+    _, path = takeover.start_operator_link("delay_ms = 300\n")
+
+    alice = takeover.start_operator("alice", "--timeout-s=30", *path, fields=",lifetime_ms=2000")
+
+    send_command(alice, takeover.link, b"drive")
+
+
+def test_takeover_is_refused_if_only_commands_are_too_slow(fleet: Fleet) -> None:
+    clock_error = "--clock-error-ms=1"
+    takeover = Takeover(fleet, 1, [clock_error], [clock_error])
+    _, path = takeover.start_operator_link("up = {delay_ms = 200}\ndown = {delay_ms = 10}\n")
+
+    sue = takeover.start_operator("sue", "--timeout-s=4", clock_error, *path)
+
+    assert sue.wait_for_exit() == 1
+    assert "the round trips of both legs" in sue.read_log()
+    assert "lease" not in takeover.link.robot.read_log()
+
+
 def test_distance_that_grows_during_takeover_is_reported(fleet):
     takeover = Takeover(fleet, 1)
     emulator, path = takeover.start_operator_link(

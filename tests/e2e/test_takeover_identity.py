@@ -2,11 +2,12 @@
 
 import itertools
 import signal
+import subprocess
 import threading
 
 import pytest
 
-from daemons import wait_until
+from daemons import Fleet, wait_until
 from takeover import Takeover, has_cause, send_command, send_until
 
 DUPLICATE_CAUSE = "two running robots use"
@@ -83,6 +84,24 @@ def test_clone_does_not_inherit_takeover_of_crashed_robot(fleet):
 
     check_isolation_until(alice.popen.poll, "the operator fails", link, alice, clone)
     assert "another robot answers as r1" in alice.read_log()
+
+
+def test_takeover_survives_restart_under_another_host_name(fleet: Fleet) -> None:
+    prefix = ["unshare", "--map-current-user", "--keep-caps", "--uts",
+              "sh", "-c", 'hostname renamed && exec "$@"', "sh"]
+    if subprocess.run([*prefix, "true"], capture_output=True).returncode != 0:
+        pytest.skip("this host cannot create a UTS namespace")
+    takeover = Takeover(fleet, 1)
+    link, alice = takeover.link, takeover.start_operator("alice")
+    send_command(alice, link, b"before")
+
+    link.robot.stop()
+    link.robot.command = [*prefix, *link.robot.command]
+    link.robot.start()
+
+    link.robot.wait_for_log("started with public key")
+    link.send_uplink(b"tells the robot where its application is")
+    send_command(alice, link, b"after")
 
 
 def test_swapped_keys_do_not_redirect_takeover(fleet):

@@ -1,7 +1,6 @@
 // A planned move, as seen by one application that both gateways serve.
 
 #include <bit>
-#include <numeric>
 
 #include <gmock/gmock.h>
 
@@ -49,8 +48,12 @@ class HandoverTest : public testing::TestWithParam<Distances> {
       }
       const auto bytes = std::bit_cast<IndexBytes>(index);
       const std::array<Payload, 1> batch{bytes};
-      EXPECT_TRUE(fleet.robots[0].get_core().send_batch(fleet.get_time(), batch, {}));
-      EXPECT_TRUE(reply_gateway->get_core().send_batch(fleet.get_time(), PeerId{0}, batch, {}));
+      if (fleet.robots[0].get_core().send_batch(fleet.get_time(), batch, {})) {
+        accepted_uplink.push_back(index);
+      }
+      if (reply_gateway->get_core().send_batch(fleet.get_time(), PeerId{0}, batch, {})) {
+        accepted_downlink.push_back(index);
+      }
       fleet.flush_node(fleet.robots[0]);
       fleet.flush_node(*reply_gateway);
       fleet.run_for(5ms);
@@ -62,16 +65,45 @@ class HandoverTest : public testing::TestWithParam<Distances> {
 
   TestFleet fleet{{.gateway_count = 2, .path_delays = {5ms, 20ms}}};
   TestGateway* reply_gateway = fleet.gateways.data();
+  std::vector<int> accepted_uplink;
+  std::vector<int> accepted_downlink;
   std::vector<int> uplink;
   std::vector<int> downlink;
 };
 
 TEST_P(HandoverTest, LosesAndReordersNothingInEitherDirection) {
   exchange_datagrams_across_drain();
-  std::vector<int> expected_indexes(kDatagramCount);
-  std::iota(expected_indexes.begin(), expected_indexes.end(), 0);
-  EXPECT_THAT(uplink, testing::ElementsAreArray(expected_indexes));
-  EXPECT_THAT(downlink, testing::ElementsAreArray(expected_indexes));
+  EXPECT_EQ(uplink, accepted_uplink);
+  EXPECT_EQ(downlink, accepted_downlink);
+  // Datagrams are refused only if they cannot wait, and for no longer than their lifetime.
+  const bool can_wait = GetParam().old_gateway + GetParam().new_gateway == 0ms;
+  const std::size_t min_count = kDatagramCount - (can_wait ? 0 : kDefaultLifetime / 5ms);
+  EXPECT_GE(uplink.size(), min_count);
+  EXPECT_GE(downlink.size(), min_count);
+}
+
+TEST_P(HandoverTest, DeliversWhatSeparateApplicationsSendThroughBothGateways) {
+  const auto observe_datagram = fleet.delivery_observer;
+  int accepted_count = 0;
+  int delivered_count = 0;
+  fleet.delivery_observer = [&](TestNode& node, const Datagram& datagram) {
+    if (datagram.channel == 1) {
+      ++delivered_count;
+    } else {
+      observe_datagram(node, datagram);
+    }
+  };
+  exchange_datagrams_across_drain([&] {
+    for (TestGateway& gateway : fleet.gateways) {
+      accepted_count += gateway.get_core().send_batch(fleet.get_time(), PeerId{0},
+                                                      std::array{Payload{}}, {.channel = 1})
+                            ? 1
+                            : 0;
+      fleet.flush_node(gateway);
+    }
+  });
+  EXPECT_GT(accepted_count, kDatagramCount * 9 / 10);
+  EXPECT_EQ(delivered_count, accepted_count);
 }
 
 TEST_P(HandoverTest, KeepsOrderWhileOldGatewayWaitsForLostDatagrams) {
@@ -108,7 +140,7 @@ TEST_P(HandoverTest, DeliversEveryLongMessageThatOldGatewayAccepts) {
   });
   EXPECT_TRUE(has_offered);
   EXPECT_EQ(pending_count, 0);
-  EXPECT_EQ(downlink.size(), kDatagramCount);
+  EXPECT_EQ(downlink, accepted_downlink);
 }
 
 INSTANTIATE_TEST_SUITE_P(Distances, HandoverTest,
@@ -126,6 +158,7 @@ std::vector<std::size_t> send_across_move(const SendOptions& options) {
   fleet.start_robot(0);
   fleet.run_for(2s);
   fleet.start_gateway(1);
+  std::vector<std::size_t> accepted_sizes;
   std::vector<std::size_t> sizes;
   fleet.delivery_observer = [&](TestNode& /*node*/, const Datagram& datagram) {
     sizes.push_back(datagram.payload.size());
@@ -135,8 +168,9 @@ std::vector<std::size_t> send_across_move(const SendOptions& options) {
       fleet.run_for(1ms);
     }
     const std::vector<std::byte> bytes(size);
-    EXPECT_TRUE(
-        robot.get_core().send_batch(fleet.get_time(), std::array{Payload{bytes}}, send_options));
+    if (robot.get_core().send_batch(fleet.get_time(), std::array{Payload{bytes}}, send_options)) {
+      accepted_sizes.push_back(size);
+    }
     fleet.flush_node(robot);
   };
   bool is_moving = false;
@@ -149,6 +183,7 @@ std::vector<std::size_t> send_across_move(const SendOptions& options) {
   send_when(kMaxMessageSize, {.channel = 1, .lifetime = 2s}, [&] { return is_moving; });
   send_when(4, options, [&] { return robot.get_gateway_index() == 1; });
   fleet.run_for(2s);
+  EXPECT_THAT(sizes, testing::UnorderedElementsAreArray(accepted_sizes));
   return sizes;
 }
 
@@ -157,7 +192,8 @@ TEST(MessageHandoverTest, DatagramOvertakesQueuedMessageOnlyOnAnotherChannel) {
   EXPECT_THAT(send_across_move({.channel = 2}), ElementsAre(4U, kMaxMessageSize));
   EXPECT_THAT(send_across_move({.channel = 1, .lifetime = 2s}), ElementsAre(kMaxMessageSize, 4U));
   EXPECT_THAT(send_across_move({.channel = 1}), ElementsAre(kMaxMessageSize));
-  EXPECT_THAT(send_across_move({.channel = 1, .priority = Priority::high}), ElementsAre(4U));
+  EXPECT_THAT(send_across_move({.channel = 1, .priority = Priority::high}),
+              ElementsAre(kMaxMessageSize));
 }
 
 }  // namespace

@@ -34,11 +34,23 @@ TEST(HoldQueueTest, UrgentBatchReleasesOnlyItsOwnChannelsPredecessors) {
   EXPECT_THAT(pop_due_ids(queue, kNever), ElementsAre(0U));
 }
 
-TEST(HoldQueueTest, BatchIsDueEarlierByItsTransmissionTime) {
+TEST(HoldQueueTest, AdmitsBatchOnlyIfItAndThoseThatItPassesStayOnTime) {
   robot::HoldQueue queue;
-  queue.push_batch({}, 0, kHeldBatch, {.lifetime = 150ms}, 40ms);
-  EXPECT_THAT(pop_due_ids(queue, TimePoint{109ms}), IsEmpty());
-  EXPECT_THAT(pop_due_ids(queue, TimePoint{110ms}), ElementsAre(0U));
+  const std::vector<std::byte> bytes(1000);
+  const std::array batch{Payload{bytes}};
+  // Each batch takes between 8 and 10 ms from 130 ms on.
+  const auto can_admit = [&](const SendOptions& options) {
+    return queue.can_admit({}, batch, options, TimePoint{130ms}, {.bits_per_second = 1'000'000});
+  };
+  EXPECT_FALSE(can_admit({.lifetime = 135ms}));
+  queue.push_batch({}, 0, batch, {.channel = 1, .lifetime = 2s});
+  queue.push_batch({}, 1, batch, {});
+  EXPECT_TRUE(can_admit({}));
+  EXPECT_FALSE(can_admit({.channel = 1}));
+  queue.push_batch({}, 2, batch, {});
+  EXPECT_FALSE(can_admit({}));
+  EXPECT_FALSE(can_admit({.channel = 2, .priority = Priority::high}));
+  EXPECT_TRUE(can_admit({.lifetime = 200ms}));
 }
 
 TEST(HoldQueueTest, OldestBatchIsDueBeyondCapacity) {

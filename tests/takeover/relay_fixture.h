@@ -55,6 +55,9 @@ class FakeGateway : public api::InternalGateway {
   [[nodiscard]] bool has_queued_datagrams(PeerId robot) const override {
     return robot == backlogged_robot;
   }
+  void set_application_channels(PeerId /*robot*/, const ChannelSet& /*channels*/) override {}
+  void announce_operator(PeerId /*robot*/, OperatorPresence /*presence*/,
+                         Duration /*rtt*/) override {}
   void set_downlink_source(PeerId /*robot*/, DownlinkSource source) override {
     downlink_source = source;
   }

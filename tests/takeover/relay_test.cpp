@@ -90,6 +90,17 @@ TEST_F(RelayTest, LeaseClosesAllButExemptChannels) {
   EXPECT_TRUE(robot_relay.is_channel_open(kRobot, 9));
 }
 
+TEST_F(RelayTest, KeepsSubchannelsOfOneChannelApart) {
+  grant_lease_to_alice();
+  std::vector<int> subchannels;
+  for (const std::uint16_t subchannel : {1, 2, 1}) {
+    receive_message(kAlice, Command{.session = kSession, .subchannel = subchannel});
+    subchannels.push_back(robot_side.sent.at(0).options.subchannel);
+  }
+  EXPECT_THAT(subchannels,
+              ElementsAre(subchannels[0], testing::Ne(subchannels[0]), subchannels[0]));
+}
+
 TEST_F(RelayTest, OrdersCommandsByTheirOwnChannel) {
   grant_lease_to_alice();
   std::vector<int> subchannels{kControlSendOptions.subchannel};

@@ -265,7 +265,11 @@ option_parsers[125] = define_suboptions({
   define_option("phase", "Phase Notice",
     define_integer("phase.phase", "Phase", 1, { [0] = "standby", "active", "leaving", "flushed", "switching",
       "finished" }),
-    define_integer("phase.sent_count", "Datagrams sent", 6)),
+    define_integer("phase.sent_count", "Datagrams sent", 6),
+    define_repetition(define_sequence(
+      define_integer("phase.slot_mask", "Slots in flight", 1),
+      define_integer("phase.hold_duration_ms", "Downlink hold duration (ms)", 2),
+      define_integer("phase.hold_wait_ms", "Downlink hold wait (ms)", 2)))),
   define_option("list_version", "Gateway List Identifier",
     define_integer("list_version.version", "Version", 8),
     define_bytes("list_version.digest", "Digest", 16)),
@@ -284,6 +288,9 @@ option_parsers[125] = define_suboptions({
     define_repetition(define_sequence(define_integer("health.subflow", "Subflow", 2),
       define_integer("health.status", "Uplink status", 1, { [8] = "lossy", [9] = "slow" }),
       define_integer("health.loss", "Loss (%)", 1)))),
+  define_option("operator", "Operator Notice",
+    define_integer("operator.presence", "Presence", 1, { [0] = "Absent", "Present", "Searching" }),
+    define_integer("operator.rtt", "Round-trip time (ms)", 2)),
 })
 
 option_parsers[126] = define_option("handshake", "Handshake", define_bytes("handshake.data", "Data"))

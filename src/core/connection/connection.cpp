@@ -191,8 +191,9 @@ void Connection::send_message(TimePoint now, const ControlMessage& message) {
   run_control_plane(now);
 }
 
-void Connection::permit_departure(TimePoint now) {
-  send_message(now, summarize_paths(now, state_));
+void Connection::permit_departure(TimePoint now, const wire::MoveTiming& timing) {
+  state_.is_intent_answered = true;
+  send_message(now, wire::PathSummaries{summarize_paths(now, state_).paths, timing});
 }
 
 void Connection::announce_intent(TimePoint now, wire::MoveIntent intent) {

@@ -101,9 +101,14 @@ class Connection {
   void clear_move_request() { state_.move_request.reset(); }
   [[nodiscard]] wire::MoveIntent get_move_intent() const { return state_.move_intent; }
   /// Gateway only: answers MoveIntent::leave with the summaries of the downlink's paths.
-  void permit_departure(TimePoint now);
-  /// Robot only: returns true once that answer has arrived.
-  [[nodiscard]] bool is_departure_permitted() const { return state_.downlink_summaries != nullptr; }
+  void permit_departure(TimePoint now, const wire::MoveTiming& timing);
+  /// Gateway only: returns true if it has so answered the latest intent.
+  [[nodiscard]] bool has_permitted_departure() const { return state_.is_intent_answered; }
+  /// Robot only: returns the timing in that answer, once it has arrived.
+  [[nodiscard]] std::optional<wire::MoveTiming> get_departure_permission() const {
+    return state_.downlink_summaries ? std::optional{state_.downlink_summaries->timing}
+                                     : std::nullopt;
+  }
   /// Robot only: tells the gateway of `intent`, and forgets the answer to an earlier one.
   void announce_intent(TimePoint now, wire::MoveIntent intent);
   /// Robot only: has both ends start from what `previous` knows of each path.
@@ -119,6 +124,7 @@ class Connection {
       }
     }
   }
+  [[nodiscard]] wire::OperatorNotice get_operator_notice() const { return state_.operator_notice; }
   [[nodiscard]] std::optional<wire::ReaderNotice> poll_reader_notice() {
     return std::exchange(state_.reader_notice, std::nullopt);
   }
@@ -146,6 +152,8 @@ class Connection {
   }
   /// Returns why the connection has ended, if it has. The caller then finishes the Transfer.
   [[nodiscard]] std::optional<ResetReason> get_reset_reason() const { return state_.reset_reason; }
+  /// Returns true if the peer has called abort, and this end has not.
+  [[nodiscard]] bool is_aborted_by_peer() const { return state_.is_aborted_by_peer; }
   /// Returns true if the connection has ended and has nothing more to send.
   [[nodiscard]] bool is_closed() const;
   [[nodiscard]] ConnectionStatistics get_statistics(TimePoint now) const;

@@ -51,10 +51,13 @@ struct ConnectionState {
   SharedSettings settings;
   std::optional<wire::MoveRequest> move_request;
   wire::MoveIntent move_intent = wire::MoveIntent::none;
+  bool is_intent_answered = false;
+  bool is_aborted_by_peer = false;
   /// On a robot: the answer to MoveIntent::leave, until the next intent.
   std::unique_ptr<wire::PathSummaries> downlink_summaries;
   wire::ServiceNotice service_notice;
   wire::HealthReport health_report;                 ///< On a gateway: the robot's latest.
+  wire::OperatorNotice operator_notice;
   std::optional<wire::ReaderNotice> reader_notice;  ///< Until it is polled.
   wire::PhaseNotice peer_phase;
   wire::PhaseNotice peer_downlink_phase;

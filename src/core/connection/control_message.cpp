@@ -26,6 +26,9 @@ struct SubjectVisitor {
   Subject operator()(const wire::ReaderNotice& /*message*/) const {
     return {Subject::Kind::readers};
   }
+  Subject operator()(const wire::OperatorNotice& /*message*/) const {
+    return {Subject::Kind::operator_presence};
+  }
   Subject operator()(const wire::PathSummaries& /*message*/) const {
     return {Subject::Kind::path_summaries};
   }

@@ -21,7 +21,8 @@ using ControlMessage =
     std::variant<wire::MpAddAddress, wire::MpRemoveAddress, PriorityUpdate, wire::Setting,
                  wire::MoveRequest, wire::PhaseNotice, wire::GatewayListId,
                  wire::GatewayListFragment, wire::MoveIntent, wire::ServiceNotice,
-                 wire::ReaderNotice, wire::PathSummaries, wire::HealthReport>;
+                 wire::ReaderNotice, wire::PathSummaries, wire::HealthReport,
+                 wire::OperatorNotice>;
 
 /// What a message is about. It supersedes earlier messages with an equal subject.
 struct Subject {
@@ -33,6 +34,7 @@ struct Subject {
     phase,
     service,
     readers,
+    operator_presence,
     path_summaries,
     health,
     gateway_list

@@ -51,9 +51,13 @@ struct MessageHandler {
   }
 
   void operator()(const wire::MoveRequest& message) const { state.move_request = message; }
-  void operator()(const wire::MoveIntent& message) const { state.move_intent = message; }
+  void operator()(const wire::MoveIntent& message) const {
+    state.move_intent = message;
+    state.is_intent_answered = false;
+  }
   void operator()(const wire::ServiceNotice& message) const { state.service_notice = message; }
   void operator()(const wire::ReaderNotice& message) const { state.reader_notice = message; }
+  void operator()(const wire::OperatorNotice& message) const { state.operator_notice = message; }
   void operator()(const wire::PhaseNotice& message) const {
     (message.is_for_downlink() ? state.peer_downlink_phase : state.peer_phase) = message;
   }

@@ -8,6 +8,8 @@ wire::PathSummaries summarize_paths(TimePoint now, const ConnectionState& state)
     if (path->is_in_service) {
       summaries.paths.push_back(state.transfer.summarize_path(now, path->identity.get_slot()));
       summaries.paths.back().subflow_id = path->identity.get_id();
+      summaries.paths.back().mtu =
+          path->mtu.get_presumed_limit() + get_ip_udp_header_size(path->routes.get_route().remote);
     }
   }
   return summaries;
@@ -16,7 +18,7 @@ wire::PathSummaries summarize_paths(TimePoint now, const ConnectionState& state)
 wire::PathSummaries translate_summaries(const wire::PathSummaries& summaries,
                                         const ConnectionState& previous,
                                         const ConnectionState& next) {
-  wire::PathSummaries translated;
+  wire::PathSummaries translated{.timing = summaries.timing};
   for (const Path* path : next.paths.list_paths()) {
     const auto match = std::ranges::find_if(summaries.paths, [&](const wire::PathSummary& summary) {
       const Path* predecessor = previous.paths.find_path(summary.subflow_id);
@@ -24,17 +26,23 @@ wire::PathSummaries translate_summaries(const wire::PathSummaries& summaries,
              predecessor->routes.get_route().path == path->routes.get_route().path;
     });
     if (match != summaries.paths.end()) {
-      translated.paths.push_back({path->identity.get_id(), match->link, match->limit});
+      translated.paths.push_back({path->identity.get_id(), match->link, match->limit, match->mtu});
     }
   }
   return translated;
 }
 
 void inherit_paths(TimePoint now, ConnectionState& state, const wire::PathSummaries& summaries) {
+  state.transfer.expect_lifetime(now, summaries.timing.min_downlink_lifetime);
   for (const wire::PathSummary& summary : summaries.paths) {
-    if (const Path* path = state.paths.find_path(summary.subflow_id);
+    if (Path* path = state.paths.find_path(summary.subflow_id);
         path != nullptr && path->is_in_service) {
       state.transfer.inherit_path(now, path->identity.get_slot(), summary);
+      if (summary.mtu != 0) {
+        path->mtu.lower_limit(
+            now, subflow::to_packet_size(summary.mtu, path->routes.get_route().remote));
+        state.paths.update_path(now, *path);
+      }
     }
   }
 }

@@ -34,6 +34,7 @@ void close_connection(TimePoint now, ConnectionState& state, ResetReason reason)
 void abort_connection(TimePoint now, ConnectionState& state, ResetReason reason) {
   end_connection(now, state, reason);
   reset_subflows(state, ResetCode::abrupt_termination);
+  state.is_aborted_by_peer = false;
 }
 
 void handle_termination_options(TimePoint now, ConnectionState& state,
@@ -54,6 +55,7 @@ void handle_termination_options(TimePoint now, ConnectionState& state,
     state.close_deadline = now;
   } else if (header.type == PacketType::reset && has_valid_fast_close) {
     abort_connection(now, state, reason);
+    state.is_aborted_by_peer = true;
   }
 }
 

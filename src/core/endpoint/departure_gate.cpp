@@ -13,25 +13,51 @@ constexpr Duration kMinQueueBudget = 10ms;
 /// which covers a switch, until the second time after.
 constexpr Duration kSwitchDuration = 250ms;
 constexpr Duration kPeriodTolerance = 30ms;
+/// How far a batch may exceed the recent flush times during a move.
+constexpr Duration kFlushTimeTolerance = 5ms;
 
 }  // namespace
 
-bool DepartureGate::record_offer(TimePoint now, Batch batch, Duration lifetime) {
-  min_lifetime_ = std::min(min_lifetime_, lifetime);
-  if (lifetime <= std::max(min_lifetime_, kDefaultLifetime)) {
-    return false;  // The batch does not outlive the datagrams that may have to wait for it.
-  }
+bool DepartureGate::admit_offer(TimePoint now, Batch batch, const SendOptions& options) {
+  min_lifetime_ = std::min(min_lifetime_, options.lifetime);
+  min_remaining_lifetime_.add_sample(now,
+                                     options.capture_time.value_or(now) + options.lifetime - now);
   std::size_t byte_count = 0;
   for (const Payload payload : batch) {
     byte_count += send::count_packet_bytes(payload.size());
   }
-  if (!is_queue_long(now, byte_count)) {
+  // Any other batch does not outlive the datagrams that may have to wait for it.
+  const bool is_long = options.lifetime > std::max(min_lifetime_, kDefaultLifetime) &&
+                       is_queue_long(now, byte_count);
+  const Duration flush_time = connection_.get_transfer().estimate_flush_time(now, byte_count);
+  if (is_limited_ &&
+      (is_long || (flush_time > flush_time_limit_ && options.priority != Priority::high))) {
     return false;
   }
-  if (!std::exchange(has_long_queue_, true)) {
+  if (is_long && !std::exchange(has_long_queue_, true)) {
     long_batch_interval_ = now - std::exchange(long_batch_time_, now);
   }
+  if (!has_long_queue_ && now - long_queue_end_time_ > kDefaultLifetime) {
+    max_flush_time_.add_sample(now, flush_time);
+  }
   return true;
+}
+
+void DepartureGate::set_limited(bool is_limited) {
+  is_limited_ = is_limited;
+  flush_time_limit_ = is_limited ? flush_time_limit_ : Duration::max();
+}
+
+wire::MoveTiming DepartureGate::commit_timing(TimePoint now) {
+  const Duration flush_time = connection_.get_transfer().estimate_flush_time(now, 0);
+  flush_time_limit_ = std::max(max_flush_time_.get_value(), flush_time) + kFlushTimeTolerance;
+  return {.downlink_flush_time = flush_time_limit_,
+          .min_downlink_lifetime = get_min_remaining_lifetime()};
+}
+
+Duration DepartureGate::get_min_remaining_lifetime() const {
+  const Duration lifetime = min_remaining_lifetime_.get_value();
+  return lifetime > 0s ? lifetime : kDefaultLifetime;
 }
 
 void DepartureGate::update_state(TimePoint now) {
@@ -44,8 +70,8 @@ void DepartureGate::update_state(TimePoint now) {
 bool DepartureGate::is_open(TimePoint now) const {
   const Duration time_to_next_batch = long_batch_interval_ - (now - long_batch_time_);
   return !has_long_queue_ &&
-         (now - long_queue_end_time_ < kPeriodTolerance || time_to_next_batch > kSwitchDuration ||
-          time_to_next_batch < -kPeriodTolerance);
+         (is_limited_ || now - long_queue_end_time_ < kPeriodTolerance ||
+          time_to_next_batch > kSwitchDuration || time_to_next_batch < -kPeriodTolerance);
 }
 
 bool DepartureGate::is_queue_long(TimePoint now, std::size_t additional_bytes) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/connection/connection.h"
+#include "core/path/estimation/filters.h"
 
 namespace mpdgram::endpoint {
 
@@ -14,11 +15,17 @@ class DepartureGate {
   /// `connection` must outlive the gate.
   explicit DepartureGate(const connection::Connection& connection) : connection_(connection) {}
 
-  /// Call it before each batch is offered to the connection. Returns true if `batch` would make the
-  /// queue long.
-  [[nodiscard]] bool record_offer(TimePoint now, Batch batch, Duration lifetime);
+  /// Call it before each batch is offered to the connection. Returns false if the gate limits the
+  /// queue, and `batch` would exceed that limit.
+  [[nodiscard]] bool admit_offer(TimePoint now, Batch batch, const SendOptions& options);
+  /// While `is_limited`, no batch may make the queue long, or exceed the bound of commit_timing.
+  void set_limited(bool is_limited);
+  /// Gateway only: returns the downlink's part of a permission, and keeps its bound from now on.
+  [[nodiscard]] wire::MoveTiming commit_timing(TimePoint now);
   /// Call it after every input to the connection.
   void update_state(TimePoint now);
+  /// Returns the least lifetime that a recent batch had left when it was offered.
+  [[nodiscard]] Duration get_min_remaining_lifetime() const;
   [[nodiscard]] bool has_long_queue() const { return has_long_queue_; }
   /// Returns true if the queue is short, and has either just become so or is expected to stay so.
   [[nodiscard]] bool is_open(TimePoint now) const;
@@ -29,6 +36,11 @@ class DepartureGate {
   const connection::Connection& connection_;
   Duration min_lifetime_ = kMaxLifetime;
   bool has_long_queue_ = false;
+  bool is_limited_ = false;
+  Duration flush_time_limit_ = Duration::max();
+  /// Of the recent offers. The second leaves out those that met a long queue.
+  estimation::WindowedMinimum<2> min_remaining_lifetime_{std::chrono::seconds{5}};
+  estimation::WindowedMaximum<2> max_flush_time_{std::chrono::seconds{1}};
   TimePoint long_queue_end_time_ = kDistantPast;
   /// When the latest batch made the queue long, and the time since the one before.
   TimePoint long_batch_time_ = kDistantPast;

@@ -58,7 +58,7 @@ class EndpointCore {
   [[nodiscard]] virtual std::optional<Datagram> receive(TimePoint now) = 0;
   /// Like receive, but leaves the datagram's log record and outcome to settle_datagram.
   [[nodiscard]] virtual std::optional<TakenDatagram> take_datagram(TimePoint now) = 0;
-  /// Returns true if the outputs must be polled, which is only after the connection has ended.
+  /// Returns true if the outputs must be polled, which is only at the end of a connection.
   [[nodiscard]] virtual bool settle_datagram(const DeliveryId& id, Disposition disposition) = 0;
   /// Returns false only if receive and poll_event would both return nothing.
   [[nodiscard]] virtual bool has_application_output() const = 0;

@@ -18,11 +18,8 @@ constexpr int kConnectRoundTripCount = 4;
 constexpr Duration kOutcomeTimeout = 1s;
 /// The last delivery report of a robot need not wait for the regular commit.
 constexpr Duration kClosingCommitInterval = 20ms;
-/// Datagrams may arrive this long after the notice that follows them, even on short paths.
-constexpr Duration kMinFlushTime = 40ms;
-/// A robot that moves holds a datagram with the default lifetime for over this less a round trip.
-constexpr Duration kMaxHoldTime = 115ms;
-constexpr Duration kJitterMargin = 5ms;
+constexpr Duration kReceiverFlushTimeout = 50ms;
+constexpr Duration kOperatorRttTolerance = 5ms;
 
 }  // namespace
 
@@ -79,12 +76,22 @@ std::optional<Datagram> Session::receive(TimePoint now) {
 std::optional<TakenDatagram> Session::take_datagram(TimePoint now) {
   if (const auto datagram = connection_.get_transfer().get_receiver().take_datagram(now)) {
     service_meter_.count_arrival();
+    ++unsettled_counts_[datagram->channel % unsettled_counts_.size()];
+    if (!settlement_sample_ &&
+        (get_relay_only_mask() & wire::MoveTiming::get_channel_bit(datagram->channel)) == 0) {
+      settlement_sample_ = {datagram->sequence, now};
+    }
     return TakenDatagram{*datagram, {id_, datagram->sequence, datagram->channel}};
   }
   return std::nullopt;
 }
 
-void Session::settle_datagram(const DeliveryId& id, Disposition disposition) {
+void Session::settle_datagram(TimePoint now, const DeliveryId& id, Disposition disposition) {
+  if (settlement_sample_ && settlement_sample_->first == id.sequence) {
+    max_settlement_time_.add_sample(now, now - settlement_sample_->second);
+    settlement_sample_.reset();
+  }
+  --unsettled_counts_[id.channel % unsettled_counts_.size()];
   service_meter_.record_disposition(id.channel, disposition);
   connection_.get_transfer().get_receiver().settle_datagram(id.sequence, disposition);
   if (state_ == SessionState::finished) {  // Its counters are already in the totals.
@@ -124,7 +131,7 @@ void Session::update_state(TimePoint now) {
       state_ = SessionState::standby;
     }
   }
-  if (const auto reason = connection_.get_reset_reason()) {
+  if (const auto reason = connection_.get_reset_reason(); reason && !flush_receiver(now)) {
     finish(now, *reason);
   }
 }
@@ -132,15 +139,22 @@ void Session::update_state(TimePoint now) {
 void Session::update_connected_state(TimePoint now) {
   update_reachability(now);
   departure_gate_.update_state(now);
-  answer_move_intent(now);
+  if (!is_robot_) {
+    answer_move_intent(now);
+    update_downlink_hold(now);
+  }
   if (const auto notice = is_robot_ ? connection_.poll_reader_notice() : std::nullopt) {
     push_event(ReadChannels{list_channels(notice->channels)});
   }
 }
 
 TimePoint Session::get_next_timeout() const {
-  const TimePoint timeout = connection_.get_next_timeout();
+  TimePoint timeout = connection_.get_next_timeout();
+  if (state_ != SessionState::finished) {
+    timeout = std::min({timeout, phase_.get_next_timeout(), downlink_phase_.get_next_timeout()});
+  }
   if (state_ == SessionState::connected) {
+    timeout = std::min(timeout, is_writable_due_ ? downlink_hold_end_ : kNever);
     return is_reachable_ ? std::min(timeout, get_silence_deadline()) : timeout;
   }
   const bool has_deadline = state_ == SessionState::connecting || state_ == SessionState::closing;
@@ -157,15 +171,23 @@ void Session::activate(TimePoint now) {
   connection_.enable_path_events();
   if (is_robot_) {
     connection_.repeat_opening_ack(now);
-    announce_phase(now, wire::Phase::active);
+    phase_.announce_phase(now, wire::Phase::active);
   }
 }
 
 std::optional<RefusalReason> Session::send_batch(TimePoint now, SendId first_send_id, Batch batch,
                                                  const SendOptions& options) {
-  if (state_ != SessionState::connected || (is_downlink_ending_ && !is_robot_) ||
-      (departure_gate_.record_offer(now, batch, options.lifetime) && is_departing())) {
+  if (state_ != SessionState::connected || (is_downlink_ending_ && !is_robot_)) {
     return RefusalReason::not_connected;
+  }
+  // An operator has already accepted what a relay offers, and selects the moment of its own switch.
+  const bool is_refusable = options.channel != kReservedChannel;
+  if (!departure_gate_.admit_offer(now, batch, options) && is_refusable) {
+    return RefusalReason::not_connected;
+  }
+  if (is_refusable && expires_in_hold(now, options)) {
+    request_writable();
+    return RefusalReason::would_block;
   }
   latest_send_deadline_ =
       std::max(latest_send_deadline_, options.capture_time.value_or(now) + options.lifetime);
@@ -175,6 +197,14 @@ std::optional<RefusalReason> Session::send_batch(TimePoint now, SendId first_sen
 void Session::announce_read_channels(TimePoint now, const ChannelSet& channels) {
   read_channels_ = channels;
   connection_.send_message(now, wire::ReaderNotice{channels});
+}
+
+void Session::announce_operator(TimePoint now, const wire::OperatorNotice& notice) {
+  if (notice.presence != operator_notice_.presence ||
+      std::chrono::abs(notice.rtt - operator_notice_.rtt) > kOperatorRttTolerance) {
+    operator_notice_ = notice;
+    connection_.send_message(now, notice);
+  }
 }
 
 void Session::probe_peer(TimePoint now) {
@@ -251,71 +281,108 @@ void Session::update_reachability(TimePoint now) {
 
 void Session::update_phase(TimePoint now) {
   connection::Transfer& transfer = connection_.get_transfer();
+  phase_.handle_timeout(now);
   if (is_leaving_ && !transfer.has_queued_datagrams()) {
-    announce_phase(now, wire::Phase::leaving);
+    phase_.announce_phase(now, wire::Phase::leaving);
   }
-  if (const wire::PhaseNotice& peer = connection_.get_peer_phase();
-      peer.phase == wire::Phase::leaving) {
-    if (is_active_) {
-      limit_wait(now, peer.sent_count);
-      end_residence();
-    }
-    if (transfer.get_next_receive_sequence() >= peer.sent_count) {
-      announce_phase(now, wire::Phase::flushed);
+  if (has_peer_left()) {
+    const wire::PhaseNotice& peer = connection_.get_peer_phase();
+    transfer.limit_wait(now, peer);
+    end_residence();
+    if (has_taken_last_datagram() && !awaits_applications()) {
+      phase_.announce_phase(now, wire::Phase::flushed);
     }
   }
 }
 
 void Session::update_downlink_phase(TimePoint now) {
   const wire::PhaseNotice& peer = connection_.get_peer_downlink_phase();
+  downlink_phase_.handle_timeout(now);
   if (is_robot_) {
-    if (peer.phase == wire::Phase::finished && !std::exchange(is_downlink_ending_, true)) {
-      limit_wait(now, peer.sent_count);
+    if (peer.phase == wire::Phase::finished) {
+      is_downlink_ending_ = true;
+      connection_.get_transfer().limit_wait(now, peer);
     }
     return;
   }
   const bool is_requested = peer.phase == wire::Phase::switching;
-  const bool has_left = connection_.get_peer_phase().phase == wire::Phase::leaving;
   is_downlink_ending_ |= (is_requested && downlink_source_ != DownlinkSource::relay) ||
-                         (has_left && downlink_source_ == DownlinkSource::relay_finished);
+                         (has_peer_left() && downlink_source_ == DownlinkSource::relay_finished);
   if (is_downlink_ending_ && !connection_.get_transfer().has_queued_datagrams()) {
-    announce_phase(now, wire::Phase::finished);
+    downlink_phase_.announce_phase(now, wire::Phase::finished);
   }
 }
 
-/// An operator selects the moment of its own switch, so its gateway need not wait.
 void Session::answer_move_intent(TimePoint now) {
-  if (is_robot_ || connection_.get_move_intent() != wire::MoveIntent::leave) {
-    is_departure_permitted_ = false;
-  } else if (!is_departure_permitted_ &&
-             (downlink_source_ != DownlinkSource::applications || departure_gate_.is_open(now))) {
-    is_departure_permitted_ = true;
-    connection_.permit_departure(now);
+  const wire::MoveIntent intent = connection_.get_move_intent();
+  if (intent >= wire::MoveIntent::leave && !connection_.has_permitted_departure() &&
+      departure_gate_.is_open(now)) {
+    wire::MoveTiming timing = departure_gate_.commit_timing(now);
+    timing.settlement_time = max_settlement_time_.get_value();
+    timing.relay_only_mask = get_relay_only_mask();
+    connection_.permit_departure(now, timing);
+  }
+  const bool is_departing = connection_.has_permitted_departure() || has_peer_left();
+  departure_gate_.set_limited(is_departing || intent == wire::MoveIntent::leave_urgently);
+  // A hold would exceed the flush time in the permission.
+  connection_.get_transfer().set_hold_enabled(!is_departing);
+}
+
+void Session::set_application_channels(const ChannelSet& channels) {
+  application_channel_mask_ = 0;
+  for (const ChannelId channel : list_channels(channels)) {
+    application_channel_mask_ |= wire::MoveTiming::get_channel_bit(channel);
   }
 }
 
-bool Session::is_departing() const {
-  return downlink_source_ == DownlinkSource::applications &&
-         (is_departure_permitted_ || connection_.get_peer_phase().phase == wire::Phase::leaving);
+std::uint16_t Session::get_relay_only_mask() const {
+  return downlink_source_ == DownlinkSource::applications ? 0 : ~application_channel_mask_;
 }
 
-/// The datagrams of the next connection cannot wait for the deadline of one that was lost.
-void Session::limit_wait(TimePoint now, SequenceNumber sent_count) {
-  const auto [min_rtt, max_rtt] = connection_.get_rtt_range();
-  Duration wait = std::max(max_rtt, kMinFlushTime);
-  if (!is_robot_) {  // A distant robot can hold its next datagrams only briefly.
-    wait =
-        std::min(wait, std::max(kMaxHoldTime - min_rtt, (max_rtt - min_rtt) / 2 + kJitterMargin));
+bool Session::awaits_applications() const {
+  for (unsigned index = 0; index < unsettled_counts_.size(); ++index) {
+    if (unsettled_counts_[index] > 0 && (get_relay_only_mask() >> index & 1U) == 0) {
+      return true;
+    }
   }
-  connection_.get_transfer().limit_wait(now, sent_count, now + wait);
+  return false;
 }
 
-void Session::announce_phase(TimePoint now, wire::Phase phase) {
-  const wire::PhaseNotice notice{phase, connection_.get_transfer().get_next_send_sequence()};
-  if (wire::Phase& latest = notice.is_for_downlink() ? downlink_phase_ : phase_; phase > latest) {
-    latest = phase;
-    connection_.send_message(now, notice);
+void Session::update_downlink_hold(TimePoint now) {
+  if (const wire::PhaseNotice& peer = connection_.get_peer_phase();
+      peer.phase != wire::Phase::standby) {
+    downlink_hold_end_ = std::min(downlink_hold_end_, now + peer.hold.max_duration);
   }
+  if (now >= downlink_hold_end_) {
+    emit_due_writable();
+  }
+}
+
+void Session::emit_due_writable() {
+  if (std::exchange(is_writable_due_, false)) {
+    push_event(Writable{});
+  }
+}
+
+bool Session::expires_in_hold(TimePoint now, const SendOptions& options) const {
+  return !is_robot_ &&
+         options.capture_time.value_or(now) + options.lifetime <
+             std::min(downlink_hold_end_, now + connection_.get_peer_phase().hold.max_wait);
+}
+
+/// A robot that learns of a gateway's revocation leaves at once, although both ends work.
+bool Session::flush_receiver(TimePoint now) {
+  if (is_robot_ || !connection_.is_aborted_by_peer() ||
+      connection_.get_reset_reason() != ResetReason::revoked) {
+    return false;
+  }
+  if (state_ == SessionState::connected) {
+    state_ = SessionState::closing;
+    state_deadline_ = now + kReceiverFlushTimeout;
+    receive::Receiver& receiver = connection_.get_transfer().get_receiver();
+    receiver.limit_wait(now, receiver.get_buffer().get_end_sequence(), now);
+  }
+  return now < state_deadline_ && is_readable();
 }
 
 void Session::end_residence() {
@@ -336,8 +403,8 @@ void Session::finish(TimePoint now, ResetReason reason) {
     closed_record_ = {id_, reason, first_undelivered_sequence};
     write_last_records(now);
     ++context_.totals.resets[static_cast<std::size_t>(reason)];
-    const bool has_left = is_leaving_ || connection_.get_peer_phase().phase == wire::Phase::leaving;
-    push_event(Reset{reason, has_left});
+    emit_due_writable();
+    push_event(Reset{reason, is_leaving_ || has_peer_left()});
   }
 }
 

@@ -10,6 +10,7 @@
 #include "core/crypto/connection_secret.h"
 #include "core/endpoint/departure_gate.h"
 #include "core/endpoint/log_batcher.h"
+#include "core/endpoint/phase_announcer.h"
 #include "core/endpoint/service_meter.h"
 
 namespace mpdgram::endpoint {
@@ -74,19 +75,31 @@ class Session {
   [[nodiscard]] bool is_driven() const { return path::is_driven(connection_.get_weight()); }
   /// Returns true if the session is a standby that the peer has begun to use.
   [[nodiscard]] bool is_activated_by_peer() const;
-  /// Returns true once the peer has delivered or given up every datagram from before `leave`.
+  /// Returns true once the peer has settled or given up every datagram from before `leave`.
   [[nodiscard]] bool is_flushed() const {
     return connection_.get_peer_phase().phase == wire::Phase::flushed;
   }
-  /// Gateway only: returns true once it has taken or given up the last datagram of a robot that has
-  /// left.
-  [[nodiscard]] bool has_flushed() const { return phase_ == wire::Phase::flushed; }
+  /// Gateway only: returns true once the robot has transmitted its last datagram.
+  [[nodiscard]] bool has_peer_left() const {
+    return connection_.get_peer_phase().phase == wire::Phase::leaving;
+  }
+  /// Gateway only: returns true once the last datagram of a robot that has left was taken or given
+  /// up.
+  [[nodiscard]] bool has_taken_last_datagram() const {
+    return has_peer_left() && connection_.get_transfer().get_next_receive_sequence() >=
+                                  connection_.get_peer_phase().sent_count;
+  }
   /// Robot only: returns true once the downlink has ended, and none of it waits.
   [[nodiscard]] bool has_received_last_datagram() const;
   [[nodiscard]] TimePoint get_latest_send_deadline() const { return latest_send_deadline_; }
   [[nodiscard]] bool is_reachable() const { return is_reachable_; }
+  [[nodiscard]] DepartureGate& get_departure_gate() { return departure_gate_; }
   [[nodiscard]] const DepartureGate& get_departure_gate() const { return departure_gate_; }
   [[nodiscard]] bool is_readable() const;
+  /// Returns true if the connection has ended, but the application may still read from it.
+  [[nodiscard]] bool is_flushing_receiver() const {
+    return state_ == SessionState::closing && connection_.is_aborted_by_peer();
+  }
   /// Returns since when this end has waited for an answer from the peer, or kNever.
   [[nodiscard]] TimePoint get_silence_start() const;
   /// Returns when the peer's next answer should arrive on some path, or kNever.
@@ -99,8 +112,10 @@ class Session {
   [[nodiscard]] std::optional<Datagram> receive(TimePoint now);
   [[nodiscard]] std::optional<TakenDatagram> take_datagram(TimePoint now);
   /// Also possible in the state `finished`, whose last log records wait for it.
-  void settle_datagram(const DeliveryId& id, Disposition disposition);
+  void settle_datagram(TimePoint now, const DeliveryId& id, Disposition disposition);
   [[nodiscard]] bool has_unsettled_datagrams();
+  /// Returns true if a datagram is unsettled that an application at this gateway may still read.
+  [[nodiscard]] bool awaits_applications() const;
 
   /// Reports what has changed. Call it after every input to the connection, and at its timeouts.
   void update_state(TimePoint now);
@@ -108,20 +123,34 @@ class Session {
 
   /// Reports Connected. The session must be a standby.
   void activate(TimePoint now);
+  /// Robot only: has the gateway refuse the datagrams that could not wait for `hold`.
+  void announce_downlink_hold(TimePoint now, const wire::DownlinkHold& hold) {
+    phase_.announce_phase(now, wire::Phase::active, hold);
+  }
   /// Admits `batch`, which has passed validate_batch, or returns why not.
   [[nodiscard]] std::optional<RefusalReason> send_batch(TimePoint now, SendId first_send_id,
                                                         Batch batch, const SendOptions& options);
+  /// Notes that a move has refused a batch as would_block. The Writable event follows with
+  /// emit_due_writable, or before the Reset.
+  void request_writable() { is_writable_due_ = true; }
+  void emit_due_writable();
   /// Robot only: tells the gateway, after the queued datagrams, that no more will follow.
   void leave() { is_leaving_ = true; }
   /// Robot only: has the gateway refuse further datagrams, and report its last one.
-  void request_downlink_end(TimePoint now) { announce_phase(now, wire::Phase::switching); }
+  void request_downlink_end(TimePoint now) {
+    downlink_phase_.announce_phase(now, wire::Phase::switching);
+  }
   /// Gateway only.
   void set_downlink_source(DownlinkSource source) { downlink_source_ = source; }
+  /// Gateway only.
+  void set_application_channels(const ChannelSet& channels);
   /// Gateway only: causes a ReadChannels event at the robot.
   void announce_read_channels(TimePoint now, const ChannelSet& channels);
   [[nodiscard]] const std::optional<ChannelSet>& get_read_channels() const {
     return read_channels_;
   }
+  /// Gateway only: sends `notice`, unless it differs only slightly from the previous one.
+  void announce_operator(TimePoint now, const wire::OperatorNotice& notice);
   /// While delivery is paused, arriving datagrams stay in the receive buffer.
   void set_delivery_paused(bool is_paused) { is_delivery_paused_ = is_paused; }
   /// Probes every open path, and counts the peer as silent until it is heard, even with no path.
@@ -140,12 +169,14 @@ class Session {
   void update_reachability(TimePoint now);
   void update_phase(TimePoint now);
   void update_downlink_phase(TimePoint now);
+  /// Returns the value for MoveTiming::relay_only_mask.
+  [[nodiscard]] std::uint16_t get_relay_only_mask() const;
   void answer_move_intent(TimePoint now);
-  /// Gateway only: returns true if an application may switch to the next gateway at any moment.
-  [[nodiscard]] bool is_departing() const;
-  /// Gives up soon on the missing ones of the peer's `sent_count` datagrams.
-  void limit_wait(TimePoint now, SequenceNumber sent_count);
-  void announce_phase(TimePoint now, wire::Phase phase);
+  void update_downlink_hold(TimePoint now);
+  /// Gateway only: returns true if a batch with `options` would expire while the robot holds it.
+  [[nodiscard]] bool expires_in_hold(TimePoint now, const SendOptions& options) const;
+  /// Returns true while the Reset waits for the application to read what has already arrived.
+  [[nodiscard]] bool flush_receiver(TimePoint now);
   void end_residence();
   void finish(TimePoint now, ResetReason reason);
   void write_last_records(TimePoint now);
@@ -156,11 +187,8 @@ class Session {
   PeerId peer_;
   Epoch epoch_;
   SessionState state_ = SessionState::connecting;
-  wire::Phase phase_ = wire::Phase::standby;
-  wire::Phase downlink_phase_ = wire::Phase::standby;
   DownlinkSource downlink_source_ = DownlinkSource::applications;
   bool is_downlink_ending_ = false;
-  bool is_departure_permitted_ = false;
   bool is_robot_;
   bool is_operator_;
   bool uses_previous_key_;
@@ -168,6 +196,7 @@ class Session {
   bool is_active_ = false;
   bool is_leaving_ = false;
   bool is_delivery_paused_ = false;
+  bool is_writable_due_ = false;
   SoftwareVersion peer_version_;
   ResetReason close_reason_ = ResetReason::closed;
   /// When the state `connecting` or `closing` ends at the latest.
@@ -175,12 +204,22 @@ class Session {
   TimePoint probe_time_ = TimePoint::min();
   TimePoint latest_send_deadline_ = TimePoint::min();
   Duration silence_timeout_ = kSilenceTimeout;
+  TimePoint downlink_hold_end_ = kNever;
+  /// One unsettled datagram at a time measures how long applications need.
+  std::optional<std::pair<SequenceNumber, TimePoint>> settlement_sample_;
+  estimation::WindowedMaximum<2> max_settlement_time_{std::chrono::milliseconds{500}};
+  PhaseAnnouncer phase_{connection_};
+  PhaseAnnouncer downlink_phase_{connection_};
   ServiceMeter service_meter_;
   DepartureGate departure_gate_{connection_};
   connection::Connection connection_;
   std::optional<crypto::Tag> reset_token_;
   DatagramCounters refusals_;
   std::optional<ChannelSet> read_channels_;
+  std::uint16_t application_channel_mask_ = 0;  ///< Of MoveTiming::get_channel_bit.
+  /// By channel, modulo their number.
+  std::array<std::uint32_t, wire::MoveTiming::kChannelBitCount> unsettled_counts_{};
+  wire::OperatorNotice operator_notice_;
   /// Written at the activation, so that the log has no record of a cancelled standby.
   ConnectionOpenedRecord opened_record_;
   /// Set from finish until the last datagram is settled.

@@ -217,7 +217,7 @@ std::optional<Transmit> SessionTable::poll_transmit(TimePoint now, std::span<std
       return transmit;
     }
     const bool is_live = entry.position != 0;
-    if (is_live && connection.get_reset_reason()) {
+    if (is_live && connection.get_reset_reason() && !entry.session.is_flushing_receiver()) {
       schedule_entry(now, entry);
     } else if (!is_live && connection.is_closed() && !entry.session.has_unsettled_datagrams()) {
       timers_.erase(entry.timer);
@@ -259,8 +259,10 @@ std::optional<TakenDatagram> SessionTable::take_datagram(TimePoint now) {
 
 bool SessionTable::settle_datagram(const DeliveryId& id, Disposition disposition) {
   Entry& entry = *entries_.at(id.connection_id);
-  entry.session.settle_datagram(id, disposition);
-  const bool is_complete = entry.position == 0 && !entry.session.has_unsettled_datagrams();
+  entry.session.settle_datagram(latest_input_time_, id, disposition);
+  const bool is_complete =
+      entry.position == 0 ? !entry.session.has_unsettled_datagrams()
+                          : entry.session.has_peer_left() && !entry.session.awaits_applications();
   if (is_complete) {
     schedule_entry(latest_input_time_, entry);
   }

@@ -10,6 +10,9 @@ namespace {
 
 /// How long robots have to move elsewhere before a closing gateway ends their connections.
 constexpr Duration kDrainTimeout = std::chrono::seconds{4};
+/// Operators, and robots that are about to leave, get this much longer. A move may wait for a
+/// message.
+constexpr Duration kDepartureExtension = std::chrono::seconds{1};
 
 class GatewayCoreImpl final : public endpoint::BasicCore<GatewayCore> {
  public:
@@ -54,9 +57,15 @@ class GatewayCoreImpl final : public endpoint::BasicCore<GatewayCore> {
     if (!is_closing()) {
       rebalancer_.handle_timeout(now);
     } else if (now >= drain_deadline_) {
-      drain_deadline_ = kNever;
-      get_sessions().modify_in_slices(now, [](TimePoint time, endpoint::Session& session) {
-        session.close(time, ResetReason::drained);
+      const bool is_final = std::exchange(is_drain_extended_, true);
+      drain_deadline_ = is_final ? kNever : now + kDepartureExtension;
+      get_sessions().modify_in_slices(now, [is_final](TimePoint time, endpoint::Session& session) {
+        const bool may_carry_move =
+            session.is_operator() ||
+            session.get_connection().get_move_intent() >= wire::MoveIntent::leave;
+        if (is_final || !may_carry_move) {
+          session.close(time, ResetReason::drained);
+        }
       });
     }
   }
@@ -104,7 +113,7 @@ class GatewayCoreImpl final : public endpoint::BasicCore<GatewayCore> {
   [[nodiscard]] bool has_left(PeerId robot) const override {
     const endpoint::Session* session =
         get_sessions().find_session(robots_[robot].destination.connection_id);
-    return session != nullptr && session->has_flushed();
+    return session != nullptr && session->has_taken_last_datagram();
   }
 
   [[nodiscard]] bool has_queued_datagrams(PeerId robot) const override {
@@ -117,6 +126,19 @@ class GatewayCoreImpl final : public endpoint::BasicCore<GatewayCore> {
     get_sessions().modify_session(
         now, robots_[robot].destination.connection_id,
         [&](endpoint::Session& session) { session.set_downlink_source(source); });
+  }
+
+  void set_application_channels(TimePoint now, PeerId robot, const ChannelSet& channels) override {
+    get_sessions().modify_session(
+        now, robots_[robot].destination.connection_id,
+        [&](endpoint::Session& session) { session.set_application_channels(channels); });
+  }
+
+  void announce_operator(TimePoint now, PeerId robot, OperatorPresence presence,
+                         Duration rtt) override {
+    get_sessions().modify_session(now, robots_[robot].standby_id, [&](endpoint::Session& session) {
+      session.announce_operator(now, {presence, rtt});
+    });
   }
 
   void list_readable_peers(std::vector<PeerId>& peers) const override {
@@ -267,6 +289,7 @@ class GatewayCoreImpl final : public endpoint::BasicCore<GatewayCore> {
   std::shared_ptr<ServiceMonitor> services_;
   Listener listener_;
   TimePoint drain_deadline_ = kNever;
+  bool is_drain_extended_ = false;
 };
 
 Result<void> validate_config(const GatewayCoreConfig& config) {

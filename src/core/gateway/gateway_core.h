@@ -8,6 +8,7 @@
 
 #include "base/channel_set.h"
 #include "base/downlink_source.h"
+#include "base/operator_presence.h"
 #include "base/random_source.h"
 #include "base/robot_counters.h"
 #include "core/endpoint/endpoint_core.h"
@@ -55,6 +56,10 @@ class GatewayCore : public endpoint::EndpointCore {
   /// Returns true if datagrams to `robot` wait for transmission.
   [[nodiscard]] virtual bool has_queued_datagrams(PeerId robot) const = 0;
   virtual void set_downlink_source(TimePoint now, PeerId robot, DownlinkSource source) = 0;
+  virtual void set_application_channels(TimePoint now, PeerId robot,
+                                        const ChannelSet& channels) = 0;
+  virtual void announce_operator(TimePoint now, PeerId robot, OperatorPresence presence,
+                                 Duration rtt) = 0;
   virtual void list_readable_peers(std::vector<PeerId>& peers) const = 0;
   [[nodiscard]] virtual std::optional<PeerId> find_robot(std::string_view name) const = 0;
 

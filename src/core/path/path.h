@@ -40,6 +40,8 @@ struct Path {
   PacketNumber greatest_sent = 0;
   /// A feedback packet must leave on this subflow at once, as the answer to a probe does.
   bool is_feedback_due = false;
+  /// From the latest SenderProgress on this subflow, which follows the datagrams before it.
+  std::uint32_t peer_next_sequence = 0;
   TimePoint next_correlation_time = kDistantPast;
   ArrivalLog arrival_log;
   estimation::ArrivalMeter arrivals;

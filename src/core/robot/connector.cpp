@@ -24,10 +24,8 @@ constexpr Duration kMaxReconnectTime = 500ms;
 /// Held datagrams wait this long after Connected, so that a high-priority datagram with which the
 /// application starts each connection precedes them.
 constexpr Duration kConnectedReactionTime = 2ms;
-/// A held batch is released when its remaining lifetime is a round trip plus one of these margins.
-/// In a failover it waits longer, because it is lost if it leaves before the move.
-constexpr Duration kHandoverReleaseMargin = 25ms;
-constexpr Duration kFailoverReleaseMargin = 8ms;
+/// A held batch can wait until its remaining lifetime is a round trip plus this margin.
+constexpr Duration kReleaseMargin = 8ms;
 /// With early probes, batches wait from this time before the slowest path can answer a probe.
 /// An earlier start would delay them for too long when only the other paths have failed.
 constexpr Duration kEarlyHoldTime = 45ms;
@@ -135,6 +133,7 @@ void Connector::update_state(TimePoint now) {
     change_cause(now, cause);
   }
   activation_time_ = kNever;
+  follow_operator(now);
   update_permanent_standby(now);
   if (!standby_id_) {
     return;
@@ -184,13 +183,13 @@ Duration Connector::get_transit_time() const {
   const endpoint::Session* current = is_alarmed() ? sessions_.find_session(current_id_) : nullptr;
   const Duration rtt =
       current != nullptr ? current->get_connection().get_rtt_range().min : expected_rtt_;
-  return rtt + (handover_.is_active() ? kHandoverReleaseMargin : kFailoverReleaseMargin);
+  return rtt + kReleaseMargin;
 }
 
 bool Connector::needs_permanent_standby(TimePoint now, const endpoint::Session& current) const {
   // A robot that sends nothing notices a failure only at a keepalive, so a standby would gain
   // little.
-  return current.is_driven() && is_sending(now, current);
+  return (current.is_driven() && is_sending(now, current)) || operator_locator_.has_lost_contact();
 }
 
 SearchCause Connector::determine_cause(TimePoint now) {
@@ -349,6 +348,23 @@ void Connector::update_permanent_standby(TimePoint now) {
   }
 }
 
+void Connector::follow_operator(TimePoint now) {
+  const endpoint::Session* standby = permanent_standby_.find_session();
+  operator_locator_.observe_standby(now, standby);
+  if (standby == nullptr || cause_ != SearchCause::none) {
+    return;
+  }
+  if (operator_locator_.is_searching_at(*standby)) {
+    policy_.handle_move_request(now, {wire::MoveCause::drain});
+    change_cause(now, determine_cause(now));
+  } else if (operator_locator_.is_replacement_due(now) && get_gateways().size() > 2) {
+    search_.defer_gateway(now, standby->get_peer(), kFailedGatewayDelay);
+    permanent_standby_.abort_session(now);
+    operator_locator_.observe_standby(now, nullptr);
+    change_cause(now, determine_cause(now));
+  }
+}
+
 void Connector::set_standby(TimePoint now, ConnectionId id) {
   standby_id_ = id;
   latest_open_time_ = now;
@@ -387,7 +403,8 @@ TimePoint Connector::prepare_activation(TimePoint now, const endpoint::Session& 
   if (cause_ == SearchCause::silence) {  // The draining gateway cannot permit the move.
     return cause_time_ + kDrainSilenceTolerance;
   }
-  return departure_.prepare(now, *current, standby, latest_open_time_);
+  return departure_.prepare(now, *current, standby, latest_open_time_,
+                            is_move_permitted_ && !operator_locator_.is_missing_at(standby));
 }
 
 void Connector::activate_standby(TimePoint now) {

@@ -3,6 +3,7 @@
 #include "core/robot/departure.h"
 #include "core/robot/handover.h"
 #include "core/robot/move_policy.h"
+#include "core/robot/operator_locator.h"
 #include "core/robot/permanent_standby.h"
 
 namespace mpdgram::robot {
@@ -47,8 +48,14 @@ class Connector {
   [[nodiscard]] bool is_search_unanswered(TimePoint now) const;
   /// Returns the remaining lifetime at which a held batch can wait no longer.
   [[nodiscard]] Duration get_transit_time() const;
-  /// Returns the old session's send rate during a planned move, and 0 otherwise.
-  [[nodiscard]] SendRate get_previous_rate() const { return handover_.get_old_rate(); }
+  [[nodiscard]] Handover& get_handover() { return handover_; }
+  [[nodiscard]] const Handover& get_handover() const { return handover_; }
+  /// RobotCore documents these three.
+  void set_operator_contact(OperatorContact contact) { operator_locator_.set_contact(contact); }
+  [[nodiscard]] bool is_preparing_move() const {
+    return standby_id_ && !is_alarmed() && cause_ != SearchCause::disconnected;
+  }
+  void set_move_permitted(bool is_permitted) { is_move_permitted_ = is_permitted; }
   [[nodiscard]] const GatewayTable& get_gateways() const { return search_.get_gateways(); }
   [[nodiscard]] Epoch get_latest_epoch() const { return search_.get_latest_epoch(); }
 
@@ -70,6 +77,8 @@ class Connector {
   void start_search(TimePoint now);
   void open_session(TimePoint now, const endpoint::SessionSetup& setup);
   void update_permanent_standby(TimePoint now);
+  /// Moves to the permanent standby, or replaces it, if the operator needs that.
+  void follow_operator(TimePoint now);
   void set_standby(TimePoint now, ConnectionId id);
   void announce_failover(TimePoint now);
   void abort_standby(TimePoint now);
@@ -86,6 +95,7 @@ class Connector {
   SearchCause cause_ = SearchCause::disconnected;
   TimePoint cause_time_;  ///< When `cause_` last changed.
   bool is_stopped_ = false;
+  bool is_move_permitted_ = true;
   TimePoint activation_time_ = kNever;
   Hold hold_;
   TimePoint departure_time_ = kNever;  ///< When to leave the only gateway, which is draining.
@@ -98,6 +108,7 @@ class Connector {
   Departure departure_{sessions_};
   Handover handover_;
   PermanentStandby permanent_standby_;
+  OperatorLocator operator_locator_;
   GatewaySearch search_;
 };
 

@@ -5,56 +5,67 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// How long a move waits for the standby's other paths to join.
-constexpr Duration kJoinTimeout = 300ms;
+/// How long a move waits for the standby's other paths to join, besides two round trips.
+constexpr Duration kJoinTimeout = 250ms;
 /// How long it waits for a moment at which the robot's short send queue is empty.
 constexpr Duration kQueueFlushTimeout = 50ms;
-/// Limits all waits together, so that a move ends well within a gateway's drain.
-constexpr Duration kPreparationTimeout = 1500ms;
+/// How long it waits for a pause between long batches before it refuses them.
+constexpr Duration kPauseTimeout = 1s;
+/// By this time every batch from before those refusals has left its queue or has expired.
+constexpr Duration kPreparationTimeout = kPauseTimeout + kMaxLifetime;
 
 }  // namespace
 
 TimePoint Departure::prepare(TimePoint now, const endpoint::Session& current,
-                             const endpoint::Session& standby, TimePoint open_time) {
+                             const endpoint::Session& standby, TimePoint open_time,
+                             bool is_permitted) {
   const connection::Connection& connection = current.get_connection();
-  if (now < open_time + kJoinTimeout && standby.get_connection().count_responsive_paths(now) <
-                                            connection.count_responsive_paths(now)) {
-    return open_time + kJoinTimeout;
+  const TimePoint urgent_time = open_time + kPauseTimeout;
+  const TimePoint join_deadline =
+      std::min(open_time + kJoinTimeout + 2 * connection.get_rtt_range().max, urgent_time);
+  if (now < join_deadline && standby.get_connection().count_responsive_paths(now) <
+                                 connection.count_responsive_paths(now)) {
+    return join_deadline;
   }
-  const TimePoint deadline = open_time + kPreparationTimeout;
   const endpoint::DepartureGate& gate = current.get_departure_gate();
-  if (!has_announced_ && gate.is_open(now)) {
+  if (now >= urgent_time) {
+    announce_intent(now, current.get_id(), wire::MoveIntent::leave_urgently);
+  } else if (gate.has_long_queue() || !is_permitted) {
+    cancel(now, current.get_id());  // The gateway would refuse its own messages meanwhile.
+  } else if (gate.is_open(now)) {
     announce_intent(now, current.get_id(), wire::MoveIntent::leave);
-  } else if (gate.has_long_queue()) {  // The gateway would refuse its own messages meanwhile.
-    cancel(now, current.get_id());
   }
-  if (!has_announced_ || !connection.is_departure_permitted()) {
-    return deadline;
+  if (intent_ == wire::MoveIntent::none || gate.has_long_queue() || !is_permitted ||
+      !connection.get_departure_permission()) {
+    return now < urgent_time ? urgent_time : open_time + kPreparationTimeout;
   }
-  // A batch that waits in the old queue would block its channel on the new connection.
+  // A batch that waits in the old queue prolongs the hold of the new ones.
   flush_deadline_ = std::min(flush_deadline_, now + kQueueFlushTimeout);
   return connection.get_transfer().has_queued_datagrams() ? flush_deadline_ : now;
 }
 
 void Departure::cancel(TimePoint now, ConnectionId current_id) {
-  if (has_announced_) {
-    announce_intent(now, current_id, wire::MoveIntent::none);
-  }
+  announce_intent(now, current_id, wire::MoveIntent::none);
 }
 
 void Departure::finish(TimePoint now, ConnectionId old_id, ConnectionId new_id) {
-  has_announced_ = false;
+  intent_ = wire::MoveIntent::none;
   if (const endpoint::Session* previous = sessions_.find_session(old_id)) {
     sessions_.modify_session(now, new_id, [&](endpoint::Session& session) {
       session.get_connection().inherit_paths(now, previous->get_connection());
+      session.get_connection().get_transfer().expect_lifetime(
+          now, previous->get_departure_gate().get_min_remaining_lifetime());
     });
   }
 }
 
 void Departure::announce_intent(TimePoint now, ConnectionId id, wire::MoveIntent intent) {
-  has_announced_ = intent == wire::MoveIntent::leave;
+  if (std::exchange(intent_, intent) == intent) {
+    return;
+  }
   flush_deadline_ = kNever;
   sessions_.modify_session(now, id, [&](endpoint::Session& session) {
+    session.get_departure_gate().set_limited(intent == wire::MoveIntent::leave_urgently);
     session.get_connection().announce_intent(now, intent);
   });
 }

@@ -9,14 +9,17 @@ namespace mpdgram::robot {
 ///
 /// Once the standby has all paths, the robot tells its gateway that it is about to leave. The
 /// gateway answers when its DepartureGate is open, and keeps its queue short from then on.
+/// If the traffic leaves no such moment, both ends refuse long batches until there is one.
 class Departure {
  public:
   explicit Departure(endpoint::SessionTable& sessions) : sessions_(sessions) {}
 
   /// Call it after every input to either session. `standby` was opened at `open_time`. Returns
-  /// `now` if the move can begin, and otherwise when to call again at the latest.
+  /// `now` if the move can begin, and otherwise when to call again at the latest. While
+  /// `is_permitted` is false, only the preparation's timeout starts the move.
   [[nodiscard]] TimePoint prepare(TimePoint now, const endpoint::Session& current,
-                                  const endpoint::Session& standby, TimePoint open_time);
+                                  const endpoint::Session& standby, TimePoint open_time,
+                                  bool is_permitted);
   /// Tells the gateway of `current_id` that the robot stays.
   void cancel(TimePoint now, ConnectionId current_id);
   /// Has `new_id` inherit the paths of `old_id`, if that session still exists.
@@ -26,7 +29,7 @@ class Departure {
   void announce_intent(TimePoint now, ConnectionId id, wire::MoveIntent intent);
 
   endpoint::SessionTable& sessions_;
-  bool has_announced_ = false;
+  wire::MoveIntent intent_ = wire::MoveIntent::none;  ///< As announced to the current gateway.
   /// When the move begins although the robot's send queue is not empty.
   TimePoint flush_deadline_ = kNever;
 };

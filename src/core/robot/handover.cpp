@@ -7,6 +7,8 @@ namespace {
 constexpr Duration kDownlinkOverlap = std::chrono::seconds{1};
 /// A waiting datagram is released this long before its deadline, so that it can be read in time.
 constexpr Duration kReadMargin = std::chrono::milliseconds{15};
+/// Allows for jitter and for a lost copy of a notice.
+constexpr Duration kNoticeMargin = std::chrono::milliseconds{5};
 /// The old gateway has failed if its answer is overdue by the first time, and the second has passed
 /// since a datagram of the new one proved that the network works.
 constexpr Duration kMaxAnswerLateness = std::chrono::milliseconds{50};
@@ -14,20 +16,54 @@ constexpr Duration kMaxArrivalSkew = std::chrono::milliseconds{15};
 
 }  // namespace
 
+void Handover::record_batch(TimePoint now, const SendOptions& options) {
+  TimePoint& deadline = channel_deadlines_[options.channel];
+  deadline = std::max(deadline, options.capture_time.value_or(now) + options.lifetime);
+}
+
 void Handover::start(TimePoint now, ConnectionId old_id, ConnectionId new_id) {
   old_id_ = old_id;
   new_id_ = new_id;
-  overlap_end_time_ = now + kDownlinkOverlap;
-  downlink_end_time_ = overlap_end_time_ + kMaxLifetime;
-  sessions_.modify_session(now, old_id, [&](endpoint::Session& session) {
-    // Without the gateway's report, the expiry of all earlier datagrams ends the wait.
-    uplink_end_time_ = session.get_latest_send_deadline();
-    old_rate_ = session.get_connection().get_transfer().get_send_rate(now);
-    session.leave();
+  const endpoint::Session& old_session = *sessions_.find_session(old_id);
+  const connection::Connection& old_connection = old_session.get_connection();
+  const auto permission = old_connection.get_departure_permission().value_or(wire::MoveTiming{});
+  uplink_end_time_ = old_session.get_latest_send_deadline();
+  old_channel_deadlines_ = channel_deadlines_;
+  const Duration flush_time = old_connection.get_transfer().estimate_flush_time(now, 0);
+  flush_time_ = now + std::min(flush_time, old_connection.get_rtt_range().max);
+  report_time_ = now + flush_time + kNoticeMargin + permission.settlement_time;
+  relay_only_mask_ = permission.relay_only_mask;
+  old_rate_ = old_connection.get_transfer().get_send_rate(now);
+  downlink_end_time_ = now + kDownlinkOverlap + kMaxLifetime;
+  sessions_.modify_session(now, new_id, [&](endpoint::Session& session) {
+    new_relay_delay_ = session.get_connection().get_operator_notice().rtt;
+    session.set_delivery_paused(true);
+    session.announce_downlink_hold(now,
+                                   plan_downlink(now, old_connection, session.get_connection()));
   });
-  sessions_.modify_session(now, new_id,
-                           [](endpoint::Session& session) { session.set_delivery_paused(true); });
+  sessions_.modify_session(now, old_id, [](endpoint::Session& session) { session.leave(); });
   update_state(now);
+}
+
+wire::DownlinkHold Handover::plan_downlink(TimePoint now,
+                                           const connection::Connection& old_connection,
+                                           const connection::Connection& new_connection) {
+  const wire::MoveTiming timing = old_connection.get_departure_permission().value_or(
+      wire::MoveTiming{.downlink_flush_time = old_connection.get_rtt_range().min,
+                       .min_downlink_lifetime = kDefaultLifetime});
+  const Duration answer_time = timing.downlink_flush_time + kReadMargin;
+  const auto [min_rtt, max_rtt] = new_connection.get_rtt_range();
+  const Duration transit_time = (min_rtt + max_rtt) / 2;
+  const Duration slack = timing.min_downlink_lifetime - answer_time - kNoticeMargin;
+  const Duration overlap = slack >= transit_time ? kDownlinkOverlap : std::max(slack, Duration{});
+  overlap_end_time_ = now + overlap;
+  if (relay_delay_ > Duration{}) {
+    // The old gateway waits for the operator, who learns of the move through the new one.
+    const Duration detour =
+        (relay_delay_ + new_relay_delay_ + min_rtt - old_connection.get_rtt_range().min) / 2;
+    return {detour + answer_time, detour + answer_time};
+  }
+  return {overlap + answer_time, transit_time + answer_time};
 }
 
 void Handover::update_state(TimePoint now) {
@@ -41,29 +77,34 @@ void Handover::update_state(TimePoint now) {
     return;
   }
   if (now >= uplink_end_time_ || old_session->is_flushed()) {
-    uplink_end_time_ = kNever;
+    release_uplink(now);
   }
   if (!is_holding_uplink() && !old_session->is_reachable()) {
     // A silent gateway reports neither the end of its downlink nor any outcome.
     sessions_.abort_session(now, old_id_, ResetReason::drained);
     finish(now);
+  } else if (downlink_end_time_ != kNever) {
+    update_downlink(now, *old_session, *new_session);
   }
-  if (downlink_end_time_ == kNever) {
-    return;
+  if (!is_active()) {
+    finish(now);
   }
+}
+
+void Handover::update_downlink(TimePoint now, const endpoint::Session& old_session,
+                               const endpoint::Session& new_session) {
   const TimePoint deadline =
-      new_session->get_connection().get_transfer().get_earliest_receive_deadline();
+      new_session.get_connection().get_transfer().get_earliest_receive_deadline();
   if (deadline != kNever) {
     downlink_end_time_ = std::min(downlink_end_time_, deadline - kReadMargin);
     arrival_time_ = std::min(arrival_time_, now);
-    const TimePoint due_time = old_session->get_answer_due_time();
+    const TimePoint due_time = old_session.get_answer_due_time();
     failure_time_ = due_time == kNever
                         ? kNever
                         : std::max(due_time + kMaxAnswerLateness, arrival_time_ + kMaxArrivalSkew);
   }
-  if (now >= failure_time_) {
-    finish(now);
-  } else if (now >= downlink_end_time_ || old_session->has_received_last_datagram()) {
+  if (now >= std::min(failure_time_, downlink_end_time_) ||
+      old_session.has_received_last_datagram()) {
     switch_downlink(now);
   } else if (overlap_end_time_ != kNever && (deadline != kNever || now >= overlap_end_time_)) {
     overlap_end_time_ = kNever;
@@ -72,19 +113,32 @@ void Handover::update_state(TimePoint now) {
   }
 }
 
+void Handover::release_uplink(TimePoint now) {
+  if (std::exchange(uplink_end_time_, kNever) != kNever) {
+    sessions_.modify_session(now, new_id_,
+                             [](endpoint::Session& session) { session.emit_due_writable(); });
+  }
+}
+
 void Handover::finish(TimePoint now) {
-  uplink_end_time_ = kNever;
+  release_uplink(now);
   if (downlink_end_time_ != kNever) {
     switch_downlink(now);
   }
+  sessions_.modify_session(
+      now, old_id_, [&](endpoint::Session& session) { session.close(now, ResetReason::drained); });
 }
 
 void Handover::switch_downlink(TimePoint now) {
   overlap_end_time_ = downlink_end_time_ = arrival_time_ = failure_time_ = kNever;
-  sessions_.modify_session(
-      now, old_id_, [&](endpoint::Session& session) { session.close(now, ResetReason::drained); });
-  sessions_.modify_session(now, new_id_,
-                           [](endpoint::Session& session) { session.set_delivery_paused(false); });
+  sessions_.modify_session(now, old_id_, [&](endpoint::Session& session) {
+    session.get_connection().get_transfer().stop_receiving();
+    session.request_downlink_end(now);
+  });
+  sessions_.modify_session(now, new_id_, [&](endpoint::Session& session) {
+    session.set_delivery_paused(false);
+    session.announce_downlink_hold(now, {});
+  });
 }
 
 }  // namespace mpdgram::robot

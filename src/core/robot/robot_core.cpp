@@ -69,16 +69,35 @@ class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
   [[nodiscard]] TimePoint get_next_timeout() const override {
     return std::min({BasicCore::get_next_timeout(), connector_.get_next_timeout(),
                      learner_.get_next_timeout(),
-                     held_.empty() ? kNever : held_.get_earliest_deadline() - get_transit_time()});
+                     held_.empty() ? kNever : get_next_release_time()});
   }
 
   SendResult send_batch(TimePoint now, Batch batch, const SendOptions& options) override {
     prefetch_after_sleep(now);
-    if (!connector_.is_moving(now) || send::validate_batch(now, batch, options)) {
-      return send_to(now, destination_, batch, options);
+    if (!connector_.is_moving(now) || connector_.get_handover().is_exempt(options.channel) ||
+        send::validate_batch(now, batch, options)) {
+      const SendResult result = send_to(now, destination_, batch, options);
+      if (result) {
+        connector_.get_handover().record_batch(now, options);
+      }
+      return result;
     }
     const SendId first_send_id = destination_.allocate_send_ids(batch.size());
-    held_.push_batch(now, first_send_id, batch, options, estimate_transmission_time(batch));
+    if (const Handover& handover = connector_.get_handover(); handover.is_holding_uplink()) {
+      const TimePoint release_time =
+          std::max(now, handover.predict_release_time(now, options.channel));
+      const Duration transit_time = connector_.get_transit_time() + handover.get_new_relay_delay();
+      if (!held_.can_admit(now, batch, options, release_time + transit_time,
+                           handover.get_old_rate())) {
+        get_sessions().modify_session(
+            now, destination_.connection_id,
+            [](endpoint::Session& session) { session.request_writable(); });
+        offer_batch(now, destination_, first_send_id, batch, options, RefusalReason::would_block);
+        return tl::unexpected{Refusal{RefusalReason::would_block, first_send_id}};
+      }
+      admitted_end_ = destination_.next_send_id;
+    }
+    held_.push_batch(now, first_send_id, batch, options);
     release_batches(now);
     return first_send_id;
   }
@@ -87,7 +106,18 @@ class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
     return send_to(now, destination_, batch, options);
   }
 
-  void set_relay_delay(Duration delay) override { get_endpoint_context().relay_delay = delay; }
+  void set_relay_delay(Duration delay) override {
+    get_endpoint_context().relay_delay = delay;
+    connector_.get_handover().set_relay_delay(delay);
+  }
+
+  void set_operator_contact(OperatorContact contact) override {
+    connector_.set_operator_contact(contact);
+  }
+  [[nodiscard]] bool is_preparing_move() const override { return connector_.is_preparing_move(); }
+  void set_move_permitted(bool is_permitted) override {
+    connector_.set_move_permitted(is_permitted);
+  }
 
   [[nodiscard]] bool has_queued_datagrams() const override {
     const endpoint::Session* current = find_current_session();
@@ -230,14 +260,24 @@ class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
     return connector_.get_transit_time() + get_endpoint_context().relay_delay;
   }
 
-  /// A new connection does not know its paths' capacities yet, so this assumes half the old rate.
-  [[nodiscard]] Duration estimate_transmission_time(Batch batch) const {
-    double bit_count = 0;
-    for (const Payload payload : batch) {
-      bit_count += 8 * static_cast<double>(payload.size());
+  [[nodiscard]] auto make_release_time_getter() const {
+    return
+        [this](ChannelId channel) { return connector_.get_handover().get_release_time(channel); };
+  }
+
+  [[nodiscard]] TimePoint get_next_release_time() const {
+    return connector_.get_handover().is_holding_uplink()
+               ? held_.find_earliest_release_time(make_release_time_getter())
+               : held_.get_earliest_deadline() - get_transit_time();
+  }
+
+  /// In a planned move, a batch waits until it can overtake nothing. In any other move, it waits
+  /// for as long as its lifetime allows.
+  [[nodiscard]] std::optional<HeldBatch> pop_held_batch(TimePoint now) {
+    if (connector_.get_handover().is_holding_uplink()) {
+      return held_.pop_released_batch(now, make_release_time_getter());
     }
-    const double rate = static_cast<double>(connector_.get_previous_rate().bits_per_second) / 2;
-    return rate > 0 ? scale_duration(std::chrono::seconds{1}, bit_count / rate) : Duration{};
+    return held_.pop_due_batch(connector_.is_moving(now) ? now + get_transit_time() : kNever);
   }
 
   void update_state(TimePoint now) {
@@ -264,40 +304,39 @@ class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
     release_batches(now);
   }
 
-  /// Returns a refusal if a batch with `options` would overtake one that an old session still
-  /// queues.
-  std::optional<RefusalReason> preempt_old_sessions(TimePoint now, const SendOptions& options) {
-    bool is_channel_empty = true;
-    get_sessions().modify_sessions(now, [&](endpoint::Session& session) {
-      is_channel_empty &= session.get_id() == destination_.connection_id ||
-                          session.get_connection().get_transfer().preempt_channel(now, options);
-    });
-    return is_channel_empty ? std::nullopt : std::optional{RefusalReason::expired};
-  }
-
-  /// Offers the held batches to the current session: all of them, or during a move those that can
-  /// wait no longer.
+  /// Offers the held batches that are due to the current session.
   void release_batches(TimePoint now) {
     destination_.connection_id = connector_.get_current_id();
-    if (held_.empty()) {
-      return;
+    while (const auto held = held_.empty() ? std::nullopt : pop_held_batch(now)) {
+      offer_held_batch(now, *held);
     }
-    const TimePoint horizon = connector_.is_moving(now) ? now + get_transit_time() : kNever;
-    while (const auto held = held_.pop_due_batch(horizon)) {
-      const std::vector<Payload> batch{held->payloads.begin(), held->payloads.end()};
-      const auto reason = offer_batch(now, destination_, held->first_send_id, batch, held->options,
-                                      preempt_old_sessions(now, held->options));
-      if (reason) {
-        const endpoint::Session* session = find_current_session();
-        get_events().push_back({session != nullptr ? session->get_peer() : PeerId{},
-                                session != nullptr ? session->get_epoch() : Epoch{},
-                                OutcomeReport{.first_send_id = held->first_send_id,
-                                              .count = batch.size(),
-                                              .outcome = Outcome::refused,
-                                              .refusal_reason = *reason,
-                                              .first_token = held->options.token}});
-      }
+  }
+
+  void offer_held_batch(TimePoint now, const HeldBatch& held) {
+    if (held.first_send_id < admitted_end_) {
+      get_sessions().modify_session(
+          now, destination_.connection_id, [&](endpoint::Session& session) {
+            session.get_connection().get_transfer().reserve_admission(held.first_send_id);
+          });
     }
+    const std::vector<Payload> batch{held.payloads.begin(), held.payloads.end()};
+    if (const auto reason =
+            offer_batch(now, destination_, held.first_send_id, batch, held.options)) {
+      push_event(OutcomeReport{.first_send_id = held.first_send_id,
+                               .count = batch.size(),
+                               .outcome = Outcome::refused,
+                               .refusal_reason = *reason,
+                               .first_token = held.options.token});
+    } else {
+      connector_.get_handover().record_batch(now, held.options);
+    }
+  }
+
+  void push_event(EventDetail detail) {
+    const endpoint::Session* session = find_current_session();
+    get_events().push_back({session != nullptr ? session->get_peer() : PeerId{},
+                            session != nullptr ? session->get_epoch() : Epoch{},
+                            std::move(detail)});
   }
 
   endpoint::Destination destination_;
@@ -306,6 +345,7 @@ class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
   Connector connector_;
   GatewayLearner learner_;
   HoldQueue held_;
+  SendId admitted_end_ = 0;  ///< Follows the latest batch that a planned move has admitted.
   TimePoint input_time_ = kDistantPast;
 };
 

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/operator_presence.h"
 #include "base/random_source.h"
 #include "core/crypto/cipher.h"
 #include "core/endpoint/endpoint_core.h"
@@ -69,11 +70,14 @@ class RobotCore : public endpoint::EndpointCore {
   [[nodiscard]] virtual SendResult send_batch(TimePoint now, Batch batch,
                                               const SendOptions& options) = 0;
   [[nodiscard]] virtual SendRate get_send_rate(TimePoint now) const = 0;
-  /// api::InternalRobot documents these three.
+  /// api::InternalRobot documents these six.
   [[nodiscard]] virtual SendResult send_at_once(TimePoint now, Batch batch,
                                                 const SendOptions& options) = 0;
   virtual void set_relay_delay(Duration delay) = 0;
   [[nodiscard]] virtual bool has_queued_datagrams() const = 0;
+  virtual void set_operator_contact(OperatorContact contact) = 0;
+  [[nodiscard]] virtual bool is_preparing_move() const = 0;
+  virtual void set_move_permitted(bool is_permitted) = 0;
   /// Emits LossHint events for datagrams of the current connection, if that has `epoch`.
   virtual void report_loss(TimePoint now, Epoch epoch, SequenceNumber first_sequence,
                            std::uint64_t count) = 0;

@@ -46,13 +46,19 @@ void SendQueue::push_batch(TimePoint now, const QueuedBatch& batch, Batch payloa
   level.rates[get_lifetime_class(batch.lifetime)].add_amount(
       now, static_cast<double>(batch.remaining_bytes));
   if (batch.lifetime <= kMaxShortLifetime) {
-    ShortestLifetime& shortest = shortest_lifetime_;
-    if (remaining_time <= shortest.remaining_time ||
-        now - shortest.time >= kShortestLifetimeMemory) {
-      shortest = {remaining_time, endpoint.relay_delay, now};
-    }
-    shortest.expiry = now + kShortestLifetimeMemory;
+    expect_lifetime(now, remaining_time, endpoint.relay_delay);
   }
+}
+
+void SendQueue::expect_lifetime(TimePoint now, Duration remaining_time, Duration relay_delay) {
+  if (remaining_time <= Duration{} || remaining_time > kMaxShortLifetime) {
+    return;
+  }
+  ShortestLifetime& shortest = shortest_lifetime_;
+  if (remaining_time <= shortest.remaining_time || now - shortest.time >= kShortestLifetimeMemory) {
+    shortest = {remaining_time, relay_delay, now};
+  }
+  shortest.expiry = now + kShortestLifetimeMemory;
 }
 
 void SendQueue::index_channel(Entry& channel) {

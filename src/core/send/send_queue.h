@@ -64,6 +64,8 @@ class SendQueue {
   [[nodiscard]] std::size_t estimate_passing_bytes(TimePoint now, const SendOptions& options,
                                                    std::size_t batch_bytes) const;
   /// Describes the traffic that may have to follow a batch through a link's queue.
+  /// Updates the ShortestLifetime as a batch with `remaining_time` would, if that is short.
+  void expect_lifetime(TimePoint now, Duration remaining_time, Duration relay_delay);
   [[nodiscard]] const ShortestLifetime& get_shortest_lifetime() const { return shortest_lifetime_; }
 
   /// Prefetches the storage that the next batch takes if the queue is empty.

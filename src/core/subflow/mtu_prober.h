@@ -54,6 +54,10 @@ class MtuProber {
 
   /// Returns the largest size that is not known to fail.
   [[nodiscard]] std::size_t get_limit() const { return limit_; }
+  /// Returns that size, or during a search, the largest one that has passed so far.
+  [[nodiscard]] std::size_t get_presumed_limit() const {
+    return phase_ == Phase::verify ? limit_ : lower_bound_;
+  }
   /// Returns the largest size that is known to pass.
   [[nodiscard]] std::size_t get_validated_size() const { return validated_size_; }
 

@@ -63,12 +63,30 @@ bool read_fields(MoveRequest& option, ByteReader& reader) {
   return option.cause <= MoveCause::overload;
 }
 
+void write_milliseconds(Duration duration, ByteWriter& writer) {
+  writer.write_integer<2>(static_cast<std::uint16_t>(std::clamp<std::int64_t>(
+      std::chrono::round<std::chrono::milliseconds>(duration).count(), 0, UINT16_MAX)));
+}
+Duration read_milliseconds(ByteReader& reader) {
+  return std::chrono::milliseconds{reader.read_integer<std::uint16_t>()};
+}
+
 void write_fields(const PhaseNotice& option, ByteWriter& writer) {
   writer.write_integer<1>(static_cast<std::uint8_t>(option.phase));
   writer.write_integer<6>(option.sent_count);
+  if (option.slot_mask == 0 && option.hold == DownlinkHold{}) {
+    return;
+  }
+  writer.write_integer<1>(option.slot_mask);
+  write_milliseconds(option.hold.max_duration, writer);
+  write_milliseconds(option.hold.max_wait, writer);
 }
 bool read_fields(PhaseNotice& option, ByteReader& reader) {
   option = {reader.read_integer<Phase>(), reader.read_integer<std::uint64_t, 6>()};
+  if (reader.get_remaining_size() > 0) {
+    option.slot_mask = reader.read_integer<std::uint8_t>();
+    option.hold = {read_milliseconds(reader), read_milliseconds(reader)};
+  }
   return option.phase <= Phase::finished;
 }
 
@@ -116,7 +134,7 @@ void write_fields(const MoveIntent& option, ByteWriter& writer) {
 }
 bool read_fields(MoveIntent& option, ByteReader& reader) {
   option = reader.read_integer<MoveIntent>();
-  return option <= MoveIntent::leave;
+  return option <= MoveIntent::leave_urgently;
 }
 
 void write_fields(const ServiceNotice& option, ByteWriter& writer) {
@@ -140,8 +158,21 @@ bool read_fields(ReaderNotice& option, ByteReader& reader) {
   return true;
 }
 
+void write_fields(const OperatorNotice& option, ByteWriter& writer) {
+  writer.write_integer<1>(static_cast<std::uint8_t>(option.presence));
+  write_milliseconds(option.rtt, writer);
+}
+bool read_fields(OperatorNotice& option, ByteReader& reader) {
+  option = {reader.read_integer<OperatorPresence>(), read_milliseconds(reader)};
+  return option.presence <= OperatorPresence::searching;
+}
+
 void write_fields(const PathSummaries& option, ByteWriter& writer) {
-  for (const auto& [subflow_id, link, limit] : option.paths) {
+  write_milliseconds(option.timing.settlement_time, writer);
+  write_milliseconds(option.timing.downlink_flush_time, writer);
+  write_milliseconds(option.timing.min_downlink_lifetime, writer);
+  writer.write_integer<2>(option.timing.relay_only_mask);
+  for (const auto& [subflow_id, link, limit, mtu] : option.paths) {
     writer.write_integer<2>(subflow_id);
     writer.write_integer<4>(link.rate);
     writer.write_integer<4>(link.measured_microseconds);
@@ -151,16 +182,20 @@ void write_fields(const PathSummaries& option, ByteWriter& writer) {
     writer.write_integer<4>(limit.rate);
     writer.write_integer<4>(limit.size);
     writer.write_integer<2>(limit.age_milliseconds);
+    writer.write_integer<2>(mtu);
   }
 }
 bool read_fields(PathSummaries& option, ByteReader& reader) {
   const auto read_number = [&] { return reader.read_integer<std::uint32_t>(); };
+  option.timing = {read_milliseconds(reader), read_milliseconds(reader), read_milliseconds(reader),
+                   reader.read_integer<std::uint16_t>()};
   while (reader.get_remaining_size() > 0 && option.paths.size() < kMaxSubflows) {
     option.paths.push_back(
         {reader.read_integer<std::uint16_t>(),
          {read_number(), read_number(), read_number(), reader.read_integer<std::uint16_t>()},
          {reader.read_integer<LimitSummary::Kind>(), read_number(), read_number(),
-          reader.read_integer<std::uint16_t>()}});
+          reader.read_integer<std::uint16_t>()},
+         reader.read_integer<std::uint16_t>()});
   }
   return std::ranges::all_of(option.paths, [](const PathSummary& path) {
     return path.limit.kind <= LimitSummary::Kind::window;

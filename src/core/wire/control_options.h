@@ -9,6 +9,7 @@
 #include <boost/container/static_vector.hpp>
 
 #include "base/channel_set.h"
+#include "base/operator_presence.h"
 #include "core/wire/options.h"
 #include "core/wire/path_summary.h"
 #include "mpdgram/events.h"
@@ -68,9 +69,17 @@ enum class Phase : std::uint8_t {
   standby,    ///< The robot does not use the connection yet.
   active,     ///< The robot uses it.
   leaving,    ///< The robot has transmitted its last datagram on it.
-  flushed,    ///< The gateway has delivered or given up each of those datagrams.
+  flushed,    ///< The gateway has settled or given up each of those datagrams.
   switching,  ///< The robot asks the gateway to accept no more datagrams for it.
   finished,   ///< The gateway has transmitted its last datagram.
+};
+
+/// A datagram from the robot's new gateway waits at the robot for the end of the old downlink. It
+/// can do so if it meets either bound. The wire has whole milliseconds.
+struct DownlinkHold {
+  Duration max_duration{};  ///< From the notice to the datagram's deadline.
+  Duration max_wait{};      ///< From the datagram's offer to its deadline.
+  friend bool operator==(const DownlinkHold&, const DownlinkHold&) = default;
 };
 
 struct PhaseNotice {
@@ -78,6 +87,8 @@ struct PhaseNotice {
 
   Phase phase = Phase::standby;
   std::uint64_t sent_count = 0;  ///< 48 bits: how many datagrams the sender has transmitted.
+  std::uint8_t slot_mask = 0;    ///< The slots on which some of them may be in flight.
+  DownlinkHold hold;             ///< Zeros except with Phase::active.
   friend bool operator==(const PhaseNotice&, const PhaseNotice&) = default;
 };
 
@@ -114,8 +125,9 @@ struct UnsupportedMessage {
 /// What the robot is about to do with this connection.
 enum class MoveIntent : std::uint8_t {
   none,
-  activate,  ///< Its current gateway is silent.
-  leave,     ///< The gateway answers with PathSummaries once its send queue allows the move.
+  activate,        ///< Its current gateway is silent.
+  leave,           ///< The gateway answers with PathSummaries once its send queue allows the move.
+  leave_urgently,  ///< The gateway also refuses the batches that would delay that answer.
 };
 
 /// A set of the services that a gateway provides, one per bit.
@@ -161,11 +173,18 @@ struct HealthReport {
   friend bool operator==(const HealthReport&, const HealthReport&) = default;
 };
 
+/// Tells a standby connection whether the robot's operator could follow it to this gateway.
+struct OperatorNotice {
+  OperatorPresence presence = OperatorPresence::absent;
+  Duration rtt{};  ///< Between the gateway and the operator. The wire has whole milliseconds.
+  friend bool operator==(const OperatorNotice&, const OperatorNotice&) = default;
+};
+
 /// The index of each alternative is its subtype.
 using ControlOption =
     std::variant<SubflowNumber, PathInfo, AddressChallenge, Setting, MoveRequest, CloseReason,
                  PhaseNotice, GatewayListId, GatewayListFragment, UnsupportedMessage, MoveIntent,
-                 ServiceNotice, ReaderNotice, PathSummaries, HealthReport>;
+                 ServiceNotice, ReaderNotice, PathSummaries, HealthReport, OperatorNotice>;
 
 void encode_option(const ControlOption& option, ByteWriter& writer);
 /// Returns nothing if `option` has another type, an unknown subtype or an invalid value.

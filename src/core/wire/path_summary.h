@@ -9,6 +9,7 @@
 #include <boost/container/static_vector.hpp>
 
 #include "base/path_slot.h"
+#include "mpdgram/clock.h"
 
 namespace mpdgram::wire {
 
@@ -43,12 +44,33 @@ struct PathSummary {
   std::uint16_t subflow_id = 0;
   LinkSummary link;
   LimitSummary limit;
+  std::uint16_t mtu = 0;  ///< The largest IP packet that is presumed to pass, or 0.
   friend bool operator==(const PathSummary&, const PathSummary&) = default;
+};
+
+/// What a gateway that permits a move expects of it. The wire has whole milliseconds.
+struct MoveTiming {
+  static constexpr unsigned kChannelBitCount = 16;
+
+  [[nodiscard]] static constexpr unsigned get_channel_bit(unsigned channel) {
+    return 1U << (channel % kChannelBitCount);
+  }
+
+  /// The longest recent time that an application needed to settle a datagram.
+  Duration settlement_time{};
+  /// The bound on the round trip from a request to end the downlink to its last datagram.
+  Duration downlink_flush_time{};
+  /// The least lifetime that a recent downlink datagram had left when it was offered.
+  Duration min_downlink_lifetime{};
+  /// The bits of the uplink channels that only an operator reads, who restores their order itself.
+  std::uint16_t relay_only_mask = 0;
+  friend bool operator==(const MoveTiming&, const MoveTiming&) = default;
 };
 
 /// From the gateway that a robot is about to leave, and then from the robot to the next one.
 struct PathSummaries {
   boost::container::static_vector<PathSummary, kMaxSubflows> paths;
+  MoveTiming timing;  ///< Zeros from the robot.
   friend bool operator==(const PathSummaries&, const PathSummaries&) = default;
 };
 

@@ -102,11 +102,11 @@ void LeaseServer::handle_event(const Event& event) {
     previous_epoch_ = 0;
   }
   if (event.detail == EventDetail{Reachability{true}}) {
-    lease_.handle_reconnect(now);
+    handle_reconnect(now);
   } else if (std::holds_alternative<Connected>(event.detail)) {
     previous_epoch_ = std::exchange(is_connected_, true) ? epoch_ : Epoch{};
     epoch_ = event.epoch;
-    lease_.handle_reconnect(now);
+    handle_reconnect(now);
     apply_lease_change(now);
     is_status_due_ = true;
     if (stored_grant_ || now < displacement_expiry_) {
@@ -122,6 +122,7 @@ void LeaseServer::handle_event(const Event& event) {
 void LeaseServer::handle_tick(TimePoint now) {
   detect_pause(now);
   apply_lease_change(now);
+  moves_.update_state(now, lease_.is_held(now), stored_grant_.has_value());
   repeat_status(now);
   continue_shutdown(now);
 }
@@ -185,6 +186,8 @@ void LeaseServer::handle_request(TimePoint now, const Delivery& delivery,
     health_.update_health(now, request.health);
     operator_rate_ = request.operator_rate;
     operator_channels_ = make_channel_set(request.read_channels);
+    moves_.handle_holder_request(now, request);
+    moves_.update_state(now, /*is_held=*/true, /*has_grant=*/true);
     robot_.set_relay_delay(request.operator_rtt);
     drops_.count_drops(Direction::commands, MissCause::not_consumed,
                        unconsumed_commands_.take_count());
@@ -202,8 +205,13 @@ void LeaseServer::drop_command(TimePoint now, const Delivery& delivery) {
 /// A pause keeps requests from the lease as an outage does, but causes no event.
 void LeaseServer::detect_pause(TimePoint now) {
   if (now - kMinPauseDuration > std::exchange(run_time_, now)) {
-    lease_.handle_reconnect(now);
+    handle_reconnect(now);
   }
+}
+
+void LeaseServer::handle_reconnect(TimePoint now) {
+  lease_.handle_reconnect(now);
+  moves_.handle_reconnect(now);
 }
 
 void LeaseServer::apply_lease_change(TimePoint now) {
@@ -250,6 +258,7 @@ void LeaseServer::send_status(TimePoint now) {
   status.previous_epoch = previous_epoch_;
   status.uplink_lifetime = std::chrono::floor<Milliseconds>(config_.uplink_lifetime);
   status.exempt_channels = config_.lease.exempt_channels;
+  status.awaits_readiness = moves_.awaits_readiness();
   send_message(status);  // The answer to the operator's next request replaces a refused status.
 }
 

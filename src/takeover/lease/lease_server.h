@@ -6,6 +6,7 @@
 #include "takeover/drop_counters.h"
 #include "takeover/lease/command_gap_writer.h"
 #include "takeover/lease/lease.h"
+#include "takeover/lease/move_coordinator.h"
 #include "takeover/lease/relayed_send_ids.h"
 #include "takeover/lease_policy.h"
 #include "takeover/lease_view.h"
@@ -56,6 +57,7 @@ class LeaseServer {
   void handle_request(TimePoint now, const Delivery& delivery, const LeaseRequest& request);
   void drop_command(TimePoint now, const Delivery& delivery);
   void detect_pause(TimePoint now);
+  void handle_reconnect(TimePoint now);
   void apply_lease_change(TimePoint now);
   void continue_shutdown(TimePoint now);
   void count_refusal(RefusalReason reason, std::uint64_t count);
@@ -70,6 +72,7 @@ class LeaseServer {
   std::optional<StoredGrant> stored_grant_ = config_.previous_grant;
   LeaseView view_;
   CommandGapWriter gaps_{host_};
+  MoveCoordinator moves_{robot_, !config_.lease.exempt_channels.empty()};
   HealthReporter health_{host_, "robot"};
   std::optional<SendRate> operator_rate_;
   DropCounters drops_;

@@ -4,6 +4,13 @@
 #include <utility>
 
 namespace mpdgram::takeover {
+namespace {
+
+/// A limited route admits 100 kB/s of long batches, and 4 kB at once.
+constexpr std::size_t kBytesPerToken = 100;
+constexpr RateLimit kLongBatchLimit{.events_per_second = 1000, .burst_size = 40};
+
+}  // namespace
 
 void CommandRoute::set_link(Link& link) {
   const Route next = std::exchange(next_, {});
@@ -23,7 +30,7 @@ bool CommandRoute::update_link() {
   if (!is_changing()) {
     return false;
   }
-  if (const Link* link = current_.link; is_planned_move_ && link != nullptr && link->is_connected) {
+  if (const Link* link = current_.link; is_planned_move_ && link != nullptr && link->is_reachable) {
     if (link->endpoint.has_queued_datagrams()) {  // A request could overtake them.
       return false;
     }
@@ -33,6 +40,25 @@ bool CommandRoute::update_link() {
   }
   set_link(*next_.link);
   return true;
+}
+
+bool CommandRoute::admit_batch(Batch batch, const SendOptions& options) {
+  if (!is_limited_ || options.lifetime <= min_lifetime_) {
+    return true;
+  }
+  std::size_t byte_count = 0;
+  for (const Payload payload : batch) {
+    byte_count += payload.size() + kBytesPerToken;
+  }
+  if (options.priority == Priority::high && byte_count <= kMaxPayloadSize) {
+    return true;
+  }
+  const TimePoint now = current_.link->endpoint.get_time();
+  RateLimiter limiter = byte_limiter_;
+  limiter.charge_tokens(now, kLongBatchLimit, static_cast<int>(byte_count / kBytesPerToken));
+  const bool is_admitted = limiter.has_token(now, kLongBatchLimit);
+  byte_limiter_ = is_admitted ? limiter : byte_limiter_;
+  return is_admitted;
 }
 
 Link& CommandRoute::select_link(const SendOptions& options) const {
@@ -48,7 +74,7 @@ void CommandRoute::record_batch(const Link& link, const SendOptions& options,
   Route& route = &link == next_.link ? next_ : current_;
   route.used_channels.set(options.channel);
   min_lifetime_ = std::min(min_lifetime_, options.lifetime);
-  if (options.lifetime > min_lifetime_) {
+  if (options.lifetime > min_lifetime_ && !is_limited_) {
     route.long_batch = {command_count,
                         std::max(link.compute_deadline(options), route.long_batch.deadline)};
   }

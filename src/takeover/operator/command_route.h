@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/channel_set.h"
+#include "base/rate_limiter.h"
 #include "takeover/operator/link.h"
 
 namespace mpdgram::takeover {
@@ -22,6 +23,11 @@ class CommandRoute {
   /// due.
   [[nodiscard]] bool update_link();
 
+  /// While `is_limited`, long batches are admitted only in amounts that need no barrier. Returns
+  /// true if that is a change.
+  bool set_limited(bool is_limited) { return std::exchange(is_limited_, is_limited) != is_limited; }
+  /// Returns false if that limit refuses `batch`.
+  [[nodiscard]] bool admit_batch(Batch batch, const SendOptions& options);
   /// Returns the link for a batch with the application's `options`.
   [[nodiscard]] Link& select_link(const SendOptions& options) const;
   /// Notes that `link` has accepted that batch, which ends the first `command_count` commands.
@@ -33,6 +39,8 @@ class CommandRoute {
   /// Returns true if no BarrierAnswer covers the latest long batch. Barriers before a move spare
   /// it a round trip of waiting for a batch that has long arrived.
   [[nodiscard]] bool needs_barrier() const { return current_.long_batch.command_count != 0; }
+  /// See OperatorState::is_ready_for_move.
+  [[nodiscard]] bool is_ready_for_move() const { return is_limited_ && !needs_barrier(); }
   /// Returns null until the robot has answered.
   [[nodiscard]] Link* get_link() const { return current_.link; }
 
@@ -52,6 +60,8 @@ class CommandRoute {
   Route current_;
   Route next_;
   bool is_planned_move_ = false;
+  bool is_limited_ = false;
+  RateLimiter byte_limiter_;
   Duration min_lifetime_ = kDefaultLifetime;
 };
 

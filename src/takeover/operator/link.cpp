@@ -35,18 +35,25 @@ std::string describe_progress(RequestProgress progress, std::string_view gateway
 }  // namespace
 
 void Link::handle_event(const Event& event) {
+  const bool was_reachable = is_reachable;
   if (std::holds_alternative<Connected>(event.detail)) {
     name = endpoint.get_peer(event.peer)->name;  // The gateway may have moved.
     epoch = event.epoch;
-    is_connected = true;
+    is_connected = is_reachable = true;
     is_unauthorized = false;
     answer.reset();
     has_status = false;
     connection_time = endpoint.get_time();
   } else if (std::holds_alternative<Reset>(event.detail) && event.epoch == epoch) {
-    is_connected = false;
+    is_connected = is_reachable = false;
+  } else if (const auto* reachability = std::get_if<Reachability>(&event.detail);
+             reachability != nullptr && event.epoch == epoch) {
+    is_reachable = reachability->is_reachable;
   } else if (const auto* rejected = std::get_if<Rejected>(&event.detail)) {
     is_unauthorized = rejected->reason == RejectionReason::unauthorized;
+  }
+  if (is_reachable != was_reachable) {
+    reachability_time = endpoint.get_time();
   }
 }
 

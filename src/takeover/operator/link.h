@@ -22,6 +22,9 @@ struct Link {
   /// When the current connection began. Before the first one, when the link was added.
   TimePoint connection_time = endpoint.get_time();
   SendOptions control_options = kControlSendOptions;
+  /// Whether it is connected and its gateway answers, and since when that has been so.
+  bool is_reachable = false;
+  TimePoint reachability_time = connection_time;
 
   void handle_event(const Event& event);
   /// Returns true if the gateway's feedback is on time on some path.

@@ -16,6 +16,11 @@ constexpr Duration kMaxArrivalInterval = std::chrono::milliseconds{105};
 constexpr int kIntervalDecayDivisor = 16;
 /// After this silence, the lifetime of the requests may be too short for the distance.
 constexpr Duration kDistanceTimeout = std::chrono::seconds{1};
+/// How long the robot's gateway must be unreachable before the operator searches at the others.
+constexpr Duration kLinkLossTimeout = std::chrono::milliseconds{250};
+/// After an outage of the operator's own links, all gateways are reachable this soon after the
+/// first.
+constexpr Duration kLinkRecoveryTime = std::chrono::milliseconds{1500};
 /// A blocking reason is logged once it has lasted longer than an ordinary acquisition or failover.
 constexpr Duration kBlockingReasonLogDelay = std::chrono::seconds{1};
 constexpr Duration kBlockingReasonLogInterval = std::chrono::seconds{5};
@@ -218,6 +223,18 @@ bool TakeoverClient::is_robot_silent(TimePoint now) const {
   return now - (interval_count * longest_arrival_interval_) - kFailoverMargin > last_arrival_time_;
 }
 
+bool TakeoverClient::is_searching(TimePoint now, const Link& link) const {
+  if (now - kSilenceTimeout <= last_arrival_time_) {
+    return false;
+  }
+  const bool has_lost_gateway =
+      receiver_.get_unended_epoch() == 0 ||
+      (!robot_link_->is_reachable && now > robot_link_->reachability_time + kLinkLossTimeout);
+  return has_lost_gateway &&
+         (&link == robot_link_ ||
+          (link.is_reachable && now > link.reachability_time + kLinkRecoveryTime));
+}
+
 void TakeoverClient::write_delivery(Delivery delivery, const RelayedDatagram& datagram) {
   if (lease_.is_holder()) {
     monitor_.count_offered(Direction::uplink, 1);
@@ -263,6 +280,9 @@ void TakeoverClient::handle_robot_message(TimePoint now, TimePoint send_time,
     has_stream_started_ = has_stream_started_ || lease_.is_holder();
     receiver_.set_reports_skips(status->reader_version != reader_version_);
     monitor_.record_status(*status, now - send_time, lease_.is_holder());
+    if (route_.set_limited(status->awaits_readiness) && !status->awaits_readiness) {
+      unblock_senders();
+    }
     if (lease_.is_waiting() && check_route(now).empty() && lease_.start_acquiring()) {
       send_requests();
     }
@@ -381,7 +401,9 @@ SendResult TakeoverClient::send_commands(Batch batch, const SendOptions& options
   link_options.channel = kControlChannel;
   link_options.subchannel = get_command_subchannel(options.channel, options.subchannel);
   const Link& link = route_.select_link(options);
-  const SendResult result = link.endpoint.send_batch(payloads, link_options);
+  const SendResult result = route_.admit_batch(batch, options)
+                                ? link.endpoint.send_batch(payloads, link_options)
+                                : tl::unexpected{Refusal{RefusalReason::would_block}};
   monitor_.count_offered(Direction::commands, batch.size());
   monitor_.set_command_lifetime(options.lifetime);
   if (result) {
@@ -469,12 +491,14 @@ void TakeoverClient::send_requests(const Link* only_link) {
   request->command_count = commands_.get_command_count();
   request->state.expired_command_count = commands_.count_expired_commands(now);
   request->state.robot_epoch = receiver_.get_unended_epoch();
-  request->operator_rtt = std::chrono::ceil<Milliseconds>(measure_max_rtt(links_));
+  request->state.is_ready_for_move = route_.is_ready_for_move();
   request->health = reporter_.get_health();
   request->read_channels = list_channels(host_.get_read_channels(PeerId{}));
   request->state.reader_version = reader_version_;
   for (const Link& link : links_) {
     if (only_link == nullptr || &link == only_link) {
+      request->operator_rtt = std::chrono::ceil<Milliseconds>(link.measure_rtt());
+      request->state.is_searching = is_searching(now, link);
       request->is_command_route = &link == route_.get_link();
       request->state.has_queued_commands = link.endpoint.has_queued_datagrams();
       request->is_barrier = request->is_command_route && route_.needs_barrier() &&

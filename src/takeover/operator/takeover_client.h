@@ -74,6 +74,8 @@ class TakeoverClient {
                        const std::optional<ControlMessage>& message);
   void record_arrival(TimePoint now, Link& link, Epoch epoch);
   [[nodiscard]] bool is_robot_silent(TimePoint now) const;
+  /// See OperatorState::is_searching. Returns its value in a request on `link`.
+  [[nodiscard]] bool is_searching(TimePoint now, const Link& link) const;
   void write_delivery(Delivery delivery, const RelayedDatagram& datagram);
   void handle_planned_move(Epoch previous_epoch, Epoch epoch);
   void route_commands(Link& link, Epoch epoch);

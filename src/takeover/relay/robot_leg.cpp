@@ -5,6 +5,8 @@ namespace {
 
 /// How long a gateway keeps an operator's request that is not repeated.
 constexpr Duration kRequestTimeout = std::chrono::seconds{3};
+/// An operator whose requests stop for this long is no longer announced to a standby.
+constexpr Duration kPresenceTimeout = 5 * kTickInterval;
 constexpr Duration kAnnouncementInterval = std::chrono::milliseconds{5};
 /// For each direction, while the robot's status is awaited. It is counted in full packets.
 constexpr std::size_t kMaxWaitingBytes = kMaxBatchBytes;
@@ -148,7 +150,11 @@ void RobotLeg::handle_message(const OperatorRequest& message) {
                                           request.instance,
                                           request.operator_rate,
                                           request.gateway_age,
-                                          request.state.reader_version};
+                                          request.state.reader_version,
+                                          request.operator_rtt,
+                                          request.state.is_searching,
+                                          gateway_.get_time()};
+  announce_operator();
   if (request.state.robot_epoch != 0 && request.state.robot_epoch == connection_.last_reset.epoch) {
     forwarder_.post_to_operator(message.route, connection_.last_reset);
   }
@@ -240,6 +246,7 @@ void RobotLeg::apply_holder_request() {
   DownlinkSource source = DownlinkSource::applications;
   if (const Request* const request = find_holder_request()) {
     source = request->is_command_route ? DownlinkSource::relay : DownlinkSource::relay_finished;
+    gateway_.set_application_channels(peer_, host_.get_read_channels(peer_));
   }
   if (std::exchange(downlink_source_, source) != source) {
     gateway_.set_downlink_source(peer_, source);
@@ -264,8 +271,23 @@ void RobotLeg::announce_standby() {
   }
 }
 
+void RobotLeg::announce_operator() {
+  OperatorPresence presence = OperatorPresence::absent;
+  Duration rtt{};
+  for (const auto& [operator_name, request] : requests_) {
+    if (request.action == LeaseAction::renew &&
+        gateway_.get_time() < request.arrival_time + kPresenceTimeout) {
+      presence = std::max(
+          presence, request.is_searching ? OperatorPresence::searching : OperatorPresence::present);
+      rtt = std::max<Duration>(rtt, request.operator_rtt);
+    }
+  }
+  gateway_.announce_operator(peer_, presence, rtt);
+}
+
 void RobotLeg::remove_expired_state(TimePoint now) {
   std::erase_if(requests_, [now](const auto& entry) { return entry.second.expiry <= now; });
+  announce_operator();
   if (!has_left_) {  // Otherwise the statuses take the new gateway, and commands still this one.
     lease_.expire_lease(now, connection_.is_reachable);
   }

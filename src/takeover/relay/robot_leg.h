@@ -73,6 +73,9 @@ class RobotLeg {
     SendRate operator_rate;
     Milliseconds gateway_age{};
     std::uint32_t reader_version = 0;
+    Milliseconds operator_rtt{};
+    bool is_searching = false;
+    TimePoint arrival_time;
   };
   /// What the latest status on the current connection has named.
   struct RobotProof {
@@ -108,6 +111,8 @@ class RobotLeg {
   /// Returns false if `status` exceeds the limit of lease changes, and is ignored.
   [[nodiscard]] bool apply_status(TimePoint send_time, const LeaseStatus& status);
   void announce_standby();
+  /// Tells a standby connection of the robot whether its operator is here.
+  void announce_operator();
   /// Tells the endpoint what follows from the holder's latest request.
   void apply_holder_request();
   void post_uplink(Epoch epoch, const RelayBatch& batch);

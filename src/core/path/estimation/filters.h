@@ -38,6 +38,19 @@ class WindowedMinimum {
   std::array<Duration, BucketCount> buckets_{};
 };
 
+/// The greatest delay of the same intervals.
+template <std::size_t BucketCount>
+class WindowedMaximum {
+ public:
+  explicit WindowedMaximum(Duration bucket_width) : negated_(bucket_width) {}
+
+  void add_sample(TimePoint now, Duration sample) { negated_.add_sample(now, -sample); }
+  [[nodiscard]] Duration get_value() const { return -negated_.get_value(); }
+
+ private:
+  WindowedMinimum<BucketCount> negated_;
+};
+
 /// The delay with empty queues. It spans too little time for clock drift to matter.
 struct BaseDelayFilter : WindowedMinimum<6> {
   BaseDelayFilter() : WindowedMinimum<6>(2s) {}

@@ -69,6 +69,8 @@ class ReorderBuffer {
   void discard_all();
 
   [[nodiscard]] SequenceNumber get_next_sequence() const { return next_sequence_; }
+  /// Returns the number that follows the last stored or missing datagram.
+  [[nodiscard]] SequenceNumber get_end_sequence() const { return next_sequence_ + entries_.size(); }
   /// Returns true if pop_datagram would pass a sequence number.
   [[nodiscard]] bool is_readable() const { return is_readable_; }
   [[nodiscard]] TimePoint get_next_timeout() const {

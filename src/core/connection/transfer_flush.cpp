@@ -1,0 +1,43 @@
+// The functions of Transfer that end one direction in a planned move.
+
+#include "core/connection/transfer.h"
+
+namespace mpdgram::connection {
+
+Duration Transfer::estimate_flush_time(TimePoint now, std::size_t additional_bytes) const {
+  Duration min_delay = kMaxLifetime;
+  Duration delay_in_flight{};
+  for (const auto& path : paths_) {
+    if (path->is_disabled() || path->get_liveness().has_failed(now)) {
+      continue;
+    }
+    const Duration delay = send::make_estimate(now, *path, {}).predicted_delay;
+    min_delay = std::min(min_delay, delay);
+    if (path->sender.get_packets().get_count_in_flight() > 0) {
+      delay_in_flight = std::max(delay_in_flight, delay);
+    }
+  }
+  return std::max(min_delay + estimate_queue_time(now, additional_bytes), delay_in_flight);
+}
+
+std::uint8_t Transfer::get_slots_in_flight() const {
+  unsigned mask = 0;
+  for (const auto& path : paths_) {
+    mask |= path->sender.get_packets().get_count_in_flight() > 0 ? 1U << path->slot : 0;
+  }
+  return mask;
+}
+
+void Transfer::limit_wait(TimePoint now, const wire::PhaseNotice& notice) {
+  Duration tolerance{};
+  for (const auto& path : paths_) {
+    if ((notice.slot_mask & 1U << path->slot) != 0 &&
+        path->peer_next_sequence != static_cast<std::uint32_t>(notice.sent_count)) {
+      return;
+    }
+    tolerance = std::max(tolerance, path->arrivals.get_reorder_tolerance(now));
+  }
+  receiver_.limit_wait(now, notice.sent_count, now + tolerance);
+}
+
+}  // namespace mpdgram::connection

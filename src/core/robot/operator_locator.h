@@ -1,0 +1,42 @@
+#pragma once
+
+#include "core/endpoint/session.h"
+
+namespace mpdgram::robot {
+
+/// Compares a robot's own contact with its operator to what a standby's gateway reports.
+class OperatorLocator {
+ public:
+  void set_contact(OperatorContact contact) { contact_ = contact; }
+  /// Call it after every input to a session. `standby` is the permanent one, or null.
+  void observe_standby(TimePoint now, const endpoint::Session* standby) {
+    const bool is_absent = standby != nullptr && is_missing_at(*standby);
+    replacement_time_ = is_absent ? std::min(replacement_time_, now + kAbsenceTimeout) : kNever;
+  }
+
+  [[nodiscard]] bool has_lost_contact() const { return contact_ == OperatorContact::lost; }
+  /// Returns true if a move to `standby` would leave the operator behind.
+  [[nodiscard]] bool is_missing_at(const endpoint::Session& standby) const {
+    return contact_ != OperatorContact::none && get_presence(standby) == OperatorPresence::absent;
+  }
+  /// Returns true if only a move to `standby` can restore the contact. Loss on the operator's own
+  /// links affects both gateways, and is no reason.
+  [[nodiscard]] bool is_searching_at(const endpoint::Session& standby) const {
+    return has_lost_contact() && get_presence(standby) == OperatorPresence::searching;
+  }
+  /// Returns true if the permanent standby should be at another gateway.
+  [[nodiscard]] bool is_replacement_due(TimePoint now) const { return now >= replacement_time_; }
+
+ private:
+  /// An operator contacts a restarted gateway within 1 s.
+  static constexpr Duration kAbsenceTimeout = std::chrono::milliseconds{1500};
+
+  [[nodiscard]] static OperatorPresence get_presence(const endpoint::Session& standby) {
+    return standby.get_connection().get_operator_notice().presence;
+  }
+
+  OperatorContact contact_ = OperatorContact::none;
+  TimePoint replacement_time_ = kNever;
+};
+
+}  // namespace mpdgram::robot

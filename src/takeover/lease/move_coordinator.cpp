@@ -1,0 +1,36 @@
+#include "takeover/lease/move_coordinator.h"
+
+namespace mpdgram::takeover {
+namespace {
+
+/// Five consecutive requests.
+constexpr Duration kContactTimeout = std::chrono::milliseconds{500};
+/// A robot looks for its operator at other gateways for this long after the lease has expired.
+constexpr Duration kOperatorSearchTimeout = std::chrono::seconds{10};
+
+}  // namespace
+
+void MoveCoordinator::handle_holder_request(TimePoint now, const LeaseRequest& request) {
+  contact_time_ = request.state.is_searching ? contact_time_ : now;
+  is_holder_ready_ = request.state.is_ready_for_move;
+}
+
+void MoveCoordinator::update_state(TimePoint now, bool is_held, bool has_grant) {
+  held_time_ = is_held ? now : held_time_;
+  OperatorContact contact = OperatorContact::none;
+  if (has_grant && now < held_time_ + kOperatorSearchTimeout) {
+    contact = now < contact_time_ + kContactTimeout ? OperatorContact::established
+                                                    : OperatorContact::lost;
+  }
+  if (std::exchange(contact_, contact) != contact) {
+    robot_.set_operator_contact(contact);
+  }
+  is_holder_ready_ = is_holder_ready_ && awaits_readiness();
+  const bool is_permitted =
+      !has_exempt_channels_ || contact != OperatorContact::established || is_holder_ready_;
+  if (std::exchange(is_move_permitted_, is_permitted) != is_permitted) {
+    robot_.set_move_permitted(is_permitted);
+  }
+}
+
+}  // namespace mpdgram::takeover

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "api/internal_endpoint.h"
+#include "takeover/control_message.h"
+
+namespace mpdgram::takeover {
+
+/// Tells a robot's endpoint what its choice of a gateway, and of the moment for a planned move,
+/// must know of the lease's holder.
+class MoveCoordinator {
+ public:
+  /// `robot` must outlive this object.
+  MoveCoordinator(api::InternalRobot& robot, bool has_exempt_channels)
+      : robot_(robot), has_exempt_channels_(has_exempt_channels) {}
+
+  void handle_holder_request(TimePoint now, const LeaseRequest& request);
+  /// The holder's requests may have been missing because of the robot's own links or process.
+  void handle_reconnect(TimePoint now) { contact_time_ = now; }
+  /// Call it on every tick, and after every request. `has_grant` is false after a release.
+  void update_state(TimePoint now, bool is_held, bool has_grant);
+
+  /// See LeaseStatus::awaits_readiness.
+  [[nodiscard]] bool awaits_readiness() const {
+    return has_exempt_channels_ && robot_.is_preparing_move();
+  }
+
+ private:
+  api::InternalRobot& robot_;
+  bool has_exempt_channels_;
+  bool is_holder_ready_ = false;
+  bool is_move_permitted_ = true;
+  OperatorContact contact_ = OperatorContact::none;
+  TimePoint contact_time_ = TimePoint::min();  ///< When the holder last had contact.
+  TimePoint held_time_ = TimePoint::min();     ///< When the lease was last held.
+};
+
+}  // namespace mpdgram::takeover

@@ -1,0 +1,97 @@
+"""Planned moves keep the order and the operator of real daemons."""
+
+import contextlib
+import itertools
+import signal
+import threading
+import time
+from collections.abc import Iterator
+
+import pytest
+
+from daemons import Daemon, Fleet, Link, UdpApplication
+from takeover import Takeover, send_command
+
+
+@contextlib.contextmanager
+def record_stream(sender: UdpApplication, address: str,
+                  receiver: UdpApplication) -> Iterator[list[int]]:
+    """Sends consecutive numbers during the block, and yields the list of those that arrive."""
+    numbers: list[int] = []
+    is_stopped = threading.Event()
+
+    def send_numbers() -> None:
+        for number in itertools.takewhile(lambda _: not is_stopped.wait(0.004), itertools.count()):
+            sender.send_datagram(b"%d" % number, address)
+            numbers.extend(map(int, filter(bytes.isdigit, receiver.receive_payloads())))
+
+    thread = threading.Thread(target=send_numbers)
+    thread.start()
+    try:
+        yield numbers
+        time.sleep(1.5)
+    finally:
+        is_stopped.set()
+        thread.join()
+    assert len(numbers) > 100
+
+
+def start_again(gateway: Daemon) -> None:
+    gateway.start()
+    gateway.wait_for_log("started with public key")
+
+
+def test_move_keeps_order_on_long_and_unequal_paths(fleet: Fleet) -> None:
+    key, server = fleet.authorize_robot("r1"), fleet.open_application()
+    gateways = [fleet.start_gateway(f"--channel=id=1,forward={server.address}", name=f"g{index}")
+                for index in range(2)]
+    _, paths = fleet.start_emulator(
+        'gateways = 2\npath = [{name = "a", delay_ms = 60}, {name = "b", delay_ms = 70}]', gateways)
+    address = fleet.allocate_address()
+    robot = fleet.start_robot(key, gateways, *paths, f"--channel=id=1,listen={address}")
+    link = Link(fleet.open_application(), address, robot, gateways, server)
+    link.send_uplink(b"first")
+    time.sleep(1)
+    with record_stream(link.client, address, server) as numbers:
+        for _ in range(5):
+            time.sleep(2)
+            gateway = link.gateway
+            gateway.stop()
+            start_again(gateway)
+    # At this distance the robot refuses some numbers during each move.
+    assert numbers == sorted(numbers)
+
+
+def test_rolling_restart_loses_nothing_of_a_driven_robot(fleet: Fleet) -> None:
+    takeover = Takeover(fleet, 2, robot_fields=",lifetime_ms=2000")
+    link, operator = takeover.link, takeover.start_operator("alice")
+    send_command(operator, link, b"drive")
+    first_gateway = link.gateway
+    first_gateway.stop()
+    time.sleep(11)  # The operator now retries only every 0.5 to 1 s.
+    with record_stream(link.client, link.robot_address, operator.console) as numbers:
+        time.sleep(1)
+        second_gateway = link.gateway
+        start_again(first_gateway)
+        second_gateway.stop()
+    assert numbers == list(range(numbers[0], numbers[-1] + 1))
+
+
+@pytest.mark.parametrize(("gateway_count", "lease_ms"), [(2, 1000), (3, 3000)])
+def test_robot_leaves_gateway_that_only_its_operator_has_lost(
+    fleet: Fleet, gateway_count: int, lease_ms: int
+) -> None:
+    """The operator loses all gateways but one, which need not have the robot's standby."""
+    takeover = Takeover(fleet, gateway_count, robot_arguments=[f"--lease-ms={lease_ms}"])
+    link = takeover.link
+    emulator, (option, path) = takeover.start_operator_link("delay_ms = 1\n")
+    name, _, *relays = path.split(",")
+    direct_index = link.gateways.index(link.gateway) - 1
+    relays[direct_index] = f"via={link.gateways[direct_index].address}"
+    operator = takeover.start_operator("alice", "--timeout-s=30", option, ",".join([name, *relays]))
+    send_command(operator, link, b"before")
+
+    emulator.stop(signal.SIGKILL)
+
+    send_command(operator, link, b"after")
+    assert link.gateway is link.gateways[direct_index]
