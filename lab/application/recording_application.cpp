@@ -203,7 +203,7 @@ void RecordingApplication::make_offer(const ScheduledOffer& offer) {
       .channel = scenario::get_channel(context_.scenario.traffic, offer.flow),
       .priority = traffic.priority,
       .lifetime = context_.scenario.get_lifetime(offer.flow),
-      .capture_time = endpoint_.get_time(),
+      .capture_time = endpoint_.get_time() - traffic.capture_age,
       .token = context_.scenario.operators.empty() ? 0 : record.get_first_token()};
   record_now(offer.robot, record);
   offered_count += offer.count;

@@ -117,7 +117,9 @@ class OperatedRobotApplication final : public HostApplication {
       return robot.get_time().time_since_epoch() - clock.get_true_time();
     };
     const auto is_exempt = [](const scenario::Traffic& flow) { return flow.is_lease_exempt; };
-    return {.lease = {.exempt_channels = list_flow_channels(context.scenario, is_exempt)},
+    return {.lease = {.duration = context.scenario.lease_duration.value_or(
+                          takeover::LeaseSettings{}.duration),
+                      .exempt_channels = list_flow_channels(context.scenario, is_exempt)},
             .identity = {takeover::InstanceId{draw_process_id(context)},
                          takeover::InstallationId{context.process.index}},
             .policy = apply_scenario_policy({}, context.scenario),

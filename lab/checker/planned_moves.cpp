@@ -1,6 +1,7 @@
 #include "lab/checker/planned_moves.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace mpdgram::checker {
 namespace {
@@ -11,6 +12,11 @@ using namespace std::chrono_literals;
 /// expire before it.
 constexpr Duration kMoveLead = 500ms;
 constexpr Duration kMoveTail = 1500ms;
+/// Covers a search for the MTU.
+constexpr Duration kLongMoveTail = 3500ms;
+/// Refusals of a flow with a short lifetime are a stall from this duration and this number on.
+constexpr Duration kMinStallDuration = 300ms;
+constexpr int kMinStallOfferCount = 5;
 /// For this long before and after that span, a flow must miss nothing to be checked.
 constexpr Duration kBaselineDuration = 700ms;
 /// How long the transport may need to recover from an event.
@@ -23,35 +29,63 @@ bool is_lossless(const scenario::PathSpec& path) {
                   std::ranges::all_of(link.numbers, [](const auto& entry) {
                     using enum scenario::LinkKey;
                     return entry.first == delay_ms || entry.first == jitter_ms ||
-                           entry.first == rate_mbps;
+                           entry.first == rate_mbps || entry.first == mtu_bytes;
                   });
          });
 }
 
-/// `span` counts from the start of traffic. The drain that causes the move is no disturbance.
-bool has_disturbance(const scenario::Scenario& scenario, TimeSpan span, Duration move_time) {
-  std::size_t cause_count = 0;
+/// The spans count from the start of traffic. Drains in turn are no disturbance, unless a restart
+/// ends the old gateway during the move.
+bool has_disturbance(const scenario::Scenario& scenario, TimeSpan span, TimeSpan move) {
+  std::vector<TimeSpan> drains;
   for (const scenario::Event& event : scenario.events) {
     const Duration end =
         event.until ? *event.until + event.spread + kEventRecoveryTime : history::kEndOfTime;
     if (event.at >= span.end || end <= span.begin) {
       continue;
     }
-    const bool is_cause = event.kind == scenario::EventKind::drain && event.gateway &&
-                          event.at <= move_time &&
-                          event.until.value_or(history::kEndOfTime) >= move_time + kMoveTail;
-    if (!is_cause || ++cause_count > 1) {
+    const TimeSpan drain{event.at, event.until.value_or(history::kEndOfTime)};
+    if (event.kind != scenario::EventKind::drain || !event.gateway || move.contains(drain.end) ||
+        std::ranges::any_of(drains, [&](TimeSpan other) {
+          return other.begin < drain.end && drain.begin < other.end;
+        })) {
       return true;
     }
+    drains.push_back(drain);
   }
   return false;
 }
 
-/// One application serves all gateways, and sends through the one that the robot last connected to.
+bool has_mtu_limit(const scenario::PathSpec& path) {
+  return std::ranges::any_of(emulation::kDirections, [&](auto direction) {
+    return path.link[direction].numbers.contains(scenario::LinkKey::mtu_bytes);
+  });
+}
+
+/// Returns true if the robot has connected to a later gateway than `sender` by `time`.
 bool is_superseded(const TakeoverHistory& history, history::ProcessId sender,
                    history::TrueTime time) {
   const auto next = history.gateway_connections.upper_bound(time);
   return sender.role == history::ProcessRole::gateway && std::prev(next)->second != sender;
+}
+
+/// Returns true if the send calls have refused the flow of `miss` for too long, up to that offer.
+bool is_stall(const TakeoverHistory& history, const PlannedMoveLoss& miss) {
+  const TakeoverHistory::Datagram* const first = history.senders.at(miss.sender).data();
+  int offer_count = 0;
+  for (const auto& datagram : std::span{first, miss.datagram + 1} | std::views::reverse) {
+    if (datagram.flow != miss.datagram->flow || !datagram.starts_batch) {
+      continue;
+    }
+    if (datagram.is_accepted) {
+      return false;
+    }
+    if (++offer_count >= kMinStallOfferCount &&
+        miss.datagram->offer_time - datagram.offer_time >= kMinStallDuration) {
+      return true;
+    }
+  }
+  return false;
 }
 
 /// Returns the misses that were offered in `span`, by flow and sender. The gateways are one sender,
@@ -62,13 +96,43 @@ auto group_misses(const TakeoverHistory& history, TimeSpan span) {
     const bool is_gateway = sender.role == history::ProcessRole::gateway;
     for (const TakeoverHistory::Datagram& datagram : datagrams) {
       if (span.contains(datagram.offer_time) && !datagram.is_received &&
-          !is_superseded(history, sender, datagram.offer_time)) {
+          (datagram.is_accepted || !is_superseded(history, sender, datagram.offer_time))) {
         misses[{datagram.flow, is_gateway ? history::ProcessId{} : sender}].push_back(
             {sender, &datagram});
       }
     }
   }
   return misses;
+}
+
+void append_losses(const TakeoverHistory& history, const scenario::Scenario& scenario,
+                   history::TrueTime start, history::TrueTime move_time,
+                   std::vector<PlannedMoveLoss>& losses) {
+  const Duration tail =
+      std::ranges::any_of(scenario.paths, has_mtu_limit) ? kLongMoveTail : kMoveTail;
+  const TimeSpan move{move_time - kMoveLead, move_time + tail};
+  const TimeSpan checked{move.begin - kBaselineDuration, move.end + kBaselineDuration};
+  if (checked.begin < start || checked.end > start + scenario.duration ||
+      has_disturbance(scenario, {checked.begin - start, checked.end - start},
+                      {move_time - start, move.end - start}) ||
+      std::ranges::any_of(history.grants,
+                          [&](const auto& grant) { return checked.contains(grant.time); })) {
+    return;
+  }
+  const auto is_near_move = [&](const PlannedMoveLoss& miss) {
+    const history::TrueTime time = miss.datagram->offer_time;
+    return move.contains(time) && time + scenario.get_lifetime(miss.datagram->flow) > move_time;
+  };
+  const auto is_loss = [&](const PlannedMoveLoss& miss) {
+    return miss.datagram->is_accepted ||
+           (scenario.get_lifetime(miss.datagram->flow) <= kDefaultLifetime &&
+            is_stall(history, miss));
+  };
+  for (const auto& [key, flow_misses] : group_misses(history, checked)) {
+    if (std::ranges::all_of(flow_misses, is_near_move)) {
+      std::ranges::copy_if(flow_misses, std::back_inserter(losses), is_loss);
+    }
+  }
 }
 
 }  // namespace
@@ -81,28 +145,35 @@ std::vector<PlannedMoveLoss> find_planned_move_losses(const TakeoverHistory& his
       !std::ranges::all_of(scenario.paths, is_lossless)) {
     return losses;
   }
-  const history::TrueTime start = *lifecycle.get_traffic_start();
   for (const history::TrueTime move_time : history.planned_move_times) {
-    const TimeSpan move{move_time - kMoveLead, move_time + kMoveTail};
-    const TimeSpan checked{move.begin - kBaselineDuration, move.end + kBaselineDuration};
-    if (checked.begin < start || checked.end > start + scenario.duration ||
-        has_disturbance(scenario, {checked.begin - start, checked.end - start},
-                        move_time - start) ||
-        std::ranges::any_of(history.grants,
-                            [&](const auto& grant) { return checked.contains(grant.time); })) {
-      continue;
-    }
-    for (const auto& [key, flow_misses] : group_misses(history, checked)) {
-      if (std::ranges::all_of(flow_misses, [&](const PlannedMoveLoss& miss) {
-            const history::TrueTime time = miss.datagram->offer_time;
-            return move.contains(time) &&
-                   time + scenario.get_lifetime(miss.datagram->flow) > move_time;
-          })) {
-        losses.insert(losses.end(), flow_misses.begin(), flow_misses.end());
-      }
-    }
+    append_losses(history, scenario, *lifecycle.get_traffic_start(), move_time, losses);
   }
   return losses;
+}
+
+std::vector<const TakeoverHistory::Delivery*> find_planned_move_reorderings(
+    const TakeoverHistory& history, const scenario::Scenario& scenario) {
+  std::vector<const TakeoverHistory::Delivery*> reorderings;
+  std::map<std::pair<history::ProcessId, ChannelId>, history::TrueTime> latest_offer_times;
+  for (const TakeoverHistory::Delivery& delivery : history.deliveries) {
+    const history::DatagramId& id = delivery.record.datagram;
+    const TakeoverHistory::Datagram* const datagram = history.find_datagram(id);
+    if (delivery.receiver.role != history::ProcessRole::gateway || datagram == nullptr) {
+      continue;
+    }
+    auto& latest_time =
+        latest_offer_times[{id.sender, scenario::get_channel(scenario.traffic, datagram->flow)}];
+    const auto is_between = [&](history::TrueTime time) {
+      return datagram->offer_time <= time && time <= latest_time;
+    };
+    // A gateway that is left as failed may still deliver what it has.
+    if (datagram->offer_time < latest_time &&
+        std::ranges::any_of(history.planned_move_times, is_between)) {
+      reorderings.push_back(&delivery);
+    }
+    latest_time = std::max(latest_time, datagram->offer_time);
+  }
+  return reorderings;
 }
 
 }  // namespace mpdgram::checker

@@ -14,7 +14,13 @@ struct PlannedMoveLoss {
 
 /// Returns the misses that nothing but a planned move explains: the links are lossless, no other
 /// event and no change of the lease is near, and the flow misses nothing before and after the move.
+/// A refusal in the send call counts only if it continues, for a flow with a short lifetime.
 [[nodiscard]] std::vector<PlannedMoveLoss> find_planned_move_losses(
     const TakeoverHistory& history, const Lifecycle& lifecycle, const scenario::Scenario& scenario);
+
+/// Returns the datagrams that a robot's old gateway delivered in a planned move after the new one
+/// had delivered a later datagram of their channel.
+[[nodiscard]] std::vector<const TakeoverHistory::Delivery*> find_planned_move_reorderings(
+    const TakeoverHistory& history, const scenario::Scenario& scenario);
 
 }  // namespace mpdgram::checker

@@ -31,6 +31,9 @@ class TakeoverReader {
 
   void read_detail(history::TrueTime time, const history::SendResultRecord& result) {
     if (result.is_refused) {
+      for (auto& datagram : std::span{history_.senders[process_]}.last(latest_offer_.count)) {
+        datagram.is_accepted = false;
+      }
       read_detail(
           time, history::OutcomeRecord{.report = {.count = latest_offer_.count,
                                                   .outcome = Outcome::refused,

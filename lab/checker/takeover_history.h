@@ -21,6 +21,7 @@ struct TakeoverHistory {
     bool is_received = false;
     bool starts_batch = true;
     bool ends_batch = true;
+    bool is_accepted = true;  ///< False if the send call itself has refused it.
   };
   struct Delivery {
     history::TrueTime time{};

@@ -35,6 +35,7 @@ class TakeoverMetrics {
     std::optional<Duration> longest_uplink_gap;
     std::size_t grant_count = 0;
     std::size_t planned_move_count = 0;
+    std::size_t lost_count = 0;  ///< Accepted datagrams of any flow that did not arrive.
   };
 
   static void measure_gaps(const TakeoverHistory& history, history::TrueTime start_time,

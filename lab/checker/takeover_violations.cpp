@@ -47,6 +47,12 @@ class TakeoverChecker {
     for (const StreamFault& fault : find_stream_faults(history_, scenario_)) {
       report(fault.violation, fault.time, "{}", fault.description);
     }
+    for (const auto* delivery : find_planned_move_reorderings(history_, scenario_)) {
+      report(
+          Violation::out_of_order, delivery->time,
+          "{} received a datagram after the next gateway had received a later one of its channel",
+          describe_process(delivery->receiver));
+    }
     return violations_;
   }
 

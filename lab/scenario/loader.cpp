@@ -77,6 +77,8 @@ Traffic read_traffic(TableReader& table, const LoadContext& context, const Scena
   traffic.is_lease_exempt = table.read_boolean("lease_exempt").value_or(false);
   traffic.priority = table.read_parsed("priority", parse_priority).value_or(traffic.priority);
   traffic.lifetime = read_lifetime(table, "lifetime_ms");
+  traffic.capture_age =
+      table.read_duration("age_ms", {0, to_milliseconds(kMaxLifetime)}).value_or(Duration{});
   traffic.channel = table.read_count("channel", 0, kMaxTrafficCount - 1);
   traffic.rate_pps = table.read_number("rate_pps", {0, 100'000}).value_or(traffic.rate_pps);
   traffic.size_bytes =
@@ -216,6 +218,7 @@ Scenario read_top_level(TableReader& root, const std::filesystem::path& path) {
   scenario.gateway_capacity_pps = root.read_number("gateway_capacity_pps", kCapacityLimitsPps)
                                       .value_or(scenario.gateway_capacity_pps);
   scenario.deadline = read_lifetime(root, "deadline_ms").value_or(scenario.deadline);
+  scenario.lease_duration = root.read_duration("lease_ms", {1000, 60'000});
   scenario.clock_offset = root.read_duration("clock_offset_ms", {0, 1e11}).value_or(Duration{});
   scenario.clock_drift_ppm = root.read_number("clock_drift_ppm", {0, 100'000}).value_or(0);
   scenario.configured_gateway_count =

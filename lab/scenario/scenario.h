@@ -49,6 +49,7 @@ struct Traffic {
   std::optional<ChannelId> channel;  ///< See get_channel.
   TrafficPeer peer = TrafficPeer::gateway;
   bool is_lease_exempt = false;
+  Duration capture_age{};  ///< The part of the lifetime that has passed at the offer.
 };
 
 /// Returns the channel of the flow at `index`, which by default is that index.
@@ -219,6 +220,7 @@ struct Scenario {
   std::optional<std::uint32_t> gateway_worker_count;
   double gateway_capacity_pps = emulation::kUnlimitedRate;  ///< Of each worker.
   Duration deadline = kDefaultLifetime;
+  std::optional<Duration> lease_duration;
   Duration clock_offset{};
   double clock_drift_ppm = 0;
   std::optional<Duration> stated_clock_error;

@@ -62,6 +62,44 @@ std::string describe_failure(const Json& report, bool is_recovery_expected) {
   return {};
 }
 
+/// Returns true if the robot of `scenario` loses accepted datagrams even if it stays at any one
+/// gateway. The checker may then have blamed a planned move for a rare loss that has another cause.
+bool loses_without_moves(const scenario::Scenario& scenario) {
+  constexpr int kDurationFactor = 3;
+  const auto is_drain = [](const scenario::Event& event) {
+    return event.kind == scenario::EventKind::drain && event.gateway;
+  };
+  if (!std::ranges::all_of(scenario.events, is_drain)) {
+    return false;
+  }
+  return std::ranges::any_of(scenario.events, [&](const scenario::Event& omitted) {
+    scenario::Scenario control = scenario;
+    control.warmup = scenario.events.front().at;
+    control.duration *= kDurationFactor;
+    for (scenario::Traffic& flow : control.traffic) {
+      flow.stop = control.duration;
+    }
+    std::erase_if(control.events,
+                  [&](const auto& event) { return event.gateway == omitted.gateway; });
+    for (scenario::Event& event : control.events) {
+      event.at = {};
+      event.until.reset();
+    }
+    const Result<Json> report = simulate_scenario(control, {.thread_count = 1});
+    return report && report->at("takeovers").at("accepted_and_lost") > 0;
+  });
+}
+
+Result<Json> simulate_with_control(const scenario::Scenario& scenario,
+                                   const TransportPolicy& policy) {
+  Result<Json> report = simulate_scenario(scenario, {.policy = policy, .thread_count = 1});
+  if (report && report->at("violation_examples").contains("planned_move_loss") &&
+      loses_without_moves(scenario)) {
+    report->at("violation_examples").erase("planned_move_loss");
+  }
+  return report;
+}
+
 }  // namespace
 
 std::string check_on_time_ratio(std::string_view phase_name, const DeliveryCounts& counts) {
@@ -76,11 +114,10 @@ std::string check_on_time_ratio(std::string_view phase_name, const DeliveryCount
 
 SearchResult simulate_generated_scenario(std::uint64_t seed, bool has_operators) {
   const GeneratedScenario generated = generate_scenario(seed, has_operators);
-  const Result<Json> report =
-      scenario::parse_scenario(generated.text, "generated.toml")
-          .and_then([&](const auto& scenario) {
-            return simulate_scenario(scenario, {.policy = generated.policy, .thread_count = 1});
-          });
+  const Result<Json> report = scenario::parse_scenario(generated.text, "generated.toml")
+                                  .and_then([&](const auto& scenario) {
+                                    return simulate_with_control(scenario, generated.policy);
+                                  });
   if (!report) {
     return {.seed = seed, .failure = report.error().message};
   }

@@ -139,6 +139,7 @@ class QuietFleetWriter : ScenarioWriter {
 };
 
 /// Drains the gateways in turn, far enough apart for the checker to evaluate each move.
+/// A drain may begin as soon as the previous gateway runs again.
 class RollingRestartWriter : ScenarioWriter {
  public:
   using ScenarioWriter::ScenarioWriter;
@@ -147,24 +148,33 @@ class RollingRestartWriter : ScenarioWriter {
     constexpr int kDrainIntervalSeconds = 6;
     const std::uint32_t gateway_count = draw_count(2, 3);
     write_preamble({});
-    write_number("duration_s", 2 + (kDrainIntervalSeconds * gateway_count));
+    // Any connection loses messages until it has found an MTU that no ICMP message reports.
+    const bool has_mtu_limits = draw_chance(0.3);
+    const int start_s = has_mtu_limits ? 6 : 0;
+    write_number("duration_s", start_s + 2 + (kDrainIntervalSeconds * gateway_count));
     write_number("gateways", gateway_count);
     write_number("gateway_workers", draw_count(1, 3));
     const bool is_driven = draw_chance(0.7);
     const bool has_uplink_messages = draw_chance(0.4);
-    // Two legs of 35 ms leave 10 ms of the default lifetime, too little for a burst behind a
-    // message.
-    const std::uint32_t max_delay_ms = is_driven && has_uplink_messages ? 30 : 35;
+    if (draw_chance(0.3)) {
+      write_number("lease_ms", 1000);
+    }
+    // The round trips and the age together leave 10 ms of the default lifetime.
+    const std::uint32_t age_ms = draw_chance(0.3) ? draw_count(10, 60) : 0;
+    const std::uint32_t max_delay_ms = (140 - age_ms) / (is_driven ? 4 : 2);
     for (std::uint32_t path = draw_count(1, 2); path-- > 0;) {
       begin_table("path");
       write_path_name("name", path);
       write_number("jitter_ms", draw_count(0, 3));
-      write_link(max_delay_ms, is_driven);
+      write_link(max_delay_ms);
+      if (has_mtu_limits && draw_chance(0.7)) {
+        write_number("mtu_bytes", draw_count(1280, 1460));
+      }
     }
     begin_table("operator");
     write_string("name", "driver");
     if (is_driven && draw_chance(0.5)) {
-      write_link(max_delay_ms, is_driven);
+      write_link(max_delay_ms);
     } else {
       write_interval("delay_ms", 1, max_delay_ms);
     }
@@ -172,18 +182,28 @@ class RollingRestartWriter : ScenarioWriter {
       write_number("start_s", 1000);
     }
     const std::string_view peer = is_driven ? "operator" : "gateway";
-    write_traffic(peer);
+    write_traffic(peer, age_ms);
+    if (is_driven && draw_chance(0.3)) {
+      begin_table("traffic");
+      write_string("direction", "down");
+      write_line("lease_exempt = true");
+      write_string("priority", "high");
+      write_number("rate_pps", draw_magnitude(10, 50));
+      write_number("size_bytes", 100);
+    }
     if (draw_chance(0.5)) {
       write_messages("down", peer);
     }
     if (has_uplink_messages) {
       write_messages("up", peer);
     }
+    const double first_s = start_s + 2.5 + draw_magnitude(0.001, 0.2);
     for (std::uint32_t gateway = 0; gateway < gateway_count; ++gateway) {
-      const double at_s = 2.5 + (kDrainIntervalSeconds * gateway) + draw_magnitude(0.001, 0.2);
+      const double at_s = first_s + (kDrainIntervalSeconds * gateway);
+      const double pause_s = draw_chance(0.3) ? 1.5 : draw_magnitude(0.01, 0.5);
       begin_table("event");
       write_number("at_s", at_s);
-      write_number("until_s", at_s + 3);
+      write_number("until_s", at_s + kDrainIntervalSeconds - pause_s);
       write_number("gateway", gateway);
       write_string("action", "drain");
     }
@@ -191,12 +211,13 @@ class RollingRestartWriter : ScenarioWriter {
   }
 
  private:
-  void write_traffic(std::string_view peer) {
+  void write_traffic(std::string_view peer, std::uint32_t age_ms) {
     for (const std::string_view direction : {"down", "up"}) {
       begin_table("traffic");
       write_string("direction", direction);
       write_string("peer", peer);
       write_string("priority", draw_element({"high", "normal"}));
+      write_number("age_ms", age_ms);
       // At most 40% of the slowest link, with packets of the largest size.
       write_number("rate_pps", std::min(draw_magnitude(20, 300), std::floor(38 * min_rate_mbps_)));
       write_interval("size_bytes", 16, 1200);
@@ -226,13 +247,11 @@ class RollingRestartWriter : ScenarioWriter {
     }
   }
 
-  /// A relay's leg of under 20 Mbit/s is shorter, by about the time that it needs for a burst.
-  void write_link(std::uint32_t max_delay_ms, bool is_leg) {
+  void write_link(std::uint32_t max_delay_ms) {
     const double rate_mbps = draw_magnitude(4, 100);
     min_rate_mbps_ = std::min(min_rate_mbps_, rate_mbps);
     write_number("rate_mbps", rate_mbps);
-    const double burst_time_ms = is_leg ? std::max((60 / rate_mbps) - 3, 0.0) : 0;
-    write_interval("delay_ms", 2, max_delay_ms - static_cast<std::uint32_t>(burst_time_ms));
+    write_interval("delay_ms", draw_chance(0.4) ? max_delay_ms * 3 / 4 : 2, max_delay_ms);
   }
 
   static constexpr ChannelId kMessageChannel = 9;

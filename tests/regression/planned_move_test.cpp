@@ -50,6 +50,48 @@ event = [{at_s = 0, until_s = 3, path = "lte", direction = "up", policer_mbps = 
   EXPECT_GT(report.get_on_time_ratio(), kPromisedRatio);
 }
 
+/// Drains the gateway of a robot that nobody drives, at several phases of its `traffic`.
+void check_undriven_moves(std::string_view paths, std::string_view traffic) {
+  for (int delay_ms = 0; delay_ms < 100; delay_ms += 13) {
+    SCOPED_TRACE(delay_ms);
+    const Report report = simulate_text(fmt::format(R"(duration_s = 12
+gateways = 2
+path = [{}]
+operator = [{{name = "driver", start_s = 1000}}]
+traffic = [{{direction = "down", priority = "high", rate_pps = 20, size_bytes = 100}}, {}]
+event = [{{at_s = {}, gateway = 0, action = "drain"}}])",
+                                                    paths, traffic, 6 + (delay_ms / 1000.0)));
+    EXPECT_EQ(report.get_value("/takeovers/planned_moves"), 1);
+  }
+}
+
+TEST(PlannedMoveTest, KeepsOrderOnLongAndUnequalPaths) {
+  check_undriven_moves("{name = 'a', delay_ms = 60}, {name = 'b', delay_ms = 70}", "{}");
+}
+
+TEST(PlannedMoveTest, KeepsOrderOfAgedDatagrams) {
+  check_undriven_moves("{name = 'a', delay_ms = 35}, {name = 'b', delay_ms = 48}", "{age_ms = 50}");
+}
+
+TEST(PlannedMoveTest, CompletesMessageThatTakesOverOneSecond) {
+  check_undriven_moves(
+      "{name = 'a', delay_ms = 15, rate_mbps = 1.4}",
+      "{rate_pps = 2, size_bytes = 30000, lifetime_ms = 2000, stop_s = 5}, "
+      "{rate_pps = 50, size_bytes = 262144, lifetime_ms = 2000, start_s = 6.2, stop_s = 6.22}");
+}
+
+TEST(PlannedMoveTest, DeliversTailOfLastFrameOnSlowPaths) {
+  check_undriven_moves(
+      "{name = 'a', delay_ms = 60, rate_mbps = 2.5}, {name = 'b', delay_ms = 60, rate_mbps = 2.5}",
+      "{rate_pps = 210, burst = 7, lifetime_ms = 300}");
+}
+
+TEST(PlannedMoveTest, KeepsMtuOfBothDirections) {
+  check_undriven_moves(
+      "{name = 'a', delay_ms = 15, mtu_bytes = 1428}",
+      "{rate_pps = 30, size_bytes = 6000}, {direction = 'down', rate_pps = 20, size_bytes = 2000}");
+}
+
 struct MessageCase {
   std::string_view direction;
   std::string_view peer;
@@ -128,6 +170,93 @@ event = [{{at_s = {}, gateway = 0, action = "drain"}}])",
                                                     3 + (delay_ms / 1000.0)));
     EXPECT_EQ(report.get_value("/takeovers/planned_moves"), 1);
     EXPECT_EQ(report.get_value("/takeovers/uplink/on_time_ratio"), 1);
+  }
+}
+
+/// Simulates a driven robot that moves once. `keys` complete the scenario.
+void check_driven_move(std::string_view keys) {
+  const Report report = simulate_text(fmt::format(R"(gateways = 2
+warmup_s = 2
+path = [{{name = "lte", delay_ms = 20, rate_mbps = 5}}]
+operator = [{{name = "driver", delay_ms = 10}}]
+{})",
+                                                  keys));
+  EXPECT_EQ(report.get_value("/takeovers/planned_moves"), 1);
+}
+
+constexpr std::string_view kDrivingTraffic =
+    "{direction = 'down', peer = 'operator', priority = 'high', rate_pps = 50, size_bytes = 100}, "
+    "{peer = 'operator', rate_pps = 50, size_bytes = 1000}";
+
+TEST(PlannedMoveTest, DrivenRobotWaitsForItsOperatorAtRestartedGateway) {
+  // After 10 s, the operator contacts the stopped gateway only every 0.5 to 1 s.
+  for (int delay_ms = 0; delay_ms < 1000; delay_ms += 200) {
+    SCOPED_TRACE(delay_ms);
+    check_driven_move(fmt::format(R"(duration_s = 18
+traffic = [{}]
+event = [{{at_s = 1, until_s = {}, gateway = 1, action = "drain"}},
+         {{at_s = {}, gateway = 0, action = "drain"}}])",
+                                  kDrivingTraffic, 13 + (delay_ms / 1000.0),
+                                  13.01 + (delay_ms / 1000.0)));
+  }
+}
+
+/// Checks moves at several phases of `traffic`, which accompanies kDrivingTraffic.
+void check_driven_moves(std::string_view traffic) {
+  for (int delay_ms = 0; delay_ms < 700; delay_ms += 100) {
+    SCOPED_TRACE(delay_ms);
+    check_driven_move(fmt::format(R"(duration_s = 9
+traffic = [{}, {}]
+event = [{{at_s = {}, gateway = 0, action = "drain"}}])",
+                                  kDrivingTraffic, traffic, 4 + (delay_ms / 1000.0)));
+  }
+}
+
+TEST(PlannedMoveTest, ExemptChannelDoesNotOvertakeMessageOfOperator) {
+  check_driven_moves(
+      "{direction = 'down', lease_exempt = true, priority = 'high', rate_pps = 20, size_bytes = "
+      "100},"
+      "{direction = 'down', peer = 'operator', priority = 'low', rate_pps = 1.5, "
+      "size_bytes = 200000, lifetime_ms = 2000}");
+}
+
+TEST(PlannedMoveTest, DeliversQueuedCommandsThatFitOnePacket) {
+  check_driven_moves(
+      "{direction = 'down', peer = 'operator', priority = 'low', rate_pps = 180, burst = 120, "
+      "size_bytes = 1200, lifetime_ms = 2000}");
+}
+
+TEST(PlannedMoveTest, DrivenRobotKeepsOrderAtGatewaysDespiteDistantOperator) {
+  for (int seed = 1; seed <= 6; ++seed) {
+    SCOPED_TRACE(seed);
+    const Report report = simulate_text(fmt::format(R"(duration_s = 14
+seed = {}
+gateways = 3
+path = [{{name = "lte", delay_ms = [5, 45]}}]
+operator = [{{name = "driver", delay_ms = [5, 60]}}]
+traffic = [{{rate_pps = 200}}, {{peer = "operator", rate_pps = 20, lifetime_ms = 500}}]
+event = [{{at_s = 2, until_s = 5.9, gateway = 0, action = "drain"}},
+         {{at_s = 6, until_s = 9.9, gateway = 1, action = "drain"}},
+         {{at_s = 10, gateway = 2, action = "drain"}}])",
+                                                    seed));
+    EXPECT_GE(report.get_number("/takeovers/planned_moves"), 1);
+  }
+}
+
+TEST(PlannedMoveTest, FaultsOfOperatorsOwnLinkMoveNoRobot) {
+  for (const std::string_view fault :
+       {"until_s = 12, loss_percent = 50", "until_s = 12, loss_percent = 80",
+        "until_s = 4, state = 'blackhole'", "until_s = 8, state = 'blackhole'",
+        "until_s = 8, state = 'blackhole', direction = 'down'"}) {
+    SCOPED_TRACE(fault);
+    const Report report = simulate_text(fmt::format(R"(duration_s = 14
+gateways = 3
+path = [{{name = "lte", delay_ms = 20}}]
+operator = [{{name = "driver", delay_ms = [5, 30]}}]
+traffic = [{}]
+event = [{{at_s = 2, operator = "driver", {}}}])",
+                                                    kDrivingTraffic, fault));
+    EXPECT_EQ(report.get_value("/takeovers/planned_moves"), 0);
   }
 }
 
