@@ -129,6 +129,24 @@ TEST_F(LogWriterTest, ReportsFailureUntilACommitSucceeds) {
   EXPECT_EQ(get_statistics().log_failed_commits, 1);
 }
 
+TEST_F(LogWriterTest, IdleWriterNoticesThatTheDiskWorksAgain) {
+  const TemporaryDirectory directory;
+  const auto obstacle = directory.get_path() / kLogDirectoryName / ".000.tmp";
+  create_directories(obstacle);
+  writer = open_log_writer({.state_directory = directory.get_path()}).value();
+  submit_batch({});
+  EXPECT_EQ(wait_for_result(), (CommitResult{1, false}));
+  std::this_thread::sleep_for(1200ms);
+  EXPECT_NE(get_statistics().log_error, "");
+
+  remove(obstacle);
+  for (int index = 0; index < 300 && !get_statistics().log_error.empty(); ++index) {
+    std::this_thread::sleep_for(100ms);
+  }
+  EXPECT_EQ(get_statistics().log_error, "");
+  writer.reset();
+}
+
 TEST_F(LogWriterTest, FailsBatchesAfterCommitTimeoutAndStillWritesThem) {
   start_with_stalled_disk({.commit_timeout = 1ms});
   std::this_thread::sleep_for(2ms);

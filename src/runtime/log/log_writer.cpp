@@ -30,6 +30,7 @@ constexpr std::chrono::seconds kMoveDuration{1};
 constexpr std::chrono::seconds kStallDuration{1};
 /// After this time, the rest of them are one commit, because new outcomes wait behind them.
 constexpr std::chrono::milliseconds kMaxCatchUpDuration{500};
+constexpr std::chrono::seconds kIdleRetryInterval{1};
 
 class ThreadedLogWriter final : public LogWriter {
  public:
@@ -107,13 +108,28 @@ class ThreadedLogWriter final : public LogWriter {
     }
   }
 
+  /// Returns false at the end. After a failure, an idle writer gets an empty batch, whose commit
+  /// shows whether the disk works again.
+  bool wait_for_backlog(std::unique_lock<std::mutex>& lock, const std::stop_token& stop_token) {
+    const auto has_backlog = [this] { return !backlog_.empty(); };
+    if (error_message_.empty()) {
+      return backlog_changed_.wait(lock, stop_token, has_backlog);
+    }
+    if (!backlog_changed_.wait_for(lock, stop_token, kIdleRetryInterval, has_backlog) &&
+        !stop_token.stop_requested()) {
+      LogBatch batch;
+      backlog_.add_batch(read_wall_time(), batch, false);
+    }
+    return has_backlog();
+  }
+
   void run_commits(const std::stop_token& stop_token) {
     Commit commit;
     LogBatch& batch = commit.batch;
     SteadyClock::time_point stall_end_time;
     SteadyClock::time_point move_end_time;
     std::unique_lock lock{mutex_};
-    while (backlog_changed_.wait(lock, stop_token, [this] { return !backlog_.empty(); })) {
+    while (wait_for_backlog(lock, stop_token)) {
       if (backlog_.has_delayed_commits() &&
           SteadyClock::now() - stall_end_time > kMaxCatchUpDuration) {
         backlog_.merge_commits();

@@ -34,7 +34,7 @@ SegmentWriter::~SegmentWriter() {
 }
 
 Result<void> SegmentWriter::commit_batch(WallTime time, const LogBatch& batch) {
-  if (count_records(batch) == 0) {
+  if (count_records(batch) == 0 && !has_failed_) {
     return {};
   }
   if (segment_ && needs_rotation()) {
@@ -51,6 +51,7 @@ Result<void> SegmentWriter::commit_batch(WallTime time, const LogBatch& batch) {
     return segment_ ? commit_to_open_segment(time, batch)
                     : commit_to_new_segment(time, batch).map([this] { finish_segments(); });
   });
+  has_failed_ = !result;
   if (!result && segment_) {
     // After a failed fdatasync the kernel may have dropped the pages, and a retry would succeed.
     // The trailer waits for the next segment, so that a crash until then still shows.

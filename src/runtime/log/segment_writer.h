@@ -29,7 +29,8 @@ class SegmentWriter {
 
   /// Calls Retention::observe_segments.
   void observe_segments();
-  /// Succeeds once the records of `batch` are durable.
+  /// Succeeds once the records of `batch` are durable. An empty one is written only after a
+  /// failure.
   [[nodiscard]] Result<void> commit_batch(WallTime time, const LogBatch& batch);
   /// Returns how long after the start of a commit the next one should start at the earliest.
   [[nodiscard]] Duration get_min_commit_interval() const;
@@ -66,6 +67,7 @@ class SegmentWriter {
   /// Stores `next_segment_index_`, so that the series continues after the segments were archived.
   std::filesystem::path index_path_;
   std::uint64_t next_segment_index_ = 0;
+  bool has_failed_ = false;  ///< The latest commit.
   FreeSpaceMonitor free_space_;
   std::optional<Retention> retention_;
   std::map<ConnectionId, ConnectionOpenedRecord> open_connections_;
