@@ -1,6 +1,7 @@
 // The C API of mpdgram. A program built against this header runs with every later libmpdgram.so.2.
 //
-// One thread at a time may use an endpoint. Only opening and destroying one can block. The
+// One thread at a time may use an endpoint. Only opening and destroying one can block, and a
+// client's wait for its daemon, which its reply timeout limits. The
 // application's event loop drives it:
 //
 //     wait until mpdgram_get_descriptor is readable
@@ -94,7 +95,7 @@ mpdgram_status mpdgram_get_statistics(mpdgram_endpoint* endpoint,
 
 mpdgram_status mpdgram_robot_send(mpdgram_endpoint* robot, const void* data, size_t size,
                                   const mpdgram_send_options* options, mpdgram_send_result* result);
-/// Sends all `payload_count` datagrams or none of them.
+/// Admits all `payload_count` datagrams or none of them.
 mpdgram_status mpdgram_robot_send_batch(mpdgram_endpoint* robot, const mpdgram_payload* payloads,
                                         size_t payload_count, const mpdgram_send_options* options,
                                         mpdgram_send_result* result);

@@ -28,7 +28,8 @@ state lock stayed on the renamed directory.
   fail.
 
 The previous segment is written back too, because a rotation can fall into the move. A move that outlasts a whole
-segment can still lose that one.
+segment can still lose that one: `mv` deletes what it never copied. Keeping more descriptors only raises the bound, and would
+keep a deletion from freeing a full disk, so the manual names a safe command.
 
 A model that tested backups showed that an overwrite during the sync became the expected version, so that 590 of 590 later
 datagrams were `delivered` with no readable record. The version is now read before the sync and compared after it. If only the
