@@ -101,14 +101,15 @@ groups:
         annotations:
           summary: The gateway does not answer scrapes.
 
-      # The balance gives an empty gateway some of another one's robots within half a minute.
+      # The balance gives an empty gateway some of another one's undriven robots in half a minute.
       - alert: MpdgramGatewayUnreachable
         expr: >
           up{job="mpdgram"} == 1
           unless on (instance) mpdgram_robot_online
           unless on (instance) rate(mpdgram_robot_uplink_bytes_total[1m]) > 0
           unless on (instance) ALERTS{alertname="MpdgramGatewayCannotDeliver"}
-          and on () count by (instance) (mpdgram_robot_online) >= 3
+          and on () count by (instance)
+          (mpdgram_robot_online unless on (robot) mpdgram_robot_driven) >= 2
         for: 3m
         labels: {severity: critical}
         annotations:
@@ -168,7 +169,7 @@ groups:
           summary: "{{ $value }} robots have stopped confirming commands. Check their applications
             and disks."
 
-      # A path is flagged only while the queue's delay changes, so the count fluctuates.
+      # A path is flagged only while its queue stands, so the count fluctuates under bursts.
       - alert: MpdgramSharedBottleneck
         expr: >
           max_over_time(sum(mpdgram_shared_bottleneck_paths)[4m:]) >= 3 > 0.04 * sum(mpdgram_paths)

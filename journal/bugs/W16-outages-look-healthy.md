@@ -22,6 +22,7 @@ Only the robot counted the datagrams that no application took.
 - The rules start from what must be present. A robot that was online is lost unless it has closed its connection since.
   A gateway that answers scrapes needs robots, and `log_failing` is a state. Paths are also grouped by their configured name.
 - The operator counts unconsumed datagrams as the robot does.
+- A reconnect after a timeout is a cause for 5 to 10 s, because the new connection's counters lack the outage.
 
 Measuring the uplink at the gateway was rejected: a robot that refuses everything sends nothing to measure.
 

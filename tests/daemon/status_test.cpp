@@ -57,6 +57,15 @@ TEST_F(StatusTest, IgnoresBaselineOfPreviousConnection) {
   EXPECT_EQ(get_report().peers.at(0).health, Health::degraded);
 }
 
+TEST_F(StatusTest, ReportsTimeoutUntilReconnectHasLeftWindow) {
+  ConnectionSnapshot& state = add_robot("r1").state;
+  state.reset_reason = ResetReason::timeout;
+  state.change_time = latest.time - 2s;
+  EXPECT_THAT(get_report().peers.at(0).causes, ElementsAre("reconnected 2 s ago (reset: timeout)"));
+  state.change_time = baseline.time - 1s;
+  EXPECT_EQ(get_report().peers.at(0).health, Health::ok);
+}
+
 TEST_F(StatusTest, NamesRefusalReasons) {
   add_robot("r1").connection.datagrams.refused = {250};
   EXPECT_THAT(get_report().peers.at(0).causes,

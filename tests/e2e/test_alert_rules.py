@@ -98,11 +98,15 @@ def test_gateway_that_no_robot_reaches_is_unreachable(online_rules: RuleTest) ->
     online_rules.check_alerts(4)
 
 
-def test_empty_gateway_of_tiny_fleet_is_no_fault(rules: RuleTest) -> None:
-    for instance in ("g0", "g1"):
-        rules.add_gateway(instance, 1)
-    rules.add_connection(0)
-    rules.check_alerts(10)
+@pytest.mark.parametrize("driven_count, expected_alerts", [(0, ["GatewayUnreachable"]), (1, [])])
+def test_empty_gateway_is_no_fault_unless_balance_would_fill_it(
+        rules: RuleTest, driven_count: int, expected_alerts: list[str]) -> None:
+    for index, instance in enumerate(["g0", "g1"]):
+        rules.add_gateway(instance, 2)
+        rules.add_connection(index)
+    for index in range(driven_count):
+        rules.add_series("mpdgram_robot_driven", {0: 1}, robot=f"r{index}", operator="alice")
+    rules.check_alerts(10, *expected_alerts)
 
 
 def test_robots_of_crashed_gateway_are_lost(online_rules: RuleTest) -> None:

@@ -123,7 +123,7 @@ std::string describe_disconnection(TimePoint now, const PeerSnapshot& peer) {
   return can_send ? text + " (no answer; check the gateway's address and firewall)" : text;
 }
 
-void diagnose_peer(TimePoint now, DaemonRole role, PeerReport& peer) {
+void diagnose_peer(TimePoint now, TimePoint window_start_time, DaemonRole role, PeerReport& peer) {
   const PeerSnapshot& snapshot = *peer.snapshot;
   if (!snapshot.state.is_connected) {
     const bool is_orderly = role == DaemonRole::gateway &&
@@ -134,6 +134,11 @@ void diagnose_peer(TimePoint now, DaemonRole role, PeerReport& peer) {
   } else if (!snapshot.connection.is_reachable) {
     peer.health = Health::down;
     peer.causes.emplace_back("silent on every path");
+  } else if (snapshot.state.reset_reason == ResetReason::timeout &&
+             snapshot.state.change_time > window_start_time) {
+    // The counters of the new connection lack the outage.
+    peer.causes.push_back(fmt::format("reconnected {} s ago (reset: timeout)",
+                                      (now - snapshot.state.change_time) / 1s));
   }
   if (snapshot.takeover.is_down) {
     peer.health = Health::down;
@@ -182,7 +187,7 @@ void append_peers(TimePoint now, const SnapshotWindow& window, StatusReport& rep
           peer.recent_channels
               .dropped[static_cast<std::size_t>(ChannelDropReason::unconfigured_channel)];
     }
-    diagnose_peer(now, report.identity.role, peer);
+    diagnose_peer(now, window.baseline->time, report.identity.role, peer);
     report.peers.push_back(std::move(peer));
   }
 }
