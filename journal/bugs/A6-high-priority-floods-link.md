@@ -20,7 +20,7 @@ exemptions assumed that `high` traffic is light, and nothing checked it.
 exemptions. They also leave first and need no credit, since a flood of their priority would otherwise use it up. Merely ending the exemption at a
 backlog of one lifetime was not built: it leaves the stop in the same late queue as the flood.
 
-A sparse batch still waits for a started `high` batch of several datagrams, because nothing of the same priority may come between those.
+A sparse batch still waits for a started `high` batch of several datagrams, [except in a takeover](A6-high-batch-blocks-stop.md).
 
 Simulated, 20 seeds: about 2 Mbit/s of `high` datagrams beside 20 small stops per second.
 

@@ -26,6 +26,13 @@ inline constexpr SendOptions kControlSendOptions{.channel = kControlChannel,
                                                  .priority = Priority::high,
                                                  .lifetime = std::chrono::milliseconds{500}};
 
+/// For RelayedGap and RelayedLoss. They multiply under overload, so they have their own subchannel,
+/// and that of the lease messages stays sparse.
+inline constexpr SendOptions kNoticeSendOptions{.channel = kControlChannel,
+                                                .priority = kControlSendOptions.priority,
+                                                .lifetime = kControlSendOptions.lifetime,
+                                                .subchannel = 65535};
+
 /// Returns kControlSendOptions with `lifetime`, within its limits. A distant operator gives its
 /// requests a longer one, and the answers take theirs.
 [[nodiscard]] constexpr SendOptions make_control_options(Duration lifetime) {

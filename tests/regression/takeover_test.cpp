@@ -157,6 +157,20 @@ state = "blackhole")");
   EXPECT_GE(report.get_value("/takeovers/last_second/delivered"), 180);
 }
 
+TEST(TakeoverScenarioTest, SupervisorTakesRobotWhoseDownlinkIsFullOfCommands) {
+  for (const std::string_view flow :
+       {"rate_pps = 1000, size_bytes = 100",
+        "rate_pps = 300, burst = 150, size_bytes = 1000, lifetime_ms = 2000"}) {
+    const Report report = simulate_parts({fmt::format(R"(duration_s = 7
+path = [{{name = "lte", delay_ms = 15, rate_mbps = 1}}]
+operator = [{{name = "alice"}}, {{name = "sue", supervisor = true, start_s = 6}}]
+traffic = [{{direction = "down", peer = "operator", priority = "high", {}}}]
+event = [{{at_s = 6.6, path = "lte", state = "blackhole"}}])",
+                                                      flow)});
+    EXPECT_EQ(report.get_value("/takeovers/grants"), 2) << flow;
+  }
+}
+
 TEST(TakeoverScenarioTest, RobotObeysUntilItsOrderlyExit) {
   const auto measure_gap_ms = [](std::string_view action) {
     return simulate_takeover(

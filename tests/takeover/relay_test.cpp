@@ -49,6 +49,27 @@ TEST_F(RelayTest, ReportsRefusedCommandAsGapBeforeNextCommand) {
   EXPECT_TRUE(decode_message_as<RelayedGap>(to_payload(robot_side.sent[0].bytes)));
 }
 
+TEST_F(RelayTest, LimitsGapNoticesAndSeparatesNoticesFromLeaseMessages) {
+  grant_lease_to_alice();
+  std::vector<SentDatagram> gaps;
+  std::vector<SentDatagram> losses;
+  for (int index = 0; index < 200; ++index) {
+    robot_side.is_refusing = index % 2 == 0;
+    receive_message(kAlice, Command{kSession});
+    if (robot_side.sent.size() == 2) {
+      gaps.push_back(robot_side.sent.front());
+    }
+    std::ranges::copy(operator_side.sent, std::back_inserter(losses));
+  }
+  EXPECT_EQ(gaps.size(), 4);
+  EXPECT_NE(gaps.at(0).options.subchannel, kControlSendOptions.subchannel);
+  EXPECT_EQ(losses.at(0).decode_message<RelayedLoss>().count, 1);
+  EXPECT_NE(losses.at(0).options.subchannel, kControlSendOptions.subchannel);
+  robot_side.now += 100ms;
+  receive_message(kAlice, make_renewal());
+  EXPECT_EQ(robot_side.list_messages<RelayedGap>().size(), 1);
+}
+
 TEST_F(RelayTest, RelaysUplinkToHolderOnly) {
   receive_message(kBob, make_acquisition(SessionId{8}));
   grant_lease_to_alice();

@@ -56,6 +56,46 @@ TEST_P(HighFloodTest, SparseChannelPassesFloodOfTheSamePriority) {
   EXPECT_GT(gateway.deliveries.size() - initial_count, 100 + 0.9 * 960);
 }
 
+/// It takes 0.5 s on the link.
+constexpr Load kRelayedBatch{
+    .batch_size = 100, .priority = Priority::high, .lifetime = 2s, .channel = kReservedChannel};
+constexpr Load kStop{.payload_size = 100, .priority = Priority::high, .channel = 9};
+
+TEST_F(SlowLinkTest, LeaseMessagePassesStartedBatch) {
+  Load batch = kRelayedBatch;
+  batch.channel = 1;
+  Load lease_message = kStop;
+  lease_message.channel = kReservedChannel;
+  const std::size_t initial_count = gateway.deliveries.size();
+  ASSERT_EQ(send_batch(robot, batch), std::nullopt);
+  advance_time(100ms);
+  EXPECT_EQ(send_batch(robot, lease_message), std::nullopt);
+  advance_time(2s);
+  EXPECT_EQ(gateway.deliveries.size() - initial_count, 100);
+  // Without a relay, a datagram of the reserved channel is received as a gap.
+  EXPECT_LT(gateway.get_events<Gap>().at(0).first_sequence, gateway.deliveries.back().sequence);
+}
+
+TEST_F(SlowLinkTest, StopEndsStartedRelayedBatch) {
+  ASSERT_EQ(send_batch(robot, kRelayedBatch), std::nullopt);
+  advance_time(100ms);
+  const SendId stop_id = robot.next_send_id;
+  ASSERT_EQ(send_batch(robot, kStop), std::nullopt);
+  advance_time(2s);
+  EXPECT_EQ(gateway.deliveries.back().send_id, stop_id);
+  expect_complete_accounting(robot);
+}
+
+TEST_F(SlowLinkTest, RelayedBatchThatWouldBlockRepeatedStopIsRefusedWhole) {
+  Load short_batch = kRelayedBatch;
+  short_batch.batch_size = 5;
+  offer_load(robot, 50ms, {.interval = 50ms, .priority = Priority::high, .channel = kStop.channel});
+  EXPECT_EQ(send_batch(robot, kRelayedBatch), RefusalReason::would_block);
+  EXPECT_EQ(send_batch(robot, short_batch), std::nullopt);
+  advance_time(1s);
+  EXPECT_EQ(send_batch(robot, kRelayedBatch), std::nullopt);
+}
+
 TEST_F(SlowLinkTest, WritableFollowsDatagramThatEvenTheIdleLinkCannotCarry) {
   for (const Load& load : {Load{.capture_age = 97ms}, Load{.lifetime = 53ms}}) {
     robot.events.clear();

@@ -12,6 +12,14 @@ constexpr std::size_t kMaxPassingFactor = 4;
 /// may double it, so that a channel which has filled the queue blocks no urgent one.
 constexpr std::size_t kMaxQueuedDatagramCount = 16384;
 
+/// A takeover sends only single `high` datagrams on this subchannel, and no application's.
+constexpr SendOptions kLeaseMessageOptions{.channel = kReservedChannel, .subchannel = 0};
+
+/// Returns true if lease messages pass `started`. They outlive a batch with a short lifetime.
+bool admits_lease_messages(const QueuedBatch& started) {
+  return started.priority == Priority::high && started.lifetime > kMaxShortLifetime;
+}
+
 /// Returns 0 up to kMaxShortLifetime, and one more for each doubling.
 std::size_t get_lifetime_class(Duration lifetime) {
   return std::bit_width(static_cast<std::size_t>((lifetime - 1ns) / kMaxShortLifetime));
@@ -85,10 +93,22 @@ SendQueue::NextChannels SendQueue::list_next_channels() {
   }
   NextChannels next_channels;
   for (Level* const level : levels) {
-    next_channels.push_back(level->started_channel != nullptr ? level->started_channel
-                                                              : &*level->channels.begin());
+    next_channels.push_back(select_channel(*level));
   }
   return next_channels;
+}
+
+ChannelQueue* SendQueue::select_channel(Level& level) {
+  if (level.started_channel == nullptr) {
+    return &*level.channels.begin();
+  }
+  if (admits_lease_messages(level.started_channel->get_oldest_batch())) {
+    if (ChannelQueue* const channel = find_channel(kLeaseMessageOptions);
+        channel != nullptr && channel->get_oldest_batch().priority == Priority::high) {
+      return channel;
+    }
+  }
+  return level.started_channel;
 }
 
 ChannelQueue* SendQueue::find_channel(const SendOptions& options) const {
@@ -162,8 +182,11 @@ std::size_t SendQueue::get_bytes_ahead(const SendOptions& options, TimePoint sor
   }
   if (level.started_channel != nullptr) {
     const QueuedBatch& started = level.started_channel->get_oldest_batch();
-    byte_count +=
-        round_sort_time(started.effective_sort_time) > sort_time ? started.remaining_bytes : 0;
+    const bool is_passed = admits_lease_messages(started) &&
+                           make_channel_key(options) == make_channel_key(kLeaseMessageOptions);
+    if (!is_passed && round_sort_time(started.effective_sort_time) > sort_time) {
+      byte_count += started.remaining_bytes;
+    }
   }
   return byte_count;
 }

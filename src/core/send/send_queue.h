@@ -31,7 +31,8 @@ struct ShortestLifetime {
 /// They leave by priority, and within a priority by sort time, so that a long message delays no
 /// datagram with a shorter lifetime. There are two exceptions. A batch never passes an earlier one
 /// of its channel, which inherits its priority instead. And no datagram comes between the first and
-/// the last of another batch of the same priority.
+/// the last of another batch of the same priority, except for a lease message, which no application
+/// receives.
 ///
 /// The time of an operation is logarithmic in the number of channels with batches, and does not
 /// depend on their length.
@@ -48,6 +49,10 @@ class SendQueue {
   [[nodiscard]] ChannelQueue& get_next_preempted_channel() { return *by_preemption_time_.begin(); }
   /// Returns null if no batch waits on the channel of `options`.
   [[nodiscard]] ChannelQueue* find_channel(const SendOptions& options) const;
+  /// Returns the channel that has transmitted a part of a batch with `priority`, or null.
+  [[nodiscard]] ChannelQueue* find_started_channel(Priority priority) {
+    return get_level(priority).started_channel;
+  }
   /// See the functions of ChannelQueue, which only these may call for a channel of this queue.
   void advance_offset(ChannelQueue& channel, std::size_t size);
   PayloadPool::Handle pop_payload(ChannelQueue& channel);
@@ -112,6 +117,8 @@ class SendQueue {
   [[nodiscard]] Level& get_level(Priority priority) {
     return levels_[static_cast<std::size_t>(priority)];
   }
+  /// Returns the channel of `level` whose oldest batch may transmit next.
+  [[nodiscard]] ChannelQueue* select_channel(Level& level);
   void index_channel(Entry& channel);
   void unindex_channel(Entry& channel);
   void subtract_bytes(const QueuedBatch& batch, std::size_t byte_count);

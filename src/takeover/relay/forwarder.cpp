@@ -63,7 +63,7 @@ void Forwarder::handle_loss(const LossNotice& notice) {
     for (; entry != last && extends_loss(entry->second); ++entry) {
       ++loss.count;
     }
-    send_message(source, loss);
+    send_message(source, loss, kNoticeSendOptions);
   }
 }
 

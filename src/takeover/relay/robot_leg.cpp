@@ -16,6 +16,8 @@ constexpr Duration kArrivalTimeout = 5 * kTickInterval;
 constexpr RateLimit kQueryLimit{.events_per_second = 20, .burst_size = 10};
 /// Each change causes log records and events, and only a faulty robot reports more.
 constexpr RateLimit kLeaseChangeLimit{.events_per_second = 5, .burst_size = 30};
+/// A RelayedGap for each refused command would fill the link. The robot derives the other gaps.
+constexpr RateLimit kGapLimit{.events_per_second = 10, .burst_size = 4};
 /// A leased robot's first status leaves together with the notice that activates its connection.
 constexpr Duration kFirstStatusDelay = std::chrono::milliseconds{25};
 
@@ -409,7 +411,12 @@ void RobotLeg::post_drops(const OperatorRoute& route, MissCause cause, std::uint
 }
 
 void RobotLeg::send_pending_gap() {
-  has_pending_gap_ = has_pending_gap_ && !forwarder_.send_message(peer_, RelayedGap{});
+  if (const TimePoint now = gateway_.get_time();
+      has_pending_gap_ && gap_limiter_.has_token(now, kGapLimit) &&
+      forwarder_.send_message(peer_, RelayedGap{}, kNoticeSendOptions)) {
+    gap_limiter_.charge_tokens(now, kGapLimit, 1);
+    has_pending_gap_ = false;
+  }
 }
 
 }  // namespace mpdgram::takeover

@@ -143,6 +143,7 @@ class RobotLeg {
   DeadlineQueue<EarlyDatagram> early_datagrams_;
   RateLimiter query_limiter_;
   bool has_pending_gap_ = false;
+  RateLimiter gap_limiter_;
   TimePoint announcement_time_ = TimePoint::min();
   UplinkRelay uplink_{connection_, forwarder_, std::bind_front(&RobotLeg::post_uplink, this)};
 };
