@@ -21,7 +21,8 @@ Models that tested the fix of [A2](A2-empty-queue-taken-for-read.md), and `tools
 ## Fix
 
 Every send is traced, and `delivered` needs an interval without a discarded packet from `DiscardHistory`. A listing that lacks an
-observed socket is repeated until the table is stable. `ReceiverRegistry` makes one listing per worker.
+observed socket is repeated until the table is stable. `ReceiverRegistry` makes one listing per worker. A datagram without a proof
+counts as missed only if a checked send has not reached IP, or none has arrived, within a second.
 [The design](../egress-confirmation.md#proof-of-arrival) has the measurements.
 
 `log_is_complete` also demanded a record where the manual says `unknown`: after a pause of the daemon, and for a deadline that passes

@@ -27,6 +27,9 @@ the stall. Merging by the duration of a sync delayed outcomes by 17 s on a disk 
 slow. Several frames in one write were rejected, since a power loss could then tear any of them, and a time per record
 would have changed the format.
 
+`not_lease_holder` refusals were in no log, because the daemon refuses before its endpoint numbers the datagram. They are now events, one per
+commit and robot (`test_refusals_of_a_lease_are_listed_and_counted`).
+
 ## Test
 
 `TimelineTest`, `LogWriterTest.RecordsKeepTheirTimesBehindStalledDisk` and `CommitTimeoutNeedsNoFurtherBatch`,

@@ -21,11 +21,20 @@ each unknown outcome, and `reconcile` numbers those rows as the application saw 
 `kNoSequence`. Logging the clients' send identifiers was rejected, because every client counts from 0 and has
 no lasting name.
 
+A model that checked recorded histories then showed that this was not enough:
+
+| Case | Cause | Fix |
+| --- | --- | --- |
+| A client's outcomes at its daemon's crash had no number | A datagram is numbered at its transmission, and the client learned that with the outcome | The worker writes each number to a `TransmissionTable` in shared memory before the packet leaves. A message would still be in the daemon's backlog |
+| 24 of 107 commands matched a row of another takeover | Each takeover counted from 0 in the robot's epoch | The count starts at the random session identifier |
+| Commands that were lost on the robot's leg, or whose gateway crashed, were `indeterminate` | Only the gateway's log was asked | The robot logs its commands by number. Logging the mapping at the gateway would not survive its crash |
+| Commands at an operator's crash had no row | Their `CommandRange` was never written | The operator logs its first pending command with each tick |
+
 ## Test
 
-`tests/e2e/test_client_reconciliation.py`, and `test_outcome_after_a_daemon_crash_has_no_sequence_number`.
+`tests/e2e/test_client_reconciliation.py` compares each row with what the receiver read, over a lossy path.
 
 ## Cost
 
-Log format 3, which earlier releases cannot read. The outcomes that were outstanding at a daemon's crash
-cannot be looked up.
+Log format 3, which earlier releases cannot read. Up to 768 KiB of shared memory per sending client and worker. A datagram that was lost in the
+250 ms before its daemon crashed can lack a row.

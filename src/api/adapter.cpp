@@ -73,6 +73,9 @@ class EndpointAdapter : public Interface {
     core_.record_event(get_time(), peer, record);
     flush();
   }
+  void set_transmission_observer(TransmissionObserver observer) final {
+    core_.set_transmission_observer(std::move(observer));
+  }
   void set_event_observer(const EventObserver& observer) final {
     driver_->set_event_observer(observer);
   }

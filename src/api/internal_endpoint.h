@@ -8,6 +8,7 @@
 #include "base/link_usage.h"
 #include "base/operator_presence.h"
 #include "base/robot_counters.h"
+#include "base/transmission.h"
 #include "core/gateway/peer_changes.h"
 #include "core/gateway/service_states.h"
 #include "mpdgram/gateway.h"
@@ -38,6 +39,8 @@ class InternalEndpoint : public Interface, public ForwardingReceiver {
   virtual void record_event(std::optional<PeerId> peer, const EventRecord& record) = 0;
   /// Passes each EventRecord to `observer` on its way to the log. That must not call the endpoint.
   virtual void set_event_observer(const EventObserver& observer) = 0;
+  /// `observer` may be empty, and must not call the endpoint.
+  virtual void set_transmission_observer(TransmissionObserver observer) = 0;
   /// See endpoint::EndpointCore::sample_link_usage.
   [[nodiscard]] virtual std::optional<LinkUsage> sample_link_usage(const LinkUsage* previous) = 0;
 };

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <utility>
 
@@ -56,6 +57,12 @@ class Receipt {
       state_->drop_count = tally.count_;
     }
   }
+  /// Passes the final disposition to `observer` before the endpoint gets it.
+  void set_observer(std::function<void(Disposition)> observer) const {
+    if (state_) {
+      state_->observer = std::move(observer);
+    }
+  }
 
  private:
   struct State : boost::intrusive_ref_counter<State, boost::thread_unsafe_counter> {
@@ -71,6 +78,9 @@ class Receipt {
             (disposition == Disposition::dropped || disposition == Disposition::unread)) {
           ++*drop_count;
         }
+        if (observer) {
+          observer(disposition);
+        }
         std::exchange(receiver, nullptr)->settle_datagram(id, disposition);
       }
     }
@@ -79,6 +89,7 @@ class Receipt {
     DeliveryId id;
     Disposition unconfirmed_disposition = Disposition::dropped;
     std::shared_ptr<std::uint64_t> drop_count;
+    std::function<void(Disposition)> observer;
   };
 
   boost::intrusive_ptr<State> state_;

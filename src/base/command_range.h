@@ -1,9 +1,10 @@
 #pragma once
 
-#include <optional>
-#include <sstream>
+// The log records by which `reconcile` follows an operator's commands from end to end. All are
+// events of EventKind::commands, whose subject tells them apart. Their sequence numbers are those
+// of the operator's outcomes, which no two takeovers share.
 
-#include <fmt/format.h>
+#include <optional>
 
 #include "base/log_record.h"
 
@@ -18,23 +19,28 @@ struct CommandRange {
   std::uint64_t count = 0;
 };
 
-[[nodiscard]] inline EventRecord encode_command_range(const CommandRange& range) {
-  return {.kind = EventKind::commands,
-          .detail =
-              fmt::format("{} {} {}", std::uint64_t{range.epoch},
-                          std::uint64_t{range.first_sequence}, std::uint64_t{range.first_send_id}),
-          .count = range.count};
-}
+/// An operator's commands from the first one without an outcome. If the operator crashes, its
+/// clients report these and any later ones as `unknown`.
+struct PendingCommands {
+  SequenceNumber takeover_start = 0;  ///< The sequence number of the takeover's first command.
+  Epoch epoch = 0;
+  SequenceNumber first_sequence = 0;
+  std::uint64_t count = 0;
+  friend bool operator==(const PendingCommands&, const PendingCommands&) = default;
+};
 
-[[nodiscard]] inline std::optional<CommandRange> decode_command_range(const EventRecord& record) {
-  std::uint64_t epoch = 0;
-  std::uint64_t first_sequence = 0;
-  std::uint64_t first_send_id = 0;
-  if (record.kind != EventKind::commands ||
-      !(std::istringstream{record.detail} >> epoch >> first_sequence >> first_send_id)) {
-    return std::nullopt;
-  }
-  return CommandRange{epoch, first_sequence, first_send_id, record.count};
-}
+/// Commands that a robot's applications have got, or never will.
+struct SettledCommands {
+  bool is_delivered = false;
+  SequenceNumber first_sequence = 0;
+  std::uint64_t count = 0;
+};
+
+[[nodiscard]] EventRecord encode_command_range(const CommandRange& range);
+[[nodiscard]] std::optional<CommandRange> decode_command_range(const EventRecord& record);
+[[nodiscard]] EventRecord encode_pending_commands(const PendingCommands& commands);
+[[nodiscard]] std::optional<PendingCommands> decode_pending_commands(const EventRecord& record);
+[[nodiscard]] EventRecord encode_settled_commands(const SettledCommands& commands);
+[[nodiscard]] std::optional<SettledCommands> decode_settled_commands(const EventRecord& record);
 
 }  // namespace mpdgram

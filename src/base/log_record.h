@@ -66,9 +66,10 @@ enum class EventKind : std::uint8_t {
   reachability,  ///< Nothing, and whether the peer is reachable.
   rejection,     ///< A gateway, and its RejectionReason.
   lease,         ///< An operator, and what happened to the lease.
-  commands,      ///< See CommandRange.
+  commands,      ///< See base/command_range.h.
+  refusal,       ///< A RefusalReason, nothing, and a number of datagrams that got no SendId.
 };
-inline constexpr std::size_t kEventKindCount = 7;
+inline constexpr std::size_t kEventKindCount = 8;
 
 /// Evidence for the analysis of an incident. No outcome depends on it.
 struct EventRecord {
@@ -82,6 +83,10 @@ struct EventRecord {
   TimePoint local_time;
   friend bool operator==(const EventRecord&, const EventRecord&) = default;
 };
+
+[[nodiscard]] inline EventRecord make_refusal_record(RefusalReason reason, std::uint64_t count) {
+  return {.kind = EventKind::refusal, .subject = std::string{to_string(reason)}, .count = count};
+}
 
 using EventObserver = std::function<void(const EventRecord& record)>;
 

@@ -53,6 +53,13 @@ inline constexpr SendToken kFirstTakeoverToken = SendToken{3} << 62U;
 
 /// A random identifier of one run of `mpdgram operator`.
 enum class SessionId : std::uint64_t {};
+
+/// Returns the sequence number that outcomes and logs have for a command. Sessions are random, so
+/// no two takeovers share one. It stays within the 53 bits that every JSON parser reads exactly.
+[[nodiscard]] constexpr SequenceNumber get_command_sequence(SessionId session,
+                                                            std::uint64_t number) {
+  return static_cast<std::uint64_t>(session) % (std::uint64_t{1} << 52U) + number;
+}
 /// A random identifier of one run of a robot's process.
 enum class InstanceId : std::uint64_t {};
 /// Identifies a state directory's location on one host, from its boot to its shutdown.

@@ -25,7 +25,7 @@ class ClientStateTest : public testing::Test {
   }
 
   std::shared_ptr<ipc::ClaimTable> claims = std::make_shared<ipc::ClaimTable>(
-      ipc::ClaimTable::map_memory(ipc::ClaimTable::create_memory().value()).value());
+      ipc::ClaimTable::map_memory(ipc::create_shared_memory().value()).value());
   ClientState state;
 };
 

@@ -287,6 +287,36 @@ TEST(ConsumerShareTest, FloodingRobotDoesNotDelayOthers) {
   EXPECT_GT(on_time_counts[&flooding], 85'000);
 }
 
+/// Frames of 20 datagrams, and an application that empties its socket 85 ms after each.
+TEST(ConsumerShareTest, WindowEndsAfterSlowdownOfIntervalReader) {
+  const auto backlog = std::make_shared<ConsumerBacklog>();
+  ConsumerQueue queue{kStart, {}, backlog};
+  ConsumerShare share{backlog};
+  std::deque<TimePoint> unread;
+  Duration latest_drop_time{};
+  for (Duration time{}; time < 20s; time += 1ms) {
+    const TimePoint now = kStart + time;
+    const bool is_slow = time > 3s && time < 4500ms;
+    std::size_t count = time % 100ms == 85ms ? unread.size() : 0;
+    count = is_slow ? std::size_t{time % 10ms == 0ms} : count;
+    for (; count > 0 && !unread.empty(); --count, unread.pop_front()) {
+      share.remove_datagram(queue, 1200, now - unread.front());
+    }
+    queue.handle_sample(now, {.queue_size = unread.size() * 2304});
+    for (count = time % 100ms == 0ms ? 20 : 0; count > 0; --count) {
+      if (share.check_send(now, queue, kMinStallTimeout)) {
+        latest_drop_time = time;
+      } else {
+        queue.handle_send({1, 1200});
+        share.add_datagram(1200);
+        unread.push_back(now);
+      }
+    }
+  }
+  EXPECT_GT(latest_drop_time, 3s);
+  EXPECT_LT(latest_drop_time, 7s);
+}
+
 /// Has one connected socket for each source port and destination port, and counts the listings.
 struct CountingInspector final : SocketInspector {
   std::optional<SocketSample> find_socket(const SocketAddress& source,

@@ -3,6 +3,7 @@
 import json
 import signal
 import socket
+import sys
 import time
 
 import pytest
@@ -95,6 +96,19 @@ def test_rare_losses_at_a_high_rate_are_not_delivered(fleet: Fleet, network: Net
     assert 0 < delivered_count <= len(server.history) < 2000
 
 
+def test_other_discarded_packets_do_not_count_as_missed(fleet: Fleet, network: Network) -> None:
+    host = network.gateway
+    add_rule(host, "filter", "input", "udp dport 9 drop")
+    server = open_application(fleet, host)
+    uplink = start_uplink(fleet, host, "forward=127.0.0.1:6000")
+    program = ("import socket, time\nsender = socket.socket(type=socket.SOCK_DGRAM)\n"
+               "while True: sender.sendto(b'', ('127.0.0.1', 9)); time.sleep(0.0002)")
+    fleet.start_process("scanner", *host.prefix, sys.executable, "-c", program)
+
+    assert uplink.send_datagrams(1000, server, burst_size=10) > 0
+    assert get_drop_count(uplink.gateway, "unconfirmed") == 0
+
+
 def test_oversized_message_does_not_affect_other_outcomes(fleet, network):
     server = open_application(fleet, attach_application_host(network))
     uplink = start_uplink(fleet, network.gateway,
@@ -108,7 +122,7 @@ def test_partly_sent_batch_is_not_sent_again(fleet, network):
     host, application_host = network.gateway, attach_application_host(network)
     # The kernel splits a batch only after NAT has selected the route with the smaller MTU.
     host.run_script("ip link set lan mtu 1280", "ip route add 10.96.0.0/24 dev carrier0",
-                    "tc qdisc add dev lan root tbf rate 300mbit burst 3000 limit 6000")
+                    "tc qdisc add dev lan root tbf rate 30mbit burst 3000 limit 6000")
     add_rule(host, "nat", "output", "ip daddr 10.96.0.10 dnat ip to 10.5.0.2")
     server = open_application(fleet, application_host)
     client, robot, gateway = start_uplink(fleet, host, "forward=10.96.0.10:6000")

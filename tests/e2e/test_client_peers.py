@@ -104,7 +104,7 @@ def test_refusal_without_a_connection_has_epoch_zero(link, clients):
     assert (report.outcome, report.epoch) == (mpdgram.Outcome.REFUSED, 0)
 
 
-def test_outcome_after_a_daemon_crash_has_no_sequence_number(link, clients):
+def test_datagram_that_a_crashed_daemon_never_sent_has_no_sequence_number(link, clients):
     sender = clients.attach_client(link.robot, reply_timeout=0)
     sender.client.send(b"", lifetime=2)
     link.robot.send_signal(signal.SIGSTOP)

@@ -2,41 +2,144 @@
 
 import contextlib
 import json
+import signal
+import time
+from collections.abc import Iterator
 
 import pytest
 
-from local_clients import ClientGroup, mpdgram
+from daemons import Fleet
+from local_clients import ClientGroup, RecordingClient, mpdgram
+
+CHANNEL = 7
+LOSSY_PATH = '[[path]]\nname="a"\ndelay_ms=5\nloss_percent=10\n'
+
+Position = tuple[int, int | None]  # An epoch and a sequence number.
 
 
-@pytest.mark.parametrize("sender_name", ["r1", "alice"])
-def test_each_unknown_outcome_has_its_row(fleet, sender_name):
-    operator_key, link = fleet.authorize_operator("alice"), fleet.start_link()
-    daemons = [link.robot, link.gateway]
-    if sender_name == "alice":
-        daemons.insert(0, fleet.start_operator(operator_key, "r1", link.gateways, "--timeout-s=30"))
+class Stream:
+    """Datagrams from two clients of one daemon to a client of another, over a lossy path."""
+
+    def __init__(self, fleet: Fleet, clients: ClientGroup) -> None:
+        self._fleet, self._clients = fleet, clients
+        self._operator_key = fleet.authorize_operator("alice")
+        robot_key = fleet.authorize_robot("r1")
+        gateway = fleet.start_gateway()
+        _, paths = fleet.start_emulator(LOSSY_PATH, [gateway])
+        self.daemons = {"gateway": gateway, "r1": fleet.start_robot(robot_key, [gateway], *paths)}
+        self._payloads: dict[tuple[RecordingClient, int], bytes] = {}
+        self._senders: list[RecordingClient] = []
+
+    def start_operator(self) -> None:
+        self.daemons["alice"] = self._fleet.start_operator(
+            self._operator_key, "r1", [self.daemons["gateway"]], "--timeout-s=30")
+        self.daemons["alice"].wait_for_log("holding the lease")
+
+    def attach_clients(self, sender_name: str, receiver_name: str) -> None:
+        self._senders = [self._clients.attach_client(self.daemons[sender_name]) for _ in range(2)]
+        self._receiver = self._clients.attach_client(self.daemons[receiver_name], [CHANNEL])
+
+    def send_datagrams(self) -> None:
+        """Send until some datagrams are lost, and others are read but have no outcome yet."""
+        initial_count = len(self._list_unknown_outcomes())
+
+        def send_once() -> bool:
+            for sender in self._senders * 2:
+                payload = b"%d" % len(self._payloads)
+                with contextlib.suppress(mpdgram.RefusedError):
+                    peers = [event.peer for event in sender.get_events(mpdgram.Connected)]
+                    send_id = sender.client.send(payload, channel=CHANNEL, lifetime=0.5,
+                                                 peer=peers[-1] if peers else None)
+                    self._payloads[sender, send_id] = payload
+            return len(self._list_unknown_outcomes()) >= initial_count + 10
+
+        self._clients.wait_until(send_once, "ten outcomes are unknown")
+        end_time = time.monotonic() + 0.1
+        self._clients.wait_until(lambda: send_once() and time.monotonic() > end_time, "100 ms")
+
+    def wait_for_outcomes(self) -> None:
+        self._clients.wait_until(
+            lambda: sum(len(sender.get_outcomes()) for sender in self._senders)
+            == len(self._payloads), "each datagram has an outcome")
+
+    def stop_daemons(self) -> None:
+        self.wait_for_outcomes()
+        self._receiver.is_receiving = False
+        for daemon in reversed(self.daemons.values()):
+            daemon.stop()
+
+    def list_results(self, robot_name: str, direction: str) -> list[tuple[str | None, bool]]:
+        """Return the resolution of each unknown outcome, and whether the datagram was read."""
+        result = self._fleet.run_command(
+            "reconcile", *(daemon.state_directory for daemon in self.daemons.values()))
+        assert result.returncode == 0, result.stderr
+        rows = [((row["epoch"], row["first_sequence"] + offset), row["resolution"])
+                for row in json.loads(result.stdout)["ranges"] for offset in range(row["count"])
+                if robot_name in row["robot"] and row["direction"] == direction]
+        resolutions: dict[Position, str] = dict(rows)
+        assert len(resolutions) == len(rows), "a position has several rows"
+        read_payloads = set(self._receiver.get_payloads())
+        return [(resolutions.get(position), payload in read_payloads)
+                for payload, position in self._list_unknown_outcomes()]
+
+    def _list_unknown_outcomes(self) -> list[tuple[bytes, Position]]:
+        return [(self._payloads[sender, report.first_send_id + offset],
+                 (report.epoch,
+                  None if report.first_sequence is None else report.first_sequence + offset))
+                for sender in self._senders for report in sender.get_events(mpdgram.OutcomeReport)
+                if report.outcome == mpdgram.Outcome.UNKNOWN for offset in range(report.count)]
+
+
+@pytest.fixture
+def stream(fleet: Fleet) -> Iterator[Stream]:
     with contextlib.closing(ClientGroup()) as clients:
-        senders = [clients.attach_client(daemons[0]) for _ in range(2)]
-        receiver = clients.attach_client(daemons[1], [7])
-        for index in range(6):
-            sender = senders[index % 2]
-            clients.send_until_received(sender, [receiver], b"%d" % index, channel=7)
-            with contextlib.suppress(mpdgram.RefusedError):
-                sender.client.send(b"nobody reads this channel", channel=8, lifetime=2)
+        yield Stream(fleet, clients)
 
-        def list_unknown_positions():
-            return {(report.epoch, report.first_sequence + offset)
-                    for sender in senders for report in sender.get_events(mpdgram.OutcomeReport)
-                    if report.outcome == mpdgram.Outcome.UNKNOWN for offset in range(report.count)}
 
-        clients.wait_until(lambda: len(list_unknown_positions()) >= 3, "unknown outcomes")
-        positions = list_unknown_positions()
-    for daemon in daemons:
-        assert daemon.stop() == 0
+def check_results(results: list[tuple[str | None, bool]], has_crashed: bool = False) -> None:
+    """After a crash, no log may know of the last datagrams that were lost."""
+    permitted = {("delivered", True), ("not_delivered", False)}
+    assert set(results) <= permitted | ({(None, False), ("indeterminate", False)}
+                                        if has_crashed else set())
+    assert ("not_delivered", False) in results
+    assert not has_crashed or ("delivered", True) in results
 
-    result = fleet.run_command("reconcile", *(daemon.state_directory for daemon in daemons))
-    assert result.returncode == 0, result.stderr
-    resolutions = {(row["epoch"], row["first_sequence"] + offset): row["resolution"]
-                   for row in json.loads(result.stdout)["ranges"] for offset in range(row["count"])
-                   if sender_name in row["robot"] and row["direction"] == "up"}
-    assert positions <= resolutions.keys()
-    assert sum(resolutions[position] != "delivered" for position in positions) >= 3
+
+@pytest.mark.parametrize("stop_signal", [signal.SIGTERM, signal.SIGKILL], ids=["stop", "crash"])
+@pytest.mark.parametrize(("sender_name", "receiver_name", "direction"), [
+    ("r1", "gateway", "up"), ("gateway", "r1", "down"), ("alice", "r1", "up")])
+def test_row_of_each_unknown_outcome_agrees_with_the_receiver(
+        stream: Stream, sender_name: str, receiver_name: str, direction: str,
+        stop_signal: signal.Signals) -> None:
+    if sender_name == "alice":
+        stream.start_operator()
+    stream.attach_clients(sender_name, receiver_name)
+    stream.send_datagrams()
+    stream.daemons[sender_name].stop(stop_signal)
+    stream.stop_daemons()
+
+    check_results(stream.list_results("alice" if sender_name == "alice" else "r1", direction),
+                  has_crashed=stop_signal == signal.SIGKILL)
+
+
+def test_commands_are_resolved_after_their_gateway_has_crashed(stream: Stream) -> None:
+    stream.start_operator()
+    stream.attach_clients("alice", "r1")
+    stream.send_datagrams()
+    stream.daemons["gateway"].stop(signal.SIGKILL)
+    stream.stop_daemons()
+
+    check_results(stream.list_results("alice", "up"), has_crashed=True)
+
+
+def test_commands_of_two_takeovers_have_different_rows(stream: Stream) -> None:
+    stream.start_operator()
+    stream.attach_clients("alice", "r1")
+    stream.send_datagrams()
+    assert stream.daemons["alice"].stop() == 0
+    stream.wait_for_outcomes()
+    stream.start_operator()
+    stream.send_datagrams()
+    stream.stop_daemons()
+
+    check_results(stream.list_results("alice", "up"))

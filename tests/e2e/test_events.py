@@ -1,5 +1,6 @@
 """`mpdgram events` on the logs of running daemons."""
 
+import contextlib
 import json
 import re
 import signal
@@ -9,7 +10,9 @@ from pathlib import Path
 
 import pytest
 
-from daemons import wait_until
+from daemons import Fleet, wait_until
+from local_clients import ClientGroup, mpdgram
+from takeover import Takeover
 
 RELEASE_FILES = Path(__file__).parent / "fixtures" / "release-0.1.0"
 
@@ -178,3 +181,21 @@ def test_fleet_timeline_tells_gateways_apart_and_lists_a_crash_once(fleet):
         return [(event["robot"], event["gateway"]) for event in events if event["event"] == "crash"]
 
     assert wait_until(list_crashes, "the crash is listed") == [(None, "host-1/gateway.state")]
+
+
+def test_refusals_of_a_lease_are_listed_and_counted(fleet: Fleet) -> None:
+    takeover = Takeover(fleet, 1)
+    gateway = takeover.link.gateway
+    takeover.start_operator("alice").wait_for_log("holding the lease")
+    with contextlib.closing(ClientGroup()) as clients:
+        client = clients.attach_client(gateway).client
+        for _ in range(5):
+            with pytest.raises(mpdgram.RefusedError, match="not_lease_holder"):
+                client.send(b"go", peer=client.find_peer("r1"), channel=7)
+    assert gateway.stop() == 0
+
+    events = list_events(fleet, gateway.state_directory, "--robot=r1")
+    assert sum(event["count"] for event in events
+               if (event["event"], event["subject"]) == ("refused", "not_lease_holder")) == 5
+    result = fleet.run_command("reconcile", gateway.state_directory)
+    assert json.loads(result.stdout)["summary"]["refused"] >= 5

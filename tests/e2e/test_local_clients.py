@@ -403,6 +403,8 @@ def check_invalid_sends(client):
     for options in ({"channel": 255}, {"lifetime": 3}, {"peer": 5},
                     {"capture_time": client.get_time() + 60}):
         assert get_refusal_reason(client.send, b"x", **options) == Reason.INVALID_ARGUMENT
+    with pytest.raises(ValueError, match="priority"):
+        client.send(b"x", priority=9)
 
 
 def test_invalid_sends_are_refused(link, clients):

@@ -21,15 +21,16 @@ def test_events_lists_each_connection_of_format_1(fleet):
 
 
 @pytest.mark.parametrize("command", ["reconcile", "events"])
-def test_unreadable_subdirectory_and_link_cycle_are_skipped(fleet, command):
+@pytest.mark.parametrize(("name", "exit_status"), [("lost+found", 0), ("log", 1)])
+def test_unreadable_subdirectory_and_link_cycle_are_skipped(fleet, command, name, exit_status):
     directory = shutil.copytree(FIRST_RELEASE, fleet.directory / "logs")
-    (directory / "lost+found").mkdir(mode=0)
+    (directory / name).mkdir(mode=0)
     (directory / "cycle").symlink_to(directory)
     prefix = ["setpriv", "--bounding-set=-all", "--inh-caps=-all"] if os.geteuid() == 0 else []
     result = subprocess.run([*prefix, fleet.binary, command, directory],
                             capture_output=True, text=True)
-    assert result.returncode == 0, result.stderr
-    assert "lost+found: Permission denied" in result.stderr
+    assert result.returncode == exit_status, result.stderr
+    assert f"{name}: Permission denied" in result.stderr
 
 
 def test_reconcile_needs_under_one_kilobyte_per_segment(fleet):

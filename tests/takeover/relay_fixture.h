@@ -84,6 +84,7 @@ class FakeGateway : public api::InternalGateway {
 
   void record_event(std::optional<PeerId> /*peer*/, const EventRecord& /*record*/) override {}
 
+  MOCK_METHOD(void, set_transmission_observer, (TransmissionObserver), (override));
   MOCK_METHOD(void, set_event_observer, (const EventObserver&), (override));
   MOCK_METHOD(void, change_peers, (std::span<const gateway::PeerChange>), (override));
   MOCK_METHOD(std::optional<ConnectionStatistics>, sample_statistics, (PeerId), (override));

@@ -211,13 +211,13 @@ class LocalClient final : public Client {
     is_gateway_client_ = attach_response.peer_kind == ipc::PeerKind::robots;
     Result<void> result;
     for (ipc::LinkDescriptors& link : attach_response.links) {
-      result =
-          result.and_then([&] { return ipc::ClaimTable::map_memory(link.claim_memory); })
-              .and_then([&](ipc::ClaimTable claims) {
-                links_.emplace_back(std::move(link.socket), std::move(claims), config_,
-                                    attach_response.peer_kind, state_);
-                return poller_.add_descriptor(links_.back().get_descriptor(), links_.size() - 1);
-              });
+      auto claims = ipc::ClaimTable::map_memory(link.claim_memory);
+      auto transmissions = ipc::TransmissionTable::map_memory(link.claim_memory);
+      result = check_all(result, claims, transmissions).and_then([&] {
+        links_.emplace_back(std::move(link.socket), std::move(*claims), config_,
+                            attach_response.peer_kind, state_, std::move(*transmissions));
+        return poller_.add_descriptor(links_.back().get_descriptor(), links_.size() - 1);
+      });
     }
     return result;
   }

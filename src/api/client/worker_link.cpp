@@ -13,9 +13,11 @@ constexpr Duration kMinTokenRetention = 2 * kMaxLifetime;
 }  // namespace
 
 WorkerLink::WorkerLink(io::FileDescriptor socket, ipc::ClaimTable claims,
-                       const ClientConfig& config, ipc::PeerKind peer_kind, ClientState& state)
+                       const ClientConfig& config, ipc::PeerKind peer_kind, ClientState& state,
+                       ipc::TransmissionTable transmissions)
     : stream_(std::move(socket)),
       claims_(std::make_shared<ipc::ClaimTable>(std::move(claims))),
+      transmissions_(std::move(transmissions)),
       reply_timeout_(config.reply_timeout),
       peer_kind_(peer_kind),
       state_(state) {
@@ -127,10 +129,17 @@ void WorkerLink::wait_for_reply() {
 }
 
 void WorkerLink::abandon_sends() {
+  std::map<SendId, DatagramPosition> positions;
+  if (!outstanding_sends_.empty()) {
+    positions = transmissions_.read_entries();
+  }
   for (const auto& [send_id, worker_peer] : std::exchange(outstanding_sends_, {})) {
-    const Event event = routes_.at(worker_peer).make_event();
-    add_range_events(event.peer, event.epoch,
-                     OutcomeReport{send_id, 1, Outcome::unknown, kNoSequence});
+    const Route& route = routes_.at(worker_peer);
+    const DatagramPosition& position = positions[send_id];
+    const Epoch epoch =
+        position.sequence == kNoSequence ? route.make_event().epoch : position.epoch;
+    add_range_events(route.get_peer(epoch), epoch,
+                     OutcomeReport{send_id, 1, Outcome::unknown, position.sequence});
   }
   for (const auto& [worker_peer, route] : routes_) {
     if (route.is_leased) {

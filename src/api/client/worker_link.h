@@ -12,6 +12,7 @@
 #include "mpdgram/client.h"
 #include "runtime/ipc/attach_response.h"
 #include "runtime/ipc/message_stream.h"
+#include "runtime/ipc/transmission_table.h"
 
 namespace mpdgram::api {
 
@@ -22,7 +23,8 @@ class WorkerLink {
  public:
   /// Sends the subscription of `config`. `state` must outlive the link.
   WorkerLink(io::FileDescriptor socket, ipc::ClaimTable claims, const ClientConfig& config,
-             ipc::PeerKind peer_kind, ClientState& state);
+             ipc::PeerKind peer_kind, ClientState& state,
+             ipc::TransmissionTable transmissions = {});
 
   [[nodiscard]] int get_descriptor() const { return stream_.get_descriptor(); }
   [[nodiscard]] bool is_subscribed() const { return reply_count_ > 0; }
@@ -84,6 +86,7 @@ class WorkerLink {
 
   ipc::MessageStream stream_;
   std::shared_ptr<ipc::ClaimTable> claims_;
+  ipc::TransmissionTable transmissions_;
   Duration reply_timeout_;
   ipc::PeerKind peer_kind_;
   ClientState& state_;

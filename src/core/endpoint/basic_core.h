@@ -70,6 +70,9 @@ class BasicCore : public Interface {
     }
   }
 
+  void set_transmission_observer(TransmissionObserver observer) final {
+    context_.endpoint.transmission_observer = std::move(observer);
+  }
   void set_mechanisms(Mechanisms mechanisms) final { context_.endpoint.mechanisms = mechanisms; }
   void set_wall_clock_offset(TimePoint now, Duration offset) final {
     context_.endpoint.wall_clock_offset = offset;

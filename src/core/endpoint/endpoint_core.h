@@ -8,6 +8,7 @@
 #include "base/log_record.h"
 #include "base/mechanisms.h"
 #include "base/packet_io.h"
+#include "base/transmission.h"
 #include "core/endpoint/load_monitor.h"
 #include "mpdgram/datagram.h"
 #include "mpdgram/events.h"
@@ -41,6 +42,8 @@ class EndpointCore {
   virtual void handle_log_commit(TimePoint now, std::uint64_t batch_id, bool is_durable) = 0;
   /// Adds `record` to the log, with the newest connection to `peer`, or to any peer.
   virtual void record_event(TimePoint now, std::optional<PeerId> peer, EventRecord record) = 0;
+  /// `observer` may be empty, and must not call the core.
+  virtual void set_transmission_observer(TransmissionObserver observer) = 0;
   /// Sets the wall clock (since 1970) less the core's clock. With a stated clock error, call this
   /// before each group of inputs.
   virtual void set_wall_clock_offset(TimePoint now, Duration offset) = 0;

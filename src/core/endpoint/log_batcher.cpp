@@ -1,8 +1,36 @@
 #include "core/endpoint/log_batcher.h"
 
+#include <algorithm>
 #include <utility>
 
+#include "base/command_range.h"
+
 namespace mpdgram::endpoint {
+namespace {
+
+/// For the events that single datagrams cause. Returns true if `record` has extended one of
+/// `events`.
+bool merge_event(std::vector<EventRecord>& events, const EventRecord& record) {
+  const auto commands = decode_settled_commands(record);
+  if (!commands && record.kind != EventKind::refusal) {
+    return false;
+  }
+  const auto previous = std::find_if(events.rbegin(), events.rend(), [&](const EventRecord& event) {
+    return event.kind == record.kind && event.connection_id == record.connection_id &&
+           event.subject == record.subject;
+  });
+  if (previous == events.rend()) {
+    return false;
+  }
+  if (const auto earlier = decode_settled_commands(*previous);
+      commands && earlier && earlier->first_sequence + earlier->count != commands->first_sequence) {
+    return false;
+  }
+  previous->count += record.count;
+  return true;
+}
+
+}  // namespace
 
 LogBatch& LogBatcher::get_pending_batch(TimePoint now) {
   schedule_commit(now + kCommitInterval);
@@ -26,7 +54,9 @@ void LogBatcher::add_refusal(TimePoint now, const RangeRecord& record, RefusalCu
 
 void LogBatcher::add_event(TimePoint now, EventRecord record) {
   record.local_time = now;
-  get_pending_batch(now).events.push_back(std::move(record));
+  if (auto& events = get_pending_batch(now).events; !merge_event(events, record)) {
+    events.push_back(std::move(record));
+  }
 }
 
 bool LogBatcher::has_records() const {

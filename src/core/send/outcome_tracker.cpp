@@ -35,6 +35,9 @@ SequenceNumber OutcomeTracker::record_transmission(TimePoint now, SendId send_id
   }
   ++runs_.back().count;
   ++context_.counters.sent;
+  if (const TransmissionObserver& observer = context_.endpoint.transmission_observer) {
+    observer(token, {context_.config.epoch, next_sequence_});
+  }
   append_log_record({.kind = RangeKind::sent,
                      .first_sequence = next_sequence_,
                      .first_send_id = send_id,

@@ -3,6 +3,7 @@
 #include <string_view>
 
 #include "base/channel_set.h"
+#include "base/transmission.h"
 #include "daemon/channels/channel_counters.h"
 #include "daemon/channels/delivery.h"
 
@@ -32,6 +33,8 @@ class ApplicationPort {
   virtual void write_delivery(const Delivery& delivery, std::string_view peer_name) = 0;
   /// Receives every event of a peer.
   virtual void handle_event(const Event& event, std::string_view peer_name) = 0;
+  /// See TransmissionObserver. kNoSequence withdraws the position of a datagram that was refused.
+  virtual void record_transmission(SendToken /*token*/, const DatagramPosition& /*position*/) {}
   /// Ends a run of write_delivery and handle_event calls.
   virtual void flush() = 0;
   /// Releases the resources of a peer that is no longer connected. It may connect again.

@@ -10,8 +10,10 @@ constexpr std::size_t kDatagramOverhead = 800;
 /// 8 datagrams of 1,200 bytes, and two frames of 128.
 constexpr std::size_t kMinWindowSize = 16'000;
 constexpr std::size_t kMaxBurstSize = 512'000;
-/// A window ends once it has not been full for this long.
-constexpr Duration kWindowRetention = 60s;
+/// A window cannot tell an application that is slow from one that reads at intervals, so it always
+/// ends. It lasts twice as long if it is needed again within the first of these times.
+constexpr Duration kMinWindowDuration = 2s;
+constexpr Duration kMaxWindowDuration = 64s;
 
 }  // namespace
 
@@ -33,19 +35,27 @@ std::optional<ChannelDropReason> ConsumerShare::check_send(TimePoint now,
                                 ? queue.is_overloaded() || queue.is_growing()
                                 : queue.is_overloaded() && is_stalled;
   if (has_exceeded_mean_ && needs_window) {
-    window_size_ = kMinWindowSize;
-    window_expiry_ = now + kWindowRetention;
+    start_window(now);
   }
   if (is_stalled) {
     return ChannelDropReason::application_stalled;
   }
   if (now < window_expiry_ && unread_size_ >= window_size_) {
-    window_expiry_ = now + kWindowRetention;
     return ChannelDropReason::application_overflow;
   }
   return queue.is_nearly_full() && backlog_->flow_count > 1 && exceeds_mean()
              ? std::optional{ChannelDropReason::application_overflow}
              : std::nullopt;
+}
+
+void ConsumerShare::start_window(TimePoint now) {
+  if (now >= window_expiry_ + kMinWindowDuration) {
+    window_duration_ = kMinWindowDuration;
+  } else if (now >= window_expiry_) {
+    window_duration_ = std::min(2 * window_duration_, kMaxWindowDuration);
+  }
+  window_size_ = kMinWindowSize;
+  window_expiry_ = now + window_duration_;
 }
 
 void ConsumerShare::add_datagram(std::size_t payload_size) {

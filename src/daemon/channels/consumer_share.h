@@ -27,12 +27,14 @@ class ConsumerShare {
  private:
   /// Returns true if this flow has more unread than the mean of the socket's flows.
   [[nodiscard]] bool exceeds_mean() const;
+  void start_window(TimePoint now);
   void set_unread_size(std::size_t size);
 
   std::shared_ptr<ConsumerBacklog> backlog_;
   std::size_t unread_size_ = 0;
   bool has_exceeded_mean_ = false;  ///< At the latest add_datagram.
   std::size_t window_size_ = 0;
+  Duration window_duration_{};
   TimePoint window_expiry_ = kDistantPast;
 };
 

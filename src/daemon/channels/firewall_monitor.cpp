@@ -16,8 +16,8 @@ constexpr RateLimit kRepetitionLimit{.events_per_second = 4000, .burst_size = 12
 /// DiscardHistory needs two readings with the same count.
 constexpr std::size_t kMinReadingCount = 2;
 constexpr std::size_t kMaxReadingCount = 2 * DiscardHistory::kWindowSize;
-/// How long a send that did not reach IP casts doubt on the later ones.
-constexpr Duration kMissingSendValidity = 1s;
+/// For how long the result of a check says something about later sends.
+constexpr Duration kCheckValidity = 1s;
 /// Three consecutive failures exceed the limit.
 constexpr double kFailureRatioGain = 1.0 / 16;
 constexpr double kMaxFailureRatio = 1.0 / 8;
@@ -29,10 +29,15 @@ void SocketChecks::add_result(TimePoint now, ArrivalEvidence::Kind kind) {
   failure_ratio_ += kFailureRatioGain * ((has_arrived ? 0 : 1) - failure_ratio_);
   failure_ratio_ = std::min(failure_ratio_, 2 * kMaxFailureRatio);  // Bounds the recovery.
   missing_time_ = kind == ArrivalEvidence::Kind::missing ? now : missing_time_;
+  proven_time_ = has_arrived ? now : proven_time_;
+}
+
+bool SocketChecks::has_proven_send(TimePoint send_time) const {
+  return proven_time_ + kCheckValidity >= send_time;
 }
 
 bool SocketChecks::has_missing_send(TimePoint send_time) const {
-  return missing_time_ + kMissingSendValidity >= send_time;
+  return missing_time_ + kCheckValidity >= send_time;
 }
 
 bool SocketChecks::predicts_arrival() const { return failure_ratio_ <= kMaxFailureRatio; }

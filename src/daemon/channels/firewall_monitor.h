@@ -36,12 +36,15 @@ class SocketChecks {
   /// Returns true if a checked send near `send_time`, or a later one, has not reached IP. The
   /// counters do not show what a device's ingress filter discards.
   [[nodiscard]] bool has_missing_send(TimePoint send_time) const;
+  /// Returns true if a checked send near `send_time`, or a later one, has arrived.
+  [[nodiscard]] bool has_proven_send(TimePoint send_time) const;
   /// Returns true if the latest checks suggest that an unchecked send arrives.
   [[nodiscard]] bool predicts_arrival() const;
 
  private:
   double failure_ratio_ = 0;
   TimePoint missing_time_ = kDistantPast;
+  TimePoint proven_time_ = kDistantPast;
 };
 
 /// The counters of the network namespace, as one worker has read them.

@@ -202,8 +202,8 @@ bool ObservedSocket::settle_datagrams(TimePoint now) {
       datagram.confirm_delivery();
     } else if (proof == Proof::pending && now <= datagram.send_time + kMaxStallTimeout) {
       return true;
-    } else if (receiver_proof == Proof::complete &&
-               datagram.evidence.kind >= ArrivalEvidence::Kind::predicted) {
+    } else if (receiver_proof == Proof::complete && checks_.has_proven_send(datagram.send_time) &&
+               !checks_.has_missing_send(datagram.send_time)) {
       datagram.count_unobserved();  // A port scan must not make robots leave the gateway.
     } else {
       datagram.count_drop();

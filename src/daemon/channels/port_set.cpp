@@ -66,6 +66,12 @@ void PortSet::handle_event(Event event, std::string_view peer_name) {
   }
 }
 
+void PortSet::record_transmission(SendToken token, const DatagramPosition& position) {
+  for (const auto& port : ports_) {
+    port->record_transmission(token, position);
+  }
+}
+
 void PortSet::flush() {
   for (const auto& port : ports_) {
     port->flush();

@@ -125,6 +125,12 @@ class ClientPort final : public ApplicationPort {
     }
   }
 
+  void record_transmission(SendToken token, const DatagramPosition& position) override {
+    if (const auto [session, send_id] = find_sender(token); session != nullptr) {
+      session->get_transmissions().add_entry(send_id, position);
+    }
+  }
+
   void flush() override {
     const TimePoint now = io::read_host_time();
     bool is_waiting = false;
@@ -218,9 +224,10 @@ class ClientPort final : public ApplicationPort {
     const ClientId client = allocate_client_id();
     auto claims = ipc::ClaimTable::map_memory(link.descriptors.claim_memory);
     auto registration = poller_.register_descriptor(link.descriptors.socket.get(), client);
-    if (const auto result = check_all(claims, registration)) {
+    auto transmissions = ipc::TransmissionTable::map_memory(link.descriptors.claim_memory);
+    if (const auto result = check_all(claims, registration, transmissions)) {
       sessions_.try_emplace(client, std::move(link), std::move(*claims), context_,
-                            std::move(*registration));
+                            std::move(*registration), std::move(*transmissions));
     } else {
       log_message(LogLevel::error, "{}: {}", record->name, result.error().message);
     }
@@ -296,16 +303,24 @@ class ClientPort final : public ApplicationPort {
     return rate;
   }
 
+  /// Returns the session that sent the datagram with `token`, or null, and the client's SendId.
+  [[nodiscard]] std::pair<ClientSession*, SendId> find_sender(SendToken token) {
+    const PortToken origin = decode_token(token);
+    const auto entry =
+        origin.kind == PortKind::client ? sessions_.find(origin.sender) : sessions_.end();
+    if (entry == sessions_.end()) {
+      return {nullptr, 0};
+    }
+    return {&entry->second, decode_token(token, entry->second.get_latest_send_id()).index};
+  }
+
   /// Passes `detail`, a range of datagrams, to the client that sent them, with its SendId values.
   template <typename Detail>
   void write_to_sender(const Event& event, Detail detail) {
-    const PortToken token = decode_token(detail.first_token);
-    const auto entry = sessions_.find(token.sender);
-    if (token.kind == PortKind::client && entry != sessions_.end()) {
-      ClientSession& session = entry->second;
-      detail.first_send_id =
-          decode_token(std::exchange(detail.first_token, 0), session.get_latest_send_id()).index;
-      session.write_event({event.peer, event.epoch, detail});
+    if (const auto [session, send_id] = find_sender(std::exchange(detail.first_token, 0));
+        session != nullptr) {
+      detail.first_send_id = send_id;
+      session->write_event({event.peer, event.epoch, detail});
     }
   }
 

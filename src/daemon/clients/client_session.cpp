@@ -21,11 +21,13 @@ constexpr Duration kSuspendedWriteInterval = 20ms;
 }  // namespace
 
 ClientSession::ClientSession(ClientLink link, ipc::ClaimTable claims, SessionContext& context,
-                             io::PollerRegistration registration)
+                             io::PollerRegistration registration,
+                             ipc::TransmissionTable transmissions)
     : record_(std::move(link.record)),
       stream_(std::move(link.descriptors.socket)),
       registration_(std::move(registration)),
       claims_(std::move(claims)),
+      transmissions_(std::move(transmissions)),
       context_(context) {
   ++context_.session_count;
 }

@@ -11,6 +11,7 @@
 #include "daemon/channels/port_set.h"
 #include "daemon/clients/client_listener.h"
 #include "runtime/ipc/message_stream.h"
+#include "runtime/ipc/transmission_table.h"
 
 namespace mpdgram::daemon {
 
@@ -34,12 +35,14 @@ struct SessionContext {
 class ClientSession {
  public:
   ClientSession(ClientLink link, ipc::ClaimTable claims, SessionContext& context,
-                io::PollerRegistration registration = {});
+                io::PollerRegistration registration = {},
+                ipc::TransmissionTable transmissions = {});
   ClientSession(const ClientSession&) = delete;
   ClientSession& operator=(const ClientSession&) = delete;
   ~ClientSession();
 
   [[nodiscard]] ipc::MessageStream& get_stream() { return stream_; }
+  [[nodiscard]] ipc::TransmissionTable& get_transmissions() { return transmissions_; }
   [[nodiscard]] const std::shared_ptr<ClientRecord>& get_record() const { return record_; }
   [[nodiscard]] ClientSnapshot get_snapshot() const;
   /// Whether the client has gone, has broken the protocol or has left too many events unread.
@@ -98,6 +101,7 @@ class ClientSession {
   ipc::MessageStream stream_;
   io::PollerRegistration registration_;  ///< Of `stream_`.
   ipc::ClaimTable claims_;
+  ipc::TransmissionTable transmissions_;
   SessionContext& context_;
   bool is_subscribed_ = false;
   ChannelSet channels_;

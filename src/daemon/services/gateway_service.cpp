@@ -27,7 +27,12 @@ GatewayService::GatewayService(GatewayContext& context, std::size_t worker_index
     : context_(context),
       worker_index_(worker_index),
       gateway_(std::move(gateway)),
-      poller_(poller) {}
+      poller_(poller) {
+  gateway_->set_transmission_observer(std::bind_front(&PortSet::record_transmission, &ports_));
+}
+
+/// The ports' receipts call the endpoint while they are destroyed.
+GatewayService::~GatewayService() { gateway_->set_transmission_observer({}); }
 
 Result<void> GatewayService::add_descriptors() {
   return check_all(
@@ -167,10 +172,12 @@ void GatewayService::handle_event(const Event& event) {
 }
 
 SendResult GatewayService::send_batch(PeerId robot, Batch batch, const SendOptions& options) {
+  if (relay_.is_channel_open(robot, options.channel)) {
+    return gateway_->send_batch(robot, batch, options);
+  }
   // A leased robot would discard the batch.
-  return relay_.is_channel_open(robot, options.channel)
-             ? gateway_->send_batch(robot, batch, options)
-             : ports_.reject_without_lease(robot, batch);
+  gateway_->record_event(robot, make_refusal_record(RefusalReason::not_lease_holder, batch.size()));
+  return ports_.reject_without_lease(robot, batch);
 }
 
 GatewayService::Session& GatewayService::find_or_create_session(PeerId peer) {

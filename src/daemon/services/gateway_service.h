@@ -32,6 +32,7 @@ class GatewayService final : public Service, public PeerSender {
  public:
   GatewayService(GatewayContext& context, std::size_t worker_index,
                  std::unique_ptr<api::InternalGateway> gateway, io::Poller& poller);
+  ~GatewayService() override;
 
   /// Adds the endpoint, the mailbox and the application ports to the poller.
   [[nodiscard]] Result<void> add_descriptors();

@@ -67,7 +67,17 @@ class OperatorService final : public Service, public PeerSender {
   }
 
   SendResult send_batch(PeerId /*peer*/, Batch batch, const SendOptions& options) override {
-    return takeover_.send_commands(batch, options);
+    const auto record_positions = [&](DatagramPosition position, std::uint64_t step) {
+      for (std::size_t index = 0; index < batch.size(); ++index, position.sequence += step) {
+        ports_.record_transmission(advance_token(options.token, index), position);
+      }
+    };
+    record_positions(takeover_.get_next_command_position(), 1);
+    const SendResult result = takeover_.send_commands(batch, options);
+    if (!result) {
+      record_positions({}, 0);  // The next command gets the same number.
+    }
+    return result;
   }
   [[nodiscard]] SendRate get_send_rate(PeerId /*peer*/) const override {
     return takeover_.get_main_link().endpoint.get_send_rate();

@@ -41,7 +41,10 @@ class RobotService final : public Service, public PeerSender {
         state_{.change_time = robot_->get_time()},
         lease_(make_lease_config(config, identity), *robot_, host_) {
     robot_->set_event_observer(PathLogger{});
+    robot_->set_transmission_observer(std::bind_front(&PortSet::record_transmission, &ports_));
   }
+  /// The ports' receipts call the endpoint while they are destroyed.
+  ~RobotService() override { robot_->set_transmission_observer({}); }
 
   [[nodiscard]] Result<void> open_ports() {
     return check_all(

@@ -65,7 +65,7 @@ Result<std::pair<LinkDescriptors, LinkDescriptors>> create_link() {
   for (const int socket : sockets) {
     setsockopt(socket, SOL_SOCKET, SO_SNDBUF, &kLinkBufferSize, sizeof(kLinkBufferSize));
   }
-  return ClaimTable::create_memory()
+  return create_shared_memory()
       .and_then([&](io::FileDescriptor memory) {
         first.claim_memory = std::move(memory);
         return io::adopt_descriptor(fcntl(first.claim_memory.get(), F_DUPFD_CLOEXEC, 0),

@@ -18,7 +18,7 @@ inline constexpr const char* kClientSocketName = "client.sock";
 /// One end of a link between a client and a worker.
 struct LinkDescriptors {
   io::FileDescriptor socket;        ///< For a MessageStream.
-  io::FileDescriptor claim_memory;  ///< For a ClaimTable.
+  io::FileDescriptor claim_memory;  ///< From create_shared_memory.
 };
 
 /// The peers that a daemon offers to its clients.

@@ -2,9 +2,8 @@
 
 #include <atomic>
 #include <cstdint>
-#include <memory>
 
-#include "runtime/io/file_descriptor.h"
+#include "runtime/ipc/shared_memory.h"
 
 namespace mpdgram::ipc {
 
@@ -20,9 +19,11 @@ class ClaimTable {
   /// The most claims that may be open at once.
   static constexpr std::size_t kSlotCount = 32768;
 
-  /// Returns a memfd whose size is sealed, so that a client cannot cause SIGBUS in the daemon.
-  [[nodiscard]] static Result<io::FileDescriptor> create_memory();
-  [[nodiscard]] static Result<ClaimTable> map_memory(const io::FileDescriptor& memory);
+  [[nodiscard]] static Result<ClaimTable> map_memory(const io::FileDescriptor& memory) {
+    return map_shared_memory(memory, 0, kClaimMemorySize).map([](Mapping slots) {
+      return ClaimTable{std::move(slots)};
+    });
+  }
 
   /// For the daemon, before it writes the datagram to the socket.
   void open_claim(ClaimNumber number) { get_slot(number).store(number, std::memory_order_release); }
@@ -46,18 +47,14 @@ class ClaimTable {
   static_assert(Slot::is_always_lock_free);
   static constexpr ClaimNumber kRevoked = 0;
   static constexpr ClaimNumber kTaken = ~ClaimNumber{0};
-  static constexpr std::size_t kMemorySize = kSlotCount * sizeof(Slot);
+  static_assert(kSlotCount * sizeof(Slot) == kClaimMemorySize);
 
-  struct Unmapper {
-    void operator()(Slot* slots) const;
-  };
-
-  explicit ClaimTable(Slot* slots) : slots_(slots) {}
+  explicit ClaimTable(Mapping slots) : slots_(std::move(slots)) {}
   [[nodiscard]] Slot& get_slot(ClaimNumber number) const {
-    return slots_.get()[number % kSlotCount];
+    return static_cast<Slot*>(slots_.get())[number % kSlotCount];
   }
 
-  std::unique_ptr<Slot, Unmapper> slots_;
+  Mapping slots_;
 };
 
 }  // namespace mpdgram::ipc

@@ -42,7 +42,7 @@ struct FileSearch {
 
 Result<std::vector<std::string>> find_files(std::span<const fs::path> paths,
                                             std::string_view extension,
-                                            std::vector<Error>* skipped_errors) {
+                                            const DirectoryErrorHandler& handle_error) {
   std::vector<std::string> files;
   FileSearch search{extension, files};
   for (const fs::path& path : paths) {
@@ -55,10 +55,10 @@ Result<std::vector<std::string>> find_files(std::span<const fs::path> paths,
   while (!search.subdirectories.empty()) {
     for (const fs::path& directory : std::exchange(search.subdirectories, {})) {
       if (const auto result = search.search_directory(directory); !result) {
-        if (skipped_errors == nullptr) {
+        if (!handle_error) {
           return tl::unexpected{result.error()};
         }
-        skipped_errors->push_back(result.error());
+        handle_error(directory, result.error());
       }
     }
   }

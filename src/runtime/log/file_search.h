@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -10,11 +11,14 @@
 
 namespace mpdgram::log {
 
+using DirectoryErrorHandler =
+    std::function<void(const std::filesystem::path& directory, const Error& error)>;
+
 /// Returns, sorted, the regular files among `paths`, and the files with `extension` at any depth
-/// below the other `paths`. If `skipped_errors` is set, it gets the failure of each subdirectory
+/// below the other `paths`. If `handle_error` is set, it gets the failure of each subdirectory
 /// that cannot be listed.
 [[nodiscard]] Result<std::vector<std::string>> find_files(
     std::span<const std::filesystem::path> paths, std::string_view extension,
-    std::vector<Error>* skipped_errors = nullptr);
+    const DirectoryErrorHandler& handle_error = {});
 
 }  // namespace mpdgram::log

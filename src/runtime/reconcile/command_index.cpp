@@ -4,7 +4,8 @@
 
 namespace mpdgram::reconcile {
 
-void CommandIndex::split_finding(Finding finding, const FindingVisitor& visitor) const {
+void CommandIndex::split_finding(Finding finding, const FindingVisitor& visitor,
+                                 const FindingVisitor& command_visitor) const {
   ResolvedRange& rest = finding.range;
   while (rest.count > 0) {
     const auto next = rest.first_send_id ? ranges_.upper_bound(*rest.first_send_id) : ranges_.end();
@@ -26,7 +27,7 @@ void CommandIndex::split_finding(Finding finding, const FindingVisitor& visitor)
         part.range.resolution = Resolution::delivered;
       }
     }
-    visitor(part);
+    (is_command ? command_visitor : visitor)(part);
     rest.first_sequence += part.range.count;
     rest.first_send_id = send_id + part.range.count;
     rest.count -= part.range.count;

@@ -12,8 +12,10 @@ namespace mpdgram::reconcile {
 class CommandIndex {
  public:
   void add_range(const CommandRange& range) { ranges_[range.first_send_id + range.count] = range; }
-  /// Passes `finding` to `visitor` in parts, of which those in a CommandRange are renumbered.
-  void split_finding(Finding finding, const FindingVisitor& visitor) const;
+  /// Passes the parts of `finding` that are in a CommandRange to `command_visitor`, renumbered, and
+  /// the others to `visitor`.
+  void split_finding(Finding finding, const FindingVisitor& visitor,
+                     const FindingVisitor& command_visitor) const;
 
  private:
   std::map<SendId, CommandRange> ranges_;  ///< By the SendId after the range.

@@ -105,7 +105,15 @@ bool is_of_operator_link(const log::SegmentFile& file) {
 
 Result<std::vector<InputSegment>> find_input_segments(std::span<const std::filesystem::path> paths,
                                                       SkippedInput& skipped) {
-  auto segment_paths = log::find_files(paths, log::kSegmentExtension, &skipped.errors);
+  const auto skip_directory = [&](const std::filesystem::path& directory, const Error& error) {
+    skipped.errors.push_back(error);
+    // Only root may list the lost+found of a file system, and a directory may have been deleted.
+    std::error_code status_error;
+    skipped.has_unreadable_segment |=
+        directory.filename() != "lost+found" &&
+        status(directory, status_error).type() != std::filesystem::file_type::not_found;
+  };
+  auto segment_paths = log::find_files(paths, log::kSegmentExtension, skip_directory);
   if (!segment_paths) {
     return tl::unexpected{segment_paths.error()};
   }

@@ -14,7 +14,7 @@ namespace mpdgram::reconcile {
 /// What the inputs lack. The results are those of inputs without it.
 struct SkippedInput {
   std::vector<Error> errors;
-  /// Whether a segment exists and cannot be read. Retention may delete one at any time.
+  /// Whether a segment may exist and cannot be read. Retention may delete one at any time.
   bool has_unreadable_segment = false;
 
   void add_segment_error(const Error& error) {

@@ -5,6 +5,7 @@
 #include <unordered_map>
 
 #include "runtime/reconcile/command_index.h"
+#include "runtime/reconcile/command_resolver.h"
 #include "runtime/reconcile/coverage.h"
 #include "runtime/reconcile/direction_join.h"
 #include "runtime/reconcile/pass_plan.h"
@@ -42,25 +43,15 @@ class Pass {
     }
   }
 
-  void resolve_windows(ResolutionCounts& counts, const FindingVisitor& visitor) const {
-    const auto report_finding = [&](const Finding& finding) {
-      counts[static_cast<std::size_t>(finding.range.resolution)] += finding.range.count;
-      if (finding.range.resolution != Resolution::confirmed) {
-        visitor(finding);
-      }
-    };
+  void resolve_windows(const FindingVisitor& report_finding, CommandResolver& resolver) const {
+    const auto report_command = std::bind_front(&CommandResolver::add_finding, &resolver);
     for (const auto& [key, joins] : joins_) {
-      Finding finding{.connection = key, .names = log_index_.connections.at(key).names};
-      for (const Role role : kRoles) {
-        if (finding.names[role].empty()) {
-          finding.names[role] = to_string(key.get_key(role));
-        }
-      }
+      Finding finding = make_finding(log_index_, key);
       const auto commands = commands_.find(&joins);
       const auto report_range = [&](const ResolvedRange& range) {
         finding.range = range;
         if (commands != commands_.end() && finding.sender == Role::robot) {
-          commands->second.split_finding(finding, report_finding);
+          commands->second.split_finding(finding, report_finding, report_command);
         } else {
           report_finding(finding);
         }
@@ -133,12 +124,20 @@ std::uint64_t count_contradictions(const ResolutionCounts& counts) {
 ResolutionCounts reconcile_logs(SegmentIndex& log_index, const ReconcileOptions& options,
                                 const FindingVisitor& visitor) {
   ResolutionCounts counts{};
+  const FindingVisitor report_finding = [&](const Finding& finding) {
+    counts[static_cast<std::size_t>(finding.range.resolution)] += finding.range.count;
+    if (finding.range.resolution != Resolution::confirmed) {
+      visitor(finding);
+    }
+  };
+  CommandResolver resolver{log_index, report_finding};
   const Coverage coverage{log_index, options.is_snapshot};
   for (const PassPlan& plan : plan_passes(log_index, options.max_interval_count)) {
     Pass pass{log_index, coverage, plan.windows};
     pass.read_segments(plan.segment_indexes, log_index.input.skipped);
-    pass.resolve_windows(counts, visitor);
+    pass.resolve_windows(report_finding, resolver);
   }
+  resolver.finish_findings();
   return counts;
 }
 

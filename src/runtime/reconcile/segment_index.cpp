@@ -29,6 +29,7 @@ class SegmentIndexer {
  private:
   /// Where the latest records of one connection ended.
   struct Cursor {
+    ConnectionKey key;
     ConnectionIndex* connection = nullptr;
     std::array<SequenceNumber, kSequencedKindCount> end_by_kind{};
     SendId end_send_id = 0;
@@ -56,6 +57,9 @@ class SegmentIndexer {
         add_range(entry->second, record);
       }
     }
+    for (const auto& record : commit.batch.events) {
+      add_event(record);
+    }
     for (const auto& record : commit.batch.closed) {
       if (const auto entry = cursors_.find(record.connection_id); entry != cursors_.end()) {
         entry->second.connection->first_undelivered[file_.header->role] =
@@ -74,8 +78,26 @@ class SegmentIndexer {
     if (appearances.empty() || appearances.back().segment_index != segment_index_) {
       appearances.push_back({segment_index_, record.is_repeated});
     }
+    cursors_[record.connection_id].key = key;
     cursors_[record.connection_id].connection = &connection;
     log_index_.writer_keys[role].insert(key.get_key(role));
+  }
+
+  void add_event(const EventRecord& record) {
+    const auto cursor = cursors_.find(record.connection_id);
+    if (record.kind == EventKind::refusal) {
+      log_index_.input.refused_count += record.count;
+    } else if (decode_settled_commands(record)) {
+      log_index_.command_segment_indexes.insert(segment_index_);
+    } else if (const auto commands = decode_pending_commands(record);
+               commands && cursor != cursors_.end()) {
+      const auto get_rank = [](const TakeoverIndex& takeover) {
+        return std::tuple{takeover.commands.first_sequence, takeover.commands.count, takeover.time};
+      };
+      TakeoverIndex& latest = log_index_.takeovers[commands->takeover_start];
+      latest = std::ranges::max(TakeoverIndex{cursor->second.key, *commands, record.time}, latest,
+                                {}, get_rank);
+    }
   }
 
   void add_range(Cursor& cursor, const RangeRecord& record) const {
@@ -106,6 +128,16 @@ class SegmentIndexer {
 };
 
 }  // namespace
+
+Finding make_finding(const SegmentIndex& log_index, const ConnectionKey& key) {
+  Finding finding{.connection = key, .names = log_index.connections.at(key).names};
+  for (const Role role : kRoles) {
+    if (finding.names[role].empty()) {
+      finding.names[role] = to_string(key.get_key(role));
+    }
+  }
+  return finding;
+}
 
 Result<SegmentIndex> index_logs(std::span<const std::filesystem::path> paths) {
   SkippedInput skipped;

@@ -8,6 +8,7 @@
 #include <span>
 #include <vector>
 
+#include "base/command_range.h"
 #include "runtime/reconcile/finding.h"
 #include "runtime/reconcile/input_segments.h"
 
@@ -55,13 +56,24 @@ struct InputSummary {
   }
 };
 
+/// The latest PendingCommands of one takeover.
+struct TakeoverIndex {
+  ConnectionKey connection;  ///< Of the operator.
+  PendingCommands commands;
+  WallTime time;
+};
+
 struct SegmentIndex {
   std::vector<InputSegment> segments;
   std::map<ConnectionKey, ConnectionIndex> connections;
   PerRole<std::set<PublicKey>> writer_keys;  ///< The endpoints that have a log among the inputs.
+  std::map<SequenceNumber, TakeoverIndex> takeovers;  ///< By PendingCommands::takeover_start.
+  std::set<std::size_t> command_segment_indexes;      ///< Of those with SettledCommands.
   InputSummary input;
 };
 
+/// Returns a Finding about the connection `key`, without a range.
+[[nodiscard]] Finding make_finding(const SegmentIndex& log_index, const ConnectionKey& key);
 [[nodiscard]] SegmentIndex index_segments(std::vector<InputSegment> segments, SkippedInput skipped);
 /// Reads the segments that find_input_segments returns for `paths`.
 [[nodiscard]] Result<SegmentIndex> index_logs(std::span<const std::filesystem::path> paths);

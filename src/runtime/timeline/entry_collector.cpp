@@ -7,7 +7,7 @@ namespace mpdgram::timeline {
 namespace {
 
 constexpr std::array<std::string_view, kEventKindCount> kEventKindNames{
-    "path", "loss", "drop", "peer", "rejected", "lease", "commands"};
+    "path", "loss", "drop", "peer", "rejected", "lease", "commands", "refused"};
 /// Counted events that follow each other within this interval are one entry.
 constexpr std::chrono::milliseconds kMaxRunInterval{600};
 

@@ -66,7 +66,9 @@ void LeaseServer::handle_delivery(const Delivery& delivery) {
 }
 
 void LeaseServer::handle_command(TimePoint now, const Delivery& delivery, const Command& command) {
-  if (!lease_.admit_command(now, command)) {
+  const bool is_admitted = lease_.admit_command(now, command);
+  recorder_.handle_command(command, delivery.receipt, is_admitted);
+  if (!is_admitted) {
     drop_command(now, delivery);
     return;
   }
@@ -178,6 +180,7 @@ void LeaseServer::handle_request(TimePoint now, const Delivery& delivery,
   const auto age = std::chrono::ceil<Milliseconds>(now - delivery.capture_time);
   request_age_ = age - std::min(age, request.gateway_age);
   lease_.handle_request(now, delivery.capture_time, request);
+  recorder_.handle_request(request, lease_.is_held_by(now, request));
   gaps_.handle_control_message(now, delivery, lease_.take_command_loss(),
                                robot_.get_peer(delivery.peer)->name);
   apply_lease_change(now);

@@ -5,6 +5,7 @@
 #include "api/internal_endpoint.h"
 #include "takeover/drop_counters.h"
 #include "takeover/lease/command_gap_writer.h"
+#include "takeover/lease/command_recorder.h"
 #include "takeover/lease/lease.h"
 #include "takeover/lease/move_coordinator.h"
 #include "takeover/lease/relayed_send_ids.h"
@@ -73,6 +74,7 @@ class LeaseServer {
   LeaseView view_;
   CommandGapWriter gaps_{host_};
   MoveCoordinator moves_{robot_, !config_.lease.exempt_channels.empty()};
+  CommandRecorder recorder_{robot_};
   HealthReporter health_{host_, "robot"};
   std::optional<SendRate> operator_rate_;
   DropCounters drops_;

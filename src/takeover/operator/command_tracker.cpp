@@ -10,7 +10,7 @@ template <typename Range>
 void append_command(std::vector<Range>& ranges, Range range, SendId send_id, const auto& command) {
   if (!ranges.empty()) {
     if (Range& last = ranges.back(); last.first_send_id + last.count == send_id &&
-                                     last.first_sequence + last.count == command.number &&
+                                     last.first_sequence + last.count == command.sequence &&
                                      advance_token(last.first_token, last.count) == command.token) {
       ++last.count;
       return;
@@ -18,7 +18,7 @@ void append_command(std::vector<Range>& ranges, Range range, SendId send_id, con
   }
   range.first_send_id = send_id;
   range.count = 1;
-  range.first_sequence = command.number;
+  range.first_sequence = command.sequence;
   range.first_token = command.token;
   ranges.push_back(range);
 }
@@ -45,8 +45,8 @@ void CommandTracker::add_commands(const Link& link, SendId first_send_id, std::s
   const TimePoint deadline = link.compute_deadline(options);
   LinkCommands& commands = links_[&link];
   for (std::size_t index = 0; index < count; ++index) {
-    commands[first_send_id + index] = {command_count_ + index, advance_token(options.token, index),
-                                       deadline};
+    commands[first_send_id + index] = {get_next_sequence() + index,
+                                       advance_token(options.token, index), deadline};
   }
   command_count_ += count;
   predecessor_ends_[get_command_subchannel(options.channel, options.subchannel)] = command_count_;
@@ -91,6 +91,19 @@ bool CommandTracker::has_pending_outcomes(const Link* link) const {
   return commands != links_.end() && std::ranges::any_of(commands->second, [](const auto& entry) {
            return !entry.second.has_outcome;
          });
+}
+
+PendingCommands CommandTracker::get_pending_commands(Epoch epoch) const {
+  SequenceNumber first_sequence = get_next_sequence();
+  for (const auto& [link, commands] : links_) {
+    const auto pending =
+        std::ranges::find_if(commands, [](const auto& entry) { return !entry.second.has_outcome; });
+    if (pending != commands.end()) {
+      first_sequence = std::min(first_sequence, pending->second.sequence);
+    }
+  }
+  return {get_command_sequence(session_, 0), epoch, first_sequence,
+          get_next_sequence() - first_sequence};
 }
 
 void CommandTracker::remove_old_commands(TimePoint now) {

@@ -4,13 +4,14 @@
 #include <map>
 #include <vector>
 
+#include "base/command_range.h"
 #include "takeover/operator/link.h"
 
 namespace mpdgram::takeover {
 
 /// Numbers an operator's commands, and follows each until its deadline and its outcome.
 ///
-/// Each link has its own sequence numbers, so reports and hints have the commands' numbers instead.
+/// Each link has its own sequence numbers, so reports and hints have those of get_command_sequence.
 class CommandTracker {
  public:
   explicit CommandTracker(SessionId session) : session_(session) {}
@@ -33,6 +34,10 @@ class CommandTracker {
   void remove_old_commands(TimePoint now);
 
   [[nodiscard]] std::uint64_t get_command_count() const { return command_count_; }
+  [[nodiscard]] SequenceNumber get_next_sequence() const {
+    return get_command_sequence(session_, command_count_);
+  }
+  [[nodiscard]] PendingCommands get_pending_commands(Epoch epoch) const;
   /// See OperatorState::expired_command_count.
   [[nodiscard]] std::uint64_t count_expired_commands(TimePoint now);
   /// Returns when no command can arrive any longer.
@@ -40,7 +45,7 @@ class CommandTracker {
 
  private:
   struct SentCommand {
-    std::uint64_t number = 0;
+    SequenceNumber sequence = 0;
     SendToken token = 0;
     TimePoint deadline;
     bool has_outcome = false;

@@ -42,7 +42,7 @@ void EventSequencer::record_delivery(TimePoint deadline) {
 }
 
 void EventSequencer::write_event(const EventDetail& detail, const Link* link) {
-  Epoch epoch = connections_.empty() ? Epoch{} : connections_.back().epoch;
+  Epoch epoch = get_epoch();
   if (const auto connection = std::ranges::find(connections_, link, &Connection::link);
       connection != connections_.end()) {
     epoch = connection->epoch;
@@ -71,6 +71,13 @@ void EventSequencer::release_resets(TimePoint now) {
   write_resets([&](const Connection& connection) {
     return connection.read_deadline < now && !commands_.has_pending_outcomes(connection.link);
   });
+}
+
+void EventSequencer::record_pending_commands(const Link& link) {
+  const PendingCommands commands = commands_.get_pending_commands(get_epoch());
+  if (link.is_connected && std::exchange(recorded_commands_, commands) != commands) {
+    link.endpoint.record_event(std::nullopt, encode_pending_commands(commands));
+  }
 }
 
 }  // namespace mpdgram::takeover

@@ -26,6 +26,12 @@ class EventSequencer {
   void set_reachability(bool is_reachable);
   /// Writes each planned Reset that need not wait any longer.
   void release_resets(TimePoint now);
+  /// Writes the PendingCommands to the log of `link` if they have changed.
+  void record_pending_commands(const Link& link);
+  /// Returns that of the newest connection, or 0.
+  [[nodiscard]] Epoch get_epoch() const {
+    return connections_.empty() ? Epoch{} : connections_.back().epoch;
+  }
 
  private:
   struct Connection {
@@ -46,6 +52,7 @@ class EventSequencer {
   std::string robot_name_;
   CommandTracker& commands_;
   std::deque<Connection> connections_;  ///< The oldest first.
+  PendingCommands recorded_commands_;
 };
 
 }  // namespace mpdgram::takeover

@@ -366,6 +366,7 @@ void TakeoverClient::handle_tick(TimePoint now) {
   write_stream_events();
   events_.release_resets(now);
   commands_.remove_old_commands(now);
+  events_.record_pending_commands(get_main_link());
   const auto unconsumed_count = static_cast<std::uint32_t>(unconsumed_datagrams_.take_count());
   monitor_.count_missed(Direction::uplink, unconsumed_count);
   monitor_.attribute_misses({Direction::uplink, MissCause::not_consumed, unconsumed_count});
@@ -391,6 +392,8 @@ SendResult TakeoverClient::send_commands(Batch batch, const SendOptions& options
       lease_.is_preemption_pending() && robot_link_->answer && robot_link_->answer->is_supervisor;
   if (!lease_.is_holder() && !is_preempting) {
     host_.count_drops(HostDropReason::not_lease_holder, batch.size());
+    get_main_link().endpoint.record_event(
+        std::nullopt, make_refusal_record(RefusalReason::not_lease_holder, batch.size()));
     return tl::unexpected{Refusal{RefusalReason::not_lease_holder}};
   }
   announce_readers();  // The answer to a command must find its reader.

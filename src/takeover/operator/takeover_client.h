@@ -47,6 +47,9 @@ class TakeoverClient {
   }
   /// Each link has its own SendIds, so `options` needs a token, which the outcomes return.
   [[nodiscard]] SendResult send_commands(Batch batch, const SendOptions& options);
+  [[nodiscard]] DatagramPosition get_next_command_position() const {
+    return {events_.get_epoch(), commands_.get_next_sequence()};
+  }
   /// Tells the gateways at once if an application reads a further channel.
   void announce_readers();
   void release_lease(TimePoint now);

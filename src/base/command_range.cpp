@@ -1,0 +1,78 @@
+#include "base/command_range.h"
+
+#include <array>
+#include <sstream>
+
+#include <fmt/format.h>
+
+namespace mpdgram {
+namespace {
+
+constexpr std::string_view kPendingSubject = "pending";
+constexpr std::string_view kDeliveredSubject = "delivered";
+constexpr std::string_view kGapSubject = "gap";
+
+template <typename... Numbers>
+EventRecord encode_numbers(std::string_view subject, std::uint64_t count, Numbers... numbers) {
+  return {.kind = EventKind::commands,
+          .subject = std::string{subject},
+          .detail = fmt::to_string(fmt::join(std::array{std::uint64_t{numbers}...}, " ")),
+          .count = count};
+}
+
+template <std::size_t kCount>
+std::optional<std::array<std::uint64_t, kCount>> decode_numbers(const EventRecord& record,
+                                                                std::string_view subject) {
+  if (record.kind != EventKind::commands || record.subject != subject) {
+    return std::nullopt;
+  }
+  std::array<std::uint64_t, kCount> numbers{};
+  std::istringstream detail{record.detail};
+  for (std::uint64_t& number : numbers) {
+    detail >> number;
+  }
+  return detail ? std::optional{numbers} : std::nullopt;
+}
+
+}  // namespace
+
+EventRecord encode_command_range(const CommandRange& range) {
+  return encode_numbers({}, range.count, range.epoch, range.first_sequence, range.first_send_id);
+}
+
+std::optional<CommandRange> decode_command_range(const EventRecord& record) {
+  if (const auto numbers = decode_numbers<3>(record, {})) {
+    const auto [epoch, first_sequence, first_send_id] = *numbers;
+    return CommandRange{epoch, first_sequence, first_send_id, record.count};
+  }
+  return std::nullopt;
+}
+
+EventRecord encode_pending_commands(const PendingCommands& commands) {
+  return encode_numbers(kPendingSubject, commands.count, commands.takeover_start, commands.epoch,
+                        commands.first_sequence);
+}
+
+std::optional<PendingCommands> decode_pending_commands(const EventRecord& record) {
+  if (const auto numbers = decode_numbers<3>(record, kPendingSubject)) {
+    const auto [takeover_start, epoch, first_sequence] = *numbers;
+    return PendingCommands{takeover_start, epoch, first_sequence, record.count};
+  }
+  return std::nullopt;
+}
+
+EventRecord encode_settled_commands(const SettledCommands& commands) {
+  return encode_numbers(commands.is_delivered ? kDeliveredSubject : kGapSubject, commands.count,
+                        commands.first_sequence);
+}
+
+std::optional<SettledCommands> decode_settled_commands(const EventRecord& record) {
+  const bool is_delivered = record.subject == kDeliveredSubject;
+  if (const auto numbers =
+          decode_numbers<1>(record, is_delivered ? kDeliveredSubject : kGapSubject)) {
+    return SettledCommands{is_delivered, numbers->front(), record.count};
+  }
+  return std::nullopt;
+}
+
+}  // namespace mpdgram

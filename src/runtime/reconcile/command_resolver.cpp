@@ -1,0 +1,120 @@
+#include "runtime/reconcile/command_resolver.h"
+
+#include <algorithm>
+
+namespace mpdgram::reconcile {
+namespace {
+
+using CommandInterval = boost::icl::discrete_interval<std::uint64_t>;
+
+/// Bounds the memory. Each such group costs one more reading of the robots' segments.
+constexpr std::size_t kMaxDeferredCount = 16384;
+/// More than an operator sends after its last commit.
+constexpr std::uint64_t kMaxUnloggedCount = std::uint64_t{1} << 24U;
+
+CommandInterval make_interval(SequenceNumber first_sequence, std::uint64_t count) {
+  const std::uint64_t first{std::min(first_sequence, log::kSequenceLimit)};
+  return CommandInterval::right_open(first,
+                                     first + std::min(count, std::uint64_t{log::kSequenceLimit}));
+}
+
+CommandInterval get_interval(const Finding& finding, std::uint64_t extra_count = 0) {
+  return make_interval(finding.range.first_sequence, finding.range.count + extra_count);
+}
+
+}  // namespace
+
+CommandResolver::CommandResolver(const SegmentIndex& log_index, FindingVisitor visitor)
+    : log_index_(log_index), visitor_(std::move(visitor)) {
+  for (const auto& [start, takeover] : log_index.takeovers) {
+    if (!log_index.connections.at(takeover.connection).reset_reasons[Role::robot]) {
+      Finding& finding =
+          pending_findings_.emplace_back(make_finding(log_index, takeover.connection));
+      finding.connection.epoch = takeover.commands.epoch;
+      finding.range = {.first_sequence = takeover.commands.first_sequence,
+                       .count = takeover.commands.count,
+                       .log_time = std::chrono::floor<LogTime::duration>(takeover.time)};
+      pending_sequences_ += get_interval(finding, kMaxUnloggedCount);
+    }
+  }
+}
+
+void CommandResolver::add_finding(const Finding& finding) {
+  pending_sequences_ -= get_interval(finding);
+  if (finding.range.resolution != Resolution::indeterminate) {
+    visitor_(finding);
+    return;
+  }
+  deferred_findings_.push_back(finding);
+  if (deferred_findings_.size() == kMaxDeferredCount) {
+    resolve_deferred_findings();
+  }
+}
+
+void CommandResolver::finish_findings() {
+  resolve_deferred_findings();
+  const Settlements settlements = read_settlements(pending_sequences_);
+  for (const Finding& finding : pending_findings_) {
+    report_findings(finding, pending_sequences_ & get_interval(finding, kMaxUnloggedCount),
+                    settlements);
+  }
+}
+
+void CommandResolver::resolve_deferred_findings() {
+  SequenceSet sequences;
+  for (const Finding& finding : deferred_findings_) {
+    sequences += get_interval(finding);
+  }
+  const Settlements settlements = read_settlements(sequences);
+  for (const Finding& finding : std::exchange(deferred_findings_, {})) {
+    report_findings(finding, SequenceSet{get_interval(finding)}, settlements);
+  }
+}
+
+CommandResolver::Settlements CommandResolver::read_settlements(const SequenceSet& sequences) const {
+  Settlements settlements;
+  if (sequences.empty()) {
+    return settlements;
+  }
+  const auto add_commit = [&](const log::Commit& commit) {
+    for (const EventRecord& record : commit.batch.events) {
+      if (const auto commands = decode_settled_commands(record)) {
+        (commands->is_delivered ? settlements.delivered : settlements.gaps) +=
+            sequences & make_interval(commands->first_sequence, commands->count);
+      }
+    }
+  };
+  for (const std::size_t index : log_index_.command_segment_indexes) {
+    // The commands of a segment that has been deleted since stay indeterminate.
+    std::ignore = log::read_segment(log_index_.segments[index].file, add_commit);
+  }
+  settlements.gaps -= settlements.delivered;
+  return settlements;
+}
+
+void CommandResolver::report_findings(const Finding& finding, const SequenceSet& sequences,
+                                      const Settlements& settlements) const {
+  std::map<std::uint64_t, ResolvedRange> ranges;
+  const auto add_ranges = [&](const SequenceSet& parts, Resolution resolution) {
+    for (const CommandInterval& part : parts) {
+      const std::uint64_t first = boost::icl::first(part);
+      ResolvedRange& range = ranges[first] = finding.range;
+      if (range.first_send_id) {
+        *range.first_send_id += first - std::uint64_t{range.first_sequence};
+      }
+      range.resolution = resolution;
+      range.first_sequence = first;
+      range.count = boost::icl::length(part);
+    }
+  };
+  const SequenceSet delivered = settlements.delivered & sequences;
+  const SequenceSet gaps = settlements.gaps & sequences;
+  add_ranges(delivered, Resolution::delivered);
+  add_ranges(gaps, Resolution::not_delivered);
+  add_ranges((sequences & get_interval(finding)) - delivered - gaps, Resolution::indeterminate);
+  for (const auto& [first, range] : ranges) {
+    visitor_({finding.connection, finding.names, finding.sender, range});
+  }
+}
+
+}  // namespace mpdgram::reconcile

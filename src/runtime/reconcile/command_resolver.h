@@ -1,0 +1,44 @@
+#pragma once
+
+#include <vector>
+
+#include <boost/icl/interval_set.hpp>
+
+#include "runtime/reconcile/reconciler.h"
+
+namespace mpdgram::reconcile {
+
+/// Resolves from the robots' logs those commands of operators that the gateways' logs leave
+/// indeterminate, and those that had no outcome when their operator crashed.
+class CommandResolver {
+ public:
+  /// `visitor` gets the results, and `log_index` must outlive the object.
+  CommandResolver(const SegmentIndex& log_index, FindingVisitor visitor);
+
+  /// Takes a finding from CommandIndex. An indeterminate one is passed on later.
+  void add_finding(const Finding& finding);
+  /// Must follow the last call of add_finding.
+  void finish_findings();
+
+ private:
+  using SequenceSet = boost::icl::interval_set<std::uint64_t>;
+
+  struct Settlements {
+    SequenceSet delivered;
+    SequenceSet gaps;
+  };
+
+  [[nodiscard]] Settlements read_settlements(const SequenceSet& sequences) const;
+  /// Reports those of `sequences` that are settled, or are in the range of `finding`.
+  void report_findings(const Finding& finding, const SequenceSet& sequences,
+                       const Settlements& settlements) const;
+  void resolve_deferred_findings();
+
+  const SegmentIndex& log_index_;
+  FindingVisitor visitor_;
+  std::vector<Finding> deferred_findings_;
+  std::vector<Finding> pending_findings_;  ///< One for each takeover whose log does not end.
+  SequenceSet pending_sequences_;          ///< Of those and later commands, unless reported.
+};
+
+}  // namespace mpdgram::reconcile

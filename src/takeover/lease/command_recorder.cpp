@@ -1,0 +1,67 @@
+#include "takeover/lease/command_recorder.h"
+
+#include "base/command_range.h"
+
+namespace mpdgram::takeover {
+namespace {
+
+/// More than a connection carries in kMaxLifetime.
+constexpr std::size_t kMaxArrivedNumberCount = 65536;
+
+}  // namespace
+
+bool CommandRecorder::track_session(SessionId session, bool is_holder) {
+  if (is_holder && session_ != session) {
+    session_ = session;
+    recorded_count_.reset();
+    arrived_numbers_.clear();
+  }
+  return session_ == session;
+}
+
+void CommandRecorder::handle_command(const Command& command, const api::Receipt& receipt,
+                                     bool is_admitted) {
+  if (!track_session(command.session, is_admitted)) {
+    return;
+  }
+  arrived_numbers_.insert(command.number);
+  if (arrived_numbers_.size() > kMaxArrivedNumberCount) {
+    const std::uint64_t number = arrived_numbers_.extract(arrived_numbers_.begin()).value();
+    recorded_count_ = recorded_count_ ? std::max(*recorded_count_, number + 1) : recorded_count_;
+  }
+  const SequenceNumber sequence = get_command_sequence(command.session, command.number);
+  receipt.set_observer([&robot = robot_, sequence](Disposition disposition) {
+    if (disposition != Disposition::unknown && disposition != Disposition::unobserved) {
+      robot.record_event(std::nullopt, encode_settled_commands(
+                                           {disposition == Disposition::delivered, sequence, 1}));
+    }
+  });
+}
+
+void CommandRecorder::handle_request(const LeaseRequest& request, bool is_holder) {
+  if (!track_session(request.session, is_holder)) {
+    return;
+  }
+  std::uint64_t& recorded_count =
+      recorded_count_.emplace(recorded_count_.value_or(request.command_count));
+  const auto record_gap = [&](std::uint64_t end) {
+    if (recorded_count < end) {
+      robot_.record_event(
+          std::nullopt,
+          encode_settled_commands({false, get_command_sequence(request.session, recorded_count),
+                                   end - recorded_count}));
+      recorded_count = end;
+    }
+  };
+  const bool is_released = request.action == LeaseAction::release && !is_holder;
+  const std::uint64_t expired_count =
+      is_released ? request.command_count : request.state.expired_command_count;
+  while (!arrived_numbers_.empty() && *arrived_numbers_.begin() < expired_count) {
+    const std::uint64_t number = arrived_numbers_.extract(arrived_numbers_.begin()).value();
+    record_gap(number);
+    recorded_count = std::max(recorded_count, number + 1);
+  }
+  record_gap(expired_count);
+}
+
+}  // namespace mpdgram::takeover
