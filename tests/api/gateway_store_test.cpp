@@ -1,11 +1,14 @@
 #include "runtime/driver/gateway_store.h"
 
+#include <fstream>
+
 #include <gtest/gtest.h>
 
 #include "core/membership/gateway_list_text.h"
 #include "log/diagnostic_recorder.h"
 #include "membership/test_gateways.h"
 #include "runtime/io/temporary_directory.h"
+#include "runtime/io/text_file.h"
 
 namespace mpdgram::driver {
 namespace {
@@ -58,6 +61,22 @@ TEST_P(GatewayStoreTest, GatewayThatHasMovedToAnotherFleetDoesNotSelectList) {
 TEST_P(GatewayStoreTest, RevocationOutlastsChangeOfConfiguration) {
   EXPECT_EQ(open_store({3, 9}).get_membership()->get_membership_state(make_gateway(3)),
             membership::MembershipState::retired);
+}
+
+TEST_P(GatewayStoreTest, FileOfEarlierReleaseBelongsToFirstConfigurationThatItKnows) {
+  const std::filesystem::path path = directory.get_path() / "learned-gateways";
+  auto state = membership::parse_saved_state(read_optional_text_file(path, 1 << 20).value());
+  state.configured_keys.clear();
+  std::ofstream{path} << membership::format_saved_state(state);
+  EXPECT_EQ(keeps_list({9}), !is_operator());
+  EXPECT_TRUE(keeps_list({3}));
+  {
+    GatewayStore store = open_store({2});
+    store.get_membership()->handle_connection(make_gateway(0));
+    store.save_changes();
+  }
+  EXPECT_TRUE(keeps_list({2}));
+  EXPECT_EQ(keeps_list({3}), !is_operator());
 }
 
 INSTANTIATE_TEST_SUITE_P(RobotAndOperator, GatewayStoreTest, testing::Bool());

@@ -20,26 +20,31 @@ bool has_configured_key(const RobotConfig& config, std::span<const PublicKey> ke
   });
 }
 
-bool lists_configured_gateway(const membership::SavedState& state, const RobotConfig& config) {
-  const GatewayList& list = state.generations.back().directory.get_list();
+/// Returns true if `gateways` has the key or the address of a configured gateway.
+bool has_configured_gateway(const RobotConfig& config, std::span<const GatewayAddress> gateways) {
   return std::ranges::any_of(config.gateways, [&](const GatewayAddress& gateway) {
-    return membership::find_same_gateway(list.gateways, gateway).has_value();
+    return membership::find_same_gateway(gateways, gateway).has_value();
   });
 }
 
-/// A shared key proves nothing, because its gateway may have moved to another fleet.
+/// A shared key proves nothing, because its gateway may have moved to another fleet. It must
+/// suffice for a file without a recorded configuration, whose gateways may be the only ones left.
 bool can_operator_use(const membership::SavedState& state, const RobotConfig& config) {
-  return state.configured_keys.empty()
-             ? lists_configured_gateway(state, config)
-             : std::ranges::is_permutation(state.configured_keys, config.gateways, {}, {},
-                                           &GatewayAddress::public_key);
+  const membership::GatewayDirectory& directory = state.generations.back().directory;
+  if (state.configured_keys.empty()) {
+    return has_configured_gateway(config, directory.list_gateways()) ||
+           has_configured_key(config, directory.get_retired_keys());
+  }
+  return std::ranges::is_permutation(state.configured_keys, config.gateways, {}, {},
+                                     &GatewayAddress::public_key);
 }
 
 /// A robot errs towards keeping its gateways, because nobody may be able to reach it otherwise.
 bool can_robot_use(const membership::SavedState& state, const RobotConfig& config) {
+  const membership::GatewayDirectory& directory = state.generations.back().directory;
   return state.configured_keys.empty() || has_configured_key(config, state.configured_keys) ||
-         has_configured_key(config, state.generations.back().directory.get_retired_keys()) ||
-         lists_configured_gateway(state, config);
+         has_configured_key(config, directory.get_retired_keys()) ||
+         has_configured_gateway(config, directory.get_list().gateways);
 }
 
 /// Returns the text of a new file, in which the configured ones of `retired_keys` stay revoked.
@@ -84,7 +89,11 @@ GatewayStore::GatewayStore(const RobotConfig& config, bool is_operator)
 GatewayStore::GatewayStore(const RobotConfig& config, const StoreFile& file)
     : membership_(std::make_shared<membership::Membership>(derive_public_key(config.private_key),
                                                            config.gateways, file.text)),
-      file_(file.path, membership_->format_text(), [](const std::string& text) { return text; }) {}
+      // A file that records no configuration, or another one, is rewritten at the first save.
+      file_(file.path,
+            membership_->get_directory().list_gateways().empty() ? membership_->format_text()
+                                                                 : file.text,
+            [](const std::string& text) { return text; }) {}
 
 void GatewayStore::save_changes() {
   for (const auto& [is_warning, text] : membership_->take_notices()) {
