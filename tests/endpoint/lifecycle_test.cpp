@@ -288,5 +288,21 @@ TEST(LifecycleTest, WaitInTheSocketDoesNotDelayTheTimeout) {
   EXPECT_LT(gateway.find_events<Reset>()[0].time, crash_time + 5s);
 }
 
+TEST(SmallMtuTest, DeviceWithMtuBelow576CarriesLargeDatagramsInBothDirections) {
+  for (const std::size_t mtu : {552, 364}) {
+    TestFleet fleet{{.path_delays = {15ms}}};
+    fleet.robots[0].paths[0].mtu = mtu;
+    fleet.robots[0].payload_sizes = {1200};
+    fleet.filter = [&](const TestPacket& packet) {
+      return packet.bytes.size() + get_ip_udp_header_size(packet.source) <= mtu;
+    };
+    fleet.start_all(6s);
+    fleet.start_traffic(20ms);
+    fleet.run_for(2s);
+    EXPECT_GE(fleet.gateways[0].deliveries.size(), 95U) << mtu;
+    EXPECT_GE(fleet.robots[0].deliveries.size(), 95U) << mtu;
+  }
+}
+
 }  // namespace
 }  // namespace mpdgram::endpoint

@@ -63,22 +63,5 @@ TEST(MembershipIssuesTest, RobotStaysIfApplicationOfSparseSendersGatewayStopsToo
                      "a robot moved for a fault of both gateways");
 }
 
-TEST(MembershipIssuesTest, DeviceWithMtuBelow576CarriesLargeDatagrams) {
-  constexpr std::size_t kMtu = 552;
-  TestFleet fleet{{.path_delays = {15ms}}};
-  fleet.robots[0].paths[0].mtu = kMtu;
-  fleet.robots[0].payload_sizes = {1200};
-  fleet.filter = [](const TestPacket& packet) {
-    return !packet.is_uplink() ||
-           packet.bytes.size() + get_ip_udp_header_size(packet.source) <= kMtu;
-  };
-  fleet.start_all();
-  ASSERT_EQ(fleet.gateways[0].find_events<Connected>().size(), 1U);
-  fleet.start_traffic(20ms);
-  fleet.run_for(5s);
-  expect_known_issue("A device with an MTU below 576 carries no large datagram",
-                     !fleet.gateways[0].deliveries.empty(), "no delivery in 5 s");
-}
-
 }  // namespace
 }  // namespace mpdgram::endpoint

@@ -65,6 +65,14 @@ TEST(MtuProberTest, FindsEveryLimitExactly) {
   }
 }
 
+TEST(MtuProberTest, FindsLimitsBelowAssumedOne) {
+  for (std::size_t size = MtuProber::kMinLimit; size < MtuProber::kAssumedLimit; ++size) {
+    ProbedPath path{.max_size = size};
+    path.advance_time(6s);
+    ASSERT_EQ(path.prober.get_limit(), size);
+  }
+}
+
 TEST(MtuProberTest, LocalLimitAppliesAtOnce) {
   ProbedPath path{.max_size = 1252};
   path.prober.lower_limit(path.now, 1252);

@@ -63,6 +63,9 @@ void MtuProber::verify_limit(TimePoint now, std::size_t limit) {
   limit_ = limit;
   upper_bound_ = limit;
   validated_size_ = std::min(validated_size_, limit);
+  if (limit <= base_size_) {
+    base_size_ = kMinLimit;
+  }
   enter_phase(Phase::verify);
 }
 
@@ -86,6 +89,9 @@ std::optional<std::size_t> MtuProber::poll_probe(TimePoint now, Duration rtt, Pa
     if (!is_unanswered_ || phase_ == Phase::raise) {
       handle_failure(now);
     } else if (++unanswered_round_count_ == kMaxUnansweredRoundCount) {
+      if (phase_ == Phase::confirm && lower_bound_ == base_size_) {
+        base_size_ = kMinLimit;
+      }
       enter_phase(Phase::verify);
     }
   }
@@ -136,7 +142,7 @@ void MtuProber::handle_success(TimePoint now, std::size_t size) {
 void MtuProber::handle_failure(TimePoint now) {
   ++failure_count_;
   if (phase_ == Phase::verify && failure_count_ == kInvalidationFailureCount) {
-    validated_size_ = kMinLimit;
+    validated_size_ = base_size_;
   }
   if (phase_ == Phase::search ||
       (phase_ == Phase::verify && failure_count_ == kVerifyFailureCount)) {
@@ -164,7 +170,7 @@ void MtuProber::enter_phase(Phase phase) {
   failure_count_ = 0;
   unanswered_round_count_ = 0;
   if (phase == Phase::verify) {
-    lower_bound_ = kMinLimit;
+    lower_bound_ = base_size_;
   }
 }
 

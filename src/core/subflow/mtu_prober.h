@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/path_slot.h"
+#include "core/wire/transfer_options.h"
 #include "mpdgram/clock.h"
 
 namespace mpdgram::subflow {
@@ -24,8 +25,11 @@ namespace mpdgram::subflow {
 class MtuProber {
  public:
   static constexpr std::size_t kReferenceSize = 64;
-  /// An MTU of 576 bytes is assumed to pass on every path: losses below it have another cause.
-  static constexpr std::size_t kMinLimit = 548;
+  /// An MTU of 576 bytes is assumed to pass, unless the interface has less, or probes of that size
+  /// stay unanswered. The search then starts at kMinLimit, which the smallest fragment needs.
+  static constexpr std::size_t kAssumedLimit = 548;
+  static constexpr std::size_t kMinLimit =
+      wire::kMinFragmentSize + wire::kFragmentOverhead + wire::kDataPacketOverhead;
 
   /// The limit starts optimistically at `max_size`. The first round is due at `start_time`.
   MtuProber(TimePoint start_time, std::size_t max_size);
@@ -80,8 +84,9 @@ class MtuProber {
   std::size_t max_size_;
   std::size_t limit_;
   std::size_t validated_size_ = 0;
+  std::size_t base_size_ = kAssumedLimit;  ///< Losses below it have another cause.
   /// The bounds of the search: `lower_bound_` has passed, and `upper_bound_ + 1` has failed.
-  std::size_t lower_bound_ = kMinLimit;
+  std::size_t lower_bound_ = kAssumedLimit;
   std::size_t upper_bound_;
   std::size_t reported_limit_ = 0;  ///< From ICMP, for the current search.
   Phase phase_ = Phase::verify;
