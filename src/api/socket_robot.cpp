@@ -14,6 +14,8 @@ namespace mpdgram {
 namespace api {
 namespace {
 
+constexpr Duration kSelectorRetryInterval = std::chrono::seconds{2};
+
 /// Adds a robot's changing paths and its stored epoch to the driver::SocketDriver.
 class RobotDriver final : public driver::SocketDriver {
  public:
@@ -73,8 +75,9 @@ class RobotDriver final : public driver::SocketDriver {
     }
     return paths::PathMonitor::start(std::move(selectors), state_directory_)
         .and_then([this](std::unique_ptr<paths::PathMonitor> monitor) {
-          monitor_ = std::move(monitor);
-          return add_extra_descriptor(monitor_->get_descriptor());
+          return add_extra_descriptor(monitor->get_descriptor()).map([&] {
+            monitor_ = std::move(monitor);
+          });
         })
         .and_then([this] { return apply_monitored_paths(get_time()); });
   }
@@ -87,10 +90,12 @@ class RobotDriver final : public driver::SocketDriver {
   void process_extra_inputs(TimePoint now, bool is_readable) override {
     prepare_send(now);
     gateway_store_->save_changes();
-    if (collect_new_gateways()) {
-      if (const auto result = apply_selectors(); !result) {
+    if (collect_new_gateways() || now >= selector_retry_time_) {
+      const auto result = apply_selectors();
+      if (!result && selector_retry_time_ == kNever) {
         log::report_diagnostic(log::Severity::warning, result.error().message);
       }
+      selector_retry_time_ = result ? kNever : now + kSelectorRetryInterval;
     }
     if (is_readable) {
       // Statistics show a path without a socket as down, and the monitor's next result retries it.
@@ -107,6 +112,7 @@ class RobotDriver final : public driver::SocketDriver {
   std::shared_ptr<driver::GatewayStore> gateway_store_;
   std::vector<GatewayAddress> gateways_;  ///< Indexed by PeerId.
   std::vector<paths::PathSelector> configured_selectors_;
+  TimePoint selector_retry_time_ = kNever;
   std::filesystem::path state_directory_;
   paths::PathRegistry registry_;
   driver::PathBinder binder_;

@@ -1,7 +1,32 @@
+#include <pthread.h>
+
 #include "api/loopback_fixture.h"
 
 namespace mpdgram::api {
 namespace {
+
+/// During its lifetime no thread can start, because the default stack exceeds the address space.
+class ThreadStartBlocker {
+ public:
+  ThreadStartBlocker() { previous_size_ = exchange_stack_size(std::size_t{1} << 60U); }
+  ThreadStartBlocker(const ThreadStartBlocker&) = delete;
+  ThreadStartBlocker& operator=(const ThreadStartBlocker&) = delete;
+  ~ThreadStartBlocker() { exchange_stack_size(previous_size_); }
+
+ private:
+  static std::size_t exchange_stack_size(std::size_t size) {
+    pthread_attr_t attributes;
+    std::size_t previous_size = 0;
+    pthread_getattr_default_np(&attributes);
+    pthread_attr_getstacksize(&attributes, &previous_size);
+    pthread_attr_setstacksize(&attributes, size);
+    EXPECT_EQ(pthread_setattr_default_np(&attributes), 0);
+    pthread_attr_destroy(&attributes);
+    return previous_size;
+  }
+
+  std::size_t previous_size_ = 0;
+};
 
 /// A robot whose configuration names only the first of two gateways.
 class MembershipTest : public LoopbackFixture {
@@ -66,6 +91,17 @@ TEST_F(MembershipTest, UsesLearnedGatewayAlsoAfterRestart) {
   const Statistics statistics = robot->endpoint->get_statistics();
   EXPECT_EQ(robot->endpoint->get_peer(statistics.connections.at(0).peer)->name,
             second.config.listen);
+}
+
+TEST_F(MembershipTest, ReachesGatewayWhoseNameWasLearnedAtThreadLimit) {
+  GatewayAddress named_entry = second.get_entry();
+  named_entry.address = "localhost:" + std::to_string(second_port.get_address().port);
+  {
+    const ThreadStartBlocker blocker;
+    publish_list(first, {3, {first.get_entry(), named_entry}});
+  }
+  first.stop_gateway();
+  EXPECT_TRUE(wait_for_robot(second, 3));
 }
 
 TEST_F(MembershipTest, GatewayWithOldListDoesNotRollItBack) {

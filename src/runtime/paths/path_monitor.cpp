@@ -1,5 +1,8 @@
 #include "runtime/paths/path_monitor.h"
 
+#include <functional>
+#include <system_error>
+
 #include "base/address_checks.h"
 #include "base/error.h"
 #include "runtime/io/background_thread.h"
@@ -58,14 +61,18 @@ Result<std::unique_ptr<PathMonitor>> PathMonitor::start(
   return check_all(listener, poller, wake_notifier, result_notifier)
       .and_then([&] { return poller->add_descriptor(listener->get_descriptor(), 0); })
       .and_then([&] { return poller->add_descriptor(wake_notifier->get_descriptor(), 0); })
-      .map([&] {
-        std::unique_ptr<PathMonitor> monitor{new PathMonitor{
-            std::move(selectors), state_directory, std::move(*listener), std::move(*poller),
-            std::move(*wake_notifier), std::move(*result_notifier)}};
-        monitor->refresh_paths();
-        monitor->thread_ = io::start_background_thread(
-            [self = monitor.get()](const std::stop_token& token) { self->monitor_network(token); });
-        return monitor;
+      .and_then([&]() -> Result<std::unique_ptr<PathMonitor>> {
+        try {
+          std::unique_ptr<PathMonitor> monitor{new PathMonitor{
+              std::move(selectors), state_directory, std::move(*listener), std::move(*poller),
+              std::move(*wake_notifier), std::move(*result_notifier)}};
+          monitor->refresh_paths();
+          monitor->thread_ = io::start_background_thread(
+              std::bind_front(&PathMonitor::monitor_network, monitor.get()));
+          return monitor;
+        } catch (const std::system_error& error) {
+          return io::make_system_error("cannot start a thread", error.code().value());
+        }
       });
 }
 
