@@ -21,6 +21,9 @@ bytes that it has sent, and join Requests are padded. Padding all of them raised
 and sending fewer delayed its recovery, so a path that seems dead sends short Requests, and the gateway asks for a
 padded one.
 
+A model that tested this found that the neighbors' socket ignored the port of `bind`, so a firewall that admits only that port kept the robot out.
+It now shares a fixed port (`test_robot_reaches_named_gateway_on_its_link`). Opening none would have brought the full buffer back for such paths.
+
 ## Test
 
 `test_false_addresses_on_the_link_take_no_send_buffer` and `CopiesThatArriveFirstGetNoMoreBytesThanTheyHave`.

@@ -19,10 +19,16 @@ The route query had no protocol or port.
 A path chooses among its own device's IPv6 addresses, by scope and then by deprecation, and tries the next one with its
 second new port. Interfaces come from netlink, by index. The route query has the protocol and the ports.
 
+A model that tested this added a second IPv6 address to a working device. It replaced the one in use, even against the route's `src`, and
+cost 4.4 s if the carrier rejected it. The route's `src` now comes first, a socket keeps its address, and a new port tries a better one beside it. A path
+with a fixed port never tried another address, and now does.
+
+The MTU was clamped to 576. The prober's base size now falls to that of the smallest fragment, on evidence, so other searches are unchanged.
+
 ## Test
 
 In `tests/e2e/test_path_recovery.py`: `test_path_uses_labelled_address`, `test_path_uses_route_in_port_selected_table`
-and both `test_ipv6_path_*`.
+and `test_ipv6_path_*`. `DeviceWithMtuBelow576CarriesLargeDatagramsInBothDirections`.
 
 ## Cost
 

@@ -7,13 +7,14 @@ import time
 import pytest
 
 from daemons import wait_until
-from deployment import ALL_MODEMS, PRIMARY, get_paths
+from deployment import ALL_MODEMS, PRIMARY, Deployment, get_paths
 from name_server import NameServer
-from namespaces import GATEWAY_IPV4, GATEWAY_IPV6, GATEWAY_SECOND_IPV4
+from namespaces import GATEWAY_IPV4, GATEWAY_IPV6, GATEWAY_SECOND_IPV4, Network
 
 GATEWAY_NAME = "gateway.test"
 NAME_SERVER = "192.0.2.53"
 PORTAL = "192.168.8.1"
+FIXED_PORT = f"{PRIMARY},bind=192.168.8.100:7100"
 # The IPv4 and UDP headers, and the overhead of a Data packet.
 HEADER_SIZE = 28 + 68
 
@@ -197,26 +198,31 @@ def test_false_answer_disturbs_no_path_and_no_restart(network, deployment, name_
     deployment.exchange_datagrams()
 
 
-def test_false_addresses_on_the_link_take_no_send_buffer(network, deployment, name_server, fleet):
+@pytest.mark.parametrize("path", [PRIMARY, FIXED_PORT])
+def test_false_addresses_on_the_link_take_no_send_buffer(
+        network, deployment, name_server, fleet, path):
     network.modems[0].attach_device()
     name_server.addresses = [f"192.168.8.{number}" for number in range(70, 78)]
     other_gateways = [f"--gateway={fleet.create_key(name).public_key}@{name}.test:7000"
                       for name in "abcd"]
     # A driven robot keeps searching for a standby.
-    deployment.start_daemons(PRIMARY, robot_arguments=["--weight=8", *other_gateways])
+    deployment.start_daemons(path, robot_arguments=["--weight=8", *other_gateways])
     deployment.wait_for_lossless_stream()
     deployment.send_stream(600)
     assert "192.168.8.77" in network.robot.run_script("ip neighbor show nud all")
     assert deployment.robot.get_status()["socket_send_errors"] == 0
 
 
-def test_robot_reaches_named_gateway_on_its_link(network, deployment, name_server):
+@pytest.mark.parametrize("path", [PRIMARY, FIXED_PORT])
+def test_robot_reaches_named_gateway_on_its_link(network, deployment, name_server, path):
     network.modems[0].attach_device()
+    if path == FIXED_PORT:
+        network.modems[0].drop_packets("iifname lan udp dport 7000 udp sport != 7100")
     network.modems[0].run_script(
         "nft 'add chain inet modem front { type nat hook prerouting priority -100; "
         f"udp dport 7000 dnat ip to {GATEWAY_IPV4}; }}'")
     name_server.addresses = [PORTAL]
-    deployment.start_daemons(PRIMARY, host=GATEWAY_NAME)
+    deployment.start_daemons(path, host=GATEWAY_NAME)
     deployment.exchange_datagrams()
     assert deployment.robot.get_status()["connections_established"] == 1
 
@@ -338,11 +344,50 @@ def test_ipv6_path_uses_deprecated_address_of_its_own_device(network, deployment
     deployment.exchange_datagrams()
 
 
-def test_ipv6_path_leaves_source_address_that_carrier_rejects(network, deployment):
+@pytest.mark.parametrize("path", [PRIMARY, f"{PRIMARY},bind=[::]:7100"])
+def test_ipv6_path_leaves_source_address_that_carrier_rejects(network, deployment, path):
     network.modems[0].attach_device(address="fd00:8::50/64")
     network.robot.run_script("ip address add 2001:db8:9::50/64 dev wwan0")
+    deployment.start_daemons(path, host=f"[{GATEWAY_IPV6}]", listen="[::]")
+    deployment.exchange_datagrams()
+
+
+def test_ipv6_path_uses_source_address_of_its_route(network: Network,
+                                                    deployment: Deployment) -> None:
+    modem = network.modems[0]
+    modem.attach_device(address="fd00:8::50/64 nodad", has_route=False)
+    network.robot.run_script("ip address add fd00:8::51/64 nodad dev wwan0",
+                             f"ip route add default via {modem.router} src fd00:8::50")
+    modem.drop_packets("ip6 saddr fd00:8::51 counter")
     deployment.start_daemons(PRIMARY, host=f"[{GATEWAY_IPV6}]", listen="[::]")
     deployment.exchange_datagrams()
+    assert "counter packets 0 " in modem.run_script("nft list chain inet modem faults")
+
+
+@pytest.mark.parametrize("is_rejected", [False, True])
+def test_ipv6_path_moves_to_new_address_only_if_that_works(
+        network: Network, deployment: Deployment, is_rejected: bool) -> None:
+    def get_flow() -> str:
+        return str(get_paths(deployment.gateway)["primary"]["remote_address"])
+
+    modem = network.modems[0]
+    modem.attach_device(address="fd00:8::50/64 nodad")
+    deployment.start_daemons(PRIMARY, host=f"[{GATEWAY_IPV6}]", listen="[::]")
+    deployment.wait_for_lossless_stream()
+    first_flow = get_flow()
+    if is_rejected:
+        modem.drop_packets("ip6 saddr fd00:8::51 counter")
+    network.robot.run_script("ip address add fd00:8::51/64 nodad dev wwan0")
+    if is_rejected:
+        deployment.stream_until(
+            lambda: "counter packets 0 " not in modem.run_script("nft list ruleset"),
+            "the path tries the new address")
+    else:
+        deployment.stream_until(lambda: get_flow() != first_flow, "the gateway uses a new flow")
+        modem.drop_packets("ip6 saddr fd00:8::50")
+    deployment.wait_for_lossless_stream()
+    assert (get_flow() == first_flow) == is_rejected
+    assert deployment.robot.get_status()["connections_established"] == 1
 
 
 def test_ipv6_route_of_another_device_is_no_route(network, deployment):

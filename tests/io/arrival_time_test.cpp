@@ -57,5 +57,29 @@ TEST(ArrivalTimeTest, LimitsPacketThatArrivesDuringReadToSampleTime) {
   EXPECT_EQ(convert_timestamp(make_sample(11ms).wall_time, kEmpty, current), current.host_time);
 }
 
+TEST(ArrivalTimeTest, WithLaterBiasIsExactIfStepIsLongerThanWait) {
+  for (const Duration step : {-3'600'000ms, -90ms, 90ms, 3'600'000ms}) {
+    for (const ClockSample& arrival : {make_sample(495ms), make_sample(495ms, step)}) {
+      EXPECT_EQ(convert_timestamp(arrival.wall_time, kEmpty, make_sample(500ms, step),
+                                  ArrivalBias::later),
+                arrival.host_time)
+          << "step in ns: " << step.count();
+    }
+  }
+}
+
+TEST(ArrivalTimeTest, WithLaterBiasIsNeverEarlierThanTrueArrivalWhileClockIsAccelerated) {
+  const auto make_accelerated_sample = [](Duration elapsed) {
+    ClockSample sample = make_sample(elapsed * 13 / 12);
+    sample.host_time = kEmpty.host_time + elapsed;
+    return sample;
+  };
+  const ClockSample arrival = make_accelerated_sample(10s);
+  const TimePoint converted = convert_timestamp(
+      arrival.wall_time, kEmpty, make_accelerated_sample(10s + 120ms), ArrivalBias::later);
+  EXPECT_GE(converted, arrival.host_time);
+  EXPECT_LE(converted, arrival.host_time + 10ms);
+}
+
 }  // namespace
 }  // namespace mpdgram::io

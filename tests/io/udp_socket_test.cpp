@@ -105,6 +105,14 @@ TEST_F(UdpSocketTest, BackwardClockStepBeforeIdleCheckAgesNoPacket) {
   EXPECT_GT(receive_packet(receiver).arrival_time, send_time - 500ms);
 }
 
+TEST_F(UdpSocketTest, SecondSocketOnSamePortAdmitsNoThird) {
+  UdpSocket second = sender.open_on_same_port({}).value();
+  ASSERT_EQ(second.send_to(receiver.get_local_address(), payload), 0);
+  EXPECT_EQ(receive_packet(receiver).route.remote, sender.get_local_address());
+  EXPECT_FALSE(
+      UdpSocket::open({.local_address = sender.get_local_address(), .reuses_address = true}));
+}
+
 TEST_F(UdpSocketTest, ArrivalTimeIncludesWaitInSocketBuffer) {
   // The kernel enables timestamps asynchronously, so the first packets may have none.
   Duration age{};

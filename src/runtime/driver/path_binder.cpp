@@ -31,17 +31,17 @@ SocketAddress get_wildcard_address() {
                                           : SocketAddress{.family = AddressFamily::ipv4};
 }
 
-Result<io::UdpSocket> open_path_socket(const paths::PathBinding& binding, int send_buffer_size,
-                                       std::uint8_t dscp) {
+io::UdpSocketOptions make_socket_options(const paths::PathBinding& binding, int send_buffer_size,
+                                         std::uint8_t dscp) {
   const bool has_address = binding.address.family != AddressFamily::unspecified;
-  return io::UdpSocket::open(
-      {.local_address = has_address ? binding.address : get_wildcard_address(),
-       .device = binding.device,
-       .receive_buffer_size = kPathReceiveBufferSize,
-       .send_buffer_size = send_buffer_size,
-       .queues_errors = true,
-       .accepts_coalesced = true,
-       .dscp = dscp});
+  return {.local_address = has_address ? binding.address : get_wildcard_address(),
+          .device = binding.device,
+          .receive_buffer_size = kPathReceiveBufferSize,
+          .send_buffer_size = send_buffer_size,
+          .arrival_bias = io::ArrivalBias::later,
+          .queues_errors = true,
+          .accepts_coalesced = true,
+          .dscp = dscp};
 }
 
 }  // namespace
@@ -76,10 +76,8 @@ Result<void> PathBinder::update_paths(TimePoint now, const paths::DiscoveredPath
         properties.link_state = robot::LinkState::down;
       }
     }
-    if (!path.has_neighbor_socket && !discovered_path.routing.unverified_neighbors.empty()) {
-      open_neighbor_socket(binding, path);
-    }
-    sockets_.set_routing(path.path_id, discovered_path.routing);
+    open_neighbor_socket(binding, path);
+    update_routing(now, binding, path);
     registry_.set_path(now, path.path_id, properties);
   }
   return result;
@@ -88,7 +86,7 @@ Result<void> PathBinder::update_paths(TimePoint now, const paths::DiscoveredPath
 Result<void> PathBinder::open_socket(TimePoint now, const paths::PathBinding& binding,
                                      BoundPath& path) {
   path.socket_open_time = now;
-  return open_path_socket(binding, kRobotSendBufferSize, dscp_)
+  return io::UdpSocket::open(make_socket_options(binding, kRobotSendBufferSize, dscp_))
       .and_then([&](io::UdpSocket socket) {
         return sockets_.add_socket(path.path_id, std::move(socket));
       })
@@ -96,15 +94,28 @@ Result<void> PathBinder::open_socket(TimePoint now, const paths::PathBinding& bi
 }
 
 void PathBinder::open_neighbor_socket(const paths::PathBinding& binding, BoundPath& path) {
-  paths::PathBinding any_port = binding;
-  any_port.address.port = 0;
+  const io::UdpSocket* const main_socket = sockets_.find_socket(path.path_id);
+  if (path.has_neighbor_socket || main_socket == nullptr ||
+      path.discovered.routing.unverified_neighbors.empty()) {
+    return;
+  }
+  const io::UdpSocketOptions options = make_socket_options(binding, kNeighborSendBufferSize, dscp_);
   // After a failure, the next update tries again.
   path.has_neighbor_socket =
-      open_path_socket(any_port, kNeighborSendBufferSize, dscp_)
+      (binding.address.port == 0 ? io::UdpSocket::open(options)
+                                 : main_socket->open_on_same_port(options))
           .and_then([&](io::UdpSocket socket) {
             return sockets_.add_neighbor_socket(path.path_id, std::move(socket));
           })
           .has_value();
+}
+
+void PathBinder::update_routing(TimePoint now, const paths::PathBinding& binding, BoundPath& path) {
+  // The carrier may reject the better address, so a new port tries it beside the one in use.
+  if (sockets_.set_routing(path.path_id, path.discovered.routing) && binding.address.port == 0 &&
+      open_socket(now, binding, path)) {
+    sockets_.select_best_source(path.path_id);
+  }
 }
 
 std::optional<paths::PathReports> PathBinder::check_reachability(TimePoint now) {
@@ -140,8 +151,11 @@ void PathBinder::report_socket_queues(TimePoint now) {
 
 void PathBinder::change_source_port(TimePoint now, const paths::PathBinding& binding,
                                     BoundPath& path) {
-  // After a failure, the current socket stays in use.
-  if (binding.address.port == 0 && open_socket(now, binding, path)) {
+  if (binding.address.port != 0) {
+    path.socket_open_time = now;
+    sockets_.set_source_offset(path.path_id, path.is_silent ? 1 : 0);
+  } else if (open_socket(now, binding,
+                         path)) {  // After a failure, the current socket stays in use.
     // The first new port keeps the source address, because a broken flow is the likelier fault.
     sockets_.set_source_offset(path.path_id, path.is_silent ? path.silent_port_count++ : 0);
   }

@@ -49,9 +49,12 @@ class PathBinder {
   };
 
   Result<void> open_socket(TimePoint now, const paths::PathBinding& binding, BoundPath& path);
+  /// Does nothing unless `path` needs one.
   void open_neighbor_socket(const paths::PathBinding& binding, BoundPath& path);
+  void update_routing(TimePoint now, const paths::PathBinding& binding, BoundPath& path);
   /// Returns to the previous port if only that is answered.
   void check_new_port(TimePoint now, BoundPath& path);
+  /// If `binding` has a fixed port, only the source address can change.
   void change_source_port(TimePoint now, const paths::PathBinding& binding, BoundPath& path);
   /// Returns true if `path.report` has changed.
   bool check_path(TimePoint now, const paths::PathBinding& binding, BoundPath& path);

@@ -77,16 +77,23 @@ void SocketTable::set_source_offset(PathId path_id, std::size_t offset) {
   find_entry(path_id)->source_index = get_oldest_entry(path_id).source_index + offset;
 }
 
-void SocketTable::set_routing(PathId path_id, const paths::PathRouting& routing) {
-  const auto previous = routings_.extract(path_id);
-  const bool has_new_sources =
-      previous && std::ranges::any_of(previous.mapped().source_addresses, [&](const auto& old) {
-        const auto current = routing.source_addresses.find(old.first);
-        return current != routing.source_addresses.end() && current->second != old.second;
-      });
-  for (Entry& entry : entries_) {
-    if (has_new_sources && entry.path_id == path_id) {
-      entry.source_index = 0;
+const io::UdpSocket* SocketTable::find_socket(PathId path_id) {
+  const Entry* const entry = find_entry(path_id);
+  return entry == nullptr ? nullptr : &entry->socket;
+}
+
+bool SocketTable::set_routing(PathId path_id, const paths::PathRouting& routing) {
+  const auto node = routings_.extract(path_id);
+  const paths::PathRouting previous = node ? node.mapped() : paths::PathRouting{};
+  bool has_better_source = false;
+  for (const auto& [destination, sources] : routing.source_addresses) {
+    const auto old = previous.source_addresses.find(destination);
+    if (old != previous.source_addresses.end() && old->second != sources) {
+      keep_source_addresses(path_id, old->second, sources);
+      const Entry* const newest = find_entry(path_id);
+      has_better_source =
+          old->second.front() != sources.front() && newest != nullptr && newest->source_index != 0;
+      break;
     }
   }
   if (!routing.source_addresses.empty() || !routing.unverified_neighbors.empty()) {
@@ -95,6 +102,18 @@ void SocketTable::set_routing(PathId path_id, const paths::PathRouting& routing)
   std::erase_if(answered_neighbors_, [&](const auto& neighbor) {
     return neighbor.first == path_id && !routing.unverified_neighbors.contains(neighbor.second);
   });
+  return has_better_source;
+}
+
+void SocketTable::keep_source_addresses(PathId path_id, std::span<const SocketAddress> previous,
+                                        std::span<const SocketAddress> current) {
+  for (Entry& entry : entries_) {
+    if (entry.path_id == path_id) {
+      const auto source =
+          std::ranges::find(current, previous[entry.source_index % previous.size()]);
+      entry.source_index = source == current.end() ? 0 : source - current.begin();
+    }
+  }
 }
 
 Route SocketTable::apply_source_address(Route route, const Entry& entry) const {
@@ -213,7 +232,7 @@ std::size_t SocketTable::receive_batch(endpoint::EndpointCore& core, Entry& entr
     }
     packet.route.path = entry.path_id;
     entry.has_received = true;
-    if (entry.is_for_neighbors && is_unverified_neighbor(packet.route)) [[unlikely]] {
+    if (is_unverified_neighbor(packet.route)) [[unlikely]] {
       answered_neighbors_.emplace(entry.path_id, packet.route.remote);
     }
     if (capture_) {

@@ -37,8 +37,14 @@ class SocketTable {
   void test_newest_socket(PathId path_id, unsigned copy_interval);
   /// Makes the newest socket use the source address that is `offset` after that of the oldest.
   void set_source_offset(PathId path_id, std::size_t offset);
+  /// Makes the newest socket use the first source address.
+  void select_best_source(PathId path_id) { find_entry(path_id)->source_index = 0; }
+  /// Returns the newest socket of `path_id`, or null.
+  [[nodiscard]] const io::UdpSocket* find_socket(PathId path_id);
 
-  void set_routing(PathId path_id, const paths::PathRouting& routing);
+  /// Each socket keeps its source address if `routing` has it. Returns true if another one has
+  /// become the best, and the newest socket does not use that.
+  bool set_routing(PathId path_id, const paths::PathRouting& routing);
   /// Makes `path_id` send to its unverified neighbors from `socket`, until they answer. Their
   /// packets then take no space from the others.
   [[nodiscard]] Result<void> add_neighbor_socket(PathId path_id, io::UdpSocket socket);
@@ -85,6 +91,9 @@ class SocketTable {
   /// Closes the sockets of `path_id`, except its `oldest_count` oldest and `newest_count` newest.
   void close_sockets(PathId path_id, std::ptrdiff_t oldest_count, std::ptrdiff_t newest_count);
   [[nodiscard]] Entry& get_oldest_entry(PathId path_id);
+  /// Adapts the sockets of `path_id` to the new order of the source addresses.
+  void keep_source_addresses(PathId path_id, std::span<const SocketAddress> previous,
+                             std::span<const SocketAddress> current);
   [[nodiscard]] bool is_unverified_neighbor(const Route& route) const;
   /// Returns the socket that sends `transmit`, or null.
   [[nodiscard]] Entry* select_entry(const Transmit& transmit);

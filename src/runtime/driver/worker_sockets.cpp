@@ -48,6 +48,7 @@ Result<io::UdpSocket> open_gateway_socket(const SocketAddress& address, std::uin
                               .send_buffer_size = kWorkerSendBufferSize,
                               .reuses_port = reuses_port,
                               .reports_destination = true,
+                              .arrival_bias = io::ArrivalBias::later,
                               .accepts_coalesced = true,
                               .dscp = dscp});
 }

@@ -19,7 +19,7 @@ ClockSample read_clock_sample() {
 }
 
 TimePoint convert_timestamp(Duration timestamp, const ClockSample& empty,
-                            const ClockSample& current) {
+                            const ClockSample& current, ArrivalBias bias) {
   const Duration host_interval = current.host_time - empty.host_time;
   const Duration boot_interval = current.boot_time - empty.boot_time;
   const Duration step = current.wall_time - empty.wall_time - boot_interval;
@@ -27,11 +27,16 @@ TimePoint convert_timestamp(Duration timestamp, const ClockSample& empty,
   // The packet arrived either after the step or before it.
   const Duration apparent_age = current.wall_time - timestamp;
   const auto [smaller_age, greater_age] = std::minmax({apparent_age, apparent_age - step});
-  const Duration age = greater_age <= boot_interval + kSampleTolerance ? greater_age : smaller_age;
+  const bool is_greater = bias == ArrivalBias::earlier
+                              ? greater_age <= boot_interval + kSampleTolerance
+                              : smaller_age < -kSampleTolerance;
+  const Duration age = std::max(is_greater ? greater_age : smaller_age, Duration::zero());
 
-  const Duration slew_loss =
-      std::max(Duration::zero(), std::min(host_interval - boot_interval, age / kSlewLossDivisor));
-  return current.host_time - std::clamp(age + slew_loss, Duration::zero(), host_interval);
+  const Duration slew = host_interval - boot_interval;
+  const Duration correction = bias == ArrivalBias::earlier
+                                  ? std::clamp(slew, Duration::zero(), age / kSlewLossDivisor)
+                                  : std::clamp(slew, -age / kSlewLossDivisor, Duration::zero());
+  return current.host_time - std::clamp(age + correction, Duration::zero(), host_interval);
 }
 
 }  // namespace mpdgram::io

@@ -2,6 +2,8 @@
 
 // The kernel stamps received packets with the wall clock, which can be stepped and slewed.
 
+#include <cstdint>
+
 #include "mpdgram/clock.h"
 
 namespace mpdgram::io {
@@ -15,10 +17,16 @@ struct ClockSample {
 
 [[nodiscard]] ClockSample read_clock_sample();
 
+/// Which time a packet gets if a step or slew of the wall clock leaves a choice.
+enum class ArrivalBias : std::uint8_t {
+  earlier,  ///< For a packet whose age counts from its arrival, so that it never appears fresher.
+  later,    ///< For one whose arrival measures a path, so that the path never appears faster.
+};
+
 /// Converts the kernel's `timestamp` of a packet to host time. The socket had no packet at
-/// `empty`, and the packet was read after `current`. Where a step or slew between the two samples
-/// leaves a choice, the result is the earlier time, so that the packet never appears fresher.
+/// `empty`, and the packet was read after `current`.
 [[nodiscard]] TimePoint convert_timestamp(Duration timestamp, const ClockSample& empty,
-                                          const ClockSample& current);
+                                          const ClockSample& current,
+                                          ArrivalBias bias = ArrivalBias::earlier);
 
 }  // namespace mpdgram::io

@@ -40,6 +40,13 @@ const nlattr* find_attribute(const nlmsghdr& message, std::uint16_t type) {
   return search.second;
 }
 
+SocketAddress read_address(const nlattr& attribute, AddressFamily family) {
+  SocketAddress address{.family = family};
+  std::memcpy(address.ip.data(), mnl_attr_get_payload(&attribute),
+              family == AddressFamily::ipv6 ? sizeof(in6_addr) : sizeof(in_addr));
+  return address;
+}
+
 using InterfaceTable = std::map<unsigned, Interface>;
 
 int add_link(const nlmsghdr* message, void* table) {
@@ -64,9 +71,8 @@ int add_address(const nlmsghdr* message, void* table) {
   local = local != nullptr ? local : find_attribute<ifaddrmsg>(*message, IFA_ADDRESS);
   const bool is_ipv6 = header.ifa_family == AF_INET6 && header.ifa_scope != RT_SCOPE_LINK;
   if (local != nullptr && (is_ipv6 || header.ifa_family == AF_INET)) {
-    SocketAddress address{.family = is_ipv6 ? AddressFamily::ipv6 : AddressFamily::ipv4};
-    std::memcpy(address.ip.data(), mnl_attr_get_payload(local),
-                is_ipv6 ? sizeof(in6_addr) : sizeof(in_addr));
+    const SocketAddress address =
+        read_address(*local, is_ipv6 ? AddressFamily::ipv6 : AddressFamily::ipv4);
     static_cast<AddressTable*>(table)->insert(
         {(header.ifa_flags & IFA_F_DEPRECATED) != 0, {header.ifa_index, address}});
   }
@@ -177,6 +183,18 @@ bool is_on_link(const RouteQuery& query) {
          std::ranges::none_of(std::array{RTA_GATEWAY, RTA_VIA, RTA_MULTIPATH}, [&](auto type) {
            return find_attribute<rtmsg>(*answer, type) != nullptr;
          });
+}
+
+std::optional<SocketAddress> find_preferred_source(const RouteQuery& query) {
+  MessageBuffer buffer{};
+  const nlmsghdr* const answer = query_route(query, buffer);
+  const nlattr* const source = answer != nullptr && answer->nlmsg_type == RTM_NEWROUTE
+                                   ? find_attribute<rtmsg>(*answer, RTA_PREFSRC)
+                                   : nullptr;
+  if (source == nullptr) {
+    return std::nullopt;
+  }
+  return read_address(*source, query.destination.family);
 }
 
 Result<NetworkChangeListener> NetworkChangeListener::open() {

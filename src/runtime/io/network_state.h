@@ -4,6 +4,7 @@
 // modem driver can hold, so they do not belong on a packet thread.
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -41,6 +42,9 @@ struct RouteQuery {
 /// Returns true if the route is a subnet's, without a router, so that packets may wait for the
 /// destination's own answer to ARP or neighbor discovery.
 [[nodiscard]] bool is_on_link(const RouteQuery& query);
+
+/// Returns the `src` of the route, if it has one.
+[[nodiscard]] std::optional<SocketAddress> find_preferred_source(const RouteQuery& query);
 
 using NetlinkSocket = std::unique_ptr<mnl_socket, int (*)(mnl_socket*)>;
 

@@ -50,6 +50,7 @@ std::vector<SocketOption> list_options(const UdpSocketOptions& options) {
   // The IPPROTO_IP options also apply to the IPv4 packets of a dual-stack socket.
   std::vector<SocketOption> list{
       {SOL_SOCKET, SO_REUSEPORT, static_cast<int>(options.reuses_port)},
+      {SOL_SOCKET, SO_REUSEADDR, static_cast<int>(options.reuses_address)},
       {SOL_SOCKET, SO_TIMESTAMPNS, static_cast<int>(options.has_timestamps)},
       {IPPROTO_IP, IP_TOS, options.dscp << kDscpShift},
       {IPPROTO_IP, IP_MTU_DISCOVER,
@@ -200,6 +201,19 @@ Result<UdpSocket> UdpSocket::open(const UdpSocketOptions& options) {
   UdpSocket socket{std::move(*descriptor), from_native_address(local)};
   socket.empty_sample_ = empty_sample;
   socket.queues_errors_ = options.queues_errors;
+  socket.arrival_bias_ = options.arrival_bias;
+  return socket;
+}
+
+Result<UdpSocket> UdpSocket::open_on_same_port(UdpSocketOptions options) const {
+  options.local_address = local_address_;
+  options.reuses_address = true;
+  set_option(get_descriptor(), {SOL_SOCKET, SO_REUSEADDR, 1});
+  auto socket = open(options);
+  set_option(get_descriptor(), {SOL_SOCKET, SO_REUSEADDR, 0});
+  if (socket) {
+    set_option(socket->get_descriptor(), {SOL_SOCKET, SO_REUSEADDR, 0});
+  }
   return socket;
 }
 
@@ -253,7 +267,7 @@ std::span<ReceivedPacket> UdpSocket::receive(ReceiveBatch& batch, const Clock& c
          control = CMSG_NXTHDR(&header, control)) {
       if (control->cmsg_level == SOL_SOCKET) {
         host_time = convert_timestamp(to_duration(read_control_value<timespec>(*control)),
-                                      empty_sample_, sample);
+                                      empty_sample_, sample, arrival_bias_);
       } else if (control->cmsg_level == SOL_UDP) {
         segment_size = static_cast<std::size_t>(std::max(read_control_value<int>(*control), 1));
       } else {

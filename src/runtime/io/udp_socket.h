@@ -22,6 +22,7 @@ struct UdpSocketOptions {
   int receive_buffer_size = 0;
   int send_buffer_size = 0;
   bool reuses_port = false;
+  bool reuses_address = false;
   /// If false, packets have the DF bit, and ICMP messages, which are unauthenticated, cannot lower
   /// the size limit.
   bool allows_fragmentation = false;
@@ -29,6 +30,7 @@ struct UdpSocketOptions {
   bool reports_destination = false;
   /// If false, ReceivedPacket::arrival_time is the time of the receive call.
   bool has_timestamps = true;
+  ArrivalBias arrival_bias = ArrivalBias::earlier;
   /// If true, an ICMP error makes the socket readable until poll_packet_too_big has taken it, and
   /// the next send may fail with its errno value.
   bool queues_errors = false;
@@ -67,6 +69,9 @@ struct QueuedError {
 class UdpSocket {
  public:
   [[nodiscard]] static Result<UdpSocket> open(const UdpSocketOptions& options);
+  /// Opens a second socket with this one's address and port, and its own buffers. Either may
+  /// receive a packet. No other socket can be bound there afterwards.
+  [[nodiscard]] Result<UdpSocket> open_on_same_port(UdpSocketOptions options) const;
 
   [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
   [[nodiscard]] const SocketAddress& get_local_address() const { return local_address_; }
@@ -119,6 +124,7 @@ class UdpSocket {
   FileDescriptor descriptor_;
   SocketAddress local_address_;
   bool queues_errors_ = false;
+  ArrivalBias arrival_bias_ = ArrivalBias::earlier;
   /// Before Linux 6.11, UDP_SEGMENT fails on a device without checksum offload.
   bool has_device_refused_segments_ = false;
   /// Every waiting packet arrived after this sample.

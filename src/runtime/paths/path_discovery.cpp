@@ -188,6 +188,12 @@ std::vector<SocketAddress> list_source_addresses(const PathBinding& binding,
   std::ranges::stable_partition(sources, [&](const SocketAddress& source) {
     return is_unique_local(source) == is_unique_local(destination);
   });
+  if (sources.size() > 1) {
+    const auto preferred =
+        network.find_preferred_source({destination, binding.address, binding.interface_index});
+    std::ranges::stable_partition(sources,
+                                  [&](const SocketAddress& source) { return source == preferred; });
+  }
   return sources;
 }
 

@@ -41,6 +41,8 @@ struct NetworkView {
   std::function<bool(const SocketAddress&)> is_local_address = io::is_local_address;
   std::function<bool(const io::RouteQuery&)> has_route = io::has_route;
   std::function<bool(const io::RouteQuery&)> is_on_link = io::is_on_link;
+  std::function<std::optional<SocketAddress>(const io::RouteQuery&)> find_preferred_source =
+      io::find_preferred_source;
   /// Those of `addresses` that only a name server has stated.
   std::set<SocketAddress> unverified_addresses;
 };
