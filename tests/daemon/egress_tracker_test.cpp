@@ -216,6 +216,28 @@ TEST_P(EgressTrackerTest, WorkersShareIcmpErrors) {
   EXPECT_GE(trackers.at(1).get_error_time(*config.forward), start_time);
 }
 
+TEST_P(EgressTrackerTest, ApplicationThatPollsIsReadyForEveryWorkerUntilItStops) {
+  io::UdpSocket application = open_member();
+  Robot& robot = add_robot(1);
+  const auto wait_for_readiness = [&](bool is_reading) {
+    for (const TimePoint end = io::read_host_time() + 20s; io::read_host_time() < end;) {
+      if (is_reading) {
+        write_datagram(robot);
+        count_delivered(application);
+      }
+      write_datagram(robot);
+      std::this_thread::sleep_for(100ms);  // Outdates the inspector's sample.
+      if (trackers[0].is_ready(*config.forward) == is_reading) {
+        return true;
+      }
+    }
+    return false;
+  };
+  ASSERT_TRUE(wait_for_readiness(false));
+  EXPECT_TRUE(wait_for_readiness(true));
+  EXPECT_TRUE(wait_for_readiness(false));
+}
+
 INSTANTIATE_TEST_SUITE_P(DefaultAndProcfs, EgressTrackerTest,
                          testing::Values(open_socket_inspector, open_procfs_inspector));
 

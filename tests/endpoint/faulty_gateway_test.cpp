@@ -185,8 +185,38 @@ TEST_F(FaultyGatewayTest, GatewayWithSixPercentLossLosesItsRobotsWithinFiveSecon
   set_fault(0, ServiceFault::inbound_loss);
   ASSERT_GE(count_robots(0), 4);
   fleet.run_for(5s);
-  expect_known_issue("Robots leave a gateway with 6 to 8% loss slowly", count_robots(0) == 0,
-                     std::to_string(count_robots(0)) + " robots remain after 5 s");
+  EXPECT_EQ(count_robots(0), 0);
+}
+
+TEST(SparseSenderTest, GatewayWithSixPercentLossLosesItsRobotsWithinFiveSeconds) {
+  TestFleet fleet{{.robot_count = 24, .gateway_count = 2}};
+  const auto count_robots = [&] {
+    return std::ranges::count(fleet.robots, 0U, &TestRobot::get_gateway_index);
+  };
+  fleet.start_all(15s);
+  fleet.start_traffic(40ms);
+  fleet.run_for(5s);
+  ASSERT_GE(count_robots(), 4);
+  fleet.filter = [&](const TestPacket& packet) {
+    return !packet.is_uplink() || packet.get_gateway_index() != 0 ||
+           fleet.random.draw_integer() % 16 != 0;
+  };
+  fleet.run_for(5s);
+  expect_known_issue("Robots that send little leave a gateway with 6 to 8% loss slowly",
+                     count_robots() == 0,
+                     std::to_string(count_robots()) + " robots remain after 5 s");
+}
+
+TEST_F(FaultyGatewayTest, NobodyMovesForOneOutageOfGatewaysUplink) {
+  fleet.run_for(5s);
+  for (int outage = 0; outage < 5; ++outage) {
+    loss_period = 1;
+    inbound_lossy = {0};
+    fleet.run_for(60ms);
+    inbound_lossy.clear();
+    fleet.run_for(4040ms);
+  }
+  EXPECT_EQ(count_moves(), 0U);
 }
 
 TEST_F(FaultyGatewayTest, NobodyMovesIfAllGatewaysLoseThreePercent) {
@@ -270,6 +300,33 @@ TEST_F(SoleRobotTest, StaysIfAllApplicationsStopAndStartTogether) {
   for (const bool has_application : {false, true, false, true}) {
     EXPECT_EQ(run_with_applications(has_application, has_application), 0U);
   }
+}
+
+TEST(SparseSenderTest, RobotStaysIfApplicationOfSparseSendersGatewayStopsToo) {
+  TestFleet fleet{{.robot_count = 2, .gateway_count = 2}};
+  fleet.filter = [](const TestPacket& packet) {
+    return !packet.is_uplink() || packet.source.ip[3] == packet.get_gateway_index();
+  };
+  fleet.start_all(5s);
+  fleet.filter = nullptr;
+  const std::array<std::byte, 100> payload{};
+  for (int step = 0; step < 48; ++step) {
+    const bool has_application = step < 34;
+    for (std::size_t index = 0; index < 2; ++index) {
+      TestGateway& gateway = fleet.gateways[index];
+      gateway.unread_channels = has_application ? std::set<ChannelId>{} : std::set<ChannelId>{0};
+      gateway.get_core().set_readiness(fleet.get_time(),
+                                       {ChannelSet{}.set(0), ChannelSet{}.set(0, has_application)});
+      if (index == 0 || step % 16 == 0) {
+        (void)fleet.robots[index].get_core().send_batch(fleet.get_time(),
+                                                        std::array<Payload, 1>{payload}, {});
+        fleet.flush_node(fleet.robots[index]);
+      }
+    }
+    fleet.run_for(250ms);
+  }
+  ASSERT_EQ(fleet.gateways[1].count_deliveries(PeerId{1}), 3U);
+  EXPECT_EQ(fleet.robots[0].find_events<Connected>().size(), 1U);
 }
 
 }  // namespace

@@ -34,34 +34,5 @@ TEST(MembershipIssuesTest, PathThatBlocksFlowsAfterFirstPacketDoesNotDelayHandsh
                      !fleet.robots[0].find_events<Connected>().empty(), "no connection in 600 ms");
 }
 
-TEST(MembershipIssuesTest, RobotStaysIfApplicationOfSparseSendersGatewayStopsToo) {
-  TestFleet fleet{{.robot_count = 2, .gateway_count = 2}};
-  fleet.filter = [](const TestPacket& packet) {
-    return !packet.is_uplink() || packet.source.ip[3] == packet.get_gateway_index();
-  };
-  fleet.start_all(5s);
-  fleet.filter = nullptr;
-  const std::array<std::byte, 100> payload{};
-  for (int step = 0; step < 48; ++step) {
-    const bool has_application = step < 34;
-    for (std::size_t index = 0; index < 2; ++index) {
-      TestGateway& gateway = fleet.gateways[index];
-      gateway.unread_channels = has_application ? std::set<ChannelId>{} : std::set<ChannelId>{0};
-      gateway.get_core().set_readiness(fleet.get_time(),
-                                       {ChannelSet{}.set(0), ChannelSet{}.set(0, has_application)});
-      if (index == 0 || step % 16 == 0) {
-        (void)fleet.robots[index].get_core().send_batch(fleet.get_time(),
-                                                        std::array<Payload, 1>{payload}, {});
-        fleet.flush_node(fleet.robots[index]);
-      }
-    }
-    fleet.run_for(250ms);
-  }
-  ASSERT_EQ(fleet.gateways[1].count_deliveries(PeerId{1}), 3U);
-  expect_known_issue("A gateway misjudges its application if its robots are driven or send rarely",
-                     fleet.robots[0].find_events<Connected>().size() == 1,
-                     "a robot moved for a fault of both gateways");
-}
-
 }  // namespace
 }  // namespace mpdgram::endpoint

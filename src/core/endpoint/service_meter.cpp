@@ -7,15 +7,21 @@
 namespace mpdgram::endpoint {
 namespace {
 
-constexpr Duration kChannelTimeout = std::chrono::seconds{5};
 /// The weight of the previous intervals, which gives the loss average a memory of 2.5 s.
 constexpr double kLossDecay = 0.8;
 /// One interval counts with at most this share lost, so that a single outage is no lasting fault.
 constexpr double kMaxIntervalLossRatio = 0.25;
-/// A direction between these two shares neither works nor fails, so that gateways which lose
-/// equally much never look different.
+/// The same for the fast average, which nears a steady loss within 1.5 s. One robot's is noisy, but
+/// the mean of a gateway's robots is not.
+constexpr double kFastLossDecay = 0.6;
+constexpr double kMaxFastIntervalLossRatio = 0.1;
+/// It needs 75 datagrams per second. With fewer, equal gateways would differ by chance.
+constexpr double kMinFastCount = 90;
 constexpr double kWorkingLossRatio = 0.02;
 constexpr double kFailingLossRatio = 0.06;
+constexpr double kFailingFastLossRatio = 0.025;
+/// Limits the share of that mean which a robot with a bad link has.
+constexpr double kMaxContributedLossRatio = 0.08;
 constexpr double kMinFailingLostCount = 2;
 constexpr double kMinMeasuredCount = 8;
 
@@ -37,19 +43,29 @@ void ServiceMeter::LossAverage::add_interval(std::uint64_t total_count,
   recent_count_ = kLossDecay * recent_count_ + count;
   recent_lost_count_ = kLossDecay * recent_lost_count_ +
                        std::clamp(lost_count, 0.0, kMaxIntervalLossRatio * count + 1);
+  fast_count_ = kFastLossDecay * fast_count_ + count;
+  fast_lost_count_ = kFastLossDecay * fast_lost_count_ +
+                     std::clamp(lost_count, 0.0, kMaxFastIntervalLossRatio * count);
 }
 
-void ServiceMeter::LossAverage::set_standing(wire::ServiceSet service, Standing& standing) const {
+int ServiceMeter::LossAverage::set_standing(wire::ServiceSet service, Standing& standing) const {
   if (recent_count_ < kMinMeasuredCount) {
-    return;
+    return 0;
+  }
+  const bool has_lost_several = recent_lost_count_ >= kMinFailingLostCount;
+  double ratio = 0;
+  if (has_lost_several && recent_lost_count_ >= kFailingLossRatio * recent_count_) {
+    ratio = kMaxContributedLossRatio;
+  } else if (fast_count_ >= kMinFastCount) {
+    ratio = std::min(fast_lost_count_ / fast_count_, kMaxContributedLossRatio);
   }
   standing.used |= service;
-  if (recent_lost_count_ <= kWorkingLossRatio * recent_count_) {
-    standing.working |= service;
-  } else if (recent_lost_count_ >=
-             std::max(kFailingLossRatio * recent_count_, kMinFailingLostCount)) {
+  if (has_lost_several && ratio >= kFailingFastLossRatio) {
     standing.failing |= service;
+  } else if (recent_lost_count_ <= kWorkingLossRatio * recent_count_) {
+    standing.working |= service;
   }
+  return static_cast<int>(1000 * ratio);
 }
 
 void ServiceMeter::record_disposition(ChannelId channel, Disposition disposition) {
@@ -75,14 +91,18 @@ void ServiceMeter::update_counts(TimePoint now, const connection::Transfer& tran
   // Unknown outcomes would also count the faults of the robot's application and disk.
   downlink_.add_interval(transfer.get_counters().sent, transfer.get_lost_count());
   // An overloaded gateway loses datagrams too, but should lose only its surplus of robots.
-  if (!transfer.has_receive_limit()) {
-    uplink_.set_standing(wire::kUplinkService, standing_);
-    downlink_.set_standing(wire::kDownlinkService, standing_);
-  }
+  const bool is_measured = !transfer.has_receive_limit();
+  standing_.uplink_loss_permille =
+      is_measured ? uplink_.set_standing(wire::kUplinkService, standing_) : 0;
+  standing_.downlink_loss_permille =
+      is_measured ? downlink_.set_standing(wire::kDownlinkService, standing_) : 0;
 
   const wire::ServiceSet hidden =
       conditions.is_driven ? standing_.working & wire::kChannelServices : 0;
-  publish_standing({standing_.used & ~hidden, standing_.working & ~hidden, standing_.failing});
+  Standing visible = standing_;
+  visible.used &= ~hidden;
+  visible.working &= ~hidden;
+  publish_standing(visible);
 }
 
 void ServiceMeter::update_channels(TimePoint now) {
@@ -104,6 +124,10 @@ void ServiceMeter::publish_standing(const Standing& standing) {
     update_bit_counts(previous.used, standing.used, counts_->used);
     update_bit_counts(previous.working, standing.working, counts_->working);
     update_bit_counts(previous.failing, standing.failing, counts_->failing);
+    counts_->loss_permille[std::countr_zero(wire::kUplinkService)] +=
+        standing.uplink_loss_permille - previous.uplink_loss_permille;
+    counts_->loss_permille[std::countr_zero(wire::kDownlinkService)] +=
+        standing.downlink_loss_permille - previous.downlink_loss_permille;
   }
 }
 

@@ -16,6 +16,8 @@ struct ServiceCounts {
   Counts used{};
   Counts working{};
   Counts failing{};
+  /// For the uplink and the downlink, the sum of the robots' loss in thousandths.
+  Counts loss_permille{};
 };
 
 /// Measures which services of a gateway work for one robot, and keeps that robot's contribution to
@@ -23,6 +25,8 @@ struct ServiceCounts {
 class ServiceMeter {
  public:
   static constexpr Duration kInterval = std::chrono::milliseconds{500};
+  /// A channel without datagrams keeps its standing for between one and two times this long.
+  static constexpr Duration kChannelTimeout = std::chrono::seconds{5};
 
   /// What the meter does not see by itself.
   struct Conditions {
@@ -46,6 +50,8 @@ class ServiceMeter {
     wire::ServiceSet used = 0;
     wire::ServiceSet working = 0;
     wire::ServiceSet failing = 0;
+    int uplink_loss_permille = 0;
+    int downlink_loss_permille = 0;
   };
   [[nodiscard]] const Standing& get_standing() const { return standing_; }
 
@@ -58,13 +64,16 @@ class ServiceMeter {
    public:
     /// Takes the totals since the connection began.
     void add_interval(std::uint64_t total_count, std::uint64_t total_lost_count);
-    void set_standing(wire::ServiceSet service, Standing& standing) const;
+    /// Returns the robot's contribution to ServiceCounts::loss_permille.
+    [[nodiscard]] int set_standing(wire::ServiceSet service, Standing& standing) const;
 
    private:
     std::uint64_t total_count_ = 0;
     std::uint64_t total_lost_count_ = 0;
     double recent_count_ = 0;
     double recent_lost_count_ = 0;
+    double fast_count_ = 0;  ///< These two have a shorter memory.
+    double fast_lost_count_ = 0;
   };
 
   void update_channels(TimePoint now);

@@ -12,6 +12,10 @@ constexpr Duration kConfirmationTime = 2 * endpoint::ServiceMeter::kInterval;
 /// Fewer robots that lose packets may all have bad links, and fewer robots that send on an unread
 /// channel may have cameras that nobody watches.
 constexpr int kMinWidespreadCount = 4;
+/// The mean loss of a failing direction. It is far above the loss of a working one, so that
+/// gateways which lose equally much never look different.
+constexpr int kFailingLossPermille = 45;
+constexpr int kLastingLossPermille = 40;
 /// A robot may try a suspect gateway this long after the service last failed a robot. If it does
 /// not arrive, because its handshake was lost, another one may try after the second time.
 constexpr Duration kTrialInterval = 15s;
@@ -24,6 +28,17 @@ wire::ServiceSet make_service_set(const ChannelSet& channels) {
     services |= wire::get_channel_service(channel);
   }
   return services;
+}
+
+/// Returns true if a direction of the network is bad. If it `was_lossy`, less evidence suffices, so
+/// that the noise of a few robots does not restart the confirmation.
+bool is_lossy(int used_count, int failing_count, int loss_permille_sum, bool was_lossy) {
+  if (was_lossy) {
+    return 2 * failing_count > used_count && failing_count >= kMinWidespreadCount - 1 &&
+           loss_permille_sum >= kLastingLossPermille * used_count;
+  }
+  return 4 * failing_count >= 3 * used_count && failing_count >= kMinWidespreadCount &&
+         loss_permille_sum >= kFailingLossPermille * used_count;
 }
 
 void assign_service(std::atomic<wire::ServiceSet>& set, wire::ServiceSet service, bool is_member) {
@@ -43,6 +58,8 @@ void ServiceMonitor::assess_session(TimePoint now, endpoint::Session& session,
   const endpoint::ServiceMeter::Standing& standing = meter.get_standing();
   wire::ServiceNotice notice{.working = working_ & standing.used,
                              .failing = failing_ & standing.failing};
+  // One robot's loss is noisy, so it leaves a lossy gateway unless that clearly works for it.
+  notice.failing |= failing_ & kNetworkServices & standing.used & ~standing.working;
   if ((standing.working & wire::kChannelServices) != 0) {
     notice.failing &= widespread_ | expected_ | ~wire::kChannelServices;
   }
@@ -107,6 +124,7 @@ void ServiceMonitor::apply_readiness(TimePoint now, std::size_t index) {
   const bool has_changed = std::exchange(trend.is_ready, is_ready) != is_ready;
   if (has_changed) {
     trend.ready_since = is_ready ? now : kNever;
+    trend.outdated_until = is_ready ? now : now + 2 * endpoint::ServiceMeter::kChannelTimeout;
   }
   const bool is_confirmed = trend.ready_since <= now - kConfirmationTime;
   if (is_confirmed) {
@@ -130,10 +148,12 @@ void ServiceMonitor::update_state(TimePoint now, std::size_t index) {
   }
   const wire::ServiceSet service = 1U << index;
   const bool is_widespread = failing_count >= kMinWidespreadCount;
-  const bool is_bad =
-      4 * failing_count >= 3 * used_count && (is_widespread || (service & kNetworkServices) == 0);
-  const bool is_good = 2 * counts_.working[index] > used_count;
   Trend& trend = trends_[index];
+  const bool is_bad = (service & kNetworkServices) == 0
+                          ? 4 * failing_count >= 3 * used_count
+                          : is_lossy(used_count, failing_count, counts_.loss_permille[index],
+                                     trend.bad_since != kNever);
+  const bool is_good = 2 * counts_.working[index] > used_count && now >= trend.outdated_until;
   trend.bad_since = is_bad ? std::min(trend.bad_since, now) : kNever;
   trend.good_since = is_good ? std::min(trend.good_since, now) : kNever;
 

@@ -35,6 +35,8 @@ class ServiceMonitor {
     TimePoint bad_since = kNever;
     bool is_ready = false;
     TimePoint ready_since = kNever;  ///< kNever once that has been confirmed.
+    /// Until then, a robot that sends rarely may count as working although the application is gone.
+    TimePoint outdated_until = TimePoint::min();
   };
 
   void update_states(TimePoint now);

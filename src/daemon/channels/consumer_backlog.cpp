@@ -13,6 +13,12 @@ std::shared_ptr<ConsumerBacklog> BacklogRegistry::find_or_create_backlog(std::ui
   return backlog;
 }
 
+TimePoint BacklogRegistry::get_catch_up_time(std::uint64_t cookie) {
+  const auto backlog = find_or_create_backlog(cookie);
+  const std::scoped_lock lock{backlog->mutex};
+  return backlog->has_caught_up ? backlog->read_time : kDistantPast;
+}
+
 void BacklogRegistry::add_error(TimePoint now, const SocketAddress& destination) {
   const std::scoped_lock lock{mutex_};
   std::erase_if(error_times_,

@@ -54,6 +54,8 @@ struct ConsumerBacklog {
 class BacklogRegistry {
  public:
   [[nodiscard]] std::shared_ptr<ConsumerBacklog> find_or_create_backlog(std::uint64_t cookie);
+  /// Returns when the application of the socket `cookie` last read, if that left no backlog.
+  [[nodiscard]] TimePoint get_catch_up_time(std::uint64_t cookie);
   void add_error(TimePoint now, const SocketAddress& destination);
   /// Returns the time of the latest error of `destination`, if that was recent.
   [[nodiscard]] TimePoint get_error_time(const SocketAddress& destination);

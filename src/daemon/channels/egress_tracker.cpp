@@ -18,6 +18,8 @@ constexpr Duration kClosedPortProbeInterval = 100ms;
 constexpr Duration kIcmpTimeout = 50ms;
 /// The sample for is_ready may be this many sample intervals old, which bounds its cost.
 constexpr int kReadinessAgeFactor = 20;
+/// The socket of an application that polls is rarely empty, so a recent read counts too.
+constexpr Duration kReadinessTimeout = 500ms;
 
 }  // namespace
 
@@ -128,7 +130,8 @@ bool EgressTracker::is_ready(const SocketAddress& destination) const {
   }
   const auto sample = observers_.inspector->find_socket(
       destination, destination, kReadinessAgeFactor * observers_.inspector->get_sample_interval());
-  return sample && sample->queue_size == 0;
+  return sample && (sample->queue_size == 0 || backlogs_->get_catch_up_time(sample->cookie) >
+                                                   io::read_host_time() - kReadinessTimeout);
 }
 
 void EgressTracker::sweep_sockets(TimePoint now) {

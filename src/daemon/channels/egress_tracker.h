@@ -56,7 +56,7 @@ class EgressTracker {
     return is_on_this_host(destination) &&
            observers_.inspector->find_socket(destination, destination, {});
   }
-  /// Returns true if the socket at `destination` exists and is empty, or is on another host.
+  /// Returns true if the socket at `destination` is empty or being read, or is on another host.
   [[nodiscard]] bool is_ready(const SocketAddress& destination) const;
   /// Returns when any flow of any worker to `destination` last got an ICMP error, if recently.
   [[nodiscard]] TimePoint get_error_time(const SocketAddress& destination) const {
