@@ -70,5 +70,18 @@ TEST(ShortBufferTest, RadioLossFromTheStartIsTolerated) {
             0.95 * 0.85);
 }
 
+TEST(GatewayOverloadTest, LimitOfOnlyRobotEndsAfterBriefOverload) {
+  for (int seed = 1; seed <= 6; ++seed) {
+    const Report report = simulate_parts({R"(
+      duration_s = 10
+      warmup_s = 7
+      path = [{name = "a", delay_ms = 42}, {name = "b", delay_ms = 43}, {name = "c", delay_ms = 20}]
+      traffic = [{priority = "low", rate_pps = 31}, {rate_pps = 50}, {rate_pps = 83}]
+      event = [{at_s = 1.6, until_s = 2, gateway = 0, capacity_pps = 88}])"},
+                                         seed);
+    EXPECT_EQ(report.get_on_time_ratio(), 1) << seed;
+  }
+}
+
 }  // namespace
 }  // namespace mpdgram::simulator

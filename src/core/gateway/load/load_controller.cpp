@@ -173,9 +173,10 @@ void LoadController::update_shares(TimePoint now) {
   throttled_count_ = 0;
   double max_rate = 0;
   for (RobotLoad& demand : demands) {
+    // A sample between the bursts of throttled peers has no datagram, although they have more.
+    max_rate = std::max(max_rate, std::max(demand_scale, 1.0) * demand.rate / demand.weight);
     demand.rate *= demand_scale;
     sender_count_ += demand.peer_count;
-    max_rate = std::max(max_rate, demand.rate / demand.weight);
     if (demand.rate >= kThrottledRatio * shares_.get_limit(demand)) {
       demand.rate = kUnlimitedShare;
       throttled_count_ += demand.peer_count;
