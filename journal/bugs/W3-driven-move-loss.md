@@ -25,7 +25,7 @@ The new gateway could refuse exempt datagrams until the operator has switched, b
 ## Test
 
 `PlannedMoveTest.DrivenRobotWaitsForItsOperatorAtRestartedGateway`, `ExemptChannelDoesNotOvertakeMessageOfOperator`,
-`DrivenRobotKeepsOrderAtGatewaysDespiteDistantOperator` and `DeliversQueuedCommandsThatFitOnePacket`, and `tests/e2e/test_planned_moves.py`.
+and `DeliversQueuedCommandsThatFitOnePacket`; `HandoverTest.KeepsUplinkOrderOfRobotWithDistantOperator`; `tests/e2e/test_planned_moves.py`.
 
 ## Cost
 

@@ -26,13 +26,14 @@ The wider search found more in the first version of the fix:
 | The report also waited for the operator's outcomes, so a driven robot refused sends for 370 ms | It waits only for channels that the gateway's applications read |
 | An MTU whose search had not finished was not inherited | The largest size that has passed is inherited |
 | A message that was the new connection's first batch delayed a short datagram | The shortest lifetime is inherited |
+| A clock bound from a busy uplink made the new gateway's deadlines earlier than the robot had planned | The robot states the end of its hold on its own clock |
 | `Writable` followed the `Reset` of a new connection that failed during the move | The session owns that event |
 
 About half of the remaining failures were scenarios that lose datagrams without any move, so the search now runs that control.
 
 ## Test
 
-`PlannedMoveTest`, `HandoverTest`, `tests/e2e/test_planned_moves.py`, and `mpdgram search --operators`.
+`PlannedMoveTest`, `HandoverTest`, `GatewayListScenarioTest.RevokedGatewayDeliversDatagramsThatWaitForLostOnes`, `tests/e2e/test_planned_moves.py`, and `mpdgram search --operators`.
 
 ## Cost
 

@@ -151,7 +151,8 @@ OPTION_FIELDS = {
     "7d09 03 01 00000005 40": {"setting.version": "5", "setting.value": "64"},
     "7d08 04 01 000000fa": {"move.cause": "1", "move.robot_count": "250"},
     "7d0a 06 02 000000000102": {"phase.phase": "2", "phase.sent_count": "258"},
-    "7d0f 06 01 000000000000 05 07d0 0096": {"phase.slot_mask": "5", "phase.hold_wait_ms": "150"},
+    "7d11 06 01 000000000000 05 000007d0 0096": {
+        "phase.slot_mask": "5", "phase.hold_wait_ms": "150"},
     "7d06 0f 02 0102": {"operator.presence": "2", "operator.rtt": "258"},
     "7d04 05 06": {"close.reason": "6"},
 }

@@ -82,6 +82,13 @@ TEST_P(HandoverTest, LosesAndReordersNothingInEitherDirection) {
   EXPECT_GE(downlink.size(), min_count);
 }
 
+TEST_P(HandoverTest, KeepsUplinkOrderOfRobotWithDistantOperator) {
+  fleet.robots[0].get_core().set_relay_delay(120ms);
+  exchange_datagrams_across_drain();
+  EXPECT_EQ(uplink, accepted_uplink);
+  EXPECT_GE(uplink.size(), kDatagramCount - (kDefaultLifetime / 5ms));
+}
+
 TEST_P(HandoverTest, DeliversWhatSeparateApplicationsSendThroughBothGateways) {
   const auto observe_datagram = fleet.delivery_observer;
   int accepted_count = 0;

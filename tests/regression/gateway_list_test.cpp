@@ -41,6 +41,22 @@ TEST(GatewayListScenarioTest, WrongListOfOneGatewayChangesNothing) {
   EXPECT_EQ(report.get_number("/resets/robot/revoked"), 0);
 }
 
+TEST(GatewayListScenarioTest, RevokedGatewayDeliversDatagramsThatWaitForLostOnes) {
+  const Report report = simulate_parts({R"(
+    duration_s = 6
+    warmup_s = 2.45
+    gateways = 3
+    deadline_ms = 1500
+    path = [{name = "a", delay_ms = 30}, {name = "b", delay_ms = 35}]
+    traffic = [{rate_pps = 150}]
+    gateway_list = [{version = 1, members = [0, 1, 2]},
+                    {at_s = 2.3, version = 2, members = [1, 2], revoked = [0]}]
+    event = [{at_s = 1.4, until_s = 2.4, path = "a", direction = "up", state = "blackhole"}])"},
+                                       1);
+  EXPECT_EQ(report.get_number("/resets/robot/revoked"), 1);
+  EXPECT_GE(report.get_on_time_ratio(), kPromisedRatio);
+}
+
 TEST(GatewayListScenarioTest, NewerListRepairsWrongListOfAllGateways) {
   const Report report = simulate_list_changes(R"(
     duration_s = 20

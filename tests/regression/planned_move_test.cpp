@@ -69,8 +69,10 @@ TEST(PlannedMoveTest, KeepsOrderOnLongAndUnequalPaths) {
   check_undriven_moves("{name = 'a', delay_ms = 60}, {name = 'b', delay_ms = 70}", "{}");
 }
 
-TEST(PlannedMoveTest, KeepsOrderOfAgedDatagrams) {
-  check_undriven_moves("{name = 'a', delay_ms = 35}, {name = 'b', delay_ms = 48}", "{age_ms = 50}");
+TEST(PlannedMoveTest, LosesNoAgedDatagrams) {
+  check_undriven_moves(
+      "{name = 'a', delay_ms = 40, rate_mbps = 20}, {name = 'b', delay_ms = 50, rate_mbps = 20}",
+      "{age_ms = 45}");
 }
 
 TEST(PlannedMoveTest, CompletesMessageThatTakesOverOneSecond) {
@@ -226,7 +228,7 @@ TEST(PlannedMoveTest, DeliversQueuedCommandsThatFitOnePacket) {
       "size_bytes = 1200, lifetime_ms = 2000}");
 }
 
-TEST(PlannedMoveTest, DrivenRobotKeepsOrderAtGatewaysDespiteDistantOperator) {
+TEST(PlannedMoveTest, ChannelOfGatewayDoesNotWaitForOutcomesOfOperator) {
   for (int seed = 1; seed <= 6; ++seed) {
     SCOPED_TRACE(seed);
     const Report report = simulate_text(fmt::format(R"(duration_s = 14

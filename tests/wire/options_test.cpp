@@ -112,10 +112,10 @@ TEST(OptionsTest, ControlSuboptionsHaveTheDocumentedLayout) {
                       std::chrono::milliseconds{150}, 3}},
        "7d28 0d 0008 0009 0096 0003 0102 00000001 00000002 00000003 0006 02 00000004 00000005 0007 "
        "0594"},
-      {PhaseNotice{Phase::active, 0, 0, {std::chrono::seconds{2}, std::chrono::milliseconds{150}}},
-       "7d0f 06 01 000000000000 00 07d0 0096"},
+      {PhaseNotice{Phase::active, 0, 0, {Timestamp{2000}, std::chrono::milliseconds{150}}},
+       "7d11 06 01 000000000000 00 000007d0 0096"},
       {PhaseNotice{Phase::leaving, 258}, "7d0a 06 02 000000000102"},
-      {PhaseNotice{Phase::leaving, 258, 5}, "7d0f 06 02 000000000102 05 0000 0000"},
+      {PhaseNotice{Phase::leaving, 258, 5}, "7d11 06 02 000000000102 05 00000000 0000"},
       {UnsupportedMessage{200}, "7d04 09 c8"},
       {GatewayListId{258, {std::byte{9}}},
        "7d1b 07 0000000000000102 09000000000000000000000000000000"},

@@ -268,7 +268,7 @@ option_parsers[125] = define_suboptions({
     define_integer("phase.sent_count", "Datagrams sent", 6),
     define_repetition(define_sequence(
       define_integer("phase.slot_mask", "Slots in flight", 1),
-      define_integer("phase.hold_duration_ms", "Downlink hold duration (ms)", 2),
+      define_integer("phase.hold_end", "Downlink hold end (10 us)", 4),
       define_integer("phase.hold_wait_ms", "Downlink hold wait (ms)", 2)))),
   define_option("list_version", "Gateway List Identifier",
     define_integer("list_version.version", "Version", 8),

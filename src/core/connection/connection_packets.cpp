@@ -232,7 +232,8 @@ std::optional<RefusalReason> Connection::send_batch(TimePoint now, SendId first_
 }
 
 std::optional<Datagram> Connection::receive(TimePoint now) {
-  if (!check_reachability(now)) {
+  // After the peer's abort, the session decides whether the buffered datagrams are delivered.
+  if (!check_reachability(now) && !state_.is_aborted_by_peer) {
     return std::nullopt;
   }
   return state_.transfer.receive(now);

@@ -349,9 +349,11 @@ bool Session::awaits_applications() const {
 }
 
 void Session::update_downlink_hold(TimePoint now) {
-  if (const wire::PhaseNotice& peer = connection_.get_peer_phase();
-      peer.phase != wire::Phase::standby) {
-    downlink_hold_end_ = std::min(downlink_hold_end_, now + peer.hold.max_duration);
+  const auto& [phase, sent_count, slot_mask, hold] = connection_.get_peer_phase();
+  if (phase != wire::Phase::standby && now < downlink_hold_end_) {
+    downlink_hold_end_ = hold == wire::DownlinkHold{}
+                             ? now
+                             : connection_.get_transfer().to_local_deadline(now, hold.end_time);
   }
   if (now >= downlink_hold_end_) {
     emit_due_writable();

@@ -61,9 +61,9 @@ wire::DownlinkHold Handover::plan_downlink(TimePoint now,
     // The old gateway waits for the operator, who learns of the move through the new one.
     const Duration detour =
         (relay_delay_ + new_relay_delay_ + min_rtt - old_connection.get_rtt_range().min) / 2;
-    return {detour + answer_time, detour + answer_time};
+    return {path::make_timestamp(now + detour + answer_time), detour + answer_time};
   }
-  return {overlap + answer_time, transit_time + answer_time};
+  return {path::make_timestamp(now + overlap + answer_time), transit_time + answer_time};
 }
 
 void Handover::update_state(TimePoint now) {

@@ -78,14 +78,14 @@ void write_fields(const PhaseNotice& option, ByteWriter& writer) {
     return;
   }
   writer.write_integer<1>(option.slot_mask);
-  write_milliseconds(option.hold.max_duration, writer);
+  writer.write_integer<4>(static_cast<std::uint32_t>(option.hold.end_time));
   write_milliseconds(option.hold.max_wait, writer);
 }
 bool read_fields(PhaseNotice& option, ByteReader& reader) {
   option = {reader.read_integer<Phase>(), reader.read_integer<std::uint64_t, 6>()};
   if (reader.get_remaining_size() > 0) {
     option.slot_mask = reader.read_integer<std::uint8_t>();
-    option.hold = {read_milliseconds(reader), read_milliseconds(reader)};
+    option.hold = {reader.read_integer<Timestamp>(), read_milliseconds(reader)};
   }
   return option.phase <= Phase::finished;
 }

@@ -12,6 +12,7 @@
 #include "base/operator_presence.h"
 #include "core/wire/options.h"
 #include "core/wire/path_summary.h"
+#include "core/wire/transfer_options.h"
 #include "mpdgram/events.h"
 #include "mpdgram/policy.h"
 #include "mpdgram/statistics.h"
@@ -75,10 +76,10 @@ enum class Phase : std::uint8_t {
 };
 
 /// A datagram from the robot's new gateway waits at the robot for the end of the old downlink. It
-/// can do so if it meets either bound. The wire has whole milliseconds.
+/// can do so if it meets either bound. Zeros mean that it need not wait.
 struct DownlinkHold {
-  Duration max_duration{};  ///< From the notice to the datagram's deadline.
-  Duration max_wait{};      ///< From the datagram's offer to its deadline.
+  Timestamp end_time{};  ///< On the robot's clock, like the deadline that the datagram carries.
+  Duration max_wait{};   ///< From the offer to the deadline. The wire has whole milliseconds.
   friend bool operator==(const DownlinkHold&, const DownlinkHold&) = default;
 };
 

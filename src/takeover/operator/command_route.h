@@ -26,6 +26,7 @@ class CommandRoute {
   /// While `is_limited`, long batches are admitted only in amounts that need no barrier. Returns
   /// true if that is a change.
   bool set_limited(bool is_limited) { return std::exchange(is_limited_, is_limited) != is_limited; }
+  [[nodiscard]] bool is_limited() const { return is_limited_; }
   /// Returns false if that limit refuses `batch`.
   [[nodiscard]] bool admit_batch(Batch batch, const SendOptions& options);
   /// Returns the link for a batch with the application's `options`.

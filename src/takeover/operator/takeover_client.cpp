@@ -361,6 +361,9 @@ void TakeoverClient::handle_tick(TimePoint now) {
     is_robot_reachable_ = false;
     events_.set_reachability(false);
   }
+  if (route_.is_limited()) {  // The limit may admit more now, and the robot may never end it.
+    unblock_senders();
+  }
   receiver_.expire_messages(now);
   release_successors(now);
   write_stream_events();
