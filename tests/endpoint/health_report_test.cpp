@@ -80,6 +80,20 @@ TEST_P(LossyPathTest, IsFaultyAtGatewayUntilTenSecondsAfterItsLastLoss) {
 
 INSTANTIATE_TEST_SUITE_P(IsUplink, LossyPathTest, testing::Bool());
 
+TEST_F(HealthReportTest, IdlePathIsNotLossyTenSecondsAfterItsLastLoss) {
+  fleet.emplace(FleetOptions{.path_delays = {25ms, 25ms}});
+  fleet->start_all();
+  fleet->start_traffic(20ms);
+  set_loss(false, 10);
+  fleet->run_for(20s);
+  ASSERT_FALSE(has_working_first_path());
+
+  fleet->stop_traffic();
+  fleet->filter = nullptr;
+  fleet->run_for(12s);
+  EXPECT_TRUE(has_working_first_path());
+}
+
 TEST_F(HealthReportTest, CountsLostCommandsButNotThoseThatStalled) {
   start_fleet({15ms});
   for (int stall = 0; stall < 5; ++stall) {
