@@ -23,6 +23,7 @@ Only the robot counted the datagrams that no application took.
   A gateway that answers scrapes needs robots, and `log_failing` is a state. Paths are also grouped by their configured name.
 - The operator counts unconsumed datagrams as the robot does.
 - A reconnect after a timeout is a cause for 5 to 10 s, because the new connection's counters lack the outage.
+- A takeover's channel 255 is no service. It had the bit of channel 23, and hid a failure of that channel's application.
 
 Measuring the uplink at the gateway was rejected: a robot that refuses everything sends nothing to measure.
 

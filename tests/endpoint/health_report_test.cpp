@@ -152,6 +152,15 @@ TEST_F(HealthReportTest, GatewayThatSendsNoDatagramsLogsEachShortOutageOnce) {
   EXPECT_EQ(logged_count, kOutageCount);
 }
 
+TEST_F(HealthReportTest, ReservedChannelHidesNoFailureOfChannelWithSameService) {
+  constexpr ChannelId kChannel = kReservedChannel % wire::kChannelServiceCount;
+  start_fleet({15ms});
+  fleet->robots[0].channels = {kChannel, kReservedChannel};
+  fleet->gateways[0].unread_channels = {kChannel};
+  fleet->run_for(3s);
+  EXPECT_EQ(get_gateway().get_service_states().failing, wire::get_channel_service(kChannel));
+}
+
 TEST_F(HealthReportTest, ServiceWithoutUsersIsNotKnownToWork) {
   start_fleet({15ms});
   const wire::ServiceSet services = wire::get_channel_service(0) | wire::kUplinkService;

@@ -69,6 +69,10 @@ int ServiceMeter::LossAverage::set_standing(wire::ServiceSet service, Standing& 
 }
 
 void ServiceMeter::record_disposition(ChannelId channel, Disposition disposition) {
+  if (channel == kReservedChannel) {  // Its bit belongs to an application's channel.
+    control_expiry_time_ = update_time_ + kChannelTimeout;
+    return;
+  }
   const wire::ServiceSet service = wire::get_channel_service(channel);
   seen_ |= service;
   if (disposition == Disposition::delivered) {

@@ -54,6 +54,10 @@ class ServiceMeter {
     int downlink_loss_permille = 0;
   };
   [[nodiscard]] const Standing& get_standing() const { return standing_; }
+  /// Returns true if one of the robot's channels is delivered, or its takeover's messages are.
+  [[nodiscard]] bool has_working_channel(TimePoint now) const {
+    return (standing_.working & wire::kChannelServices) != 0 || now < control_expiry_time_;
+  }
 
   /// What the gateway has last told the robot.
   wire::ServiceNotice notice;
@@ -88,6 +92,7 @@ class ServiceMeter {
   /// A channel that is not in `recent_` at `expiry_time_` is no longer in use.
   wire::ServiceSet recent_ = 0;
   TimePoint expiry_time_ = TimePoint::min();
+  TimePoint control_expiry_time_ = TimePoint::min();  ///< Likewise for kReservedChannel.
   LossAverage uplink_;
   LossAverage downlink_;
   Standing standing_;

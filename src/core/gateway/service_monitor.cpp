@@ -60,7 +60,7 @@ void ServiceMonitor::assess_session(TimePoint now, endpoint::Session& session,
                              .failing = failing_ & standing.failing};
   // One robot's loss is noisy, so it leaves a lossy gateway unless that clearly works for it.
   notice.failing |= failing_ & kNetworkServices & standing.used & ~standing.working;
-  if ((standing.working & wire::kChannelServices) != 0) {
+  if (meter.has_working_channel(now)) {
     notice.failing &= widespread_ | expected_ | ~wire::kChannelServices;
   }
   if (std::exchange(meter.notice, notice) != notice) {
