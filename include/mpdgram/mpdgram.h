@@ -1,8 +1,8 @@
 // The C API of mpdgram. A program built against this header runs with every later libmpdgram.so.2.
 //
 // One thread at a time may use an endpoint. Only opening and destroying one can block, and a
-// client's wait for its daemon, which its reply timeout limits. The
-// application's event loop drives it:
+// client's wait for its daemon, which its reply timeout limits. The application's event loop drives
+// it:
 //
 //     wait until mpdgram_get_descriptor is readable
 //     mpdgram_process

@@ -25,6 +25,6 @@ Four writes of shared memory per second during a takeover, and up to 30 statuses
 
 ## Faults of this fix
 The promise check reported `lease_is_exclusive` once. It starts each process in another time namespace, so the
-stored expiry could lie in the past. The record now has the wall clock's offset too, and the lease lasts until both clocks have
-reached the expiry. The record of 0.3.0, whose name and layout differ, was not read at all, and is now imported. The tests are
+stored expiry could lie in the past. The record now has it on the host's clock, without the namespace's offset. Comparing
+the wall clock too was tried first, but revived an expired lease after a backward step. The record of 0.3.0, whose name and layout differ, was not read at all, and is now imported. The tests are
 `test_lease_continues_in_a_process_with_a_later_monotonic_clock` and `test_upgraded_robot_continues_the_lease_of_its_previous_process`.

@@ -28,10 +28,7 @@ TEST_F(RobotIdentityTest, GrantMemoryKeepsLatestGrantOfItsInstallation) {
                                     true, TimePoint{std::chrono::seconds{5}}};
   GrantMemory{installation}.store_grant(takeover::StoredGrant{takeover::SessionId{6}, "alice"});
   GrantMemory{installation}.store_grant(grant);
-  auto loaded_grant = GrantMemory{installation}.load_grant().value();
-  // The two measurements of the wall clock differ slightly.
-  loaded_grant.expiry = std::chrono::floor<std::chrono::seconds>(loaded_grant.expiry);
-  EXPECT_EQ(loaded_grant, grant);
+  EXPECT_EQ(GrantMemory{installation}.load_grant(), grant);
   EXPECT_EQ(GrantMemory{takeover::InstallationId{1}}.load_grant(), std::nullopt);
   GrantMemory{installation}.store_grant(std::nullopt);
   EXPECT_EQ(GrantMemory{installation}.load_grant(), std::nullopt);

@@ -1,5 +1,7 @@
 #include "daemon/takeover/grant_memory.h"
 
+#include <fstream>
+
 #include "daemon/common/logging.h"
 #include "runtime/io/clock.h"
 
@@ -8,11 +10,6 @@ namespace {
 
 using takeover::StoredGrant;
 
-struct Record {
-  StoredGrant grant;
-  Duration wall_clock_offset{};
-};
-
 struct Version1Record {
   takeover::SessionId session{};
   std::string operator_name;
@@ -20,29 +17,41 @@ struct Version1Record {
   bool is_held = false;
 };
 
+/// Returns how far this process's time namespace is ahead of the host's.
+Duration read_time_namespace_offset() {
+  std::ifstream offsets{"/proc/self/timens_offsets"};
+  std::string clock_name;
+  std::int64_t seconds = 0;
+  std::int64_t nanoseconds = 0;
+  while (offsets >> clock_name >> seconds >> nanoseconds) {
+    if (clock_name == "boottime") {
+      return std::chrono::seconds{seconds} + std::chrono::nanoseconds{nanoseconds};
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 GrantMemory::GrantMemory(takeover::InstallationId installation)
-    : record_(fmt::format("/mpdgram-lease-{:016x}", static_cast<std::uint64_t>(installation))) {}
+    : record_(fmt::format("/mpdgram-lease-{:016x}", static_cast<std::uint64_t>(installation))),
+      clock_offset_(read_time_namespace_offset()) {}
 
 std::optional<StoredGrant> GrantMemory::load_grant() const {
-  auto record = record_.load_value<Record>();
-  if (!record) {
-    return std::nullopt;
+  auto grant = record_.load_value<StoredGrant>();
+  if (grant) {
+    grant->expiry += clock_offset_;
   }
-  // The wall clock may have been stepped, or this process may be in another time namespace. The
-  // lease lasts until both clocks have reached its expiry.
-  record->grant.expiry +=
-      std::max(record->wall_clock_offset - io::measure_wall_clock_offset({}), Duration::zero());
-  return record->grant;
+  return grant;
 }
 
-void GrantMemory::store_grant(const std::optional<StoredGrant>& grant) const {
+void GrantMemory::store_grant(std::optional<StoredGrant> grant) const {
   if (!grant) {
     record_.remove_value();
-  } else if (const auto result =
-                 record_.store_value(Record{*grant, io::measure_wall_clock_offset({})});
-             !result) {
+    return;
+  }
+  grant->expiry -= clock_offset_;
+  if (const auto result = record_.store_value(*grant); !result) {
     log_message(LogLevel::warning, "{}; a restart of this daemon will end the takeover",
                 result.error().message);
   }

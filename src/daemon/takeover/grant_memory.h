@@ -16,13 +16,14 @@ class GrantMemory {
   /// Returns nothing if there is no grant that this user has stored.
   [[nodiscard]] std::optional<takeover::StoredGrant> load_grant() const;
   /// Logs a failure, after which no session can continue across a restart.
-  void store_grant(const std::optional<takeover::StoredGrant>& grant) const;
+  void store_grant(std::optional<takeover::StoredGrant> grant) const;
   /// Moves the record that release 0.3.0 has stored for `installation` here. It has no expiry.
   void import_version_1_record(takeover::InstallationId installation,
                                Duration lease_duration) const;
 
  private:
   SharedRecord record_;
+  Duration clock_offset_;  ///< The next process may be in another time namespace.
 };
 
 }  // namespace mpdgram::daemon
