@@ -24,6 +24,8 @@ class RelayedStreamChecker {
   }
 
  private:
+  /// The sender, the flow and the offer time.
+  using BatchId = std::tuple<history::ProcessId, std::uint32_t, history::TrueTime>;
   struct Connection {
     bool is_open = true;
     SequenceNumber next_sequence = 0;
@@ -81,8 +83,11 @@ class RelayedStreamChecker {
       add_fault(Violation::out_of_order, "received from an older epoch");
     }
     const TakeoverHistory::Datagram* const datagram = history_.find_datagram(record.datagram);
-    if (!record.is_intact || datagram == nullptr ||
-        record.datagram.sender.role == history::ProcessRole::gateway) {
+    if (!record.is_intact || datagram == nullptr) {
+      return;
+    }
+    check_contiguity(record.datagram.sender, *datagram);
+    if (record.datagram.sender.role == history::ProcessRole::gateway) {
       return;
     }
     if (record.starts_batch != datagram->starts_batch ||
@@ -90,6 +95,18 @@ class RelayedStreamChecker {
       add_fault(Violation::wrong_batch_flags, "received other batch flags than were sent");
     }
     check_predecessors(record.datagram, scenario::get_channel(scenario_.traffic, datagram->flow));
+  }
+
+  void check_contiguity(history::ProcessId sender, const TakeoverHistory::Datagram& datagram) {
+    const BatchId batch{sender, datagram.flow, datagram.offer_time};
+    const Priority priority = scenario_.traffic[datagram.flow].priority;
+    const bool has_started = std::exchange(flow_batches_[datagram.flow], batch) == batch;
+    const bool is_adjacent = std::exchange(priority_batches_[priority], batch) == batch;
+    if (has_started && !is_adjacent && !datagram.starts_batch) {
+      add_fault(Violation::interrupted_batch,
+                fmt::format("received a datagram of the same priority inside a batch of flow {}",
+                            datagram.flow));
+    }
   }
 
   void check_connection(Epoch epoch, std::string_view subject) {
@@ -140,6 +157,9 @@ class RelayedStreamChecker {
   history::TrueTime time_{};
   std::map<Epoch, Connection> connections_;
   std::map<std::pair<history::ProcessId, ChannelId>, std::uint32_t> next_indices_;
+  /// The batch of the latest datagram of each flow, and of each priority.
+  std::map<std::uint32_t, BatchId> flow_batches_;
+  std::map<Priority, BatchId> priority_batches_;
   /// Of the latest Gap, or Reset or Connected outside a planned move.
   history::TrueTime notice_time_ = history::TrueTime::min();
   history::TrueTime gap_deadline_ = history::kEndOfTime;

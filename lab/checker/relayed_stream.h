@@ -11,7 +11,7 @@ struct StreamFault {
   std::string description;
 };
 
-/// Checks the gaps and the batch flags of relayed datagrams at both ends, and the order of each
+/// Checks the gaps and the batches of relayed datagrams at both ends, and the order of each
 /// operator's numbers and events.
 [[nodiscard]] std::vector<StreamFault> find_stream_faults(const TakeoverHistory& history,
                                                           const scenario::Scenario& scenario);

@@ -32,6 +32,7 @@ enum class Violation : std::uint8_t {
   planned_move_loss,
   event_order,
   wrong_batch_flags,
+  interrupted_batch,
 };
 
 /// Indexed by Violation.
@@ -39,7 +40,7 @@ inline constexpr auto kViolationNames = std::to_array<std::string_view>(
     {"duplicate", "corrupt", "unauthenticated", "out_of_order", "late", "unreported_gap",
      "outcome_contradiction", "missing_outcome", "silent_reset", "resent", "missing_writable",
      "second_driver", "preemption_undone", "abandoned_takeover", "planned_move_loss", "event_order",
-     "wrong_batch_flags"});
+     "wrong_batch_flags", "interrupted_batch"});
 
 /// How long a running application may stay unaware that the other end has ended a connection.
 inline constexpr Duration kMaxResetDelay = std::chrono::seconds{5};

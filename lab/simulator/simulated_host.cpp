@@ -247,10 +247,14 @@ void SimulatedHost::run_workers() {
   }
 }
 
-void SimulatedHost::end_process() {
+void SimulatedHost::destroy_workers() {
   for (; !workers_.empty(); workers_.pop_front()) {  // See make_operator_application.
     latest_epoch_ = std::max(latest_epoch_, workers_.front().get_latest_epoch());
   }
+}
+
+void SimulatedHost::end_process() {
+  destroy_workers();
   takeover_ = {};
   std::ranges::for_each(disks_, &SimulatedDisk::discard_pending_batches);
   if (id_.role == history::ProcessRole::robot) {

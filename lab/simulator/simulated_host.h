@@ -17,6 +17,9 @@ class SimulatedHost {
   /// `id` names the first process, and `actions` are this host's own, in order of time.
   SimulatedHost(history::ProcessId id, std::vector<scenario::ProcessAction> actions,
                 const FleetDefinition& fleet, ShardContext& shard, history::History& history);
+  SimulatedHost(const SimulatedHost&) = delete;
+  SimulatedHost& operator=(const SimulatedHost&) = delete;
+  ~SimulatedHost() { destroy_workers(); }
 
   /// `start_time` is the end of the latest window.
   void start_traffic(history::TrueTime start_time);
@@ -45,6 +48,7 @@ class SimulatedHost {
   void start_process();
   void run_workers();
   void end_process();
+  void destroy_workers();
 
   history::ProcessId id_;
   const FleetDefinition& fleet_;

@@ -178,6 +178,8 @@ struct RelayedDatagram {
   RelayedPart part = RelayedPart::datagram;
   bool starts_batch = true;
   bool ends_batch = true;
+  /// A placeholder stands for this many consecutive datagrams of one batch.
+  std::uint16_t count = 1;
 };
 
 /// Tells an operator that the robot's connection to this gateway has ended, or that no datagram of

@@ -98,7 +98,7 @@ SendQueue::NextChannels SendQueue::list_next_channels() {
   return next_channels;
 }
 
-ChannelQueue* SendQueue::select_channel(Level& level) {
+ChannelQueue* SendQueue::select_channel(Level& level) const {
   if (level.started_channel == nullptr) {
     return &*level.channels.begin();
   }
@@ -192,17 +192,25 @@ std::size_t SendQueue::get_bytes_ahead(const SendOptions& options, TimePoint sor
 }
 
 std::size_t SendQueue::estimate_passing_bytes(TimePoint now, const SendOptions& options,
-                                              std::size_t batch_bytes) const {
-  double byte_count = 0;
+                                              std::size_t batch_bytes,
+                                              std::size_t bytes_ahead) const {
+  double higher_bytes = 0;
+  double equal_bytes = 0;
   for (std::size_t index = 0; index < get_lifetime_class(options.lifetime); ++index) {
     // The same priority passes only while its deadlines are earlier.
     for (std::size_t level = 0; level <= static_cast<std::size_t>(options.priority); ++level) {
-      const Duration lead =
-          kDefaultLifetime * (static_cast<Priority>(level) < options.priority ? 1 : 1 << index);
-      byte_count += levels_[level].rates[index].get_rate(now) * to_seconds(options.lifetime - lead);
+      const bool is_higher = static_cast<Priority>(level) < options.priority;
+      const Duration lead = kDefaultLifetime * (is_higher ? 1 : 1 << index);
+      (is_higher ? higher_bytes : equal_bytes) +=
+          levels_[level].rates[index].get_rate(now) * to_seconds(options.lifetime - lead);
     }
   }
-  return std::min(static_cast<std::size_t>(byte_count), kMaxPassingFactor * batch_bytes);
+  // A higher priority also passes during the whole wait, however small the batch is.
+  const auto clamp_bytes = [](double byte_count, std::size_t waiting_bytes) {
+    return std::min(static_cast<std::size_t>(byte_count), kMaxPassingFactor * waiting_bytes);
+  };
+  return std::max(clamp_bytes(higher_bytes + equal_bytes, batch_bytes),
+                  clamp_bytes(higher_bytes, batch_bytes + bytes_ahead));
 }
 
 }  // namespace mpdgram::send

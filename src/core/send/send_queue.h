@@ -65,9 +65,10 @@ class SendQueue {
   /// Returns those of them that would precede a new batch with `options` and `sort_time`.
   [[nodiscard]] std::size_t get_bytes_ahead(const SendOptions& options, TimePoint sort_time) const;
   /// Returns how many bytes with shorter lifetimes are expected to arrive and to pass a new batch
-  /// of `batch_bytes` with `options`, before its deadline.
+  /// of `batch_bytes` with `options`, which waits behind `bytes_ahead`, before its deadline.
   [[nodiscard]] std::size_t estimate_passing_bytes(TimePoint now, const SendOptions& options,
-                                                   std::size_t batch_bytes) const;
+                                                   std::size_t batch_bytes,
+                                                   std::size_t bytes_ahead = 0) const;
   /// Describes the traffic that may have to follow a batch through a link's queue.
   /// Updates the ShortestLifetime as a batch with `remaining_time` would, if that is short.
   void expect_lifetime(TimePoint now, Duration remaining_time, Duration relay_delay);
@@ -118,7 +119,7 @@ class SendQueue {
     return levels_[static_cast<std::size_t>(priority)];
   }
   /// Returns the channel of `level` whose oldest batch may transmit next.
-  [[nodiscard]] ChannelQueue* select_channel(Level& level);
+  [[nodiscard]] ChannelQueue* select_channel(Level& level) const;
   void index_channel(Entry& channel);
   void unindex_channel(Entry& channel);
   void subtract_bytes(const QueuedBatch& batch, std::size_t byte_count);

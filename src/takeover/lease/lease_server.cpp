@@ -40,6 +40,7 @@ void LeaseServer::handle_delivery(const Delivery& delivery) {
   if (delivery.channel != kControlChannel) {
     const bool is_exempt = std::ranges::count(config_.lease.exempt_channels, delivery.channel) > 0;
     if (is_exempt || !lease_.is_held(now)) {
+      batches_.record_delivery(delivery);
       host_.write_delivery(delivery, gateway_name);
     } else {
       drop_command(now, delivery);
@@ -79,6 +80,11 @@ void LeaseServer::handle_command(TimePoint now, const Delivery& delivery, const 
   unwrapped.payload = command.payload;
   unwrapped.starts_batch = command.starts_batch;
   unwrapped.ends_batch = command.ends_batch;
+  if (batches_.is_interrupted(unwrapped, command.subchannel)) {
+    gaps_.write_gap(now, delivery, robot_.get_peer(delivery.peer)->name);
+    return;
+  }
+  batches_.record_delivery(unwrapped, command.subchannel);
   unwrapped.receipt.set_drop_tally(unconsumed_commands_);
   host_.write_delivery(unwrapped, get_holder_name());
 }
@@ -125,6 +131,7 @@ void LeaseServer::handle_tick(TimePoint now) {
   detect_pause(now);
   apply_lease_change(now);
   moves_.update_state(now, lease_.is_held(now), stored_grant_.has_value());
+  batches_.expire_batches(now);
   repeat_status(now);
   continue_shutdown(now);
 }

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "api/internal_endpoint.h"
+#include "takeover/batch_guard.h"
 #include "takeover/drop_counters.h"
 #include "takeover/lease/command_gap_writer.h"
 #include "takeover/lease/command_recorder.h"
@@ -73,6 +74,7 @@ class LeaseServer {
   std::optional<StoredGrant> stored_grant_ = config_.previous_grant;
   LeaseView view_;
   CommandGapWriter gaps_{host_};
+  BatchGuard batches_;
   MoveCoordinator moves_{robot_, !config_.lease.exempt_channels.empty()};
   CommandRecorder recorder_{robot_};
   HealthReporter health_{host_, "robot"};

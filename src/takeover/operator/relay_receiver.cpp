@@ -25,12 +25,18 @@ void RelayReceiver::drop_placeholders(Predicate predicate) {
 bool RelayReceiver::handle_datagram(const RelayedDatagram& datagram, TimePoint capture_time,
                                     TimePoint deadline) {
   const Position position{datagram.epoch, datagram.sequence};
+  const std::size_t max_count = datagram.part == RelayedPart::placeholder ? kMaxBatchSize : 1;
+  if (datagram.count == 0 || datagram.count > max_count) {
+    return false;
+  }
   if (datagram.part == RelayedPart::deferred ? placeholders_.erase(position) == 0
                                              : !advance_sequence(datagram, capture_time)) {
     return false;
   }
   if (datagram.part == RelayedPart::placeholder) {
-    placeholders_[position] = {datagram.channel, deadline};
+    for (std::size_t index = 0; index < datagram.count; ++index) {
+      placeholders_[{datagram.epoch, datagram.sequence + index}] = {datagram.channel, deadline};
+    }
     return true;
   }
   drop_placeholders([&](const Position& earlier, const Placeholder& placeholder) {
@@ -55,7 +61,7 @@ bool RelayReceiver::advance_sequence(const RelayedDatagram& datagram, TimePoint 
     start_connection(datagram);
   }
   skip_to(current_, datagram.sequence, datagram.skipped_count);
-  ++current_.next_sequence;
+  current_.next_sequence += datagram.count;
   return true;
 }
 

@@ -33,6 +33,16 @@ std::optional<ControlMessage> decode_robot_message(const RelayedDatagram& datagr
   return decode_control_message(datagram.payload).value_or(RelayedGap{});
 }
 
+/// Returns `delivery` with the contents of `datagram`, except for its numbers.
+Delivery unwrap_delivery(Delivery delivery, const RelayedDatagram& datagram) {
+  delivery.channel = datagram.channel;
+  delivery.priority = datagram.priority;
+  delivery.payload = datagram.payload;
+  delivery.starts_batch = datagram.starts_batch;
+  delivery.ends_batch = datagram.ends_batch;
+  return delivery;
+}
+
 }  // namespace
 
 TakeoverClient::TakeoverClient(TimePoint now, TakeoverConfig config, Host& host)
@@ -156,30 +166,23 @@ void TakeoverClient::update_route() {
 void TakeoverClient::append_to_stream(Link& link, const Delivery& delivery,
                                       const RelayedDatagram& datagram,
                                       const std::optional<ControlMessage>& message) {
-  if (datagram.part == RelayedPart::placeholder || !awaits_predecessor(datagram)) {
+  if (datagram.part == RelayedPart::placeholder || !successors_.must_wait(datagram)) {
     accept_datagram(link, delivery, datagram, message);
   } else {  // It is deferred too, so that it displaces no message and delays no other channel.
-    auto entry = make_held_entry(link, delivery, datagram);
-    entry.channel = datagram.channel;
-    if (RelayedDatagram& held = entry.value.datagram; held.part == RelayedPart::datagram) {
-      held.part = RelayedPart::placeholder;
-      accept_datagram(link, delivery, held, std::nullopt);
-      held.part = RelayedPart::deferred;
+    if (RelayedDatagram placeholder = datagram; datagram.part == RelayedPart::datagram) {
+      placeholder.part = RelayedPart::placeholder;
+      accept_datagram(link, delivery, placeholder, std::nullopt);
     }
-    successors_.push_back(std::move(entry));
+    successors_.hold_datagram(link, delivery, datagram);
   }
   release_successors(link.endpoint.get_time());
 }
 
 void TakeoverClient::release_successors(TimePoint now) {
-  const auto is_due = [&](const auto& entry) {
-    const RelayedDatagram& datagram = entry.value.datagram;
-    return entry.deadline <= now || !awaits_predecessor(datagram);
-  };
-  while (const auto index = successors_.find_first(is_due)) {
-    HeldDatagram held = successors_.extract(*index);
-    held.datagram.payload = held.payload;
-    accept_datagram(*held.link, held.delivery, held.datagram, decode_robot_message(held.datagram));
+  while (auto held = successors_.release_datagram(now)) {
+    held->datagram.payload = held->payload;
+    accept_datagram(*held->link, held->delivery, held->datagram,
+                    decode_robot_message(held->datagram));
   }
 }
 
@@ -187,7 +190,10 @@ void TakeoverClient::accept_datagram(Link& link, const Delivery& delivery,
                                      const RelayedDatagram& datagram,
                                      const std::optional<ControlMessage>& message) {
   const TimePoint now = link.endpoint.get_time();
-  if (!receiver_.handle_datagram(datagram, delivery.capture_time, delivery.deadline)) {
+  const bool is_interrupted = datagram.part != RelayedPart::placeholder &&
+                              batches_.is_interrupted(unwrap_delivery(delivery, datagram));
+  if (is_interrupted ||  // The receiver makes a gap of its number or its placeholder.
+      !receiver_.handle_datagram(datagram, delivery.capture_time, delivery.deadline)) {
     return;
   }
   if (datagram.part != RelayedPart::deferred) {  // That may come from the previous gateway.
@@ -201,7 +207,7 @@ void TakeoverClient::accept_datagram(Link& link, const Delivery& delivery,
   if (message) {
     handle_robot_message(now, delivery.capture_time, *message);
   } else if (datagram.part != RelayedPart::placeholder) {
-    write_delivery(delivery, datagram);
+    write_delivery(unwrap_delivery(delivery, datagram));
   }
 }
 
@@ -235,18 +241,14 @@ bool TakeoverClient::is_searching(TimePoint now, const Link& link) const {
           (link.is_reachable && now > link.reachability_time + kLinkRecoveryTime));
 }
 
-void TakeoverClient::write_delivery(Delivery delivery, const RelayedDatagram& datagram) {
+void TakeoverClient::write_delivery(Delivery delivery) {
   if (lease_.is_holder()) {
     monitor_.count_offered(Direction::uplink, 1);
   }
-  if (host_.get_read_channels(PeerId{})[datagram.channel]) {
+  if (host_.get_read_channels(PeerId{})[delivery.channel]) {
     delivery.epoch = receiver_.get_stream_epoch();
     delivery.sequence = receiver_.get_stream_sequence();
-    delivery.channel = datagram.channel;
-    delivery.priority = datagram.priority;
-    delivery.payload = datagram.payload;
-    delivery.starts_batch = datagram.starts_batch;
-    delivery.ends_batch = datagram.ends_batch;
+    batches_.record_delivery(delivery);
     events_.record_delivery(delivery.deadline);
     delivery.receipt.set_drop_tally(unconsumed_datagrams_);
     host_.write_delivery(delivery, config_.robot_name);
@@ -365,6 +367,7 @@ void TakeoverClient::handle_tick(TimePoint now) {
     unblock_senders();
   }
   receiver_.expire_messages(now);
+  batches_.expire_batches(now);
   release_successors(now);
   write_stream_events();
   events_.release_resets(now);

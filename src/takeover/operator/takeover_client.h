@@ -10,6 +10,7 @@
 #include "takeover/operator/move_buffer.h"
 #include "takeover/operator/relay_receiver.h"
 #include "takeover/operator/robot_selector.h"
+#include "takeover/operator/successor_queue.h"
 
 namespace mpdgram::takeover {
 
@@ -43,7 +44,7 @@ class TakeoverClient {
   /// Must be called at get_next_timeout, which only handle_delivery can make earlier.
   void handle_timeout(TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const {
-    return std::min(move_buffer_.get_release_time(), successors_.get_earliest_deadline());
+    return std::min(move_buffer_.get_release_time(), successors_.get_next_timeout());
   }
   /// Each link has its own SendIds, so `options` needs a token, which the outcomes return.
   [[nodiscard]] SendResult send_commands(Batch batch, const SendOptions& options);
@@ -67,11 +68,6 @@ class TakeoverClient {
   /// `message` is the decoded payload of a datagram on kControlChannel.
   void append_to_stream(Link& link, const Delivery& delivery, const RelayedDatagram& datagram,
                         const std::optional<ControlMessage>& message);
-  /// Returns true if `datagram` must wait for a deferred message or a placeholder.
-  [[nodiscard]] bool awaits_predecessor(const RelayedDatagram& datagram) const {
-    return receiver_.awaits_message(datagram.channel, datagram.epoch) ||
-           receiver_.awaits_placeholder(datagram);
-  }
   void release_successors(TimePoint now);
   void accept_datagram(Link& link, const Delivery& delivery, const RelayedDatagram& datagram,
                        const std::optional<ControlMessage>& message);
@@ -79,7 +75,7 @@ class TakeoverClient {
   [[nodiscard]] bool is_robot_silent(TimePoint now) const;
   /// See OperatorState::is_searching. Returns its value in a request on `link`.
   [[nodiscard]] bool is_searching(TimePoint now, const Link& link) const;
-  void write_delivery(Delivery delivery, const RelayedDatagram& datagram);
+  void write_delivery(Delivery delivery);
   void handle_planned_move(Epoch previous_epoch, Epoch epoch);
   void route_commands(Link& link, Epoch epoch);
   void update_route();
@@ -111,13 +107,13 @@ class TakeoverClient {
   Epoch moving_epoch_ = 0;  ///< The latest connection that has begun with a planned move.
   Epoch status_epoch_ = 0;  ///< Of the selected instance's latest status.
   MoveBuffer move_buffer_;
-  /// Datagrams that satisfy awaits_predecessor.
-  DeadlineQueue<HeldDatagram> successors_;
   RobotSelector selector_;
   CommandTracker commands_{config_.session};
   EventSequencer events_{host_, config_.robot_name, commands_};
   LeaseClient lease_;
   RelayReceiver receiver_{config_.raised_epoch};
+  BatchGuard batches_;
+  SuccessorQueue successors_{receiver_, batches_};
   HealthMonitor monitor_;
   HealthReporter reporter_;
   api::DropTally unconsumed_datagrams_;

@@ -5,6 +5,11 @@
 namespace mpdgram::takeover {
 namespace {
 
+/// A batch has stalled if none of its datagrams has arrived for its lifetime divided by this.
+constexpr int kStallTimeoutDivisor = 8;
+/// A batch itself keeps the other channels of its priority silent for up to kMaxLifetime.
+constexpr Duration kOtherChannelMemory = 5 * kMaxLifetime;
+
 /// The flags may have been lost with their datagrams. A batch has one deadline, except for
 /// corrections of the sender's estimate of this clock.
 bool continues_batch(const Delivery& first, const Delivery& next) {
@@ -23,6 +28,11 @@ void BatchAssembler::add_datagram(const Delivery& delivery, EncodedMessage messa
     flush_batch();
   }
   subchannel_ = subchannel;
+  if (const std::uint16_t key = get_command_subchannel(delivery.channel, subchannel);
+      std::exchange(channel_key_, key) != key) {
+    other_channel_time_ = arrival_time_;
+  }
+  arrival_time_ = forwarder_.get_time();
   deliveries_.emplace_back(delivery).payload = {};
   messages_.push_back(std::move(message));
   if (delivery.ends_batch || messages_.size() == kMaxBatchSize) {
@@ -33,7 +43,7 @@ void BatchAssembler::add_datagram(const Delivery& delivery, EncodedMessage messa
 void BatchAssembler::handle_event(const Event& event) {
   const auto* gap = std::get_if<Gap>(&event.detail);
   if (std::holds_alternative<Reset>(event.detail) ||
-      (gap != nullptr && !deliveries_.empty() &&
+      (gap != nullptr && !deliveries_.empty() && !must_stay_whole() &&
        gap->first_sequence > deliveries_.back().sequence)) {
     flush_batch();
   }
@@ -43,10 +53,24 @@ void BatchAssembler::flush_overdue_batch(TimePoint now) {
   if (deliveries_.empty()) {
     return;
   }
-  if (const Delivery& first = deliveries_.front();
-      now >= first.deadline - (first.deadline - first.capture_time) / 2) {
+  const Delivery& first = deliveries_.front();
+  const Duration lifetime = first.deadline - first.capture_time;
+  const bool is_arriving =
+      must_stay_whole() && now < arrival_time_ + lifetime / kStallTimeoutDivisor;
+  if (now >= first.deadline - lifetime / 2 && !is_arriving) {
     flush_batch();
   }
+}
+
+bool BatchAssembler::must_stay_whole() const {
+  return has_long_lifetime(deliveries_.front()) &&
+         arrival_time_ < other_channel_time_ + kOtherChannelMemory;
+}
+
+bool BatchAssembler::has_batch_of(const Delivery& delivery) const {
+  const auto& interrupted = interrupted_batches_[static_cast<std::size_t>(delivery.priority)];
+  return (!deliveries_.empty() && continues_batch(deliveries_.front(), delivery)) ||
+         (interrupted && continues_batch(*interrupted, delivery));
 }
 
 void BatchAssembler::flush_batch() {

@@ -23,6 +23,8 @@ class Forwarder {
   Forwarder& operator=(const Forwarder&) = delete;
   ~Forwarder() { expire_receipts(kNever); }
 
+  [[nodiscard]] TimePoint get_time() const { return gateway_.get_time(); }
+
   // The first leg.
   /// Keeps each receipt until its Settlement, and returns the first of their consecutive tokens.
   [[nodiscard]] SendToken hold_receipts(std::span<const Delivery> deliveries);

@@ -115,7 +115,11 @@ bool OperatorLeg::finish_previous_part(Priority priority) {
 
 std::optional<RefusalReason> OperatorLeg::send_batch(const RelayBatch& batch) {
   SendOptions options = batch.options;
-  if (batch.is_continuation && !batch.is_deferred) {  // It may use the link's reserve.
+  if (batch.is_deferred) {
+    // It yields to the stream's datagrams of its own priority. The operator holds it until its end.
+    options.priority = has_lower_traffic(options.priority) ? options.priority : Priority::low;
+  } else if (batch.is_continuation || batch.is_placeholder) {
+    // The rest of a batch may use the link's reserve, and a placeholder must not stall the stream.
     options.priority = Priority::high;
   }
   const auto refusal = forwarder_.send_batch(peer_, batch.messages, options);
@@ -132,18 +136,34 @@ bool OperatorLeg::has_lower_traffic(Priority priority) const {
 }
 
 void OperatorLeg::send_deferred_batch(RelayBatch batch) {
-  // A message yields to the stream's datagrams of its own priority, unless they would split a
-  // batch.
-  if (batch.messages.size() == 1 && !has_lower_traffic(batch.options.priority)) {
-    batch.options.priority = Priority::low;
+  if (batch.placeholder.empty()) {
+    send_deferred_datagrams(std::move(batch));
+    return;
   }
+  RelayBatch placeholder{.messages = {std::exchange(batch.placeholder, {})},
+                         .options = batch.options,
+                         .is_placeholder = true};
+  placeholder.options.token = 0;
+  if (batch.options.priority == Priority::high) {  // The placeholder could not pass it.
+    send_stream_batch(std::move(placeholder));
+    send_deferred_datagrams(std::move(batch));
+  } else if (send_deferred_datagrams(std::move(batch))) {
+    send_stream_batch(std::move(placeholder));
+  }
+}
+
+bool OperatorLeg::send_deferred_datagrams(RelayBatch batch) {
+  const auto index = static_cast<std::size_t>(batch.options.priority);
   batch.options.subchannel += kStreamSubchannel;
   // While the stream waits, the batch would overtake its placeholders.
   send_waiting_batches();
-  if (const auto refusal =
-          waiting_batches_.empty() ? send_batch(batch) : RefusalReason::would_block) {
+  const bool has_placeholders =
+      !std::exchange(is_placeholder_dropped_[index], false) && waiting_batches_.empty();
+  const auto refusal = has_placeholders ? send_batch(batch) : RefusalReason::would_block;
+  if (refusal) {
     drop_batch(batch, *refusal);
   }
+  return !refusal;
 }
 
 void OperatorLeg::send_stream_batch(RelayBatch batch) {
@@ -197,8 +217,11 @@ void OperatorLeg::send_waiting_batches() {
 }
 
 void OperatorLeg::drop_batch(const RelayBatch& batch, RefusalReason reason) {
-  if (batch.options.token != 0) {
-    is_dropped_[static_cast<std::size_t>(batch.options.priority)] = true;
+  const auto index = static_cast<std::size_t>(batch.options.priority);
+  if (batch.is_placeholder) {
+    is_placeholder_dropped_[index] = true;
+  } else if (batch.options.token != 0) {
+    is_dropped_[index] = true;
     forwarder_.discard_batch(batch);
     drops_.count_drops(Direction::uplink, to_miss_cause(reason, MissCause::operator_link_full),
                        batch.messages.size());

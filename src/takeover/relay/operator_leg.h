@@ -42,7 +42,10 @@ class OperatorLeg {
   /// Ends the wait of the latest batch with `priority`. Returns true if that was sent.
   [[nodiscard]] bool finish_previous_part(Priority priority);
   [[nodiscard]] std::optional<RefusalReason> send_batch(const RelayBatch& batch);
+  /// Sends the placeholder of `batch` too, unless `batch` is dropped.
   void send_deferred_batch(RelayBatch batch);
+  /// Returns false if `batch` is dropped.
+  bool send_deferred_datagrams(RelayBatch batch);
   void send_stream_batch(RelayBatch batch);
   void send_waiting_batches();
   void drop_batch(const RelayBatch& batch, RefusalReason reason);
@@ -60,6 +63,8 @@ class OperatorLeg {
   std::array<TimePoint, kPriorityCount> batch_deadlines_{kDistantPast, kDistantPast, kDistantPast};
   /// Whether the latest batch of each Priority was dropped.
   std::array<bool, kPriorityCount> is_dropped_{};
+  /// Whether a placeholder of the next deferred batch of each Priority was dropped.
+  std::array<bool, kPriorityCount> is_placeholder_dropped_{};
   SendOptions control_options_ = kControlSendOptions;  ///< With the latest request's lifetime.
   RateLimiter request_limiter_;
   DropCounters drops_;

@@ -28,6 +28,9 @@ class PriorityAssembler {
       assembler.handle_event(event);
     }
   }
+  [[nodiscard]] bool has_batch_of(const Delivery& delivery) const {
+    return assemblers_[static_cast<std::size_t>(delivery.priority)].has_batch_of(delivery);
+  }
   void flush_batch(Priority priority) { get_assembler(priority).flush_batch(); }
   /// With kNever, forwards all batches.
   void flush_overdue_batches(TimePoint now) {

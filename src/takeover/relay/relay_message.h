@@ -19,6 +19,10 @@ struct RelayBatch {
   bool is_deferred = false;  ///< See RelayedPart.
   /// It is the rest of the previous batch of its priority, which another datagram has interrupted.
   bool is_continuation = false;
+  /// Its message is a placeholder, and `options` have the priority of the deferred batch.
+  bool is_placeholder = false;
+  /// Of a deferred batch: the placeholder of its last datagrams, unless that was posted before.
+  EncodedMessage placeholder;
 
   [[nodiscard]] std::size_t count_bytes() const {
     std::size_t byte_count = 0;
