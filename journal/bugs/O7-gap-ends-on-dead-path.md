@@ -15,8 +15,7 @@ That path's joins had backed off to about one Request per second, so another gat
 
 ## Fix
 
-Joins do not back off while no subflow is responsive. The delays from a flapping device, and from a path that passes
-only a flow's first packet, remain open.
+Joins do not back off while no subflow is responsive.
 
 ## Test
 

@@ -257,6 +257,16 @@ RttRange Connection::get_rtt_range() const {
   return {std::min(range.min, range.max), range.max};
 }
 
+PathTimes Connection::list_receive_times() const {
+  PathTimes times;
+  for (const Path* path : state_.paths.list_paths()) {
+    if (path->machine.get_state() == subflow::State::open) {
+      times[path->routes.get_route().path] = path->last_receive_time;
+    }
+  }
+  return times;
+}
+
 TimePoint Connection::get_last_answer_time() const {
   return state_.is_robot()
              ? std::max(last_control_reply_time_, state_.transfer.get_acknowledgement_time())

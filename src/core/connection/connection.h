@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <optional>
 #include <span>
 
@@ -23,6 +24,9 @@ struct RttRange {
   Duration min{};
   Duration max{};
 };
+
+/// When something last happened on each of a robot's paths.
+using PathTimes = std::map<PathId, TimePoint>;
 
 /// One end of an MP-DCCP connection, from the Response of its first subflow on. It authenticates
 /// and seals packets, manages the subflows, and passes datagrams and feedback to its Transfer.
@@ -136,6 +140,8 @@ class Connection {
   [[nodiscard]] RttRange get_rtt_range() const;
   [[nodiscard]] std::size_t count_responsive_paths(TimePoint now) const;
   [[nodiscard]] TimePoint get_last_receive_time() const { return last_receive_time_; }
+  /// Robot only: returns that time for each path with an open subflow.
+  [[nodiscard]] PathTimes list_receive_times() const;
   /// Returns when the peer last answered, in the sense of Transfer::get_unanswered_since. That
   /// includes its replies to the packets of path management.
   [[nodiscard]] TimePoint get_last_answer_time() const;

@@ -19,7 +19,8 @@ class CandidateProber {
   }
 
   /// `round` is 0 for a Response.
-  void handle_answer(TimePoint now, unsigned round, TimePoint send_time) {
+  void handle_answer(TimePoint now, PathId path_id, unsigned round, TimePoint send_time) {
+    evidence_.set_answer_time(path_id, now);
     evidence_.add_answer(now, round, send_time);
     if (evidence_.get_decisive_send_time() != kNever) {
       train_time_ = kNever;

@@ -35,6 +35,8 @@ constexpr Duration kIdleTimeout = 5s;
 constexpr Duration kMinPaddingDelay = 500ms;
 constexpr Duration kPaddingJitter = 1500ms;
 constexpr Duration kAnswerMargin = 20ms;
+/// Added to four round trips, in which the Ack of a handshake is sent at least three times.
+constexpr Duration kOpeningMargin = 250ms;
 
 bool is_sending(TimePoint now, const endpoint::Session& current) {
   return now - kIdleTimeout < current.get_latest_send_deadline();
@@ -92,7 +94,7 @@ void Connector::handle_path_change(TimePoint now, PathId path_id) {
   const LocalPath& path = paths_.at(path_id);
   sessions_.modify_sessions(
       now, [&](endpoint::Session& session) { apply_path(now, session, path_id, path); });
-  policy_.handle_path_change(now);
+  policy_.handle_path_change(now, path_id);
   if (path.link_state == LinkState::up) {
     search_.handle_path_change(now);
   }
@@ -150,6 +152,21 @@ void Connector::update_state(TimePoint now) {
     if (now >= activation_time_) {
       activate_standby(now);
     }
+  } else if (!standby->get_connection().is_established()) {
+    check_first_subflow(now);
+  }
+}
+
+void Connector::check_first_subflow(TimePoint now) {
+  const TimePoint deadline = latest_open_time_ + kOpeningMargin + 4 * expected_rtt_;
+  SuspectPaths& suspect_paths = search_.get_suspect_paths();
+  if (now < deadline) {
+    activation_time_ = deadline;
+  } else if (suspect_paths.has_alternative(latest_path_, latest_gateway_)) {
+    suspect_paths.add_path(latest_path_);
+    abort_standby(now);
+    search_.stop();
+    start_search(now);
   }
 }
 
@@ -227,6 +244,11 @@ void Connector::change_cause(TimePoint now, SearchCause cause) {
   }
   cause_time_ = now;
   announce_failover(now);
+  if (cause == SearchCause::none) {
+    search_.get_suspect_paths().clear();
+  } else if (const endpoint::Session* current = sessions_.find_session(current_id_)) {
+    search_.get_suspect_paths().observe_connection(current->get_connection());
+  }
   if (cause == SearchCause::disconnected) {
     departure_time_ = kNever;
     hold_ = {now, now + kMaxReconnectTime};
@@ -281,6 +303,7 @@ void Connector::open_session(TimePoint now, const endpoint::SessionSetup& setup)
   if (cause_ != SearchCause::silence) {
     search_.stop();
   }
+  latest_path_ = setup.first_subflow.route.path;
   endpoint::Session& session = sessions_.create_session(now, setup);
   for (const auto& [path_id, path] : paths_) {
     apply_path(now, session, path_id, path);

@@ -76,6 +76,8 @@ class Connector {
   void probe_gateway(TimePoint now);
   void start_search(TimePoint now);
   void open_session(TimePoint now, const endpoint::SessionSetup& setup);
+  /// Repeats the standby's handshake on another path if its Ack stays unanswered.
+  void check_first_subflow(TimePoint now);
   void update_permanent_standby(TimePoint now);
   /// Moves to the permanent standby, or replaces it, if the operator needs that.
   void follow_operator(TimePoint now);
@@ -100,8 +102,9 @@ class Connector {
   Hold hold_;
   TimePoint departure_time_ = kNever;  ///< When to leave the only gateway, which is draining.
   SequenceNumber departure_receive_count_ = 0;  ///< When that time was set.
-  /// The gateway, creation time and round-trip time of the newest session.
+  /// The gateway, first path, creation time and round-trip time of the newest session.
   PeerId latest_gateway_{};
+  PathId latest_path_{};
   TimePoint latest_open_time_;
   Duration expected_rtt_{};
   MovePolicy policy_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/rate_limiter.h"
+#include "core/connection/connection.h"
 
 namespace mpdgram::robot {
 
@@ -51,6 +52,10 @@ class FailoverEvidence {
     latest_answer_time_ = now;
   }
 
+  /// Records that the candidate's latest answer on `path_id` arrived at `time`.
+  void set_answer_time(PathId path_id, TimePoint time) { answer_times_[path_id] = time; }
+
+  [[nodiscard]] const connection::PathTimes& get_answer_times() const { return answer_times_; }
   [[nodiscard]] bool has_answer() const { return first_answer_time_ != kNever; }
   /// Returns since when the candidate has answered without interruption.
   [[nodiscard]] TimePoint get_first_answer_time() const { return first_answer_time_; }
@@ -71,6 +76,7 @@ class FailoverEvidence {
   TimePoint first_send_time_;
   TimePoint latest_answer_time_;
   TimePoint decisive_send_time_ = kNever;
+  connection::PathTimes answer_times_;
   RateLimiter early_answers_;
   unsigned latest_round_ = 0;
   unsigned sent_round_count_ = 0;

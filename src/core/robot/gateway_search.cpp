@@ -14,6 +14,8 @@ constexpr std::ptrdiff_t kMaxFallbackCount = 2;
 /// How long a gateway may be silent, or busy, before the next one is contacted too.
 constexpr Duration kSilentCandidateDelay = 200ms;
 constexpr Duration kBusyCandidateDelay = 1s;
+/// How long the other paths have for their Response, before that of a suspect path is used.
+constexpr Duration kSuspectPathDelay = 150ms;
 /// The members have this long to answer before the first fallback is contacted.
 constexpr Duration kFallbackDelay = 2 * kSilentCandidateDelay;
 /// A failover has no time to wait for a lost Request, and repeats the first one after this time,
@@ -132,7 +134,7 @@ Result<std::optional<endpoint::SessionSetup>, DropReason> GatewaySearch::handle_
     return handle_acceptance(now, candidate, *acceptance);
   }
   if (const auto* answer = std::get_if<HandshakeAttempt::ProbeReply>(&reply)) {
-    candidate->prober.handle_answer(now, answer->round, answer->send_time);
+    candidate->prober.handle_answer(now, packet.route.path, answer->round, answer->send_time);
   } else if (const auto* rejection = std::get_if<handshake::Rejection>(&reply)) {
     handle_rejection(now, candidate, *rejection);
   } else if (const auto* hint = std::get_if<HandshakeAttempt::RejectionHint>(&reply)) {
@@ -350,13 +352,17 @@ void GatewaySearch::handle_rejection(TimePoint now, CandidateIterator candidate,
 
 std::optional<endpoint::SessionSetup> GatewaySearch::handle_acceptance(
     TimePoint now, CandidateIterator candidate, const HandshakeAttempt::Acceptance& acceptance) {
-  if (candidate->is_accepted()) {
+  const PathId path_id = acceptance.setup.first_subflow.route.path;
+  const bool is_premature =
+      now < candidate->start_time + kSuspectPathDelay && suspect_paths_.contains(path_id) &&
+      suspect_paths_.has_alternative(path_id, candidate->attempt.get_gateway());
+  if (candidate->is_accepted() || is_premature) {
     return std::nullopt;
   }
   is_epoch_unverified_ = false;
   candidate->has_reply = true;
   candidate->round_time = kNever;
-  candidate->prober.handle_answer(now, 0, acceptance.setup.first_subflow.send_time);
+  candidate->prober.handle_answer(now, path_id, 0, acceptance.setup.first_subflow.send_time);
   candidates_.remove_if([&](const Candidate& other) { return &other != &*candidate; });
   postpone_candidates(kNever);
   return acceptance.setup;

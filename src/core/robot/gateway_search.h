@@ -4,6 +4,7 @@
 
 #include "core/robot/candidate_prober.h"
 #include "core/robot/handshake_attempt.h"
+#include "core/robot/suspect_paths.h"
 
 namespace mpdgram::robot {
 
@@ -51,6 +52,8 @@ class GatewaySearch {
   /// Ends the handshakes with retired gateways.
   void set_gateways(TimePoint now, std::span<const KnownGateway> gateways);
   [[nodiscard]] const GatewayTable& get_gateways() const { return gateways_; }
+  /// Their Responses are ignored while one on another path may still come.
+  [[nodiscard]] SuspectPaths& get_suspect_paths() { return suspect_paths_; }
 
   /// Returns a gateway's acceptance, nothing for another valid reply, or why `packet` was dropped.
   /// A handshake is returned once, because two sessions with its keys would repeat nonces. It then
@@ -111,6 +114,7 @@ class GatewaySearch {
   std::list<Candidate> candidates_;
   const RobotCoreConfig& config_;
   const LocalPaths& paths_;
+  SuspectPaths suspect_paths_{paths_};
   RingQueue<Event>& events_;
   RandomSource& random_;
   crypto::KeyPair key_pair_;

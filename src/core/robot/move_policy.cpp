@@ -67,6 +67,12 @@ void MovePolicy::handle_service_notice(TimePoint now, wire::ServiceNotice notice
   }
 }
 
+void MovePolicy::handle_path_change(TimePoint now, PathId path_id) {
+  std::erase_if(path_change_times_,
+                [&](const auto& entry) { return entry.second + kRejoinTime < now; });
+  path_change_times_[path_id] = now;
+}
+
 SearchCause MovePolicy::update_cause(TimePoint now, const endpoint::Session& session,
                                      Circumstances circumstances) {
   const auto [is_busy, has_permanent_standby] = circumstances;
@@ -102,7 +108,20 @@ TimePoint MovePolicy::get_failure_time(const endpoint::Session& session,
   const Duration outage = evidence.get_first_send_time() - search_time;
   return std::max({decisive_due_time, get_tolerance_end(session),
                    evidence.get_first_answer_time() + std::min(outage, kRejoinTime),
-                   path_change_time_ + kRejoinTime});
+                   get_rejoin_end(evidence)});
+}
+
+TimePoint MovePolicy::get_rejoin_end(const FailoverEvidence& evidence) const {
+  TimePoint end_time = kNever;
+  for (const auto& [path_id, answer_time] : evidence.get_answer_times()) {
+    if (answer_time >= evidence.get_decisive_send_time()) {
+      const auto change = path_change_times_.find(path_id);
+      end_time =
+          std::min(end_time, change == path_change_times_.end() ? kDistantPast
+                                                                : change->second + kRejoinTime);
+    }
+  }
+  return end_time;
 }
 
 bool MovePolicy::admit_early_probes(TimePoint now, const endpoint::Session& session) {

@@ -24,7 +24,7 @@ class MovePolicy {
   /// While `notice` has a failing service, the robot makes migration offers, with a backoff.
   void handle_service_notice(TimePoint now, wire::ServiceNotice notice, RandomSource& random);
   void handle_declined_offer() { migration_offer_.reset(); }
-  void handle_path_change(TimePoint now) { path_change_time_ = now; }
+  void handle_path_change(TimePoint now, PathId path_id);
   /// Returns why the robot needs another gateway. Call it after every input to `session`.
   [[nodiscard]] SearchCause update_cause(TimePoint now, const endpoint::Session& session,
                                          Circumstances circumstances);
@@ -49,10 +49,12 @@ class MovePolicy {
  private:
   /// Returns until when the silence may be a stall.
   [[nodiscard]] TimePoint get_tolerance_end(const endpoint::Session& session) const;
+  /// Returns by when the silent gateway has had a subflow on a path that gave `evidence`.
+  [[nodiscard]] TimePoint get_rejoin_end(const FailoverEvidence& evidence) const;
 
   TimePoint connect_time_;
   bool is_failover_;
-  TimePoint path_change_time_ = TimePoint::min();
+  connection::PathTimes path_change_times_;  ///< Only recent ones.
   SilenceDetector silence_;
   RateLimiter early_probes_;
   bool is_draining_ = false;

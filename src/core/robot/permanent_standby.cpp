@@ -101,6 +101,9 @@ void PermanentStandby::collect_evidence(TimePoint now, const endpoint::Session& 
   if (!is_new_alarm && !is_new_answer) {
     return;
   }
+  for (const auto& [path_id, time] : connection.list_receive_times()) {
+    evidence_.set_answer_time(path_id, time);
+  }
   if (is_collecting()) {
     const Duration offset = send_time - evidence_.get_first_answer_time();
     const auto round = offset < 0s ? 0 : 1 + offset / kProbeSchedule.train_interval;
