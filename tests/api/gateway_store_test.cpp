@@ -63,6 +63,27 @@ TEST_P(GatewayStoreTest, RevocationOutlastsChangeOfConfiguration) {
             membership::MembershipState::retired);
 }
 
+TEST_P(GatewayStoreTest, RevocationAppliesToOlderListsOfEveryOtherConfiguration) {
+  const auto get_state_after_list = [](GatewayStore& store, const GatewayList& list) {
+    store.get_membership()->handle_list({}, make_gateway(9), membership::format_gateway_list(list));
+    store.save_changes();
+    return store.get_membership()->get_membership_state(make_gateway(3));
+  };
+  {
+    GatewayStore store = open_store({9});
+    EXPECT_EQ(get_state_after_list(store, {1, make_gateways({9, 3})}),
+              membership::MembershipState::retired);
+  }
+  GatewayStore store = open_store({9});
+  EXPECT_EQ(store.get_membership()->get_directory().get_list().version, 1U);
+  EXPECT_EQ(store.get_membership()->get_membership_state(make_gateway(3)),
+            membership::MembershipState::retired);
+  get_state_after_list(store, {3, make_gateways({9, 3})});
+  store.get_membership()->handle_timeout(TimePoint{std::chrono::minutes{1}});
+  EXPECT_EQ(store.get_membership()->get_membership_state(make_gateway(3)),
+            membership::MembershipState::member);
+}
+
 TEST_P(GatewayStoreTest, FileOfEarlierReleaseBelongsToFirstConfigurationThatItKnows) {
   const std::filesystem::path path = directory.get_path() / "learned-gateways";
   auto state = membership::parse_saved_state(read_optional_text_file(path, 1 << 20).value());

@@ -125,14 +125,6 @@ std::vector<GatewayAddress> GatewayDirectory::list_gateways() const {
   return gateways;
 }
 
-std::vector<GatewayAddress> GatewayDirectory::remove_retired(
-    std::vector<GatewayAddress> gateways) const {
-  std::erase_if(gateways, [&](const GatewayAddress& gateway) {
-    return get_membership_state(gateway) == MembershipState::retired;
-  });
-  return gateways;
-}
-
 MembershipState GatewayDirectory::get_membership_state(const GatewayAddress& gateway) const {
   using enum MembershipState;
   if (std::ranges::count(retired_keys_, gateway.public_key) > 0) {

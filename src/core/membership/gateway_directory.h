@@ -45,9 +45,6 @@ class GatewayDirectory {
   [[nodiscard]] bool has_gateway(const GatewayAddress& gateway) const;
   /// Returns the members and then the fallbacks, with possible repetitions.
   [[nodiscard]] std::vector<GatewayAddress> list_gateways() const;
-  /// Returns `gateways` without those that are retired.
-  [[nodiscard]] std::vector<GatewayAddress> remove_retired(
-      std::vector<GatewayAddress> gateways) const;
   /// Without a list, every gateway is a member.
   [[nodiscard]] MembershipState get_membership_state(const GatewayAddress& gateway) const;
   friend bool operator==(const GatewayDirectory&, const GatewayDirectory&) = default;

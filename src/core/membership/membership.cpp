@@ -31,9 +31,10 @@ bool has_list_id(const Range& elements, const wire::GatewayListId& list_id) {
 }  // namespace
 
 Membership::Membership(const PublicKey& own_key, std::vector<GatewayAddress> configured_gateways,
-                       std::string_view saved_text)
+                       std::string_view saved_text, std::vector<InheritedRevocation> revocations)
     : own_key_(own_key),
       configured_gateways_(std::move(configured_gateways)),
+      inherited_revocations_(std::move(revocations)),
       generations_(parse_saved_state(saved_text).generations),
       witnesses_(list_witnesses()) {}
 
@@ -125,7 +126,27 @@ wire::GatewayListId Membership::get_confirmed_list_id() const {
 MembershipState Membership::get_membership_state(const GatewayAddress& gateway) const {
   const bool is_known =
       std::ranges::count(configured_gateways_, gateway) > 0 || get_directory().has_gateway(gateway);
-  return is_known ? get_directory().get_membership_state(gateway) : MembershipState::retired;
+  return is_known && !is_retired(get_directory(), gateway)
+             ? get_directory().get_membership_state(gateway)
+             : MembershipState::retired;
+}
+
+bool Membership::is_retired(const GatewayDirectory& directory,
+                            const GatewayAddress& gateway) const {
+  const GatewayList& list = directory.get_list();
+  return directory.get_membership_state(gateway) == MembershipState::retired ||
+         std::ranges::any_of(inherited_revocations_, [&](const InheritedRevocation& revocation) {
+           return revocation.key == gateway.public_key &&
+                  !(has_key(list.gateways, revocation.key) &&
+                    is_newer_version(list.version, revocation.version));
+         });
+}
+
+std::vector<GatewayAddress> Membership::remove_retired(const GatewayDirectory& directory,
+                                                       std::vector<GatewayAddress> gateways) const {
+  std::erase_if(gateways,
+                [&](const GatewayAddress& gateway) { return is_retired(directory, gateway); });
+  return gateways;
 }
 
 std::vector<Witness> Membership::list_witnesses() const {
@@ -185,7 +206,7 @@ std::vector<GatewayAddress> Membership::list_trusted_gateways(std::size_t last_i
   for (std::size_t index = get_established_index(); index <= last_index; ++index) {
     const GatewayDirectory& directory = generations_[index].directory;
     for (const auto& gateways : {directory.list_gateways(), configured_gateways_}) {
-      std::ranges::move(directory.remove_retired(gateways), std::back_inserter(trusted_gateways));
+      std::ranges::move(remove_retired(directory, gateways), std::back_inserter(trusted_gateways));
     }
   }
   return trusted_gateways;
@@ -194,10 +215,12 @@ std::vector<GatewayAddress> Membership::list_trusted_gateways(std::size_t last_i
 /// Keys from different sets may be the current and the previous key of one gateway.
 std::vector<std::vector<GatewayAddress>> Membership::list_voter_sets(std::size_t index) const {
   const GatewayDirectory& directory = generations_[index].directory;
-  if (index > 0) {
-    return {directory.get_list().gateways};
+  std::vector<std::vector<GatewayAddress>> sets{
+      remove_retired(directory, directory.get_list().gateways)};
+  if (index == 0) {
+    sets.push_back(remove_retired(directory, configured_gateways_));
   }
-  return {directory.get_list().gateways, directory.remove_retired(configured_gateways_)};
+  return sets;
 }
 
 bool Membership::is_confirmed(std::size_t index, const Proposal& proposal) const {

@@ -31,6 +31,12 @@ struct Witness {
   QueryFrequency frequency = QueryFrequency::never;
 };
 
+/// A key that the endpoint has retired under another configuration, with a list of `version`.
+struct InheritedRevocation {
+  PublicKey key;
+  std::uint64_t version = 0;
+};
+
 /// Decides which gateway list a robot or an operator follows, so that no single gateway can strand
 /// or redirect it. docs/guide/membership.md has the invariants, and journal/membership.md the
 /// reasons. The endpoints of one thread may share it.
@@ -50,9 +56,10 @@ class Membership {
   };
 
   /// `own_key` selects the order of the witnesses. `saved_text` is a result of format_text. If it
-  /// is damaged, its readable gateways are used, and the list is learned again.
+  /// is damaged, its readable gateways are used, and the list is learned again. Each of
+  /// `revocations` applies unless a newer list names its key.
   Membership(const PublicKey& own_key, std::vector<GatewayAddress> configured_gateways,
-             std::string_view saved_text = {});
+             std::string_view saved_text = {}, std::vector<InheritedRevocation> revocations = {});
   [[nodiscard]] std::string format_text() const;
 
   /// Takes the text of the list that `source` publishes.
@@ -96,6 +103,10 @@ class Membership {
     TimePoint decision_time;  ///< When every witness has had the time to dispute it.
   };
 
+  [[nodiscard]] bool is_retired(const GatewayDirectory& directory,
+                                const GatewayAddress& gateway) const;
+  [[nodiscard]] std::vector<GatewayAddress> remove_retired(
+      const GatewayDirectory& directory, std::vector<GatewayAddress> gateways) const;
   /// Returns true if that has changed a directory.
   bool record_connection(const GatewayAddress& gateway);
   [[nodiscard]] std::vector<Witness> list_witnesses() const;
@@ -133,6 +144,7 @@ class Membership {
 
   PublicKey own_key_;
   std::vector<GatewayAddress> configured_gateways_;
+  std::vector<InheritedRevocation> inherited_revocations_;
   std::vector<Generation> generations_;
   AnswerTable answers_;
   std::vector<Proposal> proposals_;  ///< Each is named by an answer, which bounds their number.

@@ -47,38 +47,39 @@ bool can_robot_use(const membership::SavedState& state, const RobotConfig& confi
          has_configured_gateway(config, directory.get_list().gateways);
 }
 
-/// Returns the text of a new file, in which the configured ones of `retired_keys` stay revoked.
-std::string format_initial_text(const RobotConfig& config,
-                                std::span<const PublicKey> retired_keys) {
-  membership::SavedState state = membership::parse_saved_state({});
-  for (const GatewayAddress& gateway : config.gateways) {
-    if (std::ranges::count(retired_keys, gateway.public_key) > 0) {
-      state.generations.front().directory.add_retired_keys(std::array{gateway.public_key});
-      log::report_diagnostic(
-          log::Severity::warning,
-          fmt::format("the gateway {} is not used, because a gateway list in {} revokes its key",
-                      gateway.address, config.state_directory.string()));
+/// Appends the revocations of `state`. A list that one gateway alone may have caused does not count
+/// against a configured key, because it could never be disputed here.
+void append_revocations(const membership::SavedState& state, const RobotConfig& config,
+                        std::vector<membership::InheritedRevocation>& revocations) {
+  for (const membership::Generation& generation : state.generations) {
+    for (const PublicKey& key : generation.directory.get_retired_keys()) {
+      if (&generation == &state.generations.front() ||
+          !has_configured_key(config, std::array{key})) {
+        revocations.push_back({key, generation.list_id.version});
+      }
     }
   }
-  return membership::format_saved_state(state);
 }
 
 }  // namespace
 
 GatewayStore::StoreFile GatewayStore::select_file(const RobotConfig& config, bool is_operator) {
+  StoreFile file;
   std::filesystem::path path = config.state_directory / kStoreFileName;
-  std::vector<PublicKey> retired_keys;
   for (int number = 2;; ++number) {
     std::string text = read_optional_text_file(path, kMaxStoreFileSize).value_or("");
     const membership::SavedState state = membership::parse_saved_state(text);
-    const membership::GatewayDirectory& directory = state.generations.back().directory;
-    if (directory.list_gateways().empty()) {
-      return {path, format_initial_text(config, retired_keys)};
+    if (state.generations.back().directory.list_gateways().empty()) {
+      file.path = file.path.empty() ? path : file.path;
+      return file;
     }
-    if (is_operator ? can_operator_use(state, config) : can_robot_use(state, config)) {
-      return {path, std::move(text)};
+    if (file.path.empty() &&
+        (is_operator ? can_operator_use(state, config) : can_robot_use(state, config))) {
+      file.path = path;
+      file.text = std::move(text);
+    } else {
+      append_revocations(state, config, file.other_revocations);
     }
-    std::ranges::copy(directory.get_retired_keys(), std::back_inserter(retired_keys));
     path.replace_filename(fmt::format("{}-{}", kStoreFileName, number));
   }
 }
@@ -88,12 +89,22 @@ GatewayStore::GatewayStore(const RobotConfig& config, bool is_operator)
 
 GatewayStore::GatewayStore(const RobotConfig& config, const StoreFile& file)
     : membership_(std::make_shared<membership::Membership>(derive_public_key(config.private_key),
-                                                           config.gateways, file.text)),
+                                                           config.gateways, file.text,
+                                                           file.other_revocations)),
       // A file that records no configuration, or another one, is rewritten at the first save.
-      file_(file.path,
-            membership_->get_directory().list_gateways().empty() ? membership_->format_text()
-                                                                 : file.text,
-            [](const std::string& text) { return text; }) {}
+      file_(file.path, file.text.empty() ? membership_->format_text() : file.text,
+            [](const std::string& text) { return text; }) {
+  for (const GatewayAddress& gateway : config.gateways) {
+    if (membership_->get_membership_state(gateway) == membership::MembershipState::retired &&
+        std::ranges::count(file.other_revocations, gateway.public_key,
+                           &membership::InheritedRevocation::key) > 0) {
+      log::report_diagnostic(
+          log::Severity::warning,
+          fmt::format("the gateway {} is not used, because a gateway list in {} revokes its key",
+                      gateway.address, config.state_directory.string()));
+    }
+  }
+}
 
 void GatewayStore::save_changes() {
   for (const auto& [is_warning, text] : membership_->take_notices()) {

@@ -28,6 +28,7 @@ class GatewayStore {
   struct StoreFile {
     std::filesystem::path path;
     std::string text;
+    std::vector<membership::InheritedRevocation> other_revocations;  ///< Of the other files.
   };
 
   [[nodiscard]] static StoreFile select_file(const RobotConfig& config, bool is_operator);
