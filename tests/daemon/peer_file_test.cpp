@@ -105,6 +105,11 @@ TEST_F(PeerReloaderTest, AppendsPostponeNoRemoval) {
   EXPECT_EQ(append_and_poll("c"), "a removed ");
   EXPECT_EQ(append_and_poll("d"), "");
   EXPECT_EQ(append_and_poll("e"), "a b ");
+  std::string names;
+  for (const char* name : {"f", "g", "h", "i"}) {
+    names += append_and_poll(name);
+  }
+  EXPECT_NE(names.find("a b c d e "), std::string::npos) << names;
 }
 
 TEST_F(PeerReloaderTest, SlowRewriteRevokesNobody) {
