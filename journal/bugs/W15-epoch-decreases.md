@@ -17,12 +17,16 @@ Without its file and its clock, the robot learned only the highest epoch that on
 Epochs follow the wall clock, so a gateway's clock bounds those of all gateways. A process marks its epochs as unverified until a
 gateway has answered one. A gateway rejects such an epoch as stale if it is over 500 ms behind its clock, and returns the clock.
 
+A model that tested this gave one gateway a clock 60 s ahead. A robot with a correct clock then used a lower epoch at the next gateway, if its directory was
+read-only, or if it was killed before the new reservation was written. A raised epoch now waits for that write, and a robot that cannot write keeps its own
+clock unless that is evidently wrong.
+
 It remains open if a clock was ahead: that epoch is above every clock, and gateways share no state, so after the loss of the disk nothing that
 the robot meets knows it. Ignoring the robot's clock was rejected, because one gateway with a slow clock would then lower the epochs of robots with correct ones.
 
 ## Test
 
-`ClockEpochTest` in `tests/endpoint/epoch_test.cpp`.
+`ClockEpochTest` in `tests/endpoint/epoch_test.cpp`, `RaisedEpochWaitsUntilItIsReserved`, and `EpochStoreTest`.
 
 ## Cost
 

@@ -105,6 +105,7 @@ class RobotDriver final : public driver::SocketDriver {
       monitor_->set_reports(std::move(*reports));
     }
     epoch_store_.update_latest_epoch(core_.get_latest_epoch());
+    core_.set_epoch_limit(epoch_store_.get_epoch_limit());
   }
 
   robot::RobotCore& core_;
@@ -132,10 +133,12 @@ bool has_aes_instructions() {
 #endif
 }
 
-robot::RobotCoreConfig make_core_config(const RobotConfig& config, Epoch first_epoch,
+robot::RobotCoreConfig make_core_config(const RobotConfig& config,
+                                        const log::EpochStore& epoch_store,
                                         const MembershipOptions& membership) {
   robot::RobotCoreConfig core_config{.private_key = config.private_key,
-                                     .first_epoch = first_epoch,
+                                     .first_epoch = epoch_store.get_first_epoch(),
+                                     .accepts_clock_epoch = epoch_store.accepts_clock_epoch(),
                                      .policy = config.policy,
                                      .has_aes_instructions = has_aes_instructions(),
                                      .membership = membership.store->get_membership(),
@@ -177,8 +180,7 @@ Result<std::unique_ptr<InternalRobot>> open_socket_robot(const RobotConfig& conf
                               disk_access};
   auto random = std::make_unique<driver::SystemRandomSource>();
   auto core_owner = robot::make_robot_core(
-      clock.get_time(), make_core_config(config, epoch_store.get_first_epoch(), membership),
-      *random);
+      clock.get_time(), make_core_config(config, epoch_store, membership), *random);
   if (!core_owner) {
     return tl::unexpected{core_owner.error()};
   }

@@ -88,6 +88,24 @@ TEST_F(EpochTest, ConnectionWithEpochThatCannotBeExceededDoesNotLockRobotOut) {
   EXPECT_EQ(get_connected_epoch(), 1000U);
 }
 
+TEST_F(EpochTest, RaisedEpochWaitsUntilItIsReserved) {
+  history.record_epoch({}, 5000);
+  fleet.start_robot(0);
+  fleet.robots[0].get_core().set_epoch_limit(1255);
+  fleet.run_for(1s);
+  EXPECT_TRUE(fleet.robots[0].find_events<Connected>().empty());
+  fleet.robots[0].get_core().set_epoch_limit(5255);
+  fleet.run_for(100ms);
+  EXPECT_EQ(get_connected_epoch(), 5001U);
+}
+
+TEST_F(EpochTest, RobotThatDeclinesGatewaysClockKeepsItsEpoch) {
+  fleet.robots[0].config.accepts_clock_epoch = false;
+  fleet.run_for(60s);
+  fleet.start_all();
+  EXPECT_EQ(get_connected_epoch(), 1000U);
+}
+
 constexpr Epoch kClockEpoch = 100'000;
 
 /// Returns the epochs of a robot that starts twice, and meets another gateway each time.

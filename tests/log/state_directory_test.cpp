@@ -83,6 +83,30 @@ TEST(EpochStoreTest, StartsOnFullDiskAndKeepsReservation) {
   EXPECT_EQ(EpochStore(directory.get_path(), kWallTime).get_first_epoch(), 9000);
 }
 
+TEST(EpochStoreTest, WithoutWritableDiskAcceptsGatewaysClockOnlyIfOwnIsEvidentlyWrong) {
+  const TemporaryDirectory directory;
+  const auto now = std::chrono::system_clock::now();
+  EXPECT_TRUE(EpochStore(directory.get_path(), now - 1h).accepts_clock_epoch());
+  const FileSizeLimit limit{0};
+  EXPECT_FALSE(EpochStore(directory.get_path(), now).accepts_clock_epoch());
+  EXPECT_TRUE(EpochStore(directory.get_path(), now - 2h).accepts_clock_epoch());
+  EXPECT_TRUE(EpochStore(directory.get_path() / "empty", kWallTime).accepts_clock_epoch());
+}
+
+TEST(EpochStoreTest, AllowsEpochAheadOfClockOnceItIsReserved) {
+  constexpr Epoch kRaisedEpoch = Epoch{1} << 50U;
+  const TemporaryDirectory directory;
+  EpochStore store{directory.get_path()};
+  store.update_latest_epoch(kRaisedEpoch);
+  EXPECT_GE(store.get_epoch_limit(), store.get_first_epoch());
+  EXPECT_LT(store.get_epoch_limit(), kRaisedEpoch);
+  while (store.get_epoch_limit() <= kRaisedEpoch) {
+    std::this_thread::sleep_for(1ms);
+    store.update_latest_epoch(kRaisedEpoch);
+  }
+  EXPECT_FALSE(store.get_error());
+}
+
 TEST(BackgroundFileWriterTest, WritesAtMostOncePerSecondAndSavesTheLastContent) {
   const TemporaryDirectory directory;
   std::atomic<int> value = 0;

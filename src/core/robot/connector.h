@@ -58,6 +58,7 @@ class Connector {
   void set_move_permitted(bool is_permitted) { is_move_permitted_ = is_permitted; }
   [[nodiscard]] const GatewayTable& get_gateways() const { return search_.get_gateways(); }
   [[nodiscard]] Epoch get_latest_epoch() const { return search_.get_latest_epoch(); }
+  void set_epoch_limit(Epoch limit) { search_.set_epoch_limit(limit); }
 
  private:
   /// A period in which new batches wait, besides those that a standby or a handover causes.

@@ -16,6 +16,7 @@ constexpr Duration kSilentCandidateDelay = 200ms;
 constexpr Duration kBusyCandidateDelay = 1s;
 /// How long the other paths have for their Response, before that of a suspect path is used.
 constexpr Duration kSuspectPathDelay = 150ms;
+constexpr Duration kEpochPollInterval = 5ms;
 /// The members have this long to answer before the first fallback is contacted.
 constexpr Duration kFallbackDelay = 2 * kSilentCandidateDelay;
 /// A failover has no time to wait for a lost Request, and repeats the first one after this time,
@@ -57,7 +58,8 @@ GatewaySearch::GatewaySearch(const RobotCoreConfig& config, const LocalPaths& pa
       random_(random),
       key_pair_(config.private_key),
       gateways_(key_pair_.get_public_key(), config.gateways),
-      next_epoch_(config.first_epoch) {}
+      next_epoch_(config.first_epoch),
+      is_epoch_unverified_(config.accepts_clock_epoch) {}
 
 void GatewaySearch::start(TimePoint start_time, const SearchGoal& goal) {
   goal_ = goal;
@@ -150,6 +152,11 @@ Result<std::optional<endpoint::SessionSetup>, DropReason> GatewaySearch::handle_
 
 bool GatewaySearch::handle_timeout(TimePoint now) {
   remove_expired_candidates(now);
+  if (next_epoch_ > epoch_limit_) {
+    for (Cycle* cycle : {&members_, &fallbacks_}) {
+      cycle->next_time = std::max(cycle->next_time, now + kEpochPollInterval);
+    }
+  }
   if (now >= members_.next_time) {
     add_member(now);
   }

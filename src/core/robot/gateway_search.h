@@ -65,6 +65,7 @@ class GatewaySearch {
   [[nodiscard]] std::optional<Transmit> poll_transmit(TimePoint now, std::span<std::byte> buffer);
   [[nodiscard]] TimePoint get_next_timeout() const;
   [[nodiscard]] Epoch get_latest_epoch() const { return next_epoch_ - 1; }
+  void set_epoch_limit(Epoch limit) { epoch_limit_ = limit; }
   [[nodiscard]] FailoverEvidence get_evidence() const {
     return (candidates_.empty() ? CandidateProber{} : candidates_.front().prober).get_evidence();
   }
@@ -126,7 +127,8 @@ class GatewaySearch {
   std::size_t next_migration_offer_index_ = 0;
   std::map<PeerId, TimePoint> retry_times_;
   Epoch next_epoch_;
-  bool is_epoch_unverified_ = true;
+  Epoch epoch_limit_ = UINT64_MAX;
+  bool is_epoch_unverified_;
 };
 
 }  // namespace mpdgram::robot

@@ -197,6 +197,7 @@ class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
   }
 
   [[nodiscard]] Epoch get_latest_epoch() const override { return connector_.get_latest_epoch(); }
+  void set_epoch_limit(Epoch limit) override { connector_.set_epoch_limit(limit); }
 
   [[nodiscard]] const Peer* get_peer(PeerId peer) const override {
     return connector_.get_gateways().find_identity(peer);

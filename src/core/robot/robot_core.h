@@ -21,6 +21,8 @@ struct RobotCoreConfig {
   std::vector<Peer> gateways;
   /// Greater than every epoch that this robot is known to have used.
   Epoch first_epoch = 1;
+  /// Whether the first gateway may raise that to its wall clock.
+  bool accepts_clock_epoch = true;
   TransportPolicy policy;
   /// Selects AES-256-GCM if true, and ChaCha20-Poly1305 otherwise.
   bool has_aes_instructions = true;
@@ -96,6 +98,8 @@ class RobotCore : public endpoint::EndpointCore {
 
   /// Returns the greatest epoch used so far, from which the runtime derives what it stores.
   [[nodiscard]] virtual Epoch get_latest_epoch() const = 0;
+  /// Handshakes with a greater epoch than `limit` wait, because a restart could repeat it.
+  virtual void set_epoch_limit(Epoch limit) = 0;
 };
 
 /// `random` must outlive the core.

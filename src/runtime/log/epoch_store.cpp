@@ -12,6 +12,9 @@ namespace mpdgram::log {
 namespace {
 
 constexpr std::chrono::seconds kRetryInterval{10};
+constexpr std::chrono::seconds kMaxWriteWait{2};
+/// A wall clock before this release has been reset.
+constexpr std::chrono::sys_days kMinWallTime{std::chrono::year{2026} / 1 / 1};
 
 Result<Epoch> write_reservation(const std::filesystem::path& path, Epoch reservation) {
   return create_directories_durably(path.parent_path())
@@ -31,7 +34,9 @@ EpochStore::EpochStore(const std::filesystem::path& state_directory,
     : path_(state_directory / "epoch"),
       first_epoch_(std::max<Epoch>(read_counter_file(path_), to_epoch(wall_time))) {
   // A greater lead means that the clock is wrong, or was.
-  if (const std::uint64_t lead_ms = first_epoch_ - to_epoch(wall_time); lead_ms <= 2 * kBlockSize) {
+  const std::uint64_t lead_ms = first_epoch_ - to_epoch(wall_time);
+  is_clock_behind_ = lead_ms > 2 * kBlockSize || wall_time < kMinWallTime;
+  if (lead_ms <= 2 * kBlockSize) {
     std::this_thread::sleep_for(std::chrono::milliseconds{lead_ms});
   }
   if (disk_access == DiskAccess::blocking) {
@@ -39,16 +44,25 @@ EpochStore::EpochStore(const std::filesystem::path& state_directory,
   }
 }
 
+Epoch EpochStore::get_epoch_limit() const {
+  if (!pending_write_.valid() ||
+      std::chrono::steady_clock::now() > write_start_time_ + kMaxWriteWait) {
+    return UINT64_MAX;
+  }
+  return std::max<Epoch>(reservation_, to_epoch(std::chrono::system_clock::now()) + 1) - 1;
+}
+
 void EpochStore::update_latest_epoch(Epoch latest_epoch) {
   if (pending_write_.valid()) {
-    if (pending_write_.wait_for(Duration::zero()) == std::future_status::ready) {
-      handle_write_result(pending_write_.get());
+    if (pending_write_.wait_for(Duration::zero()) != std::future_status::ready) {
+      return;
     }
-    return;
+    handle_write_result(pending_write_.get());
   }
   const Epoch epoch = std::max(latest_epoch, first_epoch_);
   if (epoch + kBlockSize / 2 >= reservation_ && std::chrono::steady_clock::now() >= retry_time_) {
     const io::SignalBlocker signal_blocker;
+    write_start_time_ = std::chrono::steady_clock::now();
     try {
       pending_write_ = std::async(std::launch::async, write_reservation, path_, epoch + kBlockSize);
     } catch (const std::system_error& error) {

@@ -37,6 +37,14 @@ class EpochStore {
   /// Returns the greater of the stored reservation and the wall time in milliseconds.
   [[nodiscard]] Epoch get_first_epoch() const { return first_epoch_; }
 
+  /// Returns false if a gateway's wall clock must not raise the epoch. Without a reservation, only
+  /// this host's clock keeps the next start above it, so that must not be overruled unless it is
+  /// evidently wrong.
+  [[nodiscard]] bool accepts_clock_epoch() const { return !error_ || is_clock_behind_; }
+  /// Returns the greatest epoch that the next start will exceed. There is no limit unless a write
+  /// is in progress, or once that has taken too long.
+  [[nodiscard]] Epoch get_epoch_limit() const;
+
   /// Extends the reservation on another thread once `latest_epoch` is within half a block of it.
   /// Never waits, and is cheap enough for every iteration of the event loop.
   void update_latest_epoch(Epoch latest_epoch);
@@ -49,10 +57,12 @@ class EpochStore {
 
   std::filesystem::path path_;
   Epoch first_epoch_;
+  bool is_clock_behind_ = false;
   Epoch reservation_ = 0;
   std::optional<Error> error_;
   FailureReporter failure_reporter_{"the epoch reservation"};
   std::chrono::steady_clock::time_point retry_time_;
+  std::chrono::steady_clock::time_point write_start_time_;
   std::future<Result<Epoch>> pending_write_;
 };
 
