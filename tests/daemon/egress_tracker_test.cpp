@@ -8,6 +8,7 @@
 
 #include "daemon/channels/udp_channel.h"
 #include "daemon/support.h"
+#include "known_issues/expected_failure.h"
 
 namespace mpdgram::daemon {
 namespace {
@@ -193,6 +194,27 @@ TEST_P(EgressTrackerTest, DatagramsForGroupWhoseMembersAllReadAreDelivered) {
   EXPECT_EQ(count_delivered(application), 16);
 }
 
+TEST_P(EgressTrackerTest, HungMemberDoesNotStopDatagramsForOthers) {
+  io::UdpSocket application = open_member();
+  const io::UdpSocket hung = open_member();
+  lifetime = kDefaultLifetime;
+  while (robots.size() < 32) {
+    write_datagram(add_robot());
+  }
+  count_delivered(application);
+  read_count = 0;
+  for (Robot& robot : robots) {
+    write_datagram(robot);
+  }
+  read_count += application.receive(storage).size();
+  if (GetParam() == open_socket_inspector && open_sock_diag_inspector()) {
+    EXPECT_GT(read_count, 0U);
+  } else {
+    expect_known_issue("A hung SO_REUSEPORT member stops the others without udp_diag",
+                       read_count > 0, "the healthy member got nothing");
+  }
+}
+
 TEST_P(EgressTrackerTest, LateReadDuringPauseOfDaemonIsNotDelivered) {
   io::UdpSocket application = open_member();
   write_datagram(add_robot());
@@ -241,7 +263,7 @@ TEST_P(EgressTrackerTest, ApplicationThatPollsIsReadyForEveryWorkerUntilItStops)
 INSTANTIATE_TEST_SUITE_P(DefaultAndProcfs, EgressTrackerTest,
                          testing::Values(open_socket_inspector, open_procfs_inspector));
 
-/// Only sock_diag shows the size of a socket's buffer.
+/// Only sock_diag shows the size of a socket's buffer, and which member of a group a flow reaches.
 class SharedBufferTest : public EgressTrackerTest {
  protected:
   void SetUp() override {
@@ -262,6 +284,27 @@ TEST_P(SharedBufferTest, FloodingRobotLeavesSpaceForOthers) {
   }
   EXPECT_FALSE(write_datagram(flooding));
   EXPECT_TRUE(write_datagram(other));
+}
+
+TEST_P(SharedBufferTest, DatagramsForMemberBetweenTwoListingsAreNotDelivered) {
+  io::UdpSocket application = open_member();
+  while (robots.size() < 32) {
+    write_datagram(add_robot());
+  }
+  ASSERT_EQ(count_delivered(application), 32);
+
+  for (int restart_count = 0; restart_count < 8; ++restart_count) {
+    read_count = 0;
+    write_datagram(robots.front());  // Causes a listing.
+    std::optional<io::UdpSocket> second = open_member();
+    for (Robot& robot : robots) {
+      write_datagram(robot);
+    }
+    second.reset();
+    const std::size_t delivered_count = count_delivered(application);
+    EXPECT_LE(delivered_count, read_count);
+    EXPECT_LT(read_count, 33);
+  }
 }
 
 TEST_P(SharedBufferTest, WorkersDoNotOverfillSocketTogether) {

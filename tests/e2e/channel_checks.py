@@ -31,6 +31,11 @@ def reconcile_logs(fleet, *daemons):
     return json.loads(result.stdout)["summary"]
 
 
+def add_rule(host, chain_type, hook, rule):
+    host.run_script(f"nft 'add table inet test; add chain inet test {hook}_rules "
+                    f"{{ type {chain_type} hook {hook} priority -100; {rule}; }}'")
+
+
 def attach_application_host(network):
     """Returns a second host at 10.5.0.2, which reaches `network.gateway` at 10.5.0.1."""
     host, application_host = network.gateway, network.robot

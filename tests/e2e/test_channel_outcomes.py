@@ -1,22 +1,27 @@
 """`delivered` needs proof that a UDP application read the datagram, and a gap that none did."""
 
 import json
+import os
 import signal
 import socket
+import subprocess
 import sys
 import time
 
 import pytest
 
-from channel_checks import (ROBOT_ADDRESS, attach_application_host, get_drop_count,
+from channel_checks import (ROBOT_ADDRESS, add_rule, attach_application_host, get_drop_count,
                             open_application, reconcile_logs, send_until_dropped, start_uplink)
 from daemons import Fleet, send_until_received, wait_until
-from namespaces import Network
+from namespaces import Host, Network
 
 
-def add_rule(host, chain_type, hook, rule):
-    host.run_script(f"nft 'add table inet test; add chain inet test {hook}_rules "
-                    f"{{ type {chain_type} hook {hook} priority -100; {rule}; }}'")
+def start_prompt_reader(fleet: Fleet, host: Host) -> None:
+    """Start an application that has often read a datagram before the daemon sees it queued."""
+    program = ("import socket\nserver = socket.socket(type=socket.SOCK_DGRAM)\n"
+               "server.bind(('127.0.0.1', 6000)); print('bound', flush=True)\n"
+               "while True: server.recv(100)")
+    fleet.start_process("reader", *host.prefix, sys.executable, "-c", program).wait_for_log("bound")
 
 
 def test_published_container_port_confirms_nothing(fleet, network):
@@ -99,13 +104,28 @@ def test_rare_losses_at_a_high_rate_are_not_delivered(fleet: Fleet, network: Net
 def test_other_discarded_packets_do_not_count_as_missed(fleet: Fleet, network: Network) -> None:
     host = network.gateway
     add_rule(host, "filter", "input", "udp dport 9 drop")
-    server = open_application(fleet, host)
+    start_prompt_reader(fleet, host)
     uplink = start_uplink(fleet, host, "forward=127.0.0.1:6000")
     program = ("import socket, time\nsender = socket.socket(type=socket.SOCK_DGRAM)\n"
                "while True: sender.sendto(b'', ('127.0.0.1', 9)); time.sleep(0.0002)")
     fleet.start_process("scanner", *host.prefix, sys.executable, "-c", program)
 
-    assert uplink.send_datagrams(1000, server, burst_size=10) > 0
+    assert uplink.send_datagrams(1000, burst_size=5) > 0
+    assert get_drop_count(uplink.gateway, "unconfirmed") == 0
+
+
+def test_datagrams_that_loopback_steers_to_another_core_are_delivered(fleet: Fleet,
+                                                                      network: Network) -> None:
+    host, cores = network.gateway, sorted(os.sched_getaffinity(0))
+    mask = ",".join(f"{(1 << cores[0]) >> shift & 0xffffffff:x}"
+                    for shift in range(cores[0] // 32 * 32, -1, -32))
+    script = f"mount -t sysfs sysfs /sys && echo {mask} > /sys/class/net/lo/queues/rx-0/rps_cpus"
+    if subprocess.run([*host.prefix, "sh", "-c", script]).returncode:
+        pytest.skip("enabling RPS needs CAP_NET_ADMIN in the initial user namespace")
+    start_prompt_reader(fleet, host)
+    uplink = start_uplink(fleet, host, "forward=127.0.0.1:6000")
+
+    assert uplink.send_datagrams(1000, burst_size=5) > 0
     assert get_drop_count(uplink.gateway, "unconfirmed") == 0
 
 

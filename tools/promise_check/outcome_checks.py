@@ -11,7 +11,8 @@ from .plan import CHANNELS, LEASED_ROBOT, NODES
 
 MAX_READ_DELAY_S = 0.05  # Of an application that is running.
 READ_TIMEOUT_S = 1.25 - MAX_READ_DELAY_S  # A daemon waits 1.25 s for a read.
-MAX_OVERDUE_SEND_COUNT = 3  # Send calls in which a running daemon is preempted past a deadline.
+MAX_OVERDUE_SEND_COUNT = 3  # Send calls in which a daemon is paused or preempted past a deadline.
+MAX_SEND_CALL_S = 0.015  # Of a daemon that is not paused.
 
 
 def check_one_outcome(history: History) -> Iterator[str]:
@@ -88,18 +89,12 @@ def is_read_too_late(history: History, delivery: records.Delivery) -> bool:
         for fault in history.faults)
 
 
-def is_interrupted_by_pause(history: History, delivery: records.Delivery) -> bool:
-    """Return whether a pause kept a daemon from seeing that `delivery` was sent or read in time."""
-    return NODES[delivery.node].has_udp_channels() and any(
-        fault.node == delivery.node and fault.kind == "PAUSE"
-        and delivery.earliest_time - MAX_READ_DELAY_S < fault.start_time
-        < delivery.time + MAX_READ_DELAY_S for fault in history.faults)
-
-
-def is_sent_near_deadline(delivery: records.Delivery) -> bool:
-    """Return whether the deadline may have passed before a daemon's send call returned."""
-    return (NODES[delivery.node].has_udp_channels()
-            and CHANNELS[delivery.channel].lifetime_s - delivery.age_bound_s < MAX_READ_DELAY_S)
+def get_pause_duration(history: History, delivery: records.Delivery) -> float:
+    """Return for how long the node of `delivery` was paused right after it, or 0."""
+    return max((fault.end_time - fault.start_time for fault in history.faults
+                if fault.node == delivery.node and fault.kind == "PAUSE"
+                and delivery.earliest_time - MAX_READ_DELAY_S < fault.start_time
+                < delivery.time + MAX_READ_DELAY_S), default=0.0)
 
 
 def check_log_is_complete(history: History) -> Iterator[str]:
@@ -114,13 +109,17 @@ def check_log_is_complete(history: History) -> Iterator[str]:
     overdue_sends = set()
     for position in history.deliveries_by_position.keys() - logged:
         delivery = history.deliveries_by_position[position]
-        if (position[0] not in streams or is_read_too_late(history, delivery)
-                or is_interrupted_by_pause(history, delivery)):
+        if position[0] not in streams or is_read_too_late(history, delivery):
             continue
-        if is_sent_near_deadline(delivery):
-            overdue_sends.add((delivery.node, delivery.time))
-            if len(overdue_sends) <= MAX_OVERDUE_SEND_COUNT:
-                continue
+        if NODES[delivery.node].has_udp_channels():
+            pause_s = get_pause_duration(history, delivery)
+            remaining_s = CHANNELS[delivery.channel].lifetime_s - delivery.age_bound_s
+            if pause_s > READ_TIMEOUT_S:
+                continue  # The daemon cannot tell whether the read was in time.
+            if remaining_s < pause_s + MAX_SEND_CALL_S:
+                overdue_sends.add((delivery.node, delivery.time))
+                if len(overdue_sends) <= MAX_OVERDUE_SEND_COUNT:
+                    continue
         yield f"{position} was delivered, and not logged"
 
 

@@ -50,7 +50,9 @@ struct SentDatagram {
   Epoch epoch = 0;
   SequenceNumber sequence = 0;
   std::uint64_t end_offset = 0;  ///< In its ConsumerQueue.
-  TimePoint read_time;           ///< Follows the sample that reached `end_offset`.
+  /// Like `end_offset`, in the sum of the queue's observed decreases, which assumes no arrival.
+  std::uint64_t drain_offset = 0;
+  TimePoint read_time;  ///< Follows the sample that reached `end_offset`.
 
   void confirm_delivery() const;
   /// For a datagram without a proof of its delivery, and without a sign of its loss.

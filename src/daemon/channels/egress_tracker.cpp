@@ -28,11 +28,13 @@ bool EgressTracker::refresh_flow(TimePoint now, EgressFlow& flow, const SendSize
   if (flow.socket) {
     flow.socket->refresh_sample(now, interval, size);
   }
-  const bool is_lookup_due = flow.socket ? flow.socket->is_closed() ||
-                                               flow.socket->get_join_time() > flow.lookup_time ||
-                                               now >= flow.lookup_time + kLookupInterval
-                                         : now < flow.error_time + kIcmpErrorValidity ||
-                                               now >= flow.lookup_time + kClosedPortProbeInterval;
+  // Another socket may join the address, and close again, between two listings.
+  const bool is_lookup_due = flow.socket
+                                 ? interval == kMinSampleInterval || flow.socket->is_closed() ||
+                                       flow.socket->get_join_time() > flow.lookup_time ||
+                                       now >= flow.lookup_time + kLookupInterval
+                                 : now < flow.error_time + kIcmpErrorValidity ||
+                                       now >= flow.lookup_time + kClosedPortProbeInterval;
   if (is_lookup_due && look_up_socket(now, flow, interval)) {
     flow.socket->refresh_sample(now, interval, size);  // The socket may already be stalled.
   }

@@ -8,7 +8,7 @@ namespace mpdgram::daemon {
 namespace {
 
 /// How long a read datagram waits for readings that exclude a discarded packet.
-constexpr Duration kDiscardProofTimeout = 200ms;
+constexpr Duration kDiscardProofTimeout = 250ms;
 
 }  // namespace
 
@@ -19,6 +19,7 @@ ObservedSocket::ObservedSocket(TimePoint now, const EgressFlow& flow, const Sock
       destination_(flow.destination),
       inspector_(*observers.inspector),
       firewall_(observers.firewall),
+      loopback_(observers.loopback),
       receivers_(observers.receivers),
       queue_(now, sample, std::move(backlog)),
       group_(receivers_.find_or_create_group(destination_, sample.cookie)) {
@@ -27,19 +28,31 @@ ObservedSocket::ObservedSocket(TimePoint now, const EgressFlow& flow, const Sock
 }
 
 void ObservedSocket::take_sample(TimePoint now) {
+  const TimePoint sample_time = io::read_host_time();
   auto lock = queue_.lock_backlog();
   const auto sample = inspector_.find_socket(source_, destination_, {});
   const SocketSample& previous = queue_.get_sample();
   is_closed_ = is_closed_ || !sample || sample->cookie != previous.cookie;
-  const bool is_lossless = !is_closed_ && sample->drop_count == previous.drop_count;
   if (!is_closed_) {
+    drop_time_ = sample->drop_count != previous.drop_count ? sample_time : drop_time_;
+    drained_size_ += previous.queue_size - std::min(previous.queue_size, sample->queue_size);
     queue_.handle_sample(now, *sample);
   }
   lock.unlock();
   receivers_.update_groups(now);
-  for (SentDatagram& datagram : unsampled_) {
-    if (is_lossless || (!is_closed_ && !datagram.evidence.may_have_overflowed)) {
+  collect_arrivals(now, sample_time);
+  collect_reads();
+}
+
+/// Sorts the datagrams that the latest sample includes by whether the socket may have dropped them.
+void ObservedSocket::collect_arrivals(TimePoint now, TimePoint sample_time) {
+  const Duration delay = loopback_.measure_delay(sample_time);
+  while (!unsampled_.empty() && unsampled_.front().send_time + delay <= sample_time) {
+    SentDatagram datagram = unsampled_.pop_front();
+    if (!is_closed_ &&
+        (drop_time_ < datagram.send_time || !datagram.evidence.may_have_overflowed)) {
       datagram.end_offset = queue_.get_write_offset();
+      datagram.drain_offset = drained_size_ + queue_.get_sample().queue_size;
       unread_.push_back(std::move(datagram));
       continue;
     }
@@ -49,8 +62,6 @@ void ObservedSocket::take_sample(TimePoint now) {
       datagram.flow->notices->add_notice({RecordType::gap, 1, datagram.epoch, datagram.sequence});
     }
   }
-  unsampled_.clear();
-  collect_reads();
 }
 
 void ObservedSocket::refresh_sample(TimePoint now, Duration max_age, const SendSize& size) {
@@ -123,12 +134,17 @@ ArrivalEvidence ObservedSocket::collect_evidence(TimePoint send_time, EgressFlow
   // Unlike the counters, this proof also holds while the firewall discards a flood.
   const bool has_grown = queue_size_before_send_ && read_queue_size() > queue_size_before_send_ &&
                          queue_.is_sole_sender();
-  const ArrivalEvidence evidence = has_grown
-                                       ? ArrivalEvidence{Kind::proven}
+  ArrivalEvidence evidence = has_grown ? ArrivalEvidence{Kind::proven}
                                        : firewall_.finish_check(destination_.family, send_time);
+  // The counters may not include the datagram yet, so they only suggest its fate.
+  const bool is_deferred =
+      !has_grown && loopback_.measure_delay(send_time, evidence.kind == Kind::missing) > 0s;
+  if (is_deferred && evidence.kind == Kind::missing) {
+    evidence.kind = Kind::doubtful;
+  }
   checks_.add_result(send_time, evidence.kind);
   flow.failed_check_count = evidence.kind == Kind::proven ? 0 : flow.failed_check_count + 1;
-  return evidence;
+  return is_deferred ? ArrivalEvidence{std::min(evidence.kind, Kind::predicted)} : evidence;
 }
 
 void ObservedSocket::release_share(TimePoint now, const SentDatagram& datagram) const {
@@ -141,7 +157,6 @@ void ObservedSocket::release_share(TimePoint now, const SentDatagram& datagram) 
 void ObservedSocket::collect_reads() {
   // The daemon may have paused before the sample, so only a later time bounds that of a read.
   const TimePoint now = io::read_host_time();
-  empty_time_ = !is_closed_ && queue_.get_sample().queue_size == 0 ? now : empty_time_;
   while (!unread_.empty()) {
     const bool is_read = unread_.front().end_offset <= queue_.get_read_offset();
     const bool is_late = now >= unread_.front().send_time + kMaxStallTimeout;
@@ -170,27 +185,30 @@ Proof ObservedSocket::prove_receiver(const SentDatagram& datagram) const {
                                       flow != nullptr ? flow->source : source_, datagram.send_time);
 }
 
-/// Proves that the firewall has not discarded `datagram`. Unless the queue was seen empty, it must
-/// not have discarded a later one either, which ConsumerQueue would have taken for a read.
+/// Proves that the firewall has not discarded `datagram`. Unless the queue was seen to drain, it
+/// must not have discarded a later one either, which ConsumerQueue would have taken for a read.
 Proof ObservedSocket::prove_no_discard(TimePoint now, const SentDatagram& datagram) {
   const TimePoint send_time = datagram.send_time;
   const bool is_proven = datagram.evidence.kind == ArrivalEvidence::Kind::proven;
-  if (!is_proven && checks_.has_missing_send(send_time)) {
-    return Proof::failed;
+  const Proof lack_of_proof =
+      now < datagram.read_time + kDiscardProofTimeout ? Proof::pending : Proof::failed;
+  // The missing send may only have been late, which further probes can still show.
+  if (!is_proven && checks_.has_missing_send(send_time) &&
+      loopback_.measure_delay(now, true) == 0s) {
+    return lack_of_proof;
   }
-  const bool was_empty = empty_time_ > send_time && empty_time_ < send_time + kMaxStallTimeout;
-  if (is_proven && was_empty) {
+  const bool has_drained =
+      drained_size_ >= datagram.drain_offset && io::read_host_time() < send_time + kMaxStallTimeout;
+  if (is_proven && has_drained) {
     return Proof::complete;
   }
-  const TimePoint end_time = was_empty ? send_time : datagram.read_time;
+  const TimePoint end_time =
+      has_drained ? send_time + loopback_.measure_delay(now) : datagram.read_time;
   const DiscardHistory& history = firewall_.get_history(destination_.family);
   if (!history.excludes_discards(send_time, end_time)) {
     firewall_.update_history(destination_.family, std::max(now, end_time));
   }
-  if (history.excludes_discards(send_time, end_time)) {
-    return Proof::complete;
-  }
-  return now < datagram.read_time + kDiscardProofTimeout ? Proof::pending : Proof::failed;
+  return history.excludes_discards(send_time, end_time) ? Proof::complete : lack_of_proof;
 }
 
 bool ObservedSocket::settle_datagrams(TimePoint now) {
@@ -209,7 +227,8 @@ bool ObservedSocket::settle_datagrams(TimePoint now) {
       datagram.count_drop();
     }
   }
-  return !unread_.empty() || (has_backlog() && queue_.get_delay() <= kMaxLifetime);
+  return !unsampled_.empty() || !unread_.empty() ||
+         (has_backlog() && queue_.get_delay() <= kMaxLifetime);
 }
 
 void ObservedSocket::remove_flow(const EgressFlow& flow) {

@@ -5,6 +5,7 @@
 
 #include "daemon/channels/consumer_queue.h"
 #include "daemon/channels/egress_flow.h"
+#include "daemon/channels/loopback_probe.h"
 #include "daemon/channels/receiver_registry.h"
 
 namespace mpdgram::daemon {
@@ -16,6 +17,7 @@ struct NetworkObservers {
 
   std::unique_ptr<SocketInspector> inspector;
   FirewallMonitor firewall;
+  LoopbackProbe loopback;
   ReceiverRegistry receivers{*inspector};
 };
 
@@ -66,6 +68,7 @@ class ObservedSocket {
   [[nodiscard]] std::optional<std::size_t> read_queue_size();
   [[nodiscard]] ArrivalEvidence collect_evidence(TimePoint send_time, EgressFlow& flow);
   void release_share(TimePoint now, const SentDatagram& datagram) const;
+  void collect_arrivals(TimePoint now, TimePoint sample_time);
   void collect_reads();
   [[nodiscard]] Proof prove_receiver(const SentDatagram& datagram) const;
   [[nodiscard]] Proof prove_no_discard(TimePoint now, const SentDatagram& datagram);
@@ -75,6 +78,7 @@ class ObservedSocket {
   SocketAddress destination_;
   SocketInspector& inspector_;
   FirewallMonitor& firewall_;
+  LoopbackProbe& loopback_;
   ReceiverRegistry& receivers_;
   ConsumerQueue queue_;
   std::shared_ptr<const ReceiverGroup> group_;
@@ -82,10 +86,11 @@ class ObservedSocket {
   bool is_closed_ = false;
   bool is_send_checked_ = false;
   std::optional<std::size_t> queue_size_before_send_;
-  TimePoint empty_time_ = kDistantPast;  ///< Follows the latest sample with an empty queue.
-  std::vector<SentDatagram> unsampled_;  ///< Sent since the latest sample.
-  RingQueue<SentDatagram> unread_;       ///< The socket has not dropped them.
-  RingQueue<SentDatagram> unproven_;     ///< Read in time, if they entered this socket.
+  std::uint64_t drained_size_ = 0;      ///< The sum of the queue's decreases between samples.
+  TimePoint drop_time_ = kDistantPast;  ///< Of the latest sample in which the drop count grew.
+  RingQueue<SentDatagram> unsampled_;   ///< No sample has followed their arrival.
+  RingQueue<SentDatagram> unread_;      ///< The socket has not dropped them.
+  RingQueue<SentDatagram> unproven_;    ///< Read in time, if they entered this socket.
 };
 
 }  // namespace mpdgram::daemon

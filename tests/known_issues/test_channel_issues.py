@@ -1,0 +1,63 @@
+"""Known issues of the UDP channels and of their clients' outcomes."""
+
+import contextlib
+import json
+import signal
+import socket
+import sys
+import time
+
+from channel_checks import add_rule, attach_application_host, open_application, start_uplink
+from daemons import Fleet, Link
+from expected_failure import check_promise, known_issue
+from local_clients import ClientGroup, mpdgram
+from namespaces import Network
+
+
+@known_issue("A rule behind the loopback device diverts datagrams unnoticed")
+def test_datagrams_that_an_input_rule_diverts_are_not_delivered(fleet: Fleet,
+                                                                network: Network) -> None:
+    host = network.gateway
+    add_rule(host, "filter", "input", "udp dport 6000 udp dport set 6001")
+    open_application(fleet, host)
+    open_application(fleet, host, port=6001)
+    delivered_count = start_uplink(fleet, host, "forward=127.0.0.1:6000").send_datagrams(20)
+    check_promise(delivered_count == 0, f"{delivered_count} unread datagrams are delivered")
+
+
+@known_issue("Some read datagrams of a UDP channel stay unknown")
+def test_datagrams_beside_a_discarded_flood_are_delivered(fleet: Fleet, network: Network) -> None:
+    host = network.gateway
+    add_rule(host, "filter", "input", "udp dport 9 drop")
+    server = open_application(fleet, host)
+    uplink = start_uplink(fleet, host, "forward=127.0.0.1:6000")
+    program = ("import socket\nsender = socket.socket(type=socket.SOCK_DGRAM)\n"
+               "while True: sender.sendto(b'', ('127.0.0.1', 9))")
+    fleet.start_process("flood", *host.prefix, sys.executable, "-c", program)
+    delivered_count = uplink.send_datagrams(1000, server, burst_size=20)
+    check_promise(delivered_count == len(server.history), f"{delivered_count} are delivered")
+
+
+@known_issue("Some read datagrams of a UDP channel stay unknown")
+def test_datagrams_for_a_socket_on_a_device_are_delivered(fleet: Fleet, network: Network) -> None:
+    host = network.gateway
+    attach_application_host(network)
+    server = open_application(fleet, host)
+    server.socket.setsockopt(socket.SOL_SOCKET, socket.SO_BINDTODEVICE, b"lan")
+    delivered_count = start_uplink(fleet, host, "forward=10.5.0.1:6000").send_datagrams(20, server)
+    assert server.history
+    check_promise(delivered_count > 0, "no datagram is delivered")
+
+
+@known_issue("A datagram that is lost just before its daemon crashes has no row")
+def test_last_datagrams_of_a_crashed_daemon_have_rows(fleet: Fleet, link: Link) -> None:
+    with contextlib.closing(ClientGroup()) as clients:
+        sender = clients.attach_client(link.robot)
+        time.sleep(0.5)  # Both daemons log the connection.
+        link.gateway.stop(signal.SIGKILL)
+        sender.client.send(b"", lifetime=2)
+        time.sleep(0.01)
+        link.robot.stop(signal.SIGKILL)
+        (report,) = clients.wait_until(lambda: sender.get_events(mpdgram.OutcomeReport), "outcome")
+    result = fleet.run_command("reconcile", fleet.directory)
+    check_promise(report.first_sequence is None or json.loads(result.stdout)["ranges"], report)
