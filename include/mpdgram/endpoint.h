@@ -16,6 +16,7 @@ namespace mpdgram {
 ///     receive() and then poll_event(), each until it returns nothing
 ///
 /// A forked child may close and destroy an inherited endpoint, which does not affect the parent.
+/// It has none of the endpoint's UDP sockets, nor the lock of its state directory.
 class Endpoint {
  public:
   Endpoint() = default;

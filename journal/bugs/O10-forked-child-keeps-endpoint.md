@@ -16,15 +16,18 @@ of which the child had copies.
 
 ## Fix
 
-When a child destroys its copy, the driver closes the sockets and the lock and nothing else. The process that
-opened a client shuts its sockets down.
+The process that opened a client shuts its sockets down. UDP sockets and the lock are replaced in the child by a handler of
+`pthread_atfork`, for which the parent waits. At first a child closed them only when it destroyed its copy, which most never do.
+
+A tester then found three faults in Python. A child freed a client that a thread of the parent was changing (4 of 1,476 children aborted),
+so it now abandons an endpoint that was in a call. The exit hook detached the client of a daemonized child, and wrote to a descriptor that a
+child had reused, so it now leaves clients and inherited endpoints to the kernel.
 
 ## Test
 
-`test_forked_child_that_closed_its_copies_holds_no_lock_or_port` and
-`test_client_detaches_although_a_forked_child_has_its_sockets`.
+`test_forked_child_that_*_its_copies_holds_no_lock_or_port`, `test_client_detaches_although_a_forked_child_has_its_sockets` and
+`tests/e2e/test_client_fork.py`.
 
 ## Cost
 
-A child that goes on using a client after its parent has destroyed it gets `daemon_lost`, and attaches again.
-A child that never closes a robot or a gateway still holds its lock and port.
+`fork` waits until the child runs. A child that goes on using a client after its parent has destroyed it gets `daemon_lost`, and attaches again.

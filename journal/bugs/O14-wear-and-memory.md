@@ -18,7 +18,7 @@ than the changed block for each sync.
 Paths are strings, and the search for predecessors keeps two indexes: 496 bytes per segment.
 
 The wear is open. The flag `FS_NOCOW_FL` on the segment gave 3.38 GB per day instead of 3.42, and was not kept. Rarer
-commits are limited by the 4 s after which an outcome is `unknown`.
+commits are limited by the 4 s after which an outcome is `unknown`: at 79 kB per commit, 1 GB per day needs 7 s.
 
 ## Test
 

@@ -32,8 +32,6 @@ class EndpointAdapter : public Interface {
     if (!adapter->owner_.is_inherited()) {
       adapter->~EndpointAdapter();
       ::operator delete(adapter);
-    } else {
-      adapter->driver_->close_inherited_descriptors();
     }
   }
 

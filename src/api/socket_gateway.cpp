@@ -43,6 +43,7 @@ Result<std::vector<io::FileDescriptor>> duplicate_descriptors(
     if (!duplicates.emplace_back(fcntl(socket.get_descriptor(), F_DUPFD_CLOEXEC, 0)).is_open()) {
       return io::make_system_error("cannot duplicate a socket descriptor");
     }
+    duplicates.back().withhold_from_children();
   }
   return duplicates;
 }

@@ -8,6 +8,7 @@ import time
 
 import pytest
 
+from daemons import Link
 from local_clients import ClientGroup, RecordingClient, mpdgram
 
 
@@ -125,3 +126,10 @@ def test_client_detaches_although_a_forked_child_has_its_sockets(link, clients, 
         link.robot.wait_for_log("detached")
     finally:
         child.kill()
+
+
+def test_default_peer_is_the_current_gateway(link: Link, clients: ClientGroup) -> None:
+    client = clients.attach_client(link.robot).client
+    assert client.get_peer(mpdgram.DEFAULT_PEER).name == link.gateway.address
+    with pytest.raises(mpdgram.NotFoundError):
+        clients.attach_client(link.gateway).client.get_peer(mpdgram.DEFAULT_PEER)

@@ -8,7 +8,7 @@ import time
 import pytest
 
 import mpdgram
-from loopback_pair import TIMEOUT_S
+from loopback_pair import TIMEOUT_S, LoopbackPair
 
 
 @pytest.mark.parametrize("settings", [
@@ -55,6 +55,17 @@ def test_forked_child_that_closed_its_copies_holds_no_lock_or_port(pair):
         assert is_closed.wait(TIMEOUT_S)
         pair.send_until_accepted(pair.robot.send, b"the parent is not affected")
         pair.wait_for_datagrams(pair.gateway, 1)
+        pair.gateway.abort()
+        pair.open_gateway(listen=address)
+    finally:
+        child.kill()
+
+
+def test_forked_child_that_keeps_its_copies_holds_no_lock_or_port(pair: LoopbackPair) -> None:
+    address = pair.gateway.get_listen_address()
+    child = multiprocessing.get_context("fork").Process(target=time.sleep, args=(600,))
+    child.start()
+    try:
         pair.gateway.abort()
         pair.open_gateway(listen=address)
     finally:

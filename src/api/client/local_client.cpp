@@ -131,7 +131,10 @@ class LocalClient final : public Client {
     return is_attached() ? Result<void>{} : tl::unexpected{attachment_error_};
   }
   [[nodiscard]] bool is_gateway_client() const override { return is_gateway_client_; }
-  [[nodiscard]] const Peer* get_peer(PeerId peer) const override { return state_.get_peer(peer); }
+  [[nodiscard]] const Peer* get_peer(PeerId peer) const override {
+    const bool is_default = peer == kDefaultPeer && !is_gateway_client_ && !links_.empty();
+    return state_.get_peer(is_default ? links_.front().get_default_peer() : peer);
+  }
   [[nodiscard]] std::optional<PeerId> find_peer(std::string_view name) const override {
     return state_.find_peer(name);
   }

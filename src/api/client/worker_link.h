@@ -32,6 +32,10 @@ class WorkerLink {
   /// Whether exchange_messages is due again soon, although the descriptor may not become readable.
   [[nodiscard]] bool has_backlog() const { return stream_.get_backlog_size() > 0; }
   [[nodiscard]] bool has_outstanding_outcomes() const { return !outstanding_sends_.empty(); }
+  /// For the link to a robot or an operator: returns the peer that kDefaultPeer stands for now.
+  [[nodiscard]] PeerId get_default_peer() const {
+    return routes_.empty() ? kDefaultPeer : routes_.begin()->second.make_event().peer;
+  }
   /// Returns nothing unless the worker knows `peer`. Of the workers that do, the one with the
   /// greatest result serves it now.
   [[nodiscard]] std::optional<std::pair<bool, Epoch>> rank_route(PeerId peer) const;

@@ -23,9 +23,6 @@ class Driver {
   virtual void prepare_send(TimePoint /*now*/) {}
   /// Takes the core's packets and log batches, and arms the timer. Called after application input.
   virtual void flush() = 0;
-  /// For a forked child: closes its copies of the sockets and of the state directory's lock. No
-  /// other call may follow, not even of the destructor.
-  virtual void close_inherited_descriptors() {}
 
   /// Fills in the socket and log members of `statistics`.
   virtual void complete_statistics(Statistics& /*statistics*/) const {}

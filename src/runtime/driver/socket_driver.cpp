@@ -108,14 +108,6 @@ void SocketDriver::process() {
   flush();
 }
 
-void SocketDriver::close_inherited_descriptors() {
-  std::destroy_at(&sockets_);
-  resources_.files.worker_sockets.reset();
-  if (resources_.files.state_lock) {
-    resources_.files.state_lock->close_inherited_descriptor();
-  }
-}
-
 void SocketDriver::flush() {
   const TimePoint now = get_time();
   sockets_.transmit_packets(*core_, now);

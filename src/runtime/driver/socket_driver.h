@@ -70,7 +70,6 @@ class SocketDriver : public Driver {
   }
   void process() final;
   void flush() final;
-  void close_inherited_descriptors() final;
   void set_event_observer(const EventObserver& observer) final { event_observer_ = observer; }
   void complete_statistics(Statistics& statistics) const override;
 

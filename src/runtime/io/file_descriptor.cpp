@@ -8,13 +8,21 @@
 #include <system_error>
 
 #include "base/error.h"
+#include "runtime/io/fork_registry.h"
 
 namespace mpdgram::io {
 
 FileDescriptor::~FileDescriptor() {
-  if (is_open()) {
+  if (is_withheld_) {
+    close_registered_descriptor(descriptor_);
+  } else if (is_open()) {
     ::close(descriptor_);
   }
+}
+
+void FileDescriptor::withhold_from_children() {
+  register_for_fork(descriptor_);
+  is_withheld_ = true;
 }
 
 tl::unexpected<Error> make_system_error(std::string_view operation, int error_number) {

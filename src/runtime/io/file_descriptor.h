@@ -14,18 +14,23 @@ class FileDescriptor {
   FileDescriptor() = default;
   explicit FileDescriptor(int descriptor) : descriptor_(descriptor) {}
   FileDescriptor(FileDescriptor&& other) noexcept
-      : descriptor_(std::exchange(other.descriptor_, -1)) {}
+      : descriptor_(std::exchange(other.descriptor_, -1)),
+        is_withheld_(std::exchange(other.is_withheld_, false)) {}
   FileDescriptor& operator=(FileDescriptor&& other) noexcept {
     std::swap(descriptor_, other.descriptor_);
+    std::swap(is_withheld_, other.is_withheld_);
     return *this;
   }
   ~FileDescriptor();
 
   [[nodiscard]] int get() const { return descriptor_; }
   [[nodiscard]] bool is_open() const { return descriptor_ >= 0; }
+  /// Keeps forked children from holding what the open descriptor holds. See fork_registry.h.
+  void withhold_from_children();
 
  private:
   int descriptor_ = -1;
+  bool is_withheld_ = false;
 };
 
 /// Returns the failure "`operation`: the description of `error_number`".

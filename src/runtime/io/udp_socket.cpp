@@ -188,6 +188,7 @@ Result<UdpSocket> UdpSocket::open(const UdpSocketOptions& options) {
   if (!descriptor) {
     return tl::unexpected{descriptor.error()};
   }
+  descriptor->withhold_from_children();
   if (const auto configured = configure_socket(descriptor->get(), options); !configured) {
     return tl::unexpected{configured.error()};
   }

@@ -18,6 +18,7 @@ Result<void> StateLock::lock_directory() {
   if (!directory) {
     return tl::unexpected{directory.error()};
   }
+  directory->withhold_from_children();
   if (::flock(directory->get(), LOCK_EX | LOCK_NB) != 0) {
     if (errno == EWOULDBLOCK) {
       return make_error(ErrorCode::state_directory_in_use,

@@ -17,8 +17,6 @@ class StateLock {
   /// Locks the directory that has the path now, which may have been renamed or replaced since the
   /// previous call. Creates it if it is missing. Fails if another endpoint holds it.
   [[nodiscard]] Result<void> lock_directory();
-  /// For a forked child, which lacks any thread that may hold the mutex. The parent keeps the lock.
-  void close_inherited_descriptor() { directory_ = {}; }
 
  private:
   std::filesystem::path path_;

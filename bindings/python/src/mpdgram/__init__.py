@@ -1,7 +1,7 @@
 """Deadline-aware multipath datagram transport. Start with `open_robot` or `open_gateway`."""
 
 from ._library import library as _library_functions
-from ._structs import MAX_BATCH_BYTES, MAX_BATCH_SIZE, MAX_MESSAGE_SIZE
+from ._structs import DEFAULT_PEER, MAX_BATCH_BYTES, MAX_BATCH_SIZE, MAX_MESSAGE_SIZE
 from ._structs import MAX_FRAGMENT_SIZE as MAX_PAYLOAD_SIZE
 from .async_driver import AsyncDriver
 from .client import Client, ClientConfig, open_client
@@ -68,6 +68,7 @@ __all__ = [
     "Connected",
     "ConnectionStatistics",
     "DEFAULT_LIFETIME",
+    "DEFAULT_PEER",
     "Datagram",
     "DatagramCounters",
     "DropReason",

@@ -24,7 +24,9 @@ class _Notifier:
 
 
 class Handle:
-    def __init__(self, pointer: c_void_p) -> None:
+    def __init__(self, pointer: c_void_p, is_usable_in_child: bool) -> None:
+        self._is_usable_in_child = is_usable_in_child
+        self._is_inherited = False
         self._pointer: c_void_p | None = pointer
         self._is_released = False
         self._is_in_call = False
@@ -51,7 +53,7 @@ class Handle:
 
     def release(self) -> None:
         """Fail all later calls, and free the endpoint once no interrupted call uses it."""
-        if self._notifier is None:
+        if self._pointer is None:
             return
         with self._lock:
             self._is_released = True
@@ -60,6 +62,24 @@ class Handle:
                 pointer, self._pointer = self._pointer, None
                 blocking_library.mpdgram_destroy(pointer)
                 self._notifier = None
+
+    def release_at_exit(self) -> None:
+        """Like `release`, but leave to the kernel what another process may own by now."""
+        self._is_exiting = True
+        if self._is_inherited or self._is_usable_in_child:
+            # A child may have closed the descriptors and reused their numbers.
+            with self._lock:
+                self._pointer, self._is_released = None, True
+        else:
+            self.release()
+
+    def separate_from_parent(self) -> None:
+        """A forked child lacks the threads that may have held the lock, and must not wake them."""
+        self._lock = threading.RLock()
+        self._is_inherited = True
+        self._notifier = self._notifier and _Notifier()
+        if self._is_in_call:  # That call has left the copy of the endpoint half updated.
+            self._pointer, self._is_released, self._is_in_call = None, True, False
 
     def wait_until_readable(self, timeout_ms: float | None) -> bool:
         notifier = self._notifier
@@ -87,17 +107,13 @@ _handles: "weakref.WeakSet[Handle]" = weakref.WeakSet()
 
 
 def _separate_from_parent() -> None:
-    """A forked child lacks the threads that may have held the locks, and must not wake them."""
     for handle in _handles:
-        handle._lock = threading.RLock()
-        handle._is_in_call = False
-        handle._notifier = handle._notifier and _Notifier()
+        handle.separate_from_parent()
 
 
 def _release_handles() -> None:
     for handle in list(_handles):
-        handle._is_exiting = True
-        handle.release()
+        handle.release_at_exit()
 
 
 os.register_at_fork(after_in_child=_separate_from_parent)

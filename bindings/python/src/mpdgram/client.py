@@ -53,6 +53,8 @@ class Client(Endpoint):
     has a Reset, and the client attaches again when the daemon returns.
     """
 
+    _is_usable_in_child = True
+
     def send(
         self,
         payload: Payload,

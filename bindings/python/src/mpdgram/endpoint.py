@@ -43,8 +43,10 @@ class Endpoint:
     Times and durations are in seconds. Leaving a `with` block calls `close`.
     """
 
+    _is_usable_in_child = False
+
     def __init__(self, handle: c_void_p) -> None:
-        self._handle = Handle(handle)
+        self._handle = Handle(handle, self._is_usable_in_child)
         weakref.finalize(self, self._handle.release).atexit = False
         self._shutdown_callbacks: list[Callable[[], object]] = []
         self._is_closing = False
