@@ -29,11 +29,19 @@ The wider search found more in the first version of the fix:
 | A clock bound from a busy uplink made the new gateway's deadlines earlier than the robot had planned | The robot states the end of its hold on its own clock |
 | `Writable` followed the `Reset` of a new connection that failed during the move | The session owns that event |
 
-About half of the remaining failures were scenarios that lose datagrams without any move, so the search now runs that control.
+About half of the remaining failures were scenarios that lose datagrams without any move, so the search now runs that control. With it, 160 of the
+seeds 10,001 to 12,000 fail on a63bde4, and none of 900,001 to 906,000 with the fix.
+
+One real run in three lost a datagram at 90 ms RTT on an overloaded host. The probable cause is the timed request to end the old downlink, which now leaves 25 ms earlier.
+
+Still open: if a takeover's two round trips leave less than about 20 ms of the lifetime, the new gateway can refuse datagrams that the old one relayed (seeds 1800 and 2044).
+Its estimates of both legs are a few milliseconds more cautious for about a second. No fix was tried.
 
 ## Test
 
 `PlannedMoveTest`, `HandoverTest`, `GatewayListScenarioTest.RevokedGatewayDeliversDatagramsThatWaitForLostOnes`, `tests/e2e/test_planned_moves.py`, and `mpdgram search --operators`.
+
+`OpenMoveIssueTest` is the expected failure.
 
 ## Cost
 

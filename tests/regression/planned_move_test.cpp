@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "known_issues/expected_failure.h"
 #include "lab/scenario/loader.h"
 #include "regression/simulation_report.h"
 
@@ -260,6 +261,38 @@ event = [{{at_s = 2, operator = "driver", {}}}])",
                                                     kDrivingTraffic, fault));
     EXPECT_EQ(report.get_value("/takeovers/planned_moves"), 0);
   }
+}
+
+/// Returns the losses in six runs of a driven robot whose legs leave 14 ms of the lifetime.
+int count_losses_of_distant_takeover(std::string_view events) {
+  int lost_count = 0;
+  for (int seed = 1; seed <= 6; ++seed) {
+    const std::string text = fmt::format(R"(seed = {}
+duration_s = 8
+warmup_s = 2
+gateways = 2
+path = [{{name = "a", delay_ms = 34, jitter_ms = 1, rate_mbps = 42}},
+        {{name = "b", delay_ms = 34, jitter_ms = 1, rate_mbps = 5.7}}]
+operator = [{{name = "driver", delay_ms = 34}}]
+traffic = [{{direction = "down", peer = "operator", priority = "high", rate_pps = 20, size_bytes = 900}},
+           {{peer = "operator", priority = "high", rate_pps = 75, size_bytes = 1000, burst = 6}}]
+event = [{}])",
+                                         seed, events);
+    const auto report =
+        simulate_scenario(scenario::parse_scenario(text, "move.toml").value(), {.thread_count = 1});
+    lost_count += report.value().at("takeovers").at("accepted_and_lost").get<int>();
+  }
+  return lost_count;
+}
+
+TEST(OpenMoveIssueTest, NewGatewayRelaysDatagramsWithLittleTimeLeft) {
+  const int baseline_count = count_losses_of_distant_takeover("");
+  const int lost_count = count_losses_of_distant_takeover(
+      "{at_s = 0, until_s = 3.9, gateway = 1, action = 'drain'}, "
+      "{at_s = 4, gateway = 0, action = 'drain'}");
+  expect_known_issue("A new gateway refuses relayed datagrams that have little time left",
+                     lost_count <= baseline_count,
+                     fmt::format("{} lost, and {} without a move", lost_count, baseline_count));
 }
 
 }  // namespace

@@ -9,6 +9,8 @@ constexpr Duration kDownlinkOverlap = std::chrono::seconds{1};
 constexpr Duration kReadMargin = std::chrono::milliseconds{15};
 /// Allows for jitter and for a lost copy of a notice.
 constexpr Duration kNoticeMargin = std::chrono::milliseconds{5};
+/// A request that is sent on a timer leaves this much earlier, in case a host is briefly busy.
+constexpr Duration kStallMargin = std::chrono::milliseconds{25};
 /// The old gateway has failed if its answer is overdue by the first time, and the second has passed
 /// since a datagram of the new one proved that the network works.
 constexpr Duration kMaxAnswerLateness = std::chrono::milliseconds{50};
@@ -55,7 +57,8 @@ wire::DownlinkHold Handover::plan_downlink(TimePoint now,
   const auto [min_rtt, max_rtt] = new_connection.get_rtt_range();
   const Duration transit_time = (min_rtt + max_rtt) / 2;
   const Duration slack = timing.min_downlink_lifetime - answer_time - kNoticeMargin;
-  const Duration overlap = slack >= transit_time ? kDownlinkOverlap : std::max(slack, Duration{});
+  const Duration overlap =
+      slack >= transit_time ? kDownlinkOverlap : std::max(slack - kStallMargin, Duration{});
   overlap_end_time_ = now + overlap;
   if (relay_delay_ > Duration{}) {
     // The old gateway waits for the operator, who learns of the move through the new one.
