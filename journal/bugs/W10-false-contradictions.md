@@ -45,7 +45,7 @@ About 100 bytes per connection and segment.
 A model that tested backups found two more, each with over 300 false `acknowledged_but_missing`:
 - A backup was taken after a crash's recovery, and before a worker's next commit. Its trailer `interrupted` hid the restore.
   A start now also compares the file identity of each worker's newest segment.
-- A backup was restored into a running log. A segment that has a successor and no trailer now counts as a partial copy,
+- A backup was restored into a running log. A segment that has no trailer, although a later one exists, now counts as a partial copy,
   because the start after a crash would have added one.
 
 The tests are `LeavesRunAfterBackupOfRecoveredLogUnverified` and `LeavesBackupThatWasRestoredIntoRunningLogUnverified`. The cost:

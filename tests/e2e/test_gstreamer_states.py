@@ -126,9 +126,20 @@ def test_paused_viewer_on_the_gateway_recovers_during_a_takeover(fleet, pipeline
     receiver.wait_for_frames()
     change_state(receiver, Gst.State.PAUSED)
     sender.wait_for_frames(45)
+    frame_count = len(receiver.frames)
     change_state(receiver, Gst.State.PLAYING)
 
+    sender.wait_for_frames(30)
+    assert len(receiver.frames) > frame_count
+
+
+def test_long_pipeline_delay_within_the_lifetime_is_reported(link, pipelines):
+    receiver = pipelines.start_receiver(link.gateway)
+    pipelines.start_sender(
+        link.robot, "lifetime=2000", "x264enc speed-preset=veryfast threads=1 rc-lookahead=20")
+
     receiver.wait_for_frames()
+    assert receiver.get_element("source").get_property("pipeline-delay") > 500
 
 
 def test_frames_that_waited_a_second_in_the_pipeline_are_dropped(link, pipelines):

@@ -117,8 +117,11 @@ TEST_F(CoverageTest, LeavesRunAfterBackupOfRecoveredLogUnverified) {
 
 TEST_F(CoverageTest, LeavesBackupThatWasRestoredIntoRunningLogUnverified) {
   write_truncated_run();  // No start has added a trailer, although a later segment exists.
-  write_complete_run();
+  const auto successor = write_complete_run();
   EXPECT_THAT(resolve_ranges(), ElementsAre("10-30 unverified"));
+  write_complete_run();
+  remove(successor);
+  EXPECT_THAT(resolve_ranges(), ElementsAre("10-30 unverified", "0-30 unverified"));
 }
 
 TEST_F(CoverageTest, LeavesConnectionOfAnOperatorsMissingLinkUnverified) {

@@ -56,7 +56,7 @@ struct ConnectionState {
   /// On a robot: the answer to MoveIntent::leave, until the next intent.
   std::unique_ptr<wire::PathSummaries> downlink_summaries;
   wire::ServiceNotice service_notice;
-  wire::HealthReport health_report;                 ///< On a gateway: the robot's latest.
+  wire::HealthReport health_report;  ///< On a gateway: the robot's latest.
   wire::OperatorNotice operator_notice;
   std::optional<wire::ReaderNotice> reader_notice;  ///< Until it is polled.
   wire::PhaseNotice peer_phase;

@@ -21,8 +21,7 @@ using ControlMessage =
     std::variant<wire::MpAddAddress, wire::MpRemoveAddress, PriorityUpdate, wire::Setting,
                  wire::MoveRequest, wire::PhaseNotice, wire::GatewayListId,
                  wire::GatewayListFragment, wire::MoveIntent, wire::ServiceNotice,
-                 wire::ReaderNotice, wire::PathSummaries, wire::HealthReport,
-                 wire::OperatorNotice>;
+                 wire::ReaderNotice, wire::PathSummaries, wire::HealthReport, wire::OperatorNotice>;
 
 /// What a message is about. It supersedes earlier messages with an equal subject.
 struct Subject {

@@ -10,15 +10,22 @@ bool may_follow_peer_crash(std::optional<ResetReason> reason) {
          reason == superseded;
 }
 
-bool lacks_trailer(const log::SegmentFile& file) {
-  return file.header && file.header->version >= log::kTrailerVersion && !file.end;
-}
-
 }  // namespace
 
 Coverage::Coverage(const SegmentIndex& log_index, bool is_snapshot) : log_index_(log_index) {
+  std::map<std::pair<std::string, std::size_t>, std::uint64_t> newest_indexes;
+  for (const auto& [file, name, predecessor] : log_index.segments) {
+    if (file.header) {
+      newest_indexes[{file.get_directory(), name.worker_index}] = name.segment_index;
+    }
+  }
   for (std::size_t index = 0; index < log_index.segments.size(); ++index) {
-    add_segment(index, is_snapshot);
+    const auto& [file, name, predecessor] = log_index.segments[index];
+    // The start after a crash adds a trailer, so an older copy has replaced such a segment since.
+    const bool is_replaced =
+        file.header && file.header->version >= log::kTrailerVersion && !file.end &&
+        name.segment_index < newest_indexes[{file.get_directory(), name.worker_index}];
+    add_segment(index, is_snapshot || is_replaced);
   }
   find_holes();
   find_logs_with_holes();
@@ -51,10 +58,6 @@ Coverage::EpochKey Coverage::make_epoch_key(const ConnectionKey& key, Role write
 void Coverage::add_segment(std::size_t index, bool is_snapshot) {
   SegmentState state{.tail = classify_tail(index, is_snapshot), .chain_start = index};
   const auto predecessor = log_index_.segments[index].predecessor;
-  if (predecessor && !is_empty(index) && lacks_trailer(log_index_.segments[*predecessor].file)) {
-    // A start after a crash adds the trailer, so an older copy has replaced that segment since.
-    states_[*predecessor].tail = Tail::partial;
-  }
   if (predecessor && states_[*predecessor].tail != Tail::partial) {
     SegmentState& previous = states_[*predecessor];
     if (is_empty(index) && state.tail == Tail::crashed) {
