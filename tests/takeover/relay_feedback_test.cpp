@@ -1,3 +1,4 @@
+#include "known_issues/expected_failure.h"
 #include "takeover/relay_fixture.h"
 
 namespace mpdgram::takeover {
@@ -47,6 +48,25 @@ TEST_F(RelayTest, DropsRestOfInterruptedBatchWithItsFirstPart) {
   operator_side.is_refusing = false;
   receive_slices({4, 5, 6, 7, 8});
   EXPECT_THAT(operator_side.batch_sizes, ElementsAre(1, 3));  // The status and the next frame.
+}
+
+TEST_F(RelayTest, ForwardsAllOrNothingOfInterruptedBatchWhenLinkFills) {
+  grant_lease_to_alice();
+  const auto count_slices = [&] {
+    return std::ranges::count(operator_side.list_messages<RelayedDatagram>(), 2,
+                              &RelayedDatagram::channel);
+  };
+  receive_slices({3});
+  receive_message(kRobot, kGrantToAlice);
+  const auto head_count = count_slices();
+  clear_records();
+  operator_side.is_refusing = true;
+  receive_slices({4, 5});
+  operator_side.is_refusing = false;
+  handle_event({kAlice, 1, Writable{}});
+  const auto slice_count = head_count + count_slices();
+  expect_known_issue("An interrupted frame reaches the operator in part", slice_count % 3 == 0,
+                     std::to_string(slice_count) + " of 3 datagrams");
 }
 
 TEST_F(RelayTest, DefersBatchOfMessagesWholeAndAboveLowerPriority) {
