@@ -3,6 +3,7 @@
 #include <array>
 #include <map>
 #include <optional>
+#include <utility>
 
 #include "takeover/control_message.h"
 #include "takeover/host.h"
@@ -32,20 +33,19 @@ class BatchGuard {
   void record_delivery(const Delivery& delivery, std::uint16_t subchannel = 0) {
     Level& level = levels_[static_cast<std::size_t>(delivery.priority)];
     const std::uint16_t key = get_command_subchannel(delivery.channel, subchannel);
-    if (level.open_batch) {
-      level.interrupted_deadlines[level.open_batch->key] = level.open_batch->deadline;
-    }
+    level.interrupt_batch();
     level.interrupted_deadlines.erase(key);
     level.open_batch =
         delivery.ends_batch ? std::nullopt : std::optional{OpenBatch{key, delivery.deadline}};
   }
-  /// Forgets the batches of which no datagram can arrive any longer.
+  /// Ends the batches whose deadlines have passed. Each part of a batch has its own bound of the
+  /// deadline, so a later one may still arrive, and is dropped.
   void expire_batches(TimePoint now) {
     for (Level& level : levels_) {
       std::erase_if(level.interrupted_deadlines,
-                    [now](const auto& entry) { return entry.second < now; });
+                    [now](const auto& entry) { return entry.second + kMaxLifetime < now; });
       if (level.open_batch && level.open_batch->deadline < now) {
-        level.open_batch.reset();
+        level.interrupt_batch();
       }
     }
   }
@@ -57,6 +57,12 @@ class BatchGuard {
   };
   /// The batches of one priority whose ends have not been delivered.
   struct Level {
+    void interrupt_batch() {
+      if (const auto batch = std::exchange(open_batch, std::nullopt)) {
+        interrupted_deadlines[batch->key] = batch->deadline;
+      }
+    }
+
     std::optional<OpenBatch> open_batch;
     std::map<std::uint16_t, TimePoint> interrupted_deadlines;  ///< By key.
   };

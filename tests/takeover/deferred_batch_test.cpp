@@ -82,6 +82,8 @@ TEST(BatchGuardTest, OnlyItsOwnPriorityInterruptsBatch) {
   EXPECT_TRUE(guard.is_interrupted(last));
   EXPECT_FALSE(guard.is_interrupted(first));
   guard.expire_batches(kStart + 1ms);
+  EXPECT_TRUE(guard.is_interrupted(last));
+  guard.expire_batches(kStart + kMaxLifetime + 1ms);
   EXPECT_FALSE(guard.is_interrupted(last));
 }
 
