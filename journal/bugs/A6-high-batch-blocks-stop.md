@@ -22,3 +22,9 @@ relayed batch that needs over two thirds of its slack, and for one second such b
 ## Cost
 While an exempt channel sends `high` datagrams, no `high` batch of commands passes that takes longer than about 90 ms on the robot's link.
 Such data must be `normal`, or one message.
+
+## A fault of this fix
+
+The search with operators found `missing_outcome` in 3 of about 5,000 seeds. Where lease messages alone filled the window, they passed
+the started batch for ever, so it never expired. A lease message now passes only if it was offered before that batch's deadline
+(`SearchSeedTest.BacklogOfLeaseMessagesDelaysNoOutcome`).

@@ -102,9 +102,13 @@ ChannelQueue* SendQueue::select_channel(Level& level) const {
   if (level.started_channel == nullptr) {
     return &*level.channels.begin();
   }
-  if (admits_lease_messages(level.started_channel->get_oldest_batch())) {
-    if (ChannelQueue* const channel = find_channel(kLeaseMessageOptions);
-        channel != nullptr && channel->get_oldest_batch().priority == Priority::high) {
+  const QueuedBatch& started = level.started_channel->get_oldest_batch();
+  if (ChannelQueue* const channel =
+          admits_lease_messages(started) ? find_channel(kLeaseMessageOptions) : nullptr) {
+    // An expired batch is dropped only when it is next, which a backlog of them must not prevent.
+    const QueuedBatch& message = channel->get_oldest_batch();
+    if (message.priority == Priority::high &&
+        message.deadline - message.lifetime < started.deadline) {
       return channel;
     }
   }
