@@ -15,8 +15,7 @@ Messages queued until just before their deadlines. Once the oldest had an earlie
 ## Fix
 
 Only earlier deadlines count as ahead, which raised control from 52.1 to 99.4% on 20 simulated seeds. Beside short lifetimes, a long batch's wait also counts twice,
-up to 150 ms, which gave 100%. Control on a 128 kbit/s link and after a failover onto a full backhaul is not fixed. For the former, a likely cause is that the link meter
-takes any spacing above 30 ms for a stall.
+up to 150 ms, which gave 100%.
 
 ## Test
 

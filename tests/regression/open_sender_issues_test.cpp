@@ -11,27 +11,6 @@ void expect_known_miss(std::string_view title, double ratio, double promised_rat
   expect_known_issue(title, ratio >= promised_ratio, fmt::format("{:.3f} on time", ratio));
 }
 
-TEST(OpenSenderIssueTest, RobotsKeepTheirTrafficBesideBulkFlow) {
-  const double ratio = compute_mean_on_time_ratio({kMixedTraffic, R"(
-    duration_s = 20
-    warmup_s = 9
-    robots = 8
-    bottleneck = [{name = "hop", rate_mbps = 25, queue_ms = 100}]
-    path = [{name = "a", delay_ms = 15, jitter_ms = 5, rate_mbps = 8, via = ["hop"]}]
-    event = [{at_s = 4, bottleneck = "hop", bulk_flows = 1}])"},
-                                                  4);
-  expect_known_miss("Robots yield to a TCP flow", ratio, 0.95);
-}
-
-TEST(OpenSenderIssueTest, ControlIsOnTimeOnThrottledLink) {
-  const double ratio = compute_mean_on_time_ratio({kMixedTraffic, R"(
-    duration_s = 20
-    warmup_s = 8
-    path = [{name = "a", delay_ms = 20, jitter_ms = 3, up = {rate_mbps = 0.128, queue_ms = 2000}}])"},
-                                                  5, "control");
-  expect_known_miss("Control is late on a very slow link", ratio, kPromisedRatio);
-}
-
 TEST(OpenSenderIssueTest, StandbyTakesWhatThePrimaryCannotCarry) {
   const double ratio = compute_mean_on_time_ratio({kMixedTraffic, R"(
     duration_s = 15

@@ -83,5 +83,58 @@ TEST(GatewayOverloadTest, LimitOfOnlyRobotEndsAfterBriefOverload) {
   }
 }
 
+constexpr std::string_view kSharedHop = R"(
+  robots = 8
+  bottleneck = [{name = "hop", rate_mbps = 25, queue_ms = 100}]
+  path = [{name = "a", delay_ms = 15, jitter_ms = 5, rate_mbps = 8, via = ["hop"]}])";
+
+TEST(BulkFlowTest, RobotsKeepTheirTraffic) {
+  EXPECT_GE(compute_mean_on_time_ratio({kMixedTraffic, kSharedHop, R"(
+    duration_s = 20
+    warmup_s = 9
+    event = [{at_s = 4, bottleneck = "hop", bulk_flows = 1}])"},
+                                       4),
+            0.95);
+}
+
+TEST(BulkFlowTest, OverloadAfterItsEndLeavesControlOnTime) {
+  EXPECT_GE(compute_mean_on_time_ratio({kMixedTraffic, kSharedHop, R"(
+    duration_s = 18
+    warmup_s = 11
+    event = [{at_s = 4, until_s = 10, bottleneck = "hop", bulk_flows = 1},
+             {at_s = 10, bottleneck = "hop", rate_mbps = 10}])"},
+                                       4, "control"),
+            kPromisedRatio);
+}
+
+TEST(SlowLinkTest, ControlIsOnTimeBesideSensorData) {
+  constexpr std::string_view kLink = R"(
+    duration_s = 20
+    warmup_s = 8
+    path = [{name = "a", delay_ms = 20, jitter_ms = 3, up = {rate_mbps = 0.128, queue_ms = 2000}}])";
+  EXPECT_GE(compute_mean_on_time_ratio({kMixedTraffic, kLink}, 5, "control"), kPromisedRatio);
+  // Control and feedback leave room for a fifth of the sensor data.
+  EXPECT_GE(compute_mean_on_time_ratio({kMixedTraffic, kLink}, 5, "sensor"), 0.1);
+  for (const std::string_view size : {"size_bytes = 1200", "size_bytes = 500"}) {
+    SCOPED_TRACE(size);
+    EXPECT_GE(compute_mean_on_time_ratio({kLink, R"(
+      [[traffic]]
+      name = "control"
+      priority = "high"
+      rate_pps = 20
+      size_bytes = 200
+      [[traffic]]
+      direction = "down"
+      priority = "high"
+      rate_pps = 50
+      size_bytes = 100
+      [[traffic]]
+      rate_pps = 30)",
+                                          size},
+                                         10, "control"),
+              kPromisedRatio);
+  }
+}
+
 }  // namespace
 }  // namespace mpdgram::simulator

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <cmath>
+
 #include "core/path/estimation/path_model.h"
 
 namespace mpdgram::path {
@@ -9,18 +11,22 @@ namespace mpdgram::path {
 class CapacityProber {
  public:
   /// Starts a train if the rate of `model` is unknown, or if a batch `was_refused` although the
-  /// link is idle. No packet of it is larger than `max_packet_size`.
+  /// link is idle. No packet of it is larger than `max_packet_size`. Under a `rate_limit`, trains
+  /// are short and rare: they only show whether the queue that caused it is the subflow's own.
   void request_train(TimePoint now, const estimation::PathModel& model, bool was_refused,
-                     std::size_t max_packet_size) {
+                     std::size_t max_packet_size, double rate_limit) {
     const bool is_measured = model.is_measured(now);
+    const bool is_limited = !std::isinf(rate_limit);
     if ((is_measured && (!was_refused || model.get_backlog(now) > 0s)) ||
-        now - std::max(start_time_, model.get_link().get_test_time()) < kInterval) {
+        now - std::max(start_time_, model.get_link().get_test_time()) <
+            (is_limited ? kLimitedInterval : kInterval)) {
       return;
     }
     start_time_ = now;
     // A train occupies the link for a tenth of the interval.
     const double rate = is_measured ? model.get_capacity(now) : model.get_source_rate(now);
-    const auto bytes = static_cast<std::size_t>(rate * to_seconds(kInterval / 10));
+    const auto bytes =
+        static_cast<std::size_t>(std::min(rate, rate_limit) * to_seconds(kInterval / 10));
     remaining_count_ =
         std::clamp<std::size_t>(bytes / max_packet_size, 3, wire::kMaxArrivalAges / 2);
     packet_size_ = std::clamp(bytes / remaining_count_, max_packet_size / 3, max_packet_size);
@@ -47,6 +53,7 @@ class CapacityProber {
 
  private:
   static constexpr Duration kInterval = 280ms;
+  static constexpr Duration kLimitedInterval = 2s;
 
   TimePoint start_time_ = kDistantPast;
   std::size_t remaining_count_ = 0;

@@ -19,7 +19,8 @@ struct SendRequirements {
   Duration remaining_lifetime = kDefaultLifetime;
   path::Split split = path::Split::all;
   Duration lifetime = kDefaultLifetime;
-  bool is_sparse = false;  ///< See SparseChannelDetector.
+  bool is_sparse = false;        ///< See SparseChannelDetector.
+  bool precedes_sparse = false;  ///< A sparse datagram may follow on the link.
 };
 
 using PathEstimates = boost::container::static_vector<path::PathEstimate, kMaxSubflows>;

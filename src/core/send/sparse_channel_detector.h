@@ -39,7 +39,13 @@ class SparseChannelDetector {
       total_rate += std::min(channel.rate.get_rate(now), own_rate);
     }
     meter.add_amount(now, static_cast<double>(first_bytes));
-    return total_rate <= kMaxShare * link_rate;
+    const bool is_sparse = total_rate <= kMaxShare * link_rate;
+    sparse_time_ = is_sparse ? now : sparse_time_;
+    return is_sparse;
+  }
+
+  [[nodiscard]] bool has_recent_sparse_batch(TimePoint now) const {
+    return now - sparse_time_ < 1s;
   }
 
  private:
@@ -54,6 +60,7 @@ class SparseChannelDetector {
   };
 
   std::vector<Channel> channels_;
+  TimePoint sparse_time_ = kDistantPast;
 };
 
 }  // namespace mpdgram::send

@@ -13,7 +13,8 @@ constexpr Duration kMeanMemory = 1s;
 /// The ages at which the samples of the two have half their weight.
 constexpr Duration kRecentLifetime = 300ms;
 constexpr Duration kMeanLifetime = 10s;
-/// A longer spacing is a stall of the link, which says little about its rate.
+/// A longer spacing is a stall of the link, which says little about its rate, unless the link is
+/// known to be that slow.
 constexpr Duration kMaxSpacing = 30ms;
 /// Packets sent this close together are one train on any link.
 constexpr Duration kMaxTrainSpacing = 200us;
@@ -64,18 +65,27 @@ bool LinkMeter::add_sample(const Sample& sample) {
   return has_queued;
 }
 
+Duration LinkMeter::compute_max_spacing(const Sample& sample) const {
+  // A stall lengthens one spacing, and a slow link all of them.
+  const double time_per_byte =
+      std::max(2 / get_rate(sample.time), 1.1 * std::ranges::min(latest_times_per_byte_));
+  return std::max(kMaxSpacing, from_seconds(time_per_byte * sample.size));
+}
+
 void LinkMeter::measure_rate(const Sample& sample, Duration wait) {
   const Duration age = sample.time - std::exchange(sample_time_, sample.time);
   jitter_range_ = scale_duration(sample.jitter, kJitterRange);
   // A packet cannot overtake, so it has the greatest jitter of its train so far. That stretches the
   // start of a train.
   const double seconds =
-      to_seconds(std::clamp<Duration>(sample.arrival_spacing, 0s, kMaxSpacing)) -
+      to_seconds(std::clamp<Duration>(sample.arrival_spacing, 0s, compute_max_spacing(sample))) -
       to_seconds(jitter_range_) / ((train_position_ + 1) * (train_position_ + 2));
   recent_.add_sample(seconds, sample.size, kRecentMemory, compute_retention(age, kRecentLifetime));
   if (sample.size < kMinTestSize) {
     return;
   }
+  latest_times_per_byte_ = {latest_times_per_byte_[1],
+                            to_seconds(sample.arrival_spacing) / sample.size};
   const Duration mean_age = sample.time - std::exchange(test_time_, sample.time);
   const double depth = std::min(divide_durations(wait + 1ms, 3 * jitter_range_ + 1ms), 1.0);
   mean_.add_sample(depth * depth * seconds, depth * depth * sample.size, kMeanMemory,

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+
 #include "base/duration_math.h"
 
 namespace mpdgram::estimation {
@@ -55,6 +57,8 @@ class LinkMeter {
     [[nodiscard]] double get_time_per_byte(double error_seconds = 0) const;
   };
 
+  /// Returns the longest arrival spacing of `sample` that is no stall.
+  [[nodiscard]] Duration compute_max_spacing(const Sample& sample) const;
   void measure_rate(const Sample& sample, Duration wait);
   /// Returns the uncertainty of `recent_.seconds`.
   [[nodiscard]] double get_error_seconds(TimePoint now) const;
@@ -66,6 +70,7 @@ class LinkMeter {
   Duration jitter_range_{};
   Duration own_delay_{};
   double train_position_ = 0;
+  std::array<double, 2> latest_times_per_byte_{};  ///< Of large packets, in seconds.
 };
 
 }  // namespace mpdgram::estimation

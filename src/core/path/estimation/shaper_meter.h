@@ -25,6 +25,7 @@ class ShaperMeter {
   [[nodiscard]] std::optional<TokenBucket> add_sample(const LinkMeter::Sample& sample) {
     const double spacing = std::max(to_seconds(sample.arrival_spacing), 0.0);
     const Duration noise = 4 * sample.jitter;
+    max_packet_size_ = std::max(max_packet_size_, sample.size);
     level_ = std::max(level_ - rate_ * spacing, 0.0) + sample.size;
     burst_size_ = std::max(burst_size_, level_ - rate_ * to_seconds(noise));
     // Two packets that were sent together show the rate if the first one had to wait.
@@ -53,7 +54,7 @@ class ShaperMeter {
     rate_ = std::lerp(rate_, rate, 0.25);
     depth_ = std::max(depth_, burst_size);
     measurement_time_ = sample.time;
-    if (disagreement_ratio_ > 0.4 || burst_size < 3 * sample.size + rate_ * to_seconds(20ms) ||
+    if (disagreement_ratio_ > 0.4 || burst_size < 3 * max_packet_size_ + rate_ * to_seconds(20ms) ||
         ++burst_count_ < 2) {
       return std::nullopt;
     }
@@ -83,6 +84,7 @@ class ShaperMeter {
   /// The bytes that have arrived ahead of `rate_`, and their maximum less what jitter explains.
   double level_ = 0;
   double burst_size_ = 0;
+  double max_packet_size_ = 0;
 };
 
 }  // namespace mpdgram::estimation
