@@ -5,6 +5,7 @@
 
 #include "lab/simulator/capacity_scenario.h"
 #include "lab/simulator/promise_scenario.h"
+#include "lab/simulator/recovery_scenario.h"
 #include "lab/simulator/scenario_writer.h"
 #include "lab/simulator/takeover_scenario.h"
 #include "mpdgram/datagram.h"
@@ -18,6 +19,8 @@ constexpr double kMaxFaultSeconds = 8;
 constexpr std::uint64_t kPromiseSeedInterval = 4;
 /// The last seed in each interval of this length is one of generate_capacity_scenario.
 constexpr std::uint64_t kCapacitySeedInterval = 8;
+/// The seed at this index in each such interval is one of generate_recovery_scenario.
+constexpr std::uint64_t kRecoverySeedIndex = 3;
 
 class FaultScenarioWriter : ScenarioWriter {
  public:
@@ -273,6 +276,9 @@ GeneratedScenario generate_scenario(std::uint64_t seed, bool has_operators) {
   }
   if ((seed + 1) % kCapacitySeedInterval == 0) {
     return generate_capacity_scenario(seed);
+  }
+  if (seed % kCapacitySeedInterval == kRecoverySeedIndex) {
+    return generate_recovery_scenario(seed);
   }
   return generate_fault_scenario(seed);
 }

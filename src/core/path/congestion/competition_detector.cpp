@@ -45,7 +45,8 @@ bool CompetitionDetector::handle_abandoned_limit(TimePoint now) {
 }
 
 bool CompetitionDetector::start_competition(TimePoint now, Duration min_period) {
-  if (now - std::max(short_queue_time_, reduction_time_) <= min_period || is_competing(now) || now - late_time_ <= suspension_) {
+  if (now - std::max(short_queue_time_, reduction_time_) <= min_period || is_competing(now) ||
+      now - late_time_ <= suspension_) {
     return false;
   }
   start_ = now;
