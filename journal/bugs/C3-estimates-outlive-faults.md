@@ -37,12 +37,25 @@ What failed:
 - Requiring a queue of 8 ms instead of 5 cost control 0.8 points in a failover onto a full backhaul.
 - Padding after refusals of control datagrams cost them 8 points on a 128 kbit/s link, so sparse batches start none.
 
-Not fixed: the second after a dip of a shared hop (69%, see [dip-recovery.md](../dip-recovery.md)), and a policer whose tokens are in use, which takes
-5 to 20 s to outgrow (95.8% over the 22 s from 5 s after the end of one of 1 Mbit/s).
+A limit now ends when batches arrive 1.3 times as fast as behind the queue.
+The second from 0.3 s after a dip of a shared hop is still below 99% (see also [dip-recovery.md](../dip-recovery.md)). On 10 seeds:
+
+| Rule | After a dip of 500 ms | After one of 3 s | Control in the 5 s after a lasting fall to a third |
+| --- | --- | --- | --- |
+| Before | 69.5 | 59.8 | 96.6 |
+| **The faster batches** | 81.1 | 90.3 | 96.6 |
+| Instead, growth 4 times as fast while a recent overload leaves no queue at all | 86.5 | 59.5 | 96.6 |
+| Both, 12 times | 95.5 | 87.6 | 96.0 |
+| 30 times, and batches 1.5 times as fast | 98.6 | 75.1 | 95.2 |
+
+Faster growth was not kept: at six times, a large fleet overshot again after a lasting fall, and had 83% of control on time against a target of 89%.
+
+Not fixed either: a policer whose tokens are in use takes 5 to 20 s to outgrow. From 2 to 12 s after the end of one of 1.5 Mbit/s, 94.6% are on time. Growth twice and four times as fast
+gave 97.6 and 99.9%, but a lasting policer then dropped 1.1 and 4.7% of the transmitted datagrams instead of 0.3%.
 
 ## Test
 
-`tests/regression/recovery_test.cpp`.
+`tests/regression/recovery_test.cpp`, and the recovery scenarios of the search.
 
 ## Cost
 

@@ -32,6 +32,7 @@ What failed, on 6 to 10 seeds:
   start cost the last row 18 points. Small packets tell the two apart, unless a buffer counts packets instead of bytes.
 - A lower threshold for the queue after an overflow did as well as the detector, but jitter could have renewed it without a bound.
 - Counting two losses as an overflow without a limit made robots yield 5% to a TCP flow in a 20 ms buffer.
+- Trusting the detector at any loss ratio took heavy loss on a modem for an overflow by chance. From 2 s after its end, 89% were on time. The search found that.
 - Controlling the mean delay instead of the standing one gained nothing.
 
 ## Test
@@ -41,3 +42,4 @@ What failed, on 6 to 10 seeds:
 ## Cost
 
 Hops that buffer only two frames carry 6% less. Jain's index in the first row fell from 0.88 to 0.79, which one path through that buffer had before.
+After 30% loss on a modem with grants, 1 of 60 robots took its jitter for an overflow, and needed 5 s to return to its full rate. None did before.

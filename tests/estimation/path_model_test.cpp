@@ -78,6 +78,32 @@ TEST_F(PathModelTest, MeasuresShaperThatBecomesEmptyRepeatedly) {
   EXPECT_GT(model.get_source_rate(now), 2 * rate);
 }
 
+TEST(ShaperMeterTest, RateLimitOutlastsTwoStrayMeasurementsButNotThree) {
+  constexpr double kRate = 100e3;
+  ShaperMeter meter;
+  const TimePoint now{1h};
+  const auto add_packets = [&](int count, Duration arrival_spacing, Duration queue_delay) {
+    for (int index = 0; index < count; ++index) {
+      std::ignore = meter.add_sample({.time = now,
+                                      .arrival_spacing = arrival_spacing,
+                                      .size = 1000,
+                                      .is_consecutive = true,
+                                      .queue_delay = queue_delay});
+    }
+  };
+  for (int cycle = 0; cycle < 2; ++cycle) {
+    std::ignore = meter.add_sample({.time = now, .arrival_spacing = 1s, .size = 1000});
+    add_packets(16, 0ms, 0ms);
+    add_packets(5, 10100us, 20ms);
+  }
+  ASSERT_NEAR(meter.limit_rate(now, 1e9), kRate, 0.05 * kRate);
+  add_packets(1, 50ms, 20ms);
+  add_packets(1, 90ms, 20ms);
+  EXPECT_NEAR(meter.limit_rate(now, 1e9), kRate, 0.05 * kRate);
+  add_packets(1, 60ms, 20ms);
+  EXPECT_EQ(meter.limit_rate(now, 1e9), 1e9);
+}
+
 TEST_F(PathModelTest, ConstantOrVaryingLinkIsNoShaper) {
   for (const double slow_rate : {100e3, 100e3, 150e3, 80e3, 120e3, 60e3, 100e3}) {
     rate = slow_rate;

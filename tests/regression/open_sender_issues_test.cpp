@@ -33,5 +33,62 @@ TEST(OpenSenderIssueTest, SparseTrafficSurvivesOneWayPathDeath) {
                     report.get_number("/events/0/first_500ms_on_time_ratio"), kPromisedRatio);
 }
 
+TEST(OpenSenderIssueTest, FullRateReturnsSoonAfterPolicerEnds) {
+  const double ratio = compute_mean_on_time_ratio({kMixedTraffic, R"(
+    duration_s = 17
+    warmup_s = 14
+    path = [{name = "a", delay_ms = 20, jitter_ms = 3, rate_mbps = 10}]
+    event = [{at_s = 3, until_s = 13, path = "a", policer_mbps = 1.5, policer_burst_bytes = 25000}])"},
+                                                  5);
+  expect_known_miss("Refusals outlast a dip of a shared hop", ratio, kPromisedRatio);
+}
+
+TEST(OpenSenderIssueTest, ControlMissesAtMost150MillisecondsWhenCapacityFallsToThird) {
+  const double ratio = compute_mean_on_time_ratio({kMixedTraffic, R"(
+    duration_s = 6
+    warmup_s = 5
+    robots = 16
+    bottleneck = [{name = "hop", rate_mbps = 60, queue_ms = 200}]
+    path = [{name = "a", delay_ms = [20, 35], jitter_ms = 3, rate_mbps = 10, via = ["hop"]}]
+    event = [{at_s = 5, bottleneck = "hop", rate_mbps = 10.3}])"},
+                                                  8, "control");
+  expect_known_miss("Control is late after a sudden or severe overload", ratio, 0.85);
+}
+
+TEST(OpenSenderIssueTest, ControlIsOnTimeAfterLinkBecomesVerySlow) {
+  const double ratio = compute_mean_on_time_ratio({kMixedTraffic, R"(
+    duration_s = 10
+    warmup_s = 4
+    path = [{name = "a", delay_ms = 20, jitter_ms = 3, rate_mbps = 10}]
+    event = [{at_s = 2, path = "a", direction = "up", rate_mbps = 0.128}])"},
+                                                  5, "control");
+  expect_known_miss("Control is late after a sudden or severe overload", ratio, kPromisedRatio);
+}
+
+TEST(OpenSenderIssueTest, ControlIsOnTimeInLastingOverloadOfSmallHopByEvenTraffic) {
+  const double ratio = compute_mean_on_time_ratio({R"(
+    duration_s = 80
+    warmup_s = 5
+    robots = 8
+    traffic = [{name = "control", priority = "high", rate_pps = 20, size_bytes = 200}, {rate_pps = 100}]
+    bottleneck = [{name = "hop", rate_mbps = 3, queue_ms = 300}]
+    path = [{name = "a", delay_ms = 20, jitter_ms = 3, rate_mbps = 10, via = ["hop"]}])"},
+                                                  3, "control");
+  expect_known_miss("Control is late after a sudden or severe overload", ratio, kPromisedRatio);
+}
+
+TEST(OpenSenderIssueTest, LargeFleetThatStartsOnFullShortBufferTransmitsOnlyWhatArrives) {
+  const Report report = simulate_parts({kMixedTraffic, R"(
+    duration_s = 6
+    warmup_s = 2.5
+    robots = 60
+    group = [{start_s = 0.5}]
+    bottleneck = [{name = "hop", rate_mbps = 46, queue_ms = 20}]
+    path = [{name = "a", delay_ms = [15, 30], jitter_ms = 3, rate_mbps = 10, via = ["hop"]},
+            {name = "b", delay_ms = [25, 40], jitter_ms = 3, rate_mbps = 10, via = ["hop"]}])"});
+  expect_known_miss("Short shared buffers drop transmitted datagrams",
+                    report.get_number("/sent_on_time_ratio"), 0.98);
+}
+
 }  // namespace
 }  // namespace mpdgram::simulator

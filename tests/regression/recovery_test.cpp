@@ -75,6 +75,31 @@ TEST(RecoveryTest, LimitEndsWithMtuSearch) {
     event = [{at_s = 3, path = "a", mtu_bytes = 1280}])"});
 }
 
+TEST(RecoveryTest, HeavyLossOnModemIsNotTakenForShortBuffer) {
+  EXPECT_GE(compute_mean_on_time_ratio({R"(
+    duration_s = 13
+    warmup_s = 7
+    robots = 3
+    traffic = [{priority = "high", rate_pps = 20, size_bytes = 200},
+               {priority = "low", rate_pps = 129, burst = 9}]
+    path = [{name = "a", delay_ms = 25, rate_mbps = 20, up = {grant_interval_ms = 20, harq_percent = 2}}]
+    event = [{at_s = 0.1, until_s = 5, path = "a", loss_percent = 30}])"},
+                                       20),
+            kPromisedRatio);
+}
+
+TEST(RecoveryTest, FasterBatchesEndLimitAfterLongDip) {
+  EXPECT_GE(compute_mean_on_time_ratio({kMixedTraffic, R"(
+    duration_s = 8.3
+    warmup_s = 7.3
+    robots = 8
+    bottleneck = [{name = "backhaul", rate_mbps = 40, queue_ms = 100}]
+    path = [{name = "a", delay_ms = 20, jitter_ms = 3, rate_mbps = 10, via = ["backhaul"]}]
+    event = [{at_s = 4, until_s = 7, bottleneck = "backhaul", rate_mbps = 6}])"},
+                                       10),
+            0.75);
+}
+
 TEST(RecoveryTest, FullRateReturnsWithinRoundTripsAfterDip) {
   const double ratio = compute_mean_on_time_ratio({kMixedTraffic, R"(
     duration_s = 5.8

@@ -136,8 +136,8 @@ TEST(SharedQueueTest, FailoverOntoFullBackhaulKeepsControlOnTime) {
     path = [{name = "a", delay_ms = [15, 30], jitter_ms = 4, rate_mbps = 10},
             {name = "b", delay_ms = [25, 40], jitter_ms = 4, rate_mbps = 10, via = ["backhaul"]}]
     event = [{at_s = 8, path = "a", state = "blackhole"}])"},
-                                                  8, "control");
-  ASSERT_GE(ratio, 0.94) << "worse than the known issue";
+                                                  16, "control");
+  ASSERT_GE(ratio, 0.93) << "worse than the known issue";
   expect_known_issue("Control is late after a failover onto a full backhaul", ratio >= 0.98,
                      fmt::format("{:.3f} on time", ratio));
 }

@@ -43,7 +43,10 @@ class ShaperMeter {
     level_ = 0;
     const bool disagrees = std::abs(rate - rate_) > 0.1 * rate_;
     disagreement_ratio_ = std::lerp(disagreement_ratio_, disagrees ? 1.0 : 0.0, 0.1);
+    stray_count_ = disagrees ? stray_count_ + 1 : 0;
     if (disagrees) {
+      // A stall of either host also makes a measurement disagree, but not several in a row.
+      is_likely_ &= stray_count_ <= kMaxStrayCount && disagreement_ratio_ <= kMaxDisagreementRatio;
       burst_count_ = burst_count_ * 2 / 3;
       if (burst_count_ == 0) {
         rate_ = rate;
@@ -53,9 +56,15 @@ class ShaperMeter {
     }
     rate_ = std::lerp(rate_, rate, 0.25);
     depth_ = std::max(depth_, burst_size);
-    measurement_time_ = sample.time;
-    if (disagreement_ratio_ > 0.4 || burst_size < 3 * max_packet_size_ + rate_ * to_seconds(20ms) ||
-        ++burst_count_ < 2) {
+    if (burst_count_ > 0) {
+      confirm_rate(sample.time);
+    }
+    if (disagreement_ratio_ > kMaxDisagreementRatio ||
+        burst_size < 3 * max_packet_size_ + rate_ * to_seconds(20ms)) {
+      return std::nullopt;
+    }
+    confirm_rate(sample.time);
+    if (++burst_count_ < 2) {
       return std::nullopt;
     }
     burst_count_ = std::min(burst_count_, 6);
@@ -66,10 +75,23 @@ class ShaperMeter {
   /// without a measurement, so that a source finds the shaper's removal.
   [[nodiscard]] double limit_rate(TimePoint now, double rate) const {
     const double age = divide_durations(now - measurement_time_, 1min);
-    return burst_count_ > 0 ? std::min(rate, rate_ * (1 + std::pow(age, 8))) : rate;
+    return is_likely_ ? std::min(rate, likely_rate_ * (1 + std::pow(age, 8))) : rate;
   }
 
  private:
+  static constexpr int kMaxStrayCount = 2;
+  static constexpr double kMaxDisagreementRatio = 0.4;
+
+  void confirm_rate(TimePoint now) {
+    is_likely_ = true;
+    likely_rate_ = rate_;
+    measurement_time_ = now;
+  }
+
+  /// The shaper of `limit_rate`, which outlasts stray measurements.
+  bool is_likely_ = false;
+  double likely_rate_ = 0;
+  int stray_count_ = 0;
   TimePoint measurement_time_ = kDistantPast;
   double rate_ = 0;
   double depth_ = 0;
