@@ -28,6 +28,8 @@ The reorder tolerance may reach a lifetime. Simulated, 20 seeds, percent on time
 
 A constant reserve of 65 ms for a driven robot's second leg raised the share that reached an operator at 40 ms RTT from 98.7 to 99.6%. It was removed, because it
 cost a robot with handovers and a near receiver a whole point (99.0 to 98.0%).
+Instead, the robot and the operator now announce the measured delay of the second leg in a Setting, and the gateway's wait ends that much earlier.
+Datagrams missed per path death, 20 seeds, with an operator at 20, 40 and 70 ms RTT: 5.8, 9.7 and 15.6 before, and 2.3 each after, which were in flight.
 The first urgent datagram after a second without one can still discard its predecessors.
 
 ## Test
@@ -36,4 +38,4 @@ The first urgent datagram after a second without one can still discard its prede
 
 ## Cost
 
-While urgent datagrams flow, paths with unequal delays take no turns.
+While urgent datagrams flow, paths with unequal delays take no turns. The same holds during a takeover with a distant operator.

@@ -1,7 +1,6 @@
 // Flows with different lifetimes share a connection, and the receiver discards nothing that could
 // have been on time, in virtual time.
 
-#include "known_issues/expected_failure.h"
 #include "regression/simulation_report.h"
 
 namespace mpdgram::simulator {
@@ -44,9 +43,7 @@ TEST(LifetimeMixTest, GatewayLeavesTimeForTheOperatorsLegAfterPathDeath) {
   // The path dies with at most 23 ms of datagrams, and 1% of the next 500 ms may miss.
   const double missed_count = report.get_number("/takeovers/uplink/offered") -
                               report.get_number("/takeovers/uplink/delivered");
-  expect_known_issue("Relayed datagrams expire behind a gap",
-                     missed_count <= 30 * 200 * (0.023 + 0.005),
-                     fmt::format("{} missed", missed_count));
+  EXPECT_LE(missed_count, 30 * 200 * (0.023 + 0.005));
 }
 
 TEST(LifetimeMixTest, MessageThatCannotArriveIsNotStarted) {

@@ -11,17 +11,6 @@ void expect_known_miss(std::string_view title, double ratio, double promised_rat
   expect_known_issue(title, ratio >= promised_ratio, fmt::format("{:.3f} on time", ratio));
 }
 
-TEST(OpenSenderIssueTest, StandbyTakesWhatThePrimaryCannotCarry) {
-  const double ratio = compute_mean_on_time_ratio({kMixedTraffic, R"(
-    duration_s = 15
-    warmup_s = 8
-    path = [{name = "a", delay_ms = 20, rate_mbps = 10}, {name = "b", delay_ms = 20, rate_mbps = 10}]
-    event = [{at_s = 0, path = "b", action = "set_priority", value = 1},
-             {at_s = 3, path = "a", direction = "up", rate_mbps = 1}])"},
-                                                  3);
-  expect_known_miss("A good standby stays unused beside a bad primary", ratio, kPromisedRatio);
-}
-
 TEST(OpenSenderIssueTest, SparseTrafficSurvivesOneWayPathDeath) {
   const Report report = simulate_parts({R"(
     duration_s = 4.6

@@ -97,6 +97,7 @@ TEST(OptionsTest, ControlSuboptionsHaveTheDocumentedLayout) {
       {PathInfo{3, true, {'l', 't', 'e'}}, "7d07 01 13 6c7465"},
       {AddressChallenge{0x0102030405060708}, "7d0b 02 0102030405060708"},
       {Setting{SettingKind::weight, 5, 64}, "7d09 03 01 00000005 40"},
+      {Setting{SettingKind::relay_delay, 2, 10}, "7d09 03 02 00000002 0a"},
       {MoveRequest{MoveCause::imbalance, 250}, "7d08 04 01 000000fa"},
       {ReaderNotice{ChannelSet{0x201}.set(255)},
        "7d23 0c 0102 0000000000000000000000000000 000000000000000000000000000000 80"},
@@ -131,7 +132,7 @@ TEST(OptionsTest, RejectsOutOfRangeControlValues) {
   const std::vector<std::string> texts{"7d09 03 00 00000001 03",
                                        "7d09 03 01 00000001 00",
                                        "7d09 03 01 00000001 41",
-                                       "7d09 03 02 00000001 01",
+                                       "7d09 03 03 00000001 01",
                                        "7d04 05 7f",
                                        "7d03 06",
                                        "7d45 01 03" + std::string(130, '6')};

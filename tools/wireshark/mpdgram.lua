@@ -252,7 +252,7 @@ option_parsers[125] = define_suboptions({
     define_range(nil, register_field(ProtoField.string, "path.name", "Name"))),
   define_option("challenge", "Address Challenge", define_bytes("challenge.token", "Token", 8)),
   define_option("setting", "Setting",
-    define_integer("setting.kind", "Kind", 1, { [0] = "Profile", "Weight" }),
+    define_integer("setting.kind", "Kind", 1, { [0] = "Profile", "Weight", "Relay delay" }),
     define_integer("setting.version", "Version", 4),
     define_integer("setting.value", "Value", 1)),
   define_option("move", "Move Request",

@@ -228,6 +228,15 @@ void Connection::set_weight(TimePoint now, std::uint8_t weight) {
   set_setting(now, wire::SettingKind::weight, weight);
 }
 
+void Connection::announce_relay_delay(TimePoint now, Duration delay) {
+  delay = std::min(delay, UINT8_MAX * wire::kRelayDelayUnit);
+  if (std::chrono::abs(delay - state_.settings.get_relay_delay()) > wire::kRelayDelayUnit) {
+    set_setting(
+        now, wire::SettingKind::relay_delay,
+        static_cast<std::uint8_t>((delay + wire::kRelayDelayUnit / 2) / wire::kRelayDelayUnit));
+  }
+}
+
 void Connection::set_setting(TimePoint now, wire::SettingKind kind, std::uint8_t value) {
   if (check_reachability(now)) {
     state_.outbox.queue_message(state_.settings.set_value(kind, value));

@@ -87,6 +87,8 @@ class Connection {
   void set_profile(TimePoint now, Profile profile);
   void set_weight(TimePoint now, std::uint8_t weight);
   [[nodiscard]] std::uint8_t get_weight() const { return state_.settings.get_weight(); }
+  /// Tells the gateway how much of each lifetime the datagrams need beyond it, if that has changed.
+  void announce_relay_delay(TimePoint now, Duration delay);
   /// Emits the current PathTable, and from now on every change.
   void enable_path_events();
 

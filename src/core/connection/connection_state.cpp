@@ -48,6 +48,9 @@ std::optional<std::uint8_t> ConnectionState::find_free_address_id() const {
 void ConnectionState::apply_settings() {
   transfer.set_profile(settings.get_profile());
   transfer.set_weight(settings.get_weight());
+  if (!is_robot()) {
+    transfer.get_receiver().set_relay_delay(settings.get_relay_delay());
+  }
 }
 
 }  // namespace mpdgram::connection

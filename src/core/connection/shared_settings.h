@@ -6,14 +6,15 @@
 
 namespace mpdgram::connection {
 
-/// The profile and weight, which either end may set. Each is a last-writer-wins register whose
+/// The settings that either end may set. Each is a last-writer-wins register whose
 /// version is a Lamport clock: even for the robot's writes and odd for the gateway's, so that
 /// concurrent writes converge to the gateway's value.
 class SharedSettings {
  public:
   SharedSettings(bool is_robot, const TransportPolicy& policy)
       : settings_{{{wire::SettingKind::profile, 0, static_cast<std::uint8_t>(policy.profile)},
-                   {wire::SettingKind::weight, 0, policy.weight}}},
+                   {wire::SettingKind::weight, 0, policy.weight},
+                   {wire::SettingKind::relay_delay, 0, 0}}},
         is_robot_(is_robot) {}
 
   /// Sets a value at this end, and returns the message for the peer.
@@ -36,6 +37,9 @@ class SharedSettings {
     return Profile{get_value(wire::SettingKind::profile)};
   }
   [[nodiscard]] std::uint8_t get_weight() const { return get_value(wire::SettingKind::weight); }
+  [[nodiscard]] Duration get_relay_delay() const {
+    return get_value(wire::SettingKind::relay_delay) * wire::kRelayDelayUnit;
+  }
 
  private:
   [[nodiscard]] std::uint8_t get_value(wire::SettingKind kind) const {

@@ -139,7 +139,9 @@ void Session::update_state(TimePoint now) {
 void Session::update_connected_state(TimePoint now) {
   update_reachability(now);
   departure_gate_.update_state(now);
-  if (!is_robot_) {
+  if (is_robot_) {
+    connection_.announce_relay_delay(now, context_.endpoint.relay_delay);
+  } else {
     answer_move_intent(now);
     update_downlink_hold(now);
   }

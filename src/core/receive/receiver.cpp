@@ -7,6 +7,8 @@ namespace {
 
 /// How late the timers of an overloaded endpoint may be. One pass over its connections takes 20 ms.
 constexpr Duration kOverloadTimerMargin = 40ms;
+/// Covers a late timer, and the jitter and the backlog of the second leg.
+constexpr Duration kRelayMargin = 20ms;
 
 /// Like expand_number, but never before 0, where the sequence starts.
 template <unsigned Bits>
@@ -40,10 +42,20 @@ void Receiver::handle_datagram(TimePoint now, const path::IncomingPacket& packet
                     {packet.slot, reorder_tolerance, option.predecessor_slots});
   if (drop_reason) {
     count_drops(*drop_reason, 1);
-  } else if (is_overloaded_) {
-    buffer_.expect_datagrams(now, sequence, deadline - kOverloadTimerMargin);
+  } else if (is_overloaded_ || relay_delay_ > 0s) {
+    buffer_.expect_datagrams(now, sequence, compute_wait_end(now, deadline));
   }
   discard_if_stopped();
+}
+
+TimePoint Receiver::compute_wait_end(TimePoint now, TimePoint deadline) const {
+  const Duration timer_margin = is_overloaded_ ? kOverloadTimerMargin : 0s;
+  const Duration slack = deadline - now - relay_delay_;
+  // A datagram that cannot cross the second leg anyway must not discard its predecessors.
+  if (relay_delay_ == 0s || slack < 0s) {
+    return deadline - timer_margin;
+  }
+  return deadline - relay_delay_ - std::max(timer_margin, std::min(kRelayMargin, slack / 2));
 }
 
 std::optional<DropReason> Receiver::store_payload(TimePoint now, SequenceNumber sequence,

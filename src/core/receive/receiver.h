@@ -26,6 +26,8 @@ class Receiver {
   /// While the endpoint is overloaded, the wait for a missing datagram ends earlier, so that the
   /// datagrams behind it do not expire before a late timer releases them.
   void set_overloaded(bool is_overloaded) { is_overloaded_ = is_overloaded; }
+  /// The wait also ends `delay` earlier, so that those datagrams can still cross a second leg.
+  void set_relay_delay(Duration delay) { relay_delay_ = delay; }
   void handle_timeout(TimePoint now) {
     buffer_.handle_timeout(now);
     reassembler_.discard_expired(now);
@@ -54,6 +56,8 @@ class Receiver {
                                           const std::optional<wire::Fragment>& fragment,
                                           reorder::BufferedDatagram datagram,
                                           const reorder::PathHints& hints);
+  /// Returns when the wait for the predecessors of a datagram with `deadline` ends at the latest.
+  [[nodiscard]] TimePoint compute_wait_end(TimePoint now, TimePoint deadline) const;
   /// Reports the sequence numbers before `end` that the ledger lacks as a gap, and frees the
   /// messages that the buffer has passed.
   void report_gap_until(SequenceNumber end);
@@ -64,6 +68,7 @@ class Receiver {
   DeliveryLedger& ledger_;
   GapAccumulator gaps_{ledger_.get_end()};
   std::uint64_t gap_count_ = 0;
+  Duration relay_delay_{};
   bool is_stopped_ = false;
   bool is_overloaded_ = false;
   reorder::ReorderBuffer buffer_;

@@ -56,17 +56,19 @@ Duration estimate_rise(const PathEstimate& path) {
 void mark_overtaken_paths(TimePoint now, const ShortestLifetime& shortest, ReorderKind reorder,
                           PathEstimates& estimates) {
   const bool has_reordering = reorder != ReorderKind::none;
-  if (has_reordering && (now >= shortest.expiry || shortest.remaining_time > kMaxUrgentLifetime)) {
+  // A relay ends its wait earlier by the delay of the second leg.
+  const Duration remaining_time = shortest.remaining_time - shortest.relay_delay;
+  if (has_reordering && (now >= shortest.expiry || remaining_time > kMaxUrgentLifetime)) {
     return;
   }
   for (PathEstimate& path : estimates) {
     path.may_be_overtaken = std::ranges::any_of(estimates, [&](const PathEstimate& other) {
       // A hold may use up half of the slack, and the receiver needs a margin.
-      const Duration slack = has_reordering ? shortest.remaining_time - other.base_delay : 0s;
+      const Duration slack = has_reordering ? remaining_time - other.base_delay : 0s;
       const Duration max_wait = std::max<Duration>(slack / 2 - kMinSlack / 4, 0s);
       const bool is_other_used =
           other.priority >= path.priority ||
-          (has_reordering && path.base_delay + kMinSlack / 2 > shortest.remaining_time);
+          (has_reordering && path.base_delay + kMinSlack / 2 > remaining_time);
       return is_reliable(other) && is_other_used && slack >= 0s &&
              path.base_delay > other.base_delay + max_wait;
     });

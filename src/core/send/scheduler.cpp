@@ -75,6 +75,14 @@ double estimate_risk(const path::PathEstimate& path, const SendRequirements& req
          (path.is_size_validated ? 0 : kUnvalidatedSizeRisk);
 }
 
+/// Returns true if `path` keeps a standby unused. Its own backlog is left to admission, so that a
+/// large batch that fits does not take the standby.
+bool is_adequate(const path::PathEstimate& path, const SendRequirements& requirements) {
+  const Duration usual_delay = path.base_delay + path.mean_excess_delay + 3 * path.jitter;
+  return path.overdue_time <= 0s && !path.is_lossy &&
+         usual_delay + kMinPredictionError <= requirements.lifetime;
+}
+
 double get_penalty(const path::PathEstimate& path, const PathEstimates& estimates) {
   const auto preferred_count = std::ranges::count_if(
       estimates, [&](const path::PathEstimate& other) { return other.priority > path.priority; });
@@ -117,8 +125,9 @@ void Scheduler::remove_unusable(PathEstimates& estimates,
     keep_cheapest(estimates, 1, kUnusableRisk, [&](const path::PathEstimate& path) {
       return estimate_risk(path, requirements);
     });
-    if (std::ranges::all_of(estimates, [&](const path::PathEstimate& path) {
-          return is_standby(path) || path.overdue_time > 0s;
+    if (requirements.needs_standby ||
+        std::ranges::all_of(estimates, [&](const path::PathEstimate& path) {
+          return is_standby(path) || !is_adequate(path, requirements);
         })) {
       return;
     }

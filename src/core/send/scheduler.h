@@ -21,6 +21,7 @@ struct SendRequirements {
   Duration lifetime = kDefaultLifetime;
   bool is_sparse = false;        ///< See SparseChannelDetector.
   bool precedes_sparse = false;  ///< A sparse datagram may follow on the link.
+  bool needs_standby = false;    ///< The other paths lack the capacity for the traffic.
 };
 
 using PathEstimates = boost::container::static_vector<path::PathEstimate, kMaxSubflows>;

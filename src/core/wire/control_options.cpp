@@ -51,7 +51,10 @@ bool read_fields(Setting& option, ByteReader& reader) {
   if (option.kind == SettingKind::profile) {
     return Profile{option.value} <= Profile::economy;
   }
-  return option.kind == SettingKind::weight && option.value >= 1 && option.value <= kMaxWeight;
+  if (option.kind == SettingKind::weight) {
+    return option.value >= 1 && option.value <= kMaxWeight;
+  }
+  return option.kind == SettingKind::relay_delay;
 }
 
 void write_fields(const MoveRequest& option, ByteWriter& writer) {

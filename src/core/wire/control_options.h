@@ -42,8 +42,9 @@ struct AddressChallenge {
   friend bool operator==(const AddressChallenge&, const AddressChallenge&) = default;
 };
 
-enum class SettingKind : std::uint8_t { profile, weight };
-inline constexpr std::size_t kSettingKindCount = 2;
+enum class SettingKind : std::uint8_t { profile, weight, relay_delay };
+inline constexpr std::size_t kSettingKindCount = 3;
+inline constexpr Duration kRelayDelayUnit = std::chrono::milliseconds{4};
 
 /// A value that either end may set for both. The greatest `version` wins.
 struct Setting {
