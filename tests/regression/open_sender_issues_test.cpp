@@ -79,5 +79,40 @@ TEST(OpenSenderIssueTest, LargeFleetThatStartsOnFullShortBufferTransmitsOnlyWhat
                     report.get_number("/sent_on_time_ratio"), 0.98);
 }
 
+TEST(OpenSenderIssueTest, VideoStaysOffPathWithUnknownPolicer) {
+  const double ratio = compute_mean_on_time_ratio({R"(
+    duration_s = 5
+    robots = 4
+    traffic = [{priority = "low", rate_pps = 140, burst = 4, start_s = 3}]
+    path = [{name = "a", delay_ms = 21, jitter_ms = 10, rate_mbps = 2.2},
+            {name = "b", delay_ms = 40, policer_mbps = 0.385}])"},
+                                                  3);
+  expect_known_miss("A second path's policer drops datagrams until it is recognized", ratio,
+                    kPromisedRatio);
+}
+
+TEST(OpenSenderIssueTest, IrregularSparseTrafficSurvivesPathDeath) {
+  const Report report = simulate_parts({R"(
+    duration_s = 4.6
+    robots = 100
+    traffic = [{rate_pps = 1.13}, {name = "alarm", rate_pps = 0.87}]
+    path = [{name = "a", delay_ms = 15}, {name = "b", delay_ms = 35}]
+    event = [{at_s = 3, spread_s = 1, path = "a", state = "blackhole"}])"});
+  expect_known_miss("Some path deaths cost over 1% of the next 500 ms",
+                    report.get_number("/events/0/first_500ms_on_time_ratio"), kPromisedRatio);
+}
+
+TEST(OpenSenderIssueTest, DrivenRobotSkipsSecondModemThatDiesWithTheFirst) {
+  const Report report = simulate_parts({kMixedTraffic, R"(
+    duration_s = 3.6
+    robots = 30
+    group = [{robots = [0, 30], driven = true}]
+    path = [{name = "a", delay_ms = 20, jitter_ms = 3}, {name = "b", delay_ms = 30, jitter_ms = 3},
+            {name = "wifi", delay_ms = 40, jitter_ms = 3}]
+    event = [{at_s = 3, path = "a", state = "blackhole"}, {at_s = 3, path = "b", state = "blackhole"}])"});
+  expect_known_miss("Some path deaths cost over 1% of the next 500 ms",
+                    report.get_number("/events/0/first_500ms_on_time_ratio"), kPromisedRatio);
+}
+
 }  // namespace
 }  // namespace mpdgram::simulator

@@ -34,5 +34,16 @@ TEST(PathFailoverTest, StandbyIsUnusedAgainAfterThePrimaryRecovers) {
   EXPECT_LT(report.get_number("/paths/b/wire_bytes"), report.get_number("/paths/a/wire_bytes") / 2);
 }
 
+TEST(PathFailoverTest, CommandsSurvivePathDeathWithHeavyJitter) {
+  const Report report = simulate_parts({R"(
+    duration_s = 4.6
+    robots = 400
+    group = [{robots = [0, 400], driven = true}]
+    traffic = [{direction = "down", priority = "high", rate_pps = 10, size_bytes = 100}]
+    path = [{name = "a", delay_ms = 15, jitter_ms = 30}, {name = "b", delay_ms = 15, jitter_ms = 30}]
+    event = [{at_s = 3, spread_s = 1, path = "a", state = "blackhole"}])"});
+  EXPECT_GE(report.get_number("/events/0/first_500ms_on_time_ratio"), kPromisedRatio);
+}
+
 }  // namespace
 }  // namespace mpdgram::simulator
