@@ -51,8 +51,8 @@ void Receiver::handle_datagram(TimePoint now, const path::IncomingPacket& packet
 TimePoint Receiver::compute_wait_end(TimePoint now, TimePoint deadline) const {
   const Duration timer_margin = is_overloaded_ ? kOverloadTimerMargin : 0s;
   const Duration slack = deadline - now - relay_delay_;
-  // A datagram that cannot cross the second leg anyway must not discard its predecessors.
-  if (relay_delay_ == 0s || slack < 0s) {
+  // A datagram that can hardly cross the second leg must not discard its predecessors.
+  if (relay_delay_ == 0s || slack < kRelayMargin) {
     return deadline - timer_margin;
   }
   return deadline - relay_delay_ - std::max(timer_margin, std::min(kRelayMargin, slack / 2));
