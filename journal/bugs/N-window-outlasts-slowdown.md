@@ -15,7 +15,8 @@ for such an application, and each drop renewed it.
 
 ## Fix
 
-A window ends after 2 s. Its duration doubles, up to 64 s, if the application is overloaded again at once.
+A window that prompt reads have not opened ends after 2 s. Its duration doubles, up to 64 s, if the application is overloaded again at once.
+Ending every window failed: beside a flooding robot, 82% of the others' datagrams were delivered.
 
 ## Test
 
@@ -23,4 +24,4 @@ A window ends after 2 s. Its duration doubles, up to 64 s, if the application is
 
 ## Cost
 
-A robot that keeps flooding builds a backlog once at the end of each window.
+A robot that floods a very slow application builds a backlog once at the end of each window.

@@ -10,8 +10,8 @@ constexpr std::size_t kDatagramOverhead = 800;
 /// 8 datagrams of 1,200 bytes, and two frames of 128.
 constexpr std::size_t kMinWindowSize = 16'000;
 constexpr std::size_t kMaxBurstSize = 512'000;
-/// A window cannot tell an application that is slow from one that reads at intervals, so it always
-/// ends. It lasts twice as long if it is needed again within the first of these times.
+/// A window that stays minimal may be that of an application that reads at intervals, so it ends.
+/// It lasts twice as long if it is needed again within the first of these times.
 constexpr Duration kMinWindowDuration = 2s;
 constexpr Duration kMaxWindowDuration = 64s;
 
@@ -41,6 +41,9 @@ std::optional<ChannelDropReason> ConsumerShare::check_send(TimePoint now,
     return ChannelDropReason::application_stalled;
   }
   if (now < window_expiry_ && unread_size_ >= window_size_) {
+    if (window_size_ > kMinWindowSize) {  // Prompt reads have opened it, so it regulates the flow.
+      window_expiry_ = now + window_duration_;
+    }
     return ChannelDropReason::application_overflow;
   }
   return queue.is_nearly_full() && backlog_->flow_count > 1 && exceeds_mean()
