@@ -13,20 +13,7 @@ bool may_follow_peer_crash(std::optional<ResetReason> reason) {
 }  // namespace
 
 Coverage::Coverage(const SegmentIndex& log_index, bool is_snapshot) : log_index_(log_index) {
-  std::map<std::pair<std::string, std::size_t>, std::uint64_t> newest_indexes;
-  for (const auto& [file, name, predecessor] : log_index.segments) {
-    if (file.header) {
-      newest_indexes[{file.get_directory(), name.worker_index}] = name.segment_index;
-    }
-  }
-  for (std::size_t index = 0; index < log_index.segments.size(); ++index) {
-    const auto& [file, name, predecessor] = log_index.segments[index];
-    // The start after a crash adds a trailer, so an older copy has replaced such a segment since.
-    const bool is_replaced =
-        file.header && file.header->version >= log::kTrailerVersion && !file.end &&
-        name.segment_index < newest_indexes[{file.get_directory(), name.worker_index}];
-    add_segment(index, is_snapshot || is_replaced);
-  }
+  add_segments(is_snapshot);
   find_holes();
   find_logs_with_holes();
   for (const auto& [key, connection] : log_index.connections) {
@@ -53,6 +40,23 @@ Coverage::Coverage(const SegmentIndex& log_index, bool is_snapshot) : log_index_
 Coverage::EpochKey Coverage::make_epoch_key(const ConnectionKey& key, Role writer) const {
   const bool is_link = writer == Role::robot && operator_keys_.contains(key.robot_key);
   return {{writer, key.get_key(writer)}, is_link ? key.gateway_key : key.robot_key, key.epoch};
+}
+
+void Coverage::add_segments(bool is_snapshot) {
+  std::map<std::pair<std::string, std::size_t>, std::uint64_t> newest_indexes;
+  for (const auto& [file, name, predecessor] : log_index_.segments) {
+    if (file.header) {
+      newest_indexes[{file.get_directory(), name.worker_index}] = name.segment_index;
+    }
+  }
+  for (std::size_t index = 0; index < log_index_.segments.size(); ++index) {
+    const auto& [file, name, predecessor] = log_index_.segments[index];
+    // The start after a crash adds a trailer, so an older copy has replaced such a segment since.
+    const bool is_replaced =
+        file.header && file.header->version >= log::kTrailerVersion && !file.end &&
+        name.segment_index < newest_indexes[{file.get_directory(), name.worker_index}];
+    add_segment(index, is_snapshot || is_replaced);
+  }
 }
 
 void Coverage::add_segment(std::size_t index, bool is_snapshot) {

@@ -47,6 +47,7 @@ class Coverage {
 
   [[nodiscard]] EpochKey make_epoch_key(const ConnectionKey& key, Role writer) const;
   [[nodiscard]] Tail classify_tail(std::size_t segment_index, bool is_snapshot) const;
+  void add_segments(bool is_snapshot);
   void add_segment(std::size_t index, bool is_snapshot);
   void find_holes();
   void find_logs_with_holes();
