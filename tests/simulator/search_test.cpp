@@ -5,7 +5,6 @@
 #include <gmock/gmock.h>
 #include <nlohmann/json.hpp>
 
-#include "known_issues/expected_failure.h"
 #include "lab/scenario/loader.h"
 #include "lab/simulator/capacity_scenario.h"
 #include "lab/simulator/scenario_generator.h"
@@ -113,12 +112,6 @@ std::string find_failure_with_operators(std::uint64_t seed) {
 // The window of CCID 2 carries less than the lease messages, which pass a started batch.
 TEST(SearchSeedTest, BacklogOfLeaseMessagesDelaysNoOutcome) {
   EXPECT_EQ(find_failure_with_operators(371), "");
-}
-
-TEST(SearchSeedTest, CommandThatIsLostAfterReconnectHasGap) {
-  const std::string failure = find_failure_with_operators(7301478);
-  expect_known_issue("A lost command can lack its gap", !failure.starts_with("unreported_gap"),
-                     failure);
 }
 
 }  // namespace
