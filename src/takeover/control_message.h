@@ -148,6 +148,9 @@ struct LeaseStatus {
   bool awaits_readiness = false;
 };
 
+/// Rounded down, and limited to its maximum.
+using CommandInterval = std::chrono::duration<std::uint8_t, std::milli>;
+
 /// An application datagram from an operator, through a gateway, to a robot.
 struct Command {
   SessionId session{};
@@ -159,6 +162,8 @@ struct Command {
   std::uint64_t predecessor_end = 0;
   bool starts_batch = true;
   bool ends_batch = true;
+  /// The time between the acceptance of the predecessor and of this command.
+  CommandInterval interval{};
 };
 
 /// The robot's stream has one order, so a long message would delay all that follows it. It leaves a

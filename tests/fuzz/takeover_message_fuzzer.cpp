@@ -3,9 +3,9 @@
 
 #include <cstdlib>
 
-#include "api/adapter.h"
 #include "core/wire/byte_io.h"
 #include "takeover/lease/lease_server.h"
+#include "takeover/offline_robot.h"
 #include "takeover/operator/takeover_client.h"
 #include "takeover/relay/relay.h"
 
@@ -17,20 +17,6 @@ void require(bool condition) {
     std::abort();
   }
 }
-
-/// The endpoints have no network, so they refuse whatever the takeover logic sends.
-class OfflineDriver final : public driver::Driver {
- public:
-  explicit OfflineDriver(const TimePoint& now) : now_(now) {}
-
-  [[nodiscard]] TimePoint get_time() const override { return now_; }
-  [[nodiscard]] int get_descriptor() const override { return -1; }
-  void process() override {}
-  void flush() override {}
-
- private:
-  const TimePoint& now_;
-};
 
 class CheckingHost final : public Host {
  public:
@@ -53,12 +39,6 @@ class CheckingHost final : public Host {
  private:
   std::function<void(const Delivery&)> check_delivery_;
 };
-
-PrivateKey make_key(std::uint8_t seed) {
-  PrivateKey key;
-  SeededRandomSource{seed}.fill_bytes(key.bytes);
-  return key;
-}
 
 const std::vector<Peer>& get_peers() {
   static const std::vector<Peer> peers{
@@ -130,13 +110,9 @@ class Harness final : WorkerBus {
   SequenceNumber sequence_ = 0;
   std::vector<RelayMessage> messages_;
   SeededRandomSource random_{1};
-  std::unique_ptr<robot::RobotCore> robot_core_ =
-      robot::make_robot_core(now_, {make_key(1), {get_peers().back()}}, random_).value();
+  OfflineRobot robot_{now_};
   std::unique_ptr<gateway::GatewayCore> gateway_core_ =
       gateway::make_gateway_core(now_, {{make_key(4)}, get_peers()}, random_).value();
-  paths::PathRegistry paths_{*robot_core_};
-  std::unique_ptr<api::InternalRobot> robot_ =
-      api::make_robot_adapter(*robot_core_, paths_, std::make_unique<OfflineDriver>(now_));
   std::unique_ptr<api::InternalGateway> gateway_ =
       api::make_gateway_adapter(*gateway_core_, {}, std::make_unique<OfflineDriver>(now_));
 
@@ -148,10 +124,11 @@ class Harness final : WorkerBus {
     const std::pair position{delivery.epoch, delivery.sequence};
     require(std::exchange(stream_position_, position) < position);
   }};
-  LeaseServer server_{{.store_grant = [](const auto& /*grant*/) {}}, *robot_, robot_host_};
+  LeaseServer server_{
+      {.store_grant = [](const auto& /*grant*/) {}}, robot_.get_endpoint(), robot_host_};
   Relay relay_{*gateway_, *this, gateway_host_};
   TakeoverClient client_{now_, {"r", SessionId{1}, std::chrono::seconds{5}}, operator_host_};
-  Link& link_ = client_.add_link(*robot_, "g");
+  Link& link_ = client_.add_link(robot_.get_endpoint(), "g");
 };
 
 void check_encoding(Payload bytes) {

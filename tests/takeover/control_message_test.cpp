@@ -45,8 +45,8 @@ TEST(ControlMessageTest, HasDocumentedEncoding) {
                    true},
        "\x32\0\0\0\0\0\0\0\5\0\0\0\0\0\0\0\4\1\0\0\0\0\0\0\0\2\0\0\0\3\0\0\0\0\0\0\0\7\0\0\1\2\0"
        "\0\0\0\0\0\0\0\6\0\0\0\3\0\0\0\1o\0\0\0\1\11\0\0\0\4\0\0\0\5\1"sv},
-      {Command{SessionId{7}, 6, 3, to_payload("p"), 2, 5, false, true},
-       "\x33\0\0\0\0\0\0\0\7\0\0\0\0\0\0\0\6\3\0\0\0\1p\0\2\0\0\0\0\0\0\0\5\0\1"sv},
+      {Command{SessionId{7}, 6, 3, to_payload("p"), 2, 5, false, true, CommandInterval{9}},
+       "\x33\0\0\0\0\0\0\0\7\0\0\0\0\0\0\0\6\3\0\0\0\1p\0\2\0\0\0\0\0\0\0\5\0\1\11"sv},
       {RelayedDatagram{5, 6, 4, 3, Priority::low, to_payload("p"), RelayedPart::deferred, true,
                        false, 7},
        "\x34\0\0\0\0\0\0\0\5\0\0\0\0\0\0\0\6\0\0\0\4\3\2\0\0\0\1p\2\1\0\0\7"sv},

@@ -31,11 +31,13 @@ class CommandGapWriter {
       spare_gap_ = make_gap_event(delivery);
     }
   }
-  /// Call it before the applications get the command `delivery`.
-  void handle_command(TimePoint now, const Delivery& delivery, bool has_loss,
+  /// Call it before the applications get the command `delivery`. `interval` is
+  /// Command::interval.
+  void handle_command(TimePoint now, const Delivery& delivery, Duration interval, bool has_loss,
                       std::string_view gateway_name) {
+    const TimePoint latest_predecessor_send_time = now - kMinTransitTime - interval;
     const bool follows_gap =
-        gap_time_ >= delivery.capture_time && gap_position_ > command_position_;
+        gap_time_ >= latest_predecessor_send_time && gap_position_ > command_position_;
     is_gap_due_ = is_gap_due_ || (has_loss && !follows_gap);
     command_position_ = {delivery.epoch, delivery.sequence};
     if (const auto spare = std::exchange(spare_gap_, std::nullopt);
@@ -46,6 +48,9 @@ class CommandGapWriter {
 
  private:
   using Position = std::pair<Epoch, SequenceNumber>;
+
+  /// Over both legs. It covers the time between a Gap and the datagram that has waited behind it.
+  static constexpr Duration kMinTransitTime = std::chrono::milliseconds{1};
 
   [[nodiscard]] static Event make_gap_event(const Delivery& delivery) {
     return {delivery.peer, delivery.epoch, Gap{delivery.sequence, 1}};

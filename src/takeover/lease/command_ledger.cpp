@@ -20,7 +20,10 @@ bool CommandLedger::add_command(const Command& command) {
   if (arrived_count_) {
     ++*arrived_count_;
   }
-  settled_count_ = settled_count_.value_or(command.number);
+  if (!settled_count_) {  // Earlier commands may have been sent after the previous process ended.
+    settled_count_ = command.number;
+    has_loss_ = command.number > 0;
+  }
   if (command.predecessor_end > 0 && settle_command(command.predecessor_end - 1)) {
     has_loss_ = true;
     reported_count_ = std::max(reported_count_, command.predecessor_end);

@@ -73,7 +73,7 @@ void LeaseServer::handle_command(TimePoint now, const Delivery& delivery, const 
     drop_command(now, delivery);
     return;
   }
-  gaps_.handle_command(now, delivery, lease_.take_command_loss(),
+  gaps_.handle_command(now, delivery, command.interval, lease_.take_command_loss(),
                        robot_.get_peer(delivery.peer)->name);
   Delivery unwrapped = delivery;
   unwrapped.channel = command.channel;

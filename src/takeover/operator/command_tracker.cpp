@@ -25,17 +25,20 @@ void append_command(std::vector<Range>& ranges, Range range, SendId send_id, con
 
 }  // namespace
 
-std::vector<EncodedMessage> CommandTracker::encode_commands(Batch batch,
+std::vector<EncodedMessage> CommandTracker::encode_commands(TimePoint now, Batch batch,
                                                             const SendOptions& options) const {
   const auto entry =
-      predecessor_ends_.find(get_command_subchannel(options.channel, options.subchannel));
-  const std::uint64_t predecessor_end = entry == predecessor_ends_.end() ? 0 : entry->second;
+      predecessors_.find(get_command_subchannel(options.channel, options.subchannel));
+  Predecessor predecessor = entry == predecessors_.end() ? Predecessor{0, now} : entry->second;
   std::vector<EncodedMessage> commands;
   for (std::size_t index = 0; index < batch.size(); ++index) {
     const std::uint64_t number = command_count_ + index;
+    const auto interval = std::chrono::floor<CommandInterval>(
+        std::min<Duration>(now - predecessor.send_time, CommandInterval::max()));
     commands.push_back(encode_control_message(
         Command{session_, number, options.channel, batch[index], options.subchannel,
-                index == 0 ? predecessor_end : number, index == 0, index + 1 == batch.size()}));
+                predecessor.end, index == 0, index + 1 == batch.size(), interval}));
+    predecessor = {number + 1, now};
   }
   return commands;
 }
@@ -49,7 +52,8 @@ void CommandTracker::add_commands(const Link& link, SendId first_send_id, std::s
                                        advance_token(options.token, index), deadline};
   }
   command_count_ += count;
-  predecessor_ends_[get_command_subchannel(options.channel, options.subchannel)] = command_count_;
+  predecessors_[get_command_subchannel(options.channel, options.subchannel)] = {
+      command_count_, link.endpoint.get_time()};
   latest_deadline_ = std::max(latest_deadline_, deadline);
   deadlines_.emplace_back(latest_deadline_, command_count_);
 }

@@ -17,7 +17,7 @@ class CommandTracker {
   explicit CommandTracker(SessionId session) : session_(session) {}
 
   /// Returns the next commands. `options` are the application's.
-  [[nodiscard]] std::vector<EncodedMessage> encode_commands(Batch batch,
+  [[nodiscard]] std::vector<EncodedMessage> encode_commands(TimePoint now, Batch batch,
                                                             const SendOptions& options) const;
   /// Notes that `link` has accepted those `count` commands.
   void add_commands(const Link& link, SendId first_send_id, std::size_t count,
@@ -50,11 +50,16 @@ class CommandTracker {
     TimePoint deadline;
     bool has_outcome = false;
   };
+  /// The latest command of a subchannel.
+  struct Predecessor {
+    std::uint64_t end = 0;  ///< See Command::predecessor_end.
+    TimePoint send_time;
+  };
   using LinkCommands = std::map<SendId, SentCommand>;
 
   SessionId session_;
   std::uint64_t command_count_ = 0;
-  std::map<std::uint16_t, std::uint64_t> predecessor_ends_;  ///< By get_command_subchannel.
+  std::map<std::uint16_t, Predecessor> predecessors_;  ///< By get_command_subchannel.
   TimePoint latest_deadline_ = TimePoint::min();
   /// The values of `latest_deadline_` and `command_count_` after each unexpired batch.
   std::deque<std::pair<TimePoint, std::uint64_t>> deadlines_;

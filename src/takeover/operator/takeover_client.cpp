@@ -404,7 +404,8 @@ SendResult TakeoverClient::send_commands(Batch batch, const SendOptions& options
   }
   announce_readers();  // The answer to a command must find its reader.
   update_route();
-  const std::vector<EncodedMessage> commands = commands_.encode_commands(batch, options);
+  const std::vector<EncodedMessage> commands =
+      commands_.encode_commands(get_main_link().endpoint.get_time(), batch, options);
   const std::vector<Payload> payloads{commands.begin(), commands.end()};
   SendOptions link_options = options;
   link_options.channel = kControlChannel;

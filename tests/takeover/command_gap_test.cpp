@@ -1,0 +1,81 @@
+#include "takeover/lease/lease_server.h"
+#include "takeover/offline_robot.h"
+#include "takeover/operator/command_tracker.h"
+#include "takeover/support.h"
+
+namespace mpdgram::takeover {
+namespace {
+
+/// An operator's commands reach a robot whose previous process has granted the lease.
+class CommandGapTest : public testing::Test {
+ protected:
+  static constexpr SessionId kHolderSession{7};
+  /// It counts the round trips of both legs, so it exceeds the true age.
+  static constexpr Duration kAgeBound = 100ms;
+
+  CommandGapTest() { server.handle_event({{}, 1, Connected{}}); }
+
+  EncodedMessage send_command() {
+    const Payload payload = to_payload("drive");
+    EncodedMessage command = tracker.encode_commands(now, {&payload, 1}, {}).front();
+    tracker.add_commands(link, tracker.get_command_count(), 1, {});
+    return command;
+  }
+  void receive_message(const EncodedMessage& message) {
+    server.handle_delivery(
+        {{}, 1, next_sequence++, kControlChannel, now - kAgeBound, now + 50ms, message});
+  }
+  void receive_gap() { server.handle_event({{}, 1, Gap{next_sequence++, 1}}); }
+  /// Lets the robot receive a request, whose sequence number a pending gap takes.
+  [[nodiscard]] std::ptrdiff_t count_gaps_after_request() {
+    receive_message(encode_control_message(
+        LeaseRequest{.session = kHolderSession, .action = LeaseAction::renew, .name = "alice"}));
+    return std::ranges::count_if(
+        host.events, [](const Event& event) { return std::holds_alternative<Gap>(event.detail); });
+  }
+
+  TimePoint now = kStart;
+  SequenceNumber next_sequence = 0;
+  OfflineRobot robot{now};
+  FakeHost host;
+  LeaseServer server{{.previous_grant = StoredGrant{kHolderSession, "alice", false, now + 3s},
+                      .store_grant = [](const auto& /*grant*/) {}},
+                     robot.get_endpoint(),
+                     host};
+  Link link{robot.get_endpoint(), "g"};
+  CommandTracker tracker{kHolderSession};
+};
+
+TEST_F(CommandGapTest, GapDoesNotStandForCommandThatIsSentAfterIt) {
+  receive_message(send_command());
+  receive_gap();
+  now += 13ms;
+  (void)send_command();
+  now += 19ms;
+  const EncodedMessage successor = send_command();
+  now += 49ms;
+  receive_message(successor);
+  EXPECT_EQ(count_gaps_after_request(), 2);
+}
+
+TEST_F(CommandGapTest, CommandThatIsLostOnRobotLegHasOneGap) {
+  receive_message(send_command());
+  std::ptrdiff_t expected_count = 0;
+  for (const Duration interval : {0ms, 20ms, 200ms}) {
+    (void)send_command();
+    receive_gap();
+    now += interval;
+    receive_message(send_command());
+    EXPECT_EQ(count_gaps_after_request(), ++expected_count) << interval.count();
+  }
+}
+
+TEST_F(CommandGapTest, CommandThatIsLostBeforeFirstMessageOfRestartedRobotHasGap) {
+  (void)send_command();
+  now += 20ms;
+  receive_message(send_command());
+  EXPECT_EQ(count_gaps_after_request(), 1);
+}
+
+}  // namespace
+}  // namespace mpdgram::takeover

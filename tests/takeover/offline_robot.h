@@ -1,0 +1,46 @@
+#pragma once
+
+#include "api/adapter.h"
+
+namespace mpdgram::takeover {
+
+/// Its endpoint has no network, and so refuses whatever the takeover logic sends.
+class OfflineDriver final : public driver::Driver {
+ public:
+  explicit OfflineDriver(const TimePoint& now) : now_(now) {}
+
+  [[nodiscard]] TimePoint get_time() const override { return now_; }
+  [[nodiscard]] int get_descriptor() const override { return -1; }
+  void process() override {}
+  void flush() override {}
+
+ private:
+  const TimePoint& now_;
+};
+
+inline PrivateKey make_key(std::uint8_t seed) {
+  PrivateKey key;
+  SeededRandomSource{seed}.fill_bytes(key.bytes);
+  return key;
+}
+
+/// A robot's or an operator's endpoint with an OfflineDriver.
+class OfflineRobot {
+ public:
+  /// `now` must outlive this object.
+  explicit OfflineRobot(const TimePoint& now)
+      : core_(robot::make_robot_core(now, {make_key(1), {{"g", derive_public_key(make_key(3))}}},
+                                     random_)
+                  .value()),
+        endpoint_(api::make_robot_adapter(*core_, paths_, std::make_unique<OfflineDriver>(now))) {}
+
+  [[nodiscard]] api::InternalRobot& get_endpoint() { return *endpoint_; }
+
+ private:
+  SeededRandomSource random_{1};
+  std::unique_ptr<robot::RobotCore> core_;
+  paths::PathRegistry paths_{*core_};
+  std::unique_ptr<api::InternalRobot> endpoint_;
+};
+
+}  // namespace mpdgram::takeover
