@@ -19,6 +19,7 @@ bool is_valid_field(const Field& /*field*/) {
   return true;
 }
 bool is_valid_field(std::string_view name) { return name.empty() || is_peer_name(name); }
+bool is_valid_field(Payload payload) { return payload.size() <= kMaxMessageSize; }
 bool is_valid_field(LeaseAction action) { return action <= LeaseAction::renew; }
 bool is_valid_field(RequestProgress progress) { return progress <= RequestProgress::forwarded; }
 bool is_valid_field(RelayedPart part) { return part <= RelayedPart::deferred; }

@@ -58,3 +58,6 @@ def test_largest_message_passes_in_both_directions(fleet, clients):
     for sender, receiver in ((robot, console), (console, robot)):
         clients.send_until_received(sender, [receiver], b"ready", channel=CHANNEL)
         clients.send_until_received(sender, [receiver], bytes(262_208), channel=CHANNEL)
+        with pytest.raises(mpdgram.RefusedError) as refusal:
+            sender.client.send(bytes(262_209), channel=CHANNEL, lifetime=2)
+        assert refusal.value.reason == mpdgram.RefusalReason.TOO_LARGE

@@ -75,6 +75,17 @@ TEST(ControlMessageTest, AnswersTruncationOtherVersionUnknownTypeAndInvalidField
   EXPECT_FALSE(decode_control_message(encode_control_message(LeaseRequest{.name = "r\n"})));
 }
 
+TEST(ControlMessageTest, RejectsPayloadAbovePublicLimit) {
+  for (const std::size_t size : {kMaxMessageSize, kMaxMessageSize + 1}) {
+    const std::vector<std::byte> payload(size);
+    for (const ControlMessage& message : {ControlMessage{Command{.payload = payload}},
+                                          ControlMessage{RelayedDatagram{.payload = payload}}}) {
+      EXPECT_EQ(decode_control_message(encode_control_message(message)).has_value(),
+                size == kMaxMessageSize);
+    }
+  }
+}
+
 TEST(ControlMessageTest, DecodesUnsupportedOfAnyVersion) {
   EXPECT_EQ(decode_message_as<Unsupported>(to_payload("\x40\4\x31"sv)).value().version, 4);
 }

@@ -398,9 +398,7 @@ SendResult TakeoverClient::send_commands(Batch batch, const SendOptions& options
       lease_.is_preemption_pending() && robot_link_->answer && robot_link_->answer->is_supervisor;
   if (!lease_.is_holder() && !is_preempting) {
     host_.count_drops(HostDropReason::not_lease_holder, batch.size());
-    get_main_link().endpoint.record_event(
-        std::nullopt, make_refusal_record(RefusalReason::not_lease_holder, batch.size()));
-    return tl::unexpected{Refusal{RefusalReason::not_lease_holder}};
+    return refuse_commands(batch, RefusalReason::not_lease_holder);
   }
   announce_readers();  // The answer to a command must find its reader.
   update_route();
@@ -411,9 +409,14 @@ SendResult TakeoverClient::send_commands(Batch batch, const SendOptions& options
   link_options.channel = kControlChannel;
   link_options.subchannel = get_command_subchannel(options.channel, options.subchannel);
   const Link& link = route_.select_link(options);
-  const SendResult result = route_.admit_batch(batch, options)
-                                ? link.endpoint.send_batch(payloads, link_options)
-                                : tl::unexpected{Refusal{RefusalReason::would_block}};
+  SendResult result = tl::unexpected{Refusal{RefusalReason::would_block}};
+  // The endpoint's limit includes more room than the header of a Command takes.
+  if (std::ranges::any_of(batch,
+                          [](Payload payload) { return payload.size() > kMaxMessageSize; })) {
+    result = refuse_commands(batch, RefusalReason::too_large);
+  } else if (route_.admit_batch(batch, options)) {
+    result = link.endpoint.send_batch(payloads, link_options);
+  }
   monitor_.count_offered(Direction::commands, batch.size());
   monitor_.set_command_lifetime(options.lifetime);
   if (result) {
@@ -424,6 +427,11 @@ SendResult TakeoverClient::send_commands(Batch batch, const SendOptions& options
     attribute_refusal(result.error().reason, batch.size());
   }
   return result;
+}
+
+SendResult TakeoverClient::refuse_commands(Batch batch, RefusalReason reason) const {
+  get_main_link().endpoint.record_event(std::nullopt, make_refusal_record(reason, batch.size()));
+  return tl::unexpected{Refusal{reason}};
 }
 
 void TakeoverClient::announce_readers() {

@@ -84,6 +84,8 @@ class TakeoverClient {
                                   const ControlMessage& message);
   void handle_robot_message(TimePoint now, TimePoint send_time, const ControlMessage& message);
   void handle_drop_report(const DropReport& report, std::string_view reporter_name);
+  /// Logs and returns a refusal that no endpoint has seen.
+  [[nodiscard]] SendResult refuse_commands(Batch batch, RefusalReason reason) const;
   void attribute_refusal(RefusalReason reason, std::uint64_t count);
   /// Counts only while the lease is held, because no datagram is relayed otherwise.
   void count_stream(const StreamCounts& counts);
