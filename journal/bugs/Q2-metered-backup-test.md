@@ -16,7 +16,7 @@ the documented reaction to overdue feedback. Eight of the other nine seconds had
 ## Fix
 
 None in the product. A stall looks like a dead primary until the standby has answered a probe. With a round trip of 100 ms, a datagram that waits for that
-is late, and on-time delivery ranks above overhead. The test now sums its 200 datagrams from parts in which none took the standby, with the same limit.
+is late, and on-time delivery ranks above overhead. The test now sums its 200 datagrams from four of six consecutive parts, in which none took the standby, with the same limit.
 
 ## Test
 

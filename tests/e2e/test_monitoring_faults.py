@@ -102,7 +102,7 @@ def test_idle_and_slow_connections_delay_no_scrape(fleet: Fleet) -> None:
 
     assert "mpdgram_info" in fetch_text(address, "/metrics")
 
-    assert time.monotonic() - start_time < 5
+    assert time.monotonic() - start_time < 2
 
 
 def test_metrics_server_compresses_and_rejects_other_requests(fleet: Fleet) -> None:

@@ -182,16 +182,16 @@ def test_metered_backup_is_nearly_silent_until_primary_fails(network, deployment
         return backup["bytes_sent"] + backup["bytes_received"], backup["datagrams_sent"]
 
     def is_backup_nearly_silent():
-        # A stall of the host looks like a dead primary, so parts of the stream that had one do not
-        # count. PathStateTest.MeteredBackupCarriesFewProbes shows that nothing else moves data.
+        # A stall of the host looks like a dead primary, so two of six parts of the stream may have
+        # data. PathStateTest.MeteredBackupCarriesFewProbes shows that nothing else moves data.
         initial_byte_count, initial_datagram_count = read_backup_counters()
         deployment.send_stream(50)
         byte_count, datagram_count = read_backup_counters()
-        if datagram_count == initial_datagram_count:
-            byte_counts.append(byte_count - initial_byte_count)
+        parts.append((byte_count - initial_byte_count, datagram_count > initial_datagram_count))
+        byte_counts = [size for size, has_data in parts[-6:] if not has_data]
         return len(byte_counts) >= 4 and sum(byte_counts[-4:]) < 1000
 
-    byte_counts: list[int] = []
+    parts: list[tuple[int, bool]] = []
     network.attach_modems()
     deployment.start_daemons(PRIMARY, METERED_BACKUP)
     deployment.wait_for_working_paths("primary", "backup")

@@ -120,7 +120,9 @@ TEST_P(PathStateTest, MeteredBackupCarriesFewProbes) {
            std::exchange(gateway.links[1].packet_count, 0);
   };
   take_packet_count();
+  const auto datagram_count = get_path_statistics(sender, 1).datagrams_sent;
   offer_load(sender, 10s);
+  EXPECT_EQ(get_path_statistics(sender, 1).datagrams_sent, datagram_count);
   EXPECT_LE(take_packet_count(), 50U);
   advance_time(100s);
   const std::size_t idle_packet_count = take_packet_count();
