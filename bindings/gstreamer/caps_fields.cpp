@@ -70,8 +70,8 @@ constexpr auto kFieldRules = std::to_array<FieldRule>({
     {"multiview-flags",
      [](const GValue* value) { return G_VALUE_TYPE(value) == GST_TYPE_VIDEO_MULTIVIEW_FLAGSET; }},
     {"stream-format|alignment|(base-)?profile|level|tier|format|variant|layout|h263version|"
-     "chroma-format|chroma-site|colorimetry|colorspace|sampling|field-order|"
-     "coded-picture-structure|mastering-display-info|content-light-level",
+     "chroma-format|chroma-site|colorimetry|colorspace|sampling|field-order|channel-mode|"
+     "coded-picture-structure|mastering-display-info|content-light-level|allocation-method",
      [](const GValue* value) { return is_string(value, R"([\w.:+-]{1,128})"); }},
     {"parsed|framed|systemstream|annex-[a-z]",
      [](const GValue* value) { return G_VALUE_TYPE(value) == G_TYPE_BOOLEAN; }},
@@ -80,6 +80,7 @@ constexpr auto kFieldRules = std::to_array<FieldRule>({
     {"bit-depth-(luma|chroma)|bpp|depth|num-components|channels", is_integer<1, 64>},
     {"rate|block_align", is_integer<1, 768'000>},
     {"bitrate", is_integer<1, 100'000'000>},
+    {"blocks|subbands|bitpool|dct-length", is_integer<1, 320>},
     {"channel-mask", [](const GValue* value) { return G_VALUE_TYPE(value) == GST_TYPE_BITMASK; }},
     {"channel-mapping", is_array<is_integer<0, 255>>},
     {"codec_data", is_buffer},

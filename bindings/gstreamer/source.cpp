@@ -9,7 +9,10 @@ using namespace std::chrono_literals;
 
 constexpr Duration kStallCheckInterval = 250ms;
 constexpr Duration kPrefetchInterval = 10ms;
+/// Each attachment costs all cameras of a driven robot a keyframe, so only a few may come quickly.
 constexpr Duration kMinReattachInterval = 500ms;
+constexpr Duration kSustainedReattachInterval = 10s;
+constexpr int kReattachBurstSize = 3;
 constexpr std::size_t kMaxQueuedBufferCount = 256;
 /// Limits how long a frame with a wrong timestamp can wait.
 constexpr Duration kMaxReorderingDelay = 500ms;
@@ -32,7 +35,9 @@ bool Source::start_receiver() {
   if (client_) {
     receiver_.emplace(*client_, settings_);
     timestamps_ = {};
-    reattach_time_ = client_->get_time() + kMinReattachInterval;
+    reattach_time_ =
+        std::max(client_->get_time() + kMinReattachInterval,
+                 reattach_refill_time_ - (kReattachBurstSize - 1) * kSustainedReattachInterval);
     descriptor_.fd = client_->get_descriptor();
     gst_poll_add_fd(poll_.get(), &descriptor_);
     gst_poll_fd_ctl_read(poll_.get(), &descriptor_, TRUE);
@@ -90,6 +95,8 @@ bool Source::update_attachment() {
   if (!receiver_->is_request_refused() || client_->get_time() < reattach_time_) {
     return true;
   }
+  reattach_refill_time_ =
+      std::max(reattach_refill_time_, client_->get_time()) + kSustainedReattachInterval;
   stop_receiver();
   return start_receiver();
 }

@@ -57,12 +57,13 @@ class Source {
   Owned<GstCaps> unix_time_caps_{gst_caps_new_empty_simple("timestamp/x-unix")};
   Owned<GstPoll> poll_{gst_poll_new(TRUE)};
   GstPollFD descriptor_ = GST_POLL_FD_INIT;
-  std::mutex mutex_;  ///< Guards the next five members.
+  std::mutex mutex_;  ///< Guards the next six members.
   std::deque<QueuedBuffer> queue_;
   std::unique_ptr<Client> client_;
   std::optional<FrameReceiver> receiver_;
   TimestampMapper timestamps_;
-  TimePoint reattach_time_;  ///< The earliest.
+  TimePoint reattach_time_;         ///< The earliest.
+  TimePoint reattach_refill_time_;  ///< From then on, a whole burst of attachments is allowed.
   std::atomic<Duration> pipeline_delay_{};
   std::atomic<Duration> lifetime_{kDefaultLifetime};  ///< The longest of any frame.
   std::atomic<Duration> display_latency_{};

@@ -42,7 +42,7 @@ Two models that tested the video elements and the connectors.
 ## Cost
 
 During a takeover, each new reader on the gateway costs every watched camera one keyframe, and so does each loss of a
-gateway's viewer, at most twice per second.
+gateway's viewer: three times quickly, and then once per 10 s.
 
 ## Faults of the first fix
 
@@ -55,6 +55,8 @@ A model that tested the connectors found the first three.
 | Two sinks behind one encoder lowered its rate for good | Each took the other's changes for the application's | They share one `EncoderInput` |
 | A gateway's viewer still waited 9 s during a takeover | The operator's daemon toggled the same bit, and the gateway ORs both sets of channels | Only a gateway toggles it |
 | A gateway's viewer did not recover from a loss during a takeover | Its requests are refused | It attaches again, and so is a new reader |
+| A slow viewer on the gateway forced two keyframes per second on every camera of a driven robot | It attached again every 500 ms | A token bucket limits that |
+| `sbcdec` and `sirendec` failed to negotiate | Their caps fields were unknown, and so removed | They have rules |
 | `mpeg2enc` gave no picture | It flags no keyframe | A parser for MPEG-1 and MPEG-2 |
 
-Each has a test in `tests/e2e/test_gstreamer_states.py` or `FrameParserTest`.
+Each has a test in `tests/e2e/test_gstreamer_states.py`, `StreamCapsTest` or `FrameParserTest`.

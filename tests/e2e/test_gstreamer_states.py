@@ -133,6 +133,23 @@ def test_paused_viewer_on_the_gateway_recovers_during_a_takeover(fleet, pipeline
     assert len(receiver.frames) > frame_count
 
 
+def test_slow_viewer_on_the_gateway_costs_other_cameras_few_keyframes(fleet, pipelines):
+    key, link = fleet.authorize_operator("alice"), fleet.start_link()
+    pipelines.start_sender(link.robot, "lifetime=150")
+    other_sender = pipelines.start_sender(link.robot, "lifetime=2000 channel=11")
+    operator = fleet.start_operator(key, "r1", link.gateways, "--timeout-s=30")
+    operator.wait_for_log("holding the lease")
+    pipelines.start_receiver(operator, "channel=11").wait_for_frames()
+    start_time = time.monotonic()
+
+    pipelines.start_receiver(link.gateway, decoder="identity sleep-time=200000").wait_for_frames(1)
+    other_sender.wait_for_frames(180)
+
+    # Each attachment costs every camera a keyframe. So does a stall of the host, which is no fault.
+    attachment_count = link.gateway.read_log().count(" attached")
+    assert 1 <= attachment_count <= 4 + (time.monotonic() - start_time) / 10
+
+
 def test_long_pipeline_delay_within_the_lifetime_is_reported(link, pipelines):
     receiver = pipelines.start_receiver(link.gateway)
     pipelines.start_sender(

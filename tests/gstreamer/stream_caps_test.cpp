@@ -26,6 +26,16 @@ TEST_F(StreamCapsTest, AcceptsCapsOfEncoders) {
   }
 }
 
+TEST_F(StreamCapsTest, KeepsTheFieldsThatAudioDecodersRequire) {
+  for (const char* text : {"audio/x-sbc,rate=44100,channels=1,channel-mode=mono,blocks=16,"
+                           "subbands=8,allocation-method=loudness,bitpool=64,parsed=true",
+                           "audio/x-siren,dct-length=320"}) {
+    const Owned<GstCaps> expected_caps{gst_caps_from_string(text)};
+    const Owned<GstCaps> caps = parse_untrusted_caps(text);
+    EXPECT_TRUE(caps && gst_caps_is_strictly_equal(caps.get(), expected_caps.get())) << text;
+  }
+}
+
 TEST_F(StreamCapsTest, RejectsNestedOversizedAndUnfixedCaps) {
   const std::string start = "video/x-h264,field=";
   for (const std::string& text :
