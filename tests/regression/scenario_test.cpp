@@ -56,7 +56,7 @@ INSTANTIATE_TEST_SUITE_P(Scenarios, SingleRobotTest,
                          testing::Values(Target{"silent-death", 0.35}, Target{"uplink-death", 0.33},
                                          Target{"delay-increase", 0.40},
                                          Target{"loss-increase", 0.45},
-                                         Target{"rate-decrease", 0.45}, Target{"aggregation", 0.25},
+                                         Target{"rate-decrease", 0.45},
                                          Target{"alternating-deaths", 0.60}));
 
 TEST_P(SingleRobotTest, MeanOfTenSeedsMeetsTarget) {
@@ -67,6 +67,38 @@ TEST_P(SingleRobotTest, MeanOfTenSeedsMeetsTarget) {
     miss_percent += 100 * (1 - report.get_on_time_ratio()) / 10;
   }
   EXPECT_LE(miss_percent, GetParam().limit);
+}
+
+// The target of 0.25% is 0.2% of random loss, and 3 of the 6,000 datagrams until the second path
+// has joined. The noise of the first part exceeds the second, so each has its own test.
+TEST(AggregationTest, AtMostThreeDatagramsAreRefusedUntilSecondPathHasJoined) {
+  constexpr int kSeedCount = 300;
+  double refused_count = 0;
+  for (std::uint64_t seed = 101; seed < 101 + kSeedCount; ++seed) {
+    Scenario scenario = load_named("single-robot/aggregation", 1, seed);
+    shorten_scenario(scenario, 1s);
+    refused_count += Report{scenario}.get_number("/refused");
+  }
+  EXPECT_LE(refused_count / kSeedCount, 3);
+}
+
+TEST(AggregationTest, OnlyRandomLossIsMissedOtherwise) {
+  double late_refusal_count = 0;
+  for (std::uint64_t seed = 101; seed <= 110; ++seed) {
+    Scenario scenario = load_named("single-robot/aggregation", 1, seed);
+    Scenario lossless = scenario;
+    for (scenario::PathSpec& path : lossless.paths) {
+      for (const auto direction : emulation::kDirections) {
+        path.link[direction].numbers.erase(scenario::LinkKey::loss_percent);
+      }
+    }
+    EXPECT_EQ(Report{lossless}.get_number("/sent_on_time_ratio"), 1) << seed;
+    scenario.warmup = 1s;
+    const Report report{scenario};
+    EXPECT_EQ(report.get_number("/expired"), 0) << seed;
+    late_refusal_count += report.get_number("/refused");
+  }
+  EXPECT_LE(late_refusal_count, 1);
 }
 
 TEST(OnsetTest, OwnQueuesOfManyRobotsCauseNoRefusal) {
