@@ -50,7 +50,7 @@ The second from 0.3 s after a dip of a shared hop is still below 99% (see also [
 
 Faster growth was not kept: at six times, a large fleet overshot again after a lasting fall, and had 83% of control on time against a target of 89%.
 
-Not fixed either: a policer whose tokens are in use takes 5 to 20 s to outgrow. From 2 to 12 s after the end of one of 1.5 Mbit/s, 94.6% are on time. Growth twice and four times as fast
+[Fixed later](C3-policer-outlives-its-end.md): a policer whose tokens are in use takes 5 to 20 s to outgrow. From 2 to 12 s after the end of one of 1.5 Mbit/s, 94.6% are on time. Growth twice and four times as fast
 gave 97.6 and 99.9%, but a lasting policer then dropped 1.1 and 4.7% of the transmitted datagrams instead of 0.3%.
 
 ## Test

@@ -42,7 +42,9 @@ std::string describe_failure(const Json& report, bool is_recovery_expected) {
   double offered_count = 0;
   double delivered_count = 0;
   std::for_each(timeline.end() - kIntervalsPerSecond, timeline.end(), [&](const Json& interval) {
-    offered_count += interval.at("offered").get<double>();
+    // A robot may return to its preferred gateway at any time, and what cannot wait is refused.
+    offered_count +=
+        interval.at("offered").get<double>() - interval.at("refused_in_move").get<double>();
     delivered_count += interval.at("delivered").get<double>();
   });
   if (report.contains("takeovers")) {

@@ -32,8 +32,11 @@ TEST_F(ReportTest, CountsRefusalAsMissAndExcludesWarmup) {
   EXPECT_EQ(report["longest_gap_ms"]["max"], 1010);
   EXPECT_EQ(report["timeline"].size(), 100);
   EXPECT_EQ(report["timeline"][10]["offered"], 1);
-  EXPECT_EQ(report["timeline"][40],
-            (Json{{"time_s", 4}, {"offered", 3}, {"refused", 0}, {"delivered", 2}}));
+  EXPECT_EQ(report["timeline"][40], (Json{{"time_s", 4},
+                                          {"offered", 3},
+                                          {"refused", 0},
+                                          {"refused_in_move", 0},
+                                          {"delivered", 2}}));
 }
 
 TEST_F(ReportTest, ComputesNearestRankLatencies) {

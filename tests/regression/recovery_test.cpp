@@ -37,6 +37,39 @@ TEST(RecoveryTest, FramesThatExceededTokenBucketReturnAfterItsEnd) {
   }
 }
 
+TEST(RecoveryTest, PaddingEndsPolicerWhoseTokensAreInUse) {
+  expect_promise_after_warmup({kMixedTraffic, R"(
+    duration_s = 11
+    warmup_s = 7
+    path = [{name = "a", delay_ms = 20, jitter_ms = 3, rate_mbps = 10}]
+    event = [{at_s = 3, until_s = 4, path = "a", policer_mbps = 1.2}])"});
+}
+
+/// Returns the sum of `key` over the timeline of `report`.
+int sum_timeline(const Report& report, const std::string& key) {
+  int sum = 0;
+  for (const Report::Json& interval : report.get_value("/timeline")) {
+    sum += interval.at(key).get<int>();
+  }
+  return sum;
+}
+
+TEST(RecoveryTest, ReportAttributesOnlyRefusalsOfHoldToPlannedMove) {
+  constexpr std::string_view kFleet = R"(
+    duration_s = 6
+    robots = 6
+    gateways = 2
+    path = [{name = "a", delay_ms = 45, rate_mbps = 20}])";
+  const Report drained =
+      simulate_parts({kFleet, R"(event = [{at_s = 2, gateway = 0, action = "drain"}])"});
+  EXPECT_GT(sum_timeline(drained, "refused_in_move"), 0);
+  EXPECT_EQ(sum_timeline(drained, "refused_in_move"), sum_timeline(drained, "refused"));
+  const Report killed = simulate_parts({kFleet, R"(
+    event = [{at_s = 1, path = "a", rate_mbps = 1}, {at_s = 2, gateway = 0, action = "kill"}])"});
+  EXPECT_GT(killed.get_number("/refusals/would_block"), 0);
+  EXPECT_EQ(sum_timeline(killed, "refused_in_move"), 0);
+}
+
 TEST(RecoveryTest, SmallBatchesReturnAfterSlowStart) {
   expect_promise_after_warmup({R"(
     duration_s = 20

@@ -18,24 +18,30 @@ double compute_train_excess(const estimation::TokenBucket& bucket) {
 
 }  // namespace
 
-double BucketProber::plan_train(TimePoint now, const estimation::TokenBucket& bucket) {
-  if (now < next_time_ || bucket.depth > kMaxTrainBytes) {
+double BucketProber::plan_train(TimePoint now, const estimation::TokenBucket& bucket,
+                                double tokens) {
+  if (!is_due(now) || tokens > kMaxTrainBytes) {
     return 0;
   }
   defer_train(now);
   pass_count_ = std::exchange(train_time_, now) == kDistantPast ? pass_count_ : 0;
   delivered_bytes_ = 0;
-  return bucket.depth + (pass_count_ + 1) * compute_train_excess(bucket);
+  train_tokens_ = tokens;
+  return tokens + (pass_count_ + 1) * compute_train_excess(bucket);
+}
+
+bool BucketProber::is_in_train(const estimation::SentPacket& packet) const {
+  return packet.send_time >= train_time_ && packet.send_time <= train_time_ + kMaxTrainDuration;
 }
 
 bool BucketProber::add_delivery(const estimation::SentPacket& packet, Duration queue_delay,
                                 const estimation::TokenBucket& bucket) {
-  if (packet.send_time < train_time_ || packet.send_time > train_time_ + kMaxTrainDuration) {
+  if (!is_in_train(packet)) {
     return false;
   }
   delivered_bytes_ += packet.size;
   if (delivered_bytes_ - bucket.rate * to_seconds(queue_delay) <
-      bucket.depth + (pass_count_ + 0.25) * compute_train_excess(bucket)) {
+      train_tokens_ + (pass_count_ + 0.25) * compute_train_excess(bucket)) {
     return false;
   }
   train_time_ = next_time_ = kDistantPast;

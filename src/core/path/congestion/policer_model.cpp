@@ -15,6 +15,8 @@ constexpr double kMinEvidence = 10;
 constexpr double kMinRateError = 0.005;
 /// The bucket is overloaded if it has not been full for this long.
 constexpr Duration kOverloadTime = 1500ms;
+/// The longest that padding may make a datagram wait for tokens.
+constexpr Duration kMaxDebtTime = 20ms;
 
 /// Returns `evidence` after a loss that has `weight` if the bucket explains it.
 double update_evidence(double evidence, bool is_explained, double weight) {
@@ -54,7 +56,9 @@ bool PolicerModel::add_resolution(TimePoint now, const estimation::SentPacket& p
     return false;
   }
   min_recent_losses_ = now - token_time_ < kOverloadTime ? 0 : 1.2 * recent_losses_ + 1;
-  return measure_bucket(now, send_rate);
+  const bool is_measured = measure_bucket(now, send_rate);
+  drops_excess_ |= is_measured;
+  return is_measured;
 }
 
 bool PolicerModel::measure_bucket(TimePoint now, double send_rate) {
@@ -161,6 +165,7 @@ PolicerModel::Fit PolicerModel::replay_history(double min_rate, double max_rate)
 void PolicerModel::set_bucket(TimePoint now, Bucket bucket) {
   bucket_ = {std::max(bucket.rate, kMinRate), std::max(bucket.depth, 3 * kSegmentSize),
              std::max(bucket.rate_error, kMinRateError)};
+  drops_excess_ = false;
   reset_time_ = token_time_ = now;
   new_loss_count_ = 0;
   tokens_ = age_ = recent_losses_ = min_recent_losses_ = 0;
@@ -184,6 +189,10 @@ void PolicerModel::handle_packet_sent(TimePoint now, double size) {
   assert(tokens_ <= bucket_.depth && rate_ > 0);
 }
 
+bool PolicerModel::tolerates_excess() const {
+  return drops_excess_ && rate_ * to_seconds(kMaxDebtTime) > kSegmentSize;
+}
+
 SendLimit PolicerModel::get_limit(TimePoint now, Priority priority) const {
   // Each lower priority leaves the tokens of a control packet.
   SendLimit limit{.policed_rate = rate_,
@@ -191,7 +200,11 @@ SendLimit PolicerModel::get_limit(TimePoint now, Priority priority) const {
   // Unused tokens are kept, so under overload a queue for them would only add latency.
   if (priority != Priority::high && now - full_time_ > kOverloadTime) {
     const double reserve = std::min(bucket_.depth / 2, rate_ * to_seconds(50ms));
-    limit.credit = limit.tokens - (priority == Priority::low ? reserve : reserve / 2);
+    if (now >= reserve_time_) {
+      limit.credit = limit.tokens - (priority == Priority::low ? reserve : reserve / 2);
+    } else if (priority == Priority::low) {
+      limit.credit = limit.tokens;
+    }
   }
   return limit;
 }

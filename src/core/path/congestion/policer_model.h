@@ -30,10 +30,19 @@ class PolicerModel {
   [[nodiscard]] const Bucket& get_bucket() const { return bucket_; }
   /// Returns the allowed rate. It grows while it is in use, until losses measure the bucket again.
   [[nodiscard]] double get_rate() const { return rate_; }
+  [[nodiscard]] double get_tokens(TimePoint now) const {
+    return std::min(tokens_ + rate_ * to_seconds(now - token_time_), bucket_.depth);
+  }
   /// Returns true if the traffic needs the bucket's rate.
   [[nodiscard]] bool is_in_use(TimePoint now) const {
     return get_tokens(now) < 0.7 * bucket_.depth;
   }
+  /// Returns true if padding beyond the tokens delays no datagram for long: the bucket drops its
+  /// excess, and soon has tokens again.
+  [[nodiscard]] bool tolerates_excess() const;
+  /// For a moment, lets `low` use up the tokens even under overload, and `normal` wait for new
+  /// ones.
+  void suspend_reserve(TimePoint now) { reserve_time_ = now + kDefaultLifetime; }
   [[nodiscard]] SendLimit get_limit(TimePoint now, Priority priority) const;
 
  private:
@@ -56,9 +65,6 @@ class PolicerModel {
   [[nodiscard]] Fit find_fit(double min_rate, double max_rate, Fit best) const;
   /// Returns the fit at `max_rate`, with an upper bound of the evidence in the range.
   [[nodiscard]] Fit replay_history(double min_rate, double max_rate) const;
-  [[nodiscard]] double get_tokens(TimePoint now) const {
-    return std::min(tokens_ + rate_ * to_seconds(now - token_time_), bucket_.depth);
-  }
 
   RingQueue<Entry> history_;
   TimePoint entry_time_ = kDistantPast;
@@ -71,10 +77,12 @@ class PolicerModel {
   /// The deliveries until the next measurement, or 0 if none is due.
   int countdown_ = 0;
   Bucket bucket_;
+  bool drops_excess_ = false;  ///< Losses have measured `bucket_`, so it is no shaper.
   double rate_ = 0;
   double tokens_ = 0;
   TimePoint token_time_ = kDistantPast;
   TimePoint full_time_ = kDistantPast;
+  TimePoint reserve_time_ = kDistantPast;  ///< When tokens are reserved for `normal` again.
   /// The seconds for which the traffic has used up the tokens since the latest measurement.
   double age_ = 0;
 };
