@@ -14,6 +14,7 @@ namespace mpdgram::driver {
 namespace {
 
 using membership::make_gateway;
+using membership::MembershipState;
 
 /// The gateways 0 to 3 were one fleet. Its list now omits 2, revokes 3, and adds 4.
 class GatewayStoreTest : public testing::TestWithParam<bool> {
@@ -45,6 +46,26 @@ class GatewayStoreTest : public testing::TestWithParam<bool> {
   [[nodiscard]] bool keeps_list(const std::vector<unsigned>& configured_numbers) const {
     return open_store(configured_numbers).get_membership()->get_directory().get_list().version == 2;
   }
+  [[nodiscard]] MembershipState get_state(const std::vector<unsigned>& configured_numbers,
+                                          unsigned number) const {
+    return open_store(configured_numbers)
+        .get_membership()
+        ->get_membership_state(make_gateway(number));
+  }
+  /// Runs an endpoint for a minute, in which only `publisher_numbers` answer, with `list`.
+  void learn_list(const std::vector<unsigned>& configured_numbers,
+                  const std::vector<unsigned>& publisher_numbers, const GatewayList& list) const {
+    GatewayStore store = open_store(configured_numbers);
+    for (const TimePoint now : {TimePoint{}, TimePoint{std::chrono::minutes{1}}}) {
+      store.get_membership()->handle_timeout(now);
+      for (const GatewayAddress& gateway : make_gateways(publisher_numbers)) {
+        if (store.get_membership()->get_membership_state(gateway) != MembershipState::retired) {
+          store.get_membership()->handle_list(now, gateway, membership::format_gateway_list(list));
+        }
+      }
+    }
+    store.save_changes();
+  }
 
   log::DiagnosticRecorder diagnostics;
   TemporaryDirectory directory;
@@ -60,7 +81,7 @@ TEST_P(GatewayStoreTest, GatewayThatHasMovedToAnotherFleetDoesNotSelectList) {
 
 TEST_P(GatewayStoreTest, RevocationOutlastsChangeOfConfiguration) {
   EXPECT_EQ(open_store({3, 9}).get_membership()->get_membership_state(make_gateway(3)),
-            membership::MembershipState::retired);
+            MembershipState::retired);
 }
 
 TEST_P(GatewayStoreTest, RevocationAppliesToOlderListsOfEveryOtherConfiguration) {
@@ -71,17 +92,15 @@ TEST_P(GatewayStoreTest, RevocationAppliesToOlderListsOfEveryOtherConfiguration)
   };
   {
     GatewayStore store = open_store({9});
-    EXPECT_EQ(get_state_after_list(store, {1, make_gateways({9, 3})}),
-              membership::MembershipState::retired);
+    EXPECT_EQ(get_state_after_list(store, {1, make_gateways({9, 3})}), MembershipState::retired);
   }
   GatewayStore store = open_store({9});
   EXPECT_EQ(store.get_membership()->get_directory().get_list().version, 1U);
   EXPECT_EQ(store.get_membership()->get_membership_state(make_gateway(3)),
-            membership::MembershipState::retired);
+            MembershipState::retired);
   get_state_after_list(store, {3, make_gateways({9, 3})});
   store.get_membership()->handle_timeout(TimePoint{std::chrono::minutes{1}});
-  EXPECT_EQ(store.get_membership()->get_membership_state(make_gateway(3)),
-            membership::MembershipState::member);
+  EXPECT_EQ(store.get_membership()->get_membership_state(make_gateway(3)), MembershipState::member);
 }
 
 TEST_P(GatewayStoreTest, FileOfEarlierReleaseBelongsToFirstConfigurationThatItKnows) {
@@ -101,6 +120,92 @@ TEST_P(GatewayStoreTest, FileOfEarlierReleaseBelongsToFirstConfigurationThatItKn
 }
 
 INSTANTIATE_TEST_SUITE_P(RobotAndOperator, GatewayStoreTest, testing::Bool());
+
+/// An operator has one file for each set of configured keys.
+class OperatorStoreTest : public GatewayStoreTest {
+ protected:
+  const GatewayList current_list{2, make_gateways({0, 1, 4}), {make_gateway(3).public_key}};
+};
+
+TEST_P(OperatorStoreTest, OneGatewayEndsUnconfirmedRevocationOfAnotherFile) {
+  learn_list({0, 4}, {0, 4}, current_list);
+  learn_list({0, 1, 4}, {0, 4}, current_list);
+  learn_list({0, 1, 4}, {0}, {1000, make_gateways({0}), {make_gateway(1).public_key}});
+  EXPECT_EQ(get_state({0, 4}, 1), MembershipState::retired);
+  learn_list({0, 4}, {4}, current_list);
+  EXPECT_EQ(get_state({0, 4}, 1), MembershipState::member);
+}
+
+TEST_P(OperatorStoreTest, FirstListEndsUnconfirmedRevocationOfAnotherFile) {
+  learn_list({0, 1}, {0}, {1000, make_gateways({0}), {make_gateway(1).public_key}});
+  learn_list({0, 4}, {0, 4}, {3, make_gateways({0, 1, 4})});
+  EXPECT_EQ(get_state({0, 4}, 1), MembershipState::member);
+}
+
+TEST_P(OperatorStoreTest, TwoGatewaysEndEstablishedRevocationOfAnotherFile) {
+  learn_list({0, 4}, {0, 4}, current_list);
+  learn_list({0, 1}, {0, 8}, {1000, make_gateways({0, 8}), {make_gateway(1).public_key}});
+  learn_list({0, 4}, {4}, current_list);
+  EXPECT_EQ(get_state({0, 4}, 1), MembershipState::retired);
+  learn_list({0, 4}, {0, 4}, current_list);
+  EXPECT_EQ(get_state({0, 4}, 1), MembershipState::member);
+}
+
+TEST_P(OperatorStoreTest, DisputedRevocationAppliesOnceItIsConfirmed) {
+  const GatewayList next_list{3, make_gateways({0, 4}), {make_gateway(1).public_key}};
+  learn_list({0, 1}, {0}, next_list);
+  learn_list({4}, {4}, current_list);
+  EXPECT_EQ(get_state({4}, 1), MembershipState::member);
+  learn_list({0, 1}, {0, 4}, next_list);
+  learn_list({4}, {0, 4}, current_list);
+  EXPECT_EQ(get_state({4}, 1), MembershipState::retired);
+}
+
+TEST_P(OperatorStoreTest, NewerListEndsRevocationForEveryConfiguration) {
+  learn_list({0, 4}, {0, 4}, {3, make_gateways({0, 3, 4})});
+  EXPECT_EQ(get_state({3}, 3), MembershipState::member);
+  learn_list({0, 4}, {0, 4}, {4, make_gateways({0, 4})});
+  EXPECT_EQ(get_state({0, 4}, 3), MembershipState::fallback);
+  EXPECT_EQ(get_state({3}, 3), MembershipState::member);
+  learn_list({0, 1}, {0, 1}, {5, make_gateways({0, 1}), {make_gateway(3).public_key}});
+  EXPECT_EQ(get_state({0, 4}, 3), MembershipState::retired);
+  EXPECT_EQ(get_state({3}, 3), MembershipState::retired);
+}
+
+TEST_P(OperatorStoreTest, OneGatewayDoesNotEndConfirmedRevocationForOtherConfigurations) {
+  learn_list({0, 4}, {0, 8}, {1000, make_gateways({0, 3, 8})});
+  EXPECT_EQ(get_state({3}, 3), MembershipState::retired);
+  learn_list({0, 4}, {0, 4}, current_list);
+  EXPECT_EQ(get_state({3}, 3), MembershipState::retired);
+}
+
+TEST_P(OperatorStoreTest, ListOfOnlyConfiguredKeyDoesNotEndItsRevocation) {
+  learn_list({4}, {4}, {1000, make_gateways({4})});
+  learn_list({0, 1}, {0, 1}, {3, make_gateways({0, 1}), {make_gateway(4).public_key}});
+  EXPECT_EQ(get_state({0, 4}, 4), MembershipState::retired);
+}
+
+TEST_P(OperatorStoreTest, DamagedOrMissingFileDoesNotHideLaterFiles) {
+  learn_list({0, 4}, {0, 4}, {3, make_gateways({0, 1}), {make_gateway(4).public_key}});
+  const auto expect_second_file = [&] {
+    EXPECT_EQ(open_store({0, 4}).get_membership()->get_directory().get_list().version, 3U);
+    EXPECT_EQ(get_state({0, 4}, 4), MembershipState::retired);
+    EXPECT_EQ(get_state({4}, 4), MembershipState::retired);
+  };
+  const std::filesystem::path path = directory.get_path() / "learned-gateways";
+  std::ofstream{path, std::ios::app} << "damage";
+  expect_second_file();
+  std::ofstream{path} << std::string(500, '\0');
+  expect_second_file();
+  std::filesystem::remove(path);
+  expect_second_file();
+  for (const unsigned number : {8, 9}) {
+    learn_list({number}, {number}, {1, make_gateways({number})});
+  }
+  expect_second_file();
+}
+
+INSTANTIATE_TEST_SUITE_P(Operator, OperatorStoreTest, testing::Values(true));
 
 }  // namespace
 }  // namespace mpdgram::driver

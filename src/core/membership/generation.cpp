@@ -15,20 +15,45 @@ namespace {
 constexpr std::string_view kUnconfirmedPrefix = "unconfirmed ";
 constexpr std::string_view kEstablishedLine = "established";
 constexpr std::string_view kConfiguredKeyword = "configured";
+constexpr std::string_view kEndedRevocationKeyword = "ended-revocation";
 
 std::string format_checksum_line(std::string_view text) {
   return fmt::format("checksum {:08x}\n", compute_checksum(text));
 }
 
+std::string format_generation(const Generation& generation) {
+  std::string text = generation.directory.format_text();
+  for (const InheritedRevocation& revocation : generation.ended_revocations) {
+    text +=
+        fmt::format("{} {}\n", kEndedRevocationKeyword, format_inherited_revocation(revocation));
+  }
+  return text;
+}
+
+ListStatus get_list_status(const SavedState& state, std::size_t generation_index) {
+  if (generation_index == 0) {
+    return ListStatus::confirmed;
+  }
+  return state.generations[generation_index].is_established ? ListStatus::established
+                                                            : ListStatus::unconfirmed;
+}
+
+/// The only configured key confirms a list alone, so that list cannot end its revocation.
+bool is_ended_by_confirmed_list(const SavedState& state, const InheritedRevocation& revocation) {
+  return is_revocation_ended(state.generations.front(), revocation) &&
+         std::ranges::any_of(state.configured_keys,
+                             [&](const PublicKey& key) { return key != revocation.key; });
+}
+
 }  // namespace
 
 std::string format_saved_state(const SavedState& state) {
-  std::string text = state.generations.front().directory.format_text();
+  std::string text = format_generation(state.generations.front());
   std::string prefix;
   for (const Generation& generation : std::span{state.generations}.subspan(1)) {
     prefix += kUnconfirmedPrefix;
-    const std::string directory_text = generation.directory.format_text();
-    for (const TextLine& line : split_content_lines(directory_text)) {
+    const std::string generation_text = format_generation(generation);
+    for (const TextLine& line : split_content_lines(generation_text)) {
       text += fmt::format("{}{}\n", prefix, line.text);
     }
     if (generation.is_established) {
@@ -58,7 +83,12 @@ SavedState parse_saved_state(std::string_view text) {
     if (index < (is_intact ? kMaxGenerationCount : 1)) {
       generations.resize(std::max(generations.size(), index + 1));
       generations[index].is_established |= rest == kEstablishedLine;
-      generations[index].directory.parse_line(rest);
+      if (const auto [keyword, value] = split_keyword(rest); keyword != kEndedRevocationKeyword) {
+        generations[index].directory.parse_line(rest);
+      } else if (const auto revocation = parse_inherited_revocation(value);
+                 revocation && is_intact) {
+        generations[index].ended_revocations.push_back(*revocation);
+      }
     }
   }
   if (!is_intact) {
@@ -69,6 +99,36 @@ SavedState parse_saved_state(std::string_view text) {
     generation.list_id = compute_list_id(generation.directory.get_list());
   }
   return {std::move(generations), std::move(configured_keys)};
+}
+
+bool is_revocation_ended(const Generation& generation, const InheritedRevocation& revocation) {
+  const GatewayList& list = generation.directory.get_list();
+  return std::ranges::count(generation.ended_revocations, revocation) > 0 ||
+         (is_newer_version(list.version, revocation.version) &&
+          std::ranges::count(list.gateways, revocation.key, &GatewayAddress::public_key) > 0);
+}
+
+std::vector<InheritedRevocation> list_inherited_revocations(
+    std::span<const SavedState> other_states, std::span<const GatewayAddress> configured_gateways) {
+  std::vector<InheritedRevocation> revocations;
+  for (const SavedState& state : other_states) {
+    for (std::size_t index = 0; index < state.generations.size(); ++index) {
+      const Generation& generation = state.generations[index];
+      for (const PublicKey& key : generation.directory.get_retired_keys()) {
+        revocations.push_back({key, generation.list_id.version, get_list_status(state, index)});
+      }
+    }
+  }
+  std::erase_if(revocations, [&](const InheritedRevocation& revocation) {
+    // One gateway alone must not revoke the configured ones, which would leave none to dispute it.
+    const bool is_configured =
+        std::ranges::count(configured_gateways, revocation.key, &GatewayAddress::public_key) > 0;
+    return (is_configured && revocation.status != ListStatus::confirmed) ||
+           std::ranges::any_of(other_states, [&](const SavedState& state) {
+             return is_ended_by_confirmed_list(state, revocation);
+           });
+  });
+  return revocations;
 }
 
 }  // namespace mpdgram::membership

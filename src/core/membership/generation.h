@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/membership/gateway_directory.h"
+#include "core/membership/inherited_revocation.h"
 #include "core/wire/control_options.h"
 
 namespace mpdgram::membership {
@@ -14,6 +15,8 @@ struct Generation {
   wire::GatewayListId list_id;  ///< Of the list of `directory`.
   /// Whether two of its own gateways have published its list. The first generation always is.
   bool is_established = false;
+  /// The revocations of other files that this generation or an earlier one has ended.
+  std::vector<InheritedRevocation> ended_revocations;
 };
 
 /// The content of `learned-gateways`.
@@ -27,5 +30,13 @@ struct SavedState {
 /// Returns at least one generation. Of a damaged `text`, that has the readable gateways of the
 /// first generation, and no version.
 [[nodiscard]] SavedState parse_saved_state(std::string_view text);
+
+/// Returns true if `generation` has ended `revocation`, or has a newer list that names its key.
+[[nodiscard]] bool is_revocation_ended(const Generation& generation,
+                                       const InheritedRevocation& revocation);
+/// Returns the revocations of `other_states` that apply with `configured_gateways`, except those
+/// that a confirmed list among `other_states` has ended.
+[[nodiscard]] std::vector<InheritedRevocation> list_inherited_revocations(
+    std::span<const SavedState> other_states, std::span<const GatewayAddress> configured_gateways);
 
 }  // namespace mpdgram::membership

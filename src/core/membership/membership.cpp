@@ -13,6 +13,8 @@ namespace mpdgram::membership {
 namespace {
 
 constexpr std::size_t kQuorum = 2;
+/// Per generation. It bounds the size of the saved state.
+constexpr std::size_t kMaxEndedRevocationCount = 4 * kMaxGatewayListSize;
 
 bool has_key(std::span<const GatewayAddress> gateways, const PublicKey& key) {
   return std::ranges::count(gateways, key, &GatewayAddress::public_key) > 0;
@@ -20,6 +22,13 @@ bool has_key(std::span<const GatewayAddress> gateways, const PublicKey& key) {
 
 bool is_revoked(const GatewayList& list, const GatewayAddress& gateway) {
   return std::ranges::count(list.revoked_keys, gateway.public_key) > 0;
+}
+
+/// Returns true if `revocation` applies in `generation`, but publishers of its list can end it.
+bool can_dispute_revocation(const Generation& generation, const InheritedRevocation& revocation) {
+  return revocation.status != ListStatus::confirmed &&
+         has_key(generation.directory.get_list().gateways, revocation.key) &&
+         !is_revocation_ended(generation, revocation);
 }
 
 template <typename Range>
@@ -36,7 +45,9 @@ Membership::Membership(const PublicKey& own_key, std::vector<GatewayAddress> con
       configured_gateways_(std::move(configured_gateways)),
       inherited_revocations_(std::move(revocations)),
       generations_(parse_saved_state(saved_text).generations),
-      witnesses_(list_witnesses()) {}
+      witnesses_(list_witnesses()) {
+  record_ended_revocations();
+}
 
 std::string Membership::format_text() const {
   SavedState state{generations_};
@@ -126,27 +137,44 @@ wire::GatewayListId Membership::get_confirmed_list_id() const {
 MembershipState Membership::get_membership_state(const GatewayAddress& gateway) const {
   const bool is_known =
       std::ranges::count(configured_gateways_, gateway) > 0 || get_directory().has_gateway(gateway);
-  return is_known && !is_retired(get_directory(), gateway)
+  return is_known && !is_retired(generations_.back(), gateway)
              ? get_directory().get_membership_state(gateway)
              : MembershipState::retired;
 }
 
-bool Membership::is_retired(const GatewayDirectory& directory,
-                            const GatewayAddress& gateway) const {
-  const GatewayList& list = directory.get_list();
-  return directory.get_membership_state(gateway) == MembershipState::retired ||
+bool Membership::is_retired(const Generation& generation, const GatewayAddress& gateway) const {
+  return generation.directory.get_membership_state(gateway) == MembershipState::retired ||
          std::ranges::any_of(inherited_revocations_, [&](const InheritedRevocation& revocation) {
            return revocation.key == gateway.public_key &&
-                  !(has_key(list.gateways, revocation.key) &&
-                    is_newer_version(list.version, revocation.version));
+                  !is_revocation_ended(generation, revocation);
          });
 }
 
-std::vector<GatewayAddress> Membership::remove_retired(const GatewayDirectory& directory,
+std::vector<GatewayAddress> Membership::remove_retired(const Generation& generation,
                                                        std::vector<GatewayAddress> gateways) const {
   std::erase_if(gateways,
-                [&](const GatewayAddress& gateway) { return is_retired(directory, gateway); });
+                [&](const GatewayAddress& gateway) { return is_retired(generation, gateway); });
   return gateways;
+}
+
+bool Membership::record_ended_revocations() {
+  bool has_changed = false;
+  for (Generation& generation : generations_) {
+    const std::size_t publisher_count = answers_.count_publishers(
+        remove_retired(generation, generation.directory.get_list().gateways), generation.list_id);
+    for (const InheritedRevocation& revocation : inherited_revocations_) {
+      const bool is_disputed =
+          can_dispute_revocation(generation, revocation) &&
+          publisher_count >= (revocation.status == ListStatus::established ? kQuorum : 1);
+      if ((is_disputed || is_revocation_ended(generation, revocation)) &&
+          std::ranges::count(generation.ended_revocations, revocation) == 0 &&
+          generation.ended_revocations.size() < kMaxEndedRevocationCount) {
+        generation.ended_revocations.push_back(revocation);
+        has_changed = true;
+      }
+    }
+  }
+  return has_changed;
 }
 
 std::vector<Witness> Membership::list_witnesses() const {
@@ -204,9 +232,9 @@ std::size_t Membership::get_established_index() const {
 std::vector<GatewayAddress> Membership::list_trusted_gateways(std::size_t last_index) const {
   std::vector<GatewayAddress> trusted_gateways;
   for (std::size_t index = get_established_index(); index <= last_index; ++index) {
-    const GatewayDirectory& directory = generations_[index].directory;
-    for (const auto& gateways : {directory.list_gateways(), configured_gateways_}) {
-      std::ranges::move(remove_retired(directory, gateways), std::back_inserter(trusted_gateways));
+    const Generation& generation = generations_[index];
+    for (const auto& gateways : {generation.directory.list_gateways(), configured_gateways_}) {
+      std::ranges::move(remove_retired(generation, gateways), std::back_inserter(trusted_gateways));
     }
   }
   return trusted_gateways;
@@ -214,11 +242,11 @@ std::vector<GatewayAddress> Membership::list_trusted_gateways(std::size_t last_i
 
 /// Keys from different sets may be the current and the previous key of one gateway.
 std::vector<std::vector<GatewayAddress>> Membership::list_voter_sets(std::size_t index) const {
-  const GatewayDirectory& directory = generations_[index].directory;
+  const Generation& generation = generations_[index];
   std::vector<std::vector<GatewayAddress>> sets{
-      remove_retired(directory, directory.get_list().gateways)};
+      remove_retired(generation, generation.directory.get_list().gateways)};
   if (index == 0) {
-    sets.push_back(remove_retired(directory, configured_gateways_));
+    sets.push_back(remove_retired(generation, configured_gateways_));
   }
   return sets;
 }
@@ -272,7 +300,8 @@ const Membership::Answer* Membership::find_dispute(std::size_t index, const Gate
 
 void Membership::update_state(TimePoint now) {
   ++revision_;
-  while (apply_quorum() || apply_undisputed_proposal(now) || apply_dispute(now)) {
+  while (apply_quorum() || apply_undisputed_proposal(now) || apply_dispute(now) ||
+         record_ended_revocations()) {
     ++query_revision_;
   }
   for (Generation& generation : generations_) {
@@ -371,7 +400,8 @@ bool Membership::apply_dispute(TimePoint now) {
 }
 
 void Membership::add_generation() {
-  Generation generation{get_directory()};
+  Generation generation{.directory = get_directory(),
+                        .ended_revocations = generations_.back().ended_revocations};
   if (generations_.size() == kMaxGenerationCount) {
     // No series of lists displaces an early generation that is established.
     const auto first = std::ranges::find(generations_, false, &Generation::is_established);
@@ -441,7 +471,10 @@ void Membership::remove_obsolete_state(TimePoint now) {
 bool Membership::is_deciding() const {
   return !generations_.back().is_established ||
          std::ranges::any_of(answers_.get_answers(),
-                             [&](const Answer& answer) { return is_newer_list(answer.list_id); });
+                             [&](const Answer& answer) { return is_newer_list(answer.list_id); }) ||
+         std::ranges::any_of(
+             inherited_revocations_,
+             std::bind_front(can_dispute_revocation, std::cref(generations_.back())));
 }
 
 void Membership::report_list(const GatewayList& list, bool is_confirmed) {

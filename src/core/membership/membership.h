@@ -31,12 +31,6 @@ struct Witness {
   QueryFrequency frequency = QueryFrequency::never;
 };
 
-/// A key that the endpoint has retired under another configuration, with a list of `version`.
-struct InheritedRevocation {
-  PublicKey key;
-  std::uint64_t version = 0;
-};
-
 /// Decides which gateway list a robot or an operator follows, so that no single gateway can strand
 /// or redirect it. docs/guide/membership.md has the invariants, and journal/membership.md the
 /// reasons. The endpoints of one thread may share it.
@@ -57,7 +51,8 @@ class Membership {
 
   /// `own_key` selects the order of the witnesses. `saved_text` is a result of format_text. If it
   /// is damaged, its readable gateways are used, and the list is learned again. Each of
-  /// `revocations` applies unless a newer list names its key.
+  /// `revocations` applies until a newer list names its key. Any list that names the key ends an
+  /// unconfirmed revocation once one other gateway publishes it, and an established one with two.
   Membership(const PublicKey& own_key, std::vector<GatewayAddress> configured_gateways,
              std::string_view saved_text = {}, std::vector<InheritedRevocation> revocations = {});
   [[nodiscard]] std::string format_text() const;
@@ -103,17 +98,19 @@ class Membership {
     TimePoint decision_time;  ///< When every witness has had the time to dispute it.
   };
 
-  [[nodiscard]] bool is_retired(const GatewayDirectory& directory,
-                                const GatewayAddress& gateway) const;
+  [[nodiscard]] bool is_retired(const Generation& generation, const GatewayAddress& gateway) const;
   [[nodiscard]] std::vector<GatewayAddress> remove_retired(
-      const GatewayDirectory& directory, std::vector<GatewayAddress> gateways) const;
+      const Generation& generation, std::vector<GatewayAddress> gateways) const;
+  /// Records in each generation the inherited revocations that it ends, so that they outlast its
+  /// list. Returns true if that has changed a generation.
+  bool record_ended_revocations();
   /// Returns true if that has changed a directory.
   bool record_connection(const GatewayAddress& gateway);
   [[nodiscard]] std::vector<Witness> list_witnesses() const;
   [[nodiscard]] bool needs_answers() const { return generations_.size() > 1 || is_deciding(); }
   /// Returns true if no generation has the list `list_id`, and one could adopt it.
   [[nodiscard]] bool is_newer_list(const wire::GatewayListId& list_id) const;
-  /// Returns true while a list may start or cease to apply by a single answer.
+  /// Returns true while a list or a revocation may start or cease to apply by an answer.
   [[nodiscard]] bool is_deciding() const;
   [[nodiscard]] std::size_t get_established_index() const;
   /// Returns the gateways that the generations from the last established one to `last_index` trust.

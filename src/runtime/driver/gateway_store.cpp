@@ -1,6 +1,8 @@
 #include "runtime/driver/gateway_store.h"
 
 #include <algorithm>
+#include <charconv>
+#include <set>
 #include <utility>
 
 #include <fmt/format.h>
@@ -47,41 +49,89 @@ bool can_robot_use(const membership::SavedState& state, const RobotConfig& confi
          has_configured_gateway(config, directory.get_list().gateways);
 }
 
-/// Appends the revocations of `state`. A list that one gateway alone may have caused does not count
-/// against a configured key, because it could never be disputed here.
-void append_revocations(const membership::SavedState& state, const RobotConfig& config,
-                        std::vector<membership::InheritedRevocation>& revocations) {
-  for (const membership::Generation& generation : state.generations) {
-    for (const PublicKey& key : generation.directory.get_retired_keys()) {
-      if (&generation == &state.generations.front() ||
-          !has_configured_key(config, std::array{key})) {
-        revocations.push_back({key, generation.list_id.version});
+std::filesystem::path get_store_path(const RobotConfig& config, unsigned file_number) {
+  return config.state_directory /
+         (file_number == 1 ? kStoreFileName : fmt::format("{}-{}", kStoreFileName, file_number));
+}
+
+/// Returns 1, and the numbers of the further files in the state directory.
+std::set<unsigned> list_store_file_numbers(const RobotConfig& config) {
+  std::set<unsigned> file_numbers{1};
+  const std::string prefix = fmt::format("{}-", kStoreFileName);
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry{config.state_directory, error};
+       !error && entry != std::filesystem::directory_iterator{}; entry.increment(error)) {
+    if (const std::string name = entry->path().filename(); name.starts_with(prefix)) {
+      unsigned file_number = 1;
+      std::from_chars(name.data() + prefix.size(), name.data() + name.size(), file_number);
+      file_numbers.insert(file_number);
+    }
+  }
+  return file_numbers;
+}
+
+/// Returns the index of the element of `states` to use, if any. An operator prefers one that
+/// records its configuration to one that is damaged or of an earlier release.
+std::optional<std::size_t> select_saved_state(std::span<const membership::SavedState> states,
+                                              const RobotConfig& config, bool is_operator) {
+  std::optional<std::size_t> fallback_index;
+  for (std::size_t index = 0; index < states.size(); ++index) {
+    const membership::SavedState& state = states[index];
+    if (is_operator ? can_operator_use(state, config) : can_robot_use(state, config)) {
+      if (!is_operator || !state.configured_keys.empty()) {
+        return index;
+      }
+      fallback_index = fallback_index.value_or(index);
+    }
+  }
+  return fallback_index;
+}
+
+/// Warns of each configured or listed gateway that one of `revocations` retires.
+void report_inherited_revocations(const RobotConfig& config,
+                                  const membership::Membership& membership,
+                                  std::span<const membership::InheritedRevocation> revocations) {
+  std::set<std::string> addresses;
+  for (const auto& gateways : {config.gateways, membership.get_directory().get_list().gateways}) {
+    for (const GatewayAddress& gateway : gateways) {
+      if (membership.get_membership_state(gateway) == membership::MembershipState::retired &&
+          std::ranges::count(revocations, gateway.public_key,
+                             &membership::InheritedRevocation::key) > 0) {
+        addresses.insert(gateway.address);
       }
     }
+  }
+  for (const std::string& address : addresses) {
+    log::report_diagnostic(
+        log::Severity::warning,
+        fmt::format("the gateway {} is not used, because a gateway list in {} revokes its key",
+                    address, config.state_directory.string()));
   }
 }
 
 }  // namespace
 
 GatewayStore::StoreFile GatewayStore::select_file(const RobotConfig& config, bool is_operator) {
-  StoreFile file;
-  std::filesystem::path path = config.state_directory / kStoreFileName;
-  for (int number = 2;; ++number) {
-    std::string text = read_optional_text_file(path, kMaxStoreFileSize).value_or("");
-    const membership::SavedState state = membership::parse_saved_state(text);
-    if (state.generations.back().directory.list_gateways().empty()) {
-      file.path = file.path.empty() ? path : file.path;
-      return file;
+  std::vector<StoreFile> files;
+  std::vector<membership::SavedState> states;
+  unsigned unused_file_number = 1;
+  for (const unsigned file_number : list_store_file_numbers(config)) {
+    StoreFile file{get_store_path(config, file_number)};
+    file.text = read_optional_text_file(file.path, kMaxStoreFileSize).value_or("");
+    membership::SavedState state = membership::parse_saved_state(file.text);
+    if (!state.generations.back().directory.list_gateways().empty()) {
+      files.push_back(std::move(file));
+      states.push_back(std::move(state));
+      unused_file_number += file_number == unused_file_number ? 1 : 0;
     }
-    if (file.path.empty() &&
-        (is_operator ? can_operator_use(state, config) : can_robot_use(state, config))) {
-      file.path = path;
-      file.text = std::move(text);
-    } else {
-      append_revocations(state, config, file.other_revocations);
-    }
-    path.replace_filename(fmt::format("{}-{}", kStoreFileName, number));
   }
+  StoreFile selected_file{get_store_path(config, unused_file_number)};
+  if (const auto index = select_saved_state(states, config, is_operator)) {
+    selected_file = std::move(files[*index]);
+    states.erase(states.begin() + static_cast<std::ptrdiff_t>(*index));
+  }
+  selected_file.other_revocations = membership::list_inherited_revocations(states, config.gateways);
+  return selected_file;
 }
 
 GatewayStore::GatewayStore(const RobotConfig& config, bool is_operator)
@@ -94,16 +144,7 @@ GatewayStore::GatewayStore(const RobotConfig& config, const StoreFile& file)
       // A file that records no configuration, or another one, is rewritten at the first save.
       file_(file.path, file.text.empty() ? membership_->format_text() : file.text,
             [](const std::string& text) { return text; }) {
-  for (const GatewayAddress& gateway : config.gateways) {
-    if (membership_->get_membership_state(gateway) == membership::MembershipState::retired &&
-        std::ranges::count(file.other_revocations, gateway.public_key,
-                           &membership::InheritedRevocation::key) > 0) {
-      log::report_diagnostic(
-          log::Severity::warning,
-          fmt::format("the gateway {} is not used, because a gateway list in {} revokes its key",
-                      gateway.address, config.state_directory.string()));
-    }
-  }
+  report_inherited_revocations(config, *membership_, file.other_revocations);
 }
 
 void GatewayStore::save_changes() {
