@@ -23,12 +23,11 @@ Never splitting a long-lived batch was tried: one that needs both legs at once t
 
 The simulator destroyed an operator's endpoints before the datagrams that it held, which the longer holds turned into a crash at the end of a run.
 
-Still open: a batch in the stream is forwarded in parts if another datagram interrupts it, and a full link may refuse its rest.
+[Left for later](W5-frames-in-part-on-full-link.md): a batch in the stream is forwarded in parts if another datagram interrupts it, and a full link may refuse its rest.
 Deferring it would add its time on the robot's leg to its latency, which was not tried.
 
 ## Test
 The `interrupted_batch` check of the simulator, `tests/regression/relayed_batch_test.cpp`, `tests/takeover/deferred_batch_test.cpp`.
-Expected to fail: `RelayTest.ForwardsAllOrNothingOfInterruptedBatchWhenLinkFills`
 
 ## Cost
 2 more bytes per relayed datagram. The first datagrams of a deferred batch arrive with its last, and if that is lost, with the channel's next

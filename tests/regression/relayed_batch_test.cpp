@@ -1,5 +1,9 @@
 // Batches through a gateway. Report fails a test on any violation, such as `interrupted_batch`.
 
+#include <map>
+#include <set>
+#include <sstream>
+
 #include "regression/simulation_report.h"
 
 namespace mpdgram::simulator {
@@ -13,6 +17,57 @@ traffic = [{peer = "operator", priority = "high", rate_pps = 40, size_bytes = 10
            {peer = "operator", rate_pps = 5, size_bytes = 100, lifetime_ms = 500},
            {peer = "operator", rate_pps = 24, burst = 30, lifetime_ms = 1000}])"});
   EXPECT_EQ(report.get_value("/takeovers/uplink/on_time_ratio"), 1);
+}
+
+struct FrameCounts {
+  int whole_count = 0;
+  int partial_count = 0;
+};
+
+/// Counts the robot's batches of several datagrams, from 1 s on, by what its operator receives.
+FrameCounts count_relayed_frames(const std::string& scenario_text) {
+  std::stringstream listing;
+  const auto report = simulate_scenario(
+      scenario::parse_scenario(scenario_text, "frames.toml").value(),
+      {.thread_count = 1, .listed_robot = 0, .listing_callback = [&](const std::string& text) {
+         listing << text;
+       }});
+  EXPECT_EQ(checker::count_violations(report.value()), 0);
+  const auto read_number = [](const std::string& line, std::string_view key) {
+    return std::stoi(line.substr(line.find(key) + key.size()));
+  };
+  std::map<int, int> batch_sizes;  // By the first offer index.
+  std::set<int> received_indices;
+  for (std::string line; std::getline(listing, line);) {
+    if (line.find("robot 0: offer") != std::string::npos && std::stod(line) >= 1) {
+      batch_sizes[read_number(line, "index=")] = read_number(line, "count=");
+    } else if (line.find("operator 0: delivery") != std::string::npos) {
+      received_indices.insert(read_number(line, "index="));
+    }
+  }
+  FrameCounts counts;
+  for (const auto& [index, size] : batch_sizes) {
+    const auto received_count = std::distance(received_indices.lower_bound(index),
+                                              received_indices.lower_bound(index + size));
+    if (size > 1 && received_count > 0) {
+      ++(received_count == size ? counts.whole_count : counts.partial_count);
+    }
+  }
+  return counts;
+}
+
+// On the slower path, `high` datagrams interrupt the frames. On the faster one, they follow them.
+TEST(RelayedBatchTest, FullOperatorLinkCarriesWholeFramesBesideHighPriority) {
+  for (const double rate_mbps : {2.6, 20.0}) {
+    const FrameCounts counts = count_relayed_frames(fmt::format(R"(duration_s = 15
+path = [{{name = "lte", delay_ms = 15, rate_mbps = {}}}]
+operator = [{{name = "alice", delay_ms = 5, rate_mbps = 1.2}}]
+traffic = [{{peer = "operator", priority = "high", rate_pps = 47, size_bytes = 100}},
+           {{peer = "operator", priority = "low", rate_pps = 200, burst = [4, 16]}}])",
+                                                                rate_mbps));
+    EXPECT_GT(counts.whole_count, 60) << rate_mbps;
+    EXPECT_LT(counts.partial_count, 15) << rate_mbps;
+  }
 }
 
 TEST(RelayedBatchTest, StreamPassesDeferredBatchesWithoutInterruptingThem) {

@@ -64,9 +64,54 @@ TEST_F(RelayTest, ForwardsAllOrNothingOfInterruptedBatchWhenLinkFills) {
   receive_slices({4, 5});
   operator_side.is_refusing = false;
   handle_event({kAlice, 1, Writable{}});
-  const auto slice_count = head_count + count_slices();
+  EXPECT_EQ(head_count + count_slices(), 3);
+}
+
+TEST_F(RelayTest, KeepsInterruptedBatchWholeWhenItIsFirstToFindLinkFull) {
+  grant_lease_to_alice();
+  receive_slices({3});
+  receive_message(kRobot, kGrantToAlice);
+  operator_side.is_refusing = true;
+  receive_slices({4, 5});
+  receive_slices({6, 7, 8}, Priority::normal);
+  operator_side.is_refusing = false;
+  handle_event({kAlice, 1, Writable{}});
+  const auto slice_count = std::ranges::count_if(
+      operator_side.list_messages<RelayedDatagram>(), [](const RelayedDatagram& datagram) {
+        return datagram.sequence < 6 && datagram.part != RelayedPart::placeholder;
+      });
   expect_known_issue("An interrupted frame reaches the operator in part", slice_count % 3 == 0,
                      std::to_string(slice_count) + " of 3 datagrams");
+}
+
+TEST_F(RelayTest, HoldsInterruptedBatchOnlyWhileLinkIsCongested) {
+  grant_lease_to_alice();
+  const auto receive_interrupted_frame = [&](SequenceNumber sequence, bool is_refusing) {
+    receive_message(kAlice, make_renewal());
+    receive_slices({sequence});
+    receive_message(kRobot, kGrantToAlice);
+    operator_side.is_refusing = is_refusing;
+    receive_slices({sequence + 1, sequence + 2});
+    operator_side.is_refusing = false;
+  };
+  operator_side.is_refusing = true;
+  receive_slices({0, 1, 2});
+  operator_side.is_refusing = false;
+  receive_interrupted_frame(3, false);
+  EXPECT_THAT(operator_side.batch_sizes, ElementsAre(1, 1, 3));
+  const auto has_part = [](RelayedPart part) {
+    return testing::Field(&RelayedDatagram::part, part);
+  };
+  EXPECT_THAT(operator_side.list_messages<RelayedDatagram>(),
+              ElementsAre(has_part(RelayedPart::placeholder), has_part(RelayedPart::datagram),
+                          has_part(RelayedPart::deferred), has_part(RelayedPart::datagram),
+                          has_part(RelayedPart::datagram)));
+
+  operator_side.now += 400ms;
+  receive_interrupted_frame(6, true);  // The link has no queue, so this prolongs nothing.
+  operator_side.now += 200ms;
+  receive_interrupted_frame(9, false);
+  EXPECT_THAT(operator_side.batch_sizes, ElementsAre(1, 1, 2));
 }
 
 TEST_F(RelayTest, DefersBatchOfMessagesWholeAndAboveLowerPriority) {

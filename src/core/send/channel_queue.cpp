@@ -1,5 +1,7 @@
 #include "core/send/channel_queue.h"
 
+#include "base/relay_stream.h"
+
 namespace mpdgram::send {
 namespace {
 
@@ -17,7 +19,9 @@ QueuedBatch::QueuedBatch(TimePoint now, SendId first_send_id, Batch payloads,
       lifetime(options.lifetime),
       remaining_count(payloads.size()),
       channel(options.channel),
-      priority(options.priority) {
+      priority(options.priority),
+      is_relayed_stream(options.channel == kReservedChannel &&
+                        options.subchannel == kStreamSubchannel) {
   for (const Payload payload : payloads) {
     max_payload_size = std::clamp(payload.size(), max_payload_size, kMaxPayloadSize);
     remaining_bytes += count_packet_bytes(payload.size());
@@ -35,7 +39,10 @@ void ChannelQueue::push_batch(TimePoint now, const QueuedBatch& batch, Batch pay
   batches_.back().effective_sort_time = std::max(previous_time, batch.get_sort_time());
 
   RingQueue<TimePoint>& wait_ends = wait_ends_[static_cast<std::size_t>(batch.priority)];
-  const TimePoint wait_end = now + (batch.deadline - now) / kPreemptionWaitDivisor;
+  // A relay forwards batches whole. Those with earlier deadlines leave or expire in time.
+  const TimePoint wait_end = batch.is_relayed_stream && previous_time <= batch.deadline
+                                 ? batch.deadline
+                                 : now + (batch.deadline - now) / kPreemptionWaitDivisor;
   for (std::size_t count = wait_ends.size(); count > 0 && wait_ends[count - 1] > wait_end;) {
     wait_ends[--count] = wait_end;
   }

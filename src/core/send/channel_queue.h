@@ -50,8 +50,9 @@ struct QueuedBatch {
   std::bitset<kMaxSubflows> message_slots;
   ChannelId channel = 0;
   Priority priority = Priority::normal;
-  bool is_first_datagram = true;  ///< Whether the next datagram is the batch's first.
-  bool is_sparse = false;         ///< See SparseChannelDetector.
+  bool is_first_datagram = true;   ///< Whether the next datagram is the batch's first.
+  bool is_sparse = false;          ///< See SparseChannelDetector.
+  bool is_relayed_stream = false;  ///< See kStreamSubchannel.
 };
 
 /// The batches of one channel, which leave in order. Only `empty` and `push_batch` need no batch.

@@ -21,12 +21,15 @@ bool continues_batch(const Delivery& first, const Delivery& next) {
 
 }  // namespace
 
-void BatchAssembler::add_datagram(const Delivery& delivery, EncodedMessage message,
-                                  std::uint16_t subchannel) {
+void BatchAssembler::flush_finished_batch(const Delivery& delivery, std::uint16_t subchannel) {
   if (!deliveries_.empty() &&
       (!continues_batch(deliveries_.front(), delivery) || subchannel != subchannel_)) {
     flush_batch();
   }
+}
+
+void BatchAssembler::add_datagram(const Delivery& delivery, EncodedMessage message,
+                                  std::uint16_t subchannel) {
   subchannel_ = subchannel;
   if (const std::uint16_t key = get_command_subchannel(delivery.channel, subchannel);
       std::exchange(channel_key_, key) != key) {
@@ -55,11 +58,18 @@ void BatchAssembler::flush_overdue_batch(TimePoint now) {
   }
   const Delivery& first = deliveries_.front();
   const Duration lifetime = first.deadline - first.capture_time;
-  const bool is_arriving =
-      must_stay_whole() && now < arrival_time_ + lifetime / kStallTimeoutDivisor;
+  const bool is_arriving = must_stay_whole() && !is_stalled(now);
   if (now >= first.deadline - lifetime / 2 && !is_arriving) {
     flush_batch();
   }
+}
+
+bool BatchAssembler::is_stalled(TimePoint now) const {
+  if (deliveries_.empty()) {
+    return false;
+  }
+  const Delivery& first = deliveries_.front();
+  return now >= arrival_time_ + (first.deadline - first.capture_time) / kStallTimeoutDivisor;
 }
 
 bool BatchAssembler::must_stay_whole() const {

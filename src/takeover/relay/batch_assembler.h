@@ -26,6 +26,8 @@ class BatchAssembler {
   /// `message` is what the next leg sends for `delivery`, whose channel is the application's, like
   /// `subchannel`.
   void add_datagram(const Delivery& delivery, EncodedMessage message, std::uint16_t subchannel = 0);
+  /// Forwards the incomplete batch unless `delivery` continues it. Must precede add_datagram.
+  void flush_finished_batch(const Delivery& delivery, std::uint16_t subchannel);
   /// Forwards a batch that has probably lost its end, judging by `event`.
   void handle_event(const Event& event);
   /// Forwards the incomplete batch, if any, so that nothing overtakes it.
@@ -34,6 +36,8 @@ class BatchAssembler {
   /// sent, or come too late for the next leg. See must_stay_whole for an exception.
   void flush_overdue_batch(TimePoint now);
 
+  /// Returns true if the datagrams of the incomplete batch have stopped arriving.
+  [[nodiscard]] bool is_stalled(TimePoint now) const;
   /// Returns true if an earlier datagram of the batch of `delivery` was added.
   [[nodiscard]] bool has_batch_of(const Delivery& delivery) const;
   /// Returns true if the incomplete batch is on `channel`.

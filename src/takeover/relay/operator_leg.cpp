@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/relay_stream.h"
+
 namespace mpdgram::takeover {
 namespace {
 
@@ -9,8 +11,7 @@ namespace {
 constexpr std::size_t kMaxWaitingControlBytes = 256 * kMaxPayloadSize;
 /// An operator sends ten requests per second, and a few more in a move.
 constexpr RateLimit kRequestLimit{.events_per_second = 40, .burst_size = 40};
-/// The robot's stream has one order, and does not delay the gateway's own messages.
-constexpr std::uint16_t kStreamSubchannel = 1;
+constexpr Duration kCongestionMemory = std::chrono::milliseconds{500};
 
 }  // namespace
 
@@ -44,9 +45,13 @@ void OperatorLeg::handle_request(const Delivery& delivery, LeaseRequest request)
   request.operator_rate = gateway_.get_send_rate(peer_);
   request.gateway_age = std::chrono::ceil<Milliseconds>(now - delivery.capture_time);
   std::string robot_name{std::exchange(request.name, {})};
-  const RelayMessage message = OperatorRequest{
-      get_route(delivery.epoch), get_identity().name, std::move(robot_name), std::move(request),
-      delivery.get_relay_options(kControlChannel, kControlSendOptions.priority)};
+  const RelayMessage message =
+      OperatorRequest{get_route(delivery.epoch),
+                      get_identity().name,
+                      std::move(robot_name),
+                      std::move(request),
+                      delivery.get_relay_options(kControlChannel, kControlSendOptions.priority),
+                      now < congestion_end_time_};
   for (std::size_t index = 0; index < bus_.get_worker_count(); ++index) {
     forwarder_.post_message(index, message);
   }
@@ -87,7 +92,8 @@ void OperatorLeg::handle_message(const StreamBatch& message) {
   if (batch.options.token != 0) {
     const auto index = static_cast<std::size_t>(batch.options.priority);
     batch_deadlines_[index] = gateway_.get_time() + batch.options.lifetime;
-    if (batch.is_continuation && !finish_previous_part(batch.options.priority)) {
+    if ((batch.has_placeholders && std::exchange(is_placeholder_dropped_[index], false)) ||
+        (batch.is_continuation && !finish_previous_part(batch.options.priority))) {
       drop_batch(batch, RefusalReason::would_block);
       return;
     }
@@ -137,7 +143,7 @@ bool OperatorLeg::has_lower_traffic(Priority priority) const {
 
 void OperatorLeg::send_deferred_batch(RelayBatch batch) {
   if (batch.placeholder.empty()) {
-    send_deferred_datagrams(std::move(batch));
+    send_deferred_datagrams(batch);
     return;
   }
   RelayBatch placeholder{.messages = {std::exchange(batch.placeholder, {})},
@@ -146,15 +152,14 @@ void OperatorLeg::send_deferred_batch(RelayBatch batch) {
   placeholder.options.token = 0;
   if (batch.options.priority == Priority::high) {  // The placeholder could not pass it.
     send_stream_batch(std::move(placeholder));
-    send_deferred_datagrams(std::move(batch));
-  } else if (send_deferred_datagrams(std::move(batch))) {
+    send_deferred_datagrams(batch);
+  } else if (send_deferred_datagrams(batch)) {
     send_stream_batch(std::move(placeholder));
   }
 }
 
-bool OperatorLeg::send_deferred_datagrams(RelayBatch batch) {
+bool OperatorLeg::send_deferred_datagrams(const RelayBatch& batch) {
   const auto index = static_cast<std::size_t>(batch.options.priority);
-  batch.options.subchannel += kStreamSubchannel;
   // While the stream waits, the batch would overtake its placeholders.
   send_waiting_batches();
   const bool has_placeholders =
@@ -171,15 +176,17 @@ void OperatorLeg::send_stream_batch(RelayBatch batch) {
   const bool has_datagrams = batch.options.token != 0;
   batch.options.subchannel = kStreamSubchannel;
   send_waiting_batches();
-  if (const auto index = find_waiting_datagrams()) {
+  if (const auto index = find_waiting_datagrams();
+      index && (has_datagrams || !waiting_batches_[*index].value.is_continuation)) {
     if (waiting_batches_[*index].value.options.priority < priority) {
       drop_batch(batch, RefusalReason::would_block);
       return;
     }
     drop_batch(waiting_batches_.extract(*index), RefusalReason::would_block);
   }
-  // A wait costs lifetime, and gains only the capacity that a lower priority would take.
-  const bool may_wait = has_datagrams ? has_lower_traffic(priority)
+  // A wait costs lifetime, and gains only a whole batch, or the capacity that a lower priority
+  // would take.
+  const bool may_wait = has_datagrams ? batch.is_continuation || has_lower_traffic(priority)
                                       : waiting_batches_.get_total_size() < kMaxWaitingControlBytes;
   const std::size_t size = has_datagrams ? 0 : std::max(batch.count_bytes(), kMaxPayloadSize);
   waiting_batches_.push_back({.value = std::move(batch), .size = size});
@@ -222,6 +229,11 @@ void OperatorLeg::drop_batch(const RelayBatch& batch, RefusalReason reason) {
     is_placeholder_dropped_[index] = true;
   } else if (batch.options.token != 0) {
     is_dropped_[index] = true;
+    // Without a queue, a batch may have been refused only for the time that it waited for its end.
+    if (reason == RefusalReason::would_block &&
+        (!batch.has_placeholders || gateway_.has_queued_datagrams(peer_))) {
+      congestion_end_time_ = gateway_.get_time() + kCongestionMemory;
+    }
     forwarder_.discard_batch(batch);
     drops_.count_drops(Direction::uplink, to_miss_cause(reason, MissCause::operator_link_full),
                        batch.messages.size());

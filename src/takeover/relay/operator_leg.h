@@ -45,7 +45,7 @@ class OperatorLeg {
   /// Sends the placeholder of `batch` too, unless `batch` is dropped.
   void send_deferred_batch(RelayBatch batch);
   /// Returns false if `batch` is dropped.
-  bool send_deferred_datagrams(RelayBatch batch);
+  bool send_deferred_datagrams(const RelayBatch& batch);
   void send_stream_batch(RelayBatch batch);
   void send_waiting_batches();
   void drop_batch(const RelayBatch& batch, RefusalReason reason);
@@ -65,6 +65,7 @@ class OperatorLeg {
   std::array<bool, kPriorityCount> is_dropped_{};
   /// Whether a placeholder of the next deferred batch of each Priority was dropped.
   std::array<bool, kPriorityCount> is_placeholder_dropped_{};
+  TimePoint congestion_end_time_ = kDistantPast;       ///< See OperatorRequest::is_congested.
   SendOptions control_options_ = kControlSendOptions;  ///< With the latest request's lifetime.
   RateLimiter request_limiter_;
   DropCounters drops_;

@@ -15,13 +15,18 @@ class PriorityAssembler {
 
   void add_datagram(const Delivery& delivery, EncodedMessage message,
                     std::uint16_t subchannel = 0) {
+    flush_finished_batches(delivery, subchannel);
+    get_assembler(delivery.priority).add_datagram(delivery, std::move(message), subchannel);
+  }
+  /// Forwards the batches of which no datagram can follow `delivery`.
+  void flush_finished_batches(const Delivery& delivery, std::uint16_t subchannel = 0) {
     BatchAssembler& own_assembler = get_assembler(delivery.priority);
     for (BatchAssembler& assembler : assemblers_) {
       if (&assembler != &own_assembler && assembler.has_channel(delivery.channel)) {
         assembler.flush_batch();
       }
     }
-    own_assembler.add_datagram(delivery, std::move(message), subchannel);
+    own_assembler.flush_finished_batch(delivery, subchannel);
   }
   void handle_event(const Event& event) {
     for (BatchAssembler& assembler : assemblers_) {
@@ -36,6 +41,14 @@ class PriorityAssembler {
   void flush_overdue_batches(TimePoint now) {
     for (BatchAssembler& assembler : assemblers_) {
       assembler.flush_overdue_batch(now);
+    }
+  }
+  /// Likewise.
+  void flush_stalled_batches(TimePoint now) {
+    for (BatchAssembler& assembler : assemblers_) {
+      if (assembler.is_stalled(now)) {
+        assembler.flush_overdue_batch(now);
+      }
     }
   }
 

@@ -21,6 +21,8 @@ struct RelayBatch {
   bool is_continuation = false;
   /// Its message is a placeholder, and `options` have the priority of the deferred batch.
   bool is_placeholder = false;
+  /// It is in the stream, and its first datagrams have had placeholders there.
+  bool has_placeholders = false;
   /// Of a deferred batch: the placeholder of its last datagrams, unless that was posted before.
   EncodedMessage placeholder;
 
@@ -47,6 +49,8 @@ struct OperatorRequest {
   std::string robot_name;
   LeaseRequest request;  ///< Without its name.
   SendOptions options;
+  /// The operator's leg has recently dropped a batch, so it may also drop the rest of one.
+  bool is_congested = false;
 };
 
 /// To the robot's worker.

@@ -72,7 +72,7 @@ void RobotLeg::handle_control_message(const Delivery& delivery, const ControlMes
   if (status != nullptr && !apply_status(delivery.capture_time, *status)) {
     return;
   }
-  uplink_.flush_stream();
+  uplink_.flush_stream(gateway_.get_time());
   const Request* const holder_request = find_holder_request();
   const SendOptions options =
       delivery.get_relay_options(kControlChannel, kControlSendOptions.priority);
@@ -123,8 +123,8 @@ void RobotLeg::handle_event(const Event& event) {
 }
 
 void RobotLeg::flush_uplink() {
-  uplink_.flush_stream();
-  uplink_.flush_deferred_batches(kNever);
+  uplink_.flush_stream(kNever);
+  uplink_.flush_overdue_batches(kNever);
 }
 
 void RobotLeg::post_reset(Epoch epoch, const Reset& reset) {
@@ -170,6 +170,7 @@ void RobotLeg::handle_message(const OperatorRequest& message) {
   const bool is_forwarded = forward_request(message, stored_request) && connection_.is_reachable;
   if (&stored_request == find_holder_request()) {
     health_.update_health(send_time, request.health);
+    uplink_.set_congested(message.is_congested);
     if (request.is_barrier) {
       barrier_answer_ = {request.command_count};
     }
@@ -296,7 +297,7 @@ void RobotLeg::remove_expired_state(TimePoint now) {
   while (!early_datagrams_.empty() && early_datagrams_[0].value.delivery.deadline <= now) {
     early_datagrams_.extract(0);
   }
-  uplink_.flush_deferred_batches(now);
+  uplink_.flush_overdue_batches(now);
   apply_holder_request();
   retry_waiting_commands();
 }

@@ -20,7 +20,7 @@ UplinkRelay::UplinkRelay(const RobotConnection& connection, Forwarder& forwarder
                          const BatchAssembler::BatchSink& post_batch)
     : connection_(connection),
       post_batch_(post_batch),
-      stream_(forwarder, post_batch),
+      stream_(forwarder, std::bind_front(&UplinkRelay::post_stream_batch, this)),
       deferred_(forwarder, std::bind_front(&UplinkRelay::post_deferred_batch, this)) {}
 
 void UplinkRelay::add_datagram(TimePoint now, const Delivery& delivery, SendRate operator_rate) {
@@ -39,11 +39,11 @@ void UplinkRelay::add_datagram(TimePoint now, const Delivery& delivery, SendRate
   }
   channel.transmission_time += transmission_time;
   if (!is_deferred) {
-    flush_placeholder();
-    stream_.add_datagram(delivery, wrap_datagram(delivery, delivery.payload));
+    add_stream_datagram(now, delivery);
     return;
   }
-  stream_.flush_batch();
+  stream_.flush_finished_batches(delivery);
+  interrupt_stream_batch(now);
   add_placeholder(delivery);
   deferred_.add_datagram(delivery,
                          wrap_datagram(delivery, delivery.payload, RelayedPart::deferred));
@@ -65,26 +65,86 @@ bool UplinkRelay::decide_deferral(TimePoint now, const Delivery& delivery, Chann
   return now <= channel.deferral_end_time;  // No datagram overtakes one of its own channel.
 }
 
-void UplinkRelay::add_placeholder(const Delivery& delivery) {
-  if (placeholder_) {
-    if (RelayedDatagram& pending = placeholder_->datagram;
-        pending.priority == delivery.priority &&
-        pending.sequence + pending.count == delivery.sequence) {
-      ++pending.count;
-      return;
-    }
-  }
+void UplinkRelay::add_stream_datagram(TimePoint now, const Delivery& delivery) {
   flush_placeholder();
-  placeholder_ = {make_datagram(delivery, {}, RelayedPart::placeholder),
-                  delivery.get_relay_options(kControlChannel, delivery.priority)};
+  stream_.flush_finished_batches(delivery);
+  if (!stream_placeholders_.empty() &&
+      stream_placeholders_.back().datagram.priority != delivery.priority) {
+    interrupt_stream_batch(now);
+  }
+  if (stream_placeholders_.empty() || !stream_placeholders_.back().append_datagram(delivery)) {
+    stream_placeholders_.push_back(make_placeholder(delivery));
+  }
+  stream_.add_datagram(delivery, wrap_datagram(delivery, delivery.payload));
+}
+
+void UplinkRelay::interrupt_stream_batch(TimePoint now) {
+  stream_.flush_stalled_batches(now);
+  if (stream_placeholders_.empty()) {
+    return;
+  }
+  const Priority priority = stream_placeholders_.back().datagram.priority;
+  if (!is_congested_) {
+    stream_.flush_batch(priority);
+    return;
+  }
+  for (const PendingPlaceholder& placeholder : std::exchange(stream_placeholders_, {})) {
+    passed_counts_[static_cast<std::size_t>(priority)] += placeholder.datagram.count;
+    post_placeholder(placeholder);
+  }
+}
+
+void UplinkRelay::post_stream_batch(Epoch epoch, const RelayBatch& batch) {
+  const Priority priority = batch.options.priority;
+  std::erase_if(stream_placeholders_, [priority](const PendingPlaceholder& placeholder) {
+    return placeholder.datagram.priority == priority;
+  });
+  const std::size_t passed_count =
+      std::exchange(passed_counts_[static_cast<std::size_t>(priority)], 0);
+  if (passed_count == 0) {
+    post_batch_(epoch, batch);
+    return;
+  }
+  RelayBatch passed_batch = batch;
+  passed_batch.has_placeholders = true;
+  for (EncodedMessage& message : std::span{passed_batch.messages}.first(passed_count)) {
+    RelayedDatagram datagram = decode_message_as<RelayedDatagram>(message).value();
+    datagram.part = RelayedPart::deferred;
+    message = encode_control_message(datagram);
+  }
+  post_batch_(epoch, passed_batch);
+}
+
+bool UplinkRelay::PendingPlaceholder::append_datagram(const Delivery& delivery) {
+  const bool is_adjacent = datagram.priority == delivery.priority &&
+                           datagram.sequence + datagram.count == delivery.sequence;
+  datagram.count += is_adjacent ? 1 : 0;
+  return is_adjacent;
+}
+
+UplinkRelay::PendingPlaceholder UplinkRelay::make_placeholder(const Delivery& delivery) const {
+  return {make_datagram(delivery, {}, RelayedPart::placeholder),
+          delivery.get_relay_options(kControlChannel, delivery.priority)};
+}
+
+void UplinkRelay::add_placeholder(const Delivery& delivery) {
+  if (!placeholder_ || !placeholder_->append_datagram(delivery)) {
+    flush_placeholder();
+    placeholder_ = make_placeholder(delivery);
+  }
 }
 
 void UplinkRelay::flush_placeholder() {
   if (const auto pending = std::exchange(placeholder_, std::nullopt)) {
-    post_batch_(pending->datagram.epoch, {.messages = {encode_control_message(pending->datagram)},
-                                          .options = pending->options,
-                                          .is_placeholder = true});
+    post_placeholder(*pending);
   }
+}
+
+void UplinkRelay::post_placeholder(const PendingPlaceholder& placeholder) {
+  post_batch_(placeholder.datagram.epoch,
+              {.messages = {encode_control_message(placeholder.datagram)},
+               .options = placeholder.options,
+               .is_placeholder = true});
 }
 
 void UplinkRelay::post_deferred_batch(Epoch epoch, RelayBatch batch) {
@@ -96,9 +156,14 @@ void UplinkRelay::post_deferred_batch(Epoch epoch, RelayBatch batch) {
   post_batch_(epoch, batch);
 }
 
-void UplinkRelay::flush_stream() {
-  stream_.flush_batch();
+void UplinkRelay::flush_stream(TimePoint now) {
+  interrupt_stream_batch(now);
   flush_placeholder();
+}
+
+void UplinkRelay::flush_overdue_batches(TimePoint now) {
+  stream_.flush_stalled_batches(now);
+  deferred_.flush_overdue_batches(now);
 }
 
 void UplinkRelay::handle_event(const Event& event) {
