@@ -24,8 +24,8 @@ class RelayedStreamChecker {
   }
 
  private:
-  /// The sender, the flow and the offer time.
-  using BatchId = std::tuple<history::ProcessId, std::uint32_t, history::TrueTime>;
+  /// The first datagram of a batch.
+  using BatchId = const TakeoverHistory::Datagram*;
   struct Connection {
     bool is_open = true;
     SequenceNumber next_sequence = 0;
@@ -86,7 +86,7 @@ class RelayedStreamChecker {
     if (!record.is_intact || datagram == nullptr) {
       return;
     }
-    check_contiguity(record.datagram.sender, *datagram);
+    check_contiguity(*datagram);
     if (record.datagram.sender.role == history::ProcessRole::gateway) {
       return;
     }
@@ -97,8 +97,11 @@ class RelayedStreamChecker {
     check_predecessors(record.datagram, scenario::get_channel(scenario_.traffic, datagram->flow));
   }
 
-  void check_contiguity(history::ProcessId sender, const TakeoverHistory::Datagram& datagram) {
-    const BatchId batch{sender, datagram.flow, datagram.offer_time};
+  void check_contiguity(const TakeoverHistory::Datagram& datagram) {
+    BatchId batch = &datagram;
+    while (!batch->starts_batch) {
+      --batch;
+    }
     const Priority priority = scenario_.traffic[datagram.flow].priority;
     const bool has_started = std::exchange(flow_batches_[datagram.flow], batch) == batch;
     const bool is_adjacent = std::exchange(priority_batches_[priority], batch) == batch;
