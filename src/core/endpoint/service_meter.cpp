@@ -24,6 +24,8 @@ constexpr double kFailingFastLossRatio = 0.025;
 constexpr double kMaxContributedLossRatio = 0.08;
 constexpr double kMinFailingLostCount = 2;
 constexpr double kMinMeasuredCount = 8;
+/// A robot that tries a lossy gateway often loses none of fewer datagrams, or only one.
+constexpr std::uint64_t kMinTrialCount = 50;
 
 void update_bit_counts(wire::ServiceSet previous, wire::ServiceSet current,
                        ServiceCounts::Counts& counts) {
@@ -48,7 +50,8 @@ void ServiceMeter::LossAverage::add_interval(std::uint64_t total_count,
                      std::clamp(lost_count, 0.0, kMaxFastIntervalLossRatio * count);
 }
 
-int ServiceMeter::LossAverage::set_standing(wire::ServiceSet service, Standing& standing) const {
+int ServiceMeter::LossAverage::set_standing(wire::ServiceSet service, Conditions conditions,
+                                            Standing& standing) const {
   if (recent_count_ < kMinMeasuredCount) {
     return 0;
   }
@@ -59,12 +62,14 @@ int ServiceMeter::LossAverage::set_standing(wire::ServiceSet service, Standing& 
   } else if (fast_count_ >= kMinFastCount) {
     ratio = std::min(fast_lost_count_ / fast_count_, kMaxContributedLossRatio);
   }
-  standing.used |= service;
   if (has_lost_several && ratio >= kFailingFastLossRatio) {
     standing.failing |= service;
+  } else if ((conditions.failing_services & service) != 0 && total_count_ < kMinTrialCount) {
+    return 0;
   } else if (recent_lost_count_ <= kWorkingLossRatio * recent_count_) {
     standing.working |= service;
   }
+  standing.used |= service;
   return static_cast<int>(1000 * ratio);
 }
 
@@ -97,9 +102,9 @@ void ServiceMeter::update_counts(TimePoint now, const connection::Transfer& tran
   // An overloaded gateway loses datagrams too, but should lose only its surplus of robots.
   const bool is_measured = !transfer.has_receive_limit();
   standing_.uplink_loss_permille =
-      is_measured ? uplink_.set_standing(wire::kUplinkService, standing_) : 0;
+      is_measured ? uplink_.set_standing(wire::kUplinkService, conditions, standing_) : 0;
   standing_.downlink_loss_permille =
-      is_measured ? downlink_.set_standing(wire::kDownlinkService, standing_) : 0;
+      is_measured ? downlink_.set_standing(wire::kDownlinkService, conditions, standing_) : 0;
 
   const wire::ServiceSet hidden =
       conditions.is_driven ? standing_.working & wire::kChannelServices : 0;

@@ -33,6 +33,7 @@ class ServiceMeter {
     bool is_log_failing = false;
     /// If true, the receiver may be an operator, so a delivery says nothing about applications.
     bool is_driven = false;
+    wire::ServiceSet failing_services = 0;  ///< Of the gateway.
   };
 
   /// Counts a datagram that has left the receive buffer in time.
@@ -69,7 +70,8 @@ class ServiceMeter {
     /// Takes the totals since the connection began.
     void add_interval(std::uint64_t total_count, std::uint64_t total_lost_count);
     /// Returns the robot's contribution to ServiceCounts::loss_permille.
-    [[nodiscard]] int set_standing(wire::ServiceSet service, Standing& standing) const;
+    [[nodiscard]] int set_standing(wire::ServiceSet service, Conditions conditions,
+                                   Standing& standing) const;
 
    private:
     std::uint64_t total_count_ = 0;

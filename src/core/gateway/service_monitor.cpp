@@ -51,8 +51,8 @@ void ServiceMonitor::assess_session(TimePoint now, endpoint::Session& session,
                                     bool is_log_failing) {
   endpoint::ServiceMeter& meter = session.get_service_meter();
   connection::Connection& connection = session.get_connection();
-  meter.update_counts(now, connection.get_transfer(), {is_log_failing, session.is_driven()},
-                      counts_);
+  meter.update_counts(now, connection.get_transfer(),
+                      {is_log_failing, session.is_driven(), failing_}, counts_);
   update_states(now);
 
   const endpoint::ServiceMeter::Standing& standing = meter.get_standing();
