@@ -34,14 +34,11 @@ seeds 10,001 to 12,000 fail on a63bde4, and none of 900,001 to 906,000 with the 
 
 One real run in three lost a datagram at 90 ms RTT on an overloaded host. The probable cause is the timed request to end the old downlink, which now leaves 25 ms earlier.
 
-Still open: if a takeover's two round trips leave less than about 20 ms of the lifetime, the new gateway can refuse datagrams that the old one relayed (seeds 1800 and 2044).
-Its estimates of both legs are a few milliseconds more cautious for about a second. No fix was tried.
+The losses that remained after this fix have [their own entry](W4-new-gateway-estimates.md).
 
 ## Test
 
 `PlannedMoveTest`, `HandoverTest`, `GatewayListScenarioTest.RevokedGatewayDeliversDatagramsThatWaitForLostOnes`, `tests/e2e/test_planned_moves.py`, and `mpdgram search --operators`.
-
-`OpenMoveIssueTest` is the expected failure.
 
 ## Cost
 

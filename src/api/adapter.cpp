@@ -168,6 +168,10 @@ class RobotAdapter final : public EndpointAdapter<InternalRobot, robot::RobotCor
     get_core().set_move_permitted(is_permitted);
     flush();
   }
+  void inherit_paths(const InternalRobot& previous) override {
+    get_core().inherit_paths(get_time(), dynamic_cast<const RobotAdapter&>(previous).get_core());
+    flush();
+  }
   [[nodiscard]] bool has_queued_datagrams() const override {
     return get_core().has_queued_datagrams();
   }

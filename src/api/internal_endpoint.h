@@ -63,6 +63,9 @@ class InternalRobot : public InternalEndpoint<Robot> {
   [[nodiscard]] virtual bool is_preparing_move() const = 0;
   /// While `is_permitted` is false, the preparation of a planned move lasts up to 3 s.
   virtual void set_move_permitted(bool is_permitted) = 0;
+  /// For an operator whose robot has moved: has both ends of the connection start from what the
+  /// connection of `previous` knows of each path. Both endpoints must have the same paths.
+  virtual void inherit_paths(const InternalRobot& previous) = 0;
   /// Returns true if an accepted datagram has been neither transmitted nor refused.
   [[nodiscard]] virtual bool has_queued_datagrams() const = 0;
   /// Like close, but resets the connections at once.

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "known_issues/expected_failure.h"
 #include "lab/scenario/loader.h"
 #include "regression/simulation_report.h"
 
@@ -285,14 +284,12 @@ event = [{}])",
   return lost_count;
 }
 
-TEST(OpenMoveIssueTest, NewGatewayRelaysDatagramsWithLittleTimeLeft) {
+TEST(PlannedMoveTest, NewGatewayRelaysDatagramsWithLittleTimeLeft) {
   const int baseline_count = count_losses_of_distant_takeover("");
   const int lost_count = count_losses_of_distant_takeover(
       "{at_s = 0, until_s = 3.9, gateway = 1, action = 'drain'}, "
       "{at_s = 4, gateway = 0, action = 'drain'}");
-  expect_known_issue("A new gateway refuses relayed datagrams that have little time left",
-                     lost_count <= baseline_count,
-                     fmt::format("{} lost, and {} without a move", lost_count, baseline_count));
+  EXPECT_LE(lost_count, baseline_count);
 }
 
 }  // namespace

@@ -114,5 +114,35 @@ TEST(SearchSeedTest, BacklogOfLeaseMessagesDelaysNoOutcome) {
   EXPECT_EQ(find_failure_with_operators(371), "");
 }
 
+void expect_no_failures_with_operators(std::initializer_list<std::uint64_t> seeds) {
+  for (const std::uint64_t seed : seeds) {
+    EXPECT_EQ(find_failure_with_operators(seed), "") << "seed " << seed;
+  }
+}
+
+TEST(SearchSeedTest, RevokedGatewayDeliversItsReorderBuffer) {
+  expect_no_failures_with_operators({8'101'146});
+}
+
+TEST(SearchSeedTest, BatchesWithOneOfferTimeAreDistinct) {
+  expect_no_failures_with_operators({2'002'250});
+}
+
+TEST(SearchSeedTest, DelayOfStandbyExcludesQueueOfOldConnection) {
+  expect_no_failures_with_operators({1800, 910'160, 20'008'840});
+}
+
+TEST(SearchSeedTest, HoldLeavesSecondLegItsTime) {
+  expect_no_failures_with_operators({2044, 91'000'032, 20'000'084, 20'007'756});
+}
+
+TEST(SearchSeedTest, OperatorsLinkKeepsItsRateInPlannedMove) {
+  expect_no_failures_with_operators({911'380, 20'009'840, 20'011'944, 20'015'200});
+}
+
+TEST(SearchSeedTest, LifetimeFromNearerGatewayKeepsQueueOfMessageShort) {
+  expect_no_failures_with_operators({7'300'588, 20'001'708, 20'011'564, 20'014'124});
+}
+
 }  // namespace
 }  // namespace mpdgram::simulator

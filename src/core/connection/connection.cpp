@@ -193,6 +193,10 @@ void Connection::send_message(TimePoint now, const ControlMessage& message) {
 
 void Connection::permit_departure(TimePoint now, const wire::MoveTiming& timing) {
   state_.is_intent_answered = true;
+  send_path_summaries(now, timing);
+}
+
+void Connection::send_path_summaries(TimePoint now, const wire::MoveTiming& timing) {
   send_message(now, wire::PathSummaries{summarize_paths(now, state_).paths, timing});
 }
 

@@ -110,6 +110,8 @@ class Connection {
   void permit_departure(TimePoint now, const wire::MoveTiming& timing);
   /// Gateway only: returns true if it has so answered the latest intent.
   [[nodiscard]] bool has_permitted_departure() const { return state_.is_intent_answered; }
+  /// Gateway only: sends the same message, although the peer has announced no intent.
+  void send_path_summaries(TimePoint now, const wire::MoveTiming& timing);
   /// Robot only: returns the timing in that answer, once it has arrived.
   [[nodiscard]] std::optional<wire::MoveTiming> get_departure_permission() const {
     return state_.downlink_summaries ? std::optional{state_.downlink_summaries->timing}

@@ -20,6 +20,7 @@ constexpr Duration kOutcomeTimeout = 1s;
 constexpr Duration kClosingCommitInterval = 20ms;
 constexpr Duration kReceiverFlushTimeout = 50ms;
 constexpr Duration kOperatorRttTolerance = 5ms;
+constexpr Duration kSummaryInterval = 1s;
 
 }  // namespace
 
@@ -143,6 +144,7 @@ void Session::update_connected_state(TimePoint now) {
     connection_.announce_relay_delay(now, context_.endpoint.relay_delay);
   } else {
     answer_move_intent(now);
+    report_paths_to_operator(now);
     update_downlink_hold(now);
   }
   if (const auto notice = is_robot_ ? connection_.poll_reader_notice() : std::nullopt) {
@@ -207,6 +209,12 @@ void Session::announce_operator(TimePoint now, const wire::OperatorNotice& notic
     operator_notice_ = notice;
     connection_.send_message(now, notice);
   }
+}
+
+void Session::inherit_paths(TimePoint now, const Session& previous) {
+  connection_.inherit_paths(now, previous.connection_);
+  connection_.get_transfer().expect_lifetime(now,
+                                             previous.departure_gate_.get_min_remaining_lifetime());
 }
 
 void Session::probe_peer(TimePoint now) {
@@ -328,6 +336,17 @@ void Session::answer_move_intent(TimePoint now) {
   departure_gate_.set_limited(is_departing || intent == wire::MoveIntent::leave_urgently);
   // A hold would exceed the flush time in the permission.
   connection_.get_transfer().set_hold_enabled(!is_departing);
+}
+
+/// An operator has no time to ask for the summaries when its robot has moved.
+void Session::report_paths_to_operator(TimePoint now) {
+  if (is_operator_ && now >= summary_time_ &&
+      connection_.get_move_intent() == wire::MoveIntent::none) {
+    summary_time_ = now + kSummaryInterval;
+    connection_.send_path_summaries(
+        now, {.downlink_flush_time = connection_.get_rtt_range().min,
+              .min_downlink_lifetime = departure_gate_.get_min_remaining_lifetime()});
+  }
 }
 
 void Session::set_application_channels(const ChannelSet& channels) {

@@ -155,6 +155,8 @@ class Session {
   void set_delivery_paused(bool is_paused) { is_delivery_paused_ = is_paused; }
   /// Probes every open path, and counts the peer as silent until it is heard, even with no path.
   void probe_peer(TimePoint now);
+  /// Robot only: has both ends start from what `previous` knows of the paths and the traffic.
+  void inherit_paths(TimePoint now, const Session& previous);
   /// Stops sends and deliveries, and closes once the outcomes are known or a timeout has expired.
   void close(TimePoint now, ResetReason reason);
 
@@ -172,6 +174,7 @@ class Session {
   /// Returns the value for MoveTiming::relay_only_mask.
   [[nodiscard]] std::uint16_t get_relay_only_mask() const;
   void answer_move_intent(TimePoint now);
+  void report_paths_to_operator(TimePoint now);
   void update_downlink_hold(TimePoint now);
   /// Gateway only: returns true if a batch with `options` would expire while the robot holds it.
   [[nodiscard]] bool expires_in_hold(TimePoint now, const SendOptions& options) const;
@@ -203,6 +206,7 @@ class Session {
   TimePoint state_deadline_;
   TimePoint probe_time_ = TimePoint::min();
   TimePoint latest_send_deadline_ = TimePoint::min();
+  TimePoint summary_time_ = TimePoint::min();  ///< When an operator next gets PathSummaries.
   Duration silence_timeout_ = kSilenceTimeout;
   TimePoint downlink_hold_end_ = kNever;
   /// One unsettled datagram at a time measures how long applications need.

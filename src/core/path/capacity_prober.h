@@ -13,8 +13,9 @@ class CapacityProber {
   /// Starts a train if the rate of `model` is unknown, or if a batch `was_refused` although the
   /// link is idle. No packet of it is larger than `max_packet_size`. Under a `rate_limit`, trains
   /// are short and rare: they only show whether the queue that caused it is the subflow's own.
+  /// A train of over three packets occupies the link for at most `max_duration`.
   void request_train(TimePoint now, const estimation::PathModel& model, bool was_refused,
-                     std::size_t max_packet_size, double rate_limit) {
+                     std::size_t max_packet_size, double rate_limit, Duration max_duration) {
     const bool is_measured = model.is_measured(now);
     const bool is_limited = !std::isinf(rate_limit);
     if ((is_measured && (!was_refused || model.get_backlog(now) > 0s)) ||
@@ -25,8 +26,8 @@ class CapacityProber {
     start_time_ = now;
     // A train occupies the link for a tenth of the interval.
     const double rate = is_measured ? model.get_capacity(now) : model.get_source_rate(now);
-    const auto bytes =
-        static_cast<std::size_t>(std::min(rate, rate_limit) * to_seconds(kInterval / 10));
+    const auto bytes = static_cast<std::size_t>(std::min(rate, rate_limit) *
+                                                to_seconds(std::min(kInterval / 10, max_duration)));
     remaining_count_ =
         std::clamp<std::size_t>(bytes / max_packet_size, 3, wire::kMaxArrivalAges / 2);
     packet_size_ = std::clamp(bytes / remaining_count_, max_packet_size / 3, max_packet_size);

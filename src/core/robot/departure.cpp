@@ -13,12 +13,26 @@ constexpr Duration kQueueFlushTimeout = 50ms;
 constexpr Duration kPauseTimeout = 1s;
 /// By this time every batch from before those refusals has left its queue or has expired.
 constexpr Duration kPreparationTimeout = kPauseTimeout + kMaxLifetime;
+/// One sample of the standby's delay or of its peer's clock may include the old connection's queue.
+constexpr Duration kStandbyProbeInterval = 20ms;
 
 }  // namespace
 
 TimePoint Departure::prepare(TimePoint now, const endpoint::Session& current,
                              const endpoint::Session& standby, TimePoint open_time,
                              bool is_permitted) {
+  if (now >= probe_time_) {
+    probe_time_ = now + kStandbyProbeInterval;
+    sessions_.modify_session(now, standby.get_id(), [&](endpoint::Session& session) {
+      session.get_connection().get_transfer().request_probes(now);
+    });
+  }
+  return std::min(negotiate_departure(now, current, standby, open_time, is_permitted), probe_time_);
+}
+
+TimePoint Departure::negotiate_departure(TimePoint now, const endpoint::Session& current,
+                                         const endpoint::Session& standby, TimePoint open_time,
+                                         bool is_permitted) {
   const connection::Connection& connection = current.get_connection();
   const TimePoint urgent_time = open_time + kPauseTimeout;
   const TimePoint join_deadline =
@@ -51,11 +65,8 @@ void Departure::cancel(TimePoint now, ConnectionId current_id) {
 void Departure::finish(TimePoint now, ConnectionId old_id, ConnectionId new_id) {
   intent_ = wire::MoveIntent::none;
   if (const endpoint::Session* previous = sessions_.find_session(old_id)) {
-    sessions_.modify_session(now, new_id, [&](endpoint::Session& session) {
-      session.get_connection().inherit_paths(now, previous->get_connection());
-      session.get_connection().get_transfer().expect_lifetime(
-          now, previous->get_departure_gate().get_min_remaining_lifetime());
-    });
+    sessions_.modify_session(
+        now, new_id, [&](endpoint::Session& session) { session.inherit_paths(now, *previous); });
   }
 }
 

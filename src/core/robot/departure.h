@@ -26,12 +26,17 @@ class Departure {
   void finish(TimePoint now, ConnectionId old_id, ConnectionId new_id);
 
  private:
+  /// Like prepare, without the probes of `standby`.
+  [[nodiscard]] TimePoint negotiate_departure(TimePoint now, const endpoint::Session& current,
+                                              const endpoint::Session& standby, TimePoint open_time,
+                                              bool is_permitted);
   void announce_intent(TimePoint now, ConnectionId id, wire::MoveIntent intent);
 
   endpoint::SessionTable& sessions_;
   wire::MoveIntent intent_ = wire::MoveIntent::none;  ///< As announced to the current gateway.
   /// When the move begins although the robot's send queue is not empty.
   TimePoint flush_deadline_ = kNever;
+  TimePoint probe_time_ = kDistantPast;  ///< When the standby is next probed.
 };
 
 }  // namespace mpdgram::robot

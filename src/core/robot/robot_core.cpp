@@ -119,6 +119,14 @@ class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
     connector_.set_move_permitted(is_permitted);
   }
 
+  void inherit_paths(TimePoint now, const RobotCore& previous) override {
+    if (const auto* source = dynamic_cast<const RobotCoreImpl&>(previous).find_current_session()) {
+      get_sessions().modify_session(
+          now, destination_.connection_id,
+          [&](endpoint::Session& session) { session.inherit_paths(now, *source); });
+    }
+  }
+
   [[nodiscard]] bool has_queued_datagrams() const override {
     const endpoint::Session* current = find_current_session();
     return !held_.empty() ||

@@ -72,7 +72,7 @@ class RobotCore : public endpoint::EndpointCore {
   [[nodiscard]] virtual SendResult send_batch(TimePoint now, Batch batch,
                                               const SendOptions& options) = 0;
   [[nodiscard]] virtual SendRate get_send_rate(TimePoint now) const = 0;
-  /// api::InternalRobot documents these six.
+  /// api::InternalRobot documents these seven.
   [[nodiscard]] virtual SendResult send_at_once(TimePoint now, Batch batch,
                                                 const SendOptions& options) = 0;
   virtual void set_relay_delay(Duration delay) = 0;
@@ -80,6 +80,7 @@ class RobotCore : public endpoint::EndpointCore {
   virtual void set_operator_contact(OperatorContact contact) = 0;
   [[nodiscard]] virtual bool is_preparing_move() const = 0;
   virtual void set_move_permitted(bool is_permitted) = 0;
+  virtual void inherit_paths(TimePoint now, const RobotCore& previous) = 0;
   /// Emits LossHint events for datagrams of the current connection, if that has `epoch`.
   virtual void report_loss(TimePoint now, Epoch epoch, SequenceNumber first_sequence,
                            std::uint64_t count) = 0;

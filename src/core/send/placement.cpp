@@ -20,19 +20,15 @@ constexpr Duration kMaxUrgentLifetime = kDefaultLifetime - kMinSlack / 2;
 
 bool is_reliable(const PathEstimate& path) { return !path.is_lossy && path.overdue_time <= 0s; }
 
-/// A large batch leaves two thirds of their slack to the datagrams that follow it on `path`, for
-/// errors of the estimate. A relayed command has spent half of its lifetime already.
-Duration compute_large_batch_budget(TimePoint now, const PathEstimate& path,
-                                    const ShortestLifetime& shortest) {
-  const Duration max_budget = kMaxLargeBatchQueueBudget + 3 * path.jitter;
-  const Duration slack = shortest.remaining_time - path.base_delay;
-  return now < shortest.expiry && slack > 0s
-             ? std::clamp((slack - shortest.relay_delay) / 3, kMinLargeBatchQueueBudget, max_budget)
-             : max_budget;
+/// A large batch leaves two thirds of their `slack` to the datagrams that follow it on `path`, for
+/// errors of the estimate.
+Duration compute_large_batch_budget(const PathEstimate& path, Duration slack) {
+  return std::clamp(slack / 3, kMinLargeBatchQueueBudget,
+                    kMaxLargeBatchQueueBudget + 3 * path.jitter);
 }
 
 Duration compute_wait(TimePoint now, const PathEstimate& path, const QueuedBatch& batch,
-                      const SendQueue& queue) {
+                      const SendQueue& queue, const PathEstimates& estimates) {
   const ShortestLifetime& shortest = queue.get_shortest_lifetime();
   const bool has_time = batch.deadline - now > 2 * kDefaultLifetime;
   const bool is_background = now < shortest.expiry
@@ -43,7 +39,9 @@ Duration compute_wait(TimePoint now, const PathEstimate& path, const QueuedBatch
   const Duration backlog = awaits_measurement ? path.max_backlog : path.backlog;
   const Duration budget = batch.priority == Priority::low ? kLowQueueBudget : kQueueBudget;
   const Duration excess =
-      is_background ? path.backlog - compute_large_batch_budget(now, path, shortest) : 0s;
+      is_background ? path.backlog - compute_large_batch_budget(
+                                         path, compute_least_slack(now, shortest, path, estimates))
+                    : 0s;
   return std::max({path.drain_time, path.get_token_wait(), backlog - budget, excess});
 }
 
@@ -52,6 +50,19 @@ Duration estimate_rise(const PathEstimate& path) {
 }
 
 }  // namespace
+
+Duration compute_least_slack(TimePoint now, const ShortestLifetime& shortest,
+                             const PathEstimate& path, const PathEstimates& estimates) {
+  const auto is_fast_enough = [&](const PathEstimate& candidate) {
+    return candidate.base_delay < shortest.remaining_time;
+  };
+  // A lifetime that was inherited from a nearer gateway can be too short for every path.
+  if (now >= shortest.expiry ||
+      (!is_fast_enough(path) && std::ranges::any_of(estimates, is_fast_enough))) {
+    return kMaxLifetime;
+  }
+  return std::max<Duration>(shortest.remaining_time - shortest.relay_delay - path.base_delay, 0s);
+}
 
 void mark_overtaken_paths(TimePoint now, const ShortestLifetime& shortest, ReorderKind reorder,
                           PathEstimates& estimates) {
@@ -111,7 +122,7 @@ std::optional<Duration> keep_ready_paths(TimePoint now, const QueuedBatch& batch
   PathEstimates busy_paths;
   Duration min_wait = Duration::max();
   for (const PathEstimate& path : estimates) {
-    if (const Duration wait = compute_wait(now, path, batch, queue); wait > 0s) {
+    if (const Duration wait = compute_wait(now, path, batch, queue, estimates); wait > 0s) {
       busy_paths.push_back(path);
       min_wait = std::min(min_wait, wait);
     }
@@ -127,7 +138,8 @@ std::optional<Duration> keep_ready_paths(TimePoint now, const QueuedBatch& batch
     const std::size_t needed_bytes = path.may_be_overtaken && batch.has_started()
                                          ? batch.remaining_bytes
                                          : queue.get_bytes(batch.priority);
-    return bytes >= static_cast<double>(needed_bytes) || compute_wait(now, path, batch, queue) > 0s;
+    return bytes >= static_cast<double>(needed_bytes) ||
+           std::ranges::count(busy_paths, path.slot, &PathEstimate::slot) > 0;
   };
   if (!busy_paths.empty()) {
     estimates.erase(std::remove_if(estimates.begin(), estimates.end(), is_unneeded),

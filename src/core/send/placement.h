@@ -7,6 +7,12 @@
 
 namespace mpdgram::send {
 
+/// Returns for how long the datagrams with the `shortest` lifetime can wait on `path`, which is one
+/// of `estimates`. Returns kMaxLifetime if they do not use it.
+[[nodiscard]] Duration compute_least_slack(TimePoint now, const ShortestLifetime& shortest,
+                                           const path::PathEstimate& path,
+                                           const PathEstimates& estimates);
+
 /// Sets PathEstimate::may_be_overtaken where the receiver would not wait for a packet, once a later
 /// one with the `shortest` lifetime has arrived on a faster path.
 void mark_overtaken_paths(TimePoint now, const ShortestLifetime& shortest, ReorderKind reorder,

@@ -111,7 +111,7 @@ void TakeoverClient::handle_relayed_datagram(Link& link, const Delivery& deliver
     }
     if (const auto* status = std::get_if<LeaseStatus>(&*message);
         status != nullptr && status->previous_epoch != 0) {
-      handle_planned_move(status->previous_epoch, datagram.epoch);
+      handle_planned_move(link, status->previous_epoch, datagram.epoch);
     }
   }
   if (move_buffer_.hold_datagram(link, delivery, datagram)) {
@@ -122,12 +122,15 @@ void TakeoverClient::handle_relayed_datagram(Link& link, const Delivery& deliver
   }
 }
 
-void TakeoverClient::handle_planned_move(Epoch previous_epoch, Epoch epoch) {
+void TakeoverClient::handle_planned_move(const Link& link, Epoch previous_epoch, Epoch epoch) {
   if (!lease_.is_holder()) {  // The old gateway relays no datagram that must be waited for.
     receiver_.stop_receiving(previous_epoch);
     return;
   }
-  moving_epoch_ = epoch;
+  if (std::exchange(moving_epoch_, epoch) != epoch && robot_link_ != nullptr &&
+      robot_link_ != &link && robot_link_->is_reachable) {
+    link.endpoint.inherit_paths(robot_link_->endpoint);
+  }
   if (receiver_.is_receiving(previous_epoch)) {
     move_buffer_.start_holding(previous_epoch);
   }

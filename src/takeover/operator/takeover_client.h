@@ -76,7 +76,7 @@ class TakeoverClient {
   /// See OperatorState::is_searching. Returns its value in a request on `link`.
   [[nodiscard]] bool is_searching(TimePoint now, const Link& link) const;
   void write_delivery(Delivery delivery);
-  void handle_planned_move(Epoch previous_epoch, Epoch epoch);
+  void handle_planned_move(const Link& link, Epoch previous_epoch, Epoch epoch);
   void route_commands(Link& link, Epoch epoch);
   void update_route();
   /// Returns true if the robot's control message belongs to the selected instance's stream.
