@@ -1,6 +1,8 @@
 // A packet that the host's firewall discards during a send can make that outcome `unknown`. This
 // gives each test process a network namespace without one.
 
+#include "daemon/private_network.h"
+
 #include <net/if.h>
 #include <sched.h>
 #include <sys/ioctl.h>
@@ -22,6 +24,7 @@ class PrivateNetwork final : public testing::Environment {
     const io::FileDescriptor socket{::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0)};
     ifreq request{.ifr_ifrn = {"lo"}, .ifr_ifru = {.ifru_flags = IFF_UP}};
     ASSERT_EQ(::ioctl(socket.get(), SIOCSIFFLAGS, &request), 0);
+    has_private_network = true;
   }
 };
 

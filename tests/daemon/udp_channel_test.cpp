@@ -1,6 +1,7 @@
 // UDP channels between real application sockets and a mock of the transport.
 
 #include <libmnl/libmnl.h>
+#include <linux/filter.h>
 #include <linux/inet_diag.h>
 #include <sys/syscall.h>
 
@@ -13,7 +14,9 @@
 #include "daemon/channels/forward_host.h"
 #include "daemon/channels/port_token.h"
 #include "daemon/channels/udp_port.h"
+#include "daemon/private_network.h"
 #include "daemon/support.h"
+#include "known_issues/expected_failure.h"
 
 namespace mpdgram::daemon {
 namespace {
@@ -35,12 +38,24 @@ extern "C" ssize_t mnl_socket_sendto(const mnl_socket* socket, const void* reque
 }
 
 Duration send_delay{};
+// Each runs once, directly before or after the next send call.
+std::function<void()> before_send;
+std::function<void()> after_send;
+
+void run_hook(std::function<void()>& hook) {
+  if (hook) {
+    std::exchange(hook, nullptr)();
+  }
+}
 
 /// Replaces the C library's function, so that the process can pause once before a send call.
 // NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
 extern "C" ssize_t sendmsg(int descriptor, const msghdr* message, int flags) {
   std::this_thread::sleep_for(std::exchange(send_delay, {}));
-  return syscall(SYS_sendmsg, descriptor, message, flags);
+  run_hook(before_send);
+  const ssize_t result = syscall(SYS_sendmsg, descriptor, message, flags);
+  run_hook(after_send);
+  return result;
 }
 
 io::UdpSocket open_application(io::UdpSocketOptions options = {}) {
@@ -321,6 +336,81 @@ TEST_P(FullSocketTest, EachDatagramIsEitherReadOrInGapNotice) {
 }
 
 INSTANTIATE_TEST_SUITE_P(WithAndWithoutUdpDiag, FullSocketTest, testing::Bool());
+
+/// A steered SO_REUSEPORT member that exists only during the send call has the effect of a `tproxy`
+/// rule, and needs no privilege.
+class DiversionTest : public UdpChannelTest, public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    if (!has_private_network) {
+      GTEST_SKIP() << "other processes may read UDP sockets of this network namespace";
+    }
+    has_udp_diag = GetParam();
+    application = open_application({.reuses_port = true});
+  }
+  void TearDown() override { has_udp_diag = true; }
+
+  void write_diverted_datagram(bool is_read_by_other_socket = false) {
+    std::optional<io::UdpSocket> member;
+    before_send = [&] {
+      member =
+          open_application({.local_address = application.get_local_address(), .reuses_port = true});
+      sock_filter select_second = BPF_STMT(BPF_RET | BPF_K, 1);
+      const sock_fprog program{1, &select_second};
+      EXPECT_EQ(setsockopt(member->get_descriptor(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program,
+                           sizeof(program)),
+                0);
+    };
+    after_send = [&] {
+      if (is_read_by_other_socket) {
+        EXPECT_EQ(member.value().receive(storage).size(), 1);
+      }
+      member.reset();
+    };
+    std::this_thread::sleep_for(20ms);  // The next send is then checked.
+    write_channel("diverted");
+    ports.flush();
+  }
+};
+
+TEST_P(DiversionTest, SingleDivertedDatagramIsUnknown) {
+  open_channel();
+  write_diverted_datagram();
+  EXPECT_THAT(list_dispositions(), ElementsAre(Disposition::unknown));
+  write_channel("read");
+  EXPECT_THAT(read_application(1), ElementsAre("read"));
+  EXPECT_EQ(list_dispositions().back(), Disposition::delivered);
+}
+
+TEST_P(DiversionTest, RepeatedDiversionsAlsoAffectDatagramWithoutEvidence) {
+  open_channel();
+  const TimePoint start_time = io::read_host_time();
+  for (const bool is_read_by_other_socket : {false, false, true}) {
+    write_diverted_datagram(is_read_by_other_socket);
+  }
+  if (io::read_host_time() > start_time + 1s) {
+    GTEST_SKIP() << "the process was paused for longer than the result of a check is valid";
+  }
+  EXPECT_THAT(list_dispositions(), Each(Disposition::unknown));
+}
+
+TEST_P(DiversionTest, SocketThatHasNeverReceivedConfirmsNothing) {
+  config.forward = application.get_local_address();
+  ASSERT_EQ(get_error(add_udp_port(ports, {&config, 1})), "");
+  write_diverted_datagram(open_sock_diag_inspector().has_value());
+  EXPECT_THAT(list_dispositions(), ElementsAre(Disposition::unknown));
+}
+
+TEST_P(DiversionTest, DivertedDatagramIsUnknownIfAnotherSocketIsReadDuringItsSend) {
+  open_channel();
+  write_diverted_datagram(true);
+  ASSERT_TRUE(application.receive(storage).empty());
+  expect_known_issue("A rule behind the loopback device diverts datagrams unnoticed",
+                     list_dispositions().at(0) != Disposition::delivered,
+                     "the diverted datagram is delivered");
+}
+
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutUdpDiag, DiversionTest, testing::Bool());
 
 TEST_F(UdpChannelTest, DatagramThatEntersSocketAfterDeadlineIsUnknown) {
   open_channel();

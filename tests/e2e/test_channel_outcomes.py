@@ -44,6 +44,26 @@ def test_port_that_is_redirected_to_another_socket_confirms_nothing(fleet, netwo
     assert server.receive_payloads()
 
 
+@pytest.mark.parametrize("burst_size", [1, 20])
+@pytest.mark.parametrize("ip_address, hook, action", [
+    ("127.0.0.1", "input", "udp dport set 6001"),
+    ("127.0.0.1", "prerouting", "udp dport set 9"),
+    ("[::1]", "prerouting", "udp dport set 6001"),
+])
+def test_datagrams_that_a_rule_diverts_behind_loopback_are_not_delivered(
+        fleet: Fleet, network: Network, ip_address: str, hook: str, action: str,
+        burst_size: int) -> None:
+    host = network.gateway
+    add_rule(host, "filter", hook, f"udp dport 6000 {action}")
+    server = open_application(fleet, host, "::")
+    open_application(fleet, host, "::", port=6001)
+    uplink = start_uplink(fleet, host, f"forward={ip_address}:6000")
+    assert uplink.send_datagrams(20 * burst_size, server, burst_size) == 0
+
+    host.run_script("nft delete table inet test")
+    wait_until(lambda: uplink.send_datagrams(20, server) >= 15, "datagrams are delivered again")
+
+
 def test_address_of_another_host_that_can_be_bound_confirms_nothing(fleet, network):
     host = network.gateway
     host.run_script("echo 1 > /proc/sys/net/ipv6/ip_nonlocal_bind")

@@ -14,17 +14,6 @@ from local_clients import ClientGroup, mpdgram
 from namespaces import Network
 
 
-@known_issue("A rule behind the loopback device diverts datagrams unnoticed")
-def test_datagrams_that_an_input_rule_diverts_are_not_delivered(fleet: Fleet,
-                                                                network: Network) -> None:
-    host = network.gateway
-    add_rule(host, "filter", "input", "udp dport 6000 udp dport set 6001")
-    open_application(fleet, host)
-    open_application(fleet, host, port=6001)
-    delivered_count = start_uplink(fleet, host, "forward=127.0.0.1:6000").send_datagrams(20)
-    check_promise(delivered_count == 0, f"{delivered_count} unread datagrams are delivered")
-
-
 @known_issue("Some read datagrams of a UDP channel stay unknown")
 def test_datagrams_beside_a_discarded_flood_are_delivered(fleet: Fleet, network: Network) -> None:
     host = network.gateway

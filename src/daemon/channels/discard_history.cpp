@@ -15,9 +15,12 @@ bool DiscardHistory::is_exact(const InputCounters& counters) const {
   const auto is_lower = [&](const Reading& reading) {
     return reading.counters.discarded_count < counters.discarded_count;
   };
+  const InputCounters& previous = readings_.back().counters;
+  const bool is_idle = previous.delivered_count == counters.delivered_count &&
+                       previous.discarded_count == counters.discarded_count &&
+                       previous.udp_error_count == counters.udp_error_count;
   return (!intervals_.empty() && counters.discarded_count <= intervals_.back().discarded_count) ||
-         readings_.back().counters == counters ||
-         (readings_.size() == kWindowSize && std::ranges::none_of(readings_, is_lower));
+         is_idle || (readings_.size() == kWindowSize && std::ranges::none_of(readings_, is_lower));
 }
 
 void DiscardHistory::add_reading(TimePoint time, const InputCounters& counters) {

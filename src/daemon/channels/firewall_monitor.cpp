@@ -1,6 +1,7 @@
 #include "daemon/channels/firewall_monitor.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "runtime/io/clock.h"
 
@@ -25,11 +26,20 @@ constexpr double kMaxFailureRatio = 1.0 / 8;
 }  // namespace
 
 void SocketChecks::add_result(TimePoint now, ArrivalEvidence::Kind kind) {
-  const bool has_arrived = kind == ArrivalEvidence::Kind::proven;
+  const bool has_arrived = kind >= ArrivalEvidence::Kind::proven;
   failure_ratio_ += kFailureRatioGain * ((has_arrived ? 0 : 1) - failure_ratio_);
   failure_ratio_ = std::min(failure_ratio_, 2 * kMaxFailureRatio);  // Bounds the recovery.
   missing_time_ = kind == ArrivalEvidence::Kind::missing ? now : missing_time_;
   proven_time_ = has_arrived ? now : proven_time_;
+  if (kind == ArrivalEvidence::Kind::diverted &&
+      std::exchange(diversion_time_, now) + kCheckValidity >= now) {
+    repeated_diversion_time_ = now;
+    missing_time_ = now;
+  }
+}
+
+bool SocketChecks::has_diverted_sends(TimePoint send_time) const {
+  return repeated_diversion_time_ + kCheckValidity >= send_time;
 }
 
 bool SocketChecks::has_proven_send(TimePoint send_time) const {
@@ -84,6 +94,7 @@ void FirewallMonitor::start_check(AddressFamily family) {
   if (state.history.get_decided_time() < previous_time) {
     read_counters(family);  // More would delay the datagram.
   }
+  initial_read_count_ = state.counters.udp_read_count;
 }
 
 ArrivalEvidence FirewallMonitor::finish_check(AddressFamily family, TimePoint send_time) {

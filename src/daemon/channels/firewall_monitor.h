@@ -19,10 +19,12 @@ namespace mpdgram::daemon {
 /// What was known of a datagram's arrival at the end of its send call.
 struct ArrivalEvidence {
   enum class Kind : std::uint8_t {
+    diverted,   ///< The send was checked, and neither entered the socket nor counts as discarded.
     missing,    ///< The send was checked, and no packet reached IP.
     doubtful,   ///< A packet may have been discarded during the send, or other checks have failed.
     predicted,  ///< The send was not checked, and other checks have succeeded.
-    proven,
+    proven,     ///< The send was checked, and no packet was discarded during it.
+    queued,     ///< The socket's queue grew during the send.
   };
 
   Kind kind = Kind::doubtful;
@@ -36,6 +38,9 @@ class SocketChecks {
   /// Returns true if a checked send near `send_time`, or a later one, has not reached IP. The
   /// counters do not show what a device's ingress filter discards.
   [[nodiscard]] bool has_missing_send(TimePoint send_time) const;
+  /// Returns true if several checked sends near `send_time`, or later ones, were diverted. A single
+  /// one may have had a reader that was preempted within its receive call.
+  [[nodiscard]] bool has_diverted_sends(TimePoint send_time) const;
   /// Returns true if a checked send near `send_time`, or a later one, has arrived.
   [[nodiscard]] bool has_proven_send(TimePoint send_time) const;
   /// Returns true if the latest checks suggest that an unchecked send arrives.
@@ -44,6 +49,8 @@ class SocketChecks {
  private:
   double failure_ratio_ = 0;
   TimePoint missing_time_ = kDistantPast;
+  TimePoint diversion_time_ = kDistantPast;
+  TimePoint repeated_diversion_time_ = kDistantPast;
   TimePoint proven_time_ = kDistantPast;
 };
 
@@ -60,6 +67,11 @@ class FirewallMonitor {
   /// These two precede and follow a checked send.
   void start_check(AddressFamily family);
   [[nodiscard]] ArrivalEvidence finish_check(AddressFamily family, TimePoint send_time);
+  /// Returns true if any UDP socket was read between start_check and the latest reading.
+  [[nodiscard]] bool has_reads_since_check(AddressFamily family) {
+    return get_state(family).counters.udp_read_count != initial_read_count_;
+  }
+  void read_counters(AddressFamily family);
 
   [[nodiscard]] const DiscardHistory& get_history(AddressFamily family) {
     return get_state(family).history;
@@ -75,9 +87,9 @@ class FirewallMonitor {
   [[nodiscard]] FamilyState& get_state(AddressFamily family) {
     return states_[family == AddressFamily::ipv6 ? 1 : 0];
   }
-  void read_counters(AddressFamily family);
 
   InputCounterReader reader_;
+  std::int64_t initial_read_count_ = 0;  ///< At start_check.
   RateLimiter check_limiter_;
   RateLimiter extra_check_limiter_;
   RateLimiter repetition_limiter_;

@@ -38,6 +38,7 @@ void add_counter(std::string_view protocol, std::string_view name, std::string_v
   std::from_chars(digits.data(), digits.data() + digits.size(), value);
   if (protocol == "Udp") {
     counters.udp_error_count += name == "InErrors" ? value : 0;
+    counters.udp_read_count += name == "InDatagrams" ? value : 0;
   } else if (name == "InReceives" || name == "ReasmOKs") {
     counters.discarded_count += value;
   } else if (name == "InDelivers" || name == "ReasmReqds" || name == "InAddrErrors" ||

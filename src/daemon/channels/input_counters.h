@@ -17,7 +17,8 @@ struct InputCounters {
   std::int64_t discarded_count = 0;
   /// Dropped by a UDP socket, usually because it was full.
   std::int64_t udp_error_count = 0;
-  friend bool operator==(const InputCounters&, const InputCounters&) = default;
+  /// Taken from a UDP socket by a receive call.
+  std::int64_t udp_read_count = 0;
 };
 
 /// Reads /proc/net/snmp and /proc/net/snmp6, which needs no privilege and takes about 30 us.

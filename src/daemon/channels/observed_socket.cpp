@@ -9,6 +9,8 @@ namespace {
 
 /// How long a read datagram waits for readings that exclude a discarded packet.
 constexpr Duration kDiscardProofTimeout = 250ms;
+/// Without udp_diag, the readings of detect_diversion are this many sample intervals apart.
+constexpr int kDiversionCheckIntervalFactor = 2;
 
 }  // namespace
 
@@ -36,6 +38,7 @@ void ObservedSocket::take_sample(TimePoint now) {
   if (!is_closed_) {
     drop_time_ = sample->drop_count != previous.drop_count ? sample_time : drop_time_;
     drained_size_ += previous.queue_size - std::min(previous.queue_size, sample->queue_size);
+    may_have_received_ |= sample->may_have_received;
     queue_.handle_sample(now, *sample);
   }
   lock.unlock();
@@ -122,6 +125,31 @@ std::optional<std::size_t> ObservedSocket::read_queue_size() {
   return sample ? std::optional{sample->queue_size} : std::nullopt;
 }
 
+/// Returns true if the checked send has not entered the socket: its queue has not grown, although
+/// no socket was read. A rule in `prerouting` or `input` can select another socket or a closed
+/// port, which neither the frame nor the count of discarded packets shows.
+bool ObservedSocket::detect_diversion(TimePoint send_time, const EgressFlow& flow) {
+  const bool is_due = queue_size_before_send_ || flow.failed_check_count == 1 ||
+                      send_time >= diversion_check_time_ + kDiversionCheckIntervalFactor *
+                                                               inspector_.get_sample_interval();
+  // ReceiverGroup accounts for a datagram that enters another member.
+  if (!is_due || firewall_.has_reads_since_check(destination_.family) ||
+      group_->has_several_members(flow.source)) {
+    return false;
+  }
+  diversion_check_time_ = send_time;
+  const auto sample = inspector_.find_socket(source_, destination_, {});
+  if (!sample || sample->queue_size > queue_size_before_send_.value_or(0) ||
+      sample->drop_count != queue_.get_sample().drop_count) {
+    return false;
+  }
+  // A receive call frees the datagram's memory shortly before it counts the read.
+  firewall_.read_counters(destination_.family);
+  firewall_.read_counters(destination_.family);
+  return !firewall_.has_reads_since_check(destination_.family) &&
+         loopback_.measure_delay(send_time, true) == 0s;
+}
+
 ArrivalEvidence ObservedSocket::collect_evidence(TimePoint send_time, EgressFlow& flow) {
   using Kind = ArrivalEvidence::Kind;
   if (!flow.is_direct) {
@@ -132,18 +160,21 @@ ArrivalEvidence ObservedSocket::collect_evidence(TimePoint send_time, EgressFlow
                                                                        : Kind::doubtful};
   }
   // Unlike the counters, this proof also holds while the firewall discards a flood.
-  const bool has_grown = queue_size_before_send_ && read_queue_size() > queue_size_before_send_ &&
-                         queue_.is_sole_sender();
-  ArrivalEvidence evidence = has_grown ? ArrivalEvidence{Kind::proven}
+  const bool has_grown = queue_size_before_send_ && read_queue_size() > queue_size_before_send_;
+  const bool is_queued = has_grown && queue_.is_sole_sender();
+  ArrivalEvidence evidence = is_queued ? ArrivalEvidence{Kind::queued}
                                        : firewall_.finish_check(destination_.family, send_time);
+  if (!has_grown && evidence.kind == Kind::proven && detect_diversion(send_time, flow)) {
+    evidence.kind = Kind::diverted;
+  }
   // The counters may not include the datagram yet, so they only suggest its fate.
   const bool is_deferred =
-      !has_grown && loopback_.measure_delay(send_time, evidence.kind == Kind::missing) > 0s;
+      !is_queued && loopback_.measure_delay(send_time, evidence.kind == Kind::missing) > 0s;
   if (is_deferred && evidence.kind == Kind::missing) {
     evidence.kind = Kind::doubtful;
   }
   checks_.add_result(send_time, evidence.kind);
-  flow.failed_check_count = evidence.kind == Kind::proven ? 0 : flow.failed_check_count + 1;
+  flow.failed_check_count = evidence.kind >= Kind::proven ? 0 : flow.failed_check_count + 1;
   return is_deferred ? ArrivalEvidence{std::min(evidence.kind, Kind::predicted)} : evidence;
 }
 
@@ -175,6 +206,11 @@ void ObservedSocket::collect_reads() {
 
 /// Proves that no other socket got `datagram` without reading it.
 Proof ObservedSocket::prove_receiver(const SentDatagram& datagram) const {
+  using Kind = ArrivalEvidence::Kind;
+  if (!may_have_received_ || datagram.evidence.kind == Kind::diverted ||
+      (datagram.evidence.kind != Kind::queued && checks_.has_diverted_sends(datagram.send_time))) {
+    return Proof::failed;
+  }
   const EgressFlow* const flow = datagram.flow;
   // An ICMP error shows that the sampled socket may not have been the receiver.
   if (flow != nullptr ? flow->error_time >= datagram.send_time
@@ -189,7 +225,7 @@ Proof ObservedSocket::prove_receiver(const SentDatagram& datagram) const {
 /// must not have discarded a later one either, which ConsumerQueue would have taken for a read.
 Proof ObservedSocket::prove_no_discard(TimePoint now, const SentDatagram& datagram) {
   const TimePoint send_time = datagram.send_time;
-  const bool is_proven = datagram.evidence.kind == ArrivalEvidence::Kind::proven;
+  const bool is_proven = datagram.evidence.kind >= ArrivalEvidence::Kind::proven;
   const Proof lack_of_proof =
       now < datagram.read_time + kDiscardProofTimeout ? Proof::pending : Proof::failed;
   // The missing send may only have been late, which further probes can still show.
@@ -201,6 +237,9 @@ Proof ObservedSocket::prove_no_discard(TimePoint now, const SentDatagram& datagr
       drained_size_ >= datagram.drain_offset && io::read_host_time() < send_time + kMaxStallTimeout;
   if (is_proven && has_drained) {
     return Proof::complete;
+  }
+  if (checks_.has_diverted_sends(send_time)) {
+    return lack_of_proof;
   }
   const TimePoint end_time =
       has_drained ? send_time + loopback_.measure_delay(now) : datagram.read_time;

@@ -66,6 +66,7 @@ class ObservedSocket {
 
  private:
   [[nodiscard]] std::optional<std::size_t> read_queue_size();
+  [[nodiscard]] bool detect_diversion(TimePoint send_time, const EgressFlow& flow);
   [[nodiscard]] ArrivalEvidence collect_evidence(TimePoint send_time, EgressFlow& flow);
   void release_share(TimePoint now, const SentDatagram& datagram) const;
   void collect_arrivals(TimePoint now, TimePoint sample_time);
@@ -84,8 +85,10 @@ class ObservedSocket {
   std::shared_ptr<const ReceiverGroup> group_;
   SocketChecks checks_;
   bool is_closed_ = false;
+  bool may_have_received_ = false;  ///< In any sample.
   bool is_send_checked_ = false;
   std::optional<std::size_t> queue_size_before_send_;
+  TimePoint diversion_check_time_ = kDistantPast;
   std::uint64_t drained_size_ = 0;      ///< The sum of the queue's decreases between samples.
   TimePoint drop_time_ = kDistantPast;  ///< Of the latest sample in which the drop count grew.
   RingQueue<SentDatagram> unsampled_;   ///< No sample has followed their arrival.

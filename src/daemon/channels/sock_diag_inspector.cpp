@@ -25,6 +25,8 @@ int read_memory_attribute(const nlattr* attribute, void* output) {
     sample.queue_size = values[SK_MEMINFO_RMEM_ALLOC];
     sample.max_queue_size = values[SK_MEMINFO_RCVBUF];
     sample.drop_count = values[SK_MEMINFO_DROPS];
+    // A socket keeps one page of the memory that the kernel reserved for its first datagram.
+    sample.may_have_received = sample.queue_size > 0 || values[SK_MEMINFO_FWD_ALLOC] > 0;
   }
   return MNL_CB_OK;
 }
@@ -65,6 +67,8 @@ class SockDiagInspector final : public SocketInspector {
                                           Duration max_age) override;
   std::optional<std::vector<ListedSocket>> list_sockets(PortRange ports) override;
   [[nodiscard]] Duration get_sample_interval() const override { return kMinSampleInterval; }
+  /// Enables SocketSample::may_have_received if a datagram that `probe` reads leaves that trace.
+  void detect_receive_trace(const io::UdpSocket& probe);
 
  private:
   /// Looks up `id`, or lists the sockets that pass `filter` if that is not empty. The kernel
@@ -73,6 +77,7 @@ class SockDiagInspector final : public SocketInspector {
                                   std::span<const inet_diag_bc_op> filter = {});
 
   io::NetlinkSocket socket_;
+  bool has_receive_trace_ = true;
   alignas(nlmsghdr) std::array<std::byte, kDumpBufferSize> buffer_{};
 };
 
@@ -110,7 +115,18 @@ std::optional<SocketSample> SockDiagInspector::find_socket(const SocketAddress& 
       message->nlmsg_type != SOCK_DIAG_BY_FAMILY) {
     return std::nullopt;
   }
-  return parse_answer(message).sample;
+  SocketSample sample = parse_answer(message).sample;
+  sample.may_have_received |= !has_receive_trace_;
+  return sample;
+}
+
+void SockDiagInspector::detect_receive_trace(const io::UdpSocket& probe) {
+  const SocketAddress& address = probe.get_local_address();
+  const io::NativeAddress native = io::to_native_address(address);
+  sendto(probe.get_descriptor(), nullptr, 0, 0, &native.generic, native.get_size());
+  const bool is_read = recv(probe.get_descriptor(), nullptr, 0, MSG_DONTWAIT) == 0;
+  const auto sample = find_socket(address, address, {});
+  has_receive_trace_ = is_read && sample && sample->may_have_received;
 }
 
 std::optional<std::vector<ListedSocket>> SockDiagInspector::list_sockets(PortRange ports) {
@@ -151,6 +167,7 @@ Result<std::unique_ptr<SocketInspector>> open_sock_diag_inspector() {
       !inspector->find_socket(probe->get_local_address(), probe->get_local_address(), {})) {
     return make_error(ErrorCode::system, "sock_diag does not report UDP sockets");
   }
+  inspector->detect_receive_trace(*probe);
   return inspector;
 }
 

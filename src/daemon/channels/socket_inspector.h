@@ -19,6 +19,7 @@ struct SocketSample {
   std::size_t queue_size = 0;
   std::optional<std::size_t> max_queue_size;
   std::uint32_t drop_count = 0;
+  bool may_have_received = true;  ///< False if no datagram has ever entered the queue.
   friend bool operator==(const SocketSample&, const SocketSample&) = default;
 };
 
