@@ -147,6 +147,30 @@ TEST_P(EgressTrackerTest, DatagramsForNewMemberThatExitsUnreadAreNotDelivered) {
   }
 }
 
+TEST_P(EgressTrackerTest, UncheckedSendsToBriefMemberAreNotDelivered) {
+  io::UdpSocket application = open_member();
+  while (robots.size() < 32) {
+    write_datagram(add_robot());
+  }
+  ASSERT_EQ(count_delivered(application), 32);
+
+  for (int restart_count = 0; restart_count < 8; ++restart_count) {
+    read_count = 0;
+    std::this_thread::sleep_for(30ms);
+    for (int count = 0; count < 10; ++count) {  // Causes a listing, and uses up the checks.
+      write_datagram(robots.front());
+    }
+    std::optional<io::UdpSocket> second = open_member();
+    for (Robot& robot : robots) {
+      write_datagram(robot);
+    }
+    second.reset();
+    const std::size_t delivered_count = count_delivered(application);
+    EXPECT_LE(delivered_count, read_count);
+    EXPECT_LT(read_count, 42);
+  }
+}
+
 TEST_P(EgressTrackerTest, ReadDatagramsAreDeliveredWhileOtherSocketsOpenAndClose) {
   const std::jthread other_program{[](const std::stop_token& stop_token) {
     for (std::deque<io::UdpSocket> sockets; !stop_token.stop_requested(); sockets.clear()) {

@@ -302,6 +302,25 @@ class FullSocketTest : public UdpChannelTest, public testing::WithParamInterface
     open_channel();
   }
   void TearDown() override { has_udp_diag = true; }
+
+  /// Reads until each sequence number from `first_sequence` was in a datagram or in a gap notice.
+  /// Returns how many were reported twice.
+  std::size_t count_repeated_reports(SequenceNumber first_sequence = 0) {
+    std::set<SequenceNumber> reported;
+    std::size_t repeated_count = 0;
+    run_until([&] {
+      for (const ReceivedPacket& packet : application.receive(storage)) {
+        const auto count = wire::ByteReader{packet.bytes.subspan(4)}.read_integer<std::uint32_t>();
+        const auto first =
+            wire::ByteReader{packet.bytes.subspan(16)}.read_integer<SequenceNumber>();
+        for (SequenceNumber sequence = first; sequence < first + count; ++sequence) {
+          repeated_count += reported.insert(sequence).second ? 0 : 1;
+        }
+      }
+      return reported.size() == next_sequence - first_sequence;
+    });
+    return repeated_count;
+  }
 };
 
 TEST_P(FullSocketTest, NoticesWaitForSpaceInTheirOrder) {
@@ -322,17 +341,21 @@ TEST_P(FullSocketTest, EachDatagramIsEitherReadOrInGapNotice) {
   for (int index = 0; index < 200; ++index) {
     write_channel(std::string(1200, 'x'));
   }
-  std::set<SequenceNumber> reported;
-  run_until([&] {
-    for (const ReceivedPacket& packet : application.receive(storage)) {
-      const auto count = wire::ByteReader{packet.bytes.subspan(4)}.read_integer<std::uint32_t>();
-      const auto first = wire::ByteReader{packet.bytes.subspan(16)}.read_integer<SequenceNumber>();
-      for (SequenceNumber sequence = first; sequence < first + count; ++sequence) {
-        EXPECT_TRUE(reported.insert(sequence).second) << sequence;
-      }
+  EXPECT_EQ(count_repeated_reports(), 0);
+}
+
+TEST_P(FullSocketTest, GapNoticeIsExactAboveRateOfCheckedSends) {
+  for (int burst_index = 0; burst_index < 3; ++burst_index) {
+    for (int index = 0; index < 600; ++index) {  // Uses up the checks.
+      write_channel("read");
+      read_application(1);
     }
-    return reported.size() == 200;
-  });
+    const SequenceNumber first_sequence = next_sequence;
+    for (int index = 0; index < 200; ++index) {
+      write_channel(std::string(1200, 'x'));
+    }
+    EXPECT_EQ(count_repeated_reports(first_sequence), 0);
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(WithAndWithoutUdpDiag, FullSocketTest, testing::Bool());
@@ -457,6 +480,26 @@ TEST_F(WithoutUdpDiagTest, ConfirmsOnlyWhatApplicationReads) {
   const std::size_t read_count = 1 + read_application(1).size();
   EXPECT_LT(read_count, 100);
   EXPECT_LE(std::ranges::count(list_dispositions(), Disposition::delivered), read_count);
+}
+
+TEST_F(WithoutUdpDiagTest, GapNoticeIsExactIfAnotherSenderOverflowsSocketDuringSend) {
+  config.has_header = true;
+  application = open_application({.receive_buffer_size = 16'000});
+  open_channel();
+  after_send = [&] {
+    const std::string filler(kFixedHeaderSize + 1200, '\0');  // It reports no sequence number.
+    while (application.get_receive_drop_count() == 0) {
+      application.send_to(application.get_local_address(), to_payload(filler));
+    }
+  };
+  write_channel("read");
+  ports.flush();
+  ASSERT_THAT(read_application(1).front(), HasSubstr("read"));
+  list_dispositions();
+  ports.handle_event({.detail = Reset{}}, "r1");
+  const bool is_exact = read_application(1).front() != encode_notice({RecordType::gap, 1});
+  expect_known_issue("A gap notice can include a datagram that was read", is_exact,
+                     "the read datagram is in a gap notice");
 }
 
 TEST_F(WithoutUdpDiagTest, StopsDuringStall) {

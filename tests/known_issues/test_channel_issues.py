@@ -4,14 +4,33 @@ import contextlib
 import json
 import signal
 import socket
+import subprocess
 import sys
 import time
+
+import pytest
 
 from channel_checks import add_rule, attach_application_host, open_application, start_uplink
 from daemons import Fleet, Link
 from expected_failure import check_promise, known_issue
 from local_clients import ClientGroup, mpdgram
 from namespaces import Network
+
+
+@known_issue("A rule behind the loopback device diverts datagrams unnoticed")
+def test_rare_discards_of_an_ingress_filter_are_not_delivered(fleet: Fleet,
+                                                              network: Network) -> None:
+    host = network.gateway
+    server = open_application(fleet, host)
+    uplink = start_uplink(fleet, host, "forward=127.0.0.1:6000")
+    try:
+        host.run_script("nft 'add table netdev test; add chain netdev test rules "
+                        "{ type filter hook ingress device lo priority 0; "
+                        "udp dport 6000 numgen inc mod 1000 15 drop; }'")
+    except subprocess.CalledProcessError:
+        pytest.skip("the kernel has no ingress hook")
+    delivered_count = uplink.send_datagrams(400, server, burst_size=20)
+    check_promise(delivered_count <= len(server.history), f"{delivered_count} are delivered")
 
 
 @known_issue("Some read datagrams of a UDP channel stay unknown")

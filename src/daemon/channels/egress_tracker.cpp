@@ -30,7 +30,8 @@ bool EgressTracker::refresh_flow(TimePoint now, EgressFlow& flow, const SendSize
   }
   // Another socket may join the address, and close again, between two listings.
   const bool is_lookup_due = flow.socket
-                                 ? interval == kMinSampleInterval || flow.socket->is_closed() ||
+                                 ? observers_.inspector->poll_change_time(now) > flow.lookup_time ||
+                                       flow.socket->is_closed() ||
                                        flow.socket->get_join_time() > flow.lookup_time ||
                                        now >= flow.lookup_time + kLookupInterval
                                  : now < flow.error_time + kIcmpErrorValidity ||

@@ -157,7 +157,9 @@ ArrivalEvidence ObservedSocket::collect_evidence(TimePoint send_time, EgressFlow
   }
   if (!is_send_checked_) {
     return {flow.failed_check_count == 0 && checks_.predicts_arrival() ? Kind::predicted
-                                                                       : Kind::doubtful};
+                                                                       : Kind::doubtful,
+            !must_locate_overflow(flow) || loopback_.measure_delay(send_time) > 0s ||
+                firewall_.detect_overflow(destination_.family)};
   }
   // Unlike the counters, this proof also holds while the firewall discards a flood.
   const bool has_grown = queue_size_before_send_ && read_queue_size() > queue_size_before_send_;

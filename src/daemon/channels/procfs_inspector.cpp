@@ -1,8 +1,11 @@
 #include <arpa/inet.h>
+#include <fcntl.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <charconv>
 #include <fstream>
 #include <sstream>
 #include <string>
@@ -21,8 +24,12 @@ namespace {
 
 constexpr const char* kIpv4TablePath = "/proc/thread-self/net/udp";
 constexpr const char* kIpv6TablePath = "/proc/thread-self/net/udp6";
+constexpr const char* kIpv4StatisticsPath = "/proc/thread-self/net/sockstat";
+constexpr const char* kIpv6StatisticsPath = "/proc/thread-self/net/sockstat6";
 /// Keeps the samples of one socket under about a tenth of the time.
 constexpr Duration kSampleIntervalPerSocket = 60us;
+/// A reading of the number of sockets takes 10 us.
+constexpr Duration kSocketCountInterval = 100us;
 /// While sockets open and close, a socket counts as closed if this many listings omit it.
 constexpr int kMaxListingCount = 16;
 /// The same for a socket that no earlier listing had. It is lower, since a port may stay closed.
@@ -65,6 +72,18 @@ std::optional<ListedSocket> parse_entry(const std::string& line) {
   return fields ? std::optional{entry} : std::nullopt;
 }
 
+/// Returns the number of bound UDP sockets in a sockstat file, or 0 if `file` is not open.
+int read_socket_count(const io::FileDescriptor& file, std::string_view label) {
+  std::array<char, 512> buffer{};
+  const ssize_t size = pread(file.get(), buffer.data(), buffer.size(), 0);
+  const std::string_view text{buffer.data(), static_cast<std::size_t>(std::max<ssize_t>(size, 0))};
+  int count = 0;
+  if (const std::size_t position = text.find(label); position != std::string_view::npos) {
+    std::from_chars(text.data() + position + label.size(), text.data() + text.size(), count);
+  }
+  return count;
+}
+
 class ProcfsInspector final : public SocketInspector {
  public:
   std::optional<SocketSample> find_socket(const SocketAddress& source,
@@ -83,6 +102,16 @@ class ProcfsInspector final : public SocketInspector {
 
   [[nodiscard]] Duration get_sample_interval() const override {
     return kMinSampleInterval + kSampleIntervalPerSocket * std::ssize(entries_);
+  }
+
+  /// Causes at most one additional listing per sample interval.
+  TimePoint poll_change_time(TimePoint now) override {
+    if (now >= next_poll_time_) {
+      const bool has_changed = update_socket_count();
+      next_poll_time_ = now + (has_changed ? get_sample_interval() : kSocketCountInterval);
+      read_time_ = has_changed ? kDistantPast : read_time_;
+    }
+    return change_time_;
   }
 
  private:
@@ -104,9 +133,19 @@ class ProcfsInspector final : public SocketInspector {
     return entries;
   }
 
+  /// Returns true if the count has changed.
+  bool update_socket_count() {
+    const int count = read_socket_count(ipv4_statistics_, "UDP: inuse ") +
+                      read_socket_count(ipv6_statistics_, "UDP6: inuse ");
+    const bool has_changed = std::exchange(socket_count_, count) != count;
+    change_time_ = has_changed ? io::read_host_time() : change_time_;
+    return has_changed;
+  }
+
   /// The kernel skips a line if an earlier socket closes during a listing. So listings are repeated
   /// while an expected socket is missing, until two of them have the same sockets.
   void read_tables(const SocketAddress& source, const SocketAddress& destination) {
+    update_socket_count();
     Entries listing = list_entries();
     const Entries previous_entries = std::exchange(entries_, listing);
     const auto is_observed = [&](const auto& key) { return observed_ports_.contains(key.first); };
@@ -184,6 +223,11 @@ class ProcfsInspector final : public SocketInspector {
   /// that of a hung instance of the application.
   absl::flat_hash_set<std::uint64_t> idle_cookies_;
   TimePoint read_time_ = kDistantPast;
+  io::FileDescriptor ipv4_statistics_{open(kIpv4StatisticsPath, O_RDONLY | O_CLOEXEC)};
+  io::FileDescriptor ipv6_statistics_{open(kIpv6StatisticsPath, O_RDONLY | O_CLOEXEC)};
+  TimePoint next_poll_time_ = kDistantPast;
+  int socket_count_ = 0;
+  TimePoint change_time_ = kDistantPast;  ///< Of `socket_count_`.
 };
 
 }  // namespace

@@ -62,6 +62,10 @@ class SocketInspector {
   [[nodiscard]] virtual std::optional<std::vector<ListedSocket>> list_sockets(PortRange ports) = 0;
   /// Returns the interval between fresh samples at which their cost stays small.
   [[nodiscard]] virtual Duration get_sample_interval() const = 0;
+  /// Returns a time before which a result of find_socket may name the wrong socket, because sockets
+  /// have opened or closed. The next find_socket includes that change. It is cheap enough to
+  /// precede each send.
+  [[nodiscard]] virtual TimePoint poll_change_time(TimePoint /*now*/) { return kNever; }
 };
 
 /// Uses sock_diag(7). Fails on a kernel without udp_diag, such as NVIDIA's.
