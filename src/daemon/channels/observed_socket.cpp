@@ -129,9 +129,12 @@ std::optional<std::size_t> ObservedSocket::read_queue_size() {
 /// no socket was read. A rule in `prerouting` or `input` can select another socket or a closed
 /// port, which neither the frame nor the count of discarded packets shows.
 bool ObservedSocket::detect_diversion(TimePoint send_time, const EgressFlow& flow) {
-  const bool is_due = queue_size_before_send_ || flow.failed_check_count == 1 ||
-                      send_time >= diversion_check_time_ + kDiversionCheckIntervalFactor *
-                                                               inspector_.get_sample_interval();
+  // Without a reading before the send, only an empty queue is a proof.
+  const Duration interval = kDiversionCheckIntervalFactor * inspector_.get_sample_interval();
+  const bool is_due =
+      queue_size_before_send_ ||
+      (queue_.get_sample().queue_size == 0 &&
+       (flow.failed_check_count == 1 || send_time >= diversion_check_time_ + interval));
   // ReceiverGroup accounts for a datagram that enters another member.
   if (!is_due || firewall_.has_reads_since_check(destination_.family) ||
       group_->has_several_members(flow.source)) {
