@@ -1,9 +1,11 @@
 """The reserved channel, the ranges of settings, unknown peers and the last events."""
 
 import multiprocessing
+import select
 import socket
 import threading
 import time
+from pathlib import Path
 
 import pytest
 
@@ -82,3 +84,35 @@ def test_is_closed_only_after_the_last_event(pair):
         events.append(pair.robot.poll_event())
         pair.robot.process(0.01)
     assert isinstance(events[-1], mpdgram.Reset)
+
+
+@pytest.mark.parametrize("kind", ["client", "gateway", "robot"])
+def test_descriptor_is_readable_once_after_immediate_shutdown(
+        unopened_pair: LoopbackPair, tmp_path: Path, kind: str) -> None:
+    unopened_pair.open_gateway()
+    if kind == "robot":
+        unopened_pair.open_robot()
+    elif kind == "client":
+        config = mpdgram.ClientConfig(socket_path=tmp_path, allows_absent_daemon=True)
+        unopened_pair.endpoints.append(mpdgram.open_client(config))
+    endpoint = unopened_pair.endpoints[-1]
+    endpoint.process()
+
+    endpoint.start_shutdown()
+    assert endpoint.is_closed
+    assert select.select([endpoint], [], [], 0)[0]
+
+    deadline = time.monotonic() + TIMEOUT_S
+    while select.select([endpoint], [], [], 0)[0]:
+        assert time.monotonic() < deadline
+        endpoint.process()
+
+
+def test_datagram_on_reserved_channel_is_a_gap_and_not_delivered(pair: LoopbackPair) -> None:
+    pair.send_until_accepted(pair.robot.send, b"reserved", channel=255)
+    report = pair.wait_for_event(pair.robot, mpdgram.OutcomeReport)
+    gap = pair.wait_for_event(pair.gateway, mpdgram.Gap)
+
+    assert report.outcome == mpdgram.Outcome.UNKNOWN
+    assert (gap.first_sequence, gap.count) == (report.first_sequence, 1)
+    assert pair.datagrams[pair.gateway] == []

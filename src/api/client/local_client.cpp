@@ -70,6 +70,7 @@ class LocalClient final : public Client {
     if (is_left_to_owner_) {
       return;
     }
+    is_close_unprocessed_ = false;
     const auto handle_failure = [this](const Error& error) { handle_attachment_failure(error); };
     for (WorkerLink& link : links_) {
       if (link.has_backlog()) {
@@ -144,9 +145,12 @@ class LocalClient final : public Client {
     if (owner_.is_inherited()) {
       leave_to_owner();
     }
+    const bool had_ended = has_ended() && !is_close_unprocessed_;
     close_deadline_ = std::min(close_deadline_, get_time() + kClientCloseTimeout);
     process();
     close_tracker_.record_poll();  // That call was not the application's.
+    is_close_unprocessed_ = has_ended() && !had_ended;
+    update_descriptor();
   }
   [[nodiscard]] bool is_closed() const override {
     return close_tracker_.is_closed(has_ended(), state_.has_events());
@@ -246,6 +250,7 @@ class LocalClient final : public Client {
     close_deadline_ = get_time();
     timer_expiry_ = kNever;
     is_notified_ = false;
+    is_close_unprocessed_ = false;
     links_.clear();
     state_ = {};
   }
@@ -304,7 +309,8 @@ class LocalClient final : public Client {
   }
 
   void update_notifier() {
-    if (std::exchange(is_notified_, state_.has_output()) == state_.has_output()) {
+    const bool has_work = state_.has_output() || is_close_unprocessed_;
+    if (std::exchange(is_notified_, has_work) == has_work) {
       return;
     }
     if (is_notified_) {
@@ -329,6 +335,7 @@ class LocalClient final : public Client {
   TimePoint timer_expiry_ = kNever;
   bool is_gateway_client_ = false;
   bool is_notified_ = false;
+  bool is_close_unprocessed_ = false;  ///< close has ended the client, and no process followed.
   CloseTracker close_tracker_;
   io::ProcessOwner owner_;
   bool is_left_to_owner_ = false;

@@ -105,6 +105,7 @@ void SocketDriver::process() {
   if (core_->get_next_timeout() <= now) {
     core_->handle_timeout(now);
   }
+  is_close_processed_ = core_->is_closed();
   flush();
 }
 
@@ -130,7 +131,8 @@ void SocketDriver::submit_log_batches(TimePoint now) {
 }
 
 void SocketDriver::update_descriptor() {
-  const bool has_work = core_->has_application_output() || sockets_.has_backlog();
+  const bool has_work = core_->has_application_output() || sockets_.has_backlog() ||
+                        (!is_close_processed_ && core_->is_closed());
   if (has_work && has_timer_expired_) {
     return;  // The timer keeps the descriptor readable until it is armed again.
   }

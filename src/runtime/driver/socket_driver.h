@@ -96,6 +96,7 @@ class SocketDriver : public Driver {
       options_.needs_wall_clock ? TimePoint::min() : kNever;  ///< The next.
   bool has_timer_expired_ = false;
   bool is_work_notified_ = false;
+  bool is_close_processed_ = false;  ///< The core was closed at the end of the latest process.
 };
 
 }  // namespace mpdgram::driver

@@ -155,7 +155,7 @@ class Endpoint:
         self._run_shutdown_callbacks()
 
     def add_shutdown_callback(self, callback: Callable[[], object]) -> None:
-        """Make `start_shutdown` and `abort` call `callback`, as neither signals the descriptor."""
+        """Make `start_shutdown` and `abort` call `callback`. An abort signals no descriptor."""
         self._shutdown_callbacks.append(callback)
 
     def _run_shutdown_callbacks(self) -> None:
