@@ -30,4 +30,4 @@ child had reused, so it now leaves clients and inherited endpoints to the kernel
 
 ## Cost
 
-`fork` waits until the child runs. A child that goes on using a client after its parent has destroyed it gets `daemon_lost`, and attaches again.
+`fork` waits until the child runs. The shutdown in the destructor was [a regression](parent-exit-detached-childs-client.md).

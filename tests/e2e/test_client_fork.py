@@ -5,6 +5,8 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
+
 from daemons import TIMEOUT_S, Link
 from local_clients import mpdgram
 
@@ -25,8 +27,11 @@ def run_program(link: Link, source: str, directory: Path) -> str:
     return result.stdout
 
 
-def test_child_keeps_the_client_after_its_parent_exits(link: Link, tmp_path: Path) -> None:
-    assert run_program(link, """
+@pytest.mark.parametrize("parent_statement", ["pass", "del client"])
+def test_child_keeps_the_client_after_its_parent_exits(link: Link, tmp_path: Path,
+                                                       parent_statement: str) -> None:
+    """A client in a local variable is finalized before the exit, as with `del`."""
+    assert run_program(link, f"""
 parent_id = os.getpid()
 if os.fork() == 0:
     while os.getppid() == parent_id:
@@ -34,6 +39,8 @@ if os.fork() == 0:
     client.get_send_rate()
     client.process()
     print([event for event in iter(client.poll_event, None) if isinstance(event, mpdgram.Reset)])
+else:
+    {parent_statement}
 """, tmp_path) == "[]\n"
 
 

@@ -40,7 +40,12 @@ class LocalClient final : public Client {
         timer_(std::move(timer)),
         notifier_(std::move(notifier)) {}
 
-  ~LocalClient() override { shut_down_links(); }
+  /// Without close, a forked child keeps the attachment, as a program that daemonizes needs.
+  ~LocalClient() override {
+    if (close_deadline_ != kNever) {
+      shut_down_links();
+    }
+  }
 
   Result<void> wait_until_attached() {
     const TimePoint deadline = get_time() + kAttachTimeout;

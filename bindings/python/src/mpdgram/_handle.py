@@ -51,8 +51,11 @@ class Handle:
                 if self._is_released:
                     self.release()
 
-    def release(self) -> None:
-        """Fail all later calls, and free the endpoint once no interrupted call uses it."""
+    def release(self, detaches_child: bool = True) -> None:
+        """Fail all later calls, and free the endpoint once no interrupted call uses it.
+
+        Without `detaches_child`, a forked child can go on using its copy of a client.
+        """
         if self._pointer is None:
             return
         with self._lock:
@@ -60,6 +63,8 @@ class Handle:
             self.end_waits()
             if not self._is_in_call:
                 pointer, self._pointer = self._pointer, None
+                if detaches_child and self._is_usable_in_child and not self._is_inherited:
+                    library.mpdgram_close(pointer)
                 blocking_library.mpdgram_destroy(pointer)
                 self._notifier = None
 

@@ -47,7 +47,7 @@ class Endpoint:
 
     def __init__(self, handle: c_void_p) -> None:
         self._handle = Handle(handle, self._is_usable_in_child)
-        weakref.finalize(self, self._handle.release).atexit = False
+        weakref.finalize(self, self._handle.release, detaches_child=False).atexit = False
         self._shutdown_callbacks: list[Callable[[], object]] = []
         self._is_closing = False
         self._datagram = structs.mpdgram_datagram(struct_size=sizeof(structs.mpdgram_datagram))
