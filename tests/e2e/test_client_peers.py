@@ -108,9 +108,9 @@ def test_refusal_without_a_connection_has_epoch_zero(link, clients):
 def test_datagram_that_a_crashed_daemon_never_sent_has_no_sequence_number(link, clients):
     sender = clients.attach_client(link.robot, reply_timeout=0)
     sender.client.send(b"", lifetime=2)
-    link.robot.send_signal(signal.SIGSTOP)
-    sender.client.send(b"", lifetime=2)
-    link.robot.stop(signal.SIGKILL)
+    with link.robot.pause():
+        sender.client.send(b"", lifetime=2)
+        link.robot.stop(signal.SIGKILL)
     clients.wait_until(lambda: sender.get_events(mpdgram.Reset), "Reset")
     report = sender.get_events(mpdgram.OutcomeReport)[-1]
     assert (report.outcome, report.first_sequence) == (mpdgram.Outcome.UNKNOWN, None)
