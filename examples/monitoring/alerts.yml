@@ -8,17 +8,33 @@ groups:
       - record: robot:mpdgram_health
         expr: max by (robot) (mpdgram_robot_health)
 
-      # 1 for each robot that some gateway hears.
-      - record: robot:mpdgram_online
-        expr: group by (robot) (mpdgram_robot_online)
+      # The gateways of release 0.3.0, which lack some metrics, during an upgrade.
+      - record: instance:mpdgram_legacy
+        expr: group by (instance) (mpdgram_info{wire_version=""})
+      - record: robot_instance:mpdgram_legacy_health
+        expr: mpdgram_robot_health and on (instance) instance:mpdgram_legacy
 
-      # In Unix time: when a gateway heard each robot, and when a robot closed its connection.
+      # 1 for each robot that some gateway hears. It can use only gateways of its `wire_version`.
+      - record: robot_instance:mpdgram_online
+        expr: >
+          group by (robot, instance)
+          (mpdgram_robot_online or robot_instance:mpdgram_legacy_health > 0)
+          * on (instance) group_left (wire_version) topk by (instance) (1, mpdgram_info)
+      - record: robot:mpdgram_online
+        expr: group by (robot) (robot_instance:mpdgram_online)
+
+      # In Unix time: when a gateway heard each robot, and when a robot closed its connection. In
+      # release 0.3.0, a close removes the robot's health without setting it to 0 first.
       - record: robot_instance:mpdgram_online_time
-        expr: max by (robot, instance) (timestamp(mpdgram_robot_online))
+        expr: >
+          max by (robot, instance)
+          (timestamp(mpdgram_robot_online) or timestamp(robot_instance:mpdgram_legacy_health > 0))
       - record: robot:mpdgram_close_time
         expr: >
           max by (robot)
-          (timestamp(mpdgram_robot_close_age_seconds) - mpdgram_robot_close_age_seconds)
+          (timestamp(mpdgram_robot_close_age_seconds) - mpdgram_robot_close_age_seconds
+           or timestamp(last_over_time(robot_instance:mpdgram_legacy_health[45s]) > 0)
+           and on (instance) instance:mpdgram_legacy unless on (robot) robot:mpdgram_health)
 
       # When each robot was last heard that has disappeared in the past hour without closing its
       # connection. The margin of two seconds covers the age of a scrape's samples.
@@ -41,7 +57,7 @@ groups:
         expr: >
           label_replace(
             max by (robot, path)
-              (mpdgram_robot_path_usable and on (robot, instance) mpdgram_robot_online),
+              (mpdgram_robot_path_usable and on (robot, instance) robot_instance:mpdgram_online),
             "carrier", "$1", "path", "([^/]*).*")
       - record: robot_carrier:mpdgram_usable_paths
         expr: sum by (robot, carrier) (robot_carrier_path:mpdgram_usable)
@@ -101,15 +117,23 @@ groups:
         annotations:
           summary: The gateway does not answer scrapes.
 
-      # The balance gives an empty gateway some of another one's undriven robots in half a minute.
+      # The balance gives an empty gateway some of another one's robots of weight 1 in half a
+      # minute. Whatever its weight, a robot queries each gateway's list every 5 minutes.
       - alert: MpdgramGatewayUnreachable
         expr: >
           up{job="mpdgram"} == 1
-          unless on (instance) mpdgram_robot_online
+          unless on (instance) robot_instance:mpdgram_online
           unless on (instance) rate(mpdgram_robot_uplink_bytes_total[1m]) > 0
           unless on (instance) ALERTS{alertname="MpdgramGatewayCannotDeliver"}
-          and on () count by (instance)
-          (mpdgram_robot_online unless on (robot) mpdgram_robot_driven) >= 2
+          and on (instance)
+          (mpdgram_info and on (wire_version) count by (instance, wire_version)
+             (robot_instance:mpdgram_online
+              unless on (robot) (mpdgram_robot_weight or mpdgram_robot_driven)) >= 2
+           or mpdgram_info and on (wire_version) count by (wire_version)
+             (robot_instance:mpdgram_online
+              and on (robot) robot:mpdgram_online offset 10m) >= 2
+           and on (instance) changes(mpdgram_list_queries_total[10m]) == 0
+           and on (instance) mpdgram_list_queries_total offset 10m)
         for: 3m
         labels: {severity: critical}
         annotations:
@@ -121,7 +145,8 @@ groups:
       - alert: MpdgramGatewayCannotDeliver
         expr: >
           mpdgram_service_working == 0
-          and on (service) (mpdgram_service_used or mpdgram_service_expected)
+          and on (service) (mpdgram_service_used or mpdgram_service_expected
+                            or mpdgram_service_working and on (instance) instance:mpdgram_legacy)
           and on (service)
           (mpdgram_service_working == 1 or avg_over_time(mpdgram_service_working[1h]) > 0.5
            or mpdgram_service_expected and on (service)
@@ -136,10 +161,12 @@ groups:
         expr: >
           rate(mpdgram_datagrams_missed_total[1m]) + sum without (reason)
           (rate(mpdgram_uplink_refused_total{reason="paths_too_slow"}[1m]))
+          or rate(mpdgram_datagrams_missed_total[1m])
       - record: instance:mpdgram_uplink_missed:ratio
         expr: >
           instance:mpdgram_uplink_missed:rate
-          / (instance:mpdgram_uplink_missed:rate + rate(mpdgram_datagrams_arrived_total[1m]))
+          / (instance:mpdgram_uplink_missed:rate + (rate(mpdgram_datagrams_arrived_total[1m])
+             or rate(mpdgram_datagrams_delivered_total[1m])))
       - alert: MpdgramUplinkMisses
         expr: instance:mpdgram_uplink_missed:ratio > 0.01
         for: 2m

@@ -8,6 +8,7 @@ namespace mpdgram {
 struct RobotCounters {
   DatagramCounters local;
   DatagramCounters reported;  ///< The robots' own counts. They report `missed` and `refused`.
+  std::uint64_t list_query_count = 0;
 };
 
 }  // namespace mpdgram

@@ -27,8 +27,12 @@ class RuleTest:
                          {"job": "mpdgram", "instance": instance, **labels}.items())
         self.series.append((f"{name}{{{pairs}}}", changes, increase))
 
-    def add_gateway(self, instance: str, robot_count: int = 0, end: float = math.inf) -> None:
+    def add_gateway(self, instance: str, robot_count: int = 0, end: float = math.inf,
+                    wire_version: str = "4") -> None:
+        """Release 0.3.0 has an empty `wire_version`."""
         self.add_series("up", {0: 1, end: 0}, instance=instance)
+        labels = {"wire_version": wire_version} if wire_version else {}
+        self.add_series("mpdgram_info", {0: 1, end: None}, 0, instance, **labels)
         for index in range(robot_count):
             self.add_series("mpdgram_robot_enrolled", {0: 1, end: None}, instance=instance,
                             robot=f"r{index}")
@@ -107,6 +111,51 @@ def test_empty_gateway_is_no_fault_unless_balance_would_fill_it(
     for index in range(driven_count):
         rules.add_series("mpdgram_robot_driven", {0: 1}, robot=f"r{index}", operator="alice")
     rules.check_alerts(10, *expected_alerts)
+
+
+@pytest.mark.parametrize("query_counts, expected_alerts", [
+    ({0: 0, 4.5: 6, 9: 12, 13.5: 18}, []), ({0: 0}, ["GatewayUnreachable"])])
+def test_list_queries_decide_reachability_if_no_robot_moves_for_balance(
+        online_rules: RuleTest, query_counts: dict[float, float | None],
+        expected_alerts: list[str]) -> None:
+    online_rules.add_gateway("g1", 6)
+    online_rules.add_series("mpdgram_list_queries_total", query_counts, instance="g1")
+    for index in range(6):
+        online_rules.add_series("mpdgram_robot_weight", {0: 2}, robot=f"r{index}")
+    online_rules.check_alerts(4)
+    online_rules.check_alerts(14, *expected_alerts)
+
+
+@pytest.mark.parametrize("wire_version", ["", "5"])
+def test_empty_gateway_of_another_wire_version_is_no_fault(
+        online_rules: RuleTest, wire_version: str) -> None:
+    online_rules.add_gateway("g1", 6, wire_version=wire_version)
+    online_rules.add_series("mpdgram_list_queries_total", {0: 0}, instance="g1")
+    online_rules.check_alerts(20)
+
+
+@pytest.mark.parametrize("health_changes, expected_alerts", [
+    ({}, []), ({5: None}, []), ({5: 0, 6: None}, ["RobotsLost"])])
+def test_robots_of_previous_release_are_online_until_they_close_or_are_lost(
+        rules: RuleTest, health_changes: dict[float, float | None],
+        expected_alerts: list[str]) -> None:
+    rules.add_gateway("g0", 4, wire_version="")
+    rules.add_gateway("g1", 4)
+    rules.add_series("mpdgram_robot_health", {0: 2}, robot="r3")
+    for index in range(3):
+        rules.add_series("mpdgram_robot_health", {0: 2, **health_changes}, robot=f"r{index}")
+    rules.check_alerts(10, *expected_alerts)
+
+
+def test_faults_of_previous_release_fire_alerts(rules: RuleTest) -> None:
+    rules.add_gateway("g0", 3, wire_version="")
+    for index in range(3):
+        rules.add_series("mpdgram_robot_health", {0: 1}, robot=f"r{index}")
+        rules.add_path(index, "lte", {0: 0})
+    for name in ("missed", "delivered"):
+        rules.add_series(f"mpdgram_datagrams_{name}_total", {0: 0}, 50)
+    rules.add_service("g0", {0: 1, 5: 0})
+    rules.check_alerts(7, "CarrierOutage", "GatewayCannotDeliver", "UplinkMisses")
 
 
 def test_robots_of_crashed_gateway_are_lost(online_rules: RuleTest) -> None:

@@ -1,6 +1,7 @@
 """The status and the metrics show each fault, and only at the part of the system that has it."""
 
 import gzip
+import re
 import resource
 import signal
 import socket
@@ -59,6 +60,16 @@ def test_robot_with_down_takeover_is_online(fleet: Fleet) -> None:
 
     send_until(is_down_and_online, "the takeover is down and the robot is online",
                (operator.console, operator.command_address, b"drive"))
+
+
+def test_gateway_exports_inputs_of_unreachability_alert(fleet: Fleet) -> None:
+    address = fleet.allocate_address(socket.SOCK_STREAM)
+    fleet.start_link(1, [f"--metrics={address}"], ["--weight=2"])
+    wait_until(lambda: 'mpdgram_robot_weight{robot="r1"} 2' in fetch_text(address, "/metrics"),
+               "the gateway exports the weight")
+    text = fetch_text(address, "/metrics")
+    assert re.search(r'^mpdgram_info\{.*wire_version="\d+"', text, re.MULTILINE)
+    assert re.search(r"^mpdgram_list_queries_total \d", text, re.MULTILINE)
 
 
 def test_closed_application_port_is_no_uplink_miss(fleet: Fleet) -> None:

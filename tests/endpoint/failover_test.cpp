@@ -371,6 +371,19 @@ TEST(FailoverTest, GatewayCannotHideItsRevocationByInterruptingSearches) {
   EXPECT_NE(robot.get_gateway_index(), thief_index);
 }
 
+/// The alert MpdgramGatewayUnreachable relies on this.
+TEST(FailoverTest, UnusedGatewayCountsListQueryEveryFiveMinutes) {
+  TestFleet fleet{{.gateway_count = 3, .path_delays = {5ms}}};
+  set_confirmed_list(fleet.robots[0].config, {0, 1, 2}, {});
+  fleet.start_all();
+  auto& gateway = fleet.gateways[(fleet.robots[0].get_gateway_index() + 1) % 3].get_core();
+  for (int interval_index = 0; interval_index < 2; ++interval_index) {
+    const std::uint64_t previous_count = gateway.get_robot_totals().list_query_count;
+    fleet.run_for(5min);
+    EXPECT_GT(gateway.get_robot_totals().list_query_count, previous_count);
+  }
+}
+
 TEST(FailoverTest, SilentFallbacksDoNotDelayMembers) {
   TestFleet fleet{{.robot_count = 6, .gateway_count = 100}};
   fleet.filter = [](const TestPacket& /*packet*/) { return false; };

@@ -226,7 +226,9 @@ class GatewayCoreImpl final : public endpoint::BasicCore<GatewayCore> {
   }
 
   [[nodiscard]] RobotCounters get_robot_totals() const override {
-    return get_sessions().get_robot_totals();
+    RobotCounters totals = get_sessions().get_robot_totals();
+    totals.list_query_count = listener_.get_list_query_count();
+    return totals;
   }
 
   [[nodiscard]] DatagramCounters get_reported_counters(PeerId robot) const override {

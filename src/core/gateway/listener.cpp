@@ -225,6 +225,7 @@ std::optional<DropReason> Listener::admit_robot(const Input& input,
     return DropReason::unsupported_version;
   }
   if (payload.epoch == handshake::kListQueryEpoch) {
+    list_query_count_ += robots_[*robot].identity.role == PeerRole::robot ? 1 : 0;
     send_rejection(
         {.code = handshake::RejectionCode::list_query,
          .list_id = publisher_.get_list_id(),

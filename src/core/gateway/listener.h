@@ -34,6 +34,8 @@ class Listener {
   void cancel_handshake(PeerId robot) { half_open_.remove_handshakes(robot); }
   /// Cancels all handshakes, and rejects later ones as `draining`.
   void stop_accepting();
+  /// Returns how many queries for the gateway list it has answered to robots.
+  [[nodiscard]] std::uint64_t get_list_query_count() const { return list_query_count_; }
 
  private:
   /// The packet being handled.
@@ -86,6 +88,7 @@ class Listener {
   std::size_t worker_index_;
   std::size_t worker_count_;
   bool is_accepting_ = true;
+  std::uint64_t list_query_count_ = 0;
   handshake::CookieIssuer cookies_;
   HalfOpenTable half_open_;
   RateLimiter reply_limiter_;

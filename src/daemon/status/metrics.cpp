@@ -6,6 +6,7 @@
 
 #include "base/duration_math.h"
 #include "base/software_version.h"
+#include "core/subflow/feature_negotiation.h"
 #include "daemon/status/family_list.h"
 #include "daemon/status/membership_report.h"
 #include "daemon/status/robot_metrics.h"
@@ -75,7 +76,8 @@ void add_host_families(FamilyList& list, const StatusReport& report) {
   const Statistics& totals = report.totals;
   list.add_family("info", "The role of the daemon.")
       .add_sample(1, {{"role", std::string{to_string(report.identity.role)}},
-                      {"version", format_version(get_software_version())}});
+                      {"version", format_version(get_software_version())},
+                      {"wire_version", std::to_string(subflow::kExtensionVersion)}});
   visit_endpoint_statistics(list.make_statistic_writer(""), totals);
   list.add_family("log_delay_seconds", "How long the oldest log record has waited for the disk.")
       .add_sample(to_seconds(totals.log_delay));
@@ -92,7 +94,10 @@ void add_gateway_families(FamilyList& list, const StatusReport& report) {
   for (const auto& snapshot : report.snapshots) {
     mpdgram::add_counters(totals.local, snapshot->robot_totals.local);
     mpdgram::add_counters(totals.reported, snapshot->robot_totals.reported);
+    totals.list_query_count += snapshot->robot_totals.list_query_count;
   }
+  list.add_family("list_queries_total", "Queries of robots for the gateway list.")
+      .add_sample(totals.list_query_count);
   list.add_family("commands_sent_total", "Datagrams sent to robots.").add_sample(totals.local.sent);
   list.add_family("commands_refused_total", "Datagrams for connected robots that were refused.")
       .add_samples<RefusalReason>("reason", totals.local.refused);

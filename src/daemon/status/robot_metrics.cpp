@@ -116,6 +116,13 @@ void add_state_families(FamilyList& list, const RobotRows& rows) {
                  list.add_sample(1, make_labels(robot, "operator", name));
                }
              });
+  add_family("robot_weight", "The weight while it is above 1, and else absent.",
+             [&](std::string_view robot, const RobotRow& row) {
+               const PeerSnapshot& peer = *row.peer->snapshot;
+               if (peer.state.is_connected && peer.connection.weight > 1) {
+                 list.add_sample(peer.connection.weight, make_labels(robot));
+               }
+             });
   add_family("robot_path_usable", "1 unless the path is faulty or was removed.",
              [&](std::string_view robot, const RobotRow& row) {
                for (const auto& [path, is_usable] : list_usable_paths(row)) {
