@@ -24,11 +24,8 @@ io::UdpSocketOptions make_socket_options(const SocketAddress& address) {
           .allows_fragmentation = true};
 }
 
-/// Returns true if `source` is a new socket that replaces another, as after a robot's restart.
-bool is_replacement(const std::map<std::uint16_t, SocketAddress>& addresses, std::uint16_t gateway,
-                    const SocketAddress& source) {
-  return addresses.contains(gateway) &&
-         std::ranges::none_of(addresses, [&](const auto& entry) { return entry.second == source; });
+bool has_address(const RobotAddresses& addresses, const SocketAddress& source) {
+  return std::ranges::any_of(addresses, [&](const auto& entry) { return entry.second == source; });
 }
 
 }  // namespace
@@ -164,19 +161,35 @@ void EmulatorWorker::handle_uplink_packet(std::size_t relay_index, const Receive
   emulation::Flow flow{.robot = *robot,
                        .gateway = static_cast<std::uint16_t>(relay_index % config_.gateways.size()),
                        .path = static_cast<std::uint8_t>(path)};
+  flow.mapping = assign_mapping(received.arrival_time, flow, source);
+  enter_link(flow, received);
+}
+
+emulation::MappingId EmulatorWorker::assign_mapping(TimePoint now, emulation::Flow flow,
+                                                    const SocketAddress& source) {
+  const auto get_addresses = [&](emulation::MappingId mapping) -> RobotAddresses& {
+    flow.mapping = mapping;
+    return mappings_[get_mapping_index(flow)].robot_addresses;
+  };
   emulation::Nat& nat = model_.get_nat(flow);
-  flow.mapping = nat.get_latest_mapping();
-  const auto& latest_addresses = mappings_[get_mapping_index(flow)].robot_addresses;
-  if (is_replacement(latest_addresses, flow.gateway, source)) {
-    nat.add_mapping(received.arrival_time);
+  const RobotAddresses& latest_addresses = get_addresses(nat.get_latest_mapping());
+  // A new socket replaces another after a robot's restart, and sends beside it in a port change.
+  if (latest_addresses.contains(flow.gateway) && !has_address(latest_addresses, source)) {
+    const auto previous = static_cast<emulation::MappingId>(nat.get_latest_mapping() - 1);
+    if (nat.has_mapping(now, previous) && has_address(get_addresses(previous), source)) {
+      (void)nat.refresh_mapping(now);  // The two mappings share one timeout.
+      get_addresses(previous)[flow.gateway] = source;
+      return previous;
+    }
+    nat.add_mapping(now);
   }
-  flow.mapping = nat.refresh_mapping(received.arrival_time);
-  auto& addresses = mappings_[get_mapping_index(flow)].robot_addresses;
+  const emulation::MappingId mapping = nat.refresh_mapping(now);
+  RobotAddresses& addresses = get_addresses(mapping);
   if (&addresses != &latest_addresses) {
     addresses = latest_addresses;
   }
   addresses[flow.gateway] = source;
-  enter_link(flow, received);
+  return mapping;
 }
 
 void EmulatorWorker::handle_downlink_packet(const Mapping& mapping,

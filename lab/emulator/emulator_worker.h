@@ -14,6 +14,9 @@
 
 namespace mpdgram::emulator {
 
+/// By gateway, because a client may use a socket for each.
+using RobotAddresses = std::map<std::uint16_t, SocketAddress>;
+
 /// One thread of an emulator. It relays both directions of its robots' links, and shares only the
 /// bottlenecks with other workers.
 ///
@@ -35,8 +38,7 @@ class EmulatorWorker {
   /// One NAT mapping of a link.
   struct Mapping {
     emulation::Flow flow;  ///< The robot, the path and the mapping of `socket`.
-    /// By gateway, because a client may use a socket for each.
-    std::map<std::uint16_t, SocketAddress> robot_addresses;
+    RobotAddresses robot_addresses;
     std::optional<io::UdpSocket> socket;
   };
 
@@ -48,6 +50,9 @@ class EmulatorWorker {
   [[nodiscard]] std::size_t get_mapping_index(const emulation::Flow& flow) const;
   void receive_packets(std::size_t token);
   void handle_uplink_packet(std::size_t relay_index, const ReceivedPacket& received);
+  /// Returns the mapping of an uplink packet from `source`, and creates one if necessary.
+  [[nodiscard]] emulation::MappingId assign_mapping(TimePoint now, emulation::Flow flow,
+                                                    const SocketAddress& source);
   void handle_downlink_packet(const Mapping& mapping, const ReceivedPacket& received);
   void enter_link(const emulation::Flow& flow, const ReceivedPacket& received);
   void schedule_next_stage(emulation::Packet packet, bool is_admitted);

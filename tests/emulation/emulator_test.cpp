@@ -107,6 +107,18 @@ TEST_F(EmulatorTest, RepliesStillReachARobotsPreviousSocket) {
   EXPECT_EQ(wait_for_packet(second_socket).bytes.size(), 2);
 }
 
+TEST_F(EmulatorTest, TwoSocketsThatSendInTurnKeepTheirSourcePorts) {
+  start_relay("");
+  std::array sockets{send_from_robot(0), send_from_robot(0)};
+  const std::array sources{wait_for_packet(gateways[0]).route.remote,
+                           wait_for_packet(gateways[0]).route.remote};
+  const SocketAddress relay = parse_socket_address(emulator->get_relayed_path(0, 0).via[0]).value();
+  for (const std::size_t index : {0, 1, 0, 1}) {
+    ASSERT_EQ(sockets[index].send_to(relay, payload), 0);
+    EXPECT_EQ(wait_for_packet(gateways[0]).route.remote, sources[index]);
+  }
+}
+
 TEST_F(EmulatorTest, RepliesReachAClientWithOneSocketPerGateway) {
   start_relay("");
   std::array sockets{send_from_robot(0, 0), send_from_robot(0, 1)};
