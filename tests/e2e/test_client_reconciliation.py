@@ -29,6 +29,12 @@ class Stream:
         self.daemons = {"gateway": gateway, "r1": fleet.start_robot(robot_key, [gateway], *paths)}
         self._payloads: dict[tuple[RecordingClient, int], bytes] = {}
         self._senders: list[RecordingClient] = []
+        self.rows: dict[Position, str] = {}  # Of the latest list_results.
+
+    def list_delivered_positions(self) -> set[Position]:
+        return {(report.epoch, report.first_sequence + offset)
+                for sender in self._senders for report in sender.get_events(mpdgram.OutcomeReport)
+                if report.outcome == mpdgram.Outcome.DELIVERED for offset in range(report.count)}
 
     def start_operator(self) -> None:
         self.daemons["alice"] = self._fleet.start_operator(
@@ -78,6 +84,7 @@ class Stream:
                 if robot_name in row["robot"] and row["direction"] == direction]
         resolutions: dict[Position, str] = dict(rows)
         assert len(resolutions) == len(rows), "a position has several rows"
+        self.rows = resolutions
         read_payloads = set(self._receiver.get_payloads())
         return [(resolutions.get(position), payload in read_payloads)
                 for payload, position in self._list_unknown_outcomes()]
@@ -120,6 +127,17 @@ def test_row_of_each_unknown_outcome_agrees_with_the_receiver(
 
     check_results(stream.list_results("alice" if sender_name == "alice" else "r1", direction),
                   has_crashed=stop_signal == signal.SIGKILL)
+
+
+def test_confirmed_commands_have_no_rows_after_release(stream: Stream) -> None:
+    stream.start_operator()
+    stream.attach_clients("alice", "r1")
+    stream.send_datagrams()
+    assert stream.daemons["alice"].stop() == 0
+    stream.stop_daemons()
+
+    stream.list_results("alice", "up")
+    assert not stream.list_delivered_positions() & stream.rows.keys()
 
 
 def test_commands_are_resolved_after_their_gateway_has_crashed(stream: Stream) -> None:

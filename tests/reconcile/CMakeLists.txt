@@ -1,5 +1,5 @@
 mpdgram_add_test(reconcile
-  SOURCES coverage_test.cpp damaged_input_test.cpp output_test.cpp reconciler_test.cpp
+  SOURCES command_resolver_test.cpp coverage_test.cpp damaged_input_test.cpp output_test.cpp reconciler_test.cpp
           timeline_test.cpp
   DEPENDS mpdgram_timeline)
 

@@ -24,16 +24,20 @@ CommandInterval get_interval(const Finding& finding, std::uint64_t extra_count =
 
 }  // namespace
 
-CommandResolver::CommandResolver(const SegmentIndex& log_index, FindingVisitor visitor)
+CommandResolver::CommandResolver(const SegmentIndex& log_index, const Coverage& coverage,
+                                 FindingVisitor visitor)
     : log_index_(log_index), visitor_(std::move(visitor)) {
   for (const auto& [start, takeover] : log_index.takeovers) {
-    if (!log_index.connections.at(takeover.connection).reset_reasons[Role::robot]) {
+    if (takeover.connection) {
       Finding& finding =
-          pending_findings_.emplace_back(make_finding(log_index, takeover.connection));
+          pending_findings_.emplace_back(make_finding(log_index, *takeover.connection));
       finding.connection.epoch = takeover.commands.epoch;
       finding.range = {.first_sequence = takeover.commands.first_sequence,
                        .count = takeover.commands.count,
                        .log_time = std::chrono::floor<LogTime::duration>(takeover.time)};
+      if (coverage.ends_in_copy(*takeover.connection, Role::robot)) {
+        finding.range.resolution = Resolution::received;
+      }
       pending_sequences_ += get_interval(finding, kMaxUnloggedCount);
     }
   }
@@ -109,7 +113,8 @@ void CommandResolver::report_findings(const Finding& finding, const SequenceSet&
   };
   const SequenceSet delivered = settlements.delivered & sequences;
   const SequenceSet gaps = settlements.gaps & sequences;
-  add_ranges(delivered, Resolution::delivered);
+  add_ranges(delivered, finding.range.resolution == Resolution::received ? Resolution::received
+                                                                         : Resolution::delivered);
   add_ranges(gaps, Resolution::not_delivered);
   add_ranges((sequences & get_interval(finding)) - delivered - gaps, Resolution::indeterminate);
   for (const auto& [first, range] : ranges) {

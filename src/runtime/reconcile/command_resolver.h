@@ -4,16 +4,17 @@
 
 #include <boost/icl/interval_set.hpp>
 
+#include "runtime/reconcile/coverage.h"
 #include "runtime/reconcile/reconciler.h"
 
 namespace mpdgram::reconcile {
 
 /// Resolves from the robots' logs those commands of operators that the gateways' logs leave
-/// indeterminate, and those that had no outcome when their operator crashed.
+/// indeterminate, and those that had no outcome when their operator's log ended.
 class CommandResolver {
  public:
   /// `visitor` gets the results, and `log_index` must outlive the object.
-  CommandResolver(const SegmentIndex& log_index, FindingVisitor visitor);
+  CommandResolver(const SegmentIndex& log_index, const Coverage& coverage, FindingVisitor visitor);
 
   /// Takes a finding from CommandIndex. An indeterminate one is passed on later.
   void add_finding(const Finding& finding);
@@ -37,8 +38,9 @@ class CommandResolver {
   const SegmentIndex& log_index_;
   FindingVisitor visitor_;
   std::vector<Finding> deferred_findings_;
-  std::vector<Finding> pending_findings_;  ///< One for each takeover whose log does not end.
-  SequenceSet pending_sequences_;          ///< Of those and later commands, unless reported.
+  /// One for each takeover. Its resolution is `received` if the log may have later outcomes.
+  std::vector<Finding> pending_findings_;
+  SequenceSet pending_sequences_;  ///< Of those and later commands, unless reported.
 };
 
 }  // namespace mpdgram::reconcile

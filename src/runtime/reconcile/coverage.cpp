@@ -172,20 +172,31 @@ std::vector<SequenceInterval> Coverage::get_covered_sequences(const ConnectionKe
 }
 
 SequenceInterval Coverage::get_unlogged_sends(const ConnectionKey& key, Role sender) const {
-  const PublicKey& sender_key = key.get_key(sender);
-  if (log_index_.writer_keys[sender].contains(sender_key) &&
-      !logs_with_holes_.contains({sender, sender_key})) {
-    return {0, log::kSequenceLimit};
-  }
   const std::vector<Appearance>& appearances = log_index_.connections.at(key).appearances[sender];
-  if (appearances.empty() || states_[appearances.back().segment_index].tail != Tail::crashed) {
-    return {};
-  }
   SequenceNumber logged_end = 0;
   for (const Appearance& appearance : appearances) {
     logged_end = std::max(logged_end, appearance.sent_by[sender].sequences.end);
   }
+  const PublicKey& sender_key = key.get_key(sender);
+  if (log_index_.writer_keys[sender].contains(sender_key) &&
+      !logs_with_holes_.contains({sender, sender_key})) {
+    return {0, ends_in_copy(key, sender) ? logged_end : log::kSequenceLimit};
+  }
+  if (appearances.empty() || states_[appearances.back().segment_index].tail != Tail::crashed) {
+    return {};
+  }
   return {logged_end, log::kSequenceLimit};
+}
+
+bool Coverage::ends_in_copy(const ConnectionKey& key, Role writer) const {
+  const ConnectionIndex& connection = log_index_.connections.at(key);
+  if (connection.appearances[writer].empty() || connection.reset_reasons[writer]) {
+    return false;
+  }
+  const std::size_t index = connection.appearances[writer].back().segment_index;
+  const log::SegmentFile& file = log_index_.segments[index].file;
+  return states_[index].tail == Tail::partial && !file.has_writer &&
+         file.end != log::SegmentEnd::interrupted;
 }
 
 bool Coverage::is_empty(std::size_t segment_index) const {

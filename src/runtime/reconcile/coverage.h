@@ -25,6 +25,9 @@ class Coverage {
   /// or with a full disk. Any other missing record may be in a segment that is not among the
   /// inputs.
   [[nodiscard]] SequenceInterval get_unlogged_sends(const ConnectionKey& key, Role sender) const;
+  /// Returns true if the last segment of `writer` with the open connection `key` is a copy, whose
+  /// original may have further commits.
+  [[nodiscard]] bool ends_in_copy(const ConnectionKey& key, Role writer) const;
 
  private:
   enum class Tail : std::uint8_t {

@@ -130,8 +130,8 @@ ResolutionCounts reconcile_logs(SegmentIndex& log_index, const ReconcileOptions&
       visitor(finding);
     }
   };
-  CommandResolver resolver{log_index, report_finding};
   const Coverage coverage{log_index, options.is_snapshot};
+  CommandResolver resolver{log_index, coverage, report_finding};
   for (const PassPlan& plan : plan_passes(log_index, options.max_interval_count)) {
     Pass pass{log_index, coverage, plan.windows};
     pass.read_segments(plan.segment_indexes, log_index.input.skipped);

@@ -89,14 +89,17 @@ class SegmentIndexer {
       log_index_.input.refused_count += record.count;
     } else if (decode_settled_commands(record)) {
       log_index_.command_segment_indexes.insert(segment_index_);
-    } else if (const auto commands = decode_pending_commands(record);
-               commands && cursor != cursors_.end()) {
+    } else if (const auto commands = decode_pending_commands(record)) {
       const auto get_rank = [](const TakeoverIndex& takeover) {
         return std::tuple{takeover.commands.first_sequence, takeover.commands.count, takeover.time};
       };
       TakeoverIndex& latest = log_index_.takeovers[commands->takeover_start];
-      latest = std::ranges::max(TakeoverIndex{cursor->second.key, *commands, record.time}, latest,
-                                {}, get_rank);
+      TakeoverIndex next{latest.connection, *commands, record.time};
+      if (cursor != cursors_.end()) {
+        next.connection = cursor->second.key;
+        latest.connection = latest.connection.value_or(cursor->second.key);
+      }
+      latest = std::ranges::max(next, latest, {}, get_rank);
     }
   }
 

@@ -58,7 +58,7 @@ struct InputSummary {
 
 /// The latest PendingCommands of one takeover.
 struct TakeoverIndex {
-  ConnectionKey connection;  ///< Of the operator.
+  std::optional<ConnectionKey> connection;  ///< Of the operator, if any such record has one.
   PendingCommands commands;
   WallTime time;
 };

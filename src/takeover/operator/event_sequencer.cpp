@@ -75,7 +75,9 @@ void EventSequencer::release_resets(TimePoint now) {
 
 void EventSequencer::record_pending_commands(const Link& link) {
   const PendingCommands commands = commands_.get_pending_commands(get_epoch());
-  if (link.is_connected && std::exchange(recorded_commands_, commands) != commands) {
+  // The first record needs a connection, which names the operator.
+  if ((link.is_connected || recorded_commands_) &&
+      std::exchange(recorded_commands_, commands) != commands) {
     link.endpoint.record_event(std::nullopt, encode_pending_commands(commands));
   }
 }

@@ -52,7 +52,7 @@ class EventSequencer {
   std::string robot_name_;
   CommandTracker& commands_;
   std::deque<Connection> connections_;  ///< The oldest first.
-  PendingCommands recorded_commands_;
+  std::optional<PendingCommands> recorded_commands_;
 };
 
 }  // namespace mpdgram::takeover

@@ -330,6 +330,7 @@ void TakeoverClient::handle_event(Link& link, const Event& event) {
     }
   } else if (const auto* reset = std::get_if<Reset>(&event.detail)) {
     handle_link_reset(link, *reset);
+    events_.record_pending_commands(link);  // No tick follows the last reset.
   } else if (const auto* gap = std::get_if<Gap>(&event.detail);
              gap != nullptr && &link == robot_link_) {
     count_stream({.second_leg_gaps = gap->count});

@@ -1,0 +1,52 @@
+#include "reconcile/reconciler_fixture.h"
+
+namespace mpdgram::reconcile {
+namespace {
+
+/// An operator's log has the commands 1003 and 1004 as pending, and its robot has got them and two
+/// more.
+class PendingCommandTest : public ReconcilerTest {
+ protected:
+  PendingCommandTest() {
+    EventRecord pending = encode_pending_commands({1000, 1, 1003, 2});
+    pending.connection_id = kOpened.connection_id;
+    EXPECT_TRUE(operator_log->commit_batch({}, {.opened = {kOpened}, .events = {pending}}));
+    log::SegmentWriter robot_log{
+        {.state_directory = directory.get_path() / "driven", .role = Role::robot}};
+    EXPECT_TRUE(robot_log.commit_batch({}, {.events = {encode_settled_commands({true, 1000, 7})}}));
+  }
+
+  void close_operator_log(const std::vector<EventRecord>& events) {
+    EXPECT_TRUE(
+        operator_log->commit_batch({}, {.closed = {{kOpened.connection_id}}, .events = events}));
+    operator_log.reset();
+  }
+
+  std::optional<log::SegmentWriter> operator_log{make_config(Role::robot)};
+};
+
+TEST_F(PendingCommandTest, HaveRowsAlthoughTheirConnectionWasClosed) {
+  close_operator_log({});
+  EXPECT_THAT(resolve_ranges(), testing::ElementsAre("1003-1007 delivered"));
+}
+
+TEST_F(PendingCommandTest, HaveNoRowsIfRecordWithoutConnectionEndsThem) {
+  close_operator_log({encode_pending_commands({1000, 0, 1007, 0})});
+  EXPECT_THAT(resolve_ranges(), testing::IsEmpty());
+}
+
+TEST_F(PendingCommandTest, AreOnlyReceivedAfterEndOfSnapshot) {
+  const std::filesystem::path original_directory = make_config(Role::robot).state_directory;
+  std::filesystem::copy(original_directory, directory.get_path() / "copy",
+                        std::filesystem::copy_options::recursive);
+  operator_log.reset();
+  std::filesystem::remove_all(original_directory);
+  write_segment(Role::gateway, {make_range(RangeKind::delivered, 0, 9)});
+
+  EXPECT_THAT(resolve_ranges({.is_snapshot = true}),
+              testing::ElementsAre("0-9 received", "1003-1007 received"));
+  EXPECT_THAT(resolve_ranges(), testing::ElementsAre("0-9 delivered", "1003-1007 delivered"));
+}
+
+}  // namespace
+}  // namespace mpdgram::reconcile
