@@ -42,6 +42,11 @@ Sink::Sink(GstBaseSink* element, std::unique_ptr<Client> client, SinkSettings se
   feedback_thread_ = std::jthread{std::bind_front(&Sink::run_feedback_loop, this)};
 }
 
+Sink::~Sink() {
+  feedback_thread_ = {};
+  client_->close();  // A forked child's copy would otherwise stay attached.
+}
+
 void Sink::configure_encoder(const EncoderControl& encoder) const {
   encoder.apply_default_settings(get_max_bitrate(&encoder));
   if (encoder.disable_intra_refresh()) {

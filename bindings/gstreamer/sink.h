@@ -38,6 +38,9 @@ class Sink {
   /// The referenced objects must outlive the sink.
   Sink(GstBaseSink* element, std::unique_ptr<Client> client, SinkSettings settings,
        SinkStatus& status);
+  Sink(const Sink&) = delete;
+  Sink& operator=(const Sink&) = delete;
+  ~Sink();
 
   void set_caps(const GstCaps* caps);
   [[nodiscard]] GstFlowReturn send_buffer(GstBuffer* buffer);

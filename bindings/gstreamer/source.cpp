@@ -51,6 +51,9 @@ void Source::stop_receiver() {
   queue_.clear();
   gst_poll_remove_fd(poll_.get(), &descriptor_);
   receiver_.reset();
+  if (client_) {
+    client_->close();  // A forked child's copy would otherwise stay attached.
+  }
   client_.reset();
 }
 

@@ -15,11 +15,11 @@ variable is destroyed before that hook, in C++ too.
 
 ## Fix
 
-Only `close` ends the attachment of both processes. Destruction alone closes the parent's descriptors, as in 0.3.0. Python's `abort` calls `close` first, and its finalizer does not.
+Only `close` ends the attachment of both processes. Destruction alone closes the parent's descriptors, as in 0.3.0. Python's `abort` calls `close` first, and its finalizer does not. The video elements call it when they stop.
 
 ## Test
 
-`test_child_keeps_the_client_after_its_parent_exits[del client]`.
+`test_child_keeps_the_client_after_its_parent_exits[del client]` and `test_stopped_elements_detach_despite_a_forked_child`.
 
 ## Cost
 

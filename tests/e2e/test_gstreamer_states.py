@@ -1,6 +1,7 @@
 """The video elements through seeks, flushes, state changes and changes of their settings."""
 
 import itertools
+import multiprocessing
 import signal
 import time
 
@@ -148,6 +149,22 @@ def test_slow_viewer_on_the_gateway_costs_other_cameras_few_keyframes(fleet, pip
     # Each attachment costs every camera a keyframe. So does a stall of the host, which is no fault.
     attachment_count = link.gateway.read_log().count(" attached")
     assert 1 <= attachment_count <= 4 + (time.monotonic() - start_time) / 10
+
+
+def test_stopped_elements_detach_despite_a_forked_child(link, pipelines):
+    receiver = pipelines.start_receiver(link.gateway)
+    sender = pipelines.start_sender(link.robot)
+    receiver.wait_for_frames()
+    child = multiprocessing.get_context("fork").Process(target=signal.pause)
+    child.start()
+    pipelines.callback(child.join)
+    pipelines.callback(child.kill)
+
+    receiver.close()
+    sender.close()
+
+    link.gateway.wait_for_log("detached")
+    link.robot.wait_for_log("detached")
 
 
 def test_long_pipeline_delay_within_the_lifetime_is_reported(link, pipelines):
