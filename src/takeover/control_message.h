@@ -218,7 +218,8 @@ struct GatewayAnswer {
 /// sequence number before the next command.
 struct RelayedGap {};
 
-/// Tells an operator of datagrams that a gateway or the robot has refused or discarded.
+/// Tells an operator of datagrams that a gateway or the robot has refused or discarded. With
+/// MissCause::lost, it counts the unknown outcomes of those on the operator's channels instead.
 struct DropReport {
   Direction direction = Direction::commands;
   MissCause cause = MissCause::lost;

@@ -1,6 +1,7 @@
 """Every daemon of a takeover reports what does not arrive, with the cause and the remedy."""
 
 import contextlib
+import itertools
 import re
 import signal
 import time
@@ -95,6 +96,10 @@ def find_max_miss_percent(operator: Daemon, *streams: tuple[UdpApplication, str,
     """Sends `streams` for 6 s. Returns the largest share that the operator's status then has."""
     end_time = time.monotonic() + 6
     send_until(lambda: time.monotonic() > end_time, "the end of the streams", *streams)
+    return get_max_miss_percent(operator)
+
+
+def get_max_miss_percent(operator: Daemon) -> int:
     return max(map(int, re.findall(r"(\d+)% of the .*? did not arrive", operator.run_status())),
                default=0)
 
@@ -121,6 +126,31 @@ def test_channel_that_operator_does_not_read_adds_no_misses(fleet: Fleet, impair
     alice.wait_for_log("holding the lease")
     camera_stream = (fleet.open_application(), address, bytes(1000))
     assert find_max_miss_percent(alice, camera_stream, camera_stream) < 30
+
+
+def test_loss_of_read_messages_is_not_diluted_by_unread_channel(fleet: Fleet) -> None:
+    """The path loses 90% of the messages, which have 44 packets, and 5% of the other datagrams."""
+    key, operator_key = fleet.authorize_robot("r1"), fleet.authorize_operator("alice")
+    gateway, viewer = fleet.start_gateway(), fleet.open_application()
+    scan_address, state_address = fleet.allocate_address(), fleet.allocate_address()
+    _, paths = fleet.start_emulator('[[path]]\nname = "lte"\ndelay_ms = 5\nloss_percent = 5\n',
+                                    [gateway])
+    fleet.start_robot(key, [gateway], *paths, f"--channel=id=2,listen={state_address}",
+                      f"--channel=id=1,listen={scan_address},lifetime_ms=500")
+    alice = fleet.start_operator(operator_key, "r1", [gateway], "--timeout-s=30",
+                                 f"--channel=id=1,forward={viewer.address}")
+    alice.wait_for_log("holding the lease")
+    sensor, round_indices = fleet.open_application(), itertools.count()
+
+    def send_scan_and_check_share() -> bool:
+        viewer.receive_payloads()
+        if next(round_indices) % 20 != 0:
+            return False
+        sensor.send_datagram(bytes(60_000), scan_address)
+        return get_max_miss_percent(alice) >= 60
+
+    send_until(send_scan_and_check_share, "the missed share is 60%",
+               (sensor, state_address, b"state"))
 
 
 def test_robot_without_lease_support_is_named_as_cause(fleet, mpdgram_binary):

@@ -92,9 +92,11 @@ void LeaseServer::handle_command(TimePoint now, const Delivery& delivery, const 
 void LeaseServer::handle_event(const Event& event) {
   host_.write_event(event, robot_.get_peer(event.peer)->name);
   if (const auto* report = std::get_if<OutcomeReport>(&event.detail)) {
+    const auto relayed_count = relayed_ids_.count_members(report->first_send_id, report->count);
     if (report->outcome == Outcome::refused) {
-      count_refusal(report->refusal_reason,
-                    relayed_ids_.count_members(report->first_send_id, report->count));
+      count_refusal(report->refusal_reason, relayed_count);
+    } else if (report->outcome == Outcome::unknown) {
+      drops_.count_drops(Direction::uplink, MissCause::lost, relayed_count);
     }
     pending_outcome_count_ -= report->first_token != 0 ? report->count : 0;
     if (shutdown_deadline_ != kNever) {

@@ -28,6 +28,8 @@ StreamCounts& StreamCounts::operator+=(const StreamCounts& other) {
   lost += other.lost;
   gateway_drops += other.gateway_drops;
   second_leg_gaps += other.second_leg_gaps;
+  robot_unconfirmed += other.robot_unconfirmed;
+  gateway_unconfirmed += other.gateway_unconfirmed;
   return *this;
 }
 
@@ -76,7 +78,8 @@ TakeoverHealth HealthMonitor::get_health() const {
       std::chrono::ceil<Milliseconds>(std::max(commands_.get_base_age(), uplink_.get_base_age()))};
 }
 
-/// Each leg loses the operator's datagrams at the rate at which it loses all that it carries.
+/// Each leg loses the operator's datagrams at the rate at which it loses all that it carries,
+/// unless the unknown outcomes show that they have a larger part of the losses.
 double HealthMonitor::compute_miss_percent(const Interval& sum) {
   const StreamCounts& stream = sum.stream;
   const std::uint64_t drop_count = std::min(stream.lost, stream.gateway_drops);
@@ -87,7 +90,10 @@ double HealthMonitor::compute_miss_percent(const Interval& sum) {
                                    compute_percent(gap_count, gap_count + stream.arrived)}) {
     percent += (100 - percent) * leg_percent / 100;
   }
-  return percent;
+  const std::uint64_t lost_count = std::min(
+      stream.lost, std::max(stream.robot_unconfirmed, drop_count + stream.gateway_unconfirmed));
+  return std::max(percent,
+                  compute_percent(sum.missed_count + lost_count, sum.offered_count + lost_count));
 }
 
 DirectionHealth HealthMonitor::evaluate_meter(const Meter& meter) {

@@ -18,6 +18,9 @@ struct StreamCounts {
   /// the gaps of the operator's own leg.
   std::uint64_t gateway_drops = 0;
   std::uint64_t second_leg_gaps = 0;
+  /// The unknown outcomes on the operator's channels, as the robot and the gateway report them.
+  std::uint64_t robot_unconfirmed = 0;
+  std::uint64_t gateway_unconfirmed = 0;
 
   StreamCounts& operator+=(const StreamCounts& other);
 };

@@ -88,6 +88,10 @@ void TakeoverClient::handle_delivery(Link& link, const Delivery& delivery) {
     route_.handle_answer(link, *barrier_answer);
     update_route();
   } else if (const auto* report = std::get_if<DropReport>(&*message)) {
+    if (report->cause == MissCause::lost) {
+      count_stream({.gateway_unconfirmed = report->count});
+      return;
+    }
     count_stream({.gateway_drops = report->direction == Direction::uplink ? report->count : 0});
     handle_drop_report(*report, link.name);
   } else if (const auto* loss = std::get_if<RelayedLoss>(&*message)) {
@@ -292,6 +296,10 @@ void TakeoverClient::handle_robot_message(TimePoint now, TimePoint send_time,
       send_requests();
     }
   } else if (const auto* report = std::get_if<DropReport>(&message)) {
+    if (report->cause == MissCause::lost) {
+      count_stream({.robot_unconfirmed = report->count});
+      return;
+    }
     // These misses are in neither the sequence numbers nor the count of a status.
     monitor_.count_missed(report->direction, report->count);
     monitor_.count_offered(report->direction,
