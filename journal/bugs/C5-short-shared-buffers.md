@@ -23,7 +23,7 @@ Simulated, 20 seeds, percent on time:
 | --- | --- | --- | --- | --- |
 | 20 robots start on the buffer | 53.8 | 99.6 | 41.0 | 43.6 |
 | 60 robots do, from 3.5 to 11.5 s later | 53.3 | 96.5 | 40.2 | 44.0 |
-| Two hops of 6 Mbit/s | 77.8 | 98.0 | 54.3 | 51.0 |
+| Two hops of 6 Mbit/s | 77.8 | 97.5 | 54.3 | 51.0 |
 | 15% radio loss from the start | 84.9 | 84.9 | 83.6 | 83.3 |
 
 What failed, on 6 to 10 seeds:
@@ -42,4 +42,4 @@ What failed, on 6 to 10 seeds:
 ## Cost
 
 Hops that buffer only two frames carry 6% less. Jain's index in the first row fell from 0.88 to 0.79, which one path through that buffer had before.
-After 30% loss on a modem with grants, 1 of 60 robots took its jitter for an overflow, and needed 5 s to return to its full rate. None did before.
+It also caused [a slow return after heavy radio loss](N-radio-loss-taken-for-hidden-queue.md).

@@ -109,16 +109,17 @@ TEST(RecoveryTest, LimitEndsWithMtuSearch) {
 }
 
 TEST(RecoveryTest, HeavyLossOnModemIsNotTakenForShortBuffer) {
-  EXPECT_GE(compute_mean_on_time_ratio({R"(
+  constexpr std::string_view kScenario = R"(
     duration_s = 13
     warmup_s = 7
     robots = 3
     traffic = [{priority = "high", rate_pps = 20, size_bytes = 200},
                {priority = "low", rate_pps = 129, burst = 9}]
     path = [{name = "a", delay_ms = 25, rate_mbps = 20, up = {grant_interval_ms = 20, harq_percent = 2}}]
-    event = [{at_s = 0.1, until_s = 5, path = "a", loss_percent = 30}])"},
-                                       20),
-            kPromisedRatio);
+    event = [{at_s = 0.1, until_s = 5, path = "a", loss_percent = 30}])";
+  for (int seed = 211; seed < 231; ++seed) {
+    EXPECT_GE(simulate_parts({kScenario}, seed).get_on_time_ratio(), kPromisedRatio) << seed;
+  }
 }
 
 TEST(RecoveryTest, FasterBatchesEndLimitAfterLongDip) {

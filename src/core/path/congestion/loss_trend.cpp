@@ -16,6 +16,7 @@ constexpr double kTargetLossRatio = 0.0125;
 /// most small packets, whereas a radio link loses all sizes.
 constexpr int kMinLosslessCount = 60;
 constexpr std::size_t kMaxSmallPacketSize = 600;
+constexpr double kMaxSmallLossRatio = 0.1;
 constexpr int kLossMeanMemory = 100;
 constexpr int kMaxRepetitionCount = 2;
 
@@ -28,12 +29,10 @@ void LossTrend::LossMean::add_packet(bool is_lost) {
 
 std::optional<LossTrend::Round> LossTrend::add_resolution(const estimation::SentPacket& packet) {
   const bool is_lost = packet.status == estimation::PacketStatus::missing;
-  if (lossless_count_ < kMinLosslessCount) {
-    const bool is_large = packet.size > kMaxSmallPacketSize;
-    (is_large ? large_packets_ : small_packets_).add_packet(is_lost);
-    if (is_large) {
-      lossless_count_ = is_lost ? 0 : lossless_count_ + 1;
-    }
+  const bool is_large = packet.size > kMaxSmallPacketSize;
+  (is_large ? large_packets_ : small_packets_).add_packet(is_lost);
+  if (is_large && lossless_count_ < kMinLosslessCount) {
+    lossless_count_ = is_lost ? 0 : lossless_count_ + 1;
   }
   if (!packet.is_data) {
     return std::nullopt;
@@ -61,7 +60,9 @@ LossTrend::Classification LossTrend::classify_round(const Round& round,
                                                     const Conditions& conditions) {
   const double ratio = round.loss_ratio;
   const bool may_hide_queue =
-      !conditions.has_queue && (conditions.follows_overflow || may_have_started_on_full_buffer());
+      !conditions.has_queue &&
+      ((conditions.follows_overflow && small_packets_.ratio < kMaxSmallLossRatio) ||
+       may_have_started_on_full_buffer());
   const auto previous_ratio = std::exchange(experiment_ratio_, std::nullopt);
   if (previous_ratio && ratio > *previous_ratio / 2 && !conditions.has_queue) {
     if (may_hide_queue && repetition_count_ < kMaxRepetitionCount) {
