@@ -34,6 +34,41 @@ TEST(PathFailoverTest, StandbyIsUnusedAgainAfterThePrimaryRecovers) {
   EXPECT_LT(report.get_number("/paths/b/wire_bytes"), report.get_number("/paths/a/wire_bytes") / 2);
 }
 
+double compute_standby_ratio(const Report& report) {
+  return report.get_number("/paths/b/wire_bytes") / report.get_number("/paths/a/wire_bytes");
+}
+
+TEST(PathFailoverTest, RareRunsOfLossesLeaveStandbyUnused) {
+  EXPECT_LT(compute_mean({kMixedTraffic, kPrimaryAndStandby, "loss_percent = 0.3\nloss_burst = 3"},
+                         8, compute_standby_ratio),
+            0.1);
+}
+
+TEST(PathFailoverTest, StandbyIsUnusedAgainAfterLossesOfRarelyProbedPrimary) {
+  EXPECT_LT(compute_mean({kMixedTraffic, R"(profile = "economy")", kPrimaryAndStandby,
+                          "loss_percent = 10\nuntil_s = 4"},
+                         3, compute_standby_ratio),
+            1);
+}
+
+TEST(PathFailoverTest, ShortLifetimeOnStandbyOvertakesNoVideo) {
+  for (const auto& [lifetime_ms, delay_ms] : {std::pair{80, 45}, std::pair{50, 30}}) {
+    const std::string tables = fmt::format(R"(
+      traffic = [{{priority = "high", rate_pps = 20, size_bytes = 200, lifetime_ms = {}}},
+                 {{name = "video", priority = "low", rate_pps = 150, burst = 5}}]
+      path = [{{name = "a", delay_ms = {}, jitter_ms = 10, rate_mbps = 10}},
+              {{name = "b", delay_ms = 20, jitter_ms = 3, rate_mbps = 10}}])",
+                                           lifetime_ms, delay_ms);
+    EXPECT_GE(compute_mean_on_time_ratio({tables, R"(
+      duration_s = 10
+      warmup_s = 3
+      event = [{at_s = 0, path = "b", action = "set_priority", value = 1}])"},
+                                         5, "video"),
+              kPromisedRatio)
+        << lifetime_ms;
+  }
+}
+
 TEST(PathFailoverTest, CommandsSurvivePathDeathWithHeavyJitter) {
   const Report report = simulate_parts({R"(
     duration_s = 4.6

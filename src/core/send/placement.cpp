@@ -79,7 +79,8 @@ void mark_overtaken_paths(TimePoint now, const ShortestLifetime& shortest, Reord
       const Duration max_wait = std::max<Duration>(slack / 2 - kMinSlack / 4, 0s);
       const bool is_other_used =
           other.priority >= path.priority ||
-          (has_reordering && path.base_delay + kMinSlack / 2 > remaining_time);
+          (has_reordering && path.base_delay + kMinSlack / 2 > remaining_time &&
+           path.base_delay > other.base_delay + kMinRise);
       return is_reliable(other) && is_other_used && slack >= 0s &&
              path.base_delay > other.base_delay + max_wait;
     });

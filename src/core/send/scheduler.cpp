@@ -76,11 +76,12 @@ double estimate_risk(const path::PathEstimate& path, const SendRequirements& req
 }
 
 /// Returns true if `path` keeps a standby unused. Its own backlog is left to admission, so that a
-/// large batch that fits does not take the standby.
+/// large batch that fits does not take the standby. A short lifetime alone does not either, because
+/// its datagrams would overtake the others.
 bool is_adequate(const path::PathEstimate& path, const SendRequirements& requirements) {
   const Duration usual_delay = path.base_delay + path.mean_excess_delay + 3 * path.jitter;
-  return path.overdue_time <= 0s && !path.is_lossy &&
-         usual_delay + kMinPredictionError <= requirements.lifetime;
+  return path.overdue_time <= 0s && !path.has_persistent_loss && !path.may_be_overtaken &&
+         usual_delay + kMinPredictionError <= std::max(requirements.lifetime, kDefaultLifetime);
 }
 
 double get_penalty(const path::PathEstimate& path, const PathEstimates& estimates) {
