@@ -32,3 +32,10 @@ of the destination.
 ## Cost
 
 On a gateway with several robots, a single burst can use only three quarters of the application's buffer.
+
+## What stays open
+
+The onset of a flood can stall an application with a large buffer for all robots. With a flood of 20,000 per second and an application that reads
+10,000 on a whole core, the other robots got 99.8 to 100% over the next 6 s. They got 100% if the application had half a core, and 82 and 91% with a third.
+Robots that started 5 s later then got 100%. Linux shows no read until a whole backlog is read, so such an application looks like one that has paused,
+whose large buffer the daemon must fill (`ConsumerShareTest.OnsetOfFloodDoesNotStopOthers`).

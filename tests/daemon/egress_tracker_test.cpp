@@ -376,6 +376,40 @@ TEST(ConsumerShareTest, FloodingRobotDoesNotDelayOthers) {
   EXPECT_GT(on_time_counts[&flooding], 85'000);
 }
 
+/// The application reads 3 datagrams per millisecond, of which the other robot needs one. Like
+/// Linux, its socket takes all waiting datagrams at once, and frees them when the last is read.
+TEST(ConsumerShareTest, OnsetOfFloodDoesNotStopOthers) {
+  const auto backlog = std::make_shared<ConsumerBacklog>();
+  ConsumerQueue queue{kStart, {}, backlog};
+  ConsumerShare flooding{backlog};
+  ConsumerShare other{backlog};
+  std::deque<std::pair<ConsumerShare*, TimePoint>> queued;
+  std::size_t batch_size = 0;
+  std::size_t read_count = 0;
+  int drop_count = 0;
+  for (TimePoint now = kStart; now < kStart + 10s; now += 1ms) {
+    if (read_count += 3; read_count >= batch_size) {
+      for (read_count = 0; batch_size > 0; --batch_size, queued.pop_front()) {
+        queued.front().first->remove_datagram(queue, 16, now - queued.front().second);
+      }
+      batch_size = queued.size();
+    }
+    queue.handle_sample(now, {.queue_size = queued.size() * 832});
+    for (int count = 0; count < 26; ++count) {
+      ConsumerShare& share = count == 0 ? other : flooding;
+      if (share.check_send(now, queue, kMinStallTimeout)) {
+        drop_count += count == 0 ? 1 : 0;
+      } else {
+        queue.handle_send({1, 16});
+        share.add_datagram(16);
+        queued.emplace_back(&share, now);
+      }
+    }
+  }
+  expect_known_issue("The onset of a flood stalls a UDP application for all robots",
+                     drop_count < 100, fmt::format("{} of 10,000 were dropped", drop_count));
+}
+
 /// Frames of 20 datagrams, and an application that empties its socket 85 ms after each.
 TEST(ConsumerShareTest, WindowEndsAfterSlowdownOfIntervalReader) {
   const auto backlog = std::make_shared<ConsumerBacklog>();

@@ -64,6 +64,21 @@ def test_datagrams_that_a_rule_diverts_behind_loopback_are_not_delivered(
     wait_until(lambda: uplink.send_datagrams(20, server) >= 15, "datagrams are delivered again")
 
 
+@pytest.mark.parametrize("ip_address", ["10.5.0.1", "[fd00:5::1]"])
+@pytest.mark.parametrize("device", ["lan", "carrier0"])
+def test_socket_on_a_device_confirms_what_it_reads(fleet: Fleet, network: Network, ip_address: str,
+                                                   device: str) -> None:
+    host = network.gateway
+    attach_application_host(network)
+    host.run_script("ip address add fd00:5::1/64 dev lan nodad")
+    server = open_application(fleet, host, "::")
+    server.socket.setsockopt(socket.SOL_SOCKET, socket.SO_BINDTODEVICE, device.encode())
+    uplink = start_uplink(fleet, host, f"forward={ip_address}:6000")
+
+    assert (uplink.send_datagrams(20, server) > 0) == (device == "lan")
+    assert bool(server.history) == (device == "lan")
+
+
 def test_address_of_another_host_that_can_be_bound_confirms_nothing(fleet, network):
     host = network.gateway
     host.run_script("echo 1 > /proc/sys/net/ipv6/ip_nonlocal_bind")

@@ -3,14 +3,13 @@
 import contextlib
 import json
 import signal
-import socket
 import subprocess
 import sys
 import time
 
 import pytest
 
-from channel_checks import add_rule, attach_application_host, open_application, start_uplink
+from channel_checks import add_rule, open_application, start_uplink
 from daemons import Fleet, Link
 from expected_failure import check_promise, known_issue
 from local_clients import ClientGroup, mpdgram
@@ -44,17 +43,6 @@ def test_datagrams_beside_a_discarded_flood_are_delivered(fleet: Fleet, network:
     fleet.start_process("flood", *host.prefix, sys.executable, "-c", program)
     delivered_count = uplink.send_datagrams(1000, server, burst_size=20)
     check_promise(delivered_count == len(server.history), f"{delivered_count} are delivered")
-
-
-@known_issue("Some read datagrams of a UDP channel stay unknown")
-def test_datagrams_for_a_socket_on_a_device_are_delivered(fleet: Fleet, network: Network) -> None:
-    host = network.gateway
-    attach_application_host(network)
-    server = open_application(fleet, host)
-    server.socket.setsockopt(socket.SOL_SOCKET, socket.SO_BINDTODEVICE, b"lan")
-    delivered_count = start_uplink(fleet, host, "forward=10.5.0.1:6000").send_datagrams(20, server)
-    assert server.history
-    check_promise(delivered_count > 0, "no datagram is delivered")
 
 
 @known_issue("A datagram that is lost just before its daemon crashes has no row")

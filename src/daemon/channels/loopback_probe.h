@@ -24,4 +24,8 @@ class LoopbackProbe {
   TimePoint late_arrival_time_ = kDistantPast;
 };
 
+/// Returns the index of the interface on which this host's own packets to the local `address`
+/// arrive, which is the one that has the address. Unlike io::list_interfaces, it takes no lock.
+[[nodiscard]] std::optional<std::uint32_t> find_arrival_interface(SocketAddress address);
+
 }  // namespace mpdgram::daemon

@@ -3,10 +3,14 @@
 #include <linux/sock_diag.h>
 
 #include <cstring>
+#include <map>
 #include <span>
 
+#include "base/duration_math.h"
 #include "base/error.h"
+#include "daemon/channels/loopback_probe.h"
 #include "daemon/channels/socket_inspector.h"
+#include "runtime/io/clock.h"
 #include "runtime/io/native_address.h"
 #include "runtime/io/network_state.h"
 #include "runtime/io/udp_socket.h"
@@ -15,6 +19,7 @@ namespace mpdgram::daemon {
 namespace {
 
 constexpr std::uint32_t kLoopbackInterfaceIndex = 1;
+constexpr Duration kInterfaceProbeInterval = 10s;
 /// The kernel fills no more than the largest buffer that a receive call has offered.
 constexpr std::size_t kDumpBufferSize = 8192;
 
@@ -71,12 +76,22 @@ class SockDiagInspector final : public SocketInspector {
   void detect_receive_trace(const io::UdpSocket& probe);
 
  private:
+  /// A socket with SO_BINDTODEVICE is found only by a lookup for that interface.
+  struct ArrivalInterface {
+    std::uint32_t index = kLoopbackInterfaceIndex;
+    TimePoint probe_time = kDistantPast;
+  };
+
+  [[nodiscard]] std::optional<SocketSample> look_up_socket(const SocketAddress& source,
+                                                           const SocketAddress& destination,
+                                                           std::uint32_t interface_index);
   /// Looks up `id`, or lists the sockets that pass `filter` if that is not empty. The kernel
   /// answers within the call. Returns false after an error.
   [[nodiscard]] bool send_request(AddressFamily family, const inet_diag_sockid& id,
                                   std::span<const inet_diag_bc_op> filter = {});
 
   io::NetlinkSocket socket_;
+  std::map<SocketAddress, ArrivalInterface> interfaces_;  ///< By local address, with port 0.
   bool has_receive_trace_ = true;
   alignas(nlmsghdr) std::array<std::byte, kDumpBufferSize> buffer_{};
 };
@@ -102,10 +117,26 @@ bool SockDiagInspector::send_request(AddressFamily family, const inet_diag_socki
 std::optional<SocketSample> SockDiagInspector::find_socket(const SocketAddress& source,
                                                            const SocketAddress& destination,
                                                            Duration /*max_age*/) {
+  if (io::is_loopback(destination)) {
+    return look_up_socket(source, destination, kLoopbackInterfaceIndex);
+  }
+  auto& [index, probe_time] = interfaces_[{destination.ip, 0, destination.family}];
+  auto sample = look_up_socket(source, destination, index);
+  if (!sample && io::read_host_time() >= probe_time + kInterfaceProbeInterval) {
+    probe_time = io::read_host_time();
+    index = find_arrival_interface(destination).value_or(index);
+    sample = look_up_socket(source, destination, index);
+  }
+  return sample;
+}
+
+std::optional<SocketSample> SockDiagInspector::look_up_socket(const SocketAddress& source,
+                                                              const SocketAddress& destination,
+                                                              std::uint32_t interface_index) {
   // Unlike for TCP, source and destination are those of an arriving datagram.
   inet_diag_sockid id{.idiag_sport = htons(source.port),
                       .idiag_dport = htons(destination.port),
-                      .idiag_if = kLoopbackInterfaceIndex,
+                      .idiag_if = interface_index,
                       .idiag_cookie = {INET_DIAG_NOCOOKIE, INET_DIAG_NOCOOKIE}};
   std::memcpy(id.idiag_src, source.ip.data(), source.ip.size());
   std::memcpy(id.idiag_dst, destination.ip.data(), destination.ip.size());
