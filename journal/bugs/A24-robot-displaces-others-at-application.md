@@ -39,3 +39,5 @@ The onset of a flood can stall an application with a large buffer for all robots
 10,000 on a whole core, the other robots got 99.8 to 100% over the next 6 s. They got 100% if the application had half a core, and 82 and 91% with a third.
 Robots that started 5 s later then got 100%. Linux shows no read until a whole backlog is read, so such an application looks like one that has paused,
 whose large buffer the daemon must fill (`ConsumerShareTest.OnsetOfFloodDoesNotStopOthers`).
+Without the exemption for a backlog that grows eightfold between two reads, that test lost 478 of 10,000 instead of 2,953. That still fails, and
+would limit a busy robot after every pause of its application, so it was not kept.

@@ -38,3 +38,11 @@ A model that checked recorded histories then showed that this was not enough:
 
 Log format 3, which earlier releases cannot read. Up to 768 KiB of shared memory per sending client and worker. A datagram that was lost in the
 250 ms before its daemon crashed can lack a row.
+
+That case stays open, and none of these options was built. Both logs are the same whether or not such a datagram was sent, so `reconcile` cannot count it.
+
+| Option | Why not |
+| --- | --- |
+| Write each sequence number to a file before the packet leaves | A stalled disk would stop the traffic, also through a mapping |
+| Log a reserve of sequence numbers in advance | Each crash would add rows and totals for datagrams that never existed |
+| A last row without a count | Programs that read the output of 0.3.0 expect a number |
