@@ -1,7 +1,9 @@
 #include "lab/checker/planned_moves.h"
 
 #include <algorithm>
-#include <ranges>
+#include <array>
+
+#include "base/duration_math.h"
 
 namespace mpdgram::checker {
 namespace {
@@ -14,9 +16,10 @@ constexpr Duration kMoveLead = 500ms;
 constexpr Duration kMoveTail = 1500ms;
 /// Covers a search for the MTU.
 constexpr Duration kLongMoveTail = 3500ms;
-/// Refusals of a flow with a short lifetime are a stall from this duration and this number on.
-constexpr Duration kMinStallDuration = 300ms;
-constexpr int kMinStallOfferCount = 5;
+/// Of a move's wait: the margins for timers and reads, and a short send queue.
+constexpr Duration kWaitMargin = 25ms;
+/// The same queue while it has the end of a long message.
+constexpr Duration kMessageQueueTime = 60ms;
 /// For this long before and after that span, a flow must miss nothing to be checked.
 constexpr Duration kBaselineDuration = 700ms;
 /// How long the transport may need to recover from an event.
@@ -69,23 +72,70 @@ bool is_superseded(const TakeoverHistory& history, history::ProcessId sender,
   return sender.role == history::ProcessRole::gateway && std::prev(next)->second != sender;
 }
 
-/// Returns true if the send calls have refused the flow of `miss` for too long, up to that offer.
-bool is_stall(const TakeoverHistory& history, const PlannedMoveLoss& miss) {
-  const TakeoverHistory::Datagram* const first = history.senders.at(miss.sender).data();
-  int offer_count = 0;
-  for (const auto& datagram : std::span{first, miss.datagram + 1} | std::views::reverse) {
-    if (datagram.flow != miss.datagram->flow || !datagram.starts_batch) {
-      continue;
-    }
-    if (datagram.is_accepted) {
-      return false;
-    }
-    if (++offer_count >= kMinStallOfferCount &&
-        miss.datagram->offer_time - datagram.offer_time >= kMinStallDuration) {
-      return true;
+double get_link_number(const scenario::LinkSettings& link, scenario::LinkKey key) {
+  const auto entry = link.numbers.find(key);
+  return entry != link.numbers.end() ? entry->second.max : 0;
+}
+
+std::size_t count_batch_bytes(const scenario::Traffic& flow) {
+  return std::size_t{flow.size_bytes.max} * std::max(flow.burst.max, flow.keyframe_burst);
+}
+
+bool has_long_messages(const scenario::Scenario& scenario, std::size_t flow) {
+  return scenario.get_lifetime(flow) > kDefaultLifetime &&
+         count_batch_bytes(scenario.traffic[flow]) > kMaxPayloadSize;
+}
+
+/// Bounds the times of a planned move by the links and the traffic of a scenario.
+struct MoveBounds {
+  Duration transit_time{};  ///< The age bound that a batch gains on all of its legs.
+  Duration wait_time{};     ///< For the old connection's last datagram.
+};
+
+MoveBounds compute_move_bounds(const scenario::Scenario& scenario) {
+  std::size_t batch_bytes = 0;
+  Duration queue_time{};
+  for (std::size_t flow = 0; flow < scenario.traffic.size(); ++flow) {
+    if (has_long_messages(scenario, flow)) {
+      queue_time = kMessageQueueTime;
+    } else {
+      batch_bytes += count_batch_bytes(scenario.traffic[flow]);
     }
   }
-  return false;
+  std::array<double, 2> leg_milliseconds{};
+  for (std::size_t path = 0; path < scenario.paths.size(); ++path) {
+    double milliseconds = 0;
+    for (const auto direction : emulation::kDirections) {
+      using enum scenario::LinkKey;
+      const scenario::LinkSettings& link = scenario.paths[path].link[direction];
+      const double rate = get_link_number(link, rate_mbps);
+      // An endpoint's estimate of the jitter can be twice its range.
+      milliseconds += get_link_number(link, delay_ms) + 2 * get_link_number(link, jitter_ms) +
+                      (rate > 0 ? static_cast<double>(batch_bytes) * 8e-3 / rate : 0);
+    }
+    const auto driver = std::ranges::find(scenario.operators, path, &scenario::Operator::path);
+    if (const bool is_second_leg = driver != scenario.operators.end();
+        !is_second_leg || driver->start < scenario.duration) {
+      double& longest = leg_milliseconds[is_second_leg ? 1 : 0];
+      longest = std::max(longest, milliseconds);
+    }
+  }
+  const Duration transit_time = from_seconds((leg_milliseconds[0] + leg_milliseconds[1]) / 1000);
+  return {transit_time, transit_time + queue_time + kWaitMargin};
+}
+
+/// Returns true if the move at `move_time` may refuse `datagram` in the send call: a long message
+/// from the preparation on, and any other only during the wait, if it cannot outlast that.
+bool is_refusal_justified(const scenario::Scenario& scenario, history::TrueTime move_time,
+                          const TakeoverHistory::Datagram& datagram) {
+  const auto [transit_time, wait_time] = compute_move_bounds(scenario);
+  if (datagram.offer_time > move_time + wait_time) {
+    return false;
+  }
+  const Duration lifetime =
+      scenario.get_lifetime(datagram.flow) - scenario.traffic[datagram.flow].capture_age;
+  return has_long_messages(scenario, datagram.flow) ||
+         (datagram.offer_time >= move_time - transit_time && lifetime < wait_time + transit_time);
 }
 
 /// Returns the misses that were offered in `span`, by flow and sender. The gateways are one sender,
@@ -124,9 +174,7 @@ void append_losses(const TakeoverHistory& history, const scenario::Scenario& sce
     return move.contains(time) && time + scenario.get_lifetime(miss.datagram->flow) > move_time;
   };
   const auto is_loss = [&](const PlannedMoveLoss& miss) {
-    return miss.datagram->is_accepted ||
-           (scenario.get_lifetime(miss.datagram->flow) <= kDefaultLifetime &&
-            is_stall(history, miss));
+    return miss.datagram->is_accepted || !is_refusal_justified(scenario, move_time, *miss.datagram);
   };
   for (const auto& [key, flow_misses] : group_misses(history, checked)) {
     if (std::ranges::all_of(flow_misses, is_near_move)) {

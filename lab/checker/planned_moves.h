@@ -14,7 +14,7 @@ struct PlannedMoveLoss {
 
 /// Returns the misses that nothing but a planned move explains: the links are lossless, no other
 /// event and no change of the lease is near, and the flow misses nothing before and after the move.
-/// A refusal in the send call counts only if it continues, for a flow with a short lifetime.
+/// A refusal in the send call counts too, unless the batch is too long or too urgent for the move.
 [[nodiscard]] std::vector<PlannedMoveLoss> find_planned_move_losses(
     const TakeoverHistory& history, const Lifecycle& lifecycle, const scenario::Scenario& scenario);
 

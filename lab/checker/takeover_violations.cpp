@@ -41,8 +41,9 @@ class TakeoverChecker {
     for (const auto& [sender, datagram] :
          find_planned_move_losses(history_, lifecycle_, scenario_)) {
       report(Violation::planned_move_loss, datagram->offer_time,
-             "a planned move lost a datagram of {} from {}", scenario_.traffic[datagram->flow].name,
-             describe_process(sender));
+             "a planned move {} a datagram of {} from {}",
+             datagram->is_accepted ? "lost" : "needlessly refused",
+             scenario_.traffic[datagram->flow].name, describe_process(sender));
     }
     for (const StreamFault& fault : find_stream_faults(history_, scenario_)) {
       report(fault.violation, fault.time, "{}", fault.description);

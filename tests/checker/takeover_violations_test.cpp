@@ -143,5 +143,23 @@ TEST_F(TakeoverViolationsTest, BlamesPlannedMoveUnlessFlowAlsoMissesOutsideIt) {
   EXPECT_THAT(list_violations(), IsEmpty());
 }
 
+TEST_F(TakeoverViolationsTest, AcceptsRefusalInPlannedMoveOnlyIfDatagramCannotWait) {
+  const auto set_delay = [&](double delay_ms) {
+    for (const auto direction : emulation::kDirections) {
+      scenario.paths.at(0).link[direction].numbers[scenario::LinkKey::delay_ms] = {delay_ms,
+                                                                                   delay_ms};
+    }
+  };
+  move_robot(5s);
+  sender = kAlice;
+  offer_batch(5010ms, 1, /*is_refused=*/true);
+  set_delay(20);
+  EXPECT_THAT(list_violations(), ElementsAre("planned_move_loss"));
+  set_delay(40);
+  EXPECT_THAT(list_violations(), IsEmpty());
+  offer_batch(5200ms, 1, /*is_refused=*/true);
+  EXPECT_THAT(list_violations(), ElementsAre("planned_move_loss"));
+}
+
 }  // namespace
 }  // namespace mpdgram::checker
