@@ -69,6 +69,15 @@ TEST(PlannedMoveTest, KeepsOrderOnLongAndUnequalPaths) {
   check_undriven_moves("{name = 'a', delay_ms = 60}, {name = 'b', delay_ms = 70}", "{}");
 }
 
+TEST(PlannedMoveTest, LosesNothingOnPathsWithJitter) {
+  for (const std::string_view link :
+       {"delay_ms = 25, jitter_ms = 20", "delay_ms = 10, jitter_ms = 40"}) {
+    check_undriven_moves(
+        fmt::format("{{name = 'a', {0}}}, {{name = 'b', {0}}}", link),
+        "{size_bytes = 500}, {direction = 'down', rate_pps = 100, size_bytes = 100}");
+  }
+}
+
 TEST(PlannedMoveTest, LosesNoAgedDatagrams) {
   check_undriven_moves(
       "{name = 'a', delay_ms = 40, rate_mbps = 20}, {name = 'b', delay_ms = 50, rate_mbps = 20}",

@@ -20,6 +20,17 @@ Duration Transfer::estimate_flush_time(TimePoint now, std::size_t additional_byt
   return std::max(min_delay + estimate_queue_time(now, additional_bytes), delay_in_flight);
 }
 
+Duration Transfer::estimate_rtt_jitter(TimePoint now) const {
+  Duration jitter{};
+  for (const auto& path : paths_) {
+    if (!path->is_disabled() && !path->get_liveness().has_failed(now)) {
+      jitter = std::max(jitter, path->sender.get_model().get_jitter() +
+                                    path->arrivals.get_delay().get_deviation());
+    }
+  }
+  return jitter;
+}
+
 std::uint8_t Transfer::get_slots_in_flight() const {
   unsigned mask = 0;
   for (const auto& path : paths_) {

@@ -7,7 +7,7 @@ namespace {
 constexpr Duration kDownlinkOverlap = std::chrono::seconds{1};
 /// A waiting datagram is released this long before its deadline, so that it can be read in time.
 constexpr Duration kReadMargin = std::chrono::milliseconds{15};
-/// Allows for jitter and for a lost copy of a notice.
+/// Allows for a late timer and for a lost copy of a notice.
 constexpr Duration kNoticeMargin = std::chrono::milliseconds{5};
 /// A request that is sent on a timer leaves this much earlier, in case a host is briefly busy.
 constexpr Duration kStallMargin = std::chrono::milliseconds{25};
@@ -15,6 +15,12 @@ constexpr Duration kStallMargin = std::chrono::milliseconds{25};
 /// since a datagram of the new one proved that the network works.
 constexpr Duration kMaxAnswerLateness = std::chrono::milliseconds{50};
 constexpr Duration kMaxArrivalSkew = std::chrono::milliseconds{15};
+
+/// A flush time has the least delay of one direction, and a likely one of the other. Uniform jitter
+/// spans four mean deviations.
+Duration compute_jitter_margin(TimePoint now, const connection::Connection& connection) {
+  return 4 * connection.get_transfer().estimate_rtt_jitter(now);
+}
 
 }  // namespace
 
@@ -33,7 +39,8 @@ void Handover::start(TimePoint now, ConnectionId old_id, ConnectionId new_id) {
   old_channel_deadlines_ = channel_deadlines_;
   const Duration flush_time = old_connection.get_transfer().estimate_flush_time(now, 0);
   flush_time_ = now + std::min(flush_time, old_connection.get_rtt_range().max);
-  report_time_ = now + flush_time + kNoticeMargin + permission.settlement_time;
+  report_time_ = now + flush_time + compute_jitter_margin(now, old_connection) + kNoticeMargin +
+                 permission.settlement_time;
   relay_only_mask_ = permission.relay_only_mask;
   old_rate_ = old_connection.get_transfer().get_send_rate(now);
   downlink_end_time_ = now + kDownlinkOverlap + kMaxLifetime;
@@ -53,7 +60,8 @@ wire::DownlinkHold Handover::plan_downlink(TimePoint now,
   const wire::MoveTiming timing = old_connection.get_departure_permission().value_or(
       wire::MoveTiming{.downlink_flush_time = old_connection.get_rtt_range().min,
                        .min_downlink_lifetime = kDefaultLifetime});
-  const Duration answer_time = timing.downlink_flush_time + kReadMargin;
+  const Duration answer_time =
+      timing.downlink_flush_time + compute_jitter_margin(now, old_connection) + kReadMargin;
   const auto [min_rtt, max_rtt] = new_connection.get_rtt_range();
   const Duration transit_time = (min_rtt + max_rtt) / 2;
   const Duration slack = timing.min_downlink_lifetime - answer_time - kNoticeMargin;
