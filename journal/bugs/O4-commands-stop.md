@@ -22,6 +22,7 @@ The hash has no host name, and a request's lifetime follows the distance.
 ## Test
 
 `test_robot_leaves_gateway_that_only_its_operator_has_lost`, `PlannedMoveTest.FaultsOfOperatorsOwnLinkMoveNoRobot`,
+`GatewayListScenarioTest.CommandsResumeIfOnlyOperatorLearnsOfRevocation` (a pause of 0.7 s, where 0.3.0 never resumed),
 `GatewayGroupsTest.GatewayAtFormerAddressOfAnotherHasItsOwnGroup`, `test_takeover_survives_restart_under_another_host_name` and
 `test_takeover_starts_at_round_trip_above_500_ms`.
 

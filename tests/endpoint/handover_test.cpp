@@ -11,6 +11,8 @@ namespace {
 
 using IndexBytes = std::array<std::byte, sizeof(int)>;
 constexpr int kDatagramCount = 600;
+/// The round trips of the two paths are then 30 and 60 ms.
+constexpr Duration kMaxDistanceWithoutRefusals = 10ms;
 
 struct Distances {
   Duration old_gateway;
@@ -61,7 +63,22 @@ class HandoverTest : public testing::TestWithParam<Distances> {
     fleet.run_for(1s);
     EXPECT_THAT(fleet.robots[0].get_reset_reasons(), testing::ElementsAre(ResetReason::drained));
     EXPECT_EQ(reply_gateway, &fleet.gateways[1]);
+    // Datagrams are refused for no longer than their lifetime.
+    expect_accepted_count(kDatagramCount - (kDefaultLifetime / 5ms));
   }
+
+  void expect_accepted_count(std::size_t min_count) const {
+    EXPECT_GE(accepted_uplink.size(), min_count);
+    EXPECT_GE(accepted_downlink.size(), min_count);
+  }
+
+  void expect_no_refusal_at_short_distance() const {
+    if (std::max(GetParam().old_gateway, GetParam().new_gateway) <= kMaxDistanceWithoutRefusals) {
+      expect_accepted_count(kDatagramCount);
+    }
+  }
+
+  void check_separate_applications();
 
   TestFleet fleet{{.gateway_count = 2, .path_delays = {5ms, 20ms}}};
   TestGateway* reply_gateway = fleet.gateways.data();
@@ -75,21 +92,16 @@ TEST_P(HandoverTest, LosesAndReordersNothingInEitherDirection) {
   exchange_datagrams_across_drain();
   EXPECT_EQ(uplink, accepted_uplink);
   EXPECT_EQ(downlink, accepted_downlink);
-  // Datagrams are refused only if they cannot wait, and for no longer than their lifetime.
-  const bool can_wait = GetParam().old_gateway + GetParam().new_gateway == 0ms;
-  const std::size_t min_count = kDatagramCount - (can_wait ? 0 : kDefaultLifetime / 5ms);
-  EXPECT_GE(uplink.size(), min_count);
-  EXPECT_GE(downlink.size(), min_count);
+  expect_no_refusal_at_short_distance();
 }
 
 TEST_P(HandoverTest, KeepsUplinkOrderOfRobotWithDistantOperator) {
   fleet.robots[0].get_core().set_relay_delay(120ms);
   exchange_datagrams_across_drain();
   EXPECT_EQ(uplink, accepted_uplink);
-  EXPECT_GE(uplink.size(), kDatagramCount - (kDefaultLifetime / 5ms));
 }
 
-TEST_P(HandoverTest, DeliversWhatSeparateApplicationsSendThroughBothGateways) {
+void HandoverTest::check_separate_applications() {
   const auto observe_datagram = fleet.delivery_observer;
   int accepted_count = 0;
   int delivered_count = 0;
@@ -111,6 +123,16 @@ TEST_P(HandoverTest, DeliversWhatSeparateApplicationsSendThroughBothGateways) {
   });
   EXPECT_GT(accepted_count, kDatagramCount * 9 / 10);
   EXPECT_EQ(delivered_count, accepted_count);
+}
+
+TEST_P(HandoverTest, DeliversWhatSeparateApplicationsSendThroughBothGateways) {
+  check_separate_applications();
+}
+
+TEST_P(HandoverTest, LosesNothingOfApplicationsIfOperatorNeverEndsOldDownlink) {
+  fleet.gateways[0].get_core().set_downlink_source(fleet.get_time(), PeerId{0},
+                                                   DownlinkSource::relay);
+  check_separate_applications();
 }
 
 TEST_P(HandoverTest, KeepsOrderWhileOldGatewayWaitsForLostDatagrams) {
@@ -148,12 +170,15 @@ TEST_P(HandoverTest, DeliversEveryLongMessageThatOldGatewayAccepts) {
   EXPECT_TRUE(has_offered);
   EXPECT_EQ(pending_count, 0);
   EXPECT_EQ(downlink, accepted_downlink);
+  expect_no_refusal_at_short_distance();
 }
 
 INSTANTIATE_TEST_SUITE_P(Distances, HandoverTest,
-                         testing::Values(Distances{0ms, 0ms}, Distances{55ms, 0ms},
-                                         Distances{0ms, 55ms}, Distances{45ms, 45ms},
-                                         Distances{55ms, 30ms}));
+                         testing::Values(Distances{0ms, 0ms},
+                                         Distances{kMaxDistanceWithoutRefusals,
+                                                   kMaxDistanceWithoutRefusals},
+                                         Distances{55ms, 0ms}, Distances{0ms, 55ms},
+                                         Distances{45ms, 45ms}, Distances{55ms, 30ms}));
 
 /// Sends a `normal` message on channel 1 just before a move, and 4 bytes with `options` just after.
 /// Returns the sizes that the gateways deliver. The window of CCID 2 keeps the message queued.
@@ -201,6 +226,26 @@ TEST(MessageHandoverTest, DatagramOvertakesQueuedMessageOnlyOnAnotherChannel) {
   EXPECT_THAT(send_across_move({.channel = 1}), ElementsAre(kMaxMessageSize));
   EXPECT_THAT(send_across_move({.channel = 1, .priority = Priority::high}),
               ElementsAre(kMaxMessageSize));
+}
+
+TEST(OperatorSearchTest, RobotFindsOnlyOneOfTwelveGatewaysThatItsOperatorReaches) {
+  constexpr std::size_t kGatewayCount = 12;
+  for (std::size_t offset = 1; offset < kGatewayCount; ++offset) {
+    TestFleet fleet{{.gateway_count = kGatewayCount}};
+    TestRobot& robot = fleet.robots[0];
+    fleet.start_all();
+    const std::size_t index = (robot.get_gateway_index() + offset) % kGatewayCount;
+    robot.get_core().set_operator_contact(OperatorContact::lost);
+    fleet.flush_node(robot);
+    for (Duration time{}; time < 4s; time += 100ms) {
+      fleet.gateways[index].get_core().announce_operator(fleet.get_time(), PeerId{0},
+                                                         OperatorPresence::searching, 20ms);
+      fleet.flush_node(fleet.gateways[index]);
+      fleet.run_for(100ms);
+    }
+    EXPECT_EQ(robot.get_gateway_index(), index);
+    EXPECT_EQ(robot.find_events<Connected>().size(), 2U);
+  }
 }
 
 }  // namespace

@@ -57,6 +57,30 @@ TEST(GatewayListScenarioTest, RevokedGatewayDeliversDatagramsThatWaitForLostOnes
   EXPECT_GE(report.get_on_time_ratio(), kPromisedRatio);
 }
 
+TEST(GatewayListScenarioTest, CommandsResumeIfOnlyOperatorLearnsOfRevocation) {
+  // The robot's standby, which would pass on the list, is at most in one of these pairs.
+  for (const int gateway : {1, 3}) {
+    const std::string lists = fmt::format(R"(gateway_list = [
+      {{version = 1, members = [0, 1, 2, 3, 4]}},
+      {{at_s = 5, gateway = {}, version = 2, members = [1, 2, 3, 4], revoked = [0]}},
+      {{at_s = 5, gateway = {}, version = 2, members = [1, 2, 3, 4], revoked = [0]}}])",
+                                          gateway, gateway + 1);
+    const Report report = simulate_parts({lists, R"(
+      duration_s = 14
+      warmup_s = 4
+      gateways = 5
+      path = [{name = "lte", delay_ms = 20}]
+      operator = [{name = "driver", delay_ms = 10}]
+      traffic = [{direction = "down", peer = "operator", rate_pps = 50, size_bytes = 100},
+                 {peer = "operator", rate_pps = 50}]
+      event = [{at_s = 0, until_s = 2, gateway = 1, action = "kill"},
+               {at_s = 0, until_s = 2, gateway = 2, action = "kill"},
+               {at_s = 0, until_s = 2, gateway = 3, action = "kill"},
+               {at_s = 0, until_s = 2, gateway = 4, action = "kill"}])"});
+    EXPECT_GT(report.get_number("/takeovers/commands/on_time_ratio"), 0.9);
+  }
+}
+
 TEST(GatewayListScenarioTest, NewerListRepairsWrongListOfAllGateways) {
   const Report report = simulate_list_changes(R"(
     duration_s = 20

@@ -186,7 +186,8 @@ std::optional<RefusalReason> Session::send_batch(TimePoint now, SendId first_sen
   }
   // An operator has already accepted what a relay offers, and selects the moment of its own switch.
   const bool is_refusable = options.channel != kReservedChannel;
-  if (!departure_gate_.admit_offer(now, batch, options) && is_refusable) {
+  const bool is_switching = connection_.get_peer_downlink_phase().phase == wire::Phase::switching;
+  if ((!departure_gate_.admit_offer(now, batch, options) || is_switching) && is_refusable) {
     return RefusalReason::not_connected;
   }
   if (is_refusable && expires_in_hold(now, options)) {

@@ -380,12 +380,18 @@ void Connector::follow_operator(TimePoint now) {
   if (operator_locator_.is_searching_at(*standby)) {
     policy_.handle_move_request(now, {wire::MoveCause::drain});
     change_cause(now, determine_cause(now));
-  } else if (operator_locator_.is_replacement_due(now) && get_gateways().size() > 2) {
-    search_.defer_gateway(now, standby->get_peer(), kFailedGatewayDelay);
-    permanent_standby_.abort_session(now);
-    operator_locator_.observe_standby(now, nullptr);
-    change_cause(now, determine_cause(now));
+    return;
   }
+  const TimePoint replacement_time =
+      get_gateways().size() > 2 ? operator_locator_.get_replacement_time() : kNever;
+  if (now < replacement_time) {
+    activation_time_ = replacement_time;
+    return;
+  }
+  search_.skip_standby_gateway(standby->get_peer());
+  permanent_standby_.abort_session(now);
+  operator_locator_.observe_standby(now, nullptr);
+  change_cause(now, determine_cause(now));
 }
 
 void Connector::set_standby(TimePoint now, ConnectionId id) {

@@ -67,6 +67,10 @@ void GatewaySearch::start(TimePoint start_time, const SearchGoal& goal) {
   if (goal.migration_offer) {
     members_.next_index = next_migration_offer_index_;
   }
+  if (const auto skipped = std::exchange(skipped_gateway_, std::nullopt)) {
+    members_.next_index =
+        std::ranges::find(members_.gateways, *skipped) - members_.gateways.begin() + 1;
+  }
   start_time_ = std::min(start_time_, start_time);
   members_.next_time = std::min(members_.next_time, start_time);
   const Duration fallback_delay = members_.gateways.empty() ? 0s : kFallbackDelay;

@@ -47,6 +47,8 @@ class GatewaySearch {
   [[nodiscard]] bool is_active() const { return start_time_ != kNever; }
   /// Contacts `gateway` no earlier than between one and two times `delay` from `now`.
   void defer_gateway(TimePoint now, PeerId gateway, Duration delay);
+  /// Makes the next search begin after `gateway`, so that consecutive standbys visit every member.
+  void skip_standby_gateway(PeerId gateway) { skipped_gateway_ = gateway; }
   /// Retransmits at once, and restarts the backoff.
   void handle_path_change(TimePoint now);
   /// Ends the handshakes with retired gateways.
@@ -125,6 +127,7 @@ class GatewaySearch {
   Cycle fallbacks_;
   /// Each migration offer continues in `members_` where the previous one ended.
   std::size_t next_migration_offer_index_ = 0;
+  std::optional<PeerId> skipped_gateway_;
   std::map<PeerId, TimePoint> retry_times_;
   Epoch next_epoch_;
   Epoch epoch_limit_ = UINT64_MAX;

@@ -10,8 +10,10 @@ class OperatorLocator {
   void set_contact(OperatorContact contact) { contact_ = contact; }
   /// Call it after every input to a session. `standby` is the permanent one, or null.
   void observe_standby(TimePoint now, const endpoint::Session* standby) {
-    const bool is_absent = standby != nullptr && is_missing_at(*standby);
-    replacement_time_ = is_absent ? std::min(replacement_time_, now + kAbsenceTimeout) : kNever;
+    const bool is_absent =
+        standby != nullptr && standby->get_connection().is_established() && is_missing_at(*standby);
+    const Duration timeout = has_lost_contact() ? kSearchAbsenceTimeout : kAbsenceTimeout;
+    replacement_time_ = is_absent ? std::min(replacement_time_, now + timeout) : kNever;
   }
 
   [[nodiscard]] bool has_lost_contact() const { return contact_ == OperatorContact::lost; }
@@ -24,12 +26,14 @@ class OperatorLocator {
   [[nodiscard]] bool is_searching_at(const endpoint::Session& standby) const {
     return has_lost_contact() && get_presence(standby) == OperatorPresence::searching;
   }
-  /// Returns true if the permanent standby should be at another gateway.
-  [[nodiscard]] bool is_replacement_due(TimePoint now) const { return now >= replacement_time_; }
+  /// Returns from when the permanent standby should be at another gateway.
+  [[nodiscard]] TimePoint get_replacement_time() const { return replacement_time_; }
 
  private:
   /// An operator contacts a restarted gateway within 1 s.
   static constexpr Duration kAbsenceTimeout = std::chrono::milliseconds{1500};
+  /// While no command arrives, the robot waits only for two of the operator's requests.
+  static constexpr Duration kSearchAbsenceTimeout = std::chrono::milliseconds{220};
 
   [[nodiscard]] static OperatorPresence get_presence(const endpoint::Session& standby) {
     return standby.get_connection().get_operator_notice().presence;
