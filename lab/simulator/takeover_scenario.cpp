@@ -150,9 +150,8 @@ class RollingRestartWriter : ScenarioWriter {
     write_preamble({});
     // Any connection loses messages until it has found an MTU that no ICMP message reports.
     const bool has_mtu_limits = draw_chance(0.3);
-    const int start_s = has_mtu_limits ? 6 : 0;
-    write_number("duration_s",
-                 start_s + (has_mtu_limits ? 4 : 2) + (kDrainIntervalSeconds * gateway_count));
+    const auto [start_s, tail_s] = has_mtu_limits ? std::pair{6, 4} : std::pair{0, 2};
+    write_number("duration_s", start_s + tail_s + (kDrainIntervalSeconds * gateway_count));
     write_number("gateways", gateway_count);
     write_number("gateway_workers", draw_count(1, 3));
     const bool is_driven = draw_chance(0.7);

@@ -12,6 +12,10 @@ import pytest
 from daemons import Daemon, Fleet, Link, UdpApplication
 from takeover import Takeover, send_command
 
+DEFAULT_LIFETIME_MS = 150
+# The numbers that expire if a daemon stalls for 350 ms.
+MAX_STALL_LOSS_COUNT = 50
+
 
 @contextlib.contextmanager
 def record_stream(sender: UdpApplication, address: str,
@@ -36,19 +40,28 @@ def record_stream(sender: UdpApplication, address: str,
     assert len(numbers) > 100
 
 
+def check_stream(numbers: list[int], lifetime_ms: int) -> None:
+    """With the default lifetime, a distant robot refuses numbers, and a busy host drops some."""
+    assert numbers == sorted(set(numbers))
+    if lifetime_ms > DEFAULT_LIFETIME_MS:
+        assert numbers == list(range(numbers[0], numbers[-1] + 1))
+
+
 def start_again(gateway: Daemon) -> None:
     gateway.start()
     gateway.wait_for_log("started with public key")
 
 
-def test_move_keeps_order_on_long_and_unequal_paths(fleet: Fleet) -> None:
+@pytest.mark.parametrize("lifetime_ms", [DEFAULT_LIFETIME_MS, 2000])
+def test_move_keeps_order_on_long_and_unequal_paths(fleet: Fleet, lifetime_ms: int) -> None:
     key, server = fleet.authorize_robot("r1"), fleet.open_application()
     gateways = [fleet.start_gateway(f"--channel=id=1,forward={server.address}", name=f"g{index}")
                 for index in range(2)]
     _, paths = fleet.start_emulator(
         'gateways = 2\npath = [{name = "a", delay_ms = 60}, {name = "b", delay_ms = 70}]', gateways)
     address = fleet.allocate_address()
-    robot = fleet.start_robot(key, gateways, *paths, f"--channel=id=1,listen={address}")
+    robot = fleet.start_robot(key, gateways, *paths,
+                              f"--channel=id=1,listen={address},lifetime_ms={lifetime_ms}")
     link = Link(fleet.open_application(), address, robot, gateways, server)
     link.send_uplink(b"first")
     time.sleep(1)
@@ -58,12 +71,14 @@ def test_move_keeps_order_on_long_and_unequal_paths(fleet: Fleet) -> None:
             gateway = link.gateway
             gateway.stop()
             start_again(gateway)
-    # At this distance the robot refuses some numbers during each move.
-    assert numbers == sorted(numbers)
+        count_after_moves = len(numbers)
+    assert len(numbers) > count_after_moves
+    check_stream(numbers, lifetime_ms)
 
 
-def test_rolling_restart_loses_nothing_of_a_driven_robot(fleet: Fleet) -> None:
-    takeover = Takeover(fleet, 2, robot_fields=",lifetime_ms=2000")
+@pytest.mark.parametrize("lifetime_ms", [DEFAULT_LIFETIME_MS, 2000])
+def test_rolling_restart_loses_nothing_of_a_driven_robot(fleet: Fleet, lifetime_ms: int) -> None:
+    takeover = Takeover(fleet, 2, robot_fields=f",lifetime_ms={lifetime_ms}")
     link, operator = takeover.link, takeover.start_operator("alice")
     send_command(operator, link, b"drive")
     first_gateway = link.gateway
@@ -74,7 +89,8 @@ def test_rolling_restart_loses_nothing_of_a_driven_robot(fleet: Fleet) -> None:
         second_gateway = link.gateway
         start_again(first_gateway)
         second_gateway.stop()
-    assert numbers == list(range(numbers[0], numbers[-1] + 1))
+    check_stream(numbers, lifetime_ms)
+    assert numbers[-1] - numbers[0] - len(numbers) < MAX_STALL_LOSS_COUNT
 
 
 @pytest.mark.parametrize(("gateway_count", "lease_ms"), [(2, 1000), (3, 3000)])
