@@ -34,8 +34,9 @@ EncoderInput::EncoderInput(EncoderControl encoder)
           GstPadProbeType(GST_PAD_PROBE_TYPE_BUFFER | GST_PAD_PROBE_TYPE_EVENT_DOWNSTREAM),
           [](GstPad*, GstPadProbeInfo* info, gpointer data) {
             State& state = **static_cast<StatePointer*>(data);
-            return (info->type & GST_PAD_PROBE_TYPE_BUFFER) != 0 ? state.handle_frame()
-                                                                 : state.handle_event();
+            return (info->type & GST_PAD_PROBE_TYPE_BUFFER) != 0
+                       ? state.handle_frame()
+                       : state.handle_event(GST_PAD_PROBE_INFO_EVENT(info));
           },
           new StatePointer{state_},
           [](gpointer data) { delete static_cast<StatePointer*>(data); })) {}
@@ -64,8 +65,12 @@ void EncoderInput::State::detect_bitrate_change() {
   encoder.raise_max_bitrate(expected_bitrate);
 }
 
-// New caps restart the encoder with its current settings.
-GstPadProbeReturn EncoderInput::State::handle_event() {
+// New caps restart the encoder with its current settings. Other events must not take the lock,
+// because the encoder's signal handlers, which run under it, may send them.
+GstPadProbeReturn EncoderInput::State::handle_event(GstEvent* event) {
+  if (GST_EVENT_TYPE(event) != GST_EVENT_CAPS) {
+    return GST_PAD_PROBE_OK;
+  }
   const std::scoped_lock lock{mutex};
   if (!is_stopped) {
     detect_bitrate_change();

@@ -38,7 +38,7 @@ class EncoderInput {
   struct State {
     explicit State(EncoderControl control) : encoder(std::move(control)) {}
     [[nodiscard]] GstPadProbeReturn handle_frame();
-    [[nodiscard]] GstPadProbeReturn handle_event();
+    [[nodiscard]] GstPadProbeReturn handle_event(GstEvent* event);
     void detect_bitrate_change();
 
     std::mutex mutex;  ///< Guards the next three members.

@@ -57,6 +57,7 @@ A model that tested the connectors found the first three.
 | A gateway's viewer did not recover from a loss during a takeover | Its requests are refused | It attaches again, and so is a new reader |
 | A slow viewer on the gateway forced two keyframes per second on every camera of a driven robot | It attached again every 500 ms | A token bucket limits that |
 | `sbcdec` and `sirendec` failed to negotiate | Their caps fields were unknown, and so removed | They have rules |
+| The pipeline deadlocked if a handler of the keyframe signal sent the encoder an event | The event probe took the lock that the thread held | It takes it only for caps |
 | `mpeg2enc` gave no picture | It flags no keyframe | A parser for MPEG-1 and MPEG-2 |
 
-Each has a test in `tests/e2e/test_gstreamer_states.py`, `StreamCapsTest` or `FrameParserTest`.
+Each has a test in `tests/e2e/test_gstreamer_states.py`, `EncoderInputTest`, `StreamCapsTest` or `FrameParserTest`.

@@ -3,7 +3,9 @@
 #include "bindings/gstreamer/encoder_control.h"
 
 #include <gst/video/video.h>
+#include <unistd.h>
 
+#include "bindings/gstreamer/encoder_input.h"
 #include "gstreamer/gstreamer_test.h"
 
 namespace mpdgram::gstreamer {
@@ -102,6 +104,38 @@ INSTANTIATE_TEST_SUITE_P(Hardware, EncoderControlTest,
                                          EncoderModel{"vaapih265enc", "bitrate", "800"},
                                          EncoderModel{"mpph264enc", "bps", "800000"}),
                          [](const auto& parameter) { return parameter.param.factory_name; });
+
+using EncoderInputTest = GstreamerTest;
+
+void send_keyframe_event(GstElement* encoder) {
+  gst_pad_send_event(GST_VIDEO_ENCODER_SINK_PAD(encoder),
+                     gst_video_event_new_downstream_force_key_unit(0, 0, 0, TRUE, 0));
+}
+
+TEST_F(EncoderInputTest, KeyframeSignalMaySendAnEventToTheEncoder) {
+  static constexpr EncoderModel kModel{"nvv4l2h265enc", "bitrate", "", true};
+  const Owned<GstElement> encoder = create_encoder(kModel);
+  g_signal_connect(encoder.get(), "force-IDR", G_CALLBACK(send_keyframe_event), nullptr);
+  const Owned<GstPad> sink_pad{gst_pad_new("sink", GST_PAD_SINK)};
+  gst_pad_link_full(GST_VIDEO_ENCODER_SRC_PAD(encoder.get()), sink_pad.get(),
+                    GST_PAD_LINK_CHECK_NOTHING);
+  auto control = EncoderControl::find_upstream(sink_pad.get());
+  ASSERT_TRUE(control);
+  GstPad* const input_pad = control->get_input_pad();
+  const EncoderInput input{*std::move(control)};
+  GstSegment segment;
+  gst_segment_init(&segment, GST_FORMAT_TIME);
+  gst_pad_set_active(input_pad, TRUE);
+  gst_pad_send_event(input_pad, gst_event_new_stream_start("camera"));
+  gst_pad_send_event(input_pad, gst_event_new_segment(&segment));
+
+  input.request_keyframe();
+  alarm(30);  // Ends a deadlock.
+  gst_pad_chain(input_pad, gst_buffer_new());
+  alarm(0);
+
+  EXPECT_EQ(get_model(G_OBJECT(encoder.get())).signal_count, 1);
+}
 
 }  // namespace
 }  // namespace mpdgram::gstreamer
