@@ -12,13 +12,17 @@ constexpr SequenceNumber kMaxSequence = std::uint64_t{1} << 62U;
 
 }  // namespace
 
-template <typename Predicate>
-void RelayReceiver::drop_placeholders(Predicate predicate) {
-  const std::size_t count = std::erase_if(placeholders_, [&](const auto& entry) {
-    const bool is_dropped = predicate(entry.first, entry.second);
-    current_.excess_count += is_dropped && entry.first.first != current_.epoch ? 1 : 0;
-    return is_dropped;
-  });
+void RelayReceiver::drop_placeholders(Placeholders::iterator first, Placeholders::iterator end,
+                                      std::optional<TimePoint> time) {
+  std::uint64_t count = 0;
+  while (first != end) {
+    if (const auto entry = first++; !time || entry->second < *time) {
+      const auto& [channel, position] = entry->first;
+      current_.excess_count += position.first != current_.epoch ? 1 : 0;
+      placeholders_.erase(entry);
+      ++count;
+    }
+  }
   add_gap(current_, count, count);
 }
 
@@ -29,19 +33,19 @@ bool RelayReceiver::handle_datagram(const RelayedDatagram& datagram, TimePoint c
   if (datagram.count == 0 || datagram.count > max_count) {
     return false;
   }
-  if (datagram.part == RelayedPart::deferred ? placeholders_.erase(position) == 0
-                                             : !advance_sequence(datagram, capture_time)) {
+  if (datagram.part == RelayedPart::deferred
+          ? placeholders_.erase({datagram.channel, position}) == 0
+          : !advance_sequence(datagram, capture_time)) {
     return false;
   }
   if (datagram.part == RelayedPart::placeholder) {
     for (std::size_t index = 0; index < datagram.count; ++index) {
-      placeholders_[{datagram.epoch, datagram.sequence + index}] = {datagram.channel, deadline};
+      placeholders_[{datagram.channel, {datagram.epoch, datagram.sequence + index}}] = deadline;
     }
     return true;
   }
-  drop_placeholders([&](const Position& earlier, const Placeholder& placeholder) {
-    return earlier < position && placeholder.channel == datagram.channel;
-  });
+  drop_placeholders(placeholders_.lower_bound({datagram.channel, {}}),
+                    placeholders_.lower_bound({datagram.channel, position}));
   current_.excess_count += datagram.epoch != current_.epoch ? 1 : 0;
   if (datagram.channel == kControlChannel && current_.excess_count > 0) {
     --current_.excess_count;
@@ -78,8 +82,8 @@ void RelayReceiver::skip_to(Connection& connection, SequenceNumber sequence,
 }
 
 bool RelayReceiver::awaits_message(ChannelId channel, Epoch epoch) const {
-  return std::any_of(placeholders_.begin(), placeholders_.lower_bound({epoch, 0}),
-                     [channel](const auto& entry) { return entry.second.channel == channel; });
+  return placeholders_.lower_bound({channel, {}}) !=
+         placeholders_.lower_bound({channel, {epoch, 0}});
 }
 
 Epoch RelayReceiver::get_unended_epoch() const {
@@ -90,9 +94,7 @@ Epoch RelayReceiver::get_unended_epoch() const {
 }
 
 void RelayReceiver::expire_messages(TimePoint now) {
-  drop_placeholders([now](const Position& /*position*/, const Placeholder& placeholder) {
-    return placeholder.deadline < now;
-  });
+  drop_placeholders(placeholders_.begin(), placeholders_.end(), now);
   const auto is_stalled = [now](Connection& connection) {
     if (connection.state == State::leaving || connection.state == State::left) {
       connection.move_deadline = std::min(connection.move_deadline, now + kMaxLifetime);

@@ -73,10 +73,8 @@ class RelayReceiver {
 
  private:
   using Position = std::pair<Epoch, SequenceNumber>;
-  struct Placeholder {
-    ChannelId channel = 0;
-    TimePoint deadline;
-  };
+  /// The deadline of each deferred datagram that has yet to arrive.
+  using Placeholders = std::map<std::pair<ChannelId, Position>, TimePoint>;
   /// In a planned move, `leaving` waits for the RelayedReset, and `left` for the next connection.
   enum class State : std::uint8_t { receiving, leaving, left, ended };
   struct Connection {
@@ -95,9 +93,9 @@ class RelayReceiver {
   [[nodiscard]] bool advance_sequence(const RelayedDatagram& datagram, TimePoint capture_time);
   void start_connection(const RelayedDatagram& datagram);
   void skip_to(Connection& connection, SequenceNumber sequence, std::uint32_t skipped_count);
-  /// Makes a gap of the placeholders that satisfy `predicate`.
-  template <typename Predicate>
-  void drop_placeholders(Predicate predicate);
+  /// Makes a gap of the placeholders from `first` to `end` whose deadlines precede `time`, if set.
+  void drop_placeholders(Placeholders::iterator first, Placeholders::iterator end,
+                         std::optional<TimePoint> time = std::nullopt);
   void add_gap(Connection& connection, std::uint64_t count, std::uint64_t lost_count);
   void add_reset(Connection& connection, const Reset& reset);
   void add_event(const Connection& connection, const EventDetail& detail);
@@ -107,7 +105,7 @@ class RelayReceiver {
   bool reports_skips_ = false;
   std::uint64_t lost_count_ = 0;
   std::uint64_t unread_count_ = 0;
-  std::map<Position, Placeholder> placeholders_;
+  Placeholders placeholders_;
   /// A datagram with an earlier capture time may be from the robot's previous process.
   TimePoint restart_time_ = TimePoint::min();
   std::vector<Event> events_;

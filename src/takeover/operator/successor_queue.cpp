@@ -1,48 +1,63 @@
 #include "takeover/operator/successor_queue.h"
 
 namespace mpdgram::takeover {
-namespace {
-
-bool precedes_on_channel(const RelayedDatagram& earlier, const RelayedDatagram& later) {
-  return earlier.channel == later.channel &&
-         std::pair{earlier.epoch, earlier.sequence} < std::pair{later.epoch, later.sequence};
-}
-
-}  // namespace
 
 bool SuccessorQueue::must_wait(const RelayedDatagram& datagram) const {
-  return has_predecessor(datagram) || receiver_.awaits_message(datagram.channel, datagram.epoch) ||
+  bool has_batch_end = datagram.ends_batch;
+  if (const auto entry = channels_.find(datagram.channel); entry != channels_.end()) {
+    const Position position{datagram.epoch, datagram.sequence};
+    if (entry->second.datagrams.begin()->first < position) {
+      return true;
+    }
+    has_batch_end = has_batch_end || position < entry->second.last_boundary;
+  }
+  return receiver_.awaits_message(datagram.channel, datagram.epoch) ||
          receiver_.awaits_placeholder(datagram) ||
          (datagram.part == RelayedPart::deferred &&
-          (batches_.would_interrupt(datagram.priority, datagram.channel) ||
-           !has_batch_end(datagram)));
+          (batches_.would_interrupt(datagram.priority, datagram.channel) || !has_batch_end));
 }
 
 void SuccessorQueue::hold_datagram(Link& link, const Delivery& delivery, RelayedDatagram datagram) {
   datagram.part = RelayedPart::deferred;
   auto entry = make_held_entry(link, delivery, datagram);
-  entry.channel = datagram.channel;
-  held_.push_back(std::move(entry));
+  const Position position{datagram.epoch, datagram.sequence};
+  Channel& channel = channels_[datagram.channel];
+  channel.deadlines.insert(entry.deadline);
+  channel.datagrams.emplace(position,
+                            Entry{std::move(entry.value), entry.deadline, arrival_count_++});
+  if (datagram.starts_batch || datagram.ends_batch) {
+    channel.last_boundary = std::max(channel.last_boundary, position);
+  }
 }
 
 std::optional<HeldDatagram> SuccessorQueue::release_datagram(TimePoint now) {
-  const auto index = held_.find_first(
-      [&](const auto& entry) { return entry.deadline <= now || !must_wait(entry.value.datagram); });
-  return index ? std::optional{held_.extract(*index)} : std::nullopt;
+  Channel* oldest = nullptr;
+  std::uint64_t oldest_index = arrival_count_;
+  for (auto& [channel_id, channel] : channels_) {
+    if (const Entry& first = channel.datagrams.begin()->second;
+        first.arrival_index < oldest_index &&
+        (*channel.deadlines.begin() <= now || !must_wait(first.held.datagram))) {
+      oldest = &channel;
+      oldest_index = first.arrival_index;
+    }
+  }
+  if (oldest == nullptr) {
+    return std::nullopt;
+  }
+  Entry entry = std::move(oldest->datagrams.extract(oldest->datagrams.begin()).mapped());
+  oldest->deadlines.erase(oldest->deadlines.find(entry.deadline));
+  if (oldest->datagrams.empty()) {
+    channels_.erase(entry.held.datagram.channel);
+  }
+  return std::move(entry.held);
 }
 
-bool SuccessorQueue::has_predecessor(const RelayedDatagram& datagram) const {
-  return held_
-      .find_first(
-          [&](const auto& entry) { return precedes_on_channel(entry.value.datagram, datagram); })
-      .has_value();
-}
-
-bool SuccessorQueue::has_batch_end(const RelayedDatagram& datagram) const {
-  return datagram.ends_batch || held_.find_first([&](const auto& entry) {
-    const RelayedDatagram& later = entry.value.datagram;
-    return (later.starts_batch || later.ends_batch) && precedes_on_channel(datagram, later);
-  });
+TimePoint SuccessorQueue::get_next_timeout() const {
+  TimePoint timeout = kNever;
+  for (const auto& [channel_id, channel] : channels_) {
+    timeout = std::min(timeout, *channel.deadlines.begin());
+  }
+  return timeout;
 }
 
 }  // namespace mpdgram::takeover

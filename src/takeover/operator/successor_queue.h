@@ -1,5 +1,8 @@
 #pragma once
 
+#include <map>
+#include <set>
+
 #include "takeover/batch_guard.h"
 #include "takeover/operator/move_buffer.h"
 #include "takeover/operator/relay_receiver.h"
@@ -24,16 +27,26 @@ class SuccessorQueue {
   /// Removes the oldest datagram that need not or cannot wait any longer.
   [[nodiscard]] std::optional<HeldDatagram> release_datagram(TimePoint now);
 
-  [[nodiscard]] TimePoint get_next_timeout() const { return held_.get_earliest_deadline(); }
+  [[nodiscard]] TimePoint get_next_timeout() const;
 
  private:
-  [[nodiscard]] bool has_predecessor(const RelayedDatagram& datagram) const;
-  /// Returns true if no further datagram of the batch of `datagram` will arrive.
-  [[nodiscard]] bool has_batch_end(const RelayedDatagram& datagram) const;
+  using Position = std::pair<Epoch, SequenceNumber>;
+  struct Entry {
+    HeldDatagram held;
+    TimePoint deadline;
+    std::uint64_t arrival_index = 0;
+  };
+  /// Is never empty. Only its first datagram can leave, so no operation scans the others.
+  struct Channel {
+    std::multimap<Position, Entry> datagrams;
+    std::multiset<TimePoint> deadlines;
+    Position last_boundary;  ///< Of the datagrams that start or end a batch.
+  };
 
   const RelayReceiver& receiver_;
   const BatchGuard& batches_;
-  DeadlineQueue<HeldDatagram> held_;
+  std::map<ChannelId, Channel> channels_;
+  std::uint64_t arrival_count_ = 0;
 };
 
 }  // namespace mpdgram::takeover
