@@ -67,9 +67,11 @@ bool Link::is_responsive() const {
   });
 }
 
-void Link::send_message(const ControlMessage& message) const {
+void Link::send_message(const ControlMessage& message, std::uint16_t subchannel) const {
   if (is_connected) {
-    (void)endpoint.send(encode_control_message(message), control_options);
+    SendOptions options = control_options;
+    options.subchannel = subchannel;
+    (void)endpoint.send(encode_control_message(message), options);
   }
 }
 

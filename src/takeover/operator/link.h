@@ -40,7 +40,7 @@ struct Link {
            std::clamp(options.lifetime, kMinLifetime, kMaxLifetime);
   }
   /// A refusal is ignored, because the operator repeats its messages.
-  void send_message(const ControlMessage& message) const;
+  void send_message(const ControlMessage& message, std::uint16_t subchannel = 0) const;
 };
 
 /// Returns the round-trip time of the most distant connected gateway.

@@ -427,6 +427,11 @@ SendResult TakeoverClient::send_commands(Batch batch, const SendOptions& options
                           [](Payload payload) { return payload.size() > kMaxMessageSize; })) {
     result = refuse_commands(batch, RefusalReason::too_large);
   } else if (route_.admit_batch(batch, options)) {
+    // A command could pass the queued request, but not a copy of it on its own subchannel.
+    if (is_preempting && link.endpoint.has_queued_datagrams() &&
+        ordered_subchannels_.insert(link_options.subchannel).second) {
+      send_requests(&link, link_options.subchannel);
+    }
     result = link.endpoint.send_batch(payloads, link_options);
   }
   monitor_.count_offered(Direction::commands, batch.size());
@@ -508,7 +513,10 @@ void TakeoverClient::unblock_senders() {
   }
 }
 
-void TakeoverClient::send_requests(const Link* only_link) {
+void TakeoverClient::send_requests(const Link* only_link, std::uint16_t subchannel) {
+  if (subchannel == 0) {
+    ordered_subchannels_.clear();
+  }
   auto request = lease_.get_request();
   if (!request) {
     return;
@@ -533,7 +541,7 @@ void TakeoverClient::send_requests(const Link* only_link) {
       request->state.has_queued_commands = link.endpoint.has_queued_datagrams();
       request->is_barrier = request->is_command_route && route_.needs_barrier() &&
                             !request->state.has_queued_commands;
-      link.send_message(*request);
+      link.send_message(*request, subchannel);
     }
   }
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <string>
 
 #include "takeover/operator/command_route.h"
@@ -94,7 +95,7 @@ class TakeoverClient {
   /// Has the applications try again if a batch was refused as would_block.
   void unblock_senders();
   /// Sends the request on all links, or only on `only_link`.
-  void send_requests(const Link* only_link = nullptr);
+  void send_requests(const Link* only_link = nullptr, std::uint16_t subchannel = 0);
   /// Returns why the lease may not be requested yet, or an empty string.
   [[nodiscard]] std::string check_route(TimePoint now) const;
   /// Returns why the lease is not held or the robot is not heard, or an empty string.
@@ -121,6 +122,8 @@ class TakeoverClient {
   api::DropTally unconsumed_datagrams_;
   ChannelSet read_channels_;          ///< Those of the latest announce_readers.
   std::uint32_t reader_version_ = 0;  ///< See OperatorState.
+  /// Those on which no command can overtake the latest request. Used only during a preemption.
+  std::set<std::uint16_t> ordered_subchannels_;
   bool is_blocked_ = false;
   /// Before the first grant only statuses are relayed, so the other numbers are no losses.
   bool has_stream_started_ = false;

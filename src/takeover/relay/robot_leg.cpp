@@ -141,7 +141,7 @@ void RobotLeg::post_reset(Epoch epoch, const Reset& reset) {
 void RobotLeg::handle_message(const OperatorRequest& message) {
   const LeaseRequest& request = message.request;
   const TimePoint send_time = *message.options.capture_time;
-  const Request& stored_request =
+  Request& stored_request =
       requests_[message.operator_name] = {message.route,
                                           request.session,
                                           request.action,
@@ -156,6 +156,9 @@ void RobotLeg::handle_message(const OperatorRequest& message) {
                                           request.operator_rtt,
                                           request.state.is_searching,
                                           gateway_.get_time()};
+  if (request.is_supervisor && request.action == LeaseAction::acquire) {
+    stored_request.preemption = message;
+  }
   announce_operator();
   if (request.state.robot_epoch != 0 && request.state.robot_epoch == connection_.last_reset.epoch) {
     forwarder_.post_to_operator(message.route, connection_.last_reset);
@@ -199,6 +202,15 @@ bool RobotLeg::forward_request(const OperatorRequest& message, const Request& st
   return forwarder_.send_message(peer_, request, message.options);
 }
 
+void RobotLeg::repeat_preemption(Request& request, std::uint16_t subchannel) {
+  if (request.preemption && &request != find_holder_request() &&
+      gateway_.has_queued_datagrams(peer_) &&
+      request.ordered_subchannels.insert(subchannel).second) {
+    request.preemption->options.subchannel = subchannel;
+    (void)forward_request(*request.preemption, request);
+  }
+}
+
 void RobotLeg::handle_message(const CommandBatch& message) {
   const RelayBatch& batch = message.batch;
   const Request* const request = find_request(message.operator_name);
@@ -213,6 +225,7 @@ void RobotLeg::handle_message(const CommandBatch& message) {
     }
   } else if (request != nullptr && may_command(*request)) {
     send_pending_gap();
+    repeat_preemption(requests_.at(message.operator_name), batch.options.subchannel);
     refusal = forwarder_.send_batch(peer_, batch.messages, batch.options);
   } else {
     host_.count_drops(HostDropReason::not_lease_holder, batch.messages.size());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "base/channel_set.h"
 #include "base/deadline_queue.h"
@@ -76,6 +77,8 @@ class RobotLeg {
     Milliseconds operator_rtt{};
     bool is_searching = false;
     TimePoint arrival_time;
+    std::optional<OperatorRequest> preemption;    ///< The message, if a supervisor acquires.
+    std::set<std::uint16_t> ordered_subchannels;  ///< Those that have had a copy of it.
   };
   /// What the latest status on the current connection has named.
   struct RobotProof {
@@ -103,6 +106,8 @@ class RobotLeg {
   [[nodiscard]] bool may_change_lease(const Request& request) const;
   /// Returns false if the robot's leg refuses the request.
   [[nodiscard]] bool forward_request(const OperatorRequest& message, const Request& stored_request);
+  /// Keeps a supervisor's first commands on `subchannel` from passing its queued `request`.
+  void repeat_preemption(Request& request, std::uint16_t subchannel);
   [[nodiscard]] bool hold_early_datagram(const Delivery& delivery);
   void flush_uplink();
   void post_reset(Epoch epoch, const Reset& reset);

@@ -1,0 +1,20 @@
+# A supervisor's first commands overtook its request
+
+## Found by
+A model that tested a cluster's history.
+
+## Symptom
+At 500 commands/s, the first 1 to 4 accepted commands were dropped as `not_lease_holder` in 7 to 17 of 24 preemptions.
+
+## Cause
+The request has a longer lifetime and another subchannel. While both waited in a send queue, the earlier deadline left first.
+
+## Fix
+If its send queue is not empty, the operator or the gateway puts a copy of the request before the first command of each subchannel.
+Waiting for the grant was rejected, because the robot would have no commands for a round trip.
+
+## Test
+`PreemptionTest.NoCommandOfSupervisorOvertakesItsRequest`
+
+## Cost
+Until the grant, up to one copy per request, leg and subchannel.
