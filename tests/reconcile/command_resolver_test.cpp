@@ -48,5 +48,17 @@ TEST_F(PendingCommandTest, AreOnlyReceivedAfterEndOfSnapshot) {
   EXPECT_THAT(resolve_ranges(), testing::ElementsAre("0-9 delivered", "1003-1007 delivered"));
 }
 
+TEST_F(ReconcilerTest, UnknownCommandThatWasNeverTransmittedIsNotDelivered) {
+  log::SegmentWriter writer{make_config(Role::robot)};
+  ASSERT_TRUE(writer.commit_batch({}, {.opened = {kOpened},
+                                       .ranges = {make_range(RangeKind::sent, 0, 2, 50)},
+                                       .closed = {{kOpened.connection_id}}}));
+  ASSERT_TRUE(writer.commit_batch({}, {.events = {encode_command_range({1, 1000, 50, 5})}}));
+  ASSERT_TRUE(writer.commit_batch(
+      {}, {.ranges = {{.kind = RangeKind::refused, .first_send_id = 52, .count = 9}}}));
+  EXPECT_THAT(resolve_ranges(),
+              testing::UnorderedElementsAre("1000-1002 indeterminate", "1002-1005 not_delivered"));
+}
+
 }  // namespace
 }  // namespace mpdgram::reconcile

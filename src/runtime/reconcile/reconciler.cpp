@@ -137,6 +137,13 @@ ResolutionCounts reconcile_logs(SegmentIndex& log_index, const ReconcileOptions&
     pass.read_segments(plan.segment_indexes, log_index.input.skipped);
     pass.resolve_windows(report_finding, resolver);
   }
+  for (const auto& [key, commands] : log_index.refused_commands) {
+    Finding finding = make_finding(log_index, key);
+    finding.connection.epoch = commands.epoch;
+    finding.range = {Resolution::not_delivered, commands.first_sequence, commands.count,
+                     commands.first_send_id};
+    resolver.add_finding(finding);
+  }
   resolver.finish_findings();
   return counts;
 }

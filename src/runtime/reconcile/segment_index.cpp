@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <unordered_map>
 
+#include <boost/icl/interval_set.hpp>
+
 #include "runtime/log/log_config.h"
 
 namespace mpdgram::reconcile {
@@ -23,6 +25,7 @@ class SegmentIndexer {
         has_reached_rotation_limit()) {
       file_.end = log::SegmentEnd::finished;
     }
+    add_refused_commands();
     return damage;
   }
 
@@ -53,6 +56,9 @@ class SegmentIndexer {
     for (const auto& record : commit.batch.ranges) {
       if (record.kind == RangeKind::refused) {
         log_index_.input.refused_count += record.count;
+        if (file_.header->role == Role::robot) {
+          refused_ids_ += make_send_id_interval(record.first_send_id, record.count);
+        }
       } else if (const auto entry = cursors_.find(record.connection_id); entry != cursors_.end()) {
         add_range(entry->second, record);
       }
@@ -65,6 +71,29 @@ class SegmentIndexer {
         entry->second.connection->first_undelivered[file_.header->role] =
             std::min<SequenceNumber>(record.first_undelivered_sequence, log::kSequenceLimit);
         entry->second.connection->reset_reasons[file_.header->role] = record.reason;
+      }
+    }
+  }
+
+  [[nodiscard]] static boost::icl::discrete_interval<std::uint64_t> make_send_id_interval(
+      SendId first_id, std::uint64_t count) {
+    return boost::icl::discrete_interval<std::uint64_t>::right_open(
+        std::uint64_t{first_id}, std::uint64_t{first_id} + count);
+  }
+
+  /// All connections in a segment of an operator are with one gateway, so any names the two ends.
+  void add_refused_commands() {
+    if (cursors_.empty()) {
+      return;
+    }
+    for (const CommandRange& range : command_ranges_) {
+      for (const auto& ids :
+           refused_ids_& make_send_id_interval(range.first_send_id, range.count)) {
+        const SendId first_id = boost::icl::first(ids);
+        log_index_.refused_commands.emplace_back(
+            cursors_.begin()->second.key,
+            CommandRange{range.epoch, range.first_sequence + (first_id - range.first_send_id),
+                         first_id, boost::icl::length(ids)});
       }
     }
   }
@@ -87,6 +116,8 @@ class SegmentIndexer {
     const auto cursor = cursors_.find(record.connection_id);
     if (record.kind == EventKind::refusal) {
       log_index_.input.refused_count += record.count;
+    } else if (const auto range = decode_command_range(record)) {
+      command_ranges_.push_back(*range);
     } else if (decode_settled_commands(record)) {
       log_index_.command_segment_indexes.insert(segment_index_);
     } else if (const auto commands = decode_pending_commands(record)) {
@@ -128,6 +159,8 @@ class SegmentIndexer {
   std::optional<LogTime> first_time_;
   LogTime time_;  ///< Of the latest commit.
   std::unordered_map<ConnectionId, Cursor> cursors_;
+  boost::icl::interval_set<std::uint64_t> refused_ids_;
+  std::vector<CommandRange> command_ranges_;
 };
 
 }  // namespace

@@ -69,6 +69,8 @@ struct SegmentIndex {
   PerRole<std::set<PublicKey>> writer_keys;  ///< The endpoints that have a log among the inputs.
   std::map<SequenceNumber, TakeoverIndex> takeovers;  ///< By PendingCommands::takeover_start.
   std::set<std::size_t> command_segment_indexes;      ///< Of those with SettledCommands.
+  /// Commands that were `unknown` to an application, and that its endpoint never transmitted.
+  std::vector<std::pair<ConnectionKey, CommandRange>> refused_commands;
   InputSummary input;
 };
 
