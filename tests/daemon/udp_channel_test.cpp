@@ -435,6 +435,28 @@ TEST_P(DiversionTest, DivertedDatagramIsUnknownIfAnotherSocketIsReadDuringItsSen
 
 INSTANTIATE_TEST_SUITE_P(WithAndWithoutUdpDiag, DiversionTest, testing::Bool());
 
+TEST_F(UdpChannelTest, DatagramsForSocketThatBindsBetweenLookupAndSendAreUnknown) {
+  if (!open_sock_diag_inspector()) {
+    GTEST_SKIP() << "the kernel has no udp_diag";
+  }
+  application = open_application({.reuses_address = true});
+  open_channel();
+  io::UdpSocket unrelated = open_application();
+  for (int count = 0; count < 30; ++count) {  // Only the first sends are checked.
+    std::optional<io::UdpSocket> second;
+    before_send = [&] {
+      second = open_application(
+          {.local_address = application.get_local_address(), .reuses_address = true});
+      unrelated.send_to(unrelated.get_local_address(), to_payload("a"));
+      std::ignore = unrelated.receive(storage);
+    };
+    write_channel("unread");
+    ports.flush();
+  }
+  ASSERT_TRUE(application.receive(storage).empty());
+  EXPECT_THAT(list_dispositions(), Each(Disposition::unknown));
+}
+
 TEST_F(UdpChannelTest, DatagramThatEntersSocketAfterDeadlineIsUnknown) {
   open_channel();
   send_delay = 1100ms;

@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kDiscardProofTimeout = 250ms;
 /// Without udp_diag, the readings of detect_diversion are this many sample intervals apart.
 constexpr int kDiversionCheckIntervalFactor = 2;
+/// For the lookups after unchecked sends, which then cost a worker about 1% of a core.
+constexpr RateLimit kSecondLookupLimit{.events_per_second = 5000, .burst_size = 256};
 
 }  // namespace
 
@@ -23,6 +25,7 @@ ObservedSocket::ObservedSocket(TimePoint now, const EgressFlow& flow, const Sock
       firewall_(observers.firewall),
       loopback_(observers.loopback),
       receivers_(observers.receivers),
+      second_lookup_limiter_(observers.second_lookup_limiter),
       queue_(now, sample, std::move(backlog)),
       group_(receivers_.find_or_create_group(destination_, sample.cookie)) {
   firewall_.update_history(destination_.family, io::read_host_time());
@@ -95,12 +98,13 @@ std::optional<ChannelDropReason> ObservedSocket::check_notice(TimePoint now, Egr
 }
 
 void ObservedSocket::prepare_send(TimePoint now, const EgressFlow& flow) {
+  has_other_receiver_ = false;
   // A single failure is usually that of another packet, so it is checked again at once.
   is_send_checked_ = flow.failed_check_count == 1 ||
                      firewall_.allow_check(now, destination_.family, must_locate_overflow(flow));
   if (is_send_checked_) {
     firewall_.start_check(destination_.family);
-    queue_size_before_send_ = read_queue_size();
+    queue_size_before_send_ = read_queue_size(flow);
   }
   queue_.prepare_send(is_send_checked_ ? queue_size_before_send_ : std::nullopt);
 }
@@ -118,11 +122,15 @@ void ObservedSocket::handle_send(TimePoint send_time, EgressFlow& flow, const Se
 }
 
 /// Returns nothing if a sample takes longer than a waiting application needs to read.
-std::optional<std::size_t> ObservedSocket::read_queue_size() {
+std::optional<std::size_t> ObservedSocket::read_queue_size(const EgressFlow& flow) {
   const auto sample = inspector_.get_sample_interval() == kMinSampleInterval
-                          ? inspector_.find_socket(source_, destination_, {})
+                          ? inspector_.find_socket(flow.source, destination_, {})
                           : std::nullopt;
-  return sample ? std::optional{sample->queue_size} : std::nullopt;
+  if (sample && sample->cookie == queue_.get_sample().cookie) {
+    return sample->queue_size;
+  }
+  has_other_receiver_ |= sample && !group_->has_member(sample->cookie);
+  return std::nullopt;
 }
 
 /// Returns true if the checked send has not entered the socket: its queue has not grown, although
@@ -158,6 +166,14 @@ ArrivalEvidence ObservedSocket::collect_evidence(TimePoint send_time, EgressFlow
   if (!flow.is_direct) {
     return {Kind::missing};
   }
+  // A socket may have bound the address since the lookup that preceded the send.
+  const auto queue_size =
+      is_send_checked_ || second_lookup_limiter_.take_token(send_time, kSecondLookupLimit)
+          ? read_queue_size(flow)
+          : std::nullopt;
+  if (has_other_receiver_) {
+    return {Kind::diverted};
+  }
   if (!is_send_checked_) {
     return {flow.failed_check_count == 0 && checks_.predicts_arrival() ? Kind::predicted
                                                                        : Kind::doubtful,
@@ -165,7 +181,7 @@ ArrivalEvidence ObservedSocket::collect_evidence(TimePoint send_time, EgressFlow
                 firewall_.detect_overflow(destination_.family)};
   }
   // Unlike the counters, this proof also holds while the firewall discards a flood.
-  const bool has_grown = queue_size_before_send_ && read_queue_size() > queue_size_before_send_;
+  const bool has_grown = queue_size_before_send_ && queue_size > queue_size_before_send_;
   const bool is_queued = has_grown && queue_.is_sole_sender();
   ArrivalEvidence evidence = is_queued ? ArrivalEvidence{Kind::queued}
                                        : firewall_.finish_check(destination_.family, send_time);

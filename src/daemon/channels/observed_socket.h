@@ -19,6 +19,7 @@ struct NetworkObservers {
   FirewallMonitor firewall;
   LoopbackProbe loopback;
   ReceiverRegistry receivers{*inspector};
+  RateLimiter second_lookup_limiter;
 };
 
 /// An application's socket in this network namespace, and one worker's datagrams for it.
@@ -65,7 +66,7 @@ class ObservedSocket {
   [[nodiscard]] TimePoint get_join_time() const { return group_->get_join_time(); }
 
  private:
-  [[nodiscard]] std::optional<std::size_t> read_queue_size();
+  [[nodiscard]] std::optional<std::size_t> read_queue_size(const EgressFlow& flow);
   [[nodiscard]] bool detect_diversion(TimePoint send_time, const EgressFlow& flow);
   [[nodiscard]] ArrivalEvidence collect_evidence(TimePoint send_time, EgressFlow& flow);
   void release_share(TimePoint now, const SentDatagram& datagram) const;
@@ -81,12 +82,14 @@ class ObservedSocket {
   FirewallMonitor& firewall_;
   LoopbackProbe& loopback_;
   ReceiverRegistry& receivers_;
+  RateLimiter& second_lookup_limiter_;
   ConsumerQueue queue_;
   std::shared_ptr<const ReceiverGroup> group_;
   SocketChecks checks_;
   bool is_closed_ = false;
   bool may_have_received_ = false;  ///< In any sample.
   bool is_send_checked_ = false;
+  bool has_other_receiver_ = false;  ///< A lookup since prepare_send found an unlisted socket.
   std::optional<std::size_t> queue_size_before_send_;
   TimePoint diversion_check_time_ = kDistantPast;
   std::uint64_t drained_size_ = 0;      ///< The sum of the queue's decreases between samples.
