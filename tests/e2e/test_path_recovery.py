@@ -390,6 +390,44 @@ def test_ipv6_path_moves_to_new_address_only_if_that_works(
     assert deployment.robot.get_status()["connections_established"] == 1
 
 
+@pytest.mark.parametrize("is_rejected", [False, True])
+def test_ipv6_path_with_fixed_port_tries_new_address(
+        network: Network, deployment: Deployment, is_rejected: bool) -> None:
+    modem = network.modems[0]
+    modem.attach_device(address="fd00:8::50/64 nodad")
+    deployment.start_daemons(f"{PRIMARY},bind=[::]:7100", host=f"[{GATEWAY_IPV6}]", listen="[::]")
+    deployment.wait_for_lossless_stream()
+    verdict = "drop" if is_rejected else "accept"
+    modem.run_script(f"nft add rule inet modem faults ip6 saddr fd00:8::51 counter {verdict}")
+    network.robot.run_script("ip address add fd00:8::51/64 nodad dev wwan0")
+
+    deployment.stream_until(
+        lambda: "counter packets 0 " not in modem.run_script("nft list ruleset"),
+        "the path tries the new address")
+    deployment.wait_for_lossless_stream()
+    assert deployment.robot.get_status()["connections_established"] == 1
+
+
+def test_silent_ipv6_path_keeps_trying_new_address(network: Network,
+                                                   deployment: Deployment) -> None:
+    def count_ports(address: str) -> int:
+        return str(modem.run_script("nft list set inet modem flows")).count(address)
+
+    modem = network.modems[0]
+    modem.attach_device(address="fd00:8::50/64 nodad")
+    deployment.start_daemons(PRIMARY, host=f"[{GATEWAY_IPV6}]", listen="[::]")
+    deployment.wait_for_lossless_stream()
+    modem.run_script(
+        "nft 'add set inet modem flows { type ipv6_addr . inet_service; flags dynamic; }'")
+    modem.drop_packets("udp dport 7000 add @flows { ip6 saddr . udp sport }")
+    network.robot.run_script("ip address add fd00:8::51/64 nodad dev wwan0")
+    wait_until(lambda: count_ports("fd00:8::51") > 0, "the path tries the new address")
+    port_count = count_ports("fd00:8::50")
+
+    wait_until(lambda: count_ports("fd00:8::51") > 1, "a second port tries the new address")
+    assert count_ports("fd00:8::50") <= max(port_count, 1)
+
+
 def test_ipv6_route_of_another_device_is_no_route(network, deployment):
     network.modems[0].attach_device(address="fd00:8::50/64")
     network.modems[1].attach_device(address="fd00:8::51/64", has_route=False)

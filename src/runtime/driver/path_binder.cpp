@@ -22,6 +22,9 @@ constexpr Duration kUnansweredPortTimeout = std::chrono::seconds{1};
 /// On a silent path, the previous port repeats only some probes. A gateway that still receives
 /// from it, but cannot answer there, would otherwise have no reason to change ports.
 constexpr unsigned kSilentCopyInterval = 2;
+/// While the best source address is untested, every third timeout of a silent path tries another.
+constexpr std::size_t kOtherSourceInterval = 3;
+constexpr Duration kFallbackTimeout = std::chrono::milliseconds{700};
 constexpr int kNeighborSendBufferSize = 1 << 20;
 
 /// Returns [::], which carries both families, or 0.0.0.0 if the kernel has no IPv6.
@@ -111,9 +114,19 @@ void PathBinder::open_neighbor_socket(const paths::PathBinding& binding, BoundPa
 }
 
 void PathBinder::update_routing(TimePoint now, const paths::PathBinding& binding, BoundPath& path) {
+  if (!sockets_.set_routing(path.path_id, path.discovered.routing)) {
+    return;
+  }
+  path.has_untested_source = true;
+  path.untested_timeout_count = 0;
+  try_best_source(now, binding, path);
+}
+
+void PathBinder::try_best_source(TimePoint now, const paths::PathBinding& binding,
+                                 BoundPath& path) {
+  path.socket_open_time = now;
   // The carrier may reject the better address, so a new port tries it beside the one in use.
-  if (sockets_.set_routing(path.path_id, path.discovered.routing) && binding.address.port == 0 &&
-      open_socket(now, binding, path)) {
+  if (binding.address.port != 0 || open_socket(now, binding, path)) {
     sockets_.select_best_source(path.path_id);
   }
 }
@@ -151,9 +164,13 @@ void PathBinder::report_socket_queues(TimePoint now) {
 
 void PathBinder::change_source_port(TimePoint now, const paths::PathBinding& binding,
                                     BoundPath& path) {
-  if (binding.address.port != 0) {
+  if (path.is_silent && path.has_untested_source &&
+      ++path.untested_timeout_count % kOtherSourceInterval != 0) {
+    try_best_source(now, binding, path);
+  } else if (binding.address.port != 0) {
     path.socket_open_time = now;
-    sockets_.set_source_offset(path.path_id, path.is_silent ? 1 : 0);
+    const std::size_t offset = path.has_untested_source ? ++path.silent_port_count : 1;
+    sockets_.set_source_offset(path.path_id, path.is_silent ? offset : 0);
   } else if (open_socket(now, binding,
                          path)) {  // After a failure, the current socket stays in use.
     // The first new port keeps the source address, because a broken flow is the likelier fault.
@@ -172,6 +189,21 @@ void PathBinder::check_new_port(TimePoint now, BoundPath& path) {
   }
 }
 
+void PathBinder::check_untested_source(TimePoint now, const paths::PathBinding& binding,
+                                       BoundPath& path) {
+  if (!path.is_silent) {
+    path.fallback_end_time = kNever;
+    path.has_untested_source &=
+        now - std::max(path.transition_time, path.socket_open_time) < kUnansweredPortTimeout;
+  } else if (path.has_untested_source && binding.address.port != 0 && path.transition_time == now) {
+    path.fallback_end_time = now + kFallbackTimeout;
+    sockets_.set_source_offset(path.path_id, 1);
+  } else if (now >= path.fallback_end_time) {
+    path.fallback_end_time = kNever;
+    sockets_.select_best_source(path.path_id);
+  }
+}
+
 bool PathBinder::check_path(TimePoint now, const paths::PathBinding& binding, BoundPath& path) {
   const paths::PathReport report{core_.get_path_reachability(now, path.path_id),
                                  registry_.is_available(path.path_id)};
@@ -187,6 +219,7 @@ bool PathBinder::check_path(TimePoint now, const paths::PathBinding& binding, Bo
     change_source_port(now, binding, path);
   }
   check_new_port(now, path);
+  check_untested_source(now, binding, path);
   if (!is_silent && port_age >= kPreviousPortTimeout) {
     sockets_.remove_previous_sockets(path.path_id);
   }

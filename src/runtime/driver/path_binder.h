@@ -43,6 +43,10 @@ class PathBinder {
     bool has_neighbor_socket = false;
     TimePoint socket_open_time;
     std::size_t silent_port_count = 0;  ///< The new ports during the present silence.
+    /// The best source address is new, and the path has not been responsive for long since.
+    bool has_untested_source = false;
+    std::size_t untested_timeout_count = 0;  ///< The expiries of a port while that was so.
+    TimePoint fallback_end_time = kNever;    ///< When a fixed port returns to that address.
     bool is_silent = false;     ///< Whether the path can send, and its gateway does not answer.
     TimePoint transition_time;  ///< When `is_silent` last changed.
     paths::PathReport report;
@@ -52,8 +56,12 @@ class PathBinder {
   /// Does nothing unless `path` needs one.
   void open_neighbor_socket(const paths::PathBinding& binding, BoundPath& path);
   void update_routing(TimePoint now, const paths::PathBinding& binding, BoundPath& path);
+  void try_best_source(TimePoint now, const paths::PathBinding& binding, BoundPath& path);
   /// Returns to the previous port if only that is answered.
   void check_new_port(TimePoint now, BoundPath& path);
+  /// A fixed port cannot use two addresses at once. If it has just fallen silent on an untested
+  /// one, it briefly tries the next.
+  void check_untested_source(TimePoint now, const paths::PathBinding& binding, BoundPath& path);
   /// If `binding` has a fixed port, only the source address can change.
   void change_source_port(TimePoint now, const paths::PathBinding& binding, BoundPath& path);
   /// Returns true if `path.report` has changed.
