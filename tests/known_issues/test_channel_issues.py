@@ -9,7 +9,8 @@ import time
 
 import pytest
 
-from channel_checks import add_rule, open_application, start_uplink
+from channel_checks import (ROBOT_ADDRESS, Uplink, add_rule, attach_application_host,
+                            open_application, start_uplink)
 from daemons import Fleet, Link
 from expected_failure import check_promise, known_issue
 from local_clients import ClientGroup, mpdgram
@@ -42,6 +43,35 @@ def test_datagrams_beside_a_discarded_flood_are_delivered(fleet: Fleet, network:
                "while True: sender.sendto(b'', ('127.0.0.1', 9))")
     fleet.start_process("flood", *host.prefix, sys.executable, "-c", program)
     delivered_count = uplink.send_datagrams(1000, server, burst_size=20)
+    check_promise(delivered_count == len(server.history), f"{delivered_count} are delivered")
+
+
+@known_issue("Some read datagrams of a UDP channel stay unknown")
+def test_datagrams_beside_unjoined_multicast_are_delivered(fleet: Fleet, network: Network) -> None:
+    host, neighbor = network.gateway, attach_application_host(network)
+    server = open_application(fleet, host)
+    uplink = start_uplink(fleet, host, "forward=127.0.0.1:6000")
+    program = ("import socket, time\nsender = socket.socket(type=socket.SOCK_DGRAM)\n"
+               "while True: sender.sendto(b'', ('239.1.1.1', 9)); time.sleep(0.001)")
+    fleet.start_process("multicast", *neighbor.prefix, sys.executable, "-c", program)
+    delivered_count = uplink.send_datagrams(2000, server, burst_size=20)
+    check_promise(delivered_count == len(server.history), f"{delivered_count} are delivered")
+
+
+@known_issue("Some read datagrams of a UDP channel stay unknown")
+def test_datagrams_that_a_loopback_qdisc_delays_are_delivered(fleet: Fleet,
+                                                              network: Network) -> None:
+    host, robot_host = network.gateway, attach_application_host(network)
+    host.run_script("tc qdisc add dev lo root tbf rate 500kbit burst 1600 latency 1s")
+    server = open_application(fleet, host)
+    key = fleet.authorize_robot("r1")
+    gateway = fleet.start_gateway("--channel=id=1,forward=127.0.0.1:6000", listen="10.5.0.1:7000",
+                                  prefix=host.prefix)
+    robot = fleet.start_robot(key, [gateway],
+                              f"--channel=id=1,listen={ROBOT_ADDRESS},lifetime_ms=2000",
+                              prefix=robot_host.prefix)
+    uplink = Uplink(open_application(fleet, robot_host, "127.0.0.1", 0), robot, gateway)
+    delivered_count = uplink.send_datagrams(100, server, burst_size=20)
     check_promise(delivered_count == len(server.history), f"{delivered_count} are delivered")
 
 
