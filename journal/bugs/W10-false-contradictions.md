@@ -54,3 +54,9 @@ commits that a disk lost in a crash are `unverified` if the log is moved to anot
 An operator has one log per gateway, but its connections were ordered as one series, so a crash in one log seemed to explain a
 segment that was missing from another (`LeavesConnectionOfAnOperatorsMissingLinkUnverified`). And holes were counted per directory, so that
 an archive or a copy among the inputs turned `delivered` into `received` (`ArchiveAmongTheInputsMakesNoHoleInTheSendersLog`).
+
+A model that tested the operator's tools restored a backup into a running gateway of eight workers. In 2 of 3 runs, only another worker wrote a later
+segment, and `reconcile` reported 230 and 207 `acknowledged_but_missing`. A crash ends all workers. So a segment without a trailer is now also a partial copy if
+the segment of its directory that began last has a trailer or a writer, or if only that one has its original file identity. Time alone proves nothing,
+because an idle worker's segment is old at a crash too. The tests are `LaterSegmentOfAnotherWorkerRevealsRestoredBackup` and
+`FileIdentityDistinguishesRestoredBackupFromCrashOfAllWorkers`. The cost: after a kill during an orderly exit, commits that a disk lost are `unverified` until the next start.

@@ -54,6 +54,17 @@ class CoverageTest : public ReconcilerTest {
     rename(directory.get_path() / "copy", segment);
   }
 
+  [[nodiscard]] log::LogConfig make_second_worker_config() const {
+    log::LogConfig config = make_config(Role::gateway);
+    config.worker_index = 1;
+    return config;
+  }
+
+  static void commit_later_batch(log::SegmentWriter& writer) {
+    EXPECT_TRUE(writer.commit_batch(WallTime{std::chrono::seconds{1}},
+                                    {.opened = {log::make_opened_record(2)}}));
+  }
+
   std::filesystem::path gateway_log =
       make_config(Role::gateway).state_directory / log::kLogDirectoryName;
 };
@@ -122,6 +133,28 @@ TEST_F(CoverageTest, LeavesBackupThatWasRestoredIntoRunningLogUnverified) {
   write_complete_run();
   remove(successor);
   EXPECT_THAT(resolve_ranges(), ElementsAre("10-30 unverified", "0-30 unverified"));
+}
+
+TEST_F(CoverageTest, LaterSegmentOfAnotherWorkerRevealsRestoredBackup) {
+  write_truncated_run();
+  {
+    log::SegmentWriter writer{make_second_worker_config()};
+    commit_later_batch(writer);
+    EXPECT_THAT(resolve_ranges(), ElementsAre("10-30 unverified"));
+  }
+  EXPECT_THAT(resolve_ranges(), ElementsAre("10-30 unverified"));
+}
+
+TEST_F(CoverageTest, FileIdentityDistinguishesRestoredBackupFromCrashOfAllWorkers) {
+  const auto segment = write_truncated_run();
+  {
+    log::SegmentWriter writer{make_second_worker_config()};
+    commit_later_batch(writer);
+  }
+  remove_trailer(log::find_segments(gateway_log)->back());
+  EXPECT_THAT(resolve_ranges(), ElementsAre("10-30 acknowledged_but_missing"));
+  replace_with_copy(segment);
+  EXPECT_THAT(resolve_ranges(), ElementsAre("10-30 unverified"));
 }
 
 TEST_F(CoverageTest, LeavesConnectionOfAnOperatorsMissingLinkUnverified) {

@@ -11,6 +11,7 @@
 #include "runtime/log/append_file.h"
 #include "runtime/log/durable_file.h"
 #include "runtime/log/segment_directory.h"
+#include "runtime/log/segment_recovery.h"
 
 namespace mpdgram::log {
 namespace {
@@ -147,7 +148,12 @@ Result<SegmentFile> inspect_segment(const std::filesystem::path& path) {
   }
   SegmentFile segment{.path = path, .size = size, .has_writer = has_writer};
   return read_header_and_tail(segment)
-      .map([&] { return segment; })
+      .map([&] {
+        const auto file_identity = read_file_identity(*file);
+        segment.is_original =
+            segment.header && file_identity && *file_identity == segment.header->file_identity;
+        return segment;
+      })
       .map_error(make_error_prefixer(path));
 }
 

@@ -47,6 +47,7 @@ struct SegmentFile {
   std::optional<SegmentEnd> end;        ///< Nothing without a trailer.
   std::optional<WallTime> start_time;   ///< Of the first commit, whose checksum is not verified.
   std::optional<WallTime> end_time;     ///< Of the last commit, unless that is large or damaged.
+  bool is_original = false;  ///< Whether the file has the identity in its header, unlike a copy.
 };
 
 [[nodiscard]] Result<SegmentFile> inspect_segment(const std::filesystem::path& path);

@@ -10,6 +10,13 @@ bool may_follow_peer_crash(std::optional<ResetReason> reason) {
          reason == superseded;
 }
 
+/// Returns true if `latest`, the segment of the same directory that began last, shows that no crash
+/// left `file` without a trailer. A crash ends all workers, and leaves their original files.
+bool is_crash_excluded(const log::SegmentFile& file, const log::SegmentFile& latest) {
+  return latest.start_time > file.start_time &&
+         (latest.end || latest.has_writer || (latest.is_original && !file.is_original));
+}
+
 }  // namespace
 
 Coverage::Coverage(const SegmentIndex& log_index, bool is_snapshot) : log_index_(log_index) {
@@ -44,9 +51,12 @@ Coverage::EpochKey Coverage::make_epoch_key(const ConnectionKey& key, Role write
 
 void Coverage::add_segments(bool is_snapshot) {
   std::map<std::pair<std::string, std::size_t>, std::uint64_t> newest_indexes;
+  std::map<std::string, const log::SegmentFile*> latest_files;
   for (const auto& [file, name, predecessor] : log_index_.segments) {
     if (file.header) {
       newest_indexes[{file.get_directory(), name.worker_index}] = name.segment_index;
+      const log::SegmentFile*& latest = latest_files[file.get_directory()];
+      latest = latest == nullptr || file.start_time > latest->start_time ? &file : latest;
     }
   }
   for (std::size_t index = 0; index < log_index_.segments.size(); ++index) {
@@ -54,7 +64,8 @@ void Coverage::add_segments(bool is_snapshot) {
     // The start after a crash adds a trailer, so an older copy has replaced such a segment since.
     const bool is_replaced =
         file.header && file.header->version >= log::kTrailerVersion && !file.end &&
-        name.segment_index < newest_indexes[{file.get_directory(), name.worker_index}];
+        (name.segment_index < newest_indexes[{file.get_directory(), name.worker_index}] ||
+         is_crash_excluded(file, *latest_files.at(file.get_directory())));
     add_segment(index, is_snapshot || is_replaced);
   }
 }
