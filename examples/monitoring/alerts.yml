@@ -139,6 +139,14 @@ groups:
         annotations:
           summary: The gateway answers scrapes, but no robot reaches it.
 
+      # A restart makes a gateway forget which services it expects, so a firing alert preserves that.
+      - record: service:mpdgram_alerted
+        expr: >
+          group by (service)
+          (last_over_time(ALERTS{alertname="MpdgramGatewayCannotDeliver", alertstate="firing"}[1h]))
+          and on (service)
+          (last_over_time(mpdgram_service_expected[1h]) or last_over_time(service:mpdgram_alerted[1h]))
+
       # A channel that nobody has read anywhere, such as that of unwatched cameras, is no fault, and
       # neither is one on which no robot sends. The last line keeps the alert firing after the time
       # in which the service worked has left the window.
@@ -149,8 +157,7 @@ groups:
                             or mpdgram_service_working and on (instance) instance:mpdgram_legacy)
           and on (service)
           (mpdgram_service_working == 1 or avg_over_time(mpdgram_service_working[1h]) > 0.5
-           or mpdgram_service_expected and on (service)
-           last_over_time(ALERTS{alertname="MpdgramGatewayCannotDeliver", alertstate="firing"}[1h]))
+           or service:mpdgram_alerted)
         for: 1m
         labels: {severity: critical}
         annotations:

@@ -232,6 +232,15 @@ def test_service_that_fails_on_every_gateway_keeps_firing(online_rules: RuleTest
     online_rules.check_alerts(91)
 
 
+def test_failing_service_keeps_firing_after_restart_of_gateways(online_rules: RuleTest) -> None:
+    for instance in ("g0", "g1"):
+        online_rules.add_service(instance, {0: 1, 10: 0, 15: None, 16: 0, 150: 1}, "used")
+        online_rules.add_series("mpdgram_service_expected", {0: 1, 15: None}, instance=instance,
+                                service="channel_2")
+    online_rules.check_alerts(149, "GatewayCannotDeliver")
+    online_rules.check_alerts(151)
+
+
 @pytest.mark.parametrize("reason, expected_alerts",
                          [("paths_too_slow", ["UplinkMisses"]), ("would_block", [])])
 def test_datagrams_that_would_be_late_are_uplink_misses(

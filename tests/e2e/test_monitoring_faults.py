@@ -96,6 +96,40 @@ def test_short_connection_has_its_commands_counted_and_its_close_exported(fleet:
     wait_until(lambda: read_metric(address, "robot_close_age_seconds", robot="r1"), "the close")
 
 
+def test_close_of_robot_is_exported_after_restart_of_gateway(fleet: Fleet) -> None:
+    link, address = start_monitored_link(fleet)
+    link.send_uplink(b"first")
+    stop_time = time.monotonic()
+    assert link.robot.stop() == 0
+    link.gateway.wait_for_log("connection reset")
+
+    assert link.gateway.stop() == 0
+    link.gateway.start()
+    link.gateway.wait_for_log("started with public key")
+
+    age = read_metric(address, "robot_close_age_seconds", robot="r1")
+    assert 0 < age < time.monotonic() - stop_time + 1
+
+
+def test_repaired_log_works_without_robots(fleet: Fleet) -> None:
+    link, address = start_monitored_link(fleet)
+
+    def has_log_state(state: int) -> bool:
+        return f'service_working{{service="log"}} {state}' in fetch_text(address, "/metrics")
+
+    process_id = link.gateway.popen.pid
+    limits = resource.prlimit(process_id, resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
+    send_until(lambda: has_log_state(0), "the log service fails",
+               (link.client, link.robot_address, b"telemetry"))
+    link.robot.stop()
+    wait_until(lambda: not read_metric(address, "service_used", service="log"), "the log is unused")
+    assert has_log_state(0)
+
+    resource.prlimit(process_id, resource.RLIMIT_FSIZE, limits)
+
+    wait_until(lambda: has_log_state(1), "the log service works")
+
+
 def test_full_disk_is_exported_after_last_robot_has_left(fleet: Fleet) -> None:
     link, address = start_monitored_link(fleet)
     link.send_uplink(b"first")

@@ -68,6 +68,7 @@ class GatewayDaemon {
     options.identity.listen_address = listen_address;
     options.maintain_files = [this](bool is_requested) { return maintain_files(is_requested); };
     options.get_enrolled_peers = [this] { return peers_; };
+    options.close_history = context_.closes;
     return supervisor_.run_workers(options);
   }
 

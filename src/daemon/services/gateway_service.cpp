@@ -168,6 +168,9 @@ void GatewayService::handle_event(const Event& event) {
   Session& session = find_or_create_session(event.peer);
   session.state.handle_event(event, session.name);
   arrivals_.handle_event(event);
+  if (session.role == PeerRole::robot) {
+    context_.closes->handle_event(event, session.name);
+  }
   relay_.handle_event(session.role, event);
 }
 

@@ -11,20 +11,23 @@
 #include "daemon/channels/udp_port.h"
 #include "daemon/clients/client_port.h"
 #include "daemon/services/service.h"
+#include "daemon/status/close_history.h"
 #include "daemon/takeover/mailbox_bus.h"
 #include "daemon/takeover/port_host.h"
 #include "takeover/relay/relay.h"
 
 namespace mpdgram::daemon {
 
-/// What the workers of a gateway have in common. It is used only when a robot connects, and for
-/// robots that an operator has taken over.
+/// What the workers of a gateway have in common. It is used only when a robot connects or closes,
+/// and for robots that an operator has taken over.
 struct GatewayContext {
   const GatewayServiceConfig& config;
   PortRegistry ports;
   RelayMailboxes mailboxes;
   std::shared_ptr<ClientListener> clients;
   std::shared_ptr<BacklogRegistry> backlogs = std::make_shared<BacklogRegistry>();
+  std::shared_ptr<CloseHistory> closes =
+      std::make_shared<CloseHistory>(config.endpoint.state_directory);
 };
 
 /// Connects the robots of one gateway worker to the applications and to operators.

@@ -56,6 +56,15 @@ class Reporter {
   SharedPeerList enrolled_peers_;
 };
 
+std::string collect_metrics(Reporter& reporter,
+                            const std::weak_ptr<const CloseHistory>& close_history) {
+  StatusReport report = reporter.get_report(kMaxMetricsAge);
+  if (const auto history = close_history.lock()) {
+    report.close_times = history->get_close_times();
+  }
+  return format_metrics(report);
+}
+
 }  // namespace
 
 Result<Supervisor> Supervisor::open(DaemonRole role, std::size_t worker_count) {
@@ -91,8 +100,8 @@ Supervisor::~Supervisor() {
 Result<void> Supervisor::run_workers(const SupervisorOptions& options) {
   const auto reporter =
       std::make_shared<Reporter>(options.identity, workers_, options.get_enrolled_peers());
-  const auto make_metrics = [reporter] {
-    return format_metrics(reporter->get_report(kMaxMetricsAge));
+  const auto make_metrics = [reporter, close_history = options.close_history] {
+    return collect_metrics(*reporter, close_history);
   };
   auto metrics_server = options.metrics_address
                             ? open_metrics_server(*options.metrics_address, make_metrics)

@@ -8,6 +8,7 @@
 
 #include "daemon/services/exit_guard.h"
 #include "daemon/services/worker.h"
+#include "daemon/status/close_history.h"
 #include "daemon/status/status_report.h"
 
 namespace mpdgram::daemon {
@@ -22,6 +23,7 @@ struct SupervisorOptions {
   std::function<FileErrors(bool is_reload_requested)> maintain_files;
   /// Runs on the main thread at the start, and after each `maintain_files`.
   std::function<SharedPeerList()> get_enrolled_peers = [] { return nullptr; };
+  std::weak_ptr<const CloseHistory> close_history;  ///< Only on a gateway.
 };
 
 template <typename Config>

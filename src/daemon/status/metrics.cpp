@@ -14,6 +14,8 @@
 namespace mpdgram::daemon {
 namespace {
 
+constexpr Duration kMaxWorkingLogDelay = std::chrono::seconds{1};
+
 void add_datagram_families(FamilyList& list, const StatusReport& report) {
   ArrivalCounters arrivals;
   for (const auto& snapshot : report.snapshots) {
@@ -125,6 +127,17 @@ void add_service_samples(FamilyList& list, wire::ServiceSet services,
   }
 }
 
+/// A service keeps its state while no robot uses it, but the log writers retry on their own.
+gateway::ServiceStates get_service_states(const StatusReport& report) {
+  gateway::ServiceStates states = report.snapshots.front()->service_states;
+  if ((states.used & wire::kLogService) == 0 && report.totals.log_error.empty() &&
+      report.totals.log_delay < kMaxWorkingLogDelay) {
+    states.failing &= ~wire::kLogService;
+    states.working |= wire::kLogService;
+  }
+  return states;
+}
+
 void add_service_families(FamilyList& list, const gateway::ServiceStates& states) {
   list.add_family("service_working", "1 if a service works for most robots, and 0 if it fails.");
   add_service_samples(list, states.working | states.failing, ~states.failing);
@@ -146,7 +159,7 @@ std::string format_metrics(const StatusReport& report) {
     add_own_link_families(list, report);
   } else if (report.identity.role == DaemonRole::gateway) {
     add_gateway_families(list, report);
-    add_service_families(list, report.snapshots.front()->service_states);
+    add_service_families(list, get_service_states(report));
     add_fleet_families(list, report);
   }
   return prometheus::TextSerializer{}.Serialize(list.take_families());

@@ -16,8 +16,7 @@ constexpr Duration kUsageExportDuration = std::chrono::minutes{10};
 /// What a gateway knows about one enrolled robot. After a replacement of the robot's key, several
 /// workers contribute.
 struct RobotRow {
-  const PeerReport* peer = nullptr;     ///< Null if the robot is not here, or has left in order.
-  std::optional<TimePoint> close_time;  ///< If the robot has closed its connection itself.
+  const PeerReport* peer = nullptr;  ///< Null if the robot is not here, or has left in order.
   std::map<std::string_view, PathUsage> usage;
   bool has_recent_usage = false;
 };
@@ -45,12 +44,8 @@ RobotRows build_rows(const StatusReport& report) {
     if (row == rows.end()) {
       continue;
     }
-    const ConnectionSnapshot& state = peer.snapshot->state;
     if (peer.health != Health::closed) {
       row->second.peer = &peer;
-    }
-    if (!state.is_connected && state.reset_reason == ResetReason::closed_by_peer) {
-      row->second.close_time = state.change_time;
     }
   }
   for (const auto& snapshot : report.snapshots) {
@@ -188,9 +183,9 @@ void add_fleet_families(FamilyList& list, const StatusReport& report) {
     list.add_sample(1, make_labels(robot));
   }
   list.add_family("robot_close_age_seconds", "Time since the robot closed its connection itself.");
-  for (const auto& [robot, row] : rows) {
-    if (row.close_time) {
-      list.add_sample(to_seconds(report.time - *row.close_time), make_labels(robot));
+  for (const auto& [robot, close_time] : report.close_times) {
+    if (rows.contains(robot)) {
+      list.add_sample(std::max(to_seconds(report.time - close_time), 0.0), make_labels(robot));
     }
   }
   add_state_families(list, rows);

@@ -3,6 +3,7 @@
 // Turns the workers' snapshots into a diagnosis, for `mpdgram status` and the metrics.
 
 #include <array>
+#include <map>
 #include <span>
 #include <string>
 #include <vector>
@@ -64,6 +65,7 @@ struct StatusReport {
   std::vector<ClientSnapshot> clients;
   std::vector<std::shared_ptr<const Snapshot>> snapshots;  ///< The latest of each worker.
   SharedPeerList enrolled_peers;  ///< Only on a gateway: the robots and operators that it accepts.
+  std::map<std::string, TimePoint> close_times;  ///< For a gateway's metrics. See CloseHistory.
 };
 
 [[nodiscard]] StatusReport build_status_report(TimePoint now, const DaemonIdentity& identity,

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "mpdgram/events.h"
+#include "runtime/log/state_file.h"
+
+namespace mpdgram::daemon {
+
+/// When robots have closed their connections to this gateway themselves. The alert rules take any
+/// other disappearance for a loss, so this outlasts a restart and a gap in the scrapes.
+/// Thread-safe.
+class CloseHistory {
+ public:
+  using CloseTimes = std::map<std::string, TimePoint>;  ///< By robot name, in host time.
+
+  explicit CloseHistory(const std::filesystem::path& state_directory);
+
+  void handle_event(const Event& event, const std::string& robot_name);
+  /// Returns the closes of the past hour whose robots have not connected here since.
+  [[nodiscard]] CloseTimes get_close_times() const;
+
+ private:
+  log::StateFile<CloseTimes> file_;
+};
+
+}  // namespace mpdgram::daemon
