@@ -53,6 +53,15 @@ TEST_F(LeaseTest, ExcludesSecondSessionOfSameOperator) {
   EXPECT_FALSE(lease.is_held(kStart + 3s));
 }
 
+TEST_F(LeaseTest, SupervisorPreemptsGrantThatItHasNotSeenButNeverRegainsItsOwn) {
+  EXPECT_EQ(apply_request(0s, kAliceRequest, 0), "alice");
+  EXPECT_EQ(apply_request(1ms, kSupervisorRequest, 0), "supervisor-1");
+  EXPECT_EQ(apply_request(2ms, make_request(3, "supervisor-1", LeaseAction::release)), "");
+  EXPECT_EQ(apply_request(3ms, kBobRequest), "bob");
+  EXPECT_EQ(apply_request(4ms, kSupervisorRequest, 0), "bob");
+  EXPECT_EQ(apply_request(4ms, kSupervisorRequest, 1), "bob");
+}
+
 TEST_F(LeaseTest, OnlyHolderCanRelease) {
   apply_request(0s, kAliceRequest);
   EXPECT_EQ(apply_request(1s, make_request(1, "bob", LeaseAction::release)), "alice");

@@ -41,6 +41,7 @@ void Lease::handle_request(TimePoint now, TimePoint send_time, const LeaseReques
     return;
   }
   grant_.is_supervisor = request.is_supervisor;
+  supervisor_term_ = request.is_supervisor ? term_ : supervisor_term_;
   grant_.expiry = std::max(grant_.expiry, send_time + duration_);
 }
 
@@ -62,9 +63,10 @@ LeaseStatus Lease::get_status(TimePoint now) const {
 
 bool Lease::may_acquire(TimePoint now, const LeaseRequest& request) const {
   const bool is_taken = is_held(now) || (grant_.session && now < reservation_end_);
+  const std::uint32_t min_term = request.is_supervisor ? supervisor_term_ : term_;
   return request.action == LeaseAction::acquire && request.instance == identity_.instance &&
-         request.term == term_ && !request.name.empty() && !is_granted_to(request) &&
-         (!is_taken || (request.is_supervisor && !grant_.is_supervisor));
+         request.term >= min_term && request.term <= term_ && !request.name.empty() &&
+         !is_granted_to(request) && (!is_taken || (request.is_supervisor && !grant_.is_supervisor));
 }
 
 }  // namespace mpdgram::takeover

@@ -22,6 +22,8 @@ struct StoredGrant {
 ///
 /// Only the session of the latest grant can renew the lease, also after its expiry. Every other
 /// session must acquire it by naming the current term, so no delayed request can undo a later one.
+/// A supervisor may name any term since the latest supervisor's, because it would preempt the
+/// others.
 class Lease {
  public:
   Lease(const RobotIdentity& identity, Duration duration)
@@ -68,7 +70,8 @@ class Lease {
   RobotIdentity identity_;
   Duration duration_;
   Grant grant_;
-  std::uint32_t term_ = 0;  ///< Counts the grants of this process.
+  std::uint32_t term_ = 0;             ///< Counts the grants of this process.
+  std::uint32_t supervisor_term_ = 0;  ///< Of the latest grant to a supervisor.
   TimePoint reservation_end_ = TimePoint::min();
 };
 
