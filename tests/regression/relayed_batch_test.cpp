@@ -81,6 +81,17 @@ event = [{at_s = 3.2, gateway = 0, action = "drain"}])"});
   EXPECT_EQ(report.get_value("/takeovers/uplink/on_time_ratio"), 1);
 }
 
+TEST(RelayedBatchTest, ChannelReturnsToStreamWithoutOvertakingItsDeferredDatagrams) {
+  const Report report = simulate_parts({R"(duration_s = 20
+warmup_s = 2
+path = [{name = "lte", delay_ms = 15}]
+operator = [{name = "alice", delay_ms = 5, rate_mbps = 3}]
+traffic = [{peer = "operator", channel = 5, rate_pps = 97, size_bytes = 400, lifetime_ms = 500},
+           {peer = "operator", channel = 5, rate_pps = 0.7, size_bytes = 10000, lifetime_ms = 500},
+           {peer = "operator", channel = 6, rate_pps = 100, burst = 20}])"});
+  EXPECT_EQ(report.get_value("/takeovers/uplink/on_time_ratio"), 1);
+}
+
 TEST(RelayedBatchTest, SlowBatchOfCommandsArrivesWhole) {
   const Report report = simulate_parts({R"(duration_s = 10
 path = [{name = "lte", delay_ms = 15, rate_mbps = 2.5}]

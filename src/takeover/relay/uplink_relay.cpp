@@ -27,6 +27,7 @@ void UplinkRelay::add_datagram(TimePoint now, const Delivery& delivery, SendRate
   const auto rate = static_cast<double>(operator_rate.bits_per_second);
   const Duration transmission_time =
       rate > 0 ? from_seconds(8 * static_cast<double>(delivery.payload.size()) / rate) : Duration{};
+  idle_time_ = backlog_end_time_ <= now ? now : idle_time_;
   backlog_end_time_ =
       std::min(std::max(backlog_end_time_, now) + transmission_time, now + 2 * kMaxStreamBacklog);
   Channel& channel = channels_[delivery.channel];
@@ -44,6 +45,7 @@ void UplinkRelay::add_datagram(TimePoint now, const Delivery& delivery, SendRate
   }
   stream_.flush_finished_batches(delivery);
   interrupt_stream_batch(now);
+  channel.deferral_time = now;
   add_placeholder(delivery);
   deferred_.add_datagram(delivery,
                          wrap_datagram(delivery, delivery.payload, RelayedPart::deferred));
@@ -62,7 +64,10 @@ bool UplinkRelay::decide_deferral(TimePoint now, const Delivery& delivery, Chann
       delivery.deadline - delivery.capture_time > kDefaultLifetime) {
     channel.deferral_end_time = std::max(channel.deferral_end_time, delivery.deadline);
   }
-  return now <= channel.deferral_end_time;  // No datagram overtakes one of its own channel.
+  // No datagram overtakes one of its own channel, which may wait for as long as the backlog lasts.
+  const Duration extension =
+      channel.deferral_time > idle_time_ ? delivery.deadline - delivery.capture_time : Duration{};
+  return now - extension <= channel.deferral_end_time;
 }
 
 void UplinkRelay::add_stream_datagram(TimePoint now, const Delivery& delivery) {

@@ -45,6 +45,7 @@ class UplinkRelay {
 
   struct Channel {
     TimePoint deferral_end_time = TimePoint::min();  ///< Until then, a deferred batch may arrive.
+    TimePoint deferral_time = TimePoint::min();      ///< Of the latest deferred datagram.
     Duration transmission_time{};  ///< Of the latest batch, on the operator's leg.
   };
 
@@ -75,6 +76,7 @@ class UplinkRelay {
   std::map<ChannelId, Channel> channels_;
   /// When the operator's leg would have transmitted all datagrams so far.
   TimePoint backlog_end_time_ = TimePoint::min();
+  TimePoint idle_time_ = TimePoint::min();  ///< Of the latest datagram that found no backlog.
   bool is_congested_ = false;
 };
 
