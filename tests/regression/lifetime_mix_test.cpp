@@ -70,5 +70,15 @@ TEST(LifetimeMixTest, StreamOfLongMessagesLeavesRoomForControlOfItsPriority) {
             kPromisedRatio);
 }
 
+TEST(LifetimeMixTest, SpuriousTimeoutMovesNoFrameWithoutReorderBuffer) {
+  const auto scenario = scenario::parse_scenario(R"(
+    duration_s = 20
+    traffic = [{priority = "low", rate_pps = 181.8, burst = 6},
+               {priority = "low", rate_pps = 34.965, burst = 35}]
+    path = [{name = "a", delay_ms = 10, rate_mbps = 5}, {name = "b", delay_ms = 30, rate_mbps = 5}])",
+                                                 "keyframes.toml");
+  EXPECT_EQ(Report(scenario.value(), {.reorder = ReorderKind::none}).get_on_time_ratio(), 1);
+}
+
 }  // namespace
 }  // namespace mpdgram::simulator

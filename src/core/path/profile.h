@@ -34,6 +34,12 @@ struct ProfileParameters {
   double datagrams_per_idle_probe = 0;
 };
 
+/// Returns for how long feedback must be overdue before traffic leaves its path. Without a reorder
+/// buffer, a spurious timeout loses the datagrams that it moves.
+[[nodiscard]] inline Duration get_switch_delay(const TransportPolicy& policy) {
+  return policy.reorder == ReorderKind::none ? 5ms : 0ms;
+}
+
 /// Returns the parameters of `policy.profile`, adapted to the rest of `policy` and to whether all
 /// traffic `is_high_priority`.
 [[nodiscard]] ProfileParameters get_profile_parameters(const TransportPolicy& policy,
