@@ -120,7 +120,13 @@ class RobotChecker {
           "were logged as a gap without an event");
     }
     if (has_all_events(sender)) {
-      report_gap(receiver.gaps.count_absent_from(sender.sent), "are in a gap but were not sent");
+      // Only its outcome tells the sequence number of a datagram.
+      const std::uint64_t count = receiver.gaps.count_absent_from(sender.sent);
+      const SequenceNumber sent_end = sender.sent.get_end();
+      report_gap(count == 0 ? 0
+                            : count - receiver.gaps.count_between(
+                                          sent_end, sent_end + count_pending_outcomes(sender)),
+                 "are in a gap but were not sent");
     }
   }
 
@@ -216,6 +222,17 @@ class RobotChecker {
   [[nodiscard]] bool is_outcome_due(const DatagramHistory& datagram) const {
     return datagram.offer_time + scenario_.get_lifetime(datagram.flow) + kReportTimeout <
            *lifecycle_.get_traffic_start() + scenario_.duration + application::kDrainDuration;
+  }
+
+  /// Returns the datagrams whose outcomes `sender` may still owe when the run ends.
+  [[nodiscard]] std::uint64_t count_pending_outcomes(const ConnectionEnd& sender) const {
+    if (sender.reset_time != history::kEndOfTime || !history_.senders.contains(*sender.process)) {
+      return 0;
+    }
+    return static_cast<std::uint64_t>(std::ranges::count_if(
+        history_.senders.at(*sender.process).datagrams, [this](const DatagramHistory& datagram) {
+          return datagram.outcome_count == 0 && !is_outcome_due(datagram);
+        }));
   }
 
   [[nodiscard]] Duration get_max_age(const DatagramHistory& datagram) const {

@@ -203,6 +203,14 @@ TEST_P(ViolationTest, AcceptsTailLossWhileResetIsStillPending) {
   expect_violations({});
 }
 
+TEST_P(ViolationTest, AcceptsOneGapForEachOutcomeThatIsNotYetDue) {
+  scenario.deadline = 2s;
+  const std::uint32_t index = offer_batch(9900ms);
+  transmit_datagram(index);
+  add_record(receiver, 12s, history::GapRecord{connection, {0, 3}});
+  expect_violations({{"unreported_gap", 2}});
+}
+
 TEST_P(ViolationTest, AcceptsTailThatIsStillInTheNetwork) {
   report_outcome(offer_batch(9s), Outcome::unknown);
   add_record(receiver, 14s, history::DelayedPacketRecord{receiver.role, 0, 6s});
