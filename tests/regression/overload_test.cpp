@@ -47,6 +47,17 @@ TEST(ShortBufferTest, RobotsThatStartOnFullBufferTransmitOnlyWhatArrives) {
   EXPECT_GE(report.get_number("/bottlenecks/hop/utilization"), 0.9);
 }
 
+TEST(ShortBufferTest, RobotKeepsItsShareBesideBulkFlows) {
+  EXPECT_GE(compute_mean_on_time_ratio({kMixedTraffic, R"(
+    duration_s = 24
+    warmup_s = 8
+    bottleneck = [{name = "hop", rate_mbps = 5, queue_ms = 10}]
+    path = [{name = "a", delay_ms = 20, jitter_ms = 3, rate_mbps = 20, via = ["hop"]}]
+    event = [{at_s = 4, bottleneck = "hop", bulk_flows = 3}])"},
+                                       8, "video"),
+            0.55);  // What a quarter of the hop leaves for video.
+}
+
 TEST(ShortBufferTest, TwoOverloadedHopsDropFewDatagrams) {
   constexpr std::string_view kScenario = R"(
     duration_s = 16

@@ -52,6 +52,12 @@ std::optional<LossTrend::Round> LossTrend::add_resolution(const estimation::Sent
                .is_ongoing = run_count > 2 && std::countr_zero(losses) < kRoundPackets / 4};
 }
 
+void LossTrend::forget_losses() {
+  const int lossless_count = lossless_count_;
+  *this = {};
+  lossless_count_ = lossless_count == kMinLosslessCount ? lossless_count : 0;
+}
+
 bool LossTrend::may_have_started_on_full_buffer() const {
   return lossless_count_ < kMinLosslessCount && small_packets_.ratio < large_packets_.ratio / 2;
 }

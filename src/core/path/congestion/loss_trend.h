@@ -42,6 +42,10 @@ class LossTrend {
   /// Takes packets in sending order, and returns the round that `packet` completes.
   [[nodiscard]] std::optional<Round> add_resolution(const estimation::SentPacket& packet);
   [[nodiscard]] Classification classify_round(const Round& round, const Conditions& conditions);
+  /// Keeps only the knowledge that the buffer was not full from the start.
+  void forget_losses();
+  /// Returns true if the losses fit a buffer that has been full since the first packet.
+  [[nodiscard]] bool may_have_started_on_full_buffer() const;
 
  private:
   /// The mean loss ratio of the latest packets of one size class.
@@ -50,9 +54,6 @@ class LossTrend {
     int packet_count = 0;
     void add_packet(bool is_lost);
   };
-
-  /// Returns true if the losses fit a buffer that has been full since the first packet.
-  [[nodiscard]] bool may_have_started_on_full_buffer() const;
 
   std::uint64_t losses_ = 0;  ///< One bit per packet of the round. The lowest is the latest.
   int packet_count_ = 0;
