@@ -1,10 +1,12 @@
 // The model of a path, fed with the packets of a first-in first-out link.
 
+#include <cmath>
 #include <random>
 
 #include <gtest/gtest.h>
 
 #include "core/path/estimation/path_model.h"
+#include "known_issues/expected_failure.h"
 
 namespace mpdgram::estimation {
 namespace {
@@ -76,6 +78,23 @@ TEST_F(PathModelTest, MeasuresShaperThatBecomesEmptyRepeatedly) {
   }
   send_trains(2000, 2, 30ms);
   EXPECT_GT(model.get_source_rate(now), 2 * rate);
+}
+
+TEST_F(PathModelTest, PublishedRateStaysBelowShaperWithDeepBucket) {
+  constexpr double kPublishedShare = 0.8;  // As in core/send/send_status.cpp.
+  constexpr double kEncoderShare = 0.9;
+  constexpr Duration kFrameInterval = 40ms;
+  rate = 1.5e6 / 8;
+  burst_size = 32e3;
+  double max_published_rate = 0;
+  for (const TimePoint end_time = now + 50s; now < end_time;) {
+    const double published_rate = kPublishedShare * model.get_source_rate(now);
+    max_published_rate = std::max(max_published_rate, published_rate);
+    const double frame_size = kEncoderShare * published_rate * to_seconds(kFrameInterval);
+    send_trains(1, static_cast<int>(std::ceil(frame_size / packet_size)), kFrameInterval);
+  }
+  expect_known_issue("The published rate exceeds a shaper", max_published_rate <= rate,
+                     "it reached " + std::to_string(8 * max_published_rate) + " bit/s");
 }
 
 TEST(ShaperMeterTest, RateLimitOutlastsTwoStrayMeasurementsButNotThree) {
