@@ -78,8 +78,17 @@ void RouteValidator::add_credit(const Route& route, std::size_t size) {
 
 bool RouteValidator::take_credit(const Route& route, std::size_t size) {
   std::size_t* credit = find_credit(route);
-  if (credit == nullptr || *credit < size) {
-    return credit == nullptr;
+  if (credit == nullptr) {
+    return true;
+  }
+  if (*credit < size) {
+    // A challenge that is not sent must not delay the one for the route's next packet.
+    for (UnvalidatedRoute& candidate : candidates_) {
+      if (candidate.challenge.route == route) {
+        candidate.next_challenge_time = TimePoint::min();
+      }
+    }
+    return false;
   }
   *credit -= size;
   return true;
