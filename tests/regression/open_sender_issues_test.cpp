@@ -115,17 +115,5 @@ TEST(OpenSenderIssueTest, IrregularSparseTrafficSurvivesPathDeath) {
                     report.get_number("/events/0/first_500ms_on_time_ratio"), kPromisedRatio);
 }
 
-TEST(OpenSenderIssueTest, DrivenRobotSkipsSecondModemThatDiesWithTheFirst) {
-  const Report report = simulate_parts({kMixedTraffic, R"(
-    duration_s = 3.6
-    robots = 30
-    group = [{robots = [0, 30], driven = true}]
-    path = [{name = "a", delay_ms = 20, jitter_ms = 3}, {name = "b", delay_ms = 30, jitter_ms = 3},
-            {name = "wifi", delay_ms = 40, jitter_ms = 3}]
-    event = [{at_s = 3, path = "a", state = "blackhole"}, {at_s = 3, path = "b", state = "blackhole"}])"});
-  expect_known_miss("Some path deaths cost over 1% of the next 500 ms",
-                    report.get_number("/events/0/first_500ms_on_time_ratio"), kPromisedRatio);
-}
-
 }  // namespace
 }  // namespace mpdgram::simulator

@@ -72,6 +72,9 @@ void ConfirmationPlanner::plan_probe(TimePoint now, const PathEstimates& estimat
     const auto fastest = std::ranges::min_element(estimates, {}, &path::PathEstimate::smoothed_rtt);
     plan_marker(path, *path::find_path(paths_, fastest->slot));
   }
+  if (timing.probes_fallbacks) {
+    plan_fallback_probes(now, estimates);
+  }
   if (timing.probes_alternatives) {
     plan_alternative_probes(now, estimates);
   }
@@ -88,6 +91,16 @@ void ConfirmationPlanner::plan_alternative_probes(TimePoint now, const PathEstim
         frame_time && liveness.is_responsive(now) && !path->is_disabled() &&
         std::ranges::count(estimates, path->slot, &path::PathEstimate::slot) == 0) {
       request_probe(*frame_time - lead, path->slot);
+    }
+  }
+}
+
+void ConfirmationPlanner::plan_fallback_probes(TimePoint now, const PathEstimates& estimates) {
+  for (const auto& path : paths_) {
+    if (path->get_liveness().is_responsive(now) && !path->is_disabled() &&
+        !path->properties.is_metered &&
+        std::ranges::count(estimates, path->slot, &path::PathEstimate::slot) == 0) {
+      request_probe(now, path->slot);
     }
   }
 }

@@ -24,6 +24,8 @@ class ConfirmationPlanner {
     bool uses_markers = false;
     /// Whether the unused paths are confirmed just before each frame too.
     bool probes_alternatives = false;
+    /// Whether the unused, unmetered paths are probed with every confirmation.
+    bool probes_fallbacks = false;
   };
 
   struct Confirmation {
@@ -78,6 +80,8 @@ class ConfirmationPlanner {
   /// Expects a confirmation at `time`, for a probe or else for the Data packet that is sent `now`.
   void add_confirmation(TimePoint now, const path::Path& path, TimePoint time, bool needs_probe);
   void plan_alternative_probes(TimePoint now, const PathEstimates& estimates);
+  /// Probes the unused, unmetered paths, unless they already have a planned probe.
+  void plan_fallback_probes(TimePoint now, const PathEstimates& estimates);
   void plan_marker(const path::Path& path, const path::Path& fastest);
 
   const path::Paths& paths_;
