@@ -428,6 +428,27 @@ def test_silent_ipv6_path_keeps_trying_new_address(network: Network,
     assert count_ports("fd00:8::50") <= max(port_count, 1)
 
 
+def test_silent_fixed_port_returns_from_a_rejected_ipv6_address(network: Network,
+                                                                deployment: Deployment) -> None:
+    modem = network.modems[0]
+    modem.attach_device(address="fd00:8::50/64 nodad")
+    deployment.start_daemons(f"{PRIMARY},bind=[::]:7100", host=f"[{GATEWAY_IPV6}]", listen="[::]")
+    deployment.wait_for_lossless_stream()
+    silence_count = deployment.robot.read_log().count("silent on every path")
+    modem.drop_packets("udp dport 7000")
+    deployment.stream_until(
+        lambda: deployment.robot.read_log().count("silent on every path") > silence_count,
+        "the path is silent")
+    time.sleep(0.2)
+
+    network.robot.run_script("ip address add fd00:8::51/64 nodad dev wwan0")
+    time.sleep(0.3)
+    modem.run_script("nft insert rule inet modem faults ip6 saddr fd00:8::50 accept")
+
+    deployment.wait_for_lossless_stream()
+    assert deployment.robot.get_status()["connections_established"] == 1
+
+
 def test_ipv6_route_of_another_device_is_no_route(network, deployment):
     network.modems[0].attach_device(address="fd00:8::50/64")
     network.modems[1].attach_device(address="fd00:8::51/64", has_route=False)

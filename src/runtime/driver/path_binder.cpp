@@ -24,7 +24,8 @@ constexpr Duration kUnansweredPortTimeout = std::chrono::seconds{1};
 constexpr unsigned kSilentCopyInterval = 2;
 /// While the best source address is untested, every third timeout of a silent path tries another.
 constexpr std::size_t kOtherSourceInterval = 3;
-constexpr Duration kFallbackTimeout = std::chrono::milliseconds{700};
+/// A fixed port then tries each address in turn, for this long.
+constexpr Duration kSourceAddressTimeout = std::chrono::milliseconds{500};
 constexpr int kNeighborSendBufferSize = 1 << 20;
 
 /// Returns [::], which carries both families, or 0.0.0.0 if the kernel has no IPv6.
@@ -169,8 +170,7 @@ void PathBinder::change_source_port(TimePoint now, const paths::PathBinding& bin
     try_best_source(now, binding, path);
   } else if (binding.address.port != 0) {
     path.socket_open_time = now;
-    const std::size_t offset = path.has_untested_source ? ++path.silent_port_count : 1;
-    sockets_.set_source_offset(path.path_id, path.is_silent ? offset : 0);
+    sockets_.set_source_offset(path.path_id, path.is_silent ? 1 : 0);
   } else if (open_socket(now, binding,
                          path)) {  // After a failure, the current socket stays in use.
     // The first new port keeps the source address, because a broken flow is the likelier fault.
@@ -192,15 +192,13 @@ void PathBinder::check_new_port(TimePoint now, BoundPath& path) {
 void PathBinder::check_untested_source(TimePoint now, const paths::PathBinding& binding,
                                        BoundPath& path) {
   if (!path.is_silent) {
-    path.fallback_end_time = kNever;
     path.has_untested_source &=
         now - std::max(path.transition_time, path.socket_open_time) < kUnansweredPortTimeout;
-  } else if (path.has_untested_source && binding.address.port != 0 && path.transition_time == now) {
-    path.fallback_end_time = now + kFallbackTimeout;
+  } else if (path.has_untested_source && binding.address.port != 0 &&
+             (path.transition_time == now ||
+              now - path.socket_open_time >= kSourceAddressTimeout)) {
+    path.socket_open_time = now;
     sockets_.set_source_offset(path.path_id, 1);
-  } else if (now >= path.fallback_end_time) {
-    path.fallback_end_time = kNever;
-    sockets_.select_best_source(path.path_id);
   }
 }
 

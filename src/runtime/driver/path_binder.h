@@ -46,7 +46,6 @@ class PathBinder {
     /// The best source address is new, and the path has not been responsive for long since.
     bool has_untested_source = false;
     std::size_t untested_timeout_count = 0;  ///< The expiries of a port while that was so.
-    TimePoint fallback_end_time = kNever;    ///< When a fixed port returns to that address.
     bool is_silent = false;     ///< Whether the path can send, and its gateway does not answer.
     TimePoint transition_time;  ///< When `is_silent` last changed.
     paths::PathReport report;
@@ -59,8 +58,8 @@ class PathBinder {
   void try_best_source(TimePoint now, const paths::PathBinding& binding, BoundPath& path);
   /// Returns to the previous port if only that is answered.
   void check_new_port(TimePoint now, BoundPath& path);
-  /// A fixed port cannot use two addresses at once. If it has just fallen silent on an untested
-  /// one, it briefly tries the next.
+  /// A fixed port cannot use two addresses at once. While one is untested and the path is silent,
+  /// they take turns.
   void check_untested_source(TimePoint now, const paths::PathBinding& binding, BoundPath& path);
   /// If `binding` has a fixed port, only the source address can change.
   void change_source_port(TimePoint now, const paths::PathBinding& binding, BoundPath& path);
