@@ -37,3 +37,16 @@ Rejected by reading: inheriting only from the first generation. An endpoint with
 
 `learned-gateways` has a new kind of line, which earlier releases ignore. A file that missed the list which named a key again keeps
 the key revoked. If it then learns a later list that omits the key, the other files inherit that revocation anew, and lose a fallback.
+
+## Further triggers
+
+A model that checked this fix found three more, each in 2 of 2 runs. The first was a regression of it.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| A staging fleet's old file of version 50 ended production's revocation of a key that had moved, for every new configuration | Versions of different fleets were compared | Only a recorded end counts for other files, and only if the two lists share two keys |
+| A damaged obsolete file stranded a robot with an intact second file | Only operators preferred an intact file | Robots do too |
+| Damage to a file ended its revocations for a file with an older list | Its version became 0, so every list was newer | Its readable version counts. Without one, no list is newer |
+
+The tests are `ListOfAnotherFleet*`, `ListFromBeforeRevocation*`, `IntactFileTakesPrecedence*` and `RevocationOfDamagedFile*`. The cost: if a correction
+also replaces all but one of the other gateways, each configuration must learn it by itself.

@@ -119,6 +119,12 @@ TEST_P(GatewayStoreTest, FileOfEarlierReleaseBelongsToFirstConfigurationThatItKn
   EXPECT_EQ(keeps_list({3}), !is_operator());
 }
 
+TEST_P(GatewayStoreTest, IntactFileTakesPrecedenceOverDamagedFileOfAnotherFleet) {
+  learn_list({8}, {8}, {7, make_gateways({8, 9})});
+  std::ofstream{directory.get_path() / "learned-gateways", std::ios::app} << "damage";
+  EXPECT_EQ(get_state({8}, 9), MembershipState::member);
+}
+
 INSTANTIATE_TEST_SUITE_P(RobotAndOperator, GatewayStoreTest, testing::Bool());
 
 /// An operator has one file for each set of configured keys.
@@ -203,6 +209,28 @@ TEST_P(OperatorStoreTest, DamagedOrMissingFileDoesNotHideLaterFiles) {
     learn_list({number}, {number}, {1, make_gateways({number})});
   }
   expect_second_file();
+}
+
+TEST_P(OperatorStoreTest, ListOfAnotherFleetDoesNotEndRevocationForOtherConfigurations) {
+  learn_list({8, 9}, {8, 9}, {50, make_gateways({0, 3, 8, 9})});
+  EXPECT_EQ(get_state({0, 3}, 3), MembershipState::retired);
+}
+
+TEST_P(OperatorStoreTest, ListFromBeforeRevocationDoesNotEndItForOtherConfigurations) {
+  learn_list({0, 4}, {0, 4}, {50, make_gateways({0, 1, 4})});
+  learn_list({0, 1}, {0, 1}, {3, make_gateways({0, 1}), {make_gateway(4).public_key}});
+  EXPECT_EQ(get_state({1, 4}, 4), MembershipState::retired);
+}
+
+TEST_P(OperatorStoreTest, RevocationOfDamagedFileEndsOnlyAboveItsReadableVersion) {
+  learn_list({0, 4}, {0, 4}, {1, make_gateways({0, 3, 4})});
+  const std::filesystem::path path = directory.get_path() / "learned-gateways";
+  std::ofstream{path, std::ios::app} << "damage";
+  EXPECT_EQ(get_state({0, 4}, 3), MembershipState::retired);
+  learn_list({0, 4}, {0, 4}, {3, make_gateways({0, 3, 4})});
+  EXPECT_EQ(get_state({0, 4}, 3), MembershipState::member);
+  std::ofstream{path} << "retired " << to_string(make_gateway(3).public_key);
+  EXPECT_EQ(get_state({0, 4}, 3), MembershipState::retired);
 }
 
 INSTANTIATE_TEST_SUITE_P(Operator, OperatorStoreTest, testing::Values(true));

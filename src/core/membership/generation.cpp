@@ -38,11 +38,43 @@ ListStatus get_list_status(const SavedState& state, std::size_t generation_index
                                                             : ListStatus::unconfirmed;
 }
 
-/// The only configured key confirms a list alone, so that list cannot end its revocation.
-bool is_ended_by_confirmed_list(const SavedState& state, const InheritedRevocation& revocation) {
-  return is_revocation_ended(state.generations.front(), revocation) &&
+/// Returns true if `list` names two keys of `reference`, or its only one. A single shared key may
+/// have moved from one fleet to another.
+bool is_same_fleet(const GatewayList& list, const GatewayList& reference) {
+  std::vector<PublicKey> shared_keys;
+  bool has_all_keys = true;
+  for (const GatewayAddress& gateway : reference.gateways) {
+    if (std::ranges::count(list.gateways, gateway.public_key, &GatewayAddress::public_key) == 0) {
+      has_all_keys = false;
+    } else if (std::ranges::count(shared_keys, gateway.public_key) == 0) {
+      shared_keys.push_back(gateway.public_key);
+    }
+  }
+  return shared_keys.size() >= (has_all_keys ? 1U : 2U);
+}
+
+/// Returns true if the confirmed generation of `state` has ended `revocation`, which came with
+/// `revoking_list`. Its version alone proves nothing: it may be of another fleet, or from before
+/// the revocation. And the only configured key confirms a list alone, so it cannot end its own.
+bool is_ended_by_confirmed_list(const SavedState& state, const InheritedRevocation& revocation,
+                                const GatewayList& revoking_list) {
+  const Generation& generation = state.generations.front();
+  return std::ranges::count(generation.ended_revocations, revocation) > 0 &&
+         is_same_fleet(generation.directory.get_list(), revoking_list) &&
          std::ranges::any_of(state.configured_keys,
                              [&](const PublicKey& key) { return key != revocation.key; });
+}
+
+bool is_inherited(const InheritedRevocation& revocation, const GatewayList& revoking_list,
+                  std::span<const SavedState> other_states,
+                  std::span<const GatewayAddress> configured_gateways) {
+  // One gateway alone must not revoke the configured ones, which would leave none to dispute it.
+  const bool is_configured =
+      std::ranges::count(configured_gateways, revocation.key, &GatewayAddress::public_key) > 0;
+  return (!is_configured || revocation.status == ListStatus::confirmed) &&
+         std::ranges::none_of(other_states, [&](const SavedState& state) {
+           return is_ended_by_confirmed_list(state, revocation, revoking_list);
+         });
 }
 
 }  // namespace
@@ -91,20 +123,22 @@ SavedState parse_saved_state(std::string_view text) {
       }
     }
   }
+  std::optional<std::uint64_t> damaged_version;
   if (!is_intact) {
+    damaged_version = generations.front().directory.get_list().version;
     generations.front().directory.clear_version();
     configured_keys.clear();
   }
   for (Generation& generation : generations) {
     generation.list_id = compute_list_id(generation.directory.get_list());
   }
-  return {std::move(generations), std::move(configured_keys)};
+  return {std::move(generations), std::move(configured_keys), damaged_version};
 }
 
 bool is_revocation_ended(const Generation& generation, const InheritedRevocation& revocation) {
   const GatewayList& list = generation.directory.get_list();
   return std::ranges::count(generation.ended_revocations, revocation) > 0 ||
-         (is_newer_version(list.version, revocation.version) &&
+         (revocation.version != 0 && is_newer_version(list.version, revocation.version) &&
           std::ranges::count(list.gateways, revocation.key, &GatewayAddress::public_key) > 0);
 }
 
@@ -114,20 +148,16 @@ std::vector<InheritedRevocation> list_inherited_revocations(
   for (const SavedState& state : other_states) {
     for (std::size_t index = 0; index < state.generations.size(); ++index) {
       const Generation& generation = state.generations[index];
+      const GatewayList& list = generation.directory.get_list();
       for (const PublicKey& key : generation.directory.get_retired_keys()) {
-        revocations.push_back({key, generation.list_id.version, get_list_status(state, index)});
+        const InheritedRevocation revocation{key, state.damaged_version.value_or(list.version),
+                                             get_list_status(state, index)};
+        if (is_inherited(revocation, list, other_states, configured_gateways)) {
+          revocations.push_back(revocation);
+        }
       }
     }
   }
-  std::erase_if(revocations, [&](const InheritedRevocation& revocation) {
-    // One gateway alone must not revoke the configured ones, which would leave none to dispute it.
-    const bool is_configured =
-        std::ranges::count(configured_gateways, revocation.key, &GatewayAddress::public_key) > 0;
-    return (is_configured && revocation.status != ListStatus::confirmed) ||
-           std::ranges::any_of(other_states, [&](const SavedState& state) {
-             return is_ended_by_confirmed_list(state, revocation);
-           });
-  });
   return revocations;
 }
 

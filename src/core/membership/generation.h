@@ -24,6 +24,8 @@ struct SavedState {
   std::vector<Generation> generations;
   /// Of the configuration under which the lists were learned. Releases up to 0.3.0 saved none.
   std::vector<PublicKey> configured_keys;
+  /// Only of a damaged file: the version of its first generation, or 0 if that is unreadable.
+  std::optional<std::uint64_t> damaged_version;
 };
 
 [[nodiscard]] std::string format_saved_state(const SavedState& state);
@@ -32,10 +34,11 @@ struct SavedState {
 [[nodiscard]] SavedState parse_saved_state(std::string_view text);
 
 /// Returns true if `generation` has ended `revocation`, or has a newer list that names its key.
+/// No list is newer than a revocation of version 0, whose real version is lost.
 [[nodiscard]] bool is_revocation_ended(const Generation& generation,
                                        const InheritedRevocation& revocation);
 /// Returns the revocations of `other_states` that apply with `configured_gateways`, except those
-/// that a confirmed list among `other_states` has ended.
+/// that a confirmed list of the same fleet has ended.
 [[nodiscard]] std::vector<InheritedRevocation> list_inherited_revocations(
     std::span<const SavedState> other_states, std::span<const GatewayAddress> configured_gateways);
 

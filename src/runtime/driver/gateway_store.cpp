@@ -70,15 +70,15 @@ std::set<unsigned> list_store_file_numbers(const RobotConfig& config) {
   return file_numbers;
 }
 
-/// Returns the index of the element of `states` to use, if any. An operator prefers one that
-/// records its configuration to one that is damaged or of an earlier release.
+/// Returns the index of the element of `states` to use, if any. A damaged one is the last choice,
+/// and so is one of an earlier release for an operator.
 std::optional<std::size_t> select_saved_state(std::span<const membership::SavedState> states,
                                               const RobotConfig& config, bool is_operator) {
   std::optional<std::size_t> fallback_index;
   for (std::size_t index = 0; index < states.size(); ++index) {
     const membership::SavedState& state = states[index];
     if (is_operator ? can_operator_use(state, config) : can_robot_use(state, config)) {
-      if (!is_operator || !state.configured_keys.empty()) {
+      if (is_operator ? !state.configured_keys.empty() : !state.damaged_version) {
         return index;
       }
       fallback_index = fallback_index.value_or(index);
@@ -119,7 +119,8 @@ GatewayStore::StoreFile GatewayStore::select_file(const RobotConfig& config, boo
     StoreFile file{get_store_path(config, file_number)};
     file.text = read_optional_text_file(file.path, kMaxStoreFileSize).value_or("");
     membership::SavedState state = membership::parse_saved_state(file.text);
-    if (!state.generations.back().directory.list_gateways().empty()) {
+    const membership::GatewayDirectory& directory = state.generations.back().directory;
+    if (!directory.list_gateways().empty() || !directory.get_retired_keys().empty()) {
       files.push_back(std::move(file));
       states.push_back(std::move(state));
       unused_file_number += file_number == unused_file_number ? 1 : 0;
