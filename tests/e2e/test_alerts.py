@@ -149,7 +149,12 @@ def check_rolling_restart(site):
         site.restart_gateway(gateway)
         site.wait_for_usable_paths()
     time.sleep(195 / SPEEDUP)  # A rate window, a `for` and an evaluation interval.
-    assert site.prometheus.list_fired_alerts() == []
+    # The balance is not sped up, and has 30 s. Unscaled, that is a sixth of this alert's `for`.
+    alert_name = "MpdgramGatewayUnreachable"
+    wait_until(lambda: not site.prometheus.run_query(f'ALERTS{{alertname="{alert_name}"}}'),
+               "robots have reached the emptied gateway", 30 - 195 / SPEEDUP)
+    assert [alert for alert in site.prometheus.list_fired_alerts()
+            if alert["alertname"] != alert_name] == []
     # The states that are no fault were present, and standby connections counted as no robots.
     for counter in ["mpdgram_datagrams_unknown_total",
                     'mpdgram_channel_dropped_total{reason="unconfigured_channel"}']:
