@@ -67,10 +67,12 @@ bool Link::is_responsive() const {
   });
 }
 
-void Link::send_message(const ControlMessage& message, std::uint16_t subchannel) const {
+void Link::send_message(const ControlMessage& message, std::uint16_t subchannel,
+                        Priority priority) const {
   if (is_connected) {
     SendOptions options = control_options;
     options.subchannel = subchannel;
+    options.priority = priority;
     (void)endpoint.send(encode_control_message(message), options);
   }
 }

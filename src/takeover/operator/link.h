@@ -40,7 +40,8 @@ struct Link {
            std::clamp(options.lifetime, kMinLifetime, kMaxLifetime);
   }
   /// A refusal is ignored, because the operator repeats its messages.
-  void send_message(const ControlMessage& message, std::uint16_t subchannel = 0) const;
+  void send_message(const ControlMessage& message, std::uint16_t subchannel = 0,
+                    Priority priority = kControlSendOptions.priority) const;
 };
 
 /// Returns the round-trip time of the most distant connected gateway.

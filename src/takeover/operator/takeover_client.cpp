@@ -428,9 +428,10 @@ SendResult TakeoverClient::send_commands(Batch batch, const SendOptions& options
     result = refuse_commands(batch, RefusalReason::too_large);
   } else if (route_.admit_batch(batch, options)) {
     // A command could pass the queued request, but not a copy of it on its own subchannel.
+    // With a higher priority than the commands, the copy would displace a long one.
     if (is_preempting && link.endpoint.has_queued_datagrams() &&
         ordered_subchannels_.insert(link_options.subchannel).second) {
-      send_requests(&link, link_options.subchannel);
+      send_requests(&link, link_options.subchannel, options.priority);
     }
     result = link.endpoint.send_batch(payloads, link_options);
   }
@@ -513,7 +514,8 @@ void TakeoverClient::unblock_senders() {
   }
 }
 
-void TakeoverClient::send_requests(const Link* only_link, std::uint16_t subchannel) {
+void TakeoverClient::send_requests(const Link* only_link, std::uint16_t subchannel,
+                                   Priority priority) {
   if (subchannel == 0) {
     ordered_subchannels_.clear();
   }
@@ -541,7 +543,7 @@ void TakeoverClient::send_requests(const Link* only_link, std::uint16_t subchann
       request->state.has_queued_commands = link.endpoint.has_queued_datagrams();
       request->is_barrier = request->is_command_route && route_.needs_barrier() &&
                             !request->state.has_queued_commands;
-      link.send_message(*request, subchannel);
+      link.send_message(*request, subchannel, priority);
     }
   }
 }

@@ -95,7 +95,8 @@ class TakeoverClient {
   /// Has the applications try again if a batch was refused as would_block.
   void unblock_senders();
   /// Sends the request on all links, or only on `only_link`.
-  void send_requests(const Link* only_link = nullptr, std::uint16_t subchannel = 0);
+  void send_requests(const Link* only_link = nullptr, std::uint16_t subchannel = 0,
+                     Priority priority = kControlSendOptions.priority);
   /// Returns why the lease may not be requested yet, or an empty string.
   [[nodiscard]] std::string check_route(TimePoint now) const;
   /// Returns why the lease is not held or the robot is not heard, or an empty string.

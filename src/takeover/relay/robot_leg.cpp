@@ -202,11 +202,12 @@ bool RobotLeg::forward_request(const OperatorRequest& message, const Request& st
   return forwarder_.send_message(peer_, request, message.options);
 }
 
-void RobotLeg::repeat_preemption(Request& request, std::uint16_t subchannel) {
+void RobotLeg::repeat_preemption(Request& request, const SendOptions& options) {
   if (request.preemption && &request != find_holder_request() &&
       gateway_.has_queued_datagrams(peer_) &&
-      request.ordered_subchannels.insert(subchannel).second) {
-    request.preemption->options.subchannel = subchannel;
+      request.ordered_subchannels.insert(options.subchannel).second) {
+    request.preemption->options.subchannel = options.subchannel;
+    request.preemption->options.priority = options.priority;
     (void)forward_request(*request.preemption, request);
   }
 }
@@ -225,7 +226,7 @@ void RobotLeg::handle_message(const CommandBatch& message) {
     }
   } else if (request != nullptr && may_command(*request)) {
     send_pending_gap();
-    repeat_preemption(requests_.at(message.operator_name), batch.options.subchannel);
+    repeat_preemption(requests_.at(message.operator_name), batch.options);
     refusal = forwarder_.send_batch(peer_, batch.messages, batch.options);
   } else {
     host_.count_drops(HostDropReason::not_lease_holder, batch.messages.size());

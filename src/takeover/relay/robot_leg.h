@@ -106,8 +106,8 @@ class RobotLeg {
   [[nodiscard]] bool may_change_lease(const Request& request) const;
   /// Returns false if the robot's leg refuses the request.
   [[nodiscard]] bool forward_request(const OperatorRequest& message, const Request& stored_request);
-  /// Keeps a supervisor's first commands on `subchannel` from passing its queued `request`.
-  void repeat_preemption(Request& request, std::uint16_t subchannel);
+  /// Keeps a supervisor's first commands with `options` from passing its queued `request`.
+  void repeat_preemption(Request& request, const SendOptions& options);
   [[nodiscard]] bool hold_early_datagram(const Delivery& delivery);
   void flush_uplink();
   void post_reset(Epoch epoch, const Reset& reset);
