@@ -32,3 +32,9 @@ In `tests/e2e/test_alert_rules.py`, the eight cases with `list_queries`, `wire_v
 
 One more recorded series per robot. Without robots of weight 1, the alert takes up to 13 minutes instead of 3. A gateway of 0.3.0 exports no
 weight, so the second symptom remains possible among those gateways until they are upgraded.
+
+## Open
+
+A model that tested the fix dropped only the replies of an empty gateway, with every robot's weight above 1. Their repeated queries keep the
+counter rising, so no alert fires. A query is stateless, so the gateway cannot know that its answer arrived; the robot would have to mark its
+repeats. That was not attempted. `test_gateway_that_only_receives_is_unreachable` is expected to fail.
