@@ -104,11 +104,11 @@ TEST(OpenSenderIssueTest, VideoStaysOffPathWithUnknownPolicer) {
                     kPromisedRatio);
 }
 
-TEST(OpenSenderIssueTest, IrregularSparseTrafficSurvivesPathDeath) {
+TEST(OpenSenderIssueTest, IrregularHighPriorityTrafficSurvivesPathDeath) {
   const Report report = simulate_parts({R"(
     duration_s = 4.6
     robots = 100
-    traffic = [{rate_pps = 1.13}, {name = "alarm", rate_pps = 0.87}]
+    traffic = [{priority = "high", rate_pps = 1.13}, {priority = "high", rate_pps = 0.87}]
     path = [{name = "a", delay_ms = 15}, {name = "b", delay_ms = 35}]
     event = [{at_s = 3, spread_s = 1, path = "a", state = "blackhole"}])"});
   expect_known_miss("Some path deaths cost over 1% of the next 500 ms",

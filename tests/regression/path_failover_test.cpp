@@ -91,5 +91,15 @@ TEST(PathFailoverTest, DrivenRobotSkipsSecondModemThatDiesWithTheFirst) {
   EXPECT_GE(report.get_number("/events/0/first_500ms_on_time_ratio"), kPromisedRatio);
 }
 
+TEST(PathFailoverTest, IrregularSparseTrafficSurvivesPathDeath) {
+  const Report report = simulate_parts({R"(
+    duration_s = 4.6
+    robots = 100
+    traffic = [{rate_pps = 1.13}, {name = "alarm", rate_pps = 0.87}]
+    path = [{name = "a", delay_ms = 15}, {name = "b", delay_ms = 35}]
+    event = [{at_s = 3, spread_s = 1, path = "a", state = "blackhole"}])"});
+  EXPECT_GE(report.get_number("/events/0/first_500ms_on_time_ratio"), kPromisedRatio);
+}
+
 }  // namespace
 }  // namespace mpdgram::simulator

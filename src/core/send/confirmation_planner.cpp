@@ -83,6 +83,12 @@ void ConfirmationPlanner::plan_probe(TimePoint now, const PathEstimates& estimat
   plan_time_ = latest_time_ + timing.interval / 2 - std::min(max_rtt, kDefaultLifetime);
 }
 
+ConfirmationPlanner::Confirmation ConfirmationPlanner::request_confirmation(
+    TimePoint now, const path::Path& path) {
+  add_confirmation(now, path, now + path.get_liveness().predict_rtt(), true);
+  return pending_.back();
+}
+
 void ConfirmationPlanner::plan_alternative_probes(TimePoint now, const PathEstimates& estimates) {
   for (const auto& path : paths_) {
     const path::PathLiveness& liveness = path->get_liveness();

@@ -47,6 +47,8 @@ class ConfirmationPlanner {
 
   /// Plans a probe on the one of `estimates` whose turn it is.
   void plan_probe(TimePoint now, const PathEstimates& estimates, const Timing& timing);
+  /// Probes `path` at once, for a batch that was not predicted.
+  [[nodiscard]] Confirmation request_confirmation(TimePoint now, const path::Path& path);
   /// Adds a probe that no batch waits for, unless `slot` has a planned one.
   void request_probe(TimePoint time, PathSlot slot);
   /// Returns the path of a planned probe that is due, or null.
@@ -61,6 +63,7 @@ class ConfirmationPlanner {
   [[nodiscard]] std::optional<Confirmation> find_confirmation(TimePoint now, TimePoint hold_end,
                                                               Slots slots) const;
   [[nodiscard]] bool is_periodic(TimePoint now) const { return frames_.is_periodic(now); }
+  [[nodiscard]] bool is_irregular(TimePoint now) const { return frames_.is_irregular(now); }
   [[nodiscard]] TimePoint get_plan_time() const { return plan_time_; }
   [[nodiscard]] TimePoint get_probe_time() const {
     return probes_.empty() ? kNever : std::ranges::min(probes_, {}, &Probe::send_time).send_time;
