@@ -20,7 +20,7 @@ These are all estimates that can refuse traffic or exclude a path. The figures a
 | --- | --- | --- | --- |
 | Limit by delay | Ends 4.5 s after the last queue. New: jitter above that of a queue raises the thresholds | 44.8 | 99.8 |
 | Limit by loss | The same after 13.5 s. New: severe loss without a queue does not slow its growth. With 30 ms of jitter, and on a modem | 86.2, 87.5 | 99.9, 99.4 |
-| The same in an MTU black hole | New: a lower MTU ends the limit and the loss history | 74.8 | 99.8 |
+| The same in an MTU black hole | New: a lower MTU ends the limit | 74.8 | 99.8 |
 | Token bucket | The rate grows while it is in use. New: padding tests a bucket that no batch fits | 29.8 | 99.9 |
 | Link rate | Padding after a refusal. New: also for batches under 1,200 bytes | 4.2 | 100 |
 | Full shared bottleneck | New: needs a queue in the last 3 s. First 500 ms of a failover | 63.0 | 99.4 |

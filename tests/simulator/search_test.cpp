@@ -5,6 +5,7 @@
 #include <gmock/gmock.h>
 #include <nlohmann/json.hpp>
 
+#include "known_issues/expected_failure.h"
 #include "lab/scenario/loader.h"
 #include "lab/simulator/capacity_scenario.h"
 #include "lab/simulator/scenario_generator.h"
@@ -130,6 +131,16 @@ TEST(SearchSeedTest, BatchesWithOneOfferTimeAreDistinct) {
 
 TEST(SearchSeedTest, DelayOfStandbyExcludesQueueOfOldConnection) {
   expect_no_failures_with_operators({1800, 910'160, 20'008'840});
+}
+
+TEST(SearchSeedTest, LowerMtuDoesNotAttractTrafficToLossyPath) {
+  EXPECT_EQ(simulate_generated_scenario(3'400'132, false).failure, "");
+}
+
+TEST(SearchSeedTest, RefusalsEndAfterEpisodeOfJitter) {
+  const std::string failures = simulate_generated_scenario(3'300'131, false).failure +
+                               simulate_generated_scenario(3'400'139, false).failure;
+  expect_known_issue("Refusals outlast a dip of a shared hop", failures.empty(), failures);
 }
 
 TEST(SearchSeedTest, HoldLeavesSecondLegItsTime) {
