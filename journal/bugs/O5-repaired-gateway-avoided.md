@@ -24,7 +24,7 @@ counts too. A robot that sends rarely kept a channel working for up to 10 s afte
 An average over 2.5 s never quite reaches a threshold that equals the loss. Lowering the threshold from 6% to 4% did not empty a gateway with 6% loss in 5 s.
 A faster average per robot, with a threshold on the robots' mean, does. Simulated with 12 robots at 100 datagrams per second and two gateways, the last robot
 left after 3.6 s on average, and after over 5 s in 7 of 150 seeds (at most 5.3 s). At 25 datagrams per second that rule moved robots for a common loss of 3.5% in 6 of 60
-runs of 2 minutes, and at 50 in 2 of 60. It therefore applies from 75. Sparser robots still leave slowly at 6 to 8%.
+runs of 2 minutes, and at 50 in 2 of 60. It therefore applies from 75. [Sparser robots](O5-sparse-senders.md) needed more.
 
 ## Test
 

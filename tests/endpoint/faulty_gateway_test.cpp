@@ -188,23 +188,57 @@ TEST_F(FaultyGatewayTest, GatewayWithSixPercentLossLosesItsRobotsWithinFiveSecon
   EXPECT_EQ(count_robots(0), 0);
 }
 
-TEST(SparseSenderTest, GatewayWithSixPercentLossLosesItsRobotsWithinFiveSeconds) {
-  TestFleet fleet{{.robot_count = 24, .gateway_count = 2}};
+/// Returns how long the robots, which send once per `interval`, need to leave a gateway that loses
+/// one packet in 16, or `timeout`.
+Duration measure_departure_time(Duration interval, Duration timeout, std::uint64_t seed) {
+  TestFleet fleet{{.robot_count = 24, .gateway_count = 2, .seed = seed}};
   const auto count_robots = [&] {
     return std::ranges::count(fleet.robots, 0U, &TestRobot::get_gateway_index);
   };
   fleet.start_all(15s);
-  fleet.start_traffic(40ms);
+  fleet.start_traffic(interval);
   fleet.run_for(5s);
-  ASSERT_GE(count_robots(), 4);
+  EXPECT_GE(count_robots(), 4);
   fleet.filter = [&](const TestPacket& packet) {
     return !packet.is_uplink() || packet.get_gateway_index() != 0 ||
            fleet.random.draw_integer() % 16 != 0;
   };
-  fleet.run_for(5s);
-  expect_known_issue("Robots that send little leave a gateway with 6 to 8% loss slowly",
-                     count_robots() == 0,
-                     std::to_string(count_robots()) + " robots remain after 5 s");
+  Duration time{};
+  for (; time < timeout && count_robots() > 0; time += 100ms) {
+    fleet.run_for(100ms);
+  }
+  return time;
+}
+
+TEST(SparseSenderTest, GatewayWithSixPercentLossLosesItsRobotsInMedianOfFiveSeconds) {
+  std::vector<Duration> times;
+  for (std::uint64_t seed = 1; seed <= 9; ++seed) {
+    times.push_back(measure_departure_time(20ms, 6s, seed));
+  }
+  std::ranges::sort(times);
+  EXPECT_LE(times[times.size() / 2], 5s);
+}
+
+TEST(SparseSenderTest, GatewayWithSixPercentLossLosesItsRobotsWithinFiveSeconds) {
+  const Duration time =
+      std::max(measure_departure_time(40ms, 6s, 1), measure_departure_time(100ms, 6s, 1));
+  expect_known_issue("Robots that send little leave a gateway with 6 to 8% loss slowly", time <= 5s,
+                     "robots remain after 5 s");
+}
+
+TEST_F(FaultyGatewayTest, RobotsWithLossyLinksStayIfTwoOthersOfTheirGatewayLoseNothing) {
+  fleet.options.loss_ratio = 0;
+  fleet.run_for(2s);
+  const std::size_t gateway_index =
+      std::ranges::max({0U, 1U, 2U}, {}, [&](std::size_t index) { return count_robots(index); });
+  std::ptrdiff_t remaining_count = count_robots(gateway_index) - 2;
+  for (std::size_t index = 0; index < fleet.robots.size(); ++index) {
+    if (fleet.robots[index].get_gateway_index() == gateway_index && remaining_count-- > 0) {
+      lossy_robots.insert(index);
+    }
+  }
+  fleet.run_for(8s);
+  EXPECT_EQ(count_moves(), 0U);
 }
 
 TEST_F(FaultyGatewayTest, NobodyMovesForOneOutageOfGatewaysUplink) {

@@ -15,9 +15,13 @@ constexpr double kMaxIntervalLossRatio = 0.25;
 /// the mean of a gateway's robots is not.
 constexpr double kFastLossDecay = 0.6;
 constexpr double kMaxFastIntervalLossRatio = 0.1;
-/// It needs 75 datagrams per second. With fewer, equal gateways would differ by chance.
-constexpr double kMinFastCount = 90;
+/// It needs 75 datagrams per second, or 20 from a robot and 225 from all. With fewer, equal
+/// gateways would differ by chance.
+constexpr double kMinDenseFastCount = 90;
+constexpr double kMinFastCount = 24;
+constexpr double kMinPooledFastCount = 275;
 constexpr double kWorkingLossRatio = 0.02;
+constexpr double kSparseWorkingLossRatio = 0.015;
 constexpr double kFailingLossRatio = 0.06;
 constexpr double kFailingFastLossRatio = 0.025;
 /// Limits the share of that mean which a robot with a bad link has.
@@ -47,26 +51,31 @@ void ServiceMeter::LossAverage::add_interval(std::uint64_t total_count,
                        std::clamp(lost_count, 0.0, kMaxIntervalLossRatio * count + 1);
   fast_count_ = kFastLossDecay * fast_count_ + count;
   fast_lost_count_ = kFastLossDecay * fast_lost_count_ +
-                     std::clamp(lost_count, 0.0, kMaxFastIntervalLossRatio * count);
+                     std::clamp(lost_count, 0.0,
+                                std::max(kMaxFastIntervalLossRatio * count, kMinFailingLostCount));
 }
 
 int ServiceMeter::LossAverage::set_standing(wire::ServiceSet service, Conditions conditions,
-                                            Standing& standing) const {
+                                            const ServiceCounts& counts, Standing& standing) const {
+  const int user_count = counts.used[std::countr_zero(service)];
   if (recent_count_ < kMinMeasuredCount) {
     return 0;
   }
   const bool has_lost_several = recent_lost_count_ >= kMinFailingLostCount;
+  const bool is_sparse = fast_count_ < kMinDenseFastCount;
   double ratio = 0;
   if (has_lost_several && recent_lost_count_ >= kFailingLossRatio * recent_count_) {
     ratio = kMaxContributedLossRatio;
-  } else if (fast_count_ >= kMinFastCount) {
+  } else if (!is_sparse ||
+             (fast_count_ >= kMinFastCount && fast_count_ * user_count >= kMinPooledFastCount)) {
     ratio = std::min(fast_lost_count_ / fast_count_, kMaxContributedLossRatio);
   }
-  if (has_lost_several && ratio >= kFailingFastLossRatio) {
+  if ((has_lost_several || is_sparse) && ratio >= kFailingFastLossRatio) {
     standing.failing |= service;
   } else if ((conditions.failing_services & service) != 0 && total_count_ < kMinTrialCount) {
     return 0;
-  } else if (recent_lost_count_ <= kWorkingLossRatio * recent_count_) {
+  } else if (recent_lost_count_ <=
+             (is_sparse ? kSparseWorkingLossRatio : kWorkingLossRatio) * recent_count_) {
     standing.working |= service;
   }
   standing.used |= service;
@@ -102,9 +111,10 @@ void ServiceMeter::update_counts(TimePoint now, const connection::Transfer& tran
   // An overloaded gateway loses datagrams too, but should lose only its surplus of robots.
   const bool is_measured = !transfer.has_receive_limit();
   standing_.uplink_loss_permille =
-      is_measured ? uplink_.set_standing(wire::kUplinkService, conditions, standing_) : 0;
+      is_measured ? uplink_.set_standing(wire::kUplinkService, conditions, counts, standing_) : 0;
   standing_.downlink_loss_permille =
-      is_measured ? downlink_.set_standing(wire::kDownlinkService, conditions, standing_) : 0;
+      is_measured ? downlink_.set_standing(wire::kDownlinkService, conditions, counts, standing_)
+                  : 0;
 
   const wire::ServiceSet hidden =
       conditions.is_driven ? standing_.working & wire::kChannelServices : 0;

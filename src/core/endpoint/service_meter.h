@@ -71,7 +71,7 @@ class ServiceMeter {
     void add_interval(std::uint64_t total_count, std::uint64_t total_lost_count);
     /// Returns the robot's contribution to ServiceCounts::loss_permille.
     [[nodiscard]] int set_standing(wire::ServiceSet service, Conditions conditions,
-                                   Standing& standing) const;
+                                   const ServiceCounts& counts, Standing& standing) const;
 
    private:
     std::uint64_t total_count_ = 0;

@@ -12,6 +12,8 @@ constexpr Duration kConfirmationTime = 2 * endpoint::ServiceMeter::kInterval;
 /// Fewer robots that lose packets may all have bad links, and fewer robots that send on an unread
 /// channel may have cameras that nobody watches.
 constexpr int kMinWidespreadCount = 4;
+/// A robot without loss is strong evidence that the gateway has none, and offsets this many others.
+constexpr int kWorkingRobotWeight = 3;
 /// The mean loss of a failing direction. It is far above the loss of a working one, so that
 /// gateways which lose equally much never look different.
 constexpr int kFailingLossPermille = 45;
@@ -32,12 +34,14 @@ wire::ServiceSet make_service_set(const ChannelSet& channels) {
 
 /// Returns true if a direction of the network is bad. If it `was_lossy`, less evidence suffices, so
 /// that the noise of a few robots does not restart the confirmation.
-bool is_lossy(int used_count, int failing_count, int loss_permille_sum, bool was_lossy) {
+bool is_lossy(int used_count, int failing_count, int working_count, int loss_permille_sum,
+              bool was_lossy) {
   if (was_lossy) {
     return 2 * failing_count > used_count && failing_count >= kMinWidespreadCount - 1 &&
            loss_permille_sum >= kLastingLossPermille * used_count;
   }
-  return 4 * failing_count >= 3 * used_count && failing_count >= kMinWidespreadCount &&
+  return 4 * failing_count >= 3 * used_count &&
+         failing_count >= kMinWidespreadCount + kWorkingRobotWeight * working_count &&
          loss_permille_sum >= kFailingLossPermille * used_count;
 }
 
@@ -151,8 +155,8 @@ void ServiceMonitor::update_state(TimePoint now, std::size_t index) {
   Trend& trend = trends_[index];
   const bool is_bad = (service & kNetworkServices) == 0
                           ? 4 * failing_count >= 3 * used_count
-                          : is_lossy(used_count, failing_count, counts_.loss_permille[index],
-                                     trend.bad_since != kNever);
+                          : is_lossy(used_count, failing_count, counts_.working[index],
+                                     counts_.loss_permille[index], trend.bad_since != kNever);
   const bool is_good = 2 * counts_.working[index] > used_count && now >= trend.outdated_until;
   trend.bad_since = is_bad ? std::min(trend.bad_since, now) : kNever;
   trend.good_since = is_good ? std::min(trend.good_since, now) : kNever;
