@@ -21,8 +21,21 @@ A model that tested this gave one gateway a clock 60 s ahead. A robot with a cor
 read-only, or if it was killed before the new reservation was written. A raised epoch now waits for that write, and a robot that cannot write keeps its own
 clock unless that is evidently wrong.
 
-It remains open if a clock was ahead: that epoch is above every clock, and gateways share no state, so after the loss of the disk nothing that
-the robot meets knows it. Ignoring the robot's clock was rejected, because one gateway with a slow clock would then lower the epochs of robots with correct ones.
+## No rule covers every wrong clock
+
+An epoch can still decrease if a clock was ahead. Let a robot start without its disk, at a gateway that has never seen it, while its earlier
+gateways are down. It must connect, or it could not fail over. Gateways share no state, so its epoch is a function `f(r, g)` of only the two clocks.
+(With random choices, read medians.) Take any `D > 2`, and three histories, each with two such starts:
+
+1. All clocks are right, and the starts are at `T + 1` and `T + 2`. So `f(T + 1, T + 1) < f(T + 2, T + 2)`.
+2. A start at `T + 2` with right clocks precedes one at `T + D` whose gateway is `D` behind. So `f(T + 2, T + 2) < f(T + D, T)`.
+3. A start at `T` whose robot is `D` ahead precedes one at `T + 1` with right clocks. So `f(T + D, T) < f(T + 1, T + 1)`.
+
+These contradict each other, and the same holds with the roles exchanged. So a rule that survives either clock being behind cannot survive
+one being ahead. We chose behind, which is what a dead battery causes.
+
+The proof needs the earlier gateways to be unreachable. A robot without a disk could ask all gateways before its first connection, which
+would cover the other cases. That was not built: it would delay such a start by a timeout whenever one gateway is down, and still guarantee nothing.
 
 ## Test
 
