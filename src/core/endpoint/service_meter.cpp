@@ -21,7 +21,7 @@ constexpr double kMinDenseFastCount = 90;
 constexpr double kMinFastCount = 24;
 constexpr double kMinPooledFastCount = 275;
 constexpr double kWorkingLossRatio = 0.02;
-constexpr double kSparseWorkingLossRatio = 0.015;
+constexpr double kPooledWorkingLossRatio = 0.015;
 constexpr double kFailingLossRatio = 0.06;
 constexpr double kFailingFastLossRatio = 0.025;
 /// Limits the share of that mean which a robot with a bad link has.
@@ -62,20 +62,21 @@ int ServiceMeter::LossAverage::set_standing(wire::ServiceSet service, Conditions
     return 0;
   }
   const bool has_lost_several = recent_lost_count_ >= kMinFailingLostCount;
-  const bool is_sparse = fast_count_ < kMinDenseFastCount;
+  const bool is_dense = fast_count_ >= kMinDenseFastCount;
+  const bool is_pooled =
+      !is_dense && fast_count_ >= kMinFastCount && fast_count_ * user_count >= kMinPooledFastCount;
   double ratio = 0;
   if (has_lost_several && recent_lost_count_ >= kFailingLossRatio * recent_count_) {
     ratio = kMaxContributedLossRatio;
-  } else if (!is_sparse ||
-             (fast_count_ >= kMinFastCount && fast_count_ * user_count >= kMinPooledFastCount)) {
+  } else if (is_dense || is_pooled) {
     ratio = std::min(fast_lost_count_ / fast_count_, kMaxContributedLossRatio);
   }
-  if ((has_lost_several || is_sparse) && ratio >= kFailingFastLossRatio) {
+  if ((has_lost_several || is_pooled) && ratio >= kFailingFastLossRatio) {
     standing.failing |= service;
   } else if ((conditions.failing_services & service) != 0 && total_count_ < kMinTrialCount) {
     return 0;
   } else if (recent_lost_count_ <=
-             (is_sparse ? kSparseWorkingLossRatio : kWorkingLossRatio) * recent_count_) {
+             (is_pooled ? kPooledWorkingLossRatio : kWorkingLossRatio) * recent_count_) {
     standing.working |= service;
   }
   standing.used |= service;
