@@ -16,10 +16,13 @@ Each search for a standby began with the robot's preferred gateway, and excluded
 
 The search continues after the previous standby's gateway. A robot without contact waits 220 ms at each, so it visits twelve gateways in under 4 s.
 
+A model that tested this found that the robot of a crashed operator kept that pace, and so often had no standby: 21 of 55 failovers paused emergency stops
+for 211 to 278 ms. Only the first pass is fast now.
+
 ## Test
 
-`OperatorSearchTest.RobotFindsOnlyOneOfTwelveGatewaysThatItsOperatorReaches`.
+`OperatorSearchTest`.
 
 ## Cost
 
-A robot whose operator has crashed makes three handshakes per second, until 10 s after its lease has expired.
+During that pass, 0.3 s with three gateways and 3 s with twelve, about a third of failovers are still that slow.

@@ -248,5 +248,17 @@ TEST(OperatorSearchTest, RobotFindsOnlyOneOfTwelveGatewaysThatItsOperatorReaches
   }
 }
 
+TEST(OperatorSearchTest, RobotKeepsEachStandbyForLongerAfterItHasTriedAllGateways) {
+  TestFleet fleet{{.gateway_count = 3}};
+  TestRobot& robot = fleet.robots[0];
+  fleet.start_all();
+  robot.get_core().set_operator_contact(OperatorContact::lost);
+  fleet.flush_node(robot);
+  fleet.run_for(1s);
+  const Epoch epoch = robot.get_core().get_latest_epoch();
+  fleet.run_for(3s);
+  EXPECT_EQ(robot.get_core().get_latest_epoch(), epoch + 2);
+}
+
 }  // namespace
 }  // namespace mpdgram::endpoint

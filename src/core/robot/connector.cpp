@@ -373,7 +373,7 @@ void Connector::update_permanent_standby(TimePoint now) {
 
 void Connector::follow_operator(TimePoint now) {
   const endpoint::Session* standby = permanent_standby_.find_session();
-  operator_locator_.observe_standby(now, standby);
+  operator_locator_.observe_standby(now, standby, get_gateways().size());
   if (standby == nullptr || cause_ != SearchCause::none) {
     return;
   }
@@ -390,7 +390,7 @@ void Connector::follow_operator(TimePoint now) {
   }
   search_.skip_standby_gateway(standby->get_peer());
   permanent_standby_.abort_session(now);
-  operator_locator_.observe_standby(now, nullptr);
+  operator_locator_.record_replacement();
   change_cause(now, determine_cause(now));
 }
 

@@ -7,13 +7,23 @@ namespace mpdgram::robot {
 /// Compares a robot's own contact with its operator to what a standby's gateway reports.
 class OperatorLocator {
  public:
-  void set_contact(OperatorContact contact) { contact_ = contact; }
+  void set_contact(OperatorContact contact) {
+    contact_ = contact;
+    replacement_count_ = 0;
+  }
   /// Call it after every input to a session. `standby` is the permanent one, or null.
-  void observe_standby(TimePoint now, const endpoint::Session* standby) {
+  void observe_standby(TimePoint now, const endpoint::Session* standby, std::size_t gateway_count) {
     const bool is_absent =
         standby != nullptr && standby->get_connection().is_established() && is_missing_at(*standby);
-    const Duration timeout = has_lost_contact() ? kSearchAbsenceTimeout : kAbsenceTimeout;
+    // A failover is slower during a replacement, so only one pass over the gateways is fast.
+    const bool has_untried_gateway = replacement_count_ + 2 < gateway_count;
+    const Duration timeout =
+        has_lost_contact() && has_untried_gateway ? kSearchAbsenceTimeout : kAbsenceTimeout;
     replacement_time_ = is_absent ? std::min(replacement_time_, now + timeout) : kNever;
+  }
+  void record_replacement() {
+    replacement_time_ = kNever;
+    ++replacement_count_;
   }
 
   [[nodiscard]] bool has_lost_contact() const { return contact_ == OperatorContact::lost; }
@@ -41,6 +51,7 @@ class OperatorLocator {
 
   OperatorContact contact_ = OperatorContact::none;
   TimePoint replacement_time_ = kNever;
+  std::size_t replacement_count_ = 0;  ///< Since `contact_` was set.
 };
 
 }  // namespace mpdgram::robot
