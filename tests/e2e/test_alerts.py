@@ -58,6 +58,8 @@ class MonitoredFleet:
         self.instances = [fleet.allocate_address(socket.SOCK_STREAM) for _ in self.servers]
         self.unused_gateway = f"{fleet.create_key('unused').public_key}@{fleet.allocate_address()}"
         self.gateways = [self.start_gateway(index) for index in range(2)]
+        self.publish_gateway_list(2, "".join(
+            f"{gateway.key.public_key}@{gateway.address}\n" for gateway in self.gateways))
         self.prometheus = Prometheus(fleet, rules_path, self.instances, SPEEDUP)
         self.carriers, paths = {}, {}
         for name, scenario in CARRIERS.items():
@@ -81,7 +83,7 @@ class MonitoredFleet:
     def start_gateway(self, index):
         return self.fleet.start_gateway(
             "--workers=1", f"--metrics={self.instances[index]}",
-            f"--gateways={self.write_gateway_list(index, 2)}",
+            f"--gateways={self.write_gateway_list(index, 1)}",
             f"--channel=id=1,forward={self.servers[index].address},lifetime_ms=1000",
             name=f"gateway-{index}")
 
@@ -89,6 +91,11 @@ class MonitoredFleet:
         path = self.fleet.directory / f"gateways-{index}.txt"
         path.write_text(f"version {version}\n{self.unused_gateway}\n{extra_line}")
         return path
+
+    def publish_gateway_list(self, version, extra_lines=""):
+        for index, gateway in enumerate(self.gateways):
+            self.write_gateway_list(index, version, extra_lines)
+            gateway.send_signal(signal.SIGHUP)
 
     def run_applications(self):
         while not self.is_stopped.wait(0.02):
@@ -149,12 +156,7 @@ def check_rolling_restart(site):
         site.restart_gateway(gateway)
         site.wait_for_usable_paths()
     time.sleep(195 / SPEEDUP)  # A rate window, a `for` and an evaluation interval.
-    # The balance is not sped up, and has 30 s. Unscaled, that is a sixth of this alert's `for`.
-    alert_name = "MpdgramGatewayUnreachable"
-    wait_until(lambda: not site.prometheus.run_query(f'ALERTS{{alertname="{alert_name}"}}'),
-               "robots have reached the emptied gateway", 30 - 195 / SPEEDUP)
-    assert [alert for alert in site.prometheus.list_fired_alerts()
-            if alert["alertname"] != alert_name] == []
+    assert site.prometheus.list_fired_alerts() == []
     # The states that are no fault were present, and standby connections counted as no robots.
     for counter in ["mpdgram_datagrams_unknown_total",
                     'mpdgram_channel_dropped_total{reason="unconfigured_channel"}']:
@@ -224,6 +226,10 @@ def test_each_alert_fires_for_its_fault_and_none_in_a_rolling_restart(site, moni
                          f"forward={site.console.address}")
     site.wait_for_query("mpdgram_robot_driven")
     check_rolling_restart(site)
+    # No robot moves for balance to a gateway that the list omits, so each fault keeps its robots.
+    site.publish_gateway_list(3)
+    for robot in site.robots:
+        wait_until(lambda: robot.get_status()["gateway_list_version"] == 3, "the list is learned")
 
     with site.carriers["lte-b"].pause():
         with site.expect_alerts(CarrierOutage='path="lte-b"', CommandsUnconfirmed=""):
@@ -235,7 +241,7 @@ def test_each_alert_fires_for_its_fault_and_none_in_a_rolling_restart(site, moni
                                 SharedBottleneck="", ReloadFailed=""):
             site.carriers["lte-a"].send_signal(signal.SIGUSR1)
             site.write_gateway_list(0, 1)
-            site.write_gateway_list(1, 2, f"revoked {fleet.create_key('revoked').public_key}")
+            site.write_gateway_list(1, 3, f"revoked {fleet.create_key('revoked').public_key}")
             for gateway in site.gateways:
                 site.restart_gateway(gateway)
             fleet.operators_path.write_text("alice has no key\n")
