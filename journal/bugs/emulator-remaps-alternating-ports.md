@@ -15,7 +15,7 @@ a new socket, so the gateway saw up to 30 source ports, and its challenges went 
 
 ## Fix
 
-A packet from the previous mapping's socket uses that mapping.
+A packet from the previous mapping's socket uses that mapping, whichever gateway it is for.
 
 ## Test
 

@@ -172,15 +172,15 @@ emulation::MappingId EmulatorWorker::assign_mapping(TimePoint now, emulation::Fl
     return mappings_[get_mapping_index(flow)].robot_addresses;
   };
   emulation::Nat& nat = model_.get_nat(flow);
-  const RobotAddresses& latest_addresses = get_addresses(nat.get_latest_mapping());
   // A new socket replaces another after a robot's restart, and sends beside it in a port change.
+  const auto previous = static_cast<emulation::MappingId>(nat.get_latest_mapping() - 1);
+  if (nat.has_mapping(now, previous) && has_address(get_addresses(previous), source)) {
+    (void)nat.refresh_mapping(now);  // The two mappings share one timeout.
+    get_addresses(previous)[flow.gateway] = source;
+    return previous;
+  }
+  const RobotAddresses& latest_addresses = get_addresses(nat.get_latest_mapping());
   if (latest_addresses.contains(flow.gateway) && !has_address(latest_addresses, source)) {
-    const auto previous = static_cast<emulation::MappingId>(nat.get_latest_mapping() - 1);
-    if (nat.has_mapping(now, previous) && has_address(get_addresses(previous), source)) {
-      (void)nat.refresh_mapping(now);  // The two mappings share one timeout.
-      get_addresses(previous)[flow.gateway] = source;
-      return previous;
-    }
     nat.add_mapping(now);
   }
   const emulation::MappingId mapping = nat.refresh_mapping(now);

@@ -112,7 +112,10 @@ TEST_F(EmulatorTest, TwoSocketsThatSendInTurnKeepTheirSourcePorts) {
   std::array sockets{send_from_robot(0), send_from_robot(0)};
   const std::array sources{wait_for_packet(gateways[0]).route.remote,
                            wait_for_packet(gateways[0]).route.remote};
-  const SocketAddress relay = parse_socket_address(emulator->get_relayed_path(0, 0).via[0]).value();
+  const auto relays = emulator->get_relayed_path(0, 0).via;
+  ASSERT_EQ(sockets[0].send_to(parse_socket_address(relays[1]).value(), payload), 0);
+  wait_for_packet(gateways[1]);
+  const SocketAddress relay = parse_socket_address(relays[0]).value();
   for (const std::size_t index : {0, 1, 0, 1}) {
     ASSERT_EQ(sockets[index].send_to(relay, payload), 0);
     EXPECT_EQ(wait_for_packet(gateways[0]).route.remote, sources[index]);
