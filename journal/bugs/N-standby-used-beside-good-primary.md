@@ -27,8 +27,12 @@ so all traffic follows if only the standby can carry a short lifetime. Simulated
 | 45 to 55 ms of delay, and control an 80 ms lifetime | 100, 4 | 92.7, 6 | 99.9, 4 |
 | 30 to 45 ms of delay, and control a 50 ms lifetime | 58.6, 7 | 58.6, 7 | 100, 99 |
 
+A model that tested this fix found that video also followed onto a narrow standby, where its queue left 6% of control on time at 1 Mbit/s.
+It now follows only below 30% of the standby's capacity; at 45%, control had 89% on 5 Mbit/s. On a narrower standby, control still overtakes video, as in 0.3.0.
+
 ## Test
 
+`PathFailoverTest.VideoDoesNotFollowShortLifetimeOntoNarrowStandby`,
 `PathFailoverTest.RareRunsOfLossesLeaveStandbyUnused`, `StandbyIsUnusedAgainAfterLossesOfRarelyProbedPrimary` and `ShortLifetimeOnStandbyOvertakesNoVideo`.
 
 ## Cost

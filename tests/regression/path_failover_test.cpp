@@ -69,6 +69,19 @@ TEST(PathFailoverTest, ShortLifetimeOnStandbyOvertakesNoVideo) {
   }
 }
 
+TEST(PathFailoverTest, VideoDoesNotFollowShortLifetimeOntoNarrowStandby) {
+  EXPECT_GE(compute_mean_on_time_ratio({R"(
+    duration_s = 10
+    warmup_s = 3
+    traffic = [{name = "control", priority = "high", rate_pps = 20, size_bytes = 200, lifetime_ms = 60},
+               {priority = "low", rate_pps = 150, burst = 5}]
+    path = [{name = "a", delay_ms = 45, jitter_ms = 10, rate_mbps = 10},
+            {name = "b", delay_ms = 20, jitter_ms = 3, rate_mbps = 1}]
+    event = [{at_s = 0, path = "b", action = "set_priority", value = 1}])"},
+                                       5, "control"),
+            0.9);
+}
+
 TEST(PathFailoverTest, CommandsSurvivePathDeathWithHeavyJitter) {
   const Report report = simulate_parts({R"(
     duration_s = 4.6

@@ -17,6 +17,9 @@ constexpr Duration kMinLargeBatchQueueBudget = 2ms;
 constexpr Duration kMinSlack = 20ms;
 /// A datagram with more time left waits for every path that the scheduler uses.
 constexpr Duration kMaxUrgentLifetime = kDefaultLifetime - kMinSlack / 2;
+/// All traffic follows a short lifetime to a path of a lower priority only below this share of that
+/// path's capacity. Otherwise its queue would make the short lifetime late.
+constexpr double kMaxStandbyLoadRatio = 0.3;
 
 bool is_reliable(const PathEstimate& path) { return !path.is_lossy && path.overdue_time <= 0s; }
 
@@ -80,7 +83,8 @@ void mark_overtaken_paths(TimePoint now, const ShortestLifetime& shortest, Reord
       const bool is_other_used =
           other.priority >= path.priority ||
           (has_reordering && path.base_delay + kMinSlack / 2 > remaining_time &&
-           path.base_delay > other.base_delay + kMinRise);
+           path.base_delay > other.base_delay + kMinRise &&
+           other.load_ratio < kMaxStandbyLoadRatio && !other.is_policed());
       return is_reliable(other) && is_other_used && slack >= 0s &&
              path.base_delay > other.base_delay + max_wait;
     });
