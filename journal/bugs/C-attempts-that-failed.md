@@ -12,3 +12,6 @@ Models that tested timing found these bugs. Each has an expected failure in `tes
 | The same, 10 per second | Probes from 4 datagrams per second instead of 25 | 92.3 | 97.5 | Still under 99%, with 38% overhead instead of 26% |
 
 With 80 robots on 12 gateways, the first scenario has 99.2% (3 seeds). A backhaul for only 21% of the load leaves 55%.
+
+Of the public targets, two that 0.3.0 met are missed. `policed-keyframes` has 99.589% on time for a limit of 99.6% on its one seed; on 12 others, both versions have 99.62%.
+A quarter of the early growth of a policer's rate gave 99.63%. The overhead of `sparse-commands` is 477% for a limit of 470%.

@@ -104,6 +104,28 @@ TEST(OpenSenderIssueTest, VideoStaysOffPathWithUnknownPolicer) {
                     kPromisedRatio);
 }
 
+TEST(OpenSenderIssueTest, SenderWithoutReorderBufferTransmitsOnlyWhatArrives) {
+  const auto scenario = scenario::parse_scenario(R"(
+    duration_s = 5
+    robots = 4
+    path = [{name = "a", delay_ms = 15, rate_mbps = 1.4}, {name = "b", delay_ms = 35, rate_mbps = 1.4}])",
+                                                 "aggregation.toml");
+  const Report report{scenario.value(), {.reorder = ReorderKind::none}};
+  expect_known_miss("Without a reorder buffer, a load that needs two paths is partly lost",
+                    report.get_number("/sent_on_time_ratio"), kPromisedRatio);
+}
+
+TEST(OpenSenderIssueTest, IrregularSparseTrafficSurvivesDeathOfDistantPath) {
+  const Report report = simulate_parts({R"(
+    duration_s = 4.6
+    robots = 100
+    traffic = [{rate_pps = 1.13}, {name = "alarm", rate_pps = 0.87}]
+    path = [{name = "a", delay_ms = 40}, {name = "b", delay_ms = 45}]
+    event = [{at_s = 3, spread_s = 1, path = "a", state = "blackhole"}])"});
+  expect_known_miss("Some path deaths cost over 1% of the next 500 ms",
+                    report.get_number("/events/0/first_500ms_on_time_ratio"), kPromisedRatio);
+}
+
 TEST(OpenSenderIssueTest, IrregularHighPriorityTrafficSurvivesPathDeath) {
   const Report report = simulate_parts({R"(
     duration_s = 4.6

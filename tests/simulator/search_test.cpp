@@ -143,6 +143,13 @@ TEST(SearchSeedTest, RefusalsEndAfterEpisodeOfJitter) {
   expect_known_issue("Refusals outlast a dip of a shared hop", failures.empty(), failures);
 }
 
+TEST(SearchSeedTest, SeveralPolicersKeepCapacityAndGuarantee) {
+  const std::string failures = simulate_generated_scenario(3'100'143, false).failure +
+                               simulate_generated_scenario(3'500'012, false).failure;
+  expect_known_issue("A second path's policer drops datagrams until it is recognized",
+                     failures.empty(), failures);
+}
+
 TEST(SearchSeedTest, HoldLeavesSecondLegItsTime) {
   expect_no_failures_with_operators({2044, 91'000'032, 20'000'084, 20'007'756});
 }
