@@ -12,17 +12,17 @@ Without `udp_diag` and above 2,000 datagrams per second, the notice after an ove
 
 Only a checked send had readings of UDP's `InErrors`. Every other datagram of a sample with drops counted as possibly dropped.
 
-## Fix
+## Attempt, undone
 
-Every send of a channel with a header to a socket that can overflow is followed by one reading. The previous reading is its start.
+Every send of a channel with a header to a socket that can overflow was followed by one reading, which made the notices exact for a sole sender.
+A reading takes 26 us on a host with 32 cores. A model that tested the change found that this overloads a worker without `udp_diag`: at 20,000
+datagrams per second and with a prompt reader, 31,700 and 33,970 of 100,000 sends were refused, and none before. That is worse than an inexact
+notice. A limit on the rate of these readings is what checked sends already have, so they were removed. In one run, no send was then refused.
 
-The counter names neither a socket nor a sender. If another process or worker overflows the socket between two readings, the daemon cannot tell
+The counter also names neither a socket nor a sender. If another process or worker overflows the socket between two readings, the daemon cannot tell
 whose datagram was dropped: either order leaves the same queue and the same counts. It then reports the gap, because a loss without one is worse.
 
 ## Test
 
-`FullSocketTest.GapNoticeIsExactAboveRateOfCheckedSends`. `WithoutUdpDiagTest.GapNoticeIsExactIfAnotherSenderOverflowsSocketDuringSend` is expected to fail.
-
-## Cost
-
-26 us per datagram on a host with 32 cores, for such channels only. At 6,000 per second without `udp_diag`, a gateway took 3.6 s of CPU time instead of 2.8 s (one run).
+`FullSocketTest.GapNoticeIsExactAboveRateOfCheckedSends` is expected to fail without `udp_diag`, and so is
+`WithoutUdpDiagTest.GapNoticeIsExactIfAnotherSenderOverflowsSocketDuringSend`.

@@ -15,6 +15,29 @@ namespace {
 
 using InspectorOpener = Result<std::unique_ptr<SocketInspector>> (*)();
 
+/// Has the sample interval of a host with thousands of sockets and without udp_diag.
+class SlowInspector final : public SocketInspector {
+ public:
+  /// `listing_count` counts the lookups that accept no earlier listing.
+  SlowInspector(std::unique_ptr<SocketInspector> inspector, int& listing_count)
+      : inspector_(std::move(inspector)), listing_count_(listing_count) {}
+
+  std::optional<SocketSample> find_socket(const SocketAddress& source,
+                                          const SocketAddress& destination,
+                                          Duration max_age) override {
+    listing_count_ += max_age == 0s ? 1 : 0;
+    return inspector_->find_socket(source, destination, max_age);
+  }
+  std::optional<std::vector<ListedSocket>> list_sockets(PortRange ports) override {
+    return inspector_->list_sockets(ports);
+  }
+  [[nodiscard]] Duration get_sample_interval() const override { return 500ms; }
+
+ private:
+  std::unique_ptr<SocketInspector> inspector_;
+  int& listing_count_;
+};
+
 class EgressTrackerTest : public testing::TestWithParam<InspectorOpener>,
                           public PeerSender,
                           public api::ForwardingReceiver {
@@ -113,6 +136,7 @@ class EgressTrackerTest : public testing::TestWithParam<InspectorOpener>,
   Duration lifetime = 1h;
   SequenceNumber next_sequence = 0;
   std::size_t read_count = 0;
+  int listing_count = 0;
   std::map<SequenceNumber, Disposition> dispositions;
   io::ReceiveBatch storage{256};
   io::Poller poller = io::Poller::open().value();
@@ -145,6 +169,41 @@ TEST_P(EgressTrackerTest, DatagramsForNewMemberThatExitsUnreadAreNotDelivered) {
     EXPECT_LE(delivered_count, read_count);
     EXPECT_LT(read_count, 32);
   }
+}
+
+TEST_P(EgressTrackerTest, SteeredDatagramsAreDeliveredIfAnotherMemberNeverReceives) {
+  io::UdpSocket application = open_member();
+  const io::UdpSocket standby = open_member();
+  sock_filter select_first = BPF_STMT(BPF_RET | BPF_K, 0);
+  const sock_fprog program{1, &select_first};
+  ASSERT_EQ(setsockopt(application.get_descriptor(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program,
+                       sizeof(program)),
+            0);
+  while (robots.size() < 32) {
+    write_datagram(add_robot());
+  }
+  EXPECT_EQ(count_delivered(application), 32);
+}
+
+TEST_P(EgressTrackerTest, ListingsForChecksDoNotGrowWithNumberOfApplications) {
+  constexpr int kApplicationCount = 32;
+  trackers.emplace_back(std::make_unique<SlowInspector>(GetParam()().value(), listing_count),
+                        InputCounterReader::open().value(), std::make_shared<BacklogRegistry>());
+  const TimePoint start_time = io::read_host_time();
+  std::deque<io::UdpSocket> applications;
+  for (int count = 0; count < kApplicationCount; ++count) {
+    config.forward.reset();
+    applications.push_back(open_member());
+    std::this_thread::sleep_for(3ms);  // The next send is then checked.
+    write_datagram(add_robot(trackers.size() - 1));
+  }
+  // Each socket has a first sample. The diversion checks have a burst of 8, and 1 per second.
+  EXPECT_LE(listing_count, kApplicationCount + 8 + (io::read_host_time() - start_time) / 1s);
+
+  listing_count = 0;
+  std::this_thread::sleep_for(500ms);
+  run_trackers();
+  EXPECT_LT(listing_count, kApplicationCount / 2);
 }
 
 TEST_P(EgressTrackerTest, UncheckedSendsToBriefMemberAreNotDelivered) {

@@ -317,6 +317,8 @@ class FullSocketTest : public UdpChannelTest, public testing::WithParamInterface
           repeated_count += reported.insert(sequence).second ? 0 : 1;
         }
       }
+      // An inexact notice for earlier datagrams may arrive late.
+      reported.erase(reported.begin(), reported.lower_bound(first_sequence));
       return reported.size() == next_sequence - first_sequence;
     });
     return repeated_count;
@@ -345,7 +347,14 @@ TEST_P(FullSocketTest, EachDatagramIsEitherReadOrInGapNotice) {
 }
 
 TEST_P(FullSocketTest, GapNoticeIsExactAboveRateOfCheckedSends) {
-  for (int burst_index = 0; burst_index < 3; ++burst_index) {
+  const TimePoint start_time = io::read_host_time();
+  std::size_t repeated_count = 0;
+  const bool uses_udp_diag = open_sock_diag_inspector().has_value();
+  const int burst_count = uses_udp_diag ? 3 : 20;  // A notice may be exact by chance.
+  for (int burst_index = 0; burst_index < burst_count && repeated_count == 0; ++burst_index) {
+    if (!uses_udp_diag && io::read_host_time() > start_time + 2s) {
+      GTEST_SKIP() << "the process is too slow to exceed the rate of checked sends";
+    }
     for (int index = 0; index < 600; ++index) {  // Uses up the checks.
       write_channel("read");
       read_application(1);
@@ -354,7 +363,13 @@ TEST_P(FullSocketTest, GapNoticeIsExactAboveRateOfCheckedSends) {
     for (int index = 0; index < 200; ++index) {
       write_channel(std::string(1200, 'x'));
     }
-    EXPECT_EQ(count_repeated_reports(first_sequence), 0);
+    repeated_count = count_repeated_reports(first_sequence);
+  }
+  if (uses_udp_diag) {
+    EXPECT_EQ(repeated_count, 0);
+  } else {
+    expect_known_issue("A gap notice can include a datagram that was read", repeated_count == 0,
+                       "read datagrams are in a gap notice");
   }
 }
 

@@ -65,6 +65,10 @@ class ConsumerQueue {
   /// value of get_write_offset.
   [[nodiscard]] std::uint64_t get_write_offset() const { return write_offset_; }
   [[nodiscard]] std::uint64_t get_read_offset() const { return read_offset_; }
+  /// Returns a number that grows with each sample and each finished send of any worker.
+  [[nodiscard]] std::uint64_t get_backlog_version() const {
+    return backlog_->sample_count + backlog_->released_charge;
+  }
   [[nodiscard]] const SocketSample& get_sample() const { return sample_; }
   [[nodiscard]] TimePoint get_sample_time() const { return sample_time_; }
 

@@ -4,6 +4,7 @@
 
 #include "base/prefetch.h"
 #include "daemon/common/logging.h"
+#include "runtime/io/clock.h"
 
 namespace mpdgram::daemon {
 
@@ -156,8 +157,13 @@ void EgressTracker::handle_timeout(TimePoint now, bool may_have_errors) {
   if (now < next_timeout_) {
     return;
   }
+  // Without udp_diag, a listing for each socket would leave the worker no time for datagrams.
+  for (const auto& socket : active_sockets_) {
+    socket->prepare_sample();
+  }
+  const TimePoint min_listing_time = io::read_host_time();
   absl::erase_if(active_sockets_, [&](const std::shared_ptr<ObservedSocket>& socket) {
-    socket->take_sample(now);
+    socket->take_sample(now, min_listing_time);
     return !socket->settle_datagrams(now);
   });
   const Duration timeout = may_have_errors ? kMaxStallTimeout : kIcmpTimeout;

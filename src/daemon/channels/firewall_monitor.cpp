@@ -67,12 +67,6 @@ void FirewallMonitor::read_counters(AddressFamily family) {
   }
 }
 
-bool FirewallMonitor::detect_overflow(AddressFamily family) {
-  const auto counters = reader_.read_counters(family);
-  return !counters || std::exchange(get_state(family).counters, *counters).udp_error_count !=
-                          counters->udp_error_count;
-}
-
 void FirewallMonitor::update_history(AddressFamily family, TimePoint time) {
   const FamilyState& state = get_state(family);
   // After an earlier call for `time` has given up, all readings are repetitions.

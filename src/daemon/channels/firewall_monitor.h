@@ -72,8 +72,6 @@ class FirewallMonitor {
     return get_state(family).counters.udp_read_count != initial_read_count_;
   }
   void read_counters(AddressFamily family);
-  /// Returns false if no UDP socket has dropped a datagram since the previous reading.
-  [[nodiscard]] bool detect_overflow(AddressFamily family);
 
   [[nodiscard]] const DiscardHistory& get_history(AddressFamily family) {
     return get_state(family).history;

@@ -9,8 +9,10 @@ namespace {
 
 /// How long a read datagram waits for readings that exclude a discarded packet.
 constexpr Duration kDiscardProofTimeout = 250ms;
-/// Without udp_diag, the readings of detect_diversion are this many sample intervals apart.
+/// Without udp_diag, a worker's listings for detect_diversion are this many sample intervals apart
+/// on average, whatever the number of its applications.
 constexpr int kDiversionCheckIntervalFactor = 2;
+constexpr int kDiversionCheckBurstSize = 4;
 /// For the lookups after unchecked sends, which then cost a worker about 1% of a core.
 constexpr RateLimit kSecondLookupLimit{.events_per_second = 5000, .burst_size = 256};
 
@@ -26,16 +28,23 @@ ObservedSocket::ObservedSocket(TimePoint now, const EgressFlow& flow, const Sock
       loopback_(observers.loopback),
       receivers_(observers.receivers),
       second_lookup_limiter_(observers.second_lookup_limiter),
+      diversion_listing_limiter_(observers.diversion_listing_limiter),
       queue_(now, sample, std::move(backlog)),
       group_(receivers_.find_or_create_group(destination_, sample.cookie)) {
   firewall_.update_history(destination_.family, io::read_host_time());
   take_sample(now);
 }
 
-void ObservedSocket::take_sample(TimePoint now) {
-  const TimePoint sample_time = io::read_host_time();
+void ObservedSocket::take_sample(TimePoint now, std::optional<TimePoint> min_listing_time) {
+  TimePoint sample_time = io::read_host_time();
   auto lock = queue_.lock_backlog();
-  const auto sample = inspector_.find_socket(source_, destination_, {});
+  Duration max_age{};
+  // The listing must follow every worker's latest sample of the socket, and its latest send.
+  if (min_listing_time && queue_.get_backlog_version() == prepared_version_) {
+    max_age = sample_time - *min_listing_time;
+    sample_time = *min_listing_time;
+  }
+  const auto sample = inspector_.find_socket(source_, destination_, max_age);
   const SocketSample& previous = queue_.get_sample();
   is_closed_ = is_closed_ || !sample || sample->cookie != previous.cookie;
   if (!is_closed_) {
@@ -133,19 +142,26 @@ std::optional<std::size_t> ObservedSocket::read_queue_size(const EgressFlow& flo
   return std::nullopt;
 }
 
+/// Returns true if a send without a reading before it may be followed by a listing. Only an empty
+/// queue is then a proof. The repetition of a failed check has tokens in reserve.
+bool ObservedSocket::allow_diversion_listing(TimePoint send_time, const EgressFlow& flow) {
+  const Duration interval = kDiversionCheckIntervalFactor * inspector_.get_sample_interval();
+  const bool is_repetition = flow.failed_check_count == 1;
+  const RateLimit limit{.events_per_second = std::max(1, static_cast<int>(1s / interval)),
+                        .burst_size = (is_repetition ? 2 : 1) * kDiversionCheckBurstSize};
+  return queue_.get_sample().queue_size == 0 &&
+         (is_repetition || send_time >= diversion_check_time_ + interval) &&
+         diversion_listing_limiter_.take_token(send_time, limit);
+}
+
 /// Returns true if the checked send has not entered the socket: its queue has not grown, although
 /// no socket was read. A rule in `prerouting` or `input` can select another socket or a closed
 /// port, which neither the frame nor the count of discarded packets shows.
 bool ObservedSocket::detect_diversion(TimePoint send_time, const EgressFlow& flow) {
-  // Without a reading before the send, only an empty queue is a proof.
-  const Duration interval = kDiversionCheckIntervalFactor * inspector_.get_sample_interval();
-  const bool is_due =
-      queue_size_before_send_ ||
-      (queue_.get_sample().queue_size == 0 &&
-       (flow.failed_check_count == 1 || send_time >= diversion_check_time_ + interval));
   // ReceiverGroup accounts for a datagram that enters another member.
-  if (!is_due || firewall_.has_reads_since_check(destination_.family) ||
-      group_->has_several_members(flow.source)) {
+  if (firewall_.has_reads_since_check(destination_.family) ||
+      group_->has_several_members(flow.source) ||
+      (!queue_size_before_send_ && !allow_diversion_listing(send_time, flow))) {
     return false;
   }
   diversion_check_time_ = send_time;
@@ -176,9 +192,7 @@ ArrivalEvidence ObservedSocket::collect_evidence(TimePoint send_time, EgressFlow
   }
   if (!is_send_checked_) {
     return {flow.failed_check_count == 0 && checks_.predicts_arrival() ? Kind::predicted
-                                                                       : Kind::doubtful,
-            !must_locate_overflow(flow) || loopback_.measure_delay(send_time) > 0s ||
-                firewall_.detect_overflow(destination_.family)};
+                                                                       : Kind::doubtful};
   }
   // Unlike the counters, this proof also holds while the firewall discards a flood.
   const bool has_grown = queue_size_before_send_ && queue_size > queue_size_before_send_;
@@ -228,7 +242,9 @@ void ObservedSocket::collect_reads() {
 /// Proves that no other socket got `datagram` without reading it.
 Proof ObservedSocket::prove_receiver(const SentDatagram& datagram) const {
   using Kind = ArrivalEvidence::Kind;
-  if (!may_have_received_ || datagram.evidence.kind == Kind::diverted ||
+  // A lookup ignores the steering program of a group, so it may name a member that never receives.
+  const bool has_receiver = may_have_received_ || group_->has_several_members(source_);
+  if (!has_receiver || datagram.evidence.kind == Kind::diverted ||
       (datagram.evidence.kind != Kind::queued && checks_.has_diverted_sends(datagram.send_time))) {
     return Proof::failed;
   }

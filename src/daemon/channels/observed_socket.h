@@ -20,6 +20,7 @@ struct NetworkObservers {
   LoopbackProbe loopback;
   ReceiverRegistry receivers{*inspector};
   RateLimiter second_lookup_limiter;
+  RateLimiter diversion_listing_limiter;
 };
 
 /// An application's socket in this network namespace, and one worker's datagrams for it.
@@ -33,7 +34,9 @@ class ObservedSocket {
   ObservedSocket(TimePoint now, const EgressFlow& flow, const SocketSample& sample,
                  std::shared_ptr<ConsumerBacklog> backlog, NetworkObservers& observers);
 
-  void take_sample(TimePoint now);
+  void prepare_sample() { prepared_version_ = queue_.get_backlog_version(); }
+  /// May reuse a listing that began after `min_listing_time`, which prepare_sample must precede.
+  void take_sample(TimePoint now, std::optional<TimePoint> min_listing_time = std::nullopt);
   /// Takes a sample if the latest one is `max_age` old, or shows no capacity for `size`.
   void refresh_sample(TimePoint now, Duration max_age, const SendSize& size = {});
 
@@ -67,6 +70,7 @@ class ObservedSocket {
 
  private:
   [[nodiscard]] std::optional<std::size_t> read_queue_size(const EgressFlow& flow);
+  [[nodiscard]] bool allow_diversion_listing(TimePoint send_time, const EgressFlow& flow);
   [[nodiscard]] bool detect_diversion(TimePoint send_time, const EgressFlow& flow);
   [[nodiscard]] ArrivalEvidence collect_evidence(TimePoint send_time, EgressFlow& flow);
   void release_share(TimePoint now, const SentDatagram& datagram) const;
@@ -83,6 +87,7 @@ class ObservedSocket {
   LoopbackProbe& loopback_;
   ReceiverRegistry& receivers_;
   RateLimiter& second_lookup_limiter_;
+  RateLimiter& diversion_listing_limiter_;
   ConsumerQueue queue_;
   std::shared_ptr<const ReceiverGroup> group_;
   SocketChecks checks_;
@@ -92,6 +97,7 @@ class ObservedSocket {
   bool has_other_receiver_ = false;  ///< A lookup since prepare_send found an unlisted socket.
   std::optional<std::size_t> queue_size_before_send_;
   TimePoint diversion_check_time_ = kDistantPast;
+  std::uint64_t prepared_version_ = 0;  ///< Of the backlog, at prepare_sample.
   std::uint64_t drained_size_ = 0;      ///< The sum of the queue's decreases between samples.
   TimePoint drop_time_ = kDistantPast;  ///< Of the latest sample in which the drop count grew.
   RingQueue<SentDatagram> unsampled_;   ///< No sample has followed their arrival.
