@@ -22,4 +22,6 @@ That rule applies only to a socket that is alone on its address. For a group, `R
 
 ## Cost
 
-A rule that diverts all datagrams of a group from the start is noticed only by checked sends, like one that is added later.
+A rule that starts to divert a group's datagrams after it has received one is not noticed. A first version exempted every group, so even a rule
+from the start gave `delivered`, as a model that tested the fix found. Some member must now have received a datagram:
+`test_datagrams_that_no_member_of_a_group_has_received_are_not_delivered`.

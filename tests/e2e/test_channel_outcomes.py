@@ -64,6 +64,20 @@ def test_datagrams_that_a_rule_diverts_behind_loopback_are_not_delivered(
     wait_until(lambda: uplink.send_datagrams(20, server) >= 15, "datagrams are delivered again")
 
 
+def test_datagrams_that_no_member_of_a_group_has_received_are_not_delivered(
+        fleet: Fleet, network: Network) -> None:
+    host = network.gateway
+    add_rule(host, "filter", "input", "udp dport 6000 udp dport set 6001")
+    open_application(fleet, host, port=6001)
+    with host.enter_network():
+        first_member, second_member = (socket.socket(type=socket.SOCK_DGRAM) for _ in range(2))
+    with first_member, second_member:
+        for member in (first_member, second_member):
+            member.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)
+            member.bind(("127.0.0.1", 6000))
+        assert start_uplink(fleet, host, "forward=127.0.0.1:6000").send_datagrams(20) == 0
+
+
 @pytest.mark.parametrize("ip_address", ["10.5.0.1", "[fd00:5::1]"])
 @pytest.mark.parametrize("device", ["lan", "carrier0"])
 def test_socket_on_a_device_confirms_what_it_reads(fleet: Fleet, network: Network, ip_address: str,

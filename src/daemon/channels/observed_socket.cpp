@@ -243,7 +243,8 @@ void ObservedSocket::collect_reads() {
 Proof ObservedSocket::prove_receiver(const SentDatagram& datagram) const {
   using Kind = ArrivalEvidence::Kind;
   // A lookup ignores the steering program of a group, so it may name a member that never receives.
-  const bool has_receiver = may_have_received_ || group_->has_several_members(source_);
+  const bool has_receiver = may_have_received_ || (group_->has_several_members(source_) &&
+                                                   group_->may_have_received(datagram.send_time));
   if (!has_receiver || datagram.evidence.kind == Kind::diverted ||
       (datagram.evidence.kind != Kind::queued && checks_.has_diverted_sends(datagram.send_time))) {
     return Proof::failed;

@@ -30,6 +30,7 @@ void ReceiverGroup::update_members(TimePoint now, std::span<const ListedSocket> 
   for (const ListedSocket& socket : sockets) {
     const auto [entry, is_new] = members_.try_emplace(socket.sample.cookie);
     entry->second.update_queue(now, socket);
+    may_have_received_ |= socket.sample.may_have_received;
     join_time_ = is_new ? now : join_time_;
   }
   for (auto& [cookie, member] : members_) {

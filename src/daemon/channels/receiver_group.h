@@ -27,6 +27,10 @@ class ReceiverGroup {
   [[nodiscard]] bool has_several_members(const SocketAddress& source) const {
     return index_.count({}) + index_.count(source) > 1;
   }
+  /// Returns false if a listing after `send_time` shows that no member has ever had a datagram.
+  [[nodiscard]] bool may_have_received(TimePoint send_time) const {
+    return may_have_received_ || update_time_ <= send_time;
+  }
   /// Returns when a new member was last found.
   [[nodiscard]] TimePoint get_join_time() const { return join_time_; }
 
@@ -51,6 +55,7 @@ class ReceiverGroup {
   absl::btree_multimap<SocketAddress, std::uint64_t> index_;
   TimePoint update_time_ = kDistantPast;
   TimePoint join_time_ = kDistantPast;
+  bool may_have_received_ = false;
 };
 
 }  // namespace mpdgram::daemon
