@@ -21,6 +21,10 @@ A model that tested this gave one gateway a clock 60 s ahead. A robot with a cor
 read-only, or if it was killed before the new reservation was written. A raised epoch now waits for that write, and a robot that cannot write keeps its own
 clock unless that is evidently wrong.
 
+If a clock was ahead, no clock bounds the epochs. The robot restarted at its usual first gateway, which raised it to 1,000,001, although it had since used
+1,000,053 at another one. A gateway whose stored epoch is ahead of its clock now adds a margin, the lesser of that lead and 2^20. A constant margin would turn
+a lead of a second into 17 minutes.
+
 ## No rule covers every wrong clock
 
 An epoch can still decrease if a clock was ahead. Let a robot start without its disk, at a gateway that has never seen it, while its earlier
@@ -34,8 +38,8 @@ gateways are down. It must connect, or it could not fail over. Gateways share no
 These contradict each other, and the same holds with the roles exchanged. So a rule that survives either clock being behind cannot survive
 one being ahead. We chose behind, which is what a dead battery causes.
 
-The proof needs the earlier gateways to be unreachable. A robot without a disk could ask all gateways before its first connection, which
-would cover the other cases. That was not built: it would delay such a start by a timeout whenever one gateway is down, and still guarantee nothing.
+The proof needs the earlier gateways to be unreachable. One other case remains: the first gateway was down at the start whose clock was ahead, and the robot
+has not used it since. A robot without a disk could ask all gateways before its first connection. That was not built: it would delay such a start by a timeout whenever one gateway is down, and still guarantee nothing.
 
 ## Test
 
@@ -44,4 +48,4 @@ would cover the other cases. That was not built: it would delay such a start by 
 ## Cost
 
 One more round trip and handshake for a process whose first Request arrives over 500 ms after its start. A gateway whose clock is ahead now
-passes that lead on to the robots that start there, which matters only if they lose their disk before the time has passed.
+passes that lead on to the robots that start there, which matters only if they lose their disk before the time has passed. Each such loss at most doubles the remaining lead.

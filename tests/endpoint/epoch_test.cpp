@@ -90,6 +90,7 @@ TEST_F(EpochTest, ConnectionWithEpochThatCannotBeExceededDoesNotLockRobotOut) {
 
 TEST_F(EpochTest, RaisedEpochWaitsUntilItIsReserved) {
   history.record_epoch({}, 5000);
+  fleet.robots[0].config.accepts_clock_epoch = false;
   fleet.start_robot(0);
   fleet.robots[0].get_core().set_epoch_limit(1255);
   fleet.run_for(1s);
@@ -144,6 +145,33 @@ TEST(ClockEpochTest, EpochIncreasesAtAnotherGatewayAfterLossOfDiskAndClock) {
 TEST(ClockEpochTest, RobotWithCorrectClockKeepsItsEpoch) {
   EXPECT_THAT(connect_to_two_gateways({kClockEpoch, kClockEpoch + 5000}),
               testing::ElementsAre(testing::Le(kClockEpoch + 1), testing::Le(kClockEpoch + 5001)));
+}
+
+TEST(ClockEpochTest, FirstGatewayRaisesEpochAboveThoseOfLaterMovesAfterClockWasAhead) {
+  TestFleet fleet{{.gateway_count = 2}};
+  std::array histories{MemoryEpochHistory{fleet, kClockEpoch},
+                       MemoryEpochHistory{fleet, kClockEpoch}};
+  fleet.gateways[0].config.epoch_history = &histories.front();
+  fleet.gateways[1].config.epoch_history = &histories.back();
+  TestRobot& robot = fleet.robots[0];
+  robot.config.first_epoch = 10 * kClockEpoch;
+  fleet.start_all();
+  const std::size_t first_index = robot.get_gateway_index();
+  // A coverage gap consumes epochs, and the robot ends it at the other gateway.
+  fleet.filter = [](const TestPacket& /*packet*/) { return false; };
+  fleet.gateways[first_index].core.reset();
+  fleet.run_for(60s);
+  fleet.filter = nullptr;
+  fleet.run_for(5s);
+  ASSERT_NE(robot.get_gateway_index(), first_index);
+  const Epoch previous_epoch = robot.find_events<Connected>().back().epoch;
+
+  fleet.start_gateway(first_index);
+  robot.config.first_epoch = histories.front().read_clock_epoch();
+  fleet.start_robot(0);
+  fleet.run_for(1s);
+  ASSERT_EQ(robot.get_gateway_index(), first_index);
+  EXPECT_GT(robot.find_events<Connected>().back().epoch, previous_epoch);
 }
 
 TEST(ClockEpochTest, EpochIncreasesAtAnotherGatewayAfterClockWasAheadAndDiskIsLost) {

@@ -19,6 +19,19 @@ constexpr RateLimit kRobotHandshakeLimit{.events_per_second = 10, .burst_size = 
 constexpr std::size_t kMaxHandshakesPerHost = 4;
 /// A robot whose clock is right, and which connects this soon after its start, needs no new epoch.
 constexpr Epoch kMaxFirstEpochAgeMs = 500;
+/// A robot without coverage consumes this many epochs in over four days.
+constexpr Epoch kMaxEpochMargin = Epoch{1} << 20U;
+
+/// Returns a bound on the epochs that other gateways have accepted from a robot since this one
+/// accepted `highest_epoch`. The clock is one only after it has passed that. Until then, the margin
+/// at most doubles the lead, for whose duration the robot depends on its disk.
+Epoch bound_later_epochs(Epoch highest_epoch, Epoch clock_epoch) {
+  if (highest_epoch <= clock_epoch) {
+    return clock_epoch;
+  }
+  const Epoch margin = std::min(highest_epoch - clock_epoch, kMaxEpochMargin);
+  return std::min(highest_epoch + margin, handshake::kMaxRememberedEpoch);
+}
 
 /// A Request ends with the MAC under the header key, and then the one under the gateway's MAC key.
 bool has_authentic_header(const crypto::Secret& header_key, crypto::ByteView request) {
@@ -281,7 +294,8 @@ std::optional<Epoch> Listener::find_epoch_to_exceed(RobotRecord& robot,
   if (payload.epoch > robot.highest_epoch && payload.epoch + kMaxFirstEpochAgeMs >= clock_epoch) {
     return std::nullopt;
   }
-  return std::max(robot.highest_epoch, clock_epoch);
+  return clock_epoch == 0 ? robot.highest_epoch
+                          : bound_later_epochs(robot.highest_epoch, clock_epoch);
 }
 
 /// An unconfirmed handshake reserves a connection, so that its confirmation cannot be refused.
