@@ -375,13 +375,36 @@ TEST(FailoverTest, GatewayCannotHideItsRevocationByInterruptingSearches) {
 TEST(FailoverTest, UnusedGatewayCountsListQueryEveryFiveMinutes) {
   TestFleet fleet{{.gateway_count = 3, .path_delays = {5ms}}};
   set_confirmed_list(fleet.robots[0].config, {0, 1, 2}, {});
-  fleet.start_all();
+  fleet.start_all(5min);  // The alert allows a robot 10 minutes for its first two queries.
   auto& gateway = fleet.gateways[(fleet.robots[0].get_gateway_index() + 1) % 3].get_core();
   for (int interval_index = 0; interval_index < 2; ++interval_index) {
     const std::uint64_t previous_count = gateway.get_robot_totals().list_query_count;
     fleet.run_for(5min);
     EXPECT_GT(gateway.get_robot_totals().list_query_count, previous_count);
   }
+}
+
+TEST(FailoverTest, GatewayWhoseRepliesAreLostCountsNoListQuery) {
+  TestFleet fleet{{.gateway_count = 3, .path_delays = {5ms}}};
+  set_confirmed_list(fleet.robots[0].config, {0, 1, 2}, {});
+  fleet.start_all(10min);
+  const std::size_t index = (fleet.robots[0].get_gateway_index() + 1) % 3;
+  const auto get_query_count = [&] {
+    return fleet.gateways[index].get_core().get_robot_totals().list_query_count;
+  };
+  fleet.filter = [&](const TestPacket& packet) {
+    return packet.is_uplink() || packet.get_gateway_index() != index;
+  };
+  fleet.run_for(5min);
+  const std::uint64_t previous_count = get_query_count();
+  fleet.run_for(5min);
+  fleet.start_robot(0);
+  fleet.run_for(6min);
+  EXPECT_EQ(get_query_count(), previous_count);
+
+  fleet.filter = nullptr;
+  fleet.run_for(6min);
+  EXPECT_GT(get_query_count(), previous_count);
 }
 
 TEST(FailoverTest, SilentFallbacksDoNotDelayMembers) {

@@ -226,6 +226,33 @@ TEST(SparseSenderTest, GatewayWithSixPercentLossLosesItsRobotsWithinFiveSeconds)
                      "robots remain after 5 s");
 }
 
+TEST(SmallGatewayTest, RobotsLeaveLossyGatewayAlthoughOneOtherLosesNothing) {
+  const auto count_remaining_robots = [](bool has_unaffected_robot) {
+    TestFleet fleet{{.robot_count = 12, .gateway_count = 2}};
+    const auto count_robots = [&] {
+      return std::ranges::count(fleet.robots, 0U, &TestRobot::get_gateway_index);
+    };
+    fleet.start_all(40s);
+    fleet.start_traffic(10ms);
+    fleet.run_for(5s);
+    EXPECT_THAT(count_robots(), testing::AnyOf(5, 6));
+    const std::ptrdiff_t unaffected_index =
+        has_unaffected_robot ? std::ranges::find(fleet.robots, 0U, &TestRobot::get_gateway_index) -
+                                   fleet.robots.begin()
+                             : -1;
+    fleet.filter = [&](const TestPacket& packet) {
+      return !packet.is_uplink() || packet.get_gateway_index() != 0 ||
+             std::cmp_equal(packet.source.ip[3], unaffected_index) ||
+             fleet.random.draw_integer() % 10 != 0;
+    };
+    fleet.run_for(10s);
+    return count_robots();
+  };
+  ASSERT_EQ(count_remaining_robots(false), 0);
+  expect_known_issue("One unaffected robot keeps a few others at a lossy gateway",
+                     count_remaining_robots(true) <= 1, "robots remain after 10 s");
+}
+
 TEST_F(FaultyGatewayTest, RobotsWithLossyLinksStayIfTwoOthersOfTheirGatewayLoseNothing) {
   fleet.options.loss_ratio = 0;
   fleet.run_for(2s);

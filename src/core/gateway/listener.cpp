@@ -29,8 +29,8 @@ Epoch bound_later_epochs(Epoch highest_epoch, Epoch clock_epoch) {
   if (highest_epoch <= clock_epoch) {
     return clock_epoch;
   }
-  const Epoch margin = std::min(highest_epoch - clock_epoch, kMaxEpochMargin);
-  return std::min(highest_epoch + margin, handshake::kMaxRememberedEpoch);
+  const Epoch margin = std::min<Epoch>(highest_epoch - clock_epoch, kMaxEpochMargin);
+  return std::min<Epoch>(highest_epoch + margin, handshake::kMaxRememberedEpoch);
 }
 
 /// A Request ends with the MAC under the header key, and then the one under the gateway's MAC key.
@@ -238,7 +238,9 @@ std::optional<DropReason> Listener::admit_robot(const Input& input,
     return DropReason::unsupported_version;
   }
   if (payload.epoch == handshake::kListQueryEpoch) {
-    list_query_count_ += robots_[*robot].identity.role == PeerRole::robot ? 1 : 0;
+    if (payload.confirms_list_answer && robots_[*robot].identity.role == PeerRole::robot) {
+      ++list_query_count_;
+    }
     send_rejection(
         {.code = handshake::RejectionCode::list_query,
          .list_id = publisher_.get_list_id(),

@@ -34,7 +34,7 @@ class Listener {
   void cancel_handshake(PeerId robot) { half_open_.remove_handshakes(robot); }
   /// Cancels all handshakes, and rejects later ones as `draining`.
   void stop_accepting();
-  /// Returns how many queries for the gateway list it has answered to robots.
+  /// Returns how many queries of robots for the gateway list have confirmed an earlier answer.
   [[nodiscard]] std::uint64_t get_list_query_count() const { return list_query_count_; }
 
  private:

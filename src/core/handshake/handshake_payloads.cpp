@@ -41,9 +41,13 @@ NoiseRequest seal_request(crypto::NoiseInitiator& noise, const RequestPayload& p
   writer.write_bytes(payload.header_key.bytes);
   const MigrationOffer move = payload.migration_offer.value_or(MigrationOffer{});
   writer.write_integer<1>(static_cast<std::uint8_t>(move.cause));
-  writer.write_integer<4>(payload.epoch == kListQueryEpoch ? payload.list_part_number
-                                                           : move.robot_count);
-  writer.write_integer<1>(move.gateway_count);
+  if (payload.epoch == kListQueryEpoch) {
+    writer.write_integer<4>(payload.list_part_number);
+    writer.write_integer<1>(static_cast<std::uint8_t>(payload.confirms_list_answer));
+  } else {
+    writer.write_integer<4>(move.robot_count);
+    writer.write_integer<1>(move.gateway_count);
+  }
   writer.write_integer<4>(move.services.working);
   writer.write_integer<4>(move.services.failing);
   writer.write_bytes(std::as_bytes(std::span{payload.software_version}));
@@ -72,6 +76,7 @@ std::optional<OpenedRequest> open_request(crypto::NoiseResponder& noise,
       {reader.read_integer<wire::ServiceSet>(), reader.read_integer<wire::ServiceSet>()}};
   if (payload.epoch == kListQueryEpoch) {
     payload.list_part_number = move.robot_count;
+    payload.confirms_list_answer = move.gateway_count != 0;
   } else if (move.cause != wire::MoveCause::drain) {
     payload.migration_offer = move;
   }

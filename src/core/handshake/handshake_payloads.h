@@ -44,6 +44,8 @@ struct RequestPayload {
   std::uint32_t list_part_number = 0;
   /// Set until a gateway has compared an epoch of this process with its wall clock.
   bool is_epoch_unverified = false;
+  /// With kListQueryEpoch: the robot has received this gateway's answer to its previous query.
+  bool confirms_list_answer = false;
 
   /// Returns false if a field has a value that this version does not define.
   [[nodiscard]] bool is_supported() const;

@@ -20,10 +20,10 @@ HandshakeAttempt::HandshakeAttempt(const crypto::KeyPair& robot_key, const Peer&
       gateway_mac_key_(handshake::derive_gateway_mac_key(gateway.public_key)) {
   random.fill_bytes(header_key_.bytes);
   content_.cipher = cipher;
-  content_.message =
-      handshake::seal_request(noise_, {config.epoch, config.policy.profile, config.policy.weight,
-                                       header_key_, options.migration_offer, get_software_version(),
-                                       options.list_part_number, options.is_epoch_unverified});
+  content_.message = handshake::seal_request(
+      noise_, {config.epoch, config.policy.profile, config.policy.weight, header_key_,
+               options.migration_offer, get_software_version(), options.list_part_number,
+               options.is_epoch_unverified, options.confirms_list_answer});
 }
 
 void HandshakeAttempt::start_round(const LocalPaths& paths) {

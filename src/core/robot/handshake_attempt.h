@@ -15,6 +15,7 @@ struct RequestOptions {
   std::optional<handshake::MigrationOffer> migration_offer;
   std::uint32_t list_part_number = 0;
   bool is_epoch_unverified = false;
+  bool confirms_list_answer = false;
 };
 
 /// A robot's handshake with one gateway: one Noise message and one epoch, sent in rounds of one

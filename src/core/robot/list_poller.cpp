@@ -134,7 +134,8 @@ void ListPoller::start_query(PeerId peer, const GatewayAddress& gateway,
                            config_.get_cipher(),
                            {.peer = peer, .epoch = handshake::kListQueryEpoch},
                            random_,
-                           {.list_part_number = static_cast<std::uint32_t>(part_number)}};
+                           {.list_part_number = static_cast<std::uint32_t>(part_number),
+                            .confirms_list_answer = answered_peers_.erase(peer) != 0}};
   attempt.start_round(paths_);
   queries_.emplace(peer, Query{gateway, std::move(attempt), std::move(download)});
 }
@@ -142,6 +143,7 @@ void ListPoller::start_query(PeerId peer, const GatewayAddress& gateway,
 void ListPoller::handle_answer(TimePoint now, Query query, const handshake::Rejection& answer) {
   membership::Membership& membership = *config_.membership;
   const PeerId peer = query.attempt.get_gateway();
+  answered_peers_.insert(peer);
   if (!query.download || query.download->list_id != answer.list_id ||
       !membership.needs_list(answer.list_id)) {
     membership.handle_answer(now, query.gateway, answer.list_id);

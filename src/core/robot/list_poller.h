@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "core/robot/handshake_attempt.h"
 
@@ -56,6 +57,7 @@ class ListPoller {
 
   TimePoint timeout_ = kNever;
   std::map<PeerId, Query> queries_;
+  std::set<PeerId> answered_peers_;  ///< The next query of each confirms its answer.
   const RobotCoreConfig& config_;
   const LocalPaths& paths_;
   RandomSource& random_;

@@ -98,7 +98,8 @@ void add_gateway_families(FamilyList& list, const StatusReport& report) {
     mpdgram::add_counters(totals.reported, snapshot->robot_totals.reported);
     totals.list_query_count += snapshot->robot_totals.list_query_count;
   }
-  list.add_family("list_queries_total", "Queries of robots for the gateway list.")
+  list.add_family("list_queries_total",
+                  "Queries for the gateway list by robots that received the previous answer.")
       .add_sample(totals.list_query_count);
   list.add_family("commands_sent_total", "Datagrams sent to robots.").add_sample(totals.local.sent);
   list.add_family("commands_refused_total", "Datagrams for connected robots that were refused.")
