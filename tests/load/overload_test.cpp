@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 #include <nlohmann/json.hpp>
 
+#include "known_issues/expected_failure.h"
 #include "lab/checker/report.h"
 #include "lab/scenario/loader.h"
 #include "lab/simulator/simulator.h"
@@ -114,6 +115,28 @@ TEST(GatewayLoadTest, SlowGatewayShedsRobotsToOneWithSpareCapacity) {
              {at_s = 0, gateway = 1, capacity_pps = 20000}])"});
   EXPECT_LT(get_rate(report, "delivered", 1, 2), 0.95 * get_rate(report, "offered", 1, 2));
   EXPECT_GE(get_rate(report, "delivered", 7, 8), 0.99 * get_rate(report, "offered", 7, 8));
+}
+
+TEST(GatewayLoadTest, FailoverOntoBusyGatewayCostsAtMost300Milliseconds) {
+  const auto get_max_loss_count = [](int capacity_pps) -> int {
+    const std::string text = fmt::format(R"(
+      duration_s = 6
+      warmup_s = 3
+      robots = 32
+      gateways = 2
+      gateway_capacity_pps = {}
+      path = [{{name = "a", delay_ms = 15}}, {{name = "b", delay_ms = 35}}]
+      traffic = [{{name = "control", priority = "high", rate_pps = 20}}, {{priority = "low", rate_pps = 180, burst = 6}}]
+      event = [{{at_s = 4, gateway = 0, action = "kill"}}])",
+                                         capacity_pps);
+    return simulate_scenario(scenario::parse_scenario(text, "failover.toml").value(),
+                             {.thread_count = 1})
+        .value()["events"][0]["max_lost_per_robot"];
+  };
+  ASSERT_LE(get_max_loss_count(1'000'000), 60);
+  const int loss_count = get_max_loss_count(9000);
+  expect_known_issue("A failover or a pause costs more at a busy gateway", loss_count <= 60,
+                     fmt::format("a robot lost {} datagrams", loss_count));
 }
 
 TEST(GatewayLoadTest, StallIsNoOverload) {

@@ -238,9 +238,8 @@ std::optional<DropReason> Listener::admit_robot(const Input& input,
     return DropReason::unsupported_version;
   }
   if (payload.epoch == handshake::kListQueryEpoch) {
-    if (payload.confirms_list_answer && robots_[*robot].identity.role == PeerRole::robot) {
-      ++list_query_count_;
-    }
+    list_query_count_ += static_cast<std::uint64_t>(
+        payload.confirms_list_answer && robots_[*robot].identity.role == PeerRole::robot);
     send_rejection(
         {.code = handshake::RejectionCode::list_query,
          .list_id = publisher_.get_list_id(),
