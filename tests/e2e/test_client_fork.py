@@ -73,3 +73,53 @@ else:
     os.wait()
     os.kill(int(sys.argv[2]), signal.SIGCONT)
 """, tmp_path) == "True\n"
+
+
+def test_daemonized_client_reports_outcomes_at_shutdown(link: Link, tmp_path: Path) -> None:
+    assert run_program(link, """
+import select
+if os.fork():
+    os._exit(0)
+client.send(b"", lifetime=2)
+list(iter(client.poll_event, None))
+client.start_shutdown()
+event_names = []
+while not client.is_closed:
+    select.select([client], [], [])
+    client.process()
+    event_names += [type(event).__name__ for event in iter(client.poll_event, None)]
+counters = client.get_statistics().datagrams
+print(counters.sent + sum(counters.refused.values()), event_names[-1:])
+""", tmp_path) == "1 ['Reset']\n"
+
+
+def test_descriptor_of_daemonized_client_signals_its_shutdown(link: Link, tmp_path: Path) -> None:
+    assert run_program(link, """
+import select
+if os.fork():
+    os._exit(0)
+for _ in range(10):
+    client.process(0.02)
+    list(iter(client.poll_event, None))
+client.start_shutdown()
+print(bool(select.select([client], [], [], 2)[0]))
+""", tmp_path) == "True\n"
+
+
+@pytest.mark.parametrize("fork_statement", ["await fork()", "await asyncio.create_task(fork())"])
+def test_child_leaves_inherited_async_driver_to_its_parent(link: Link, tmp_path: Path,
+                                                           fork_statement: str) -> None:
+    assert run_program(link, f"""
+import asyncio
+async def fork():
+    if os.fork() == 0:
+        sys.exit()
+    print(os.wait()[1])
+async def main():
+    async with mpdgram.AsyncDriver(client) as driver:
+        {fork_statement}
+        client.send(b"", lifetime=2)
+        print(type(await driver.wait_for_event(mpdgram.OutcomeReport)).__name__)
+        client.check_attachment()
+asyncio.run(main())
+""", tmp_path) == "0\nOutcomeReport\n"

@@ -75,6 +75,7 @@ class LocalClient final : public Client {
     if (is_left_to_owner_) {
       return;
     }
+    user_ = {};
     is_close_unprocessed_ = false;
     const auto handle_failure = [this](const Error& error) { handle_attachment_failure(error); };
     for (WorkerLink& link : links_) {
@@ -115,6 +116,7 @@ class LocalClient final : public Client {
   }
 
   SendResult send_batch(PeerId peer, Batch batch, const SendOptions& options) override {
+    user_ = {};
     const SendId first_send_id = std::exchange(next_send_id_, next_send_id_ + batch.size());
     const auto refusal_reason = offer_batch(peer, first_send_id, batch, options);
     update_descriptor();
@@ -147,7 +149,7 @@ class LocalClient final : public Client {
   [[nodiscard]] Statistics get_statistics() const override { return state_.get_statistics(); }
 
   void close() override {
-    if (owner_.is_inherited()) {
+    if (user_.is_inherited()) {
       leave_to_owner();
     }
     const bool had_ended = has_ended() && !is_close_unprocessed_;
@@ -270,7 +272,10 @@ class LocalClient final : public Client {
     for (WorkerLink& link : links_) {
       link.exchange_messages();
       link.abandon_sends();
-      poller_.remove_descriptor(link.get_descriptor());
+      // After a child's close, its parent still polls the link with the same epoll instance.
+      if (reason != ResetReason::closed || !owner_.is_inherited()) {
+        poller_.remove_descriptor(link.get_descriptor());
+      }
     }
     shut_down_links();
     links_.clear();
@@ -343,6 +348,7 @@ class LocalClient final : public Client {
   bool is_close_unprocessed_ = false;  ///< close has ended the client, and no process followed.
   CloseTracker close_tracker_;
   io::ProcessOwner owner_;
+  io::ProcessOwner user_;  ///< The latest caller of process or send_batch.
   bool is_left_to_owner_ = false;
 };
 

@@ -3,6 +3,7 @@
 import asyncio
 import os
 import sys
+import threading
 from collections.abc import Callable
 from typing import Any, TypeVar
 
@@ -46,6 +47,7 @@ class AsyncDriver:
 
     async def __aenter__(self) -> "AsyncDriver":
         self._loop = asyncio.get_running_loop()
+        self._process_id = os.getpid()
         connections = self._endpoint.get_statistics().connections
         self._connections = {(connection.peer, connection.epoch) for connection in connections}
         # An abort closes the endpoint's own descriptor, whose number can then be reused at once.
@@ -58,6 +60,10 @@ class AsyncDriver:
 
     async def __aexit__(self, *exception_info: object) -> None:
         self._block_task = None
+        if self._is_inherited():
+            self._stop_driving()
+            self._endpoint.abort()
+            return
         if sys.version_info >= (3, 11) and self._cancelled_task is not None:
             self._cancelled_task.uncancel()
         try:
@@ -66,7 +72,7 @@ class AsyncDriver:
             await self._wait_until(lambda: not self._is_running)
         finally:
             self._stop_driving()
-            await asyncio.to_thread(self._endpoint.abort)
+            await self._abort_in_thread()
 
     def __aiter__(self) -> "AsyncDriver":
         return self
@@ -122,12 +128,24 @@ class AsyncDriver:
             self._block_task = None
         raise self._failure
 
+    async def _abort_in_thread(self) -> None:
+        """Poll the thread, which cannot wake a loop whose copy a forked child has closed."""
+        thread = threading.Thread(target=self._endpoint.abort)
+        thread.start()
+        while thread.is_alive():
+            await asyncio.sleep(PROCESS_INTERVAL)
+
+    def _is_inherited(self) -> bool:
+        """Return true in a forked child, which shares the loop's epoll instance with its parent."""
+        return os.getpid() != self._process_id
+
     def _watch_descriptor(self) -> None:
-        if self._is_running:
+        if self._is_running and not self._is_inherited():
             self._loop.add_reader(self._descriptor, self._drive_endpoint)
 
     def _drive_endpoint(self) -> None:
-        if not self._is_running:
+        if not self._is_running or self._is_inherited():
+            self._stop_driving()
             return
         try:
             self._endpoint.process()
@@ -175,6 +193,7 @@ class AsyncDriver:
     def _stop_driving(self) -> None:
         if self._is_running:
             self._is_running = False
-            self._loop.remove_reader(self._descriptor)
+            if not self._is_inherited():
+                self._loop.remove_reader(self._descriptor)
             os.close(self._descriptor)
             self._wake_waiters()
