@@ -31,4 +31,4 @@ Simulated, percent on time:
 
 ## Cost
 
-The last column. Traffic that needs two unequal paths still loses what is overtaken: 60% of `aggregation.toml` is on time with this policy (0.3.0: 81%).
+The last column. Traffic that needs two unequal paths needed [another fix](C4-reorder-none-two-full-paths.md).

@@ -28,7 +28,7 @@ so all traffic follows if only the standby can carry a short lifetime. Simulated
 | 30 to 45 ms of delay, and control a 50 ms lifetime | 58.6, 7 | 58.6, 7 | 100, 99 |
 
 A model that tested this fix found that video also followed onto a narrow standby, where its queue left 6% of control on time at 1 Mbit/s.
-It now follows only below 30% of the standby's capacity; at 45%, control had 89% on 5 Mbit/s. On a narrower standby, control still overtakes video, as in 0.3.0.
+A limit of 30% of the standby's capacity ended that; at 45%, control had 89% on 5 Mbit/s. [A later fix](C4-short-lifetime-displaces-video.md) covers narrower standbys.
 
 ## Test
 

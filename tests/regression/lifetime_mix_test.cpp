@@ -1,6 +1,7 @@
 // Flows with different lifetimes share a connection, and the receiver discards nothing that could
 // have been on time, in virtual time.
 
+#include "known_issues/expected_failure.h"
 #include "regression/simulation_report.h"
 
 namespace mpdgram::simulator {
@@ -78,6 +79,65 @@ TEST(LifetimeMixTest, SpuriousTimeoutMovesNoFrameWithoutReorderBuffer) {
     path = [{name = "a", delay_ms = 10, rate_mbps = 5}, {name = "b", delay_ms = 30, rate_mbps = 5}])",
                                                  "keyframes.toml");
   EXPECT_EQ(Report(scenario.value(), {.reorder = ReorderKind::none}).get_on_time_ratio(), 1);
+}
+
+constexpr std::string_view kPeriodicControl =
+    R"({name = "control", priority = "high", rate_pps = 20, size_bytes = 200, lifetime_ms = 55})";
+constexpr std::string_view kIrregularControl = R"(
+  {name = "control", priority = "high", rate_pps = 11.3, size_bytes = 200, lifetime_ms = 55},
+  {priority = "high", rate_pps = 8.7, size_bytes = 200, lifetime_ms = 55})";
+
+/// Returns a scenario with video and the flows `control`, a path with the link keys `primary`, and
+/// a faster standby.
+std::string make_standby_scenario(std::string_view control, std::string_view primary,
+                                  int standby_mbps) {
+  return fmt::format(R"(
+    duration_s = 10
+    warmup_s = 3
+    traffic = [{}, {{name = "video", priority = "low", rate_pps = 150, burst = 5}}]
+    path = [{{name = "a", {}, rate_mbps = 10}},
+            {{name = "b", delay_ms = 20, jitter_ms = 3, rate_mbps = {}}}]
+    event = [{{at_s = 0, path = "b", action = "set_priority", value = 1}}])",
+                     control, primary, standby_mbps);
+}
+
+void expect_control_and_video_on_time(const std::string& scenario) {
+  EXPECT_GE(compute_mean_on_time_ratio({scenario}, 5, "video"), kPromisedRatio);
+  EXPECT_GE(compute_mean_on_time_ratio({scenario}, 5, "control"), kPromisedRatio);
+}
+
+TEST(LifetimeMixTest, VideoWaitsForPeriodicControlThatWouldOvertakeIt) {
+  expect_control_and_video_on_time(
+      make_standby_scenario(kPeriodicControl, "delay_ms = 40, jitter_ms = 5", 1));
+}
+
+TEST(LifetimeMixTest, VideoSharesNarrowStandbyWithIrregularControl) {
+  expect_control_and_video_on_time(
+      make_standby_scenario(kIrregularControl, "delay_ms = 45, jitter_ms = 3", 3));
+}
+
+TEST(LifetimeMixTest, VideoFollowsControlOffPrimaryWithHeavyJitter) {
+  expect_control_and_video_on_time(
+      make_standby_scenario(kPeriodicControl, "delay_ms = 22, jitter_ms = 50", 10));
+}
+
+TEST(LifetimeMixTest, IrregularControlOnStandbyThatIsNarrowerThanVideoOvertakesNothing) {
+  const Report report =
+      simulate_parts({make_standby_scenario(kIrregularControl, "delay_ms = 45, jitter_ms = 3", 1)});
+  ASSERT_GE(report.get_on_time_ratio("control"), 0.95);
+  const double ratio = report.get_number("/sent_on_time_ratio");
+  expect_known_issue("Control with a short lifetime displaces video", ratio >= kPromisedRatio,
+                     fmt::format("{:.3f} on time", ratio));
+}
+
+TEST(LifetimeMixTest, TwoFullPathsKeepOrderWithoutReorderBuffer) {
+  const auto scenario = scenario::parse_scenario(std::string{kMixedTraffic} + R"(
+    duration_s = 8
+    robots = 8
+    path = [{name = "a", delay_ms = 15, rate_mbps = 1.4}, {name = "b", delay_ms = 35, rate_mbps = 1.4}])",
+                                                 "aggregation.toml");
+  const Report report{scenario.value(), {.reorder = ReorderKind::none}};
+  EXPECT_GE(report.get_on_time_ratio(), 0.95);
 }
 
 }  // namespace

@@ -15,11 +15,11 @@ constexpr Duration kMinLargeBatchQueueBudget = 2ms;
 /// A batch that waits for a reliable path still arrives this early, and a deferred one half as
 /// early.
 constexpr Duration kMinSlack = 20ms;
-/// A datagram with more time left waits for every path that the scheduler uses.
-constexpr Duration kMaxUrgentLifetime = kDefaultLifetime - kMinSlack / 2;
 /// All traffic follows a short lifetime to a path of a lower priority only below this share of that
 /// path's capacity. Otherwise its queue would make the short lifetime late.
-constexpr double kMaxStandbyLoadRatio = 0.3;
+constexpr double kMaxStandbyLoadRatio = 0.75;
+/// From this share of its capacity, a path needs the help of another.
+constexpr double kFullLoadRatio = 0.9;
 
 bool is_reliable(const PathEstimate& path) { return !path.is_lossy && path.overdue_time <= 0s; }
 
@@ -40,7 +40,14 @@ Duration compute_wait(TimePoint now, const PathEstimate& path, const QueuedBatch
   // A large batch with time for another round trip does not rely on a rate that was not measured.
   const bool awaits_measurement = is_background && has_time;
   const Duration backlog = awaits_measurement ? path.max_backlog : path.backlog;
-  const Duration budget = batch.priority == Priority::low ? kLowQueueBudget : kQueueBudget;
+  Duration budget = batch.priority == Priority::low ? kLowQueueBudget : kQueueBudget;
+  if (now < shortest.expiry && shortest.remaining_time <= kMaxUrgentLifetime &&
+      batch.lifetime > kMaxUrgentLifetime) {
+    // An urgent datagram must still be on time behind the backlog and this packet.
+    const Duration margin = path.link_time + 4 * path.jitter + kMinLargeBatchQueueBudget;
+    budget = std::clamp(compute_least_slack(now, shortest, path, estimates) - margin,
+                        kMinLargeBatchQueueBudget, budget);
+  }
   const Duration excess =
       is_background ? path.backlog - compute_large_batch_budget(
                                          path, compute_least_slack(now, shortest, path, estimates))
@@ -80,15 +87,40 @@ void mark_overtaken_paths(TimePoint now, const ShortestLifetime& shortest, Reord
       // A hold may use up half of the slack, and the receiver needs a margin.
       const Duration slack = has_reordering ? remaining_time - other.base_delay : 0s;
       const Duration max_wait = std::max<Duration>(slack / 2 - kMinSlack / 4, 0s);
-      const bool is_other_used =
-          other.priority >= path.priority ||
-          (has_reordering && path.base_delay + kMinSlack / 2 > remaining_time &&
-           path.base_delay > other.base_delay + kMinRise &&
-           other.load_ratio < kMaxStandbyLoadRatio && !other.is_policed());
-      return is_reliable(other) && is_other_used && slack >= 0s &&
-             path.base_delay > other.base_delay + max_wait;
+      if (!is_reliable(other) || slack < 0s) {
+        return false;
+      }
+      if (other.priority >= path.priority) {
+        return path.base_delay > other.base_delay + max_wait;
+      }
+      // The short lifetime takes a lower priority only if `path` is too slow for it.
+      const Duration delay =
+          path.base_delay +
+          std::max<Duration>(4 * (path.jitter - other.jitter) - kMinSlack / 2, 0s);
+      return has_reordering && delay + kMinSlack / 2 > remaining_time &&
+             delay > other.base_delay + std::max(max_wait, kMinRise) &&
+             other.load_ratio < kMaxStandbyLoadRatio && !other.is_policed();
     });
   }
+}
+
+void keep_interleaved_path(PathEstimates& estimates) {
+  const PathEstimate best = std::ranges::max(estimates, {}, [](const PathEstimate& path) {
+    return std::tuple{is_reliable(path), path.priority, -path.base_delay};
+  });
+  if (best.load_ratio < kFullLoadRatio || std::ranges::count_if(estimates, is_reliable) < 2) {
+    return;
+  }
+  remove_unless_all(estimates, std::not_fn(is_reliable));
+  const Duration max_delay = std::ranges::max(estimates, {}, &PathEstimate::base_delay).base_delay;
+  // A packet on another path must arrive in the middle between two on the best one.
+  PathEstimate next = std::ranges::min(estimates, {}, [&](const PathEstimate& path) {
+    return path.earliest_delay + path.get_token_wait() + 2 * path.jitter +
+           (path.slot == best.slot ? 0s : best.link_time / 2);
+  });
+  // The backlog that makes up for the difference of the delays counts against no queue budget.
+  next.backlog = std::max<Duration>(next.backlog - (max_delay - next.base_delay), 0s);
+  estimates = {next};
 }
 
 std::optional<Duration> compute_deferral(TimePoint now, const QueuedBatch& batch,

@@ -7,6 +7,9 @@
 
 namespace mpdgram::send {
 
+/// A datagram with more time left waits at the receiver for every path that the scheduler uses.
+inline constexpr Duration kMaxUrgentLifetime = kDefaultLifetime - 10ms;
+
 /// Returns for how long the datagrams with the `shortest` lifetime can wait on `path`, which is one
 /// of `estimates`. Returns kMaxLifetime if they do not use it.
 [[nodiscard]] Duration compute_least_slack(TimePoint now, const ShortestLifetime& shortest,
@@ -17,6 +20,10 @@ namespace mpdgram::send {
 /// one with the `shortest` lifetime has arrived on a faster path.
 void mark_overtaken_paths(TimePoint now, const ShortestLifetime& shortest, ReorderKind reorder,
                           PathEstimates& estimates);
+
+/// For a receiver without a reorder buffer. If the traffic fills the best of `estimates`, keeps
+/// only the path on which the next packet arrives first, so that packets arrive in order.
+void keep_interleaved_path(PathEstimates& estimates);
 
 /// Returns for how long `batch`, which has not started, waits for a rise of the delay on all
 /// `estimates` to end, or nothing if it must be refused. After a false alarm the batch is still on
