@@ -36,6 +36,20 @@ traffic = [{{direction = "down", peer = "operator", priority = "high", rate_pps 
   }
 }
 
+TEST(PreemptionTest, PlannedMoveLosesNoCommandOfSupervisor) {
+  for (int time_ms = 1500; time_ms < 2000; time_ms += 20) {
+    expect_supervisor_deliveries(fmt::format(R"(duration_s = 3
+warmup_s = 0
+gateways = 2
+path = [{{name = "lte", delay_ms = 10}}]
+operator = [{{name = "alice", delay_ms = 5}}, {{name = "sue", delay_ms = 30, supervisor = true, start_s = {}}}]
+traffic = [{{direction = "down", peer = "operator", priority = "high", rate_pps = 200, size_bytes = 50}},
+           {{peer = "operator", rate_pps = 100, size_bytes = 500}}]
+event = [{{at_s = 2, gateway = 0, action = "drain"}}])",
+                                             time_ms / 1e3));
+  }
+}
+
 TEST(PreemptionTest, CopyOfRequestDisplacesNoLongCommand) {
   // Some of these times lie between the gateway's answer and the grant.
   for (int time_ms = 1200; time_ms < 1500; time_ms += 20) {

@@ -199,7 +199,6 @@ void LeaseServer::handle_request(TimePoint now, const Delivery& delivery,
     operator_rate_ = request.operator_rate;
     operator_channels_ = make_channel_set(request.read_channels);
     moves_.handle_holder_request(now, request);
-    moves_.update_state(now, /*is_held=*/true, /*has_grant=*/true);
     robot_.set_relay_delay(request.operator_rtt);
     drops_.count_drops(Direction::commands, MissCause::not_consumed,
                        unconsumed_commands_.take_count());
@@ -207,6 +206,12 @@ void LeaseServer::handle_request(TimePoint now, const Delivery& delivery,
   } else if (request.health.has_duplicate) {
     health_.record_duplicate(now);
   }
+  if (request.is_supervisor && lease_.is_held_by(now, request)) {
+    moves_.set_preemption_pending(now, request.action == LeaseAction::acquire);
+  } else if (request.is_supervisor && !lease_.is_held_by_supervisor(now)) {
+    moves_.set_preemption_pending(now, request.action != LeaseAction::release);
+  }
+  moves_.update_state(now, lease_.is_held(now), stored_grant_.has_value());
 }
 
 void LeaseServer::drop_command(TimePoint now, const Delivery& delivery) {

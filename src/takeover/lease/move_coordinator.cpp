@@ -15,6 +15,10 @@ void MoveCoordinator::handle_holder_request(TimePoint now, const LeaseRequest& r
   is_holder_ready_ = request.state.is_ready_for_move;
 }
 
+void MoveCoordinator::set_preemption_pending(TimePoint now, bool is_pending) {
+  preemption_end_time_ = is_pending ? now + kContactTimeout : TimePoint::min();
+}
+
 void MoveCoordinator::update_state(TimePoint now, bool is_held, bool has_grant) {
   held_time_ = is_held ? now : held_time_;
   OperatorContact contact = OperatorContact::none;
@@ -27,7 +31,8 @@ void MoveCoordinator::update_state(TimePoint now, bool is_held, bool has_grant) 
   }
   is_holder_ready_ = is_holder_ready_ && awaits_readiness();
   const bool is_permitted =
-      !has_exempt_channels_ || contact != OperatorContact::established || is_holder_ready_;
+      now >= preemption_end_time_ &&
+      (!has_exempt_channels_ || contact != OperatorContact::established || is_holder_ready_);
   if (std::exchange(is_move_permitted_, is_permitted) != is_permitted) {
     robot_.set_move_permitted(is_permitted);
   }

@@ -14,6 +14,9 @@ class MoveCoordinator {
       : robot_(robot), has_exempt_channels_(has_exempt_channels) {}
 
   void handle_holder_request(TimePoint now, const LeaseRequest& request);
+  /// A gateway keeps its downlink open only for the holder's commands, and a supervisor's begin
+  /// before its grant. So a move waits from a supervisor's first query until its first renewal.
+  void set_preemption_pending(TimePoint now, bool is_pending);
   /// The holder's requests may have been missing because of the robot's own links or process.
   void handle_reconnect(TimePoint now) { contact_time_ = now; }
   /// Call it on every tick, and after every request. `has_grant` is false after a release.
@@ -30,6 +33,7 @@ class MoveCoordinator {
   bool is_holder_ready_ = false;
   bool is_move_permitted_ = true;
   OperatorContact contact_ = OperatorContact::none;
+  TimePoint preemption_end_time_ = TimePoint::min();
   TimePoint contact_time_ = TimePoint::min();  ///< When the holder last had contact.
   TimePoint held_time_ = TimePoint::min();     ///< When the lease was last held.
 };
