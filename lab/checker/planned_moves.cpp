@@ -124,20 +124,6 @@ MoveBounds compute_move_bounds(const scenario::Scenario& scenario) {
   return {transit_time, transit_time + queue_time + kWaitMargin};
 }
 
-/// Returns true if the move at `move_time` may refuse `datagram` in the send call: a long message
-/// from the preparation on, and any other only during the wait, if it cannot outlast that.
-bool is_refusal_justified(const scenario::Scenario& scenario, history::TrueTime move_time,
-                          const TakeoverHistory::Datagram& datagram) {
-  const auto [transit_time, wait_time] = compute_move_bounds(scenario);
-  if (datagram.offer_time > move_time + wait_time) {
-    return false;
-  }
-  const Duration lifetime =
-      scenario.get_lifetime(datagram.flow) - scenario.traffic[datagram.flow].capture_age;
-  return has_long_messages(scenario, datagram.flow) ||
-         (datagram.offer_time >= move_time - transit_time && lifetime < wait_time + transit_time);
-}
-
 /// Returns the misses that were offered in `span`, by flow and sender. The gateways are one sender,
 /// because a move passes between them.
 auto group_misses(const TakeoverHistory& history, TimeSpan span) {
@@ -174,7 +160,9 @@ void append_losses(const TakeoverHistory& history, const scenario::Scenario& sce
     return move.contains(time) && time + scenario.get_lifetime(miss.datagram->flow) > move_time;
   };
   const auto is_loss = [&](const PlannedMoveLoss& miss) {
-    return miss.datagram->is_accepted || !is_refusal_justified(scenario, move_time, *miss.datagram);
+    return miss.datagram->is_accepted ||
+           !is_refusal_justified(scenario, miss.datagram->flow,
+                                 miss.datagram->offer_time - move_time);
   };
   for (const auto& [key, flow_misses] : group_misses(history, checked)) {
     if (std::ranges::all_of(flow_misses, is_near_move)) {
@@ -184,6 +172,17 @@ void append_losses(const TakeoverHistory& history, const scenario::Scenario& sce
 }
 
 }  // namespace
+
+bool is_refusal_justified(const scenario::Scenario& scenario, std::size_t flow,
+                          Duration time_since_move) {
+  const auto [transit_time, wait_time] = compute_move_bounds(scenario);
+  if (time_since_move > wait_time) {
+    return false;
+  }
+  const Duration lifetime = scenario.get_lifetime(flow) - scenario.traffic[flow].capture_age;
+  return has_long_messages(scenario, flow) ||
+         (time_since_move >= -transit_time && lifetime < wait_time + transit_time);
+}
 
 std::vector<PlannedMoveLoss> find_planned_move_losses(const TakeoverHistory& history,
                                                       const Lifecycle& lifecycle,

@@ -12,6 +12,11 @@ struct PlannedMoveLoss {
   const TakeoverHistory::Datagram* datagram = nullptr;
 };
 
+/// Returns true if a move may refuse a batch of `flow` in the send call: a long message from the
+/// preparation on, and any other only during the wait, if it cannot outlast that.
+[[nodiscard]] bool is_refusal_justified(const scenario::Scenario& scenario, std::size_t flow,
+                                        Duration time_since_move);
+
 /// Returns the misses that nothing but a planned move explains: the links are lossless, no other
 /// event and no change of the lease is near, and the flow misses nothing before and after the move.
 /// A refusal in the send call counts too, unless the batch is too long or too urgent for the move.

@@ -38,15 +38,6 @@ std::string describe_failure(const Json& report, bool is_recovery_expected) {
   if (const Json& examples = report.at("violation_examples"); !examples.empty()) {
     return fmt::format("{}: {}", examples.begin().key(), examples.front().get<std::string>());
   }
-  const Json& timeline = report.at("timeline");
-  double offered_count = 0;
-  double delivered_count = 0;
-  std::for_each(timeline.end() - kIntervalsPerSecond, timeline.end(), [&](const Json& interval) {
-    // A robot may return to its preferred gateway at any time, and what cannot wait is refused.
-    offered_count +=
-        interval.at("offered").get<double>() - interval.at("refused_in_move").get<double>();
-    delivered_count += interval.at("delivered").get<double>();
-  });
   if (report.contains("takeovers")) {
     const DeliveryCounts counts = read_counts(report.at("takeovers").at("last_second"));
     if (is_recovery_expected && counts.delivered < kMinRecoveredRatio * counts.offered) {
@@ -55,13 +46,7 @@ std::string describe_failure(const Json& report, bool is_recovery_expected) {
           counts.delivered, counts.offered);
     }
   }
-  const bool has_only_takeovers = report.contains("takeovers") && offered_count == 0;
-  if (is_recovery_expected && !has_only_takeovers &&
-      delivered_count <= kMinRecoveredRatio * offered_count) {
-    return fmt::format("no recovery: {} of {} datagrams were delivered in the last second",
-                       delivered_count, offered_count);
-  }
-  return {};
+  return is_recovery_expected ? check_recovery(report) : "";
 }
 
 /// Returns true if the robot of `scenario` loses accepted datagrams even if it stays at any one
@@ -103,6 +88,31 @@ Result<Json> simulate_with_control(const scenario::Scenario& scenario,
 }
 
 }  // namespace
+
+std::string check_recovery(const Json& report) {
+  auto end = report.at("timeline").end();
+  // A robot may return to its preferred gateway at any time. Refusals are attributed to that move
+  // only if the traffic had recovered a second earlier.
+  for (const std::string_view period : {"the last second", "the second before a planned move"}) {
+    DeliveryCounts counts;
+    double excused_count = 0;
+    std::for_each(end - kIntervalsPerSecond, end, [&](const Json& interval) {
+      counts += read_counts(interval);
+      excused_count += interval.at("refused_in_move").get<double>();
+    });
+    const bool has_only_takeovers = report.contains("takeovers") && counts.offered == 0;
+    if (!has_only_takeovers &&
+        counts.delivered <= kMinRecoveredRatio * (counts.offered - excused_count)) {
+      return fmt::format("no recovery: {} of {} datagrams were delivered in {}", counts.delivered,
+                         counts.offered, period);
+    }
+    if (counts.delivered >= kMinRecoveredRatio * counts.offered) {
+      break;
+    }
+    end -= kIntervalsPerSecond;
+  }
+  return {};
+}
 
 std::string check_on_time_ratio(std::string_view phase_name, const DeliveryCounts& counts) {
   const double allowed_count = kGuaranteedMissRatio * counts.offered;

@@ -6,6 +6,8 @@
 #include <string>
 #include <string_view>
 
+#include <nlohmann/json_fwd.hpp>
+
 namespace mpdgram::simulator {
 
 struct DeliveryCounts {
@@ -41,6 +43,9 @@ struct SearchOptions {
 /// Returns an empty string if they are not.
 [[nodiscard]] std::string check_on_time_ratio(std::string_view phase_name,
                                               const DeliveryCounts& counts);
+
+/// Returns an empty string if the traffic of `report` has recovered by its end.
+[[nodiscard]] std::string check_recovery(const nlohmann::ordered_json& report);
 
 [[nodiscard]] SearchResult simulate_generated_scenario(std::uint64_t seed,
                                                        bool has_operators = false);
