@@ -79,6 +79,42 @@ TEST(PlannedMoveTest, LosesNothingOnPathsWithJitter) {
   }
 }
 
+TEST(PlannedMoveTest, NewConnectionDoesNotDeferDatagramsForJitter) {
+  const Report report = simulate_text(R"(duration_s = 4.5
+warmup_s = 1
+robots = 120
+gateways = 2
+path = [{name = "a", delay_ms = 10, jitter_ms = 40}]
+traffic = [{size_bytes = 500}, {direction = "down", rate_pps = 100, size_bytes = 100}]
+event = [{at_s = 1, until_s = 2.9, gateway = 0, action = "drain"},
+         {at_s = 3, gateway = 1, action = "drain"}])");
+  EXPECT_GT(report.get_number("/resets/robot/drained"), 150);
+  EXPECT_EQ(report.get_value("/sent_on_time_ratio"), 1);
+  EXPECT_EQ(report.get_value("/refusals/expired"), 0);
+  EXPECT_EQ(report.get_value("/refusals/paths_too_slow"), 0);
+}
+
+TEST(PlannedMoveTest, RefusesOnlyWhatCannotWaitForReportOfOldGateway) {
+  // The report takes 120 ms. A datagram then needs 120 ms, or 62 ms with synchronized clocks.
+  for (const auto& [clocks, transit_ms] :
+       {std::pair{"", 120}, std::pair{"stated_clock_error_ms = 1", 62}}) {
+    const Report report = simulate_text(fmt::format(R"(duration_s = 5
+warmup_s = 2
+gateways = 2
+path = [{{name = "a", delay_ms = 60}}]
+traffic = [{{rate_pps = 1000, size_bytes = 100}}]
+event = [{{at_s = 2, gateway = 0, action = "drain"}}]
+{})",
+                                                    clocks));
+    constexpr int kMarginMilliseconds = 20;
+    EXPECT_EQ(report.get_value("/resets/robot/drained"), 1);
+    EXPECT_EQ(report.get_value("/sent_on_time_ratio"), 1);
+    EXPECT_EQ(report.get_value("/refusals/would_block"), report.get_value("/refused"));
+    EXPECT_LE(report.get_number("/refused"), 120 + transit_ms + kMarginMilliseconds - 150)
+        << clocks;
+  }
+}
+
 TEST(PlannedMoveTest, LosesNoAgedDatagrams) {
   check_undriven_moves(
       "{name = 'a', delay_ms = 40, rate_mbps = 20}, {name = 'b', delay_ms = 50, rate_mbps = 20}",
@@ -300,6 +336,23 @@ TEST(PlannedMoveTest, NewGatewayRelaysDatagramsWithLittleTimeLeft) {
       "{at_s = 0, until_s = 3.9, gateway = 1, action = 'drain'}, "
       "{at_s = 4, gateway = 0, action = 'drain'}");
   EXPECT_LE(lost_count, baseline_count);
+}
+
+TEST(PlannedMoveTest, MessageDoesNotFloodPathThatOldConnectionNeverUsed) {
+  const Report report = simulate_text(R"(duration_s = 9
+warmup_s = 3
+robots = 20
+gateways = 2
+path = [{name = "a", delay_ms = [29, 31], jitter_ms = 1, rate_mbps = 6.5},
+        {name = "b", delay_ms = [34, 35], jitter_ms = 2, rate_mbps = 5.6}]
+operator = [{name = "driver", robots = [0, 20], delay_ms = [31, 35], rate_mbps = 5}]
+traffic = [{direction = "down", peer = "operator", rate_pps = 24, size_bytes = 400},
+           {peer = "operator", priority = "high", rate_pps = 37, size_bytes = 800, burst = 2},
+           {direction = "down", peer = "operator", rate_pps = 1.6, size_bytes = 150000, lifetime_ms = 1400}]
+event = [{at_s = 3, until_s = 5.9, gateway = 0, action = "drain"},
+         {at_s = 6, gateway = 1, action = "drain"}])");
+  EXPECT_GE(report.get_number("/takeovers/planned_moves"), 20);
+  EXPECT_EQ(report.get_value("/takeovers/accepted_and_lost"), 0);
 }
 
 // A relay loses what it refuses, so near a move the search reports this as planned_move_loss.

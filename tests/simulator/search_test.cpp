@@ -72,6 +72,18 @@ TEST(RecoveryCheckTest, InheritedLimitDoesNotCapPathWithoutDelaySamples) {
   EXPECT_EQ(simulate_generated_scenario(6'201'754, true).failure, "");
 }
 
+TEST(RecoveryCheckTest, ExcusesRefusalsInMoveOnlyAfterRecovery) {
+  using Json = nlohmann::ordered_json;
+  Json report{
+      {"timeline", Json(20, Json{{"offered", 20}, {"delivered", 20}, {"refused_in_move", 0}})}};
+  report["timeline"][15]["delivered"] = 10;
+  EXPECT_THAT(check_recovery(report), testing::EndsWith("the last second"));
+  report["timeline"][15]["refused_in_move"] = 10;
+  EXPECT_EQ(check_recovery(report), "");
+  report["timeline"][5]["delivered"] = 10;
+  EXPECT_THAT(check_recovery(report), testing::EndsWith("before a planned move"));
+}
+
 constexpr std::uint64_t kSliceSize = 25;
 
 /// The parameter is the first seed of a slice.
@@ -156,6 +168,10 @@ TEST(SearchSeedTest, HoldLeavesSecondLegItsTime) {
 
 TEST(SearchSeedTest, OperatorsLinkKeepsItsRateInPlannedMove) {
   expect_no_failures_with_operators({911'380, 20'009'840, 20'011'944, 20'015'200});
+}
+
+TEST(SearchSeedTest, RateThatJitterHasDistortedLosesNothingAfterMove) {
+  expect_no_failures_with_operators({4'000'140});
 }
 
 TEST(SearchSeedTest, LifetimeFromNearerGatewayKeepsQueueOfMessageShort) {

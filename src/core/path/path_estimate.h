@@ -31,6 +31,8 @@ struct PathEstimate {
   /// that is slow and was not measured.
   Duration backlog{};
   Duration max_backlog{};
+  /// By how much `backlog` is too short if jitter has made the link seem faster than it is.
+  Duration backlog_error{};
   /// For how long packets must wait whatever their queue budget, if positive.
   Duration drain_time{};
   /// For how long the packet occupies the link.

@@ -53,6 +53,11 @@ TimePoint Departure::negotiate_departure(TimePoint now, const endpoint::Session&
       !connection.get_departure_permission()) {
     return now < urgent_time ? urgent_time : open_time + kPreparationTimeout;
   }
+  // Handover admits batches by the standby's delay, which the answer to a probe shows.
+  if (now < join_deadline &&
+      standby.get_connection().get_transfer().get_acknowledged_send_time() < open_time) {
+    return join_deadline;
+  }
   // A batch that waits in the old queue prolongs the hold of the new ones.
   flush_deadline_ = std::min(flush_deadline_, now + kQueueFlushTimeout);
   return connection.get_transfer().has_queued_datagrams() ? flush_deadline_ : now;

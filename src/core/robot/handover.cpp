@@ -9,6 +9,8 @@ constexpr Duration kDownlinkOverlap = std::chrono::seconds{1};
 constexpr Duration kReadMargin = std::chrono::milliseconds{15};
 /// Allows for a late timer and for a lost copy of a notice.
 constexpr Duration kNoticeMargin = std::chrono::milliseconds{5};
+/// A held batch is admitted only if it is expected to arrive this long before its deadline.
+constexpr Duration kTransitMargin = std::chrono::milliseconds{8};
 /// A request that is sent on a timer leaves this much earlier, in case a host is briefly busy.
 constexpr Duration kStallMargin = std::chrono::milliseconds{25};
 /// The old gateway has failed if its answer is overdue by the first time, and the second has passed
@@ -46,6 +48,8 @@ void Handover::start(TimePoint now, ConnectionId old_id, ConnectionId new_id) {
   downlink_end_time_ = now + kDownlinkOverlap + kMaxLifetime;
   sessions_.modify_session(now, new_id, [&](endpoint::Session& session) {
     new_relay_delay_ = session.get_connection().get_operator_notice().rtt;
+    transit_time_ =
+        session.get_connection().get_transfer().estimate_transit_time(now) + kTransitMargin;
     session.set_delivery_paused(true);
     session.announce_downlink_hold(now,
                                    plan_downlink(now, old_connection, session.get_connection()));

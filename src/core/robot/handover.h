@@ -43,8 +43,8 @@ class Handover {
   [[nodiscard]] TimePoint predict_release_time(TimePoint now, ChannelId channel) const {
     return std::min(get_release_time(channel), now < report_time_ ? report_time_ : kNever);
   }
-  /// Returns the round trip between the new gateway and the operator, or 0 without one.
-  [[nodiscard]] Duration get_new_relay_delay() const { return new_relay_delay_; }
+  /// Returns the lifetime that a held batch needs after its release, on all of its legs.
+  [[nodiscard]] Duration get_transit_time() const { return transit_time_ + new_relay_delay_; }
   /// Returns the old session's last send rate.
   [[nodiscard]] SendRate get_old_rate() const { return old_rate_; }
   [[nodiscard]] bool is_active() const { return get_next_timeout() != kNever; }
@@ -67,7 +67,9 @@ class Handover {
   ConnectionId new_id_{};
   SendRate old_rate_;
   Duration relay_delay_{};
+  /// The round trip between the new gateway and the operator, or 0 without one.
   Duration new_relay_delay_{};
+  Duration transit_time_{};
   std::uint16_t relay_only_mask_ = 0;
   TimePoint uplink_end_time_ = kNever;
   TimePoint flush_time_;   ///< Until then a channel also waits for the other channels.

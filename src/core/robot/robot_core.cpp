@@ -86,8 +86,7 @@ class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
     if (const Handover& handover = connector_.get_handover(); handover.is_holding_uplink()) {
       const TimePoint release_time =
           std::max(now, handover.predict_release_time(now, options.channel));
-      const Duration transit_time = connector_.get_transit_time() + handover.get_new_relay_delay();
-      if (!held_.can_admit(now, batch, options, release_time + transit_time,
+      if (!held_.can_admit(now, batch, options, release_time + handover.get_transit_time(),
                            handover.get_old_rate())) {
         get_sessions().modify_session(
             now, destination_.connection_id,

@@ -48,10 +48,16 @@ Duration compute_wait(TimePoint now, const PathEstimate& path, const QueuedBatch
     budget = std::clamp(compute_least_slack(now, shortest, path, estimates) - margin,
                         kMinLargeBatchQueueBudget, budget);
   }
-  const Duration excess =
-      is_background ? path.backlog - compute_large_batch_budget(
-                                         path, compute_least_slack(now, shortest, path, estimates))
-                    : 0s;
+  Duration excess{};
+  if (is_background) {
+    const Duration slack = compute_least_slack(now, shortest, path, estimates);
+    excess = path.backlog - compute_large_batch_budget(path, slack);
+    // A small slack cannot absorb an error of the rate. Only feedback reduces that error.
+    if (awaits_measurement && slack < kQueueBudget &&
+        path.backlog + path.backlog_error > std::max(slack, kMaxLargeBatchQueueBudget)) {
+      excess = std::max<Duration>(excess, 1ms);
+    }
+  }
   return std::max({path.drain_time, path.get_token_wait(), backlog - budget, excess});
 }
 

@@ -42,6 +42,10 @@ class LinkMeter {
   [[nodiscard]] double get_min_rate(TimePoint now) const {
     return 1 / recent_.get_time_per_byte(get_error_seconds(now));
   }
+  /// The same for the mean, whose samples are too few while the link carries no long train.
+  [[nodiscard]] double get_min_mean_rate() const {
+    return 1 / mean_.get_time_per_byte(get_error_seconds(sample_time_));
+  }
   /// Returns the part of the latest packet's delay that the subflow's own packets caused.
   [[nodiscard]] Duration get_own_delay() const { return own_delay_; }
   /// Returns when a large packet last waited for its predecessor, or kDistantPast.

@@ -112,6 +112,11 @@ double PathModel::get_source_rate(TimePoint now) const {
                             std::min({link_.get_rate(now), link_.get_mean_rate(), proven_rate}));
 }
 
+double PathModel::get_min_capacity(TimePoint now) const {
+  return std::min(get_capacity(now), std::max({link_.get_min_rate(now), link_.get_min_mean_rate(),
+                                               kUnprovenSourceRate + throughput_.get_rate(now)}));
+}
+
 wire::LinkSummary PathModel::summarize_link(TimePoint now) const {
   return {wire::to_summary_field(link_.get_rate(now)),
           wire::to_summary_field(is_measured(now) ? 1e6 * link_.get_measured_seconds() : 0),

@@ -44,6 +44,8 @@ class PathModel {
   /// bytes per second.
   [[nodiscard]] double get_capacity(TimePoint now) const;
   [[nodiscard]] double get_source_rate(TimePoint now) const;
+  /// Returns the least capacity that the measurements allow, given their jitter.
+  [[nodiscard]] double get_min_capacity(TimePoint now) const;
   /// Returns the shaper that the latest sample has measured, if any.
   [[nodiscard]] const std::optional<TokenBucket>& get_shaper() const { return shaper_bucket_; }
   [[nodiscard]] const LinkMeter& get_link() const { return link_; }

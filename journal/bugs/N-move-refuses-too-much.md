@@ -1,0 +1,31 @@
+# A distant robot's move refuses more than it must
+
+## Found by
+
+A model that ran the reproductions of earlier releases.
+
+## Symptom
+
+A drain from a gateway at 120 ms RTT to one at 20 ms delivered 595 of 600 datagrams of a UDP channel. Release 0.3.0, which had no proof of the order, delivered all.
+
+## Cause
+
+The robot expected the old gateway's report 17 ms too late, because an unmeasured link's prediction takes all bytes in flight for a backlog. With synchronized clocks it
+expected the report after half a round trip, and reserved a whole one for the transit.
+
+## Fix
+
+The prediction leaves out the steady stream and includes the reverse delay. The transit is the new connection's age bound, for which the move awaits the answer to one probe.
+At 120 ms RTT and 1,000 datagrams per second, a move refuses for 108 ms instead of 120.
+
+That drain still refuses 3 to 6 datagrams. Its report arrived after 133 ms, of which the gateway needed 12 to see that its application had read the last datagram, and the transit adds
+20 ms to the age bound. So the first datagram cannot be both in provable order and on time. The 13 ms of margins for timers explain the others. They were kept, since a
+datagram that is admitted and then misses is a loss.
+
+## Test
+
+`PlannedMoveTest.RefusesOnlyWhatCannotWaitForReportOfOldGateway`
+
+## Cost
+
+A move to a more distant gateway starts later by the difference of the round trips.
