@@ -104,6 +104,43 @@ async def test_exception_in_event_handler_ends_any_wait_of_the_block(pair, error
     handler.record_end_of_block.assert_not_called()
 
 
+@pytest.mark.parametrize("is_in_child_task", [False, True])
+@pytest.mark.parametrize("uses_driver", [False, True])
+@run_in_event_loop
+async def test_exception_in_event_handler_interrupts_no_cleanup(
+        pair, uses_driver, is_in_child_task):
+    record_end_of_cleanup = mock.Mock()
+
+    async def use_endpoint(driver):
+        try:
+            while not pair.gateway.is_closed:
+                await (asyncio.wait_for(driver.receive(), TIMEOUT_S) if uses_driver
+                       else asyncio.sleep(0))
+        finally:
+            await asyncio.sleep(0.1)
+            record_end_of_cleanup()
+
+    with pytest.raises(ZeroDivisionError):
+        async with mpdgram.AsyncDriver(pair.gateway, on_event=lambda event: 1 / 0) as driver:
+            pair.robot.abort()
+            coroutine = use_endpoint(driver)
+            await (asyncio.create_task(coroutine) if is_in_child_task else coroutine)
+    record_end_of_cleanup.assert_called_once()
+
+
+@run_in_event_loop
+async def test_exception_in_event_handler_ends_polling_loop(pair):
+    deadline = time.monotonic() + 5
+    with pytest.raises(ZeroDivisionError):
+        async with mpdgram.AsyncDriver(pair.gateway, on_event=lambda event: 1 / 0) as driver:
+            receiver = asyncio.create_task(driver.receive())
+            pair.robot.abort()
+            while time.monotonic() < deadline:
+                await asyncio.sleep(0.001)
+    assert time.monotonic() < deadline
+    assert isinstance(receiver.exception(), ZeroDivisionError)
+
+
 @run_in_event_loop
 async def test_other_tasks_run_while_a_datagram_is_always_ready(unopened_pair):
     unopened_pair.open_gateway()

@@ -1,3 +1,6 @@
+import errno
+from unittest import mock
+
 import pytest
 
 import mpdgram
@@ -20,6 +23,12 @@ def get_error_code(function, *arguments, **settings):
 )
 def test_invalid_gateway_setting(unopened_pair, settings, expected_code):
     assert get_error_code(unopened_pair.open_gateway, **settings) == expected_code
+
+
+def test_lack_of_the_last_descriptor_leaves_no_open_endpoint(unopened_pair):
+    with mock.patch("os.eventfd", side_effect=OSError(errno.EMFILE, "Too many open files")):
+        assert get_error_code(unopened_pair.open_gateway) == ErrorCode.RESOURCE_EXHAUSTED
+    unopened_pair.open_gateway()
 
 
 def test_resource_of_another_endpoint(pair, tmp_path):

@@ -9,8 +9,8 @@ from collections.abc import Callable
 from ctypes import c_void_p
 from typing import TypeVar
 
-from ._library import blocking_library, library
-from .errors import ClosedError
+from ._library import blocking_library, library, open_descriptor
+from .errors import ClosedError, Error
 
 _Value = TypeVar("_Value")
 
@@ -19,7 +19,7 @@ class _Notifier:
     """An eventfd that stays open while any waiting thread refers to it."""
 
     def __init__(self) -> None:
-        self.descriptor = os.eventfd(0)  # type: ignore[attr-defined]
+        self.descriptor = open_descriptor(os.eventfd, 0)  # type: ignore[attr-defined]
         weakref.finalize(self, os.close, self.descriptor).atexit = False
 
 
@@ -31,7 +31,11 @@ class Handle:
         self._is_released = False
         self._is_in_call = False
         self._is_exiting = False
-        self._notifier: _Notifier | None = _Notifier()
+        try:
+            self._notifier: _Notifier | None = _Notifier()
+        except Error:
+            blocking_library.mpdgram_destroy(pointer)
+            raise
         # Reentrant, because a signal handler can interrupt a call.
         self._lock = threading.RLock()
         _handles.add(self)

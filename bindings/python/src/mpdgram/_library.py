@@ -2,7 +2,7 @@
 
 import ctypes
 import os
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from ctypes import c_bool, c_char_p, c_int, c_int32, c_int64, c_size_t, c_uint32, c_void_p
 from pathlib import Path
 from typing import Any
@@ -127,6 +127,16 @@ def check_status(status: int) -> None:
         if status == _STATUS_OUT_OF_MEMORY:
             raise MemoryError(message)
         raise _make_error(status, message)
+
+
+def open_descriptor(function: Callable[[int], int], argument: int) -> int:
+    """Return `function(argument)`, a new descriptor, or raise what the library would."""
+    try:
+        return function(argument)
+    except OSError as cause:
+        error = Error(f"cannot open a descriptor: {cause.strerror}")
+        error.code = ErrorCode.RESOURCE_EXHAUSTED
+        raise error from cause
 
 
 def check_uint32(value: int, name: str) -> int:

@@ -2,21 +2,18 @@
 
 import asyncio
 import os
-import sys
 import threading
 from collections.abc import Callable
 from typing import Any, TypeVar
 
+from ._block_canceller import BlockCanceller
+from ._library import open_descriptor
 from .datagram import Datagram
 from .endpoint import PROCESS_INTERVAL, Endpoint
 from .errors import ClosedError
 from .events import Connected, Event, Reset
 
 _Value = TypeVar("_Value")
-
-# The time in seconds for a failure to reach the block through a waiting call, such as one inside
-# asyncio.wait_for. After that, the block is taken to await something else.
-_FAILURE_PROPAGATION_TIME = 0.01
 
 
 class AsyncDriver:
@@ -40,9 +37,8 @@ class AsyncDriver:
         self._receiver_count = 0
         self._is_running = False
         self._failure: Exception | None = None
-        # The task inside the block, until it has seen the failure.
         self._block_task: asyncio.Task[Any] | None = None
-        self._cancelled_task: asyncio.Task[Any] | None = None
+        self._canceller: BlockCanceller | None = None
         self._yield_time = 0.0
 
     async def __aenter__(self) -> "AsyncDriver":
@@ -51,7 +47,7 @@ class AsyncDriver:
         connections = self._endpoint.get_statistics().connections
         self._connections = {(connection.peer, connection.epoch) for connection in connections}
         # An abort closes the endpoint's own descriptor, whose number can then be reused at once.
-        self._descriptor = os.dup(self._endpoint.fileno())
+        self._descriptor = open_descriptor(os.dup, self._endpoint.fileno())
         self._block_task = asyncio.current_task()
         self._is_running = True
         self._watch_descriptor()
@@ -64,8 +60,8 @@ class AsyncDriver:
             self._stop_driving()
             self._endpoint.abort()
             return
-        if sys.version_info >= (3, 11) and self._cancelled_task is not None:
-            self._cancelled_task.uncancel()
+        if self._canceller is not None:
+            self._canceller.withdraw_cancellation()  # The wait below raises the failure instead.
         try:
             if not self._endpoint.is_closed:
                 self._endpoint.start_shutdown()
@@ -124,8 +120,6 @@ class AsyncDriver:
             waiter = self._loop.create_future()
             self._waiters.append(waiter)
             await waiter
-        if asyncio.current_task() is self._block_task:
-            self._block_task = None
         raise self._failure
 
     async def _abort_in_thread(self) -> None:
@@ -177,12 +171,8 @@ class AsyncDriver:
         except Exception as error:
             self._failure = error
             self._endpoint.abort()
-            self._loop.call_later(_FAILURE_PROPAGATION_TIME, self._cancel_block)
-
-    def _cancel_block(self) -> None:
-        """Make the block exit, which raises the failure in place of the cancellation."""
-        if self._block_task is not None and self._block_task.cancel():
-            self._cancelled_task = self._block_task
+            if self._block_task is not None:
+                self._canceller = BlockCanceller(self._block_task)
 
     def _wake_waiters(self) -> None:
         waiters, self._waiters = self._waiters, []
