@@ -27,6 +27,16 @@ Duration get_buffer_age(GstBaseSink* element, GstBuffer* buffer) {
   return get_timestamp_age(element, GST_BUFFER_DTS_OR_PTS(buffer));
 }
 
+bool is_upstream_live(GstBaseSink* element) {
+  gboolean is_live = FALSE;
+  GstQuery* const query = gst_query_new_latency();
+  if (gst_pad_peer_query(element->sinkpad, query) != FALSE) {
+    gst_query_parse_latency(query, &is_live, nullptr, nullptr);
+  }
+  gst_query_unref(query);
+  return is_live != FALSE;
+}
+
 Sink::Sink(GstBaseSink* element, std::unique_ptr<Client> client, SinkSettings settings,
            SinkStatus& status)
     : element_(element),
@@ -103,15 +113,7 @@ void Sink::follow_bitrate_limit() {
 Duration Sink::update_paused_duration(GstBuffer* buffer) {
   GstElement* const element = GST_ELEMENT(element_);
   const Duration duration = pauses_.update_base_time(Duration{gst_element_get_base_time(element)});
-  gboolean is_live = FALSE;
-  if (duration > Duration::zero()) {
-    GstQuery* const query = gst_query_new_latency();
-    if (gst_pad_peer_query(element_->sinkpad, query) != FALSE) {
-      gst_query_parse_latency(query, &is_live, nullptr, nullptr);
-    }
-    gst_query_unref(query);
-  }
-  if (is_live != FALSE) {
+  if (duration > Duration::zero() && is_upstream_live(element_)) {
     pauses_.add_pause(Duration{gst_element_get_current_running_time(element)}, duration);
   }
   const auto time = to_running_time(element_->segment, GST_BUFFER_DTS_OR_PTS(buffer));

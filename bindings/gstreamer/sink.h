@@ -30,6 +30,7 @@ struct SinkStatus {
 
 /// Returns the time since `buffer` was due at `element`, which is negative before then.
 [[nodiscard]] Duration get_buffer_age(GstBaseSink* element, GstBuffer* buffer);
+[[nodiscard]] bool is_upstream_live(GstBaseSink* element);
 
 /// A started mpdgramsink. It connects a FrameSender to the pipeline, and reads the feedback on its
 /// own thread, so that a request reaches the encoder before the next frame does.

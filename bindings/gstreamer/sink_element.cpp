@@ -180,7 +180,7 @@ void override_sink_functions(GstBaseSinkClass* sink_class) {
   // A frame of a file waits for its time. A live one must not wait for the pipeline's latency.
   sink_class->get_times = [](GstBaseSink* element, GstBuffer* buffer, GstClockTime* start,
                              GstClockTime* end) {
-    if (get_buffer_age(element, buffer) < Duration::zero()) {
+    if (get_buffer_age(element, buffer) < Duration::zero() && !is_upstream_live(element)) {
       GST_BASE_SINK_CLASS(mpdgram_sink_parent_class)->get_times(element, buffer, start, end);
     }
   };

@@ -51,6 +51,15 @@ def test_seek_in_a_recording_skips_no_reference(link, pipelines, tmp_path):
         assert frame.is_keyframe or indices[frame.checksum] == indices[previous.checksum] + 1
 
 
+def test_live_frame_ahead_of_the_clock_does_not_wait(link, pipelines):
+    receiver = pipelines.start_receiver(link.gateway)
+    sender = pipelines.start_sender(link.robot)
+    receiver.wait_for_frames()
+    # The timestamps of tsdemux are also ahead.
+    sender.get_element("encoder").get_static_pad("src").set_offset(600 * Gst.SECOND)
+    receiver.wait_for_frames(45)
+
+
 def test_keyframe_follows_a_flush_of_the_viewer(link, pipelines):
     receiver = pipelines.start_receiver(link.gateway)
     pipelines.start_sender(link.robot)
